@@ -1,0 +1,71 @@
+cmake_minimum_required(VERSION 3.25)
+if(NOT DEFINED CMAKE_CXX_COMPILER AND NOT DEFINED ENV{CXX})
+  set(CMAKE_CXX_COMPILER clang++-19)
+endif()
+project(capfs VERSION 0.1.0 LANGUAGES CXX)
+
+if(NOT CMAKE_CXX_COMPILER_ID STREQUAL "Clang" OR CMAKE_CXX_COMPILER_VERSION VERSION_LESS 19)
+  message(FATAL_ERROR "capfs requires clang 19 or later, because g++ 12 miscompiles coroutines; "
+                      "found ${CMAKE_CXX_COMPILER_ID} ${CMAKE_CXX_COMPILER_VERSION}")
+endif()
+
+option(CAPFS_BUILD_TESTS "Build the tests and the simulator" ON)
+set(CAPFS_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined or thread")
+
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release)
+endif()
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -gline-tables-only -DNDEBUG")
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
+add_compile_options(-Wall -Wextra -Werror -Wthread-safety -Wno-missing-designated-field-initializers
+                    -fno-omit-frame-pointer)
+add_link_options(-fuse-ld=lld-19)
+if(CAPFS_SANITIZERS)
+  add_compile_options(-fsanitize=${CAPFS_SANITIZERS} -fno-sanitize-recover=all)
+  add_compile_definitions(BOOST_ASIO_DISABLE_AWAITABLE_FRAME_RECYCLING)
+  add_link_options(-fsanitize=${CAPFS_SANITIZERS})
+endif()
+
+find_package(absl REQUIRED)
+find_package(Boost 1.81 REQUIRED)
+find_package(CLI11 REQUIRED)
+find_package(nlohmann_json REQUIRED)
+find_package(OpenSSL 3 REQUIRED)
+find_package(PkgConfig REQUIRED)
+find_package(Protobuf REQUIRED)
+find_package(spdlog REQUIRED)
+find_package(Threads REQUIRED)
+pkg_check_modules(FUSE REQUIRED IMPORTED_TARGET fuse3)
+pkg_check_modules(ISAL REQUIRED IMPORTED_TARGET libisal)
+pkg_check_modules(PROMETHEUS REQUIRED IMPORTED_TARGET prometheus-cpp-core)
+pkg_check_modules(ROCKSDB REQUIRED IMPORTED_TARGET rocksdb)
+pkg_check_modules(TOML REQUIRED IMPORTED_TARGET tomlplusplus)
+
+include(cmake/targets.cmake)
+
+# One library per layer. A layer may include only the layers that it links.
+capfs_add_layer(base absl::any_invocable Boost::headers OpenSSL::Crypto PkgConfig::ISAL
+                PkgConfig::PROMETHEUS PkgConfig::TOML protobuf::libprotobuf spdlog::spdlog
+                Threads::Threads)
+capfs_add_layer(protocol capfs_base)
+capfs_add_layer(rpc capfs_protocol OpenSSL::SSL)
+capfs_add_layer(raft capfs_base)
+capfs_add_layer(metadata capfs_raft capfs_rpc PkgConfig::ROCKSDB)
+capfs_add_layer(data capfs_rpc)
+capfs_add_layer(client capfs_rpc)
+capfs_add_layer(fuse capfs_client PkgConfig::FUSE)
+capfs_add_layer(cli capfs_data capfs_fuse capfs_metadata CLI11::CLI11 nlohmann_json::nlohmann_json)
+
+if(EXISTS ${PROJECT_SOURCE_DIR}/src/main.cc)
+  add_executable(capfs src/main.cc)
+  target_link_libraries(capfs PRIVATE capfs_cli)
+endif()
+
+if(CAPFS_BUILD_TESTS)
+  enable_testing()
+  add_subdirectory(tests)
+endif()

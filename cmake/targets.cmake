@@ -1,0 +1,41 @@
+set(CAPFS_GENERATED_DIRECTORY ${CMAKE_BINARY_DIR}/generated)
+file(MAKE_DIRECTORY ${CAPFS_GENERATED_DIRECTORY})
+file(GLOB_RECURSE CAPFS_ALL_PROTO_FILES CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/*.proto)
+
+# Adds the library capfs_${name} from the .cc and .proto files below src/${name}. The remaining
+# arguments are its dependencies.
+function(capfs_add_layer name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS src/${name}/*.cc)
+  file(GLOB_RECURSE proto_files CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}/src
+       src/${name}/*.proto)
+  foreach(proto_file IN LISTS proto_files)
+    string(REGEX REPLACE "\\.proto$" ".pb" stem ${CAPFS_GENERATED_DIRECTORY}/${proto_file})
+    add_custom_command(
+      OUTPUT ${stem}.cc ${stem}.h
+      COMMAND protobuf::protoc -I src --cpp_out ${CAPFS_GENERATED_DIRECTORY} src/${proto_file}
+      DEPENDS ${CAPFS_ALL_PROTO_FILES}
+      WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+    set_source_files_properties(${stem}.cc PROPERTIES COMPILE_OPTIONS -w)
+    list(APPEND sources ${stem}.cc ${stem}.h)
+  endforeach()
+  if(NOT sources)
+    add_library(capfs_${name} INTERFACE)
+    target_link_libraries(capfs_${name} INTERFACE ${ARGN})
+    return()
+  endif()
+  add_library(capfs_${name} STATIC ${sources})
+  target_include_directories(capfs_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_include_directories(capfs_${name} SYSTEM PUBLIC ${CAPFS_GENERATED_DIRECTORY})
+  target_link_libraries(capfs_${name} PUBLIC ${ARGN})
+endfunction()
+
+# Adds the GoogleTest program ${name}_test from the .cc files in the current directory. The
+# remaining arguments are its dependencies.
+function(capfs_add_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  add_executable(${name}_test ${sources})
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST
+                       PROPERTIES TIMEOUT 600 LABELS ${name})
+endfunction()

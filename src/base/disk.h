@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/result.h"
+
+namespace capfs {
+
+// An open file. Calls block and are thread-safe.
+class DiskFile {
+ public:
+  virtual ~DiskFile() = default;
+
+  // Returns fewer than `size` bytes only at the end of the file.
+  virtual Result<Buffer> read(uint64_t offset, size_t size) = 0;
+  // Writes `parts` consecutively. After an error, the content of the range is undefined.
+  virtual Result<void> write(uint64_t offset, std::span<const std::string_view> parts) = 0;
+  // Makes the content and size durable, but not the file's name. After an error, earlier writes
+  // may be lost even if a later sync() succeeds.
+  virtual Result<void> sync() = 0;
+  virtual Result<void> truncate(uint64_t size) = 0;
+  // Frees the storage of a range, which then reads as zeros. The size does not change.
+  virtual Result<void> punch_hole(uint64_t offset, uint64_t size) = 0;
+  virtual Result<uint64_t> get_size() = 0;
+};
+
+enum class OpenMode : uint8_t { kExisting, kCreateIfMissing, kCreateEmpty };
+
+struct DiskSpace {
+  uint64_t total_bytes = 0;
+  uint64_t available_bytes = 0;
+};
+
+// One process's state directory. Paths are relative to it, and "" names it. Calls block and are
+// thread-safe: after start-up, make them through EventLoop::offload(). A power loss may drop,
+// tear or reorder whatever was not synced, names included.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  virtual Result<std::shared_ptr<DiskFile>> open_file(const std::string& path, OpenMode mode) = 0;
+  // Succeeds if the directory exists.
+  virtual Result<void> create_directory(const std::string& path) = 0;
+  // Returns the entry names, sorted.
+  virtual Result<std::vector<std::string>> list_directory(const std::string& path) = 0;
+  // Removes a file or an empty directory.
+  virtual Result<void> remove(const std::string& path) = 0;
+  virtual Result<void> rename(const std::string& source, const std::string& destination) = 0;
+  // Makes the creations, removals and renames in a directory durable.
+  virtual Result<void> sync_directory(const std::string& path) = 0;
+  virtual Result<DiskSpace> get_space() = 0;
+};
+
+// Durably and atomically replaces a small file with a header (`magic`, `format_version`, length,
+// CRC32C) and `content`.
+Result<void> write_checked_file(Disk& disk, const std::string& path, uint32_t magic,
+                                uint32_t format_version, std::string_view content);
+
+// Returns the content that write_checked_file() stored. Fails with kNotFound if the file is absent,
+// kCorrupt if it is damaged, and kNotSupported if it has another format version.
+Result<std::string> read_checked_file(Disk& disk, const std::string& path, uint32_t magic,
+                                      uint32_t format_version);
+
+}  // namespace capfs

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+
+namespace capfs {
+
+using ShardId = uint32_t;
+// The upper 16 bits name the shard. Never reused within a file system.
+using InodeId = uint64_t;
+// Unique within a shard, never 0 and never reused.
+using SessionId = uint64_t;
+using CopysetId = uint32_t;
+
+inline constexpr int kInodeSequenceBits = 48;
+inline constexpr InodeId kRootInodeId = 1;
+// The shard that holds the root directory and the cluster map.
+inline constexpr ShardId kRootShardId = 0;
+
+constexpr ShardId get_shard_id(InodeId inode_id) {
+  return static_cast<ShardId>(inode_id >> kInodeSequenceBits);
+}
+
+constexpr InodeId make_inode_id(ShardId shard_id, uint64_t sequence) {
+  return (uint64_t{shard_id} << kInodeSequenceBits) | sequence;
+}
+
+}  // namespace capfs

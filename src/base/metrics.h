@@ -1,0 +1,33 @@
+#pragma once
+
+#include <prometheus/counter.h>
+#include <prometheus/gauge.h>
+#include <prometheus/registry.h>
+
+#include <map>
+#include <string>
+
+namespace capfs {
+
+using Counter = prometheus::Counter;
+using Gauge = prometheus::Gauge;
+
+// The metrics of one process. Thread-safe. The same name and labels return the same object, which
+// lives as long as the registry.
+class Metrics {
+ public:
+  using Labels = std::map<std::string, std::string>;
+
+  Counter& add_counter(const std::string& name, const std::string& help, const Labels& labels = {});
+  Gauge& add_gauge(const std::string& name, const std::string& help, const Labels& labels = {});
+
+  // Returns the sum of the series of `name` that have all of `labels`, or 0 if there is none.
+  double get_value(const std::string& name, const Labels& labels = {}) const;
+  // Returns the Prometheus text format.
+  std::string format_text() const;
+
+ private:
+  prometheus::Registry registry_;
+};
+
+}  // namespace capfs

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/async.h"
+#include "base/disk.h"
+#include "base/metrics.h"
+#include "protocol/chunk.h"
+
+namespace capfs {
+
+struct CacheOptions {
+  std::string cluster_id;  // A disk cache of another cluster is discarded.
+  uint64_t memory_bytes = 256 * kMiB;
+  uint64_t disk_bytes = 10 * kGiB;
+  // Disk space for spilled dirty chunks, in addition to `disk_bytes`.
+  uint64_t spill_bytes = 8 * kGiB;
+};
+
+// A dirty chunk on the cache disk, which is never evicted. Destroying the handle turns the chunk
+// into an ordinary cache entry. Handles are destroyed before the cache.
+class SpilledChunk {
+ public:
+  virtual ~SpilledChunk() = default;
+
+  // Returns the whole verified chunk. An error means that the data is lost.
+  virtual Task<Result<ChunkSlice>> read() = 0;
+};
+
+// A bounded memory cache in front of a bounded, persistent disk cache. Owned by one event loop.
+// Keys name immutable content, so nothing is ever invalidated: the caller reaches an entry only
+// through a digest or version that a held capability confirms. Whatever fails a check is dropped
+// and reported as a miss, and a full or broken disk only causes misses.
+class Cache {
+ public:
+  // Blocks while it loads the index. Never fails: without a usable disk it caches in memory only.
+  static std::unique_ptr<Cache> open(EventLoop& loop, Disk& disk, Metrics& metrics,
+                                     const CacheOptions& options);
+  virtual ~Cache() = default;
+
+  // Returns the bytes of `blocks` if all of them are cached. Does not suspend on a memory hit.
+  virtual Task<std::optional<Buffer>> read_blocks(Digest digest, uint32_t chunk_size,
+                                                  BlockRange blocks) = 0;
+  // Returns true if the index of either tier has all of `blocks`. A read may still miss.
+  virtual bool contains_blocks(const Digest& digest, BlockRange blocks) const = 0;
+  // Makes the verified `slice` readable at once, and writes it to disk in the background.
+  virtual void insert_blocks(ChunkSlice slice) = 0;
+  // Resumes when the memory that background disk writes hold is below its bound. Producers await
+  // it before they fetch more. It does not wait for a disk that has stopped making progress.
+  virtual Task<> wait_for_write_capacity() = 0;
+
+  // Writes the whole `chunk` to disk and retains no memory. Fails with kNoSpace beyond
+  // `spill_bytes`, or with the disk's error; the caller then keeps the chunk in memory.
+  virtual Task<Result<std::unique_ptr<SpilledChunk>>> spill_chunk(ChunkSlice chunk) = 0;
+
+  // Metadata records of up to 8 MiB, on disk only. The value of a key never changes.
+  virtual Task<std::optional<Buffer>> read_record(std::string key) = 0;
+  virtual void insert_record(std::string key, Buffer value) = 0;
+
+  // Resumes when the background writes so far, index included, have been written (not synced).
+  virtual Task<> flush() = 0;
+};
+
+}  // namespace capfs

@@ -1,0 +1,64 @@
+#include "protocol/chunk.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace capfs {
+namespace {
+
+std::string hash_blocks(std::string_view data) {
+  std::string hashes;
+  for (size_t offset = 0; offset < data.size(); offset += kBlockSize) {
+    hashes += get_view(compute_sha256(data.substr(offset, kBlockSize)));
+  }
+  return hashes;
+}
+
+}  // namespace
+
+ChunkSlice hash_chunk(Buffer data) {
+  CAPFS_CHECK(!data.empty() && data.size() <= kMaxChunkSize, "size={}", data.size());
+  const auto chunk_size = static_cast<uint32_t>(data.size());
+  std::string block_hashes = hash_blocks(data.get_view());
+  return {.digest = compute_sha256(block_hashes),
+          .chunk_size = chunk_size,
+          .block_hashes = std::move(block_hashes),
+          .blocks = {0, get_block_count(chunk_size)},
+          .data = std::move(data)};
+}
+
+Result<void> verify_chunk_slice(const ChunkSlice& slice) {
+  const uint32_t block_count = get_block_count(slice.chunk_size);
+  if (slice.chunk_size > kMaxChunkSize || slice.blocks.begin >= slice.blocks.end ||
+      slice.blocks.end > block_count || slice.block_hashes.size() != block_count * sizeof(Sha256) ||
+      slice.data.size() != slice.blocks.get_byte_count(slice.chunk_size)) {
+    return make_error(ErrorCode::kCorrupt,
+                      "inconsistent chunk slice: chunk_size={} blocks=[{},{}) data_size={} "
+                      "block_hashes_size={}",
+                      slice.chunk_size, slice.blocks.begin, slice.blocks.end, slice.data.size(),
+                      slice.block_hashes.size());
+  }
+  if (compute_sha256(slice.block_hashes) != slice.digest) {
+    return make_error(ErrorCode::kCorrupt, "block_hashes does not match the chunk digest");
+  }
+  if (!std::string_view(slice.block_hashes)
+           .substr(slice.blocks.begin * sizeof(Sha256))
+           .starts_with(hash_blocks(slice.data.get_view()))) {
+    return make_error(ErrorCode::kCorrupt, "data of blocks=[{},{}) does not match block_hashes",
+                      slice.blocks.begin, slice.blocks.end);
+  }
+  return {};
+}
+
+Result<Digest> parse_digest(std::string_view bytes) {
+  Digest digest;
+  if (bytes.size() != digest.size()) {
+    return make_error(ErrorCode::kInvalidArgument, "digest has size={}, expected {}", bytes.size(),
+                      digest.size());
+  }
+  std::ranges::copy(bytes, digest.begin());
+  return digest;
+}
+
+}  // namespace capfs

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/buffer.h"
+#include "base/cluster_config.h"
+#include "base/result.h"
+#include "base/units.h"
+
+namespace capfs {
+
+inline constexpr size_t kMaxFrameHeaderSize = 8 * kMiB;
+inline constexpr size_t kMaxFramePayloadSize = 4 * kMiB;
+
+// What a certificate entitles its holder to. The values are bits of a RoleMask.
+enum class Role : uint8_t { kServer = 1, kAdministrator = 2, kWorker = 4 };
+
+struct PeerIdentity {
+  Role role = Role::kWorker;
+  std::string name;
+};
+
+// A kHigh frame overtakes the queued kNormal frames of its connection.
+enum class Priority : uint8_t { kNormal, kHigh };
+
+struct Frame {
+  Buffer header;   // A serialized control message.
+  Buffer payload;  // Raw bytes, in storage of their own.
+};
+
+// Never 0 and never reused within one Transport.
+using ConnectionId = uint64_t;
+
+// Receives a transport's events on the event loop, never inside a call to the transport.
+class TransportHandler {
+ public:
+  virtual ~TransportHandler() = default;
+
+  // `peer` is authenticated.
+  virtual void handle_frame(ConnectionId connection_id, const PeerIdentity& peer, Frame frame) = 0;
+  // The last event of a connection that failed or that the peer closed.
+  virtual void handle_close(ConnectionId connection_id, const Error& error) = 0;
+};
+
+// Authenticated, framed connections. All calls are made on one event loop. Frames of one priority
+// normally arrive in order, but protocols must tolerate loss, delay, reordering and duplication,
+// all of which the simulator injects.
+class Transport {
+ public:
+  virtual ~Transport() = default;
+
+  // Call once, before any other method.
+  virtual void set_handler(TransportHandler& handler) = 0;
+  virtual Result<void> listen(const Address& address) = 0;
+  // Connects in the background to a peer that must have Role::kServer. Frames may be sent at once.
+  virtual ConnectionId connect(const Address& address) = 0;
+  // Queues `frame`. Fails with kUnavailable if the connection is closed, kOverloaded if the queue
+  // for `priority` is full, and kInvalidArgument if the frame exceeds a size limit.
+  virtual Result<void> send(ConnectionId connection_id, Frame frame, Priority priority) = 0;
+  // Stops or resumes reading from the connection, which makes the sender's queue fill. A bounded
+  // number of frames that were already read may still be delivered.
+  virtual void set_receiving(ConnectionId connection_id, bool is_enabled) = 0;
+  // Drops queued frames. The handler receives no further event for the connection.
+  virtual void close(ConnectionId connection_id) = 0;
+};
+
+}  // namespace capfs

@@ -1,0 +1,1 @@
+capfs_add_test(base capfs_base)
