@@ -1,0 +1,90 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "base/result.h"
+#include "raft/options.h"
+#include "raft/output.h"
+#include "raft/status.h"
+#include "raft/types.h"
+
+namespace capfs::raft {
+
+// One replica of a Raft group, with no I/O, clock or thread. Not thread-safe.
+//
+// The host feeds it ticks, messages, proposals and completions, and afterwards executes
+// take_output() until has_output() is false. Doing that once per iteration of the event loop,
+// instead of after each input, batches messages, writes and reads.
+class Node {
+ public:
+  // `snapshot` is the host's newest durable snapshot, to which it has restored the state machine;
+  // without one, the state machine is empty. Later entries are applied again once they are known to
+  // be committed. Fails with kCorrupt if entries are missing between the snapshot and the log.
+  static Result<std::unique_ptr<Node>> create(const Options& options, StoredLog stored_log,
+                                              std::optional<SnapshotManifest> snapshot);
+  ~Node();
+
+  // Starts a new group by writing its first entry. Call it on one or more of the initial voters,
+  // with the same `membership`; the others receive it by replication. Fails with kAlreadyExists
+  // unless the log is empty and the term is 0.
+  Result<void> bootstrap(Membership membership);
+
+  // Call every kTickInterval. Do not make up for ticks that were missed during a pause.
+  void tick();
+  // Fails, with no effect on the log, if the message is malformed. Ignores one that is addressed
+  // to another identity.
+  Result<void> receive(const proto::RaftMessage& message);
+
+  bool has_output() const;
+  Output take_output();
+  void complete_log_write();
+  // An error restarts the transfer with the newest snapshot.
+  void complete_snapshot_read(const SnapshotRead& read, const Result<Buffer>& data);
+  void complete_snapshot_step(bool is_successful);
+
+  // The command took effect if the entry that is applied at the returned index has the returned
+  // term. Fails with kNotLeader, kInvalidArgument (max_command_bytes), kOverloaded (the limits of
+  // the log) or kBusy (a leadership transfer); then the command was not appended.
+  Result<LogPosition> propose(Buffer command);
+  // Starts a linearizable read, which Output::confirmed_read_id completes. IDs never decrease, and
+  // the reads of one batch share one. The host fails its pending reads when is_leader() becomes
+  // false. Fails with kNotLeader.
+  Result<ReadId> request_read();
+
+  // Membership changes take effect when appended. They fail with kNotLeader, with kInvalidArgument,
+  // or with kBusy until the previous change and an entry of this term are committed. To replace
+  // the identity of a server: add the new one, remove the old one, and promote the new one.
+  Result<LogPosition> add_learner(ReplicaId replica_id, ServerIndex server_index);
+  // Also fails with kBusy unless FollowerStatus::is_caught_up.
+  Result<LogPosition> promote_learner(ReplicaId replica_id);
+  // A leader cannot remove itself. Also fails with kBusy unless a majority of the remaining voters
+  // is active. The removed replica is not notified.
+  Result<LogPosition> remove_member(ReplicaId replica_id);
+  // Refuses proposals until `replica_id`, a voter, takes over or an election timeout passes.
+  Result<void> transfer_leadership(ReplicaId replica_id);
+
+  // Returns the manifest, without files, for a snapshot of the state machine after all
+  // committed_entries so far. Requires that at least one entry or snapshot was applied.
+  SnapshotManifest begin_snapshot() const;
+  // Call once that snapshot is durable, with its files added. Compacts the log. Has no effect if
+  // the node has a snapshot that is at least as new. Fails with kInvalidArgument for a file name.
+  Result<void> complete_snapshot(SnapshotManifest manifest);
+  // True for the newest snapshot and for those being sent. The host may delete older ones.
+  bool is_snapshot_in_use(LogIndex snapshot_index) const;
+  // The host takes a snapshot when this passes a threshold well below max_bytes_after_snapshot.
+  uint64_t get_applied_bytes_after_snapshot() const;
+
+  // Ends the wait of the restart rule. If this replica's disk is an old copy, committed entries
+  // may be lost.
+  void override_restart_wait();
+
+  bool is_leader() const;
+  // True on a leader once committed_entries has included an entry of its own term.
+  bool is_leader_ready() const;
+  Term get_term() const;
+  std::optional<ServerIndex> get_leader_server_index() const;
+  Status get_status() const;
+};
+
+}  // namespace capfs::raft
