@@ -3,11 +3,14 @@
 #include <google/protobuf/message_lite.h>
 
 #include <functional>
-#include <initializer_list>
+#include <map>
 #include <memory>
+#include <string>
+#include <utility>
 #include <vector>
 
 #include "base/async.h"
+#include "rpc/envelope.h"
 #include "rpc/transport.h"
 
 namespace capfs {
@@ -35,14 +38,24 @@ struct CallOptions {
 using RoleList = std::vector<Role>;
 inline const RoleList kAllRoles{Role::kServer, Role::kAdministrator, Role::kWorker};
 
+// Bounds on the calls that one connection can have in progress at the serving side.
+struct RpcLimits {
+  // For each priority, so blocked kNormal handlers do not delay kHigh ones. Further requests queue.
+  size_t max_handler_count = 1024;
+  // Of running and queued requests. Above it, the endpoint stops reading from the connection.
+  size_t max_request_bytes = 64 * kMiB;
+};
+
 // Typed calls and one-way messages over a Transport. The protobuf type of a request selects its
 // handler. Connections to an address are opened on demand and reopened after a failure, and one
 // that stays silent while calls time out is replaced. Nothing is retried, and a handler may see a
-// request twice. Owned by one event loop.
-class RpcEndpoint {
+// request twice. Owned by one event loop. `transport` must outlive the endpoint.
+class RpcEndpoint : private TransportHandler {
  public:
-  RpcEndpoint(EventLoop& loop, Transport& transport);
-  ~RpcEndpoint();
+  RpcEndpoint(EventLoop& loop, Transport& transport, RpcLimits limits = {});
+  RpcEndpoint(const RpcEndpoint&) = delete;
+  RpcEndpoint& operator=(const RpcEndpoint&) = delete;
+  ~RpcEndpoint() override;
 
   Result<void> listen(const Address& address);
 
@@ -65,15 +78,34 @@ class RpcEndpoint {
 
   // Serves calls from peers that have one of `roles`; others get kPermissionDenied. Handlers start
   // in arrival order and run concurrently, up to a bound on the requests and bytes per connection.
-  // The reply has the priority of the request.
+  // The reply has the priority of the request. A handler runs to its end even if the connection
+  // closes.
   template <typename Request, typename Response>
   void register_call_handler(
       RoleList roles,
-      std::function<Task<Result<Reply<Response>>>(RequestContext, Request)> handler);
+      std::function<Task<Result<Reply<Response>>>(RequestContext, Request)> handler) {
+    add_method(Request().GetTypeName(), {.roles = std::move(roles),
+                                         .call_handler = [handler = std::move(handler)](
+                                                             RequestContext context, Buffer body) {
+                                           return invoke_call_handler<Request, Response>(
+                                               &handler, std::move(context), std::move(body));
+                                         }});
+  }
 
   template <typename Message>
   void register_message_handler(RoleList roles,
-                                std::function<void(const RequestContext&, Message)> handler);
+                                std::function<void(const RequestContext&, Message)> handler) {
+    add_method(
+        Message().GetTypeName(),
+        {.roles = std::move(roles),
+         .message_handler = [handler = std::move(handler)](const RequestContext& context,
+                                                           const Buffer& body) -> Result<void> {
+           Message message;
+           CAPFS_RETURN_IF_ERROR(parse_body(body, message));
+           handler(context, std::move(message));
+           return {};
+         }});
+  }
 
   // `handler` runs when a connection to `address`, opened by this endpoint, has failed.
   void add_disconnect_handler(std::function<void(const Address& address)> handler);
@@ -83,9 +115,62 @@ class RpcEndpoint {
   void cancel_handlers();
 
  private:
+  friend class LeaderClient;
+  struct Connection;
+  struct IncomingCall;
+  using ConnectionPointer = std::shared_ptr<Connection>;
+
+  struct Method {
+    RoleList roles;
+    // Returns a frame whose header comes from serialize_body().
+    std::function<Task<Result<Frame>>(RequestContext, Buffer)> call_handler;
+    std::function<Result<void>(const RequestContext&, const Buffer&)> message_handler;
+    std::string type_name;
+  };
+
+  template <typename Request, typename Response>
+  static Task<Result<Frame>> invoke_call_handler(
+      const std::function<Task<Result<Reply<Response>>>(RequestContext, Request)>* handler,
+      RequestContext context, Buffer body) {
+    Request request;
+    CAPFS_CO_RETURN_IF_ERROR(parse_body(body, request));
+    auto reply = co_await (*handler)(std::move(context), std::move(request));
+    if (!reply) co_return tl::unexpected(std::move(reply.error()));
+    co_return Frame{serialize_body(reply->body), std::move(reply->payload)};
+  }
+
   // Parses the reply into `response` and returns its payload.
   Task<Result<Buffer>> call_untyped(Address address, const google::protobuf::MessageLite* request,
                                     google::protobuf::MessageLite* response, CallOptions options);
+
+  void handle_frame(ConnectionId connection_id, const PeerIdentity& peer, Frame frame) override;
+  void handle_close(ConnectionId connection_id, const Error& error) override;
+
+  void add_method(std::string type_name, Method method);
+  Result<std::shared_ptr<const Method>> find_method(const Envelope& envelope,
+                                                    const PeerIdentity& peer) const;
+  ConnectionPointer open_connection(const Address& address, uint32_t connection_index);
+  ConnectionPointer add_connection(ConnectionId connection_id);
+  void abort_connection(ConnectionId connection_id, const Error& error);
+  Task<> probe_connection(ConnectionPointer connection);
+  void send_control_frame(ConnectionId connection_id, EnvelopeKind kind);
+  void deliver_message(const IncomingCall& message) const;
+  void start_queued_calls(const ConnectionPointer& connection, Priority priority);
+  Task<> serve_call(ConnectionPointer connection, IncomingCall call);
+  void send_reply(const ConnectionPointer& connection, Envelope envelope, Result<Frame> reply);
+  Task<> retry_replies(ConnectionPointer connection, Priority priority);
+  void update_receiving(Connection& connection);
+
+  EventLoop& loop_;
+  Transport& transport_;
+  RpcLimits limits_;
+  uint64_t next_call_id_ = 1;
+  std::map<uint32_t, std::shared_ptr<const Method>> methods_;
+  std::map<ConnectionId, ConnectionPointer> connections_;
+  std::map<std::pair<Address, uint32_t>, ConnectionPointer> outgoing_connections_;
+  std::vector<std::function<void(const Address&)>> disconnect_handlers_;
+  TaskScope background_tasks_;
+  TaskScope handler_tasks_;
 };
 
 }  // namespace capfs

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 
 #include "base/buffer.h"
 #include "base/cluster_config.h"
@@ -16,6 +17,10 @@ inline constexpr size_t kMaxFramePayloadSize = 4 * kMiB;
 // What a certificate entitles its holder to. The values are bits of a RoleMask.
 enum class Role : uint8_t { kServer = 1, kAdministrator = 2, kWorker = 4 };
 
+// Returns "server", "administrator" or "worker".
+std::string_view get_role_name(Role role);
+Result<Role> parse_role(std::string_view role_name);
+
 struct PeerIdentity {
   Role role = Role::kWorker;
   std::string name;
@@ -28,6 +33,9 @@ struct Frame {
   Buffer header;   // A serialized control message.
   Buffer payload;  // Raw bytes, in storage of their own.
 };
+
+// Fails with kInvalidArgument if a size exceeds its limit.
+Result<void> check_frame_size(size_t header_size, size_t payload_size);
 
 // Never 0 and never reused within one Transport.
 using ConnectionId = uint64_t;

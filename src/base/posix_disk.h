@@ -1,0 +1,38 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "base/disk.h"
+#include "base/file_descriptor.h"
+
+namespace capfs {
+
+// A Disk on a directory of a local file system. Only the owner can access what it creates.
+class PosixDisk final : public Disk {
+ public:
+  // Creates `directory` and its parents if they are missing, and locks it until the object is
+  // destroyed or the process exits. Fails with kBusy if another PosixDisk holds the lock.
+  static Result<std::unique_ptr<PosixDisk>> open(const std::filesystem::path& directory);
+
+  const std::filesystem::path& get_directory() const { return directory_; }
+
+  Result<std::shared_ptr<DiskFile>> open_file(const std::string& path, OpenMode mode) override;
+  Result<void> create_directory(const std::string& path) override;
+  Result<std::vector<std::string>> list_directory(const std::string& path) override;
+  Result<void> remove(const std::string& path) override;
+  Result<void> rename(const std::string& source, const std::string& destination) override;
+  Result<void> sync_directory(const std::string& path) override;
+  Result<DiskSpace> get_space() override;
+
+ private:
+  PosixDisk(std::filesystem::path directory, FileDescriptor descriptor)
+      : directory_(std::move(directory)), descriptor_(std::move(descriptor)) {}
+
+  Result<FileDescriptor> open_path(const std::string& path, int flags) const;
+
+  std::filesystem::path directory_;
+  FileDescriptor descriptor_;
+};
+
+}  // namespace capfs

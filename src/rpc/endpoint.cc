@@ -1,0 +1,369 @@
+#include "rpc/endpoint.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <array>
+#include <deque>
+#include <optional>
+
+#include "base/check.h"
+
+namespace capfs {
+namespace {
+
+// Charged for each request in addition to its bytes, so that empty requests are bounded too.
+constexpr size_t kRequestOverheadBytes = 512;
+constexpr size_t kMaxErrorMessageSize = 4 * kKiB;
+constexpr Duration kProbeTimeout = 3s;
+constexpr Duration kMinReplyRetryDelay = 1ms;
+constexpr Duration kMaxReplyRetryDelay = 32ms;
+constexpr Duration kReplyStallTimeout = 60s;
+
+Frame make_error_reply(Envelope envelope, const Error& error) {
+  envelope.kind = EnvelopeKind::kErrorReply;
+  envelope.error_code = error.code;
+  const std::string_view message = std::string_view(error.message).substr(0, kMaxErrorMessageSize);
+  return {.header = write_envelope(envelope, serialize_text_body(message))};
+}
+
+Frame make_request(Envelope envelope, const google::protobuf::MessageLite& body,
+                   CallOptions& options) {
+  envelope.priority = options.priority;
+  envelope.method_id = compute_method_id(body.GetTypeName());
+  return {write_envelope(envelope, serialize_body(body)), std::move(options.payload)};
+}
+
+}  // namespace
+
+struct RpcEndpoint::IncomingCall {
+  size_t get_charged_bytes() const {
+    return kRequestOverheadBytes + body.size() + context.payload.size();
+  }
+
+  Envelope envelope;
+  Buffer body;
+  RequestContext context;
+};
+
+// Shared with suspended calls and handlers, which may outlive the connection.
+struct RpcEndpoint::Connection {
+  // The serving state for one priority.
+  struct CallQueue {
+    std::deque<IncomingCall> queued_calls;
+    std::deque<Frame> unsent_replies;
+    size_t handler_count = 0;
+    bool is_starting_calls = false;
+  };
+
+  CallQueue& get_queue(Priority priority) { return queues.at(static_cast<size_t>(priority)); }
+
+  void mark_closed(const Error& error) {
+    is_closed = true;
+    for (CallQueue& queue : queues) queue.queued_calls.clear();
+    for (const auto& [call_id, reply] : pending_calls) {
+      reply.set_value(make_error(ErrorCode::kUnavailable, "{}", error.message));
+    }
+  }
+
+  ConnectionId id = 0;
+  std::optional<std::pair<Address, uint32_t>> outgoing_key;
+  // The value is the reply, with the envelope removed from its header.
+  std::map<uint64_t, Promise<Result<Frame>>> pending_calls;
+  std::array<CallQueue, 2> queues;
+  size_t request_bytes = 0;
+  uint64_t received_frame_count = 0;
+  bool is_receiving = true;
+  bool is_probing = false;
+  bool is_closed = false;
+};
+
+RpcEndpoint::RpcEndpoint(EventLoop& loop, Transport& transport, RpcLimits limits)
+    : loop_(loop), transport_(transport), limits_(limits) {
+  transport_.set_handler(*this);
+}
+
+RpcEndpoint::~RpcEndpoint() {
+  handler_tasks_.cancel_all();
+  background_tasks_.cancel_all();
+  for (const auto& [connection_id, connection] : connections_) {
+    transport_.close(connection_id);
+    connection->mark_closed({ErrorCode::kUnavailable, "the endpoint was destroyed"});
+  }
+}
+
+Result<void> RpcEndpoint::listen(const Address& address) { return transport_.listen(address); }
+
+Task<Result<Buffer>> RpcEndpoint::call_untyped(Address address,
+                                               const google::protobuf::MessageLite* request,
+                                               google::protobuf::MessageLite* response,
+                                               CallOptions options) {
+  const ConnectionPointer connection = open_connection(address, options.connection_index);
+  const uint64_t call_id = next_call_id_++;
+  CAPFS_CO_RETURN_IF_ERROR(transport_.send(
+      connection->id,
+      make_request({.kind = EnvelopeKind::kRequest, .call_id = call_id}, *request, options),
+      options.priority));
+
+  const Promise<Result<Frame>> promise(loop_);
+  connection->pending_calls.emplace(call_id, promise);
+  const absl::Cleanup unregister_call = [&] { connection->pending_calls.erase(call_id); };
+  const uint64_t initial_frame_count = connection->received_frame_count;
+  std::optional<Result<Frame>> reply = co_await promise.wait_for(options.timeout);
+  if (!reply) {
+    if (connection->received_frame_count == initial_frame_count && !connection->is_probing &&
+        !connection->is_closed) {
+      background_tasks_.spawn(probe_connection(connection));
+    }
+    co_return make_error(ErrorCode::kTimeout, "no reply to {} from {} within timeout={}ms",
+                         request->GetTypeName(), address.format(), options.timeout / 1ms);
+  }
+  CAPFS_CO_ASSIGN_OR_RETURN(Frame frame, std::move(*reply));
+  CAPFS_CO_RETURN_IF_ERROR(parse_body(frame.header, *response));
+  co_return std::move(frame.payload);
+}
+
+bool RpcEndpoint::send(const Address& address, const google::protobuf::MessageLite& message,
+                       CallOptions options) {
+  const ConnectionId connection_id = open_connection(address, options.connection_index)->id;
+  return send(connection_id, message, std::move(options));
+}
+
+bool RpcEndpoint::send(ConnectionId connection_id, const google::protobuf::MessageLite& message,
+                       CallOptions options) {
+  Frame frame = make_request({.kind = EnvelopeKind::kMessage}, message, options);
+  return transport_.send(connection_id, std::move(frame), options.priority).has_value();
+}
+
+void RpcEndpoint::add_disconnect_handler(std::function<void(const Address& address)> handler) {
+  disconnect_handlers_.push_back(std::move(handler));
+}
+
+void RpcEndpoint::cancel_handlers() {
+  handler_tasks_.cancel_all();
+  for (const auto& [connection_id, connection] : connections_) {
+    for (Connection::CallQueue& queue : connection->queues) {
+      queue.queued_calls.clear();
+      queue.handler_count = 0;
+    }
+    connection->request_bytes = 0;
+    update_receiving(*connection);
+  }
+}
+
+void RpcEndpoint::handle_frame(ConnectionId connection_id, const PeerIdentity& peer, Frame frame) {
+  const Result<Envelope> envelope = parse_envelope(frame.header.get_view());
+  if (!envelope) {
+    spdlog::warn("closing the connection to {}: {}", peer.name, envelope.error().message);
+    abort_connection(connection_id, envelope.error());
+    return;
+  }
+  const ConnectionPointer connection = add_connection(connection_id);
+  ++connection->received_frame_count;
+  Buffer body = frame.header.slice(kEnvelopeSize, frame.header.size() - kEnvelopeSize);
+
+  switch (envelope->kind) {
+    case EnvelopeKind::kRequest: {
+      IncomingCall call{
+          *envelope, std::move(body), {connection_id, peer, std::move(frame.payload)}};
+      connection->request_bytes += call.get_charged_bytes();
+      connection->get_queue(envelope->priority).queued_calls.push_back(std::move(call));
+      start_queued_calls(connection, envelope->priority);
+      return;
+    }
+    case EnvelopeKind::kMessage:
+      deliver_message(
+          {*envelope, std::move(body), {connection_id, peer, std::move(frame.payload)}});
+      return;
+    case EnvelopeKind::kReply:
+    case EnvelopeKind::kErrorReply: {
+      const auto pending_call = connection->pending_calls.find(envelope->call_id);
+      if (pending_call == connection->pending_calls.end()) return;
+      if (envelope->kind == EnvelopeKind::kReply) {
+        pending_call->second.set_value(Frame{std::move(body), std::move(frame.payload)});
+      } else {
+        pending_call->second.set_value(make_error(envelope->error_code, "{}",
+                                                  body.get_view().substr(0, kMaxErrorMessageSize)));
+      }
+      return;
+    }
+    case EnvelopeKind::kPing:
+      send_control_frame(connection_id, EnvelopeKind::kPong);
+      return;
+    case EnvelopeKind::kPong:
+      return;
+  }
+}
+
+void RpcEndpoint::handle_close(ConnectionId connection_id, const Error& error) {
+  const auto node = connections_.extract(connection_id);
+  if (!node) return;
+  Connection& connection = *node.mapped();
+  connection.mark_closed(error);
+  if (!connection.outgoing_key) return;
+  outgoing_connections_.erase(*connection.outgoing_key);
+  for (const auto& handler : disconnect_handlers_) handler(connection.outgoing_key->first);
+}
+
+void RpcEndpoint::add_method(std::string type_name, Method method) {
+  std::shared_ptr<const Method>& entry = methods_[compute_method_id(type_name)];
+  CAPFS_CHECK(!entry || entry->type_name == type_name, "{} and {} have the same method ID",
+              type_name, entry->type_name);
+  method.type_name = std::move(type_name);
+  entry = std::make_shared<const Method>(std::move(method));
+}
+
+Result<std::shared_ptr<const RpcEndpoint::Method>> RpcEndpoint::find_method(
+    const Envelope& envelope, const PeerIdentity& peer) const {
+  const auto entry = methods_.find(envelope.method_id);
+  const bool is_call = envelope.kind == EnvelopeKind::kRequest;
+  if (entry == methods_.end() || static_cast<bool>(entry->second->call_handler) != is_call) {
+    return make_error(ErrorCode::kNotSupported, "no handler for method_id={:#010x}",
+                      envelope.method_id);
+  }
+  const Method& method = *entry->second;
+  if (std::ranges::find(method.roles, peer.role) == method.roles.end()) {
+    return make_error(ErrorCode::kPermissionDenied, "peer={} with role={} may not send {}",
+                      peer.name, get_role_name(peer.role), method.type_name);
+  }
+  return entry->second;
+}
+
+RpcEndpoint::ConnectionPointer RpcEndpoint::open_connection(const Address& address,
+                                                            uint32_t connection_index) {
+  const auto [entry, is_new] = outgoing_connections_.try_emplace({address, connection_index});
+  if (is_new) {
+    entry->second = add_connection(transport_.connect(address));
+    entry->second->outgoing_key = entry->first;
+  }
+  return entry->second;
+}
+
+RpcEndpoint::ConnectionPointer RpcEndpoint::add_connection(ConnectionId connection_id) {
+  ConnectionPointer& connection = connections_[connection_id];
+  if (!connection) {
+    connection = std::make_shared<Connection>();
+    connection->id = connection_id;
+  }
+  return connection;
+}
+
+void RpcEndpoint::abort_connection(ConnectionId connection_id, const Error& error) {
+  transport_.close(connection_id);
+  handle_close(connection_id, error);
+}
+
+// A timeout alone does not show a dead connection, because a handler may block for long.
+Task<> RpcEndpoint::probe_connection(ConnectionPointer connection) {
+  connection->is_probing = true;
+  const uint64_t initial_frame_count = connection->received_frame_count;
+  send_control_frame(connection->id, EnvelopeKind::kPing);
+  co_await sleep_for(loop_, kProbeTimeout);
+  connection->is_probing = false;
+  if (connection->is_closed || connection->received_frame_count != initial_frame_count) co_return;
+  abort_connection(connection->id,
+                   {ErrorCode::kUnavailable,
+                    fmt::format("no reply to a ping within timeout={}ms", kProbeTimeout / 1ms)});
+}
+
+void RpcEndpoint::send_control_frame(ConnectionId connection_id, EnvelopeKind kind) {
+  const Envelope envelope{.kind = kind, .priority = Priority::kHigh};
+  std::ignore =
+      transport_.send(connection_id, {.header = write_envelope(envelope, serialize_text_body(""))},
+                      Priority::kHigh);
+}
+
+void RpcEndpoint::deliver_message(const IncomingCall& message) const {
+  const auto method = find_method(message.envelope, message.context.peer);
+  const Result<void> result = method ? (*method)->message_handler(message.context, message.body)
+                                     : tl::unexpected(method.error());
+  if (!result) {
+    spdlog::debug("dropped a message from {}: {}", message.context.peer.name,
+                  result.error().message);
+  }
+}
+
+void RpcEndpoint::start_queued_calls(const ConnectionPointer& connection, Priority priority) {
+  Connection::CallQueue& queue = connection->get_queue(priority);
+  // A handler that does not suspend calls this function from within the loop below.
+  if (std::exchange(queue.is_starting_calls, true)) return;
+  while (!queue.queued_calls.empty() && queue.unsent_replies.empty() &&
+         queue.handler_count < limits_.max_handler_count) {
+    IncomingCall call = std::move(queue.queued_calls.front());
+    queue.queued_calls.pop_front();
+    ++queue.handler_count;
+    handler_tasks_.spawn(serve_call(connection, std::move(call)));
+  }
+  queue.is_starting_calls = false;
+  update_receiving(*connection);
+}
+
+Task<> RpcEndpoint::serve_call(ConnectionPointer connection, IncomingCall call) {
+  const size_t charged_bytes = call.get_charged_bytes();
+  const auto method = find_method(call.envelope, call.context.peer);
+  send_reply(connection, call.envelope,
+             method
+                 ? co_await (*method)->call_handler(std::move(call.context), std::move(call.body))
+                 : tl::unexpected(method.error()));
+  connection->request_bytes -= charged_bytes;
+  --connection->get_queue(call.envelope.priority).handler_count;
+  start_queued_calls(connection, call.envelope.priority);
+}
+
+void RpcEndpoint::send_reply(const ConnectionPointer& connection, Envelope envelope,
+                             Result<Frame> reply) {
+  if (connection->is_closed) return;
+  if (reply) {
+    const Result<void> size_check = check_frame_size(reply->header.size(), reply->payload.size());
+    if (!size_check) reply = tl::unexpected(size_check.error());
+  }
+  envelope.kind = EnvelopeKind::kReply;
+  Frame frame =
+      reply ? Frame{write_envelope(envelope, std::move(reply->header)), std::move(reply->payload)}
+            : make_error_reply(envelope, reply.error());
+
+  std::deque<Frame>& unsent_replies = connection->get_queue(envelope.priority).unsent_replies;
+  if (!unsent_replies.empty()) {
+    unsent_replies.push_back(std::move(frame));
+  } else if (has_error(transport_.send(connection->id, frame, envelope.priority),
+                       ErrorCode::kOverloaded)) {
+    unsent_replies.push_back(std::move(frame));
+    background_tasks_.spawn(retry_replies(connection, envelope.priority));
+  }
+}
+
+// Polls, because a full send queue holds more bytes than a link sends in kMinReplyRetryDelay.
+Task<> RpcEndpoint::retry_replies(ConnectionPointer connection, Priority priority) {
+  std::deque<Frame>& unsent_replies = connection->get_queue(priority).unsent_replies;
+  Duration delay = kMinReplyRetryDelay;
+  TimePoint progress_time = loop_.get_time();
+  while (!unsent_replies.empty()) {
+    co_await sleep_for(loop_, delay);
+    if (connection->is_closed) co_return;
+    delay = std::min(2 * delay, kMaxReplyRetryDelay);
+    while (!unsent_replies.empty() &&
+           !has_error(transport_.send(connection->id, unsent_replies.front(), priority),
+                      ErrorCode::kOverloaded)) {
+      unsent_replies.pop_front();
+      delay = kMinReplyRetryDelay;
+      progress_time = loop_.get_time();
+    }
+    if (loop_.get_time() - progress_time > kReplyStallTimeout) {
+      abort_connection(connection->id, {ErrorCode::kUnavailable,
+                                        fmt::format("the peer read no reply within timeout={}s",
+                                                    kReplyStallTimeout / 1s)});
+      co_return;
+    }
+  }
+  start_queued_calls(connection, priority);
+}
+
+void RpcEndpoint::update_receiving(Connection& connection) {
+  const bool is_receiving = connection.request_bytes <= limits_.max_request_bytes;
+  if (connection.is_closed || is_receiving == connection.is_receiving) return;
+  connection.is_receiving = is_receiving;
+  transport_.set_receiving(connection.id, is_receiving);
+}
+
+}  // namespace capfs

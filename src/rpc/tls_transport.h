@@ -1,0 +1,56 @@
+#pragma once
+
+#include <memory>
+
+#include "base/event_loop.h"
+#include "base/metrics.h"
+#include "rpc/certificates.h"
+#include "rpc/transport.h"
+
+namespace capfs {
+
+// The threads that do socket I/O and encryption. The transports of one process share one instance.
+// Each connection stays on one thread, and a thread starts with its first connection.
+class NetworkThreads {
+ public:
+  // A `thread_count` of 0 means one thread for each core, but at most 8.
+  explicit NetworkThreads(size_t thread_count = 0);
+  NetworkThreads(const NetworkThreads&) = delete;
+  NetworkThreads& operator=(const NetworkThreads&) = delete;
+  ~NetworkThreads();
+
+  class Implementation;
+  Implementation& get_implementation() { return *implementation_; }
+
+ private:
+  std::unique_ptr<Implementation> implementation_;
+};
+
+struct TlsTransportOptions {
+  // Covers name resolution, the TCP connection and the TLS handshake.
+  Duration handshake_timeout = 5s;
+  // Further incoming connections are closed at once.
+  size_t max_incoming_connection_count = 32768;
+  // The remaining limits apply to each connection. An empty queue accepts any frame.
+  size_t max_normal_queue_bytes = 64 * kMiB;
+  size_t max_high_queue_bytes = 16 * kMiB;
+  // Reading pauses while more than this waits for the event loop.
+  size_t max_undelivered_bytes = 8 * kMiB;
+  // Receives the capfs_transport_* metrics, if set. Must outlive the transport.
+  Metrics* metrics = nullptr;
+};
+
+// A Transport over TCP and mutual TLS 1.3. Frames of one priority arrive in order and at most once.
+// Create and destroy it on `loop`, or while `loop` is not running. `loop` must outlive it.
+class TlsTransport : public Transport {
+ public:
+  static Result<std::unique_ptr<TlsTransport>> create(EventLoop& loop,
+                                                      std::shared_ptr<NetworkThreads> threads,
+                                                      const Credentials& credentials,
+                                                      const TlsTransportOptions& options = {});
+
+  // Returns the port of the last successful listen(), which picks a free one for port 0.
+  virtual uint16_t get_listen_port() const = 0;
+};
+
+}  // namespace capfs
