@@ -1,0 +1,42 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/cluster_config.h"
+#include "base/disk.h"
+#include "base/metrics.h"
+#include "protocol/chunk.h"
+#include "protocol/types.pb.h"
+#include "rpc/endpoint.h"
+
+namespace capfs {
+
+// Transfers chunks to and from the data servers, and follows the cluster map. Owned by one event
+// loop. Each call ends in bounded time, and its caller may be destroyed while it waits. After
+// kUnavailable the caller waits briefly and calls again.
+class ChunkIo {
+ public:
+  // Fails if the chunk is no longer needed, which ends the write with that error.
+  using ChunkIdAllocator = std::function<Result<proto::ChunkId>()>;
+
+  static std::unique_ptr<ChunkIo> create(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics,
+                                         const ClusterConfig& config);
+  virtual ~ChunkIo() = default;
+
+  // Returns once the whole `chunk` is durable on a copyset. Each attempt takes a new ID, and a
+  // failed or slow one is followed at once by one on another copyset. `allocate_id` is not called
+  // after the task ends. Fails with kNoSpace if no copyset has room, or with kUnavailable.
+  virtual Task<Result<proto::ChunkReference>> write_chunk(ChunkSlice chunk,
+                                                          ChunkIdAllocator allocate_id) = 0;
+
+  // Returns `blocks`, verified against the reference's digest. Fails with kNotFound if every
+  // replica under the current cluster map reports the chunk missing or damaged, and otherwise with
+  // kUnavailable. Only ChunkFetcher calls it, because a read needs a FillToken.
+  virtual Task<Result<ChunkSlice>> read_chunk(proto::ChunkReference chunk, BlockRange blocks) = 0;
+
+  // The capacity for file data, after replication.
+  virtual Task<Result<DiskSpace>> get_space() = 0;
+};
+
+}  // namespace capfs

@@ -1,0 +1,130 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/cluster_config.h"
+#include "base/disk.h"
+#include "base/metrics.h"
+#include "client/client_options.h"
+#include "client/kernel_cache.h"
+#include "protocol/session.pb.h"
+#include "rpc/transport.h"
+
+namespace capfs {
+
+// Never 0 and never reused.
+using FileHandle = uint64_t;
+
+struct AttributesResult {
+  proto::Attributes attributes;  // Size, times and allocated_bytes include buffered writes.
+  // How long a KernelCache may retain them, unless it is invalidated first.
+  Duration cache_timeout{0};
+};
+
+struct EntryResult {
+  // nullopt if the name is absent. A lookup does not wait for another client's writes, so only
+  // inode_id and the type are certain unless `has_current_attributes`.
+  std::optional<proto::Attributes> attributes;
+  bool has_current_attributes = false;
+  // A KernelCache may retain the entry until the inode loses kName or, if the name is absent, until
+  // the directory loses kList.
+  bool is_cacheable = false;
+};
+
+struct OpenResult {
+  FileHandle handle = 0;
+  proto::Attributes attributes;  // Current.
+};
+
+struct ReadRequest {
+  FileHandle handle = 0;
+  uint64_t offset = 0;
+  uint32_t size = 0;
+  // For pages that a writable mapping may change without a request.
+  bool needs_exclusive_access = false;
+};
+
+struct ReadResult {
+  std::vector<Buffer> parts;  // Shorter than the request only at the end of file.
+  uint64_t file_size = 0;
+};
+
+struct WriteRequest {
+  FileHandle handle = 0;
+  uint64_t offset = 0;
+  // Retained until it is uploaded, and accounted by its size: it must not be a small slice of a
+  // large allocation.
+  Buffer data;
+  bool is_append = false;  // Writes at the end of file and ignores `offset`.
+  // Accepted during a revoke or a lapsed lease. Never extends the file, and never waits for a
+  // capability: it fails with kLostWrite if the session has lost kBuffer.
+  bool is_page_writeback = false;
+};
+
+struct WriteResult {
+  uint64_t offset = 0;
+  uint64_t file_size = 0;
+};
+
+struct DirectoryPage {
+  std::vector<proto::DirectoryEntry> entries;  // In byte order, without "." and "..".
+  bool is_last_page = false;
+};
+
+// One client of the file system: sessions, capabilities, caches and write-back, without any FUSE
+// type. Owned by one event loop. It does not check Unix permissions.
+//
+// An operation waits, without a timeout, for leases, capabilities and servers. Its result is valid
+// at the moment when it resumes its caller: any KernelCache invalidation that the result is subject
+// to starts later. A caller must not destroy a running operation, except together with the client.
+// An operation on a removed inode that is not open may fail with kStaleInode.
+class Client {
+ public:
+  // Blocks while it loads the cache index. `disk` is the cache directory.
+  Client(EventLoop& loop, Transport& transport, Disk& disk, Metrics& metrics,
+         KernelCache& kernel_cache, ClusterConfig config, ClientOptions options);
+  ~Client();
+
+  // Commits all buffered writes, invalidates the KernelCache, closes the sessions and flushes the
+  // disk cache. Fails if a write was lost. Later operations fail.
+  Task<Result<void>> shut_down();
+
+  Task<Result<EntryResult>> look_up(InodeId parent_id, std::string name);
+  // Also returns the target of a symbolic link. Never forces another client to flush.
+  Task<Result<AttributesResult>> get_attributes(InodeId inode_id);
+  Task<Result<AttributesResult>> set_attributes(proto::SetAttributesOperation operation);
+  // Returns the entries after `after_name`, which is empty for the first page.
+  Task<Result<DirectoryPage>> read_directory(InodeId inode_id, std::string after_name);
+  Task<Result<EntryResult>> create(proto::CreateOperation operation);
+  Task<Result<EntryResult>> link(proto::LinkOperation operation);
+  Task<Result<void>> remove(proto::RemoveOperation operation);
+  // Commits the source's buffered writes first.
+  Task<Result<void>> rename(proto::RenameOperation operation);
+
+  // Opens a regular file. Waits for another client's buffered writes to be committed.
+  Task<Result<OpenResult>> open(InodeId inode_id, bool is_writable);
+  Task<Result<ReadResult>> read(ReadRequest request);
+  // Writes all of the data or none.
+  Task<Result<WriteResult>> write(WriteRequest request);
+  Task<Result<AttributesResult>> truncate(InodeId inode_id, uint64_t size);
+  // Returns once all earlier writes to the file are committed.
+  Task<Result<void>> sync(FileHandle handle);
+  // Fails with kLostWrite, for good, once writes were lost while this writable handle was open.
+  Result<void> check_handle(FileHandle handle) const;
+  // After the last writable handle, starts the write-back and does not wait for it. Operations
+  // that are still running on the handle complete normally.
+  void close(FileHandle handle);
+  // Accepts the last committed version of an incomplete file. Returns true if it was incomplete.
+  Task<Result<bool>> recover(InodeId inode_id);
+
+  Task<Result<DiskSpace>> get_space();
+
+ private:
+  struct Components;
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace capfs

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "base/ids.h"
+#include "base/task.h"
+#include "base/units.h"
+#include "protocol/capabilities.h"
+
+namespace capfs {
+
+// The caches above the client: the kernel's pages, attributes and directory entries. The client
+// calls these methods on its event loop.
+class KernelCache {
+ public:
+  virtual ~KernelCache() = default;
+
+  // Resumes when nothing that was cached under `lost_bits` can be served any more:
+  //   kCache: the inode's pages and attributes.   kName: the entries that name the inode.
+  //   kBuffer: pages of writable mappings.        kList: the directory's absent names and times.
+  // Dirty mapped pages have then been passed to Client::write() with `is_page_writeback`.
+  // From this call until it resumes, no other operation that needs one of `lost_bits` completes,
+  // whenever it began, so the implementation must not wait for one. Lookups do complete, with
+  // uncacheable results. Calls for one inode do not overlap.
+  virtual Task<> invalidate_inode(InodeId inode_id, CapabilityBits lost_bits) = 0;
+
+  // The same for all bits of all inodes of a shard, when its lease or session ends. Lookups do not
+  // complete either. It may overlap invalidate_inode(), and covers what that has not finished.
+  virtual Task<> invalidate_shard(ShardId shard_id) = 0;
+
+  // An operation of this client, other than a write, has changed the inode's attributes. Called
+  // before that operation completes. Must not block.
+  virtual void invalidate_attributes(InodeId inode_id) = 0;
+
+  // If the daemon neither moves `deadline` nor finishes invalidate_shard() by then, for example
+  // because it is stopped, a watchdog must invalidate the shard. The authority may grant
+  // conflicting capabilities a fifth of the lease duration after `deadline`.
+  virtual void set_lease_deadline(ShardId shard_id, TimePoint deadline) = 0;
+};
+
+}  // namespace capfs

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/cluster_config.h"
+#include "base/metrics.h"
+#include "metadata/store/key_value_store.h"
+#include "rpc/endpoint.h"
+
+namespace capfs {
+
+// Tags log entries and snapshot sections. The values are part of the disk format.
+enum class ServiceId : uint8_t { kFiles = 1, kClusterMap = 2 };
+
+inline constexpr size_t kMaxCommandBytes = 3 * kMiB;
+
+struct CommittedCommand {
+  uint64_t index = 0;
+  int64_t wall_time_ns = 0;  // The proposer's clock. Not monotonic.
+  std::string_view bytes;
+};
+
+// What a shard replica offers to its services. Used on the replica's event loop.
+class ReplicaContext {
+ public:
+  virtual ~ReplicaContext() = default;
+
+  virtual EventLoop& get_loop() = 0;
+  virtual RpcEndpoint& get_endpoint() = 0;
+  virtual Metrics& get_metrics() = 0;
+  virtual const ClusterConfig& get_config() const = 0;
+  virtual ShardId get_shard_id() const = 0;
+  // The same object for the replica's lifetime. Only the file service uses it.
+  virtual KeyValueStore& get_store() = 0;
+  // A random number chosen when the shard was created. Valid in apply() and while leading.
+  virtual uint64_t get_incarnation() const = 0;
+
+  // True between start_leading() and stop_leading().
+  virtual bool is_leading() const = 0;
+  // Appends `command` to the log. It is applied in a later callback, in proposal order, unless
+  // stop_leading() comes first; it may then still be applied. Fails, without any effect, with
+  // kNotLeader, or with kOverloaded if too much of the log is uncommitted.
+  virtual Result<void> propose(ServiceId service_id, std::string command) = 0;
+  // Succeeds once this replica has confirmed that it was the leader after the call began, and has
+  // applied everything that was committed by then. Fails with kNotLeader if stop_leading() comes
+  // before the caller resumes.
+  virtual Task<Result<void>> confirm_leadership() = 0;
+};
+
+// A deterministic state machine on a shard's log, with the handlers that serve it.
+class ReplicatedService {
+ public:
+  virtual ~ReplicatedService() = default;
+
+  // The new state depends only on the old state and `command`.
+  virtual void apply(const CommittedCommand& command) = 0;
+  // Returns the replicated state that is not in the store.
+  virtual std::string save_state() const = 0;
+  // Replaces that state, at start-up or with a received snapshot. Never called while leading.
+  virtual Result<void> load_state(std::string_view state) = 0;
+
+  // This replica is the leader and has applied an entry of its own term.
+  virtual void start_leading() = 0;
+  virtual void stop_leading() = 0;
+};
+
+}  // namespace capfs

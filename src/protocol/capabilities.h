@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+
+namespace capfs {
+
+// A set of the bits below, held by one session on one inode.
+using CapabilityBits = uint32_t;
+
+// Fetching the file's data.
+inline constexpr CapabilityBits kRead = 1;
+// Serving attributes, extent map and data with no message, from any cache, the kernel's included.
+// On a directory it does not cover the modification time, change time and data_version.
+inline constexpr CapabilityBits kCache = 2;
+// Committing.
+inline constexpr CapabilityBits kWrite = 4;
+// Returning from write() before the commit.
+inline constexpr CapabilityBits kBuffer = 8;
+// Caching the directory entries that name this inode. Independent of the other bits.
+inline constexpr CapabilityBits kName = 16;
+// Caching a directory's listing, absent names, times and data_version. Not granted within
+// kContendedDirectoryPeriod of another session's change to the entries.
+inline constexpr CapabilityBits kList = 32;
+
+inline constexpr CapabilityBits kSharedBits = kRead | kCache;
+inline constexpr CapabilityBits kWriteBits = kWrite | kBuffer;
+// Conflicts with every bit of another session except kName.
+inline constexpr CapabilityBits kExclusiveBits = kSharedBits | kWriteBits;
+inline constexpr CapabilityBits kAllBits = kExclusiveBits | kName | kList;
+
+constexpr bool has_bits(CapabilityBits held_bits, CapabilityBits required_bits) {
+  return (held_bits & required_bits) == required_bits;
+}
+
+}  // namespace capfs

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "base/units.h"
+#include "protocol/chunk.h"
+
+namespace capfs {
+
+inline constexpr uint64_t kMaxFileSize = uint64_t{1} << 50;
+inline constexpr size_t kMaxNameLength = 255;
+inline constexpr size_t kMaxSymlinkLength = 4095;
+inline constexpr uint32_t kMaxLinkCount = 65000;
+
+// A file is divided into aligned segments, and its extent map into pages of segments.
+inline constexpr uint64_t kSegmentSize = kMaxChunkSize;
+inline constexpr uint64_t kExtentPageSpan = 64 * kSegmentSize;
+// A commit that would leave a segment above either limit is refused; the client compacts first.
+inline constexpr size_t kMaxSegmentExtents = 64;
+inline constexpr size_t kMaxSegmentInlineBytes = 32 * kKiB;
+inline constexpr size_t kMaxReportedPageBytes = 40 * kKiB;
+
+// The serialized size of one SessionRequest, and the size at which a batch of requests or events
+// is closed.
+inline constexpr size_t kMaxRequestBytes = kMiB;
+// Ranges in an intent, and in the lost ranges of a commit.
+inline constexpr size_t kMaxIntentRanges = 16;
+// A file with more incomplete ranges has the closest ones merged.
+inline constexpr size_t kMaxIncompleteRanges = 64;
+inline constexpr size_t kMaxReleaseItems = 4096;
+// Requests of one session that await a reply. Further ones are answered with kOverloaded, except
+// commits, which never wait.
+inline constexpr size_t kMaxWaitingRequests = 1024;
+inline constexpr size_t kMaxDirectoryPageEntries = 1024;
+
+// How long a directory counts as contended after a change, and the most that its times may lag.
+inline constexpr Duration kContendedDirectoryPeriod = 1s;
+
+}  // namespace capfs
