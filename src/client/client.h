@@ -7,6 +7,7 @@
 
 #include "base/cluster_config.h"
 #include "base/disk.h"
+#include "base/event_loop.h"
 #include "base/metrics.h"
 #include "client/client_options.h"
 #include "client/kernel_cache.h"

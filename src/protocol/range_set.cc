@@ -19,7 +19,8 @@ void RangeSet::coarsen(size_t max_range_count) {
   for (auto next = std::next(ranges_.begin()); next != ranges_.end(); ++next) {
     gaps.emplace_back(std::prev(next)->upper(), next->lower());
   }
-  std::ranges::stable_sort(gaps, {}, [](const Range& gap) { return gap.upper() - gap.lower(); });
+  std::ranges::sort(
+      gaps, {}, [](const Range& gap) { return std::pair(gap.upper() - gap.lower(), gap.lower()); });
   gaps.resize(get_range_count() - max_range_count);
   for (const Range& gap : gaps) ranges_.add(gap);
 }
