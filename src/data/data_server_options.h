@@ -1,0 +1,19 @@
+#pragma once
+
+#include "base/units.h"
+
+namespace capfs {
+
+struct DataServerOptions {
+  Duration heartbeat_interval = 250ms;
+  // The time between two queries for new garbage.
+  Duration collection_interval = 1s;
+  // The time between the starts of two scrubs of the whole disk, and the limit on their read rate.
+  Duration scrub_interval = 24h;
+  uint64_t scrub_bytes_per_second = 32 * kMiB;
+  // New chunks are refused when the disk has less free space, or less than 1/16 of its size if
+  // that is smaller.
+  uint64_t reserved_bytes = 256 * kMiB;
+};
+
+}  // namespace capfs

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <memory>
+
+#include "metadata/replica/replicated_service.h"
+
+namespace capfs {
+
+struct ClusterMapOptions {
+  // A data server without a heartbeat for this long is down, and its copysets become degraded.
+  Duration heartbeat_timeout = 2s;
+  // A data server that is down for this long is replaced in its copysets, if a spare exists.
+  Duration replacement_delay = 60s;
+};
+
+// Returns the service ServiceId::kClusterMap, which only the root shard hosts. It registers the
+// handlers of protocol/cluster.proto on the endpoint of `context`, which must outlive it.
+std::unique_ptr<ReplicatedService> create_cluster_map_service(
+    ReplicaContext& context, const ClusterMapOptions& options = {});
+
+}  // namespace capfs
