@@ -1,0 +1,51 @@
+#include "sim/world/network.h"
+
+#include "sim/world/transport.h"
+
+namespace capfs::sim {
+
+void SimulatedNetwork::partition_hosts(const std::vector<std::string>& left,
+                                       const std::vector<std::string>& right) {
+  for (const std::string& left_host : left) {
+    for (const std::string& right_host : right) {
+      block_link(left_host, right_host);
+      block_link(right_host, left_host);
+    }
+  }
+}
+
+void SimulatedNetwork::isolate_host(const std::string& host) {
+  for (const auto& [other_host, is_powered] : is_powered_by_host_) {
+    if (other_host != host) partition_hosts({host}, {other_host});
+  }
+}
+
+void SimulatedNetwork::heal_partitions() {
+  for (auto& [hosts, link] : links_) link.is_blocked = false;
+}
+
+void SimulatedNetwork::reset_connections(const std::string& left, const std::string& right) {
+  for (SimulatedTransport* transport : transports_) {
+    if (transport->get_host() == left) transport->reset_connections(right);
+    if (transport->get_host() == right) transport->reset_connections(left);
+  }
+}
+
+void SimulatedNetwork::hold_frames(const std::string& source, const std::string& destination,
+                                   FrameFilter filter) {
+  if (!filter) filter = [](const Frame&) { return true; };
+  get_link(source, destination).hold_filter = std::move(filter);
+}
+
+void SimulatedNetwork::release_frames(const std::string& source, const std::string& destination) {
+  Link& link = get_link(source, destination);
+  link.hold_filter = nullptr;
+  for (Callback& deliver : std::exchange(link.held_deliveries, {})) deliver();
+}
+
+bool SimulatedNetwork::is_host_powered(const std::string& host) const {
+  const auto entry = is_powered_by_host_.find(host);
+  return entry != is_powered_by_host_.end() && entry->second;
+}
+
+}  // namespace capfs::sim

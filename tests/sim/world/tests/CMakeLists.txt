@@ -1,0 +1,1 @@
+capfs_add_test(sim_world capfs_sim_world)

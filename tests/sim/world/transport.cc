@@ -1,0 +1,282 @@
+#include "sim/world/transport.h"
+
+#include <array>
+#include <deque>
+
+namespace capfs::sim {
+namespace {
+
+// The bytes that may be in flight or unread on one connection.
+constexpr uint64_t kWindowBytes = 4 * kMiB;
+constexpr uint64_t kFrameOverheadBytes = 64;
+constexpr Duration kConnectRetryInterval = 250ms;
+constexpr int kMaxConnectAttemptCount = 12;
+
+uint64_t get_wire_size(const Frame& frame) {
+  return kFrameOverheadBytes + frame.header.size() + frame.payload.size();
+}
+
+struct FrameQueue {
+  void push_frame(Frame frame) {
+    byte_count += get_wire_size(frame);
+    frames.push_back(std::move(frame));
+  }
+  Frame pop_frame() {
+    Frame frame = std::move(frames.front());
+    frames.pop_front();
+    byte_count -= get_wire_size(frame);
+    return frame;
+  }
+
+  std::deque<Frame> frames;
+  uint64_t byte_count = 0;
+};
+
+}  // namespace
+
+struct SimulatedTransport::Socket {
+  FrameQueue& get_send_queue(Priority priority) {
+    return send_queues.at(static_cast<size_t>(priority));
+  }
+  SocketPointer get_open_peer() const {
+    SocketPointer socket = peer.lock();
+    return socket && socket->is_open ? socket : nullptr;
+  }
+
+  SimulatedTransport* transport = nullptr;
+  ConnectionId connection_id = 0;
+  std::string remote_host;
+  Link* outbound_link = nullptr;
+  Link* inbound_link = nullptr;
+  std::weak_ptr<Socket> peer;
+  const PeerIdentity* peer_identity = nullptr;  // Null until the handshake completes.
+  bool is_open = true;
+  bool is_receiving = true;
+  bool is_drain_scheduled = false;
+  bool is_waiting_for_window = false;
+  std::array<FrameQueue, 2> send_queues;
+  FrameQueue receive_queue;
+  uint64_t unread_bytes = 0;
+  Duration busy_until{};
+  // Of the last in-order frame towards this socket.
+  Duration last_arrival_time{};
+};
+
+SimulatedTransport::SimulatedTransport(SimulatedNetwork& network, SimulatedEventLoop& loop,
+                                       std::string host, PeerIdentity identity)
+    : network_(network), loop_(loop), host_(std::move(host)), identity_(std::move(identity)) {
+  network_.transports_.push_back(this);
+}
+
+Result<void> SimulatedTransport::listen(const Address& address) {
+  if (address.host != host_ || loop_.is_stopped()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "cannot listen on address={}: the process is on host={}, is_stopped={}",
+                      address.format(), host_, loop_.is_stopped());
+  }
+  if (!network_.listeners_.emplace(address, this).second) {
+    return make_error(ErrorCode::kAlreadyExists, "address={} is in use", address.format());
+  }
+  return {};
+}
+
+SimulatedTransport::SocketPointer SimulatedTransport::add_socket(const std::string& remote_host) {
+  auto socket = std::make_shared<Socket>();
+  socket->transport = this;
+  socket->connection_id = next_connection_id_++;
+  socket->remote_host = remote_host;
+  socket->outbound_link = &network_.get_link(host_, remote_host);
+  socket->inbound_link = &network_.get_link(remote_host, host_);
+  sockets_.emplace(socket->connection_id, socket);
+  return socket;
+}
+
+ConnectionId SimulatedTransport::connect(const Address& address) {
+  const SocketPointer socket = add_socket(address.host);
+  loop_.schedule_event(network_.generate_latency(*socket->outbound_link) +
+                           network_.generate_latency(*socket->inbound_link),
+                       [this, socket, address] { attempt_handshake(socket, address, 1); });
+  return socket->connection_id;
+}
+
+void SimulatedTransport::attempt_handshake(const SocketPointer& socket, const Address& address,
+                                           int attempt_count) {
+  if (!socket->is_open) return;
+  if (socket->outbound_link->is_blocked || socket->inbound_link->is_blocked ||
+      !network_.is_host_powered(address.host)) {
+    if (attempt_count == kMaxConnectAttemptCount) {
+      schedule_failure(socket, 0ns, "connection timed out");
+      return;
+    }
+    loop_.schedule_event(kConnectRetryInterval, [this, socket, address, attempt_count] {
+      attempt_handshake(socket, address, attempt_count + 1);
+    });
+    return;
+  }
+  const auto listener = network_.listeners_.find(address);
+  if (listener == network_.listeners_.end()) {
+    schedule_failure(socket, 0ns, "connection refused");
+    return;
+  }
+  SimulatedTransport& server = *listener->second;
+  if (server.identity_.role != Role::kServer) {
+    schedule_failure(socket, 0ns, "the peer does not have the server role");
+    return;
+  }
+  const SocketPointer peer = server.add_socket(host_);
+  peer->peer = socket;
+  peer->peer_identity = &identity_;
+  socket->peer = peer;
+  socket->peer_identity = &server.identity_;
+  drain_queues(socket);
+}
+
+Result<void> SimulatedTransport::send(ConnectionId connection_id, Frame frame, Priority priority) {
+  if (frame.header.size() > kMaxFrameHeaderSize || frame.payload.size() > kMaxFramePayloadSize) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "frame too large: header_size={} payload_size={}", frame.header.size(),
+                      frame.payload.size());
+  }
+  const auto entry = sockets_.find(connection_id);
+  if (entry == sockets_.end() || loop_.is_stopped()) {
+    return make_error(ErrorCode::kUnavailable, "connection_id={} is closed", connection_id);
+  }
+  FrameQueue& queue = entry->second->get_send_queue(priority);
+  if (queue.byte_count > 0 &&
+      queue.byte_count + get_wire_size(frame) > network_.queue_capacity_bytes_) {
+    return make_error(ErrorCode::kOverloaded, "connection_id={} has queued_bytes={}", connection_id,
+                      queue.byte_count);
+  }
+  queue.push_frame(std::move(frame));
+  drain_queues(entry->second);
+  return {};
+}
+
+void SimulatedTransport::drain_queues(const SocketPointer& socket) {
+  if (!socket->is_open || socket->peer_identity == nullptr || socket->is_drain_scheduled) return;
+  while (true) {
+    FrameQueue* queue = &socket->get_send_queue(Priority::kHigh);
+    if (queue->frames.empty()) queue = &socket->get_send_queue(Priority::kNormal);
+    if (queue->frames.empty()) return;
+    if (socket->busy_until > get_time()) break;
+    const SocketPointer peer = socket->get_open_peer();
+    socket->is_waiting_for_window = peer && peer->unread_bytes >= kWindowBytes;
+    if (socket->is_waiting_for_window) return;
+    transmit_frame(socket, queue->pop_frame());
+  }
+  socket->is_drain_scheduled = true;
+  loop_.schedule_event(socket->busy_until - get_time(), [this, socket] {
+    socket->is_drain_scheduled = false;
+    drain_queues(socket);
+  });
+}
+
+void SimulatedTransport::transmit_frame(const SocketPointer& socket, Frame frame) {
+  Link& link = *socket->outbound_link;
+  const LinkConditions& conditions = network_.get_conditions(link);
+  Random& random = network_.scheduler_.get_random();
+  const uint64_t wire_size = get_wire_size(frame);
+  ++link.sent_frame_count;
+  link.sent_bytes += wire_size;
+  link.busy_until = std::max(link.busy_until, get_time()) +
+                    Duration(wire_size * std::nano::den / conditions.bytes_per_second);
+  socket->busy_until = link.busy_until;
+  if (link.is_blocked || random.generate_bool(conditions.loss_rate)) return;
+
+  Duration arrival_time = link.busy_until + network_.generate_latency(link);
+  const SocketPointer peer = socket->get_open_peer();
+  if (!peer) {
+    if (!socket->inbound_link->is_blocked && network_.is_host_powered(socket->remote_host)) {
+      schedule_failure(socket, std::max(arrival_time, socket->last_arrival_time) - get_time(),
+                       "connection reset by peer");
+    }
+    return;
+  }
+  if (link.hold_filter && link.hold_filter(frame)) {
+    link.held_deliveries.emplace_back([peer, frame = std::move(frame)] {
+      schedule_arrival(peer, peer->last_arrival_time - peer->transport->get_time(), frame);
+    });
+    return;
+  }
+  if (random.generate_bool(conditions.reordering_rate)) {
+    arrival_time += random.generate_duration(conditions.reordering_delay);
+  } else {
+    arrival_time = std::max(arrival_time, peer->last_arrival_time);
+    peer->last_arrival_time = arrival_time;
+  }
+  const Duration delay = arrival_time - get_time();
+  if (random.generate_bool(conditions.duplication_rate)) {
+    schedule_arrival(peer, delay + random.generate_duration(conditions.reordering_delay), frame);
+  }
+  schedule_arrival(peer, delay, std::move(frame));
+}
+
+void SimulatedTransport::schedule_arrival(const SocketPointer& socket, Duration delay,
+                                          Frame frame) {
+  socket->unread_bytes += get_wire_size(frame);
+  socket->transport->loop_.schedule_event(delay, [socket, frame = std::move(frame)]() mutable {
+    socket->receive_queue.push_frame(std::move(frame));
+    socket->transport->deliver_frames(socket);
+  });
+}
+
+void SimulatedTransport::deliver_frames(const SocketPointer& socket) {
+  while (socket->is_open && socket->is_receiving && !socket->receive_queue.frames.empty()) {
+    Frame frame = socket->receive_queue.pop_frame();
+    socket->unread_bytes -= get_wire_size(frame);
+    handler_->handle_frame(socket->connection_id, *socket->peer_identity, std::move(frame));
+  }
+  const SocketPointer peer = socket->get_open_peer();
+  if (peer && std::exchange(peer->is_waiting_for_window, false)) {
+    peer->transport->loop_.post([peer] { peer->transport->drain_queues(peer); });
+  }
+}
+
+void SimulatedTransport::schedule_failure(const SocketPointer& socket, Duration delay,
+                                          const char* reason) {
+  socket->transport->loop_.schedule_event(delay, [socket, reason] {
+    if (!socket->is_open) return;
+    socket->transport->close(socket->connection_id);
+    socket->transport->handler_->handle_close(
+        socket->connection_id,
+        {ErrorCode::kUnavailable, fmt::format("{}: host={}", reason, socket->remote_host)});
+  });
+}
+
+void SimulatedTransport::set_receiving(ConnectionId connection_id, bool is_enabled) {
+  const auto entry = sockets_.find(connection_id);
+  if (entry == sockets_.end() || entry->second->is_receiving == is_enabled) return;
+  entry->second->is_receiving = is_enabled;
+  if (is_enabled) loop_.post([this, socket = entry->second] { deliver_frames(socket); });
+}
+
+void SimulatedTransport::close(ConnectionId connection_id) {
+  const auto node = sockets_.extract(connection_id);
+  if (node.empty()) return;
+  Socket& socket = *node.mapped();
+  socket.is_open = false;
+  const SocketPointer peer = socket.get_open_peer();
+  if (!peer) return;
+  if (peer->is_waiting_for_window) {
+    peer->transport->loop_.post([peer] { peer->transport->drain_queues(peer); });
+  }
+  if (socket.outbound_link->is_blocked || !network_.is_host_powered(host_)) return;
+  schedule_failure(peer,
+                   std::max(network_.generate_latency(*socket.outbound_link),
+                            peer->last_arrival_time - get_time()),
+                   "connection closed by peer");
+}
+
+void SimulatedTransport::reset_connections(const std::string& remote_host) {
+  for (const auto& [connection_id, socket] : sockets_) {
+    if (socket->remote_host == remote_host) schedule_failure(socket, 0ns, "connection reset");
+  }
+}
+
+void SimulatedTransport::shut_down() {
+  std::erase_if(network_.listeners_, [&](const auto& entry) { return entry.second == this; });
+  std::erase(network_.transports_, this);
+  while (!sockets_.empty()) close(sockets_.begin()->first);
+}
+
+}  // namespace capfs::sim
