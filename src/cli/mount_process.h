@@ -1,0 +1,32 @@
+#pragma once
+
+#include <filesystem>
+
+#include "base/result.h"
+#include "client/client_options.h"
+#include "rpc/certificates.h"
+
+namespace capfs {
+
+struct MountProcessOptions {
+  std::filesystem::path cluster_file;
+  Credentials credentials;
+  // Created if it is missing. One mount uses it at a time.
+  std::filesystem::path cache_directory;
+  // An existing directory. A capfs mount whose daemon has died is removed from it first.
+  std::filesystem::path mount_point;
+  // `instance_id` is ignored: the mount derives it from the boot and `cache_directory`.
+  ClientOptions client_options;
+  // Makes close() of a writable descriptor wait like fsync().
+  bool should_wait_on_close = false;
+};
+
+// Mounts the file system and serves it until it is unmounted or the process receives SIGTERM,
+// SIGINT or SIGHUP. Then commits the buffered writes and unmounts; fails if a write was lost.
+//
+// Call it before the process starts any thread: it forks the watchdog, a process named
+// "capfs-watchdog" that exits with the mount, and it installs its own signal handling. The mount
+// appears in /proc/self/mountinfo, with the type "fuse.capfs", before the servers have answered.
+Result<void> run_mount_process(const MountProcessOptions& options);
+
+}  // namespace capfs

@@ -1,0 +1,26 @@
+#pragma once
+
+// Requests from any process to the client behind a mount, through ioctl(). `path` is a regular file
+// or a directory on the mount that the caller may read. Each function blocks, and fails with
+// kInvalidArgument if `path` is not on a capfs mount.
+
+#include <filesystem>
+#include <string>
+
+#include "base/metrics.h"
+#include "base/result.h"
+
+namespace capfs {
+
+// Returns Metrics::format_text() of the client.
+Result<std::string> read_mount_metrics(const std::filesystem::path& path);
+
+// Returns Metrics::get_value() of the client.
+Result<double> read_mount_metric(const std::filesystem::path& path, const std::string& name,
+                                 const Metrics::Labels& labels = {});
+
+// Accepts the last committed version of the regular file `path`, which the caller must be permitted
+// to write. Returns true if the file was incomplete.
+Result<bool> recover_file(const std::filesystem::path& path);
+
+}  // namespace capfs
