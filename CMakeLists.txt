@@ -63,6 +63,11 @@ capfs_add_layer(cli capfs_data capfs_fuse capfs_metadata CLI11::CLI11 nlohmann_j
 if(EXISTS ${PROJECT_SOURCE_DIR}/src/main.cc)
   add_executable(capfs src/main.cc)
   target_link_libraries(capfs PRIVATE capfs_cli)
+  # glibc maps and unmaps chunk-sized buffers. The sanitizers replace the allocator themselves.
+  if(NOT CAPFS_SANITIZERS)
+    pkg_check_modules(JEMALLOC REQUIRED IMPORTED_TARGET jemalloc)
+    target_link_libraries(capfs PRIVATE PkgConfig::JEMALLOC)
+  endif()
 endif()
 
 if(CAPFS_BUILD_TESTS)

@@ -1,0 +1,33 @@
+#!/usr/bin/env bash
+# Usage: scripts/lint.sh [FILE...]
+# Runs clang-format, clang-tidy and shellcheck on the named files, or on all code, tests and
+# scripts. Needs the generated headers of a build in build/. CAPFS_JOBS limits the parallelism.
+set -euo pipefail
+# shellcheck source=scripts/common.sh
+source "$(dirname "$0")/common.sh"
+
+if (($# > 0)); then
+  mapfile -t files < <(realpath -e --relative-to="$repository_directory" "$@")
+  cd "$repository_directory"
+else
+  cd "$repository_directory"
+  mapfile -t files < <(find src tests scripts models .ci -type f 2>/dev/null | sort)
+fi
+
+select_files() { printf '%s\n' "${files[@]}" | grep -E "$1" || true; }
+
+# A clean file prints only the count of the warnings that were suppressed in system headers.
+# shellcheck disable=SC2317  # Called through xargs.
+run_clang_tidy() {
+  local output
+  output=$(clang-tidy-19 --quiet -p build "$1" 2>&1) || { echo "$output" && return 1; }
+}
+export -f run_clang_tidy
+
+exit_status=0
+select_files '\.(cc|h)$' | xargs -r clang-format-19 --dry-run --Werror || exit_status=1
+select_files '\.sh$|^\.ci/run$' | xargs -r shellcheck --external-sources || exit_status=1
+# shellcheck disable=SC2016  # The inner shell expands $1.
+select_files '\.cc$' |
+  xargs -r -n 1 -P "$job_count" bash -c 'run_clang_tidy "$1"' clang-tidy || exit_status=1
+exit "$exit_status"

@@ -1,0 +1,99 @@
+#include "cli/process_runtime.h"
+
+#include <spdlog/cfg/env.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <utility>
+
+#include "base/config_file.h"
+
+namespace capfs {
+namespace {
+
+sigset_t get_termination_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  return signals;
+}
+
+}  // namespace
+
+void initialize_process() {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("capfs"));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %v", spdlog::pattern_time_type::utc);
+  spdlog::cfg::load_env_levels();
+
+  std::signal(SIGPIPE, SIG_IGN);
+
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    ::setrlimit(RLIMIT_NOFILE, &limit);
+  }
+}
+
+void block_termination_signals() {
+  const sigset_t signals = get_termination_signals();
+  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
+void wait_for_termination() {
+  const sigset_t signals = get_termination_signals();
+  int signal_number = 0;
+  ::sigwait(&signals, &signal_number);
+}
+
+void request_termination() { ::kill(::getpid(), SIGTERM); }
+
+std::filesystem::path get_credentials_path(const std::filesystem::path& cluster_file,
+                                           const std::string& name) {
+  return cluster_file.parent_path() / "credentials" / (name + ".pem");
+}
+
+Result<std::unique_ptr<ProcessRuntime>> ProcessRuntime::create(
+    const ClusterAccess& access, Role role, const std::string& default_credentials_name) {
+  CAPFS_ASSIGN_OR_RETURN(ClusterConfig config, read_cluster_config(access.cluster_file));
+  const std::filesystem::path credentials_file =
+      access.credentials_file.empty()
+          ? get_credentials_path(access.cluster_file, default_credentials_name)
+          : access.credentials_file;
+  CAPFS_ASSIGN_OR_RETURN(Credentials credentials, read_credentials(credentials_file));
+  if (credentials.identity.role != role) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "the credentials in {} have the role {}, but this command needs the role {}",
+                      credentials_file.string(), get_role_name(credentials.identity.role),
+                      get_role_name(role));
+  }
+  return std::make_unique<ProcessRuntime>(std::move(config), std::move(credentials));
+}
+
+ProcessRuntime::ProcessRuntime(ClusterConfig config, Credentials credentials)
+    : config_(std::move(config)),
+      credentials_(std::move(credentials)),
+      worker_pools_(std::make_shared<WorkerPools>()),
+      network_threads_(std::make_shared<NetworkThreads>()) {}
+
+Result<NetworkLoop*> ProcessRuntime::add_loop(const std::string& name) {
+  auto network_loop = std::make_unique<NetworkLoop>();
+  network_loop->loop = std::make_unique<SystemEventLoop>(worker_pools_, name);
+  CAPFS_ASSIGN_OR_RETURN(network_loop->transport,
+                         TlsTransport::create(*network_loop->loop, network_threads_, credentials_,
+                                              {.metrics = &metrics_}));
+  return loops_.emplace_back(std::move(network_loop)).get();
+}
+
+void ProcessRuntime::start_loops() {
+  for (const auto& network_loop : loops_) network_loop->loop->start();
+}
+
+void ProcessRuntime::stop_loops() {
+  for (const auto& network_loop : loops_) network_loop->loop->stop();
+}
+
+}  // namespace capfs

@@ -1,0 +1,115 @@
+#pragma once
+
+// The wiring that the daemons and the administrator commands share.
+
+#include <filesystem>
+#include <future>
+#include <memory>
+#include <string>
+#include <type_traits>
+#include <vector>
+
+#include "base/cluster_config.h"
+#include "base/metrics.h"
+#include "base/system_event_loop.h"
+#include "base/task.h"
+#include "rpc/tls_transport.h"
+
+namespace capfs {
+
+// Sends the log to stderr, ignores SIGPIPE and raises the descriptor limit to its hard limit. The
+// variable SPDLOG_LEVEL selects the log level. main() calls it.
+void initialize_process();
+
+// Blocks SIGTERM and SIGINT, so that they wait for wait_for_termination(). A daemon calls it before
+// it starts a thread. Child processes inherit the signal mask.
+void block_termination_signals();
+// Blocks until SIGTERM or SIGINT arrives, or until request_termination() is called.
+void wait_for_termination();
+// Sends SIGTERM to this process. Thread-safe.
+void request_termination();
+
+// Returns where `capfs init` stores the credentials `name`, beside `cluster_file`.
+std::filesystem::path get_credentials_path(const std::filesystem::path& cluster_file,
+                                           const std::string& name);
+
+inline constexpr const char* kAdministratorName = "administrator";
+inline constexpr const char* kWorkerName = "worker";
+
+struct ClusterAccess {
+  std::filesystem::path cluster_file;
+  std::filesystem::path credentials_file;  // If empty, the default beside `cluster_file`.
+};
+
+// An event loop and the transport that delivers to it.
+struct NetworkLoop {
+  std::unique_ptr<SystemEventLoop> loop;
+  std::unique_ptr<TlsTransport> transport;
+};
+
+// The configuration, credentials, metrics and threads of one process. Create it, add loops,
+// construct the objects that use them, start_loops(), and stop_loops() before those objects are
+// destroyed. Not thread-safe.
+class ProcessRuntime {
+ public:
+  // Reads the configuration and the credentials, by default those of `default_credentials_name`.
+  // Fails if they do not have `role`. Starts no thread.
+  static Result<std::unique_ptr<ProcessRuntime>> create(
+      const ClusterAccess& access, Role role, const std::string& default_credentials_name);
+
+  ProcessRuntime(ClusterConfig config, Credentials credentials);
+  ProcessRuntime(const ProcessRuntime&) = delete;
+  ProcessRuntime& operator=(const ProcessRuntime&) = delete;
+  ~ProcessRuntime() { stop_loops(); }
+
+  const ClusterConfig& get_config() const { return config_; }
+  const Credentials& get_credentials() const { return credentials_; }
+  Metrics& get_metrics() { return metrics_; }
+
+  // Adds a loop that is not running yet, and that lives as long as the runtime. `name` is the name
+  // of its thread.
+  Result<NetworkLoop*> add_loop(const std::string& name);
+  // Call at most once.
+  void start_loops();
+  // Idempotent.
+  void stop_loops();
+
+ private:
+  ClusterConfig config_;
+  Credentials credentials_;
+  Metrics metrics_;
+  std::shared_ptr<WorkerPools> worker_pools_;
+  std::shared_ptr<NetworkThreads> network_threads_;
+  std::vector<std::unique_ptr<NetworkLoop>> loops_;
+};
+
+namespace internal {
+
+template <typename T>
+Task<> fulfill_promise(Task<T> task, std::promise<T> promise) {
+  if constexpr (std::is_void_v<T>) {
+    co_await std::move(task);
+    promise.set_value();
+  } else {
+    promise.set_value(co_await std::move(task));
+  }
+}
+
+}  // namespace internal
+
+// Runs `task` on `loop` and blocks until it returns. `loop` must keep running until then, and the
+// caller must not be on it.
+template <typename T>
+T run_task_and_wait(SystemEventLoop& loop, Task<T> task) {
+  std::promise<T> promise;
+  std::future<T> future = promise.get_future();
+  TaskScope scope;
+  loop.run_and_wait(
+      [&] { scope.spawn(internal::fulfill_promise(std::move(task), std::move(promise))); });
+  future.wait();
+  // The callback that fulfilled the promise uses `scope` until it returns.
+  loop.run_and_wait([] {});
+  return future.get();
+}
+
+}  // namespace capfs
