@@ -1,0 +1,18 @@
+#pragma once
+
+#include "metadata/replica/replica.h"
+#include "metadata/store/store_factories.h"
+
+namespace capfs {
+
+// Returns a replica with the file service and, on shard 0, the cluster map. A metadata server, real
+// or simulated, is one such replica for each shard, each with its own event loop and transport:
+//
+//   auto replica = create_metadata_replica(
+//       {.loop = loop, .transport = transport, .disk = disk, .metrics = metrics},
+//       {.config = config, .server_index = 1, .shard_id = 0, .store_factory = store_factory});
+//   Result<void> result = co_await replica->start();  // On `loop`.
+std::unique_ptr<Replica> create_metadata_replica(const ReplicaEnvironment& environment,
+                                                 ReplicaOptions options);
+
+}  // namespace capfs
