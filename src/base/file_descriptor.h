@@ -2,7 +2,11 @@
 
 #include <unistd.h>
 
+#include <filesystem>
+#include <string_view>
 #include <utility>
+
+#include "base/result.h"
 
 namespace capfs {
 
@@ -28,5 +32,12 @@ class FileDescriptor {
  private:
   int descriptor_ = -1;
 };
+
+// Returns the error for the current errno if `status` is negative.
+Result<void> check_system_call(int64_t status, std::string_view operation,
+                               const std::filesystem::path& path);
+
+// Makes the entries of `directory` durable.
+Result<void> sync_directory_path(const std::filesystem::path& directory);
 
 }  // namespace capfs

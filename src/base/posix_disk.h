@@ -30,6 +30,8 @@ class PosixDisk final : public Disk {
       : directory_(std::move(directory)), descriptor_(std::move(descriptor)) {}
 
   Result<FileDescriptor> open_path(const std::string& path, int flags) const;
+  Result<void> check_path_status(int status, std::string_view operation,
+                                 const std::string& path) const;
 
   std::filesystem::path directory_;
   FileDescriptor descriptor_;

@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <iterator>
+#include <locale>
 
 namespace capfs {
 
@@ -17,6 +19,22 @@ std::string escape_bytes(std::string_view bytes) {
     }
   }
   return text;
+}
+
+bool is_name_character(char character) {
+  return std::isalnum(character, std::locale::classic()) || character == '.' || character == '_' ||
+         character == '-';
+}
+
+Result<void> check_identifier(std::string_view identifier) {
+  constexpr size_t kMaxIdentifierSize = 64;
+  if (!identifier.empty() && identifier.size() <= kMaxIdentifierSize &&
+      std::ranges::all_of(identifier, is_name_character)) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "\"{}\" must have 1 to {} characters: letters, digits, '.', '_' and '-'",
+                    escape_bytes(identifier), kMaxIdentifierSize);
 }
 
 }  // namespace capfs

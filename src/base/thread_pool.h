@@ -27,15 +27,21 @@ class ThreadPool {
   void submit(Callback job);
 
  private:
-  void run_jobs();
+  struct Worker {
+    std::condition_variable wakeup;
+    bool is_idle = false;
+    std::thread thread;
+  };
+
+  void run_jobs(Worker& worker);
 
   const std::string name_;
   const size_t max_thread_count_;
   std::mutex mutex_;
   std::deque<Callback> jobs_;
   // The last one is woken first, because its cache and its core are the most likely to be warm.
-  std::vector<std::condition_variable*> idle_threads_;
-  std::vector<std::thread> threads_;
+  std::vector<Worker*> idle_workers_;
+  std::deque<Worker> workers_;
   bool is_stopping_ = false;
 };
 
