@@ -27,11 +27,13 @@ class NetworkThreads {
 };
 
 struct TlsTransportOptions {
+  // The role that connect() requires of the peer.
+  Role listener_role = Role::kServer;
   // Covers name resolution, the TCP connection and the TLS handshake.
   Duration handshake_timeout = 5s;
   // Further incoming connections are closed at once.
   size_t max_incoming_connection_count = 32768;
-  // The remaining limits apply to each connection. An empty queue accepts any frame.
+  // The remaining limits apply to each connection. A queue below its limit accepts any frame.
   size_t max_normal_queue_bytes = 64 * kMiB;
   size_t max_high_queue_bytes = 16 * kMiB;
   // Reading pauses while more than this waits for the event loop.

@@ -1,0 +1,43 @@
+#include "rpc/network_threads.h"
+
+#include <algorithm>
+#include <boost/asio/executor_work_guard.hpp>
+
+#include "base/thread_pool.h"
+
+namespace capfs {
+
+NetworkThreads::NetworkThreads(size_t thread_count)
+    : implementation_(std::make_unique<Implementation>(
+          thread_count > 0 ? thread_count
+                           : std::clamp(std::thread::hardware_concurrency(), 1U, 8U))) {}
+
+NetworkThreads::~NetworkThreads() = default;
+
+// No transport exists any more, so nothing calls select_context().
+NetworkThreads::Implementation::~Implementation() {
+  for (Worker& worker : workers_) worker.context->io_context.stop();
+  for (Worker& worker : workers_) {
+    // An event loop callback that runs inline on a network thread may drop the last reference.
+    if (worker.thread.get_id() == std::this_thread::get_id()) {
+      worker.thread.detach();
+    } else {
+      worker.thread.join();
+    }
+  }
+}
+
+NetworkContext& NetworkThreads::Implementation::select_context() {
+  const std::lock_guard lock(mutex_);
+  if (workers_.size() < thread_count_) {
+    const auto context = std::make_shared<NetworkContext>();
+    workers_.push_back({context, std::thread([context] {
+                          set_thread_name("network");
+                          const auto guard = boost::asio::make_work_guard(context->io_context);
+                          context->io_context.run();
+                        })});
+  }
+  return *workers_[selection_count_++ % thread_count_].context;
+}
+
+}  // namespace capfs

@@ -1,0 +1,46 @@
+#pragma once
+
+// The inside of NetworkThreads. Private to the rpc layer, because it includes Asio.
+
+#include <boost/asio/io_context.hpp>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "rpc/tls_transport.h"
+
+namespace capfs {
+
+// What the connections of one thread share. A handler leaves nothing in the buffers, so an idle
+// connection needs none of its own.
+struct NetworkContext {
+  std::string input_buffer;
+  std::string output_buffer;
+  boost::asio::io_context io_context{/*concurrency_hint=*/1};
+};
+
+class NetworkThreads::Implementation {
+ public:
+  explicit Implementation(size_t thread_count) : thread_count_(thread_count) {}
+  Implementation(const Implementation&) = delete;
+  Implementation& operator=(const Implementation&) = delete;
+  ~Implementation();
+
+  // Returns the contexts in rotation. Thread-safe.
+  NetworkContext& select_context();
+
+ private:
+  struct Worker {
+    std::shared_ptr<NetworkContext> context;
+    std::thread thread;
+  };
+
+  const size_t thread_count_;
+  std::mutex mutex_;
+  std::vector<Worker> workers_;
+  size_t selection_count_ = 0;
+};
+
+}  // namespace capfs

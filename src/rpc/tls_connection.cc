@@ -1,0 +1,401 @@
+#include "rpc/tls_connection.h"
+
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <atomic>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/posix/stream_descriptor.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <deque>
+
+#include "rpc/frame_codec.h"
+#include "rpc/network_threads.h"
+#include "rpc/send_queue.h"
+#include "rpc/tls_session.h"
+
+namespace capfs {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+using boost::system::error_code;
+using Socket = asio::posix::stream_descriptor;
+
+// The bytes of one system call, and of one turn of a connection on its thread. Small enough to stay
+// in the core's cache between the cipher and the kernel's copy.
+constexpr size_t kBatchSize = 256 * kKiB;
+
+struct SocketOption {
+  int level;
+  int name;
+  int value;
+};
+
+constexpr auto kSocketOptions = std::to_array<SocketOption>({
+    {IPPROTO_TCP, TCP_NODELAY, 1},
+    // Keeps waiting frames in the send queue, where a kHigh frame can overtake them.
+    {IPPROTO_TCP, TCP_NOTSENT_LOWAT, 2 * kBatchSize},
+    {SOL_SOCKET, SO_KEEPALIVE, 1},
+    {IPPROTO_TCP, TCP_KEEPIDLE, 10s / 1s},
+    {IPPROTO_TCP, TCP_KEEPINTVL, 3s / 1s},
+    // Also ends a connection whose retransmission backoff would outlast a healed partition.
+    {IPPROTO_TCP, TCP_USER_TIMEOUT, 20s / 1ms},
+});
+
+Result<void> configure_socket(int descriptor) {
+  for (const SocketOption& option : kSocketOptions) {
+    if (setsockopt(descriptor, option.level, option.name, &option.value, sizeof(int)) != 0) {
+      return make_system_error(errno, "setsockopt");
+    }
+  }
+  return {};
+}
+
+class SocketConnection final : public TlsConnection,
+                               public std::enable_shared_from_this<SocketConnection> {
+ public:
+  SocketConnection(const Parameters& parameters, TlsSide side, Address peer_address)
+      : connection_id_(parameters.connection_id),
+        side_(side),
+        peer_address_(std::move(peer_address)),
+        options_(parameters.options),
+        observer_(parameters.observer),
+        network_(parameters.network),
+        send_queue_(options_.max_normal_queue_bytes, options_.max_high_queue_bytes),
+        socket_(network_.io_context),
+        handshake_timer_(network_.io_context),
+        session_(parameters.tls_context, side, &network_.output_buffer) {}
+
+  void start_connecting() {
+    post_step([this]() -> Result<void> {
+      start_handshake_timer();
+      error_code error;
+      const asio::ip::address address = asio::ip::make_address(peer_address_.host, error);
+      if (error) {
+        resolve_host();
+        return {};
+      }
+      endpoints_.emplace_back(address, peer_address_.port);
+      return connect_next_endpoint(EADDRNOTAVAIL);
+    });
+  }
+
+  void start_accepted(FileDescriptor socket) {
+    post_step([this, socket = std::move(socket)]() mutable -> Result<void> {
+      start_handshake_timer();
+      CAPFS_RETURN_IF_ERROR(assign_socket(std::move(socket)));
+      return start_handshake();
+    });
+  }
+
+  Result<void> send(Frame frame, Priority priority) override {
+    CAPFS_ASSIGN_OR_RETURN(const bool must_wake_writer,
+                           send_queue_.push_frame(std::move(frame), priority));
+    if (must_wake_writer) post_step([this] { return write_batch(); });
+    return {};
+  }
+
+  void set_receiving(bool is_enabled) override {
+    is_receiving_ = is_enabled;
+    if (is_enabled) post_resume_reading();
+  }
+
+  void close() override {
+    send_queue_.close();
+    post_step([this]() -> Result<void> {
+      release_resources();
+      return {};
+    });
+  }
+
+  const PeerIdentity& get_peer() const override { return session_.get_peer(); }
+
+  void acknowledge_delivery(size_t footprint) override {
+    if (undelivered_bytes_.fetch_sub(footprint) > options_.max_undelivered_bytes) {
+      post_resume_reading();
+    }
+  }
+
+ private:
+  // Returns an Asio handler that runs `step` unless the connection is closed, and closes the
+  // connection if `step` fails.
+  template <typename Step>
+  auto make_handler(Step step) {
+    return [this, self = shared_from_this(), step = std::move(step)](auto... arguments) mutable {
+      if (is_closed_) return;
+      const Result<void> result = step(arguments...);
+      if (!result) fail(result.error());
+    };
+  }
+
+  template <typename Step>
+  void post_step(Step step) {
+    asio::post(network_.io_context, make_handler(std::move(step)));
+  }
+
+  void post_resume_reading() {
+    post_step([this]() -> Result<void> {
+      if (is_established_) wait_for_input();
+      return {};
+    });
+  }
+
+  void start_handshake_timer() {
+    handshake_timer_.expires_after(options_.handshake_timeout);
+    handshake_timer_.async_wait(make_handler([this](error_code /*error*/) -> Result<void> {
+      if (is_established_) return {};
+      return make_error(ErrorCode::kUnavailable, "no handshake within timeout={}ms",
+                        options_.handshake_timeout / 1ms);
+    }));
+  }
+
+  void resolve_host() {
+    resolver_.emplace(network_.io_context)
+        .async_resolve(
+            peer_address_.host, std::to_string(peer_address_.port), tcp::resolver::numeric_service,
+            make_handler([this](error_code error,
+                                const tcp::resolver::results_type& results) -> Result<void> {
+              if (error) return make_error(ErrorCode::kUnavailable, "resolve: {}", error.message());
+              endpoints_.assign(results.begin(), results.end());
+              return connect_next_endpoint(EADDRNOTAVAIL);
+            }));
+  }
+
+  // Asio's own sockets lack SOCK_CLOEXEC, so a child process would keep the connection open.
+  Result<void> connect_next_endpoint(int last_error_number) {
+    for (; !endpoints_.empty(); endpoints_.pop_front()) {
+      const tcp::endpoint& endpoint = endpoints_.front();
+      FileDescriptor socket(
+          ::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+      if (!socket.is_open() || (::connect(socket.get(), endpoint.data(), endpoint.size()) != 0 &&
+                                errno != EINPROGRESS)) {
+        last_error_number = errno;
+        continue;
+      }
+      endpoints_.pop_front();
+      CAPFS_RETURN_IF_ERROR(assign_socket(std::move(socket)));
+      socket_.async_wait(Socket::wait_write, make_handler([this](error_code /*error*/) {
+                           return finish_connecting();
+                         }));
+      return {};
+    }
+    return make_system_error(last_error_number, "connect");
+  }
+
+  Result<void> finish_connecting() {
+    int error_number = 0;
+    socklen_t size = sizeof(error_number);
+    getsockopt(socket_.native_handle(), SOL_SOCKET, SO_ERROR, &error_number, &size);
+    return error_number == 0 ? start_handshake() : connect_next_endpoint(error_number);
+  }
+
+  Result<void> assign_socket(FileDescriptor socket) {
+    CAPFS_RETURN_IF_ERROR(configure_socket(socket.get()));
+    error_code error;
+    std::ignore = socket_.close(error);
+    if (socket_.assign(socket.get(), error)) return make_system_error(error.value(), "epoll_ctl");
+    socket.release();
+    return {};
+  }
+
+  Result<void> start_handshake() {
+    CAPFS_RETURN_IF_ERROR(process_input({}));
+    wait_for_input();
+    return {};
+  }
+
+  void wait_for_input() {
+    if (is_waiting_for_input_ || !may_read()) return;
+    is_waiting_for_input_ = true;
+    socket_.async_wait(Socket::wait_read, make_handler([this](error_code /*error*/) {
+                         is_waiting_for_input_ = false;
+                         return read_batch();
+                       }));
+  }
+
+  bool may_read() const {
+    return !is_established_ ||
+           (is_receiving_ && undelivered_bytes_ <= options_.max_undelivered_bytes);
+  }
+
+  Result<void> read_batch() {
+    if (!may_read()) return {};
+    std::string& buffer = network_.input_buffer;
+    buffer.resize(kBatchSize);
+    const ssize_t size = recv(socket_.native_handle(), buffer.data(), buffer.size(), 0);
+    if (size == 0) {
+      return make_error(ErrorCode::kUnavailable, "closed by the peer{}",
+                        decoder_.has_partial_frame() ? " within a frame" : "");
+    }
+    if (size < 0 && errno != EAGAIN && errno != EINTR) return make_system_error(errno, "receive");
+    if (size > 0) CAPFS_RETURN_IF_ERROR(process_input({buffer.data(), static_cast<size_t>(size)}));
+    wait_for_input();
+    return {};
+  }
+
+  // Consumes all of `ciphertext`, because its buffer belongs to the thread.
+  Result<void> process_input(std::string_view ciphertext) {
+    session_.set_input(ciphertext);
+    std::vector<Frame> frames;
+    const Result<void> decode_result = decode_frames(frames);
+    // The output is the handshake, or the alert that tells the peer why it was refused.
+    const Result<void> send_result = send_output();
+    if (!frames.empty()) observer_->report_frames(connection_id_, std::move(frames));
+    return decode_result ? send_result : decode_result;
+  }
+
+  Result<void> decode_frames(std::vector<Frame>& frames) {
+    if (!is_established_) {
+      CAPFS_ASSIGN_OR_RETURN(const bool is_complete, session_.continue_handshake());
+      if (!is_complete) return {};
+      if (side_ == TlsSide::kClient && get_peer().role != options_.listener_role) {
+        return make_error(ErrorCode::kPermissionDenied, "peer={} has role={}, expected {}",
+                          get_peer().name, get_role_name(get_peer().role),
+                          get_role_name(options_.listener_role));
+      }
+      is_established_ = true;
+      handshake_timer_.cancel();
+      post_step([this] { return write_batch(); });
+    }
+    while (true) {
+      CAPFS_ASSIGN_OR_RETURN(const size_t size, session_.decrypt(decoder_.get_input_buffer()));
+      if (size == 0) return {};
+      CAPFS_ASSIGN_OR_RETURN(std::optional<Frame> frame, decoder_.commit_input(size));
+      if (!frame) continue;
+      undelivered_bytes_ += get_frame_footprint(*frame);
+      frames.push_back(std::move(*frame));
+    }
+  }
+
+  Result<void> write_batch() {
+    // wait_for_output_space() calls this function again.
+    if (!unsent_output_.empty() || !is_established_) return {};
+    CAPFS_ASSIGN_OR_RETURN(const bool is_queue_empty, encrypt_batch());
+    CAPFS_RETURN_IF_ERROR(session_.flush());
+    CAPFS_RETURN_IF_ERROR(send_output());
+    if (!is_queue_empty && unsent_output_.empty()) post_step([this] { return write_batch(); });
+    return {};
+  }
+
+  // Returns true if no frame is left.
+  Result<bool> encrypt_batch() {
+    for (size_t budget = kBatchSize; budget > 0;) {
+      if (unencrypted_.header.empty() && unencrypted_.payload.empty()) {
+        std::optional<Frame> frame = send_queue_.pop_frame();
+        unencrypted_ = frame ? std::move(*frame) : Frame{};
+        if (!frame) return true;
+        const FramePrefix prefix = encode_frame_prefix(unencrypted_);
+        CAPFS_RETURN_IF_ERROR(session_.encrypt({prefix.data(), prefix.size()}));
+        budget -= std::min(budget, prefix.size());
+      }
+      for (Buffer* part : {&unencrypted_.header, &unencrypted_.payload}) {
+        const std::string_view bytes = part->get_view().substr(0, budget);
+        CAPFS_RETURN_IF_ERROR(session_.encrypt(bytes));
+        budget -= bytes.size();
+        *part = part->slice(bytes.size(), part->size() - bytes.size());
+      }
+    }
+    return false;
+  }
+
+  // Sends the thread's output buffer, and keeps what the socket does not take.
+  Result<void> send_output() {
+    std::string& output = network_.output_buffer;
+    if (output.empty()) return {};
+    if (unsent_output_.empty()) {
+      CAPFS_ASSIGN_OR_RETURN(const size_t sent_size, send_bytes(output));
+      unsent_output_.assign(output, sent_size);
+      if (!unsent_output_.empty()) wait_for_output_space();
+    } else {
+      unsent_output_.append(output);
+    }
+    output.clear();
+    return {};
+  }
+
+  void wait_for_output_space() {
+    socket_.async_wait(Socket::wait_write,
+                       make_handler([this](error_code /*error*/) -> Result<void> {
+                         CAPFS_ASSIGN_OR_RETURN(const size_t sent_size, send_bytes(unsent_output_));
+                         unsent_output_.erase(0, sent_size);
+                         if (!unsent_output_.empty()) {
+                           wait_for_output_space();
+                           return {};
+                         }
+                         unsent_output_.shrink_to_fit();
+                         return write_batch();
+                       }));
+  }
+
+  Result<size_t> send_bytes(std::string_view bytes) {
+    const ssize_t size = ::send(socket_.native_handle(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+    if (size >= 0) return static_cast<size_t>(size);
+    if (errno == EAGAIN || errno == EINTR) return 0;
+    return make_system_error(errno, "send");
+  }
+
+  void fail(const Error& error) {
+    // The next connection on this thread must not send what this one left behind.
+    network_.output_buffer.clear();
+    release_resources();
+    observer_->report_failure(
+        connection_id_,
+        {ErrorCode::kUnavailable,
+         fmt::format("connection with {}: {}", peer_address_.format(), error.message)},
+        is_established_);
+  }
+
+  void release_resources() {
+    is_closed_ = true;
+    send_queue_.close();
+    handshake_timer_.cancel();
+    if (resolver_) resolver_->cancel();
+    error_code error;
+    std::ignore = socket_.close(error);
+  }
+
+  const ConnectionId connection_id_;
+  const TlsSide side_;
+  const Address peer_address_;
+  const TlsTransportOptions options_;
+  const std::shared_ptr<TlsConnectionObserver> observer_;
+  NetworkContext& network_;
+
+  SendQueue send_queue_;
+  std::atomic<bool> is_receiving_ = true;
+  std::atomic<size_t> undelivered_bytes_ = 0;
+
+  // Only the network thread uses the members below.
+  Socket socket_;
+  asio::steady_timer handshake_timer_;
+  std::optional<tcp::resolver> resolver_;
+  std::deque<tcp::endpoint> endpoints_;  // Not tried yet.
+  TlsSession session_;
+  FrameDecoder decoder_;
+  Frame unencrypted_;          // The remainder of the frame that is being written.
+  std::string unsent_output_;  // Not empty exactly while wait_for_output_space() is pending.
+  bool is_established_ = false;
+  bool is_waiting_for_input_ = false;
+  bool is_closed_ = false;
+};
+
+}  // namespace
+
+std::shared_ptr<TlsConnection> TlsConnection::connect(const Parameters& parameters,
+                                                      const Address& address) {
+  auto connection = std::make_shared<SocketConnection>(parameters, TlsSide::kClient, address);
+  connection->start_connecting();
+  return connection;
+}
+
+std::shared_ptr<TlsConnection> TlsConnection::accept(const Parameters& parameters,
+                                                     FileDescriptor socket,
+                                                     const Address& peer_address) {
+  auto connection = std::make_shared<SocketConnection>(parameters, TlsSide::kServer, peer_address);
+  connection->start_accepted(std::move(socket));
+  return connection;
+}
+
+}  // namespace capfs

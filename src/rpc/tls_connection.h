@@ -1,0 +1,55 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "rpc/openssl.h"
+#include "rpc/tls_transport.h"
+
+namespace capfs {
+
+struct NetworkContext;
+
+// Receives the events of connections, on their network threads.
+class TlsConnectionObserver {
+ public:
+  virtual ~TlsConnectionObserver() = default;
+
+  virtual void report_frames(ConnectionId connection_id, std::vector<Frame> frames) = 0;
+  // The last event.
+  virtual void report_failure(ConnectionId connection_id, Error error, bool is_established) = 0;
+};
+
+// One socket with its TLS session and its queues. All I/O and encryption happen on the thread of
+// its NetworkContext, which must outlive it. Every method is thread-safe and does not block.
+class TlsConnection {
+ public:
+  struct Parameters {
+    ConnectionId connection_id;
+    NetworkContext& network;
+    SSL_CTX& tls_context;
+    const TlsTransportOptions& options;
+    std::shared_ptr<TlsConnectionObserver> observer;
+  };
+
+  static std::shared_ptr<TlsConnection> connect(const Parameters& parameters,
+                                                const Address& address);
+  // `socket` is non-blocking and connected to `peer_address`.
+  static std::shared_ptr<TlsConnection> accept(const Parameters& parameters, FileDescriptor socket,
+                                               const Address& peer_address);
+
+  virtual ~TlsConnection() = default;
+
+  // As in Transport.
+  virtual Result<void> send(Frame frame, Priority priority) = 0;
+  virtual void set_receiving(bool is_enabled) = 0;
+  virtual void close() = 0;
+
+  // Valid once frames were reported.
+  virtual const PeerIdentity& get_peer() const = 0;
+  // Reports that frames with this total get_frame_footprint() have reached their handler.
+  virtual void acknowledge_delivery(size_t footprint) = 0;
+};
+
+}  // namespace capfs

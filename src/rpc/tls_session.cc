@@ -1,0 +1,173 @@
+#include "rpc/tls_session.h"
+
+#include <openssl/err.h>
+
+#include "base/check.h"
+
+namespace capfs {
+namespace {
+
+constexpr size_t kRecordSize = SSL3_RT_MAX_PLAIN_LENGTH;
+constexpr long kMaxCertificateListSize = 16 * kKiB;
+
+// Returns kProtocolName in the ALPN wire format.
+std::span<const unsigned char> get_protocol_list() {
+  static const std::string kList =
+      static_cast<char>(kProtocolName.size()) + std::string(kProtocolName);
+  return {reinterpret_cast<const unsigned char*>(kList.data()), kList.size()};
+}
+
+int select_protocol(SSL* /*ssl*/, const unsigned char** selected, unsigned char* selected_size,
+                    const unsigned char* offered, unsigned int offered_size, void* /*argument*/) {
+  const int status = SSL_select_next_proto(const_cast<unsigned char**>(selected), selected_size,
+                                           get_protocol_list().data(), get_protocol_list().size(),
+                                           offered, offered_size);
+  return status == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_ALERT_FATAL;
+}
+
+}  // namespace
+
+Result<SslContextPointer> create_tls_context(const Credentials& credentials) {
+  CAPFS_ASSIGN_OR_RETURN(const auto authority,
+                         parse_certificate(credentials.authority_certificate));
+  CAPFS_ASSIGN_OR_RETURN(const auto certificate, parse_certificate(credentials.certificate));
+  CAPFS_ASSIGN_OR_RETURN(const auto key, parse_private_key(credentials.private_key));
+  SslContextPointer pointer(SSL_CTX_new(TLS_method()));
+  SSL_CTX* context = pointer.get();
+  const bool is_configured =
+      context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
+      SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 &&
+      X509_STORE_add_cert(SSL_CTX_get_cert_store(context), authority.get()) == 1 &&
+      SSL_CTX_use_certificate(context, certificate.get()) == 1 &&
+      SSL_CTX_use_PrivateKey(context, key.get()) == 1 && SSL_CTX_check_private_key(context) == 1 &&
+      SSL_CTX_set_num_tickets(context, 0) == 1 &&
+      SSL_CTX_set_alpn_protos(context, get_protocol_list().data(), get_protocol_list().size()) == 0;
+  if (!is_configured) return make_openssl_error("cannot use the credentials for TLS");
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_max_cert_list(context, kMaxCertificateListSize);
+  SSL_CTX_set_alpn_select_cb(context, select_protocol, nullptr);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN | SSL_MODE_RELEASE_BUFFERS);
+  return pointer;
+}
+
+TlsSession::TlsSession(SSL_CTX& context, TlsSide side, std::string* output,
+                       uint64_t records_per_key)
+    : ssl_(SSL_new(&context)), output_(output), records_per_key_(records_per_key) {
+  CAPFS_CHECK(ssl_ != nullptr, "SSL_new: {}", take_openssl_error());
+  BIO* bio = create_bio(this);
+  SSL_set_bio(ssl_.get(), bio, bio);
+  if (side == TlsSide::kClient) {
+    SSL_set_connect_state(ssl_.get());
+  } else {
+    SSL_set_accept_state(ssl_.get());
+  }
+}
+
+void TlsSession::set_input(std::string_view ciphertext) {
+  // SSL_get_error() would report an error that other code left in this thread's queue.
+  ERR_clear_error();
+  input_ = ciphertext;
+}
+
+BIO* TlsSession::create_bio(TlsSession* session) {
+  static const BIO_METHOD* const kMethod = [] {
+    BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "capfs");
+    BIO_meth_set_read_ex(method, [](BIO* bio, char* data, size_t size, size_t* read_size) {
+      std::string_view& input = static_cast<TlsSession*>(BIO_get_data(bio))->input_;
+      BIO_clear_retry_flags(bio);
+      if (input.empty()) BIO_set_retry_read(bio);
+      *read_size = input.copy(data, size);
+      input.remove_prefix(*read_size);
+      return *read_size > 0 ? 1 : 0;
+    });
+    BIO_meth_set_write_ex(method, [](BIO* bio, const char* data, size_t size, size_t* write_size) {
+      static_cast<TlsSession*>(BIO_get_data(bio))->output_->append(data, size);
+      *write_size = size;
+      return 1;
+    });
+    BIO_meth_set_ctrl(method, [](BIO* /*bio*/, int command, long /*number*/, void* /*pointer*/) {
+      return command == BIO_CTRL_FLUSH ? 1L : 0L;
+    });
+    return method;
+  }();
+  BIO* bio = BIO_new(kMethod);
+  CAPFS_CHECK(bio != nullptr, "BIO_new: {}", take_openssl_error());
+  BIO_set_data(bio, session);
+  BIO_set_init(bio, 1);
+  return bio;
+}
+
+Result<bool> TlsSession::continue_handshake() {
+  if (const int status = SSL_do_handshake(ssl_.get()); status != 1) {
+    CAPFS_RETURN_IF_ERROR(check_needs_input(status, "TLS handshake"));
+    return false;
+  }
+  const unsigned char* protocol = nullptr;
+  unsigned int protocol_size = 0;
+  SSL_get0_alpn_selected(ssl_.get(), &protocol, &protocol_size);
+  if (std::string_view(reinterpret_cast<const char*>(protocol), protocol_size) != kProtocolName) {
+    return make_error(ErrorCode::kNotSupported, "the peer did not negotiate protocol {}",
+                      kProtocolName);
+  }
+  const X509* certificate = SSL_get0_peer_certificate(ssl_.get());
+  if (certificate == nullptr) {
+    return make_error(ErrorCode::kPermissionDenied, "the peer sent no certificate");
+  }
+  CAPFS_ASSIGN_OR_RETURN(peer_, get_certificate_identity(*certificate));
+  return true;
+}
+
+Result<size_t> TlsSession::decrypt(std::span<char> plaintext) {
+  size_t size = 0;
+  const int status = SSL_read_ex(ssl_.get(), plaintext.data(), plaintext.size(), &size);
+  if (status == 1) return size;
+  CAPFS_RETURN_IF_ERROR(check_needs_input(status, "TLS read"));
+  return 0;
+}
+
+Result<void> TlsSession::encrypt(std::string_view plaintext) {
+  if (!partial_record_.empty()) {
+    const std::string_view head = plaintext.substr(0, kRecordSize - partial_record_.size());
+    partial_record_.append(head);
+    plaintext.remove_prefix(head.size());
+    if (partial_record_.size() < kRecordSize) return {};
+    CAPFS_RETURN_IF_ERROR(write_records(partial_record_));
+  }
+  const size_t full_records_size = plaintext.size() - (plaintext.size() % kRecordSize);
+  partial_record_.assign(plaintext.substr(full_records_size));
+  return write_records(plaintext.substr(0, full_records_size));
+}
+
+Result<void> TlsSession::flush() { return write_records(std::exchange(partial_record_, {})); }
+
+Result<void> TlsSession::write_records(std::string_view plaintext) {
+  if (plaintext.empty()) return {};
+  // OpenSSL refuses a key update while it processes one from the peer; a later write retries.
+  if (key_record_count_ >= records_per_key_ && SSL_is_init_finished(ssl_.get()) == 1) {
+    if (SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) {
+      return make_openssl_error("TLS key update");
+    }
+    key_record_count_ = 0;
+  }
+  key_record_count_ += divide_rounding_up(plaintext.size(), kRecordSize);
+  size_t size = 0;
+  if (SSL_write_ex(ssl_.get(), plaintext.data(), plaintext.size(), &size) == 1) return {};
+  return make_openssl_error("TLS write");
+}
+
+Result<void> TlsSession::check_needs_input(int status, std::string_view operation) const {
+  const int error = SSL_get_error(ssl_.get(), status);
+  if (error == SSL_ERROR_WANT_READ) return {};
+  if (error == SSL_ERROR_ZERO_RETURN) {
+    return make_error(ErrorCode::kUnavailable, "closed by the peer");
+  }
+  const long verify_result = SSL_get_verify_result(ssl_.get());
+  if (verify_result == X509_V_OK) return make_openssl_error(operation);
+  ERR_clear_error();
+  return make_error(ErrorCode::kPermissionDenied,
+                    "the peer's certificate is not valid for this cluster: {}",
+                    X509_verify_cert_error_string(verify_result));
+}
+
+}  // namespace capfs

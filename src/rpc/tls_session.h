@@ -1,0 +1,63 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "rpc/certificates.h"
+#include "rpc/openssl.h"
+
+namespace capfs {
+
+// The application protocol (ALPN) that both sides must name in the handshake.
+inline constexpr std::string_view kProtocolName = "capfs/1";
+
+// Returns a context for both sides: TLS 1.3 only, and a peer certificate that the authority of
+// `credentials` issued.
+Result<SslContextPointer> create_tls_context(const Credentials& credentials);
+
+enum class TlsSide : uint8_t { kClient, kServer };
+
+// The TLS state of one connection, without I/O: ciphertext comes from and goes to memory, so that
+// one system call can move many records. Not thread-safe. Every error is final.
+class TlsSession {
+ public:
+  // RFC 8446 section 5.5 allows 2^24.5 records for each AES-GCM key.
+  static constexpr uint64_t kRecordsPerKey = uint64_t{1} << 22;
+
+  // Appends all ciphertext to `*output`, which must outlive the session.
+  TlsSession(SSL_CTX& context, TlsSide side, std::string* output,
+             uint64_t records_per_key = kRecordsPerKey);
+  TlsSession(const TlsSession&) = delete;
+  TlsSession& operator=(const TlsSession&) = delete;
+
+  // `ciphertext` must stay valid until continue_handshake() or decrypt() has asked for more.
+  void set_input(std::string_view ciphertext);
+
+  // Returns false if it needs more input.
+  Result<bool> continue_handshake();
+  // Valid after the handshake.
+  const PeerIdentity& get_peer() const { return peer_; }
+
+  // Returns the number of bytes stored in `plaintext`, which is 0 if it needs more input.
+  Result<size_t> decrypt(std::span<char> plaintext);
+
+  // Packs consecutive calls into full records. flush() encrypts the remainder.
+  Result<void> encrypt(std::string_view plaintext);
+  Result<void> flush();
+
+ private:
+  static BIO* create_bio(TlsSession* session);
+  Result<void> write_records(std::string_view plaintext);
+  Result<void> check_needs_input(int status, std::string_view operation) const;
+
+  SslPointer ssl_;
+  std::string_view input_;
+  std::string* output_;
+  std::string partial_record_;
+  uint64_t records_per_key_;
+  uint64_t key_record_count_ = 0;
+  PeerIdentity peer_;
+};
+
+}  // namespace capfs

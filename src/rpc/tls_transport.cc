@@ -1,0 +1,263 @@
+#include "rpc/tls_transport.h"
+
+#include <spdlog/spdlog.h>
+
+#include <condition_variable>
+#include <mutex>
+#include <unordered_map>
+
+#include "rpc/frame_codec.h"
+#include "rpc/network_threads.h"
+#include "rpc/tcp_listener.h"
+#include "rpc/tls_connection.h"
+#include "rpc/tls_session.h"
+
+namespace capfs {
+namespace {
+
+// Anybody can cause a refusal, so its log lines are rate-limited.
+constexpr Duration kMinRefusalLogInterval = 1s;
+
+// The table on whose behalf the current thread is inside EventLoop::dispatch().
+thread_local const void* dispatching_table = nullptr;
+
+struct TransportMetrics {
+  explicit TransportMetrics(Metrics& metrics)
+      : sent_bytes(metrics.add_counter("capfs_transport_sent_bytes_total",
+                                       "Bytes of the frames queued for sending")),
+        received_bytes(metrics.add_counter("capfs_transport_received_bytes_total",
+                                           "Bytes of the frames received")),
+        handshake_failures(metrics.add_counter("capfs_transport_handshake_failures_total",
+                                               "Connections that failed before authentication")) {}
+
+  Counter& sent_bytes;
+  Counter& received_bytes;
+  Counter& handshake_failures;
+};
+
+// The open connections of one transport, and the passage of their events to the event loop. Shared
+// with the network threads and with queued callbacks, which may outlive the transport.
+class ConnectionTable final : public TlsConnectionObserver,
+                              public std::enable_shared_from_this<ConnectionTable> {
+ public:
+  ConnectionTable(EventLoop& loop, NetworkThreads& threads, SslContextPointer tls_context,
+                  const TlsTransportOptions& options)
+      : loop_(loop),
+        threads_(threads),
+        tls_context_(std::move(tls_context)),
+        options_(options),
+        metrics_(options.metrics != nullptr ? *options.metrics : unexported_metrics_) {}
+
+  void set_handler(TransportHandler& handler) { handler_ = &handler; }
+  TransportMetrics& get_metrics() { return metrics_; }
+
+  ConnectionId add_outgoing(const Address& address) {
+    const std::lock_guard lock(mutex_);
+    const TlsConnection::Parameters parameters = make_parameters();
+    entries_[parameters.connection_id] = {TlsConnection::connect(parameters, address), false};
+    return parameters.connection_id;
+  }
+
+  void add_incoming(FileDescriptor socket, const Address& peer_address) {
+    const std::lock_guard lock(mutex_);
+    if (is_shut_down_) return;
+    if (incoming_count_ >= options_.max_incoming_connection_count) {
+      log_refusal(fmt::format("connection with {}: max_incoming_connection_count={} is reached",
+                              peer_address.format(), incoming_count_));
+      return;
+    }
+    ++incoming_count_;
+    const TlsConnection::Parameters parameters = make_parameters();
+    entries_[parameters.connection_id] = {
+        TlsConnection::accept(parameters, std::move(socket), peer_address), true};
+  }
+
+  // Returns null if the connection is closed.
+  std::shared_ptr<TlsConnection> find_connection(ConnectionId connection_id) {
+    const std::lock_guard lock(mutex_);
+    const auto entry = entries_.find(connection_id);
+    return entry == entries_.end() ? nullptr : entry->second.connection;
+  }
+
+  void close_connection(ConnectionId connection_id) {
+    if (const std::optional<Entry> entry = remove_entry(connection_id)) entry->connection->close();
+  }
+
+  // Afterwards nothing uses the loop, the threads, the handler or the metrics.
+  void shut_down() {
+    std::unique_lock lock(mutex_);
+    is_shut_down_ = true;
+    for (const auto& [connection_id, entry] : std::exchange(entries_, {})) {
+      entry.connection->close();
+    }
+    // The loop is busy or not running, so the other threads only enqueue their callbacks.
+    const size_t own_count = dispatching_table == this ? 1 : 0;
+    dispatch_finished_.wait(lock, [&] { return dispatch_count_ == own_count; });
+  }
+
+  void report_frames(ConnectionId connection_id, std::vector<Frame> frames) override {
+    dispatch_to_loop(
+        [self = shared_from_this(), connection_id, frames = std::move(frames)]() mutable {
+          self->deliver_frames(connection_id, std::move(frames));
+        });
+  }
+
+  void report_failure(ConnectionId connection_id, Error error, bool is_established) override {
+    dispatch_to_loop(
+        [self = shared_from_this(), connection_id, error = std::move(error), is_established] {
+          self->deliver_failure(connection_id, error, is_established);
+        });
+  }
+
+ private:
+  struct Entry {
+    std::shared_ptr<TlsConnection> connection;
+    bool is_incoming = false;
+  };
+
+  // Requires `mutex_`.
+  TlsConnection::Parameters make_parameters() {
+    return {next_connection_id_++, threads_.get_implementation().select_context(), *tls_context_,
+            options_, shared_from_this()};
+  }
+
+  // Requires `mutex_`.
+  void log_refusal(const std::string& message) {
+    const TimePoint now = loop_.get_time();
+    if (now < next_refusal_log_time_) return;
+    next_refusal_log_time_ = now + kMinRefusalLogInterval;
+    spdlog::warn("refused {}", message);
+  }
+
+  std::optional<Entry> remove_entry(ConnectionId connection_id) {
+    const std::lock_guard lock(mutex_);
+    auto node = entries_.extract(connection_id);
+    if (!node) return std::nullopt;
+    if (node.mapped().is_incoming) --incoming_count_;
+    return std::move(node.mapped());
+  }
+
+  void dispatch_to_loop(Callback callback) {
+    std::unique_lock lock(mutex_);
+    if (is_shut_down_) return;
+    ++dispatch_count_;
+    lock.unlock();
+    dispatching_table = this;
+    loop_.dispatch(std::move(callback));
+    dispatching_table = nullptr;
+    lock.lock();
+    --dispatch_count_;
+    if (is_shut_down_) dispatch_finished_.notify_all();
+  }
+
+  // The handler may close the connection or destroy the transport, hence the repeated lookup.
+  void deliver_frames(ConnectionId connection_id, std::vector<Frame> frames) {
+    std::optional<PeerIdentity> peer;
+    for (Frame& frame : frames) {
+      if (const auto connection = find_connection(connection_id)) {
+        if (!peer) peer = connection->get_peer();
+        connection->acknowledge_delivery(get_frame_footprint(frame));
+      } else {
+        return;
+      }
+      metrics_.received_bytes.Increment(
+          static_cast<double>(frame.header.size() + frame.payload.size()));
+      handler_->handle_frame(connection_id, *peer, std::move(frame));
+    }
+  }
+
+  void deliver_failure(ConnectionId connection_id, const Error& error, bool is_established) {
+    std::optional<Entry> entry = remove_entry(connection_id);
+    if (!entry) return;
+    entry->connection.reset();
+    if (!is_established) metrics_.handshake_failures.Increment();
+    if (entry->is_incoming && !is_established) {
+      const std::lock_guard lock(mutex_);
+      log_refusal(error.message);
+      return;
+    }
+    handler_->handle_close(connection_id, error);
+  }
+
+  EventLoop& loop_;
+  NetworkThreads& threads_;
+  const SslContextPointer tls_context_;
+  const TlsTransportOptions options_;
+
+  // Only the event loop uses these.
+  TransportHandler* handler_ = nullptr;
+  Metrics unexported_metrics_;
+  TransportMetrics metrics_;
+
+  std::mutex mutex_;  // Guards the members below.
+  std::unordered_map<ConnectionId, Entry> entries_;
+  ConnectionId next_connection_id_ = 1;
+  size_t incoming_count_ = 0;
+  size_t dispatch_count_ = 0;
+  std::condition_variable dispatch_finished_;
+  TimePoint next_refusal_log_time_;
+  bool is_shut_down_ = false;
+};
+
+class SocketTransport final : public TlsTransport {
+ public:
+  SocketTransport(std::shared_ptr<NetworkThreads> threads, std::shared_ptr<ConnectionTable> table)
+      : threads_(std::move(threads)), table_(std::move(table)) {}
+  SocketTransport(const SocketTransport&) = delete;
+  SocketTransport& operator=(const SocketTransport&) = delete;
+  ~SocketTransport() override { table_->shut_down(); }
+
+  void set_handler(TransportHandler& handler) override { table_->set_handler(handler); }
+
+  Result<void> listen(const Address& address) override {
+    CAPFS_ASSIGN_OR_RETURN(
+        std::unique_ptr<TcpListener> listener,
+        TcpListener::open(threads_->get_implementation().select_context(), address,
+                          std::bind_front(&ConnectionTable::add_incoming, table_)));
+    listeners_.push_back(std::move(listener));
+    return {};
+  }
+
+  uint16_t get_listen_port() const override {
+    return listeners_.empty() ? 0 : listeners_.back()->get_port();
+  }
+
+  ConnectionId connect(const Address& address) override { return table_->add_outgoing(address); }
+
+  Result<void> send(ConnectionId connection_id, Frame frame, Priority priority) override {
+    const auto connection = table_->find_connection(connection_id);
+    if (!connection) {
+      return make_error(ErrorCode::kUnavailable, "connection_id={} is closed", connection_id);
+    }
+    const size_t size = frame.header.size() + frame.payload.size();
+    CAPFS_RETURN_IF_ERROR(connection->send(std::move(frame), priority));
+    table_->get_metrics().sent_bytes.Increment(static_cast<double>(size));
+    return {};
+  }
+
+  void set_receiving(ConnectionId connection_id, bool is_enabled) override {
+    if (const auto connection = table_->find_connection(connection_id)) {
+      connection->set_receiving(is_enabled);
+    }
+  }
+
+  void close(ConnectionId connection_id) override { table_->close_connection(connection_id); }
+
+ private:
+  std::shared_ptr<NetworkThreads> threads_;
+  std::shared_ptr<ConnectionTable> table_;
+  std::vector<std::unique_ptr<TcpListener>> listeners_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<TlsTransport>> TlsTransport::create(EventLoop& loop,
+                                                           std::shared_ptr<NetworkThreads> threads,
+                                                           const Credentials& credentials,
+                                                           const TlsTransportOptions& options) {
+  CAPFS_ASSIGN_OR_RETURN(SslContextPointer tls_context, create_tls_context(credentials));
+  auto table = std::make_shared<ConnectionTable>(loop, *threads, std::move(tls_context), options);
+  return std::make_unique<SocketTransport>(std::move(threads), std::move(table));
+}
+
+}  // namespace capfs
