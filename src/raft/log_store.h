@@ -1,10 +1,13 @@
 #pragma once
 
+#include <deque>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/disk.h"
 #include "base/units.h"
+#include "raft/raft.pb.h"
 #include "raft/types.h"
 
 namespace capfs::raft {
@@ -33,6 +36,30 @@ class LogStore {
 
   // Makes `log_write` durable, atomically and with one sync. After a failure every call fails.
   Result<void> write(const LogWrite& log_write);
+
+ private:
+  struct Segment {
+    uint64_t number = 0;
+    // The segment is needed until this index has been compacted.
+    LogIndex max_index = 0;
+  };
+
+  LogStore(Disk& disk, LogStoreOptions options) : disk_(disk), options_(std::move(options)) {}
+
+  std::string get_segment_path(uint64_t segment_number) const;
+  Result<void> load_segment(uint64_t segment_number, bool is_last, StoredLog& log);
+  void account_record(const proto::RaftLogRecord& record);
+  Result<void> append_record(const LogWrite& log_write);
+  Result<void> remove_segments(LogIndex compacted_index);
+
+  Disk& disk_;
+  const LogStoreOptions options_;
+  ReplicaId replica_id_ = 0;
+  std::deque<Segment> segments_;
+  // The last segment.
+  std::shared_ptr<DiskFile> file_;
+  uint64_t file_size_ = 0;
+  std::optional<Error> failure_;
 };
 
 }  // namespace capfs::raft

@@ -4,8 +4,13 @@
 #include <optional>
 
 #include "base/result.h"
+#include "raft/election.h"
+#include "raft/follower.h"
+#include "raft/leader.h"
 #include "raft/options.h"
 #include "raft/output.h"
+#include "raft/replica_state.h"
+#include "raft/restart_rule.h"
 #include "raft/status.h"
 #include "raft/types.h"
 
@@ -23,7 +28,8 @@ class Node {
   // be committed. Fails with kCorrupt if entries are missing between the snapshot and the log.
   static Result<std::unique_ptr<Node>> create(const Options& options, StoredLog stored_log,
                                               std::optional<SnapshotManifest> snapshot);
-  ~Node();
+  Node(const Node&) = delete;
+  Node& operator=(const Node&) = delete;
 
   // Starts a new group by writing its first entry. Call it on one or more of the initial voters,
   // with the same `membership`; the others receive it by replication. Fails with kAlreadyExists
@@ -77,14 +83,38 @@ class Node {
 
   // Ends the wait of the restart rule. If this replica's disk is an old copy, committed entries
   // may be lost.
-  void override_restart_wait();
+  void override_restart_wait() { restart_rule_.override_wait(); }
 
-  bool is_leader() const;
+  bool is_leader() const { return leader_.has_value(); }
   // True on a leader once committed_entries has included an entry of its own term.
-  bool is_leader_ready() const;
-  Term get_term() const;
+  bool is_leader_ready() const { return leader_ && leader_->is_ready(); }
+  Term get_term() const { return state_.get_term(); }
   std::optional<ServerIndex> get_leader_server_index() const;
   Status get_status() const;
+
+ private:
+  Node(const Options& options, ReplicaId replica_id, Log log, bool is_restarted);
+
+  Result<void> receive_in_current_term(const proto::RaftMessage& message);
+  void enter_term(HardState hard_state);
+  void step_down();
+  bool is_disk_stalled() const;
+  bool can_campaign() const;
+  void start_campaign();
+  void advance_election();
+  // Invalidates the votes and acknowledgements collected so far, and requests them again.
+  void start_round();
+  bool has_entries_to_apply() const;
+  void compact_log();
+  tl::unexpected<Error> make_not_leader_error() const;
+
+  ReplicaState state_;
+  RestartRule restart_rule_;
+  Election election_;
+  Follower follower_;
+  std::optional<Leader> leader_;
+  // The age of the outstanding log write.
+  uint64_t write_ticks_ = 0;
 };
 
 }  // namespace capfs::raft

@@ -63,9 +63,11 @@ struct Output {
   std::optional<SnapshotStep> snapshot_step;
 };
 
-// Returns true for appends and snapshot chunks, which should stay in order among themselves.
+// Returns true for appends and the parts of a snapshot, which should stay in order among
+// themselves.
 inline bool is_bulk_message(const proto::RaftMessage& message) {
-  return message.has_append_request() || message.has_snapshot_chunk();
+  return message.has_append_request() || message.has_snapshot_offer() ||
+         message.has_snapshot_chunk();
 }
 
 }  // namespace capfs::raft

@@ -1,0 +1,186 @@
+#include "raft/restart_rule.h"
+
+#include "raft/encoding.h"
+#include "raft/membership.h"
+
+namespace capfs::raft {
+namespace {
+
+// Stores `value` and returns true unless it was already stored.
+bool replace_value(std::map<ServerIndex, uint64_t>& values, ServerIndex key, uint64_t value) {
+  const auto [stored, is_new] = values.try_emplace(key, value);
+  return std::exchange(stored->second, value) != value || is_new;
+}
+
+}  // namespace
+
+RestartRule::RestartRule(ReplicaState& state, bool is_restarted)
+    : state_(state),
+      restart_state_(is_restarted ? RestartState::kWaiting : RestartState::kComplete),
+      query_id_(state.random()) {
+  update_state();
+}
+
+std::set<ServerIndex> RestartRule::list_servers_to_query() const {
+  std::set<ServerIndex> servers;
+  for (const bool is_voter_required : {false, true}) {
+    const Answer newest = find_newest_answer(is_voter_required);
+    for (const Member& member : newest.membership) servers.insert(member.server_index);
+  }
+  // The disk may be older than every current member, or than any membership.
+  for (const auto& [server_index, epoch] : peer_epochs_) servers.insert(server_index);
+  servers.erase(state_.options.server_index);
+  return servers;
+}
+
+std::vector<ServerIndex> RestartRule::list_unanswered_servers() const {
+  std::vector<ServerIndex> servers;
+  if (restart_state_ != RestartState::kWaiting) return servers;
+  const Answer newest = find_newest_answer(/*is_voter_required=*/false);
+  for (const ServerIndex server_index : list_servers_to_query()) {
+    const auto answer = answers_.find(server_index);
+    // A new identity on the server cannot answer for a voter whose disk is gone.
+    const auto is_replaced_voter = [&](const Member& member) {
+      return member.is_voter && member.server_index == server_index &&
+             member.replica_id != answer->second.replica_id;
+    };
+    if (answer == answers_.end() || std::ranges::any_of(newest.membership, is_replaced_voter)) {
+      servers.push_back(server_index);
+    }
+  }
+  return servers;
+}
+
+bool RestartRule::permits_vote(Term term, LogPosition last_position) const {
+  return restart_state_ != RestartState::kWaiting && term >= min_vote_term_ &&
+         last_position >= min_candidate_position_;
+}
+
+void RestartRule::tick(bool has_leader) {
+  if (restart_state_ == RestartState::kComplete) return;
+  if (ticks_with_unverified_quorum_ > 0) ++ticks_with_unverified_quorum_;
+  update_state();
+  // A reported log may have been truncated since, so a replica without a leader asks again.
+  const bool needs_answers = restart_state_ == RestartState::kWaiting ||
+                             (restart_state_ == RestartState::kCatchingUp && !has_leader);
+  if (tick_count_++ % state_.options.heartbeat_ticks != 0 || !needs_answers) return;
+  for (const ServerIndex server_index : list_servers_to_query()) {
+    state_.add_message({.server_index = server_index}, 0)
+        .mutable_restart_query()
+        ->set_query_id(query_id_);
+  }
+}
+
+bool RestartRule::observe_sender(const proto::RaftMessage& message) {
+  return replace_value(peer_epochs_, message.from_server_index(), message.restart_epoch());
+}
+
+bool RestartRule::answer_query(const proto::RaftMessage& message) {
+  const uint64_t query_id = message.restart_query().query_id();
+  const bool is_new = replace_value(answered_query_ids_, message.from_server_index(), query_id);
+  if (is_new) ++state_.restart_epoch;
+
+  // Only durable entries can have been acknowledged, and only they are certain to remain available.
+  const Answer answer = get_own_answer();
+  proto::RaftRestartReply& reply = *state_.add_reply(message).mutable_restart_reply();
+  reply.set_query_id(query_id);
+  encode_position(answer.position, *reply.mutable_durable_position());
+  *reply.mutable_membership() = encode_membership(answer.membership);
+  reply.set_is_unverified(answer.is_unverified);
+  return is_new;
+}
+
+void RestartRule::receive_answer(const proto::RaftMessage& message) {
+  const proto::RaftRestartReply& reply = message.restart_reply();
+  if (restart_state_ == RestartState::kComplete || reply.query_id() != query_id_) return;
+  answers_[message.from_server_index()] = {.replica_id = message.from_replica_id(),
+                                           .position = decode_position(reply.durable_position()),
+                                           .membership = decode_membership(reply.membership()),
+                                           .is_unverified = reply.is_unverified()};
+  update_state();
+}
+
+RestartRule::Answer RestartRule::get_own_answer() const {
+  return {.replica_id = state_.replica_id,
+          .position = state_.log.get_durable_position(),
+          .membership = state_.log.get_durable_membership(),
+          .is_unverified = restart_state_ != RestartState::kComplete};
+}
+
+RestartRule::Answer RestartRule::find_newest_answer(bool is_voter_required) const {
+  Answer newest;
+  const auto consider_answer = [&](const Answer& answer) {
+    if (is_voter_required && !is_voter(answer.membership, answer.replica_id)) return;
+    if (answer.position > newest.position) newest = answer;
+  };
+  consider_answer(get_own_answer());
+  for (const auto& [server_index, answer] : answers_) consider_answer(answer);
+  return newest;
+}
+
+RestartRule::Coverage RestartRule::compute_coverage(const Membership& membership) const {
+  const auto find_answer = [&](const Member& member) -> const Answer* {
+    const auto answer = answers_.find(member.server_index);
+    if (answer == answers_.end()) return nullptr;
+    return !member.is_voter || answer->second.replica_id == member.replica_id ? &answer->second
+                                                                              : nullptr;
+  };
+  const auto has_answered = [&](const Member& member) { return find_answer(member) != nullptr; };
+  const auto is_own_or_answered = [&](const Member& member) {
+    return member.server_index == state_.options.server_index || has_answered(member);
+  };
+  // The other voters are no majority here, so the group may have grown without their knowledge.
+  // It can only have promoted one of these learners.
+  if (count_voters(membership) <= 2 && is_voter(membership, state_.replica_id)) {
+    return std::ranges::all_of(membership, is_own_or_answered) ? Coverage::kSufficient
+                                                               : Coverage::kInsufficient;
+  }
+  if (!has_quorum(membership, has_answered)) return Coverage::kInsufficient;
+  const auto is_verified = [&](const Member& member) {
+    return has_answered(member) && !find_answer(member)->is_unverified;
+  };
+  const auto is_missing_voter = [&](const Member& member) {
+    return member.is_voter && !is_own_or_answered(member);
+  };
+  return has_quorum(membership, is_verified) || std::ranges::none_of(membership, is_missing_voter)
+             ? Coverage::kSufficient
+             : Coverage::kNeedsUnverifiedAnswers;
+}
+
+void RestartRule::update_state() {
+  if (restart_state_ == RestartState::kComplete) return;
+  // Only a voter's log sets the limit for candidates: a learner may hold an uncommitted entry that
+  // no voter has, and then nobody could be elected. Its membership must be covered nevertheless.
+  const Answer newest_voter = find_newest_answer(/*is_voter_required=*/true);
+  const Coverage coverage =
+      std::min(compute_coverage(newest_voter.membership),
+               compute_coverage(find_newest_answer(/*is_voter_required=*/false).membership));
+  if (coverage != Coverage::kInsufficient) min_candidate_position_ = newest_voter.position;
+
+  if (restart_state_ == RestartState::kWaiting) {
+    if (coverage == Coverage::kInsufficient) return;
+    // Other restarted replicas may have old disks too, so the remaining voters get time to answer.
+    if (coverage == Coverage::kNeedsUnverifiedAnswers &&
+        ticks_with_unverified_quorum_ <= state_.options.min_election_ticks) {
+      ticks_with_unverified_quorum_ = std::max<uint64_t>(ticks_with_unverified_quorum_, 1);
+      return;
+    }
+    end_wait();
+  }
+  if (state_.log.get_durable_position() >= min_candidate_position_) override_wait();
+}
+
+void RestartRule::end_wait() {
+  restart_state_ = RestartState::kCatchingUp;
+  // A forgotten vote that was counted belongs to this term or an earlier one.
+  min_vote_term_ = state_.get_term() + 1;
+}
+
+void RestartRule::override_wait() {
+  if (restart_state_ == RestartState::kWaiting) end_wait();
+  restart_state_ = RestartState::kComplete;
+  min_candidate_position_ = {};
+  answers_.clear();
+}
+
+}  // namespace capfs::raft

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "raft/replica_state.h"
+#include "raft/status.h"
+
+namespace capfs::raft {
+
+// Protects the group from a replica that restarts with an old copy of its disk, and so has
+// forgotten entries and votes. See journal/replica-restart.md and models/replica_restart.pml.
+//
+// The restarted replica learns the newest term and log from a majority that excludes itself. That
+// majority cannot report a quorum that is still being collected, with a forgotten vote or
+// acknowledgement in it. So answering a query changes the responder's restart epoch, and a
+// collector that sees any epoch change starts again.
+class RestartRule {
+ public:
+  RestartRule(ReplicaState& state, bool is_restarted);
+
+  RestartState get_state() const { return restart_state_; }
+  std::vector<ServerIndex> list_unanswered_servers() const;
+  // Whether the rule permits a vote in `term` for a log that ends at `last_position`.
+  bool permits_vote(Term term, LogPosition last_position) const;
+
+  void tick(bool has_leader);
+  // Call for every message. Returns true if collected votes and acknowledgements are now invalid.
+  bool observe_sender(const proto::RaftMessage& message);
+  // Returns true if collected votes and acknowledgements are now invalid.
+  bool answer_query(const proto::RaftMessage& message);
+  // Requires that the replica has adopted the term of `message`, if that is newer.
+  void receive_answer(const proto::RaftMessage& message);
+  // Call when the durable log has changed.
+  void update_state();
+  void override_wait();
+
+ private:
+  struct Answer {
+    ReplicaId replica_id = 0;
+    LogPosition position;
+    Membership membership;
+    bool is_unverified = false;
+  };
+
+  enum class Coverage : uint8_t { kInsufficient, kNeedsUnverifiedAnswers, kSufficient };
+
+  Answer get_own_answer() const;
+  // Includes this replica's own log.
+  Answer find_newest_answer(bool is_voter_required) const;
+  Coverage compute_coverage(const Membership& membership) const;
+  std::set<ServerIndex> list_servers_to_query() const;
+  void end_wait();
+
+  ReplicaState& state_;
+  RestartState restart_state_;
+  const uint64_t query_id_;
+  uint64_t tick_count_ = 0;
+  uint64_t ticks_with_unverified_quorum_ = 0;
+  std::map<ServerIndex, Answer> answers_;
+  LogPosition min_candidate_position_;
+  Term min_vote_term_ = 0;
+
+  std::map<ServerIndex, uint64_t> peer_epochs_;
+  std::map<ServerIndex, uint64_t> answered_query_ids_;
+};
+
+}  // namespace capfs::raft
