@@ -1,0 +1,239 @@
+#include "client/cache/cache.h"
+
+#include <set>
+
+#include "base/check.h"
+#include "client/cache/disk_tier.h"
+
+namespace capfs::cache {
+namespace {
+
+// The coroutine frames and the block hashes of a queued write.
+constexpr uint64_t kWriteOverheadBytes = 2 * kKiB;
+// Producers wait while queued writes hold 1/8 of the memory. Beyond 1/2, writes are skipped.
+constexpr uint64_t kWriteWaitDivisor = 8;
+constexpr uint64_t kWriteSkipDivisor = 2;
+constexpr Duration kWriteStallTimeout = 1s;
+// An entry takes about 120 bytes of memory.
+constexpr uint64_t kMinEntryLimit = 2'000'000;
+constexpr uint64_t kDiskBytesPerEntry = 128 * kKiB;
+
+// Returns a copy of `data` if it may be a small slice of larger storage.
+Buffer compact_storage(Buffer data) {
+  if (data.size() == kMaxChunkSize) return data;
+  return Buffer::copy_from(data.get_view());
+}
+
+bool is_valid_range(BlockRange blocks, uint32_t block_count) {
+  return blocks.begin < blocks.end && blocks.end <= std::min(block_count, kMaxBlockCount);
+}
+
+void check_slice(const ChunkSlice& slice) {
+  const uint32_t block_count = get_block_count(slice.chunk_size);
+  CAPFS_CHECK(block_count <= kMaxBlockCount && is_valid_range(slice.blocks, block_count) &&
+                  slice.block_hashes.size() == block_count * sizeof(Sha256) &&
+                  slice.data.size() == slice.blocks.get_byte_count(slice.chunk_size),
+              "unverified slice: chunk_size={} blocks=[{},{}) data_size={}", slice.chunk_size,
+              slice.blocks.begin, slice.blocks.end, slice.data.size());
+}
+
+Counter& add_read_counter(Metrics& metrics, const std::string& result) {
+  return metrics.add_counter("capfs_cache_reads_total", "Cache reads of blocks and records",
+                             {{"result", result}});
+}
+
+class TieredCache final : public Cache {
+ public:
+  TieredCache(EventLoop& loop, Disk& disk, Metrics& metrics, const CacheOptions& options)
+      : loop_(loop),
+        memory_bytes_(options.memory_bytes),
+        binding_(compute_binding(options.cluster_id)),
+        write_completed_(loop),
+        memory_hits_(add_read_counter(metrics, "memory_hit")),
+        disk_hits_(add_read_counter(metrics, "disk_hit")),
+        misses_(add_read_counter(metrics, "miss")),
+        skipped_writes_(metrics.add_counter("capfs_cache_skipped_writes_total",
+                                            "Cache insertions that did not reach the disk")),
+        memory_gauge_(metrics.add_gauge("capfs_cache_memory_bytes",
+                                        "Memory of cached blocks and queued cache writes")),
+        disk_(loop, disk, metrics, binding_,
+              {.disk_bytes = options.disk_bytes,
+               .spill_bytes = options.spill_bytes,
+               .max_entry_count =
+                   std::max(kMinEntryLimit, options.disk_bytes / kDiskBytesPerEntry)}) {}
+
+  Task<std::optional<Buffer>> read_blocks(Digest digest, uint32_t chunk_size,
+                                          BlockRange blocks) override {
+    if (!is_valid_range(blocks, get_block_count(chunk_size))) co_return std::nullopt;
+    std::optional<Buffer> data = co_await read_entry({digest, EntryKind::kChunk}, blocks);
+    if (data && data->size() != blocks.get_byte_count(chunk_size)) co_return std::nullopt;
+    co_return data;
+  }
+
+  bool contains_blocks(const Digest& digest, BlockRange blocks) const override {
+    return is_valid_range(blocks, kMaxBlockCount) &&
+           contains_entry({digest, EntryKind::kChunk}, blocks);
+  }
+
+  void insert_blocks(ChunkSlice slice) override {
+    check_slice(slice);
+    const BlockRun run{
+        {slice.digest, EntryKind::kChunk}, slice.blocks, compact_storage(std::move(slice.data))};
+    // Only the blocks that the disk lacks are written, so queued runs never overlap.
+    const BlockMask stored_mask = get_stored_mask(run.key);
+    for (uint32_t begin = run.blocks.begin; begin < run.blocks.end; ++begin) {
+      uint32_t end = begin;
+      while (end < run.blocks.end && (stored_mask & make_block_mask({end, end + 1})) == 0) ++end;
+      if (end == begin) continue;
+      queue_write(run.slice_blocks(begin, end), slice.chunk_size, slice.block_hashes);
+      begin = end;
+    }
+    insert_in_memory(run);
+  }
+
+  Task<> wait_for_write_capacity() override {
+    while (get_queued_bytes() > memory_bytes_ / kWriteWaitDivisor) {
+      const Duration remaining = last_progress_time_ + kWriteStallTimeout - loop_.get_time();
+      if (remaining <= 0ns) break;
+      co_await write_completed_.wait_for(remaining);
+    }
+  }
+
+  Task<Result<std::unique_ptr<SpilledChunk>>> spill_chunk(ChunkSlice chunk) override {
+    check_slice(chunk);
+    CAPFS_CHECK(chunk.data.size() == chunk.chunk_size, "partial chunk: data_size={} chunk_size={}",
+                chunk.data.size(), chunk.chunk_size);
+    return disk_.spill_chunk(std::move(chunk));
+  }
+
+  Task<std::optional<Buffer>> read_record(std::string key) override {
+    return read_entry(make_record_key(binding_, key), {0, 1});
+  }
+
+  void insert_record(std::string key, Buffer value) override {
+    if (value.size() > kMaxRecordSize) {
+      skipped_writes_.Increment();
+      return;
+    }
+    const EntryKey entry_key = make_record_key(binding_, key);
+    if (get_stored_mask(entry_key) != 0) return;
+    const auto size = static_cast<uint32_t>(value.size());
+    queue_write({entry_key, {0, 1}, compact_storage(std::move(value))}, size, "");
+    enforce_memory_limit();
+  }
+
+  Task<> flush() override {
+    const uint64_t end_sequence = next_write_sequence_;
+    while (!queued_sequences_.empty() && *queued_sequences_.begin() < end_sequence) {
+      co_await write_completed_.wait();
+    }
+  }
+
+ private:
+  BlockMask get_stored_mask(const EntryKey& key) const {
+    return queued_runs_.get_block_mask(key) | disk_.get_block_mask(key);
+  }
+
+  bool contains_entry(const EntryKey& key, BlockRange blocks) const {
+    const BlockMask missing_mask = make_block_mask(blocks) & ~recent_runs_.get_block_mask(key);
+    return missing_mask == 0 || (missing_mask & ~get_stored_mask(key)) == 0;
+  }
+
+  Task<std::optional<Buffer>> read_entry(EntryKey key, BlockRange blocks) {
+    std::vector<Buffer> parts;
+    Counter* hit_counter = &memory_hits_;
+    while (blocks.begin < blocks.end) {
+      const BlockRun* resident_run = recent_runs_.find_run(key, blocks.begin);
+      if (resident_run == nullptr) resident_run = queued_runs_.find_run(key, blocks.begin);
+      std::optional<BlockRun> run;
+      if (resident_run != nullptr) {
+        run = resident_run->slice_blocks(blocks.begin, blocks.end);
+      } else {
+        if (contains_entry(key, blocks)) run = co_await disk_.read_run(key, blocks);
+        if (!run) {
+          misses_.Increment();
+          co_return std::nullopt;
+        }
+        if (key.kind == EntryKind::kChunk) insert_in_memory(*run);
+        hit_counter = &disk_hits_;
+      }
+      disk_.record_hit(key, blocks.begin);
+      blocks.begin = run->blocks.end;
+      parts.push_back(std::move(run->data));
+    }
+    hit_counter->Increment();
+    co_return Buffer::concatenate(parts);
+  }
+
+  uint64_t get_queued_bytes() const {
+    return queued_runs_.get_used_bytes() + (queued_sequences_.size() * kWriteOverheadBytes);
+  }
+
+  void insert_in_memory(const BlockRun& run) {
+    recent_runs_.insert_run(run);
+    enforce_memory_limit();
+  }
+
+  // A run that is in both stores is charged twice, which errs on the safe side.
+  void enforce_memory_limit() {
+    recent_runs_.evict_down_to(memory_bytes_ - std::min(memory_bytes_, get_queued_bytes()));
+    memory_gauge_.Set(recent_runs_.get_used_bytes() + get_queued_bytes());
+  }
+
+  void queue_write(BlockRun run, uint32_t total_size, std::string block_hashes) {
+    if (queued_sequences_.empty()) {
+      last_progress_time_ = loop_.get_time();
+    } else if (get_queued_bytes() + MemoryStore::get_charged_bytes(run) + kWriteOverheadBytes >
+               memory_bytes_ / kWriteSkipDivisor) {
+      skipped_writes_.Increment();
+      return;
+    }
+    queued_runs_.insert_run(run);
+    tasks_.spawn(run_write(run.key, {.digest = run.key.digest,
+                                     .chunk_size = total_size,
+                                     .block_hashes = std::move(block_hashes),
+                                     .blocks = run.blocks,
+                                     .data = std::move(run.data)}));
+  }
+
+  Task<> run_write(EntryKey key, ChunkSlice slice) {
+    const uint32_t begin_block = slice.blocks.begin;
+    const auto sequence = queued_sequences_.insert(queued_sequences_.end(), next_write_sequence_++);
+    if (!co_await disk_.write_slice(key.kind, std::move(slice))) skipped_writes_.Increment();
+    queued_sequences_.erase(sequence);
+    queued_runs_.erase_run(key, begin_block);
+    last_progress_time_ = loop_.get_time();
+    enforce_memory_limit();
+    write_completed_.notify_all();
+  }
+
+  EventLoop& loop_;
+  uint64_t memory_bytes_;
+  Sha256 binding_;
+  MemoryStore recent_runs_;
+  // Readable until their disk write has ended.
+  MemoryStore queued_runs_;
+  std::set<uint64_t> queued_sequences_;
+  uint64_t next_write_sequence_ = 0;
+  TimePoint last_progress_time_;
+  Condition write_completed_;
+  Counter& memory_hits_;
+  Counter& disk_hits_;
+  Counter& misses_;
+  Counter& skipped_writes_;
+  Gauge& memory_gauge_;
+  DiskTier disk_;
+  TaskScope tasks_;
+};
+
+}  // namespace
+}  // namespace capfs::cache
+
+namespace capfs {
+
+std::unique_ptr<Cache> Cache::open(EventLoop& loop, Disk& disk, Metrics& metrics,
+                                   const CacheOptions& options) {
+  return std::make_unique<cache::TieredCache>(loop, disk, metrics, options);
+}
+
+}  // namespace capfs

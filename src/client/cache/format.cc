@@ -1,0 +1,133 @@
+#include "client/cache/format.h"
+
+#include <algorithm>
+#include <boost/endian/arithmetic.hpp>
+#include <boost/endian/conversion.hpp>
+#include <charconv>
+#include <cstring>
+
+namespace capfs::cache {
+namespace {
+
+using boost::endian::little_uint32_t;
+
+constexpr size_t kHexWordLength = 16;
+constexpr size_t kSegmentNameLength = (2 * kHexWordLength) + 1;
+
+struct EncodedSlot {
+  Digest digest;
+  EntryKind kind;
+  uint8_t begin_block;
+  uint8_t end_block;
+  uint8_t reserved;
+  little_uint32_t total_size;
+  little_uint32_t file_offset;
+  std::array<little_uint32_t, kMaxBlockCount> block_checksums;
+  little_uint32_t checksum;
+};
+static_assert(sizeof(EncodedSlot) == kIndexSlotSize);
+
+template <typename T>
+std::string_view get_bytes(const T& value) {
+  return {reinterpret_cast<const char*>(&value), sizeof(value)};
+}
+
+uint32_t compute_slot_checksum(const EncodedSlot& slot, std::string_view segment_name) {
+  return compute_crc32c(get_bytes(slot).substr(0, offsetof(EncodedSlot, checksum)),
+                        compute_crc32c(segment_name));
+}
+
+bool is_consistent(const Extent& extent) {
+  if (extent.key.kind == EntryKind::kRecord) {
+    return extent.total_size <= kMaxRecordSize && extent.begin_block == 0 && extent.end_block == 1;
+  }
+  return extent.key.kind == EntryKind::kChunk && extent.total_size <= kMaxChunkSize &&
+         extent.begin_block < extent.end_block &&
+         extent.end_block <= get_block_count(extent.total_size);
+}
+
+Sha256 hash_pair(const Sha256& first, const Sha256& second) {
+  return compute_sha256(std::string(get_view(first)).append(get_view(second)));
+}
+
+std::optional<uint64_t> parse_hex_word(std::string_view text) {
+  uint64_t value = 0;
+  const char* end = text.data() + text.size();
+  if (std::from_chars(text.data(), end, value, 16).ptr != end) return std::nullopt;
+  return value;
+}
+
+}  // namespace
+
+uint32_t Extent::get_hashes_size() const {
+  return sizeof(Sha256) * (key.kind == EntryKind::kChunk ? get_block_count(total_size) : 1);
+}
+
+uint32_t Extent::get_data_size(BlockRange blocks) const {
+  return key.kind == EntryKind::kChunk ? blocks.get_byte_count(total_size) : total_size;
+}
+
+Sha256 compute_binding(std::string_view cluster_id) {
+  return compute_sha256(fmt::format("capfs-cache-{}:{}", kFormatVersion, cluster_id));
+}
+
+EntryKey make_record_key(const Sha256& binding, std::string_view name) {
+  return {hash_pair(binding, compute_sha256(name)), EntryKind::kRecord};
+}
+
+Sha256 compute_record_hash(const EntryKey& key, std::string_view value) {
+  return hash_pair(key.digest, compute_sha256(value));
+}
+
+uint32_t compute_block_checksum(const EntryKey& key, uint32_t block_index, std::string_view block) {
+  const uint32_t seed =
+      compute_crc32c(get_bytes(little_uint32_t(block_index)), compute_crc32c(get_view(key.digest)));
+  return compute_crc32c(block, seed);
+}
+
+std::string encode_index_slot(const IndexSlot& slot, std::string_view segment_name) {
+  const Extent& extent = slot.extent;
+  EncodedSlot encoded{.digest = extent.key.digest,
+                      .kind = extent.key.kind,
+                      .begin_block = extent.begin_block,
+                      .end_block = extent.end_block,
+                      .total_size = extent.total_size,
+                      .file_offset = extent.file_offset};
+  std::ranges::copy(slot.block_checksums, encoded.block_checksums.begin());
+  encoded.checksum = compute_slot_checksum(encoded, segment_name);
+  return std::string(get_bytes(encoded));
+}
+
+std::optional<IndexSlot> decode_index_slot(std::string_view bytes, std::string_view segment_name) {
+  if (bytes.size() != kIndexSlotSize) return std::nullopt;
+  EncodedSlot encoded{};
+  std::memcpy(&encoded, bytes.data(), sizeof(encoded));
+  IndexSlot slot{.extent = {.key = {encoded.digest, encoded.kind},
+                            .begin_block = encoded.begin_block,
+                            .end_block = encoded.end_block,
+                            .total_size = encoded.total_size,
+                            .file_offset = encoded.file_offset}};
+  if (encoded.checksum != compute_slot_checksum(encoded, segment_name) ||
+      !is_consistent(slot.extent)) {
+    return std::nullopt;
+  }
+  std::ranges::copy(encoded.block_checksums, slot.block_checksums.begin());
+  return slot;
+}
+
+std::string format_segment_name(const Sha256& binding, uint64_t segment_id) {
+  const auto* binding_bytes = reinterpret_cast<const unsigned char*>(binding.data());
+  return fmt::format("{:016x}-{:016x}", boost::endian::load_big_u64(binding_bytes), segment_id);
+}
+
+std::optional<uint64_t> parse_segment_id(std::string_view file_name) {
+  if (file_name.size() < kSegmentNameLength) return std::nullopt;
+  const std::string_view suffix = file_name.substr(kSegmentNameLength);
+  if ((suffix != kDataFileSuffix && suffix != kIndexFileSuffix) ||
+      file_name[kHexWordLength] != '-' || !parse_hex_word(file_name.substr(0, kHexWordLength))) {
+    return std::nullopt;
+  }
+  return parse_hex_word(file_name.substr(kHexWordLength + 1, kHexWordLength));
+}
+
+}  // namespace capfs::cache

@@ -1,0 +1,78 @@
+#include "client/cache/memory_store.h"
+
+#include <cstring>
+#include <tuple>
+
+namespace capfs::cache {
+namespace {
+
+// The list node, the map node and the buffer's control block.
+constexpr uint64_t kRunOverheadBytes = 256;
+
+}  // namespace
+
+BlockRun BlockRun::slice_blocks(uint32_t block_index, uint32_t end_block) const {
+  const BlockRange range{block_index, std::min(end_block, blocks.end)};
+  const size_t block_size = key.get_block_size();
+  const size_t offset = (range.begin - blocks.begin) * block_size;
+  const size_t size = std::min((range.end - range.begin) * block_size, data.size() - offset);
+  return {key, range, data.slice(offset, size)};
+}
+
+bool MemoryStore::Position::operator<(const Position& other) const {
+  const int order = std::memcmp(key.digest.data(), other.key.digest.data(), key.digest.size());
+  if (order != 0) return order < 0;
+  return std::tie(key.kind, begin_block) < std::tie(other.key.kind, other.begin_block);
+}
+
+uint64_t MemoryStore::get_charged_bytes(const BlockRun& run) {
+  return run.data.size() + kRunOverheadBytes;
+}
+
+void MemoryStore::insert_run(BlockRun run) {
+  const BlockRun* existing = find_run(run.key, run.blocks.begin);
+  if (existing != nullptr && existing->blocks.contains(run.blocks)) return;
+  const Position position{run.key, run.blocks.begin};
+  auto next = runs_by_position_.lower_bound(position);
+  while (next != runs_by_position_.end() && next->first.key == run.key &&
+         run.blocks.contains(next->second->blocks)) {
+    next = erase_position(next);
+  }
+  used_bytes_ += get_charged_bytes(run);
+  runs_by_position_.emplace_hint(next, position, runs_.insert(runs_.end(), std::move(run)));
+}
+
+MemoryStore::RunMap::iterator MemoryStore::erase_position(RunMap::iterator position) {
+  used_bytes_ -= get_charged_bytes(*position->second);
+  runs_.erase(position->second);
+  return runs_by_position_.erase(position);
+}
+
+void MemoryStore::erase_run(const EntryKey& key, uint32_t begin_block) {
+  const auto position = runs_by_position_.find({key, begin_block});
+  if (position != runs_by_position_.end()) erase_position(position);
+}
+
+void MemoryStore::evict_down_to(uint64_t byte_count) {
+  while (used_bytes_ > byte_count) erase_run(runs_.front().key, runs_.front().blocks.begin);
+}
+
+const BlockRun* MemoryStore::find_run(const EntryKey& key, uint32_t block_index) {
+  const auto next = runs_by_position_.upper_bound({key, block_index});
+  if (next == runs_by_position_.begin()) return nullptr;
+  const auto run = std::prev(next)->second;
+  if (run->key != key || run->blocks.end <= block_index) return nullptr;
+  runs_.splice(runs_.end(), runs_, run);
+  return &*run;
+}
+
+BlockMask MemoryStore::get_block_mask(const EntryKey& key) const {
+  BlockMask mask = 0;
+  for (auto position = runs_by_position_.lower_bound({key, 0});
+       position != runs_by_position_.end() && position->first.key == key; ++position) {
+    mask |= make_block_mask(position->second->blocks);
+  }
+  return mask;
+}
+
+}  // namespace capfs::cache

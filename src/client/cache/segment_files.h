@@ -1,0 +1,53 @@
+#pragma once
+
+#include <mutex>
+#include <vector>
+
+#include "base/disk.h"
+#include "client/cache/format.h"
+
+namespace capfs::cache {
+
+// Creates the cache's directory, removes the segments that have another binding, and returns the
+// IDs of the others in ascending order. Blocks.
+Result<std::vector<uint64_t>> list_segments(Disk& disk, const Sha256& binding);
+
+// The data file and the index file of one segment. Each is opened at its first use and stays open
+// while this object exists. Calls block and are thread-safe. Nothing is synced.
+class SegmentFiles {
+ public:
+  struct Content {
+    uint64_t byte_count = 0;  // Of both files.
+    std::vector<IndexSlot> slots;
+  };
+
+  SegmentFiles(Disk& disk, std::string segment_name)
+      : disk_(disk), segment_name_(std::move(segment_name)) {}
+
+  // Reads only the index file. Omits the slots that are damaged or point beyond the data file.
+  Result<Content> load_index();
+
+  // Writes the data, then the slot, so a killed process leaves no slot without its data.
+  // `block_hashes` is ignored for a record.
+  Result<IndexSlot> write_extent(const Extent& extent, uint32_t slot_index,
+                                 std::string_view block_hashes, std::string_view data);
+
+  // Reads `blocks` of the slot's extent and checks their CRC32C. With `is_digest_checked`, also
+  // checks their SHA-256 and returns the block hashes. Fails with kCorrupt or the disk's error.
+  Result<ChunkSlice> read_blocks(const IndexSlot& slot, BlockRange blocks, bool is_digest_checked);
+
+  // Succeeds if the files are absent.
+  Result<void> remove_files();
+
+ private:
+  Result<DiskFile*> open_file(std::string_view suffix, OpenMode mode);
+  Result<Buffer> read_data_file(uint64_t offset, size_t size);
+
+  Disk& disk_;
+  std::string segment_name_;
+  std::mutex mutex_;
+  std::shared_ptr<DiskFile> data_file_;
+  std::shared_ptr<DiskFile> index_file_;
+};
+
+}  // namespace capfs::cache

@@ -1,0 +1,1 @@
+capfs_add_test(cache capfs_client capfs_sim_world)
