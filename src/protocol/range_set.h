@@ -31,6 +31,7 @@ class RangeSet {
   bool empty() const { return ranges_.empty(); }
   size_t get_range_count() const { return ranges_.iterative_size(); }
   ByteRanges serialize() const;
+  bool operator==(const RangeSet& other) const { return ranges_ == other.ranges_; }
 
  private:
   using Range = boost::icl::right_open_interval<uint64_t>;

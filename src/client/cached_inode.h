@@ -1,0 +1,140 @@
+#pragma once
+
+#include <sys/stat.h>
+
+#include <list>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "client/session.h"
+#include "client/write/dirty_data.h"
+#include "protocol/capabilities.h"
+#include "protocol/extent_map.h"
+
+namespace capfs {
+
+// What the client knows about a directory's entries.
+struct DirectoryState {
+  // Each entry is valid while the inode that it names has kName.
+  std::map<std::string, InodeId> present_names;
+  // Valid under kList: names known to be absent, and the listing from the first name on.
+  std::set<std::string> absent_names;
+  std::map<std::string, proto::DirectoryEntry> listing;
+  bool is_listing_complete = false;
+  // Names that an unanswered request of this client may have changed. No revoke tells of a later
+  // change to them, so they are not served from the cache.
+  std::multiset<std::string> changing_names;
+  // Without kList, the times in the attributes may be served until then.
+  TimePoint times_deadline;
+};
+
+// The committed extent map, valid under kCache, and the reads in progress.
+struct ReadState {
+  // Collects the local writes that complete while a read waits.
+  struct ActiveRead {
+    uint64_t begin = 0;
+    uint64_t end = 0;
+    ByteMap later_writes;
+  };
+
+  ExtentMap extents;
+  std::set<uint64_t> loaded_pages;
+  std::set<uint64_t> loading_pages;
+  uint64_t extent_bytes = 0;  // An estimate of the memory of `extents`.
+  std::vector<std::weak_ptr<ActiveRead>> active_reads;
+};
+
+// Buffered writes and the write intent, valid under kWrite.
+struct WriteState {
+  // True if the end of the session would make a range of the file incomplete.
+  bool has_intent() const { return !sent_intent.empty() || !dirty_data.empty(); }
+  // Call when the request that carried or superseded `modification_time` has been answered.
+  void forget_sent_modification_time() {
+    if (is_modification_time_sent) modification_time.reset();
+  }
+
+  DirtyData dirty_data;
+  // The time of the last write, until the authority has it or a later one.
+  std::optional<proto::FileTime> modification_time;
+  bool is_modification_time_sent = false;
+  // The intent in the last commit sent, and the part that the log holds whichever of the
+  // unanswered commits have been applied. Only the latter may cover a write.
+  RangeSet sent_intent;
+  RangeSet logged_intent;
+  // Pages that a writable mapping may change without a request. They stay in the intent.
+  RangeSet mapped_ranges;
+  // Set by page write-back, and cleared when a renewal reports it as progress of a revoke.
+  bool has_recent_writeback = false;
+};
+
+// The client's state for one inode. The InodeTable creates it, and releases it only while nobody
+// else holds a pointer to it.
+struct CachedInode {
+  CachedInode(EventLoop& loop, InodeId inode_id, Session& shard_session)
+      : id(inode_id),
+        session(shard_session),
+        changed(loop),
+        surrender_lock(loop, 1),
+        flush_lock(loop, 1),
+        write_back_requested(loop) {}
+
+  // True if an operation may rely on `bits` at this moment.
+  bool can_use(CapabilityBits bits) const {
+    return has_bits(held_bits & ~suspended_bits, bits) && session.has_lease();
+  }
+  bool is_directory() const { return S_ISDIR(attributes.mode()); }
+  // Makes every FillToken stale if `lost_bits` includes one that issues tokens.
+  void invalidate_fills(CapabilityBits lost_bits) {
+    if ((lost_bits & (is_directory() ? kList : kSharedBits)) != 0) ++fill_generation;
+  }
+  // The size and the attributes, with buffered writes.
+  uint64_t get_size() const {
+    return std::max(attributes.size(), writes.dirty_data.get_end_offset());
+  }
+  proto::Attributes get_attributes() const;
+
+  const InodeId id;
+  Session& session;
+  // From the last report. Current only under kCache.
+  proto::Attributes attributes;
+  // Never more than the authority has recorded.
+  CapabilityBits held_bits = 0;
+  // Bits that are being given up. Only write-back may use them.
+  CapabilityBits suspended_bits = 0;
+  bool is_pinned = false;
+  bool is_acquiring = false;
+  // Increases to invalidate every FillToken of this inode.
+  uint64_t fill_generation = 0;
+  // Operations that waited for the present grant and have not finished. A revoke waits for them.
+  uint32_t protected_operation_count = 0;
+  // Notified when bits, the intent, a page load or the count above changes.
+  Condition changed;
+  Semaphore surrender_lock;
+  // Held while a commit that changes the data is prepared or unanswered.
+  Semaphore flush_lock;
+  uint32_t unanswered_commit_count = 0;
+
+  uint32_t writable_handle_count = 0;
+  // Increases whenever writes are lost. Writable handles that were open then fail for good.
+  uint64_t loss_count = 0;
+  bool is_write_back_urgent = false;
+  Condition write_back_requested;
+
+  // The cached entries that name this inode, as parent and name.
+  std::set<std::pair<InodeId, std::string>> cached_links;
+  DirectoryState directory;
+  ReadState reads;
+  WriteState writes;
+
+  TimePoint last_use_time;
+  std::list<InodeId>::iterator recency_position;
+  uint64_t accounted_bytes = 0;
+};
+
+using InodePointer = std::shared_ptr<CachedInode>;
+
+}  // namespace capfs

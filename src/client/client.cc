@@ -1,0 +1,244 @@
+#include "client/client.h"
+
+#include <map>
+
+#include "client/namespace_operations.h"
+#include "client/write/file_writer.h"
+
+namespace capfs {
+
+// The parts of a client, each declared after those that it uses, and the routing of session events.
+struct Client::Components final : SessionListener {
+  Components(EventLoop& event_loop, Transport& transport, Disk& disk, Metrics& metrics,
+             KernelCache& kernel, ClusterConfig cluster_config, ClientOptions client_options)
+      : loop(event_loop),
+        kernel_cache(kernel),
+        config(std::move(cluster_config)),
+        options(std::move(client_options)),
+        endpoint(loop, transport),
+        cache(Cache::open(loop, disk, metrics,
+                          {config.cluster_id, options.memory_cache_bytes, options.disk_cache_bytes,
+                           options.spill_bytes})),
+        chunk_io(ChunkIo::create(loop, endpoint, metrics, config)),
+        dirty_memory(loop, options.dirty_memory_bytes),
+        sessions(loop, endpoint, disk, metrics, config, options, *this),
+        inodes(loop, sessions, config, options),
+        chunks(loop, *chunk_io, *cache, metrics),
+        metadata(inodes, *cache, metrics),
+        reader(loop, chunks, metadata, options),
+        uploader(loop, *chunk_io, *cache, dirty_memory, metrics),
+        flusher(loop, inodes, uploader, reader, metadata, dirty_memory, metrics, options),
+        surrender(loop, inodes, flusher, uploader, kernel_cache, metrics),
+        writer(loop, flusher, uploader, surrender, dirty_memory, options),
+        names(loop, inodes, metadata, flusher, kernel_cache) {}
+
+  void handle_report(const proto::InodeReport& report, TimePoint submit_time) override {
+    inodes.apply_report(report, submit_time);
+    const InodePointer inode = inodes.find_inode(report.attributes().inode_id());
+    if (inode && has_bits(report.bits(), kWrite)) writer.schedule_write_back(inode, false);
+  }
+
+  void handle_revoke(uint64_t event_sequence, const proto::Revoke& revoke) override {
+    surrender.handle_revoke(event_sequence, revoke);
+  }
+
+  void handle_glimpse(uint64_t event_sequence, const proto::Glimpse& glimpse) override {
+    const Result<InodePointer> inode = inodes.get_inode(glimpse.inode_id());
+    if (!inode) return;
+    proto::SessionRequest request;
+    proto::GlimpseAnswer& answer = *request.mutable_answer_glimpse();
+    answer.set_inode_id(glimpse.inode_id());
+    answer.set_glimpse_event_sequence(event_sequence);
+    const WriteState& writes = (*inode)->writes;
+    if (!writes.dirty_data.empty()) {
+      answer.set_size((*inode)->get_size());
+      answer.set_dirty_bytes(writes.dirty_data.get_byte_count());
+      if (writes.modification_time) *answer.mutable_modification_time() = *writes.modification_time;
+    }
+    (*inode)->session.post(std::move(request));
+  }
+
+  std::vector<InodeId> find_progressing_revokes(ShardId shard_id) override {
+    return surrender.find_progressing_revokes(shard_id);
+  }
+  void handle_session_open(ShardId shard_id, const proto::SessionHandle& handle) override {
+    sessions.record_session(shard_id, handle);
+  }
+  void handle_session_end(ShardId shard_id) override { surrender.handle_session_end(shard_id); }
+  void handle_lease_extension(ShardId shard_id, TimePoint deadline) override {
+    kernel_cache.set_lease_deadline(shard_id, deadline);
+  }
+  Task<> invalidate_shard(ShardId shard_id) override {
+    return kernel_cache.invalidate_shard(shard_id);
+  }
+
+  Result<std::shared_ptr<OpenFile>> get_file(FileHandle handle) const {
+    const auto position = open_files.find(handle);
+    if (position != open_files.end()) return position->second;
+    return make_error(ErrorCode::kInvalidArgument, "handle={} is not open", handle);
+  }
+
+  EventLoop& loop;
+  KernelCache& kernel_cache;
+  const ClusterConfig config;
+  const ClientOptions options;
+  RpcEndpoint endpoint;
+  const std::unique_ptr<Cache> cache;
+  const std::unique_ptr<ChunkIo> chunk_io;
+  DirtyMemory dirty_memory;
+  SessionTable sessions;
+  InodeTable inodes;
+  ChunkFetcher chunks;
+  MetadataFetcher metadata;
+  FileReader reader;
+  ChunkUploader uploader;
+  Flusher flusher;
+  CapabilitySurrender surrender;
+  FileWriter writer;
+  NamespaceOperations names;
+  std::map<FileHandle, std::shared_ptr<OpenFile>> open_files;
+  FileHandle last_handle = 0;
+};
+
+Client::Client(EventLoop& loop, Transport& transport, Disk& disk, Metrics& metrics,
+               KernelCache& kernel_cache, ClusterConfig config, ClientOptions options)
+    : components_(std::make_unique<Components>(loop, transport, disk, metrics, kernel_cache,
+                                               std::move(config), std::move(options))) {
+  loop.post([components = components_.get()] {
+    components->sessions.start_sessions();
+    components->surrender.start_releasing_inodes();
+  });
+}
+
+Client::~Client() { components_->endpoint.cancel_handlers(); }
+
+Task<Result<void>> Client::shut_down() {
+  components_->writer.stop_accepting_writes();
+  const bool is_committed = co_await components_->surrender.release_all_write_bits();
+  co_await components_->sessions.close_sessions();
+  co_await components_->cache->flush();
+  if (is_committed) co_return Result<void>();
+  co_return make_error(ErrorCode::kLostWrite, "buffered writes were lost during the shutdown");
+}
+
+Task<Result<EntryResult>> Client::look_up(InodeId parent_id, std::string name) {
+  return components_->names.look_up(parent_id, std::move(name));
+}
+
+Task<Result<AttributesResult>> Client::get_attributes(InodeId inode_id) {
+  return components_->names.get_attributes(inode_id);
+}
+
+Task<Result<AttributesResult>> Client::set_attributes(proto::SetAttributesOperation operation) {
+  return components_->names.set_attributes(std::move(operation));
+}
+
+Task<Result<DirectoryPage>> Client::read_directory(InodeId inode_id, std::string after_name) {
+  return components_->names.read_directory(inode_id, std::move(after_name));
+}
+
+Task<Result<EntryResult>> Client::create(proto::CreateOperation operation) {
+  CAPFS_CO_RETURN_IF_ERROR(components_->writer.check_accepting_writes());
+  co_return co_await components_->names.create(std::move(operation));
+}
+
+Task<Result<EntryResult>> Client::link(proto::LinkOperation operation) {
+  return components_->names.link(std::move(operation));
+}
+
+Task<Result<void>> Client::remove(proto::RemoveOperation operation) {
+  return components_->names.remove(std::move(operation));
+}
+
+Task<Result<void>> Client::rename(proto::RenameOperation operation) {
+  return components_->names.rename(std::move(operation));
+}
+
+Task<Result<bool>> Client::recover(InodeId inode_id) {
+  return components_->names.recover(inode_id);
+}
+
+Task<Result<OpenResult>> Client::open(InodeId inode_id, bool is_writable) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const InodePointer inode, components_->inodes.get_inode(inode_id));
+  OperationProtection protection;
+  CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(inode, kSharedBits, &protection));
+  if (is_writable) ++inode->writable_handle_count;
+  const FileHandle handle = ++components_->last_handle;
+  components_->open_files.emplace(
+      handle, std::make_shared<OpenFile>(inode, is_writable, inode->loss_count));
+  co_return OpenResult{handle, inode->get_attributes()};
+}
+
+Task<Result<ReadResult>> Client::read(ReadRequest request) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const auto file, components_->get_file(request.handle));
+  const InodePointer& inode = file->inode;
+  const uint64_t end = request.offset + request.size;
+  OperationProtection protection;
+  for (bool is_first_attempt = true;; is_first_attempt = false) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await (
+        request.needs_exclusive_access
+            ? components_->writer.prepare_mapped_writes(inode, request.offset, end, &protection)
+            : acquire_bits(inode, kSharedBits, &protection)));
+    CAPFS_CO_ASSIGN_OR_RETURN(const FillToken token, FillToken::issue(inode, kSharedBits));
+    if (is_first_attempt)
+      components_->reader.read_ahead(token, *file, request.offset, request.size);
+    Result<ReadResult> result =
+        co_await components_->reader.read(token, request.offset, request.size);
+    if (has_error(result, ErrorCode::kStaleFill)) continue;
+    if (!result || !request.needs_exclusive_access) co_return result;
+    // A downgrade or a local extension of the file does not make the token stale.
+    if (inode->can_use(kExclusiveBits) &&
+        inode->writes.mapped_ranges.contains(
+            request.offset, std::max(request.offset, std::min(end, result->file_size)))) {
+      co_return result;
+    }
+  }
+}
+
+Task<Result<WriteResult>> Client::write(WriteRequest request) {
+  CAPFS_CO_ASSIGN_OR_RETURN(auto file, components_->get_file(request.handle));
+  if (!file->is_writable) {
+    co_return make_error(ErrorCode::kInvalidArgument, "handle={} is read-only", request.handle);
+  }
+  co_return co_await components_->writer.write(std::move(file), std::move(request));
+}
+
+Task<Result<AttributesResult>> Client::truncate(InodeId inode_id, uint64_t size) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const InodePointer inode, components_->inodes.get_inode(inode_id));
+  CAPFS_CO_RETURN_IF_ERROR(co_await components_->writer.truncate(inode, size));
+  components_->kernel_cache.invalidate_attributes(inode_id);
+  co_return co_await get_attributes(inode_id);
+}
+
+Task<Result<void>> Client::sync(FileHandle handle) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const auto file, components_->get_file(handle));
+  const InodePointer& inode = file->inode;
+  CAPFS_CO_RETURN_IF_ERROR(file->check_for_lost_writes());
+  // Without kWrite, the grant proves that no client buffers a write.
+  OperationProtection protection;
+  if (!has_bits(inode->held_bits, kWrite) || !inode->session.has_lease()) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(inode, kSharedBits, &protection));
+  }
+  CAPFS_CO_RETURN_IF_ERROR(co_await components_->flusher.flush(inode, NoSpacePolicy::kFail));
+  CAPFS_CO_RETURN_IF_ERROR(file->check_for_lost_writes());
+  if (inode->attributes.incomplete_ranges().empty()) co_return Result<void>();
+  co_return make_error(ErrorCode::kLostWrite, "inode_id={} is incomplete", inode->id);
+}
+
+Result<void> Client::check_handle(FileHandle handle) const {
+  CAPFS_ASSIGN_OR_RETURN(const auto file, components_->get_file(handle));
+  return file->check_for_lost_writes();
+}
+
+void Client::close(FileHandle handle) {
+  const auto node = components_->open_files.extract(handle);
+  if (!node || !node.mapped()->is_writable) return;
+  const InodePointer& inode = node.mapped()->inode;
+  if (--inode->writable_handle_count > 0 || !has_bits(inode->held_bits, kWrite)) return;
+  inode->writes.mapped_ranges = {};
+  components_->writer.schedule_write_back(inode, /*is_urgent=*/true);
+}
+
+Task<Result<DiskSpace>> Client::get_space() { return components_->chunk_io->get_space(); }
+
+}  // namespace capfs

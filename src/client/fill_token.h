@@ -1,0 +1,54 @@
+#pragma once
+
+#include "client/cached_inode.h"
+
+namespace capfs {
+
+// Permission to fetch and cache the content of one inode. Only a held capability issues one, and a
+// revoke, a truncation or the end of the session makes it stale. A reply that arrives for a stale
+// token must be neither cached nor returned.
+class FillToken {
+ public:
+  // Fails with kCapabilityNotHeld unless an operation can use `bits` now.
+  static Result<FillToken> issue(InodePointer inode, CapabilityBits bits) {
+    if (!inode->can_use(bits)) return make_not_held_error(*inode, bits);
+    return FillToken(std::move(inode));
+  }
+
+  // For the flush that precedes an acknowledgement: the exclusive bits may be suspended.
+  static Result<FillToken> issue_for_flush(InodePointer inode) {
+    if (!has_bits(inode->held_bits, kExclusiveBits)) {
+      return make_not_held_error(*inode, kExclusiveBits);
+    }
+    return FillToken(std::move(inode));
+  }
+
+  bool is_stale() const { return generation_ != inode_->fill_generation; }
+  Result<void> check() const {
+    if (!is_stale()) return {};
+    return make_error(ErrorCode::kStaleFill, "inode_id={} was revoked or truncated during a fetch",
+                      inode_->id);
+  }
+  CachedInode& get_inode() const { return *inode_; }
+
+ private:
+  explicit FillToken(InodePointer inode)
+      : inode_(std::move(inode)), generation_(inode_->fill_generation) {}
+
+  static tl::unexpected<Error> make_not_held_error(const CachedInode& inode, CapabilityBits bits) {
+    return make_error(ErrorCode::kCapabilityNotHeld,
+                      "inode_id={} needs bits={:#x}, held_bits={:#x}", inode.id, bits,
+                      inode.held_bits);
+  }
+
+  InodePointer inode_;
+  uint64_t generation_;
+};
+
+// Counts the replies that were discarded because their token was stale.
+inline Counter& add_discarded_fill_counter(Metrics& metrics) {
+  return metrics.add_counter("capfs_client_discarded_fills_total",
+                             "Replies discarded after a revoke, a truncation or a lost session");
+}
+
+}  // namespace capfs

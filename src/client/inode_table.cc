@@ -1,0 +1,222 @@
+#include "client/inode_table.h"
+
+#include "protocol/limits.h"
+
+namespace capfs {
+namespace {
+
+// Estimates of memory use.
+constexpr uint64_t kBytesPerExtent = 320;
+constexpr uint64_t kBytesPerName = 192;
+
+constexpr size_t kMaxAbsentNames = 8192;
+// A pin outlives the last use by this much, so that the open that follows a lookup finds the inode
+// even if another client has replaced it in between.
+constexpr Duration kPinGracePeriod = 2s;
+
+void drop_listing(DirectoryState& directory) {
+  directory.absent_names.clear();
+  directory.listing.clear();
+  directory.is_listing_complete = false;
+  directory.times_deadline = {};
+}
+
+OperationProtection protect_operation(const InodePointer& inode) {
+  ++inode->protected_operation_count;
+  return {nullptr, [inode](void*) {
+            if (--inode->protected_operation_count == 0) inode->changed.notify_all();
+          }};
+}
+
+}  // namespace
+
+Task<Result<void>> acquire_bits(InodePointer inode, CapabilityBits bits,
+                                OperationProtection* protection) {
+  if (inode->can_use(bits)) co_return Result<void>();
+  protection->reset();
+  while (!inode->can_use(bits)) {
+    if (!inode->session.has_lease()) {
+      CAPFS_CO_RETURN_IF_ERROR(co_await inode->session.wait_for_lease());
+    } else if ((inode->suspended_bits & bits) != 0 || inode->is_acquiring) {
+      co_await inode->changed.wait();
+    } else {
+      proto::SessionRequest request;
+      request.mutable_acquire()->set_inode_id(inode->id);
+      request.mutable_acquire()->set_is_exclusive(has_bits(bits, kWrite));
+      inode->is_acquiring = true;
+      const auto reply = co_await inode->session.execute(std::move(request));
+      inode->is_acquiring = false;
+      inode->changed.notify_all();
+      if (!has_error(reply, ErrorCode::kSessionFenced)) CAPFS_CO_RETURN_IF_ERROR(reply);
+    }
+  }
+  *protection = protect_operation(inode);
+  co_return Result<void>();
+}
+
+Result<InodePointer> InodeTable::get_inode(InodeId inode_id) {
+  const ShardId shard_id = get_shard_id(inode_id);
+  if (shard_id >= config_.shard_count) {
+    return make_error(ErrorCode::kStaleInode, "inode_id={} is on shard_id={}, but shard_count={}",
+                      inode_id, shard_id, config_.shard_count);
+  }
+  InodePointer& inode = inodes_[inode_id];
+  if (inode) {
+    recency_.splice(recency_.end(), recency_, inode->recency_position);
+  } else {
+    inode = std::make_shared<CachedInode>(loop_, inode_id, sessions_.get_session(shard_id));
+    inode->recency_position = recency_.insert(recency_.end(), inode_id);
+    mark_for_release(inode_id);
+  }
+  inode->last_use_time = loop_.get_time();
+  return inode;
+}
+
+InodePointer InodeTable::find_inode(InodeId inode_id) const {
+  const auto position = inodes_.find(inode_id);
+  return position == inodes_.end() ? nullptr : position->second;
+}
+
+std::vector<InodePointer> InodeTable::list_inodes() const {
+  std::vector<InodePointer> inodes;
+  inodes.reserve(inodes_.size());
+  for (const auto& [inode_id, inode] : inodes_) inodes.push_back(inode);
+  return inodes;
+}
+
+void InodeTable::apply_report(const proto::InodeReport& report, TimePoint submit_time) {
+  const Result<InodePointer> found = get_inode(report.attributes().inode_id());
+  if (!found) return;
+  CachedInode& inode = **found;
+  inode.attributes = report.attributes();
+  inode.held_bits |= report.bits();
+  inode.is_pinned = true;
+  inode.directory.times_deadline = submit_time + kContendedDirectoryPeriod;
+  if (report.has_first_page() && has_bits(report.bits(), kSharedBits)) {
+    install_page(inode, 0, report.first_page());
+  }
+  if (inode.attributes.link_count() == 0) mark_for_release(inode.id);
+  inode.changed.notify_all();
+}
+
+void InodeTable::drop_bits(CachedInode& inode, CapabilityBits bits) {
+  inode.held_bits &= ~bits;
+  inode.invalidate_fills(bits);
+  if ((bits & kSharedBits) != 0) drop_extents(inode);
+  if ((bits & kWriteBits) != 0) inode.writes = {};
+  if (has_bits(bits, kList)) drop_listing(inode.directory);
+  if (has_bits(bits, kName)) {
+    for (const auto& [parent_id, name] : std::exchange(inode.cached_links, {})) {
+      const InodePointer parent = find_inode(parent_id);
+      if (!parent) continue;
+      auto& names = parent->directory.present_names;
+      const auto position = names.find(name);
+      if (position != names.end() && position->second == inode.id) names.erase(position);
+    }
+  }
+  if (inode.held_bits == 0) mark_for_release(inode.id);
+  update_memory_use(inode);
+  inode.changed.notify_all();
+}
+
+void InodeTable::record_entry(CachedInode& parent, const std::string& name, InodeId child_id) {
+  DirectoryState& directory = parent.directory;
+  if (const auto previous = directory.present_names.extract(name)) {
+    const InodePointer previous_child = find_inode(previous.mapped());
+    if (previous_child) previous_child->cached_links.erase({parent.id, name});
+  }
+  const InodePointer child = find_inode(child_id);
+  if (child && has_bits(child->held_bits, kName)) {
+    directory.present_names[name] = child_id;
+    child->cached_links.emplace(parent.id, name);
+  }
+  if (!has_bits(parent.held_bits, kList)) return;
+
+  const bool is_in_listed_range =
+      directory.is_listing_complete ||
+      (!directory.listing.empty() && name <= directory.listing.rbegin()->first);
+  if (child) {
+    directory.absent_names.erase(name);
+    if (is_in_listed_range) {
+      proto::DirectoryEntry& entry = directory.listing[name];
+      entry.set_name(name);
+      entry.set_inode_id(child_id);
+      entry.set_type(child->attributes.mode() & S_IFMT);
+    }
+  } else if (child_id != 0) {
+    drop_listing(directory);
+  } else {
+    directory.listing.erase(name);
+    if (directory.absent_names.size() >= kMaxAbsentNames) directory.absent_names.clear();
+    if (!is_in_listed_range) directory.absent_names.insert(name);
+  }
+  update_memory_use(parent);
+}
+
+void InodeTable::install_extent(CachedInode& inode, const proto::Extent& extent) {
+  inode.reads.loaded_pages.insert(extent.offset() / kExtentPageSpan);
+  inode.reads.extents.overlay(extent);
+  inode.reads.extent_bytes += kBytesPerExtent + extent.inline_data().size();
+  update_memory_use(inode);
+}
+
+void InodeTable::install_page(CachedInode& inode, uint64_t page_index,
+                              const proto::ExtentPage& page) {
+  if (!inode.reads.loaded_pages.insert(page_index).second) return;
+  for (const proto::Extent& extent : page.extents()) install_extent(inode, extent);
+}
+
+void InodeTable::drop_extents(CachedInode& inode) {
+  inode.reads.extents = {};
+  inode.reads.loaded_pages.clear();
+  inode.reads.extent_bytes = 0;
+}
+
+void InodeTable::update_memory_use(CachedInode& inode) {
+  const size_t name_count = inode.directory.absent_names.size() + inode.directory.listing.size();
+  const uint64_t byte_count = inode.reads.extent_bytes + (name_count * kBytesPerName);
+  memory_bytes_ += byte_count - std::exchange(inode.accounted_bytes, byte_count);
+}
+
+std::vector<InodePointer> InodeTable::select_for_release(size_t max_count) {
+  std::vector<InodePointer> selected;
+  const TimePoint now = loop_.get_time();
+  for (auto next = marked_inode_ids_.begin();
+       next != marked_inode_ids_.end() && selected.size() < max_count;) {
+    const InodePointer inode = find_inode(*next);
+    const bool is_useless = inode && (inode->held_bits == 0 || inode->attributes.link_count() == 0);
+    if (is_useless && (inode.use_count() > 2 || now < inode->last_use_time + kPinGracePeriod)) {
+      ++next;
+      continue;
+    }
+    if (is_useless) selected.push_back(inode);
+    next = marked_inode_ids_.erase(next);
+  }
+
+  size_t remaining_count = inodes_.size() - selected.size();
+  uint64_t remaining_bytes = memory_bytes_;
+  for (auto next = recency_.begin(); next != recency_.end() && selected.size() < max_count;
+       ++next) {
+    const bool exceeds_memory = remaining_bytes > options_.metadata_memory_bytes;
+    if (remaining_count <= options_.max_cached_inodes && !exceeds_memory) break;
+    const InodePointer& inode = inodes_.at(*next);
+    if (inode.use_count() == 1) {
+      selected.push_back(inode);
+      --remaining_count;
+      remaining_bytes -= inode->accounted_bytes;
+    } else if (exceeds_memory) {
+      remaining_bytes -= inode->reads.extent_bytes;
+      drop_extents(*inode);
+      update_memory_use(*inode);
+    }
+  }
+  return selected;
+}
+
+void InodeTable::erase_inode(const CachedInode& inode) {
+  memory_bytes_ -= inode.accounted_bytes;
+  recency_.erase(inode.recency_position);
+  inodes_.erase(inode.id);
+}
+
+}  // namespace capfs

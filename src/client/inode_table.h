@@ -1,0 +1,70 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "client/cached_inode.h"
+#include "client/client_options.h"
+#include "client/session_table.h"
+
+namespace capfs {
+
+// Delays a revoke until the operation that waited for the grant has finished, so that nobody
+// starves. It affects only fairness: the delay is bounded, and operations check their bits again.
+using OperationProtection = std::shared_ptr<void>;
+
+// Waits until `inode` can use kSharedBits or kExclusiveBits, and requests them if necessary. They
+// are usable when the caller resumes. Engages `protection` if it had to wait.
+Task<Result<void>> acquire_bits(InodePointer inode, CapabilityBits bits,
+                                OperationProtection* protection);
+
+// The inodes that the client knows, with what their capabilities allow it to cache.
+class InodeTable {
+ public:
+  InodeTable(EventLoop& loop, SessionTable& sessions, const ClusterConfig& config,
+             const ClientOptions& options)
+      : loop_(loop), sessions_(sessions), config_(config), options_(options) {}
+
+  // Returns the inode's state, new if necessary, and marks it as recently used.
+  Result<InodePointer> get_inode(InodeId inode_id);
+  // Returns null if the inode is unknown.
+  InodePointer find_inode(InodeId inode_id) const;
+  std::vector<InodePointer> list_inodes() const;
+
+  void apply_report(const proto::InodeReport& report, TimePoint submit_time);
+  // Removes `bits`, and forgets what was cached under them.
+  void drop_bits(CachedInode& inode, CapabilityBits bits);
+
+  // Records that `name` in `parent` names `child_id`, or is absent if that is 0, as far as the held
+  // bits allow.
+  void record_entry(CachedInode& parent, const std::string& name, InodeId child_id);
+  // Adds committed extents to a loaded page, or loads a page with them.
+  void install_extent(CachedInode& inode, const proto::Extent& extent);
+  void install_page(CachedInode& inode, uint64_t page_index, const proto::ExtentPage& page);
+  // Call after a change to the inode's listing.
+  void update_memory_use(CachedInode& inode);
+
+  // Makes the inode a candidate for release once it is removed or has no bits.
+  void mark_for_release(InodeId inode_id) { marked_inode_ids_.insert(inode_id); }
+  // Returns up to `max_count` unused inodes that are marked, or least recently used beyond the
+  // bounds. Drops the extent maps of used ones beyond the memory bound.
+  std::vector<InodePointer> select_for_release(size_t max_count);
+  // Forgets an inode that has no bits, no pin and no user.
+  void erase_inode(const CachedInode& inode);
+
+ private:
+  void drop_extents(CachedInode& inode);
+
+  EventLoop& loop_;
+  SessionTable& sessions_;
+  const ClusterConfig& config_;
+  const ClientOptions& options_;
+  std::map<InodeId, InodePointer> inodes_;
+  std::list<InodeId> recency_;  // The least recently used first.
+  std::set<InodeId> marked_inode_ids_;
+  uint64_t memory_bytes_ = 0;
+};
+
+}  // namespace capfs

@@ -1,0 +1,284 @@
+#include "client/namespace_operations.h"
+
+#include "protocol/limits.h"
+
+namespace capfs {
+namespace {
+
+bool is_known_absent(const DirectoryState& directory, const std::string& name) {
+  if (directory.absent_names.contains(name)) return true;
+  const auto position = directory.listing.lower_bound(name);
+  return position == directory.listing.end() ? directory.is_listing_complete
+                                             : position->first != name;
+}
+
+std::optional<DirectoryPage> find_cached_page(const CachedInode& directory,
+                                              const std::string& after_name) {
+  if (!directory.can_use(kList)) return std::nullopt;
+  const auto& listing = directory.directory.listing;
+  DirectoryPage page;
+  auto next = listing.upper_bound(after_name);
+  for (; next != listing.end() && page.entries.size() < kMaxDirectoryPageEntries; ++next) {
+    page.entries.push_back(next->second);
+  }
+  page.is_last_page = next == listing.end() && directory.directory.is_listing_complete;
+  if (page.entries.empty() && !page.is_last_page) return std::nullopt;
+  return page;
+}
+
+proto::SessionRequest make_get_attributes_request(InodeId inode_id) {
+  proto::SessionRequest request;
+  request.mutable_get_attributes()->set_inode_id(inode_id);
+  return request;
+}
+
+}  // namespace
+
+Result<NamespaceOperations::Entry> NamespaceOperations::get_entry(InodeId parent_id,
+                                                                  std::string name) {
+  if (name.size() > kMaxNameLength) {
+    return make_error(ErrorCode::kNameTooLong, "name has length={}, the limit is {}", name.size(),
+                      kMaxNameLength);
+  }
+  CAPFS_ASSIGN_OR_RETURN(InodePointer parent, inodes_.get_inode(parent_id));
+  return Entry{std::move(parent), std::move(name)};
+}
+
+// ---- Reading ----
+
+std::optional<EntryResult> NamespaceOperations::find_cached_entry(const Entry& entry) {
+  const DirectoryState& directory = entry.parent->directory;
+  if (directory.changing_names.contains(entry.name)) return std::nullopt;
+  const auto position = directory.present_names.find(entry.name);
+  if (position == directory.present_names.end()) {
+    if (!entry.parent->can_use(kList) || !is_known_absent(directory, entry.name)) {
+      return std::nullopt;
+    }
+    return EntryResult{.is_cacheable = true};
+  }
+  const Result<InodePointer> child = inodes_.get_inode(position->second);
+  if (!child || !(*child)->can_use(kName)) return std::nullopt;
+  return EntryResult{(*child)->get_attributes(), find_cached_attributes(**child).has_value(), true};
+}
+
+Task<Result<EntryResult>> NamespaceOperations::describe_entry(Entry entry, InodeId inode_id) {
+  const InodePointer child = inodes_.find_inode(inode_id);
+  CAPFS_CO_RETURN_IF_ERROR(co_await entry.parent->session.wait_for_lease());
+  const std::optional<EntryResult> cached = find_cached_entry(entry);
+  if (cached && (cached->attributes ? cached->attributes->inode_id() : 0) == inode_id) {
+    co_return *cached;
+  }
+  if (inode_id == 0) co_return EntryResult();
+  if (!child) co_return make_error(ErrorCode::kStaleInode, "inode_id={} is unknown", inode_id);
+  co_return EntryResult{child->get_attributes(), find_cached_attributes(*child).has_value()};
+}
+
+Task<Result<EntryResult>> NamespaceOperations::look_up(InodeId parent_id, std::string name) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const Entry entry, get_entry(parent_id, std::move(name)));
+  while (true) {
+    if (std::optional<EntryResult> cached = find_cached_entry(entry)) co_return *std::move(cached);
+    proto::SessionRequest request;
+    request.mutable_lookup()->set_parent_id(parent_id);
+    request.mutable_lookup()->set_name(entry.name);
+    const auto reply = co_await entry.parent->session.execute(
+        std::move(request), [this, &entry](const proto::OperationReply& answer) {
+          if (answer.error_code() == 0) {
+            inodes_.record_entry(*entry.parent, entry.name, answer.inode_id());
+          } else if (answer.error_code() == static_cast<uint32_t>(ErrorCode::kNotFound)) {
+            inodes_.record_entry(*entry.parent, entry.name, 0);
+          }
+        });
+    if (has_error(reply, ErrorCode::kSessionFenced)) continue;
+    if (!has_error(reply, ErrorCode::kNotFound)) CAPFS_CO_RETURN_IF_ERROR(reply);
+    co_return co_await describe_entry(entry, reply ? reply->inode_id() : 0);
+  }
+}
+
+std::optional<AttributesResult> NamespaceOperations::find_cached_attributes(
+    const CachedInode& inode) const {
+  if (!inode.can_use(kCache)) return std::nullopt;
+  Duration timeout = inode.session.get_remaining_lease();
+  if (inode.is_directory() && !inode.can_use(kList)) {
+    timeout = std::min(timeout, inode.directory.times_deadline - loop_.get_time());
+    // Times that are being revoked must not be served, nor outlive the revoke in the kernel.
+    if (timeout <= 0s || has_bits(inode.suspended_bits, kList)) return std::nullopt;
+  }
+  return AttributesResult{inode.get_attributes(), timeout};
+}
+
+Task<Result<AttributesResult>> NamespaceOperations::get_attributes(InodeId inode_id) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const InodePointer inode, inodes_.get_inode(inode_id));
+  // The kernel holds a directory's lock while it asks, and an invalidation may need that lock.
+  const auto must_wait = [&inode] {
+    return has_bits(inode->suspended_bits, kCache) && !inode->is_directory();
+  };
+  while (true) {
+    if (auto cached = find_cached_attributes(*inode)) co_return *std::move(cached);
+    if (!inode->session.has_lease()) {
+      CAPFS_CO_RETURN_IF_ERROR(co_await inode->session.wait_for_lease());
+      continue;
+    }
+    if (must_wait()) {
+      co_await inode->changed.wait();
+      continue;
+    }
+    const auto reply = co_await inode->session.execute(make_get_attributes_request(inode_id));
+    if (has_error(reply, ErrorCode::kSessionFenced)) continue;
+    CAPFS_CO_RETURN_IF_ERROR(reply);
+    if (auto cached = find_cached_attributes(*inode)) co_return *std::move(cached);
+    // The table's attributes may already come from a later lookup, which ignores dirty data.
+    if (inode->session.has_lease() && !must_wait() && reply->inodes_size() == 1) {
+      co_return AttributesResult{reply->inodes(0).attributes()};
+    }
+  }
+}
+
+Task<Result<DirectoryPage>> NamespaceOperations::read_directory(InodeId inode_id,
+                                                                std::string after_name) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const InodePointer directory, inodes_.get_inode(inode_id));
+  while (true) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await directory->session.wait_for_lease());
+    if (!directory->is_pinned || (after_name.empty() && !directory->can_use(kList))) {
+      const auto reply = co_await directory->session.execute(make_get_attributes_request(inode_id));
+      if (has_error(reply, ErrorCode::kSessionFenced)) continue;
+      CAPFS_CO_RETURN_IF_ERROR(reply);
+    }
+    if (auto cached = find_cached_page(*directory, after_name)) co_return *std::move(cached);
+    std::optional<FillToken> token;
+    if (Result<FillToken> issued = FillToken::issue(directory, kList)) token = *std::move(issued);
+    const auto response = co_await metadata_.read_directory_page(directory, token, after_name);
+    // A page from the disk cache is current only while the lease is.
+    if (has_error(response, ErrorCode::kSessionFenced) || !directory->session.has_lease()) continue;
+    CAPFS_CO_RETURN_IF_ERROR(response);
+    co_return DirectoryPage{{response->entries().begin(), response->entries().end()},
+                            response->is_last_page()};
+  }
+}
+
+// ---- Changing ----
+
+Task<Result<proto::OperationReply>> NamespaceOperations::execute_change(
+    InodePointer inode, proto::SessionRequest request, std::vector<Entry> changed_entries,
+    Session::ReplyHandler handle_success) {
+  for (const Entry& entry : changed_entries)
+    entry.parent->directory.changing_names.insert(entry.name);
+  Result<proto::OperationReply> reply = co_await inode->session.execute(
+      std::move(request), [this, &handle_success](const proto::OperationReply& answer) {
+        if (answer.error_code() != 0) return;
+        if (handle_success) handle_success(answer);
+        for (const proto::InodeReport& report : answer.inodes()) {
+          kernel_cache_.invalidate_attributes(report.attributes().inode_id());
+        }
+      });
+  for (const Entry& entry : changed_entries) {
+    auto& names = entry.parent->directory.changing_names;
+    names.erase(names.find(entry.name));
+  }
+  co_return reply;
+}
+
+Task<Result<AttributesResult>> NamespaceOperations::set_attributes(
+    proto::SetAttributesOperation operation) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const InodePointer inode, inodes_.get_inode(operation.inode_id()));
+  // A later flush must not overwrite this time with that of an earlier write.
+  const bool sets_time = operation.has_modification_time();
+  if (sets_time) inode->writes.is_modification_time_sent = true;
+  proto::SessionRequest request;
+  *request.mutable_set_attributes() = std::move(operation);
+  CAPFS_CO_RETURN_IF_ERROR(co_await execute_change(
+      inode, std::move(request), {}, [&inode, sets_time](const proto::OperationReply&) {
+        if (sets_time) inode->writes.forget_sent_modification_time();
+      }));
+  co_return co_await get_attributes(inode->id);
+}
+
+Task<Result<EntryResult>> NamespaceOperations::create(proto::CreateOperation operation) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const Entry entry, get_entry(operation.parent_id(), operation.name()));
+  proto::SessionRequest request;
+  *request.mutable_create() = std::move(operation);
+  const auto handle_success = [this, &entry](const proto::OperationReply& answer) {
+    inodes_.record_entry(*entry.parent, entry.name, answer.inode_id());
+    const InodePointer child = inodes_.find_inode(answer.inode_id());
+    if (!child) return;
+    child->directory.is_listing_complete = has_bits(child->held_bits, kList);
+    if (has_bits(child->held_bits, kWrite)) {
+      child->writes.sent_intent.add(0, kUnboundedEnd);
+      child->writes.logged_intent = child->writes.sent_intent;
+    }
+  };
+  CAPFS_CO_ASSIGN_OR_RETURN(
+      const proto::OperationReply reply,
+      co_await execute_change(entry.parent, std::move(request), {entry}, handle_success));
+  co_return co_await describe_entry(entry, reply.inode_id());
+}
+
+Task<Result<EntryResult>> NamespaceOperations::link(proto::LinkOperation operation) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const Entry entry, get_entry(operation.parent_id(), operation.name()));
+  const InodeId inode_id = operation.inode_id();
+  proto::SessionRequest request;
+  *request.mutable_link() = std::move(operation);
+  CAPFS_CO_RETURN_IF_ERROR(
+      co_await execute_change(entry.parent, std::move(request), {entry},
+                              [this, &entry](const proto::OperationReply& answer) {
+                                inodes_.record_entry(*entry.parent, entry.name, answer.inode_id());
+                              }));
+  co_return co_await describe_entry(entry, inode_id);
+}
+
+Task<Result<void>> NamespaceOperations::remove(proto::RemoveOperation operation) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const Entry entry, get_entry(operation.parent_id(), operation.name()));
+  proto::SessionRequest request;
+  *request.mutable_remove() = std::move(operation);
+  CAPFS_CO_RETURN_IF_ERROR(co_await execute_change(
+      entry.parent, std::move(request), {entry}, [this, &entry](const proto::OperationReply&) {
+        inodes_.record_entry(*entry.parent, entry.name, 0);
+      }));
+  co_return Result<void>();
+}
+
+Task<Result<void>> NamespaceOperations::flush_entry(Entry entry) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const EntryResult found,
+                            co_await look_up(entry.parent->id, entry.name));
+  const InodePointer inode =
+      found.attributes ? inodes_.find_inode(found.attributes->inode_id()) : nullptr;
+  if (!inode) co_return Result<void>();
+  const uint64_t loss_count = inode->loss_count;
+  CAPFS_CO_RETURN_IF_ERROR(co_await flusher_.flush(inode, NoSpacePolicy::kFail));
+  if (inode->loss_count == loss_count) co_return Result<void>();
+  co_return make_error(ErrorCode::kLostWrite, "buffered writes to inode_id={} were lost",
+                       inode->id);
+}
+
+Task<Result<void>> NamespaceOperations::rename(proto::RenameOperation operation) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const Entry source,
+                            get_entry(operation.source_parent_id(), operation.source_name()));
+  CAPFS_CO_ASSIGN_OR_RETURN(const Entry destination, get_entry(operation.destination_parent_id(),
+                                                               operation.destination_name()));
+  const bool is_exchange = operation.mode() == proto::RenameOperation::EXCHANGE;
+  CAPFS_CO_RETURN_IF_ERROR(co_await flush_entry(source));
+  if (is_exchange) CAPFS_CO_RETURN_IF_ERROR(co_await flush_entry(destination));
+
+  proto::SessionRequest request;
+  *request.mutable_rename() = std::move(operation);
+  const auto handle_success = [&](const proto::OperationReply& answer) {
+    // Renaming one link of an inode over another changes nothing.
+    if (answer.inode_id() == answer.replaced_inode_id()) return;
+    inodes_.record_entry(*source.parent, source.name, is_exchange ? answer.replaced_inode_id() : 0);
+    inodes_.record_entry(*destination.parent, destination.name, answer.inode_id());
+  };
+  CAPFS_CO_RETURN_IF_ERROR(co_await execute_change(source.parent, std::move(request),
+                                                   {source, destination}, handle_success));
+  co_return Result<void>();
+}
+
+Task<Result<bool>> NamespaceOperations::recover(InodeId inode_id) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult current, co_await get_attributes(inode_id));
+  if (current.attributes.incomplete_ranges().empty()) co_return false;
+  CAPFS_CO_ASSIGN_OR_RETURN(const InodePointer inode, inodes_.get_inode(inode_id));
+  proto::SessionRequest request;
+  request.mutable_recover()->set_inode_id(inode_id);
+  CAPFS_CO_RETURN_IF_ERROR(co_await execute_change(inode, std::move(request), {}));
+  co_return true;
+}
+
+}  // namespace capfs

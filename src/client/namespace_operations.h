@@ -1,0 +1,57 @@
+#pragma once
+
+#include "client/client.h"
+#include "client/inode_table.h"
+#include "client/read/metadata_fetcher.h"
+#include "client/write/flusher.h"
+
+namespace capfs {
+
+// Names and attributes: serves them from the InodeTable where a capability allows it, and keeps
+// the table current through this client's own changes. See Client for the contracts.
+class NamespaceOperations {
+ public:
+  NamespaceOperations(EventLoop& loop, InodeTable& inodes, MetadataFetcher& metadata,
+                      Flusher& flusher, KernelCache& kernel_cache)
+      : loop_(loop),
+        inodes_(inodes),
+        metadata_(metadata),
+        flusher_(flusher),
+        kernel_cache_(kernel_cache) {}
+
+  Task<Result<EntryResult>> look_up(InodeId parent_id, std::string name);
+  Task<Result<AttributesResult>> get_attributes(InodeId inode_id);
+  Task<Result<AttributesResult>> set_attributes(proto::SetAttributesOperation operation);
+  Task<Result<DirectoryPage>> read_directory(InodeId inode_id, std::string after_name);
+  Task<Result<EntryResult>> create(proto::CreateOperation operation);
+  Task<Result<EntryResult>> link(proto::LinkOperation operation);
+  Task<Result<void>> remove(proto::RemoveOperation operation);
+  Task<Result<void>> rename(proto::RenameOperation operation);
+  Task<Result<bool>> recover(InodeId inode_id);
+
+ private:
+  struct Entry {
+    InodePointer parent;
+    std::string name;
+  };
+
+  Result<Entry> get_entry(InodeId parent_id, std::string name);
+  std::optional<EntryResult> find_cached_entry(const Entry& entry);
+  // Waits for a lease, and describes `inode_id`, which a reply has just placed at `entry`.
+  Task<Result<EntryResult>> describe_entry(Entry entry, InodeId inode_id);
+  std::optional<AttributesResult> find_cached_attributes(const CachedInode& inode) const;
+  // Executes a change on the shard of `inode`. `changed_entries` are not served meanwhile.
+  Task<Result<proto::OperationReply>> execute_change(InodePointer inode,
+                                                     proto::SessionRequest request,
+                                                     std::vector<Entry> changed_entries,
+                                                     Session::ReplyHandler handle_success = {});
+  Task<Result<void>> flush_entry(Entry entry);
+
+  EventLoop& loop_;
+  InodeTable& inodes_;
+  MetadataFetcher& metadata_;
+  Flusher& flusher_;
+  KernelCache& kernel_cache_;
+};
+
+}  // namespace capfs

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "client/cached_inode.h"
+
+namespace capfs {
+
+// The state behind a FileHandle. It keeps the inode, and so its pin, in the table.
+struct OpenFile {
+  Result<void> check_for_lost_writes() const {
+    if (!is_writable || inode->loss_count == initial_loss_count) return {};
+    return make_error(ErrorCode::kLostWrite, "buffered writes to inode_id={} were lost", inode->id);
+  }
+
+  InodePointer inode;
+  bool is_writable = false;
+  uint64_t initial_loss_count = 0;
+
+  // The current sequential run of reads, and how far read-ahead has been started for it.
+  uint64_t next_read_offset = 0;
+  uint64_t sequential_bytes = 0;
+  uint64_t read_ahead_offset = 0;
+  uint64_t read_ahead_generation = 0;
+};
+
+}  // namespace capfs

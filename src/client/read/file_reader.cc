@@ -1,0 +1,178 @@
+#include "client/read/file_reader.h"
+
+#include "protocol/limits.h"
+
+namespace capfs {
+namespace {
+
+// The kernel splits a large read into concurrent requests, which may arrive out of order.
+constexpr uint64_t kMinSequentialDistance = 128 * kKiB;
+constexpr uint64_t kMaxSequentialDistance = 4 * kMiB;
+// The read-ahead window, as a multiple of the bytes already read sequentially.
+constexpr uint64_t kWindowGrowthFactor = 4;
+constexpr uint64_t kMaxConcurrentWindows = 2;
+constexpr Duration kCommitPollInterval = 10ms;
+
+tl::unexpected<Error> make_lost_write_error(const CachedInode& inode, uint64_t begin,
+                                            uint64_t end) {
+  return make_error(ErrorCode::kLostWrite, "bytes [{},{}) of inode_id={} may have lost a write",
+                    begin, end, inode.id);
+}
+
+Result<void> check_complete(const CachedInode& inode, uint64_t begin, uint64_t end) {
+  if (!RangeSet(inode.attributes.incomplete_ranges()).overlaps(begin, end)) return {};
+  return make_lost_write_error(inode, begin, end);
+}
+
+}  // namespace
+
+FileReader::FileReader(EventLoop& loop, ChunkFetcher& chunks, MetadataFetcher& metadata,
+                       const ClientOptions& options)
+    : loop_(loop),
+      chunks_(chunks),
+      metadata_(metadata),
+      options_(options),
+      read_ahead_bytes_(loop, std::min(kMaxConcurrentWindows * options.read_ahead_bytes,
+                                       options.memory_cache_bytes / 2)) {}
+
+Task<Result<ReadResult>> FileReader::read(FillToken token, uint64_t offset, uint32_t size) {
+  CachedInode& inode = token.get_inode();
+  const uint64_t end = offset + size;
+  const auto active_read = std::make_shared<ReadState::ActiveRead>(offset, end);
+  std::erase_if(inode.reads.active_reads, [](const auto& other) { return other.expired(); });
+  inode.reads.active_reads.push_back(active_read);
+  while (true) {
+    CAPFS_CO_RETURN_IF_ERROR(check_complete(inode, offset, end));
+    const uint64_t data_version = inode.attributes.data_version();
+    Result<ByteMap> bytes = co_await read_snapshot(token, offset, end, active_read.get());
+    if (has_error(bytes, ErrorCode::kNotFound)) {
+      // A commit of this client may have turned the chunk into garbage. Its reply tells.
+      while (inode.flush_lock.get_used_count() > 0 && !token.is_stale() &&
+             data_version == inode.attributes.data_version()) {
+        co_await inode.changed.wait_for(kCommitPollInterval);
+      }
+    }
+    CAPFS_CO_RETURN_IF_ERROR(token.check());
+    if (!inode.can_use(kSharedBits)) {
+      co_return make_error(ErrorCode::kStaleFill, "the lease for inode_id={} lapsed", inode.id);
+    }
+    if (has_error(bytes, ErrorCode::kNotFound)) {
+      if (data_version != inode.attributes.data_version()) continue;
+      co_return make_error(ErrorCode::kIoError, "inode_id={} offset={}: {}", inode.id, offset,
+                           bytes.error().message);
+    }
+    CAPFS_CO_RETURN_IF_ERROR(bytes);
+    CAPFS_CO_RETURN_IF_ERROR(check_complete(inode, offset, end));
+    bytes->overlay(offset, active_read->later_writes, offset, end);
+    const uint64_t file_size = inode.get_size();
+    co_return ReadResult{bytes->get_parts(offset, std::min(end, file_size)), file_size};
+  }
+}
+
+Task<Result<ByteMap>> FileReader::read_snapshot(FillToken token, uint64_t begin, uint64_t end,
+                                                ReadState::ActiveRead* active_read) {
+  const CachedInode& inode = token.get_inode();
+  CAPFS_CO_ASSIGN_OR_RETURN(const auto committed_extents,
+                            co_await metadata_.find_extents(token, begin, end));
+  // No suspension separates the committed extents from the dirty pieces, so they form one version.
+  const std::vector<DirtyData::Piece> pieces = inode.writes.dirty_data.find_pieces(begin, end);
+  active_read->later_writes.clear();
+  ExtentMap extents;
+  for (const proto::Extent& extent : committed_extents) extents.overlay(extent);
+
+  ByteMap bytes;
+  for (const auto& [piece_begin, piece_end, piece] : pieces) {
+    proto::Extent extent;
+    extent.set_offset(piece_begin);
+    extent.set_length(static_cast<uint32_t>(piece_end - piece_begin));
+    if (!piece.chunk) {
+      bytes.assign(piece_begin, piece.data);
+    } else if (!piece.chunk->content.empty()) {
+      bytes.overlay(piece_begin, piece.chunk->content, piece.chunk_offset,
+                    piece.chunk_offset + extent.length());
+    } else if (const auto spilled_chunk = piece.chunk->spilled_chunk) {
+      const Result<ChunkSlice> slice = co_await spilled_chunk->read();
+      if (!slice) co_return make_lost_write_error(inode, piece_begin, piece_end);
+      bytes.assign(piece_begin, slice->data.slice(piece.chunk_offset, extent.length()));
+    } else if (const auto& reference = piece.chunk->reference) {
+      *extent.mutable_chunk() = *reference;
+      extent.set_chunk_offset(piece.chunk_offset);
+    } else {
+      co_return make_lost_write_error(inode, piece_begin, piece_end);
+    }
+    // Without a source, this hides the committed bytes.
+    extents.overlay(extent);
+  }
+  CAPFS_CO_RETURN_IF_ERROR(co_await fetch_extents(token, extents.find_extents(begin, end), &bytes));
+  co_return bytes;
+}
+
+Task<Result<void>> FileReader::fetch_extents(FillToken token, std::vector<proto::Extent> extents,
+                                             ByteMap* output) {
+  Result<void> result;
+  std::vector<Task<>> fetches;
+  fetches.reserve(extents.size());
+  for (proto::Extent& extent : extents) {
+    fetches.push_back(fetch_extent(token, std::move(extent), output, &result));
+  }
+  co_await wait_for_all(loop_, std::move(fetches));
+  CAPFS_CO_RETURN_IF_ERROR(token.check());
+  co_return result;
+}
+
+Task<> FileReader::fetch_extent(FillToken token, proto::Extent extent, ByteMap* output,
+                                Result<void>* result) {
+  const uint64_t offset = extent.offset();
+  Result<Buffer> data =
+      co_await chunks_.fetch_extent(std::move(token), std::move(extent), FetchPurpose::kDemand);
+  if (data) {
+    output->assign(offset, *std::move(data));
+  } else {
+    *result = tl::unexpected(data.error());
+  }
+}
+
+void FileReader::read_ahead(const FillToken& token, OpenFile& file, uint64_t offset,
+                            uint32_t size) {
+  const uint64_t distance =
+      std::max(offset, file.next_read_offset) - std::min(offset, file.next_read_offset);
+  if (distance >
+      std::clamp(file.sequential_bytes / 2, kMinSequentialDistance, kMaxSequentialDistance)) {
+    file.sequential_bytes = file.next_read_offset = file.read_ahead_offset = 0;
+  }
+  const CachedInode& inode = token.get_inode();
+  if (std::exchange(file.read_ahead_generation, inode.fill_generation) != inode.fill_generation) {
+    file.read_ahead_offset = 0;
+  }
+  const uint64_t window =
+      std::min(options_.read_ahead_bytes, kWindowGrowthFactor * file.sequential_bytes);
+  file.sequential_bytes += size;
+  file.next_read_offset = std::max(file.next_read_offset, offset + size);
+  if (window < kBlockSize) return;
+
+  // Whole segments make fewer and larger requests, once the window is worth one. The first range
+  // includes this read, so that the read shares its transfer.
+  const uint64_t unit = window >= kSegmentSize ? kSegmentSize : kBlockSize;
+  const uint64_t end =
+      std::min(inode.attributes.size(), divide_rounding_up(offset + size + window, unit) * unit);
+  file.read_ahead_offset = std::max(file.read_ahead_offset, offset / kBlockSize * kBlockSize);
+  while (file.read_ahead_offset < end) {
+    const uint64_t begin = file.read_ahead_offset;
+    const uint64_t range_end = std::min(end, ((begin / kSegmentSize) + 1) * kSegmentSize);
+    Semaphore::Permit permit = read_ahead_bytes_.try_acquire(range_end - begin);
+    if (!permit) return;
+    file.read_ahead_offset = range_end;
+    tasks_.spawn(prefetch_range(token, begin, range_end, std::move(permit)));
+  }
+}
+
+Task<> FileReader::prefetch_range(FillToken token, uint64_t begin, uint64_t end,
+                                  [[maybe_unused]] Semaphore::Permit permit) {
+  const auto extents = co_await metadata_.find_extents(token, begin, end);
+  if (!extents) co_return;
+  for (const proto::Extent& extent : *extents) {
+    if (!co_await chunks_.fetch_extent(token, extent, FetchPurpose::kReadAhead)) co_return;
+  }
+}
+
+}  // namespace capfs

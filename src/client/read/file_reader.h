@@ -1,0 +1,41 @@
+#pragma once
+
+#include "client/client.h"
+#include "client/open_file.h"
+#include "client/read/chunk_fetcher.h"
+#include "client/read/metadata_fetcher.h"
+
+namespace capfs {
+
+// Assembles file content from the committed extents and the buffered writes, and reads ahead.
+class FileReader {
+ public:
+  FileReader(EventLoop& loop, ChunkFetcher& chunks, MetadataFetcher& metadata,
+             const ClientOptions& options);
+
+  // Returns the bytes as they are when the caller resumes. Fails with kStaleFill, after which the
+  // caller acquires the capability again and retries, or with kLostWrite in an incomplete range.
+  Task<Result<ReadResult>> read(FillToken token, uint64_t offset, uint32_t size);
+
+  // Fetches `extents` concurrently into `output`.
+  Task<Result<void>> fetch_extents(FillToken token, std::vector<proto::Extent> extents,
+                                   ByteMap* output);
+
+  // Records a read of `file`, and prefetches beyond it if the reads are sequential.
+  void read_ahead(const FillToken& token, OpenFile& file, uint64_t offset, uint32_t size);
+
+ private:
+  Task<> fetch_extent(FillToken token, proto::Extent extent, ByteMap* output, Result<void>* result);
+  Task<Result<ByteMap>> read_snapshot(FillToken token, uint64_t begin, uint64_t end,
+                                      ReadState::ActiveRead* active_read);
+  Task<> prefetch_range(FillToken token, uint64_t begin, uint64_t end, Semaphore::Permit permit);
+
+  EventLoop& loop_;
+  ChunkFetcher& chunks_;
+  MetadataFetcher& metadata_;
+  const ClientOptions& options_;
+  Semaphore read_ahead_bytes_;
+  TaskScope tasks_;
+};
+
+}  // namespace capfs

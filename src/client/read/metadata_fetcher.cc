@@ -1,0 +1,119 @@
+#include "client/read/metadata_fetcher.h"
+
+#include "protocol/limits.h"
+
+namespace capfs {
+namespace {
+
+constexpr size_t kMaxCachedListingEntries = 65536;
+constexpr Duration kVersionRetryDelay = 10ms;
+
+std::string make_record_key(const CachedInode& inode, std::string_view record_name) {
+  return fmt::format("{:x}/{:x}/{:x}/{}", inode.session.get_incarnation(), inode.id,
+                     inode.attributes.data_version(), record_name);
+}
+
+bool is_current(const std::optional<FillToken>& token, uint64_t data_version) {
+  return token && !token->is_stale() &&
+         token->get_inode().attributes.data_version() == data_version;
+}
+
+}  // namespace
+
+MetadataFetcher::MetadataFetcher(InodeTable& inodes, Cache& cache, Metrics& metrics)
+    : inodes_(inodes),
+      cache_(cache),
+      discarded_fill_count_(add_discarded_fill_counter(metrics)),
+      query_count_(metrics.add_counter("capfs_client_metadata_queries_total",
+                                       "Pages of extent maps and listings read from a shard")) {}
+
+template <typename Response, typename Request>
+Task<Result<Response>> MetadataFetcher::fetch_page(CachedInode* inode,
+                                                   std::optional<FillToken> token,
+                                                   std::string record_name, Request request) {
+  if (token) {
+    const auto record = co_await cache_.read_record(make_record_key(*inode, record_name));
+    Response response;
+    if (record && response.ParseFromArray(record->data(), static_cast<int>(record->size())) &&
+        is_current(token, response.data_version())) {
+      co_return response;
+    }
+  }
+  query_count_.Increment();
+  request.set_inode_id(inode->id);
+  CAPFS_CO_ASSIGN_OR_RETURN(Response response,
+                            co_await inode->session.query<Response>(std::move(request)));
+  if (is_current(token, response.data_version())) {
+    cache_.insert_record(make_record_key(*inode, record_name),
+                         Buffer::copy_from(response.SerializeAsString()));
+  } else if (token && token->is_stale()) {
+    discarded_fill_count_.Increment();
+  }
+  co_return response;
+}
+
+Task<Result<std::vector<proto::Extent>>> MetadataFetcher::find_extents(FillToken token,
+                                                                       uint64_t begin,
+                                                                       uint64_t end) {
+  CachedInode& inode = token.get_inode();
+  // A page may be dropped while another is loaded, so each wait restarts the check.
+  for (uint64_t page_index = begin / kExtentPageSpan;
+       page_index * kExtentPageSpan < std::min(end, inode.attributes.size());) {
+    CAPFS_CO_RETURN_IF_ERROR(token.check());
+    if (inode.reads.loaded_pages.contains(page_index)) {
+      ++page_index;
+      continue;
+    }
+    if (inode.reads.loading_pages.insert(page_index).second) {
+      const Result<void> result = co_await load_extent_page(token, page_index);
+      inode.reads.loading_pages.erase(page_index);
+      inode.changed.notify_all();
+      CAPFS_CO_RETURN_IF_ERROR(result);
+    } else {
+      co_await inode.changed.wait();
+    }
+    page_index = begin / kExtentPageSpan;
+  }
+  CAPFS_CO_RETURN_IF_ERROR(token.check());
+  co_return inode.reads.extents.find_extents(begin, end);
+}
+
+Task<Result<void>> MetadataFetcher::load_extent_page(FillToken token, uint64_t page_index) {
+  CachedInode& inode = token.get_inode();
+  proto::ReadExtentsRequest request;
+  request.set_page_index(page_index);
+  const auto response = co_await fetch_page<proto::ReadExtentsResponse>(
+      &inode, token, fmt::format("extents/{:x}", page_index), std::move(request));
+  CAPFS_CO_RETURN_IF_ERROR(token.check());
+  CAPFS_CO_RETURN_IF_ERROR(response);
+  // The versions differ if a commit of this client crossed the query, or the leader was an old one.
+  if (response->data_version() != inode.attributes.data_version()) {
+    co_await inode.changed.wait_for(kVersionRetryDelay);
+  }
+  if (is_current(token, response->data_version())) {
+    inodes_.install_page(inode, page_index, response->page());
+  }
+  co_return Result<void>();
+}
+
+Task<Result<proto::ReadDirectoryResponse>> MetadataFetcher::read_directory_page(
+    InodePointer directory, std::optional<FillToken> token, std::string after_name) {
+  proto::ReadDirectoryRequest request;
+  request.set_after_name(after_name);
+  CAPFS_CO_ASSIGN_OR_RETURN(
+      proto::ReadDirectoryResponse response,
+      co_await fetch_page<proto::ReadDirectoryResponse>(
+          directory.get(), token, "entries/" + after_name, std::move(request)));
+  DirectoryState& state = directory->directory;
+  const bool continues_listing =
+      after_name.empty() || (!state.listing.empty() && after_name <= state.listing.rbegin()->first);
+  if (is_current(token, response.data_version()) && continues_listing &&
+      state.listing.size() < kMaxCachedListingEntries) {
+    for (const auto& entry : response.entries()) state.listing[entry.name()] = entry;
+    state.is_listing_complete |= response.is_last_page();
+    inodes_.update_memory_use(*directory);
+  }
+  co_return response;
+}
+
+}  // namespace capfs

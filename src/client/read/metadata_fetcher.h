@@ -1,0 +1,43 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "client/cache/cache.h"
+#include "client/fill_token.h"
+#include "client/inode_table.h"
+
+namespace capfs {
+
+// Loads pages of extent maps and of listings, from the disk cache or from the authority. A page is
+// stored on disk under its inode and version, so it is found again, also after a restart, only
+// when a capability confirms that version.
+class MetadataFetcher {
+ public:
+  MetadataFetcher(InodeTable& inodes, Cache& cache, Metrics& metrics);
+
+  // Returns the committed extents in [begin, end), current when the caller resumes. Fails with
+  // kStaleFill if `token` is or becomes stale.
+  Task<Result<std::vector<proto::Extent>>> find_extents(FillToken token, uint64_t begin,
+                                                        uint64_t end);
+
+  // Returns entries that were current during the call. With a `token` for kList it uses the disk
+  // cache, and extends the listing in memory.
+  Task<Result<proto::ReadDirectoryResponse>> read_directory_page(InodePointer directory,
+                                                                 std::optional<FillToken> token,
+                                                                 std::string after_name);
+
+ private:
+  Task<Result<void>> load_extent_page(FillToken token, uint64_t page_index);
+  // `record_name` distinguishes the pages of one version. Without a token no cache is used.
+  template <typename Response, typename Request>
+  Task<Result<Response>> fetch_page(CachedInode* inode, std::optional<FillToken> token,
+                                    std::string record_name, Request request);
+
+  InodeTable& inodes_;
+  Cache& cache_;
+  Counter& discarded_fill_count_;
+  Counter& query_count_;
+};
+
+}  // namespace capfs

@@ -1,0 +1,375 @@
+#include "client/session.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <array>
+
+#include "protocol/limits.h"
+
+namespace capfs {
+namespace {
+
+// Fractions of the lease, counted from the sending of a renewal. The client stops serving and
+// invalidates the kernel's caches at the first, and the watchdog does so at the second. The rest
+// is the margin for that invalidation and for clock drift.
+constexpr int kServePercent = 70;
+constexpr int kWatchdogPercent = 80;
+
+// Renewals also detect a dead leader and lost messages, so they are frequent under any lease.
+constexpr Duration kMaxRenewalInterval = 500ms;
+constexpr Duration kMinCallTimeout = 500ms;
+constexpr uint32_t kFailedCallsPerTimeoutStep = 3;
+constexpr uint32_t kMaxTimeoutSteps = 8;
+constexpr int kCloseAttemptsAtShutdown = 3;
+constexpr uint64_t kMaxUnacknowledgedEvents = 256;
+
+}  // namespace
+
+Session::Session(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics,
+                 const ClusterConfig& config, ShardId shard_id, std::string client_name,
+                 SessionListener& listener, proto::SessionHandle previous_handle)
+    : loop_(loop),
+      endpoint_(endpoint),
+      shard_id_(shard_id),
+      client_name_(std::move(client_name)),
+      listener_(listener),
+      leader_(endpoint, config, shard_id),
+      lost_session_count_(
+          metrics.add_counter("capfs_client_lost_sessions_total",
+                              "Sessions ended by an eviction, a pause or an error")),
+      lease_lapse_count_(metrics.add_counter("capfs_client_lease_lapses_total",
+                                             "Leases that expired before a renewal")),
+      request_count_(metrics.add_counter("capfs_client_metadata_requests_total",
+                                         "Session requests that have a reply")),
+      handle_(std::move(previous_handle)),
+      lease_duration_(config.lease_duration),
+      last_watch_time_(loop.get_time()),
+      state_changed_(loop),
+      renewal_requested_(loop),
+      invalidation_lock_(loop, 1),
+      request_slots_(loop, kMaxWaitingRequests),
+      held_sequences_(std::make_shared<std::multiset<uint64_t>>()) {
+  tasks_.spawn(watch_lease());
+  tasks_.spawn(run_sessions());
+}
+
+bool Session::is_transient(const Error& error) {
+  // An old leader may not know this session, or its pins, and only a renewal ends a session.
+  constexpr std::array kTransientCodes{
+      ErrorCode::kNotLeader,        ErrorCode::kUnavailable, ErrorCode::kTimeout,
+      ErrorCode::kOverloaded,       ErrorCode::kBusy,        ErrorCode::kSessionFenced,
+      ErrorCode::kCapabilityNotHeld};
+  return std::ranges::find(kTransientCodes, error.code) != kTransientCodes.end();
+}
+
+tl::unexpected<Error> Session::make_fenced_error() const {
+  return make_error(ErrorCode::kSessionFenced, "the session with shard_id={} has ended", shard_id_);
+}
+
+Duration Session::get_renewal_interval() const {
+  return std::min(lease_duration_ / 10, kMaxRenewalInterval);
+}
+
+Duration Session::get_call_timeout() const {
+  return kMinCallTimeout *
+         std::min(1 + (failed_call_count_ / kFailedCallsPerTimeoutStep), kMaxTimeoutSteps);
+}
+
+bool Session::was_paused() const { return loop_.get_time() - last_watch_time_ > lease_duration_; }
+
+bool Session::has_lease() const {
+  return is_open_ && is_serving_ && loop_.get_time() < serve_deadline_;
+}
+
+Task<Result<void>> Session::wait_for_lease() {
+  while (!has_lease()) {
+    if (is_closing_) co_return make_error(ErrorCode::kIoError, "the client has shut down");
+    co_await state_changed_.wait();
+  }
+  co_return Result<void>();
+}
+
+// ---- Life cycle and lease ----
+
+Task<> Session::run_sessions() {
+  co_await close_session();
+  while (!is_closing_) {
+    co_await open_session();
+    while (is_open_) co_await renew_lease();
+    // Closing releases the capabilities, so the kernel's caches must be invalid first.
+    co_await stop_serving();
+    co_await close_session();
+  }
+  is_closed_ = true;
+  state_changed_.notify_all();
+}
+
+Task<> Session::open_session() {
+  proto::OpenSessionRequest request;
+  request.set_key(loop_.generate_random());
+  request.set_client_name(client_name_);
+  while (!is_closing_) {
+    const auto reply = co_await leader_.call<proto::OpenSessionResponse>(
+        request, {.timeout = get_call_timeout(), .priority = Priority::kHigh});
+    if (reply) {
+      handle_.set_session_id(reply->body.session_id());
+      handle_.set_key(request.key());
+      incarnation_ = reply->body.incarnation();
+      is_open_ = !is_closing_;
+      listener_.handle_session_open(shard_id_, handle_);
+      co_return;
+    }
+    if (++failed_call_count_ % 100 == 20) {
+      spdlog::warn("cannot open a session with shard_id={}: {}", shard_id_, reply.error().format());
+    }
+    co_await sleep_for(loop_, kRetryDelay);
+  }
+}
+
+Task<> Session::close_session() {
+  proto::CloseSessionRequest request;
+  *request.mutable_session() = handle_;
+  for (int attempt_count = 1; handle_.session_id() != 0; ++attempt_count) {
+    const auto reply = co_await leader_.call<proto::CloseSessionResponse>(
+        request, {.timeout = get_call_timeout(), .priority = Priority::kHigh});
+    // A session that cannot be closed ends with its lease.
+    if (reply || has_error(reply, ErrorCode::kSessionFenced) || !is_transient(reply.error()) ||
+        (is_closing_ && attempt_count >= kCloseAttemptsAtShutdown)) {
+      handle_.Clear();
+    } else {
+      ++failed_call_count_;
+      co_await sleep_for(loop_, kRetryDelay);
+    }
+  }
+}
+
+Task<> Session::renew_lease() {
+  if (was_paused()) co_return abandon("the process was paused for longer than the lease");
+  proto::RenewSessionRequest request;
+  *request.mutable_session() = handle_;
+  request.set_received_event_sequence(processed_event_sequence_);
+  for (const InodeId inode_id : listener_.find_progressing_revokes(shard_id_)) {
+    request.add_progressing_inode_ids(inode_id);
+  }
+  is_renewal_requested_ = false;
+  const TimePoint send_time = loop_.get_time();
+  const uint64_t sent_sequence = sent_request_sequence_;
+  const auto reply = co_await leader_.call<proto::RenewSessionResponse>(
+      std::move(request), {.timeout = get_call_timeout(), .priority = Priority::kHigh});
+  if (has_error(reply, ErrorCode::kSessionFenced)) co_return abandon(reply.error().message);
+  if (!reply) {
+    ++failed_call_count_;
+    co_return co_await sleep_for(loop_, kRetryDelay);
+  }
+  if (loop_.get_time() - send_time < kMinCallTimeout) failed_call_count_ = 0;
+  if (!is_open_) co_return;
+
+  // The streams do not need a lease, and an invalidation may be waiting for them.
+  const uint64_t received_sequence = reply->body.received_request_sequence();
+  if (stream_address_ != leader_.get_address() || received_sequence < sent_sequence) {
+    sent_request_sequence_ = std::min(received_sequence, last_request_sequence_);
+  }
+  stream_address_ = leader_.get_address();
+  if (processed_event_sequence_ != acknowledged_event_sequence_ ||
+      get_chunk_watermark() != posted_watermark_) {
+    post({});
+  }
+  send_requests();
+
+  // A lapsed lease resumes only after watch_lease() has finished the invalidation.
+  lease_duration_ = Duration(reply->body.lease_duration_ns());
+  const TimePoint serve_deadline = send_time + (lease_duration_ * kServePercent / 100);
+  const bool is_invalidated = !is_serving_ && invalidation_lock_.get_used_count() == 0;
+  if (is_open_ && (has_lease() || is_invalidated) && loop_.get_time() < serve_deadline) {
+    listener_.handle_lease_extension(shard_id_,
+                                     send_time + (lease_duration_ * kWatchdogPercent / 100));
+    serve_deadline_ = serve_deadline;
+    if (!std::exchange(is_serving_, true)) state_changed_.notify_all();
+  }
+  if (is_open_ && !is_renewal_requested_) {
+    co_await renewal_requested_.wait_for(has_lease() ? get_renewal_interval() : kRetryDelay);
+  }
+}
+
+Task<> Session::watch_lease() {
+  while (!is_closed_) {
+    if (was_paused()) abandon("the process was paused for longer than the lease");
+    last_watch_time_ = loop_.get_time();
+    if (is_serving_ && !has_lease()) {
+      if (is_open_) {
+        lease_lapse_count_.Increment();
+        spdlog::warn("the lease of shard_id={} has lapsed; operations wait for it", shard_id_);
+      }
+      tasks_.spawn(stop_serving());
+    }
+    const Duration interval = lease_duration_ / 10;
+    co_await state_changed_.wait_for(is_serving_ ? std::min(interval, get_remaining_lease())
+                                                 : interval);
+  }
+}
+
+Task<> Session::stop_serving() {
+  const bool was_serving = std::exchange(is_serving_, false);
+  const auto permit = co_await invalidation_lock_.acquire();
+  if (was_serving) co_await listener_.invalidate_shard(shard_id_);
+}
+
+void Session::request_renewal() {
+  is_renewal_requested_ = true;
+  renewal_requested_.notify_all();
+}
+
+void Session::abandon(std::string_view reason) {
+  if (!std::exchange(is_open_, false)) return;
+  if (!is_closing_) {
+    lost_session_count_.Increment();
+    spdlog::warn("session_id={} of shard_id={} has ended: {}", handle_.session_id(), shard_id_,
+                 reason);
+  }
+  ++generation_;
+  stream_address_.reset();
+  unaccepted_requests_.clear();
+  last_request_sequence_ = sent_request_sequence_ = 0;
+  processed_event_sequence_ = acknowledged_event_sequence_ = 0;
+  for (const auto& [sequence, pending] : std::exchange(pending_replies_, {})) {
+    pending.promise.set_value(make_fenced_error());
+  }
+  listener_.handle_session_end(shard_id_);
+  state_changed_.notify_all();
+  request_renewal();
+}
+
+Task<> Session::close() {
+  is_closing_ = true;
+  abandon("shutdown");
+  state_changed_.notify_all();
+  while (!is_closed_) co_await state_changed_.wait();
+}
+
+void Session::handle_disconnect(const Address& address) {
+  if (stream_address_ == address) request_renewal();
+}
+
+// ---- Request stream ----
+
+void Session::post(proto::SessionRequest request) {
+  if (!is_open_) return;
+  acknowledged_event_sequence_ = processed_event_sequence_;
+  posted_watermark_ = get_chunk_watermark();
+  request.set_sequence(++last_request_sequence_);
+  request.set_acknowledged_event_sequence(acknowledged_event_sequence_);
+  request.set_chunk_watermark(posted_watermark_);
+  unaccepted_requests_.push_back(std::move(request));
+  if (std::exchange(is_send_scheduled_, true)) return;
+  loop_.post([this] {
+    is_send_scheduled_ = false;
+    send_requests();
+  });
+}
+
+Task<Result<proto::OperationReply>> Session::submit(proto::SessionRequest request,
+                                                    ReplyHandler handle_reply) {
+  const Promise<Result<proto::OperationReply>> promise(loop_);
+  if (is_open_) {
+    request_count_.Increment();
+    post(std::move(request));
+    pending_replies_.emplace(last_request_sequence_,
+                             PendingReply{loop_.get_time(), std::move(handle_reply), promise});
+  } else {
+    promise.set_value(make_fenced_error());
+  }
+  return promise.wait();
+}
+
+Task<Result<proto::OperationReply>> Session::execute(proto::SessionRequest request,
+                                                     ReplyHandler handle_reply) {
+  const auto permit = co_await request_slots_.acquire();
+  while (true) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await wait_for_lease());
+    Result<proto::OperationReply> reply = co_await submit(request, handle_reply);
+    if (!has_error(reply, ErrorCode::kOverloaded)) co_return reply;
+    co_await sleep_for(loop_, kRetryDelay);
+  }
+}
+
+void Session::send_requests() {
+  if (was_paused()) abandon("the process was paused for longer than the lease");
+  if (!stream_address_) return;
+  auto next = std::ranges::upper_bound(unaccepted_requests_, sent_request_sequence_, {},
+                                       &proto::SessionRequest::sequence);
+  while (next != unaccepted_requests_.end()) {
+    proto::SessionRequests batch;
+    *batch.mutable_session() = handle_;
+    for (size_t byte_count = 0; next != unaccepted_requests_.end() && byte_count < kMaxRequestBytes;
+         ++next) {
+      byte_count += next->ByteSizeLong();
+      *batch.add_requests() = *next;
+    }
+    if (!endpoint_.send(*stream_address_, batch)) return;
+    sent_request_sequence_ = std::prev(next)->sequence();
+  }
+}
+
+void Session::drop_accepted_requests(uint64_t accepted_sequence) {
+  while (!unaccepted_requests_.empty() &&
+         unaccepted_requests_.front().sequence() <= accepted_sequence) {
+    unaccepted_requests_.pop_front();
+  }
+}
+
+// ---- Event stream ----
+
+void Session::handle_events(const proto::SessionEvents& events) {
+  if (!is_open_ || events.session_id() != handle_.session_id()) return;
+  if (events.should_renew()) request_renewal();
+  drop_accepted_requests(events.accepted_request_sequence());
+  for (const proto::SessionEvent& event : events.events()) {
+    if (event.sequence() <= processed_event_sequence_) continue;
+    // A renewal makes the leader resend what is missing.
+    if (!is_open_ || event.sequence() != processed_event_sequence_ + 1) return request_renewal();
+    ++processed_event_sequence_;
+    if (event.has_reply()) process_reply(event.reply());
+    if (event.has_revoke()) listener_.handle_revoke(event.sequence(), event.revoke());
+    if (event.has_glimpse()) listener_.handle_glimpse(event.sequence(), event.glimpse());
+  }
+  if (processed_event_sequence_ - acknowledged_event_sequence_ >= kMaxUnacknowledgedEvents)
+    post({});
+}
+
+void Session::process_reply(const proto::OperationReply& reply) {
+  const auto node = pending_replies_.extract(reply.request_sequence());
+  if (!node) return;
+  const PendingReply& pending = node.mapped();
+  for (const proto::InodeReport& report : reply.inodes()) {
+    listener_.handle_report(report, pending.submit_time);
+  }
+  if (pending.handle_reply) pending.handle_reply(reply);
+  if (reply.error_code() == 0) {
+    pending.promise.set_value(reply);
+  } else {
+    pending.promise.set_value(
+        make_error(static_cast<ErrorCode>(reply.error_code()), "{}", reply.error_message()));
+  }
+}
+
+// ---- Chunk identifiers ----
+
+uint64_t Session::get_chunk_watermark() const {
+  return held_sequences_->empty() ? next_chunk_sequence_ : *held_sequences_->begin();
+}
+
+Session::WatermarkHold Session::hold_watermark() {
+  const auto position = held_sequences_->insert(next_chunk_sequence_);
+  return {nullptr, [sequences = held_sequences_, position](void*) { sequences->erase(position); }};
+}
+
+proto::ChunkId Session::allocate_chunk_id() {
+  proto::ChunkId chunk_id;
+  chunk_id.set_shard_id(shard_id_);
+  chunk_id.set_session_id(handle_.session_id());
+  chunk_id.set_sequence(next_chunk_sequence_++);
+  return chunk_id;
+}
+
+}  // namespace capfs

@@ -1,0 +1,171 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "base/metrics.h"
+#include "protocol/session.pb.h"
+#include "rpc/leader_client.h"
+
+namespace capfs {
+
+// Receives a session's events, in stream order, and the changes of its lease.
+class SessionListener {
+ public:
+  virtual ~SessionListener() = default;
+
+  // `submit_time` is when the request that caused the report was created.
+  virtual void handle_report(const proto::InodeReport& report, TimePoint submit_time) = 0;
+  virtual void handle_revoke(uint64_t event_sequence, const proto::Revoke& revoke) = 0;
+  virtual void handle_glimpse(uint64_t event_sequence, const proto::Glimpse& glimpse) = 0;
+  virtual std::vector<InodeId> find_progressing_revokes(ShardId shard_id) = 0;
+
+  virtual void handle_session_open(ShardId shard_id, const proto::SessionHandle& handle) = 0;
+  // Every capability, pin and buffered write of the shard is void.
+  virtual void handle_session_end(ShardId shard_id) = 0;
+  // As KernelCache::set_lease_deadline() and KernelCache::invalidate_shard().
+  virtual void handle_lease_extension(ShardId shard_id, TimePoint deadline) = 0;
+  virtual Task<> invalidate_shard(ShardId shard_id) = 0;
+};
+
+// The client's connection to one shard: the request and event streams of session.proto, and the
+// lease. When a session ends, it opens the next one.
+class Session {
+ public:
+  // Runs while the reply is processed: after its reports, and before any later event.
+  using ReplyHandler = std::function<void(const proto::OperationReply&)>;
+  // Keeps the chunk watermark at or below every sequence that is allocated during its lifetime.
+  using WatermarkHold = std::shared_ptr<void>;
+
+  // First closes `previous_handle`, a session that an earlier process left open, unless it is
+  // empty.
+  Session(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics, const ClusterConfig& config,
+          ShardId shard_id, std::string client_name, SessionListener& listener,
+          proto::SessionHandle previous_handle);
+
+  // True if capabilities may be used at this moment.
+  bool has_lease() const;
+  Duration get_remaining_lease() const { return serve_deadline_ - loop_.get_time(); }
+  // Fails only after close().
+  Task<Result<void>> wait_for_lease();
+  // Increases when a session ends.
+  uint64_t get_generation() const { return generation_; }
+  uint64_t get_incarnation() const { return incarnation_; }
+
+  // Appends `request` to the stream at once. The task returns the reply, the reply's error, or
+  // kSessionFenced if the session ends first, in which case the outcome is unknown.
+  Task<Result<proto::OperationReply>> submit(proto::SessionRequest request,
+                                             ReplyHandler handle_reply = {});
+  // Like submit(), but first waits for a lease and for a bound on the outstanding requests, and
+  // retries while the shard is overloaded.
+  Task<Result<proto::OperationReply>> execute(proto::SessionRequest request,
+                                              ReplyHandler handle_reply = {});
+  // Appends a request that has no reply. Has no effect between sessions.
+  void post(proto::SessionRequest request);
+
+  // Sends an unlogged query until a leader answers. Fails with kSessionFenced if the session ends.
+  template <typename Response, typename Request>
+  Task<Result<Response>> query(Request request) {
+    for (const uint64_t generation = generation_; is_open_ && generation == generation_;) {
+      *request.mutable_session() = handle_;
+      auto reply = co_await leader_.call<Response>(request, {.timeout = get_call_timeout()});
+      if (reply) co_return std::move(reply->body);
+      if (!is_transient(reply.error())) co_return tl::unexpected(reply.error());
+      co_await sleep_for(loop_, kRetryDelay);
+    }
+    co_return make_fenced_error();
+  }
+
+  WatermarkHold hold_watermark();
+  proto::ChunkId allocate_chunk_id();
+
+  // Ends the current session, which loses its buffered writes.
+  void abandon(std::string_view reason);
+  // Ends the current session and opens no other.
+  Task<> close();
+
+  void handle_events(const proto::SessionEvents& events);
+  void handle_disconnect(const Address& address);
+
+ private:
+  struct PendingReply {
+    TimePoint submit_time;
+    ReplyHandler handle_reply;
+    Promise<Result<proto::OperationReply>> promise;
+  };
+
+  static constexpr Duration kRetryDelay = 50ms;
+
+  static bool is_transient(const Error& error);
+  tl::unexpected<Error> make_fenced_error() const;
+  Duration get_renewal_interval() const;
+  Duration get_call_timeout() const;
+  uint64_t get_chunk_watermark() const;
+  bool was_paused() const;
+
+  Task<> run_sessions();
+  Task<> open_session();
+  Task<> close_session();
+  Task<> renew_lease();
+  Task<> watch_lease();
+  Task<> stop_serving();
+  void request_renewal();
+
+  void send_requests();
+  void drop_accepted_requests(uint64_t accepted_sequence);
+  void process_reply(const proto::OperationReply& reply);
+
+  EventLoop& loop_;
+  RpcEndpoint& endpoint_;
+  const ShardId shard_id_;
+  const std::string client_name_;
+  SessionListener& listener_;
+  LeaderClient leader_;
+  Counter& lost_session_count_;
+  Counter& lease_lapse_count_;
+  Counter& request_count_;
+
+  // The open session or, between sessions, the one that remains to be closed (session_id 0: none).
+  proto::SessionHandle handle_;
+  bool is_open_ = false;
+  bool is_closing_ = false;
+  bool is_closed_ = false;
+  uint64_t generation_ = 0;
+  uint64_t incarnation_ = 0;
+
+  Duration lease_duration_;
+  // True from a renewal until the invalidation that follows `serve_deadline_` starts.
+  bool is_serving_ = false;
+  TimePoint serve_deadline_;
+  TimePoint last_watch_time_;
+  bool is_renewal_requested_ = false;
+  uint32_t failed_call_count_ = 0;
+  Condition state_changed_;
+  Condition renewal_requested_;
+  Semaphore invalidation_lock_;
+
+  // The leader that confirmed the last renewal.
+  std::optional<Address> stream_address_;
+  std::deque<proto::SessionRequest> unaccepted_requests_;
+  uint64_t last_request_sequence_ = 0;
+  uint64_t sent_request_sequence_ = 0;
+  bool is_send_scheduled_ = false;
+  std::map<uint64_t, PendingReply> pending_replies_;
+  Semaphore request_slots_;
+  uint64_t processed_event_sequence_ = 0;
+  uint64_t acknowledged_event_sequence_ = 0;
+
+  uint64_t next_chunk_sequence_ = 1;
+  uint64_t posted_watermark_ = 1;
+  // Shared with the holds, which may outlive the session object.
+  std::shared_ptr<std::multiset<uint64_t>> held_sequences_;
+
+  TaskScope tasks_;
+};
+
+}  // namespace capfs

@@ -1,0 +1,87 @@
+#include "client/session_table.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/check.h"
+
+namespace capfs {
+namespace {
+
+constexpr const char* kRecordPath = "sessions";
+constexpr uint32_t kRecordMagic = 0x53534643;  // "CFSS"
+constexpr uint32_t kRecordFormatVersion = 1;
+
+}  // namespace
+
+SessionTable::SessionTable(EventLoop& loop, RpcEndpoint& endpoint, Disk& disk, Metrics& metrics,
+                           const ClusterConfig& config, const ClientOptions& options,
+                           SessionListener& listener)
+    : loop_(loop),
+      endpoint_(endpoint),
+      disk_(disk),
+      metrics_(metrics),
+      config_(config),
+      options_(options),
+      listener_(listener),
+      record_lock_(loop, 1) {
+  const auto content = read_checked_file(disk, kRecordPath, kRecordMagic, kRecordFormatVersion);
+  if (!content || !record_.ParseFromString(*content) || options.instance_id.empty() ||
+      record_.instance_id() != options.instance_id || record_.cluster_id() != config.cluster_id) {
+    record_.Clear();
+  }
+  record_.set_cluster_id(config.cluster_id);
+  record_.set_instance_id(options.instance_id);
+  while (std::cmp_less(record_.sessions_size(), config.shard_count)) record_.add_sessions();
+
+  endpoint.register_message_handler<proto::SessionEvents>(
+      {Role::kServer}, [this](const RequestContext&, const proto::SessionEvents& events) {
+        const auto position = sessions_.find(events.shard_id());
+        if (position != sessions_.end()) position->second->handle_events(events);
+      });
+  endpoint.add_disconnect_handler([this](const Address& address) {
+    for (const auto& [shard_id, session] : sessions_) session->handle_disconnect(address);
+  });
+}
+
+void SessionTable::start_sessions() {
+  for (ShardId shard_id = 0; shard_id < config_.shard_count; ++shard_id) {
+    if (shard_id == kRootShardId ||
+        record_.sessions(static_cast<int>(shard_id)).session_id() != 0) {
+      get_session(shard_id);
+    }
+  }
+}
+
+Session& SessionTable::get_session(ShardId shard_id) {
+  CAPFS_CHECK(shard_id < config_.shard_count, "shard_id={}", shard_id);
+  std::unique_ptr<Session>& session = sessions_[shard_id];
+  if (!session) {
+    session = std::make_unique<Session>(loop_, endpoint_, metrics_, config_, shard_id,
+                                        options_.client_name, listener_,
+                                        record_.sessions(static_cast<int>(shard_id)));
+  }
+  return *session;
+}
+
+void SessionTable::record_session(ShardId shard_id, const proto::SessionHandle& handle) {
+  *record_.mutable_sessions(static_cast<int>(shard_id)) = handle;
+  tasks_.spawn(write_record());
+}
+
+Task<> SessionTable::write_record() {
+  const auto permit = co_await record_lock_.acquire();
+  const Result<void> result = co_await run_offloaded(
+      loop_, WorkKind::kDisk, [disk = &disk_, content = record_.SerializeAsString()] {
+        return write_checked_file(*disk, kRecordPath, kRecordMagic, kRecordFormatVersion, content);
+      });
+  if (!result) spdlog::warn("cannot record the open sessions: {}", result.error().format());
+}
+
+Task<> SessionTable::close_sessions() {
+  std::vector<Task<>> closings;
+  closings.reserve(sessions_.size());
+  for (const auto& [shard_id, session] : sessions_) closings.push_back(session->close());
+  return wait_for_all(loop_, std::move(closings));
+}
+
+}  // namespace capfs

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "base/disk.h"
+#include "client/client_options.h"
+#include "client/session.h"
+#include "client/session_file.pb.h"
+
+namespace capfs {
+
+// One Session per shard, opened at first use. It records the open sessions in the cache directory,
+// so that a restarted client ends them at once and other clients need not wait for their leases.
+class SessionTable {
+ public:
+  // Blocks while it reads the record. `config` and `options` must outlive the table.
+  SessionTable(EventLoop& loop, RpcEndpoint& endpoint, Disk& disk, Metrics& metrics,
+               const ClusterConfig& config, const ClientOptions& options,
+               SessionListener& listener);
+
+  // Opens the root shard's session, and those that replace the previous process's.
+  void start_sessions();
+  // Requires shard_id < ClusterConfig::shard_count.
+  Session& get_session(ShardId shard_id);
+  void record_session(ShardId shard_id, const proto::SessionHandle& handle);
+  Task<> close_sessions();
+
+ private:
+  Task<> write_record();
+
+  EventLoop& loop_;
+  RpcEndpoint& endpoint_;
+  Disk& disk_;
+  Metrics& metrics_;
+  const ClusterConfig& config_;
+  const ClientOptions& options_;
+  SessionListener& listener_;
+  proto::SessionFile record_;
+  Semaphore record_lock_;
+  std::map<ShardId, std::unique_ptr<Session>> sessions_;
+  TaskScope tasks_;
+};
+
+}  // namespace capfs

@@ -1,0 +1,179 @@
+#include "client/surrender.h"
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/limits.h"
+
+namespace capfs {
+namespace {
+
+constexpr Duration kMaxProtectionDelay = 1s;
+constexpr Duration kReleaseInterval = 500ms;
+constexpr size_t kReleaseBatchSize = 1024;
+static_assert(kReleaseBatchSize <= kMaxReleaseItems);
+
+void add_release_item(const CachedInode& inode, proto::SessionRequest& request) {
+  proto::ReleaseOperation::Item& item = *request.mutable_release()->add_items();
+  item.set_inode_id(inode.id);
+  item.set_retained_bits(inode.held_bits);
+  item.set_retains_pin(inode.is_pinned);
+}
+
+}  // namespace
+
+CapabilitySurrender::CapabilitySurrender(EventLoop& loop, InodeTable& inodes, Flusher& flusher,
+                                         const ChunkUploader& uploader, KernelCache& kernel_cache,
+                                         Metrics& metrics)
+    : loop_(loop),
+      inodes_(inodes),
+      flusher_(flusher),
+      uploader_(uploader),
+      kernel_cache_(kernel_cache),
+      revoke_count_(metrics.add_counter("capfs_client_revokes_total", "Revokes received")),
+      write_revoke_count_(metrics.add_counter("capfs_client_write_revokes_total",
+                                              "Revokes of the right to buffer writes")),
+      lost_file_count_(metrics.add_counter("capfs_client_lost_files_total",
+                                           "Files with a write intent when a session ended")),
+      released_inode_count_(metrics.add_counter("capfs_client_released_inodes_total",
+                                                "Unused inodes whose pin was released")) {}
+
+Task<bool> CapabilitySurrender::surrender_bits(InodePointer inode, CapabilityBits retained_bits) {
+  const uint64_t generation = inode->session.get_generation();
+  const auto lock = co_await inode->surrender_lock.acquire();
+  // Lets the operations that the latest grant has woken take their protection.
+  co_await yield_to_loop(loop_);
+  const TimePoint deadline = loop_.get_time() + kMaxProtectionDelay;
+  while (inode->protected_operation_count > 0 && loop_.get_time() < deadline) {
+    co_await inode->changed.wait_for(deadline - loop_.get_time());
+  }
+  if (generation != inode->session.get_generation()) co_return false;
+
+  // Bits that a reply adds meanwhile are suspended as well, so the kernel never uses them.
+  const CapabilityBits surrendered_bits = kAllBits & ~retained_bits;
+  const CapabilityBits lost_bits = inode->held_bits & surrendered_bits;
+  inode->suspended_bits = surrendered_bits;
+  inode->invalidate_fills(surrendered_bits);
+  if (lost_bits != 0) co_await kernel_cache_.invalidate_inode(inode->id, lost_bits);
+  if (has_bits(inode->held_bits & surrendered_bits, kWrite) &&
+      generation == inode->session.get_generation()) {
+    inode->writes.mapped_ranges = {};
+    // The first flush also waits for a commit in progress.
+    while (co_await flusher_.flush(inode, NoSpacePolicy::kLoseWrites) &&
+           inode->writes.has_intent()) {
+    }
+  }
+  inode->suspended_bits = 0;
+  inode->changed.notify_all();
+  if (generation != inode->session.get_generation()) co_return false;
+  inodes_.drop_bits(*inode, surrendered_bits);
+  co_return true;
+}
+
+void CapabilitySurrender::handle_revoke(uint64_t event_sequence, const proto::Revoke& revoke) {
+  Result<InodePointer> inode = inodes_.get_inode(revoke.inode_id());
+  if (!inode) return;
+  revoke_count_.Increment();
+  if (has_bits((*inode)->held_bits & ~revoke.retained_bits(), kBuffer)) {
+    write_revoke_count_.Increment();
+  }
+  tasks_.spawn(run_revoke(*std::move(inode), event_sequence, revoke.retained_bits()));
+}
+
+Task<> CapabilitySurrender::run_revoke(InodePointer inode, uint64_t event_sequence,
+                                       CapabilityBits retained_bits) {
+  const auto position = revoked_inodes_.emplace(inode->id, inode.get());
+  if (co_await surrender_bits(inode, retained_bits)) {
+    proto::SessionRequest request;
+    request.mutable_acknowledge_revoke()->set_inode_id(inode->id);
+    request.mutable_acknowledge_revoke()->set_revoke_event_sequence(event_sequence);
+    inode->session.post(std::move(request));
+  }
+  revoked_inodes_.erase(position);
+}
+
+std::vector<InodeId> CapabilitySurrender::find_progressing_revokes(ShardId shard_id) {
+  std::vector<InodeId> inode_ids;
+  for (const auto& [inode_id, inode] : revoked_inodes_) {
+    if (get_shard_id(inode_id) != shard_id) continue;
+    const bool is_flushing = inode->flush_lock.get_used_count() > 0 && !uploader_.is_stalled();
+    if (std::exchange(inode->writes.has_recent_writeback, false) || is_flushing) {
+      inode_ids.push_back(inode_id);
+    }
+  }
+  return inode_ids;
+}
+
+void CapabilitySurrender::handle_session_end(ShardId shard_id) {
+  for (const InodePointer& inode : inodes_.list_inodes()) {
+    if (get_shard_id(inode->id) != shard_id) continue;
+    if (inode->writes.has_intent() || inode->unanswered_commit_count > 0) {
+      spdlog::error("inode_id={} has lost its buffered writes: dirty_bytes={}", inode->id,
+                    inode->writes.dirty_data.get_byte_count());
+      ++inode->loss_count;
+      lost_file_count_.Increment();
+    }
+    inode->is_pinned = false;
+    inode->unanswered_commit_count = 0;
+    inodes_.drop_bits(*inode, kAllBits);
+  }
+}
+
+Task<> CapabilitySurrender::release_write_bits(InodePointer inode) {
+  if (!has_bits(inode->held_bits, kWrite)) co_return;
+  if (!co_await surrender_bits(inode, kAllBits & ~kWriteBits)) co_return;
+  proto::SessionRequest request;
+  add_release_item(*inode, request);
+  inode->session.post(std::move(request));
+}
+
+Task<bool> CapabilitySurrender::release_all_write_bits() {
+  std::vector<std::pair<InodePointer, uint64_t>> loss_counts;
+  std::vector<Task<>> releases;
+  for (const InodePointer& inode : inodes_.list_inodes()) {
+    loss_counts.emplace_back(inode, inode->loss_count);
+    releases.push_back(release_write_bits(inode));
+  }
+  co_await wait_for_all(loop_, std::move(releases));
+  co_return std::ranges::all_of(
+      loss_counts, [](const auto& entry) { return entry.first->loss_count == entry.second; });
+}
+
+void CapabilitySurrender::start_releasing_inodes() { tasks_.spawn(release_inodes_periodically()); }
+
+Task<> CapabilitySurrender::release_inodes_periodically() {
+  while (true) {
+    const std::vector<InodePointer> selected = inodes_.select_for_release(kReleaseBatchSize);
+    std::vector<Task<>> surrenders;
+    surrenders.reserve(selected.size());
+    for (const InodePointer& inode : selected) surrenders.push_back(surrender_all_bits(inode));
+    co_await wait_for_all(loop_, std::move(surrenders));
+    release_pins(selected);
+    if (selected.size() < kReleaseBatchSize) co_await sleep_for(loop_, kReleaseInterval);
+  }
+}
+
+Task<> CapabilitySurrender::surrender_all_bits(InodePointer inode) {
+  co_await surrender_bits(std::move(inode), 0);
+}
+
+void CapabilitySurrender::release_pins(const std::vector<InodePointer>& inodes) {
+  std::map<ShardId, std::pair<Session*, proto::SessionRequest>> requests;
+  for (const InodePointer& inode : inodes) {
+    // One that was used again meanwhile keeps its pin. The authority may then count more bits than
+    // the client does, which is safe.
+    if (inode->held_bits != 0 || inode.use_count() > 2) {
+      inodes_.mark_for_release(inode->id);
+      continue;
+    }
+    if (std::exchange(inode->is_pinned, false)) {
+      auto& [session, request] = requests[get_shard_id(inode->id)];
+      session = &inode->session;
+      add_release_item(*inode, request);
+      released_inode_count_.Increment();
+    }
+    inodes_.erase_inode(*inode);
+  }
+  for (auto& [shard_id, entry] : requests) entry.first->post(std::move(entry.second));
+}
+
+}  // namespace capfs

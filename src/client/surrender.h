@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "client/inode_table.h"
+#include "client/kernel_cache.h"
+#include "client/write/flusher.h"
+
+namespace capfs {
+
+// Gives capabilities back: for a revoke, after a writer has finished, to bound the inode table, and
+// when a session ends. Every path stops the use of the bits and makes the fill tokens stale, then
+// invalidates the kernel's caches, then commits, and only then tells the authority.
+class CapabilitySurrender {
+ public:
+  CapabilitySurrender(EventLoop& loop, InodeTable& inodes, Flusher& flusher,
+                      const ChunkUploader& uploader, KernelCache& kernel_cache, Metrics& metrics);
+
+  void handle_revoke(uint64_t event_sequence, const proto::Revoke& revoke);
+  std::vector<InodeId> find_progressing_revokes(ShardId shard_id);
+  void handle_session_end(ShardId shard_id);
+
+  // Commits, and keeps only the shared bits, so that later readers need no revoke.
+  Task<> release_write_bits(InodePointer inode);
+  // The same for every file. Returns false if writes were lost meanwhile.
+  Task<bool> release_all_write_bits();
+  // Releases unused inodes in the background, until the client is destroyed.
+  void start_releasing_inodes();
+
+ private:
+  // Returns false if the session ended meanwhile. The caller tells the authority before it
+  // suspends.
+  Task<bool> surrender_bits(InodePointer inode, CapabilityBits retained_bits);
+  Task<> run_revoke(InodePointer inode, uint64_t event_sequence, CapabilityBits retained_bits);
+  Task<> release_inodes_periodically();
+  Task<> surrender_all_bits(InodePointer inode);
+  void release_pins(const std::vector<InodePointer>& inodes);
+
+  EventLoop& loop_;
+  InodeTable& inodes_;
+  Flusher& flusher_;
+  const ChunkUploader& uploader_;
+  KernelCache& kernel_cache_;
+  Counter& revoke_count_;
+  Counter& write_revoke_count_;
+  Counter& lost_file_count_;
+  Counter& released_inode_count_;
+  std::multimap<InodeId, CachedInode*> revoked_inodes_;
+  TaskScope tasks_;
+};
+
+}  // namespace capfs

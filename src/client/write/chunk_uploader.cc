@@ -1,0 +1,122 @@
+#include "client/write/chunk_uploader.h"
+
+#include <spdlog/spdlog.h>
+
+namespace capfs {
+namespace {
+
+constexpr uint64_t kMaxConcurrentUploads = 32;
+constexpr uint32_t kMaxSmallChunkSize = 256 * kKiB;
+constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kStallTimeout = 1s;
+
+}  // namespace
+
+ChunkUploader::ChunkUploader(EventLoop& loop, ChunkIo& chunk_io, Cache& cache, DirtyMemory& memory,
+                             Metrics& metrics)
+    : loop_(loop),
+      chunk_io_(chunk_io),
+      cache_(cache),
+      memory_(memory),
+      uploaded_byte_count_(
+          metrics.add_counter("capfs_client_uploaded_bytes_total", "Bytes of chunks made durable")),
+      spilled_byte_count_(metrics.add_counter("capfs_client_spilled_bytes_total",
+                                              "Dirty bytes moved to the cache disk")),
+      large_chunk_slots_(loop, kMaxConcurrentUploads),
+      small_chunk_slots_(loop, kMaxConcurrentUploads),
+      progress_(loop) {}
+
+void ChunkUploader::start_upload(Session& session, std::shared_ptr<DirtyChunk> chunk) {
+  chunk->watermark_hold = session.hold_watermark();
+  memory_bytes_ += chunk->size;
+  tasks_.spawn(run_upload({session, session.get_generation(), std::move(chunk)}));
+}
+
+Task<bool> ChunkUploader::wait_for_progress() { return progress_.wait_for(kRetryDelay); }
+
+bool ChunkUploader::is_stalled() const {
+  return tasks_.get_task_count() > 0 && transfer_count_ == 0 &&
+         loop_.get_time() - last_progress_time_ > kStallTimeout;
+}
+
+void ChunkUploader::release_memory(DirtyChunk& chunk) {
+  if (chunk.content.empty()) return;
+  memory_bytes_ -= chunk.size;
+  chunk.content.clear();
+  chunk.charge.reset();
+}
+
+Task<> ChunkUploader::run_upload(Upload upload) {
+  co_await upload_chunk(&upload);
+  DirtyChunk& chunk = *upload.chunk;
+  release_memory(chunk);
+  chunk.spilled_chunk.reset();
+  chunk.is_lost |= !chunk.reference;
+  last_progress_time_ = loop_.get_time();
+  progress_.notify_all();
+}
+
+Task<> ChunkUploader::upload_chunk(const Upload* upload) {
+  DirtyChunk& chunk = *upload->chunk;
+  ChunkSlice slice = co_await run_offloaded(loop_, WorkKind::kCompute,
+                                            [parts = chunk.content.get_parts(0, chunk.size)] {
+                                              return hash_chunk(Buffer::concatenate(parts));
+                                            });
+  chunk.content.assign(0, slice.data);
+
+  Semaphore& slots = chunk.size > kMaxSmallChunkSize ? large_chunk_slots_ : small_chunk_slots_;
+  Semaphore::Permit slot = slots.try_acquire();
+  if (!slot && memory_bytes_ > memory_.get_capacity_bytes() / 2) {
+    if (auto spilled_chunk = co_await cache_.spill_chunk(slice)) {
+      spilled_byte_count_.Increment(chunk.size);
+      chunk.spilled_chunk = *std::move(spilled_chunk);
+      slice = {};
+      release_memory(chunk);
+    }
+  }
+  if (!slot) slot = co_await slots.acquire();
+  if (!upload->is_needed()) co_return;
+
+  if (chunk.spilled_chunk) {
+    Result<ChunkSlice> restored_slice = co_await chunk.spilled_chunk->read();
+    if (!restored_slice) {
+      spdlog::error("a spilled chunk of size={} is lost: {}", chunk.size,
+                    restored_slice.error().format());
+      co_return;
+    }
+    co_return co_await transfer_chunk(upload, *std::move(restored_slice));
+  }
+  co_await transfer_chunk(upload, slice);
+  if (!chunk.reference) co_return;
+  // Only the digest in a committed map, or this client's dirty data, leads to this entry.
+  slot.reset();
+  co_await cache_.wait_for_write_capacity();
+  cache_.insert_blocks(std::move(slice));
+}
+
+Task<> ChunkUploader::transfer_chunk(const Upload* upload, ChunkSlice slice) {
+  const auto allocate_id = [upload]() -> Result<proto::ChunkId> {
+    if (upload->is_needed()) return upload->session.allocate_chunk_id();
+    return make_error(ErrorCode::kSessionFenced, "the chunk is no longer needed");
+  };
+  ++transfer_count_;
+  bool is_refused = false;
+  while (upload->is_needed()) {
+    Result<proto::ChunkReference> reference = co_await chunk_io_.write_chunk(slice, allocate_id);
+    if (reference) {
+      uploaded_byte_count_.Increment(slice.chunk_size);
+      upload->chunk->reference = *std::move(reference);
+      break;
+    }
+    if (has_error(reference, ErrorCode::kNoSpace) && !std::exchange(is_refused, true)) {
+      ++refused_chunk_count_;
+      progress_.notify_all();
+    }
+    co_await sleep_for(loop_, kRetryDelay);
+  }
+  if (is_refused) --refused_chunk_count_;
+  --transfer_count_;
+  progress_.notify_all();
+}
+
+}  // namespace capfs

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <memory>
+
+#include "client/chunk_io/chunk_io.h"
+#include "client/write/dirty_data.h"
+
+namespace capfs {
+
+// Hashes sealed chunks and makes them durable, while the application is still writing. Chunks that
+// wait for an upload spill to the cache disk once they hold half of the dirty memory.
+class ChunkUploader {
+ public:
+  ChunkUploader(EventLoop& loop, ChunkIo& chunk_io, Cache& cache, DirtyMemory& memory,
+                Metrics& metrics);
+
+  // Retries until `chunk` has a reference, is lost, has no other owner, or the session ends.
+  void start_upload(Session& session, std::shared_ptr<DirtyChunk> chunk);
+  // Resumes when an upload has ended or failed, or after a short time.
+  Task<bool> wait_for_progress();
+
+  // True while the data servers refuse a chunk for lack of space.
+  bool is_out_of_space() const { return refused_chunk_count_ > 0; }
+  // True if uploads are pending, but wait for this machine and not for the data servers.
+  bool is_stalled() const;
+  // The memory of chunks that are being uploaded, which needs no flush to be freed.
+  uint64_t get_memory_bytes() const { return memory_bytes_; }
+
+ private:
+  struct Upload {
+    bool is_needed() const {
+      return chunk.use_count() > 1 && !chunk->is_lost && session.get_generation() == generation;
+    }
+
+    Session& session;
+    uint64_t generation;
+    std::shared_ptr<DirtyChunk> chunk;
+  };
+
+  Task<> run_upload(Upload upload);
+  Task<> upload_chunk(const Upload* upload);
+  Task<> transfer_chunk(const Upload* upload, ChunkSlice slice);
+  void release_memory(DirtyChunk& chunk);
+
+  EventLoop& loop_;
+  ChunkIo& chunk_io_;
+  Cache& cache_;
+  DirtyMemory& memory_;
+  Counter& uploaded_byte_count_;
+  Counter& spilled_byte_count_;
+  // Separate, so that the fsync of a small file does not queue behind an image.
+  Semaphore large_chunk_slots_;
+  Semaphore small_chunk_slots_;
+  Condition progress_;
+  uint64_t memory_bytes_ = 0;
+  uint32_t transfer_count_ = 0;
+  uint32_t refused_chunk_count_ = 0;
+  TimePoint last_progress_time_;
+  TaskScope tasks_;
+};
+
+}  // namespace capfs

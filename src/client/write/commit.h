@@ -1,0 +1,24 @@
+#pragma once
+
+#include <functional>
+
+#include "client/cached_inode.h"
+
+namespace capfs {
+
+// Appends a commit that replaces the inode's write intent with `intent`, coarsened to the
+// protocol's limit. The intent counts as reduced from this moment, and as widened from the reply.
+// `handle_success` runs while the reply is processed. A refused commit ends the session, which
+// turns the logged intents into incomplete ranges.
+Task<Result<proto::OperationReply>> submit_commit(const InodePointer& inode,
+                                                  proto::CommitOperation commit, RangeSet intent,
+                                                  std::function<void()> handle_success = {});
+
+// Returns true if the logged intent covers a write of [begin, end).
+bool is_covered_by_intent(const CachedInode& inode, uint64_t begin, uint64_t end);
+
+// Requests an intent that covers [begin, end), widened so that a sequential writer asks once, and
+// resumes when the inode has changed. Requires kWrite. The caller checks again.
+Task<> widen_intent(InodePointer inode, uint64_t begin, uint64_t end);
+
+}  // namespace capfs

@@ -1,0 +1,170 @@
+#include "client/write/file_writer.h"
+
+#include "client/write/commit.h"
+#include "protocol/file_time.h"
+#include "protocol/limits.h"
+
+namespace capfs {
+namespace {
+
+// The bookkeeping of one buffered write, so that tiny writes are bounded too.
+constexpr uint64_t kBytesPerWrite = 320;
+// A write that reaches the end of a segment starts the upload if this much of it is unsealed.
+constexpr uint64_t kMinEarlyUploadBytes = kSegmentSize / 4;
+constexpr Duration kMemoryPollInterval = 20ms;
+
+}  // namespace
+
+Result<void> FileWriter::check_accepting_writes() const {
+  if (is_accepting_writes_) return {};
+  return make_error(ErrorCode::kIoError, "the client is shutting down");
+}
+
+Task<Result<WriteResult>> FileWriter::write(std::shared_ptr<OpenFile> file, WriteRequest request) {
+  if (request.is_page_writeback) co_return co_await write_back_page(file, std::move(request));
+  const InodePointer& inode = file->inode;
+  const uint64_t size = request.data.size();
+  OperationProtection protection;
+  while (true) {
+    CAPFS_CO_RETURN_IF_ERROR(check_accepting_writes());
+    CAPFS_CO_RETURN_IF_ERROR(file->check_for_lost_writes());
+    if (!inode->can_use(kExclusiveBits)) {
+      CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(inode, kExclusiveBits, &protection));
+      continue;
+    }
+    const uint64_t offset = request.is_append ? inode->get_size() : request.offset;
+    if (size == 0) co_return WriteResult{offset, inode->get_size()};
+    if (offset > kMaxFileSize - size) {
+      co_return make_error(ErrorCode::kFileTooLarge, "write offset={} size={} ends beyond {}",
+                           offset, size, kMaxFileSize);
+    }
+    if (uploader_.is_out_of_space()) {
+      co_return make_error(ErrorCode::kNoSpace, "the data servers have no space");
+    }
+    relieve_memory_pressure(size + kBytesPerWrite);
+    if (!memory_.has_room(size + kBytesPerWrite)) {
+      co_await memory_.wait_for_release(kMemoryPollInterval);
+    } else if (!is_covered_by_intent(*inode, offset, offset + size)) {
+      schedule_write_back(inode, /*is_urgent=*/false);
+      co_await widen_intent(inode, offset, offset + size);
+    } else {
+      buffer_write(inode, offset, request.data);
+      co_return WriteResult{offset, inode->get_size()};
+    }
+  }
+}
+
+Task<Result<WriteResult>> FileWriter::write_back_page(std::shared_ptr<OpenFile> file,
+                                                      WriteRequest request) {
+  const InodePointer& inode = file->inode;
+  relieve_memory_pressure(request.data.size());
+  // An invalidation at the end of a lease cannot wait for the data servers.
+  while (!memory_.has_room(request.data.size()) && inode->session.has_lease() &&
+         !uploader_.is_out_of_space()) {
+    inode->writes.has_recent_writeback |= !uploader_.is_stalled();
+    co_await memory_.wait_for_release(kMemoryPollInterval);
+  }
+  CAPFS_CO_RETURN_IF_ERROR(file->check_for_lost_writes());
+  if (!has_bits(inode->held_bits, kExclusiveBits)) {
+    ++inode->loss_count;
+    co_return make_error(ErrorCode::kLostWrite,
+                         "page write-back at offset={} of inode_id={} without kBuffer",
+                         request.offset, inode->id);
+  }
+  inode->writes.has_recent_writeback = true;
+  const uint64_t file_size = inode->get_size();
+  if (request.offset < file_size) {
+    const uint64_t size = std::min<uint64_t>(request.data.size(), file_size - request.offset);
+    buffer_write(inode, request.offset, request.data.slice(0, size));
+  }
+  co_return WriteResult{request.offset, file_size};
+}
+
+Task<Result<void>> FileWriter::prepare_mapped_writes(InodePointer inode, uint64_t begin,
+                                                     uint64_t end,
+                                                     OperationProtection* protection) {
+  while (true) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(inode, kExclusiveBits, protection));
+    CAPFS_CO_RETURN_IF_ERROR(check_accepting_writes());
+    const uint64_t mapped_end = std::min(end, inode->get_size());
+    if (begin >= mapped_end) co_return Result<void>();
+    if (is_covered_by_intent(*inode, begin, mapped_end)) {
+      inode->writes.mapped_ranges.add(begin, mapped_end);
+      co_return Result<void>();
+    }
+    schedule_write_back(inode, /*is_urgent=*/false);
+    co_await widen_intent(inode, begin, mapped_end);
+  }
+}
+
+void FileWriter::buffer_write(const InodePointer& inode, uint64_t offset, const Buffer& data) {
+  const uint64_t end = offset + data.size();
+  WriteState& writes = inode->writes;
+  writes.dirty_data.write(offset, data, memory_.charge(data.size() + kBytesPerWrite));
+  writes.modification_time = make_file_time(loop_.get_wall_time_ns());
+  writes.is_modification_time_sent = false;
+  for (const auto& pointer : inode->reads.active_reads) {
+    const auto read = pointer.lock();
+    if (read && read->begin < end && offset < read->end) read->later_writes.assign(offset, data);
+  }
+  for (uint64_t index = offset / kSegmentSize; index < end / kSegmentSize; ++index) {
+    flusher_.seal_segment(*inode, index, kMinEarlyUploadBytes);
+  }
+  schedule_write_back(inode, /*is_urgent=*/false);
+}
+
+void FileWriter::relieve_memory_pressure(uint64_t byte_count) {
+  const bool is_under_pressure = memory_.get_used_bytes() + byte_count >
+                                 uploader_.get_memory_bytes() + (memory_.get_capacity_bytes() / 4);
+  if (!is_under_pressure || loop_.get_time() < next_relief_time_) return;
+  next_relief_time_ = loop_.get_time() + kMemoryPollInterval;
+  for (const auto& [inode_id, inode] : written_files_) {
+    if (!inode->writes.dirty_data.empty()) schedule_write_back(inode, /*is_urgent=*/true);
+  }
+}
+
+Task<Result<void>> FileWriter::truncate(InodePointer inode, uint64_t size) {
+  if (size > kMaxFileSize) {
+    co_return make_error(ErrorCode::kFileTooLarge, "size={} exceeds {}", size, kMaxFileSize);
+  }
+  OperationProtection protection;
+  Result<void> result;
+  do {
+    CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(inode, kExclusiveBits, &protection));
+    result = co_await flusher_.truncate(inode, size);
+  } while (has_error(result, ErrorCode::kCapabilityNotHeld));
+  co_return result;
+}
+
+void FileWriter::schedule_write_back(const InodePointer& inode, bool is_urgent) {
+  if (is_urgent) {
+    inode->is_write_back_urgent = true;
+    inode->write_back_requested.notify_all();
+  }
+  if (written_files_.try_emplace(inode->id, inode).second) tasks_.spawn(run_write_back(inode));
+}
+
+Task<> FileWriter::run_write_back(InodePointer inode) {
+  co_await yield_to_loop(loop_);
+  while (has_bits(inode->held_bits, kWrite)) {
+    if (!inode->is_write_back_urgent) {
+      co_await inode->write_back_requested.wait_for(options_.write_back_delay);
+    }
+    inode->is_write_back_urgent = false;
+    // Nobody can open a removed file again, so its writes must not keep the servers full.
+    const bool is_unreachable =
+        inode->attributes.link_count() == 0 && inode->writable_handle_count == 0;
+    const Result<void> result = co_await flusher_.flush(
+        inode, is_unreachable ? NoSpacePolicy::kLoseWrites : NoSpacePolicy::kFail);
+    if (!result || !inode->writes.dirty_data.empty()) continue;
+    if (inode->writable_handle_count == 0) {
+      co_await surrender_.release_write_bits(inode);
+    } else if (inode->writes.sent_intent == inode->writes.mapped_ranges) {
+      break;
+    }
+  }
+  inode->is_write_back_urgent = false;
+  written_files_.erase(inode->id);
+}
+
+}  // namespace capfs

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+
+#include "client/client.h"
+#include "client/open_file.h"
+#include "client/surrender.h"
+#include "client/write/flusher.h"
+
+namespace capfs {
+
+// Buffers writes, and decides when they are uploaded and committed.
+class FileWriter {
+ public:
+  FileWriter(EventLoop& loop, Flusher& flusher, const ChunkUploader& uploader,
+             CapabilitySurrender& surrender, DirtyMemory& memory, const ClientOptions& options)
+      : loop_(loop),
+        flusher_(flusher),
+        uploader_(uploader),
+        surrender_(surrender),
+        memory_(memory),
+        options_(options) {}
+
+  Task<Result<WriteResult>> write(std::shared_ptr<OpenFile> file, WriteRequest request);
+  Task<Result<void>> truncate(InodePointer inode, uint64_t size);
+  // Waits for the exclusive bits, and for an intent that covers stores to the pages [begin, end).
+  Task<Result<void>> prepare_mapped_writes(InodePointer inode, uint64_t begin, uint64_t end,
+                                           OperationProtection* protection);
+
+  // Call when the inode gains kWrite. Commits its writes after the write-back delay, or at once if
+  // `is_urgent`, and gives up the write bits once it is clean and has no writable handle.
+  void schedule_write_back(const InodePointer& inode, bool is_urgent);
+  // Later writes fail, except page write-back.
+  void stop_accepting_writes() { is_accepting_writes_ = false; }
+  Result<void> check_accepting_writes() const;
+
+ private:
+  Task<Result<WriteResult>> write_back_page(std::shared_ptr<OpenFile> file, WriteRequest request);
+  // Starts commits if too much of the dirty memory waits for one.
+  void relieve_memory_pressure(uint64_t byte_count);
+  void buffer_write(const InodePointer& inode, uint64_t offset, const Buffer& data);
+  Task<> run_write_back(InodePointer inode);
+
+  EventLoop& loop_;
+  Flusher& flusher_;
+  const ChunkUploader& uploader_;
+  CapabilitySurrender& surrender_;
+  DirtyMemory& memory_;
+  const ClientOptions& options_;
+  // The files that have a running write-back task.
+  std::map<InodeId, InodePointer> written_files_;
+  TimePoint next_relief_time_;
+  bool is_accepting_writes_ = true;
+  TaskScope tasks_;
+};
+
+}  // namespace capfs

@@ -1,0 +1,263 @@
+#include "client/write/flusher.h"
+
+#include <spdlog/spdlog.h>
+
+#include <set>
+
+#include "client/write/commit.h"
+#include "protocol/file_time.h"
+#include "protocol/limits.h"
+
+namespace capfs {
+namespace {
+
+constexpr size_t kMaxConcurrentSegments = 16;
+// A commit is closed at this size. One more segment still fits in kMaxRequestBytes.
+constexpr size_t kTargetCommitBytes = kMaxRequestBytes * 3 / 4;
+constexpr size_t kExtentFramingBytes = 4;
+
+proto::Extent make_extent(uint64_t begin, uint64_t end, const DirtyChunk& chunk,
+                          uint32_t chunk_offset) {
+  proto::Extent extent;
+  extent.set_offset(begin);
+  extent.set_length(static_cast<uint32_t>(end - begin));
+  if (chunk.reference) {
+    *extent.mutable_chunk() = *chunk.reference;
+    extent.set_chunk_offset(chunk_offset);
+    return extent;
+  }
+  for (const Buffer& part : chunk.content.get_parts(chunk_offset, chunk_offset + end - begin)) {
+    extent.mutable_inline_data()->append(part.get_view());
+  }
+  return extent;
+}
+
+// Adds [begin, end) as a reader must see it when it is lost from a file of `committed_size`.
+void add_affected_range(uint64_t begin, uint64_t end, uint64_t committed_size, RangeSet& ranges) {
+  ranges.add(begin, end);
+  if (end > committed_size) ranges.add(committed_size, kUnboundedEnd);
+}
+
+}  // namespace
+
+Flusher::Flusher(EventLoop& loop, InodeTable& inodes, ChunkUploader& uploader, FileReader& reader,
+                 MetadataFetcher& metadata, DirtyMemory& memory, Metrics& metrics,
+                 const ClientOptions& options)
+    : loop_(loop),
+      inodes_(inodes),
+      uploader_(uploader),
+      reader_(reader),
+      metadata_(metadata),
+      memory_(memory),
+      options_(options),
+      compaction_count_(metrics.add_counter("capfs_client_compactions_total",
+                                            "Fragmented segments rewritten as one chunk")) {}
+
+Result<void> Flusher::Flush::check_session() const {
+  if (inode->session.get_generation() == session_generation) return {};
+  return make_error(ErrorCode::kLostWrite, "the session ended during the flush of inode_id={}",
+                    inode->id);
+}
+
+void Flusher::seal_segment(CachedInode& inode, uint64_t segment_index, uint64_t min_bytes) {
+  std::shared_ptr<DirtyChunk> chunk =
+      inode.writes.dirty_data.seal_segment(segment_index, min_bytes, memory_);
+  if (!chunk) return;
+  chunk->is_inline =
+      chunk->size <= std::min<size_t>(options_.inline_data_bytes, kMaxSegmentInlineBytes);
+  if (!chunk->is_inline) uploader_.start_upload(inode.session, std::move(chunk));
+}
+
+Task<Result<void>> Flusher::flush(InodePointer inode, NoSpacePolicy policy) {
+  const Flush flush{inode, policy, inode->session.get_generation()};
+  if (!has_bits(inode->held_bits, kWrite)) co_return Result<void>();
+  const auto lock = co_await inode->flush_lock.acquire();
+  CAPFS_CO_RETURN_IF_ERROR(flush.check_session());
+  const WriteState& writes = inode->writes;
+  if (writes.dirty_data.empty() && writes.sent_intent == writes.mapped_ranges) {
+    co_return Result<void>();
+  }
+
+  std::vector<SegmentCommit> segments;
+  for (const uint64_t segment_index : writes.dirty_data.list_segments()) {
+    seal_segment(*inode, segment_index, 1);
+    segments.push_back({.segment_index = segment_index,
+                        .pieces = writes.dirty_data.find_segment_pieces(segment_index)});
+  }
+  for (size_t begin = 0; begin < segments.size(); begin += kMaxConcurrentSegments) {
+    const auto group = std::span(segments).subspan(
+        begin, std::min(kMaxConcurrentSegments, segments.size() - begin));
+    std::vector<Task<>> preparations;
+    for (SegmentCommit& segment : group) preparations.push_back(prepare_segment(&flush, &segment));
+    co_await wait_for_all(loop_, std::move(preparations));
+    for (const SegmentCommit& segment : group) CAPFS_CO_RETURN_IF_ERROR(segment.result);
+  }
+
+  std::span<SegmentCommit> remaining = segments;
+  do {
+    size_t segment_count = 0;
+    for (size_t byte_count = 0; segment_count < remaining.size() && byte_count < kTargetCommitBytes;
+         ++segment_count) {
+      for (const proto::Extent& extent : remaining[segment_count].extents) {
+        byte_count += extent.ByteSizeLong() + kExtentFramingBytes;
+      }
+    }
+    CAPFS_CO_RETURN_IF_ERROR(co_await commit_segments(&flush, remaining.first(segment_count)));
+    remaining = remaining.subspan(segment_count);
+  } while (!remaining.empty());
+  co_return Result<void>();
+}
+
+Task<> Flusher::prepare_segment(const Flush* flush, SegmentCommit* segment) {
+  segment->result = co_await build_extents(flush, segment);
+}
+
+Task<Result<void>> Flusher::wait_for_chunk(const Flush* flush, DirtyChunk* chunk) {
+  while (!chunk->is_ready_to_commit()) {
+    CAPFS_CO_RETURN_IF_ERROR(flush->check_session());
+    if (!uploader_.is_out_of_space()) {
+      co_await uploader_.wait_for_progress();
+    } else if (flush->policy == NoSpacePolicy::kLoseWrites) {
+      chunk->is_lost = true;
+    } else {
+      co_return make_error(ErrorCode::kNoSpace, "the data servers have no space for inode_id={}",
+                           flush->inode->id);
+    }
+  }
+  co_return flush->check_session();
+}
+
+Task<Result<void>> Flusher::build_extents(const Flush* flush, SegmentCommit* segment) {
+  const CachedInode& inode = *flush->inode;
+  for (const auto& [begin, end, piece] : segment->pieces) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await wait_for_chunk(flush, piece.chunk.get()));
+    if (piece.chunk->is_lost) {
+      add_affected_range(begin, end, inode.attributes.size(), segment->lost_ranges);
+    } else {
+      segment->extents.push_back(make_extent(begin, end, *piece.chunk, piece.chunk_offset));
+    }
+  }
+  Result<void> result;
+  do {
+    result = co_await compact_if_needed(flush, segment);
+    CAPFS_CO_RETURN_IF_ERROR(flush->check_session());
+  } while (has_error(result, ErrorCode::kStaleFill));
+  if (result || has_error(result, ErrorCode::kNoSpace)) co_return result;
+
+  spdlog::error("cannot compact segment_index={} of inode_id={}: {}", segment->segment_index,
+                inode.id, result.error().format());
+  for (const DirtyData::Piece& piece : segment->pieces) {
+    add_affected_range(piece.begin, piece.end, inode.attributes.size(), segment->lost_ranges);
+  }
+  segment->extents.clear();
+  co_return Result<void>();
+}
+
+Task<Result<void>> Flusher::compact_if_needed(const Flush* flush, SegmentCommit* segment) {
+  if (segment->extents.empty() || segment->extents.front().length() == kSegmentSize) {
+    co_return Result<void>();
+  }
+  const uint64_t segment_begin = segment->segment_index * kSegmentSize;
+  const uint64_t segment_end = segment_begin + kSegmentSize;
+  CAPFS_CO_ASSIGN_OR_RETURN(const FillToken token, FillToken::issue_for_flush(flush->inode));
+  CAPFS_CO_ASSIGN_OR_RETURN(const auto committed_extents,
+                            co_await metadata_.find_extents(token, segment_begin, segment_end));
+  ExtentMap merged;
+  for (const proto::Extent& extent : committed_extents) merged.overlay(extent);
+  for (const proto::Extent& extent : segment->extents) merged.overlay(extent);
+  if (merged.is_segment_within_limits(segment->segment_index)) co_return Result<void>();
+
+  std::vector<proto::Extent> extents = merged.find_extents(segment_begin, segment_end);
+  const uint64_t begin = extents.front().offset();
+  const uint64_t end = extents.back().offset() + extents.back().length();
+  ByteMap bytes;
+  CAPFS_CO_RETURN_IF_ERROR(co_await reader_.fetch_extents(token, std::move(extents), &bytes));
+  const auto chunk = std::make_shared<DirtyChunk>();
+  chunk->size = static_cast<uint32_t>(end - begin);
+  chunk->content.overlay(0, bytes, begin, end);
+  bytes.clear();
+  uploader_.start_upload(flush->inode->session, chunk);
+  CAPFS_CO_RETURN_IF_ERROR(co_await wait_for_chunk(flush, chunk.get()));
+  if (chunk->is_lost) co_return make_error(ErrorCode::kLostWrite, "the compacted chunk is lost");
+  compaction_count_.Increment();
+  segment->extents = {make_extent(begin, end, *chunk, 0)};
+  segment->compacted_chunk = chunk;
+  co_return Result<void>();
+}
+
+Task<Result<void>> Flusher::commit_segments(const Flush* flush, std::span<SegmentCommit> segments) {
+  CAPFS_CO_RETURN_IF_ERROR(flush->check_session());
+  CachedInode& inode = *flush->inode;
+  WriteState& writes = inode.writes;
+  const uint64_t previous_size = inode.attributes.size();
+
+  proto::CommitOperation commit;
+  uint64_t size = previous_size;
+  RangeSet lost_ranges;
+  std::set<const DirtyChunk*> committed_chunks;
+  for (const SegmentCommit& segment : segments) {
+    for (const proto::Extent& extent : segment.extents) {
+      *commit.add_extents() = extent;
+      size = std::max(size, extent.offset() + extent.length());
+    }
+    lost_ranges.add(segment.lost_ranges);
+    for (const auto& piece : segment.pieces) committed_chunks.insert(piece.value.chunk.get());
+  }
+  lost_ranges.coarsen(kMaxIntentRanges);
+  *commit.mutable_lost_ranges() = lost_ranges.serialize();
+  if (writes.modification_time && !std::exchange(writes.is_modification_time_sent, true)) {
+    *commit.mutable_modification_time() = *writes.modification_time;
+  }
+
+  RangeSet intent = writes.mapped_ranges;
+  for (const auto& [begin, end, piece] : writes.dirty_data.find_pieces(0, kUnboundedEnd)) {
+    if (!committed_chunks.contains(piece.chunk.get())) add_affected_range(begin, end, size, intent);
+  }
+  const auto reply = co_await submit_commit(
+      flush->inode, std::move(commit), std::move(intent),
+      [this, &inode, segments, previous_size] { apply_commit(inode, segments, previous_size); });
+  for (SegmentCommit& segment : segments) segment = {};
+  co_return reply ? Result<void>() : flush->check_session();
+}
+
+void Flusher::apply_commit(CachedInode& inode, std::span<const SegmentCommit> segments,
+                           uint64_t previous_size) {
+  for (const SegmentCommit& segment : segments) {
+    for (const proto::Extent& extent : segment.extents) {
+      const uint64_t page_index = extent.offset() / kExtentPageSpan;
+      if (inode.reads.loaded_pages.contains(page_index) ||
+          page_index * kExtentPageSpan >= previous_size) {
+        inodes_.install_extent(inode, extent);
+      }
+    }
+    std::set<const DirtyChunk*> removed_chunks;
+    for (const DirtyData::Piece& piece : segment.pieces) {
+      if (!removed_chunks.insert(piece.value.chunk.get()).second) continue;
+      inode.writes.dirty_data.remove_chunk(segment.segment_index, piece.value.chunk.get());
+    }
+    if (!segment.lost_ranges.empty()) ++inode.loss_count;
+  }
+  inode.writes.forget_sent_modification_time();
+}
+
+Task<Result<void>> Flusher::truncate(InodePointer inode, uint64_t size) {
+  const auto lock = co_await inode->flush_lock.acquire();
+  if (!inode->can_use(kExclusiveBits)) {
+    co_return make_error(ErrorCode::kCapabilityNotHeld, "inode_id={} was revoked", inode->id);
+  }
+  proto::CommitOperation commit;
+  commit.set_truncate_size(size);
+  *commit.mutable_modification_time() = make_file_time(loop_.get_wall_time_ns());
+  inode->writes.is_modification_time_sent = true;
+  // Writes that complete before the reply are ordered before the truncation.
+  CAPFS_CO_RETURN_IF_ERROR(
+      co_await submit_commit(inode, std::move(commit), inode->writes.sent_intent, [&inode, size] {
+        inode->invalidate_fills(kSharedBits);
+        inode->reads.extents.truncate(size);
+        inode->writes.dirty_data.truncate(size);
+        inode->writes.forget_sent_modification_time();
+      }));
+  co_return Result<void>();
+}
+
+}  // namespace capfs

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <vector>
+
+#include "client/inode_table.h"
+#include "client/read/file_reader.h"
+#include "client/write/chunk_uploader.h"
+
+namespace capfs {
+
+// What a flush does with chunks for which the data servers have no space.
+enum class NoSpacePolicy : uint8_t {
+  kFail,        // They stay buffered, and the flush fails with kNoSpace.
+  kLoseWrites,  // Their ranges become incomplete.
+};
+
+// Turns a file's buffered writes into commits. A flush of up to several gigabytes is one atomic
+// commit.
+class Flusher {
+ public:
+  Flusher(EventLoop& loop, InodeTable& inodes, ChunkUploader& uploader, FileReader& reader,
+          MetadataFetcher& metadata, DirtyMemory& memory, Metrics& metrics,
+          const ClientOptions& options);
+
+  // Seals the segment's unsealed writes, if they have at least `min_bytes`, and starts their
+  // upload.
+  void seal_segment(CachedInode& inode, uint64_t segment_index, uint64_t min_bytes);
+
+  // Commits the writes that have returned, and reduces the intent to the later ones. It works
+  // while the bits are suspended, and waits for unreachable servers. Writes that it has to report
+  // as lost increase CachedInode::loss_count. Fails with kLostWrite if the session ends.
+  Task<Result<void>> flush(InodePointer inode, NoSpacePolicy policy);
+
+  // Commits a new size and discards the buffered writes beyond it. Fails with kCapabilityNotHeld,
+  // without any effect, unless the exclusive bits are usable when its turn comes.
+  Task<Result<void>> truncate(InodePointer inode, uint64_t size);
+
+ private:
+  // The sealed pieces of one segment when the flush began, and what to commit for them.
+  struct SegmentCommit {
+    uint64_t segment_index = 0;
+    std::vector<DirtyData::Piece> pieces;
+    std::vector<proto::Extent> extents;
+    std::shared_ptr<DirtyChunk> compacted_chunk;
+    RangeSet lost_ranges;
+    Result<void> result;
+  };
+
+  struct Flush {
+    Result<void> check_session() const;
+
+    InodePointer inode;
+    NoSpacePolicy policy;
+    uint64_t session_generation;
+  };
+
+  Task<> prepare_segment(const Flush* flush, SegmentCommit* segment);
+  Task<Result<void>> build_extents(const Flush* flush, SegmentCommit* segment);
+  Task<Result<void>> wait_for_chunk(const Flush* flush, DirtyChunk* chunk);
+  // Replaces the segment's extents with one if the commit would exceed the segment limits.
+  Task<Result<void>> compact_if_needed(const Flush* flush, SegmentCommit* segment);
+  Task<Result<void>> commit_segments(const Flush* flush, std::span<SegmentCommit> segments);
+  void apply_commit(CachedInode& inode, std::span<const SegmentCommit> segments,
+                    uint64_t previous_size);
+
+  EventLoop& loop_;
+  InodeTable& inodes_;
+  ChunkUploader& uploader_;
+  FileReader& reader_;
+  MetadataFetcher& metadata_;
+  DirtyMemory& memory_;
+  const ClientOptions& options_;
+  Counter& compaction_count_;
+};
+
+}  // namespace capfs
