@@ -1,0 +1,19 @@
+#include "metadata/metadata_server.h"
+
+#include "metadata/cluster_map/cluster_map_service.h"
+#include "metadata/files/file_service.h"
+
+namespace capfs {
+
+std::unique_ptr<Replica> create_metadata_replica(const ReplicaEnvironment& environment,
+                                                 ReplicaOptions options) {
+  std::vector<ServiceFactory> factories{{ServiceId::kFiles, create_file_service}};
+  if (options.shard_id == kRootShardId) {
+    factories.push_back({ServiceId::kClusterMap, [](ReplicaContext& context) {
+                           return create_cluster_map_service(context);
+                         }});
+  }
+  return Replica::create(environment, std::move(options), std::move(factories));
+}
+
+}  // namespace capfs

@@ -1,0 +1,33 @@
+#pragma once
+
+// Blocking file operations that the storage of a replica shares.
+
+#include <string>
+
+#include "base/disk.h"
+
+namespace capfs {
+
+// The version of every file of a replica except the log, and of ReplicationMessage.
+inline constexpr uint32_t kReplicaFormatVersion = 1;
+
+// Removes a file, or a directory with its content. Succeeds if `path` does not exist.
+Result<void> remove_tree(Disk& disk, const std::string& path);
+
+// Creates the directory `name` in `parent` if it is missing, and syncs `parent`.
+Result<void> create_durable_directory(Disk& disk, const std::string& parent,
+                                      const std::string& name);
+
+// Reads a checked file that holds one protobuf message. Fails as read_checked_file() does.
+template <typename Message>
+Result<Message> read_message_file(Disk& disk, const std::string& path, uint32_t magic) {
+  CAPFS_ASSIGN_OR_RETURN(const std::string content,
+                         read_checked_file(disk, path, magic, kReplicaFormatVersion));
+  Message message;
+  if (!message.ParseFromString(content)) {
+    return make_error(ErrorCode::kCorrupt, "{}: malformed {}", path, message.GetTypeName());
+  }
+  return message;
+}
+
+}  // namespace capfs

@@ -1,0 +1,88 @@
+#include "metadata/replica/group_formation.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace capfs {
+namespace {
+
+constexpr Duration kProbeInterval = 100ms;
+constexpr uint32_t kFormingServerIndex = 0;
+
+}  // namespace
+
+uint64_t generate_identifier(EventLoop& loop) {
+  return std::max<uint64_t>(loop.generate_random(), 1);
+}
+
+raft::Membership get_initial_membership(const proto::ReplicaGroup& group) {
+  raft::Membership membership;
+  for (const raft::ReplicaId replica_id : group.initial_replica_ids()) {
+    membership.push_back({.replica_id = replica_id,
+                          .server_index = static_cast<uint32_t>(membership.size()),
+                          .is_voter = true});
+  }
+  return membership;
+}
+
+bool is_initial_member(const proto::ReplicaGroup& group, uint32_t server_index,
+                       raft::ReplicaId replica_id) {
+  return std::cmp_less(server_index, group.initial_replica_ids_size()) &&
+         group.initial_replica_ids(static_cast<int>(server_index)) == replica_id;
+}
+
+Task<proto::ReplicaGroup> GroupFormation::find_or_form_group(raft::ReplicaId replica_id,
+                                                             bool is_empty) {
+  const uint32_t server_index = components_.options.server_index;
+  for (;; co_await sleep_for(components_.loop, kProbeInterval)) {
+    const uint64_t initial_epoch = probe_epoch_;
+    const ProbeResponses responses = co_await probe_servers(components_, list_other_servers());
+    if (probe_epoch_ != initial_epoch) continue;
+    // A replica that neither leads nor names this one may have a disk of an earlier file system.
+    for (const proto::ProbeReplicaResponse& response : responses) {
+      if (response.group().incarnation() != 0 &&
+          (response.is_leader() || is_initial_member(response.group(), server_index, replica_id))) {
+        co_return response.group();
+      }
+    }
+    if (!is_empty || server_index != kFormingServerIndex) continue;
+    if (auto group = co_await try_form_group(replica_id, responses)) co_return std::move(*group);
+  }
+}
+
+// Two rounds with the same runs prove that all servers were empty at one instant between them. The
+// second round also voids delayed responses that name a group whose disks are all gone.
+Task<std::optional<proto::ReplicaGroup>> GroupFormation::try_form_group(
+    raft::ReplicaId replica_id, ProbeResponses first_responses) {
+  const std::vector<uint32_t> servers = list_other_servers();
+  const auto is_every_server_empty = [&](const ProbeResponses& responses) {
+    return responses.size() == servers.size() &&
+           std::ranges::all_of(responses, &proto::ProbeReplicaResponse::is_empty);
+  };
+  if (!is_every_server_empty(first_responses)) co_return std::nullopt;
+  const ProbeResponses responses =
+      co_await probe_servers(components_, servers, /*is_forming_group=*/true);
+  constexpr auto kGetRunId = &proto::ProbeReplicaResponse::run_id;
+  if (!is_every_server_empty(responses) ||
+      !std::ranges::equal(first_responses, responses, {}, kGetRunId, kGetRunId)) {
+    co_return std::nullopt;
+  }
+  proto::ReplicaGroup group;
+  group.set_incarnation(generate_identifier(components_.loop));
+  group.add_initial_replica_ids(replica_id);
+  for (const auto& response : responses) group.add_initial_replica_ids(response.replica_id());
+  spdlog::info("shard {}: every server is empty; forming the group with incarnation={:x}",
+               components_.options.shard_id, group.incarnation());
+  co_return group;
+}
+
+std::vector<uint32_t> GroupFormation::list_other_servers() const {
+  std::vector<uint32_t> servers;
+  for (uint32_t index = 0; index < components_.options.config.metadata_servers.size(); ++index) {
+    if (index != components_.options.server_index) servers.push_back(index);
+  }
+  return servers;
+}
+
+}  // namespace capfs

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "metadata/replica/node_driver.h"
+
+namespace capfs {
+
+// While `driver` leads, makes the identity that runs on each configured server the voter of that
+// server: adds it as a learner, waits until it has caught up, removes the previous voter and
+// promotes it. Each step follows from the current membership, so any leader can continue. Never
+// returns.
+Task<> repair_membership(ReplicaComponents components, NodeDriver* driver, uint64_t incarnation);
+
+}  // namespace capfs

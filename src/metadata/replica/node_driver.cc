@@ -1,0 +1,211 @@
+#include "metadata/replica/node_driver.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/checksum.h"
+#include "metadata/replica/disk_files.h"
+
+namespace capfs {
+namespace {
+
+// Appends and snapshot chunks have a connection of their own, because a kHigh frame cannot overtake
+// the bytes that are already in a socket buffer.
+constexpr uint32_t kControlConnectionIndex = 1;
+constexpr uint32_t kBulkConnectionIndex = 2;
+constexpr Duration kRefusalLogInterval = 10s;
+
+}  // namespace
+
+NodeDriver::NodeDriver(const ReplicaComponents& components, uint64_t incarnation,
+                       std::unique_ptr<raft::Node> node, std::shared_ptr<raft::LogStore> log_store)
+    : components_(components),
+      incarnation_(incarnation),
+      node_(std::move(node)),
+      log_store_(std::move(log_store)),
+      wakeup_(components.loop),
+      snapshots_(components, *node_,
+                 {.handle_progress = [this] { wakeup_.notify_all(); },
+                  .handle_failure = [this](Error error) { handle_failure(std::move(error)); },
+                  .handle_damage = [this] { start_leadership_transfer(); }}) {}
+
+Task<Error> NodeDriver::run() {
+  TaskScope tick_task;
+  tick_task.spawn(run_ticks());
+  while (!failure_) {
+    if (Result<void> result = execute_output(node_->take_output()); !result) {
+      handle_failure(std::move(result.error()));
+    } else if (node_->has_output()) {
+      co_await yield_to_loop(components_.loop);
+    } else {
+      co_await wakeup_.wait();
+    }
+  }
+  tick_task.cancel_all();
+  while (log_tasks_.get_task_count() > 0 || !snapshots_.is_idle()) {
+    co_await sleep_for(components_.loop, raft::kTickInterval);
+  }
+  co_return *failure_;
+}
+
+void NodeDriver::receive_message(const proto::ReplicationMessage& message,
+                                 std::string_view payload) {
+  if (failure_) return;
+  const Result<void> result = deliver_message(message, payload);
+  end_lost_leadership();
+  if (result) return;
+  components_.metrics.refused_messages.Increment();
+  if (components_.loop.get_time() < next_refusal_log_time_) return;
+  next_refusal_log_time_ = components_.loop.get_time() + kRefusalLogInterval;
+  spdlog::error("shard {}: refused a Raft message: {}", components_.options.shard_id,
+                result.error().message);
+}
+
+Result<void> NodeDriver::propose(Buffer command) {
+  Result<raft::LogPosition> position = modify_node().propose(std::move(command));
+  if (position) return {};
+  // A leadership transfer may fail, and then stop_leading() does not follow.
+  if (has_error(position, ErrorCode::kBusy)) position.error().code = ErrorCode::kOverloaded;
+  return tl::unexpected(std::move(position.error()));
+}
+
+Task<Result<void>> NodeDriver::confirm_leadership() {
+  return wait_for_read(leadership_, modify_node().request_read());
+}
+
+bool NodeDriver::start_leadership_transfer() {
+  std::optional<raft::FollowerStatus> successor;
+  for (const raft::FollowerStatus& follower : node_->get_status().followers) {
+    if (follower.member.is_voter && follower.is_caught_up &&
+        (!successor || follower.match_index > successor->match_index)) {
+      successor = follower;
+    }
+  }
+  return successor && modify_node().transfer_leadership(successor->member.replica_id);
+}
+
+raft::Node& NodeDriver::modify_node() {
+  wakeup_.notify_all();
+  return *node_;
+}
+
+Task<Result<void>> NodeDriver::wait_for_read(std::shared_ptr<Leadership> leadership,
+                                             Result<raft::ReadId> read_id) {
+  CAPFS_CO_RETURN_IF_ERROR(read_id);
+  while (!leadership->has_ended && leadership->confirmed_read_id < *read_id) {
+    co_await leadership->change.wait();
+  }
+  if (!leadership->has_ended) co_return {};
+  co_return make_error(ErrorCode::kNotLeader, "the leadership of term={} ended", leadership->term);
+}
+
+Task<> NodeDriver::run_ticks() {
+  while (true) {
+    co_await sleep_for(components_.loop, raft::kTickInterval);
+    modify_node().tick();
+    end_lost_leadership();
+    components_.metrics.term.Set(static_cast<double>(node_->get_term()));
+  }
+}
+
+Task<> NodeDriver::write_log(raft::LogWrite log_write) {
+  Result<void> result =
+      co_await run_offloaded(components_.loop, WorkKind::kDisk,
+                             [log_store = log_store_, log_write = std::move(log_write)] {
+                               return log_store->write(log_write);
+                             });
+  if (!result) {
+    handle_failure(std::move(result.error()));
+    co_return;
+  }
+  components_.metrics.log_writes.Increment();
+  modify_node().complete_log_write();
+}
+
+Result<void> NodeDriver::execute_output(raft::Output output) {
+  end_lost_leadership();
+  if (output.log_write) log_tasks_.spawn(write_log(std::move(*output.log_write)));
+  for (const proto::RaftMessage& message : output.messages) send_message(message);
+  for (raft::SnapshotRead& read : output.snapshot_reads) snapshots_.start_read(std::move(read));
+
+  for (const raft::Entry& entry : output.committed_entries) {
+    components_.metrics.applied_index.Set(static_cast<double>(entry.index));
+    if (entry.type != raft::EntryType::kCommand) continue;
+    CAPFS_RETURN_IF_ERROR(components_.state_machine.apply(entry));
+    components_.metrics.applied_commands.Increment();
+  }
+  if (leadership_ && output.confirmed_read_id > leadership_->confirmed_read_id) {
+    leadership_->confirmed_read_id = output.confirmed_read_id;
+    leadership_->change.notify_all();
+  }
+  begin_won_leadership();
+  snapshots_.maintain_snapshots();
+  if (output.snapshot_step) snapshots_.start_step(std::move(*output.snapshot_step));
+  return {};
+}
+
+void NodeDriver::send_message(const proto::RaftMessage& message) {
+  const ReplicaOptions& options = components_.options;
+  // The membership may name a server that was removed from the configuration.
+  if (message.to_server_index() >= options.config.metadata_servers.size()) return;
+  Buffer payload = Buffer::allocate(message.ByteSizeLong());
+  message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(payload.get_mutable_data()));
+  proto::ReplicationMessage header;
+  header.set_format_version(kReplicaFormatVersion);
+  header.set_incarnation(incarnation_);
+  header.set_payload_crc32c(compute_crc32c(payload.get_view()));
+  const bool is_bulk = raft::is_bulk_message(message);
+  components_.endpoint.send(
+      options.config.get_replica_address(message.to_server_index(), options.shard_id), header,
+      {.priority = is_bulk ? Priority::kNormal : Priority::kHigh,
+       .connection_index = is_bulk ? kBulkConnectionIndex : kControlConnectionIndex,
+       .payload = std::move(payload)});
+}
+
+Result<void> NodeDriver::deliver_message(const proto::ReplicationMessage& message,
+                                         std::string_view payload) {
+  if (message.format_version() != kReplicaFormatVersion) {
+    return make_error(ErrorCode::kNotSupported, "format_version={}, but this program reads {}",
+                      message.format_version(), kReplicaFormatVersion);
+  }
+  if (message.incarnation() != incarnation_) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "its incarnation={:x} differs from the local incarnation={:x}; one of the "
+                      "two state directories belongs to another file system",
+                      message.incarnation(), incarnation_);
+  }
+  proto::RaftMessage raft_message;
+  if (compute_crc32c(payload) != message.payload_crc32c() ||
+      !raft_message.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
+    return make_error(ErrorCode::kCorrupt, "the payload of size={} is damaged", payload.size());
+  }
+  return modify_node().receive(raft_message);
+}
+
+void NodeDriver::end_lost_leadership() {
+  if (!leadership_ || (!failure_ && node_->is_leader() && node_->get_term() == leadership_->term)) {
+    return;
+  }
+  spdlog::info("shard {}: stopped leading term={}", components_.options.shard_id,
+               leadership_->term);
+  leadership_->has_ended = true;
+  leadership_->change.notify_all();
+  leadership_.reset();
+  components_.metrics.is_leading.Set(0);
+  components_.state_machine.stop_leading();
+}
+
+void NodeDriver::begin_won_leadership() {
+  if (leadership_ || !node_->is_leader_ready()) return;
+  spdlog::info("shard {}: leading term={}", components_.options.shard_id, node_->get_term());
+  leadership_ = std::make_shared<Leadership>(node_->get_term(), Condition(components_.loop));
+  components_.metrics.is_leading.Set(1);
+  components_.state_machine.start_leading();
+}
+
+void NodeDriver::handle_failure(Error error) {
+  if (!failure_) failure_ = std::move(error);
+  end_lost_leadership();
+  wakeup_.notify_all();
+}
+
+}  // namespace capfs

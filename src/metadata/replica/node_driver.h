@@ -1,0 +1,72 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "base/async.h"
+#include "metadata/replica/replica_components.h"
+#include "metadata/replica/snapshot_manager.h"
+#include "protocol/replica.pb.h"
+
+namespace capfs {
+
+// Connects one Raft node to the clock, the network, the log and the state machine, until the first
+// storage error. Owned by the replica's event loop.
+//
+// Inputs only wake run(), which takes the node's output in a later callback. So everything that
+// arrives in one iteration of the loop, or during one log write, forms one batch.
+class NodeDriver {
+ public:
+  NodeDriver(const ReplicaComponents& components, uint64_t incarnation,
+             std::unique_ptr<raft::Node> node, std::shared_ptr<raft::LogStore> log_store);
+
+  // Returns the error that stopped the node, once no disk work is in progress.
+  Task<Error> run();
+
+  void receive_message(const proto::ReplicationMessage& message, std::string_view payload);
+
+  bool is_leading() const { return leadership_ != nullptr; }
+  // As in ReplicaContext, but both require is_leading(). The task may outlive the driver.
+  Result<void> propose(Buffer command);
+  Task<Result<void>> confirm_leadership();
+
+  // Returns false if this replica does not lead, or if no other voter is caught up.
+  bool start_leadership_transfer();
+
+  const raft::Node& get_node() const { return *node_; }
+  // For one call that may produce output.
+  raft::Node& modify_node();
+
+ private:
+  // One period between start_leading() and stop_leading().
+  struct Leadership {
+    raft::Term term = 0;
+    Condition change;
+    raft::ReadId confirmed_read_id = 0;
+    bool has_ended = false;
+  };
+
+  static Task<Result<void>> wait_for_read(std::shared_ptr<Leadership> leadership,
+                                          Result<raft::ReadId> read_id);
+  Task<> run_ticks();
+  Task<> write_log(raft::LogWrite log_write);
+  Result<void> execute_output(raft::Output output);
+  void send_message(const proto::RaftMessage& message);
+  Result<void> deliver_message(const proto::ReplicationMessage& message, std::string_view payload);
+  void end_lost_leadership();
+  void begin_won_leadership();
+  void handle_failure(Error error);
+
+  ReplicaComponents components_;
+  uint64_t incarnation_;
+  std::unique_ptr<raft::Node> node_;
+  std::shared_ptr<raft::LogStore> log_store_;
+  Condition wakeup_;
+  std::shared_ptr<Leadership> leadership_;
+  std::optional<Error> failure_;
+  TimePoint next_refusal_log_time_ = TimePoint::min();
+  SnapshotManager snapshots_;
+  TaskScope log_tasks_;
+};
+
+}  // namespace capfs

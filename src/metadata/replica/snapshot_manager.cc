@@ -1,0 +1,151 @@
+#include "metadata/replica/snapshot_manager.h"
+
+#include <spdlog/spdlog.h>
+
+namespace capfs {
+namespace {
+
+constexpr Duration kRetryDelay = 1s;
+
+}  // namespace
+
+SnapshotManager::SnapshotManager(const ReplicaComponents& components, raft::Node& node,
+                                 Handlers handlers)
+    : components_(components),
+      directory_(components.storage.get_snapshots()),
+      node_(node),
+      handlers_(std::move(handlers)) {
+  if (const raft::LogIndex index = node_.get_status().snapshot_index) {
+    published_indices_.insert(index);
+  }
+}
+
+void SnapshotManager::maintain_snapshots() {
+  const uint64_t threshold =
+      is_newest_snapshot_damaged_ ? 0 : components_.options.snapshot_threshold_bytes;
+  if (!is_creating_ && node_.get_applied_bytes_after_snapshot() > threshold &&
+      components_.loop.get_time() >= next_creation_time_) {
+    tasks_.spawn(create_snapshot());
+  }
+  for (auto index = published_indices_.begin(); index != published_indices_.end();) {
+    if (node_.is_snapshot_in_use(*index)) {
+      ++index;
+    } else {
+      tasks_.spawn(remove_snapshot(*index));
+      index = published_indices_.erase(index);
+    }
+  }
+}
+
+void SnapshotManager::start_read(raft::SnapshotRead read) {
+  tasks_.spawn(read_chunk(std::move(read)));
+}
+
+void SnapshotManager::start_step(raft::SnapshotStep step) {
+  tasks_.spawn(execute_step(std::move(step)));
+}
+
+Task<> SnapshotManager::create_snapshot() {
+  is_creating_ = true;
+  Result<raft::SnapshotManifest> manifest = co_await run_offloaded(
+      components_.loop, WorkKind::kDisk,
+      [directory = directory_,
+       content = components_.state_machine.capture_snapshot(node_.begin_snapshot())]() mutable {
+        return directory.write_snapshot(std::move(content));
+      });
+  if (!manifest) {
+    report_error("create", manifest.error());
+    next_creation_time_ = components_.loop.get_time() + kRetryDelay;
+  } else if (Result<void> result = co_await publish_created_snapshot(std::move(*manifest));
+             !result) {
+    handlers_.handle_failure(std::move(result.error()));
+  }
+  is_creating_ = false;
+  handlers_.handle_progress();
+}
+
+Task<Result<void>> SnapshotManager::publish_created_snapshot(raft::SnapshotManifest manifest) {
+  const raft::LogIndex index = manifest.position().index();
+  CAPFS_CO_RETURN_IF_ERROR(
+      co_await run_offloaded(components_.loop, WorkKind::kDisk, [directory = directory_, index] {
+        return directory.publish_snapshot(SnapshotOrigin::kCreated, index);
+      }));
+  components_.state_machine.record_snapshot(manifest);
+  CAPFS_CO_RETURN_IF_ERROR(node_.complete_snapshot(std::move(manifest)));
+  published_indices_.insert(index);
+  is_newest_snapshot_damaged_ = false;
+  components_.metrics.created_snapshots.Increment();
+  co_return {};
+}
+
+// A snapshot that remains after an error is removed when the state is next opened.
+Task<> SnapshotManager::remove_snapshot(raft::LogIndex index) {
+  const Result<void> result = co_await run_offloaded(
+      components_.loop, WorkKind::kDisk,
+      [directory = directory_, index] { return directory.remove_snapshot(index); });
+  if (!result) report_error("remove", result.error());
+}
+
+Task<> SnapshotManager::read_chunk(raft::SnapshotRead read) {
+  const Result<Buffer> data =
+      co_await run_offloaded(components_.loop, WorkKind::kDisk,
+                             [directory = directory_, read] { return directory.read_chunk(read); });
+  if (!data && node_.is_snapshot_in_use(read.snapshot_index)) {
+    report_error("send", data.error());
+    if (has_error(data, ErrorCode::kCorrupt)) {
+      is_newest_snapshot_damaged_ = true;
+      handlers_.handle_damage();
+    }
+    co_await sleep_for(components_.loop, kRetryDelay);
+  }
+  node_.complete_snapshot_read(read, data);
+  handlers_.handle_progress();
+}
+
+Task<> SnapshotManager::execute_step(raft::SnapshotStep step) {
+  using Kind = raft::SnapshotStep::Kind;
+  const Result<void> result =
+      co_await run_offloaded(components_.loop, WorkKind::kDisk, [directory = directory_, step] {
+        if (step.kind == Kind::kBegin) return directory.begin_reception(*step.manifest);
+        if (step.kind == Kind::kWrite) return directory.write_chunk(step);
+        return directory.finish_reception(*step.manifest);
+      });
+  if (!result) {
+    report_error("receive", result.error());
+  } else if (step.kind == Kind::kInstall) {
+    if (Result<void> installation = co_await install_received_snapshot(*step.manifest);
+        !installation) {
+      handlers_.handle_failure(std::move(installation.error()));
+      co_return;
+    }
+  }
+  node_.complete_snapshot_step(result.has_value());
+  handlers_.handle_progress();
+}
+
+Task<Result<void>> SnapshotManager::install_received_snapshot(raft::SnapshotManifest manifest) {
+  const raft::LogIndex index = manifest.position().index();
+  const auto publish_and_restore = [storage = &components_.storage, manifest,
+                                    index]() -> Result<RestoredState> {
+    CAPFS_RETURN_IF_ERROR(
+        storage->get_snapshots().publish_snapshot(SnapshotOrigin::kReceived, index));
+    return storage->restore_state(manifest);
+  };
+  CAPFS_CO_ASSIGN_OR_RETURN(
+      RestoredState state,
+      co_await run_offloaded(components_.loop, WorkKind::kDisk, publish_and_restore));
+  CAPFS_CO_RETURN_IF_ERROR(components_.state_machine.restore(std::move(state)));
+  published_indices_.insert(index);
+  is_newest_snapshot_damaged_ = false;
+  components_.metrics.installed_snapshots.Increment();
+  spdlog::info("shard {}: installed the snapshot at index={}", components_.options.shard_id, index);
+  co_return {};
+}
+
+void SnapshotManager::report_error(std::string_view operation, const Error& error) const {
+  components_.metrics.snapshot_errors.Increment();
+  spdlog::warn("shard {}: cannot {} a snapshot: {}", components_.options.shard_id, operation,
+               error.message);
+}
+
+}  // namespace capfs
