@@ -5,7 +5,6 @@
 namespace capfs {
 
 struct DataServerOptions {
-  Duration heartbeat_interval = 250ms;
   // The time between two queries for new garbage.
   Duration collection_interval = 1s;
   // The time between the starts of two scrubs of the whole disk, and the limit on their read rate.

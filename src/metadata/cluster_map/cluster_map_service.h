@@ -7,10 +7,14 @@
 namespace capfs {
 
 struct ClusterMapOptions {
-  // A data server without a heartbeat for this long is down, and its copysets become degraded.
+  Duration heartbeat_interval = 500ms;
+  // A data server that answers no heartbeat for this long is down, and its copysets are degraded.
+  // One that a waiting client or server reports is tested at once, with a shorter timeout.
   Duration heartbeat_timeout = 2s;
   // A data server that is down for this long is replaced in its copysets, if a spare exists.
   Duration replacement_delay = 60s;
+  // How long a server stays down that the leader reaches but that other data servers do not.
+  Duration exclusion_duration = 15s;
 };
 
 // Returns the service ServiceId::kClusterMap, which only the root shard hosts. It registers the

@@ -1,0 +1,58 @@
+#include "client/chunk_io/chunk_io.h"
+
+#include "client/chunk_io/chunk_read.h"
+#include "client/chunk_io/chunk_write.h"
+
+namespace capfs {
+namespace {
+
+constexpr Duration kMinReadHedgeDelay = 200ms;
+// Longer than a primary needs to continue without a failed member.
+constexpr Duration kMinWriteHedgeDelay = 750ms;
+constexpr Duration kSpaceQueryTimeout = 1s;
+
+class ClusterChunkIo final : public ChunkIo {
+ public:
+  ClusterChunkIo(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics,
+                 const ClusterConfig& config)
+      : root_shard_(endpoint, config, kRootShardId),
+        caller_(loop, endpoint, config, /*reporter_name=*/""),
+        map_fetcher_(loop, endpoint, config, caller_, root_shard_),
+        reads_(loop, caller_, map_fetcher_, metrics, "read", kMinReadHedgeDelay),
+        writes_(loop, caller_, map_fetcher_, metrics, "write", kMinWriteHedgeDelay) {}
+
+  Task<Result<proto::ChunkReference>> write_chunk(ChunkSlice chunk,
+                                                  ChunkIdAllocator allocate_id) override {
+    return write_to_any_copyset(&writes_, std::move(chunk), std::move(allocate_id));
+  }
+
+  Task<Result<ChunkSlice>> read_chunk(proto::ChunkReference chunk, BlockRange blocks) override {
+    return read_from_copyset(&reads_, std::move(chunk), blocks);
+  }
+
+  Task<Result<DiskSpace>> get_space() override {
+    const auto reply = co_await root_shard_.call<proto::GetDataSpaceResponse>(
+        proto::GetDataSpaceRequest(), {.timeout = kSpaceQueryTimeout});
+    if (reply) last_space_ = {reply->body.total_bytes(), reply->body.available_bytes()};
+    if (last_space_) co_return *last_space_;
+    co_return make_error(ErrorCode::kUnavailable, "the capacity is unknown: {}",
+                         reply.error().message);
+  }
+
+ private:
+  LeaderClient root_shard_;
+  DataServerCaller caller_;
+  ClusterMapFetcher map_fetcher_;
+  OperationContext reads_;
+  OperationContext writes_;
+  std::optional<DiskSpace> last_space_;
+};
+
+}  // namespace
+
+std::unique_ptr<ChunkIo> ChunkIo::create(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics,
+                                         const ClusterConfig& config) {
+  return std::make_unique<ClusterChunkIo>(loop, endpoint, metrics, config);
+}
+
+}  // namespace capfs

@@ -1,0 +1,130 @@
+#pragma once
+
+#include "base/metrics.h"
+#include "client/chunk_io/cluster_map_fetcher.h"
+#include "rpc/data_plane/attempt_group.h"
+#include "rpc/data_plane/hedge_policy.h"
+
+namespace capfs {
+
+// An attempt on a silent server is kept this long, in case the server was only slow.
+inline constexpr Duration kAttemptSilenceTimeout = 5s;
+
+// What the reads, or the writes, of one ChunkIo share.
+struct OperationContext {
+  OperationContext(EventLoop& event_loop, DataServerCaller& server_caller,
+                   ClusterMapFetcher& fetcher, Metrics& metrics, const std::string& operation_name,
+                   Duration minimum_hedge_delay);
+
+  EventLoop& loop;
+  DataServerCaller& caller;
+  ClusterMapFetcher& map_fetcher;
+  HedgePolicy hedge_policy;
+  // Servers whose last attempt failed or was overtaken, and until when others are preferred.
+  std::map<ServerIndex, TimePoint> penalty_end_times;
+  Counter& attempt_count;
+  Counter& failed_attempt_count;
+  Counter& hedge_count;
+  Counter& transferred_bytes;
+};
+
+// The failover and hedging of one read or write. A new attempt starts at once if every pending one
+// is on a silent server, and within the hedge budget if they are merely slow. A pending attempt is
+// never abandoned for slowness, so a slow cluster makes progress.
+template <typename T>
+class ChunkOperation {
+ public:
+  virtual ~ChunkOperation() = default;
+
+  // Fails with the error of make_attempt() or check_final_error(), or with kUnavailable.
+  Task<Result<T>> run_attempts() {
+    const TimePoint start_time = context_.loop.get_time();
+    while (true) {
+      CAPFS_CO_RETURN_IF_ERROR(start_attempt_if_needed());
+      if (attempts_.get_pending_attempts().empty()) {
+        context_.map_fetcher.request_refresh();
+        CAPFS_CO_RETURN_IF_ERROR(check_final_error());
+        if (context_.loop.get_time() - start_time >= kTargetWaitTimeout) {
+          co_return make_error(ErrorCode::kUnavailable, "no data server is usable: {}",
+                               last_failure_);
+        }
+      }
+      std::optional<Attempt> attempt = co_await attempts_.take_finished_attempt();
+      if (!attempt) continue;
+      if (attempt->result->has_value()) {
+        record_success(*attempt);
+        co_return std::move(*attempt->result);
+      }
+      last_failure_ = attempt->result->error().message;
+      context_.failed_attempt_count.Increment();
+      record_failure(*attempt);
+    }
+  }
+
+ protected:
+  using Attempt = typename AttemptGroup<T>::Attempt;
+  struct Target {
+    ServerIndex server_index = 0;
+    CopysetId copyset_id = 0;
+  };
+
+  explicit ChunkOperation(OperationContext& context) : context_(context), attempts_(context.loop) {}
+
+  // Returns nullopt if no server is usable now.
+  virtual std::optional<Target> select_target() = 0;
+  // An error ends the operation.
+  virtual Result<Task<Result<T>>> make_attempt(Target target) = 0;
+  virtual void record_failure(const Attempt& attempt) = 0;
+  // Called while nothing is pending. Fails if waiting for a server or a new map is pointless.
+  virtual Result<void> check_final_error() const = 0;
+
+  OperationContext& get_context() const { return context_; }
+  const AttemptGroup<T>& get_attempts() const { return attempts_; }
+
+  void penalize_server(ServerIndex server_index) {
+    context_.penalty_end_times[server_index] = context_.loop.get_time() + kPenaltyDuration;
+  }
+  bool is_penalized(ServerIndex server_index) const {
+    const auto entry = context_.penalty_end_times.find(server_index);
+    return entry != context_.penalty_end_times.end() && context_.loop.get_time() < entry->second;
+  }
+
+ private:
+  static constexpr int kMaxAttemptCount = 10;
+  static constexpr Duration kTargetWaitTimeout = 1s;
+  static constexpr Duration kPenaltyDuration = 3s;
+
+  Result<void> start_attempt_if_needed() {
+    if (attempt_count_ == kMaxAttemptCount) return {};
+    const auto& pending = attempts_.get_pending_attempts();
+    const bool is_hedge = std::ranges::any_of(pending, [&](const Attempt& attempt) {
+      return attempt.result || !context_.caller.is_silent(attempt.server_index);
+    });
+    if (is_hedge && !context_.hedge_policy.admit_hedge(pending.back().start_time,
+                                                       static_cast<int>(pending.size()) - 1)) {
+      return {};
+    }
+    const std::optional<Target> target = select_target();
+    if (!target) return {};
+    CAPFS_ASSIGN_OR_RETURN(Task<Result<T>> task, make_attempt(*target));
+    ++attempt_count_;
+    context_.attempt_count.Increment();
+    if (is_hedge) context_.hedge_count.Increment();
+    attempts_.start_attempt(target->server_index, target->copyset_id, std::move(task));
+    return {};
+  }
+
+  void record_success(const Attempt& winner) {
+    context_.hedge_policy.record_latency(context_.loop.get_time() - winner.start_time);
+    for (const Attempt& attempt : attempts_.get_pending_attempts()) {
+      if (attempt.start_time < winner.start_time) penalize_server(attempt.server_index);
+    }
+  }
+
+  OperationContext& context_;
+  int attempt_count_ = 0;
+  std::string last_failure_ = "the cluster map is unknown, or its servers are down or silent";
+  AttemptGroup<T> attempts_;
+};
+
+}  // namespace capfs

@@ -1,0 +1,110 @@
+#include "client/chunk_io/chunk_read.h"
+
+#include "protocol/data.pb.h"
+
+namespace capfs {
+namespace {
+
+Task<Result<ChunkSlice>> read_from_server(OperationContext* context, ServerIndex server_index,
+                                          proto::ReadChunkRequest request) {
+  ChunkSlice slice{.chunk_size = request.chunk().size(),
+                   .blocks = {request.begin_block(), request.end_block()}};
+  CAPFS_CO_ASSIGN_OR_RETURN(slice.digest, parse_digest(request.chunk().digest()));
+  CAPFS_CO_ASSIGN_OR_RETURN(auto reply,
+                            co_await context->caller.call<proto::ReadChunkResponse>(
+                                server_index, std::move(request), {}, kAttemptSilenceTimeout));
+  context->map_fetcher.observe_version(server_index, reply.body.map_version());
+  slice.block_hashes = std::move(*reply.body.mutable_block_hashes());
+  slice.data = std::move(reply.payload);
+  CAPFS_CO_RETURN_IF_ERROR(co_await run_offloaded(context->loop, WorkKind::kCompute,
+                                                  [slice] { return verify_chunk_slice(slice); }));
+  context->transferred_bytes.Increment(static_cast<double>(slice.data.size()));
+  co_return slice;
+}
+
+// Tries each member of the copyset until it fails once.
+class ChunkRead final : public ChunkOperation<ChunkSlice> {
+ public:
+  ChunkRead(OperationContext& context, const proto::ReadChunkRequest& request)
+      : ChunkOperation(context), request_(request) {}
+
+ private:
+  const proto::Copyset* find_chunk_copyset() const {
+    return find_copyset(*get_context().caller.get_map(), request_.chunk().copyset_id());
+  }
+
+  std::optional<Target> select_target() override {
+    const proto::Copyset* copyset = find_chunk_copyset();
+    if (copyset == nullptr) return std::nullopt;
+    DataServerCaller& caller = get_context().caller;
+    // A member that the map calls down comes last, but is tried: the map may be out of date.
+    std::optional<std::tuple<bool, int, bool, uint32_t, uint64_t, ServerIndex>> best;
+    for (const proto::CopysetMember& member : copyset->members()) {
+      const ServerIndex index = member.server_index();
+      if (failures_.contains(index)) continue;
+      if (caller.is_silent(index)) {
+        caller.probe_server(index);
+        continue;
+      }
+      const int pending_count = get_attempts().count_pending_attempts(index);
+      const std::tuple cost{!is_active(member) && pending_count == 0,
+                            pending_count,
+                            is_penalized(index),
+                            caller.count_calls(index),
+                            get_context().loop.generate_random(),
+                            index};
+      if (!best || cost < *best) best = cost;
+    }
+    if (!best) return std::nullopt;
+    return Target{std::get<5>(*best), request_.chunk().copyset_id()};
+  }
+
+  Result<Task<Result<ChunkSlice>>> make_attempt(Target target) override {
+    return read_from_server(&get_context(), target.server_index, request_);
+  }
+
+  void record_failure(const Attempt& attempt) override {
+    failures_[attempt.server_index] = attempt.result->error().code;
+    penalize_server(attempt.server_index);
+  }
+
+  Result<void> check_final_error() const override {
+    const proto::Copyset* copyset = find_chunk_copyset();
+    if (copyset == nullptr) return {};
+    bool is_missing_everywhere = true;
+    for (const proto::CopysetMember& member : copyset->members()) {
+      const auto failure = failures_.find(member.server_index());
+      if (failure == failures_.end()) return {};
+      is_missing_everywhere = is_missing_everywhere && (failure->second == ErrorCode::kNotFound ||
+                                                        failure->second == ErrorCode::kCorrupt);
+    }
+    const proto::ChunkId& id = request_.chunk().id();
+    return make_error(is_missing_everywhere ? ErrorCode::kNotFound : ErrorCode::kUnavailable,
+                      "no member of copyset_id={} returned chunk={}.{}.{}",
+                      request_.chunk().copyset_id(), id.shard_id(), id.session_id(), id.sequence());
+  }
+
+  const proto::ReadChunkRequest& request_;
+  std::map<ServerIndex, ErrorCode> failures_;
+};
+
+}  // namespace
+
+Task<Result<ChunkSlice>> read_from_copyset(OperationContext* context, proto::ChunkReference chunk,
+                                           BlockRange blocks) {
+  proto::ReadChunkRequest request;
+  *request.mutable_chunk() = std::move(chunk);
+  request.set_begin_block(blocks.begin);
+  request.set_end_block(blocks.end);
+  Result<ChunkSlice> slice = co_await ChunkRead(*context, request).run_attempts();
+  if (!has_error(slice, ErrorCode::kNotFound)) co_return slice;
+
+  // The copyset may have new members, or repair may have moved the chunk between the attempts.
+  if (const Result<void> refresh = co_await context->map_fetcher.fetch_current_map(); !refresh) {
+    co_return make_error(ErrorCode::kUnavailable, "{}, and the current map is unknown: {}",
+                         slice.error().message, refresh.error().message);
+  }
+  co_return co_await ChunkRead(*context, request).run_attempts();
+}
+
+}  // namespace capfs

@@ -1,0 +1,146 @@
+#include "client/chunk_io/chunk_write.h"
+
+#include <set>
+
+#include "protocol/data.pb.h"
+
+namespace capfs {
+namespace {
+
+Task<Result<proto::ChunkReference>> write_to_primary(OperationContext* context,
+                                                     ServerIndex server_index,
+                                                     proto::WriteChunkRequest request,
+                                                     Buffer data) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const auto reply,
+                            co_await context->caller.call<proto::WriteChunkResponse>(
+                                server_index, request, std::move(data), kAttemptSilenceTimeout));
+  context->map_fetcher.observe_version(server_index, reply.body.map_version());
+  context->transferred_bytes.Increment(request.chunk().size());
+  co_return std::move(*request.mutable_chunk());
+}
+
+// Any active member of a writable copyset can be the primary.
+class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
+ public:
+  ChunkWrite(OperationContext& context, ChunkSlice chunk, ChunkIo::ChunkIdAllocator allocate_id)
+      : ChunkOperation(context), chunk_(std::move(chunk)), allocate_id_(std::move(allocate_id)) {}
+
+ private:
+  // Lower is better, in the order of the fields.
+  struct CopysetCost {
+    bool is_full = false;
+    bool has_silent_member = false;
+    int attempt_count = 0;
+    bool is_degraded = false;
+    bool has_penalized_member = false;
+    uint32_t call_count = 0;
+
+    auto operator<=>(const CopysetCost&) const = default;
+  };
+
+  CopysetCost compute_cost(const proto::ClusterMap& map, CopysetId copyset_id) const {
+    const DataServerCaller& caller = get_context().caller;
+    const proto::Copyset& copyset = map.copysets(copyset_id);
+    CopysetCost cost{.is_full = has_full_member(map, copyset),
+                     .attempt_count = static_cast<int>(attempted_copysets_.count(copyset_id)),
+                     .is_degraded = is_degraded(copyset)};
+    for (const proto::CopysetMember& member : copyset.members()) {
+      if (!is_active(member)) continue;
+      cost.has_silent_member |= caller.is_silent(member.server_index());
+      cost.has_penalized_member |= is_penalized(member.server_index());
+      cost.call_count += caller.count_calls(member.server_index());
+    }
+    return cost;
+  }
+
+  std::optional<ServerIndex> select_primary(const proto::Copyset& copyset, CopysetId copyset_id) {
+    DataServerCaller& caller = get_context().caller;
+    std::optional<std::tuple<int, bool, uint32_t, uint64_t, ServerIndex>> best;
+    for (const proto::CopysetMember& member : copyset.members()) {
+      const ServerIndex index = member.server_index();
+      if (!is_active(member) || caller.is_silent(index) ||
+          failed_targets_.contains({copyset_id, copyset.epoch(), index})) {
+        continue;
+      }
+      const std::tuple cost{get_attempts().count_pending_attempts(index), is_penalized(index),
+                            caller.count_calls(index), get_context().loop.generate_random(), index};
+      if (!best || cost < *best) best = cost;
+    }
+    return best ? std::optional(std::get<4>(*best)) : std::nullopt;
+  }
+
+  std::optional<Target> select_target() override {
+    DataServerCaller& caller = get_context().caller;
+    const proto::ClusterMap& map = *caller.get_map();
+    for (int index = 0; index < map.servers_size(); ++index) {
+      if (map.servers(index).is_up() && caller.is_silent(index)) caller.probe_server(index);
+    }
+    std::optional<Target> best_target;
+    CopysetCost best_cost;
+    const uint64_t random_offset = get_context().loop.generate_random() >> 1;
+    for (int step = 0; step < map.copysets_size(); ++step) {
+      const CopysetId copyset_id = (random_offset + step) % map.copysets_size();
+      if (!is_writable(map.copysets(copyset_id)) || full_copysets_.contains(copyset_id)) continue;
+      const CopysetCost cost = compute_cost(map, copyset_id);
+      // The map's flag may be out of date, so a copyset that it calls full gets one attempt.
+      if ((cost.is_full && !full_copysets_.empty()) || (best_target && cost >= best_cost)) continue;
+      if (const auto primary = select_primary(map.copysets(copyset_id), copyset_id)) {
+        best_target = {*primary, copyset_id};
+        best_cost = cost;
+      }
+    }
+    return best_target;
+  }
+
+  Result<Task<Result<proto::ChunkReference>>> make_attempt(Target target) override {
+    proto::WriteChunkRequest request;
+    proto::ChunkReference& reference = *request.mutable_chunk();
+    CAPFS_ASSIGN_OR_RETURN(*reference.mutable_id(), allocate_id_());
+    reference.set_digest(std::string(get_view(chunk_.digest)));
+    reference.set_size(chunk_.chunk_size);
+    reference.set_copyset_id(target.copyset_id);
+    request.set_block_hashes(chunk_.block_hashes);
+    attempted_copysets_.insert(target.copyset_id);
+    return write_to_primary(&get_context(), target.server_index, std::move(request), chunk_.data);
+  }
+
+  void record_failure(const Attempt& attempt) override {
+    get_context().map_fetcher.request_refresh();
+    if (has_error(*attempt.result, ErrorCode::kNoSpace)) {
+      full_copysets_.insert(attempt.copyset_id);
+      return;
+    }
+    const uint64_t epoch = get_context().caller.get_map()->copysets(attempt.copyset_id).epoch();
+    failed_targets_.insert({attempt.copyset_id, epoch, attempt.server_index});
+    penalize_server(attempt.server_index);
+  }
+
+  Result<void> check_final_error() const override {
+    if (full_copysets_.empty()) return {};
+    const proto::ClusterMap& map = *get_context().caller.get_map();
+    for (int copyset_id = 0; copyset_id < map.copysets_size(); ++copyset_id) {
+      if (!full_copysets_.contains(copyset_id) && !has_full_member(map, map.copysets(copyset_id))) {
+        return {};
+      }
+    }
+    return make_error(ErrorCode::kNoSpace, "each of copyset_count={} copysets has a full member",
+                      map.copysets_size());
+  }
+
+  ChunkSlice chunk_;
+  ChunkIo::ChunkIdAllocator allocate_id_;
+  std::multiset<CopysetId> attempted_copysets_;
+  std::set<CopysetId> full_copysets_;
+  // A primary that failed is tried again only in a later epoch.
+  std::set<std::tuple<CopysetId, uint64_t, ServerIndex>> failed_targets_;
+};
+
+}  // namespace
+
+Task<Result<proto::ChunkReference>> write_to_any_copyset(OperationContext* context,
+                                                         ChunkSlice chunk,
+                                                         ChunkIo::ChunkIdAllocator allocate_id) {
+  co_return co_await ChunkWrite(*context, std::move(chunk), std::move(allocate_id)).run_attempts();
+}
+
+}  // namespace capfs

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "client/chunk_io/chunk_io.h"
+#include "client/chunk_io/chunk_operation.h"
+
+namespace capfs {
+
+// Implements ChunkIo::write_chunk().
+Task<Result<proto::ChunkReference>> write_to_any_copyset(OperationContext* context,
+                                                         ChunkSlice chunk,
+                                                         ChunkIo::ChunkIdAllocator allocate_id);
+
+}  // namespace capfs

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "rpc/data_plane/data_server_caller.h"
+#include "rpc/leader_client.h"
+
+namespace capfs {
+
+// Keeps the map of a client's DataServerCaller current. It fetches only on demand, so an idle
+// client sends nothing, and it asks the data servers when the root shard does not answer.
+class ClusterMapFetcher {
+ public:
+  // Starts the first fetch.
+  ClusterMapFetcher(EventLoop& loop, RpcEndpoint& endpoint, const ClusterConfig& config,
+                    DataServerCaller& caller, LeaderClient& root_shard);
+
+  // Fetches in the background, at a limited rate.
+  void request_refresh();
+  // A reply has named `map_version`: fetches the map from that server if it is newer.
+  void observe_version(ServerIndex server_index, uint64_t map_version);
+  // Succeeds once the map is at least as new as the root shard's was when the call began.
+  Task<Result<void>> fetch_current_map();
+
+ private:
+  proto::GetClusterMapRequest make_request() const;
+  Result<void> install_reply(Result<Reply<proto::GetClusterMapResponse>> reply);
+  Task<Result<void>> fetch_from_data_server(Address address);
+  Task<> run_refresh(std::optional<Address> source);
+
+  EventLoop& loop_;
+  RpcEndpoint& endpoint_;
+  DataServerCaller& caller_;
+  LeaderClient& root_shard_;
+  std::vector<ServerConfig> data_servers_;
+  bool is_refreshing_ = false;
+  TaskScope tasks_;
+};
+
+}  // namespace capfs

@@ -1,0 +1,257 @@
+#include "data/data_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "data/chunk_messages.h"
+#include "data/healing/garbage_collector.h"
+#include "data/healing/reconciler.h"
+#include "data/healing/scrubber.h"
+#include "data/healing/stray_chunks.h"
+#include "data/write_coordinator.h"
+
+namespace capfs {
+namespace {
+
+template <typename Response>
+using HandlerTask = Task<Result<Reply<Response>>>;
+
+// No handler fails with kUnavailable or kTimeout: to the caller, those mean that no reply came.
+class DataServerImplementation final : public DataServer {
+ public:
+  DataServerImplementation(EventLoop& loop, Transport& transport, Metrics& metrics,
+                           ClusterConfig config, std::string name, DataServerOptions options,
+                           std::unique_ptr<DiskIdentity> identity,
+                           std::unique_ptr<ChunkStore> store)
+      : config_(std::move(config)),
+        options_(options),
+        name_(std::move(name)),
+        boot_id_(loop.generate_random() | 1),
+        identity_(std::move(identity)),
+        store_(std::move(store)),
+        endpoint_(loop, transport),
+        caller_(loop, endpoint_, config_, name_),
+        context_{loop, endpoint_, metrics, config_, options_, *identity_, *store_, caller_, {}},
+        coordinator_(context_),
+        queries_(context_),
+        reconciler_(context_, queries_),
+        collector_(context_, queries_) {
+    using Self = DataServerImplementation;
+    add_handler(kAllRoles, &Self::answer_ping);
+    add_handler(kAllRoles, &Self::get_map);
+    add_handler(kAllRoles, &Self::write_chunk);
+    add_handler(kAllRoles, &Self::read_chunk);
+    add_handler({Role::kServer}, &Self::answer_heartbeat);
+    add_handler({Role::kServer}, &Self::replicate_chunk);
+    add_handler({Role::kServer}, &Self::fetch_chunk);
+    add_handler({Role::kServer}, &Self::list_chunks);
+    add_handler({Role::kServer}, &Self::find_missing_chunks);
+    tasks_.spawn(run_scrubber(&context_));
+    tasks_.spawn(run_stray_chunk_transfer(&context_, &queries_));
+  }
+
+  ~DataServerImplementation() override { endpoint_.cancel_handlers(); }
+
+  Result<void> listen(const Address& address) { return endpoint_.listen(address); }
+
+ private:
+  template <typename Request, typename Response>
+  void add_handler(RoleList roles,
+                   HandlerTask<Response> (DataServerImplementation::*handler)(Request, Buffer)) {
+    endpoint_.register_call_handler<Request, Response>(
+        std::move(roles), [this, handler](RequestContext context, Request request) {
+          return (this->*handler)(std::move(request), std::move(context.payload));
+        });
+  }
+
+  uint64_t get_map_version() const { return caller_.get_map()->version(); }
+
+  Result<void> check_registered() const {
+    if (context_.own_index) return {};
+    return make_error(ErrorCode::kStaleEpoch, "server={} is not in the cluster map yet", name_);
+  }
+
+  Result<void> install_map(proto::ClusterMap new_map) {
+    CAPFS_RETURN_IF_ERROR(caller_.install_map(std::move(new_map)));
+    const auto& servers = caller_.get_map()->servers();
+    const auto own_entry = std::ranges::find(servers, name_, &proto::DataServerEntry::name);
+    if (!context_.own_index && own_entry != servers.end() && own_entry->boot_id() == boot_id_) {
+      context_.own_index = own_entry - servers.begin();
+      spdlog::info("server={} joined the cluster at map_version={} with chunk_count={}", name_,
+                   get_map_version(), store_->get_chunk_count());
+    }
+    return {};
+  }
+
+  Task<Result<void>> accept_heartbeat(proto::HeartbeatRequest request) {
+    if (request.server_name() != name_) {
+      co_return make_error(ErrorCode::kInvalidArgument, "a heartbeat for server={} reached {}",
+                           escape_bytes(request.server_name()), name_);
+    }
+    CAPFS_CO_RETURN_IF_ERROR(co_await identity_->bind_shard(kRootShardId, request.incarnation()));
+    if (request.map_version() < identity_->get_fence_map_version()) {
+      co_return make_error(ErrorCode::kStaleEpoch, "map_version={} is below this disk's fence={}",
+                           request.map_version(), identity_->get_fence_map_version());
+    }
+    co_return request.has_map() ? install_map(std::move(*request.mutable_map())) : Result<void>();
+  }
+
+  HandlerTask<proto::HeartbeatResponse> answer_heartbeat(proto::HeartbeatRequest request, Buffer) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await accept_heartbeat(std::move(request)));
+    store_->refresh_space();
+    reconciler_.request_pass();
+
+    const DiskSpace space = store_->get_space(WritePurpose::kNewData);
+    proto::HeartbeatResponse response;
+    response.set_boot_id(boot_id_);
+    response.set_disk_id(identity_->get_disk_id());
+    response.set_map_version(get_map_version());
+    response.set_is_disk_failing(store_->is_disk_failing());
+    response.set_is_full(space.available_bytes < kMaxChunkSize);
+    response.set_total_bytes(space.total_bytes);
+    response.set_available_bytes(space.available_bytes);
+    response.set_chunk_count(store_->get_chunk_count());
+    response.set_stored_bytes(store_->get_stored_bytes());
+    reconciler_.append_reports(response);
+    co_return Reply<proto::HeartbeatResponse>{.body = std::move(response)};
+  }
+
+  HandlerTask<proto::PingDataServerResponse> answer_ping(proto::PingDataServerRequest, Buffer) {
+    co_return Reply<proto::PingDataServerResponse>{};
+  }
+
+  HandlerTask<proto::GetClusterMapResponse> get_map(proto::GetClusterMapRequest request, Buffer) {
+    co_return Reply<proto::GetClusterMapResponse>{
+        .body = make_map_response(*caller_.get_map(), request)};
+  }
+
+  Result<ChunkKey> parse_key(const proto::ChunkReference& reference) const {
+    return parse_chunk_key(config_, reference.copyset_id(), reference.id());
+  }
+
+  HandlerTask<proto::WriteChunkResponse> write_chunk(proto::WriteChunkRequest request,
+                                                     Buffer payload) {
+    CAPFS_CO_ASSIGN_OR_RETURN(const ChunkKey key, parse_key(request.chunk()));
+    CAPFS_CO_ASSIGN_OR_RETURN(ChunkSlice chunk,
+                              assemble_chunk(request.chunk(), request.block_hashes(), payload));
+    CAPFS_CO_RETURN_IF_ERROR(co_await coordinator_.write_chunk(key, std::move(chunk)));
+    Reply<proto::WriteChunkResponse> reply;
+    reply.body.set_map_version(get_map_version());
+    co_return reply;
+  }
+
+  HandlerTask<proto::ReadChunkResponse> read_chunk(proto::ReadChunkRequest request, Buffer) {
+    CAPFS_CO_ASSIGN_OR_RETURN(const ChunkKey key, parse_key(request.chunk()));
+    CAPFS_CO_ASSIGN_OR_RETURN(const Digest digest, parse_digest(request.chunk().digest()));
+    CAPFS_CO_ASSIGN_OR_RETURN(
+        ChunkSlice slice,
+        co_await store_->read_blocks(key, digest, {request.begin_block(), request.end_block()}));
+    Reply<proto::ReadChunkResponse> reply{.payload = std::move(slice.data)};
+    reply.body.set_block_hashes(std::move(slice.block_hashes));
+    reply.body.set_map_version(get_map_version());
+    co_return reply;
+  }
+
+  HandlerTask<proto::ReplicateChunkResponse> replicate_chunk(proto::ReplicateChunkRequest request,
+                                                             Buffer payload) {
+    CAPFS_CO_RETURN_IF_ERROR(check_registered());
+    CAPFS_CO_ASSIGN_OR_RETURN(const ChunkKey key, parse_key(request.chunk()));
+    CAPFS_CO_ASSIGN_OR_RETURN(ChunkSlice chunk,
+                              assemble_chunk(request.chunk(), request.block_hashes(), payload));
+    const uint32_t checksum = co_await run_offloaded(context_.loop, WorkKind::kCompute, [payload] {
+      return compute_crc32c(payload.get_view());
+    });
+    if (checksum != request.payload_crc32c()) {
+      co_return make_error(ErrorCode::kCorrupt, "chunk={} has payload_crc32c={:#x}, expected {:#x}",
+                           key.format(), checksum, request.payload_crc32c());
+    }
+    CAPFS_CO_RETURN_IF_ERROR(co_await store_->put_chunk(
+        key, std::move(chunk),
+        request.is_repair() ? WritePurpose::kRepair : WritePurpose::kNewData));
+    // Read after the insertion: a listing that missed the chunk was made in this epoch or earlier.
+    Reply<proto::ReplicateChunkResponse> reply;
+    reply.body.set_epoch(context_.get_epoch(key.copyset_id));
+    co_return reply;
+  }
+
+  HandlerTask<proto::FetchChunkResponse> fetch_chunk(proto::FetchChunkRequest request, Buffer) {
+    CAPFS_CO_ASSIGN_OR_RETURN(ChunkSlice chunk, co_await store_->read_whole_chunk(ChunkKey::create(
+                                                    request.copyset_id(), request.chunk_id())));
+    Reply<proto::FetchChunkResponse> reply{.payload = std::move(chunk.data)};
+    reply.body.set_block_hashes(std::move(chunk.block_hashes));
+    co_return reply;
+  }
+
+  HandlerTask<proto::ListChunksResponse> list_chunks(proto::ListChunksRequest request, Buffer) {
+    CAPFS_CO_RETURN_IF_ERROR(check_registered());
+    if (const uint64_t epoch = context_.get_epoch(request.copyset_id()); epoch < request.epoch()) {
+      co_return make_error(ErrorCode::kStaleEpoch, "copyset_id={} has epoch={} here, expected {}",
+                           request.copyset_id(), epoch, request.epoch());
+    }
+    // A full or read-only disk must remain a source. That is safe, because the next process also
+    // waits for a map that names its boot ID.
+    if (const Result<void> fence = co_await identity_->raise_fence(get_map_version()); !fence) {
+      spdlog::warn("cannot persist the fence: {}", fence.error().message);
+    }
+    const std::vector<ChunkKey> keys = store_->list_keys(
+        ChunkKey::create(request.copyset_id(), request.first_id()), kMaxListedChunks);
+    Reply<proto::ListChunksResponse> reply;
+    append_chunk_ids(keys, *reply.body.mutable_chunk_ids());
+    reply.body.set_is_last_page(keys.size() < kMaxListedChunks);
+    co_return reply;
+  }
+
+  HandlerTask<proto::FindMissingChunksResponse> find_missing_chunks(
+      proto::FindMissingChunksRequest request, Buffer) {
+    const CopysetId copyset_id = request.copyset_id();
+    if (context_.get_epoch(copyset_id) != request.epoch() ||
+        !reconciler_.is_reconciled(copyset_id)) {
+      co_return make_error(ErrorCode::kBusy, "copyset_id={} is not reconciled here in epoch={}",
+                           copyset_id, request.epoch());
+    }
+    Reply<proto::FindMissingChunksResponse> reply;
+    for (const proto::ChunkId& id : request.chunk_ids()) {
+      if (!store_->has_intact_chunk(ChunkKey::create(copyset_id, id))) {
+        *reply.body.add_chunk_ids() = id;
+      }
+    }
+    co_return reply;
+  }
+
+  ClusterConfig config_;
+  DataServerOptions options_;
+  std::string name_;
+  uint64_t boot_id_;  // Never 0.
+  std::unique_ptr<DiskIdentity> identity_;
+  std::unique_ptr<ChunkStore> store_;
+  RpcEndpoint endpoint_;
+  DataServerCaller caller_;
+  ServerContext context_;
+  WriteCoordinator coordinator_;
+  ShardQueries queries_;
+  Reconciler reconciler_;
+  GarbageCollector collector_;
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<DataServer>> DataServer::create(EventLoop& loop, Transport& transport,
+                                                       Disk& disk, Metrics& metrics,
+                                                       const ClusterConfig& config,
+                                                       size_t server_index,
+                                                       const DataServerOptions& options) {
+  const ServerConfig& server_config = config.data_servers.at(server_index);
+  CAPFS_ASSIGN_OR_RETURN(auto identity,
+                         DiskIdentity::open(loop, disk, config.cluster_id, server_config.name));
+  CAPFS_ASSIGN_OR_RETURN(auto store, ChunkStore::open(loop, disk, metrics, options.reserved_bytes));
+  auto server = std::make_unique<DataServerImplementation>(loop, transport, metrics, config,
+                                                           server_config.name, options,
+                                                           std::move(identity), std::move(store));
+  CAPFS_RETURN_IF_ERROR(server->listen(server_config.address));
+  return std::unique_ptr<DataServer>(std::move(server));
+}
+
+}  // namespace capfs

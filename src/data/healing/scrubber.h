@@ -1,0 +1,11 @@
+#pragma once
+
+#include "data/server_context.h"
+
+namespace capfs {
+
+// Reads every chunk once per `scrub_interval`, at an even pace, so that the store marks the damaged
+// ones for repair. Never returns.
+Task<> run_scrubber(ServerContext* context);
+
+}  // namespace capfs

@@ -1,0 +1,69 @@
+#include "data/healing/shard_queries.h"
+
+#include <algorithm>
+
+#include "data/chunk_messages.h"
+#include "protocol/shard.pb.h"
+
+namespace capfs {
+namespace {
+
+constexpr Duration kQueryTimeout = 2s;
+
+}  // namespace
+
+ShardQueries::ShardQueries(ServerContext& context) : context_(context) {
+  for (ShardId shard_id = 0; shard_id < context.config.shard_count; ++shard_id) {
+    leaders_.emplace_back(context.endpoint, context.config, shard_id);
+  }
+}
+
+Task<Result<ShardQueries::GarbageReport>> ShardQueries::find_garbage(ShardId shard_id,
+                                                                     std::vector<ChunkKey> keys) {
+  proto::FindGarbageChunksRequest request;
+  append_chunk_ids(keys, *request.mutable_chunk_ids());
+  CAPFS_CO_ASSIGN_OR_RETURN(const auto reply,
+                            co_await leaders_.at(shard_id).call<proto::FindGarbageChunksResponse>(
+                                std::move(request), {.timeout = kQueryTimeout}));
+  CAPFS_CO_RETURN_IF_ERROR(
+      co_await context_.identity.bind_shard(shard_id, reply.body.incarnation()));
+  GarbageReport report{.garbage_generation = reply.body.garbage_generation()};
+  for (const uint32_t index : reply.body.garbage_indices()) {
+    if (index >= keys.size()) {
+      co_return make_error(ErrorCode::kCorrupt, "garbage_index={} is not below chunk_count={}",
+                           index, keys.size());
+    }
+    report.garbage_keys.push_back(keys[index]);
+  }
+  co_return report;
+}
+
+Task<std::vector<ChunkKey>> ShardQueries::exclude_garbage(std::vector<ChunkKey> keys) {
+  std::map<ShardId, std::vector<ChunkKey>> keys_by_shard;
+  for (const ChunkKey& key : keys) {
+    if (key.shard_id < leaders_.size()) keys_by_shard[key.shard_id].push_back(key);
+  }
+  std::set<ChunkKey> garbage_keys;
+  for (auto& [shard_id, shard_keys] : keys_by_shard) {
+    const Result<GarbageReport> report = co_await find_garbage(shard_id, std::move(shard_keys));
+    if (report) garbage_keys.insert(report->garbage_keys.begin(), report->garbage_keys.end());
+  }
+  std::erase_if(keys, [&](const ChunkKey& key) { return garbage_keys.contains(key); });
+  co_return keys;
+}
+
+Task<Result<ShardQueries::LivePage>> ShardQueries::list_live_chunks(ChunkKey after_key) {
+  proto::ListLiveChunksRequest request;
+  request.set_copyset_id(after_key.copyset_id);
+  *request.mutable_after_id() = after_key.get_chunk_id();
+  CAPFS_CO_ASSIGN_OR_RETURN(
+      const auto reply,
+      co_await leaders_.at(after_key.shard_id)
+          .call<proto::ListLiveChunksResponse>(std::move(request), {.timeout = kQueryTimeout}));
+  CAPFS_CO_ASSIGN_OR_RETURN(
+      auto keys, parse_chunk_keys(context_.config, after_key.copyset_id, reply.body.chunk_ids()));
+  const bool is_last_page = reply.body.is_last_page() || keys.empty();
+  co_return LivePage{std::move(keys), is_last_page};
+}
+
+}  // namespace capfs

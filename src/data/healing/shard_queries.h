@@ -1,0 +1,37 @@
+#pragma once
+
+#include <deque>
+
+#include "data/server_context.h"
+#include "rpc/leader_client.h"
+
+namespace capfs {
+
+// Asks the metadata shards which chunks are referenced. After a failure the caller tries later.
+class ShardQueries {
+ public:
+  struct GarbageReport {
+    std::vector<ChunkKey> garbage_keys;
+    uint64_t garbage_generation = 0;
+  };
+  struct LivePage {
+    std::vector<ChunkKey> keys;
+    bool is_last_page = false;
+  };
+
+  explicit ShardQueries(ServerContext& context);
+
+  // `keys` has at most 4,096 chunks of `shard_id`. Fails if the shard has another incarnation than
+  // the one that the disk is bound to.
+  Task<Result<GarbageReport>> find_garbage(ShardId shard_id, std::vector<ChunkKey> keys);
+  // Returns `keys` without the garbage. It keeps those of a shard that does not answer.
+  Task<std::vector<ChunkKey>> exclude_garbage(std::vector<ChunkKey> keys);
+  // Lists the referenced chunks of the copyset and shard of `after_key` that follow it.
+  Task<Result<LivePage>> list_live_chunks(ChunkKey after_key);
+
+ private:
+  ServerContext& context_;
+  std::deque<LeaderClient> leaders_;
+};
+
+}  // namespace capfs

@@ -1,0 +1,197 @@
+#include "data/store/chunk_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace capfs {
+namespace {
+
+// Less than the size of the disk thread pool, so that group commits never queue behind reads.
+constexpr uint64_t kMaxConcurrentReads = 20;
+constexpr uint64_t kMaxReserveDivisor = 16;
+
+tl::unexpected<Error> make_not_found_error(const ChunkKey& key) {
+  return make_error(ErrorCode::kNotFound, "chunk={} is not stored on this server", key.format());
+}
+
+}  // namespace
+
+ChunkStore::ChunkStore(EventLoop& loop, Disk& disk, Metrics& metrics, uint64_t reserved_bytes)
+    : loop_(loop),
+      disk_(disk),
+      reserved_bytes_(reserved_bytes),
+      append_finished_(loop),
+      read_slots_(loop, kMaxConcurrentReads),
+      chunk_count_gauge_(metrics.add_gauge("capfs_data_chunks", "Stored chunks")),
+      stored_bytes_gauge_(metrics.add_gauge("capfs_data_stored_bytes", "Size of stored chunks")),
+      written_bytes_(metrics.add_counter("capfs_data_written_bytes_total", "Chunk bytes synced")),
+      read_bytes_(metrics.add_counter("capfs_data_read_bytes_total", "Chunk bytes read")),
+      damage_count_(metrics.add_counter("capfs_data_damaged_chunks_total",
+                                        "Chunks that could not be read intact")),
+      writer_(loop, disk) {}
+
+Result<std::unique_ptr<ChunkStore>> ChunkStore::open(EventLoop& loop, Disk& disk, Metrics& metrics,
+                                                     uint64_t reserved_bytes) {
+  std::unique_ptr<ChunkStore> store(new ChunkStore(loop, disk, metrics, reserved_bytes));
+  CAPFS_RETURN_IF_ERROR(store->load_index());
+  return store;
+}
+
+Result<void> ChunkStore::load_index() {
+  CAPFS_ASSIGN_OR_RETURN(const std::vector<SegmentId> segment_ids, list_segments(disk_));
+  CAPFS_ASSIGN_OR_RETURN(const DiskSpace space, disk_.get_space());
+  writer_.set_space(space);
+  for (const SegmentId segment_id : segment_ids) {
+    const Result<std::vector<SlotEntry>> entries = recover_segment(disk_, segment_id);
+    if (!entries) {
+      spdlog::error("ignoring segment_id={}: {}", segment_id, entries.error().message);
+      writer_.add_existing_segment(segment_id, std::nullopt);
+      continue;
+    }
+    writer_.add_existing_segment(segment_id, entries->size());
+    for (const SlotEntry& entry : *entries) {
+      // A crash after a repair leaves two records of one chunk, of which either may be damaged.
+      if (has_chunk(entry.key) && !read_whole_record(disk_, entry)) {
+        writer_.release_record(entry.location);
+      } else {
+        insert_entry(entry);
+      }
+    }
+  }
+  update_gauges();
+  return {};
+}
+
+void ChunkStore::insert_entry(const SlotEntry& entry) {
+  const auto [position, is_new] = index_.try_emplace(entry.key, entry.location);
+  stored_bytes_ += entry.location.chunk_size;
+  if (is_new) return;
+  stored_bytes_ -= position->second.chunk_size;
+  writer_.release_record(std::exchange(position->second, entry.location));
+  damaged_keys_.erase(entry.key);
+}
+
+void ChunkStore::update_gauges() {
+  chunk_count_gauge_.Set(static_cast<double>(index_.size()));
+  stored_bytes_gauge_.Set(static_cast<double>(stored_bytes_));
+}
+
+Task<Result<void>> ChunkStore::put_chunk(ChunkKey key, ChunkSlice chunk, WritePurpose purpose) {
+  while (appending_keys_.contains(key)) co_await append_finished_.wait();
+  if (const auto stored = index_.find(key); stored != index_.end()) {
+    if (stored->second.chunk_size != chunk.chunk_size ||
+        stored->second.digest_prefix != get_digest_prefix(chunk.digest)) {
+      co_return make_error(ErrorCode::kAlreadyExists, "chunk={} exists with another digest",
+                           key.format());
+    }
+    if (!damaged_keys_.contains(key)) co_return {};
+  }
+  if (const uint64_t available_bytes = get_space(purpose).available_bytes;
+      available_bytes < kMaxChunkSize) {
+    co_return make_error(ErrorCode::kNoSpace, "the disk is full: available_bytes={}",
+                         available_bytes);
+  }
+
+  const Promise<Result<void>> completion(loop_);
+  appending_keys_.insert(key);
+  writer_.append_record(key, std::move(chunk), [this, key, completion](auto location) {
+    appending_keys_.erase(key);
+    append_finished_.notify_all();
+    if (!location) {
+      completion.set_value(tl::unexpected(std::move(location.error())));
+      return;
+    }
+    insert_entry({key, *location});
+    update_gauges();
+    written_bytes_.Increment(location->chunk_size);
+    if (insertion_handler_) insertion_handler_(key);
+    completion.set_value({});
+  });
+  co_return co_await completion.wait();
+}
+
+Task<Result<ChunkSlice>> ChunkStore::read_blocks(ChunkKey key, Digest digest, BlockRange blocks) {
+  const auto stored = index_.find(key);
+  if (stored == index_.end() || stored->second.digest_prefix != get_digest_prefix(digest)) {
+    co_return make_not_found_error(key);
+  }
+  Result<ChunkSlice> slice = co_await read_chunk(key, blocks);
+  if (slice && slice->digest != digest) co_return make_not_found_error(key);
+  co_return slice;
+}
+
+Task<Result<ChunkSlice>> ChunkStore::read_whole_chunk(ChunkKey key) {
+  return read_chunk(key, std::nullopt);
+}
+
+Task<Result<ChunkSlice>> ChunkStore::read_chunk(ChunkKey key, std::optional<BlockRange> blocks) {
+  const Semaphore::Permit permit = co_await read_slots_.acquire();
+  // Repeats only if the record was replaced or removed during the read.
+  for (auto stored = index_.find(key); stored != index_.end();) {
+    const SlotEntry entry{key, stored->second};
+    const BlockRange all_blocks{0, get_block_count(entry.location.chunk_size)};
+    const BlockRange range = blocks.value_or(all_blocks);
+    if (range.begin >= range.end || !all_blocks.contains(range)) {
+      co_return make_error(ErrorCode::kInvalidArgument,
+                           "blocks=[{},{}) is empty or exceeds block_count={}", range.begin,
+                           range.end, all_blocks.end);
+    }
+    Result<ChunkSlice> slice = co_await run_offloaded(
+        loop_, WorkKind::kDisk,
+        [&disk = disk_, entry, range] { return read_record(disk, entry, range); });
+    if (slice) {
+      if (range.contains(all_blocks)) damaged_keys_.erase(key);
+      read_bytes_.Increment(static_cast<double>(slice->data.size()));
+      co_return slice;
+    }
+    stored = index_.find(key);
+    if (stored == index_.end() || stored->second != entry.location) continue;
+    if (damaged_keys_.insert(key).second) {
+      spdlog::warn("chunk={} is damaged: {}", key.format(), slice.error().message);
+      damage_count_.Increment();
+    }
+    co_return make_error(ErrorCode::kCorrupt, "{}", slice.error().message);
+  }
+  co_return make_not_found_error(key);
+}
+
+void ChunkStore::remove_chunk(const ChunkKey& key) {
+  const auto stored = index_.find(key);
+  if (stored == index_.end()) return;
+  stored_bytes_ -= stored->second.chunk_size;
+  writer_.release_record(stored->second);
+  index_.erase(stored);
+  damaged_keys_.erase(key);
+  update_gauges();
+}
+
+std::optional<ChunkKey> ChunkStore::find_next_key(const ChunkKey& first_key) const {
+  const auto stored = index_.lower_bound(first_key);
+  return stored == index_.end() ? std::nullopt : std::optional(stored->first);
+}
+
+std::vector<ChunkKey> ChunkStore::list_keys(const ChunkKey& first_key, size_t max_count) const {
+  std::vector<ChunkKey> keys;
+  for (auto stored = index_.lower_bound(first_key);
+       stored != index_.end() && stored->first.copyset_id == first_key.copyset_id &&
+       keys.size() < max_count;
+       ++stored) {
+    keys.push_back(stored->first);
+  }
+  return keys;
+}
+
+ChunkKey ChunkStore::get_key_at(size_t index) const {
+  return std::next(index_.begin(), static_cast<ptrdiff_t>(index))->first;
+}
+
+DiskSpace ChunkStore::get_space(WritePurpose purpose) const {
+  DiskSpace space = writer_.get_space();
+  uint64_t reserve = std::min(reserved_bytes_, space.total_bytes / kMaxReserveDivisor);
+  if (purpose == WritePurpose::kRepair) reserve /= 2;
+  space.available_bytes -= std::min(space.available_bytes, reserve);
+  return space;
+}
+
+}  // namespace capfs

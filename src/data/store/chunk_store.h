@@ -1,0 +1,89 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <functional>
+#include <set>
+
+#include "base/metrics.h"
+#include "data/store/segment_writer.h"
+
+namespace capfs {
+
+// A repair may use half of the reserve, so that a cluster that clients have filled still heals.
+enum class WritePurpose : uint8_t { kNewData, kRepair };
+
+// The immutable chunks on one disk. Owned by one event loop, which must stop before the store is
+// destroyed. Invariant: a chunk is in the index only if its record is durable.
+class ChunkStore {
+ public:
+  // Loads the index, blocking meanwhile. An unreadable segment is logged and left alone.
+  static Result<std::unique_ptr<ChunkStore>> open(EventLoop& loop, Disk& disk, Metrics& metrics,
+                                                  uint64_t reserved_bytes);
+
+  // Returns once `chunk`, a whole verified chunk, is durable. Succeeds if the same chunk is stored
+  // already, and replaces a damaged copy. Fails with kAlreadyExists if `key` names other content,
+  // with kNoSpace, or with the disk's error.
+  Task<Result<void>> put_chunk(ChunkKey key, ChunkSlice chunk, WritePurpose purpose);
+
+  // Fails with kNotFound if no chunk has `key` and `digest`, with kInvalidArgument if `blocks` is
+  // not within it, and with kCorrupt, after marking it as damaged, if it cannot be read intact.
+  Task<Result<ChunkSlice>> read_blocks(ChunkKey key, Digest digest, BlockRange blocks);
+  // Like read_blocks(), for repair and scrubbing. A success clears the mark.
+  Task<Result<ChunkSlice>> read_whole_chunk(ChunkKey key);
+
+  // The chunk disappears at once, and its space is freed in the background. A crash may restore it.
+  void remove_chunk(const ChunkKey& key);
+
+  bool has_chunk(const ChunkKey& key) const { return index_.contains(key); }
+  bool has_intact_chunk(const ChunkKey& key) const {
+    return has_chunk(key) && !damaged_keys_.contains(key);
+  }
+  // Returns the lowest key that is not below `first_key`.
+  std::optional<ChunkKey> find_next_key(const ChunkKey& first_key) const;
+  // Returns up to `max_count` keys of the copyset of `first_key` that are not below it, ascending.
+  std::vector<ChunkKey> list_keys(const ChunkKey& first_key, size_t max_count) const;
+  // Requires index < get_chunk_count(). Takes linear time.
+  ChunkKey get_key_at(size_t index) const;
+  const std::set<ChunkKey>& get_damaged_keys() const { return damaged_keys_; }
+  size_t get_chunk_count() const { return index_.size(); }
+  uint64_t get_stored_bytes() const { return stored_bytes_; }
+
+  // `handler` runs for each chunk that put_chunk() adds.
+  void set_insertion_handler(std::function<void(const ChunkKey&)> handler) {
+    insertion_handler_ = std::move(handler);
+  }
+
+  // `available_bytes` excludes the part of the reserve that `purpose` may not use.
+  DiskSpace get_space(WritePurpose purpose) const;
+  void refresh_space() { writer_.refresh_space(); }
+  bool is_disk_failing() const { return writer_.is_failing(); }
+
+ private:
+  ChunkStore(EventLoop& loop, Disk& disk, Metrics& metrics, uint64_t reserved_bytes);
+
+  Result<void> load_index();
+  // Adds `entry` to the index, and releases the record that it replaces.
+  void insert_entry(const SlotEntry& entry);
+  void update_gauges();
+  Task<Result<ChunkSlice>> read_chunk(ChunkKey key, std::optional<BlockRange> blocks);
+
+  EventLoop& loop_;
+  Disk& disk_;
+  uint64_t reserved_bytes_;
+  absl::btree_map<ChunkKey, RecordLocation> index_;
+  std::set<ChunkKey> damaged_keys_;
+  std::set<ChunkKey> appending_keys_;
+  Condition append_finished_;
+  uint64_t stored_bytes_ = 0;
+  std::function<void(const ChunkKey&)> insertion_handler_;
+  Semaphore read_slots_;
+  Gauge& chunk_count_gauge_;
+  Gauge& stored_bytes_gauge_;
+  Counter& written_bytes_;
+  Counter& read_bytes_;
+  Counter& damage_count_;
+  SegmentWriter writer_;
+};
+
+}  // namespace capfs

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "base/async.h"
+#include "base/disk.h"
+#include "base/ids.h"
+#include "data/store/disk_identity.pb.h"
+
+namespace capfs {
+
+// Binds a data disk to one cluster, one server and one incarnation of each shard, so that no other
+// file system's metadata can declare its chunks garbage. Owned by one event loop.
+class DiskIdentity {
+ public:
+  // Creates the identity of an empty disk, blocking meanwhile. Fails with kInvalidArgument if the
+  // disk has another owner, and with kCorrupt if it has chunks but no readable identity.
+  static Result<std::unique_ptr<DiskIdentity>> open(EventLoop& loop, Disk& disk,
+                                                    const std::string& cluster_id,
+                                                    const std::string& server_name);
+
+  uint64_t get_disk_id() const { return state_.disk_id(); }
+  uint64_t get_fence_map_version() const { return state_.fence_map_version(); }
+
+  // Succeeds once the disk is durably bound to `incarnation`. Fails with kInvalidArgument if it is
+  // bound to another one.
+  Task<Result<void>> bind_shard(ShardId shard_id, uint64_t incarnation);
+  // Succeeds once a fence of at least `map_version` is durable.
+  Task<Result<void>> raise_fence(uint64_t map_version);
+
+ private:
+  DiskIdentity(EventLoop& loop, Disk& disk, proto::DataDiskIdentity state)
+      : loop_(loop), disk_(disk), state_(std::move(state)), update_lock_(loop, 1) {}
+
+  std::optional<uint64_t> find_incarnation(ShardId shard_id) const;
+  // Requires `update_lock_`.
+  Task<Result<void>> store_state(proto::DataDiskIdentity state);
+
+  EventLoop& loop_;
+  Disk& disk_;
+  proto::DataDiskIdentity state_;
+  Semaphore update_lock_;
+};
+
+}  // namespace capfs

@@ -1,0 +1,184 @@
+#include "data/store/segment_file.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+
+namespace capfs {
+namespace {
+
+Result<std::shared_ptr<DiskFile>> open_segment(Disk& disk, SegmentId segment_id) {
+  return disk.open_file(get_segment_path(segment_id), OpenMode::kExisting);
+}
+
+Result<void> write_slots(DiskFile& file, uint32_t first_slot_index, std::string_view bytes) {
+  return file.write(first_slot_index * kSlotSize, std::array{bytes});
+}
+
+Result<void> fill_slots(DiskFile& file, std::span<const uint32_t> slot_indices, char byte) {
+  const std::string bytes(kSlotSize, byte);
+  for (const uint32_t slot_index : slot_indices) {
+    CAPFS_RETURN_IF_ERROR(write_slots(file, slot_index, bytes));
+  }
+  return {};
+}
+
+struct FileRange {
+  uint64_t begin;
+  uint64_t end;
+};
+
+// The first sync keeps a valid slot from ever describing a hole. The second keeps the tombstones,
+// which make recovery punch the holes again, until the holes are durable.
+Result<void> free_slots(DiskFile& file, std::span<const uint32_t> slot_indices,
+                        std::span<const FileRange> ranges) {
+  CAPFS_RETURN_IF_ERROR(fill_slots(file, slot_indices, kTombstoneByte));
+  CAPFS_RETURN_IF_ERROR(file.sync());
+  for (const FileRange& range : ranges) {
+    CAPFS_RETURN_IF_ERROR(file.punch_hole(range.begin, range.end - range.begin));
+  }
+  CAPFS_RETURN_IF_ERROR(file.sync());
+  return fill_slots(file, slot_indices, kFreeSlotByte);
+}
+
+// `entries` ascend by offset and do not overlap.
+std::vector<FileRange> find_unused_ranges(std::span<const SlotEntry> entries, uint64_t file_size) {
+  std::vector<FileRange> ranges;
+  uint64_t offset = kSlotTableSize;
+  for (const SlotEntry& entry : entries) {
+    if (offset < entry.location.offset) ranges.push_back({offset, entry.location.offset});
+    offset = entry.location.get_end_offset();
+  }
+  if (offset < file_size) ranges.push_back({offset, file_size});
+  return ranges;
+}
+
+}  // namespace
+
+std::string get_segment_path(SegmentId segment_id) {
+  return fmt::format("{}/{:010}", kSegmentDirectory, segment_id);
+}
+
+Result<std::vector<SegmentId>> list_segments(Disk& disk) {
+  CAPFS_RETURN_IF_ERROR(disk.create_directory(kSegmentDirectory));
+  CAPFS_RETURN_IF_ERROR(disk.sync_directory(""));
+  CAPFS_ASSIGN_OR_RETURN(const auto names, disk.list_directory(kSegmentDirectory));
+  std::vector<SegmentId> segment_ids;
+  for (const std::string& name : names) {
+    SegmentId segment_id = 0;
+    std::from_chars(name.data(), name.data() + name.size(), segment_id);
+    if (get_segment_path(segment_id) == fmt::format("{}/{}", kSegmentDirectory, name)) {
+      segment_ids.push_back(segment_id);
+    }
+  }
+  return segment_ids;
+}
+
+Result<void> create_segment(Disk& disk, SegmentId segment_id) {
+  CAPFS_ASSIGN_OR_RETURN(const auto file,
+                         disk.open_file(get_segment_path(segment_id), OpenMode::kCreateEmpty));
+  // The whole table is allocated now, so that a tombstone needs no free space.
+  std::string table = encode_segment_header(segment_id, 1);
+  table.resize(kSlotTableSize, kFreeSlotByte);
+  CAPFS_RETURN_IF_ERROR(write_slots(*file, 0, table));
+  return disk.sync_directory(kSegmentDirectory);
+}
+
+Result<void> append_records(Disk& disk, std::span<const NewRecord> records, bool updates_header) {
+  const RecordLocation& first = records.front().entry.location;
+  CAPFS_ASSIGN_OR_RETURN(const auto file, open_segment(disk, first.segment_id));
+  std::string slots;
+  for (const auto& [entry, chunk] : records) {
+    const std::string metadata = encode_record_metadata(entry.key, chunk);
+    CAPFS_RETURN_IF_ERROR(file->write(
+        entry.location.offset, std::array{std::string_view(metadata), chunk.data.get_view()}));
+    slots += encode_slot(entry);
+  }
+  CAPFS_RETURN_IF_ERROR(write_slots(*file, first.slot_index, slots));
+  if (updates_header) {
+    CAPFS_RETURN_IF_ERROR(
+        write_slots(*file, 0, encode_segment_header(first.segment_id, first.slot_index)));
+  }
+  CAPFS_RETURN_IF_ERROR(file->sync());
+  if (records.back().entry.location.slot_index + 1 == kSlotCount) {
+    // Without this header, recovery only has more records to verify.
+    std::ignore = write_slots(*file, 0, encode_segment_header(first.segment_id, kSlotCount));
+  }
+  return {};
+}
+
+Result<ChunkSlice> read_record(Disk& disk, const SlotEntry& entry, BlockRange blocks) {
+  const RecordLocation& location = entry.location;
+  CAPFS_ASSIGN_OR_RETURN(const auto file, open_segment(disk, location.segment_id));
+  const uint64_t metadata_size = location.get_metadata_size();
+  CAPFS_ASSIGN_OR_RETURN(const Buffer metadata, file->read(location.offset, metadata_size));
+  CAPFS_ASSIGN_OR_RETURN(Buffer data,
+                         file->read(location.offset + metadata_size + blocks.get_byte_offset(),
+                                    blocks.get_byte_count(location.chunk_size)));
+  return decode_record(entry, metadata.get_view(), blocks, std::move(data));
+}
+
+Result<ChunkSlice> read_whole_record(Disk& disk, const SlotEntry& entry) {
+  return read_record(disk, entry, {0, get_block_count(entry.location.chunk_size)});
+}
+
+Result<void> release_records(Disk& disk, std::span<const RecordLocation> locations) {
+  CAPFS_ASSIGN_OR_RETURN(const auto file, open_segment(disk, locations.front().segment_id));
+  std::vector<RecordLocation> sorted_locations(locations.begin(), locations.end());
+  std::ranges::sort(sorted_locations, {}, &RecordLocation::offset);
+  std::vector<uint32_t> slot_indices;
+  std::vector<FileRange> ranges;
+  for (const RecordLocation& location : sorted_locations) {
+    slot_indices.push_back(location.slot_index);
+    if (ranges.empty() || ranges.back().end != location.offset) {
+      ranges.push_back({location.offset, location.offset});
+    }
+    ranges.back().end = location.get_end_offset();
+  }
+  return free_slots(*file, slot_indices, ranges);
+}
+
+Result<std::vector<SlotEntry>> recover_segment(Disk& disk, SegmentId segment_id) {
+  CAPFS_ASSIGN_OR_RETURN(const auto file, open_segment(disk, segment_id));
+  CAPFS_ASSIGN_OR_RETURN(const uint64_t file_size, file->get_size());
+  CAPFS_ASSIGN_OR_RETURN(const Buffer table, file->read(0, kSlotTableSize));
+  const uint32_t synced_count = decode_segment_header(segment_id, table.get_view()).value_or(1);
+
+  std::vector<SlotEntry> entries;
+  std::vector<uint32_t> invalid_slot_indices;
+  for (uint32_t index = 1; index < table.size() / kSlotSize; ++index) {
+    const std::string_view bytes = table.get_view().substr(index * kSlotSize, kSlotSize);
+    if (bytes.find_first_not_of(kFreeSlotByte) == std::string_view::npos) continue;
+    const std::optional<SlotEntry> entry = decode_slot(segment_id, index, bytes);
+    const uint64_t minimum_offset = entries.empty() ? 0 : entries.back().location.get_end_offset();
+    bool is_valid = entry && entry->location.offset >= minimum_offset &&
+                    entry->location.get_end_offset() < file_size + kRecordAlignment;
+    if (is_valid && index >= synced_count) {
+      const Result<ChunkSlice> chunk = read_whole_record(disk, *entry);
+      if (!chunk && chunk.error().code != ErrorCode::kCorrupt) return tl::unexpected(chunk.error());
+      is_valid = chunk.has_value();
+    }
+    if (is_valid) {
+      entries.push_back(*entry);
+    } else {
+      invalid_slot_indices.push_back(index);
+    }
+  }
+  if (entries.empty() || (synced_count >= kSlotCount && invalid_slot_indices.empty())) {
+    return entries;
+  }
+
+  // After a crash of the process alone, the verified records may be in the page cache only.
+  CAPFS_RETURN_IF_ERROR(file->sync());
+  Result<void> cleanup =
+      free_slots(*file, invalid_slot_indices, find_unused_ranges(entries, file_size));
+  if (cleanup) cleanup = write_slots(*file, 0, encode_segment_header(segment_id, kSlotCount));
+  if (!cleanup) {
+    spdlog::warn("cleanup of segment_id={} failed: {}", segment_id, cleanup.error().message);
+  }
+  return entries;
+}
+
+}  // namespace capfs

@@ -1,0 +1,169 @@
+#include "data/write_coordinator.h"
+
+#include "data/chunk_messages.h"
+#include "rpc/data_plane/attempt_group.h"
+
+namespace capfs {
+namespace {
+
+constexpr uint64_t kMaxAdmittedBytes = 512 * kMiB;
+// Longer than the root shard needs to log that a member is down.
+constexpr Duration kMemberFailureTimeout = 2s;
+constexpr Duration kResendDelay = 100ms;
+constexpr Duration kMinHedgeDelay = 1s;
+constexpr Duration kWriteTimeout = 55s;
+
+}  // namespace
+
+// One write in progress. Each attempt returns the epoch from which its copy counts.
+class WriteCoordinator::Write {
+ public:
+  Write(WriteCoordinator& coordinator, ChunkKey key, ChunkSlice chunk,
+        proto::ReplicateChunkRequest request)
+      : coordinator_(coordinator),
+        context_(coordinator.context_),
+        key_(key),
+        chunk_(std::move(chunk)),
+        request_(std::move(request)),
+        start_time_(context_.loop.get_time()),
+        attempts_(context_.loop) {}
+
+  Task<Result<void>> run_until_durable() {
+    while (context_.loop.get_time() - start_time_ < kWriteTimeout) {
+      CAPFS_CO_ASSIGN_OR_RETURN(const bool is_durable, advance_members());
+      if (is_durable) co_return {};
+      if (const auto attempt = co_await attempts_.take_finished_attempt()) {
+        CAPFS_CO_RETURN_IF_ERROR(record_attempt(*attempt));
+      }
+    }
+    co_return make_error(ErrorCode::kBusy, "chunk={} was not durable within timeout={}s",
+                         key_.format(), kWriteTimeout / 1s);
+  }
+
+ private:
+  struct MemberProgress {
+    std::optional<uint64_t> stored_epoch;
+    TimePoint send_time = TimePoint::min();
+    std::optional<TimePoint> first_failure_time;
+  };
+
+  // Starts the attempts that the current epoch needs. Returns true if it needs none.
+  Result<bool> advance_members() {
+    const proto::Copyset& copyset = context_.caller.get_map()->copysets(key_.copyset_id);
+    if (!is_writable(copyset)) {
+      return make_error(ErrorCode::kBusy, "copyset_id={} has active_count={} of {} members",
+                        key_.copyset_id, count_active_members(copyset), copyset.members_size());
+    }
+    bool is_durable = true;
+    for (const proto::CopysetMember& member : copyset.members()) {
+      if (!is_active(member)) continue;
+      MemberProgress& progress = members_[member.server_index()];
+      if (!progress.stored_epoch) {
+        CAPFS_RETURN_IF_ERROR(advance_member(member.server_index(), progress));
+      }
+      // A copy from a later epoch may have missed that epoch's reconciliation, so the write must
+      // wait for the newer map and reach its members too.
+      is_durable = is_durable && progress.stored_epoch && *progress.stored_epoch <= copyset.epoch();
+    }
+    if (is_durable && is_degraded(copyset)) coordinator_.degraded_write_count_.Increment();
+    return is_durable;
+  }
+
+  Result<void> advance_member(ServerIndex server_index, MemberProgress& progress) {
+    const bool is_local = server_index == context_.own_index;
+    if (!is_local && context_.caller.is_silent(server_index)) {
+      const Result<void> check =
+          context_.caller.check_waiting_call(server_index, start_time_, kMemberFailureTimeout);
+      if (!check) return make_error(ErrorCode::kBusy, "{}", check.error().message);
+      return {};
+    }
+    const TimePoint now = context_.loop.get_time();
+    const int pending_count = attempts_.count_pending_attempts(server_index);
+    if (pending_count == 0 ? now < progress.send_time + kResendDelay
+                           : is_local || !coordinator_.hedge_policy_.admit_hedge(
+                                             progress.send_time, pending_count - 1)) {
+      return {};
+    }
+    progress.send_time = now;
+    attempts_.start_attempt(server_index, key_.copyset_id,
+                            is_local ? store_locally() : forward_chunk(server_index));
+    return {};
+  }
+
+  Result<void> record_attempt(const AttemptGroup<uint64_t>::Attempt& attempt) {
+    const TimePoint now = context_.loop.get_time();
+    const Result<uint64_t>& result = *attempt.result;
+    MemberProgress& progress = members_[attempt.server_index];
+    if (result) {
+      coordinator_.hedge_policy_.record_latency(now - attempt.start_time);
+      progress.stored_epoch = std::max(progress.stored_epoch.value_or(0), *result);
+      return {};
+    }
+    if (progress.stored_epoch) return {};
+    if (has_error(result, ErrorCode::kNoSpace) || has_error(result, ErrorCode::kAlreadyExists)) {
+      return tl::unexpected(result.error());
+    }
+    if (!has_error(result, ErrorCode::kOverloaded)) {
+      context_.caller.report_server(attempt.server_index);
+    }
+    if (!progress.first_failure_time) progress.first_failure_time = now;
+    if (now - *progress.first_failure_time < kMemberFailureTimeout) return {};
+    return make_error(ErrorCode::kBusy, "server={} did not store chunk={}: {}",
+                      context_.caller.get_map()->servers(attempt.server_index).name(),
+                      key_.format(), result.error().message);
+  }
+
+  Task<Result<uint64_t>> store_locally() {
+    CAPFS_CO_RETURN_IF_ERROR(
+        co_await context_.store.put_chunk(key_, chunk_, WritePurpose::kNewData));
+    co_return context_.get_epoch(key_.copyset_id);
+  }
+
+  Task<Result<uint64_t>> forward_chunk(ServerIndex server_index) {
+    CAPFS_CO_ASSIGN_OR_RETURN(const auto reply,
+                              co_await context_.caller.call<proto::ReplicateChunkResponse>(
+                                  server_index, request_, chunk_.data, kMemberFailureTimeout));
+    co_return reply.body.epoch();
+  }
+
+  WriteCoordinator& coordinator_;
+  ServerContext& context_;
+  ChunkKey key_;
+  ChunkSlice chunk_;
+  proto::ReplicateChunkRequest request_;
+  TimePoint start_time_;
+  std::map<ServerIndex, MemberProgress> members_;
+  AttemptGroup<uint64_t> attempts_;
+};
+
+WriteCoordinator::WriteCoordinator(ServerContext& context)
+    : context_(context),
+      admitted_bytes_(context.loop, kMaxAdmittedBytes),
+      hedge_policy_(context.loop, kMinHedgeDelay),
+      degraded_write_count_(context.metrics.add_counter(
+          "capfs_data_degraded_writes_total", "Chunks acknowledged while a member was down")) {}
+
+Task<Result<void>> WriteCoordinator::write_chunk(ChunkKey key, ChunkSlice chunk) {
+  if (context_.find_own_membership(key.copyset_id) == nullptr) {
+    co_return make_error(ErrorCode::kStaleEpoch,
+                         "this server is not an active member of copyset_id={} in map_version={}",
+                         key.copyset_id, context_.caller.get_map()->version());
+  }
+  const Semaphore::Permit permit = admitted_bytes_.try_acquire(chunk.chunk_size + kRecordAlignment);
+  if (!permit) {
+    co_return make_error(ErrorCode::kOverloaded, "unfinished writes exceed limit={} bytes",
+                         kMaxAdmittedBytes);
+  }
+  CAPFS_CO_ASSIGN_OR_RETURN(
+      proto::ReplicateChunkRequest request,
+      co_await run_offloaded(context_.loop, WorkKind::kCompute,
+                             [key, chunk]() -> Result<proto::ReplicateChunkRequest> {
+                               auto checked_request = make_replicate_request(key, chunk);
+                               CAPFS_RETURN_IF_ERROR(verify_chunk_slice(chunk));
+                               return checked_request;
+                             }));
+  Write write(*this, key, std::move(chunk), std::move(request));
+  co_return co_await write.run_until_durable();
+}
+
+}  // namespace capfs

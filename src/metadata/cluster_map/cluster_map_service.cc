@@ -1,0 +1,147 @@
+#include "metadata/cluster_map/cluster_map_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "metadata/cluster_map/data_status.h"
+#include "metadata/cluster_map/failure_detector.h"
+
+namespace capfs {
+namespace {
+
+constexpr Duration kStatusPollTimeout = 1s;
+constexpr Duration kStatusPollInterval = 2ms;
+
+void log_server_changes(const proto::ClusterMap& previous, const proto::ClusterMap& next) {
+  for (int index = 0; index < previous.servers_size(); ++index) {
+    const proto::DataServerEntry& before = previous.servers(index);
+    const proto::DataServerEntry& after = next.servers(index);
+    if (before.SerializeAsString() == after.SerializeAsString()) continue;
+    spdlog::info("cluster map version={}: server={} is_up={} is_full={} boot_id={:x} disk_id={:x}",
+                 next.version(), after.name(), after.is_up(), after.is_full(), after.boot_id(),
+                 after.disk_id());
+  }
+}
+
+// A command is a whole map, so apply() depends on no replica's configuration.
+class ClusterMapService final : public ReplicatedService {
+ public:
+  ClusterMapService(ReplicaContext& context, const ClusterMapOptions& options)
+      : context_(context),
+        options_(options),
+        version_gauge_(context.get_metrics().add_gauge("capfs_cluster_map_version",
+                                                       "Version of the applied cluster map")) {
+    RpcEndpoint& endpoint = context.get_endpoint();
+    endpoint.register_call_handler<proto::GetClusterMapRequest, proto::GetClusterMapResponse>(
+        kAllRoles, [this](auto, auto request) { return get_map(std::move(request)); });
+    endpoint.register_call_handler<proto::GetDataSpaceRequest, proto::GetDataSpaceResponse>(
+        kAllRoles, [this](auto, auto) { return get_space(); });
+    endpoint.register_call_handler<proto::GetDataStatusRequest, proto::GetDataStatusResponse>(
+        {Role::kServer, Role::kAdministrator}, [this](auto, auto) { return get_status(); });
+    endpoint.register_message_handler<proto::SuspectDataServer>(
+        kAllRoles, [this](const RequestContext& request_context, const auto& report) {
+          if (detector_) detector_->handle_suspicion(report, request_context.peer.role);
+        });
+  }
+
+  void apply(const CommittedCommand& command) override {
+    is_proposing_ = false;
+    Result<proto::ClusterMap> map = parse_map(command.bytes);
+    if (!map) spdlog::error("ignoring log index={}: {}", command.index, map.error().message);
+    if (!map || map->version() != map_.version() + 1) return;
+    if (detector_) log_server_changes(map_, *map);
+    set_map(std::move(*map));
+    if (!detector_) return;
+    detector_->handle_map_change();
+    propose_changes();
+  }
+
+  std::string save_state() const override { return map_.SerializeAsString(); }
+
+  Result<void> load_state(std::string_view state) override {
+    CAPFS_ASSIGN_OR_RETURN(proto::ClusterMap map,
+                           state.empty() ? proto::ClusterMap() : parse_map(state));
+    set_map(std::move(map));
+    return {};
+  }
+
+  void start_leading() override {
+    is_proposing_ = false;
+    detector_.emplace(context_, options_, map_, [this] { propose_changes(); });
+    detector_->handle_map_change();
+    propose_changes();
+  }
+
+  void stop_leading() override { detector_.reset(); }
+
+ private:
+  Result<proto::ClusterMap> parse_map(std::string_view bytes) const {
+    proto::ClusterMap map;
+    if (!map.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+      return make_error(ErrorCode::kCorrupt, "cannot parse a cluster map of size={}", bytes.size());
+    }
+    CAPFS_RETURN_IF_ERROR(validate_cluster_map(map, context_.get_config().cluster_id));
+    return map;
+  }
+
+  void set_map(proto::ClusterMap map) {
+    map_ = std::move(map);
+    version_gauge_.Set(static_cast<double>(map_.version()));
+  }
+
+  // A refused proposal is repeated at the next heartbeat interval.
+  void propose_changes() {
+    if (is_proposing_) return;
+    const std::optional<proto::ClusterMap> next = plan_cluster_map(
+        map_, context_.get_config(), context_.get_incarnation(), detector_->get_verdicts());
+    if (!next) return;
+    is_proposing_ = context_.propose(ServiceId::kClusterMap, next->SerializeAsString()).has_value();
+  }
+
+  Result<void> check_leading() const {
+    if (detector_) return {};
+    return make_error(ErrorCode::kNotLeader, "this replica does not lead the root shard");
+  }
+
+  Task<Result<Reply<proto::GetClusterMapResponse>>> get_map(proto::GetClusterMapRequest request) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
+    co_return Reply<proto::GetClusterMapResponse>{.body = make_map_response(map_, request)};
+  }
+
+  Task<Result<Reply<proto::GetDataSpaceResponse>>> get_space() {
+    CAPFS_CO_RETURN_IF_ERROR(check_leading());
+    CAPFS_CO_ASSIGN_OR_RETURN(
+        auto space,
+        compute_data_space(detector_->get_responses(), context_.get_config().data_replica_count));
+    co_return Reply<proto::GetDataSpaceResponse>{.body = std::move(space)};
+  }
+
+  // Polls first, so that a server that has just died or lost its disk never counts as a replica.
+  Task<Result<Reply<proto::GetDataStatusResponse>>> get_status() {
+    CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
+    EventLoop& loop = context_.get_loop();
+    const uint64_t mark = detector_->poll_servers();
+    const TimePoint deadline = loop.get_time() + kStatusPollTimeout;
+    while (!detector_->has_completed_poll(mark) && loop.get_time() < deadline) {
+      co_await sleep_for(loop, kStatusPollInterval);
+      CAPFS_CO_RETURN_IF_ERROR(check_leading());
+    }
+    co_return Reply<proto::GetDataStatusResponse>{
+        .body = compute_data_status(map_, detector_->get_responses(mark))};
+  }
+
+  ReplicaContext& context_;
+  ClusterMapOptions options_;
+  Gauge& version_gauge_;
+  proto::ClusterMap map_;
+  bool is_proposing_ = false;
+  std::optional<FailureDetector> detector_;  // Set while leading.
+};
+
+}  // namespace
+
+std::unique_ptr<ReplicatedService> create_cluster_map_service(ReplicaContext& context,
+                                                              const ClusterMapOptions& options) {
+  return std::make_unique<ClusterMapService>(context, options);
+}
+
+}  // namespace capfs

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <span>
+
+#include "rpc/data_plane/cluster_map.h"
+
+namespace capfs {
+
+// `responses` has one element for each server of `map`, which is null for a server that is down.
+using HeartbeatResponses = std::span<const proto::HeartbeatResponse* const>;
+
+proto::GetDataStatusResponse compute_data_status(const proto::ClusterMap& map,
+                                                 HeartbeatResponses responses);
+
+// Counts the servers that are up. Fails with kBusy if there is none.
+Result<proto::GetDataSpaceResponse> compute_data_space(HeartbeatResponses responses,
+                                                       uint32_t replica_count);
+
+}  // namespace capfs

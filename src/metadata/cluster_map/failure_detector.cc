@@ -1,0 +1,203 @@
+#include "metadata/cluster_map/failure_detector.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace capfs {
+namespace {
+
+// Much longer than `heartbeat_timeout`, so that a late response still brings a server up.
+constexpr Duration kHeartbeatCallTimeout = 5s;
+constexpr Duration kMinSuspectTimeout = 250ms;
+constexpr Duration kMaxSuspectTimeout = 1s;
+// One failure may be a reset connection.
+constexpr int kDownFailureCount = 2;
+// This many data servers, each with this long a silence, exclude a server that the leader reaches.
+constexpr size_t kExcludingReporterCount = 2;
+constexpr Duration kExcludingSilence = 2s;
+
+}  // namespace
+
+FailureDetector::FailureDetector(ReplicaContext& context, const ClusterMapOptions& options,
+                                 const proto::ClusterMap& map, std::function<void()> change_handler)
+    : context_(context),
+      loop_(context.get_loop()),
+      options_(options),
+      map_(map),
+      change_handler_(std::move(change_handler)) {
+  tasks_.spawn(run_heartbeats());
+}
+
+void FailureDetector::handle_map_change() {
+  servers_.resize(map_.servers_size(), {.response_time = loop_.get_time()});
+  poll_servers();
+}
+
+uint64_t FailureDetector::poll_servers() {
+  const uint64_t mark = next_sequence_;
+  for (ServerIndex index = 0; index < servers_.size(); ++index) tasks_.spawn(send_heartbeat(index));
+  return mark;
+}
+
+bool FailureDetector::has_completed_poll(uint64_t mark) const {
+  return std::ranges::all_of(servers_, [&](const Server& server) {
+    return is_down(server) || std::max(server.response_sequence, server.failure_sequence) >= mark;
+  });
+}
+
+void FailureDetector::handle_suspicion(const proto::SuspectDataServer& report, Role reporter_role) {
+  const ServerIndex server_index = report.server_index();
+  if (server_index >= servers_.size() || is_down(servers_[server_index])) return;
+  Server& server = servers_[server_index];
+  if (!std::exchange(server.is_suspected, true)) tasks_.spawn(test_suspect(server_index));
+
+  const TimePoint now = loop_.get_time();
+  if (reporter_role != Role::kServer || report.silence_ms() < kExcludingSilence / 1ms ||
+      !server.response || now - server.responsive_since < kExcludingSilence) {
+    return;
+  }
+  std::erase_if(server.silence_report_times,
+                [&](const auto& entry) { return now - entry.second > kExcludingSilence; });
+  if (server.silence_report_times.size() < kExcludingReporterCount) {
+    server.silence_report_times[report.reporter_name()] = now;
+  }
+  if (server.silence_report_times.size() >= kExcludingReporterCount &&
+      is_writable_without(server_index)) {
+    spdlog::warn("excluding server={}, which other data servers cannot reach",
+                 map_.servers(server_index).name());
+    server.excluded_until = now + options_.exclusion_duration;
+    publish_verdicts();
+  }
+}
+
+bool FailureDetector::is_down(const Server& server) const {
+  return server.is_unresponsive || loop_.get_time() < server.excluded_until ||
+         (server.response && server.response->is_disk_failing());
+}
+
+// Under general congestion every server is suspected, and excluding them all would help nobody.
+bool FailureDetector::is_writable_without(ServerIndex server_index) const {
+  return std::ranges::any_of(map_.copysets(), [&](const proto::Copyset& copyset) {
+    return std::ranges::count_if(copyset.members(), [&](const proto::CopysetMember& member) {
+             return is_active(member) && member.server_index() != server_index &&
+                    !is_down(servers_[member.server_index()]);
+           }) >= get_write_quorum(copyset);
+  });
+}
+
+std::vector<ServerVerdict> FailureDetector::get_verdicts() const {
+  std::vector<ServerVerdict> verdicts;
+  const TimePoint now = loop_.get_time();
+  for (const Server& server : servers_) {
+    ServerVerdict& verdict = verdicts.emplace_back();
+    if (is_down(server)) {
+      verdict = {
+          .state = ServerVerdict::State::kDown,
+          .is_replaceable = now - server.down_since.value_or(now) >= options_.replacement_delay};
+    } else if (server.response) {
+      verdict = {.state = ServerVerdict::State::kUp,
+                 .boot_id = server.response->boot_id(),
+                 .disk_id = server.response->disk_id(),
+                 .is_full = server.response->is_full()};
+    }
+  }
+  return verdicts;
+}
+
+std::vector<const proto::HeartbeatResponse*> FailureDetector::get_responses(uint64_t mark) const {
+  std::vector<const proto::HeartbeatResponse*> responses;
+  for (const Server& server : servers_) {
+    const bool is_current = server.response && !is_down(server) && server.response_sequence >= mark;
+    responses.push_back(is_current ? &*server.response : nullptr);
+  }
+  return responses;
+}
+
+void FailureDetector::publish_verdicts() {
+  for (Server& server : servers_) {
+    if (!is_down(server)) {
+      server.down_since.reset();
+    } else if (!server.down_since) {
+      server.down_since = loop_.get_time();
+    }
+  }
+  change_handler_();
+}
+
+Task<> FailureDetector::run_heartbeats() {
+  while (true) {
+    const TimePoint sleep_time = loop_.get_time();
+    co_await sleep_for(loop_, options_.heartbeat_interval);
+    const TimePoint now = loop_.get_time();
+    // The time for which this process was paused says nothing about the servers.
+    const Duration pause = now - sleep_time - options_.heartbeat_interval;
+    for (Server& server : servers_) {
+      server.response_time = std::min(now, server.response_time + pause);
+      if (now - server.response_time > options_.heartbeat_timeout) server.is_unresponsive = true;
+    }
+    publish_verdicts();
+    poll_servers();
+  }
+}
+
+Task<> FailureDetector::send_heartbeat(ServerIndex server_index) {
+  Server& server = servers_[server_index];
+  const uint64_t sequence = next_sequence_++;
+  const TimePoint send_time = loop_.get_time();
+  proto::HeartbeatRequest request;
+  request.set_server_name(map_.servers(server_index).name());
+  request.set_incarnation(map_.incarnation());
+  request.set_map_version(map_.version());
+  const bool sends_map =
+      server.response && !server.is_unresponsive && server.response->map_version() < map_.version();
+  if (sends_map) *request.mutable_map() = map_;
+
+  auto reply = co_await context_.get_endpoint().call<proto::HeartbeatResponse>(
+      get_server_address(map_.servers(server_index)), std::move(request),
+      {.timeout = kHeartbeatCallTimeout, .priority = Priority::kHigh});
+  if (sequence < server.response_sequence) co_return;
+  if (!reply) {
+    server.failure_sequence = std::max(server.failure_sequence, sequence);
+    if (server.is_unresponsive) co_return;
+    if (++server.consecutive_failure_count < kDownFailureCount) {
+      tasks_.spawn(send_heartbeat(server_index));
+      co_return;
+    }
+    spdlog::warn("heartbeat to server={} failed: {}", map_.servers(server_index).name(),
+                 reply.error().message);
+    server.is_unresponsive = true;
+    publish_verdicts();
+    co_return;
+  }
+
+  const proto::HeartbeatResponse& response = reply->body;
+  const bool has_returned = server.is_unresponsive || !server.response ||
+                            server.response->boot_id() != response.boot_id();
+  const bool has_changed = has_returned || server.response->is_full() != response.is_full() ||
+                           server.response->is_disk_failing() != response.is_disk_failing();
+  const bool needs_map = !sends_map && response.map_version() < map_.version();
+  server.response_time = loop_.get_time();
+  if (has_returned) server.responsive_since = server.response_time;
+  server.latency = server.response_time - send_time;
+  server.response_sequence = sequence;
+  server.response = std::move(reply->body);
+  server.consecutive_failure_count = 0;
+  server.is_unresponsive = false;
+  if (has_changed) publish_verdicts();
+  if (needs_map) tasks_.spawn(send_heartbeat(server_index));
+}
+
+Task<> FailureDetector::test_suspect(ServerIndex server_index) {
+  Server& server = servers_[server_index];
+  const uint64_t initial_sequence = server.response_sequence;
+  tasks_.spawn(send_heartbeat(server_index));
+  co_await sleep_for(loop_,
+                     std::min(kMinSuspectTimeout + (2 * server.latency), kMaxSuspectTimeout));
+  server.is_suspected = false;
+  if (server.response_sequence != initial_sequence || !is_writable_without(server_index)) co_return;
+  server.is_unresponsive = true;
+  publish_verdicts();
+}
+
+}  // namespace capfs

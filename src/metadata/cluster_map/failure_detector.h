@@ -1,0 +1,68 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "metadata/cluster_map/cluster_map_service.h"
+#include "metadata/cluster_map/map_planner.h"
+
+namespace capfs {
+
+// The leader's view of the data servers: sends them heartbeats with the map, and judges which are
+// up. It exists for one term of leadership, and none of its state is replicated.
+class FailureDetector {
+ public:
+  // `map` is the applied map, and must outlive the detector. `change_handler` runs whenever the
+  // verdicts may have changed.
+  FailureDetector(ReplicaContext& context, const ClusterMapOptions& options,
+                  const proto::ClusterMap& map, std::function<void()> change_handler);
+
+  // Call after each change to the map, and once at the start.
+  void handle_map_change();
+  void handle_suspicion(const proto::SuspectDataServer& report, Role reporter_role);
+  // Sends a heartbeat to each server at once. Returns a mark for has_completed_poll().
+  uint64_t poll_servers();
+  // True once each server that is up has answered or refused a heartbeat sent since `mark`.
+  bool has_completed_poll(uint64_t mark) const;
+
+  std::vector<ServerVerdict> get_verdicts() const;
+  // Returns for each server the last response, if it is up and that response is to a heartbeat sent
+  // since `mark`, and otherwise null.
+  std::vector<const proto::HeartbeatResponse*> get_responses(uint64_t mark = 0) const;
+
+ private:
+  struct Server {
+    std::optional<proto::HeartbeatResponse> response;
+    uint64_t response_sequence = 0;
+    uint64_t failure_sequence = 0;
+    TimePoint response_time;  // Initially the start of the term.
+    TimePoint responsive_since;
+    Duration latency{};
+    int consecutive_failure_count = 0;
+    bool is_unresponsive = false;
+    std::optional<TimePoint> down_since;
+    bool is_suspected = false;
+    // The last time at which each data server reported a long silence.
+    std::map<std::string, TimePoint> silence_report_times;
+    TimePoint excluded_until = TimePoint::min();
+  };
+
+  bool is_down(const Server& server) const;
+  bool is_writable_without(ServerIndex server_index) const;
+  void publish_verdicts();
+  Task<> run_heartbeats();
+  Task<> send_heartbeat(ServerIndex server_index);
+  Task<> test_suspect(ServerIndex server_index);
+
+  ReplicaContext& context_;
+  EventLoop& loop_;
+  ClusterMapOptions options_;
+  const proto::ClusterMap& map_;
+  std::function<void()> change_handler_;
+  std::deque<Server> servers_;  // A deque, because suspended tasks refer to its elements.
+  uint64_t next_sequence_ = 1;
+  TaskScope tasks_;
+};
+
+}  // namespace capfs

@@ -1,0 +1,195 @@
+#include "metadata/cluster_map/map_planner.h"
+
+#include <algorithm>
+#include <set>
+#include <tuple>
+#include <vector>
+
+namespace capfs {
+namespace {
+
+// More copysets spread a server's repair over more sources, but make more sets of simultaneous
+// disk losses fatal.
+constexpr int kCopysetsPerServer = 6;
+constexpr int kMaxCopysetsPerServer = 32;
+
+using ServerSet = std::set<ServerIndex>;
+
+ServerSet get_member_set(const proto::Copyset& copyset) {
+  ServerSet servers;
+  for (const auto& member : copyset.members()) servers.insert(member.server_index());
+  return servers;
+}
+
+// Builds the next map from a copy of the current one.
+class MapBuilder {
+ public:
+  explicit MapBuilder(proto::ClusterMap& map) : map_(map) {}
+
+  void apply_config(const ClusterConfig& config) {
+    for (int index = 0; const ServerConfig& server : config.data_servers) {
+      // The linear search is needed only if the configuration was reordered.
+      if (index >= map_.servers_size() || map_.servers(index).name() != server.name) {
+        index = std::ranges::find(map_.servers(), server.name, &proto::DataServerEntry::name) -
+                map_.servers().begin();
+      }
+      if (index == map_.servers_size()) unplaced_servers_.push_back(index);
+      auto& entry =
+          index < map_.servers_size() ? *map_.mutable_servers(index) : *map_.add_servers();
+      entry.set_name(server.name);
+      entry.set_host(server.address.host);
+      entry.set_port(server.address.port);
+      entry.set_failure_domain(server.failure_domain);
+      ++index;
+    }
+    copysets_by_server_.resize(map_.servers_size());
+    for (int copyset_id = 0; copyset_id < map_.copysets_size(); ++copyset_id) {
+      for (const auto& member : map_.copysets(copyset_id).members()) {
+        copysets_by_server_[member.server_index()].push_back(copyset_id);
+      }
+    }
+  }
+
+  void apply_verdict(ServerIndex server_index, const ServerVerdict& verdict) {
+    if (verdict.state == ServerVerdict::State::kUnknown) return;
+    proto::DataServerEntry& server = *map_.mutable_servers(server_index);
+    const bool is_up = verdict.state == ServerVerdict::State::kUp;
+    server.set_is_full(is_up && verdict.is_full);
+    if (is_up == server.is_up() && (!is_up || verdict.boot_id == server.boot_id())) return;
+    server.set_is_up(is_up);
+    if (is_up) {
+      server.set_boot_id(verdict.boot_id);
+      server.set_disk_id(verdict.disk_id);
+      if (copysets_by_server_[server_index].empty()) unplaced_servers_.push_back(server_index);
+    }
+    for (const CopysetId copyset_id : copysets_by_server_[server_index]) {
+      assign_member(copyset_id, server_index, server_index);
+    }
+  }
+
+  void replace_server(ServerIndex server_index) {
+    std::erase_if(copysets_by_server_[server_index], [&](CopysetId copyset_id) {
+      const proto::Copyset& copyset = map_.copysets(copyset_id);
+      // A copyset with no source left waits for one of its members to return.
+      if (count_active_members(copyset) == 0) return false;
+      ServerSet members = get_member_set(copyset);
+      members.erase(server_index);
+      const std::optional<ServerIndex> spare = select_server(members, /*requires_up=*/true);
+      if (!spare || count_same_domain(*spare, members) > count_same_domain(server_index, members)) {
+        return false;
+      }
+      assign_member(copyset_id, server_index, *spare);
+      copysets_by_server_[*spare].push_back(copyset_id);
+      return true;
+    });
+  }
+
+  // Gives copysets to new servers, and to those that return after their replacement.
+  void add_copysets(size_t replica_count) {
+    if (unplaced_servers_.empty()) return;
+    replica_count = std::min<size_t>(replica_count, map_.servers_size());
+    std::set<ServerSet> existing_sets;
+    for (const auto& copyset : map_.copysets()) existing_sets.insert(get_member_set(copyset));
+    for (size_t target_count = 1; target_count <= kCopysetsPerServer; ++target_count) {
+      for (const ServerIndex server_index : unplaced_servers_) {
+        if (copysets_by_server_[server_index].size() >= target_count ||
+            map_.copysets_size() >= kMaxCopysetsPerServer * map_.servers_size()) {
+          continue;
+        }
+        ServerSet members{server_index};
+        while (members.size() < replica_count) {
+          const std::optional<ServerIndex> next = select_server(members, /*requires_up=*/false);
+          if (!next) break;
+          members.insert(*next);
+        }
+        if (members.size() == replica_count && existing_sets.insert(members).second) {
+          append_copyset(members);
+        }
+      }
+    }
+  }
+
+ private:
+  // Starts a new epoch in which `new_index` has the position of `old_index`.
+  void assign_member(CopysetId copyset_id, ServerIndex old_index, ServerIndex new_index) {
+    proto::Copyset& copyset = *map_.mutable_copysets(copyset_id);
+    copyset.set_epoch(copyset.epoch() + 1);
+    for (proto::CopysetMember& member : *copyset.mutable_members()) {
+      if (member.server_index() != old_index) continue;
+      member.set_server_index(new_index);
+      member.set_join_epoch(map_.servers(new_index).is_up() ? copyset.epoch() : 0);
+    }
+  }
+
+  void append_copyset(const ServerSet& members) {
+    proto::Copyset& copyset = *map_.add_copysets();
+    copyset.set_epoch(1);
+    for (const ServerIndex server_index : members) {
+      proto::CopysetMember& member = *copyset.add_members();
+      member.set_server_index(server_index);
+      member.set_join_epoch(map_.servers(server_index).is_up() ? 1 : 0);
+      copysets_by_server_[server_index].push_back(map_.copysets_size() - 1);
+    }
+  }
+
+  int count_same_domain(ServerIndex server_index, const ServerSet& members) const {
+    const std::string& domain = map_.servers(server_index).failure_domain();
+    return static_cast<int>(std::ranges::count_if(members, [&](ServerIndex member) {
+      return !domain.empty() && map_.servers(member).failure_domain() == domain;
+    }));
+  }
+
+  // Returns the best server to add to `members`. One that has never been up may be chosen unless
+  // `requires_up` is set, because the first copysets are made before any server has started.
+  std::optional<ServerIndex> select_server(const ServerSet& members, bool requires_up) const {
+    std::vector<int> shared_counts(map_.servers_size());
+    for (const ServerIndex server_index : members) {
+      for (const CopysetId copyset_id : copysets_by_server_[server_index]) {
+        for (const auto& member : map_.copysets(copyset_id).members()) {
+          ++shared_counts[member.server_index()];
+        }
+      }
+    }
+    std::optional<std::tuple<int, size_t, int, ServerIndex>> best;
+    for (ServerIndex index = 0; index < shared_counts.size(); ++index) {
+      const proto::DataServerEntry& server = map_.servers(index);
+      const bool is_available = server.is_up() || (!requires_up && server.boot_id() == 0);
+      if (members.contains(index) || !is_available || server.is_full()) continue;
+      const std::tuple cost{count_same_domain(index, members), copysets_by_server_[index].size(),
+                            shared_counts[index], index};
+      if (!best || cost < *best) best = cost;
+    }
+    return best ? std::optional(std::get<3>(*best)) : std::nullopt;
+  }
+
+  proto::ClusterMap& map_;
+  std::vector<std::vector<CopysetId>> copysets_by_server_;
+  std::vector<ServerIndex> unplaced_servers_;
+};
+
+}  // namespace
+
+std::optional<proto::ClusterMap> plan_cluster_map(const proto::ClusterMap& map,
+                                                  const ClusterConfig& config, uint64_t incarnation,
+                                                  std::span<const ServerVerdict> verdicts) {
+  proto::ClusterMap next = map;
+  next.set_format_version(kClusterMapFormatVersion);
+  next.set_cluster_id(config.cluster_id);
+  next.set_incarnation(incarnation);
+
+  MapBuilder builder(next);
+  builder.apply_config(config);
+  for (ServerIndex index = 0; index < verdicts.size(); ++index) {
+    builder.apply_verdict(index, verdicts[index]);
+  }
+  for (ServerIndex index = 0; index < verdicts.size(); ++index) {
+    if (verdicts[index].is_replaceable) builder.replace_server(index);
+  }
+  builder.add_copysets(config.data_replica_count);
+
+  if (next.SerializeAsString() == map.SerializeAsString()) return std::nullopt;
+  next.set_version(map.version() + 1);
+  return next;
+}
+
+}  // namespace capfs

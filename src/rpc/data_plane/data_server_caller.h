@@ -1,0 +1,109 @@
+#pragma once
+
+#include <absl/cleanup/cleanup.h>
+
+#include <array>
+#include <deque>
+
+#include "rpc/data_plane/cluster_map.h"
+#include "rpc/endpoint.h"
+
+namespace capfs {
+
+// How often a waiting operation looks for a silent server, a new map or an expired delay.
+inline constexpr Duration kDataPollInterval = 25ms;
+
+// Sends calls to the data servers of a cluster map over parallel connections, and tells a slow
+// server from a failed one. While a call waits, the server is pinged on a connection that carries
+// no data. A server is *silent* if it answers nothing at all, and is then reported to the root
+// shard. Owned by the endpoint's event loop, and must outlive its calls.
+class DataServerCaller {
+ public:
+  // `reporter_name` is the name of this data server, and empty in a client.
+  DataServerCaller(EventLoop& loop, RpcEndpoint& endpoint, const ClusterConfig& config,
+                   std::string reporter_name);
+
+  // Never null. Has version 0 and no entries until a map is installed.
+  const ClusterMapPointer& get_map() const { return map_; }
+  // Ignores a map that is not newer. Fails if `map` is invalid or of another file system.
+  Result<void> install_map(proto::ClusterMap map);
+
+  // Fails with the server's error, with kUnavailable if the connection fails or the server stays
+  // silent for `silence_timeout`, or with kTimeout after `timeout`.
+  template <typename Response, typename Request>
+  Task<Result<Reply<Response>>> call(ServerIndex server_index, Request request, Buffer payload,
+                                     Duration silence_timeout, Duration timeout = 60s) {
+    Server& server = servers_.at(server_index);
+    const uint32_t connection_index = select_connection(server);
+    ++server.call_counts.at(connection_index);
+    const absl::Cleanup end_call = [&] { --server.call_counts.at(connection_index); };
+
+    const TimePoint start_time = loop_.get_time();
+    const Promise<Result<Reply<Response>>> reply(loop_);
+    TaskScope scope;
+    scope.spawn(
+        complete_call(server_index, reply,
+                      endpoint_.call<Response>(get_address(server_index), std::move(request),
+                                               {.timeout = timeout,
+                                                .connection_index = connection_index,
+                                                .payload = std::move(payload)})));
+    while (true) {
+      if (auto result = co_await reply.wait_for(kDataPollInterval)) co_return std::move(*result);
+      CAPFS_CO_RETURN_IF_ERROR(check_waiting_call(server_index, start_time, silence_timeout));
+    }
+  }
+
+  bool is_silent(ServerIndex server_index) const { return get_silence(server_index) > 0ns; }
+  // Pings the server, and reports it if it is silent; both are rate-limited. A caller that avoids a
+  // silent server must call this, so that the server's return is noticed.
+  void probe_server(ServerIndex server_index);
+  // For an operation that has waited for the server since `start_time`: probes the server if
+  // necessary, and fails with kUnavailable once it has been silent for `silence_timeout`.
+  Result<void> check_waiting_call(ServerIndex server_index, TimePoint start_time,
+                                  Duration silence_timeout);
+  // Asks the root shard's leader to test the server. Rate-limited.
+  void report_server(ServerIndex server_index);
+  // The unfinished calls to the server.
+  uint32_t count_calls(ServerIndex server_index) const;
+
+ private:
+  // Each connection is encrypted by one thread, which limits its rate.
+  static constexpr uint32_t kDataConnectionCount = 4;
+
+  struct Server {
+    std::array<uint32_t, kDataConnectionCount> call_counts{};
+    TimePoint reply_time = TimePoint::min();
+    // When the server becomes silent, unless a reply arrives first.
+    std::optional<TimePoint> silence_start_time;
+    TimePoint next_ping_time = TimePoint::min();
+    TimePoint next_report_time = TimePoint::min();
+    TimePoint next_connection_test_time = TimePoint::min();
+  };
+
+  template <typename T>
+  Task<> complete_call(ServerIndex server_index, Promise<Result<T>> reply, Task<Result<T>> task) {
+    Result<T> result = co_await task;
+    record_outcome(server_index, result ? std::nullopt : std::optional(result.error().code));
+    reply.set_value(std::move(result));
+  }
+
+  static uint32_t select_connection(const Server& server);
+  Address get_address(ServerIndex server_index) const;
+  Duration get_silence(ServerIndex server_index) const;
+  Duration get_ping_timeout() const;
+  void record_outcome(ServerIndex server_index, std::optional<ErrorCode> error_code);
+  Task<> send_ping(ServerIndex server_index, uint32_t connection_index, bool is_latency_sample);
+
+  EventLoop& loop_;
+  RpcEndpoint& endpoint_;
+  std::string cluster_id_;
+  std::string reporter_name_;
+  std::vector<Address> root_shard_addresses_;
+  ClusterMapPointer map_ = std::make_shared<proto::ClusterMap>();
+  std::deque<Server> servers_;  // A deque, because suspended calls refer to its elements.
+  Duration ping_latency_{};
+  TimePoint ping_latency_time_;
+  TaskScope tasks_;
+};
+
+}  // namespace capfs
