@@ -1,5 +1,7 @@
 #include "base/async.h"
 
+#include <absl/cleanup/cleanup.h>
+
 namespace capfs {
 
 namespace internal {
@@ -78,6 +80,10 @@ Task<Semaphore::Permit> Semaphore::acquire(uint64_t count) {
   Permit permit;
   const Promise<> admission(loop_);
   waiters_.push_back({count, &permit, admission});
+  // A waiter that is destroyed before its admission must not block those behind it.
+  const absl::Cleanup admit_successors = [&, lifetime = std::weak_ptr(lifetime_)] {
+    if (!admission.is_set() && !lifetime.expired()) release(0);
+  };
   co_await admission.wait();
   co_return permit;
 }

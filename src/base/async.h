@@ -140,6 +140,8 @@ class Semaphore {
   uint64_t capacity_;
   uint64_t used_count_ = 0;
   std::deque<Waiter> waiters_;
+  // Lets a waiter that outlives the semaphore detect that.
+  std::shared_ptr<std::monostate> lifetime_ = std::make_shared<std::monostate>();
 };
 
 Task<> sleep_for(EventLoop& loop, Duration duration);

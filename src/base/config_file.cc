@@ -19,6 +19,7 @@ constexpr int64_t kMaxShardCount = 1024;
 constexpr int64_t kMaxDataReplicaCount = 9;
 constexpr Duration kMinLeaseDuration = 100ms;
 constexpr Duration kMaxLeaseDuration = 1h;
+constexpr size_t kMaxDotsPerLine = 200;
 constexpr mode_t kConfigFileMode = 0644;
 
 // Reads the keys of one table. Every error names the file, the line and the key.
@@ -202,6 +203,22 @@ Result<ClusterConfig> read_root_table(const TableReader& root) {
   return config;
 }
 
+// toml++ limits the nesting of values but not that of dotted keys, and it recurses over both.
+Result<void> check_key_nesting(std::string_view text, std::string_view file_name) {
+  size_t line_number = 1;
+  size_t dot_count = 0;
+  for (const char character : text) {
+    if (character == '\n') {
+      ++line_number;
+      dot_count = 0;
+    } else if (character == '.' && ++dot_count > kMaxDotsPerLine) {
+      return make_error(ErrorCode::kInvalidArgument, "{}:{}: a line may have at most {} dots",
+                        file_name, line_number, kMaxDotsPerLine);
+    }
+  }
+  return {};
+}
+
 std::string quote_string(const std::string& text) {
   std::ostringstream stream;
   stream << toml::toml_formatter(toml::value(text), toml::format_flags::allow_unicode_strings);
@@ -226,6 +243,7 @@ std::string format_servers(std::string_view key, const std::vector<ServerConfig>
 }  // namespace
 
 Result<ClusterConfig> parse_cluster_config(std::string_view text, std::string_view file_name) {
+  CAPFS_RETURN_IF_ERROR(check_key_nesting(text, file_name));
   try {
     return read_root_table(TableReader(toml::parse(text), file_name));
   } catch (const toml::parse_error& error) {
