@@ -1,1 +1,1 @@
-capfs_add_test(base capfs_base)
+capfs_add_test(base capfs_base capfs_sim_world)
