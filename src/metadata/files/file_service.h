@@ -6,7 +6,9 @@
 
 namespace capfs {
 
+namespace files {
 class FileState;
+}
 
 // Returns the authority for the files of one shard, and registers the handlers of
 // protocol/session.proto and protocol/shard.proto with the endpoint of `context`. A new service
@@ -16,6 +18,6 @@ std::unique_ptr<ReplicatedService> create_file_service(ReplicaContext& context);
 
 // Returns the replicated state of `service`, which must come from create_file_service(), for
 // inspection on its event loop. See file_state.h and invariants.h.
-const FileState& get_file_state(const ReplicatedService& service);
+const files::FileState& get_file_state(const ReplicatedService& service);
 
 }  // namespace capfs

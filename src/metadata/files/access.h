@@ -1,0 +1,48 @@
+#pragma once
+
+#include "base/ids.h"
+#include "protocol/capabilities.h"
+
+namespace capfs::files {
+
+// What an operation does to an inode. The values are part of the disk format.
+enum class Access : uint8_t {
+  kReadData = 1,
+  kWriteData = 2,
+  kChangeAttributes = 3,
+  kChangeLinks = 4,
+  kChangeEntries = 5,
+  // Waits for a glimpse answer, and revokes nothing.
+  kGlimpse = 6,
+};
+
+// Returns the bits that no other session may hold.
+constexpr CapabilityBits get_conflicting_bits(Access access) {
+  switch (access) {
+    case Access::kReadData:
+      return kWriteBits;
+    case Access::kWriteData:
+    case Access::kChangeAttributes:
+      return kAllBits & ~kName;
+    case Access::kChangeLinks:
+      return kAllBits;
+    case Access::kChangeEntries:
+      return kList;
+    case Access::kGlimpse:
+      return 0;
+  }
+  return 0;
+}
+
+// Returns the bits that the operation must grant.
+constexpr CapabilityBits get_granted_bits(Access access) {
+  if (access == Access::kReadData) return kSharedBits;
+  return access == Access::kWriteData ? kExclusiveBits : 0;
+}
+
+struct Claim {
+  InodeId inode_id = 0;
+  Access access = Access::kReadData;
+};
+
+}  // namespace capfs::files

@@ -1,0 +1,252 @@
+#include "metadata/files/command_executor.h"
+
+#include <algorithm>
+
+#include "metadata/files/file_content.h"
+#include "protocol/limits.h"
+
+namespace capfs::files {
+namespace {
+
+using Request = proto::SessionRequest;
+
+// Above the size of any valid request that can wait, unless it has unknown fields.
+constexpr size_t kMaxWaitingRequestBytes = 8 * kKiB;
+
+proto::OperationReply make_error_reply(const Error& error) {
+  proto::OperationReply reply;
+  reply.set_error_code(static_cast<uint32_t>(error.code));
+  reply.set_error_message(error.message);
+  return reply;
+}
+
+proto::OperationReply make_inode_reply(proto::InodeReport report) {
+  proto::OperationReply reply;
+  reply.set_inode_id(report.attributes().inode_id());
+  *reply.add_inodes() = std::move(report);
+  return reply;
+}
+
+void add_uncommitted_writes(const proto::GlimpseAnswer& answer, proto::Attributes& inode) {
+  if (answer.has_size()) inode.set_size(std::min(answer.size(), kMaxFileSize));
+  inode.set_allocated_bytes(std::min(
+      inode.allocated_bytes() + std::min(answer.dirty_bytes(), kMaxFileSize), inode.size()));
+  const Result<proto::FileTime> time = validate_time(answer.modification_time());
+  if (answer.has_modification_time() && time) set_write_time(*time, inode);
+}
+
+}  // namespace
+
+bool has_reply(const Request& request) {
+  return request.operation_case() != Request::OPERATION_NOT_SET &&
+         !request.has_acknowledge_revoke() && !request.has_answer_glimpse() &&
+         !request.has_release();
+}
+
+void CommandExecutor::execute_step(const proto::FileCommand::Step& step) {
+  if (step.has_open_session()) open_session(step.open_session());
+  if (step.has_end_session()) end_session(step.end_session());
+  if (step.has_request()) accept_request(step.request());
+  run_scheduled_waiters();
+}
+
+void CommandExecutor::open_session(const SessionIdentity& identity) {
+  effects_.has_open_or_end = true;
+  const SessionId session_id = tables_.totals.last_session_id() + 1;
+  if (tables_.sessions.get_sessions().size() >= limits_.max_session_count ||
+      tables_.sessions.add(session_id, identity) == nullptr) {
+    return;
+  }
+  tables_.totals.set_last_session_id(session_id);
+  effects_.changed_session_ids.insert(session_id);
+}
+
+void CommandExecutor::end_session(const proto::FileCommand::EndSession& end) {
+  if (tables_.sessions.find(end.session_id()) == nullptr) return;
+  arbiter_.remove_session(end.session_id());
+  tables_.sessions.remove(end.session_id());
+  if (end.is_eviction()) tables_.totals.set_eviction_count(tables_.totals.eviction_count() + 1);
+  effects_.changed_session_ids.insert(end.session_id());
+  effects_.has_open_or_end = true;
+}
+
+void CommandExecutor::accept_request(const proto::FileCommand::Request& logged) {
+  const Request& request = logged.request();
+  Session* session = tables_.sessions.find(logged.session_id());
+  if (session == nullptr || request.sequence() != session->accepted_request_sequence + 1) return;
+  session->accepted_request_sequence = request.sequence();
+  session->events.acknowledge(request.acknowledged_event_sequence());
+  effects_.changed_session_ids.insert(session->id);
+
+  const Result<void> result = logged.oversized_bytes() == 0
+                                  ? start_operation(*session, request)
+                                  : make_error(ErrorCode::kInvalidArgument,
+                                               "the request has size={}, above the limit of {}",
+                                               logged.oversized_bytes(), kMaxRequestBytes);
+  if (!result) send_error(session->id, request.sequence(), result.error());
+  raise_watermark(*session, request.chunk_watermark());
+}
+
+Result<void> CommandExecutor::start_operation(const Session& session, const Request& request) {
+  if (request.has_commit()) return commit(session, request);
+  if (!has_reply(request)) {
+    if (request.has_acknowledge_revoke()) {
+      arbiter_.acknowledge_revoke(session.id, request.acknowledge_revoke());
+    }
+    if (request.has_answer_glimpse()) answer_glimpse(session, request.answer_glimpse());
+    for (const proto::ReleaseOperation::Item& item : request.release().items()) {
+      arbiter_.release(session.id, request.acknowledged_event_sequence(), item);
+    }
+    return {};
+  }
+
+  const size_t waiter_count = tables_.waiters.count_waiters(session.id);
+  if (waiter_count >= kMaxWaitingRequests ||
+      session.events.get_retained_bytes() >= limits_.max_retained_event_bytes) {
+    return make_error(ErrorCode::kOverloaded,
+                      "session_id={} has waiting_request_count={} (limit {}) and "
+                      "unacknowledged_event_bytes={} (limit {})",
+                      session.id, waiter_count, kMaxWaitingRequests,
+                      session.events.get_retained_bytes(), limits_.max_retained_event_bytes);
+  }
+  tables_.totals.set_last_ticket(tables_.totals.last_ticket() + 1);
+  return run_or_enqueue(
+      {.ticket = tables_.totals.last_ticket(), .session_id = session.id, .request = request});
+}
+
+void CommandExecutor::raise_watermark(Session& session, uint64_t chunk_watermark) {
+  if (chunk_watermark <= session.chunk_watermark) return;
+  if (store_.count_live_chunks(session.id, session.chunk_watermark, chunk_watermark) !=
+      chunk_watermark - session.chunk_watermark) {
+    arbiter_.advance_garbage_generation();
+  }
+  session.chunk_watermark = chunk_watermark;
+}
+
+Result<void> CommandExecutor::commit(const Session& session, const Request& request) {
+  const proto::CommitOperation& operation = request.commit();
+  const InodeId inode_id = operation.inode_id();
+  const Holder holder = tables_.capabilities.find_holder(session.id, inode_id).value_or(Holder{});
+  if (!has_bits(holder.bits, kWrite)) {
+    CAPFS_RETURN_IF_ERROR(store_.get_inode(inode_id));
+    return make_error(
+        ErrorCode::kCapabilityNotHeld,
+        "commit rejected: session_id={} has bits={:#x} on inode_id={}, without kWrite", session.id,
+        holder.bits, inode_id);
+  }
+  CAPFS_ASSIGN_OR_RETURN(const CommitResult result,
+                         apply_commit(store_, session.id, session.chunk_watermark, operation));
+  tables_.capabilities.set_intent(session.id, inode_id, RangeSet(operation.intent()));
+  if (result.dropped_chunk_count > 0) arbiter_.advance_garbage_generation();
+  send_reply(session.id, request.sequence(),
+             make_inode_reply(arbiter_.report_inode(session, result.inode, 0)));
+  return {};
+}
+
+void CommandExecutor::answer_glimpse(const Session& session, const proto::GlimpseAnswer& answer) {
+  Result<proto::Attributes> inode = store_.get_inode(answer.inode_id());
+  if (!inode) return;
+  add_uncommitted_writes(answer, *inode);
+  for (const Waiter& waiter : arbiter_.accept_glimpse_answer(session.id, answer)) {
+    const Session& reader = *tables_.sessions.find(waiter.session_id);
+    send_reply(reader.id, waiter.request.sequence(),
+               make_inode_reply(arbiter_.report_inode(reader, *inode, 0)));
+  }
+}
+
+Result<void> CommandExecutor::run_or_enqueue(Waiter waiter) {
+  CAPFS_ASSIGN_OR_RETURN(const OperationPlan plan, plan_operation(store_, waiter.request, time_));
+  CAPFS_RETURN_IF_ERROR(check_pin_limit(waiter.session_id, plan));
+  waiter.claims.clear();
+  for (const PlannedInode& inode : plan.inodes) {
+    if (!inode.access) continue;
+    const Claim claim{inode.attributes.inode_id(), *inode.access};
+    if (const CapabilityBits granted_bits = get_granted_bits(claim.access); granted_bits != 0) {
+      // An Acquire of bits that the session retains delays nobody, so it need not queue.
+      const auto holder = tables_.capabilities.find_holder(waiter.session_id, claim.inode_id);
+      if (holder && has_bits(holder->get_retained_bits(), granted_bits)) continue;
+    }
+    waiter.claims.push_back(claim);
+  }
+  if (arbiter_.can_run(waiter)) {
+    execute_plan(waiter, plan);
+    return {};
+  }
+  if (const size_t size = waiter.request.ByteSizeLong(); size > kMaxWaitingRequestBytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the request has size={}, above the limit of {} for one that waits", size,
+                      kMaxWaitingRequestBytes);
+  }
+  arbiter_.request_claims(waiter);
+  tables_.waiters.add(std::move(waiter));
+  return {};
+}
+
+Result<void> CommandExecutor::check_pin_limit(SessionId session_id,
+                                              const OperationPlan& plan) const {
+  const CapabilityTable& capabilities = tables_.capabilities;
+  if (capabilities.count_holders(session_id) < limits_.max_session_pin_count ||
+      std::ranges::all_of(plan.inodes, [&](const PlannedInode& inode) {
+        return capabilities.find_holder(session_id, inode.attributes.inode_id()).has_value();
+      })) {
+    return {};
+  }
+  return make_error(ErrorCode::kOverloaded, "session_id={} has reached the limit of {} pins",
+                    session_id, limits_.max_session_pin_count);
+}
+
+void CommandExecutor::execute_plan(const Waiter& waiter, const OperationPlan& plan) {
+  const Session& session = *tables_.sessions.find(waiter.session_id);
+  for (const PlannedEntry& planned : plan.entries) {
+    store_.put_entry(planned.parent_id, planned.entry);
+    tables_.directory_changes.record_change(planned.parent_id, session.id);
+  }
+  proto::OperationReply reply =
+      plan.error ? make_error_reply(*plan.error) : proto::OperationReply();
+  reply.set_inode_id(plan.inode_id);
+  reply.set_replaced_inode_id(plan.replaced_inode_id);
+  for (const PlannedInode& inode : plan.inodes) {
+    const InodeId inode_id = inode.attributes.inode_id();
+    if (inode.is_modified) store_.put_inode(inode.attributes);
+    CapabilityBits bits = arbiter_.select_grantable_bits(session.id, inode_id, inode.optional_bits);
+    if (inode.access) bits |= get_granted_bits(*inode.access);
+    *reply.add_inodes() = arbiter_.report_inode(session, inode.attributes, bits);
+    if (waiter.request.has_create() && has_bits(bits, kWrite)) {
+      RangeSet whole_file;
+      whole_file.add(0, kUnboundedEnd);
+      tables_.capabilities.set_intent(session.id, inode_id, std::move(whole_file));
+    }
+  }
+  send_reply(session.id, waiter.request.sequence(), std::move(reply));
+}
+
+void CommandExecutor::run_scheduled_waiters() {
+  while (const std::optional<Ticket> ticket = arbiter_.take_scheduled_ticket()) {
+    ++effects_.waiter_check_count;
+    const Waiter& waiter = tables_.waiters.get_waiters().at(*ticket);
+    if (!arbiter_.can_run(waiter)) {
+      arbiter_.request_claims(waiter);
+      continue;
+    }
+    const SessionId session_id = waiter.session_id;
+    const uint64_t request_sequence = waiter.request.sequence();
+    // The namespace may have changed. With new claims, the request waits again under its ticket.
+    const Result<void> result = run_or_enqueue(arbiter_.remove_waiter(*ticket));
+    if (!result) send_error(session_id, request_sequence, result.error());
+  }
+}
+
+void CommandExecutor::send_reply(SessionId session_id, uint64_t request_sequence,
+                                 proto::OperationReply reply) {
+  reply.set_request_sequence(request_sequence);
+  proto::SessionEvent event;
+  *event.mutable_reply() = std::move(reply);
+  arbiter_.send_event(session_id, std::move(event));
+}
+
+void CommandExecutor::send_error(SessionId session_id, uint64_t request_sequence,
+                                 const Error& error) {
+  send_reply(session_id, request_sequence, make_error_reply(error));
+}
+
+}  // namespace capfs::files

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "metadata/files/capability_arbiter.h"
+#include "metadata/files/operation_plan.h"
+
+namespace capfs::files {
+
+// Tests whether the operation of `request` is answered with an OperationReply.
+bool has_reply(const proto::SessionRequest& request);
+
+// Executes the steps of one command. After each step, no waiting request can run.
+class CommandExecutor {
+ public:
+  CommandExecutor(NamespaceStore& store, FileTables& tables, const FileLimits& limits,
+                  const proto::FileTime& time, CommandEffects& effects)
+      : store_(store),
+        tables_(tables),
+        limits_(limits),
+        time_(time),
+        effects_(effects),
+        arbiter_(store, tables, effects) {}
+
+  // Ignores a step for an unknown session, and a request that is not the next in sequence.
+  void execute_step(const proto::FileCommand::Step& step);
+
+ private:
+  void open_session(const SessionIdentity& identity);
+  void end_session(const proto::FileCommand::EndSession& end);
+  void accept_request(const proto::FileCommand::Request& logged);
+  // An error is the reply.
+  Result<void> start_operation(const Session& session, const proto::SessionRequest& request);
+  void raise_watermark(Session& session, uint64_t chunk_watermark);
+
+  Result<void> commit(const Session& session, const proto::SessionRequest& request);
+  void answer_glimpse(const Session& session, const proto::GlimpseAnswer& answer);
+  // Validates the request of `waiter`, which is not queued, and then executes or queues it.
+  Result<void> run_or_enqueue(Waiter waiter);
+  Result<void> check_pin_limit(SessionId session_id, const OperationPlan& plan) const;
+  void execute_plan(const Waiter& waiter, const OperationPlan& plan);
+  void run_scheduled_waiters();
+
+  void send_reply(SessionId session_id, uint64_t request_sequence, proto::OperationReply reply);
+  void send_error(SessionId session_id, uint64_t request_sequence, const Error& error);
+
+  NamespaceStore& store_;
+  FileTables& tables_;
+  const FileLimits& limits_;
+  const proto::FileTime& time_;
+  CommandEffects& effects_;
+  CapabilityArbiter arbiter_;
+};
+
+}  // namespace capfs::files

@@ -1,0 +1,192 @@
+#include "metadata/files/file_content.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "protocol/extent_map.h"
+#include "protocol/limits.h"
+
+namespace capfs::files {
+namespace {
+
+// Above the size of any reference without unknown fields, which would be stored with it.
+constexpr size_t kMaxChunkReferenceBytes = 96;
+
+Result<void> validate_ranges(std::string_view field_name, const ByteRanges& ranges) {
+  if (static_cast<size_t>(ranges.size()) > kMaxIntentRanges) {
+    return make_error(ErrorCode::kInvalidArgument, "{} has range_count={}, above the limit of {}",
+                      field_name, ranges.size(), kMaxIntentRanges);
+  }
+  for (const proto::ByteRange& range : ranges) {
+    if (range.begin() > range.end()) {
+      return make_error(ErrorCode::kInvalidArgument, "{} has a range with begin={} above end={}",
+                        field_name, range.begin(), range.end());
+    }
+  }
+  return {};
+}
+
+// The chunk index has no reference counts, so each chunk must enter exactly one segment, once.
+Result<void> validate_chunks(const NamespaceStore& store, SessionId session_id,
+                             uint64_t chunk_watermark, const proto::CommitOperation& commit) {
+  std::map<uint64_t, const proto::Extent*> first_extents;
+  for (const proto::Extent& extent : commit.extents()) {
+    if (!extent.has_chunk()) continue;
+    const proto::ChunkReference& chunk = extent.chunk();
+    const proto::ChunkId& id = chunk.id();
+    const auto refuse_chunk = [&](std::string_view reason) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "session_id={} with chunk_watermark={} cannot commit the chunk with "
+                        "shard_id={} session_id={} sequence={}: {}",
+                        session_id, chunk_watermark, id.shard_id(), id.session_id(), id.sequence(),
+                        reason);
+    };
+    if (id.shard_id() != store.get_shard_id() || id.session_id() != session_id) {
+      return refuse_chunk("it belongs to another session");
+    }
+    if (id.sequence() < chunk_watermark) return refuse_chunk("it is below the watermark");
+    if (chunk.ByteSizeLong() > kMaxChunkReferenceBytes) {
+      return refuse_chunk("its reference has unknown fields");
+    }
+    const auto [entry, is_first] = first_extents.emplace(id.sequence(), &extent);
+    if (is_first && store.is_chunk_live(id)) return refuse_chunk("it is in an earlier commit");
+    const proto::Extent& first = *entry->second;
+    if (first.offset() / kSegmentSize != extent.offset() / kSegmentSize ||
+        first.chunk().digest() != chunk.digest() || first.chunk().size() != chunk.size() ||
+        first.chunk().copyset_id() != chunk.copyset_id()) {
+      return refuse_chunk("its extents differ in segment or reference");
+    }
+  }
+  return {};
+}
+
+Result<void> validate_commit(const proto::CommitOperation& commit) {
+  if (commit.truncate_size() > kMaxFileSize) {
+    return make_error(ErrorCode::kFileTooLarge, "truncate_size={} is above the limit of {}",
+                      commit.truncate_size(), kMaxFileSize);
+  }
+  for (const proto::Extent& extent : commit.extents()) {
+    CAPFS_RETURN_IF_ERROR(validate_extent(extent));
+  }
+  CAPFS_RETURN_IF_ERROR(validate_ranges("lost_ranges", commit.lost_ranges()));
+  return validate_ranges("intent", commit.intent());
+}
+
+// Returns the new content of the segments that `commit` changes in part, by segment index.
+Result<std::map<uint64_t, proto::ExtentPage>> build_segments(const NamespaceStore& store,
+                                                             const proto::CommitOperation& commit) {
+  std::set<uint64_t> segment_indices;
+  for (const proto::Extent& extent : commit.extents()) {
+    segment_indices.insert(extent.offset() / kSegmentSize);
+  }
+  if (commit.truncate_size() % kSegmentSize != 0) {
+    segment_indices.insert(commit.truncate_size() / kSegmentSize);
+  }
+
+  ExtentMap map;
+  for (const uint64_t index : segment_indices) {
+    const proto::ExtentPage segment = store.get_segment(commit.inode_id(), index);
+    for (const proto::Extent& extent : segment.extents()) map.overlay(extent);
+  }
+  if (commit.has_truncate_size()) map.truncate(commit.truncate_size());
+  for (const proto::Extent& extent : commit.extents()) map.overlay(extent);
+
+  std::map<uint64_t, proto::ExtentPage> segments;
+  for (const uint64_t index : segment_indices) {
+    if (!map.is_segment_within_limits(index)) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "segment_index={} of inode_id={} would exceed {} extents or {} inline bytes", index,
+          commit.inode_id(), kMaxSegmentExtents, kMaxSegmentInlineBytes);
+    }
+    proto::ExtentPage& segment = segments[index];
+    for (auto& extent : map.find_extents(index * kSegmentSize, (index + 1) * kSegmentSize)) {
+      *segment.add_extents() = std::move(extent);
+    }
+  }
+  return segments;
+}
+
+}  // namespace
+
+Result<proto::FileTime> validate_time(const proto::FileTime& time) {
+  if (Duration(time.nanoseconds()) >= 1s) {
+    return make_error(ErrorCode::kInvalidArgument, "a time has nanoseconds={}, not below 10^9",
+                      time.nanoseconds());
+  }
+  // The copy has no unknown fields.
+  proto::FileTime copy;
+  copy.set_seconds(time.seconds());
+  copy.set_nanoseconds(time.nanoseconds());
+  return copy;
+}
+
+void set_write_time(const proto::FileTime& time, proto::Attributes& inode) {
+  const auto make_pair = [](const proto::FileTime& value) {
+    return std::pair(value.seconds(), value.nanoseconds());
+  };
+  *inode.mutable_modification_time() = time;
+  if (make_pair(time) > make_pair(inode.change_time())) *inode.mutable_change_time() = time;
+}
+
+Result<CommitResult> apply_commit(NamespaceStore& store, SessionId session_id,
+                                  uint64_t chunk_watermark, const proto::CommitOperation& commit) {
+  CAPFS_ASSIGN_OR_RETURN(proto::Attributes inode, store.get_inode(commit.inode_id()));
+  CAPFS_ASSIGN_OR_RETURN(const proto::FileTime time, validate_time(commit.modification_time()));
+  CAPFS_RETURN_IF_ERROR(validate_commit(commit));
+  CAPFS_RETURN_IF_ERROR(validate_chunks(store, session_id, chunk_watermark, commit));
+  CAPFS_ASSIGN_OR_RETURN(const auto segments, build_segments(store, commit));
+
+  NamespaceStore::SegmentChange change;
+  if (commit.has_truncate_size()) {
+    const uint64_t size = commit.truncate_size();
+    if (size < inode.size()) {
+      store.erase_segments_from(inode.inode_id(), divide_rounding_up(size, kSegmentSize), change);
+    }
+    inode.set_size(size);
+    RangeSet incomplete_ranges(inode.incomplete_ranges());
+    incomplete_ranges.remove(size, kUnboundedEnd);
+    *inode.mutable_incomplete_ranges() = incomplete_ranges.serialize();
+  }
+  for (const auto& [index, segment] : segments) {
+    store.put_segment(inode.inode_id(), index, segment, change);
+  }
+  for (const proto::Extent& extent : commit.extents()) {
+    inode.set_size(std::max(inode.size(), extent.offset() + extent.length()));
+  }
+  inode.set_allocated_bytes(inode.allocated_bytes() + change.added_bytes - change.removed_bytes);
+  if (commit.has_truncate_size() || !commit.extents().empty()) {
+    inode.set_data_version(inode.data_version() + 1);
+  }
+  if (commit.has_modification_time()) set_write_time(time, inode);
+  add_incomplete_ranges(RangeSet(commit.lost_ranges()), inode);
+  store.put_inode(inode);
+  return CommitResult{std::move(inode), change.dropped_chunk_count};
+}
+
+void add_incomplete_ranges(const RangeSet& ranges, proto::Attributes& inode) {
+  if (ranges.empty()) return;
+  RangeSet incomplete_ranges(inode.incomplete_ranges());
+  incomplete_ranges.add(ranges);
+  incomplete_ranges.coarsen(kMaxIncompleteRanges);
+  *inode.mutable_incomplete_ranges() = incomplete_ranges.serialize();
+}
+
+std::optional<proto::ExtentPage> read_extent_page(const NamespaceStore& store, InodeId inode_id,
+                                                  uint64_t page_index, size_t max_bytes) {
+  constexpr uint64_t kPageSegmentCount = kExtentPageSpan / kSegmentSize;
+  proto::ExtentPage page;
+  size_t page_bytes = 0;
+  store.scan_segments(inode_id, page_index * kPageSegmentCount,
+                      (page_index + 1) * kPageSegmentCount,
+                      [&](uint64_t, const proto::ExtentPage& segment) {
+                        page.MergeFrom(segment);
+                        page_bytes += segment.ByteSizeLong();
+                        return page_bytes <= max_bytes;
+                      });
+  if (page_bytes > max_bytes) return std::nullopt;
+  return page;
+}
+
+}  // namespace capfs::files

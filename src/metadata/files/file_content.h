@@ -1,0 +1,34 @@
+#pragma once
+
+// Reads and changes the size, extents and incomplete ranges of regular files.
+
+#include "metadata/files/namespace_store.h"
+#include "protocol/range_set.h"
+
+namespace capfs::files {
+
+// Fails with kInvalidArgument unless the nanoseconds are below one second.
+Result<proto::FileTime> validate_time(const proto::FileTime& time);
+
+// Sets the modification time, and raises the change time to it.
+void set_write_time(const proto::FileTime& time, proto::Attributes& inode);
+
+struct CommitResult {
+  proto::Attributes inode;
+  size_t dropped_chunk_count = 0;
+};
+
+// Validates and applies the untrusted `commit` of a session, except for storing its intent. A
+// failure changes nothing. The caller has checked the capability.
+Result<CommitResult> apply_commit(NamespaceStore& store, SessionId session_id,
+                                  uint64_t chunk_watermark, const proto::CommitOperation& commit);
+
+// Keeps at most kMaxIncompleteRanges ranges, by merging.
+void add_incomplete_ranges(const RangeSet& ranges, proto::Attributes& inode);
+
+// Returns nullopt if the serialized page would exceed `max_bytes`. Requires a page below
+// kMaxFileSize.
+std::optional<proto::ExtentPage> read_extent_page(const NamespaceStore& store, InodeId inode_id,
+                                                  uint64_t page_index, size_t max_bytes);
+
+}  // namespace capfs::files

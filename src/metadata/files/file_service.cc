@@ -1,0 +1,139 @@
+#include "metadata/files/file_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/check.h"
+#include "metadata/files/queries.h"
+#include "metadata/files/session_leader.h"
+
+namespace capfs {
+namespace files {
+namespace {
+
+const RoleList kClientRoles{Role::kWorker, Role::kAdministrator};
+const RoleList kOperatorRoles{Role::kServer, Role::kAdministrator};
+
+class FileService : public ReplicatedService {
+ public:
+  explicit FileService(ReplicaContext& context)
+      : context_(context),
+        state_(context.get_store(), context.get_shard_id()),
+        metrics_(context.get_metrics(), context.get_shard_id()),
+        leader_(context, state_, metrics_) {
+    register_call(kClientRoles, &leader_, &SessionLeader::open_session);
+    register_call(kClientRoles, &leader_, &SessionLeader::renew_session);
+    register_call(kClientRoles, &leader_, &SessionLeader::close_session);
+    register_call(kClientRoles, this, &FileService::serve_extents);
+    register_call(kClientRoles, this, &FileService::serve_directory);
+    register_call(kOperatorRoles, this, &FileService::serve_garbage_chunks);
+    register_call(kOperatorRoles, this, &FileService::serve_live_chunks);
+    register_call(kAllRoles, this, &FileService::serve_statistics);
+    context.get_endpoint().register_message_handler<proto::SessionRequests>(
+        kClientRoles, [this](const RequestContext& sender, proto::SessionRequests message) {
+          leader_.receive_requests(sender, std::move(message));
+        });
+  }
+
+  void apply(const CommittedCommand& command) override {
+    const Result<CommandEffects> effects = state_.apply(command.bytes, command.wall_time_ns);
+    if (!effects) {
+      // Every replica skips a malformed command, but only this one would skip a newer format.
+      CAPFS_CHECK(effects.error().code == ErrorCode::kCorrupt,
+                  "upgrade this server: it cannot apply index={}: {}", command.index,
+                  effects.error().message);
+      spdlog::error("shard {}: skipped index={}: {}", context_.get_shard_id(), command.index,
+                    effects.error().message);
+      return;
+    }
+    metrics_.count_event(FileMetrics::Event::kWaiterCheck, effects->waiter_check_count);
+    metrics_.set_statistics(get_statistics(state_));
+    leader_.handle_effects(*effects);
+  }
+
+  std::string save_state() const override { return state_.save(); }
+
+  Result<void> load_state(std::string_view state) override {
+    CAPFS_RETURN_IF_ERROR(state_.load(state));
+    metrics_.set_statistics(get_statistics(state_));
+    return {};
+  }
+
+  void start_leading() override { leader_.start_term(); }
+  void stop_leading() override { leader_.end_term(); }
+  const FileState& get_state() const { return state_; }
+
+ private:
+  template <typename Response>
+  static Task<Result<Reply<Response>>> make_reply(Task<Result<Response>> call) {
+    CAPFS_CO_ASSIGN_OR_RETURN(Response response, co_await call);
+    co_return Reply<Response>{.body = std::move(response)};
+  }
+
+  template <typename Server, typename Request, typename Response>
+  void register_call(const RoleList& roles, Server* server,
+                     Task<Result<Response>> (Server::*serve)(RequestContext, Request)) {
+    context_.get_endpoint().register_call_handler<Request, Response>(
+        roles, [server, serve](RequestContext caller, Request request) {
+          return make_reply((server->*serve)(std::move(caller), std::move(request)));
+        });
+  }
+
+  // The client checks the version of a page, so only a failure needs a confirmed leader.
+  Task<Result<proto::ReadExtentsResponse>> serve_extents(RequestContext caller,
+                                                         proto::ReadExtentsRequest request) {
+    if (leader_.authenticate(caller.peer, request.session())) {
+      if (auto response = read_extents(state_, request)) co_return response;
+    }
+    CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
+    CAPFS_CO_RETURN_IF_ERROR(leader_.authenticate(caller.peer, request.session()));
+    co_return read_extents(state_, request);
+  }
+
+  Task<Result<proto::ReadDirectoryResponse>> serve_directory(RequestContext caller,
+                                                             proto::ReadDirectoryRequest request) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
+    CAPFS_CO_RETURN_IF_ERROR(leader_.authenticate(caller.peer, request.session()));
+    co_return read_directory(state_, request);
+  }
+
+  // Garbage stays garbage, so the answer of an old leader is safe.
+  Task<Result<proto::FindGarbageChunksResponse>> serve_garbage_chunks(
+      RequestContext /*caller*/, proto::FindGarbageChunksRequest request) {
+    CAPFS_CO_RETURN_IF_ERROR(leader_.check_leading());
+    CAPFS_CO_ASSIGN_OR_RETURN(auto response, find_garbage_chunks(state_, request));
+    response.set_incarnation(context_.get_incarnation());
+    co_return response;
+  }
+
+  Task<Result<proto::ListLiveChunksResponse>> serve_live_chunks(
+      RequestContext /*caller*/, proto::ListLiveChunksRequest request) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
+    co_return list_live_chunks(state_, request);
+  }
+
+  Task<Result<proto::GetShardStatisticsResponse>> serve_statistics(
+      RequestContext /*caller*/, proto::GetShardStatisticsRequest /*request*/) {
+    CAPFS_CO_RETURN_IF_ERROR(leader_.check_leading());
+    co_return get_statistics(state_);
+  }
+
+  ReplicaContext& context_;
+  FileState state_;
+  FileMetrics metrics_;
+  SessionLeader leader_;
+};
+
+}  // namespace
+}  // namespace files
+
+std::unique_ptr<ReplicatedService> create_file_service(ReplicaContext& context) {
+  return std::make_unique<files::FileService>(context);
+}
+
+const files::FileState& get_file_state(const ReplicatedService& service) {
+  const auto* file_service = dynamic_cast<const files::FileService*>(&service);
+  CAPFS_CHECK(file_service != nullptr, "service does not come from create_file_service()");
+  return file_service->get_state();
+}
+
+}  // namespace capfs

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <string_view>
+
+#include "base/units.h"
+#include "metadata/files/capability_table.h"
+#include "metadata/files/directory_changes.h"
+#include "metadata/files/namespace_store.h"
+#include "metadata/files/session_table.h"
+#include "metadata/files/wait_queue.h"
+
+namespace capfs::files {
+
+// Covers commands, the saved state and the records in the store.
+inline constexpr uint32_t kFormatVersion = 1;
+
+// They decide the result of commands, so all replicas of a shard must use the same values.
+struct FileLimits {
+  size_t max_session_count = 65536;
+  // At either limit, a session's operations other than commits fail with kOverloaded.
+  size_t max_retained_event_bytes = 32 * kMiB;
+  size_t max_session_pin_count = size_t{1} << 20;
+};
+
+// The replicated state that is in memory.
+struct FileTables {
+  proto::FileServiceTotals totals;
+  SessionTable sessions;
+  CapabilityTable capabilities;
+  WaitQueue waiters;
+  DirectoryChanges directory_changes;
+};
+
+// What the leader must act on after a command.
+struct CommandEffects {
+  // The sessions that were opened or ended, accepted a request or have new events.
+  std::set<SessionId> changed_session_ids;
+  bool has_open_or_end = false;
+  // The number of times that a waiting request was examined.
+  uint64_t waiter_check_count = 0;
+};
+
+// The deterministic state machine of one shard's files: no clock, randomness or network. `store`
+// must outlive it. invariants.h states what holds between commands.
+class FileState {
+ public:
+  FileState(KeyValueStore& store, ShardId shard_id, const FileLimits& limits = {})
+      : limits_(limits), namespace_(store, shard_id) {}
+
+  // Applies a serialized FileCommand. Fails, without any effect, with kCorrupt if it does not
+  // parse, or with kNotSupported if it has a newer format.
+  Result<CommandEffects> apply(std::string_view command_bytes, int64_t wall_time_ns);
+
+  // Equal states give equal bytes.
+  std::string save() const;
+  // The caller restores the store of the same moment. Fails, without any effect, with kCorrupt or
+  // kNotSupported.
+  Result<void> load(std::string_view state_bytes);
+
+  const FileLimits& get_limits() const { return limits_; }
+  const NamespaceStore& get_namespace() const { return namespace_; }
+  const FileTables& get_tables() const { return tables_; }
+
+ private:
+  FileLimits limits_;
+  NamespaceStore namespace_;
+  FileTables tables_;
+};
+
+}  // namespace capfs::files

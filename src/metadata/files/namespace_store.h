@@ -1,0 +1,85 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string_view>
+
+#include "base/ids.h"
+#include "base/result.h"
+#include "metadata/files/files.pb.h"
+#include "metadata/store/key_value_store.h"
+
+namespace capfs::files {
+
+// The records of one shard's namespace, laid out as in docs/formats/namespace.md. It maintains the
+// totals and the chunk index, and enforces no file system rule. A record that does not parse is a
+// storage error and stops the process. Visitors return false to stop, and must not write.
+class NamespaceStore {
+ public:
+  template <typename... Arguments>
+  using Visitor = std::function<bool(Arguments...)>;
+
+  NamespaceStore(KeyValueStore& store, ShardId shard_id) : store_(store), shard_id_(shard_id) {}
+
+  ShardId get_shard_id() const { return shard_id_; }
+  // The totals are kept in memory. The owner saves and restores them.
+  const proto::NamespaceTotals& get_totals() const { return totals_; }
+  void set_totals(const proto::NamespaceTotals& totals) { totals_ = totals; }
+
+  // On the first call, creates the root directory if this is its shard.
+  void initialize(const proto::FileTime& time);
+
+  // Fails with kCrossShard or kStaleInode.
+  Result<proto::Attributes> get_inode(InodeId inode_id) const;
+  // Returns the ID for the next new inode. put_inode() consumes it.
+  InodeId get_next_inode_id() const;
+  // An inode without links is also recorded as an orphan.
+  void put_inode(const proto::Attributes& inode);
+  bool is_orphan(InodeId inode_id) const;
+  // Deletes an orphan with its extents. Returns the number of chunks that left the index.
+  size_t delete_inode(InodeId inode_id);
+  void scan_inodes(const Visitor<const proto::Attributes&>& visitor) const;
+
+  std::optional<proto::DirectoryEntry> find_entry(InodeId parent_id, std::string_view name) const;
+  // An `entry` with inode_id 0 erases the name.
+  void put_entry(InodeId parent_id, const proto::DirectoryEntry& entry);
+  // Visits the entries after `after_name` in byte order.
+  void scan_entries(InodeId parent_id, std::string_view after_name,
+                    const Visitor<const proto::DirectoryEntry&>& visitor) const;
+
+  proto::ExtentPage get_segment(InodeId inode_id, uint64_t segment_index) const;
+  // Visits the nonempty segments with an index in [begin_index, end_index).
+  void scan_segments(InodeId inode_id, uint64_t begin_index, uint64_t end_index,
+                     const Visitor<uint64_t, const proto::ExtentPage&>& visitor) const;
+
+  struct SegmentChange {
+    uint64_t removed_bytes = 0;
+    uint64_t added_bytes = 0;
+    size_t dropped_chunk_count = 0;
+  };
+  // Both add their effect to `change`. Their time is proportional to the affected extents.
+  void put_segment(InodeId inode_id, uint64_t segment_index, const proto::ExtentPage& segment,
+                   SegmentChange& change);
+  void erase_segments_from(InodeId inode_id, uint64_t begin_index, SegmentChange& change);
+
+  // A chunk is live while a segment references it.
+  bool is_chunk_live(const proto::ChunkId& chunk_id) const;
+  // Counts the live chunks of a session with a sequence in [begin_sequence, end_sequence).
+  uint64_t count_live_chunks(SessionId session_id, uint64_t begin_sequence,
+                             uint64_t end_sequence) const;
+  // Visits the live chunks of a copyset after `after_id`, by ascending ID.
+  void scan_copyset_chunks(CopysetId copyset_id, const std::optional<proto::ChunkId>& after_id,
+                           const Visitor<const proto::ChunkId&>& visitor) const;
+
+  // Counts all records by a full scan.
+  uint64_t count_records() const;
+
+ private:
+  void replace_totals(const proto::Attributes* old_inode, const proto::Attributes* new_inode);
+
+  KeyValueStore& store_;
+  ShardId shard_id_;
+  proto::NamespaceTotals totals_;
+};
+
+}  // namespace capfs::files

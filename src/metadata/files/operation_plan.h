@@ -1,0 +1,47 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "metadata/files/access.h"
+#include "metadata/files/namespace_store.h"
+
+namespace capfs::files {
+
+struct PlannedInode {
+  proto::Attributes attributes;  // After the operation.
+  // Unset if the operation does not wait for this inode.
+  std::optional<Access> access;
+  bool is_modified = false;
+  // Granted as far as no holder or waiter conflicts.
+  CapabilityBits optional_bits = 0;
+};
+
+struct PlannedEntry {
+  InodeId parent_id = 0;
+  proto::DirectoryEntry entry;  // An inode_id of 0 removes the name.
+};
+
+// The whole effect of an operation. Valid until the namespace changes.
+struct OperationPlan {
+  // Distinct inodes, all of which the reply reports.
+  std::vector<PlannedInode> inodes;
+  std::vector<PlannedEntry> entries;
+  InodeId inode_id = 0;
+  InodeId replaced_inode_id = 0;
+  // The error of a lookup that still reports its parent.
+  std::optional<Error> error;
+};
+
+// Applies the POSIX rules to the untrusted `request`, without a change to `store` and without
+// regard to capabilities. Handles every operation that has a reply, except a commit.
+Result<OperationPlan> plan_operation(const NamespaceStore& store,
+                                     const proto::SessionRequest& request,
+                                     const proto::FileTime& time);
+
+// Fails with kCrossShard, kStaleInode or kNotDirectory.
+Result<proto::Attributes> get_directory(const NamespaceStore& store, InodeId inode_id);
+// Fails with kCrossShard, kStaleInode, kIsDirectory or kInvalidArgument.
+Result<proto::Attributes> get_regular_file(const NamespaceStore& store, InodeId inode_id);
+
+}  // namespace capfs::files

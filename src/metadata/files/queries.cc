@@ -1,0 +1,112 @@
+#include "metadata/files/queries.h"
+
+#include "metadata/files/file_content.h"
+#include "metadata/files/operation_plan.h"
+#include "protocol/limits.h"
+
+namespace capfs::files {
+namespace {
+
+constexpr int kMaxChunkIdCount = 4096;
+
+Result<void> check_pin(const FileState& state, const proto::SessionHandle& session,
+                       InodeId inode_id) {
+  if (state.get_tables().capabilities.find_holder(session.session_id(), inode_id)) return {};
+  return make_error(ErrorCode::kCapabilityNotHeld, "session_id={} has not pinned inode_id={}",
+                    session.session_id(), inode_id);
+}
+
+}  // namespace
+
+Result<proto::ReadExtentsResponse> read_extents(const FileState& state,
+                                                const proto::ReadExtentsRequest& request) {
+  CAPFS_RETURN_IF_ERROR(check_pin(state, request.session(), request.inode_id()));
+  CAPFS_ASSIGN_OR_RETURN(const proto::Attributes inode,
+                         get_regular_file(state.get_namespace(), request.inode_id()));
+  if (request.page_index() >= kMaxFileSize / kExtentPageSpan) {
+    return make_error(ErrorCode::kInvalidArgument, "page_index={} is beyond the largest file",
+                      request.page_index());
+  }
+  proto::ReadExtentsResponse response;
+  response.set_data_version(inode.data_version());
+  *response.mutable_page() =
+      read_extent_page(state.get_namespace(), inode.inode_id(), request.page_index(), SIZE_MAX)
+          .value();
+  return response;
+}
+
+Result<proto::ReadDirectoryResponse> read_directory(const FileState& state,
+                                                    const proto::ReadDirectoryRequest& request) {
+  CAPFS_RETURN_IF_ERROR(check_pin(state, request.session(), request.inode_id()));
+  CAPFS_ASSIGN_OR_RETURN(const proto::Attributes directory,
+                         get_directory(state.get_namespace(), request.inode_id()));
+  proto::ReadDirectoryResponse response;
+  response.set_data_version(directory.data_version());
+  response.set_is_last_page(true);
+  state.get_namespace().scan_entries(
+      directory.inode_id(), request.after_name(), [&](const proto::DirectoryEntry& entry) {
+        response.set_is_last_page(response.entries_size() < int{kMaxDirectoryPageEntries});
+        if (response.is_last_page()) *response.add_entries() = entry;
+        return response.is_last_page();
+      });
+  return response;
+}
+
+Result<proto::FindGarbageChunksResponse> find_garbage_chunks(
+    const FileState& state, const proto::FindGarbageChunksRequest& request) {
+  if (request.chunk_ids_size() > kMaxChunkIdCount) {
+    return make_error(ErrorCode::kInvalidArgument, "chunk_ids has size={}, above the limit of {}",
+                      request.chunk_ids_size(), kMaxChunkIdCount);
+  }
+  const FileTables& tables = state.get_tables();
+  const NamespaceStore& store = state.get_namespace();
+  proto::FindGarbageChunksResponse response;
+  response.set_garbage_generation(tables.totals.garbage_generation());
+  for (int index = 0; index < request.chunk_ids_size(); ++index) {
+    const proto::ChunkId& id = request.chunk_ids(index);
+    if (id.shard_id() != store.get_shard_id()) {
+      return make_error(ErrorCode::kInvalidArgument, "chunk_ids[{}] has shard_id={}, expected {}",
+                        index, id.shard_id(), store.get_shard_id());
+    }
+    const Session* session = tables.sessions.find(id.session_id());
+    // A higher ID may belong to a session that a newer leader has opened.
+    const bool can_be_committed = session != nullptr
+                                      ? id.sequence() >= session->chunk_watermark
+                                      : id.session_id() > tables.totals.last_session_id();
+    if (!can_be_committed && !store.is_chunk_live(id)) response.add_garbage_indices(index);
+  }
+  return response;
+}
+
+proto::ListLiveChunksResponse list_live_chunks(const FileState& state,
+                                               const proto::ListLiveChunksRequest& request) {
+  proto::ListLiveChunksResponse response;
+  response.set_is_last_page(true);
+  state.get_namespace().scan_copyset_chunks(
+      request.copyset_id(),
+      request.has_after_id() ? std::optional(request.after_id()) : std::nullopt,
+      [&](const proto::ChunkId& chunk_id) {
+        response.set_is_last_page(response.chunk_ids_size() < kMaxChunkIdCount);
+        if (response.is_last_page()) *response.add_chunk_ids() = chunk_id;
+        return response.is_last_page();
+      });
+  return response;
+}
+
+proto::GetShardStatisticsResponse get_statistics(const FileState& state) {
+  const FileTables& tables = state.get_tables();
+  const proto::NamespaceTotals& namespace_totals = state.get_namespace().get_totals();
+  proto::GetShardStatisticsResponse statistics;
+  statistics.set_session_count(tables.sessions.get_sessions().size());
+  statistics.set_holder_count(tables.capabilities.get_holder_count());
+  statistics.set_waiting_request_count(tables.waiters.get_waiters().size());
+  statistics.set_inode_count(namespace_totals.inode_count());
+  statistics.set_incomplete_file_count(namespace_totals.incomplete_file_count());
+  statistics.set_allocated_bytes(namespace_totals.allocated_bytes());
+  statistics.set_revoke_count(tables.totals.revoke_count());
+  statistics.set_write_revoke_count(tables.totals.write_revoke_count());
+  statistics.set_eviction_count(tables.totals.eviction_count());
+  return statistics;
+}
+
+}  // namespace capfs::files

@@ -1,0 +1,24 @@
+#pragma once
+
+// Answers to the calls that read the state. The caller authenticates the session and confirms the
+// leadership. All accept untrusted requests.
+
+#include "metadata/files/file_state.h"
+#include "protocol/shard.pb.h"
+
+namespace capfs::files {
+
+// Both fail with kCapabilityNotHeld unless the request's session has pinned the inode.
+Result<proto::ReadExtentsResponse> read_extents(const FileState& state,
+                                                const proto::ReadExtentsRequest& request);
+Result<proto::ReadDirectoryResponse> read_directory(const FileState& state,
+                                                    const proto::ReadDirectoryRequest& request);
+
+// Leaves the incarnation unset. Fails with kInvalidArgument for too many chunks or another shard's.
+Result<proto::FindGarbageChunksResponse> find_garbage_chunks(
+    const FileState& state, const proto::FindGarbageChunksRequest& request);
+proto::ListLiveChunksResponse list_live_chunks(const FileState& state,
+                                               const proto::ListLiveChunksRequest& request);
+proto::GetShardStatisticsResponse get_statistics(const FileState& state);
+
+}  // namespace capfs::files

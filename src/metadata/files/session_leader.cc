@@ -1,0 +1,265 @@
+#include "metadata/files/session_leader.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/text.h"
+
+namespace capfs::files {
+namespace {
+
+constexpr size_t kMaxClientNameLength = 255;
+constexpr Duration kProposalRetryDelay = 2ms;
+constexpr Duration kSessionChangeTimeout = 30s;
+
+// Above this, the client has ignored kOverloaded or acknowledges no events. The limit leaves room
+// for the replies of all waiting requests, and for a revoke and a glimpse per holder.
+bool is_above_event_limit(const FileState& state, const Session& session) {
+  const size_t holder_count = state.get_tables().capabilities.count_holders(session.id);
+  return session.events.get_retained_bytes() >
+         (4 * state.get_limits().max_retained_event_bytes) + (holder_count * kKiB);
+}
+
+}  // namespace
+
+SessionLeader::SessionLeader(ReplicaContext& context, const FileState& state, FileMetrics& metrics)
+    : context_(context),
+      state_(state),
+      sessions_(state.get_tables().sessions),
+      metrics_(metrics),
+      lease_duration_(context.get_config().lease_duration),
+      term_started_(context.get_loop()),
+      proposals_queued_(context.get_loop()),
+      events_scheduled_(context.get_loop()),
+      sessions_changed_(context.get_loop()) {
+  tasks_.spawn(run_lease_timer());
+  tasks_.spawn(run_proposals());
+  tasks_.spawn(run_event_delivery());
+}
+
+void SessionLeader::start_term() {
+  term_.emplace(Term{.leases = {context_.get_loop(), lease_duration_},
+                     .events = {context_.get_endpoint(), context_.get_shard_id(), sessions_}});
+  for (const auto& [session_id, session] : sessions_.get_sessions()) track_session(session);
+  term_started_.notify_all();
+}
+
+void SessionLeader::end_term() {
+  if (!term_) return;
+  for (const auto& entry : sessions_.get_sessions()) term_->events.detach(entry.first);
+  term_.reset();
+  ++ended_term_count_;
+  sessions_changed_.notify_all();
+}
+
+void SessionLeader::handle_effects(const CommandEffects& effects) {
+  if (!term_) return;
+  for (const SessionId session_id : effects.changed_session_ids) {
+    if (const Session* session = sessions_.find(session_id)) {
+      track_session(*session);
+      term_->events.schedule(session_id);
+    } else {
+      term_->leases.remove_session(session_id);
+      term_->proposals.remove_session(session_id);
+      term_->events.detach(session_id);
+      term_->timed_sequences.erase(session_id);
+    }
+  }
+  events_scheduled_.notify_all();
+  if (effects.has_open_or_end) sessions_changed_.notify_all();
+}
+
+void SessionLeader::track_session(const Session& session) {
+  term_->leases.add_session(session.id);
+  const EventStream& events = session.events;
+  uint64_t& sequence = term_->timed_sequences[session.id];
+  sequence = std::max(sequence, events.get_acknowledged_sequence());
+  while (sequence < events.get_last_sequence()) {
+    if (!events.get_event(++sequence).has_reply()) {
+      term_->leases.start_event_timer(session.id, sequence);
+    }
+  }
+  // The eviction must still wait for the end of the lease that the client has.
+  if (is_above_event_limit(state_, session) && term_->leases.check_renewable(session.id)) {
+    spdlog::warn("shard {}: refusing session_id={} with unacknowledged_event_bytes={}",
+                 context_.get_shard_id(), session.id, events.get_retained_bytes());
+    term_->leases.stop_renewals(session.id);
+  }
+}
+
+Result<void> SessionLeader::check_leading() const {
+  if (term_) return {};
+  return make_error(ErrorCode::kNotLeader, "this replica does not lead shard_id={}",
+                    context_.get_shard_id());
+}
+
+Result<const Session*> SessionLeader::authenticate(const PeerIdentity& peer,
+                                                   const proto::SessionHandle& handle) const {
+  CAPFS_RETURN_IF_ERROR(check_leading());
+  const Session* session = sessions_.find(handle.session_id());
+  if (session != nullptr && session->identity.key() == handle.key() &&
+      session->identity.peer_name() == peer.name) {
+    return session;
+  }
+  return make_error(ErrorCode::kSessionFenced,
+                    "session_id={} of shard_id={} has ended or does not belong to peer={}",
+                    handle.session_id(), context_.get_shard_id(), escape_bytes(peer.name));
+}
+
+Task<Result<proto::OpenSessionResponse>> SessionLeader::open_session(
+    RequestContext context, proto::OpenSessionRequest request) {
+  CAPFS_CO_RETURN_IF_ERROR(check_leading());
+  if (request.client_name().size() > kMaxClientNameLength) {
+    co_return make_error(ErrorCode::kInvalidArgument, "client_name has length={}, above {}",
+                         request.client_name().size(), kMaxClientNameLength);
+  }
+  SessionIdentity identity;
+  identity.set_key(request.key());
+  identity.set_peer_name(context.peer.name);
+  identity.set_client_name(request.client_name());
+  const auto is_decided = [&] {
+    return sessions_.find_by_identity(identity) != nullptr ||
+           sessions_.get_sessions().size() >= state_.get_limits().max_session_count;
+  };
+  if (!is_decided() && !term_->proposals.is_full()) {
+    term_->proposals.add_open_session(identity);
+    proposals_queued_.notify_all();
+    CAPFS_CO_RETURN_IF_ERROR(co_await wait_for_sessions(is_decided));
+  }
+  const Session* session = sessions_.find_by_identity(identity);
+  if (session == nullptr) {
+    co_return make_error(ErrorCode::kOverloaded,
+                         "shard_id={} has a full proposal queue, or session_count={} of {}",
+                         context_.get_shard_id(), sessions_.get_sessions().size(),
+                         state_.get_limits().max_session_count);
+  }
+  proto::OpenSessionResponse response;
+  response.set_session_id(session->id);
+  response.set_incarnation(context_.get_incarnation());
+  co_return response;
+}
+
+Task<Result<proto::RenewSessionResponse>> SessionLeader::renew_session(
+    RequestContext context, proto::RenewSessionRequest request) {
+  CAPFS_CO_RETURN_IF_ERROR(check_leading());
+  const SessionId session_id = request.session().session_id();
+  Result<void> renewal =
+      make_error(ErrorCode::kBusy, "session_id={} was opened during its renewal", session_id);
+  // The lease is extended at the receipt, so that a slow confirmation does not shorten it.
+  if (const Result<const Session*> session = authenticate(context.peer, request.session())) {
+    term_->events.attach(**session, context.connection_id, request.received_event_sequence());
+    events_scheduled_.notify_all();
+    renewal = term_->leases.renew(
+        request, state_.get_tables().capabilities.list_outstanding_events(session_id));
+  }
+  CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
+  CAPFS_CO_ASSIGN_OR_RETURN(const Session* session, authenticate(context.peer, request.session()));
+  if (renewal) renewal = term_->leases.check_renewable(session_id);
+  if (!renewal) metrics_.count_event(FileMetrics::Event::kRefusedRenewal);
+  CAPFS_CO_RETURN_IF_ERROR(renewal);
+  proto::RenewSessionResponse response;
+  response.set_lease_duration_ns(lease_duration_.count());
+  response.set_received_request_sequence(term_->proposals.get_received_sequence(*session));
+  co_return response;
+}
+
+Task<Result<proto::CloseSessionResponse>> SessionLeader::close_session(
+    RequestContext context, proto::CloseSessionRequest request) {
+  CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
+  const SessionId session_id = request.session().session_id();
+  const auto has_ended = [&] { return sessions_.find(session_id) == nullptr; };
+  if (!has_ended()) {
+    CAPFS_CO_RETURN_IF_ERROR(authenticate(context.peer, request.session()));
+    if (term_->proposals.is_full()) {
+      co_return make_error(ErrorCode::kOverloaded, "shard_id={} has a full proposal queue",
+                           context_.get_shard_id());
+    }
+    term_->leases.stop_renewals(session_id);
+    term_->proposals.add_end_session(session_id, /*is_eviction=*/false);
+    proposals_queued_.notify_all();
+    CAPFS_CO_RETURN_IF_ERROR(co_await wait_for_sessions(has_ended));
+  }
+  co_return proto::CloseSessionResponse();
+}
+
+Task<Result<void>> SessionLeader::wait_for_sessions(std::function<bool()> is_done) {
+  const uint64_t initial_term_count = ended_term_count_;
+  const TimePoint deadline = context_.get_loop().get_time() + kSessionChangeTimeout;
+  while (!is_done()) {
+    const Duration timeout = deadline - context_.get_loop().get_time();
+    if (timeout <= 0s) {
+      co_return make_error(ErrorCode::kTimeout, "shard_id={} did not commit within timeout={}s",
+                           context_.get_shard_id(), kSessionChangeTimeout / 1s);
+    }
+    co_await sessions_changed_.wait_for(timeout);
+    if (ended_term_count_ != initial_term_count) {
+      co_return make_error(ErrorCode::kNotLeader, "this replica stopped leading shard_id={}",
+                           context_.get_shard_id());
+    }
+  }
+  co_return Result<void>();
+}
+
+void SessionLeader::receive_requests(const RequestContext& context,
+                                     proto::SessionRequests message) {
+  using Admission = ProposalQueue::Admission;
+  const SessionId session_id = message.session().session_id();
+  const Result<const Session*> session = authenticate(context.peer, message.session());
+  bool should_renew = !session || !term_->events.is_attached(session_id, context.connection_id);
+  if (session && term_->leases.check_renewable(session_id)) {
+    for (proto::SessionRequest& request : *message.mutable_requests()) {
+      const Admission admission = term_->proposals.add_request(**session, std::move(request));
+      metrics_.count_event(admission == Admission::kQueued ? FileMetrics::Event::kQueuedRequest
+                                                           : FileMetrics::Event::kDroppedRequest);
+      should_renew |= admission == Admission::kGap;
+      // The client has missed the accepted sequence.
+      if (admission == Admission::kDuplicate) term_->events.schedule(session_id);
+    }
+    proposals_queued_.notify_all();
+    if (term_->events.has_scheduled_sessions()) events_scheduled_.notify_all();
+  }
+  if (should_renew) {
+    send_renewal_hint(context_.get_endpoint(), context.connection_id, context_.get_shard_id(),
+                      session_id);
+  }
+}
+
+Task<> SessionLeader::run_lease_timer() {
+  while (true) {
+    while (!term_) co_await term_started_.wait();
+    co_await sleep_for(context_.get_loop(), LeaseTracker::get_tick_interval(lease_duration_));
+    if (!term_) continue;
+    term_->leases.advance_clock();
+    for (const SessionId session_id : term_->leases.take_expired_sessions()) {
+      spdlog::warn("shard {}: evicting session_id={} of client_name=\"{}\": its lease has expired",
+                   context_.get_shard_id(), session_id,
+                   escape_bytes(sessions_.find(session_id)->identity.client_name()));
+      term_->proposals.add_end_session(session_id, /*is_eviction=*/true);
+      proposals_queued_.notify_all();
+    }
+    term_->events.schedule_retries();
+    if (term_->events.has_scheduled_sessions()) events_scheduled_.notify_all();
+  }
+}
+
+// Resumes one callback after the first arrival, so a batch has what arrived in one loop iteration.
+Task<> SessionLeader::run_proposals() {
+  while (true) {
+    while (!term_ || term_->proposals.empty()) co_await proposals_queued_.wait();
+    const uint64_t initial_term_count = ended_term_count_;
+    ProposalQueue::Batch batch = term_->proposals.build_batch(term_->leases);
+    if (!context_.propose(ServiceId::kFiles, std::move(batch.command))) {
+      co_await sleep_for(context_.get_loop(), kProposalRetryDelay);
+    } else if (ended_term_count_ == initial_term_count) {
+      term_->proposals.remove_steps(batch.step_count);
+    }
+  }
+}
+
+Task<> SessionLeader::run_event_delivery() {
+  while (true) {
+    co_await events_scheduled_.wait();
+    if (term_) term_->events.flush();
+  }
+}
+
+}  // namespace capfs::files

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <optional>
+
+#include "base/async.h"
+#include "metadata/files/event_sender.h"
+#include "metadata/files/file_metrics.h"
+#include "metadata/files/file_state.h"
+#include "metadata/files/lease_tracker.h"
+#include "metadata/files/proposal_queue.h"
+#include "metadata/replica/replicated_service.h"
+
+namespace capfs::files {
+
+// The leader's side of the sessions: it proposes their requests, sends their events and times
+// their leases. It never changes `state`, and loses only what clients resend when its term ends.
+// The constructor's arguments must outlive it. Calls fail with kNotLeader outside a term.
+class SessionLeader {
+ public:
+  SessionLeader(ReplicaContext& context, const FileState& state, FileMetrics& metrics);
+
+  void start_term();
+  void end_term();
+  // Call after each applied command.
+  void handle_effects(const CommandEffects& effects);
+
+  Task<Result<proto::OpenSessionResponse>> open_session(RequestContext context,
+                                                        proto::OpenSessionRequest request);
+  Task<Result<proto::RenewSessionResponse>> renew_session(RequestContext context,
+                                                          proto::RenewSessionRequest request);
+  Task<Result<proto::CloseSessionResponse>> close_session(RequestContext context,
+                                                          proto::CloseSessionRequest request);
+  void receive_requests(const RequestContext& context, proto::SessionRequests message);
+
+  Result<void> check_leading() const;
+  // Fails with kNotLeader or kSessionFenced. An old leader does not know the newest sessions, so
+  // report kSessionFenced only after confirming the leadership.
+  Result<const Session*> authenticate(const PeerIdentity& peer,
+                                      const proto::SessionHandle& handle) const;
+
+ private:
+  struct Term {
+    LeaseTracker leases;
+    ProposalQueue proposals;
+    EventSender events;
+    // The last event of each session for which a timer was considered.
+    std::map<SessionId, uint64_t> timed_sequences;
+  };
+
+  Task<> run_lease_timer();
+  Task<> run_proposals();
+  Task<> run_event_delivery();
+  void track_session(const Session& session);
+  // Waits until `is_done`, which is tested after each applied opening or end of a session. Fails
+  // with kNotLeader or kTimeout.
+  Task<Result<void>> wait_for_sessions(std::function<bool()> is_done);
+
+  ReplicaContext& context_;
+  const FileState& state_;
+  const SessionTable& sessions_;
+  FileMetrics& metrics_;
+  Duration lease_duration_;
+  std::optional<Term> term_;
+  uint64_t ended_term_count_ = 0;
+  Condition term_started_;
+  Condition proposals_queued_;
+  Condition events_scheduled_;
+  Condition sessions_changed_;
+  TaskScope tasks_;
+};
+
+}  // namespace capfs::files

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+
+#include "base/ids.h"
+#include "base/result.h"
+#include "metadata/files/files.pb.h"
+
+namespace capfs::files {
+
+using SessionIdentity = proto::FileCommand::OpenSession;
+
+// The events of one session that the client has not acknowledged.
+class EventStream {
+ public:
+  explicit EventStream(uint64_t acknowledged_sequence = 0)
+      : acknowledged_sequence_(acknowledged_sequence) {}
+
+  // Assigns the next sequence to `event` and returns it.
+  uint64_t append(proto::SessionEvent event);
+  // Drops the events up to `sequence`, which may be out of range.
+  void acknowledge(uint64_t sequence);
+
+  uint64_t get_acknowledged_sequence() const { return acknowledged_sequence_; }
+  uint64_t get_last_sequence() const { return acknowledged_sequence_ + events_.size(); }
+  // Requires a `sequence` above the acknowledged one, and at most the last.
+  const proto::SessionEvent& get_event(uint64_t sequence) const {
+    return events_.at(sequence - acknowledged_sequence_ - 1);
+  }
+  const std::deque<proto::SessionEvent>& get_events() const { return events_; }
+  // The serialized sizes plus a fixed overhead per event.
+  size_t get_retained_bytes() const { return retained_bytes_; }
+
+ private:
+  uint64_t acknowledged_sequence_;
+  std::deque<proto::SessionEvent> events_;
+  size_t retained_bytes_ = 0;
+};
+
+struct Session {
+  SessionId id = 0;
+  SessionIdentity identity;
+  uint64_t accepted_request_sequence = 0;
+  uint64_t chunk_watermark = 0;
+  EventStream events;
+};
+
+// The open sessions. References stay valid until remove().
+class SessionTable {
+ public:
+  // Returns null if the ID or the identity is in use.
+  Session* add(SessionId session_id, const SessionIdentity& identity);
+  void remove(SessionId session_id);
+
+  // Return null if there is no such session. An identity matches by key and peer name.
+  Session* find(SessionId session_id);
+  const Session* find(SessionId session_id) const;
+  const Session* find_by_identity(const SessionIdentity& identity) const;
+  const std::map<SessionId, Session>& get_sessions() const { return sessions_; }
+
+  void save(proto::SavedFileState& state) const;
+  // Requires an empty table. Fails with kCorrupt.
+  Result<void> load(const proto::SavedFileState& state);
+
+ private:
+  std::map<SessionId, Session> sessions_;
+  std::map<std::pair<uint64_t, std::string>, SessionId> ids_by_identity_;
+};
+
+}  // namespace capfs::files
