@@ -1,1 +1,4 @@
 capfs_add_test(cache capfs_client capfs_sim_world)
+
+add_executable(cache_benchmark benchmark/cache_benchmark.cc)
+target_link_libraries(cache_benchmark PRIVATE capfs_client capfs_sim_world)
