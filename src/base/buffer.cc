@@ -30,7 +30,9 @@ Buffer Buffer::concatenate(std::span<const Buffer> parts) {
 Buffer Buffer::slice(size_t offset, size_t size) const {
   CAPFS_CHECK(offset <= size_ && size <= size_ - offset, "offset={} size={} buffer_size={}", offset,
               size, size_);
-  return {std::shared_ptr<char>(data_, data_.get() + offset), size};
+  Buffer view(std::shared_ptr<char>(data_, data_.get() + offset), storage_size_);
+  view.size_ = size;
+  return view;
 }
 
 }  // namespace capfs

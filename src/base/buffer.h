@@ -13,7 +13,8 @@ class Buffer {
  public:
   Buffer() = default;
   // Adopts storage that `data` keeps alive.
-  Buffer(std::shared_ptr<char> data, size_t size) : data_(std::move(data)), size_(size) {}
+  Buffer(std::shared_ptr<char> data, size_t size)
+      : data_(std::move(data)), size_(size), storage_size_(size) {}
 
   // The content is uninitialized. Fill it through get_mutable_data().
   static Buffer allocate(size_t size);
@@ -23,6 +24,8 @@ class Buffer {
 
   const char* data() const { return data_.get(); }
   size_t size() const { return size_; }
+  // The size of the storage that this view keeps alive, which exceeds size() for a slice.
+  size_t get_storage_size() const { return storage_size_; }
   bool empty() const { return size_ == 0; }
   std::string_view get_view() const { return {data_.get(), size_}; }
   char* get_mutable_data() { return data_.get(); }
@@ -33,6 +36,7 @@ class Buffer {
  private:
   std::shared_ptr<char> data_;
   size_t size_ = 0;
+  size_t storage_size_ = 0;
 };
 
 }  // namespace capfs

@@ -118,8 +118,19 @@ TEST_F(CacheTest, SmallSliceDoesNotKeepItsLargeStorageAlive) {
   restart();
   const auto storage = std::make_shared<std::string>(4 * kMiB, 'x');
   cache->insert_blocks(
-      hash_chunk(Buffer({storage, storage->data()}, storage->size()).slice(0, 100 * kKiB)));
+      hash_chunk(Buffer({storage, storage->data()}, storage->size()).slice(0, kMiB)));
   EXPECT_EQ(storage.use_count(), 1);
+}
+
+TEST_F(CacheTest, SliceThatIsNotCopiedIsChargedForItsWholeStorage) {
+  options.memory_bytes = 4 * kMiB;
+  restart();
+  const Buffer storage = Buffer::copy_from(std::string(kMiB + (100 * kKiB), 'x'));
+  const ChunkSlice chunk = hash_chunk(storage.slice(0, kMiB));
+  insert_and_flush(chunk);
+  EXPECT_GE(metrics->get_value("capfs_cache_memory_bytes"), storage.size());
+  const auto data = run_task(cache->read_blocks(chunk.digest, kMiB, chunk.blocks));
+  EXPECT_TRUE(data && data->data() == storage.data());
 }
 
 TEST_F(CacheTest, HotEntriesSurviveAScanOfSeveralTimesTheCapacity) {

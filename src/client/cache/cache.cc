@@ -18,9 +18,9 @@ constexpr Duration kWriteStallTimeout = 1s;
 constexpr uint64_t kMinEntryLimit = 2'000'000;
 constexpr uint64_t kDiskBytesPerEntry = 128 * kKiB;
 
-// Returns a copy of `data` if it may be a small slice of larger storage.
+// Returns a copy of `data` if it keeps much more storage alive than it uses.
 Buffer compact_storage(Buffer data) {
-  if (data.size() == kMaxChunkSize) return data;
+  if (data.get_storage_size() <= data.size() + (data.size() / 8)) return data;
   return Buffer::copy_from(data.get_view());
 }
 

@@ -26,7 +26,7 @@ bool MemoryStore::Position::operator<(const Position& other) const {
 }
 
 uint64_t MemoryStore::get_charged_bytes(const BlockRun& run) {
-  return run.data.size() + kRunOverheadBytes;
+  return run.data.get_storage_size() + kRunOverheadBytes;
 }
 
 void MemoryStore::insert_run(BlockRun run) {
