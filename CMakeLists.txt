@@ -58,10 +58,13 @@ capfs_add_layer(metadata capfs_raft capfs_rpc PkgConfig::ROCKSDB)
 capfs_add_layer(data capfs_rpc)
 capfs_add_layer(client capfs_rpc)
 capfs_add_layer(fuse capfs_client PkgConfig::FUSE)
-capfs_add_layer(cli capfs_data capfs_fuse capfs_metadata CLI11::CLI11 nlohmann_json::nlohmann_json)
+capfs_add_layer(cli capfs_data capfs_fuse capfs_metadata absl::cleanup absl::strings CLI11::CLI11
+                nlohmann_json::nlohmann_json)
+set_source_files_properties(src/cli/command_line.cc PROPERTIES
+                            COMPILE_DEFINITIONS CAPFS_VERSION="${PROJECT_VERSION}")
 
 if(EXISTS ${PROJECT_SOURCE_DIR}/src/main.cc)
-  add_executable(capfs src/main.cc)
+  add_executable(capfs EXCLUDE_FROM_ALL src/main.cc)
   target_link_libraries(capfs PRIVATE capfs_cli)
   # glibc maps and unmaps chunk-sized buffers. The sanitizers replace the allocator themselves.
   if(NOT CAPFS_SANITIZERS)

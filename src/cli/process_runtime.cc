@@ -6,10 +6,13 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <array>
+#include <climits>
 #include <csignal>
 #include <utility>
 
 #include "base/config_file.h"
+#include "base/text.h"
 
 namespace capfs {
 namespace {
@@ -51,9 +54,26 @@ void wait_for_termination() {
 
 void request_termination() { ::kill(::getpid(), SIGTERM); }
 
+std::string get_host_name() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  ::gethostname(name.data(), name.size() - 1);
+  return name.data();
+}
+
 std::filesystem::path get_credentials_path(const std::filesystem::path& cluster_file,
                                            const std::string& name) {
   return cluster_file.parent_path() / "credentials" / (name + ".pem");
+}
+
+Result<uint32_t> find_server_index(const std::vector<ServerConfig>& servers,
+                                   const std::string& name) {
+  std::vector<std::string_view> names;
+  for (const ServerConfig& server : servers) {
+    if (server.name == name) return static_cast<uint32_t>(names.size());
+    names.push_back(server.name);
+  }
+  return make_error(ErrorCode::kNotFound, "the server name \"{}\" is not one of {}",
+                    escape_bytes(name), fmt::join(names, ", "));
 }
 
 Result<std::unique_ptr<ProcessRuntime>> ProcessRuntime::create(
@@ -79,12 +99,14 @@ ProcessRuntime::ProcessRuntime(ClusterConfig config, Credentials credentials)
       worker_pools_(std::make_shared<WorkerPools>()),
       network_threads_(std::make_shared<NetworkThreads>()) {}
 
-Result<NetworkLoop*> ProcessRuntime::add_loop(const std::string& name) {
+Result<NetworkLoop*> ProcessRuntime::add_loop(const std::string& name,
+                                              TlsTransportOptions options) {
+  options.metrics = &metrics_;
   auto network_loop = std::make_unique<NetworkLoop>();
   network_loop->loop = std::make_unique<SystemEventLoop>(worker_pools_, name);
-  CAPFS_ASSIGN_OR_RETURN(network_loop->transport,
-                         TlsTransport::create(*network_loop->loop, network_threads_, credentials_,
-                                              {.metrics = &metrics_}));
+  CAPFS_ASSIGN_OR_RETURN(
+      network_loop->transport,
+      TlsTransport::create(*network_loop->loop, network_threads_, credentials_, options));
   return loops_.emplace_back(std::move(network_loop)).get();
 }
 

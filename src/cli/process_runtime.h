@@ -29,16 +29,22 @@ void wait_for_termination();
 // Sends SIGTERM to this process. Thread-safe.
 void request_termination();
 
+std::string get_host_name();
+
 // Returns where `capfs init` stores the credentials `name`, beside `cluster_file`.
 std::filesystem::path get_credentials_path(const std::filesystem::path& cluster_file,
                                            const std::string& name);
+
+// Fails with a message that lists the valid names.
+Result<uint32_t> find_server_index(const std::vector<ServerConfig>& servers,
+                                   const std::string& name);
 
 inline constexpr const char* kAdministratorName = "administrator";
 inline constexpr const char* kWorkerName = "worker";
 
 struct ClusterAccess {
   std::filesystem::path cluster_file;
-  std::filesystem::path credentials_file;  // If empty, the default beside `cluster_file`.
+  std::filesystem::path credentials_file{};  // If empty, the default beside `cluster_file`.
 };
 
 // An event loop and the transport that delivers to it.
@@ -68,7 +74,7 @@ class ProcessRuntime {
 
   // Adds a loop that is not running yet, and that lives as long as the runtime. `name` is the name
   // of its thread.
-  Result<NetworkLoop*> add_loop(const std::string& name);
+  Result<NetworkLoop*> add_loop(const std::string& name, TlsTransportOptions options = {});
   // Call at most once.
   void start_loops();
   // Idempotent.

@@ -1,0 +1,44 @@
+#!/usr/bin/env bash
+# Installs the Debian 12 packages that building, testing and linting need. Does nothing if they are
+# all installed.
+set -euo pipefail
+
+packages=(
+  # Build tools
+  clang-19 lld-19 cmake ninja-build pkgconf protobuf-compiler
+  # Libraries
+  libabsl-dev libboost1.81-dev libcli11-dev libexpected-dev libfmt-dev libfuse3-dev libisal-dev
+  libjemalloc-dev libprotobuf-dev librocksdb-dev libspdlog-dev libssl-dev libtomlplusplus-dev
+  nlohmann-json3-dev prometheus-cpp-dev
+  # Mounting
+  fuse3 mount util-linux
+  # Tests. Spin compiles its verifiers with gcc.
+  e2fsprogs erofs-utils gcc libclang-rt-19-dev libgmock-dev libgtest-dev llvm-19 spin squashfs-tools
+  # Lint
+  clang-format-19 clang-tidy-19 shellcheck
+)
+
+if ! command -v dpkg-query >/dev/null; then
+  echo "This script supports Debian only. Install the equivalents of: ${packages[*]}" >&2
+  exit 1
+fi
+
+missing_packages=()
+for package in "${packages[@]}"; do
+  status=$(dpkg-query --show --showformat='${db:Status-Status}\n' "$package" 2>/dev/null || true)
+  grep -qx installed <<<"$status" || missing_packages+=("$package")
+done
+((${#missing_packages[@]} > 0)) || exit 0
+
+apt_command=(env DEBIAN_FRONTEND=noninteractive apt-get -q -o DPkg::Lock::Timeout=300)
+if ((EUID != 0)); then
+  if ! command -v sudo >/dev/null; then
+    echo "Run as root: apt-get install ${missing_packages[*]}" >&2
+    exit 1
+  fi
+  apt_command=(sudo "${apt_command[@]}")
+fi
+
+echo "Installing ${missing_packages[*]}"
+"${apt_command[@]}" update
+"${apt_command[@]}" install --yes --no-install-recommends "${missing_packages[@]}"

@@ -1,0 +1,72 @@
+#include "cli/cluster_directory.h"
+#include "cli/cluster_status.h"
+#include "cli/commands.h"
+#include "cli/common_options.h"
+
+namespace capfs {
+namespace {
+
+struct StatusOptions {
+  ClusterAccess access;
+  bool is_json = false;
+  Duration timeout = 2s;
+};
+
+Result<void> run_status(const StatusOptions& options) {
+  CAPFS_ASSIGN_OR_RETURN(const std::unique_ptr<RpcCaller> caller,
+                         RpcCaller::create(options.access, Role::kAdministrator));
+  const ClusterStatus status = query_cluster_status(*caller, options.timeout);
+  fmt::print("{}", options.is_json ? status.format_json() : status.format_text());
+  if (status.list_problems().empty()) return {};
+  return make_error(ErrorCode::kUnavailable, "the cluster is not healthy");
+}
+
+struct OverrideOptions {
+  ClusterAccess access;
+  std::string name;
+  std::optional<ShardId> shard_id;
+};
+
+Result<void> override_restart_wait(const OverrideOptions& options) {
+  CAPFS_ASSIGN_OR_RETURN(const std::unique_ptr<RpcCaller> caller,
+                         RpcCaller::create(options.access, Role::kAdministrator));
+  const ClusterConfig& config = caller->get_config();
+  CAPFS_ASSIGN_OR_RETURN(const uint32_t server_index,
+                         find_server_index(config.metadata_servers, options.name));
+  if (options.shard_id >= config.shard_count) {
+    return make_error(ErrorCode::kInvalidArgument, "--shard is {}, but the last shard is {}",
+                      *options.shard_id, config.shard_count - 1);
+  }
+  for (ShardId shard_id = 0; shard_id < config.shard_count; ++shard_id) {
+    if (options.shard_id && options.shard_id != shard_id) continue;
+    CAPFS_ASSIGN_OR_RETURN(const auto response,
+                           caller->call<proto::OverrideRestartWaitResponse>(
+                               config.get_replica_address(server_index, shard_id),
+                               proto::OverrideRestartWaitRequest()));
+    fmt::print("Shard {}: {} {}.\n", shard_id, options.name,
+               response.was_waiting() ? "no longer waits" : "was not waiting");
+  }
+  return {};
+}
+
+}  // namespace
+
+void add_administrator_commands(Command parent) {
+  Command status = parent.add_subcommand("status", "Report the health of a cluster");
+  StatusOptions& status_options = status.set_action(run_status);
+  add_cluster_options(status, status_options.access);
+  status.add_flag({"--json", "Print a JSON object"}, status_options.is_json);
+  status.add_duration({"--timeout", "Timeout of each request"}, status_options.timeout);
+
+  Command override_wait = parent.add_subcommand(
+      "override-restart-wait",
+      "Let a restarted metadata server vote at once; may lose data if its disk is an old copy");
+  OverrideOptions& override_options = override_wait.set_action(override_restart_wait);
+  add_cluster_options(override_wait, override_options.access);
+  override_wait.add_text({"--name", "The waiting metadata server", /*is_required=*/true},
+                         override_options.name);
+  override_wait.add_count({"--shard", "Default: every shard"}, override_options.shard_id, 0,
+                          kMaxShardCount - 1);
+}
+
+}  // namespace capfs

@@ -1,0 +1,87 @@
+#include "cli/cluster_status.h"
+
+namespace capfs {
+namespace {
+
+class StatusQuery {
+ public:
+  StatusQuery(RpcCaller& caller, Duration timeout) : caller_(caller), timeout_(timeout) {}
+
+  Task<ClusterStatus> query_cluster() {
+    status_.config = caller_.get_config();
+    status_.shards.resize(status_.config.shard_count);
+    std::vector<Task<>> queries;
+    queries.reserve(status_.shards.size());
+    for (ShardId shard_id = 0; shard_id < status_.shards.size(); ++shard_id) {
+      queries.push_back(query_shard(shard_id));
+    }
+    co_await wait_for_all(caller_.get_loop(), std::move(queries));
+    co_return std::move(status_);
+  }
+
+ private:
+  template <typename Response, typename Request>
+  Task<Result<Response>> call_replica(ShardId shard_id, uint32_t server_index) {
+    CAPFS_CO_ASSIGN_OR_RETURN(Reply<Response> reply,
+                              co_await caller_.get_endpoint().call<Response>(
+                                  status_.config.get_replica_address(server_index, shard_id),
+                                  Request(), {.timeout = timeout_}));
+    co_return std::move(reply.body);
+  }
+
+  Task<> query_replica(ShardId shard_id, uint32_t server_index) {
+    status_.shards[shard_id].replicas[server_index] =
+        co_await call_replica<proto::GetReplicaStatusResponse, proto::GetReplicaStatusRequest>(
+            shard_id, server_index);
+  }
+
+  Task<> query_shard(ShardId shard_id) {
+    ShardStatus& shard = status_.shards[shard_id];
+    shard.replicas.resize(status_.config.metadata_servers.size());
+    std::vector<Task<>> queries;
+    queries.reserve(shard.replicas.size());
+    for (uint32_t index = 0; index < shard.replicas.size(); ++index) {
+      queries.push_back(query_replica(shard_id, index));
+    }
+    co_await wait_for_all(caller_.get_loop(), std::move(queries));
+
+    // A deposed leader may not have learned of the newer term yet.
+    uint64_t leader_term = 0;
+    for (uint32_t index = 0; index < shard.replicas.size(); ++index) {
+      const auto& replica = shard.replicas[index];
+      if (!replica || !replica->is_leading() || replica->term() < leader_term) continue;
+      leader_term = replica->term();
+      shard.leader_index = index;
+    }
+    if (!shard.leader_index) co_return;
+
+    auto statistics =
+        co_await call_replica<proto::GetShardStatisticsResponse, proto::GetShardStatisticsRequest>(
+            shard_id, *shard.leader_index);
+    if (statistics) shard.statistics = std::move(*statistics);
+    if (shard_id != kRootShardId) co_return;
+    auto data = co_await call_replica<proto::GetDataStatusResponse, proto::GetDataStatusRequest>(
+        shard_id, *shard.leader_index);
+    if (data) status_.data = std::move(*data);
+  }
+
+  RpcCaller& caller_;
+  Duration timeout_;
+  ClusterStatus status_;
+};
+
+}  // namespace
+
+bool ClusterStatus::is_writable() const {
+  for (const ShardStatus& shard : shards) {
+    if (!shard.leader_index) return false;
+  }
+  return data && data->is_writable();
+}
+
+ClusterStatus query_cluster_status(RpcCaller& caller, Duration timeout) {
+  StatusQuery query(caller, timeout);
+  return run_task_and_wait(caller.get_loop(), query.query_cluster());
+}
+
+}  // namespace capfs

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cli/rpc_caller.h"
+#include "protocol/cluster.pb.h"
+#include "protocol/replica.pb.h"
+#include "protocol/shard.pb.h"
+
+namespace capfs {
+
+struct ShardStatus {
+  // By server index.
+  std::vector<Result<proto::GetReplicaStatusResponse>> replicas;
+  std::optional<uint32_t> leader_index;
+  // Unset if no leader answered.
+  std::optional<proto::GetShardStatisticsResponse> statistics;
+};
+
+struct ClusterStatus {
+  // Every shard has a leader, and the data servers accept writes.
+  bool is_writable() const;
+  // Returns one sentence for each reason why the cluster is not healthy. It is healthy if every
+  // shard has a leader and caught-up replicas, and all data is fully replicated.
+  std::vector<std::string> list_problems() const;
+
+  std::string format_text() const;
+  std::string format_json() const;
+
+  ClusterConfig config;
+  std::vector<ShardStatus> shards;
+  // Unset if no leader of the root shard answered.
+  std::optional<proto::GetDataStatusResponse> data;
+};
+
+// Asks all replicas at once, and then the leaders. `timeout` applies to each call.
+ClusterStatus query_cluster_status(RpcCaller& caller, Duration timeout);
+
+}  // namespace capfs

@@ -1,0 +1,22 @@
+#pragma once
+
+// The subcommands of `capfs`; see docs/commands.md.
+
+#include "cli/command_line.h"
+
+namespace capfs {
+
+// init
+void add_init_command(Command parent);
+// metadata-server, data-server
+void add_server_commands(Command parent);
+// mount, recover, metrics
+void add_mount_commands(Command parent);
+// status, override-restart-wait
+void add_administrator_commands(Command parent);
+// dev up, dev start, dev down
+void add_dev_commands(Command parent);
+// bench handoff, bench handoff-reader
+void add_handoff_commands(Command parent);
+
+}  // namespace capfs

@@ -1,0 +1,44 @@
+#include "cli/common_options.h"
+
+#include <limits>
+
+namespace capfs {
+
+void add_cluster_options(Command command, ClusterAccess& access) {
+  command.add_path({"--cluster", "The cluster's cluster.toml", /*is_required=*/true},
+                   access.cluster_file);
+  command.add_path({"--credentials", "Default: the matching file in credentials/ beside --cluster"},
+                   access.credentials_file);
+}
+
+void add_client_options(Command command, MountProcessOptions& options) {
+  ClientOptions& client = options.client_options;
+  command.add_size({"--cache-size", "Limit of the disk cache"}, client.disk_cache_bytes);
+  command.add_size({"--memory-cache-size", "Limit of the clean file data in memory"},
+                   client.memory_cache_bytes);
+  command.add_size({"--metadata-memory-size", "Limit of the metadata in memory"},
+                   client.metadata_memory_bytes, kMiB);
+  command.add_count({"--max-cached-inodes", "Limit of the inodes with a capability"},
+                    client.max_cached_inodes, 1, std::numeric_limits<uint32_t>::max());
+  command.add_size({"--dirty-memory-size", "Limit of the buffered writes in memory"},
+                   client.dirty_memory_bytes, 4 * kMiB);
+  command.add_size({"--spill-size", "Limit of the buffered writes on the cache disk"},
+                   client.spill_bytes);
+  command.add_size({"--read-ahead-size", "Limit of the read-ahead of a sequential reader"},
+                   client.read_ahead_bytes);
+  command.add_duration({"--write-back-delay", "Time from a buffered write to its commit"},
+                       client.write_back_delay);
+  command.add_flag({"--wait-on-close", "Make close() of a writable descriptor wait like fsync()"},
+                   options.should_wait_on_close);
+}
+
+void add_data_server_options(Command command, DataServerOptions& options) {
+  command.add_duration({"--scrub-interval", "Time between the starts of two scrubs"},
+                       options.scrub_interval);
+  command.add_size({"--scrub-rate", "Limit of the bytes that a scrub reads per second"},
+                   options.scrub_bytes_per_second, kKiB);
+  command.add_size({"--reserved-space", "Free disk space below which new chunks are refused"},
+                   options.reserved_bytes);
+}
+
+}  // namespace capfs

@@ -1,0 +1,121 @@
+#include "base/text.h"
+#include "cli/commands.h"
+#include "cli/common_options.h"
+#include "fuse/control.h"
+
+namespace capfs {
+namespace {
+
+struct MountOptions {
+  ClusterAccess access;
+  MountProcessOptions process_options;
+};
+
+Result<void> run_mount(const MountOptions& options) {
+  MountProcessOptions process_options = options.process_options;
+  process_options.cluster_file = options.access.cluster_file;
+  {
+    CAPFS_ASSIGN_OR_RETURN(const std::unique_ptr<ProcessRuntime> runtime,
+                           ProcessRuntime::create(options.access, Role::kWorker, kWorkerName));
+    process_options.credentials = runtime->get_credentials();
+  }
+  std::string& client_name = process_options.client_options.client_name;
+  if (client_name.empty()) client_name = get_host_name();
+  return run_mount_process(process_options);
+}
+
+struct RecoverOptions {
+  std::filesystem::path path;
+  bool is_recursive = false;
+};
+
+struct RecoverCounts {
+  size_t recovered_count = 0;
+  size_t error_count = 0;
+};
+
+// Continues after an error, and follows no symbolic link below `path`.
+void recover_tree(const std::filesystem::path& path, bool is_directory, RecoverCounts& counts) {
+  const auto report_error = [&](const std::string& message) {
+    fmt::print(stderr, "capfs: {}\n", message);
+    ++counts.error_count;
+  };
+  if (!is_directory) {
+    const Result<bool> was_incomplete = recover_file(path);
+    if (!was_incomplete) {
+      report_error(was_incomplete.error().message);
+    } else if (*was_incomplete) {
+      fmt::print("Recovered {}\n", escape_bytes(path.native()));
+      ++counts.recovered_count;
+    }
+    return;
+  }
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end;
+       entry.increment(error)) {
+    std::error_code ignored_error;  // The entry was removed after the listing.
+    if (entry->is_symlink(ignored_error)) continue;
+    const bool is_subdirectory = entry->is_directory(ignored_error);
+    if (is_subdirectory || entry->is_regular_file(ignored_error)) {
+      recover_tree(entry->path(), is_subdirectory, counts);
+    }
+  }
+  if (error) report_error(fmt::format("list {}: {}", escape_bytes(path.native()), error.message()));
+}
+
+Result<void> run_recover(const RecoverOptions& options) {
+  std::error_code ignored_error;  // recover_file() reports it.
+  const bool is_directory = std::filesystem::is_directory(options.path, ignored_error);
+  if (is_directory) {
+    if (!options.is_recursive) {
+      return make_error(ErrorCode::kIsDirectory, "{} is a directory; add --recursive",
+                        escape_bytes(options.path.native()));
+    }
+    // Refuses a directory of another file system once, and not each file in it.
+    CAPFS_RETURN_IF_ERROR(read_mount_metrics(options.path));
+  }
+  RecoverCounts counts;
+  recover_tree(options.path, is_directory, counts);
+  if (counts.error_count > 0) {
+    return make_error(ErrorCode::kIoError, "paths that could not be recovered: {}",
+                      counts.error_count);
+  }
+  if (counts.recovered_count == 0) fmt::print("No incomplete file was found.\n");
+  return {};
+}
+
+Result<void> print_metrics(const std::filesystem::path& path) {
+  CAPFS_ASSIGN_OR_RETURN(const std::string text, read_mount_metrics(path));
+  fmt::print("{}", text);
+  return {};
+}
+
+}  // namespace
+
+void add_mount_commands(Command parent) {
+  Command mount = parent.add_subcommand("mount", "Mount the file system, in the foreground");
+  MountOptions& mount_options = mount.set_action(run_mount);
+  MountProcessOptions& process_options = mount_options.process_options;
+  mount.add_path({"MOUNT_POINT", "An existing directory", /*is_required=*/true},
+                 process_options.mount_point);
+  add_cluster_options(mount, mount_options.access);
+  mount.add_path({"--cache-directory", "Created if it is missing", /*is_required=*/true},
+                 process_options.cache_directory);
+  mount.add_text({"--name", "The client's name in the servers' logs; default: the host name"},
+                 process_options.client_options.client_name);
+  add_client_options(mount, process_options);
+
+  Command recover =
+      parent.add_subcommand("recover", "Accept the last committed version of incomplete files");
+  RecoverOptions& recover_options = recover.set_action(run_recover);
+  recover.add_path({"PATH", "A file or directory on a mount", /*is_required=*/true},
+                   recover_options.path);
+  recover.add_flag({"--recursive", "Recover every file below the directory PATH"},
+                   recover_options.is_recursive);
+
+  Command metrics = parent.add_subcommand("metrics", "Print the metrics of a mount's client");
+  metrics.add_path({"PATH", "A file or directory on the mount", /*is_required=*/true},
+                   metrics.set_action(print_metrics));
+}
+
+}  // namespace capfs
