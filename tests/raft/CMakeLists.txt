@@ -1,0 +1,1 @@
+capfs_add_test(raft capfs_raft capfs_sim_world)

@@ -1,0 +1,204 @@
+#include <gtest/gtest.h>
+
+#include "raft/encoding.h"
+#include "raft/test_cluster.h"
+#include "support/result_assertions.h"
+
+namespace capfs::raft {
+namespace {
+
+RestartState get_restart_state(TestCluster& cluster, ServerIndex index) {
+  return cluster.get_status(index).restart_state;
+}
+
+bool is_between(const Message& message, ServerIndex first, ServerIndex second) {
+  return involves_server(message, first) && involves_server(message, second);
+}
+
+bool is_restart_message(const Message& message) {
+  return message.has_restart_query() || message.has_restart_reply();
+}
+
+// Commits an entry on servers 0 and 1 alone, and restarts server 1 without it.
+void roll_back_follower(TestCluster& cluster) {
+  ASSERT_TRUE(cluster.elect_leader(0));
+  const DiskContent old_disk = cluster.get_server(1).disk;
+  cluster.isolate_server(2);
+  const LogIndex index = cluster.replicate_command(0);
+  ASSERT_EQ(cluster.get_applied_index(), index);
+  cluster.restart_server(1, old_disk);
+}
+
+TEST(RestartRuleTest, OneMemberGroupNeedsNoQuery) {
+  TestCluster cluster(1);
+  cluster.restart_server(0);
+  EXPECT_EQ(get_restart_state(cluster, 0), RestartState::kComplete);
+  EXPECT_TRUE(cluster.elect_leader(0));
+}
+
+TEST(RestartRuleTest, WaitingReplicaDoesNotVoteAndSaysSo) {
+  TestCluster cluster(3);
+  roll_back_follower(cluster);
+  cluster.isolate_server(0);
+  EXPECT_FALSE(cluster.elect_leader(2));
+  EXPECT_EQ(get_restart_state(cluster, 1), RestartState::kWaiting);
+  EXPECT_EQ(cluster.get_status(1).unanswered_servers, std::vector<ServerIndex>{0});
+}
+
+TEST(RestartRuleTest, WaitingReplicaDoesNotAcknowledgeUntilOverride) {
+  TestCluster cluster(3);
+  ASSERT_TRUE(cluster.elect_leader(0));
+  cluster.crash_server(2);
+  cluster.restart_server(1);
+  const LogIndex index = cluster.replicate_command(0);
+  cluster.run_ticks(kRecoveryTicks);
+  EXPECT_LT(cluster.get_applied_index(), index);
+  cluster.get_node(1).override_restart_wait();
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.get_applied_index() >= index; }));
+}
+
+TEST(RestartRuleTest, ReplicaVotesOnlyForLogAsNewAsReported) {
+  TestCluster cluster(3);
+  roll_back_follower(cluster);
+  cluster.should_drop = [](const Message& message) {
+    return involves_server(message, 0) && !is_restart_message(message);
+  };
+  EXPECT_FALSE(cluster.elect_leader(2));
+  EXPECT_FALSE(cluster.elect_leader(1));
+  EXPECT_EQ(get_restart_state(cluster, 1), RestartState::kCatchingUp);
+  cluster.isolate_server(2);
+  EXPECT_TRUE(cluster.elect_leader(0));
+}
+
+TEST(RestartRuleTest, LeaderRefillsLogThatWentBackwards) {
+  TestCluster cluster(3);
+  roll_back_follower(cluster);
+  const Term term = cluster.get_node(0).get_term();
+  cluster.should_drop = nullptr;
+  EXPECT_TRUE(
+      cluster.run_until([&] { return cluster.get_host(1).state == cluster.get_host(0).state; }));
+  EXPECT_EQ(get_restart_state(cluster, 1), RestartState::kComplete);
+  EXPECT_EQ(cluster.get_node(0).get_term(), term);
+}
+
+TEST(RestartRuleTest, GroupRecoversFromTotalPowerLoss) {
+  for (const size_t voter_count : {2, 3, 5}) {
+    TestCluster cluster(voter_count);
+    ASSERT_TRUE(cluster.elect_leader(0));
+    const LogIndex index = cluster.replicate_command(0);
+    for (ServerIndex server = 0; server < voter_count; ++server) cluster.restart_server(server);
+    if (voter_count == 5) cluster.crash_server(0);
+    EXPECT_TRUE(cluster.run_until([&] { return cluster.get_host(1).applied_index > index; }));
+  }
+}
+
+TEST(RestartRuleTest, UnverifiedAnswersAreUsedOnlyAfterDelay) {
+  TestCluster cluster(5);
+  cluster.crash_server(4);
+  cluster.restart_server(0);
+  cluster.restart_server(1);
+  cluster.run_ticks(Options().min_election_ticks / 2);
+  EXPECT_EQ(get_restart_state(cluster, 0), RestartState::kWaiting);
+  EXPECT_TRUE(
+      cluster.run_until([&] { return get_restart_state(cluster, 0) == RestartState::kComplete; }));
+}
+
+TEST(RestartRuleTest, AnswersToEarlierProcessAreIgnored) {
+  TestCluster cluster(3);
+  cluster.should_drop = [](const Message& message) { return message.has_restart_reply(); };
+  cluster.restart_server(1);
+  cluster.run_ticks(1);
+  cluster.restart_server(1);
+  ASSERT_EQ(cluster.dropped_messages.size(), 2);
+  for (const Message& message : cluster.dropped_messages) cluster.deliver_message(message);
+  EXPECT_EQ(get_restart_state(cluster, 1), RestartState::kWaiting);
+}
+
+TEST(RestartRuleTest, ForgottenVoteIsNotCastAgain) {
+  TestCluster cluster(3);
+  const DiskContent old_disk = cluster.get_server(1).disk;
+  cluster.should_drop = [](const Message& message) {
+    return message.has_append_request() || message.has_heartbeat() || is_between(message, 0, 2);
+  };
+  ASSERT_TRUE(cluster.elect_leader(0));
+  Message request = *std::ranges::find_if(cluster.dropped_messages, [](const Message& message) {
+    return message.has_vote_request() && !message.vote_request().is_pre_vote();
+  });
+  cluster.restart_server(1, old_disk);
+  cluster.run_ticks(1);
+  ASSERT_NE(get_restart_state(cluster, 1), RestartState::kWaiting);
+
+  // Server 2 asks for the same term, with a log that is new enough.
+  request.set_from_replica_id(cluster.get_replica_id(2));
+  request.set_from_server_index(2);
+  request.set_to_replica_id(cluster.get_replica_id(1));
+  request.set_to_server_index(1);
+  encode_position({request.term(), 9}, *request.mutable_vote_request()->mutable_last_position());
+  cluster.deliver_message(request);
+  cluster.deliver_messages();
+  EXPECT_EQ(cluster.get_server(1).disk.log.hard_state, HardState{.term = request.term()});
+}
+
+// The replicas that answer the query do not have the entry yet, and so cannot report it.
+TEST(RestartRuleTest, AcknowledgementForgottenBeforeCommitIsNotCounted) {
+  TestCluster cluster(5);
+  ASSERT_TRUE(cluster.elect_leader(0));
+  const DiskContent old_disk = cluster.get_server(1).disk;
+  cluster.should_drop = [](const Message& message) { return !is_between(message, 0, 1); };
+  const LogIndex index = cluster.replicate_command(0);
+  cluster.isolate_server(0);
+  cluster.restart_server(1, old_disk);
+  cluster.run_ticks(1);
+  ASSERT_EQ(get_restart_state(cluster, 1), RestartState::kComplete);
+
+  cluster.should_drop = [](const Message& message) { return !is_between(message, 0, 2); };
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.get_status(2).durable_index == index; }));
+  EXPECT_LT(cluster.get_applied_index(), index);
+  cluster.crash_server(0);
+  cluster.isolate_server(2);
+  EXPECT_TRUE(cluster.elect_leader(3));
+}
+
+TEST(RestartRuleTest, VoteForgottenBeforeElectionEndsIsNotCounted) {
+  TestCluster cluster(5);
+  const DiskContent old_disk = cluster.get_server(1).disk;
+  cluster.should_drop = [](const Message& message) {
+    const bool is_pre_vote =
+        message.vote_request().is_pre_vote() || message.vote_reply().is_pre_vote();
+    return !is_between(message, 0, 1) && (!is_pre_vote || message.term() > 1);
+  };
+  ASSERT_FALSE(cluster.elect_leader(0));
+  ASSERT_EQ(cluster.get_server(1).disk.log.hard_state.voted_for, cluster.get_replica_id(0));
+  cluster.should_drop = [](const Message& message) {
+    return involves_server(message, 0) || !is_restart_message(message);
+  };
+  cluster.restart_server(1, old_disk);
+  cluster.run_ticks(1);
+  ASSERT_EQ(get_restart_state(cluster, 1), RestartState::kComplete);
+
+  cluster.should_drop = [](const Message& message) { return !is_between(message, 0, 2); };
+  EXPECT_FALSE(cluster.elect_leader(0));
+  EXPECT_EQ(cluster.get_server(2).disk.log.hard_state.voted_for, cluster.get_replica_id(0));
+}
+
+TEST(RestartRuleTest, OldMembershipDoesNotShrinkQuery) {
+  TestCluster cluster(2, {}, /*spare_count=*/1);
+  ASSERT_TRUE(cluster.elect_leader(0));
+  ASSERT_OK(cluster.get_node(0).add_learner(cluster.get_replica_id(2), 2));
+  cluster.run_ticks(kRecoveryTicks);
+  const DiskContent old_disk = cluster.get_server(0).disk;
+  cluster.isolate_server(1);
+  ASSERT_OK(cluster.get_node(0).promote_learner(cluster.get_replica_id(2)));
+  const LogIndex index = cluster.replicate_command(0);
+  ASSERT_EQ(cluster.get_applied_index(), index);
+
+  // Servers 0 and 1 both believe that they are the only voters.
+  cluster.isolate_server(2);
+  cluster.restart_server(0, old_disk);
+  EXPECT_FALSE(cluster.elect_leader(1));
+  cluster.should_drop = nullptr;
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.get_host(0).applied_index > index; }));
+}
+
+}  // namespace
+}  // namespace capfs::raft

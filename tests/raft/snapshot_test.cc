@@ -1,0 +1,126 @@
+#include <gtest/gtest.h>
+
+#include "raft/test_cluster.h"
+#include "support/result_assertions.h"
+
+namespace capfs::raft {
+namespace {
+
+constexpr size_t kSnapshotBytes = 100'000;
+
+// Server 2 is isolated, and needs entries that the leader has compacted.
+class SnapshotTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(cluster.elect_leader(0));
+    cluster.isolate_server(2);
+    cluster.run_ticks(kRecoveryTicks);
+    snapshot_index = cluster.replicate_command(0);
+    cluster.take_snapshot(0, kSnapshotBytes);
+    cluster.should_drop = [this](const Message& message) {
+      sent_bytes += message.snapshot_chunk().data().size();
+      return message.has_snapshot_chunk() && should_drop_chunk();
+    };
+  }
+
+  bool wait_until_caught_up() {
+    return cluster.run_until(
+        [&] { return cluster.get_host(2).state == cluster.get_host(0).state; });
+  }
+
+  void stall_transfer_halfway() {
+    should_drop_chunk = [&] { return sent_bytes > kSnapshotBytes / 2; };
+    ASSERT_TRUE(cluster.run_until(should_drop_chunk));
+  }
+
+  void resume_transfer() {
+    should_drop_chunk = [] { return false; };
+  }
+
+  TestCluster cluster{3,
+                      {.max_in_flight_bytes = 4000,
+                       .snapshot_chunk_bytes = 1000,
+                       .min_retained_bytes = 0,
+                       .max_retained_bytes = 10'000}};
+  LogIndex snapshot_index = 0;
+  size_t sent_bytes = 0;
+  std::function<bool()> should_drop_chunk = [] { return false; };
+};
+
+TEST_F(SnapshotTest, LaggingFollowerReceivesEveryFileOnce) {
+  EXPECT_EQ(cluster.get_status(0).log_bytes, 0);
+  ASSERT_TRUE(wait_until_caught_up());
+  EXPECT_EQ(cluster.get_server(2).disk.snapshot->files, cluster.get_server(0).disk.snapshot->files);
+  EXPECT_LT(sent_bytes, kSnapshotBytes + 100);
+}
+
+TEST_F(SnapshotTest, SlowReceiverLimitsBytesInFlight) {
+  cluster.get_server(2).is_disk_paused = true;
+  cluster.run_ticks(kRecoveryTicks);
+  EXPECT_EQ(sent_bytes, 4000);
+  EXPECT_TRUE(cluster.get_status(0).followers[0].is_receiving_snapshot ||
+              cluster.get_status(0).followers[1].is_receiving_snapshot);
+}
+
+TEST_F(SnapshotTest, TransferResumesAfterLostChunks) {
+  stall_transfer_halfway();
+  resume_transfer();
+  ASSERT_TRUE(wait_until_caught_up());
+  EXPECT_LT(sent_bytes, kSnapshotBytes + 5000);
+}
+
+TEST_F(SnapshotTest, TransferSurvivesRestartOfReceiver) {
+  stall_transfer_halfway();
+  cluster.restart_server(2);
+  resume_transfer();
+  EXPECT_TRUE(wait_until_caught_up());
+}
+
+TEST_F(SnapshotTest, TransferKeepsItsSnapshotAndFollowingEntries) {
+  stall_transfer_halfway();
+  cluster.replicate_command(0);
+  cluster.take_snapshot(0);
+  EXPECT_TRUE(cluster.get_node(0).is_snapshot_in_use(snapshot_index));
+  resume_transfer();
+  ASSERT_TRUE(wait_until_caught_up());
+  cluster.run_ticks(1);
+  EXPECT_EQ(cluster.get_status(2).snapshot_index, snapshot_index);
+  EXPECT_FALSE(cluster.get_node(0).is_snapshot_in_use(snapshot_index));
+  EXPECT_EQ(cluster.get_status(0).log_bytes, 0);
+}
+
+TEST_F(SnapshotTest, RetentionForStalledFollowerIsBounded) {
+  stall_transfer_halfway();
+  for (int count = 0; count < 500; ++count) {
+    cluster.replicate_command(0);
+    cluster.take_snapshot(0);
+    ASSERT_LE(cluster.get_status(0).log_bytes, 10'000);
+  }
+  resume_transfer();
+  EXPECT_TRUE(wait_until_caught_up());
+}
+
+TEST_F(SnapshotTest, RestartBetweenInstallationAndLogResetKeepsSnapshot) {
+  const StoredLog old_log = cluster.get_server(2).disk.log;
+  ASSERT_TRUE(wait_until_caught_up());
+  cluster.restart_server(2, DiskContent{old_log, cluster.get_server(2).disk.snapshot});
+  EXPECT_EQ(cluster.get_status(2).last_index, snapshot_index);
+  cluster.replicate_command(0);
+  EXPECT_TRUE(wait_until_caught_up());
+}
+
+TEST_F(SnapshotTest, CompactedLogWithoutSnapshotIsRefused) {
+  cluster.replicate_command(0);
+  EXPECT_ERROR(Node::create({}, cluster.get_server(0).disk.log, std::nullopt), ErrorCode::kCorrupt);
+}
+
+TEST_F(SnapshotTest, FileNameOutsideSnapshotDirectoryIsRefused) {
+  for (const char* name : {"", "..", "a/b", "/a"}) {
+    SnapshotManifest manifest = cluster.get_node(0).begin_snapshot();
+    manifest.add_files()->set_name(name);
+    EXPECT_ERROR(cluster.get_node(0).complete_snapshot(manifest), ErrorCode::kInvalidArgument);
+  }
+}
+
+}  // namespace
+}  // namespace capfs::raft
