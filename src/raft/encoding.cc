@@ -66,8 +66,11 @@ Result<void> validate_body(const proto::RaftMessage& message) {
     case proto::RaftMessage::kRestartReply: {
       const proto::RaftRestartReply& reply = message.restart_reply();
       CAPFS_RETURN_IF_ERROR(validate_position(decode_position(reply.durable_position()), term));
-      if (reply.membership().members().empty()) return {};
-      return validate_membership(decode_membership(reply.membership()));
+      for (const auto* membership : {&reply.membership(), &reply.previous_membership()}) {
+        if (membership->members().empty()) continue;
+        CAPFS_RETURN_IF_ERROR(validate_membership(decode_membership(*membership)));
+      }
+      return {};
     }
     case proto::RaftMessage::BODY_NOT_SET:
       return make_error(ErrorCode::kInvalidArgument, "Raft message has no known body");

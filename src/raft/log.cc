@@ -18,7 +18,7 @@ Log::Log(StoredLog stored, LogPosition snapshot_position, Membership snapshot_me
   memberships_.emplace(snapshot_position.index, snapshot_membership);
   for (Entry& entry : stored.entries) append(std::move(entry));
   written_index_ = durable_index_ = get_last_index();
-  written_ = durable_ = get_disk_state();
+  written_ = durable_ = get_disk_state(stored.commit_index);
   // The process stopped after the snapshot became durable and before the log caught up with it.
   if (!contains(snapshot_position)) reset(snapshot_position, std::move(snapshot_membership));
   if (hard_state_.term < snapshot_position.term) hard_state_ = {.term = snapshot_position.term};
@@ -92,9 +92,9 @@ void Log::reset(LogPosition position, Membership membership) {
   memberships_ = {{position.index, membership}};
   written_index_ = durable_index_ = position.index;
   needs_reset_ = true;
-  written_.last_position = durable_.last_position = position;
-  written_.membership = membership;
-  durable_.membership = std::move(membership);
+  for (DiskState* state : {&written_, &durable_}) {
+    *state = {.hard_state = state->hard_state, .last_position = position, .membership = membership};
+  }
 }
 
 void Log::compact(LogIndex index) {
@@ -108,26 +108,32 @@ void Log::compact(LogIndex index) {
   }
 }
 
-Log::DiskState Log::get_disk_state() const {
+Log::DiskState Log::get_disk_state(LogIndex commit_index) const {
+  const bool is_committed = memberships_.size() == 1 || get_membership_index() <= commit_index;
   return {.hard_state = hard_state_,
           .last_position = get_last_position(),
-          .membership = get_membership()};
+          .membership = get_membership(),
+          .previous_membership =
+              is_committed ? Membership() : get_membership_at(get_membership_index() - 1)};
 }
 
-bool Log::has_write() const {
-  return !is_writing_ &&
-         (needs_reset_ || !is_hard_state_durable() || written_index_ < get_last_index());
+bool Log::has_write(LogIndex commit_index) const {
+  const bool has_new_membership_commit =
+      !durable_.previous_membership.empty() && get_membership_index() <= commit_index;
+  return !is_writing_ && (needs_reset_ || has_new_membership_commit || !is_hard_state_durable() ||
+                          written_index_ < get_last_index());
 }
 
-LogWrite Log::take_write() {
+LogWrite Log::take_write(LogIndex commit_index) {
   LogWrite log_write{.hard_state = hard_state_,
                      .is_reset = std::exchange(needs_reset_, false),
                      .previous = get_position(written_index_),
+                     .commit_index = commit_index,
                      .compacted_index = base_.index};
   log_write.entries.reserve(get_last_index() - written_index_);
   while (written_index_ < get_last_index())
     log_write.entries.push_back(get_entry(++written_index_));
-  written_ = get_disk_state();
+  written_ = get_disk_state(commit_index);
   is_writing_ = true;
   return log_write;
 }

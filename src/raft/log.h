@@ -11,6 +11,14 @@ namespace capfs::raft {
 // Invariant: base index <= durable index <= written index <= last index.
 class Log {
  public:
+  struct DiskState {
+    HardState hard_state;
+    LogPosition last_position;
+    Membership membership;
+    // Empty if the disk records that `membership` is committed.
+    Membership previous_membership;
+  };
+
   // `snapshot_position` is not before `stored.base`, and is {0, 0} if there is no snapshot.
   Log(StoredLog stored, LogPosition snapshot_position, Membership snapshot_membership);
 
@@ -49,16 +57,15 @@ class Log {
   // Requires `index` <= durable index.
   void compact(LogIndex index);
 
-  bool has_write() const;
+  bool has_write(LogIndex commit_index) const;
   bool is_writing() const { return is_writing_; }
-  LogWrite take_write();
+  LogWrite take_write(LogIndex commit_index);
   void complete_write();
 
   // The prefix of the log in memory that is also on disk.
   LogIndex get_durable_index() const { return durable_index_; }
-  // The end of the log on disk, and its membership. Memory may have overwritten these entries.
-  LogPosition get_durable_position() const { return durable_.last_position; }
-  const Membership& get_durable_membership() const { return durable_.membership; }
+  // Memory may have overwritten the entries that this describes.
+  const DiskState& get_durable_state() const { return durable_; }
 
  private:
   struct Slot {
@@ -66,14 +73,8 @@ class Log {
     uint64_t end_offset = 0;  // The cumulative size of the entries up to this one.
   };
 
-  struct DiskState {
-    HardState hard_state;
-    LogPosition last_position;
-    Membership membership;
-  };
-
   uint64_t get_end_offset(LogIndex index) const;
-  DiskState get_disk_state() const;
+  DiskState get_disk_state(LogIndex commit_index) const;
 
   HardState hard_state_;
   LogPosition base_;

@@ -64,6 +64,11 @@ Result<void> replay_record(const proto::RaftLogRecord& record, StoredLog& log) {
   for (const proto::RaftEntry& entry : record.entries()) {
     log.entries.push_back(decode_entry(entry, ++index));
   }
+  log.commit_index = record.commit_index();
+  if (log.commit_index > index) {
+    return make_error(ErrorCode::kCorrupt, "Raft log has commit_index={} beyond last_index={}",
+                      log.commit_index, index);
+  }
   return {};
 }
 
@@ -150,6 +155,7 @@ Result<void> LogStore::append_record(const LogWrite& log_write) {
   record.set_term(log_write.hard_state.term);
   record.set_voted_for(log_write.hard_state.voted_for);
   record.set_is_reset(log_write.is_reset);
+  record.set_commit_index(log_write.commit_index);
   encode_position(log_write.previous, *record.mutable_previous());
   for (const Entry& entry : log_write.entries) encode_entry(entry, *record.add_entries());
   if (record.ByteSizeLong() > std::numeric_limits<int>::max()) {

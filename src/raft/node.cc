@@ -44,9 +44,15 @@ Result<std::unique_ptr<Node>> Node::create(const Options& options, StoredLog sto
   }
   const ReplicaId replica_id = stored_log.replica_id;
   const bool is_restarted = !stored_log.is_new;
+  const LogIndex commit_index = std::max(stored_log.commit_index, snapshot_index);
   const SnapshotManifest& manifest = snapshot ? *snapshot : SnapshotManifest::default_instance();
   Log log(std::move(stored_log), decode_position(manifest.position()),
           decode_membership(manifest.membership()));
+  if (commit_index > log.get_last_index()) {
+    return make_error(ErrorCode::kCorrupt,
+                      "the snapshot at index={} conflicts with the log at commit_index={}",
+                      snapshot_index, commit_index);
+  }
   const Member* member = find_member(log.get_membership(), replica_id);
   if (member != nullptr && member->server_index != options.server_index) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -55,7 +61,8 @@ Result<std::unique_ptr<Node>> Node::create(const Options& options, StoredLog sto
   }
   std::unique_ptr<Node> node(new Node(options, replica_id, std::move(log), is_restarted));
   if (snapshot) node->state_.snapshot = std::make_shared<SnapshotManifest>(std::move(*snapshot));
-  node->state_.commit_index = node->state_.applied_index = snapshot_index;
+  node->state_.applied_index = snapshot_index;
+  node->state_.commit_index = commit_index;
   return node;
 }
 
@@ -190,8 +197,8 @@ bool Node::has_entries_to_apply() const {
 bool Node::has_output() const {
   const Output& output = state_.output;
   return !output.messages.empty() || !output.snapshot_reads.empty() || output.snapshot_step ||
-         state_.log.has_write() || has_entries_to_apply() || follower_.has_reply() ||
-         (leader_ && leader_->has_output());
+         state_.log.has_write(state_.commit_index) || has_entries_to_apply() ||
+         follower_.has_reply() || (leader_ && leader_->has_output());
 }
 
 Output Node::take_output() {
@@ -203,7 +210,8 @@ Output Node::take_output() {
       state_.output.committed_entries.push_back(log.get_entry(++state_.applied_index));
     }
   }
-  if (log.has_write()) state_.output.log_write = log.take_write();
+  if (log.has_write(state_.commit_index))
+    state_.output.log_write = log.take_write(state_.commit_index);
   if (leader_) leader_->fill_output();
   follower_.send_reply();
   return std::exchange(state_.output, {});

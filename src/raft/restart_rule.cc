@@ -26,6 +26,7 @@ std::set<ServerIndex> RestartRule::list_servers_to_query() const {
   for (const bool is_voter_required : {false, true}) {
     const Answer newest = find_newest_answer(is_voter_required);
     for (const Member& member : newest.membership) servers.insert(member.server_index);
+    for (const Member& member : newest.previous_membership) servers.insert(member.server_index);
   }
   // The disk may be older than every current member, or than any membership.
   for (const auto& [server_index, epoch] : peer_epochs_) servers.insert(server_index);
@@ -86,6 +87,7 @@ bool RestartRule::answer_query(const proto::RaftMessage& message) {
   reply.set_query_id(query_id);
   encode_position(answer.position, *reply.mutable_durable_position());
   *reply.mutable_membership() = encode_membership(answer.membership);
+  *reply.mutable_previous_membership() = encode_membership(answer.previous_membership);
   reply.set_is_unverified(answer.is_unverified);
   return is_new;
 }
@@ -93,17 +95,21 @@ bool RestartRule::answer_query(const proto::RaftMessage& message) {
 void RestartRule::receive_answer(const proto::RaftMessage& message) {
   const proto::RaftRestartReply& reply = message.restart_reply();
   if (restart_state_ == RestartState::kComplete || reply.query_id() != query_id_) return;
-  answers_[message.from_server_index()] = {.replica_id = message.from_replica_id(),
-                                           .position = decode_position(reply.durable_position()),
-                                           .membership = decode_membership(reply.membership()),
-                                           .is_unverified = reply.is_unverified()};
+  answers_[message.from_server_index()] = {
+      .replica_id = message.from_replica_id(),
+      .position = decode_position(reply.durable_position()),
+      .membership = decode_membership(reply.membership()),
+      .previous_membership = decode_membership(reply.previous_membership()),
+      .is_unverified = reply.is_unverified()};
   update_state();
 }
 
 RestartRule::Answer RestartRule::get_own_answer() const {
+  const Log::DiskState& durable = state_.log.get_durable_state();
   return {.replica_id = state_.replica_id,
-          .position = state_.log.get_durable_position(),
-          .membership = state_.log.get_durable_membership(),
+          .position = durable.last_position,
+          .membership = durable.membership,
+          .previous_membership = durable.previous_membership,
           .is_unverified = restart_state_ != RestartState::kComplete};
 }
 
@@ -111,11 +117,29 @@ RestartRule::Answer RestartRule::find_newest_answer(bool is_voter_required) cons
   Answer newest;
   const auto consider_answer = [&](const Answer& answer) {
     if (is_voter_required && !is_voter(answer.membership, answer.replica_id)) return;
-    if (answer.position > newest.position) newest = answer;
+    if (answer.position > newest.position ||
+        (answer.position == newest.position && answer.previous_membership.empty())) {
+      newest = answer;
+    }
   };
   consider_answer(get_own_answer());
   for (const auto& [server_index, answer] : answers_) consider_answer(answer);
   return newest;
+}
+
+bool RestartRule::lacks_other_majority(const Membership& membership) const {
+  return count_voters(membership) <= 2 && is_voter(membership, state_.replica_id);
+}
+
+RestartRule::Coverage RestartRule::compute_coverage(const Answer& answer) const {
+  const Coverage coverage = compute_coverage(answer.membership);
+  // While a removal is uncommitted, the removed voter can be elected with this replica's vote. Only
+  // a full majority of the smaller membership is certain to intersect that quorum.
+  if (lacks_other_majority(answer.membership) &&
+      count_voters(answer.previous_membership) > count_voters(answer.membership)) {
+    return std::min(coverage, compute_coverage(answer.previous_membership));
+  }
+  return coverage;
 }
 
 RestartRule::Coverage RestartRule::compute_coverage(const Membership& membership) const {
@@ -131,7 +155,7 @@ RestartRule::Coverage RestartRule::compute_coverage(const Membership& membership
   };
   // The other voters are no majority here, so the group may have grown without their knowledge.
   // It can only have promoted one of these learners.
-  if (count_voters(membership) <= 2 && is_voter(membership, state_.replica_id)) {
+  if (lacks_other_majority(membership)) {
     return std::ranges::all_of(membership, is_own_or_answered) ? Coverage::kSufficient
                                                                : Coverage::kInsufficient;
   }
@@ -153,8 +177,8 @@ void RestartRule::update_state() {
   // no voter has, and then nobody could be elected. Its membership must be covered nevertheless.
   const Answer newest_voter = find_newest_answer(/*is_voter_required=*/true);
   const Coverage coverage =
-      std::min(compute_coverage(newest_voter.membership),
-               compute_coverage(find_newest_answer(/*is_voter_required=*/false).membership));
+      std::min(compute_coverage(newest_voter),
+               compute_coverage(find_newest_answer(/*is_voter_required=*/false)));
   if (coverage != Coverage::kInsufficient) min_candidate_position_ = newest_voter.position;
 
   if (restart_state_ == RestartState::kWaiting) {
@@ -167,7 +191,7 @@ void RestartRule::update_state() {
     }
     end_wait();
   }
-  if (state_.log.get_durable_position() >= min_candidate_position_) override_wait();
+  if (state_.log.get_durable_state().last_position >= min_candidate_position_) override_wait();
 }
 
 void RestartRule::end_wait() {

@@ -41,6 +41,7 @@ class RestartRule {
     ReplicaId replica_id = 0;
     LogPosition position;
     Membership membership;
+    Membership previous_membership;
     bool is_unverified = false;
   };
 
@@ -49,7 +50,9 @@ class RestartRule {
   Answer get_own_answer() const;
   // Includes this replica's own log.
   Answer find_newest_answer(bool is_voter_required) const;
+  bool lacks_other_majority(const Membership& membership) const;
   Coverage compute_coverage(const Membership& membership) const;
+  Coverage compute_coverage(const Answer& answer) const;
   std::set<ServerIndex> list_servers_to_query() const;
   void end_wait();
 

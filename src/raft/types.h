@@ -61,6 +61,8 @@ struct LogWrite {
   // `entries` replace everything after this position.
   LogPosition previous;
   std::vector<Entry> entries;
+  // Not beyond the last of `entries`.
+  LogIndex commit_index = 0;
   // Entries up to this index are covered by a durable snapshot and may be deleted.
   LogIndex compacted_index = 0;
 };
@@ -74,6 +76,8 @@ struct StoredLog {
   // The position before the first of `entries`.
   LogPosition base;
   std::vector<Entry> entries;
+  // May lag: only the commit of a membership change causes a write of its own.
+  LogIndex commit_index = 0;
 };
 
 }  // namespace capfs::raft

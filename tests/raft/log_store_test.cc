@@ -17,8 +17,9 @@ constexpr const char* kFirstSegment = "log/00000000000000000000.log";
 
 // Describes the log after `base_index`, for comparison.
 std::string format_log(const StoredLog& log, LogIndex base_index) {
-  std::string text = fmt::format("term={} voted_for={} last_index={}", log.hard_state.term,
-                                 log.hard_state.voted_for, log.base.index + log.entries.size());
+  std::string text = fmt::format("commit_index={} term={} voted_for={} last_index={}",
+                                 log.commit_index, log.hard_state.term, log.hard_state.voted_for,
+                                 log.base.index + log.entries.size());
   for (const Entry& entry : log.entries) {
     if (entry.index > base_index) text += fmt::format(" {:x}", compute_next_state(0, entry));
   }
@@ -67,6 +68,7 @@ class LogStoreTest : public testing::Test {
     LogWrite log_write =
         make_write({previous_term, log.base.index + kept_count}, term, generator() % 6);
     log_write.compacted_index = log.base.index + (generator() % (kept_count / 2 + 1));
+    log_write.commit_index = log_write.compacted_index;
     return log_write;
   }
 

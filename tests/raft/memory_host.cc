@@ -10,6 +10,7 @@ namespace capfs::raft {
 
 void DiskContent::apply_write(const LogWrite& log_write) {
   log.hard_state = log_write.hard_state;
+  log.commit_index = log_write.commit_index;
   if (log_write.is_reset) {
     log.base = log_write.previous;
     log.entries.clear();

@@ -295,9 +295,13 @@ class RandomRun {
     } else {
       record_change(leader.promote_learner(replica_id));
     }
-    if (cluster_.get_host(*leader_index).applied_index >= last_change_index_ &&
-        find_member(status.membership, lost_replica_id_) == nullptr) {
+    const auto has_stored_commit = [&](const Member& member) {
+      return member.replica_id != lost_replica_id_ &&
+             cluster_.get_server(member.server_index).disk.log.commit_index >= last_change_index_;
+    };
+    if (lost_replica_id_ != 0 && std::ranges::all_of(status.membership, has_stored_commit)) {
       lost_replica_id_ = 0;
+      disk_copies_.clear();
     }
   }
 
@@ -319,7 +323,7 @@ class RandomRun {
   std::vector<Message> delayed_messages_;
   std::map<ServerIndex, DiskContent> disk_copies_;
   std::optional<ServerIndex> old_disk_index_;
-  // An erased identity whose removal is not yet committed.
+  // An erased identity whose removal is not yet durably committed.
   ReplicaId lost_replica_id_ = 0;
   size_t voter_count_at_loss_ = 0;
   LogIndex last_change_index_ = 0;

@@ -181,6 +181,32 @@ TEST(RestartRuleTest, VoteForgottenBeforeElectionEndsIsNotCounted) {
   EXPECT_EQ(cluster.get_server(2).disk.log.hard_state.voted_for, cluster.get_replica_id(0));
 }
 
+TEST(RestartRuleTest, UncommittedRemovalDoesNotShrinkQuery) {
+  TestCluster cluster(3);
+  ASSERT_TRUE(cluster.elect_leader(2));
+  const DiskContent old_disk = cluster.get_server(1).disk;
+  cluster.isolate_server(2);
+  ASSERT_OK(cluster.get_node(2).remove_member(cluster.get_replica_id(0)));
+  ASSERT_TRUE(cluster.elect_leader(0));
+
+  // Server 2 has the newest log that server 1 can reach, in which they are the only voters.
+  cluster.isolate_server(0);
+  cluster.restart_server(1, old_disk);
+  cluster.run_ticks(kRecoveryTicks);
+  EXPECT_EQ(get_restart_state(cluster, 1), RestartState::kWaiting);
+}
+
+TEST(RestartRuleTest, CommittedRemovalSurvivesTotalPowerLoss) {
+  TestCluster cluster(3);
+  ASSERT_TRUE(cluster.elect_leader(0));
+  cluster.crash_server(2);
+  ASSERT_OK(cluster.get_node(0).remove_member(cluster.get_replica_id(2)));
+  cluster.deliver_messages();
+  cluster.restart_server(0);
+  cluster.restart_server(1);
+  EXPECT_TRUE(cluster.elect_leader(1));
+}
+
 TEST(RestartRuleTest, OldMembershipDoesNotShrinkQuery) {
   TestCluster cluster(2, {}, /*spare_count=*/1);
   ASSERT_TRUE(cluster.elect_leader(0));
