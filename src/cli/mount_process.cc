@@ -1,0 +1,107 @@
+#include "cli/mount_process.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include <csignal>
+
+#include "base/config_file.h"
+#include "base/posix_disk.h"
+#include "base/text.h"
+#include "base/whole_file.h"
+#include "cli/process_runtime.h"
+#include "fuse/mount_point.h"
+#include "fuse/request_router.h"
+
+namespace capfs {
+namespace {
+
+Result<std::string> make_instance_id(const std::filesystem::path& cache_directory) {
+  CAPFS_ASSIGN_OR_RETURN(const std::string boot_id,
+                         read_whole_file("/proc/sys/kernel/random/boot_id"));
+  struct stat status{};
+  if (stat(cache_directory.c_str(), &status) != 0) {
+    return make_system_error(
+        errno, fmt::format("cache directory \"{}\"", escape_bytes(cache_directory.native())));
+  }
+  return fmt::format("{}/{}/{}", boot_id.substr(0, boot_id.find('\n')), status.st_dev,
+                     status.st_ino);
+}
+
+// Returns the lock that excludes the previous mount with `cache_directory` and its watchdog.
+Result<FileDescriptor> claim_cache_directory(const std::filesystem::path& cache_directory,
+                                             const ClusterConfig& config) {
+  // This creates the directory. It is busy while a killed daemon waits for its watchdog.
+  const auto disk = PosixDisk::open(cache_directory);
+  if (!disk && disk.error().code != ErrorCode::kBusy) return tl::unexpected(disk.error());
+  return fuse::lock_out_watchdogs(cache_directory,
+                                  std::max<Duration>(config.lease_duration / 5, 2s));
+}
+
+struct MountResources {
+  std::unique_ptr<fuse::Connection> connection;
+  std::unique_ptr<fuse::Watchdog> watchdog;
+  std::unique_ptr<PosixDisk> disk;
+};
+
+Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig& config,
+                         const MountResources& resources) {
+  ClientOptions client_options = options.client_options;
+  CAPFS_ASSIGN_OR_RETURN(client_options.instance_id, make_instance_id(options.cache_directory));
+  ProcessRuntime runtime(config, options.credentials);
+  CAPFS_ASSIGN_OR_RETURN(const NetworkLoop* network, runtime.add_loop("client"));
+  SystemEventLoop& loop = *network->loop;
+  Metrics& metrics = runtime.get_metrics();
+  fuse::Connection& connection = *resources.connection;
+  fuse::Watchdog& watchdog = *resources.watchdog;
+
+  fuse::NodeTable nodes(connection.get_device(), watchdog, metrics);
+  fuse::NodeOpener opener(connection.get_device(), connection.get_mount_point(), nodes);
+  fuse::CacheInvalidator invalidator(loop, connection.get_device(), nodes, opener, watchdog,
+                                     metrics, config.lease_duration);
+  Client client(loop, *network->transport, *resources.disk, metrics, invalidator, config,
+                std::move(client_options));
+  fuse::RequestRouter router(
+      {loop, client, connection, nodes, invalidator, metrics, options.should_wait_on_close},
+      opener);
+  runtime.start_loops();
+  connection.start_threads(&router, watchdog.get_forwarding_socket(), request_termination);
+  spdlog::info("mounted on \"{}\"", escape_bytes(connection.get_mount_point().native()));
+
+  wait_for_termination();
+  spdlog::info("committing the buffered writes and unmounting");
+  const Result<void> result = run_task_and_wait(loop, client.shut_down());
+  // From now on the request threads fail every request, so that no invalidation stays blocked.
+  runtime.stop_loops();
+  router.fail_waiting_requests();
+  invalidator.wait_for_blocking_calls();
+  connection.stop_threads();
+  if (result && connection.has_lost_watchdog()) {
+    return make_error(ErrorCode::kIoError, "unmounted because the watchdog process has died");
+  }
+  return result;
+}
+
+}  // namespace
+
+Result<void> run_mount_process(const MountProcessOptions& options) {
+  CAPFS_ASSIGN_OR_RETURN(const ClusterConfig config, read_cluster_config(options.cluster_file));
+  CAPFS_ASSIGN_OR_RETURN(FileDescriptor lock,
+                         claim_cache_directory(options.cache_directory, config));
+  CAPFS_ASSIGN_OR_RETURN(const std::filesystem::path mount_point,
+                         fuse::prepare_mount_point(options.mount_point));
+  block_termination_signals();
+  std::signal(SIGHUP, [](int) { request_termination(); });
+
+  MountResources resources;
+  CAPFS_ASSIGN_OR_RETURN(resources.disk, PosixDisk::open(options.cache_directory));
+  CAPFS_ASSIGN_OR_RETURN(
+      resources.connection,
+      fuse::Connection::mount(mount_point, fuse::RequestRouter::get_operations()));
+  CAPFS_ASSIGN_OR_RETURN(resources.watchdog,
+                         fuse::Watchdog::start(resources.connection->get_device(), std::move(lock),
+                                               config.shard_count));
+  return serve_mount(options, config, resources);
+}
+
+}  // namespace capfs

@@ -1,0 +1,67 @@
+#include "fuse/control.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+
+#include "base/file_descriptor.h"
+#include "base/text.h"
+#include "fuse/control_messages.h"
+
+namespace capfs {
+namespace {
+
+Result<int> send_command(const std::filesystem::path& path, int access_mode, unsigned command,
+                         void* message) {
+  const std::string name = fmt::format("\"{}\"", escape_bytes(path.native()));
+  std::error_code error;
+  if (std::filesystem::is_other(path, error)) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is neither a regular file nor a directory",
+                      name);
+  }
+  const FileDescriptor file(open(path.c_str(), access_mode | O_CLOEXEC));
+  if (!file.is_open()) return make_system_error(errno, "cannot open " + name);
+  const int result = ioctl(file.get(), command, message);
+  if (result >= 0) return result;
+  if (errno == ENOTTY) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is not on a capfs mount", name);
+  }
+  return make_system_error(errno, "ioctl on " + name);
+}
+
+}  // namespace
+
+Result<std::string> read_mount_metrics(const std::filesystem::path& path) {
+  std::string text;
+  fuse::MetricsTextMessage message{};
+  do {
+    message.offset = text.size();
+    CAPFS_RETURN_IF_ERROR(send_command(path, O_RDONLY, fuse::kReadMetricsTextCommand, &message));
+    text.append(message.data.data(),
+                std::min(message.data.size(), message.total_size - text.size()));
+  } while (text.size() < message.total_size);
+  return text;
+}
+
+Result<double> read_mount_metric(const std::filesystem::path& path, const std::string& name,
+                                 const Metrics::Labels& labels) {
+  std::string query = name + '\0';
+  for (const auto& [label, value] : labels) query += label + '\0' + value + '\0';
+  fuse::MetricValueMessage message{.query_size = static_cast<uint32_t>(query.size())};
+  if (query.size() > message.query.size()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the metric name and labels have {} bytes; the limit is {}", query.size(),
+                      message.query.size());
+  }
+  std::ranges::copy(query, message.query.begin());
+  CAPFS_RETURN_IF_ERROR(send_command(path, O_RDONLY, fuse::kReadMetricValueCommand, &message));
+  return message.value;
+}
+
+Result<bool> recover_file(const std::filesystem::path& path) {
+  CAPFS_ASSIGN_OR_RETURN(const int result,
+                         send_command(path, O_WRONLY, fuse::kRecoverCommand, nullptr));
+  return result != 0;
+}
+
+}  // namespace capfs

@@ -1,0 +1,78 @@
+#include "fuse/control_handlers.h"
+
+#include <cstring>
+#include <sstream>
+
+namespace capfs::fuse {
+namespace {
+
+constexpr size_t kMaxSnapshotCount = 64;
+
+// Replies with `input` as `update` has changed it.
+template <typename Message, typename Update>
+Result<void> exchange_message(Request& request, const std::string& input, Update update) {
+  Message message{};
+  std::memcpy(&message, input.data(), std::min(input.size(), sizeof(message)));
+  CAPFS_RETURN_IF_ERROR(update(message));
+  request.reply(fuse_reply_ioctl, 0, &message, sizeof(message));
+  return {};
+}
+
+}  // namespace
+
+HandlerTask ControlHandlers::run_command(Request* request, NodePointer node, FileHandle handle,
+                                         unsigned command, std::string input) {
+  if (command == kReadMetricsTextCommand) {
+    co_return exchange_message<MetricsTextMessage>(
+        *request, input, std::bind_front(&ControlHandlers::read_metrics_text, this));
+  }
+  if (command == kReadMetricValueCommand) {
+    co_return exchange_message<MetricValueMessage>(
+        *request, input, std::bind_front(&ControlHandlers::read_metric_value, this));
+  }
+  if (command != kRecoverCommand) {
+    request->reply_status(ENOTTY);
+  } else if (!node->is_regular_file() || !handles_.is_writable(handle)) {
+    request->reply_status(EBADF);
+  } else {
+    CAPFS_CO_ASSIGN_OR_RETURN(const bool was_incomplete,
+                              co_await context_.client.recover(node->inode_id));
+    request->reply(fuse_reply_ioctl, was_incomplete ? 1 : 0, nullptr, 0);
+  }
+  co_return {};
+}
+
+Result<void> ControlHandlers::read_metrics_text(MetricsTextMessage& message) {
+  if (message.snapshot_id == 0) {
+    if (snapshots_.size() == kMaxSnapshotCount) snapshots_.erase(snapshots_.begin());
+    message.snapshot_id = ++last_snapshot_id_;
+    snapshots_.emplace(message.snapshot_id, context_.metrics.format_text());
+  }
+  const auto snapshot = snapshots_.find(message.snapshot_id);
+  if (snapshot == snapshots_.end() || message.offset > snapshot->second.size()) {
+    return make_error(ErrorCode::kInvalidArgument, "no metrics text at snapshot_id={} offset={}",
+                      message.snapshot_id, message.offset);
+  }
+  message.total_size = snapshot->second.size();
+  const size_t size =
+      snapshot->second.copy(message.data.data(), message.data.size(), message.offset);
+  if (message.offset + size == message.total_size) snapshots_.erase(snapshot);
+  return {};
+}
+
+Result<void> ControlHandlers::read_metric_value(MetricValueMessage& message) const {
+  if (message.query_size > message.query.size()) {
+    return make_error(ErrorCode::kInvalidArgument, "query_size={} exceeds {}", message.query_size,
+                      message.query.size());
+  }
+  std::istringstream query(std::string(message.query.data(), message.query_size));
+  std::string name;
+  std::getline(query, name, '\0');
+  Metrics::Labels labels;
+  for (std::string label; std::getline(query, label, '\0');)
+    std::getline(query, labels[label], '\0');
+  message.value = context_.metrics.get_value(name, labels);
+  return {};
+}
+
+}  // namespace capfs::fuse

@@ -1,0 +1,34 @@
+#pragma once
+
+// The ioctl() commands of a mount. A command's number includes the size of its argument, so a
+// different layout is a different command.
+
+#include <sys/ioctl.h>
+
+#include <array>
+#include <cstdint>
+
+namespace capfs::fuse {
+
+// One part of the metrics text.
+struct MetricsTextMessage {
+  uint64_t snapshot_id;  // In: 0 takes a snapshot. Out: the snapshot that `data` is from.
+  uint64_t offset;       // In.
+  uint64_t total_size;   // Out.
+  std::array<char, 16000> data;
+};
+
+struct MetricValueMessage {
+  double value;  // Out.
+  // In: the name, then each label's name and value, each followed by a null byte.
+  uint32_t query_size;
+  std::array<char, 1012> query;
+};
+
+inline constexpr unsigned kControlType = 0xC9;
+inline constexpr unsigned kReadMetricsTextCommand = _IOWR(kControlType, 1, MetricsTextMessage);
+inline constexpr unsigned kReadMetricValueCommand = _IOWR(kControlType, 2, MetricValueMessage);
+// Requires a writable descriptor. Returns 1 if the file was incomplete.
+inline constexpr unsigned kRecoverCommand = _IO(kControlType, 3);
+
+}  // namespace capfs::fuse

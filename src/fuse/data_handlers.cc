@@ -1,0 +1,150 @@
+#include "fuse/data_handlers.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <climits>
+
+namespace capfs::fuse {
+namespace {
+
+constexpr uint64_t kAccessLockCapacity = uint64_t{1} << 32;
+// Copying less takes about as long as leaving the event loop.
+constexpr size_t kMinLargeReplyBytes = 32 * kKiB;
+constexpr Duration kTruncationPollInterval = 1ms;
+
+void send_data(Request& request, const std::vector<Buffer>& parts) {
+  // The reply's header takes one element of the vector.
+  if (parts.size() >= IOV_MAX) return send_data(request, {Buffer::concatenate(parts)});
+  std::vector<iovec> vector;
+  vector.reserve(parts.size());
+  for (const Buffer& part : parts) vector.push_back({const_cast<char*>(part.data()), part.size()});
+  if (vector.empty()) return request.reply_status(0);
+  request.reply(fuse_reply_iov, vector.data(), static_cast<int>(vector.size()));
+}
+
+}  // namespace
+
+Task<Semaphore::Permit> lock_access(EventLoop* loop, NodeGroup* group, bool is_exclusive) {
+  if (!group->access_lock) {
+    group->access_lock = std::make_unique<Semaphore>(*loop, kAccessLockCapacity);
+  }
+  return group->access_lock->acquire(is_exclusive ? kAccessLockCapacity : 1);
+}
+
+void DataHandlers::reply_data(Request& request, std::vector<Buffer> parts) const {
+  size_t size = 0;
+  for (const Buffer& part : parts) size += part.size();
+  if (size < kMinLargeReplyBytes) return send_data(request, parts);
+  context_.connection.run_large_reply(
+      [request = std::move(request), parts = std::move(parts)]() mutable {
+        send_data(request, parts);
+      });
+}
+
+HandlerTask DataHandlers::read_direct(Request* request, NodePointer node, ReadRequest read) {
+  // The kernel has written this node's own dirty pages back.
+  co_await context_.invalidator.invalidate_sibling_pages(node, /*only_writable_nodes=*/true);
+  CAPFS_CO_ASSIGN_OR_RETURN(ReadResult result, co_await context_.client.read(read));
+  // Moves the end of file for splice(), which never asks for the size.
+  if (result.file_size > node->size && !node->has_fixed_size) {
+    context_.nodes.observe_size(*node, result.file_size);
+  }
+  reply_data(*request, std::move(result.parts));
+  co_return {};
+}
+
+HandlerTask DataHandlers::read_pages(Request* request, NodePointer node, ReadRequest read) {
+  const uint64_t unique = request->get_header().unique;
+  const PageRange range = make_page_range(read.offset, read.size);
+  context_.invalidator.defer_read(*node, unique, range);
+  const absl::Cleanup cleanup = [&] { node->deferred_reads.erase(unique); };
+  const CacheableRequestScope scope(context_.nodes, *node);
+  if (!node->watchdog_slot) {
+    co_return make_error(ErrorCode::kOverloaded, "the watchdog's table has no slot for node_id={}",
+                         node->id);
+  }
+
+  Semaphore::Permit permit;
+  while (!node->is_retired && !request->is_answered()) {
+    if (!permit || read.needs_exclusive_access != node->is_writable) {
+      permit.reset();
+      read.needs_exclusive_access = node->is_writable;
+      permit = co_await lock_access(&context_.loop, node->group, read.needs_exclusive_access);
+      continue;
+    }
+    co_await context_.invalidator.invalidate_sibling_pages(node, !node->is_writable);
+    co_await context_.invalidator.wait_for_page_admission(node);
+    CAPFS_CO_ASSIGN_OR_RETURN(ReadResult result, co_await context_.client.read(read));
+    // The result is valid only now, so each wait is followed by another read.
+    if (node->running_change_count > 0) {
+      co_await sleep_for(context_.loop, kTruncationPollInterval);
+      continue;
+    }
+    context_.nodes.observe_size(*node, result.file_size);
+    if (node->invalidation || node->is_retired || request->is_answered()) continue;
+    node->has_served_pages = true;
+    if (range.end > node->size) node->has_fixed_size = true;
+    context_.invalidator.record_page_reply(*node, unique, range);
+    reply_data(*request, std::move(result.parts));
+  }
+  request->reply_status(ESTALE);
+  co_return {};
+}
+
+HandlerTask DataHandlers::write_direct(Request* request, NodePointer node, WriteRequest write,
+                                       WriteOptions options) {
+  const size_t size = write.data.size();
+  const FileHandle handle = write.handle;
+  if (options.should_clear_privileges) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await clear_privileges(node->inode_id));
+  }
+  CAPFS_CO_RETURN_IF_ERROR(co_await write_exclusively(request, node, std::move(write)));
+  const Result<void> result =
+      options.should_sync ? co_await context_.client.sync(handle) : Result<void>();
+  // Without the reply the kernel does not raise its size.
+  if (!result || !request->reply(fuse_reply_write, size)) context_.nodes.retire_node(*node);
+  co_return result;
+}
+
+Task<Result<void>> DataHandlers::write_exclusively(Request* request, NodePointer node,
+                                                   WriteRequest write) {
+  const uint64_t end_offset = write.offset + write.data.size();
+  const Semaphore::Permit permit =
+      co_await lock_access(&context_.loop, node->group, /*is_exclusive=*/true);
+  if (request->is_answered()) co_return make_error(ErrorCode::kBusy, "the write was interrupted");
+  co_await context_.invalidator.invalidate_sibling_pages(node, /*only_writable_nodes=*/false);
+  // The kernel invalidates the range too, but a fault may have filled and dirtied it since.
+  co_await context_.invalidator.invalidate_pages(node,
+                                                 make_page_range(write.offset, write.data.size()));
+  ++node->running_change_count;
+  const Result<WriteResult> result = co_await context_.client.write(std::move(write));
+  --node->running_change_count;
+  if (!result) co_return tl::unexpected(result.error());
+  node->size = std::max(node->size, end_offset);
+  context_.nodes.observe_size(*node, result->file_size);
+  context_.invalidator.invalidate_attributes(node->inode_id);
+  co_return {};
+}
+
+Task<Result<void>> DataHandlers::clear_privileges(InodeId inode_id) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult file,
+                            co_await context_.client.get_attributes(inode_id));
+  const uint32_t mode = file.attributes.mode();
+  const uint32_t privilege_bits = (mode & S_IXGRP) != 0 ? S_ISUID | S_ISGID : S_ISUID;
+  if ((mode & privilege_bits) == 0) co_return {};
+  proto::SetAttributesOperation operation;
+  operation.set_inode_id(inode_id);
+  operation.set_mode(mode & ALLPERMS & ~privilege_bits);
+  CAPFS_CO_RETURN_IF_ERROR(co_await context_.client.set_attributes(std::move(operation)));
+  co_return {};
+}
+
+HandlerTask DataHandlers::write_pages(Request* request, NodePointer node, WriteRequest write) {
+  const size_t size = write.data.size();
+  CAPFS_CO_RETURN_IF_ERROR(co_await context_.client.write(std::move(write)));
+  context_.invalidator.invalidate_attributes(node->inode_id);
+  request->reply(fuse_reply_write, size);
+  co_return {};
+}
+
+}  // namespace capfs::fuse

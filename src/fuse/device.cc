@@ -1,0 +1,69 @@
+#include "fuse/device.h"
+
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+
+namespace capfs::fuse {
+namespace {
+
+// FUSE_NOTIFY_RESEND and FUSE_UNIQUE_RESEND, which Debian 12's headers lack.
+constexpr int32_t kResendNotification = 7;
+constexpr uint64_t kResentBit = uint64_t{1} << 63;
+
+// A notification has `unique` 0 and its type in `code`.
+bool send_message(int device, uint64_t unique, int32_t code, iovec body = {}) {
+  fuse_out_header header{
+      .len = static_cast<uint32_t>(sizeof(header) + body.iov_len), .error = code, .unique = unique};
+  const std::array<iovec, 2> parts{{{&header, sizeof(header)}, body}};
+  return writev(device, parts.data(), parts.size()) >= 0;
+}
+
+bool send_invalidation(int device, fuse_notify_inval_inode_out body) {
+  return send_message(device, 0, FUSE_NOTIFY_INVAL_INODE, {&body, sizeof(body)});
+}
+
+}  // namespace
+
+PageRange make_page_range(uint64_t offset, uint64_t size) {
+  const auto page_size = static_cast<uint64_t>(getpagesize());
+  return {offset / page_size * page_size, divide_rounding_up(offset + size, page_size) * page_size};
+}
+
+bool invalidate_node_attributes(int device, NodeId node_id) {
+  return send_invalidation(device, {.ino = node_id, .off = -1, .len = 0});
+}
+
+bool invalidate_node_pages(int device, NodeId node_id, PageRange range) {
+  const uint64_t length = range.end == kUnboundedEnd ? 0 : range.end - range.begin;
+  return send_invalidation(device, {.ino = node_id,
+                                    .off = static_cast<int64_t>(range.begin),
+                                    .len = static_cast<int64_t>(length)});
+}
+
+bool raise_node_size(int device, NodeId node_id, uint64_t size) {
+  fuse_notify_store_out body{.nodeid = node_id, .offset = size, .size = 0};
+  return send_message(device, 0, FUSE_NOTIFY_STORE, {&body, sizeof(body)});
+}
+
+bool resend_requests(int device) { return send_message(device, 0, kResendNotification); }
+
+bool is_resent(const fuse_in_header& header) { return (header.unique & kResentBit) != 0; }
+
+void fail_request(int device, const fuse_in_header& header, int error_number) {
+  if (header.opcode == FUSE_FORGET || header.opcode == FUSE_BATCH_FORGET ||
+      header.opcode == FUSE_INTERRUPT) {
+    return;
+  }
+  send_message(device, header.unique, -error_number);
+}
+
+void install_interrupting_handler(int signal_number) {
+  struct sigaction action{};
+  action.sa_handler = [](int) {};
+  sigaction(signal_number, &action, nullptr);
+}
+
+}  // namespace capfs::fuse

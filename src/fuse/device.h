@@ -1,0 +1,62 @@
+#pragma once
+
+// Messages to the kernel that need no libfuse session, because the watchdog sends them too or
+// because libfuse 3.14 lacks them. Each function is thread-safe and returns false if the kernel
+// refuses the message, for example because it no longer has the node.
+
+#include <linux/fuse.h>
+
+#include <cstdint>
+#include <string_view>
+
+#include "base/units.h"
+#include "protocol/range_set.h"
+
+namespace capfs::fuse {
+
+// Names one kernel inode. Never reused.
+using NodeId = uint64_t;
+
+inline constexpr size_t kMaxTransferBytes = kMiB;
+inline constexpr size_t kMaxMessageBytes = kMaxTransferBytes + (4 * kKiB);
+
+// The pages that overlap the bytes [begin, end). The default is the whole file.
+struct PageRange {
+  bool overlaps(const PageRange& other) const { return begin < other.end && other.begin < end; }
+  bool operator==(const PageRange&) const = default;
+
+  uint64_t begin = 0;
+  uint64_t end = kUnboundedEnd;
+};
+
+// Returns the smallest range with page-aligned ends that contains the bytes.
+PageRange make_page_range(uint64_t offset, uint64_t size);
+
+// Never blocks. The kernel also discards the attributes in the reply to each request for the node
+// that it has already sent, except SETATTR.
+bool invalidate_node_attributes(int device, NodeId node_id);
+// Also invalidates the attributes. Writes dirty pages back, and blocks on each locked page.
+bool invalidate_node_pages(int device, NodeId node_id, PageRange range);
+// Raises the kernel's file size without the page truncation that follows a size in a reply.
+bool raise_node_size(int device, NodeId node_id, uint64_t size);
+
+// Queues all received and unanswered requests again, marked as resent. A reply to the original
+// then fails. Requires Linux 6.9.
+bool resend_requests(int device);
+bool is_resent(const fuse_in_header& header);
+// Has no effect on a request that takes no reply.
+void fail_request(int device, const fuse_in_header& header, int error_number);
+
+// `message` is a whole request, aligned as by malloc().
+inline const fuse_in_header& get_header(std::string_view message) {
+  return *reinterpret_cast<const fuse_in_header*>(message.data());
+}
+template <typename Arguments>
+const Arguments& get_arguments(std::string_view message) {
+  return *reinterpret_cast<const Arguments*>(message.data() + sizeof(fuse_in_header));
+}
+
+// Makes `signal_number` end a blocking system call with EINTR, and do nothing else.
+void install_interrupting_handler(int signal_number);
+
+}  // namespace capfs::fuse

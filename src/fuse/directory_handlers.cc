@@ -1,0 +1,75 @@
+#include "fuse/directory_handlers.h"
+
+namespace capfs::fuse {
+namespace {
+
+proto::DirectoryEntry make_directory_entry(std::string name, InodeId inode_id) {
+  proto::DirectoryEntry entry;
+  entry.set_name(std::move(name));
+  entry.set_inode_id(inode_id);
+  entry.set_type(S_IFDIR);
+  return entry;
+}
+
+int reply_entries(fuse_req_t handle, const std::vector<proto::DirectoryEntry>* entries,
+                  uint64_t offset, size_t size) {
+  Buffer buffer = Buffer::allocate(size);
+  size_t used_size = 0;
+  for (; offset < entries->size(); ++offset) {
+    const proto::DirectoryEntry& entry = (*entries)[offset];
+    struct stat status{};
+    status.st_ino = entry.inode_id();
+    status.st_mode = entry.type();
+    const size_t entry_size =
+        fuse_add_direntry(handle, buffer.get_mutable_data() + used_size, size - used_size,
+                          entry.name().c_str(), &status, static_cast<off_t>(offset + 1));
+    if (entry_size > size - used_size) break;
+    used_size += entry_size;
+  }
+  return fuse_reply_buf(handle, buffer.data(), used_size);
+}
+
+}  // namespace
+
+HandlerTask DirectoryHandlers::open_directory(Request* request, NodePointer /*node*/) {
+  const fuse_file_info file{.fh = next_handle_++};
+  if (request->reply(fuse_reply_open, &file)) listings_.emplace(file.fh, nullptr);
+  co_return {};
+}
+
+HandlerTask DirectoryHandlers::read_directory(Request* request, NodePointer node, uint64_t handle,
+                                              uint64_t offset, size_t size) {
+  // Taking the listing isolates it from a later request, if this one is interrupted.
+  std::unique_ptr<Listing> listing;
+  if (const auto entry = listings_.find(handle); entry != listings_.end()) {
+    listing = std::move(entry->second);
+  }
+  if (!listing || offset == 0) listing = std::make_unique<Listing>();
+  // The first reply includes real entries, to save a request.
+  while (!listing->is_complete && listing->entries.size() <= std::max<uint64_t>(offset, 2)) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await extend_listing(node->inode_id, listing.get()));
+  }
+  if (request->reply(reply_entries, &listing->entries, offset, size) &&
+      listings_.contains(handle)) {
+    listings_[handle] = std::move(listing);
+  }
+  co_return {};
+}
+
+Task<Result<void>> DirectoryHandlers::extend_listing(InodeId inode_id, Listing* listing) {
+  if (listing->entries.empty()) {
+    CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult directory,
+                              co_await context_.client.get_attributes(inode_id));
+    const InodeId parent_id =
+        inode_id == kRootInodeId ? inode_id : directory.attributes.parent_id();
+    listing->entries = {make_directory_entry(".", inode_id), make_directory_entry("..", parent_id)};
+  }
+  CAPFS_CO_ASSIGN_OR_RETURN(DirectoryPage page,
+                            co_await context_.client.read_directory(inode_id, listing->last_name));
+  listing->is_complete = page.is_last_page || page.entries.empty();
+  if (!page.entries.empty()) listing->last_name = page.entries.back().name();
+  std::ranges::move(page.entries, std::back_inserter(listing->entries));
+  co_return {};
+}
+
+}  // namespace capfs::fuse

@@ -1,0 +1,146 @@
+#include "fuse/handle_handlers.h"
+
+#include <fcntl.h>
+
+#include "fuse/data_handlers.h"
+#include "fuse/entry_handlers.h"
+
+namespace capfs::fuse {
+namespace {
+
+bool has_write_access(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
+
+// Does not know the caller's supplementary groups, so it may refuse what the kernel would permit.
+bool is_open_permitted(const fuse_in_header& caller, const proto::Attributes& file, int flags) {
+  if (!S_ISREG(file.mode())) return false;
+  if (caller.uid == 0) return true;
+  uint32_t required_bits = (flags & O_ACCMODE) == O_WRONLY ? 0 : S_IROTH;
+  if (has_write_access(flags) || (flags & O_TRUNC) != 0) required_bits |= S_IWOTH;
+  uint32_t granted_bits = file.mode() >> 3;
+  if (caller.uid == file.uid()) {
+    granted_bits = file.mode() >> 6;
+  } else if (caller.gid != file.gid()) {
+    granted_bits &= file.mode();
+  }
+  return (file.mode() & (S_ISUID | S_ISGID)) == 0 &&
+         (granted_bits & required_bits) == required_bits;
+}
+
+}  // namespace
+
+HandlerTask HandleHandlers::open_file(Request* request, NodePointer node, int flags) {
+  const uint32_t thread_id = request->get_header().pid;
+  // A retry that reaches the same node came through /proc/self/fd or a bind mount.
+  const bool can_retry = !node->was_born_private && !context_.nodes.is_retrying(thread_id);
+  if (can_retry && (has_write_access(flags) || !node->is_shared())) {
+    context_.nodes.request_retry(*request);
+    co_return {};
+  }
+  context_.nodes.end_retry(thread_id);
+  if (has_write_access(flags)) NodeTable::make_private(*node);
+  if ((flags & O_ACCMODE) == O_RDWR && !node->is_writable) co_await make_writable(node);
+
+  CAPFS_CO_ASSIGN_OR_RETURN(const OpenResult result,
+                            co_await context_.client.open(node->inode_id, has_write_access(flags)));
+  const fuse_file_info file = register_handle(*node, result.handle, flags);
+  context_.nodes.observe_size(*node, result.attributes.size());
+  if (can_retry && node->is_retired) context_.nodes.request_retry(*request);
+  if (!request->reply(fuse_reply_open, &file)) release_file(node->id, result.handle);
+  co_return {};
+}
+
+// Pages that were read without exclusive access must not become dirty.
+Task<> HandleHandlers::make_writable(NodePointer node) {
+  Semaphore::Permit permit;
+  if (node->was_opened) {
+    permit = co_await lock_access(&context_.loop, node->group, /*is_exclusive=*/true);
+    co_await context_.invalidator.invalidate_pages(node);
+  }
+  node->is_writable = true;
+}
+
+fuse_file_info HandleHandlers::register_handle(Node& node, FileHandle handle, int flags) {
+  node.was_opened = true;
+  ++node.open_count;
+  if (has_write_access(flags)) writable_handles_.insert(handle);
+  return {.direct_io = 1, .keep_cache = 1, .noflush = !has_write_access(flags), .fh = handle};
+}
+
+HandlerTask HandleHandlers::create_file(Request* request, NodePointer parent, std::string name,
+                                        mode_t mode, int flags) {
+  const Result<OpenResult> result = co_await create_and_open(
+      request, make_create_operation(*request, *parent, std::move(name), mode), flags);
+  if (has_error(result, ErrorCode::kAlreadyExists) && (flags & O_EXCL) == 0) {
+    // The kernel repeats the lookup, and checks the permissions of the file that it finds.
+    context_.nodes.request_retry(*request);
+    co_return {};
+  }
+  context_.nodes.end_retry(request->get_header().pid);
+  if (!result) co_return tl::unexpected(result.error());
+
+  const NodePointer node = context_.nodes.add_private_node(result->attributes);
+  node->is_writable = (flags & O_ACCMODE) == O_RDWR;
+  const fuse_entry_param entry = make_entry(*node, result->attributes);
+  const fuse_file_info file = register_handle(*node, result->handle, flags);
+  if (!request->reply(fuse_reply_create, &entry, &file)) {
+    release_file(node->id, result->handle);
+    context_.nodes.forget_node(*node, 1);
+  }
+  co_return {};
+}
+
+Task<Result<OpenResult>> HandleHandlers::create_and_open(Request* request,
+                                                         proto::CreateOperation operation,
+                                                         int flags) {
+  while (true) {
+    const Result<EntryResult> created = co_await context_.client.create(operation);
+    if (created) {
+      co_return co_await context_.client.open(created->attributes->inode_id(),
+                                              has_write_access(flags));
+    }
+    // The kernel retries only once, so the race of a retry is resolved here.
+    if (created.error().code != ErrorCode::kAlreadyExists || (flags & O_EXCL) != 0 ||
+        !context_.nodes.is_retrying(request->get_header().pid) || request->is_answered()) {
+      co_return tl::unexpected(created.error());
+    }
+    CAPFS_CO_ASSIGN_OR_RETURN(
+        const EntryResult existing,
+        co_await context_.client.look_up(operation.parent_id(), operation.name()));
+    if (!existing.attributes) continue;
+    if (!is_open_permitted(request->get_header(), *existing.attributes, flags)) {
+      co_return tl::unexpected(created.error());
+    }
+    Result<OpenResult> result = co_await open_existing(existing.attributes->inode_id(), flags);
+    if (!has_error(result, ErrorCode::kStaleInode)) co_return result;
+  }
+}
+
+Task<Result<OpenResult>> HandleHandlers::open_existing(InodeId inode_id, int flags) {
+  if ((flags & O_TRUNC) != 0) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await context_.client.truncate(inode_id, 0));
+    for (const NodePointer& node : context_.nodes.get_inode_nodes(inode_id)) {
+      co_await context_.invalidator.invalidate_pages(node);
+    }
+  }
+  co_return co_await context_.client.open(inode_id, has_write_access(flags));
+}
+
+HandlerTask HandleHandlers::flush_file(Request* request, NodePointer node, FileHandle handle) {
+  if (!is_writable(handle)) co_return {};
+  if (context_.should_wait_on_close) co_return co_await sync_file(request, node, handle);
+  co_return context_.client.check_handle(handle);
+}
+
+HandlerTask HandleHandlers::sync_file(Request* /*request*/, NodePointer node, FileHandle handle) {
+  co_await context_.invalidator.invalidate_sibling_pages(node, /*only_writable_nodes=*/true);
+  co_return co_await context_.client.sync(handle);
+}
+
+void HandleHandlers::release_file(NodeId node_id, FileHandle handle) {
+  if (handle == kInternalHandle) return;
+  if (const NodePointer node = context_.nodes.find_node(node_id)) --node->open_count;
+  writable_handles_.erase(handle);
+  context_.client.close(handle);
+}
+
+}  // namespace capfs::fuse

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "client/client.h"
+#include "fuse/cache_invalidator.h"
+#include "fuse/connection.h"
+#include "fuse/node_table.h"
+
+namespace capfs::fuse {
+
+// What the request handlers of one mount share. A handler is a coroutine on the event loop that
+// takes the request and its node. If it returns an error, the router sends that; if it returns
+// without a reply, the router reports success.
+struct MountContext {
+  EventLoop& loop;
+  Client& client;
+  Connection& connection;
+  NodeTable& nodes;
+  CacheInvalidator& invalidator;
+  Metrics& metrics;
+  bool should_wait_on_close;
+};
+
+using HandlerTask = Task<Result<void>>;
+
+}  // namespace capfs::fuse

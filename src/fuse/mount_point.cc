@@ -1,0 +1,109 @@
+#include "fuse/mount_point.h"
+
+#include <fcntl.h>
+#include <mntent.h>
+#include <spawn.h>
+#include <spdlog/spdlog.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
+#include <sys/statfs.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <csignal>
+#include <optional>
+#include <thread>
+
+#include "base/file_descriptor.h"
+#include "base/text.h"
+#include "base/units.h"
+
+namespace capfs::fuse {
+namespace {
+
+constexpr Duration kProbeTimeout = 2s;
+constexpr Duration kProbePollInterval = 5ms;
+
+// Unlike realpath(), sends no request to a file system that is mounted on `path`.
+Result<std::filesystem::path> resolve_directory(const std::filesystem::path& path) {
+  const std::string description = fmt::format("mount point \"{}\"", escape_bytes(path.native()));
+  const FileDescriptor directory(open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  if (!directory.is_open()) return make_system_error(errno, description);
+  std::error_code error;
+  auto resolved_path =
+      std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", directory.get()), error);
+  if (error) return make_system_error(error.value(), "cannot resolve " + description);
+  return resolved_path;
+}
+
+// Returns the type of the topmost file system on `path`.
+std::optional<std::string> find_mount_type(const std::filesystem::path& path) {
+  std::optional<std::string> type;
+  const std::unique_ptr<FILE, decltype(&endmntent)> table(setmntent("/proc/self/mounts", "re"),
+                                                          endmntent);
+  while (const mntent* entry = table ? getmntent(table.get()) : nullptr) {
+    if (path.native() == entry->mnt_dir) type = entry->mnt_type;
+  }
+  return type;
+}
+
+bool has_succeeded(int wait_status) {
+  return WIFEXITED(wait_status) && WEXITSTATUS(wait_status) == 0;
+}
+
+// Probes in a child process, because a stopped daemon never answers.
+bool is_daemon_dead(const std::filesystem::path& path) {
+  const pid_t child = fork();
+  if (child < 0) return false;
+  if (child == 0) {
+    struct statfs space{};
+    _exit(statfs(path.c_str(), &space) != 0 && (errno == ENOTCONN || errno == ECONNABORTED) ? 0
+                                                                                            : 1);
+  }
+  for (Duration elapsed{0}; elapsed < kProbeTimeout; elapsed += kProbePollInterval) {
+    int status = 0;
+    if (waitpid(child, &status, WNOHANG) == child) return has_succeeded(status);
+    std::this_thread::sleep_for(kProbePollInterval);
+  }
+  kill(child, SIGKILL);
+  return false;
+}
+
+Result<void> detach_mount(const std::filesystem::path& path) {
+  if (umount2(path.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW) == 0) return {};
+  const int error_number = errno;
+  const std::array<const char*, 5> arguments{"fusermount3", "-uz", "--", path.c_str(), nullptr};
+  pid_t child = 0;
+  int status = 0;
+  if (error_number == EPERM &&
+      posix_spawnp(&child, arguments[0], nullptr, nullptr, const_cast<char**>(arguments.data()),
+                   environ) == 0 &&
+      waitpid(child, &status, 0) == child && has_succeeded(status)) {
+    return {};
+  }
+  return make_system_error(error_number, fmt::format("cannot unmount the dead capfs mount \"{}\"",
+                                                     escape_bytes(path.native())));
+}
+
+}  // namespace
+
+Result<std::filesystem::path> prepare_mount_point(const std::filesystem::path& path) {
+  if (!FileDescriptor(open("/dev/fuse", O_RDWR | O_CLOEXEC)).is_open()) {
+    return make_system_error(errno,
+                             "cannot open /dev/fuse (load the fuse module; a container also needs "
+                             "--device /dev/fuse)");
+  }
+  CAPFS_ASSIGN_OR_RETURN(std::filesystem::path mount_point, resolve_directory(path));
+  while (const std::optional<std::string> type = find_mount_type(mount_point)) {
+    if (*type != "fuse.capfs" || !is_daemon_dead(mount_point)) {
+      return make_error(ErrorCode::kBusy,
+                        "mount point \"{}\" is busy: a file system of type {} is mounted on it",
+                        escape_bytes(mount_point.native()), escape_bytes(*type));
+    }
+    spdlog::info("removing the dead capfs mount \"{}\"", escape_bytes(mount_point.native()));
+    CAPFS_RETURN_IF_ERROR(detach_mount(mount_point));
+  }
+  return mount_point;
+}
+
+}  // namespace capfs::fuse

@@ -1,0 +1,186 @@
+#include "fuse/node_table.h"
+
+#include <algorithm>
+
+namespace capfs::fuse {
+namespace {
+
+constexpr size_t kMaxRetryingThreads = 65536;
+constexpr uint64_t kStatBlockSize = 512;
+
+timespec convert_to_timespec(const proto::FileTime& time) {
+  return {.tv_sec = time.seconds(), .tv_nsec = time.nanoseconds()};
+}
+
+}  // namespace
+
+struct stat convert_to_stat(const proto::Attributes& attributes) {
+  struct stat status{};
+  status.st_ino = attributes.inode_id();
+  status.st_mode = attributes.mode();
+  status.st_nlink = attributes.link_count();
+  status.st_uid = attributes.uid();
+  status.st_gid = attributes.gid();
+  status.st_rdev = attributes.device();
+  status.st_size = static_cast<off_t>(attributes.size());
+  status.st_blksize = kMaxTransferBytes;
+  status.st_blocks =
+      static_cast<blkcnt_t>(divide_rounding_up(attributes.allocated_bytes(), kStatBlockSize));
+  status.st_atim = convert_to_timespec(attributes.access_time());
+  status.st_mtim = convert_to_timespec(attributes.modification_time());
+  status.st_ctim = convert_to_timespec(attributes.change_time());
+  return status;
+}
+
+Permissions get_permissions(const proto::Attributes& attributes) {
+  return {attributes.mode(), attributes.uid(), attributes.gid()};
+}
+
+NodeTable::NodeTable(int device, Watchdog& watchdog, Metrics& metrics)
+    : device_(device),
+      watchdog_(watchdog),
+      node_gauge_(metrics.add_gauge("capfs_fuse_nodes", "Kernel inodes of the mount")),
+      retirement_counter_(metrics.add_counter("capfs_fuse_retired_nodes_total",
+                                              "Kernel inodes retired by a size change")),
+      retry_counter_(metrics.add_counter("capfs_fuse_path_retries_total",
+                                         "Path operations repeated on a private kernel inode")) {
+  proto::Attributes root;
+  root.set_inode_id(kRootInodeId);
+  root.set_mode(S_IFDIR);
+  const NodePointer node = add_node(FUSE_ROOT_ID, root);
+  node->group->shared_node = node.get();
+}
+
+NodePointer NodeTable::find_node(NodeId node_id) const {
+  const auto entry = nodes_.find(node_id);
+  return entry == nodes_.end() ? nullptr : entry->second;
+}
+
+std::vector<NodePointer> NodeTable::get_inode_nodes(InodeId inode_id) const {
+  std::vector<NodePointer> nodes;
+  if (const auto group = groups_.find(inode_id); group != groups_.end()) {
+    for (Node* node : group->second.nodes) nodes.push_back(node->shared_from_this());
+  }
+  return nodes;
+}
+
+std::vector<NodePointer> NodeTable::get_watched_shard_nodes(ShardId shard_id) const {
+  std::vector<NodePointer> nodes;
+  for (auto entry = watched_nodes_.lower_bound({shard_id, 0});
+       entry != watched_nodes_.end() && entry->first.first == shard_id; ++entry) {
+    nodes.push_back(entry->second->shared_from_this());
+  }
+  return nodes;
+}
+
+NodePointer NodeTable::look_up_node(const proto::Attributes& attributes,
+                                    bool are_attributes_current, uint32_t thread_id) {
+  if (S_ISREG(attributes.mode()) && is_retrying(thread_id)) return add_private_node(attributes);
+  if (const auto group = groups_.find(attributes.inode_id()); group != groups_.end()) {
+    Node* const& shared_node = group->second.shared_node;
+    if (shared_node != nullptr && are_attributes_current) {
+      observe_size(*shared_node, attributes.size());
+    }
+    if (shared_node != nullptr) {
+      ++shared_node->lookup_count;
+      shared_node->permissions = get_permissions(attributes);
+      return shared_node->shared_from_this();
+    }
+  }
+  NodePointer node = add_node(next_node_id_++, attributes);
+  node->group->shared_node = node.get();
+  return node;
+}
+
+NodePointer NodeTable::add_private_node(const proto::Attributes& attributes) {
+  NodePointer node = add_node(next_node_id_++, attributes);
+  node->was_born_private = true;
+  return node;
+}
+
+NodePointer NodeTable::add_node(NodeId node_id, const proto::Attributes& attributes) {
+  NodePointer node(new Node(), [this](Node* unused_node) { destroy_node(unused_node); });
+  node->id = node_id;
+  node->inode_id = attributes.inode_id();
+  node->group = &groups_[node->inode_id];
+  node->group->nodes.push_back(node.get());
+  node->lookup_count = 1;
+  node->permissions = get_permissions(attributes);
+  node->size = attributes.size();
+  nodes_.emplace(node_id, node);
+  node_gauge_.Increment();
+  return node;
+}
+
+void NodeTable::destroy_node(Node* node) {
+  const std::unique_ptr<Node> owner(node);
+  make_private(*node);
+  std::erase(node->group->nodes, node);
+  if (node->group->nodes.empty()) groups_.erase(node->inode_id);
+  node_gauge_.Decrement();
+}
+
+void NodeTable::forget_node(Node& node, uint64_t lookup_count) {
+  if (node.id == FUSE_ROOT_ID) return;
+  node.lookup_count -= std::min(node.lookup_count, lookup_count);
+  if (node.lookup_count > 0) return;
+  make_private(node);
+  update_watchdog(node);
+  nodes_.erase(NodeId{node.id});
+}
+
+void NodeTable::observe_size(Node& node, uint64_t file_size) {
+  if (!node.is_regular_file() || node.is_retired || node.running_change_count > 0 ||
+      file_size == node.size) {
+    return;
+  }
+  // An open descriptor keeps the kernel from recreating the inode from an earlier LOOKUP reply.
+  if (file_size > node.size && !node.has_fixed_size && node.open_count > 0 &&
+      raise_node_size(device_, node.id, file_size)) {
+    node.size = file_size;
+    make_private(node);
+  } else {
+    retire_node(node);
+  }
+}
+
+void NodeTable::retire_node(Node& node) {
+  if (!std::exchange(node.is_retired, true)) retirement_counter_.Increment();
+  make_private(node);
+}
+
+void NodeTable::make_private(Node& node) {
+  if (node.is_shared()) node.group->shared_node = nullptr;
+}
+
+void NodeTable::request_retry(Request& request) {
+  if (retrying_threads_.size() >= kMaxRetryingThreads) {
+    std::erase_if(retrying_threads_, [&](const auto& entry) {
+      return entry.second + (kMaxRetryingThreads / 2) < retry_count_;
+    });
+  }
+  retrying_threads_[request.get_header().pid] = ++retry_count_;
+  retry_counter_.Increment();
+  request.reply_status(ESTALE);
+}
+
+bool NodeTable::is_retrying(uint32_t thread_id) const {
+  return thread_id == 0 || retrying_threads_.contains(thread_id);
+}
+
+void NodeTable::update_watchdog(Node& node) {
+  const bool needs_slot =
+      node.lookup_count > 0 &&
+      (node.has_cached_attributes || node.has_pages() || node.cacheable_request_count > 0);
+  if (needs_slot == node.watchdog_slot.has_value()) return;
+  const std::pair key(get_shard_id(node.inode_id), node.id);
+  if (needs_slot) {
+    node.watchdog_slot = watchdog_.add_node(node.id);
+    if (node.watchdog_slot) watched_nodes_.emplace(key, &node);
+  } else {
+    watchdog_.remove_node(*std::exchange(node.watchdog_slot, std::nullopt));
+    watched_nodes_.erase(key);
+  }
+}
+
+}  // namespace capfs::fuse

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <map>
+#include <utility>
+
+#include "base/event_loop.h"
+#include "base/result.h"
+#include "base/task.h"
+#include "fuse/device.h"
+#include "fuse/libfuse.h"
+
+namespace capfs::fuse {
+
+// When a waiting request is answered with EINTR. Its operation then finishes unobserved.
+enum class Interruption : uint8_t {
+  kNever,
+  // For an operation with an effect, which a caller that survives would repeat.
+  kOnFatalSignal,
+  kOnAnySignal,
+};
+
+// One kernel request. Only the first reply has an effect.
+class Request {
+ public:
+  Request(fuse_req_t handle, const fuse_in_header& header) : handle_(handle), header_(header) {}
+  Request(Request&& other) noexcept : handle_(other.take_handle()), header_(other.header_) {}
+  ~Request() { reply_status(ENOTCONN); }
+
+  // `pid` is the caller's thread id, or 0 if it is not visible in this namespace.
+  const fuse_in_header& get_header() const { return header_; }
+  bool is_answered() const { return handle_ == nullptr; }
+  bool is_interrupted() const { return !is_answered() && fuse_req_interrupted(handle_) != 0; }
+
+  // Calls a fuse_reply_* function. Returns true if the kernel has taken this reply.
+  template <typename Function, typename... Arguments>
+  bool reply(Function function, Arguments... arguments) {
+    return !is_answered() && function(take_handle(), arguments...) == 0;
+  }
+  void reply_status(int error_number) { reply(fuse_reply_err, error_number); }
+  // Logs the errors that the errno does not explain.
+  void reply_error(const Error& error);
+
+ private:
+  fuse_req_t take_handle() { return std::exchange(handle_, nullptr); }
+
+  fuse_req_t handle_;
+  fuse_in_header header_;
+};
+
+// Interrupts waiting requests. It polls, because the kernel reports only a request's first signal,
+// and not whether it is fatal. Owned by the event loop.
+class InterruptMonitor {
+ public:
+  explicit InterruptMonitor(EventLoop& loop) : loop_(loop) {}
+
+  // Monitors `request`, which must outlive it.
+  class Registration {
+   public:
+    Registration(InterruptMonitor& monitor, Request& request, Interruption interruption);
+    Registration(const Registration&) = delete;
+    Registration& operator=(const Registration&) = delete;
+    ~Registration() { monitor_.entries_.erase(entry_id_); }
+
+   private:
+    InterruptMonitor& monitor_;
+    uint64_t entry_id_;
+  };
+
+ private:
+  struct Entry {
+    Request* request;
+    Interruption interruption;
+    uint64_t poll_count = 0;
+    bool is_checking_caller = false;
+  };
+
+  Task<> poll_requests();
+  Task<> interrupt_if_killed(uint64_t entry_id, uint32_t thread_id);
+
+  EventLoop& loop_;
+  std::map<uint64_t, Entry> entries_;
+  uint64_t next_entry_id_ = 0;
+  bool is_polling_ = false;
+  TaskScope tasks_;
+};
+
+}  // namespace capfs::fuse

@@ -1,0 +1,224 @@
+#include "fuse/request_router.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+namespace capfs::fuse {
+
+using enum Interruption;
+
+RequestRouter::RequestRouter(const MountContext& context, NodeOpener& opener)
+    : context_(context),
+      opener_(opener),
+      request_counter_(
+          context.metrics.add_counter("capfs_fuse_requests_total", "Requests from the kernel")),
+      attributes_(context),
+      entries_(context),
+      directories_(context),
+      handles_(context),
+      data_(context),
+      control_(context, handles_),
+      interrupt_monitor_(context.loop) {}
+
+template <typename Handlers, typename... Parameters>
+Task<> RequestRouter::run_handler(Request request, Interruption interruption,
+                                  HandlerTask (Handlers::*handler)(Request*, NodePointer,
+                                                                   Parameters...),
+                                  Parameters... arguments) {
+  request_counter_.Increment();
+  const NodePointer node = context_.nodes.find_node(request.get_header().nodeid);
+  if (!node) co_return request.reply_status(ESTALE);
+  if (opener_.answer_own_request(request, *node)) co_return;
+  const InterruptMonitor::Registration registration(interrupt_monitor_, request, interruption);
+  const Result<void> result =
+      co_await (std::get<Handlers*>(handlers_)->*handler)(&request, node, std::move(arguments)...);
+  if (!result) request.reply_error(result.error());
+  request.reply_status(0);
+}
+
+// These run on a request thread, and copy what they need from its buffer.
+struct RequestRouter::Callbacks {
+  // The request's node is the one in its header.
+  template <typename Handlers, typename... Parameters>
+  static void submit(fuse_req_t handle, Interruption interruption,
+                     HandlerTask (Handlers::*handler)(Request*, NodePointer, Parameters...),
+                     std::type_identity_t<Parameters>... arguments) {
+    RequestRouter* router = &Connection::get_router(handle);
+    Request request(handle, get_header(Connection::get_current_message()));
+    router->context_.loop.dispatch([router, interruption, handler, request = std::move(request),
+                                    ... arguments = std::move(arguments)]() mutable {
+      router->tasks_.spawn(
+          router->run_handler(std::move(request), interruption, handler, std::move(arguments)...));
+    });
+  }
+
+  // For requests that no caller waits for. `action` takes the router.
+  template <typename Action>
+  static void submit_action(fuse_req_t handle, Action action) {
+    RequestRouter* router = &Connection::get_router(handle);
+    router->context_.loop.dispatch([router, action = std::move(action)] { action(*router); });
+  }
+
+  static void forget_nodes(fuse_req_t handle, size_t count, fuse_forget_data* items) {
+    submit_action(handle, [copies = std::vector(items, items + count)](RequestRouter& router) {
+      for (const fuse_forget_data& item : copies)
+        router.entries_.forget_node(item.ino, item.nlookup);
+    });
+    fuse_reply_none(handle);
+  }
+
+  static void read_file(fuse_req_t handle, fuse_ino_t, size_t size, off_t offset,
+                        fuse_file_info* file) {
+    const ReadRequest read{.handle = file->fh,
+                           .offset = static_cast<uint64_t>(offset),
+                           .size = static_cast<uint32_t>(size)};
+    // A failed page READ would be SIGBUS.
+    if (file->lock_owner == 0)
+      return submit(handle, kOnFatalSignal, &DataHandlers::read_pages, read);
+    submit(handle, kOnAnySignal, &DataHandlers::read_direct, read);
+  }
+
+  static void write_file(fuse_req_t handle, fuse_ino_t, const char* data, size_t size, off_t offset,
+                         fuse_file_info* file) {
+    WriteRequest write{.handle = file->fh,
+                       .offset = static_cast<uint64_t>(offset),
+                       .data = Connection::take_message_data({data, size}),
+                       .is_append = file->writepage == 0 && (file->flags & O_APPEND) != 0,
+                       .is_page_writeback = file->writepage != 0};
+    if (write.is_page_writeback) {
+      return submit(handle, kNever, &DataHandlers::write_pages, std::move(write));
+    }
+    const uint32_t flags =
+        get_arguments<fuse_write_in>(Connection::get_current_message()).write_flags;
+    submit(handle, kOnFatalSignal, &DataHandlers::write_direct, std::move(write),
+           {.should_sync = (file->flags & O_DSYNC) != 0,
+            .should_clear_privileges = (flags & FUSE_WRITE_KILL_SUIDGID) != 0});
+  }
+
+  // Without an answer from the daemon, the kernel would grant locks that exclude nobody else.
+  static void refuse_lock(fuse_req_t handle, bool is_unlock) {
+    fuse_reply_err(handle, is_unlock ? 0 : ENOLCK);
+  }
+
+  static void add_entry_operations(fuse_lowlevel_ops& operations) {
+    operations.lookup = [](fuse_req_t handle, fuse_ino_t, const char* name) {
+      submit(handle, kOnAnySignal, &EntryHandlers::look_up, name);
+    };
+    operations.forget = [](fuse_req_t handle, fuse_ino_t node_id, uint64_t lookup_count) {
+      fuse_forget_data item{node_id, lookup_count};
+      forget_nodes(handle, 1, &item);
+    };
+    operations.forget_multi = forget_nodes;
+    operations.mknod = [](fuse_req_t handle, fuse_ino_t, const char* name, mode_t mode,
+                          dev_t device) {
+      submit(handle, kOnFatalSignal, &EntryHandlers::create_inode, name, mode, device, "");
+    };
+    operations.mkdir = [](fuse_req_t handle, fuse_ino_t, const char* name, mode_t mode) {
+      submit(handle, kOnFatalSignal, &EntryHandlers::create_inode, name, S_IFDIR | mode, 0, "");
+    };
+    operations.symlink = [](fuse_req_t handle, const char* target, fuse_ino_t, const char* name) {
+      submit(handle, kOnFatalSignal, &EntryHandlers::create_inode, name, S_IFLNK | ACCESSPERMS, 0,
+             target);
+    };
+    operations.link = [](fuse_req_t handle, fuse_ino_t source_id, fuse_ino_t, const char* name) {
+      submit(handle, kOnFatalSignal, &EntryHandlers::link_inode, name, source_id);
+    };
+    operations.unlink = [](fuse_req_t handle, fuse_ino_t, const char* name) {
+      submit(handle, kOnFatalSignal, &EntryHandlers::remove_entry, name, /*is_directory=*/false);
+    };
+    operations.rmdir = [](fuse_req_t handle, fuse_ino_t, const char* name) {
+      submit(handle, kOnFatalSignal, &EntryHandlers::remove_entry, name, /*is_directory=*/true);
+    };
+    operations.rename = [](fuse_req_t handle, fuse_ino_t, const char* name,
+                           fuse_ino_t new_parent_id, const char* new_name, unsigned flags) {
+      submit(handle, kOnFatalSignal, &EntryHandlers::rename_entry, name, new_parent_id, new_name,
+             flags);
+    };
+  }
+
+  static void add_attribute_operations(fuse_lowlevel_ops& operations) {
+    operations.getattr = [](fuse_req_t handle, fuse_ino_t, fuse_file_info* file) {
+      submit(handle, kOnAnySignal, &AttributeHandlers::get_attributes, file != nullptr);
+    };
+    operations.setattr = [](fuse_req_t handle, fuse_ino_t, struct stat* values, int fields,
+                            fuse_file_info*) {
+      submit(handle, kOnFatalSignal, &AttributeHandlers::set_attributes, *values, fields);
+    };
+    operations.readlink = [](fuse_req_t handle, fuse_ino_t) {
+      submit(handle, kOnAnySignal, &AttributeHandlers::read_link);
+    };
+    operations.statfs = [](fuse_req_t handle, fuse_ino_t) {
+      submit(handle, kOnAnySignal, &AttributeHandlers::get_space);
+    };
+    operations.ioctl = [](fuse_req_t handle, fuse_ino_t, unsigned command, void*,
+                          fuse_file_info* file, unsigned, const void* input, size_t input_size,
+                          size_t) {
+      submit(handle, kOnFatalSignal, &ControlHandlers::run_command, file->fh, command,
+             std::string(std::string_view(static_cast<const char*>(input), input_size)));
+    };
+  }
+
+  static void add_directory_operations(fuse_lowlevel_ops& operations) {
+    operations.opendir = [](fuse_req_t handle, fuse_ino_t, fuse_file_info*) {
+      submit(handle, kNever, &DirectoryHandlers::open_directory);
+    };
+    operations.readdir = [](fuse_req_t handle, fuse_ino_t, size_t size, off_t offset,
+                            fuse_file_info* file) {
+      submit(handle, kOnFatalSignal, &DirectoryHandlers::read_directory, file->fh, offset, size);
+    };
+    operations.releasedir = [](fuse_req_t handle, fuse_ino_t, fuse_file_info* file) {
+      submit_action(handle, [directory_handle = file->fh](RequestRouter& router) {
+        router.directories_.release_directory(directory_handle);
+      });
+      fuse_reply_err(handle, 0);
+    };
+    // A change to a directory is durable before it returns.
+    operations.fsyncdir = [](fuse_req_t handle, fuse_ino_t, int, fuse_file_info*) {
+      fuse_reply_err(handle, 0);
+    };
+  }
+
+  static void add_file_operations(fuse_lowlevel_ops& operations) {
+    operations.open = [](fuse_req_t handle, fuse_ino_t, fuse_file_info* file) {
+      submit(handle, kOnAnySignal, &HandleHandlers::open_file, file->flags);
+    };
+    operations.create = [](fuse_req_t handle, fuse_ino_t, const char* name, mode_t mode,
+                           fuse_file_info* file) {
+      submit(handle, kOnFatalSignal, &HandleHandlers::create_file, name, mode, file->flags);
+    };
+    operations.read = read_file;
+    operations.write = write_file;
+    operations.flush = [](fuse_req_t handle, fuse_ino_t, fuse_file_info* file) {
+      submit(handle, kOnFatalSignal, &HandleHandlers::flush_file, file->fh);
+    };
+    operations.fsync = [](fuse_req_t handle, fuse_ino_t, int, fuse_file_info* file) {
+      submit(handle, kOnFatalSignal, &HandleHandlers::sync_file, file->fh);
+    };
+    operations.release = [](fuse_req_t handle, fuse_ino_t node_id, fuse_file_info* file) {
+      submit_action(handle, [node_id, file_handle = file->fh](RequestRouter& router) {
+        router.handles_.release_file(node_id, file_handle);
+      });
+      fuse_reply_err(handle, 0);
+    };
+    operations.getlk = [](fuse_req_t handle, fuse_ino_t, fuse_file_info*, struct flock*) {
+      refuse_lock(handle, /*is_unlock=*/false);
+    };
+    operations.setlk = [](fuse_req_t handle, fuse_ino_t, fuse_file_info*, struct flock* lock, int) {
+      refuse_lock(handle, lock->l_type == F_UNLCK);
+    };
+    operations.flock = [](fuse_req_t handle, fuse_ino_t, fuse_file_info*, int operation) {
+      refuse_lock(handle, (operation & LOCK_UN) != 0);
+    };
+  }
+};
+
+fuse_lowlevel_ops RequestRouter::get_operations() {
+  fuse_lowlevel_ops operations{};
+  Callbacks::add_entry_operations(operations);
+  Callbacks::add_attribute_operations(operations);
+  Callbacks::add_directory_operations(operations);
+  Callbacks::add_file_operations(operations);
+  return operations;
+}
+
+}  // namespace capfs::fuse

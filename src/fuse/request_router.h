@@ -1,0 +1,49 @@
+#pragma once
+
+#include <tuple>
+
+#include "fuse/attribute_handlers.h"
+#include "fuse/control_handlers.h"
+#include "fuse/data_handlers.h"
+#include "fuse/directory_handlers.h"
+#include "fuse/entry_handlers.h"
+#include "fuse/handle_handlers.h"
+
+namespace capfs::fuse {
+
+// Passes each request from its libfuse callback to its handler on the event loop. Destroy it after
+// the request threads and the loop have stopped.
+class RequestRouter {
+ public:
+  RequestRouter(const MountContext& context, NodeOpener& opener);
+
+  static fuse_lowlevel_ops get_operations();
+
+  // Call after the loop has stopped. Later requests fail on their request thread.
+  void fail_waiting_requests() { tasks_.cancel_all(); }
+
+ private:
+  struct Callbacks;
+
+  template <typename Handlers, typename... Parameters>
+  Task<> run_handler(Request request, Interruption interruption,
+                     HandlerTask (Handlers::*handler)(Request*, NodePointer, Parameters...),
+                     Parameters... arguments);
+
+  const MountContext context_;
+  NodeOpener& opener_;
+  Counter& request_counter_;
+  AttributeHandlers attributes_;
+  EntryHandlers entries_;
+  DirectoryHandlers directories_;
+  HandleHandlers handles_;
+  DataHandlers data_;
+  ControlHandlers control_;
+  const std::tuple<AttributeHandlers*, EntryHandlers*, DirectoryHandlers*, HandleHandlers*,
+                   DataHandlers*, ControlHandlers*>
+      handlers_{&attributes_, &entries_, &directories_, &handles_, &data_, &control_};
+  InterruptMonitor interrupt_monitor_;
+  TaskScope tasks_;
+};
+
+}  // namespace capfs::fuse

@@ -1,0 +1,96 @@
+#include "fuse/watchdog.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <thread>
+
+#include "base/text.h"
+#include "fuse/watchdog_process.h"
+
+namespace capfs::fuse {
+
+Result<FileDescriptor> lock_out_watchdogs(const std::filesystem::path& cache_directory,
+                                          Duration timeout) {
+  constexpr Duration kPollInterval = 10ms;
+  const std::filesystem::path path = cache_directory / "watchdog.lock";
+  FileDescriptor lock(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!lock.is_open()) {
+    return make_system_error(errno, fmt::format("cannot open \"{}\"", escape_bytes(path.native())));
+  }
+  for (Duration elapsed{0}; elapsed < timeout; elapsed += kPollInterval) {
+    if (flock(lock.get(), LOCK_EX | LOCK_NB) == 0) return lock;
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return make_error(ErrorCode::kBusy,
+                    "cache directory \"{}\" is in use by another mount or its watchdog",
+                    escape_bytes(cache_directory.native()));
+}
+
+Result<std::unique_ptr<Watchdog>> Watchdog::start(int device, FileDescriptor lock,
+                                                  uint32_t shard_count) {
+  std::unique_ptr<Watchdog> watchdog(new Watchdog());
+  void* memory = mmap(nullptr, sizeof(WatchdogState), PROT_READ | PROT_WRITE,
+                      MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) return make_system_error(errno, "cannot map the watchdog's state");
+  // The pages are zero, and a constructor would make all of them resident.
+  watchdog->state_ = static_cast<WatchdogState*>(memory);
+  watchdog->state_->shard_count = shard_count;
+  for (ShardId shard_id = 0; shard_id < shard_count; ++shard_id) {
+    watchdog->set_deadline(shard_id, TimePoint::max());
+  }
+
+  std::array<int, 2> sockets{};
+  if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
+    return make_system_error(errno, "cannot create the watchdog's socket");
+  }
+  watchdog->forwarding_socket_ = FileDescriptor(sockets[0]);
+  const FileDescriptor child_socket(sockets[1]);
+  const pid_t daemon_id = getpid();
+  watchdog->process_id_ = fork();
+  if (watchdog->process_id_ < 0) return make_system_error(errno, "cannot fork the watchdog");
+  if (watchdog->process_id_ == 0) {
+    run_watchdog_process({.state = watchdog->state_,
+                          .daemon_id = daemon_id,
+                          .device = device,
+                          .forwarding_socket = child_socket.get(),
+                          .lock = lock.get()});
+  }
+  return watchdog;
+}
+
+Watchdog::~Watchdog() {
+  if (process_id_ > 0) {
+    kill(process_id_, SIGKILL);
+    waitpid(process_id_, nullptr, 0);
+  }
+  if (state_ != nullptr) munmap(state_, sizeof(WatchdogState));
+}
+
+void Watchdog::set_deadline(ShardId shard_id, TimePoint deadline) {
+  state_->deadlines.at(shard_id) = deadline;
+}
+
+TimePoint Watchdog::get_deadline(ShardId shard_id) const { return state_->deadlines.at(shard_id); }
+
+std::optional<Watchdog::Slot> Watchdog::add_node(NodeId node_id) {
+  if (free_slots_.empty()) {
+    if (state_->used_slot_count == state_->node_ids.size()) return std::nullopt;
+    free_slots_.push_back(state_->used_slot_count++);
+  }
+  const Slot slot = free_slots_.back();
+  free_slots_.pop_back();
+  state_->node_ids[slot] = node_id;
+  return slot;
+}
+
+void Watchdog::remove_node(Slot slot) {
+  state_->node_ids[slot] = 0;
+  free_slots_.push_back(slot);
+}
+
+}  // namespace capfs::fuse

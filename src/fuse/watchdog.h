@@ -1,0 +1,57 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "base/ids.h"
+#include "base/result.h"
+#include "fuse/device.h"
+
+namespace capfs::fuse {
+
+struct WatchdogState;
+
+// Waits until the watchdog of the previous mount with `cache_directory` has invalidated the
+// kernel's caches and exited. Returns the lock, for Watchdog::start(). Fails with kBusy after
+// `timeout`.
+Result<FileDescriptor> lock_out_watchdogs(const std::filesystem::path& cache_directory,
+                                          Duration timeout);
+
+// The daemon's side of a child process that invalidates the kernel's caches when a lease deadline
+// passes or the daemon dies. Mappings and splice() would otherwise keep serving cached pages. Not
+// thread-safe.
+class Watchdog {
+ public:
+  using Slot = uint32_t;
+
+  // Forks. The process must have one thread, which must live as long as the mount.
+  static Result<std::unique_ptr<Watchdog>> start(int device, FileDescriptor lock,
+                                                 uint32_t shard_count);
+  // Ends the process, so the kernel's caches must be invalid.
+  ~Watchdog();
+
+  // Delivers the requests that the watchdog has received in place of the daemon and has not failed.
+  int get_forwarding_socket() const { return forwarding_socket_.get(); }
+
+  // TimePoint::max() means that the kernel caches nothing of the shard.
+  void set_deadline(ShardId shard_id, TimePoint deadline);
+  TimePoint get_deadline(ShardId shard_id) const;
+
+  // Call before the capability check for a reply that the kernel may cache. Returns nullopt if the
+  // table is full, and then the reply must not be cached.
+  std::optional<Slot> add_node(NodeId node_id);
+  void remove_node(Slot slot);
+
+ private:
+  Watchdog() = default;
+
+  WatchdogState* state_ = nullptr;  // Shared memory.
+  pid_t process_id_ = -1;
+  FileDescriptor forwarding_socket_;
+  std::vector<Slot> free_slots_;
+};
+
+}  // namespace capfs::fuse

@@ -1,0 +1,188 @@
+#include "fuse/watchdog_process.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/time.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <thread>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/thread_pool.h"
+
+namespace capfs::fuse {
+namespace {
+
+// Sent when the daemon's main thread exits. The rest of a killed daemon cannot exit while one of
+// its threads is blocked in an invalidation, so the end of a pipe would not be noticed.
+constexpr int kDaemonDeathSignal = SIGUSR1;
+constexpr Duration kMaxSleepDuration = 100ms;
+// How long an invalidation may take before the watchdog assumes that a request blocks it.
+constexpr Duration kBlockedInvalidationDelay = 20ms;
+constexpr Duration kResendInterval = 200ms;
+constexpr Duration kReceiveTimeout = 2ms;
+constexpr size_t kInvalidationThreadCount = 8;
+
+TimePoint read_boot_time() {
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  return TimePoint(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+}
+
+void close_other_descriptors(std::vector<int> kept_descriptors) {
+  std::ranges::sort(kept_descriptors);
+  int next_descriptor = 0;
+  for (const int descriptor : kept_descriptors) {
+    if (next_descriptor < descriptor) close_range(next_descriptor, descriptor - 1, 0);
+    next_descriptor = descriptor + 1;
+  }
+  close_range(next_descriptor, ~0U, 0);
+}
+
+// Returns true for a request that locks a page or suspends the write-back of a node.
+bool can_block_invalidation(std::string_view message) {
+  switch (get_header(message).opcode) {
+    case FUSE_READ:
+      return get_arguments<fuse_read_in>(message).lock_owner == 0;
+    case FUSE_WRITE:
+      return (get_arguments<fuse_write_in>(message).write_flags & FUSE_WRITE_CACHE) != 0;
+    case FUSE_SETATTR:
+      return (get_arguments<fuse_setattr_in>(message).valid & FATTR_SIZE) != 0;
+    default:
+      return false;
+  }
+}
+
+class WatchdogProcess {
+ public:
+  explicit WatchdogProcess(const WatchdogResources& resources)
+      : resources_(resources), handled_deadlines_(resources.state->shard_count, TimePoint::max()) {}
+
+  void run() {
+    while (!wait_for_daemon_death(get_sleep_duration())) {
+      if (!take_expired_deadlines()) continue;
+      spdlog::warn(
+          "the mount daemon has missed a lease deadline: invalidating the kernel's caches");
+      invalidate_nodes();
+    }
+    spdlog::warn("the mount daemon has died: invalidating the kernel's caches");
+    invalidate_nodes();
+    // The daemon's remaining threads may wait for requests, and may still send replies.
+    while (getppid() == resources_.daemon_id) receive_request();
+    invalidate_nodes();
+  }
+
+ private:
+  Duration get_sleep_duration() const {
+    const TimePoint now = read_boot_time();
+    TimePoint wake_time = now + kMaxSleepDuration;
+    for (size_t index = 0; index < handled_deadlines_.size(); ++index) {
+      const TimePoint deadline = resources_.state->deadlines[index];
+      if (deadline != handled_deadlines_[index]) wake_time = std::min(wake_time, deadline);
+    }
+    return std::max(wake_time, now) - now;
+  }
+
+  bool take_expired_deadlines() {
+    const TimePoint now = read_boot_time();
+    bool has_expired = false;
+    for (size_t index = 0; index < handled_deadlines_.size(); ++index) {
+      const TimePoint deadline = resources_.state->deadlines[index];
+      if (deadline > now || deadline == handled_deadlines_[index]) continue;
+      handled_deadlines_[index] = deadline;
+      has_expired = true;
+    }
+    return has_expired;
+  }
+
+  bool wait_for_daemon_death(Duration timeout) {
+    sigset_t signals;
+    sigemptyset(&signals);
+    sigaddset(&signals, kDaemonDeathSignal);
+    const timespec relative_timeout{.tv_nsec = timeout.count()};
+    is_daemon_dead_ = is_daemon_dead_ || getppid() != resources_.daemon_id ||
+                      sigtimedwait(&signals, nullptr, &relative_timeout) > 0;
+    return is_daemon_dead_;
+  }
+
+  // Fails only the requests that may block it, and only if it is blocked or the daemon is dead.
+  void invalidate_nodes() {
+    std::atomic<uint32_t> next_slot = 0;
+    std::atomic<size_t> running_count = kInvalidationThreadCount;
+    std::vector<std::jthread> threads;
+    threads.reserve(kInvalidationThreadCount);
+    while (threads.size() < kInvalidationThreadCount) {
+      threads.emplace_back([&] {
+        for (uint32_t slot = next_slot++; slot < resources_.state->used_slot_count;
+             slot = next_slot++) {
+          const NodeId node_id = resources_.state->node_ids[slot];
+          if (node_id != 0) invalidate_node_pages(resources_.device, node_id, {});
+        }
+        --running_count;
+      });
+    }
+    const TimePoint blocked_time = read_boot_time() + kBlockedInvalidationDelay;
+    while (running_count > 0 && read_boot_time() < blocked_time) std::this_thread::sleep_for(1ms);
+    while (running_count > 0) receive_request();
+  }
+
+  void receive_request() {
+    if (read_boot_time() >= next_resend_time_) {
+      resend_requests(resources_.device);
+      next_resend_time_ = read_boot_time() + kResendInterval;
+    }
+    const std::string_view message = read_message();
+    if (message.empty()) return;
+    const fuse_in_header& header = get_header(message);
+    if (wait_for_daemon_death(0s)) {
+      fail_request(resources_.device, header, ENOTCONN);
+    } else if (is_resent(header) || can_block_invalidation(message) ||
+               send(resources_.forwarding_socket, message.data(), message.size(),
+                    MSG_DONTWAIT | MSG_NOSIGNAL) < 0) {
+      fail_request(resources_.device, header, EIO);
+    }
+  }
+
+  // Returns nothing after kReceiveTimeout. O_NONBLOCK would also affect the daemon's descriptor.
+  std::string_view read_message() {
+    constexpr timeval kInterval{.tv_usec = kReceiveTimeout / 1us};
+    const itimerval running_timer{.it_interval = kInterval, .it_value = kInterval};
+    const itimerval stopped_timer{};
+    setitimer(ITIMER_REAL, &running_timer, nullptr);
+    const ssize_t size = read(resources_.device, buffer_.get_mutable_data(), buffer_.size());
+    const bool has_failed = size < 0 && errno != EINTR;
+    setitimer(ITIMER_REAL, &stopped_timer, nullptr);
+    if (has_failed) std::this_thread::sleep_for(kReceiveTimeout);
+    return buffer_.get_view().substr(0, std::max<ssize_t>(size, 0));
+  }
+
+  const WatchdogResources resources_;
+  std::vector<TimePoint> handled_deadlines_;
+  Buffer buffer_ = Buffer::allocate(kMaxMessageBytes);
+  TimePoint next_resend_time_;
+  bool is_daemon_dead_ = false;
+};
+
+}  // namespace
+
+void run_watchdog_process(const WatchdogResources& resources) {
+  // A signal for the daemon's process group or terminal must not stop or end this process.
+  setsid();
+  sigset_t signals;
+  sigfillset(&signals);
+  sigdelset(&signals, SIGALRM);
+  sigprocmask(SIG_SETMASK, &signals, nullptr);
+  install_interrupting_handler(SIGALRM);
+  prctl(PR_SET_PDEATHSIG, kDaemonDeathSignal);
+  set_thread_name("capfs-watchdog");
+  close_other_descriptors(
+      {STDERR_FILENO, resources.device, resources.forwarding_socket, resources.lock});
+  WatchdogProcess(resources).run();
+  _exit(0);
+}
+
+}  // namespace capfs::fuse

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <array>
+#include <atomic>
+
+#include "base/ids.h"
+#include "fuse/device.h"
+
+namespace capfs::fuse {
+
+// Written by the daemon and read by the watchdog. It has no lock, because the daemon may be
+// stopped at any instruction.
+struct WatchdogState {
+  uint32_t shard_count;
+  // On CLOCK_BOOTTIME, by shard.
+  std::array<std::atomic<TimePoint>, size_t{1} << (64 - kInodeSequenceBits)> deadlines;
+  std::atomic<uint32_t> used_slot_count;
+  // The nodes for which the kernel may cache pages or attributes. A free slot is 0.
+  std::array<std::atomic<NodeId>, size_t{1} << 20> node_ids;
+};
+
+struct WatchdogResources {
+  const WatchdogState* state;
+  pid_t daemon_id;
+  int device;
+  int forwarding_socket;
+  int lock;  // Held until the process exits.
+};
+
+// The main function of the forked watchdog.
+[[noreturn]] void run_watchdog_process(const WatchdogResources& resources);
+
+}  // namespace capfs::fuse
