@@ -1,0 +1,1 @@
+capfs_add_test(client capfs_sim_cluster)

@@ -1,0 +1,101 @@
+#include <gmock/gmock.h>
+#include <sys/stat.h>
+
+#include "client/client_fixture.h"
+#include "protocol/limits.h"
+
+namespace capfs::sim {
+namespace {
+
+using NamespaceTest = ClientFixture;
+using testing::ElementsAre;
+
+TEST_F(NamespaceTest, WarmOpensAndMissesSendNoMessage) {
+  ASSERT_OK(get_writer().run(get_writer().create_path("/include", S_IFDIR | 0755)));
+  save_file(get_writer(), "/include/header", "content");
+  get_world().advance_time(2 * kContendedDirectoryPeriod);
+  std::vector<double> request_counts;
+  for (int pass = 0; pass < 2; ++pass) {
+    EXPECT_TRUE(has_content(read_file(get_reader(), "/include/header"), "content"));
+    EXPECT_ERROR(read_file(get_reader(), "/include/absent"), ErrorCode::kNotFound);
+    request_counts.push_back(get_reader().get_metric("capfs_client_metadata_requests_total"));
+  }
+  EXPECT_THAT(request_counts, ElementsAre(3, 3));
+}
+
+TEST_F(NamespaceTest, CachedNamesAndListingsFollowOtherClientsChanges) {
+  SimulatedClient& writer = get_writer();
+  SimulatedClient& reader = get_reader();
+  save_file(writer, "/a", "first");
+  const auto list_root = [&](SimulatedClient& client) {
+    std::vector<std::string> names = client.run(client.list_directory("/")).value();
+    // The next change must revoke a cached listing.
+    get_world().advance_time(2 * kContendedDirectoryPeriod);
+    EXPECT_EQ(client.run(client.list_directory("/")), names);
+    return names;
+  };
+  EXPECT_THAT(list_root(reader), ElementsAre("a"));
+  EXPECT_TRUE(has_content(read_file(reader, "/a"), "first"));
+  EXPECT_ERROR(read_file(reader, "/b"), ErrorCode::kNotFound);
+
+  save_file(writer, "/b", "second");
+  EXPECT_TRUE(has_content(read_file(reader, "/b"), "second"));
+  EXPECT_THAT(list_root(reader), ElementsAre("a", "b"));
+  ASSERT_OK(writer.run(writer.rename_path("/b", "/a")));
+  EXPECT_TRUE(has_content(read_file(reader, "/a"), "second"));
+  EXPECT_ERROR(read_file(reader, "/b"), ErrorCode::kNotFound);
+  EXPECT_THAT(list_root(reader), ElementsAre("a"));
+  save_file(reader, "/c", "third");
+  ASSERT_OK(reader.run(reader.remove_path("/a")));
+  EXPECT_THAT(list_root(reader), ElementsAre("c"));
+  EXPECT_THAT(list_root(writer), ElementsAre("c"));
+}
+
+TEST_F(NamespaceTest, NameWithUnansweredRemovalIsNotServedFromCache) {
+  save_file(get_writer(), "/name", "old");
+  EXPECT_TRUE(has_content(read_file(get_reader(), "/name"), "old"));
+  const std::string leader = cluster->find_leader_host()->get_name();
+  ASSERT_OK(get_writer().run(get_writer().create_path("/contended", S_IFDIR | 0755)));
+  cluster->get_network().hold_frames(leader, "client-1");
+  const auto removal = get_reader().start(get_reader().remove_path("/name"));
+  get_world().advance_time(100ms);
+  save_file(get_writer(), "/name", "new");
+
+  const auto read = get_reader().start(get_reader().read_file("/name"));
+  get_world().advance_time(100ms);
+  cluster->get_network().release_frames(leader, "client-1");
+  ASSERT_TRUE(get_world().run_until_complete(read));
+  EXPECT_TRUE(has_content(read.get_result(), "new"));
+}
+
+TEST_F(NamespaceTest, FlushDoesNotOverwriteLaterModificationTime) {
+  SimulatedClient& writer = get_writer();
+  const FileHandle handle = open_file(writer, "/file", true);
+  write_range(writer, handle, 0, "content");
+  proto::SetAttributesOperation operation;
+  operation.set_inode_id(*writer.run(writer.resolve_path("/file")));
+  operation.mutable_modification_time()->set_seconds(1234);
+  ASSERT_OK(writer.run(writer.get_client().set_attributes(operation)));
+  ASSERT_OK(sync_file(writer, handle));
+  EXPECT_EQ(get_reader().run(get_reader().stat_path("/file"))->modification_time().seconds(), 1234);
+}
+
+TEST_F(NamespaceTest, ListingOfSeveralPagesAndBoundedInodeTable) {
+  constexpr size_t kEntryCount = kMaxDirectoryPageEntries + 100;
+  start_cluster({.client_options = {.max_cached_inodes = 50}});
+  std::vector<std::string> names;
+  for (size_t index = 0; index < kEntryCount; ++index) {
+    names.push_back(fmt::format("{:05}", index));
+    save_file(get_writer(), "/" + names.back(), names.back());
+  }
+  get_world().advance_time(2s);
+  EXPECT_GE(get_writer().get_metric("capfs_client_released_inodes_total"), kEntryCount - 50);
+  for (int pass = 0; pass < 2; ++pass) {
+    EXPECT_EQ(get_reader().run(get_reader().list_directory("/")), names);
+  }
+  EXPECT_EQ(get_reader().get_metric("capfs_client_metadata_queries_total"), 2);
+  EXPECT_TRUE(has_content(read_file(get_writer(), "/00000"), "00000"));
+}
+
+}  // namespace
+}  // namespace capfs::sim

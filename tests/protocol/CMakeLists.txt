@@ -1,0 +1,1 @@
+capfs_add_test(protocol capfs_protocol)

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "data/data_server.h"
+#include "metadata/metadata_server.h"
+#include "sim/cluster/simulated_client.h"
+
+namespace capfs::sim {
+
+struct ClusterOptions {
+  uint64_t seed = 1;
+  size_t metadata_server_count = 3;
+  size_t data_server_count = 3;
+  size_t client_count = 2;
+  Duration lease_duration = 10s;
+  ClientOptions client_options;
+  DataServerOptions data_server_options;
+};
+
+// The real metadata servers, data servers and clients, each on its own simulated host, named
+// "metadata-K", "data-K" and "client-K". Inject faults through the world; a start_ method replaces
+// whatever is left of the previous process.
+class SimulatedCluster {
+ public:
+  // Starts every process. Operations wait until the cluster has formed.
+  explicit SimulatedCluster(ClusterOptions options = {});
+  ~SimulatedCluster() { world_.crash_all_processes(); }
+
+  World& get_world() { return world_; }
+  SimulatedNetwork& get_network() { return world_.get_network(); }
+  const ClusterConfig& get_config() const { return config_; }
+  SimulatedClient& get_client(size_t index) { return *clients_.at(index); }
+  std::vector<std::string> list_metadata_hosts() const;
+  std::vector<std::string> list_data_hosts() const;
+  // Returns the host of the running leader, if there is one.
+  SimulatedHost* find_leader_host();
+
+  void start_metadata_server(size_t index);
+  void start_data_server(size_t index);
+  // Invalidates references to the previous client with this index.
+  SimulatedClient& start_client(size_t index);
+
+ private:
+  template <typename Server>
+  struct ServerProcess {
+    SimulatedProcess* process = nullptr;
+    Metrics metrics;
+    std::unique_ptr<Server> server;
+  };
+
+  ClusterOptions options_;
+  World world_;
+  ClusterConfig config_;
+  std::vector<ServerProcess<Replica>> metadata_servers_;
+  std::vector<ServerProcess<DataServer>> data_servers_;
+  std::vector<std::unique_ptr<SimulatedClient>> clients_;
+};
+
+}  // namespace capfs::sim
