@@ -1,8 +1,7 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <functional>
+#include <map>
 #include <set>
 
 #include "base/metrics.h"
@@ -71,7 +70,7 @@ class ChunkStore {
   EventLoop& loop_;
   Disk& disk_;
   uint64_t reserved_bytes_;
-  absl::btree_map<ChunkKey, RecordLocation> index_;
+  std::map<ChunkKey, RecordLocation> index_;
   std::set<ChunkKey> damaged_keys_;
   std::set<ChunkKey> appending_keys_;
   Condition append_finished_;
