@@ -55,7 +55,7 @@ capfs_add_layer(protocol capfs_base)
 capfs_add_layer(rpc capfs_protocol OpenSSL::SSL)
 capfs_add_layer(raft capfs_base)
 capfs_add_layer(metadata capfs_raft capfs_rpc PkgConfig::ROCKSDB)
-capfs_add_layer(data capfs_rpc)
+capfs_add_layer(data capfs_rpc absl::btree)
 capfs_add_layer(client capfs_rpc)
 capfs_add_layer(fuse capfs_client PkgConfig::FUSE)
 capfs_add_layer(cli capfs_data capfs_fuse capfs_metadata absl::cleanup absl::strings CLI11::CLI11
@@ -63,14 +63,12 @@ capfs_add_layer(cli capfs_data capfs_fuse capfs_metadata absl::cleanup absl::str
 set_source_files_properties(src/cli/command_line.cc PROPERTIES
                             COMPILE_DEFINITIONS CAPFS_VERSION="${PROJECT_VERSION}")
 
-if(EXISTS ${PROJECT_SOURCE_DIR}/src/main.cc)
-  add_executable(capfs EXCLUDE_FROM_ALL src/main.cc)
-  target_link_libraries(capfs PRIVATE capfs_cli)
-  # glibc maps and unmaps chunk-sized buffers. The sanitizers replace the allocator themselves.
-  if(NOT CAPFS_SANITIZERS)
-    pkg_check_modules(JEMALLOC REQUIRED IMPORTED_TARGET jemalloc)
-    target_link_libraries(capfs PRIVATE PkgConfig::JEMALLOC)
-  endif()
+add_executable(capfs src/main.cc)
+target_link_libraries(capfs PRIVATE capfs_cli)
+# glibc maps and unmaps chunk-sized buffers. The sanitizers replace the allocator themselves.
+if(NOT CAPFS_SANITIZERS)
+  pkg_check_modules(JEMALLOC REQUIRED IMPORTED_TARGET jemalloc)
+  target_link_libraries(capfs PRIVATE PkgConfig::JEMALLOC)
 endif()
 
 if(CAPFS_BUILD_TESTS)
