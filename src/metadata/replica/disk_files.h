@@ -10,6 +10,8 @@ namespace capfs {
 
 // The version of every file of a replica except the log, and of ReplicationMessage.
 inline constexpr uint32_t kReplicaFormatVersion = 1;
+inline constexpr uint32_t kIdentityMagic = 0x49524643;  // "CFRI"
+inline constexpr uint32_t kManifestMagic = 0x4e534643;  // "CFSN"
 
 // Removes a file, or a directory with its content. Succeeds if `path` does not exist.
 Result<void> remove_tree(Disk& disk, const std::string& path);

@@ -35,6 +35,8 @@ bool is_initial_member(const proto::ReplicaGroup& group, uint32_t server_index,
 Task<proto::ReplicaGroup> GroupFormation::find_or_form_group(raft::ReplicaId replica_id,
                                                              bool is_empty) {
   const uint32_t server_index = components_.options.server_index;
+  spdlog::info("shard {}: waiting for a leader, or for every metadata server to start empty",
+               components_.options.shard_id);
   for (;; co_await sleep_for(components_.loop, kProbeInterval)) {
     const uint64_t initial_epoch = probe_epoch_;
     const ProbeResponses responses = co_await probe_servers(components_, list_other_servers());

@@ -26,6 +26,7 @@ Task<> probe_server(ReplicaComponents components, uint32_t server_index,
       "shard {}: {} runs cluster_id={} shard_id={} server_index={}, expected {}, {} and {}",
       options.shard_id, address.format(), escape_bytes(response.cluster_id()), response.shard_id(),
       response.server_index(), options.config.cluster_id, options.shard_id, server_index);
+  co_await sleep_for(components.loop, kProbeTimeout);  // Limits the rate of that message.
 }
 
 }  // namespace

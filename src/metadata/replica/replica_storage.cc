@@ -11,7 +11,6 @@
 namespace capfs {
 namespace {
 
-constexpr uint32_t kIdentityMagic = 0x49524643;  // "CFRI"
 // In a smaller group, the other replicas are not a majority that could admit a new identity.
 constexpr size_t kMinServerCountForReplacement = 3;
 

@@ -11,7 +11,6 @@
 namespace capfs {
 namespace {
 
-constexpr uint32_t kManifestMagic = 0x4e534643;  // "CFSN"
 constexpr std::string_view kManifestName = "snapshot-manifest";
 constexpr std::string_view kServiceFilePrefix = "service-";
 constexpr size_t kReadSize = kMiB;
