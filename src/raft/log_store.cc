@@ -117,20 +117,27 @@ Result<void> LogStore::load_segment(uint64_t segment_number, bool is_last, Store
   CAPFS_ASSIGN_OR_RETURN(const Buffer content, file_->read(0, size));
   segments_.push_back({.number = segment_number});
   file_size_ = 0;
+  uint64_t last_record_offset = 0;
   while (true) {
     CAPFS_ASSIGN_OR_RETURN(const std::optional<ParsedRecord> parsed,
                            parse_record({segment_number, file_size_}, content.get_view()));
     if (!parsed) break;
     CAPFS_RETURN_IF_ERROR(replay_record(parsed->record, log));
     account_record(parsed->record);
-    file_size_ = parsed->end_offset;
+    last_record_offset = std::exchange(file_size_, parsed->end_offset);
   }
   if (!is_last && (file_size_ != size || size == 0)) {
     return make_error(ErrorCode::kCorrupt, "Raft log segment {:?} is damaged at offset={}", path,
                       file_size_);
   }
-  if (file_size_ == size) return {};
-  return file_->truncate(file_size_);
+  if (!is_last) return {};
+  if (file_size_ != size) CAPFS_RETURN_IF_ERROR(file_->truncate(file_size_));
+  if (file_size_ == 0) return {};
+  // After a failed sync the kernel marks the pages clean, so the last record can be readable
+  // although no later sync would store it. Writing it again makes it dirty.
+  const std::array last_record{
+      content.get_view().substr(last_record_offset, file_size_ - last_record_offset)};
+  return file_->write(last_record_offset, last_record);
 }
 
 void LogStore::account_record(const proto::RaftLogRecord& record) {

@@ -185,12 +185,15 @@ TEST_F(LogStoreTest, FailureAtAnyOperationKeepsCompletedWritesAndIsAtomic) {
     SCOPED_TRACE(iteration);
     DiskContent attempted = expected;
     disk.set_operation_trigger(generator() % 20, [&] { disk.set_online(false); });
+    disk.set_conditions({.write_error_rate = 0.05, .sync_error_rate = 0.1});
     while (true) {
       const LogWrite log_write = draw_write(expected.log, generator);
       attempted.apply_write(log_write);
       if (!store->write(log_write)) break;
       expected = attempted;
     }
+    disk.set_operation_trigger(0, nullptr);
+    disk.set_conditions({});
     disk.set_online(true);
     // Otherwise only the process stops, and the unsynced data stays visible.
     if (generator() % 2 == 0) disk.apply_power_loss();

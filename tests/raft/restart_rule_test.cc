@@ -144,7 +144,11 @@ TEST(RestartRuleTest, AcknowledgementForgottenBeforeCommitIsNotCounted) {
   TestCluster cluster(5);
   ASSERT_TRUE(cluster.elect_leader(0));
   const DiskContent old_disk = cluster.get_server(1).disk;
-  cluster.should_drop = [](const Message& message) { return !is_between(message, 0, 1); };
+  std::optional<Message> acknowledgement;
+  cluster.should_drop = [&](const Message& message) {
+    if (message.has_append_reply()) acknowledgement = message;
+    return !is_between(message, 0, 1);
+  };
   const LogIndex index = cluster.replicate_command(0);
   cluster.isolate_server(0);
   cluster.restart_server(1, old_disk);
@@ -154,6 +158,9 @@ TEST(RestartRuleTest, AcknowledgementForgottenBeforeCommitIsNotCounted) {
   cluster.should_drop = [](const Message& message) { return !is_between(message, 0, 2); };
   ASSERT_TRUE(cluster.run_until([&] { return cluster.get_status(2).durable_index == index; }));
   EXPECT_LT(cluster.get_applied_index(), index);
+  // Nor is a copy of the acknowledgement that was delayed in the network.
+  cluster.deliver_message(acknowledgement.value());
+  EXPECT_LT(cluster.get_status(0).commit_index, index);
   cluster.crash_server(0);
   cluster.isolate_server(2);
   EXPECT_TRUE(cluster.elect_leader(3));
@@ -162,7 +169,9 @@ TEST(RestartRuleTest, AcknowledgementForgottenBeforeCommitIsNotCounted) {
 TEST(RestartRuleTest, VoteForgottenBeforeElectionEndsIsNotCounted) {
   TestCluster cluster(5);
   const DiskContent old_disk = cluster.get_server(1).disk;
-  cluster.should_drop = [](const Message& message) {
+  std::optional<Message> vote;
+  cluster.should_drop = [&](const Message& message) {
+    if (message.has_vote_reply() && !message.vote_reply().is_pre_vote()) vote = message;
     const bool is_pre_vote =
         message.vote_request().is_pre_vote() || message.vote_reply().is_pre_vote();
     return !is_between(message, 0, 1) && (!is_pre_vote || message.term() > 1);
@@ -176,8 +185,13 @@ TEST(RestartRuleTest, VoteForgottenBeforeElectionEndsIsNotCounted) {
   cluster.run_ticks(1);
   ASSERT_EQ(get_restart_state(cluster, 1), RestartState::kComplete);
 
-  cluster.should_drop = [](const Message& message) { return !is_between(message, 0, 2); };
+  cluster.should_drop = [](const Message& message) {
+    return !is_between(message, 0, 2) || message.vote_request().is_pre_vote();
+  };
   EXPECT_FALSE(cluster.elect_leader(0));
+  // Nor is a copy of the vote that was delayed in the network.
+  cluster.deliver_message(vote.value());
+  EXPECT_FALSE(cluster.find_leader());
   EXPECT_EQ(cluster.get_server(2).disk.log.hard_state.voted_for, cluster.get_replica_id(0));
 }
 
