@@ -16,7 +16,10 @@ struct Address {
   std::string host;
   uint16_t port = 0;
 
-  std::string format() const { return fmt::format("{}:{}", host, port); }
+  std::string format() const {
+    return host.find(':') == std::string::npos ? fmt::format("{}:{}", host, port)
+                                               : fmt::format("[{}]:{}", host, port);
+  }
   auto operator<=>(const Address&) const = default;
 };
 

@@ -228,12 +228,8 @@ std::string quote_string(const std::string& text) {
 std::string format_servers(std::string_view key, const std::vector<ServerConfig>& servers) {
   std::string text;
   for (const ServerConfig& server : servers) {
-    const auto& [host, port] = server.address;
-    const std::string address = host.find(':') == std::string::npos
-                                    ? server.address.format()
-                                    : fmt::format("[{}]:{}", host, port);
     text += fmt::format("\n[[{}]]\nname = {}\naddress = {}\n", key, quote_string(server.name),
-                        quote_string(address));
+                        quote_string(server.address.format()));
     if (server.failure_domain.empty()) continue;
     text += fmt::format("failure_domain = {}\n", quote_string(server.failure_domain));
   }

@@ -37,6 +37,8 @@ constexpr auto kSocketOptions = std::to_array<SocketOption>({
     {IPPROTO_TCP, TCP_NODELAY, 1},
     // Keeps waiting frames in the send queue, where a kHigh frame can overtake them.
     {IPPROTO_TCP, TCP_NOTSENT_LOWAT, 2 * kBatchSize},
+    // The ephemeral port of a connection may be the port of a server that is about to restart.
+    {SOL_SOCKET, SO_REUSEADDR, 1},
     {SOL_SOCKET, SO_KEEPALIVE, 1},
     {IPPROTO_TCP, TCP_KEEPIDLE, 10s / 1s},
     {IPPROTO_TCP, TCP_KEEPINTVL, 3s / 1s},

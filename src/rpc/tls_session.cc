@@ -1,6 +1,7 @@
 #include "rpc/tls_session.h"
 
 #include <openssl/err.h>
+#include <openssl/x509v3.h>
 
 #include "base/check.h"
 
@@ -32,6 +33,8 @@ Result<SslContextPointer> create_tls_context(const Credentials& credentials) {
                          parse_certificate(credentials.authority_certificate));
   CAPFS_ASSIGN_OR_RETURN(const auto certificate, parse_certificate(credentials.certificate));
   CAPFS_ASSIGN_OR_RETURN(const auto key, parse_private_key(credentials.private_key));
+  // OpenSSL parses extensions at their first use. Do it before the network threads share them.
+  X509_check_purpose(authority.get(), /*id=*/-1, /*ca=*/0);
   SslContextPointer pointer(SSL_CTX_new(TLS_method()));
   SSL_CTX* context = pointer.get();
   const bool is_configured =
