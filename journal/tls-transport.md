@@ -1,0 +1,45 @@
+# TLS transport: OpenSSL on memory, 256 KiB for each system call
+
+## Problem
+
+All file data crosses TLS, and a reader should get well over 1 GB/s from one connection. Leases and revokes share connections
+with other traffic and must not wait behind it.
+
+The roofline of a connection is one core's AES-128-GCM rate. `openssl speed` gave 4.35, 2.08 and 2.24 GB/s after the three
+rounds below, on a shared 32-core AMD EPYC virtual machine whose load average rose from 3 to 8. That spread is also the noise.
+
+## Options
+
+`asio::ssl::stream` and OpenSSL on the socket both make a system call for each 16 KiB record. We did not build them. We gave
+OpenSSL a BIO on memory, and varied the bytes per system call (`kBatchSize`), so the 16 KiB row stands for them. Kernel TLS was
+not tried: it needs a kernel module on every worker, and OpenSSL 3.0 offloads only the sending side of TLS 1.3.
+
+`rpc_benchmark`, three alternating rounds, each row one change from the chosen design:
+
+| Variant | 1 connection, GB/s | 4 connections, GB/s | High-priority median, µs |
+|---|---|---|---|
+| **Chosen: 256 KiB** | 1.48, 1.60, 1.38 | 4.77, 5.05, 3.82 | 740, 400, 1062 |
+| 16 KiB | 0.89, 0.97, 0.85 | 3.63, 3.47, 2.86 | 1184, 1366, 1404 |
+| 64 KiB | 1.61, 1.77, 1.07 | 5.22, 4.82, 4.46 | 658, 841, 904 |
+| 1 MiB | 1.10, 1.28, 0.96 | 5.00, 4.19, 3.58 | 985, 1082, 1139 |
+| No `TCP_NOTSENT_LOWAT` | 2.00, 1.31, 1.38 | 4.91, 4.18, 3.94 | 1023, 861, 797 |
+| No `SSL_MODE_RELEASE_BUFFERS` | 2.05, 0.95, 1.32 | 5.17, 3.62, 4.05 | 753, 1152, 781 |
+| jemalloc | 1.51, 1.29, 0.94 | 5.38, 4.12, 3.71 | 479, 1115, 1173 |
+
+## Choice
+
+- Batching gains a factor of 1.6 over one record per system call. 64 and 256 KiB cannot be told apart, and 1 MiB is worse.
+- One connection reaches about two thirds of the cipher's usual rate. The rest is the kernel's copy and two copies inside
+  OpenSSL. More throughput comes from more connections, which is why network threads are shared and connections spread over them.
+- The batch buffers belong to the thread, and OpenSSL releases its own, so thousands of idle connections hold none. Releasing
+  them had no measurable cost.
+
+## Wrong guesses and failures
+
+- We expected glibc's allocator to cost page faults on every 1 MiB payload. jemalloc made no measurable difference here.
+- We expected `TCP_NOTSENT_LOWAT` to cut the high-priority latency. On loopback it does nothing measurable, because the sender's
+  cipher is the bottleneck and the socket buffer stays empty. It stays for links that are slower than a core; that is unmeasured.
+- ThreadSanitizer reported a race between two first handshakes, on the extensions of the authority's certificate, which OpenSSL
+  parses at first use. The context now parses them before threads share it.
+- OpenSSL 3.0 never updates keys by itself, and a busy connection passes the AES-GCM record limit in minutes. The session
+  counts records and updates the key.
