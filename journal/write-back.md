@@ -1,0 +1,50 @@
+# Buffered writes, intents and commits
+
+## Problem
+
+`write()` must return before the data is durable, a 4 GB file must not need 4 GB of memory, and a lost write must read as an
+error. The options below were compared by reasoning about their failure cases; only the chosen ones were built.
+
+## Holding dirty data
+
+| Option | Result |
+|---|---|
+| A mutable 1 MiB buffer per segment | Each write is copied on the event loop, and a write during an upload needs a second copy or a wait. A 1-byte file costs 1 MiB |
+| Immutable buffers in an interval map, sealed into chunks | Chosen. The loop copies nothing. A flush is a copy of the map, so it commits a point in time while writes continue |
+
+A sealed chunk is the concatenation of whatever was unsealed in its segment, gaps omitted. So 50 scattered 4 KiB writes to one
+segment are one upload and 50 extents. A segment beyond 64 extents or 32 KiB of inline data is rewritten as one chunk before the
+commit, which also bounds the size of a map page.
+
+## Spilling
+
+A separate spill file would have to be copied into the cache at the commit. The cache is keyed by digest and reachable only through
+a committed map, so an uncommitted chunk in it is harmless: a spilled chunk is a cache entry that cannot be evicted. Once a chunk is
+durable, it needs neither memory nor spill space, because the writer can fetch it like any other.
+
+## The intent while commits are in flight
+
+The log holds one intent per writer and file, and each commit replaces it. While commits are unanswered, the client does not know which
+one the log holds, so a write may rely only on their intersection. A write that extends the file needs an intent from the old end of
+file to infinity: with only its own range, a reader would get a false end of file before it.
+
+The first draft let the acknowledgement or release clear a leftover intent, which saves a commit. That fails at shutdown: the release has no
+reply, the session closes before it is sent, and a new empty file becomes incomplete. The client now always clears the intent with a commit.
+`EvictionTest.ShutdownCommitsOpenAndEmptyFiles` covers it.
+
+Stores to a shared mapping send no request, so the intent covers every page that was read for a writable mapping, until the last writable
+descriptor closes. Requesting the intent at page write-back would be cheaper, but a linker's output would then read as zeros after a crash,
+and the invalidation at the end of a lease would wait for an unreachable shard.
+
+## Truncation
+
+Blocking writes during a truncation needs a gate that page write-back must bypass. Instead the client applies the truncation to its dirty data when
+the reply arrives, which orders concurrent writes before it.
+
+## Full data servers
+
+| Option | Result |
+|---|---|
+| Drop the writes at the first `ENOSPC` | Makes an existing file incomplete because of a transient condition |
+| Keep them until there is space | A revoke never ends, so another client cannot even remove the file |
+| Keep them and fail `write()` and `fsync()`; report them as lost only for a revoke or a removed file | Chosen |
