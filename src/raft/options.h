@@ -21,6 +21,8 @@ struct Options {
   uint32_t max_election_ticks = 36;
   // A leader steps down if one log write takes longer than this.
   uint32_t max_write_ticks = 400;
+  // A leader abandons a snapshot transfer if the follower is silent for this long.
+  uint32_t max_snapshot_silence_ticks = 1200;
 
   uint64_t max_command_bytes = 2 * kMiB;
   // Per append message and per Output::committed_entries. A larger entry travels alone.

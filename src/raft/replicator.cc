@@ -24,7 +24,8 @@ void Replicator::tick() {
   ++silent_ticks_;
   if (!snapshot_sender_) return;
   // Release a snapshot whose follower is gone, or from which the log no longer continues.
-  if (has_timed_out() || get_snapshot_index() < state_.log.get_base_index()) {
+  if (silent_ticks_ > state_.options.max_snapshot_silence_ticks ||
+      get_snapshot_index() < state_.log.get_base_index()) {
     snapshot_sender_.reset();
   } else {
     snapshot_sender_->tick();

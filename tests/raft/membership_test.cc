@@ -45,6 +45,16 @@ TEST_F(MembershipTest, PromotionWaitsForLearnerToCatchUp) {
   EXPECT_TRUE(cluster.run_until([&] { return leader.promote_learner(spare_id).has_value(); }));
 }
 
+TEST_F(MembershipTest, NewVoterIsNotCountedBeforeItStoresItsPromotion) {
+  ASSERT_OK(leader.add_learner(spare_id, 3));
+  cluster.run_ticks(kRecoveryTicks);
+  cluster.should_drop = [](const Message& message) { return message.has_append_reply(); };
+  const LogIndex index = cluster.replicate_command(0);
+  ASSERT_OK(leader.promote_learner(spare_id));
+  for (const Message& message : cluster.dropped_messages) cluster.deliver_message(message);
+  EXPECT_LT(cluster.get_status(0).commit_index, index);
+}
+
 TEST_F(MembershipTest, OneChangeAtATime) {
   ASSERT_OK(leader.add_learner(spare_id, 3));
   EXPECT_ERROR(leader.remove_member(cluster.get_replica_id(2)), ErrorCode::kBusy);

@@ -107,6 +107,7 @@ class RandomRun {
             .min_election_ticks = 5,
             .max_election_ticks = 10,
             .max_write_ticks = 30,
+            .max_snapshot_silence_ticks = 30,
             .max_batch_bytes = 1 + draw_below(600),
             .max_in_flight_bytes = 1 + draw_below(2000),
             .snapshot_chunk_bytes = 8 + draw_below(100),

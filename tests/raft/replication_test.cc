@@ -43,6 +43,15 @@ TEST_F(ReplicationTest, LeaderSendsWhileItSyncs) {
   EXPECT_LT(cluster.get_status(0).durable_index, index);
 }
 
+TEST_F(ReplicationTest, LeaderCountsItselfOnlyAfterItsSync) {
+  cluster.crash_server(2);
+  cluster.get_server(0).is_disk_paused = true;
+  const LogIndex index = cluster.replicate_command(0);
+  EXPECT_LT(cluster.get_applied_index(), index);
+  cluster.get_host(0).complete_log_write();
+  EXPECT_EQ(cluster.get_status(0).commit_index, index);
+}
+
 TEST_F(ReplicationTest, ProposalsDuringSyncShareNextWrite) {
   cluster.get_server(0).is_disk_paused = true;
   for (int count = 0; count < 11; ++count) cluster.replicate_command(0);

@@ -89,6 +89,31 @@ TEST_F(SnapshotTest, TransferKeepsItsSnapshotAndFollowingEntries) {
   EXPECT_EQ(cluster.get_status(0).log_bytes, 0);
 }
 
+TEST_F(SnapshotTest, SilentFollowerKeepsItsSnapshotForLimitedTime) {
+  stall_transfer_halfway();
+  cluster.isolate_server(2);
+  cluster.replicate_command(0);
+  cluster.take_snapshot(0);
+  cluster.run_ticks(kRecoveryTicks);
+  EXPECT_TRUE(cluster.get_node(0).is_snapshot_in_use(snapshot_index));
+  cluster.run_ticks(Options().max_snapshot_silence_ticks);
+  EXPECT_FALSE(cluster.get_node(0).is_snapshot_in_use(snapshot_index));
+}
+
+TEST(SnapshotLayoutTest, MapsOffsetsBeyondFourGibibytesAndSkipsEmptyFiles) {
+  auto manifest = std::make_shared<SnapshotManifest>();
+  for (const uint64_t size : {5 * kGiB, uint64_t{0}, 6 * kGiB}) {
+    proto::RaftSnapshotFile& file = *manifest->add_files();
+    file.set_name(std::to_string(size / kGiB));
+    file.set_size(size);
+  }
+  const SnapshotLayout layout(manifest);
+  EXPECT_EQ(layout.get_total_bytes(), 11 * kGiB);
+  EXPECT_EQ(layout.find_location((5 * kGiB) - 1).remaining_file_bytes, 1);
+  EXPECT_EQ(layout.find_location(5 * kGiB).file_name, "6");
+  EXPECT_EQ(layout.find_location(10 * kGiB).file_offset, 5 * kGiB);
+}
+
 TEST_F(SnapshotTest, RetentionForStalledFollowerIsBounded) {
   stall_transfer_halfway();
   for (int count = 0; count < 500; ++count) {

@@ -110,7 +110,8 @@ void TestCluster::deliver_messages() {
         execute_output(index);
       } while (complete_io(index));
     }
-    if (network.empty()) return;
+    // Replicas that have diverged may exchange messages forever.
+    if (network.empty() || testing::Test::HasFailure()) return;
     for (const Message& message : std::exchange(network, {})) {
       if (only_candidate_ && message.has_vote_request() &&
           message.from_server_index() != *only_candidate_) {
