@@ -68,6 +68,9 @@ class DataServerImplementation final : public DataServer {
 
   uint64_t get_map_version() const { return caller_.get_map()->version(); }
 
+  // A segment that loads late counts as a restart, so that the other members list its chunks.
+  uint64_t get_boot_id() const { return boot_id_ + (2 * store_->get_late_segment_count()); }
+
   Result<void> check_registered() const {
     if (context_.own_index) return {};
     return make_error(ErrorCode::kStaleEpoch, "server={} is not in the cluster map yet", name_);
@@ -77,7 +80,8 @@ class DataServerImplementation final : public DataServer {
     CAPFS_RETURN_IF_ERROR(caller_.install_map(std::move(new_map)));
     const auto& servers = caller_.get_map()->servers();
     const auto own_entry = std::ranges::find(servers, name_, &proto::DataServerEntry::name);
-    if (!context_.own_index && own_entry != servers.end() && own_entry->boot_id() == boot_id_) {
+    if (!context_.own_index && own_entry != servers.end() &&
+        own_entry->boot_id() == get_boot_id()) {
       context_.own_index = own_entry - servers.begin();
       spdlog::info("server={} joined the cluster at map_version={} with chunk_count={}", name_,
                    get_map_version(), store_->get_chunk_count());
@@ -105,7 +109,7 @@ class DataServerImplementation final : public DataServer {
 
     const DiskSpace space = store_->get_space(WritePurpose::kNewData);
     proto::HeartbeatResponse response;
-    response.set_boot_id(boot_id_);
+    response.set_boot_id(get_boot_id());
     response.set_disk_id(identity_->get_disk_id());
     response.set_map_version(get_map_version());
     response.set_is_disk_failing(store_->is_disk_failing());
@@ -223,7 +227,7 @@ class DataServerImplementation final : public DataServer {
   ClusterConfig config_;
   DataServerOptions options_;
   std::string name_;
-  uint64_t boot_id_;  // Never 0.
+  uint64_t boot_id_;  // Odd, and so never 0.
   std::unique_ptr<DiskIdentity> identity_;
   std::unique_ptr<ChunkStore> store_;
   RpcEndpoint endpoint_;

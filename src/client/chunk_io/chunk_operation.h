@@ -22,6 +22,8 @@ struct OperationContext {
   HedgePolicy hedge_policy;
   // Servers whose last attempt failed or was overtaken, and until when others are preferred.
   std::map<ServerIndex, TimePoint> penalty_end_times;
+  // The unfinished writes that each server stores, as the primary or not.
+  std::map<ServerIndex, uint32_t> replica_write_counts;
   Counter& attempt_count;
   Counter& failed_attempt_count;
   Counter& hedge_count;
@@ -29,7 +31,7 @@ struct OperationContext {
 };
 
 // The failover and hedging of one read or write. A new attempt starts at once if every pending one
-// is on a silent server, and within the hedge budget if they are merely slow. A pending attempt is
+// is on a failed server, and within the hedge budget if they are merely slow. A pending attempt is
 // never abandoned for slowness, so a slow cluster makes progress.
 template <typename T>
 class ChunkOperation {
@@ -57,7 +59,8 @@ class ChunkOperation {
       }
       last_failure_ = attempt->result->error().message;
       context_.failed_attempt_count.Increment();
-      record_failure(*attempt);
+      // The server now counts as silent, and is eligible again once it answers a ping.
+      if (!has_error(*attempt->result, ErrorCode::kUnavailable)) record_failure(*attempt);
     }
   }
 
@@ -74,6 +77,7 @@ class ChunkOperation {
   virtual std::optional<Target> select_target() = 0;
   // An error ends the operation.
   virtual Result<Task<Result<T>>> make_attempt(Target target) = 0;
+  // Called when a server has refused an attempt or returned wrong data.
   virtual void record_failure(const Attempt& attempt) = 0;
   // Called while nothing is pending. Fails if waiting for a server or a new map is pointless.
   virtual Result<void> check_final_error() const = 0;
@@ -97,9 +101,12 @@ class ChunkOperation {
   Result<void> start_attempt_if_needed() {
     if (attempt_count_ == kMaxAttemptCount) return {};
     const auto& pending = attempts_.get_pending_attempts();
-    const bool is_hedge = std::ranges::any_of(pending, [&](const Attempt& attempt) {
-      return attempt.result || !context_.caller.is_silent(attempt.server_index);
-    });
+    bool is_hedge = false;
+    for (const Attempt& attempt : pending) {
+      if (!attempt.result && context_.caller.has_failed(attempt.server_index)) continue;
+      is_hedge = true;
+      if (context_.caller.is_silent(attempt.server_index)) context_.map_fetcher.request_refresh();
+    }
     if (is_hedge && !context_.hedge_policy.admit_hedge(pending.back().start_time,
                                                        static_cast<int>(pending.size()) - 1)) {
       return {};

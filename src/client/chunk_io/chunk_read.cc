@@ -22,7 +22,7 @@ Task<Result<ChunkSlice>> read_from_server(OperationContext* context, ServerIndex
   co_return slice;
 }
 
-// Tries each member of the copyset until it fails once.
+// Tries each member of the copyset until it has refused once.
 class ChunkRead final : public ChunkOperation<ChunkSlice> {
  public:
   ChunkRead(OperationContext& context, const proto::ReadChunkRequest& request)

@@ -11,6 +11,12 @@ Task<Result<proto::ChunkReference>> write_to_primary(OperationContext* context,
                                                      ServerIndex server_index,
                                                      proto::WriteChunkRequest request,
                                                      Buffer data) {
+  const ClusterMapPointer map = context->caller.get_map();
+  const auto& members = map->copysets(request.chunk().copyset_id()).members();
+  for (const auto& member : members) ++context->replica_write_counts[member.server_index()];
+  const absl::Cleanup end_write = [&] {
+    for (const auto& member : members) --context->replica_write_counts[member.server_index()];
+  };
   CAPFS_CO_ASSIGN_OR_RETURN(const auto reply,
                             co_await context->caller.call<proto::WriteChunkResponse>(
                                 server_index, request, std::move(data), kAttemptSilenceTimeout));
@@ -33,7 +39,7 @@ class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
     int attempt_count = 0;
     bool is_degraded = false;
     bool has_penalized_member = false;
-    uint32_t call_count = 0;
+    uint32_t write_count = 0;
 
     auto operator<=>(const CopysetCost&) const = default;
   };
@@ -48,7 +54,7 @@ class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
       if (!is_active(member)) continue;
       cost.has_silent_member |= caller.is_silent(member.server_index());
       cost.has_penalized_member |= is_penalized(member.server_index());
-      cost.call_count += caller.count_calls(member.server_index());
+      cost.write_count += get_context().replica_write_counts[member.server_index()];
     }
     return cost;
   }

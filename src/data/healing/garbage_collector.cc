@@ -30,7 +30,8 @@ GarbageCollector::GarbageCollector(ServerContext& context, ShardQueries& queries
 
 // A late write or a repair may store a chunk that is garbage already.
 void GarbageCollector::record_new_chunk(const ChunkKey& key) {
-  ShardProgress& shard = shards_.at(key.shard_id);
+  if (key.shard_id >= shards_.size()) return;
+  ShardProgress& shard = shards_[key.shard_id];
   if (shard.new_keys.size() < kMaxNewKeyCount) {
     shard.new_keys.push_back(key);
   } else {

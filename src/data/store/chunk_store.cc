@@ -10,6 +10,7 @@ namespace {
 // Less than the size of the disk thread pool, so that group commits never queue behind reads.
 constexpr uint64_t kMaxConcurrentReads = 20;
 constexpr uint64_t kMaxReserveDivisor = 16;
+constexpr Duration kSegmentRetryDelay = 2s;
 
 tl::unexpected<Error> make_not_found_error(const ChunkKey& key) {
   return make_error(ErrorCode::kNotFound, "chunk={} is not stored on this server", key.format());
@@ -42,11 +43,13 @@ Result<void> ChunkStore::load_index() {
   CAPFS_ASSIGN_OR_RETURN(const std::vector<SegmentId> segment_ids, list_segments(disk_));
   CAPFS_ASSIGN_OR_RETURN(const DiskSpace space, disk_.get_space());
   writer_.set_space(space);
+  std::deque<SegmentId> unreadable_ids;
   for (const SegmentId segment_id : segment_ids) {
     const Result<std::vector<SlotEntry>> entries = recover_segment(disk_, segment_id);
     if (!entries) {
-      spdlog::error("ignoring segment_id={}: {}", segment_id, entries.error().message);
+      spdlog::error("cannot load segment_id={}: {}", segment_id, entries.error().message);
       writer_.add_existing_segment(segment_id, std::nullopt);
+      unreadable_ids.push_back(segment_id);
       continue;
     }
     writer_.add_existing_segment(segment_id, entries->size());
@@ -60,7 +63,34 @@ Result<void> ChunkStore::load_index() {
     }
   }
   update_gauges();
+  tasks_.spawn(retry_segments(std::move(unreadable_ids)));
   return {};
+}
+
+Task<> ChunkStore::retry_segments(std::deque<SegmentId> segment_ids) {
+  for (bool has_failed = true; !segment_ids.empty(); segment_ids.pop_front()) {
+    if (has_failed) co_await sleep_for(loop_, kSegmentRetryDelay);
+    const SegmentId segment_id = segment_ids.front();
+    const Result<std::vector<SlotEntry>> entries = co_await run_offloaded(
+        loop_, WorkKind::kDisk,
+        [&disk = disk_, segment_id] { return recover_segment(disk, segment_id); });
+    has_failed = !entries;
+    if (has_failed) {
+      segment_ids.push_back(segment_id);
+      continue;
+    }
+    writer_.add_existing_segment(segment_id, entries->size());
+    for (const SlotEntry& entry : *entries) {
+      if (has_intact_chunk(entry.key)) {
+        writer_.release_record(entry.location);
+        continue;
+      }
+      insert_entry(entry);
+      if (insertion_handler_) insertion_handler_(entry.key);
+    }
+    update_gauges();
+    ++late_segment_count_;
+  }
 }
 
 void ChunkStore::insert_entry(const SlotEntry& entry) {

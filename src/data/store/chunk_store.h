@@ -1,7 +1,8 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <functional>
-#include <map>
 #include <set>
 
 #include "base/metrics.h"
@@ -16,7 +17,7 @@ enum class WritePurpose : uint8_t { kNewData, kRepair };
 // destroyed. Invariant: a chunk is in the index only if its record is durable.
 class ChunkStore {
  public:
-  // Loads the index, blocking meanwhile. An unreadable segment is logged and left alone.
+  // Loads the index, blocking meanwhile. An unreadable segment is retried in the background.
   static Result<std::unique_ptr<ChunkStore>> open(EventLoop& loop, Disk& disk, Metrics& metrics,
                                                   uint64_t reserved_bytes);
 
@@ -47,8 +48,10 @@ class ChunkStore {
   const std::set<ChunkKey>& get_damaged_keys() const { return damaged_keys_; }
   size_t get_chunk_count() const { return index_.size(); }
   uint64_t get_stored_bytes() const { return stored_bytes_; }
+  // The segments that were unreadable in open() and have been loaded since.
+  uint64_t get_late_segment_count() const { return late_segment_count_; }
 
-  // `handler` runs for each chunk that put_chunk() adds.
+  // `handler` runs for each chunk that is added after open().
   void set_insertion_handler(std::function<void(const ChunkKey&)> handler) {
     insertion_handler_ = std::move(handler);
   }
@@ -62,6 +65,7 @@ class ChunkStore {
   ChunkStore(EventLoop& loop, Disk& disk, Metrics& metrics, uint64_t reserved_bytes);
 
   Result<void> load_index();
+  Task<> retry_segments(std::deque<SegmentId> segment_ids);
   // Adds `entry` to the index, and releases the record that it replaces.
   void insert_entry(const SlotEntry& entry);
   void update_gauges();
@@ -70,11 +74,12 @@ class ChunkStore {
   EventLoop& loop_;
   Disk& disk_;
   uint64_t reserved_bytes_;
-  std::map<ChunkKey, RecordLocation> index_;
+  absl::btree_map<ChunkKey, RecordLocation> index_;
   std::set<ChunkKey> damaged_keys_;
   std::set<ChunkKey> appending_keys_;
   Condition append_finished_;
   uint64_t stored_bytes_ = 0;
+  uint64_t late_segment_count_ = 0;
   std::function<void(const ChunkKey&)> insertion_handler_;
   Semaphore read_slots_;
   Gauge& chunk_count_gauge_;
@@ -83,6 +88,7 @@ class ChunkStore {
   Counter& read_bytes_;
   Counter& damage_count_;
   SegmentWriter writer_;
+  TaskScope tasks_;
 };
 
 }  // namespace capfs

@@ -23,7 +23,7 @@ uint32_t get_allocated_size(const ChunkSlice& chunk) {
 }  // namespace
 
 void SegmentWriter::add_existing_segment(SegmentId segment_id, std::optional<size_t> record_count) {
-  next_segment_id_ = segment_id + 1;
+  next_segment_id_ = std::max(next_segment_id_, segment_id + 1);
   if (!record_count) return;
   segments_[segment_id].record_count = *record_count;
   if (*record_count != 0) return;

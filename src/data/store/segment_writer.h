@@ -20,8 +20,8 @@ class SegmentWriter {
 
   SegmentWriter(EventLoop& loop, Disk& disk) : loop_(loop), disk_(disk) {}
 
-  // Registers a file that exists at start-up. Call with ascending IDs, before append_record().
-  // A `record_count` of nullopt means that the file is unreadable and must be left alone.
+  // Registers a file that exists at start-up; call it for each before append_record(). A
+  // `record_count` of nullopt only reserves the ID of an unreadable file, until a second call.
   void add_existing_segment(SegmentId segment_id, std::optional<size_t> record_count);
 
   void append_record(const ChunkKey& key, ChunkSlice chunk, AppendHandler handler);

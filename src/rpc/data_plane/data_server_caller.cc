@@ -1,6 +1,7 @@
 #include "rpc/data_plane/data_server_caller.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 #include "protocol/data.pb.h"
@@ -14,9 +15,8 @@ constexpr Duration kMinPingTimeout = 250ms;
 constexpr Duration kPingInterval = 200ms;
 constexpr Duration kPingCallTimeout = 3s;
 constexpr Duration kReportInterval = 200ms;
-// A slower ping shows a pause of one server, not congestion.
-constexpr Duration kMaxPingLatencySample = 2s;
-constexpr Duration kPingLatencyLifetime = 5s;
+constexpr Duration kMaxCongestionDelay = 2s;
+constexpr Duration kCongestionHalfLife = 5s;
 
 // Returns true at most once per `interval`.
 bool admit_event(TimePoint now, TimePoint& next_time, Duration interval) {
@@ -54,7 +54,8 @@ Result<void> DataServerCaller::install_map(proto::ClusterMap map) {
     const proto::DataServerEntry& previous = map_->servers(index);
     if (map.servers(index).is_up() &&
         (!previous.is_up() || previous.boot_id() != map.servers(index).boot_id())) {
-      servers_.at(index).silence_start_time.reset();
+      servers_.at(index).unanswered_since.reset();
+      servers_.at(index).has_connection_failed = false;
     }
   }
   servers_.resize(map.servers_size());
@@ -62,13 +63,19 @@ Result<void> DataServerCaller::install_map(proto::ClusterMap map) {
   return {};
 }
 
+bool DataServerCaller::has_failed(ServerIndex server_index) const {
+  const Server& server = servers_.at(server_index);
+  return is_silent(server_index) &&
+         (server.has_connection_failed || get_congestion_delay(server) < kPingDelay ||
+          !map_->servers(server_index).is_up() || get_silence(server_index) > kMaxCongestionDelay);
+}
+
 void DataServerCaller::probe_server(ServerIndex server_index) {
   Server& server = servers_.at(server_index);
   const TimePoint now = loop_.get_time();
   if (admit_event(now, server.next_ping_time, kPingInterval)) {
-    const bool is_first_ping = !server.silence_start_time;
-    if (is_first_ping) server.silence_start_time = now + get_ping_timeout();
-    tasks_.spawn(send_ping(server_index, kDataConnectionCount, is_first_ping));
+    if (!server.unanswered_since) server.unanswered_since = now;
+    tasks_.spawn(send_ping(server_index, kDataConnectionCount));
   }
   if (!is_silent(server_index)) return;
   report_server(server_index);
@@ -76,7 +83,7 @@ void DataServerCaller::probe_server(ServerIndex server_index) {
   // never reaches.
   if (admit_event(now, server.next_connection_test_time, kPingCallTimeout)) {
     for (uint32_t index = 0; index < kDataConnectionCount; ++index) {
-      tasks_.spawn(send_ping(server_index, index, false));
+      tasks_.spawn(send_ping(server_index, index));
     }
   }
 }
@@ -110,14 +117,21 @@ Address DataServerCaller::get_address(ServerIndex server_index) const {
 }
 
 Duration DataServerCaller::get_silence(ServerIndex server_index) const {
-  const std::optional<TimePoint>& start_time = servers_.at(server_index).silence_start_time;
-  return start_time ? std::max(0ns, loop_.get_time() - *start_time) : 0ns;
+  const Server& server = servers_.at(server_index);
+  if (!server.unanswered_since) return 0ns;
+  const Duration elapsed = loop_.get_time() - *server.unanswered_since;
+  return server.has_connection_failed ? std::max(1ns, elapsed)
+                                      : std::max(0ns, elapsed - get_ping_timeout(server));
 }
 
-// Grows while this process's link is congested, which delays the pings to every server.
-Duration DataServerCaller::get_ping_timeout() const {
-  const bool is_recent = loop_.get_time() - ping_latency_time_ < kPingLatencyLifetime;
-  return kMinPingTimeout + (is_recent ? 2 * ping_latency_ : 0ns);
+Duration DataServerCaller::get_congestion_delay(const Server& server) const {
+  if (server.congestion_delay == 0ns) return 0ns;
+  const std::chrono::duration<double> age = loop_.get_time() - server.congestion_time;
+  return duration_cast<Duration>(server.congestion_delay * std::exp2(-age / kCongestionHalfLife));
+}
+
+Duration DataServerCaller::get_ping_timeout(const Server& server) const {
+  return kMinPingTimeout + (2 * get_congestion_delay(server));
 }
 
 Result<void> DataServerCaller::check_waiting_call(ServerIndex server_index, TimePoint start_time,
@@ -128,7 +142,8 @@ Result<void> DataServerCaller::check_waiting_call(ServerIndex server_index, Time
     probe_server(server_index);
   }
   // An old silence counts only once a ping of this call has gone unanswered too.
-  if (get_silence(server_index) < silence_timeout || now - start_time < get_ping_timeout()) {
+  if (get_silence(server_index) < silence_timeout ||
+      now - start_time < get_ping_timeout(servers_.at(server_index))) {
     return {};
   }
   return make_error(ErrorCode::kUnavailable, "server={} has been silent for {}ms",
@@ -140,29 +155,47 @@ void DataServerCaller::record_outcome(ServerIndex server_index,
   Server& server = servers_.at(server_index);
   // A data server never replies with kUnavailable or kTimeout. kOverloaded may be local.
   if (error_code == ErrorCode::kUnavailable) {
-    const TimePoint failure_time = loop_.get_time() - 1ns;
-    server.silence_start_time =
-        std::min(server.silence_start_time.value_or(failure_time), failure_time);
+    if (!server.unanswered_since) server.unanswered_since = loop_.get_time();
+    server.has_connection_failed = true;
     report_server(server_index);
   } else if (error_code != ErrorCode::kTimeout && error_code != ErrorCode::kOverloaded) {
+    if (server.unanswered_since && !server.has_connection_failed) record_reply_delay(server);
     server.reply_time = loop_.get_time();
-    server.silence_start_time.reset();
+    server.unanswered_since.reset();
+    server.has_connection_failed = false;
   }
 }
 
-Task<> DataServerCaller::send_ping(ServerIndex server_index, uint32_t connection_index,
-                                   bool is_latency_sample) {
-  const TimePoint send_time = loop_.get_time();
+// One late reply shows a pause. Repeated ones, or those of two servers at the same time, show a
+// congested link or a starved machine, on which a failover would only add load.
+void DataServerCaller::record_reply_delay(Server& server) {
+  const TimePoint now = loop_.get_time();
+  const Duration delay = std::min(now - *server.unanswered_since, kMaxCongestionDelay);
+  if (delay < kPingDelay) return;
+  if (std::exchange(server.late_reply_time, now) + kCongestionHalfLife > now) {
+    record_congestion(server, std::min(delay, get_ping_timeout(server)));
+  }
+  for (Server& other : servers_) {
+    if (&other != &server && other.unanswered_since && !other.has_connection_failed &&
+        std::chrono::abs(*other.unanswered_since - *server.unanswered_since) < delay) {
+      record_congestion(server, delay);
+      record_congestion(other, delay);
+    }
+  }
+}
+
+void DataServerCaller::record_congestion(Server& server, Duration delay) {
+  server.congestion_delay = std::max(get_congestion_delay(server), delay);
+  server.congestion_time = loop_.get_time();
+}
+
+Task<> DataServerCaller::send_ping(ServerIndex server_index, uint32_t connection_index) {
   const auto reply = co_await endpoint_.call<proto::PingDataServerResponse>(
       get_address(server_index), proto::PingDataServerRequest(),
       {.timeout = kPingCallTimeout,
        .priority = Priority::kHigh,
        .connection_index = connection_index});
   record_outcome(server_index, reply ? std::nullopt : std::optional(reply.error().code));
-  const TimePoint now = loop_.get_time();
-  if (!reply || !is_latency_sample || now - send_time > kMaxPingLatencySample) co_return;
-  if (now - std::exchange(ping_latency_time_, now) >= kPingLatencyLifetime) ping_latency_ = 0ns;
-  ping_latency_ += (std::min(now - send_time, 2 * get_ping_timeout()) - ping_latency_) / 4;
 }
 
 }  // namespace capfs

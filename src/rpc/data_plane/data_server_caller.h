@@ -54,6 +54,9 @@ class DataServerCaller {
   }
 
   bool is_silent(ServerIndex server_index) const { return get_silence(server_index) > 0ns; }
+  // True if the server's pending calls should be repeated elsewhere. That follows from its silence,
+  // except after recent congestion: then the map must confirm it, or the silence must be long.
+  bool has_failed(ServerIndex server_index) const;
   // Pings the server, and reports it if it is silent; both are rate-limited. A caller that avoids a
   // silent server must call this, so that the server's return is noticed.
   void probe_server(ServerIndex server_index);
@@ -73,8 +76,13 @@ class DataServerCaller {
   struct Server {
     std::array<uint32_t, kDataConnectionCount> call_counts{};
     TimePoint reply_time = TimePoint::min();
-    // When the server becomes silent, unless a reply arrives first.
-    std::optional<TimePoint> silence_start_time;
+    // The time of the first ping or connection failure since the last reply.
+    std::optional<TimePoint> unanswered_since;
+    bool has_connection_failed = false;
+    TimePoint late_reply_time = TimePoint::min();
+    // Extends the ping timeout, and decays from `congestion_time` on.
+    Duration congestion_delay{};
+    TimePoint congestion_time;
     TimePoint next_ping_time = TimePoint::min();
     TimePoint next_report_time = TimePoint::min();
     TimePoint next_connection_test_time = TimePoint::min();
@@ -90,9 +98,12 @@ class DataServerCaller {
   static uint32_t select_connection(const Server& server);
   Address get_address(ServerIndex server_index) const;
   Duration get_silence(ServerIndex server_index) const;
-  Duration get_ping_timeout() const;
+  Duration get_congestion_delay(const Server& server) const;
+  Duration get_ping_timeout(const Server& server) const;
   void record_outcome(ServerIndex server_index, std::optional<ErrorCode> error_code);
-  Task<> send_ping(ServerIndex server_index, uint32_t connection_index, bool is_latency_sample);
+  Task<> send_ping(ServerIndex server_index, uint32_t connection_index);
+  void record_reply_delay(Server& server);
+  void record_congestion(Server& server, Duration delay);
 
   EventLoop& loop_;
   RpcEndpoint& endpoint_;
@@ -101,8 +112,7 @@ class DataServerCaller {
   std::vector<Address> root_shard_addresses_;
   ClusterMapPointer map_ = std::make_shared<proto::ClusterMap>();
   std::deque<Server> servers_;  // A deque, because suspended calls refer to its elements.
-  Duration ping_latency_{};
-  TimePoint ping_latency_time_;
+
   TaskScope tasks_;
 };
 

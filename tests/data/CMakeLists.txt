@@ -1,0 +1,1 @@
+capfs_add_test(data capfs_client capfs_data capfs_metadata capfs_sim_world)

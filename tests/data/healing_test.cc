@@ -1,0 +1,312 @@
+#include "data/data_cluster.h"
+#include "data/store/segment_file.h"
+
+namespace capfs {
+namespace {
+
+void expect_replica_count(DataCluster& cluster, const std::vector<WrittenChunk>& chunks,
+                          size_t expected_count) {
+  for (const WrittenChunk& chunk : chunks) {
+    EXPECT_EQ(cluster.count_replicas(chunk), expected_count) << chunk.get_key().format();
+  }
+}
+
+void restart_with_empty_disk(DataCluster& cluster, size_t server_index) {
+  cluster.get_host(server_index).crash_processes();
+  cluster.get_disk(server_index).erase_all();
+  ASSERT_OK(cluster.restart_server(server_index));
+}
+
+// Flips a data bit of the first chunk that the server stored.
+void damage_first_chunk(DataCluster& cluster, size_t server_index) {
+  cluster.get_disk(server_index).flip_bit(get_segment_path(1), kSlotTableSize + 500);
+}
+
+double get_chunk_count(DataCluster& cluster, size_t server_index) {
+  return cluster.get_metrics(server_index).get_value("capfs_data_chunks");
+}
+
+TEST(HealingTest, ReturningServerIsBackfilled) {
+  DataCluster cluster;
+  cluster.get_host(1).crash_processes();
+  const auto chunks = cluster.write_chunks(40, 20 * kKiB);
+  const auto status = cluster.get_status();
+  EXPECT_TRUE(status.is_writable());
+  EXPECT_EQ(status.tolerated_failure_count(), 1);
+  EXPECT_EQ(status.servers(1).state(), proto::DataServerStatus::STATE_DOWN);
+
+  ASSERT_OK(cluster.restart_server(1));
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  expect_replica_count(cluster, chunks, 3);
+}
+
+TEST(HealingTest, BackfillCoversSeveralPagesAndUncommittedChunks) {
+  DataCluster cluster;
+  cluster.get_host(1).crash_processes();
+  const auto uncommitted =
+      cluster.get_world().run_task(cluster.get_client_process(), cluster.write_uncommitted(1000));
+  ASSERT_OK(uncommitted);
+  for (int round = 0; round < 9; ++round) cluster.write_chunks(500, 10);
+  ASSERT_OK(cluster.restart_server(1));
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  EXPECT_EQ(get_chunk_count(cluster, 1), 4501);
+  EXPECT_EQ(cluster.count_replicas(*uncommitted), 3);
+}
+
+TEST(HealingTest, WriteThatSpansABackfillReachesTheNewMember) {
+  DataCluster cluster;
+  cluster.get_host(2).crash_processes();
+  cluster.write_chunks(1, 10);
+  // The primary, data-0, stays in the old epoch, while data-1 moves on and is listed.
+  sim::SimulatedNetwork& network = cluster.get_network();
+  network.partition_hosts({"client"}, {"data-1", "data-2"});
+  network.hold_frames("metadata-0", "data-0", [](const Frame& frame) {
+    return frame.header.get_view().find("data-2") != std::string_view::npos;
+  });
+  ASSERT_OK(cluster.restart_server(2));
+  ASSERT_TRUE(cluster.wait_until(
+      [&] { return get_chunk_count(cluster, 2) == 0 && cluster.get_map().servers(2).is_up(); }));
+  const auto write = cluster.get_client_process().start_task(cluster.write_uncommitted(1000));
+  cluster.get_world().advance_time(1s);
+  EXPECT_GT(get_chunk_count(cluster, 1), 1);
+  EXPECT_FALSE(write.is_complete());
+
+  network.release_frames("metadata-0", "data-0");
+  ASSERT_TRUE(cluster.get_world().run_until_complete(write));
+  ASSERT_OK(write.get_result());
+  network.heal_partitions();
+  EXPECT_EQ(cluster.count_replicas(*write.get_result()), 3);
+}
+
+TEST(HealingTest, EmptyDiskIsNoReplicaUntilItIsRebuilt) {
+  DataCluster cluster({.shard_count = 2});
+  const auto chunks = cluster.write_chunks(40, 20 * kKiB);
+  for (size_t index = 0; index < 3; ++index) {
+    restart_with_empty_disk(cluster, index);
+    EXPECT_FALSE(cluster.get_status().is_fully_replicated());
+    cluster.read_chunks(chunks);
+    ASSERT_TRUE(cluster.wait_until_replicated());
+    expect_replica_count(cluster, chunks, 3);
+  }
+}
+
+TEST(HealingTest, OldDiskCatchesUpAndDropsItsGarbage) {
+  DataCluster cluster;
+  const auto deleted_chunks = cluster.write_chunks(10, 20 * kKiB);
+  const sim::DiskImage old_image = cluster.get_disk(0).copy_image();
+  for (const WrittenChunk& chunk : deleted_chunks) cluster.unreference_chunk(chunk);
+  const auto chunks = cluster.write_chunks(10, 20 * kKiB);
+  cluster.get_world().advance_time(3s);
+
+  cluster.get_host(0).crash_processes();
+  cluster.get_disk(0).restore_image(old_image);
+  ASSERT_OK(cluster.restart_server(0));
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  expect_replica_count(cluster, chunks, 3);
+  EXPECT_EQ(cluster.get_metrics(1).get_value("capfs_data_repaired_chunks_total"), 0);
+  EXPECT_TRUE(cluster.wait_until([&] { return get_chunk_count(cluster, 0) == 10; }, 3s));
+}
+
+TEST(HealingTest, DegradedWritesSurviveTotalPowerLossAndOneLostDisk) {
+  DataCluster cluster({.metadata_server_count = 3});
+  cluster.get_host(2).crash_processes();
+  const auto chunks = cluster.write_chunks(40, 20 * kKiB);
+  for (size_t index = 0; index < 3; ++index) {
+    cluster.get_host(index).cut_power(sim::PowerLossMode::kDropUnsynced);
+    cluster.get_metadata_host(index).cut_power(sim::PowerLossMode::kDropUnsynced);
+  }
+  for (size_t index = 0; index < 3; ++index) cluster.restart_metadata_server(index);
+  restart_with_empty_disk(cluster, 0);
+  ASSERT_OK(cluster.restart_server(2));
+  EXPECT_TRUE(cluster.wait_until([&] { return cluster.get_status().lost_chunk_count() == 40; }));
+  EXPECT_EQ(cluster.get_status().tolerated_failure_count(), 0);
+  EXPECT_ERROR(cluster.read_chunk(chunks.front()), ErrorCode::kUnavailable);
+
+  ASSERT_OK(cluster.restart_server(1));
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  expect_replica_count(cluster, chunks, 3);
+}
+
+TEST(HealingTest, LossOfEveryCopyIsReportedUntilTheChunksAreUnreferenced) {
+  DataCluster cluster;
+  const auto chunks = cluster.write_chunks(20, 1000);
+  for (size_t index = 0; index < 3; ++index) restart_with_empty_disk(cluster, index);
+  EXPECT_FALSE(cluster.wait_until_replicated(5s));
+  EXPECT_EQ(cluster.get_status().lost_chunk_count(), 20);
+  EXPECT_ERROR(cluster.read_chunk(chunks.front()), ErrorCode::kNotFound);
+  for (const WrittenChunk& chunk : chunks) cluster.unreference_chunk(chunk);
+  EXPECT_TRUE(cluster.wait_until_replicated());
+}
+
+TEST(HealingTest, DeadServersAreReplacedAndGiveUpTheirChunksWhenTheyReturn) {
+  DataCluster cluster({.data_server_count = 5});
+  const auto chunks = cluster.write_chunks(50, 20 * kKiB);
+  cluster.get_host(0).cut_power();
+  cluster.get_host(3).cut_power();
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  cluster.read_chunks(chunks);
+  expect_replica_count(cluster, chunks, 3);
+
+  ASSERT_OK(cluster.restart_server(0));
+  EXPECT_TRUE(cluster.wait_until([&] { return get_chunk_count(cluster, 0) == 0; }));
+  expect_replica_count(cluster, chunks, 3);
+  cluster.restart_client();
+  cluster.write_chunks(30, 1000);
+  EXPECT_GT(get_chunk_count(cluster, 0), 0);
+}
+
+TEST(HealingTest, ReplacedServerReturnsTheOnlyCopy) {
+  DataCluster cluster({.data_server_count = 4});
+  const auto chunks = cluster.write_chunks(24, 1000);
+  const auto sole_copy_count = static_cast<uint64_t>(get_chunk_count(cluster, 0));
+  cluster.get_host(0).cut_power();
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  for (size_t index = 1; index < 4; ++index) restart_with_empty_disk(cluster, index);
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.get_status().lost_chunk_count() == 24; }));
+
+  ASSERT_OK(cluster.restart_server(0));
+  EXPECT_TRUE(cluster.wait_until(
+      [&] { return cluster.get_status().lost_chunk_count() == 24 - sole_copy_count; }));
+  EXPECT_EQ(std::ranges::count_if(
+                chunks, [&](const auto& chunk) { return cluster.read_chunk(chunk).has_value(); }),
+            sole_copy_count);
+}
+
+TEST(HealingTest, AddedServerReceivesNewChunks) {
+  DataCluster cluster;
+  const auto chunks = cluster.write_chunks(5, 1000);
+  cluster.add_server_to_config();
+  ASSERT_OK(cluster.restart_server(3));
+  cluster.restart_metadata_server(0);
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  cluster.read_chunks(chunks);
+  cluster.get_world().advance_time(1s);
+  expect_replica_count(cluster, cluster.write_chunks(20, 1000), 3);
+  EXPECT_GT(get_chunk_count(cluster, 3), 0);
+}
+
+TEST(HealingTest, FailingDiskIsExcludedAndBackfilledOnceItWorks) {
+  DataCluster cluster;
+  cluster.get_disk(1).set_conditions({.sync_error_rate = 1});
+  const auto chunks = cluster.write_chunks(10, 1000);
+  EXPECT_EQ(get_chunk_count(cluster, 1), 0);
+  cluster.get_disk(1).set_conditions({});
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  expect_replica_count(cluster, chunks, 3);
+}
+
+TEST(HealingTest, SegmentThatIsUnreadableAtStartIsLoadedAndReplicatedLater) {
+  DataCluster cluster;
+  cluster.get_host(2).crash_processes();
+  const auto uncommitted =
+      cluster.get_world().run_task(cluster.get_client_process(), cluster.write_uncommitted(1000));
+  ASSERT_OK(uncommitted);
+  cluster.get_host(0).crash_processes();
+  restart_with_empty_disk(cluster, 1);
+  ASSERT_OK(cluster.restart_server(2));
+  // A directory in the position of the segment makes each attempt to open it fail.
+  sim::SimulatedDisk& disk = cluster.get_disk(0);
+  ASSERT_OK(disk.rename(get_segment_path(1), "hidden"));
+  ASSERT_OK(disk.create_directory(get_segment_path(1)));
+  ASSERT_OK(cluster.restart_server(0));
+  cluster.get_world().advance_time(5s);
+  EXPECT_EQ(cluster.count_replicas(*uncommitted), 0);
+
+  ASSERT_OK(disk.remove(get_segment_path(1)));
+  ASSERT_OK(disk.rename("hidden", get_segment_path(1)));
+  EXPECT_TRUE(cluster.wait_until([&] { return cluster.count_replicas(*uncommitted) == 3; }));
+}
+
+TEST(ScrubTest, ScrubbingRepairsBitRotThatNoClientReads) {
+  DataCluster cluster({.server_options = {.scrub_interval = 20s}});
+  const auto first_chunk = cluster.write_chunks(1, 200 * kKiB);
+  cluster.write_chunks(19, 200 * kKiB);
+  damage_first_chunk(cluster, 0);
+  damage_first_chunk(cluster, 2);
+  cluster.get_world().advance_time(25s);
+  for (const size_t index : {0, 2}) {
+    EXPECT_EQ(cluster.get_metrics(index).get_value("capfs_data_repaired_chunks_total"), 1);
+    EXPECT_NEAR(cluster.get_metrics(index).get_value("capfs_data_scrubbed_chunks_total"), 25, 2);
+  }
+  expect_replica_count(cluster, first_chunk, 3);
+}
+
+TEST(ScrubTest, ChunkThatIsDamagedEverywhereFailsAndIsReported) {
+  DataCluster cluster;
+  const WrittenChunk chunk = cluster.write_chunks(1, 200 * kKiB).at(0);
+  for (size_t index = 0; index < 3; ++index) damage_first_chunk(cluster, index);
+  EXPECT_ERROR(cluster.read_chunk(chunk), ErrorCode::kNotFound);
+  EXPECT_OK(cluster.read_chunk(chunk, BlockRange{1, 4}));
+  EXPECT_TRUE(cluster.wait_until([&] { return cluster.get_status().lost_chunk_count() == 1; }));
+  cluster.unreference_chunk(chunk);
+  EXPECT_TRUE(cluster.wait_until_replicated());
+}
+
+TEST(CollectionTest, DiskUseReturnsToTheLiveDataAndThenNothingHappens) {
+  DataCluster cluster({.shard_count = 2});
+  auto chunks = cluster.write_chunks(64, 252 * kKiB);
+  const auto uncommitted = cluster.get_world().run_task(cluster.get_client_process(),
+                                                        cluster.write_uncommitted(252 * kKiB));
+  ASSERT_OK(uncommitted);
+  for (; chunks.size() > 7; chunks.pop_back()) cluster.unreference_chunk(chunks.back());
+  chunks.push_back(*uncommitted);
+  cluster.get_world().advance_time(3s);
+  EXPECT_LT(cluster.get_disk(0).get_used_bytes(), (8 * 256 * kKiB) + (5 * kSlotTableSize));
+  expect_replica_count(cluster, chunks, 3);
+
+  const char* const examined_metric = "capfs_data_collection_examined_chunks_total";
+  const double examined_count = cluster.get_metrics(0).get_value(examined_metric);
+  const uint64_t written_bytes = cluster.get_disk(0).get_statistics().written_bytes;
+  const uint64_t metadata_bytes =
+      cluster.get_metadata_host(0).get_disk().get_statistics().written_bytes;
+  cluster.get_world().advance_time(30s);
+  EXPECT_EQ(cluster.get_metrics(0).get_value(examined_metric), examined_count);
+  EXPECT_EQ(cluster.get_disk(0).get_statistics().written_bytes, written_bytes);
+  EXPECT_EQ(cluster.get_metadata_host(0).get_disk().get_statistics().written_bytes, metadata_bytes);
+}
+
+TEST(CollectionTest, RecreatedMetadataCannotCollectTheOldChunks) {
+  DataCluster cluster;
+  const auto chunks = cluster.write_chunks(5, 1000);
+  cluster.get_metadata_host(0).crash_processes();
+  cluster.get_metadata_host(0).get_disk().erase_all();
+  for (const WrittenChunk& chunk : chunks) cluster.unreference_chunk(chunk);
+  cluster.restart_metadata_server(0);
+  ASSERT_OK(cluster.restart_server(0));
+  cluster.get_world().advance_time(20s);
+  expect_replica_count(cluster, chunks, 3);
+  EXPECT_FALSE(cluster.get_status().is_writable());
+}
+
+TEST(FullDiskTest, FullDiskRefusesWritesKeepsDataAndRecoversAfterDeletion) {
+  DataCluster cluster;
+  cluster.get_disk(1).set_conditions({.capacity_bytes = 8 * kMiB});
+  std::vector<WrittenChunk> chunks;
+  Result<WrittenChunk> chunk = cluster.write_chunk(300 * kKiB);
+  for (; chunk; chunk = cluster.write_chunk(300 * kKiB)) chunks.push_back(*chunk);
+  EXPECT_ERROR(chunk, ErrorCode::kNoSpace);
+  cluster.get_world().advance_time(1s);
+  EXPECT_TRUE(cluster.get_status().servers(1).is_full());
+  EXPECT_FALSE(cluster.get_status().is_writable());
+  EXPECT_ERROR(cluster.write_chunk(1), ErrorCode::kNoSpace);
+
+  // Not even the reserve is left.
+  cluster.get_disk(1).set_conditions({.capacity_bytes = cluster.get_disk(1).get_used_bytes()});
+  ASSERT_OK(cluster.restart_server(1));
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  expect_replica_count(cluster, chunks, 3);
+  for (; chunks.size() > 5; chunks.pop_back()) cluster.unreference_chunk(chunks.back());
+  cluster.get_world().advance_time(3s);
+  EXPECT_OK(cluster.write_chunk(300 * kKiB));
+  expect_replica_count(cluster, chunks, 3);
+}
+
+TEST(FullDiskTest, WritesGoToTheCopysetsThatHaveRoom) {
+  DataCluster cluster({.data_server_count = 5});
+  cluster.get_disk(1).set_conditions({.capacity_bytes = 100 * kKiB});
+  expect_replica_count(cluster, cluster.write_chunks(20, 100 * kKiB), 3);
+  EXPECT_TRUE(cluster.get_status().is_writable());
+}
+
+}  // namespace
+}  // namespace capfs

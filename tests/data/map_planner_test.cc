@@ -1,0 +1,101 @@
+#include "metadata/cluster_map/map_planner.h"
+
+#include <set>
+
+#include "support/result_assertions.h"
+
+namespace capfs {
+namespace {
+
+using State = ServerVerdict::State;
+
+// A map in which every server is up. Server K is in failure domain K modulo `domain_count`.
+struct PlannedMap {
+  PlannedMap(size_t server_count, size_t domain_count) {
+    for (size_t index = 0; index < server_count; ++index) {
+      config.data_servers.push_back({fmt::format("data-{}", index),
+                                     {"host", static_cast<uint16_t>(index)},
+                                     fmt::format("rack-{}", index % domain_count)});
+    }
+    apply_plan();
+    verdicts.resize(server_count, {.state = State::kUp, .boot_id = 1});
+    apply_plan();
+  }
+
+  void apply_plan() {
+    map = plan_cluster_map(map, config, 1, verdicts).value_or(map);
+    EXPECT_OK(validate_cluster_map(map, config.cluster_id));
+  }
+
+  int count_copysets(ServerIndex server_index) const {
+    return static_cast<int>(std::ranges::count_if(map.copysets(), [&](const auto& copyset) {
+      return find_member(copyset, server_index) != nullptr;
+    }));
+  }
+
+  void expect_distinct_domains() const {
+    for (const proto::Copyset& copyset : map.copysets()) {
+      std::set<std::string> domains;
+      for (const auto& member : copyset.members()) {
+        domains.insert(map.servers(member.server_index()).failure_domain());
+      }
+      EXPECT_EQ(domains.size(), 3);
+    }
+  }
+
+  ClusterConfig config{.cluster_id = "test"};
+  proto::ClusterMap map;
+  std::vector<ServerVerdict> verdicts;
+};
+
+TEST(MapPlannerTest, CopysetsSpanFailureDomainsAndAreBalanced) {
+  for (const auto& [server_count, domain_count] :
+       {std::pair{3, 3}, {4, 4}, {6, 3}, {7, 7}, {8, 4}, {9, 3}, {10, 5}, {20, 20}, {120, 8}}) {
+    SCOPED_TRACE(server_count);
+    const PlannedMap planned(server_count, domain_count);
+    planned.expect_distinct_domains();
+    std::set<int> counts;
+    for (int index = 0; index < server_count; ++index) counts.insert(planned.count_copysets(index));
+    EXPECT_GE(*counts.begin(), server_count < 7 ? 1 : 5);
+
+    EXPECT_LE(*counts.rbegin(), *counts.begin() + 1);
+  }
+}
+
+TEST(MapPlannerTest, UnchangedVerdictsAndReorderedConfigChangeNothing) {
+  PlannedMap planned(6, 3);
+  std::ranges::reverse(planned.config.data_servers);
+  EXPECT_FALSE(plan_cluster_map(planned.map, planned.config, 1, planned.verdicts));
+}
+
+TEST(MapPlannerTest, RestartStartsANewEpoch) {
+  PlannedMap planned(3, 3);
+  const uint64_t epoch = planned.map.copysets(0).epoch();
+  planned.verdicts[1].boot_id = 2;
+  planned.apply_plan();
+  EXPECT_EQ(find_member(planned.map.copysets(0), 1)->join_epoch(), epoch + 1);
+}
+
+TEST(MapPlannerTest, ReplacementNeverPutsTwoMembersInOneDomain) {
+  PlannedMap planned(5, 3);
+  planned.verdicts[0] = planned.verdicts[2] = {.state = State::kDown, .is_replaceable = true};
+  planned.apply_plan();
+  planned.expect_distinct_domains();
+  EXPECT_EQ(planned.count_copysets(0), 0);
+  // Server 2 is the only one in its domain.
+  EXPECT_EQ(planned.count_copysets(2), planned.map.copysets_size());
+}
+
+TEST(MapPlannerTest, InvalidMapsAreRefused) {
+  proto::ClusterMap map = PlannedMap(3, 3).map;
+  EXPECT_ERROR(validate_cluster_map(map, "other"), ErrorCode::kInvalidArgument);
+  for (const ServerIndex server_index : {1, 3}) {
+    map.mutable_copysets(0)->mutable_members(0)->set_server_index(server_index);
+    EXPECT_ERROR(validate_cluster_map(map, "test"), ErrorCode::kCorrupt);
+  }
+  map.set_format_version(2);
+  EXPECT_ERROR(validate_cluster_map(map, "test"), ErrorCode::kNotSupported);
+}
+
+}  // namespace
+}  // namespace capfs
