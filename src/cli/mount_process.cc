@@ -55,7 +55,7 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   fuse::Connection& connection = *resources.connection;
   fuse::Watchdog& watchdog = *resources.watchdog;
 
-  fuse::NodeTable nodes(connection.get_device(), watchdog, metrics);
+  fuse::NodeTable nodes(watchdog, metrics);
   fuse::NodeOpener opener(connection.get_device(), connection.get_mount_point(), nodes);
   fuse::CacheInvalidator invalidator(loop, connection.get_device(), nodes, opener, watchdog,
                                      metrics, config.lease_duration);

@@ -108,7 +108,6 @@ HandlerTask AttributeHandlers::set_attributes(Request* request, NodePointer node
     observe_reported_size(*request, *node, result.attributes.size());
   }
 
-  node->has_fixed_size = true;
   node->permissions = get_permissions(result.attributes);
   struct stat status = convert_to_stat(result.attributes);
   if (node->is_regular_file() && (!node->is_retired || node->has_served_pages)) {
@@ -124,7 +123,6 @@ HandlerTask AttributeHandlers::set_attributes(Request* request, NodePointer node
 Task<Result<AttributesResult>> AttributeHandlers::truncate_file(Request* request, NodePointer node,
                                                                 uint64_t size) {
   context_.nodes.end_retry(request->get_header().pid);
-  node->has_fixed_size = true;
   ++node->running_change_count;
   Result<AttributesResult> result = co_await context_.client.truncate(node->inode_id, size);
   --node->running_change_count;

@@ -45,10 +45,6 @@ HandlerTask DataHandlers::read_direct(Request* request, NodePointer node, ReadRe
   // The kernel has written this node's own dirty pages back.
   co_await context_.invalidator.invalidate_sibling_pages(node, /*only_writable_nodes=*/true);
   CAPFS_CO_ASSIGN_OR_RETURN(ReadResult result, co_await context_.client.read(read));
-  // Moves the end of file for splice(), which never asks for the size.
-  if (result.file_size > node->size && !node->has_fixed_size) {
-    context_.nodes.observe_size(*node, result.file_size);
-  }
   reply_data(*request, std::move(result.parts));
   co_return {};
 }
@@ -83,7 +79,6 @@ HandlerTask DataHandlers::read_pages(Request* request, NodePointer node, ReadReq
     context_.nodes.observe_size(*node, result.file_size);
     if (node->invalidation || node->is_retired || request->is_answered()) continue;
     node->has_served_pages = true;
-    if (range.end > node->size) node->has_fixed_size = true;
     context_.invalidator.record_page_reply(*node, unique, range);
     reply_data(*request, std::move(result.parts));
   }

@@ -43,11 +43,6 @@ bool invalidate_node_pages(int device, NodeId node_id, PageRange range) {
                                     .len = static_cast<int64_t>(length)});
 }
 
-bool raise_node_size(int device, NodeId node_id, uint64_t size) {
-  fuse_notify_store_out body{.nodeid = node_id, .offset = size, .size = 0};
-  return send_message(device, 0, FUSE_NOTIFY_STORE, {&body, sizeof(body)});
-}
-
 bool resend_requests(int device) { return send_message(device, 0, kResendNotification); }
 
 bool is_resent(const fuse_in_header& header) { return (header.unique & kResentBit) != 0; }

@@ -37,8 +37,6 @@ PageRange make_page_range(uint64_t offset, uint64_t size);
 bool invalidate_node_attributes(int device, NodeId node_id);
 // Also invalidates the attributes. Writes dirty pages back, and blocks on each locked page.
 bool invalidate_node_pages(int device, NodeId node_id, PageRange range);
-// Raises the kernel's file size without the page truncation that follows a size in a reply.
-bool raise_node_size(int device, NodeId node_id, uint64_t size);
 
 // Queues all received and unanswered requests again, marked as resent. A reply to the original
 // then fails. Requires Linux 6.9.

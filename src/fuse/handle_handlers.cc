@@ -38,7 +38,7 @@ HandlerTask HandleHandlers::open_file(Request* request, NodePointer node, int fl
   }
   context_.nodes.end_retry(thread_id);
   if (has_write_access(flags)) NodeTable::make_private(*node);
-  if ((flags & O_ACCMODE) == O_RDWR && !node->is_writable) co_await make_writable(node);
+  if ((flags & O_ACCMODE) == O_RDWR) co_await make_writable(node);
 
   CAPFS_CO_ASSIGN_OR_RETURN(const OpenResult result,
                             co_await context_.client.open(node->inode_id, has_write_access(flags)));

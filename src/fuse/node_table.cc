@@ -36,9 +36,8 @@ Permissions get_permissions(const proto::Attributes& attributes) {
   return {attributes.mode(), attributes.uid(), attributes.gid()};
 }
 
-NodeTable::NodeTable(int device, Watchdog& watchdog, Metrics& metrics)
-    : device_(device),
-      watchdog_(watchdog),
+NodeTable::NodeTable(Watchdog& watchdog, Metrics& metrics)
+    : watchdog_(watchdog),
       node_gauge_(metrics.add_gauge("capfs_fuse_nodes", "Kernel inodes of the mount")),
       retirement_counter_(metrics.add_counter("capfs_fuse_retired_nodes_total",
                                               "Kernel inodes retired by a size change")),
@@ -130,16 +129,7 @@ void NodeTable::forget_node(Node& node, uint64_t lookup_count) {
 }
 
 void NodeTable::observe_size(Node& node, uint64_t file_size) {
-  if (!node.is_regular_file() || node.is_retired || node.running_change_count > 0 ||
-      file_size == node.size) {
-    return;
-  }
-  // An open descriptor keeps the kernel from recreating the inode from an earlier LOOKUP reply.
-  if (file_size > node.size && !node.has_fixed_size && node.open_count > 0 &&
-      raise_node_size(device_, node.id, file_size)) {
-    node.size = file_size;
-    make_private(node);
-  } else {
+  if (node.is_regular_file() && node.running_change_count == 0 && file_size != node.size) {
     retire_node(node);
   }
 }

@@ -41,9 +41,8 @@ struct Permissions {
 
 // One kernel inode. A regular file has several, which the daemon treats as separate clients.
 //
-// Invariant: a node that answers page READs never gets a size in a reply that differs from the
-// kernel's, and its size rises only while the kernel cannot hold a page with zero padding. Only a
-// write or a truncation through the node itself is exempt.
+// Invariant: a node either answers page READs or learns of size changes that were made through
+// other nodes, never both.
 struct Node : std::enable_shared_from_this<Node> {
   bool is_regular_file() const { return S_ISREG(permissions.mode); }
   bool is_shared() const { return group->shared_node == this; }
@@ -67,8 +66,6 @@ struct Node : std::enable_shared_from_this<Node> {
   // Its size differs from the file's, for good. It fails page READs and serves the rest.
   bool is_retired = false;
   bool has_served_pages = false;
-  // The kernel may hold a page with padding, or may yet apply the size in a SETATTR reply.
-  bool has_fixed_size = false;
   // A write or a truncation through this node is inside the client.
   uint32_t running_change_count = 0;
 
@@ -92,7 +89,7 @@ Permissions get_permissions(const proto::Attributes& attributes);
 // The nodes of a mount. Owned by the event loop, and must outlive every NodePointer.
 class NodeTable {
  public:
-  NodeTable(int device, Watchdog& watchdog, Metrics& metrics);
+  NodeTable(Watchdog& watchdog, Metrics& metrics);
   ~NodeTable() { nodes_.clear(); }
 
   // Returns null if the kernel has forgotten the node.
@@ -107,8 +104,8 @@ class NodeTable {
   NodePointer add_private_node(const proto::Attributes& attributes);
   void forget_node(Node& node, uint64_t lookup_count);
 
-  // Call with each current `file_size`, before a reply that depends on it. If it differs from the
-  // node's size, raises that where the invariant permits, and otherwise retires the node.
+  // Call with each current `file_size`, before a reply that depends on it. Retires the node if
+  // its size differs.
   void observe_size(Node& node, uint64_t file_size);
   void retire_node(Node& node);
   static void make_private(Node& node);
@@ -126,7 +123,6 @@ class NodeTable {
   NodePointer add_node(NodeId node_id, const proto::Attributes& attributes);
   void destroy_node(Node* node);
 
-  const int device_;
   Watchdog& watchdog_;
   Gauge& node_gauge_;
   Counter& retirement_counter_;
