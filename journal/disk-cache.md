@@ -61,8 +61,8 @@ Random 64 KiB blocks ran at 4,500-7,500 per second at the first use and 16,000-2
 first use also reads the block hashes, which is a second request to the device.
 
 4 KiB chunks ran at 24,000-35,000 operations per second, whether they were inserted, read from the
-device or read from the page cache. `perf` put about half of the samples in the kernel's thread wake-ups and
-context switches. Batching small writes would remove most of those, and was not built: the
+device or read from the page cache, and at 10,000-22,000 under `perf` with a load average of 29. About half
+of its samples were in the kernel's thread wake-ups and context switches. Batching small writes would remove most of those, and was not built: the
 farm's 60,000 opens per second are 20 per worker.
 
 ## Eviction
