@@ -15,9 +15,9 @@ const RoleList kOperatorRoles{Role::kServer, Role::kAdministrator};
 
 class FileService : public ReplicatedService {
  public:
-  explicit FileService(ReplicaContext& context)
+  FileService(ReplicaContext& context, const FileLimits& limits)
       : context_(context),
-        state_(context.get_store(), context.get_shard_id()),
+        state_(context.get_store(), context.get_shard_id(), limits),
         metrics_(context.get_metrics(), context.get_shard_id()),
         leader_(context, state_, metrics_) {
     register_call(kClientRoles, &leader_, &SessionLeader::open_session);
@@ -124,10 +124,16 @@ class FileService : public ReplicatedService {
 };
 
 }  // namespace
+
+std::unique_ptr<ReplicatedService> create_service(ReplicaContext& context,
+                                                  const FileLimits& limits) {
+  return std::make_unique<FileService>(context, limits);
+}
+
 }  // namespace files
 
 std::unique_ptr<ReplicatedService> create_file_service(ReplicaContext& context) {
-  return std::make_unique<files::FileService>(context);
+  return files::create_service(context, {});
 }
 
 const files::FileState& get_file_state(const ReplicatedService& service) {

@@ -7,8 +7,15 @@
 namespace capfs {
 
 namespace files {
+
 class FileState;
-}
+struct FileLimits;
+
+// create_file_service() with other limits than the default ones.
+std::unique_ptr<ReplicatedService> create_service(ReplicaContext& context,
+                                                  const FileLimits& limits);
+
+}  // namespace files
 
 // Returns the authority for the files of one shard, and registers the handlers of
 // protocol/session.proto and protocol/shard.proto with the endpoint of `context`. A new service

@@ -253,6 +253,11 @@ class Planner {
     CAPFS_RETURN_IF_ERROR(move_child(source, destination));
     if (is_exchange) return move_child(destination, source);
     if (!destination.child) return {};
+    // As in Linux, this error takes precedence over a mismatch of the types.
+    CAPFS_ASSIGN_OR_RETURN(const bool replaces_ancestor, is_below(source, *destination.child));
+    if (replaces_ancestor) {
+      return destination.make_failure(ErrorCode::kDirectoryNotEmpty, "contains the source");
+    }
     CAPFS_ASSIGN_OR_RETURN(PlannedInode replaced,
                            make_unlinked(destination, is_directory(*source.child)));
     plan_.inodes.push_back(std::move(replaced));
@@ -264,16 +269,23 @@ class Planner {
     Attributes inode = *source.child;
     CAPFS_RETURN_IF_ERROR(set_entry(destination, &inode));
     if (is_directory(inode) && inode.parent_id() != destination.parent.inode_id()) {
-      for (Attributes ancestor = destination.parent; ancestor.inode_id() != kRootInodeId;) {
-        if (ancestor.inode_id() == inode.inode_id()) {
-          return source.make_failure(ErrorCode::kInvalidArgument, "cannot move below itself");
-        }
-        CAPFS_ASSIGN_OR_RETURN(ancestor, store_.get_inode(ancestor.parent_id()));
+      CAPFS_ASSIGN_OR_RETURN(const bool is_cycle, is_below(destination, inode));
+      if (is_cycle) {
+        return source.make_failure(ErrorCode::kInvalidArgument, "cannot move below itself");
       }
       inode.set_parent_id(destination.parent.inode_id());
     }
     plan_.inodes.push_back(make_change(std::move(inode), Access::kChangeLinks));
     return {};
+  }
+
+  Result<bool> is_below(const Location& location, const Attributes& inode) const {
+    if (!is_directory(inode)) return false;
+    for (Attributes ancestor = location.parent; ancestor.inode_id() != inode.inode_id();) {
+      if (ancestor.inode_id() == kRootInodeId) return false;
+      CAPFS_ASSIGN_OR_RETURN(ancestor, store_.get_inode(ancestor.parent_id()));
+    }
+    return true;
   }
 
   Result<Location> resolve(InodeId parent_id, std::string_view name) const {

@@ -1,0 +1,1 @@
+capfs_add_test(files capfs_metadata capfs_sim_world)
