@@ -35,16 +35,19 @@ TEST(FormationTest, MajorityOfEmptyDisksFormsNoSecondGroup) {
   EXPECT_EQ(group.get_status(0).incarnation(), 0);
 }
 
-TEST(FormationTest, DamagedIdentitiesFormNoSecondGroup) {
-  TestGroup group;
-  group.start_and_wait_for_leader();
-  for (uint32_t index = 0; index < 3; ++index) {
-    group.kill_server(index);
-    group.get_disk(index).flip_bit("shard-0/identity", 20);
+TEST(FormationTest, DamagedIdentityDoesNotCountAsEmpty) {
+  for (uint32_t damaged_index = 0; damaged_index < 3; ++damaged_index) {
+    TestGroup group;
+    group.start_and_wait_for_leader();
+    for (uint32_t index = 0; index < 3; ++index) {
+      group.kill_server(index);
+      if (index != damaged_index) group.get_disk(index).erase_all();
+    }
+    group.get_disk(damaged_index).flip_bit("shard-0/identity", 20);
+    group.start_stopped_servers();
+    EXPECT_FALSE(group.commit_commands(1, /*timeout=*/10s));
+    EXPECT_OK(group.get_disk(damaged_index).list_directory("shard-0/damaged/log"));
   }
-  group.start_stopped_servers();
-  EXPECT_FALSE(group.commit_commands(1, /*timeout=*/20s));
-  EXPECT_OK(group.get_disk(0).list_directory("shard-0/damaged/log"));
 }
 
 TEST(FormationTest, DelayedResponseOfALostGroupIsDiscarded) {

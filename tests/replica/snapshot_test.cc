@@ -96,8 +96,11 @@ class SnapshotFaultTest : public testing::TestWithParam<bool> {
 
   static void expect_recovery_with_same_identity(TestGroup& group, uint32_t victim,
                                                  uint64_t replica_id) {
+    // A later snapshot would hide that the restored one is not durable.
+    group.get_options(victim).snapshot_threshold_bytes = kGiB;
     group.expect_full_recovery();
-    group.get_host(victim).cut_power();
+    EXPECT_TRUE(group.commit_commands(10));
+    group.get_host(victim).cut_power(sim::PowerLossMode::kDropUnsynced);
     group.expect_full_recovery();
     EXPECT_EQ(group.get_status(victim).replica_id(), replica_id);
   }
@@ -110,6 +113,8 @@ TEST_P(SnapshotFaultTest, FaultAtEachDiskOperationOfCreationLosesNothing) {
     SCOPED_TRACE(fmt::format("operation_index={}", operation_index));
     // With one server, no other replica can hide a loss.
     TestGroup group({.seed = operation_index, .server_count = 1, .snapshot_threshold_bytes = 512});
+    group.get_options(0).log_segment_bytes = 128;
+    group.get_options(0).raft_options.min_retained_bytes = 0;
     group.start_and_wait_for_leader();
     const uint64_t replica_id = group.get_status(0).replica_id();
     arm_fault(group.get_host(0), operation_index);
