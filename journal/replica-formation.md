@@ -50,6 +50,6 @@ machine with a load average near 50. Each command is 128 bytes and makes one put
 | 1 | 492, 403, 200 | 1.14, 1.29, 2.33 | 9.0, 13.2, 39.9 |
 | 1,024 | 36,864, 37,888, 39,168 | 27.3, 26.4, 25.3 | 48.8, 45.7, 45.2 |
 
-A bare append and sync took 0.39 ms at the median. The largest item in a profile of that run is the
+A bare append and sync took 0.39 ms at the median. The largest item in a profile of a repeated run is the
 insertion into RocksDB's skip list. An empty replica became a voter 1.3 s after its start, in a group
 with 460,000 entries.

@@ -4,7 +4,7 @@ namespace capfs {
 
 // NOLINTNEXTLINE(misc-no-recursion): the depth is that of the replica's directories.
 Result<void> remove_tree(Disk& disk, const std::string& path) {
-  const Result<void> removal = disk.remove(path);
+  Result<void> removal = disk.remove(path);
   if (has_error(removal, ErrorCode::kNotFound)) return {};
   if (!has_error(removal, ErrorCode::kDirectoryNotEmpty)) return removal;
   CAPFS_ASSIGN_OR_RETURN(const auto names, disk.list_directory(path));
