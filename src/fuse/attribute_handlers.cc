@@ -63,6 +63,10 @@ HandlerTask AttributeHandlers::get_attributes(Request* request, NodePointer node
     context_.nodes.request_retry(*request);
     co_return {};
   }
+  // SEEK_END uses the kernel's size even if the kernel discards this reply.
+  if (has_handle && node->is_retired && !co_await context_.invalidator.refresh_size(node->id)) {
+    co_return make_error(ErrorCode::kStaleInode, "cannot refresh the size of node_id={}", node->id);
+  }
   node->permissions = permissions;
 
   // stat() returns the attributes of a reply that the kernel discards. A writer's node gets its

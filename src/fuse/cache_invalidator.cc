@@ -45,6 +45,22 @@ bool wait_for_concurrent_unmapping(int descriptor) {
   return address != MAP_FAILED && munmap(address, 1) == 0;
 }
 
+// The kernel discards a GETATTR reply if it has applied another one, even an older one, since it
+// sent the request. So this repeats the request until the kernel's size equals that of a reply.
+bool fetch_size(int descriptor) {
+  constexpr int kMaxAttemptCount = 100;
+  for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
+    struct statx fetched{};
+    struct statx cached{};
+    if (statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &fetched) != 0 ||
+        statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &cached) != 0) {
+      return false;
+    }
+    if (cached.stx_size == fetched.stx_size) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 CacheInvalidator::CacheInvalidator(EventLoop& loop, int device, NodeTable& nodes,
@@ -198,6 +214,10 @@ Task<> CacheInvalidator::run_barrier(NodeId node_id) {
   // A preempted thread finishes its unmapping within milliseconds.
   missed_barrier_counter_.Increment();
   co_await sleep_for(loop_, std::clamp<Duration>(deadline - loop_.get_time(), 0s, 50ms));
+}
+
+Task<bool> CacheInvalidator::refresh_size(NodeId node_id) {
+  return run_with_descriptor(node_id, fetch_size);
 }
 
 Task<bool> CacheInvalidator::run_with_descriptor(NodeId node_id, bool (*action)(int descriptor)) {

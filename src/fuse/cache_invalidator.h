@@ -32,6 +32,9 @@ class CacheInvalidator final : public KernelCache {
   // The same for all pages of the inode's other nodes, or of the writable ones among them.
   Task<> invalidate_sibling_pages(NodePointer node, bool only_writable_nodes);
 
+  // Makes the kernel's size of a retired node without pages current. Returns false if it cannot.
+  Task<bool> refresh_size(NodeId node_id);
+
   // Call when a page READ arrives, before anything waits. The caller removes the entry of
   // `deferred_reads` if it does not call record_page_reply().
   void defer_read(Node& node, uint64_t unique, PageRange range);

@@ -32,10 +32,11 @@ size_t get_thread_count() { return std::clamp(std::thread::hardware_concurrency(
 
 void negotiate_features(void* /*connection*/, fuse_conn_info* features) {
   // Invalidation deadlocks without ASYNC_READ, or if the kernel holds a READ back in its background
-  // queue. Without ATOMIC_O_TRUNC every truncation is a SETATTR.
+  // queue. Without ATOMIC_O_TRUNC every truncation is a SETATTR. With ASYNC_DIO the kernel would
+  // cut an asynchronous read at its cached size.
   features->want =
-      features->capable & (FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_PARALLEL_DIROPS |
-                           FUSE_CAP_IOCTL_DIR | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS);
+      features->capable & (FUSE_CAP_ASYNC_READ | FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_IOCTL_DIR |
+                           FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS);
   features->max_background = std::numeric_limits<uint16_t>::max();
   features->congestion_threshold = features->max_background;
   features->max_write = kMaxTransferBytes;

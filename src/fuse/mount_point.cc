@@ -36,17 +36,6 @@ Result<std::filesystem::path> resolve_directory(const std::filesystem::path& pat
   return resolved_path;
 }
 
-// Returns the type of the topmost file system on `path`.
-std::optional<std::string> find_mount_type(const std::filesystem::path& path) {
-  std::optional<std::string> type;
-  const std::unique_ptr<FILE, decltype(&endmntent)> table(setmntent("/proc/self/mounts", "re"),
-                                                          endmntent);
-  while (const mntent* entry = table ? getmntent(table.get()) : nullptr) {
-    if (path.native() == entry->mnt_dir) type = entry->mnt_type;
-  }
-  return type;
-}
-
 bool has_succeeded(int wait_status) {
   return WIFEXITED(wait_status) && WEXITSTATUS(wait_status) == 0;
 }
@@ -69,8 +58,21 @@ bool is_daemon_dead(const std::filesystem::path& path) {
   return false;
 }
 
-Result<void> detach_mount(const std::filesystem::path& path) {
-  if (umount2(path.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW) == 0) return {};
+}  // namespace
+
+std::optional<std::string> find_mount_type(const std::filesystem::path& path) {
+  std::optional<std::string> type;
+  const std::unique_ptr<FILE, decltype(&endmntent)> table(setmntent("/proc/self/mounts", "re"),
+                                                          endmntent);
+  while (const mntent* entry = table ? getmntent(table.get()) : nullptr) {
+    if (path.native() == entry->mnt_dir) type = entry->mnt_type;
+  }
+  return type;
+}
+
+Result<void> detach_mount(const std::filesystem::path& path, bool should_abort) {
+  if (umount2(path.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW | (should_abort ? MNT_FORCE : 0)) == 0)
+    return {};
   const int error_number = errno;
   const std::array<const char*, 5> arguments{"fusermount3", "-uz", "--", path.c_str(), nullptr};
   pid_t child = 0;
@@ -81,11 +83,9 @@ Result<void> detach_mount(const std::filesystem::path& path) {
       waitpid(child, &status, 0) == child && has_succeeded(status)) {
     return {};
   }
-  return make_system_error(error_number, fmt::format("cannot unmount the dead capfs mount \"{}\"",
-                                                     escape_bytes(path.native())));
+  return make_system_error(error_number,
+                           fmt::format("cannot unmount \"{}\"", escape_bytes(path.native())));
 }
-
-}  // namespace
 
 Result<std::filesystem::path> prepare_mount_point(const std::filesystem::path& path) {
   if (!FileDescriptor(open("/dev/fuse", O_RDWR | O_CLOEXEC)).is_open()) {
@@ -95,7 +95,7 @@ Result<std::filesystem::path> prepare_mount_point(const std::filesystem::path& p
   }
   CAPFS_ASSIGN_OR_RETURN(std::filesystem::path mount_point, resolve_directory(path));
   while (const std::optional<std::string> type = find_mount_type(mount_point)) {
-    if (*type != "fuse.capfs" || !is_daemon_dead(mount_point)) {
+    if (*type != kMountType || !is_daemon_dead(mount_point)) {
       return make_error(ErrorCode::kBusy,
                         "mount point \"{}\" is busy: a file system of type {} is mounted on it",
                         escape_bytes(mount_point.native()), escape_bytes(*type));
