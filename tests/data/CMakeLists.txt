@@ -1,1 +1,4 @@
 capfs_add_test(data capfs_client capfs_data capfs_metadata capfs_sim_world)
+
+add_executable(chunk_store_benchmark benchmark/chunk_store_benchmark.cc)
+target_link_libraries(chunk_store_benchmark PRIVATE capfs_data)

@@ -86,6 +86,19 @@ TEST(MapPlannerTest, ReplacementNeverPutsTwoMembersInOneDomain) {
   EXPECT_EQ(planned.count_copysets(2), planned.map.copysets_size());
 }
 
+TEST(MapPlannerTest, ReturningServerRegainsTheCopysetsThatAreNotBackfilledYet) {
+  PlannedMap planned(4, 4);
+  ASSERT_NE(find_member(planned.map.copysets(0), 0), nullptr);
+  planned.verdicts[0] = {.state = State::kDown, .is_replaceable = true};
+  planned.apply_plan();
+  ASSERT_EQ(planned.count_copysets(0), 0);
+  for (ServerVerdict& verdict : planned.verdicts) verdict.reconciled_copyset_ids = {0};
+  planned.verdicts[0] = {.state = State::kUp, .boot_id = 2};
+  planned.apply_plan();
+  EXPECT_EQ(planned.count_copysets(0), 2);
+  EXPECT_EQ(find_member(planned.map.copysets(0), 0), nullptr);
+}
+
 TEST(MapPlannerTest, InvalidMapsAreRefused) {
   proto::ClusterMap map = PlannedMap(3, 3).map;
   EXPECT_ERROR(validate_cluster_map(map, "other"), ErrorCode::kInvalidArgument);

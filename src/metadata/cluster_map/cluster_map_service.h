@@ -12,7 +12,8 @@ struct ClusterMapOptions {
   // One that a waiting client or server reports is tested at once, with a shorter timeout.
   Duration heartbeat_timeout = 2s;
   // A data server that is down for this long is replaced in its copysets, if a spare exists.
-  Duration replacement_delay = 60s;
+  // If it returns before the spare has been backfilled, it gets its position back.
+  Duration replacement_delay = 30s;
   // How long a server stays down that the leader reaches but that other data servers do not.
   Duration exclusion_duration = 15s;
 };

@@ -100,6 +100,10 @@ std::vector<ServerVerdict> FailureDetector::get_verdicts() const {
                  .boot_id = server.response->boot_id(),
                  .disk_id = server.response->disk_id(),
                  .is_full = server.response->is_full()};
+      for (const proto::CopysetReport& report : server.response->copysets()) {
+        if (report.reconciled_epoch() != 0)
+          verdict.reconciled_copyset_ids.push_back(report.copyset_id());
+      }
     }
   }
   return verdicts;

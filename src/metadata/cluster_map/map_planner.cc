@@ -24,7 +24,8 @@ ServerSet get_member_set(const proto::Copyset& copyset) {
 // Builds the next map from a copy of the current one.
 class MapBuilder {
  public:
-  explicit MapBuilder(proto::ClusterMap& map) : map_(map) {}
+  MapBuilder(proto::ClusterMap& map, std::span<const ServerVerdict> verdicts)
+      : map_(map), verdicts_(verdicts) {}
 
   void apply_config(const ClusterConfig& config) {
     for (int index = 0; const ServerConfig& server : config.data_servers) {
@@ -50,7 +51,8 @@ class MapBuilder {
     }
   }
 
-  void apply_verdict(ServerIndex server_index, const ServerVerdict& verdict) {
+  void apply_verdict(ServerIndex server_index) {
+    const ServerVerdict& verdict = verdicts_[server_index];
     if (verdict.state == ServerVerdict::State::kUnknown) return;
     proto::DataServerEntry& server = *map_.mutable_servers(server_index);
     const bool is_up = verdict.state == ServerVerdict::State::kUp;
@@ -60,11 +62,13 @@ class MapBuilder {
     if (is_up) {
       server.set_boot_id(verdict.boot_id);
       server.set_disk_id(verdict.disk_id);
-      if (copysets_by_server_[server_index].empty()) unplaced_servers_.push_back(server_index);
     }
     for (const CopysetId copyset_id : copysets_by_server_[server_index]) {
       assign_member(copyset_id, server_index, server_index);
     }
+    if (!is_up) return;
+    undo_replacements(server_index);
+    if (copysets_by_server_[server_index].empty()) unplaced_servers_.push_back(server_index);
   }
 
   void replace_server(ServerIndex server_index) {
@@ -75,10 +79,8 @@ class MapBuilder {
       ServerSet members = get_member_set(copyset);
       members.erase(server_index);
       const std::optional<ServerIndex> spare = select_server(members, /*requires_up=*/true);
-      if (!spare || count_same_domain(*spare, members) > count_same_domain(server_index, members)) {
-        return false;
-      }
-      assign_member(copyset_id, server_index, *spare);
+      if (!spare || !can_substitute(copyset, server_index, *spare)) return false;
+      assign_member(copyset_id, server_index, *spare).set_replaced_server_index(server_index);
       copysets_by_server_[*spare].push_back(copyset_id);
       return true;
     });
@@ -110,15 +112,43 @@ class MapBuilder {
   }
 
  private:
+  // A server that only rebooted still has most of its chunks, so it is the cheaper member to fill.
+  void undo_replacements(ServerIndex server_index) {
+    for (int copyset_id = 0; copyset_id < map_.copysets_size(); ++copyset_id) {
+      const proto::Copyset& copyset = map_.copysets(copyset_id);
+      for (const proto::CopysetMember& member : copyset.members()) {
+        const ServerIndex spare = member.server_index();
+        if (!member.has_replaced_server_index() || member.replaced_server_index() != server_index ||
+            verdicts_[spare].state == ServerVerdict::State::kUnknown ||
+            std::ranges::count(verdicts_[spare].reconciled_copyset_ids, copyset_id) != 0 ||
+            !can_substitute(copyset, spare, server_index)) {
+          continue;
+        }
+        assign_member(copyset_id, spare, server_index).clear_replaced_server_index();
+        std::erase(copysets_by_server_[spare], copyset_id);
+        copysets_by_server_[server_index].push_back(copyset_id);
+      }
+    }
+  }
+
+  bool can_substitute(const proto::Copyset& copyset, ServerIndex old_index,
+                      ServerIndex new_index) const {
+    ServerSet members = get_member_set(copyset);
+    members.erase(old_index);
+    return !members.contains(new_index) &&
+           count_same_domain(new_index, members) <= count_same_domain(old_index, members);
+  }
+
   // Starts a new epoch in which `new_index` has the position of `old_index`.
-  void assign_member(CopysetId copyset_id, ServerIndex old_index, ServerIndex new_index) {
+  proto::CopysetMember& assign_member(CopysetId copyset_id, ServerIndex old_index,
+                                      ServerIndex new_index) {
     proto::Copyset& copyset = *map_.mutable_copysets(copyset_id);
     copyset.set_epoch(copyset.epoch() + 1);
-    for (proto::CopysetMember& member : *copyset.mutable_members()) {
-      if (member.server_index() != old_index) continue;
-      member.set_server_index(new_index);
-      member.set_join_epoch(map_.servers(new_index).is_up() ? copyset.epoch() : 0);
-    }
+    proto::CopysetMember& member = *std::ranges::find(*copyset.mutable_members(), old_index,
+                                                      &proto::CopysetMember::server_index);
+    member.set_server_index(new_index);
+    member.set_join_epoch(map_.servers(new_index).is_up() ? copyset.epoch() : 0);
+    return member;
   }
 
   void append_copyset(const ServerSet& members) {
@@ -163,6 +193,7 @@ class MapBuilder {
   }
 
   proto::ClusterMap& map_;
+  std::span<const ServerVerdict> verdicts_;
   std::vector<std::vector<CopysetId>> copysets_by_server_;
   std::vector<ServerIndex> unplaced_servers_;
 };
@@ -177,11 +208,9 @@ std::optional<proto::ClusterMap> plan_cluster_map(const proto::ClusterMap& map,
   next.set_cluster_id(config.cluster_id);
   next.set_incarnation(incarnation);
 
-  MapBuilder builder(next);
+  MapBuilder builder(next, verdicts);
   builder.apply_config(config);
-  for (ServerIndex index = 0; index < verdicts.size(); ++index) {
-    builder.apply_verdict(index, verdicts[index]);
-  }
+  for (ServerIndex index = 0; index < verdicts.size(); ++index) builder.apply_verdict(index);
   for (ServerIndex index = 0; index < verdicts.size(); ++index) {
     if (verdicts[index].is_replaceable) builder.replace_server(index);
   }

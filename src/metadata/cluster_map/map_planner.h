@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "rpc/data_plane/cluster_map.h"
 
@@ -16,6 +17,7 @@ struct ServerVerdict {
   uint64_t boot_id = 0;
   uint64_t disk_id = 0;
   bool is_full = false;
+  std::vector<CopysetId> reconciled_copyset_ids;  // Those reconciled at least once.
   // Only for kDown: the server has been down for long enough to be replaced.
   bool is_replaceable = false;
 };
