@@ -1,6 +1,12 @@
 #include "cli/commands.h"
 #include "cli/process_runtime.h"
 
+// jemalloc's settings, which MALLOC_CONF overrides. Buffers pass between threads, so each further
+// arena retains free ones of its own. The background thread returns them in an idle process too.
+// See journal/allocator.md.
+extern "C" const char* malloc_conf;
+const char* malloc_conf = "narenas:4,background_thread:true";
+
 int main(int argument_count, char** arguments) {
   capfs::initialize_process();
   return capfs::run_command_line(argument_count, arguments, [](capfs::Command root) {
