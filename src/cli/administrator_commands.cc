@@ -9,7 +9,7 @@ namespace {
 struct StatusOptions {
   ClusterAccess access;
   bool is_json = false;
-  Duration timeout = 2s;
+  Duration timeout = kStatusTimeout;
 };
 
 Result<void> run_status(const StatusOptions& options) {

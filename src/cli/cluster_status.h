@@ -35,7 +35,10 @@ struct ClusterStatus {
   std::optional<proto::GetDataStatusResponse> data;
 };
 
+// Above the 1 s for which a leader waits for the heartbeat of a data server before it reports.
+inline constexpr Duration kStatusTimeout = 3s;
+
 // Asks all replicas at once, and then the leaders. `timeout` applies to each call.
-ClusterStatus query_cluster_status(RpcCaller& caller, Duration timeout);
+ClusterStatus query_cluster_status(RpcCaller& caller, Duration timeout = kStatusTimeout);
 
 }  // namespace capfs

@@ -21,13 +21,15 @@ Result<void> check_directory(const std::filesystem::path& path) {
 }
 
 std::vector<std::filesystem::path> find_dev_mounts(const std::filesystem::path& cluster_file) {
-  const std::filesystem::path directory = std::filesystem::absolute(cluster_file).parent_path();
+  std::error_code error;
+  const std::filesystem::path directory =
+      std::filesystem::canonical(cluster_file, error).parent_path();
   std::vector<std::filesystem::path> mount_points;
-  if (!is_dev_directory(directory)) return mount_points;
+  if (error || !is_dev_directory(directory)) return mount_points;
   const DaemonDirectory daemons(directory);
   for (const DaemonId id : daemons.list_daemons()) {
     if (id.kind == DaemonKind::kClient && daemons.find_process(id) &&
-        is_mount_point(daemons.get_mount_point(id.index))) {
+        has_capfs_mount(daemons.get_mount_point(id.index))) {
       mount_points.push_back(daemons.get_mount_point(id.index));
     }
   }
@@ -50,9 +52,10 @@ Result<std::vector<std::filesystem::path>> TemporaryMounts::start_mounts(
     const std::filesystem::path& cluster_file, const OptionValues& client_options,
     size_t mount_count) {
   std::error_code error;
-  const std::filesystem::path parent = std::filesystem::temp_directory_path(error);
+  std::filesystem::path parent = std::filesystem::temp_directory_path(error);
+  if (!error) parent = std::filesystem::canonical(parent, error);
   if (error) return make_system_error(error.value(), "the temporary directory (TMPDIR)");
-  std::string path = std::filesystem::absolute(parent) / "capfs-bench-XXXXXX";
+  std::string path = parent / "capfs-bench-XXXXXX";
   if (::mkdtemp(path.data()) == nullptr) {
     return make_system_error(errno, "create " + escape_bytes(path));
   }

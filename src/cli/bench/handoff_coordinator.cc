@@ -107,9 +107,7 @@ Task<Result<Reply<proto::PollHandoffResponse>>> HandoffCoordinator::handle_poll(
   co_return reply;
 }
 
-Task<std::optional<std::vector<ReadSample>>> HandoffCoordinator::collect_samples(
-    TimePoint deadline) {
-  if (sample_count_ < readers_.size()) co_await report_condition_.wait_for(kCheckInterval);
+void HandoffCoordinator::fail_lost_readers(TimePoint deadline) {
   const TimePoint now = Clock::now();
   for (auto& [reader_id, reader] : readers_) {
     if (reader.sample) continue;
@@ -124,6 +122,12 @@ Task<std::optional<std::vector<ReadSample>>> HandoffCoordinator::collect_samples
     reader.sample->outcome.set_message(reader.loss_cause);
     ++sample_count_;
   }
+}
+
+Task<std::optional<std::vector<ReadSample>>> HandoffCoordinator::collect_samples(
+    TimePoint deadline) {
+  fail_lost_readers(deadline);
+  if (sample_count_ < readers_.size()) co_await report_condition_.wait_for(kCheckInterval);
   if (sample_count_ < readers_.size()) co_return std::nullopt;
 
   std::vector<ReadSample> samples;

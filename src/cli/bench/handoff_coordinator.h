@@ -52,6 +52,7 @@ class HandoffCoordinator {
   };
 
   Task<Result<Reply<proto::PollHandoffResponse>>> handle_poll(proto::PollHandoffRequest request);
+  void fail_lost_readers(TimePoint deadline);
   // Returns nullopt if a reader has not reported after a short wait.
   Task<std::optional<std::vector<ReadSample>>> collect_samples(TimePoint deadline);
   Task<> dismiss_readers();

@@ -50,6 +50,12 @@ Result<void> write_run_file(const std::filesystem::path& path, const std::string
   return make_system_error(errno, "write " + escape_bytes(path.native()));
 }
 
+// A client's watchdog is its child.
+void resume_with_children(const Process& process) {
+  for (const Process& child : process.list_children()) child.send_signal(SIGCONT);
+  process.send_signal(SIGCONT);
+}
+
 void wait_for_exits(const std::map<DaemonId, Process>& processes, Duration timeout,
                     const std::function<bool()>& should_continue = nullptr) {
   const TimePoint deadline = Clock::now() + timeout;
@@ -165,7 +171,7 @@ Result<void> DaemonDirectory::spawn_unless_running(DaemonId id) {
   if (started_daemons_.contains(id)) return {};
   CAPFS_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_directory());
   if (const std::optional<Process> process = find_process(id)) {
-    process->send_signal(SIGCONT);
+    resume_with_children(*process);
     return {};
   }
   for (const char* subdirectory : {"run", "log", "state"}) {
@@ -174,7 +180,7 @@ Result<void> DaemonDirectory::spawn_unless_running(DaemonId id) {
   Pipe ready_pipe;
   if (id.kind == DaemonKind::kClient) {
     // From here on, a mount in this directory is that of the new client.
-    CAPFS_RETURN_IF_ERROR(detach_mount(get_mount_point(id.index), /*should_abort=*/false));
+    CAPFS_RETURN_IF_ERROR(detach_capfs_mounts(get_mount_point(id.index), /*should_abort=*/false));
     CAPFS_RETURN_IF_ERROR(ensure_directory(get_mount_point(id.index)));
   } else {
     CAPFS_ASSIGN_OR_RETURN(ready_pipe, create_pipe());
@@ -207,7 +213,7 @@ Result<void> DaemonDirectory::check_exit(DaemonId id) {
 
 Result<void> DaemonDirectory::check_started(const std::vector<DaemonId>& ids) {
   for (const DaemonId id : ids) {
-    if (id.kind == DaemonKind::kClient && !is_mount_point(get_mount_point(id.index))) {
+    if (id.kind == DaemonKind::kClient && !has_capfs_mount(get_mount_point(id.index))) {
       return make_error(ErrorCode::kUnavailable, "{} has not mounted", id.get_name());
     }
     const auto entry = started_daemons_.find(id);
@@ -263,12 +269,12 @@ Result<void> DaemonDirectory::start_working_mounts(const std::vector<DaemonId>& 
   return result;
 }
 
-DaemonDirectory::ProcessMap DaemonDirectory::signal_daemons(const std::vector<DaemonId>& ids,
-                                                            int signal_number) const {
+DaemonDirectory::ProcessMap DaemonDirectory::resume_daemons(
+    const std::vector<DaemonId>& ids) const {
   ProcessMap processes;
   for (const DaemonId id : ids) {
     if (std::optional<Process> process = find_process(id)) {
-      process->send_signal(signal_number);
+      resume_with_children(*process);
       processes.emplace(id, std::move(*process));
     }
   }
@@ -292,7 +298,8 @@ Result<void> DaemonDirectory::remove_daemons(const std::vector<DaemonId>& ids,
   // Before the wait: a killed client does not exit while a thread waits for its own mount.
   for (const DaemonId id : ids) {
     if (id.kind != DaemonKind::kClient) continue;
-    Result<void> detach_result = detach_mount(get_mount_point(id.index), /*should_abort=*/true);
+    Result<void> detach_result =
+        detach_capfs_mounts(get_mount_point(id.index), /*should_abort=*/true);
     if (result) result = std::move(detach_result);
   }
   wait_for_exits(processes, kExitTimeout);
@@ -319,13 +326,14 @@ Result<void> DaemonDirectory::stop_daemons(const std::vector<DaemonId>& ids, Dur
   for (const DaemonId id : ids) {
     (id.kind == DaemonKind::kClient ? client_ids : server_ids).push_back(id);
   }
-  signal_daemons(ids, SIGCONT);
+  const ProcessMap servers = resume_daemons(server_ids);
+  const ProcessMap clients = resume_daemons(client_ids);
 
-  const ProcessMap clients = signal_daemons(client_ids, SIGTERM);
+  for (const auto& [id, client] : clients) client.send_signal(SIGTERM);
   wait_for_exits(clients, flush_timeout, can_flush);
   const Result<void> client_result = remove_daemons(client_ids, clients);
 
-  const ProcessMap servers = signal_daemons(server_ids, SIGTERM);
+  for (const auto& [id, server] : servers) server.send_signal(SIGTERM);
   wait_for_exits(servers, kExitTimeout);
   const Result<void> server_result = remove_daemons(server_ids, servers);
   return client_result ? server_result : client_result;

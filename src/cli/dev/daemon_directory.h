@@ -44,7 +44,7 @@ struct DaemonArguments {
 // Several processes may use one directory at once. Daemons outlive this object.
 class DaemonDirectory {
  public:
-  // `directory` and the paths in `arguments` must be absolute.
+  // `directory` must be canonical, and the paths in `arguments` absolute.
   explicit DaemonDirectory(std::filesystem::path directory, DaemonArguments arguments = {})
       : directory_(std::move(directory)), arguments_(std::move(arguments)) {}
 
@@ -88,7 +88,8 @@ class DaemonDirectory {
   Result<void> spawn_unless_running(DaemonId id);
   Result<void> check_exit(DaemonId id);
   Result<void> check_started(const std::vector<DaemonId>& ids);
-  ProcessMap signal_daemons(const std::vector<DaemonId>& ids, int signal_number) const;
+  // Returns the running ones.
+  ProcessMap resume_daemons(const std::vector<DaemonId>& ids) const;
   Result<void> remove_daemons(const std::vector<DaemonId>& ids, const ProcessMap& processes);
 
   std::filesystem::path directory_;

@@ -15,7 +15,6 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr uint32_t kDefaultServerCount = 3;
-constexpr Duration kStatusTimeout = 1s;
 // How long `dev up` waits for a writable cluster to become healthy.
 constexpr Duration kHealthTimeout = 20s;
 // How long `dev down` lets the clients wait for a cluster that is not writable.
@@ -125,7 +124,7 @@ Result<void> start_servers(const DevCluster& cluster, DaemonDirectory& daemons) 
                          RpcCaller::create({cluster.get_cluster_file()}, Role::kAdministrator));
   const TimePoint health_deadline = Clock::now() + kHealthTimeout;
   return daemons.start_daemons(cluster.list_servers(), [&]() -> Result<void> {
-    const ClusterStatus status = query_cluster_status(*caller, kStatusTimeout);
+    const ClusterStatus status = query_cluster_status(*caller);
     const std::vector<std::string> problems = status.list_problems();
     if (problems.empty()) return {};
     if (!status.is_writable() || Clock::now() < health_deadline) {
@@ -202,7 +201,7 @@ Result<void> run_down(const DownOptions& options) {
   const auto caller = RpcCaller::create({directory / kClusterFileName}, Role::kAdministrator);
   TimePoint last_writable_time = Clock::now();
   const auto can_flush = [&] {
-    if (!caller || query_cluster_status(**caller, kStatusTimeout).is_writable()) {
+    if (!caller || query_cluster_status(**caller).is_writable()) {
       last_writable_time = Clock::now();
     }
     return Clock::now() - last_writable_time < kOutageTimeout;

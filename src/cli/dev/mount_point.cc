@@ -2,43 +2,15 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
-#include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
 
-#include <fstream>
-
-#include "base/text.h"
+#include "fuse/mount_point.h"
 
 namespace capfs {
-namespace {
 
-// Returns the minor device number of the mount on `directory`, which names its FUSE connection.
-std::optional<uint32_t> find_mount_device(const std::filesystem::path& directory) {
-  struct statx status{};
-  if (::statx(AT_FDCWD, directory.c_str(), AT_STATX_DONT_SYNC | AT_SYMLINK_NOFOLLOW, 0, &status) !=
-          0 ||
-      (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0) {
-    return std::nullopt;
-  }
-  return status.stx_dev_minor;
-}
-
-Result<void> detach_without_privilege(const std::filesystem::path& directory, uint32_t device,
-                                      bool should_abort) {
-  if (should_abort) std::ofstream(fmt::format("/sys/fs/fuse/connections/{}/abort", device)) << 1;
-  CAPFS_ASSIGN_OR_RETURN(Process helper,
-                         Process::spawn({.arguments = {"fusermount3", "-uz", "--", directory}}));
-  helper.wait_for_exit(10s);
-  if (helper.get_exit_status() == 0 || !is_mount_point(directory)) return {};
-  return make_error(ErrorCode::kNotPermitted, "`fusermount3 -uz {}` failed",
-                    escape_bytes(directory.native()));
-}
-
-}  // namespace
-
-bool is_mount_point(const std::filesystem::path& directory) {
-  return find_mount_device(directory).has_value();
+bool has_capfs_mount(const std::filesystem::path& directory) {
+  return fuse::find_mount_type(directory) == fuse::kMountType;
 }
 
 Result<Process> start_mount_probe(const std::filesystem::path& directory) {
@@ -57,16 +29,11 @@ Result<Process> start_mount_probe(const std::filesystem::path& directory) {
   ::_exit(is_working ? 0 : 1);
 }
 
-Result<void> detach_mount(const std::filesystem::path& directory, bool should_abort) {
-  const int flags = UMOUNT_NOFOLLOW | MNT_DETACH | (should_abort ? MNT_FORCE : 0);
-  while (const std::optional<uint32_t> device = find_mount_device(directory)) {
-    if (::umount2(directory.c_str(), flags) == 0) continue;
-    const int error_number = errno;
-    if (error_number == EPERM) {
-      CAPFS_RETURN_IF_ERROR(detach_without_privilege(directory, *device, should_abort));
-    } else if (is_mount_point(directory)) {
-      return make_system_error(error_number, "unmount " + escape_bytes(directory.native()));
-    }
+Result<void> detach_capfs_mounts(const std::filesystem::path& directory, bool should_abort) {
+  while (has_capfs_mount(directory)) {
+    Result<void> result = fuse::detach_mount(directory, should_abort);
+    // An exiting daemon may have removed it first.
+    if (!result && has_capfs_mount(directory)) return result;
   }
   return {};
 }

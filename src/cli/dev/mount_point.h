@@ -1,7 +1,7 @@
 #pragma once
 
 // Inspects and removes FUSE mounts whose daemon may be stopped, dead or hung. No function waits for
-// the daemon.
+// the daemon. Each `directory` must be canonical.
 
 #include <filesystem>
 
@@ -9,15 +9,15 @@
 
 namespace capfs {
 
-// Whether a file system is mounted on `directory`, working or not.
-bool is_mount_point(const std::filesystem::path& directory);
+// Whether capfs is mounted on `directory`, working or not.
+bool has_capfs_mount(const std::filesystem::path& directory);
 
 // Starts a child that exits with status 0 once a FUSE mount on `directory` has answered requests
 // that need the servers, and with status 1 after an error.
 Result<Process> start_mount_probe(const std::filesystem::path& directory);
 
-// Removes the mounts on `directory`, even if they are in use. If `should_abort`, their pending and
-// later requests fail. Succeeds if there is none.
-Result<void> detach_mount(const std::filesystem::path& directory, bool should_abort);
+// Removes the capfs mounts on `directory`, even if they are in use. If `should_abort`, their
+// pending and later requests fail. Succeeds if there is none.
+Result<void> detach_capfs_mounts(const std::filesystem::path& directory, bool should_abort);
 
 }  // namespace capfs

@@ -12,6 +12,8 @@
 #include <csignal>
 #include <deque>
 #include <fstream>
+#include <iterator>
+#include <set>
 
 #include "base/text.h"
 #include "base/whole_file.h"
@@ -105,6 +107,22 @@ Result<std::string> Process::read_identity() const {
 
 void Process::send_signal(int signal_number) const {
   ::syscall(SYS_pidfd_send_signal, descriptor_.get(), signal_number, nullptr, 0);
+}
+
+std::vector<Process> Process::list_children() const {
+  const auto read_child_ids = [this] {
+    std::ifstream stream(fmt::format("/proc/{0}/task/{0}/children", process_id_));
+    return std::set<pid_t>(std::istream_iterator<pid_t>(stream), {});
+  };
+  std::vector<Process> children;
+  for (const pid_t child_id : read_child_ids()) {
+    Result<Process> child = open(child_id);
+    // Either ID may have been recycled before the open.
+    if (child && read_child_ids().contains(child_id) && is_running()) {
+      children.push_back(std::move(*child));
+    }
+  }
+  return children;
 }
 
 bool Process::wait_for_exit(Duration timeout) const {

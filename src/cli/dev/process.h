@@ -41,6 +41,8 @@ class Process {
   Result<std::string> read_identity() const;
   // Has no effect if the process has exited.
   void send_signal(int signal_number) const;
+  // Returns the children of its main thread.
+  std::vector<Process> list_children() const;
   // Returns false if `timeout` expires first.
   bool wait_for_exit(Duration timeout) const;
   bool is_running() const { return !wait_for_exit(0s); }

@@ -1,0 +1,1 @@
+capfs_add_test(cli capfs_test_support)

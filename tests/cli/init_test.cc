@@ -1,0 +1,115 @@
+#include <csignal>
+
+#include "base/config_file.h"
+#include "cli/cli_test_helpers.h"
+#include "cli/dev/loopback_addresses.h"
+
+namespace capfs {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+class InitTest : public DevClusterTest {
+ public:
+  ProgramResult run_init(const std::string& metadata_hosts, const std::string& data_hosts,
+                         const std::string& option = "--shards=2") const {
+    return run_capfs({"init", directory, "--metadata-servers", metadata_hosts, "--data-servers",
+                      data_hosts, option});
+  }
+
+  // Copies the files of one machine, and returns the path of its cluster.toml.
+  fs::path copy_machine_files(const std::string& name) const {
+    const fs::path destination = cluster.get_temporary_directory() / name;
+    fs::create_directories(destination / "credentials");
+    fs::copy(directory / "cluster.toml", destination);
+    fs::copy(directory / "credentials" / (name + ".pem"), destination / "credentials");
+    return destination / "cluster.toml";
+  }
+
+  fs::path directory = cluster.get_temporary_directory() / "created";
+};
+
+TEST_F(InitTest, AssignsPortsAndFailureDomains) {
+  const ProgramResult result = run_init("a, a,b:9000", "a,a/rack2,[::1]:9100/rack3");
+  ASSERT_OK(result.check_success());
+  const ClusterConfig config = read_cluster_config(directory / "cluster.toml").value();
+  EXPECT_EQ(config.metadata_servers.at(1).address, (Address{"a", 7102}));
+  EXPECT_EQ(config.metadata_servers.at(2).address, (Address{"b", 9000}));
+  EXPECT_EQ(config.data_servers.at(0).failure_domain, "a");
+  EXPECT_EQ(config.data_servers.at(1).address, (Address{"a", 7001}));
+  EXPECT_EQ(config.data_servers.at(2).address, (Address{"::1", 9100}));
+  EXPECT_EQ(config.data_servers.at(2).failure_domain, "rack3");
+  EXPECT_THAT(result.output, HasSubstr("# b: cluster.toml, credentials/metadata-2.pem\n"
+                                       "capfs metadata-server --cluster"));
+  for (const char* key_file : {"authority.pem", "credentials/worker.pem"}) {
+    EXPECT_EQ(fs::status(directory / key_file).permissions(),
+              fs::perms::owner_read | fs::perms::owner_write);
+  }
+}
+
+TEST_F(InitTest, NeverOverwritesKeys) {
+  ASSERT_OK(run_init("a", "a").check_success());
+  const std::string authority = read_text(directory / "authority.pem");
+  EXPECT_TRUE(has_failed_with(run_init("b", "b"), kFailureStatus, "cluster.toml already exists"));
+  fs::remove(directory / "cluster.toml");
+  EXPECT_TRUE(has_failed_with(run_init("b", "b"), kFailureStatus, "authority.pem already exists"));
+  EXPECT_TRUE(has_failed_with(run_capfs({"dev", "up", directory}), kFailureStatus, "exists"));
+  EXPECT_EQ(read_text(directory / "authority.pem"), authority);
+}
+
+TEST_F(InitTest, InvalidClusterCreatesNothing) {
+  EXPECT_TRUE(has_failed_with(run_init("a", "a,a,b"), kFailureStatus, "failure domains"));
+  EXPECT_TRUE(has_failed_with(run_init("a:7000", "a"), kFailureStatus, "overlaps"));
+  EXPECT_TRUE(has_failed_with(run_init("a:port", "a"), kFailureStatus, "a:port"));
+  EXPECT_TRUE(has_failed_with(run_init("a", "a", "--lease=1ms"), kFailureStatus, "1ms"));
+  EXPECT_FALSE(fs::exists(directory));
+}
+
+TEST_F(InitTest, ServerRejectsWrongNameAndRole) {
+  ASSERT_OK(run_init("a", "a").check_success());
+  const auto run_server = [&](const std::string& name, const std::string& credentials_name) {
+    return run_capfs({"data-server", "--cluster", directory / "cluster.toml", "--name", name,
+                      "--credentials", directory / "credentials" / credentials_name,
+                      "--state-directory", directory / "state"});
+  };
+  EXPECT_TRUE(has_failed_with(run_server("metadata-0", "metadata-0.pem"), kFailureStatus,
+                              "\"metadata-0\" is not one of data-0"));
+  EXPECT_TRUE(
+      has_failed_with(run_server("data-0", "worker.pem"), kFailureStatus, "needs the role server"));
+  EXPECT_FALSE(fs::exists(directory / "state"));
+}
+
+TEST_F(InitTest, EachMachineNeedsOnlyItsOwnFiles) {
+  ClusterConfig addresses{.shard_count = 2, .metadata_servers = {{}}, .data_servers = {{}}};
+  ASSERT_OK(assign_loopback_addresses(addresses));
+  ASSERT_OK(run_init(addresses.metadata_servers[0].address.format(),
+                     addresses.data_servers[0].address.format())
+                .check_success());
+  std::vector<Process> servers;
+  for (const std::string kind : {"metadata", "data"}) {
+    const fs::path cluster_file = copy_machine_files(kind + "-0");
+    // `timeout` passes SIGTERM on, and ends the server if this test is killed.
+    servers.push_back(
+        Process::spawn({.arguments = {"timeout", "120", get_capfs_path(), kind + "-server",
+                                      "--cluster", cluster_file, "--name", kind + "-0",
+                                      "--state-directory", cluster_file.parent_path() / "state"}})
+            .value());
+  }
+  const fs::path administrator_file = copy_machine_files("administrator");
+  const fs::path worker_file = copy_machine_files("worker");
+  fs::remove_all(directory);
+
+  EXPECT_TRUE(wait_until(
+      [&] { return run_capfs({"status", "--cluster", administrator_file}).exit_status == 0; }));
+  EXPECT_OK(run_capfs({"bench", "handoff", "--cluster", worker_file, "--size=1MB", "--rounds=1"})
+                .check_success());
+  for (Process& server : servers) {
+    server.send_signal(SIGTERM);
+    EXPECT_TRUE(server.wait_for_exit(60s));
+    EXPECT_EQ(server.get_exit_status(), 0);
+  }
+}
+
+}  // namespace
+}  // namespace capfs
