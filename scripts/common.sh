@@ -10,7 +10,8 @@ build_targets() {
   local options=("-DCAPFS_SANITIZERS=$2" -DCMAKE_BUILD_TYPE=Release -DCMAKE_CXX_COMPILER=clang++-19)
   shift 2
   [[ -f $build_directory/CMakeCache.txt ]] || options+=(-G Ninja)
-  cmake -S "$repository_directory" -B "$build_directory" --log-level=WARNING "${options[@]}"
+  cmake -S "$repository_directory" -B "$build_directory" --log-level=WARNING "${options[@]}" ||
+    return
   cmake --build "$build_directory" --parallel "$job_count" --target "$@"
 }
 
