@@ -86,6 +86,11 @@ struct CachedInode {
   bool can_use(CapabilityBits bits) const {
     return has_bits(held_bits & ~suspended_bits, bits) && session.has_lease();
   }
+  // The kernel writes no dirty page back during a truncation, so an invalidation may wait for one.
+  bool can_truncate() const {
+    return can_use(kExclusiveBits) ||
+           (is_invalidating_kernel && has_bits(held_bits, kExclusiveBits) && session.has_lease());
+  }
   bool is_directory() const { return S_ISDIR(attributes.mode()); }
   // Makes every FillToken stale if `lost_bits` includes one that issues tokens.
   void invalidate_fills(CapabilityBits lost_bits) {
@@ -105,6 +110,7 @@ struct CachedInode {
   CapabilityBits held_bits = 0;
   // Bits that are being given up. Only write-back may use them.
   CapabilityBits suspended_bits = 0;
+  bool is_invalidating_kernel = false;
   bool is_pinned = false;
   bool is_acquiring = false;
   // Increases to invalidate every FillToken of this inode.

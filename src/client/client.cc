@@ -207,7 +207,7 @@ Task<Result<AttributesResult>> Client::truncate(InodeId inode_id, uint64_t size)
   CAPFS_CO_ASSIGN_OR_RETURN(const InodePointer inode, components_->inodes.get_inode(inode_id));
   CAPFS_CO_RETURN_IF_ERROR(co_await components_->writer.truncate(inode, size));
   components_->kernel_cache.invalidate_attributes(inode_id);
-  co_return co_await get_attributes(inode_id);
+  co_return AttributesResult{inode->get_attributes()};
 }
 
 Task<Result<void>> Client::sync(FileHandle handle) {

@@ -18,8 +18,8 @@ class KernelCache {
   //   kBuffer: pages of writable mappings.        kList: the directory's absent names and times.
   // Dirty mapped pages have then been passed to Client::write() with `is_page_writeback`.
   // From this call until it resumes, no other operation that needs one of `lost_bits` completes,
-  // whenever it began, so the implementation must not wait for one. Lookups do complete, with
-  // uncacheable results. Calls for one inode do not overlap.
+  // whenever it began, so the implementation must not wait for one. Lookups and truncations do
+  // complete, with uncacheable results. Calls for one inode do not overlap.
   virtual Task<> invalidate_inode(InodeId inode_id, CapabilityBits lost_bits) = 0;
 
   // The same for all bits of all inodes of a shard, when its lease or session ends. Lookups do not

@@ -53,7 +53,9 @@ Task<bool> CapabilitySurrender::surrender_bits(InodePointer inode, CapabilityBit
   const CapabilityBits lost_bits = inode->held_bits & surrendered_bits;
   inode->suspended_bits = surrendered_bits;
   inode->invalidate_fills(surrendered_bits);
+  inode->is_invalidating_kernel = true;
   if (lost_bits != 0) co_await kernel_cache_.invalidate_inode(inode->id, lost_bits);
+  inode->is_invalidating_kernel = false;
   if (has_bits(inode->held_bits & surrendered_bits, kWrite) &&
       generation == inode->session.get_generation()) {
     inode->writes.mapped_ranges = {};

@@ -130,7 +130,9 @@ Task<Result<void>> FileWriter::truncate(InodePointer inode, uint64_t size) {
   OperationProtection protection;
   Result<void> result;
   do {
-    CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(inode, kExclusiveBits, &protection));
+    if (!inode->can_truncate()) {
+      CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(inode, kExclusiveBits, &protection));
+    }
     result = co_await flusher_.truncate(inode, size);
   } while (has_error(result, ErrorCode::kCapabilityNotHeld));
   co_return result;

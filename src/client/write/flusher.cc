@@ -242,7 +242,7 @@ void Flusher::apply_commit(CachedInode& inode, std::span<const SegmentCommit> se
 
 Task<Result<void>> Flusher::truncate(InodePointer inode, uint64_t size) {
   const auto lock = co_await inode->flush_lock.acquire();
-  if (!inode->can_use(kExclusiveBits)) {
+  if (!inode->can_truncate()) {
     co_return make_error(ErrorCode::kCapabilityNotHeld, "inode_id={} was revoked", inode->id);
   }
   proto::CommitOperation commit;

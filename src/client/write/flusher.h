@@ -32,7 +32,7 @@ class Flusher {
   Task<Result<void>> flush(InodePointer inode, NoSpacePolicy policy);
 
   // Commits a new size and discards the buffered writes beyond it. Fails with kCapabilityNotHeld,
-  // without any effect, unless the exclusive bits are usable when its turn comes.
+  // without any effect, unless CachedInode::can_truncate() holds when its turn comes.
   Task<Result<void>> truncate(InodePointer inode, uint64_t size);
 
  private:
