@@ -75,7 +75,9 @@ HandlerTask AttributeHandlers::get_attributes(Request* request, NodePointer node
   if (has_frozen_size(*node) || (is_written_through_node && !has_new_permissions)) {
     invalidate_node_attributes(context_.connection.get_device(), node->id);
   }
-  const Duration timeout = node->is_shared() && node->watchdog_slot ? result.cache_timeout : 0s;
+  const bool is_cacheable =
+      node->is_shared() && node->watchdog_slot && node->group->running_setattr_count == 0;
+  const Duration timeout = is_cacheable ? result.cache_timeout : 0s;
   if (timeout > 0s) node->has_cached_attributes = true;
   const struct stat status = convert_to_stat(result.attributes);
   request->reply(fuse_reply_attr, &status, std::chrono::duration<double>(timeout).count());
@@ -95,8 +97,12 @@ HandlerTask AttributeHandlers::set_attributes(Request* request, NodePointer node
   // A truncation sets the modification time by itself.
   if (is_truncation && (fields & FUSE_SET_ATTR_MTIME_NOW) != 0) fields &= ~FUSE_SET_ATTR_MTIME;
 
+  // Another client can see the change before this operation resumes.
+  context_.invalidator.invalidate_attributes(node->inode_id);
+  ++node->group->running_setattr_count;
   if (is_truncation) node->pending_truncation = request;
   const absl::Cleanup cleanup = [&] {
+    --node->group->running_setattr_count;
     if (node->pending_truncation == request) node->pending_truncation = nullptr;
   };
   AttributesResult result;
@@ -132,7 +138,6 @@ Task<Result<AttributesResult>> AttributeHandlers::truncate_file(Request* request
   --node->running_change_count;
   if (!result) co_return result;
   node->size = size;
-  context_.invalidator.invalidate_attributes(node->inode_id);
   co_await context_.invalidator.invalidate_sibling_pages(node, /*only_writable_nodes=*/false);
   co_return result;
 }

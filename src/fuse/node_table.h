@@ -27,6 +27,8 @@ struct NodeGroup {
   std::vector<Node*> nodes;
   // The node that lookups return. All others are private.
   Node* shared_node = nullptr;
+  // The kernel caches no attributes of the inode while this is not 0.
+  uint32_t running_setattr_count = 0;
   // Orders the writes and page READs of different nodes. Created at its first use.
   std::unique_ptr<Semaphore> access_lock;
 };
