@@ -1,0 +1,1 @@
+capfs_add_test(fuse capfs_test_support)

@@ -1,0 +1,88 @@
+// Signals to callers that wait for a stopped metadata server.
+
+#include <sys/wait.h>
+
+#include <csignal>
+#include <future>
+#include <thread>
+
+#include "fuse/device.h"
+#include "fuse/mount_fixture.h"
+
+namespace capfs {
+namespace {
+
+// Mount 0 has an open descriptor but no capability, and cannot get one.
+class InterruptTest : public MountTest {
+ public:
+  std::vector<std::string> get_cluster_options() const override {
+    return {"--lease=60s", "--wait-on-close"};
+  }
+
+  void SetUp() override {
+    MountTest::SetUp();
+    fuse::install_interrupting_handler(SIGUSR1);
+    file = open_file(get_path(0), O_RDWR | O_CREAT | O_APPEND);
+    write_at(open_file(get_path(1), O_WRONLY), 0, "1");
+    remote_writer = open_file(get_path(1), O_WRONLY);
+    write_at(remote_writer, 1, "2");
+    ASSERT_OK(cluster.pause_process("metadata-0"));
+  }
+
+  void TearDown() override { EXPECT_OK(cluster.resume_process("metadata-0")); }
+
+  // Runs `call` on a thread that receives a handled signal every millisecond.
+  static std::future<int> call_with_signals(std::function<ssize_t()> call) {
+    return std::async([call = std::move(call)] {
+      const std::jthread sender([target = pthread_self()](const std::stop_token& stop) {
+        while (!stop.stop_requested()) {
+          pthread_kill(target, SIGUSR1);
+          std::this_thread::sleep_for(1ms);
+        }
+      });
+      return get_errno(call());
+    });
+  }
+
+  FileDescriptor file;
+  FileDescriptor remote_writer;
+};
+
+TEST_F(InterruptTest, SignalInterruptsLookupGetattrOpenAndRead) {
+  struct stat status{};
+  char byte = 0;
+  std::vector<std::future<int>> calls;
+  calls.push_back(call_with_signals([&] { return access(get_path(0, "absent").c_str(), F_OK); }));
+  calls.push_back(call_with_signals([&] { return fstat(file.get(), &status); }));
+  calls.push_back(call_with_signals([&] { return open_file(get_path(0), O_RDONLY).get(); }));
+  calls.push_back(call_with_signals([&] { return pread(file.get(), &byte, 1, 0); }));
+  for (std::future<int>& call : calls) EXPECT_EQ(call.get(), EINTR);
+  ASSERT_OK(cluster.resume_process("metadata-0"));
+  EXPECT_EQ(read_file(get_path(0)), "12");
+}
+
+TEST_F(InterruptTest, HandledSignalDoesNotInterruptWrite) {
+  std::future<int> call = call_with_signals([&] { return write(file.get(), "3", 1); });
+  EXPECT_EQ(call.wait_for(1500ms), std::future_status::timeout);
+  ASSERT_OK(cluster.resume_process("metadata-0"));
+  EXPECT_EQ(call.get(), 0);
+  EXPECT_EQ(read_file(get_path(1)), "123");
+}
+
+// The exit also closes the writable descriptors, and each close() would wait for the server.
+TEST_F(InterruptTest, KilledProcessLeavesWriteFsyncAndClose) {
+  for (const int signal_number : {SIGKILL, SIGTERM}) {
+    const pid_t child_id = fork();
+    if (child_id == 0)
+      _exit(signal_number == SIGKILL ? write(file.get(), "3", 1) : fsync(file.get()));
+    Result<Process> child = Process::open(child_id);
+    ASSERT_OK(child);
+    EXPECT_FALSE(child->wait_for_exit(200ms));
+    child->send_signal(signal_number);
+    EXPECT_TRUE(child->wait_for_exit(20s));
+    EXPECT_EQ(child->get_exit_status(), 128 + signal_number);
+  }
+}
+
+}  // namespace
+}  // namespace capfs

@@ -1,0 +1,78 @@
+#include "fuse/stress_threads.h"
+
+#include <gtest/gtest.h>
+#include <sched.h>
+
+#include <random>
+
+namespace capfs {
+namespace {
+
+constexpr Duration kStressDuration = 3s;
+constexpr uint64_t kMinRepetitions = 10;
+
+cpu_set_t select_core() {
+  cpu_set_t permitted_cores;
+  sched_getaffinity(0, sizeof(permitted_cores), &permitted_cores);
+  uint64_t skip_count = generate_random(CPU_COUNT(&permitted_cores));
+  int core = 0;
+  while (!CPU_ISSET(core, &permitted_cores) || skip_count-- > 0) ++core;
+  cpu_set_t selected_core;
+  CPU_ZERO(&selected_core);
+  CPU_SET(core, &selected_core);
+  return selected_core;
+}
+
+void preempt_core() {
+  std::this_thread::sleep_for(10us + (1us * generate_random(20)));
+  const auto end_time = std::chrono::steady_clock::now() + (1us * generate_random(2000));
+  while (std::chrono::steady_clock::now() < end_time) {
+  }
+}
+
+}  // namespace
+
+uint64_t generate_random(uint64_t bound) {
+  thread_local std::mt19937_64 generator{std::random_device()()};
+  return generator() % bound;
+}
+
+void StressThreads::start_thread(Operation setup, Operation operation) {
+  ++slow_thread_count_;
+  threads_.emplace_back([this, setup = std::move(setup), operation = std::move(operation)] {
+    setup();
+    for (uint64_t count = 1; !is_stopping_; ++count) {
+      operation();
+      if (count == kMinRepetitions) --slow_thread_count_;
+    }
+  });
+}
+
+void StressThreads::add_thread(Operation operation) {
+  start_thread([] {}, std::move(operation));
+}
+
+void StressThreads::add_starved_thread(Operation operation) {
+  const auto bind_to_core = [core = select_core()] { sched_setaffinity(0, sizeof(core), &core); };
+  start_thread(bind_to_core, preempt_core);
+  start_thread(
+      [bind_to_core] {
+        bind_to_core();
+        const sched_param parameters{};
+        sched_setscheduler(0, SCHED_IDLE, &parameters);
+      },
+      std::move(operation));
+}
+
+void StressThreads::run_steps(const Operation& step) {
+  const auto end_time = std::chrono::steady_clock::now() + kStressDuration;
+  uint64_t step_count = 0;
+  while (!testing::Test::HasFailure() && (std::chrono::steady_clock::now() < end_time ||
+                                          slow_thread_count_ > 0 || step_count < kMinRepetitions)) {
+    step();
+    ++step_count;
+  }
+  testing::Test::RecordProperty("step_count", static_cast<int>(step_count));
+}
+
+}  // namespace capfs

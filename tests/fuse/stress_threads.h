@@ -1,0 +1,39 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <list>
+#include <thread>
+
+#include "base/units.h"
+
+namespace capfs {
+
+// Threads that repeat an operation until the object is destroyed.
+class StressThreads {
+ public:
+  using Operation = std::function<void()>;
+
+  ~StressThreads() { is_stopping_ = true; }
+
+  void add_thread(Operation operation);
+  // The thread has the lowest priority, and shares its core with one that preempts it every few
+  // microseconds for up to 2 ms. That widens each window between two steps in the kernel.
+  void add_starved_thread(Operation operation);
+
+  // Repeats `step` on the calling thread for a few seconds, and until each thread has repeated its
+  // operation. Ends early if the test has failed.
+  void run_steps(const Operation& step);
+
+ private:
+  void start_thread(Operation setup, Operation operation);
+
+  std::atomic<bool> is_stopping_ = false;
+  std::atomic<size_t> slow_thread_count_ = 0;
+  std::list<std::jthread> threads_;
+};
+
+// Returns a value in [0, bound).
+uint64_t generate_random(uint64_t bound);
+
+}  // namespace capfs

@@ -1,0 +1,150 @@
+// A daemon that is stopped or killed while the kernel caches its pages.
+
+#include <csignal>
+#include <future>
+
+#include "base/whole_file.h"
+#include "fuse/mount_fixture.h"
+#include "fuse/stress_threads.h"
+
+namespace capfs {
+namespace {
+
+// Mount 0 has a mapped page with the content "old".
+class WatchdogTest : public MountTest {
+ public:
+  std::vector<std::string> get_cluster_options() const override { return {"--lease=3s"}; }
+
+  void SetUp() override {
+    MountTest::SetUp();
+    write_file(get_path(1), "old" + std::string(kFileSize - 3, '.'));
+    reader = open_file(get_path(0), O_RDONLY);
+    mapping.emplace(reader, kFileSize);
+    ASSERT_EQ(mapping->load(0, 3), "old");
+  }
+
+  void overwrite_file() { write_at(open_file(get_path(1), O_WRONLY), 0, "new"); }
+
+  // mincore() sends no request.
+  bool is_page_cached() const {
+    unsigned char residency = 0;
+    EXPECT_EQ(get_errno(mincore(mapping->get_address(), kPageSize, &residency)), 0);
+    return (residency & 1) != 0;
+  }
+
+  Result<Process> find_watchdog() const {
+    CAPFS_ASSIGN_OR_RETURN(const pid_t daemon_id, cluster.get_process_id("client-0"));
+    CAPFS_ASSIGN_OR_RETURN(const std::string children,
+                           read_whole_file(fmt::format("/proc/{0}/task/{0}/children", daemon_id)));
+    return Process::open(std::stoi(children));
+  }
+
+  static constexpr size_t kFileSize = 4 * kMiB;
+  FileDescriptor reader;
+  std::optional<Mapping> mapping;
+};
+
+TEST_F(WatchdogTest, StoppedDaemonServesNoOldPageAndWorksAgainAfterItContinues) {
+  ASSERT_OK(cluster.pause_process("client-0"));
+  overwrite_file();
+  EXPECT_FALSE(is_page_cached());
+  auto loaded = std::async([&] { return mapping->load(0, 3); });
+  auto sent = std::async([&] { return send_file_at(reader, 0, 3); });
+  EXPECT_EQ(loaded.wait_for(200ms), std::future_status::timeout);
+
+  ASSERT_OK(cluster.resume_process("client-0"));
+  EXPECT_EQ(loaded.get(), "new");
+  EXPECT_EQ(sent.get(), "new");
+  write_file(get_path(0, "other"), "content");
+  EXPECT_EQ(read_file(get_path(1, "other")), "content");
+}
+
+TEST_F(WatchdogTest, ReadsThatTheStoppedDaemonHasReceivedDoNotBlockTheInvalidation) {
+  // The file's last chunk is neither fetched nor cached on mount 0.
+  write_file(get_path(1, "cold"), std::string(kFileSize, 'c'));
+  const FileDescriptor cold_file = open_file(get_path(0, "cold"), O_RDONLY);
+  ASSERT_OK(cluster.pause_process("data-0"));
+  auto page_read = std::async([&] { return send_file_at(cold_file, kFileSize - 1, 1); });
+  EXPECT_EQ(page_read.wait_for(300ms), std::future_status::timeout);
+  ASSERT_OK(cluster.pause_process("client-0"));
+  ASSERT_OK(cluster.resume_process("data-0"));
+  auto queued_read = std::async([&] { return read_at(reader, 0, 3); });
+
+  overwrite_file();
+  EXPECT_FALSE(is_page_cached());
+  ASSERT_OK(cluster.resume_process("client-0"));
+  const ReadOutcome page_data = page_read.get();
+  EXPECT_TRUE(page_data == "c" || page_data == tl::unexpected(EIO));
+  EXPECT_EQ(queued_read.get(), "new");
+  EXPECT_EQ(send_file_at(cold_file, kFileSize - 1, 1), "c");
+  EXPECT_EQ(mapping->load(0, 3), "new");
+}
+
+TEST_F(WatchdogTest, DirtyPageOfStoppedDaemonIsReportedAsLost) {
+  const FileDescriptor writer = open_file(get_path(0), O_RDWR);
+  const Mapping writable_mapping(writer, kPageSize, PROT_READ | PROT_WRITE);
+  ASSERT_TRUE(writable_mapping.store(0, "new"));
+  ASSERT_OK(cluster.pause_process("client-0"));
+  EXPECT_EQ(read_file(get_path(1)), tl::unexpected(EIO));
+  ASSERT_OK(cluster.resume_process("client-0"));
+  EXPECT_EQ(get_errno(fsync(writer.get())), EIO);
+  EXPECT_EQ(writable_mapping.load(0, 3), tl::unexpected(EFAULT));
+}
+
+TEST_F(WatchdogTest, KilledDaemonServesNoPageAndRestartReplacesTheDeadMount) {
+  const Result<Process> watchdog = find_watchdog();
+  ASSERT_OK(watchdog);
+  ASSERT_OK(cluster.restart_process("client-0"));
+  overwrite_file();
+  EXPECT_EQ(mapping->load(0, 3), tl::unexpected(EFAULT));
+  EXPECT_FALSE(send_file_at(reader, 0, 3));
+  EXPECT_TRUE(watchdog->wait_for_exit(60s));
+  EXPECT_EQ(read_at(open_file(get_path(0), O_RDONLY), 0, 3), "new");
+}
+
+TEST_F(WatchdogTest, DaemonThatIsKilledDuringInvalidationsExits) {
+  const FileDescriptor writer = open_file(get_path(1), O_WRONLY);
+  StressThreads threads;
+  for (int index = 0; index < 8; ++index) {
+    threads.add_thread([&] { std::ignore = mapping->load(generate_random(kFileSize), 1); });
+  }
+  threads.add_thread([&] { write_at(writer, 0, "new"); });
+  ASSERT_TRUE(wait_until(
+      [&] { return cluster.get_client_metric(0, "capfs_fuse_page_invalidations_total") > 50; }));
+  ASSERT_OK(cluster.kill_process("client-0"));
+  overwrite_file();
+  EXPECT_EQ(mapping->load(0, 3), tl::unexpected(EFAULT));
+}
+
+TEST_F(WatchdogTest, LapsedLeaseInvalidatesPagesAndFailsNoRequest) {
+  ASSERT_OK(cluster.kill_process("metadata-0"));
+  EXPECT_TRUE(wait_until([&] { return !is_page_cached(); }));
+  auto loaded = std::async([&] { return mapping->load(0, 3); });
+  EXPECT_EQ(loaded.wait_for(2s), std::future_status::timeout);
+  ASSERT_OK(cluster.start_process("metadata-0"));
+  EXPECT_EQ(loaded.get(), "old");
+}
+
+TEST_F(WatchdogTest, DaemonUnmountsIfItsWatchdogDies) {
+  const Result<Process> watchdog = find_watchdog();
+  ASSERT_OK(watchdog);
+  watchdog->send_signal(SIGKILL);
+  EXPECT_TRUE(wait_until([&] { return !cluster.get_process_id("client-0"); }));
+  EXPECT_EQ(mapping->load(0, 3), tl::unexpected(EFAULT));
+}
+
+TEST_F(WatchdogTest, KernelHoldsNoMorePagesThanFitTheLeaseMargin) {
+  constexpr size_t kLargeSize = kGiB;
+  constexpr size_t kMaxCachedSize = 610 * kMiB;
+  ASSERT_EQ(get_errno(truncate(get_path(0).c_str(), kLargeSize)), 0);
+  const Mapping large_mapping(open_file(get_path(0), O_RDONLY), kLargeSize);
+  for (size_t offset = kFileSize; offset < kLargeSize; offset += kPageSize) {
+    ASSERT_EQ(large_mapping.load(offset, 1), std::string(1, '\0'));
+  }
+  std::vector<unsigned char> residency(kLargeSize / kPageSize);
+  ASSERT_EQ(get_errno(mincore(large_mapping.get_address(), kLargeSize, residency.data())), 0);
+  EXPECT_LE(std::ranges::count(residency, 1) * kPageSize, kMaxCachedSize);
+}
+
+}  // namespace
+}  // namespace capfs
