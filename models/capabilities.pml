@@ -83,7 +83,7 @@ hidden byte value, version, flag, waiter, holder;
 inline send_report(report_kind, client) {
   report_count[client]++;
   events[client] ! report_kind,
-      (is_revoking[client] -> get_min(held_bits[client], retained_bits[client]) : held_bits[client]),
+      get_min(held_bits[client], (is_revoking[client] -> retained_bits[client] : EXCLUSIVE)),
       committed_version, is_incomplete
 }
 

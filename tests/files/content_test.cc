@@ -262,9 +262,9 @@ TEST_F(ContentTest, GarbageQueryRefusesForeignAndExcessChunks) {
 }
 
 TEST_F(ContentTest, LiveChunksOfACopysetArePaged) {
-  std::vector<proto::Extent> extents;
-  for (uint64_t index = 0; index < 4100; ++index) {
-    extents.push_back(make_extent(index * kSegmentSize, 1, index));
+  std::vector<proto::Extent> extents(4100);
+  for (uint64_t index = 0; index < extents.size(); ++index) {
+    extents[index] = make_extent(index * kSegmentSize, 1, index);
   }
   extents[0].mutable_chunk()->set_copyset_id(2);
   first.get_report(make_commit(file_id, extents));

@@ -349,6 +349,24 @@ TEST_F(EventLimitTest, ClientThatAcknowledgesNoEventsLosesItsSessionAfterItsLeas
   EXPECT_GE(world.get_time(), kLease);
 }
 
+class MassEvictionTest : public LeaderTest {
+ protected:
+  MassEvictionTest() : LeaderTest(1, {.max_evicted_holders_per_second = 1}) {}
+};
+
+TEST_F(MassEvictionTest, IsSpreadOverTimeAndStartsWithBlockingSessions) {
+  for (int index = 0; index < 10; ++index) {
+    SimulatedClient& client = add_client(fmt::format("dead-{}", index));
+    ASSERT_OK(client.open_session());
+    file_id = client.execute(make_create(kRootInodeId, std::to_string(index))).inode_id();
+    client.process.crash();
+  }
+  EXPECT_EQ(reader.execute(make_acquire(file_id, kSharedBits)).error_code(), 0);
+  EXPECT_EQ(get_statistics().eviction_count(), 1);
+  world.advance_time(kLease);
+  EXPECT_EQ(get_statistics().eviction_count(), 10);
+}
+
 class LossyNetworkTest : public testing::WithParamInterface<uint64_t>, public LeaderTest {
  protected:
   LossyNetworkTest() : LeaderTest(GetParam()) {}

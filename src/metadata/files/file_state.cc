@@ -1,5 +1,6 @@
 #include "metadata/files/file_state.h"
 
+#include <algorithm>
 #include <limits>
 
 #include "base/check.h"
@@ -30,7 +31,8 @@ Result<Message> parse_versioned(std::string_view bytes) {
 
 Result<CommandEffects> FileState::apply(std::string_view command_bytes, int64_t wall_time_ns) {
   CAPFS_ASSIGN_OR_RETURN(const auto command, parse_versioned<proto::FileCommand>(command_bytes));
-  const proto::FileTime time = make_file_time(wall_time_ns);
+  // No system clock is before 1970, and make_file_time() overflows for the lowest values.
+  const proto::FileTime time = make_file_time(std::max<int64_t>(wall_time_ns, 0));
   namespace_.initialize(time);
   tables_.directory_changes.advance_clock(wall_time_ns);
   CommandEffects effects;

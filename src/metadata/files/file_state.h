@@ -16,12 +16,15 @@ namespace capfs::files {
 // Covers commands, the saved state and the records in the store.
 inline constexpr uint32_t kFormatVersion = 1;
 
-// They decide the result of commands, so all replicas of a shard must use the same values.
+// All replicas of a shard must use the same values, because some decide the result of commands.
 struct FileLimits {
   size_t max_session_count = 65536;
   // At either limit, a session's operations other than commits fail with kOverloaded.
   size_t max_retained_event_bytes = 32 * kMiB;
   size_t max_session_pin_count = size_t{1} << 20;
+  // Dropping a holder blocks every replica's loop for microseconds, so the leader spreads a mass
+  // eviction over time. It evicts at least one session per tick. See journal/session-streams.md.
+  size_t max_evicted_holders_per_second = 131072;
 };
 
 // The replicated state that is in memory.

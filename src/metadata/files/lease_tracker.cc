@@ -63,13 +63,11 @@ bool LeaseTracker::has_valid_lease(SessionId session_id) const {
   return entry != leases_.end() && get_elapsed_time() < entry->second.expiry;
 }
 
-std::vector<SessionId> LeaseTracker::take_expired_sessions() {
+std::vector<SessionId> LeaseTracker::list_evictable_sessions() const {
   const Duration now = get_elapsed_time();
   std::vector<SessionId> session_ids;
-  for (auto& [session_id, lease] : leases_) {
-    if (now >= lease.expiry && !std::exchange(lease.is_expiry_reported, true)) {
-      session_ids.push_back(session_id);
-    }
+  for (const auto& [session_id, lease] : leases_) {
+    if (now >= lease.expiry && !lease.is_eviction_queued) session_ids.push_back(session_id);
   }
   return session_ids;
 }

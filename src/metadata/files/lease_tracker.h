@@ -28,7 +28,7 @@ class LeaseTracker {
   void add_session(SessionId session_id);
   void remove_session(SessionId session_id) { leases_.erase(session_id); }
 
-  // The next four require a known session.
+  // The next five require a known session.
 
   // Starts the timer of a revoke or glimpse. That of an older one runs from add_session().
   void start_event_timer(SessionId session_id, uint64_t event_sequence);
@@ -38,20 +38,23 @@ class LeaseTracker {
                      const std::map<uint64_t, InodeId>& outstanding_events);
   // The current lease still runs to its end.
   void stop_renewals(SessionId session_id) { leases_.at(session_id).is_renewable = false; }
+  void mark_eviction_queued(SessionId session_id) {
+    leases_.at(session_id).is_eviction_queued = true;
+  }
   // Fails with kBusy after the expiry or stop_renewals().
   Result<void> check_renewable(SessionId session_id) const;
 
   // False for an unknown session.
   bool has_valid_lease(SessionId session_id) const;
-  // Returns each expired session once.
-  std::vector<SessionId> take_expired_sessions();
+  // Returns the sessions with an expired lease and no queued eviction.
+  std::vector<SessionId> list_evictable_sessions() const;
 
  private:
   struct Lease {
     Duration start{};
     Duration expiry{};
     bool is_renewable = true;
-    bool is_expiry_reported = false;
+    bool is_eviction_queued = false;
     // When each revoke or glimpse was sent or last reported as progressing, by event sequence.
     std::map<uint64_t, Duration> progress_times;
   };

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/text.h"
 
 namespace capfs::files {
@@ -229,15 +231,31 @@ Task<> SessionLeader::run_lease_timer() {
     co_await sleep_for(context_.get_loop(), LeaseTracker::get_tick_interval(lease_duration_));
     if (!term_) continue;
     term_->leases.advance_clock();
-    for (const SessionId session_id : term_->leases.take_expired_sessions()) {
-      spdlog::warn("shard {}: evicting session_id={} of client_name=\"{}\": its lease has expired",
-                   context_.get_shard_id(), session_id,
-                   escape_bytes(sessions_.find(session_id)->identity.client_name()));
-      term_->proposals.add_end_session(session_id, /*is_eviction=*/true);
-      proposals_queued_.notify_all();
-    }
+    queue_evictions();
     term_->events.schedule_retries();
     if (term_->events.has_scheduled_sessions()) events_scheduled_.notify_all();
+  }
+}
+
+void SessionLeader::queue_evictions() {
+  const CapabilityTable& capabilities = state_.get_tables().capabilities;
+  std::vector<SessionId> session_ids = term_->leases.list_evictable_sessions();
+  // The sessions that delay others go first.
+  std::ranges::partition(session_ids, [&](SessionId session_id) {
+    return !capabilities.list_outstanding_events(session_id).empty();
+  });
+  const size_t max_holder_count = state_.get_limits().max_evicted_holders_per_second *
+                                  LeaseTracker::get_tick_interval(lease_duration_) / 1s;
+  size_t holder_count = 0;
+  for (const SessionId session_id : session_ids) {
+    if (holder_count > max_holder_count) break;
+    holder_count += capabilities.count_holders(session_id);
+    spdlog::warn("shard {}: evicting session_id={} of client_name=\"{}\": its lease has expired",
+                 context_.get_shard_id(), session_id,
+                 escape_bytes(sessions_.find(session_id)->identity.client_name()));
+    term_->leases.mark_eviction_queued(session_id);
+    term_->proposals.add_end_session(session_id, /*is_eviction=*/true);
+    proposals_queued_.notify_all();
   }
 }
 

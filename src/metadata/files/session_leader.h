@@ -50,6 +50,7 @@ class SessionLeader {
   Task<> run_lease_timer();
   Task<> run_proposals();
   Task<> run_event_delivery();
+  void queue_evictions();
   void track_session(const Session& session);
   // Waits until `is_done`, which is tested after each applied opening or end of a session. Fails
   // with kNotLeader or kTimeout.
