@@ -151,11 +151,13 @@ void FileReader::read_ahead(const FillToken& token, OpenFile& file, uint64_t off
   if (window < kBlockSize) return;
 
   // Whole segments make fewer and larger requests, once the window is worth one. The first range
-  // includes this read, so that the read shares its transfer.
+  // includes this read, which shares its transfer, but not the block that the previous read
+  // fetched.
   const uint64_t unit = window >= kSegmentSize ? kSegmentSize : kBlockSize;
   const uint64_t end =
       std::min(inode.attributes.size(), divide_rounding_up(offset + size + window, unit) * unit);
-  file.read_ahead_offset = std::max(file.read_ahead_offset, offset / kBlockSize * kBlockSize);
+  file.read_ahead_offset =
+      std::max(file.read_ahead_offset, divide_rounding_up(offset, kBlockSize) * kBlockSize);
   while (file.read_ahead_offset < end) {
     const uint64_t begin = file.read_ahead_offset;
     const uint64_t range_end = std::min(end, ((begin / kSegmentSize) + 1) * kSegmentSize);
