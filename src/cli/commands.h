@@ -18,5 +18,7 @@ void add_administrator_commands(Command parent);
 void add_dev_commands(Command parent);
 // bench handoff, bench handoff-reader
 void add_handoff_commands(Command parent);
+// check run, check record, check worker, check verify, check print
+void add_check_commands(Command parent);
 
 }  // namespace capfs

@@ -1,0 +1,73 @@
+#pragma once
+
+// A worker runs the workload on one mount, on several threads, and reports to the recorder.
+
+#include <atomic>
+#include <filesystem>
+#include <future>
+#include <memory>
+#include <mutex>
+#include <set>
+#include <string>
+
+#include "base/cluster_config.h"
+#include "base/file_descriptor.h"
+#include "base/units.h"
+
+namespace capfs::check {
+
+struct WorkerOptions {
+  std::filesystem::path directory;
+  std::string name;
+  Address recorder_address;
+  // How long the worker tries to reach the recorder.
+  Duration recorder_timeout = 5min;
+  uint32_t thread_count = 8;
+  // The limit in operations per second for all threads together, or 0 for none.
+  uint32_t rate = 0;
+  // The number of names in each of the shared name classes.
+  uint32_t file_count = 8;
+  // Otherwise the worker waits while `directory` is not on a FUSE mount.
+  bool allows_any_file_system = false;
+};
+
+// Fails with kUnavailable if `options` do not allow the file system of `path`.
+Result<FileDescriptor> open_workload_directory(const std::filesystem::path& path,
+                                               const WorkerOptions& options);
+
+// The state that the threads of a worker share. Thread-safe.
+class Worker {
+ public:
+  explicit Worker(WorkerOptions options);
+
+  const WorkerOptions& get_options() const { return options_; }
+  uint64_t get_incarnation() const { return incarnation_; }
+
+  // The first call determines the result.
+  void stop(Result<void> result);
+  bool is_stopped() const { return is_stopped_; }
+  // Returns the result of stop(). Detects pauses of the process until then.
+  Result<void> wait_until_stopped();
+
+  // Returns true if the process was paused after `open_time` and resumed less than 1 s ago.
+  bool is_resuming(TimePoint open_time) const;
+
+  // Limits the threads that use one name, so that a blocked file leaves the others running.
+  bool try_acquire_name(uint64_t name);
+  void release_name(uint64_t name);
+
+ private:
+  const WorkerOptions options_;
+  const uint64_t incarnation_;
+  std::atomic<bool> is_stopped_ = false;
+  std::promise<Result<void>> result_;
+  std::atomic<TimePoint> tick_time_;
+  std::atomic<TimePoint> resume_time_;
+  std::mutex mutex_;
+  std::multiset<uint64_t> acquired_names_;
+};
+
+// Starts the threads of `worker`. They are detached, because a mount may block them indefinitely.
+void start_worker_threads(const std::shared_ptr<Worker>& worker);
+
+}  // namespace capfs::check
