@@ -150,6 +150,8 @@ TEST(ChunkStoreTest, CrashAtEveryDiskOperationKeepsTheIndexTruthful) {
     SCOPED_TRACE(seed);
     SimulatedStore disk(seed);
     disk.put_chunks(4, kSize);
+    // Recovery verifies the records of an open segment, but trusts the slots of a sealed one.
+    if (seed >= 300) disk.restart_process();
     if (seed % 3 == 0) {
       disk.host.crash_at_disk_operation(seed % 40);
     } else {
