@@ -27,7 +27,8 @@ class RandomRun {
         cluster_(voter_count_, draw_options(), draw_below(3)),
         event_counts_(event_counts),
         // Nothing can protect a group of one voter from an old disk.
-        has_old_disks_(voter_count_ > 1 && draw_below(4) != 0) {}
+        has_old_disks_(voter_count_ > 1 && draw_below(4) != 0),
+        has_targeted_faults_(draw_below(2) == 0) {}
 
   void run_faults() {
     // Each seed has its own mix, in which some faults are absent and others dominate.
@@ -54,6 +55,7 @@ class RandomRun {
     std::discrete_distribution<size_t> distribution(weights.begin(), weights.end());
 
     for (int step = 0; step < kStepCount && !testing::Test::HasFailure(); ++step) {
+      if (partition_step_count_ > 0 && --partition_step_count_ == 0) change_partition();
       index_ = draw_below(cluster_.get_server_count());
       (this->*actions[distribution(random_)].first)();
       if (!is_running(index_)) continue;
@@ -98,7 +100,9 @@ class RandomRun {
 
  private:
   uint64_t draw_below(uint64_t limit) { return random_() % limit; }
-  double draw_weight(double maximum) { return maximum * std::array{0.0, 0.2, 1.0}[draw_below(3)]; }
+  double draw_weight(double maximum) {
+    return maximum * std::array{0.0, 0.2, 1.0, 3.0}[draw_below(4)];
+  }
   bool is_running(ServerIndex index) { return cluster_.get_server(index).host != nullptr; }
 
   Options draw_options() {
@@ -133,7 +137,22 @@ class RandomRun {
       if (draw_below(4) == 0) delayed_messages_.push_back(*message);
     } else {
       cluster_.deliver_message(*message);
+      if (has_targeted_faults_) forget_reply(*message);
     }
+  }
+
+  // Independent faults rarely hit a quorum that is being collected. This one makes the sender of a
+  // vote or acknowledgement forget it, and cuts the collector off while the sender recovers.
+  void forget_reply(const Message& message) {
+    const bool is_vote = message.vote_reply().is_granted() && !message.vote_reply().is_pre_vote();
+    if (is_vote ? draw_below(2) != 0 : !message.has_append_reply() || draw_below(40) != 0) return;
+    if (!restore_disk(message.from_server_index())) return;
+    blocked_links_.clear();
+    for (ServerIndex other = 0; other < cluster_.get_server_count(); ++other) {
+      blocked_links_.emplace(index_, other);
+      blocked_links_.emplace(other, index_);
+    }
+    partition_step_count_ = 20 + draw_below(400);
   }
 
   void lose_message() { take_message(); }
@@ -238,14 +257,22 @@ class RandomRun {
   }
 
   // The restart rule tolerates one old disk at a time.
-  void copy_or_restore_disk() {
+  bool restore_disk(ServerIndex index) {
     if (old_disk_index_ && has_completed_restart(*old_disk_index_)) old_disk_index_.reset();
-    if (!disk_copies_.contains(index_) || draw_below(2) == 0) {
+    if (!has_old_disks_ || !can_restart() || !disk_copies_.contains(index) ||
+        old_disk_index_.value_or(index) != index)
+      return false;
+    cluster_.restart_server(index, disk_copies_[index]);
+    old_disk_index_ = index;
+    ++event_counts_["old disks"];
+    return true;
+  }
+
+  void copy_or_restore_disk() {
+    if (has_targeted_faults_ || draw_below(2) == 0) {
       disk_copies_[index_] = cluster_.get_server(index_).disk;
-    } else if (has_old_disks_ && can_restart() && old_disk_index_.value_or(index_) == index_) {
-      cluster_.restart_server(index_, disk_copies_[index_]);
-      old_disk_index_ = index_;
-      ++event_counts_["old disks"];
+    } else {
+      restore_disk(index_);
     }
   }
 
@@ -316,10 +343,13 @@ class RandomRun {
   TestCluster cluster_;
   EventCounts& event_counts_;
   const bool has_old_disks_;
+  const bool has_targeted_faults_;
 
   // The server on which the current step acts.
   ServerIndex index_ = 0;
   std::set<std::pair<ServerIndex, ServerIndex>> blocked_links_;
+  // If not 0, the partition changes after this many steps.
+  uint64_t partition_step_count_ = 0;
   uint64_t slow_disk_bits_ = 0;
   std::vector<Message> delayed_messages_;
   std::map<ServerIndex, DiskContent> disk_copies_;
