@@ -55,7 +55,8 @@ class RandomRun {
     std::discrete_distribution<size_t> distribution(weights.begin(), weights.end());
 
     for (int step = 0; step < kStepCount && !testing::Test::HasFailure(); ++step) {
-      if (partition_step_count_ > 0 && --partition_step_count_ == 0) change_partition();
+      if (partition_step_count_ == 1) change_partition();
+      if (partition_step_count_ > 0) --partition_step_count_;
       index_ = draw_below(cluster_.get_server_count());
       (this->*actions[distribution(random_)].first)();
       if (!is_running(index_)) continue;
