@@ -1,16 +1,9 @@
 capfs_add_test(raft capfs_raft capfs_sim_world)
 
-# Checks models/replica_restart.pml exhaustively with the macros in the remaining arguments, and
-# passes if Spin prints `expected_output`.
+include(../support/model_test.cmake)
+
 function(add_restart_model_test name expected_output)
-  set(directory ${CMAKE_CURRENT_BINARY_DIR}/model_${name})
-  file(MAKE_DIRECTORY ${directory})
-  add_test(NAME ReplicaRestartModel.${name} WORKING_DIRECTORY ${directory}
-           COMMAND spin ${ARGN} -run -O1 -DSAFETY -DNOREDUCE -m1000 -w22
-                   ${PROJECT_SOURCE_DIR}/models/replica_restart.pml)
-  set_tests_properties(ReplicaRestartModel.${name} PROPERTIES
-                       PASS_REGULAR_EXPRESSION ${expected_output}
-                       FAIL_REGULAR_EXPRESSION "too small|out of memory" TIMEOUT 600 LABELS model)
+  capfs_add_model_test(ReplicaRestartModel.${name} replica_restart ${expected_output} ${ARGN})
 endfunction()
 
 set(three_replicas -DMAX_RESTART_COUNT=2)

@@ -8,7 +8,7 @@ namespace capfs::raft {
 namespace {
 
 void check_message_is_durable(const DiskContent& disk, const proto::RaftMessage& message) {
-  if (message.vote_reply().is_granted() && !message.vote_reply().is_pre_vote()) {
+  if (is_granted_vote(message)) {
     ASSERT_GE(disk.log.hard_state.term, message.term()) << "a vote was sent before its write";
     if (disk.log.hard_state.term == message.term()) {
       ASSERT_EQ(disk.log.hard_state.voted_for, message.to_replica_id());
@@ -24,6 +24,9 @@ void check_message_is_durable(const DiskContent& disk, const proto::RaftMessage&
 void InvariantChecker::check_output(const MemoryHost& host, const Output& output) {
   for (const proto::RaftMessage& message : output.messages) {
     check_message_is_durable(host.disk, message);
+    if (is_granted_vote(message)) {
+      record_vote(message.term(), message.from_replica_id(), message.to_replica_id());
+    }
   }
   if (output.log_write) check_log_matching(*output.log_write);
   ASSERT_FALSE(output.log_write && host.log_write) << "two log writes are outstanding";
@@ -53,9 +56,47 @@ void InvariantChecker::check_log_matching(const LogWrite& log_write) {
   }
 }
 
+void InvariantChecker::record_vote(Term term, ReplicaId voter_id, ReplicaId candidate_id) {
+  votes_[{voter_id, term}] = candidate_id;
+  check_election_quorum(term);
+}
+
+void InvariantChecker::check_election_quorum(Term term) {
+  if (!leaders_.contains(term)) return;
+  const Status& leader = leaders_.at(term);
+  const auto vote_count = std::ranges::count_if(leader.membership, [&](const Member& member) {
+    return member.is_voter && votes_[{member.replica_id, term}] == leader.replica_id;
+  });
+  ASSERT_GT(vote_count * 2, count_voters(leader.membership))
+      << "no majority remembers its vote for the leader of term=" << term;
+}
+
+void InvariantChecker::discard_forgotten_promises(const MemoryHost& host, const Status& previous,
+                                                  const Status& status) {
+  if (previous.restart_state == RestartState::kWaiting &&
+      status.restart_state != RestartState::kWaiting) {
+    for (auto& [key, candidate_id] : votes_) {
+      if (key.first != status.replica_id || key.second <= status.term) continue;
+      candidate_id = 0;
+      check_election_quorum(key.second);
+    }
+  }
+  if (previous.restart_state != RestartState::kComplete &&
+      status.restart_state == RestartState::kComplete) {
+    const LogPosition stored = host.disk.get_last_position();
+    for (auto& [key, index] : stored_indexes_) {
+      if (key.first == status.replica_id && key.second >= stored.term) index = 0;
+    }
+  }
+}
+
 void InvariantChecker::check_host(const MemoryHost& host) {
   const Status status = host.node->get_status();
   const Status previous = std::exchange(processes_[status.replica_id].status, status);
+  discard_forgotten_promises(host, previous, status);
+  if (host.disk.log.hard_state.voted_for == status.replica_id) {
+    record_vote(host.disk.log.hard_state.term, status.replica_id, status.replica_id);
+  }
   const LogPosition stored = host.disk.get_last_position();
   LogIndex& stored_index = stored_indexes_[{status.replica_id, stored.term}];
   stored_index = std::max(stored_index, stored.index);
@@ -76,8 +117,9 @@ void InvariantChecker::check_host(const MemoryHost& host) {
 }
 
 void InvariantChecker::check_new_leader(const MemoryHost& host, const Status& status) {
-  ASSERT_TRUE(leaders_.try_emplace(status.term, status.replica_id).second)
+  ASSERT_TRUE(leaders_.try_emplace(status.term, status).second)
       << "a second leader was elected in term=" << status.term;
+  check_election_quorum(status.term);
   ASSERT_TRUE(is_voter(status.membership, status.replica_id));
   LogIndex index = history_.size();
   while (index > 0 && history_[index - 1].applied_term >= status.term) --index;

@@ -8,6 +8,10 @@
 
 namespace capfs::raft {
 
+inline bool is_granted_vote(const proto::RaftMessage& message) {
+  return message.vote_reply().is_granted() && !message.vote_reply().is_pre_vote();
+}
+
 // Checks Raft's safety properties across a group. A violation is a GoogleTest failure.
 class InvariantChecker {
  public:
@@ -40,14 +44,23 @@ class InvariantChecker {
   };
 
   void check_log_matching(const LogWrite& log_write);
+  // Discards the votes and stored entries that a restarted replica has forgotten and no longer
+  // protects.
+  void discard_forgotten_promises(const MemoryHost& host, const Status& previous,
+                                  const Status& status);
+  void record_vote(Term term, ReplicaId voter_id, ReplicaId candidate_id);
+  void check_election_quorum(Term term);
   void check_new_leader(const MemoryHost& host, const Status& status);
   void check_commit_quorum(const Status& status);
 
   std::vector<AppliedEntry> history_;
-  std::map<Term, ReplicaId> leaders_;
+  // The status of each leader at its election.
+  std::map<Term, Status> leaders_;
+  // The last candidate for which each replica voted in each term.
+  std::map<std::pair<ReplicaId, Term>, ReplicaId> votes_;
   // The preceding term and a checksum of every entry that was ever written.
   std::map<LogPosition, std::pair<Term, uint32_t>> written_entries_;
-  // The greatest index of each term that each replica has ever stored.
+  // The greatest index of each term that each replica has stored and must still protect.
   std::map<std::pair<ReplicaId, Term>, LogIndex> stored_indexes_;
   std::map<ReplicaId, Process> processes_;
 };

@@ -145,7 +145,7 @@ class RandomRun {
   // Independent faults rarely hit a quorum that is being collected. This one makes the sender of a
   // vote or acknowledgement forget it, and cuts the collector off while the sender recovers.
   void forget_reply(const Message& message) {
-    const bool is_vote = message.vote_reply().is_granted() && !message.vote_reply().is_pre_vote();
+    const bool is_vote = is_granted_vote(message);
     if (is_vote ? draw_below(2) != 0 : !message.has_append_reply() || draw_below(40) != 0) return;
     if (!restore_disk(message.from_server_index())) return;
     blocked_links_.clear();
