@@ -55,8 +55,10 @@ class RandomRun {
     std::discrete_distribution<size_t> distribution(weights.begin(), weights.end());
 
     for (int step = 0; step < kStepCount && !testing::Test::HasFailure(); ++step) {
-      if (partition_step_count_ == 1) change_partition();
-      if (partition_step_count_ > 0) --partition_step_count_;
+      if (target_ && draw_below(500) == 0) {
+        target_.reset();
+        blocked_links_.clear();
+      }
       index_ = draw_below(cluster_.get_server_count());
       (this->*actions[distribution(random_)].first)();
       if (!is_running(index_)) continue;
@@ -100,6 +102,13 @@ class RandomRun {
   }
 
  private:
+  struct Target {
+    ServerIndex collector = 0;
+    ServerIndex replier = 0;
+    LogIndex last_index = 0;
+    bool has_forgotten = false;
+  };
+
   uint64_t draw_below(uint64_t limit) { return random_() % limit; }
   double draw_weight(double maximum) {
     return maximum * std::array{0.0, 0.2, 1.0, 3.0}[draw_below(4)];
@@ -138,22 +147,46 @@ class RandomRun {
       if (draw_below(4) == 0) delayed_messages_.push_back(*message);
     } else {
       cluster_.deliver_message(*message);
-      if (has_targeted_faults_) forget_reply(*message);
+      if (has_targeted_faults_) advance_targeted_fault(*message);
     }
   }
 
-  // Independent faults rarely hit a quorum that is being collected. This one makes the sender of a
-  // vote or acknowledgement forget it, and cuts the collector off while the sender recovers.
-  void forget_reply(const Message& message) {
-    const bool is_vote = is_granted_vote(message);
-    if (is_vote ? draw_below(2) != 0 : !message.has_append_reply() || draw_below(40) != 0) return;
-    if (!restore_disk(message.from_server_index())) return;
+  // Independent faults rarely hit a quorum that is being collected, so this one is directed. The
+  // collector first reaches only one replica. That replica replies and forgets its reply, and
+  // recovers while the collector is cut off. Then the collector reaches only the others.
+  void advance_targeted_fault(const Message& message) {
+    const ServerIndex from = message.from_server_index();
+    const ServerIndex to = message.to_server_index();
+    const bool is_vote_request =
+        message.has_vote_request() && !message.vote_request().is_pre_vote();
+    if (!target_) {
+      if (is_vote_request ? draw_below(2) != 0
+                          : !message.has_append_request() || draw_below(30) != 0)
+        return;
+      target_ = {.collector = from,
+                 .replier = to,
+                 .last_index = cluster_.get_server(to).disk.get_last_position().index};
+      disk_copies_[to] = cluster_.get_server(to).disk;
+      block_collector([&](ServerIndex other) { return other != to; });
+    } else if (!target_->has_forgotten) {
+      const bool is_promise =
+          is_granted_vote(message) || message.append_reply().durable_index() > target_->last_index;
+      if (from != target_->replier || to != target_->collector || !is_promise) return;
+      target_->has_forgotten = restore_disk(from);
+      block_collector([](ServerIndex) { return true; });
+    } else if (is_running(target_->replier) &&
+               cluster_.get_status(target_->replier).restart_state != RestartState::kWaiting) {
+      block_collector([&](ServerIndex other) { return other == target_->replier; });
+    }
+  }
+
+  void block_collector(const std::function<bool(ServerIndex)>& is_blocked) {
     blocked_links_.clear();
     for (ServerIndex other = 0; other < cluster_.get_server_count(); ++other) {
-      blocked_links_.emplace(index_, other);
-      blocked_links_.emplace(other, index_);
+      if (!is_blocked(other)) continue;
+      blocked_links_.emplace(target_->collector, other);
+      blocked_links_.emplace(other, target_->collector);
     }
-    partition_step_count_ = 20 + draw_below(400);
   }
 
   void lose_message() { take_message(); }
@@ -270,7 +303,7 @@ class RandomRun {
   }
 
   void copy_or_restore_disk() {
-    if (has_targeted_faults_ || draw_below(2) == 0) {
+    if (!disk_copies_.contains(index_) || draw_below(2) == 0) {
       disk_copies_[index_] = cluster_.get_server(index_).disk;
     } else {
       restore_disk(index_);
@@ -349,8 +382,7 @@ class RandomRun {
   // The server on which the current step acts.
   ServerIndex index_ = 0;
   std::set<std::pair<ServerIndex, ServerIndex>> blocked_links_;
-  // If not 0, the partition changes after this many steps.
-  uint64_t partition_step_count_ = 0;
+  std::optional<Target> target_;
   uint64_t slow_disk_bits_ = 0;
   std::vector<Message> delayed_messages_;
   std::map<ServerIndex, DiskContent> disk_copies_;
