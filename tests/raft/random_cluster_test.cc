@@ -45,7 +45,7 @@ class RandomRun {
         {&RandomRun::crash_server, draw_weight(3)},
         {&RandomRun::crash_all_servers, draw_weight(0.2)},
         {&RandomRun::copy_or_restore_disk, draw_weight(10)},
-        {&RandomRun::erase_disk, draw_weight(1)},
+        {&RandomRun::erase_disk, 1 + draw_weight(5)},
         {&RandomRun::change_membership, draw_weight(5)},
         {&RandomRun::repair_membership, 5},
         {&RandomRun::transfer_leadership, draw_weight(2)}};
