@@ -155,8 +155,15 @@ Task<> Session::renew_lease() {
   is_renewal_requested_ = false;
   const TimePoint send_time = loop_.get_time();
   const uint64_t sent_sequence = sent_request_sequence_;
-  const auto reply = co_await leader_.call<proto::RenewSessionResponse>(
-      std::move(request), {.timeout = get_call_timeout(), .priority = Priority::kHigh});
+  // A new leader evicts the session one lease after its election. So after a failure, each replica
+  // is asked at least twice per lease, however many others are silent.
+  const CallOptions options{
+      .timeout = std::min(get_call_timeout(), std::max(lease_duration_ / 2, kMinCallTimeout)),
+      .priority = Priority::kHigh};
+  using Response = proto::RenewSessionResponse;
+  const auto reply = co_await (failed_call_count_ == 0
+                                   ? leader_.call<Response>(request, options)
+                                   : leader_.call_all_replicas<Response>(&loop_, request, options));
   if (has_error(reply, ErrorCode::kSessionFenced)) co_return abandon(reply.error().message);
   if (!reply) {
     ++failed_call_count_;

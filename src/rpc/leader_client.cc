@@ -12,6 +12,17 @@ LeaderClient::LeaderClient(RpcEndpoint& endpoint, const ClusterConfig& config, S
   }
 }
 
+bool LeaderClient::is_from_leader(const Error& error) {
+  // kOverloaded may come from the local send queue, and then says nothing about the replica.
+  return error.code != ErrorCode::kNotLeader && error.code != ErrorCode::kUnavailable &&
+         error.code != ErrorCode::kTimeout && error.code != ErrorCode::kOverloaded;
+}
+
+void LeaderClient::record_leader_reply(size_t index) {
+  leader_index_ = index;
+  ++leader_reply_count_;
+}
+
 Task<Result<Buffer>> LeaderClient::call_untyped(const google::protobuf::MessageLite* request,
                                                 google::protobuf::MessageLite* response,
                                                 CallOptions options) {
@@ -26,15 +37,11 @@ Task<Result<Buffer>> LeaderClient::call_untyped(const google::protobuf::MessageL
     const uint64_t initial_reply_count = leader_reply_count_;
     Result<Buffer> result =
         co_await endpoint_.call_untyped(addresses_[index], request, response, options);
-    if (!has_error(result, ErrorCode::kNotLeader) && !has_error(result, ErrorCode::kUnavailable) &&
-        !has_error(result, ErrorCode::kTimeout)) {
-      // kOverloaded may come from the local send queue, and then says nothing about the replica.
-      if (!has_error(result, ErrorCode::kOverloaded)) {
-        leader_index_ = index;
-        ++leader_reply_count_;
-      }
+    if (result || is_from_leader(result.error())) {
+      record_leader_reply(index);
       co_return result;
     }
+    if (has_error(result, ErrorCode::kOverloaded)) co_return result;
     if (leader_index_ == index && leader_reply_count_ == initial_reply_count) {
       leader_index_ = (index + 1) % replica_count;
     }

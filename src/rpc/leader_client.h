@@ -24,10 +24,47 @@ class LeaderClient {
     co_return reply;
   }
 
+  // Like call(), but asks all replicas at once, so that silent ones do not delay the leader's
+  // reply.
+  template <typename Response, typename Request>
+  Task<Result<Reply<Response>>> call_all_replicas(EventLoop* loop, Request request,
+                                                  CallOptions options = {}) {
+    Broadcast<Response> broadcast{Promise<Result<Reply<Response>>>(*loop), addresses_.size()};
+    TaskScope calls;
+    for (size_t index = 0; index < addresses_.size(); ++index) {
+      calls.spawn(call_replica(index, request, options, &broadcast));
+    }
+    co_return co_await broadcast.result.wait();
+  }
+
   // Returns the address of the presumed leader.
   const Address& get_address() const { return addresses_[leader_index_]; }
 
  private:
+  template <typename Response>
+  struct Broadcast {
+    Promise<Result<Reply<Response>>> result;
+    size_t pending_count = 0;
+    Error failure{.code = ErrorCode::kNotLeader};
+  };
+
+  template <typename Response, typename Request>
+  Task<> call_replica(size_t index, Request request, CallOptions options,
+                      Broadcast<Response>* broadcast) {
+    auto reply = co_await endpoint_.call<Response>(addresses_[index], std::move(request),
+                                                   std::move(options));
+    if (broadcast->result.is_set()) co_return;
+    if (reply || is_from_leader(reply.error())) {
+      record_leader_reply(index);
+      co_return broadcast->result.set_value(std::move(reply));
+    }
+    if (broadcast->failure.code == ErrorCode::kNotLeader) broadcast->failure = reply.error();
+    if (--broadcast->pending_count == 0)
+      broadcast->result.set_value(tl::unexpected(broadcast->failure));
+  }
+
+  static bool is_from_leader(const Error& error);
+  void record_leader_reply(size_t index);
   Task<Result<Buffer>> call_untyped(const google::protobuf::MessageLite* request,
                                     google::protobuf::MessageLite* response, CallOptions options);
 
