@@ -33,6 +33,10 @@ struct Client::Components final : SessionListener {
         names(loop, inodes, metadata, flusher, kernel_cache) {}
 
   void handle_report(const proto::InodeReport& report, TimePoint submit_time) override {
+    // A commit that reports lost writes may reduce the size.
+    if (!report.attributes().incomplete_ranges().empty() && has_bits(report.bits(), kWrite)) {
+      kernel_cache.invalidate_attributes(report.attributes().inode_id());
+    }
     inodes.apply_report(report, submit_time);
     const InodePointer inode = inodes.find_inode(report.attributes().inode_id());
     if (inode && has_bits(report.bits(), kWrite)) writer.schedule_write_back(inode, false);
@@ -155,7 +159,13 @@ Task<Result<void>> Client::rename(proto::RenameOperation operation) {
 }
 
 Task<Result<bool>> Client::recover(InodeId inode_id) {
-  return components_->names.recover(inode_id);
+  CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult current, co_await get_attributes(inode_id));
+  if (current.attributes.incomplete_ranges().empty()) co_return false;
+  CAPFS_CO_ASSIGN_OR_RETURN(const InodePointer inode, components_->inodes.get_inode(inode_id));
+  // The kernel may still have pages with writes that this client has lost.
+  co_await components_->surrender.release_bits(inode, kExclusiveBits);
+  CAPFS_CO_RETURN_IF_ERROR(co_await components_->names.recover(inode));
+  co_return true;
 }
 
 Task<Result<OpenResult>> Client::open(InodeId inode_id, bool is_writable) {
@@ -240,5 +250,14 @@ void Client::close(FileHandle handle) {
 }
 
 Task<Result<DiskSpace>> Client::get_space() { return components_->chunk_io->get_space(); }
+
+std::vector<std::pair<InodeId, CapabilityBits>> Client::list_usable_bits() const {
+  std::vector<std::pair<InodeId, CapabilityBits>> entries;
+  for (const InodePointer& inode : components_->inodes.list_inodes()) {
+    const CapabilityBits bits = inode->held_bits & ~inode->suspended_bits;
+    if (bits != 0 && inode->can_use(bits)) entries.emplace_back(inode->id, bits);
+  }
+  return entries;
+}
 
 }  // namespace capfs

@@ -122,6 +122,8 @@ class Client {
   Task<Result<bool>> recover(InodeId inode_id);
 
   Task<Result<DiskSpace>> get_space();
+  // The bits that operations may rely on at this moment, by ascending inode.
+  std::vector<std::pair<InodeId, CapabilityBits>> list_usable_bits() const;
 
  private:
   struct Components;

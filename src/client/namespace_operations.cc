@@ -271,14 +271,11 @@ Task<Result<void>> NamespaceOperations::rename(proto::RenameOperation operation)
   co_return Result<void>();
 }
 
-Task<Result<bool>> NamespaceOperations::recover(InodeId inode_id) {
-  CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult current, co_await get_attributes(inode_id));
-  if (current.attributes.incomplete_ranges().empty()) co_return false;
-  CAPFS_CO_ASSIGN_OR_RETURN(const InodePointer inode, inodes_.get_inode(inode_id));
+Task<Result<void>> NamespaceOperations::recover(InodePointer inode) {
   proto::SessionRequest request;
-  request.mutable_recover()->set_inode_id(inode_id);
+  request.mutable_recover()->set_inode_id(inode->id);
   CAPFS_CO_RETURN_IF_ERROR(co_await execute_change(inode, std::move(request), {}));
-  co_return true;
+  co_return Result<void>();
 }
 
 }  // namespace capfs

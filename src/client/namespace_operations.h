@@ -27,7 +27,7 @@ class NamespaceOperations {
   Task<Result<EntryResult>> link(proto::LinkOperation operation);
   Task<Result<void>> remove(proto::RemoveOperation operation);
   Task<Result<void>> rename(proto::RenameOperation operation);
-  Task<Result<bool>> recover(InodeId inode_id);
+  Task<Result<void>> recover(InodePointer inode);
 
  private:
   struct Entry {

@@ -120,9 +120,9 @@ void CapabilitySurrender::handle_session_end(ShardId shard_id) {
   }
 }
 
-Task<> CapabilitySurrender::release_write_bits(InodePointer inode) {
-  if (!has_bits(inode->held_bits, kWrite)) co_return;
-  if (!co_await surrender_bits(inode, kAllBits & ~kWriteBits)) co_return;
+Task<> CapabilitySurrender::release_bits(InodePointer inode, CapabilityBits bits) {
+  if ((inode->held_bits & bits) == 0) co_return;
+  if (!co_await surrender_bits(inode, kAllBits & ~bits)) co_return;
   proto::SessionRequest request;
   add_release_item(*inode, request);
   inode->session.post(std::move(request));
@@ -133,7 +133,7 @@ Task<bool> CapabilitySurrender::release_all_write_bits() {
   std::vector<Task<>> releases;
   for (const InodePointer& inode : inodes_.list_inodes()) {
     loss_counts.emplace_back(inode, inode->loss_count);
-    releases.push_back(release_write_bits(inode));
+    releases.push_back(release_bits(inode, kWriteBits));
   }
   co_await wait_for_all(loop_, std::move(releases));
   co_return std::ranges::all_of(

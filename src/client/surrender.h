@@ -21,9 +21,9 @@ class CapabilitySurrender {
   std::vector<InodeId> find_progressing_revokes(ShardId shard_id);
   void handle_session_end(ShardId shard_id);
 
-  // Commits, and keeps only the shared bits, so that later readers need no revoke.
-  Task<> release_write_bits(InodePointer inode);
-  // The same for every file. Returns false if writes were lost meanwhile.
+  // Gives up `bits` without a revoke, so that later conflicting grants need none.
+  Task<> release_bits(InodePointer inode, CapabilityBits bits);
+  // Releases kWriteBits of every file. Returns false if writes were lost meanwhile.
   Task<bool> release_all_write_bits();
   // Releases unused inodes in the background, until the client is destroyed.
   void start_releasing_inodes();

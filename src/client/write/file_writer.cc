@@ -64,7 +64,7 @@ Task<Result<WriteResult>> FileWriter::write_back_page(std::shared_ptr<OpenFile> 
     inode->writes.has_recent_writeback |= !uploader_.is_stalled();
     co_await memory_.wait_for_release(kMemoryPollInterval);
   }
-  CAPFS_CO_RETURN_IF_ERROR(file->check_for_lost_writes());
+  // The store has already returned, so earlier losses of the handle must not discard it too.
   if (!has_bits(inode->held_bits, kExclusiveBits)) {
     ++inode->loss_count;
     co_return make_error(ErrorCode::kLostWrite,
@@ -160,7 +160,7 @@ Task<> FileWriter::run_write_back(InodePointer inode) {
         inode, is_unreachable ? NoSpacePolicy::kLoseWrites : NoSpacePolicy::kFail);
     if (!result || !inode->writes.dirty_data.empty()) continue;
     if (inode->writable_handle_count == 0) {
-      co_await surrender_.release_write_bits(inode);
+      co_await surrender_.release_bits(inode, kWriteBits);
     } else if (inode->writes.sent_intent == inode->writes.mapped_ranges) {
       break;
     }
