@@ -7,13 +7,16 @@
 namespace capfs::sim {
 
 SimulatedClient::SimulatedClient(World& world, SimulatedHost& host, const ClusterConfig& config,
-                                 const ClientOptions& options)
+                                 const ClientOptions& options,
+                                 const KernelCacheFactory& create_kernel_cache)
     : world_(world),
       host_(host),
       process_(host.start_process(Role::kWorker)),
-      kernel_cache_(process_.get_loop()),
+      kernel_cache_(create_kernel_cache
+                        ? create_kernel_cache(world, host, process_)
+                        : std::make_unique<RecordingKernelCache>(process_.get_loop())),
       client_(process_.get_loop(), process_.get_transport(), host.get_disk(), metrics_,
-              kernel_cache_, config, options) {}
+              *kernel_cache_, config, options) {}
 
 Task<Result<std::pair<InodeId, std::string>>> SimulatedClient::resolve_parent(std::string path) {
   const size_t separator_index = path.rfind('/');

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -37,12 +39,20 @@ class RecordingKernelCache final : public KernelCache {
 // The process must crash before this object is destroyed.
 class SimulatedClient {
  public:
+  // Returns the kernel cache for a new process.
+  using KernelCacheFactory =
+      std::function<std::unique_ptr<KernelCache>(World&, SimulatedHost&, SimulatedProcess&)>;
+
+  // Without `create_kernel_cache`, the client has a RecordingKernelCache.
   SimulatedClient(World& world, SimulatedHost& host, const ClusterConfig& config,
-                  const ClientOptions& options);
+                  const ClientOptions& options, const KernelCacheFactory& create_kernel_cache);
 
   SimulatedHost& get_host() { return host_; }
   SimulatedProcess& get_process() { return process_; }
-  RecordingKernelCache& get_kernel_cache() { return kernel_cache_; }
+  template <typename Cache = RecordingKernelCache>
+  Cache& get_kernel_cache() {
+    return dynamic_cast<Cache&>(*kernel_cache_);
+  }
   Client& get_client() { return client_; }
   double get_metric(const std::string& name, const Metrics::Labels& labels = {}) const {
     return metrics_.get_value(name, labels);
@@ -84,7 +94,7 @@ class SimulatedClient {
   SimulatedHost& host_;
   SimulatedProcess& process_;
   Metrics metrics_;
-  RecordingKernelCache kernel_cache_;
+  std::unique_ptr<KernelCache> kernel_cache_;
   Client client_;
 };
 

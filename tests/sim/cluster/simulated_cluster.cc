@@ -1,5 +1,10 @@
 #include "sim/cluster/simulated_cluster.h"
 
+#include <spdlog/spdlog.h>
+
+#include "metadata/files/file_service.h"
+#include "metadata/store/store_factories.h"
+
 namespace capfs::sim {
 namespace {
 
@@ -21,10 +26,40 @@ std::vector<std::string> list_names(const std::vector<ServerConfig>& servers) {
   return names;
 }
 
-Task<> start_replica(Replica* replica) {
+Task<> start_replica(Replica* replica, SimulatedProcess* process) {
   const Result<void> result = co_await replica->start();
-  CAPFS_CHECK(result.has_value(), "the replica did not start: {}", result.error().format());
+  if (result) co_return;
+  spdlog::error("the replica did not start: {}", result.error().format());
+  process->crash();
 }
+
+template <typename Entries>
+double sum_metric(const Entries& entries, const std::string& name) {
+  double sum = 0;
+  for (const auto& entry : entries) sum += entry.metrics.get_value(name);
+  return sum;
+}
+
+// Shows each command to an observer before the wrapped service applies it.
+class ObservedService final : public ReplicatedService {
+ public:
+  ObservedService(std::unique_ptr<ReplicatedService> service,
+                  std::function<void(const CommittedCommand&)> observe_command)
+      : service_(std::move(service)), observe_command_(std::move(observe_command)) {}
+
+  void apply(const CommittedCommand& command) override {
+    if (observe_command_) observe_command_(command);
+    service_->apply(command);
+  }
+  std::string save_state() const override { return service_->save_state(); }
+  Result<void> load_state(std::string_view state) override { return service_->load_state(state); }
+  void start_leading() override { service_->start_leading(); }
+  void stop_leading() override { service_->stop_leading(); }
+
+ private:
+  std::unique_ptr<ReplicatedService> service_;
+  std::function<void(const CommittedCommand&)> observe_command_;
+};
 
 }  // namespace
 
@@ -36,6 +71,7 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options)
               .metadata_servers = make_server_configs("metadata", options_.metadata_server_count),
               .data_servers = make_server_configs("data", options_.data_server_count)},
       metadata_servers_(options_.metadata_server_count),
+      file_states_(options_.metadata_server_count),
       data_servers_(options_.data_server_count),
       clients_(options_.client_count) {
   for (size_t index = 0; index < metadata_servers_.size(); ++index) start_metadata_server(index);
@@ -61,18 +97,50 @@ SimulatedHost* SimulatedCluster::find_leader_host() {
   return nullptr;
 }
 
+const Replica* SimulatedCluster::find_replica(size_t index) const {
+  return metadata_servers_.at(index).find_running();
+}
+
+const files::FileState* SimulatedCluster::find_file_state(size_t index) const {
+  return find_replica(index) == nullptr ? nullptr : file_states_[index];
+}
+
+const DataServer* SimulatedCluster::find_data_server(size_t index) const {
+  return data_servers_.at(index).find_running();
+}
+
+double SimulatedCluster::sum_metadata_metric(const std::string& name) const {
+  return sum_metric(metadata_servers_, name);
+}
+
+double SimulatedCluster::sum_data_metric(const std::string& name) const {
+  return sum_metric(data_servers_, name);
+}
+
 void SimulatedCluster::start_metadata_server(size_t index) {
   SimulatedHost& host = world_.get_host(config_.metadata_servers.at(index).name);
   auto& entry = metadata_servers_[index];
   host.crash_processes();
   entry.server.reset();
   entry.process = &host.start_process();
-  entry.server = create_metadata_replica(
+  file_states_[index] = nullptr;
+  ReplicaOptions replica_options = options_.replica_options;
+  replica_options.config = config_;
+  replica_options.server_index = static_cast<uint32_t>(index);
+  replica_options.store_factory = create_memory_store_factory();
+  const auto create_files = [this, index](ReplicaContext& context) {
+    std::unique_ptr<ReplicatedService> service = create_file_service(context);
+    file_states_[index] = &get_file_state(*service);
+    return std::make_unique<ObservedService>(std::move(service), options_.observe_command);
+  };
+  const auto create_cluster_map = [this](ReplicaContext& context) {
+    return create_cluster_map_service(context, options_.cluster_map_options);
+  };
+  entry.server = Replica::create(
       {entry.process->get_loop(), entry.process->get_transport(), host.get_disk(), entry.metrics},
-      {.config = config_,
-       .server_index = static_cast<uint32_t>(index),
-       .store_factory = create_memory_store_factory()});
-  entry.process->spawn_task(start_replica(entry.server.get()));
+      std::move(replica_options),
+      {{ServiceId::kFiles, create_files}, {ServiceId::kClusterMap, create_cluster_map}});
+  entry.process->spawn_task(start_replica(entry.server.get(), entry.process));
 }
 
 void SimulatedCluster::start_data_server(size_t index) {
@@ -84,8 +152,12 @@ void SimulatedCluster::start_data_server(size_t index) {
   auto server =
       DataServer::create(entry.process->get_loop(), entry.process->get_transport(), host.get_disk(),
                          entry.metrics, config_, index, options_.data_server_options);
-  CAPFS_CHECK(server.has_value(), "the data server did not start: {}", server.error().format());
-  entry.server = *std::move(server);
+  if (server) {
+    entry.server = *std::move(server);
+  } else {
+    spdlog::error("server={} did not start: {}", host.get_name(), server.error().format());
+    entry.process->crash();
+  }
 }
 
 SimulatedClient& SimulatedCluster::start_client(size_t index) {
@@ -94,7 +166,8 @@ SimulatedClient& SimulatedCluster::start_client(size_t index) {
   clients_.at(index).reset();
   ClientOptions client_options = options_.client_options;
   client_options.client_name = client_options.instance_id = host.get_name();
-  clients_[index] = std::make_unique<SimulatedClient>(world_, host, config_, client_options);
+  clients_[index] = std::make_unique<SimulatedClient>(world_, host, config_, client_options,
+                                                      options_.create_kernel_cache);
   return *clients_[index];
 }
 

@@ -4,7 +4,9 @@
 #include <vector>
 
 #include "data/data_server.h"
-#include "metadata/metadata_server.h"
+#include "metadata/cluster_map/cluster_map_service.h"
+#include "metadata/files/file_state.h"
+#include "metadata/replica/replica.h"
 #include "sim/cluster/simulated_client.h"
 
 namespace capfs::sim {
@@ -17,11 +19,17 @@ struct ClusterOptions {
   Duration lease_duration = 10s;
   ClientOptions client_options;
   DataServerOptions data_server_options;
+  // The cluster sets config, server_index and store_factory.
+  ReplicaOptions replica_options;
+  ClusterMapOptions cluster_map_options;
+  SimulatedClient::KernelCacheFactory create_kernel_cache;
+  // Called by each replica before it applies a command to its file service.
+  std::function<void(const CommittedCommand&)> observe_command;
 };
 
 // The real metadata servers, data servers and clients, each on its own simulated host, named
 // "metadata-K", "data-K" and "client-K". Inject faults through the world; a start_ method replaces
-// whatever is left of the previous process.
+// whatever is left of the previous process. A server that cannot start logs the cause and exits.
 class SimulatedCluster {
  public:
   // Starts every process. Operations wait until the cluster has formed.
@@ -37,6 +45,15 @@ class SimulatedCluster {
   // Returns the host of the running leader, if there is one.
   SimulatedHost* find_leader_host();
 
+  size_t get_client_count() const { return clients_.size(); }
+  // These three return null unless the server is running.
+  const Replica* find_replica(size_t index) const;
+  const files::FileState* find_file_state(size_t index) const;
+  const DataServer* find_data_server(size_t index) const;
+  // Return the sum over the servers. Counters include earlier processes.
+  double sum_metadata_metric(const std::string& name) const;
+  double sum_data_metric(const std::string& name) const;
+
   void start_metadata_server(size_t index);
   void start_data_server(size_t index);
   // Invalidates references to the previous client with this index.
@@ -45,6 +62,8 @@ class SimulatedCluster {
  private:
   template <typename Server>
   struct ServerProcess {
+    const Server* find_running() const { return process->is_running() ? server.get() : nullptr; }
+
     SimulatedProcess* process = nullptr;
     Metrics metrics;
     std::unique_ptr<Server> server;
@@ -54,6 +73,7 @@ class SimulatedCluster {
   World world_;
   ClusterConfig config_;
   std::vector<ServerProcess<Replica>> metadata_servers_;
+  std::vector<const files::FileState*> file_states_;
   std::vector<ServerProcess<DataServer>> data_servers_;
   std::vector<std::unique_ptr<SimulatedClient>> clients_;
 };

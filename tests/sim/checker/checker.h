@@ -1,0 +1,34 @@
+#pragma once
+
+// Verifies a finished History against the promises. Each check fails with kCorrupt and a message
+// that describes the first violation.
+
+#include "sim/checker/history.h"
+
+namespace capfs::sim {
+
+// Each byte, size and end of file comes from a write or truncation that no later one had replaced
+// when the operation began. A write is exempt only if the log recorded a loss of its client's
+// writes before anything proved it committed, and the file was then recovered. Such a write is
+// either present in all reads after the loss or absent from all.
+Result<void> check_file_contents(const History& history);
+
+// Each name, listing, mode and link count was current in the log at some time during its operation.
+// Each change of a name in the log belongs to one operation, and each successful operation has one.
+Result<void> check_namespace(const History& history);
+
+// Each error, ended session, loss and recovery has a cause: the state of the namespace, an injected
+// fault or a call of recover.
+Result<void> check_failure_causes(const History& history);
+
+inline Result<void> check_history(const History& history) {
+  CAPFS_RETURN_IF_ERROR(check_file_contents(history));
+  CAPFS_RETURN_IF_ERROR(check_namespace(history));
+  return check_failure_causes(history);
+}
+
+inline tl::unexpected<Error> make_violation(std::string_view problem, const Operation& operation) {
+  return make_error(ErrorCode::kCorrupt, "{}: {}", problem, operation.format());
+}
+
+}  // namespace capfs::sim

@@ -1,0 +1,157 @@
+#include "sim/checker/checker.h"
+
+namespace capfs::sim {
+namespace {
+
+// True if a session of the client that overlaps [start, end] has ended, after a fault before `end`.
+// `predicate` must accept that session.
+template <typename Predicate>
+bool has_lost_session(const History& history, size_t client_index, Tick start, Tick end,
+                      Predicate predicate) {
+  return std::ranges::any_of(history.sessions, [&](const auto& entry) {
+    const SessionRecord& session = entry.second;
+    return session.client_index == client_index && session.end != kNever && session.start < end &&
+           start < session.end &&
+           history.has_fault(FaultEffect::kSessionEnd, client_index, session.start, end) &&
+           predicate(session);
+  });
+}
+
+bool has_lost_session(const History& history, size_t client_index, Tick start, Tick end) {
+  return has_lost_session(history, client_index, start, end,
+                          [](const SessionRecord&) { return true; });
+}
+
+// True if the client may have had a write intent on the inode during `session`. An `inode_id` of 0
+// stands for any inode.
+bool has_requested_intent(const History& history, const SessionRecord& session, InodeId inode_id) {
+  return std::ranges::any_of(history.operations, [&](const Operation& operation) {
+    using enum OperationKind;
+    const OperationKind kind = operation.kind;
+    const bool is_on_inode = inode_id == 0 || operation.inode_id == inode_id ||
+                             (kind == kCreate && !operation.has_succeeded());
+    return operation.client_index == session.client_index && is_on_inode &&
+           operation.start < session.end && session.start < operation.end &&
+           (kind == kCreate || kind == kWrite || kind == kAppend || kind == kMapPage ||
+            kind == kTruncate);
+  });
+}
+
+// True if a fault before `end` lets a client lose writes although its session continues.
+bool has_write_back_fault(const History& history, size_t client_index, Tick end) {
+  return history.has_fault(FaultEffect::kNoSpace, client_index, 0, end) ||
+         history.has_fault(FaultEffect::kDamagedSpill, client_index, 0, end);
+}
+
+bool is_lost_write_explained(const History& history, const Operation& operation) {
+  const bool is_read =
+      operation.kind == OperationKind::kRead || operation.kind == OperationKind::kMapPage;
+  const auto is_affected = [&](const InodeState& state) {
+    if (operation.kind == OperationKind::kSync) return state.is_incomplete();
+    return is_read &&
+           state.incomplete_ranges.overlaps(operation.offset, operation.offset + operation.size);
+  };
+  if (history.get_inode(operation.inode_id)
+          .state.has_value_during(operation.start, operation.end, is_affected) ||
+      has_write_back_fault(history, operation.client_index, operation.end)) {
+    return true;
+  }
+  // A writable handle fails for good. A read does not depend on what its handle has lost.
+  return operation.kind != OperationKind::kRead &&
+         has_lost_session(history, operation.client_index,
+                          operation.open_start != 0 ? operation.open_start : operation.start,
+                          operation.end, [&](const SessionRecord& session) {
+                            return has_requested_intent(history, session, operation.inode_id);
+                          });
+}
+
+bool is_stale_inode_explained(const History& history, const Operation& operation) {
+  // An open file outlives its last link, but not the session.
+  if (operation.open_start != 0 &&
+      !has_lost_session(history, operation.client_index, operation.open_start, operation.end)) {
+    return false;
+  }
+  const auto was_removed = [&](InodeId inode_id) {
+    return inode_id != 0 && history.get_inode(inode_id).state.has_value_during(
+                                operation.end, operation.end,
+                                [](const InodeState& state) { return state.link_count == 0; });
+  };
+  return was_removed(operation.inode_id) || was_removed(operation.entry.parent_id) ||
+         was_removed(operation.destination.parent_id);
+}
+
+bool is_error_explained(const History& history, const Operation& operation) {
+  switch (operation.error->code) {
+    case ErrorCode::kNotFound:
+    case ErrorCode::kAlreadyExists:
+    case ErrorCode::kDirectoryNotEmpty:
+    case ErrorCode::kInvalidArgument:
+      return true;  // See check_namespace().
+    case ErrorCode::kStaleInode:
+      return is_stale_inode_explained(history, operation);
+    case ErrorCode::kLostWrite:
+      return is_lost_write_explained(history, operation);
+    case ErrorCode::kSessionFenced:
+      return operation.open_start == 0 &&
+             has_lost_session(history, operation.client_index, 0, operation.end);
+    case ErrorCode::kNoSpace:
+      return history.has_fault(FaultEffect::kNoSpace, operation.client_index, operation.start,
+                               operation.end);
+    case ErrorCode::kIoError:
+      return history.has_fault(FaultEffect::kShutdown, operation.client_index, operation.start,
+                               operation.end);
+    default:
+      return false;
+  }
+}
+
+Result<void> check_losses(const History& history, InodeId inode_id, const InodeRecord& inode) {
+  for (const InodeRecord::Loss& loss : inode.losses) {
+    const bool is_explained =
+        loss.is_session_end
+            ? has_lost_session(history, loss.client_index, loss.tick, loss.tick,
+                               [&](const SessionRecord& session) {
+                                 return has_requested_intent(history, session, inode_id);
+                               })
+            : has_write_back_fault(history, loss.client_index, loss.tick);
+    if (is_explained) continue;
+    return make_error(ErrorCode::kCorrupt,
+                      "nothing explains that client={} lost writes to inode_id={} at tick={}",
+                      loss.client_index, inode_id, loss.tick);
+  }
+  for (const Tick tick : inode.recoveries) {
+    if (std::ranges::none_of(history.operations, [&](const Operation& operation) {
+          return operation.kind == OperationKind::kRecover && operation.inode_id == inode_id &&
+                 operation.start < tick && tick < history.get_effect_deadline(operation);
+        })) {
+      return make_error(ErrorCode::kCorrupt,
+                        "inode_id={} became complete at tick={} without a call of recover",
+                        inode_id, tick);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<void> check_failure_causes(const History& history) {
+  for (const auto& [session_id, session] : history.sessions) {
+    if (session.end != kNever && !history.has_fault(FaultEffect::kSessionEnd, session.client_index,
+                                                    session.start, session.end)) {
+      return make_error(ErrorCode::kCorrupt,
+                        "no fault explains the end of session_id={} of client={} at tick={}",
+                        session_id, session.client_index, session.end);
+    }
+  }
+  for (const Operation& operation : history.operations) {
+    if (operation.error && !is_error_explained(history, operation)) {
+      return make_violation("no fault explains the error", operation);
+    }
+  }
+  for (const auto& [inode_id, inode] : history.inodes) {
+    CAPFS_RETURN_IF_ERROR(check_losses(history, inode_id, inode));
+  }
+  return {};
+}
+
+}  // namespace capfs::sim

@@ -1,0 +1,71 @@
+#include "sim/checker/history.h"
+
+#include <fmt/ranges.h>
+
+#include <array>
+
+namespace capfs::sim {
+namespace {
+
+constexpr std::array kKindNames{"look_up", "list",   "stat",     "chmod", "create", "link",
+                                "remove",  "rename", "exchange", "open",  "read",   "map_page",
+                                "write",   "append", "truncate", "sync",  "recover"};
+static_assert(kKindNames.size() == static_cast<size_t>(OperationKind::kRecover) + 1);
+
+}  // namespace
+
+bool Operation::has_unknown_outcome() const {
+  if (is_interrupted) return true;
+  if (!error) return false;
+  // A change is followed by a query, which fails if the inode is gone or the client shuts down.
+  return error->code == ErrorCode::kSessionFenced || error->code == ErrorCode::kStaleInode ||
+         error->code == ErrorCode::kIoError;
+}
+
+std::string Operation::format() const {
+  std::string text = fmt::format("{} client={} inode_id={} ticks=[{},{}] time_us=[{},{}]",
+                                 kKindNames.at(static_cast<size_t>(kind)), client_index, inode_id,
+                                 start, end, start_time / 1us, end_time / 1us);
+  if (entry.parent_id != 0) text += fmt::format(" entry={}/{}", entry.parent_id, entry.name);
+  if (destination.parent_id != 0) {
+    text += fmt::format(" destination={}/{}", destination.parent_id, destination.name);
+  }
+  if (kind == OperationKind::kList) text += fmt::format(" listing={}", listing);
+  if (state.mode != 0) {
+    text += fmt::format(" mode={:#o} link_count={} is_incomplete={}", state.mode, state.link_count,
+                        state.is_incomplete());
+  }
+  if (entry.parent_id == 0) {
+    text += fmt::format(" offset={} size={} data_size={}", offset, size, data.size());
+  }
+  if (is_from_kernel_cache) text += " (kernel cache)";
+  if (is_interrupted) text += " (interrupted)";
+  if (error) text += " error: " + error->format();
+  return text;
+}
+
+const InodeRecord& History::get_inode(InodeId inode_id) const {
+  static const InodeRecord kUnknownInode;
+  const auto position = inodes.find(inode_id);
+  return position == inodes.end() ? kUnknownInode : position->second;
+}
+
+bool History::has_fault(FaultEffect effect, size_t client_index, Tick start, Tick end) const {
+  return std::ranges::any_of(faults, [&](const FaultRecord& fault) {
+    return fault.effect == effect && fault.client_index.value_or(client_index) == client_index &&
+           fault.start <= end && start <= fault.end;
+  });
+}
+
+Tick History::get_effect_deadline(const Operation& operation) const {
+  Tick deadline = operation.end;
+  if (!operation.has_unknown_outcome()) return deadline;
+  for (const auto& [session_id, session] : sessions) {
+    if (session.client_index == operation.client_index && session.start < operation.end) {
+      deadline = std::max(deadline, session.end);
+    }
+  }
+  return deadline;
+}
+
+}  // namespace capfs::sim

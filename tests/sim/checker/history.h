@@ -1,0 +1,174 @@
+#pragma once
+
+// The record of one simulated run, which is the only input of the checker.
+
+#include <algorithm>
+#include <deque>
+#include <limits>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/ids.h"
+#include "base/result.h"
+#include "base/units.h"
+#include "protocol/range_set.h"
+
+namespace capfs::sim {
+
+// A position in the total order of recorded events.
+using Tick = uint64_t;
+inline constexpr Tick kNever = std::numeric_limits<Tick>::max();
+
+using Listing = std::map<std::string, InodeId>;
+
+struct InodeState {
+  bool is_incomplete() const { return !incomplete_ranges.empty(); }
+  bool operator==(const InodeState&) const = default;
+
+  uint32_t mode = 0;
+  uint32_t link_count = 0;
+  RangeSet incomplete_ranges;
+};
+
+struct EntryName {
+  auto operator<=>(const EntryName&) const = default;
+
+  InodeId parent_id = 0;
+  std::string name;
+};
+
+enum class OperationKind : uint8_t {
+  kLookUp,
+  kList,
+  kStat,
+  kChangeMode,
+  kCreate,
+  kLink,
+  kRemove,
+  kRename,
+  kExchange,
+  kOpen,
+  kRead,
+  kMapPage,  // The write fault on a shared mapping.
+  kWrite,    // Also a store to a mapped page. It takes effect when it returns.
+  kAppend,
+  kTruncate,
+  kSync,
+  kRecover,
+};
+
+// One call of an application, with its result.
+struct Operation {
+  bool has_succeeded() const { return !error && !is_interrupted; }
+  // True if a change may or may not have happened.
+  bool has_unknown_outcome() const;
+  std::string format() const;
+
+  OperationKind kind = OperationKind::kLookUp;
+  size_t client_index = 0;
+  Tick start = 0;
+  Tick end = kNever;
+  Duration start_time{};
+  Duration end_time{};
+  std::optional<Error> error;
+  // The client's process ended first.
+  bool is_interrupted = false;
+  bool is_from_kernel_cache = false;
+
+  // The argument, or the result of a lookup (0 if absent) or a create.
+  InodeId inode_id = 0;
+  // When the open that returned the operation's handle began, or 0 without a handle.
+  Tick open_start = 0;
+  EntryName entry;
+  EntryName destination;
+  // For an append, the result.
+  uint64_t offset = 0;
+  // The requested bytes of a read, the new size of a truncation or the result of a stat.
+  uint64_t size = 0;
+  Buffer data;
+  // The result of a stat, or the mode of kChangeMode.
+  InodeState state;
+  Listing listing;
+};
+
+// The successive values of one variable. It has the default value before the first change.
+template <typename Value>
+class Timeline {
+ public:
+  struct Change {
+    Tick tick;
+    Value value;
+  };
+
+  const Value& get_latest() const { return changes_.back().value; }
+  const std::vector<Change>& get_changes() const { return changes_; }
+  void set_value(Tick tick, Value value) {
+    if (value != get_latest()) changes_.push_back({tick, std::move(value)});
+  }
+  // Tests the values that were current at some time in [start, end].
+  template <typename Predicate>
+  bool has_value_during(Tick start, Tick end, Predicate predicate) const {
+    for (auto next = std::prev(std::ranges::upper_bound(changes_, start, {}, &Change::tick));
+         next != changes_.end() && next->tick <= end; ++next) {
+      if (predicate(next->value)) return true;
+    }
+    return false;
+  }
+
+ private:
+  std::vector<Change> changes_{{0, Value()}};
+};
+
+// What the replicated log did to one inode.
+struct InodeRecord {
+  // The log recorded that buffered writes of a client are lost.
+  struct Loss {
+    Tick tick = 0;
+    size_t client_index = 0;
+    // Otherwise the client reported the loss in a commit.
+    bool is_session_end = true;
+  };
+
+  Timeline<InodeState> state;
+  Timeline<Listing> listing;
+  std::vector<Loss> losses;
+  // When the incomplete ranges were cleared without a truncation.
+  std::vector<Tick> recoveries;
+};
+
+struct SessionRecord {
+  size_t client_index = 0;
+  Tick start = 0;
+  Tick end = kNever;
+};
+
+// The failure that an injected fault may cause.
+enum class FaultEffect : uint8_t { kSessionEnd, kNoSpace, kDamagedSpill, kShutdown };
+
+struct FaultRecord {
+  FaultEffect effect = FaultEffect::kSessionEnd;
+  std::optional<size_t> client_index;  // nullopt: any client.
+  Tick start = 0;
+  Tick end = kNever;
+};
+
+struct History {
+  Tick advance_tick() { return ++last_tick; }
+  // Returns an empty record for an unknown inode.
+  const InodeRecord& get_inode(InodeId inode_id) const;
+  bool has_fault(FaultEffect effect, size_t client_index, Tick start, Tick end) const;
+  // The last tick at which a change that `operation` requested can take effect.
+  Tick get_effect_deadline(const Operation& operation) const;
+
+  Tick last_tick = 0;
+  // References stay valid.
+  std::deque<Operation> operations;
+  std::map<InodeId, InodeRecord> inodes;
+  std::map<SessionId, SessionRecord> sessions;
+  std::deque<FaultRecord> faults;
+};
+
+}  // namespace capfs::sim

@@ -1,0 +1,228 @@
+#include <sys/stat.h>
+
+#include <set>
+
+#include "sim/checker/checker.h"
+
+namespace capfs::sim {
+namespace {
+
+InodeId find_child(const Listing& listing, const std::string& name) {
+  const auto position = listing.find(name);
+  return position == listing.end() ? 0 : position->second;
+}
+
+// Returns the inodes that `entry` named during `operation`, with 0 for an absent name.
+std::set<InodeId> find_children(const History& history, const EntryName& entry,
+                                const Operation& operation) {
+  std::set<InodeId> children;
+  history.get_inode(entry.parent_id)
+      .listing.has_value_during(operation.start, operation.end, [&](const Listing& listing) {
+        children.insert(find_child(listing, entry.name));
+        return false;
+      });
+  return children;
+}
+
+bool is_namespace_change(const Operation& operation) {
+  return operation.kind == OperationKind::kChangeMode ||
+         (operation.entry.parent_id != 0 && operation.kind != OperationKind::kLookUp);
+}
+
+// A client's listings and attributes need not show its own changes before those return.
+Tick find_earliest_view(const History& history, const Operation& observer) {
+  Tick tick = observer.start;
+  for (const Operation& other : history.operations) {
+    if (other.client_index == observer.client_index && other.end > observer.start &&
+        is_namespace_change(other)) {
+      tick = std::min(tick, other.start);
+    }
+  }
+  return tick;
+}
+
+Result<void> check_result(const History& history, const Operation& operation) {
+  const InodeRecord& inode = history.get_inode(operation.inode_id);
+  const auto had_value = [&](const auto& timeline, auto predicate) {
+    return timeline.has_value_during(operation.start, operation.end, predicate) ||
+           timeline.has_value_during(find_earliest_view(history, operation), operation.end,
+                                     predicate);
+  };
+  switch (operation.kind) {
+    case OperationKind::kLookUp:
+    case OperationKind::kCreate:
+    case OperationKind::kLink:
+      if (find_children(history, operation.entry, operation).contains(operation.inode_id)) break;
+      return make_violation("stale name", operation);
+    case OperationKind::kList:
+      if (had_value(inode.listing,
+                    [&](const Listing& other) { return other == operation.listing; })) {
+        break;
+      }
+      return make_violation("stale listing", operation);
+    case OperationKind::kStat:
+      if (had_value(inode.state, [&](const InodeState& state) {
+            return state.mode == operation.state.mode &&
+                   state.link_count == operation.state.link_count;
+          })) {
+        break;
+      }
+      return make_violation("stale attributes", operation);
+    case OperationKind::kChangeMode:
+      if (inode.state.has_value_during(operation.start, operation.end,
+                                       [&](const InodeState& state) {
+                                         return (state.mode & ALLPERMS) == operation.state.mode;
+                                       })) {
+        break;
+      }
+      return make_violation("the mode did not change", operation);
+    default:
+      break;
+  }
+  return {};
+}
+
+// Returns false if `operation` has a namespace error that the namespace does not explain.
+bool is_error_explained(const History& history, const Operation& operation) {
+  const auto was_removed = [&](InodeId inode_id) {
+    return inode_id != 0 && history.get_inode(inode_id).state.has_value_during(
+                                operation.start, operation.end,
+                                [](const InodeState& state) { return state.link_count == 0; });
+  };
+  const auto had_entries = [&](InodeId inode_id) {
+    return history.get_inode(inode_id).listing.has_value_during(
+        operation.start, operation.end, [](const Listing& listing) { return !listing.empty(); });
+  };
+  const bool is_move = operation.destination.parent_id != 0;
+  const bool is_insertion =
+      operation.kind == OperationKind::kCreate || operation.kind == OperationKind::kLink;
+  const std::set<InodeId> sources = find_children(history, operation.entry, operation);
+  const std::set<InodeId> targets =
+      is_move ? find_children(history, operation.destination, operation) : sources;
+  const bool has_removed_inode = was_removed(operation.inode_id) ||
+                                 was_removed(operation.entry.parent_id) ||
+                                 was_removed(operation.destination.parent_id);
+  switch (operation.error->code) {
+    case ErrorCode::kNotFound:
+      if (operation.entry.parent_id == 0) return false;
+      return has_removed_inode || (!is_insertion && sources.contains(0)) ||
+             (operation.kind == OperationKind::kExchange && targets.contains(0));
+    case ErrorCode::kAlreadyExists:
+      return is_insertion && *targets.rbegin() != 0;
+    case ErrorCode::kDirectoryNotEmpty:
+      return std::ranges::any_of(targets, had_entries);
+    case ErrorCode::kInvalidArgument:
+      // A directory cannot move below itself.
+      return is_move && operation.entry.parent_id != operation.destination.parent_id &&
+             std::ranges::any_of(sources, [&](InodeId inode_id) {
+               return S_ISDIR(history.get_inode(inode_id).state.get_latest().mode);
+             });
+    default:
+      return true;
+  }
+}
+
+// An operation's request to bind one name to an inode, or to remove it.
+struct Claim {
+  const Operation* operation = nullptr;
+  Tick deadline = 0;
+  bool is_mandatory = false;
+};
+
+// The claims and the changes in the log, of one name and one direction.
+struct NameChanges {
+  std::vector<Claim> claims;
+  std::vector<Tick> change_ticks;
+};
+
+using NameChangeTable = std::map<std::pair<EntryName, bool /*is_binding*/>, NameChanges>;
+
+void add_claims(const History& history, const Operation& operation, NameChangeTable& table) {
+  if (!operation.has_succeeded() && !operation.has_unknown_outcome()) return;
+  Claim claim{&operation, history.get_effect_deadline(operation), operation.has_succeeded()};
+  if (operation.destination.parent_id != 0) {
+    // Renaming one link of an inode over another changes nothing.
+    const std::set<InodeId> targets = find_children(history, operation.destination, operation);
+    for (const InodeId source : find_children(history, operation.entry, operation)) {
+      if (source != 0 && targets.contains(source)) claim.is_mandatory = false;
+    }
+    table[{operation.destination, true}].claims.push_back(claim);
+  }
+  const bool is_removal =
+      operation.kind == OperationKind::kRemove || operation.kind == OperationKind::kRename;
+  table[{operation.entry, !is_removal}].claims.push_back(claim);
+}
+
+// Assigns each change to the open claim with the earliest deadline, which gives a maximum
+// matching. Removes the matched claims, and returns the first change without one.
+std::optional<Tick> match_changes(const std::vector<Tick>& change_ticks,
+                                  std::vector<Claim>& claims) {
+  std::ranges::sort(claims, {}, &Claim::deadline);
+  std::optional<Tick> unmatched_tick;
+  for (const Tick tick : change_ticks) {
+    const auto position = std::ranges::find_if(claims, [&](const Claim& claim) {
+      return claim.operation->start < tick && tick < claim.deadline;
+    });
+    if (position != claims.end()) {
+      claims.erase(position);
+    } else if (!unmatched_tick) {
+      unmatched_tick = tick;
+    }
+  }
+  return unmatched_tick;
+}
+
+void add_changes(InodeId directory_id, const Timeline<Listing>& timeline, NameChangeTable& table) {
+  const auto& changes = timeline.get_changes();
+  for (size_t index = 1; index < changes.size(); ++index) {
+    const Listing& before = changes[index - 1].value;
+    const auto& [tick, after] = changes[index];
+    for (const auto& [name, inode_id] : after) {
+      if (find_child(before, name) != inode_id) {
+        table[{{directory_id, name}, true}].change_ticks.push_back(tick);
+      }
+    }
+    for (const auto& [name, inode_id] : before) {
+      if (!after.contains(name)) table[{{directory_id, name}, false}].change_ticks.push_back(tick);
+    }
+  }
+}
+
+// If one matching covers all changes and another all mandatory claims, a third covers both.
+Result<void> check_name_changes(const EntryName& entry, NameChanges name_changes) {
+  std::vector<Claim> mandatory_claims = name_changes.claims;
+  std::erase_if(mandatory_claims, [](const Claim& claim) { return !claim.is_mandatory; });
+  match_changes(name_changes.change_ticks, mandatory_claims);
+  if (!mandatory_claims.empty()) {
+    return make_violation("a successful operation changed no name",
+                          *mandatory_claims.front().operation);
+  }
+  if (const std::optional<Tick> tick =
+          match_changes(name_changes.change_ticks, name_changes.claims)) {
+    return make_error(ErrorCode::kCorrupt,
+                      "no operation explains the change of entry={}/{} at tick={}", entry.parent_id,
+                      entry.name, *tick);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<void> check_namespace(const History& history) {
+  NameChangeTable table;
+  for (const Operation& operation : history.operations) {
+    if (operation.has_succeeded()) CAPFS_RETURN_IF_ERROR(check_result(history, operation));
+    if (operation.error && !is_error_explained(history, operation)) {
+      return make_violation("the namespace does not explain the error", operation);
+    }
+    if (operation.entry.parent_id != 0 && operation.kind != OperationKind::kLookUp) {
+      add_claims(history, operation, table);
+    }
+  }
+  for (const auto& [inode_id, inode] : history.inodes) add_changes(inode_id, inode.listing, table);
+  for (auto& [key, name_changes] : table)
+    CAPFS_RETURN_IF_ERROR(check_name_changes(key.first, std::move(name_changes)));
+  return {};
+}
+
+}  // namespace capfs::sim

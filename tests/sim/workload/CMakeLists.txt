@@ -1,0 +1,10 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
+add_library(capfs_sim_workload STATIC ${sources})
+target_link_libraries(capfs_sim_workload PUBLIC capfs_sim_checker capfs_sim_cluster)
+
+add_executable(capfs_simulate main.cc)
+target_link_libraries(capfs_simulate PRIVATE capfs_sim_workload absl::strings CLI11::CLI11)
+if(NOT CAPFS_SANITIZERS)
+  target_link_libraries(capfs_simulate PRIVATE PkgConfig::JEMALLOC)
+endif()

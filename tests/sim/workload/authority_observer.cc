@@ -1,0 +1,207 @@
+#include "sim/workload/authority_observer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/endian/conversion.hpp>
+
+#include "metadata/files/invariants.h"
+
+namespace capfs::sim {
+namespace {
+
+// See docs/formats/namespace.md.
+constexpr char kEntryTable = 'e';
+constexpr char kInodeTable = 'i';
+
+constexpr size_t kCommandsPerFullCheck = 128;
+
+template <typename Record>
+Record parse_record(std::string_view bytes) {
+  Record record;
+  CAPFS_CHECK(record.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())),
+              "a record of size={} does not parse", bytes.size());
+  return record;
+}
+
+std::string serialize_namespace(const files::NamespaceStore& store) {
+  std::string bytes;
+  std::vector<InodeId> inode_ids;
+  const auto append_record = [&](const auto& record) { return record.AppendToString(&bytes); };
+  store.scan_inodes([&](const proto::Attributes& inode) {
+    inode_ids.push_back(inode.inode_id());
+    return append_record(inode);
+  });
+  for (const InodeId inode_id : inode_ids) {
+    store.scan_entries(inode_id, "", append_record);
+    store.scan_segments(inode_id, 0, kUnboundedEnd, [&](uint64_t, const proto::ExtentPage& page) {
+      return append_record(page);
+    });
+  }
+  return bytes;
+}
+
+std::string format_step(const proto::FileCommand::Step& step) {
+  if (step.has_open_session()) return "open a session of " + step.open_session().peer_name();
+  if (step.has_end_session()) {
+    return fmt::format("end session_id={} is_eviction={}", step.end_session().session_id(),
+                       step.end_session().is_eviction());
+  }
+  const proto::SessionRequest& request = step.request().request();
+  std::string text =
+      fmt::format("session_id={} sequence={} operation_field={}", step.request().session_id(),
+                  request.sequence(), static_cast<int>(request.operation_case()));
+  if (!request.has_commit()) return text;
+  const proto::CommitOperation& commit = request.commit();
+  text += fmt::format(" commit inode_id={}", commit.inode_id());
+  if (commit.has_truncate_size()) text += fmt::format(" truncate_size={}", commit.truncate_size());
+  for (const proto::Extent& extent : commit.extents()) {
+    text += fmt::format(" extent=[{},{})", extent.offset(), extent.offset() + extent.length());
+  }
+  for (const auto& range : commit.lost_ranges())
+    text += fmt::format(" lost=[{},{})", range.begin(), range.end());
+  for (const auto& range : commit.intent())
+    text += fmt::format(" intent=[{},{})", range.begin(), range.end());
+  return text;
+}
+
+}  // namespace
+
+InodeState make_inode_state(const proto::Attributes& attributes) {
+  return {attributes.mode(), attributes.link_count(), RangeSet(attributes.incomplete_ranges())};
+}
+
+void AuthorityObserver::observe_command(const CommittedCommand& command) {
+  const size_t hash = std::hash<std::string_view>()(command.bytes) ^ command.wall_time_ns;
+  if (!command_hashes_.empty() && command.index <= command_hashes_.rbegin()->first) {
+    const auto position = command_hashes_.find(command.index);
+    if (position != command_hashes_.end() && position->second == hash) return;
+    return recorder_.report_violation(make_error(
+        ErrorCode::kCorrupt, "replicas apply different commands at index={}", command.index));
+  }
+  command_hashes_.emplace(command.index, hash);
+  const auto parsed = parse_record<proto::FileCommand>(command.bytes);
+  for (const proto::FileCommand::Step& step : parsed.steps())
+    apply_step(step, command.wall_time_ns);
+  if (command_hashes_.size() % kCommandsPerFullCheck == 0) {
+    recorder_.report_violation(files::check_invariants(state_));
+  }
+}
+
+void AuthorityObserver::apply_step(const proto::FileCommand::Step& step, int64_t wall_time_ns) {
+  History& history = recorder_.get_history();
+  if (spdlog::should_log(spdlog::level::debug)) {
+    spdlog::debug("log: tick={} {}", history.last_tick, format_step(step));
+  }
+  const SessionId session_id =
+      step.has_end_session() ? step.end_session().session_id() : step.request().session_id();
+  const files::Session* session = state_.get_tables().sessions.find(session_id);
+  const bool is_open = session != nullptr;
+  const proto::SessionRequest& request = step.request().request();
+  if (is_open && step.has_end_session()) record_session_end(session_id);
+  if (is_open && request.sequence() == session->accepted_request_sequence + 1 &&
+      !request.commit().lost_ranges().empty()) {
+    recorder_.count_probe("losses reported in a commit");
+    history.inodes[request.commit().inode_id()].losses.push_back(
+        {history.advance_tick(), history.sessions[session_id].client_index, false});
+  }
+
+  proto::FileCommand command;
+  command.set_format_version(files::kFormatVersion);
+  *command.add_steps() = step;
+  const Result<files::CommandEffects> effects =
+      state_.apply(command.SerializeAsString(), wall_time_ns);
+  if (!effects) return recorder_.report_violation(tl::unexpected(effects.error()));
+
+  if (step.has_open_session()) {
+    const std::string& name = step.open_session().peer_name();
+    history.sessions.try_emplace(state_.get_tables().totals.last_session_id(),
+                                 std::stoul(name.substr(name.find('-') + 1)),
+                                 history.advance_tick());
+  }
+  recorder_.report_violation(files::check_table_invariants(state_.get_tables()));
+  if (is_open) check_client_(history.sessions[session_id].client_index);
+}
+
+void AuthorityObserver::record_session_end(SessionId session_id) {
+  History& history = recorder_.get_history();
+  SessionRecord& session = history.sessions[session_id];
+  const files::CapabilityTable& capabilities = state_.get_tables().capabilities;
+  for (const InodeId inode_id : capabilities.list_inodes(session_id)) {
+    if (capabilities.find_intent(session_id, inode_id) == nullptr) continue;
+    recorder_.count_probe("write intents at the end of a session");
+    history.inodes[inode_id].losses.push_back({history.advance_tick(), session.client_index});
+  }
+  session.end = history.advance_tick();
+}
+
+CapabilityBits AuthorityObserver::get_held_bits(size_t client_index, InodeId inode_id) const {
+  const files::FileTables& tables = state_.get_tables();
+  CapabilityBits bits = 0;
+  for (const auto& [session_id, session] : tables.sessions.get_sessions()) {
+    if (recorder_.get_history().sessions[session_id].client_index != client_index) continue;
+    if (const auto holder = tables.capabilities.find_holder(session_id, inode_id))
+      bits |= holder->bits;
+  }
+  return bits;
+}
+
+Result<void> AuthorityObserver::compare_state(const files::FileState& replica_state) const {
+  if (replica_state.save() != state_.save()) {
+    return make_error(ErrorCode::kCorrupt, "a replica's tables differ from those of the log");
+  }
+  if (serialize_namespace(replica_state.get_namespace()) !=
+      serialize_namespace(state_.get_namespace())) {
+    return make_error(ErrorCode::kCorrupt, "a replica's namespace differs from that of the log");
+  }
+  return files::check_invariants(replica_state);
+}
+
+void AuthorityObserver::record_entry(std::string_view key, InodeId inode_id) {
+  History& history = recorder_.get_history();
+  const InodeId parent_id =
+      boost::endian::load_big_u64(reinterpret_cast<const unsigned char*>(key.data()) + 1);
+  const std::string name(key.substr(1 + sizeof(InodeId)));
+  Timeline<Listing>& timeline = history.inodes[parent_id].listing;
+  Listing listing = timeline.get_latest();
+  listing[name] = inode_id;
+  if (inode_id == 0) listing.erase(name);
+  timeline.set_value(history.advance_tick(), std::move(listing));
+}
+
+void AuthorityObserver::record_inode(const proto::Attributes& attributes) {
+  History& history = recorder_.get_history();
+  InodeRecord& inode = history.inodes[attributes.inode_id()];
+  const uint64_t previous_version =
+      std::exchange(data_versions_[attributes.inode_id()], attributes.data_version());
+  if (inode.state.get_latest().is_incomplete() && attributes.incomplete_ranges().empty() &&
+      previous_version == attributes.data_version()) {
+    recorder_.count_probe("recovered files");
+    inode.recoveries.push_back(history.advance_tick());
+  }
+  inode.state.set_value(history.advance_tick(), make_inode_state(attributes));
+}
+
+std::optional<std::string> AuthorityObserver::get(std::string_view key) {
+  const auto position = records_.find(key);
+  return position == records_.end() ? std::nullopt : std::optional(position->second);
+}
+
+void AuthorityObserver::put(std::string_view key, std::string_view value) {
+  records_.insert_or_assign(std::string(key), value);
+  if (key.front() == kEntryTable)
+    record_entry(key, parse_record<proto::DirectoryEntry>(value).inode_id());
+  if (key.front() == kInodeTable) record_inode(parse_record<proto::Attributes>(value));
+}
+
+void AuthorityObserver::erase(std::string_view key) {
+  records_.erase(std::string(key));
+  if (key.front() == kEntryTable) record_entry(key, 0);
+}
+
+void AuthorityObserver::scan(std::string_view begin, std::string_view end, const Visitor& visitor) {
+  for (auto next = records_.lower_bound(begin);
+       next != records_.end() && next->first < end && visitor(next->first, next->second); ++next) {
+  }
+}
+
+}  // namespace capfs::sim

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+
+#include "metadata/files/file_state.h"
+#include "metadata/replica/replicated_service.h"
+#include "sim/workload/recorder.h"
+
+namespace capfs::sim {
+
+InodeState make_inode_state(const proto::Attributes& attributes);
+
+// Applies each committed command, when the first replica does, to its own copy of the file state,
+// which is therefore never behind any server. It records sessions, names, attributes and losses in
+// the History, checks the state's invariants, and checks that all replicas apply the same log.
+class AuthorityObserver final : private KeyValueStore {
+ public:
+  // `check_client` runs after each step that may have removed bits from that client.
+  AuthorityObserver(Recorder& recorder, std::function<void(size_t client_index)> check_client)
+      : recorder_(recorder), check_client_(std::move(check_client)) {}
+
+  void observe_command(const CommittedCommand& command);
+
+  const files::FileState& get_state() const { return state_; }
+  // The union over the client's sessions.
+  CapabilityBits get_held_bits(size_t client_index, InodeId inode_id) const;
+  // Fails unless `replica_state` has the tables, inodes, names and extents of this copy.
+  Result<void> compare_state(const files::FileState& replica_state) const;
+
+ private:
+  std::optional<std::string> get(std::string_view key) override;
+  void put(std::string_view key, std::string_view value) override;
+  void erase(std::string_view key) override;
+  void scan(std::string_view begin, std::string_view end, const Visitor& visitor) override;
+
+  void apply_step(const proto::FileCommand::Step& step, int64_t wall_time_ns);
+  void record_session_end(SessionId session_id);
+  void record_entry(std::string_view key, InodeId inode_id);
+  void record_inode(const proto::Attributes& attributes);
+
+  Recorder& recorder_;
+  std::function<void(size_t)> check_client_;
+  std::map<std::string, std::string, std::less<>> records_;
+  files::FileState state_{*this, kRootShardId};
+  std::map<uint64_t, size_t> command_hashes_;
+  std::map<InodeId, uint64_t> data_versions_;
+};
+
+}  // namespace capfs::sim

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "base/async.h"
+#include "client/client.h"
+#include "sim/workload/recorder.h"
+
+namespace capfs::sim {
+
+inline constexpr uint32_t kPageSize = 4096;
+
+// The caches of a kernel above one client process. It retains pages, attributes and names for as
+// long as the KernelCache contract allows: an invalidation removes them only just before it
+// resumes, and the watchdog only at the lease deadline. SystemCalls fills and serves them.
+class KernelModel final : public KernelCache {
+ public:
+  struct Page {
+    std::string bytes;  // Short at the end of file.
+    // The handle of a writable mapping, or 0 for a clean, read-only page.
+    FileHandle mapping_handle = 0;
+  };
+
+  struct Inode {
+    explicit Inode(EventLoop& loop) : access_lock(loop, kExclusiveAccess), page_written(loop) {}
+
+    std::optional<proto::Attributes> attributes;
+    TimePoint attributes_deadline;
+    std::map<uint64_t, Page> pages;
+    // Held exclusively by a write fault, and shared by the other operations on the data.
+    Semaphore access_lock;
+    uint32_t running_truncation_count = 0;
+    uint32_t running_write_back_count = 0;
+    Condition page_written;
+    // The bits that the client has asked to invalidate, until that has finished.
+    CapabilityBits invalidating_bits = 0;
+  };
+
+  static constexpr uint64_t kExclusiveAccess = 1024;
+
+  KernelModel(World& world, SimulatedHost& host, SimulatedProcess& process, Recorder& recorder,
+              DurationRange invalidation_delay)
+      : world_(world),
+        host_(host),
+        process_(process),
+        recorder_(recorder),
+        invalidation_delay_(invalidation_delay) {}
+
+  // Call before the process runs.
+  void set_client(Client& client) { client_ = &client; }
+
+  Task<> invalidate_inode(InodeId inode_id, CapabilityBits lost_bits) override;
+  Task<> invalidate_shard(ShardId shard_id) override;
+  void invalidate_attributes(InodeId inode_id) override { get_inode(inode_id).attributes.reset(); }
+  void set_lease_deadline(ShardId shard_id, TimePoint deadline) override;
+
+  // The reference stays valid.
+  Inode& get_inode(InodeId inode_id);
+  // Return null on a miss. An absent name has inode 0.
+  const proto::Attributes* find_attributes(InodeId inode_id);
+  const InodeId* find_entry(const EntryName& entry) const;
+  void insert_attributes(const AttributesResult& result);
+  void insert_entry(const EntryName& entry, InodeId inode_id);
+  // A name is not cached between these two calls.
+  void begin_name_change(const EntryName& entry);
+  void end_name_change(const EntryName& entry) {
+    changing_names_.erase(changing_names_.find(entry));
+  }
+  // Removes the inode's writable pages, and resumes when all have been passed to the client.
+  Task<> write_back_pages(InodeId inode_id);
+
+  // The bits that the present content of the caches needs.
+  std::map<InodeId, CapabilityBits> list_used_bits();
+
+ private:
+  // Removes what was cached under `bits`, and starts the write-back of writable pages.
+  void drop_cached_state(InodeId inode_id, CapabilityBits bits);
+  void drop_all_cached_state();
+  Task<> write_back_page(Inode* inode, uint64_t page_index, Page page);
+  static Task<> wait_for_write_back(Inode* inode);
+
+  World& world_;
+  SimulatedHost& host_;
+  SimulatedProcess& process_;
+  Recorder& recorder_;
+  const DurationRange invalidation_delay_;
+  Client* client_ = nullptr;
+  std::map<InodeId, Inode> inodes_;
+  std::map<EntryName, InodeId> entries_;
+  std::multiset<EntryName> changing_names_;
+  // Replaced by each new deadline, which cancels the watchdog's previous timer.
+  std::shared_ptr<TimePoint> lease_deadline_;
+};
+
+}  // namespace capfs::sim

@@ -1,0 +1,46 @@
+#include "sim/workload/random_options.h"
+
+#include "sim/workload/random_selection.h"
+
+namespace capfs::sim {
+
+ClusterOptions generate_cluster_options(uint64_t seed) {
+  // Independent of the world's generator.
+  Random random(~seed);
+  const auto select_bytes = [&](std::initializer_list<uint64_t> values) {
+    return select_one(random, values);
+  };
+  const auto select_duration = [&](std::initializer_list<Duration> values) {
+    return select_one(random, values);
+  };
+  return {
+      .seed = seed,
+      .metadata_server_count = select_one<size_t>(random, {3, 3, 5}),
+      .data_server_count = random.generate_between(3, 6),
+      .client_count = random.generate_between(2, 5),
+      .lease_duration = select_duration({1s, 2s, 2s, 4s, 10s}),
+      .client_options = {.memory_cache_bytes = select_bytes({0, 16 * kKiB, 256 * kKiB, 64 * kMiB}),
+                         .disk_cache_bytes = select_bytes({0, 256 * kKiB, 4 * kMiB, kGiB}),
+                         .dirty_memory_bytes =
+                             select_bytes({4 * kKiB, 80 * kKiB, 80 * kKiB, 64 * kMiB}),
+                         .spill_bytes = select_bytes({0, 8 * kKiB, kGiB, kGiB}),
+                         .write_back_delay = select_duration({10ms, 500ms, 5s}),
+                         .read_ahead_bytes = select_bytes({0, 128 * kKiB, 32 * kMiB}),
+                         .inline_data_bytes = select_one<uint32_t>(random, {0, 0, 512, 8 * kKiB}),
+                         .max_cached_inodes = select_one<size_t>(random, {1, 4, 50000}),
+                         .metadata_memory_bytes = select_bytes({kKiB, 16 * kKiB, 128 * kMiB})},
+      .data_server_options = {.collection_interval = select_duration({200ms, 1s}),
+                              .scrub_interval = 4s},
+      .replica_options = {.snapshot_threshold_bytes =
+                              select_bytes({8 * kKiB, 64 * kKiB, 64 * kMiB}),
+                          .log_segment_bytes = select_bytes({16 * kKiB, 16 * kMiB}),
+                          .raft_options = {.max_batch_bytes = select_bytes({2 * kKiB, 512 * kKiB}),
+                                           .snapshot_chunk_bytes =
+                                               select_bytes({2 * kKiB, 512 * kKiB}),
+                                           .min_retained_bytes = select_bytes({0, 8 * kMiB})}},
+      .cluster_map_options = {.replacement_delay = select_duration({2s, 60s}),
+                              .exclusion_duration = select_duration({2s, 15s})},
+  };
+}
+
+}  // namespace capfs::sim

@@ -1,0 +1,64 @@
+#include "sim/workload/recorder.h"
+
+#include <spdlog/spdlog.h>
+
+namespace capfs::sim {
+
+Operation& Recorder::start_operation(size_t client_index, Operation operation) {
+  operation.client_index = client_index;
+  operation.start = history_.advance_tick();
+  operation.start_time = world_->get_time();
+  Operation& stored = history_.operations.emplace_back(std::move(operation));
+  running_operations_.emplace(stored.start, &stored);
+  return stored;
+}
+
+void Recorder::finish_operation(Operation& operation) {
+  operation.end = history_.advance_tick();
+  operation.end_time = world_->get_time();
+  running_operations_.erase(operation.start);
+  if (!operation.is_interrupted) ++finished_count_;
+  if (spdlog::should_log(spdlog::level::debug)) spdlog::debug("{}", operation.format());
+}
+
+void Recorder::add_observation(const Operation& operation, Operation observation) {
+  observation.client_index = operation.client_index;
+  observation.start = operation.start;
+  observation.start_time = operation.start_time;
+  observation.end = history_.advance_tick();
+  observation.end_time = world_->get_time();
+  history_.operations.push_back(std::move(observation));
+}
+
+void Recorder::interrupt_operations(size_t client_index) {
+  for (const auto& [start, operation] : std::map(running_operations_)) {
+    if (operation->client_index != client_index) continue;
+    operation->is_interrupted = true;
+    finish_operation(*operation);
+  }
+}
+
+const Operation* Recorder::find_running_operation() const {
+  return running_operations_.empty() ? nullptr : running_operations_.begin()->second;
+}
+
+FaultRecord& Recorder::start_fault(FaultEffect effect, std::optional<size_t> client_index) {
+  return history_.faults.emplace_back(effect, client_index, history_.advance_tick());
+}
+
+void Recorder::count_probe(std::string_view name, uint64_t count) {
+  const auto position = probes_.find(name);
+  if (position == probes_.end()) {
+    probes_.emplace(name, count);
+  } else {
+    position->second += count;
+  }
+}
+
+void Recorder::report_violation(const Result<void>& result) {
+  if (result || !verdict_) return;
+  spdlog::critical("{}", result.error().message);
+  verdict_ = result;
+}
+
+}  // namespace capfs::sim

@@ -1,0 +1,321 @@
+#include "sim/workload/simulation.h"
+
+#include <spdlog/pattern_formatter.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include <array>
+
+#include "protocol/cluster.pb.h"
+#include "protocol/limits.h"
+#include "rpc/leader_client.h"
+#include "sim/checker/checker.h"
+#include "sim/workload/authority_observer.h"
+#include "sim/workload/fault_injector.h"
+#include "sim/workload/random_options.h"
+#include "sim/workload/random_selection.h"
+
+namespace capfs::sim {
+namespace {
+
+constexpr Duration kMaxFaultPhaseDuration = 40s;
+// For each condition that must hold once the faults have stopped.
+constexpr Duration kProgressTimeout = 60s;
+constexpr Duration kPollInterval = 100ms;
+constexpr uint64_t kOperationsAfterFaults = 50;
+
+constexpr std::array kProbedMetadataMetrics{
+    "capfs_replica_created_snapshots_total", "capfs_replica_failures_total",
+    "capfs_replica_installed_snapshots_total", "capfs_shard_refused_renewals_total"};
+constexpr std::array kProbedDataMetrics{
+    "capfs_data_collected_chunks_total", "capfs_data_damaged_chunks_total",
+    "capfs_data_degraded_writes_total", "capfs_data_repaired_chunks_total"};
+
+// Prefixes the lines of the default logger with the simulated time.
+class SimulatedTimeFormatter final : public spdlog::formatter {
+ public:
+  explicit SimulatedTimeFormatter(const World& world) : world_(world) {}
+
+  void format(const spdlog::details::log_msg& message, spdlog::memory_buf_t& output) override {
+    fmt::format_to(std::back_inserter(output), "{:>9} {} {}\n", world_.get_time() / 1us,
+                   spdlog::level::to_short_c_str(message.level), message.payload);
+  }
+  std::unique_ptr<formatter> clone() const override {
+    return std::make_unique<SimulatedTimeFormatter>(world_);
+  }
+
+ private:
+  const World& world_;
+};
+
+class Simulation {
+ public:
+  explicit Simulation(uint64_t seed)
+      : authority_(recorder_, [this](size_t index) { check_client_bits(index); }),
+        options_(generate_cluster_options(seed)),
+        cluster_(add_observers(options_)),
+        world_(cluster_.get_world()),
+        administrator_(world_.get_host("administrator").start_process(Role::kAdministrator)),
+        endpoint_(administrator_.get_loop(), administrator_.get_transport()),
+        root_shard_(endpoint_, cluster_.get_config(), kRootShardId),
+        workload_(world_.get_random()),
+        clients_(cluster_, workload_, recorder_),
+        faults_(cluster_, clients_, recorder_) {
+    recorder_.set_world(world_);
+    spdlog::set_formatter(std::make_unique<SimulatedTimeFormatter>(world_));
+  }
+
+  ~Simulation() {
+    world_.crash_all_processes();
+    spdlog::set_pattern("%+");
+  }
+
+  SimulationResult run_phases() {
+    spdlog::info(
+        "seed={} metadata_server_count={} data_server_count={} client_count={} lease_ms={}",
+        options_.seed, options_.metadata_server_count, options_.data_server_count,
+        options_.client_count, options_.lease_duration / 1ms);
+    for (const auto phase : {&Simulation::run_faults, &Simulation::finish_workload,
+                             &Simulation::read_all_files, &Simulation::check_healing}) {
+      if (recorder_.get_verdict()) recorder_.report_violation((this->*phase)());
+    }
+    world_.crash_all_processes();
+    for (size_t index = 0; index < options_.client_count; ++index) clients_.record_exit(index);
+    if (recorder_.get_verdict()) recorder_.report_violation(check_history(recorder_.get_history()));
+    count_final_probes();
+    return {recorder_.get_verdict(), std::move(recorder_.get_probes()), world_.get_trace_hash()};
+  }
+
+ private:
+  ClusterOptions add_observers(ClusterOptions options) {
+    options.observe_command = [this](const CommittedCommand& command) {
+      authority_.observe_command(command);
+    };
+    options.create_kernel_cache = [this](World& world, SimulatedHost& host,
+                                         SimulatedProcess& process) {
+      const auto max_delay =
+          select_one<Duration>(world.get_random(), {100us, 2ms, options_.lease_duration / 20});
+      return std::make_unique<KernelModel>(world, host, process, recorder_,
+                                           DurationRange{0us, max_delay});
+    };
+    return options;
+  }
+
+  // ---- Invariants across processes ----
+
+  // The log's invariants exclude conflicts among held bits, so this also excludes them among used
+  // bits.
+  void check_client_bits(size_t index) {
+    SimulatedClient& client = cluster_.get_client(index);
+    if (!client.get_process().is_running()) return;
+    const auto check_bits = [&](std::string_view user, const auto& used_bits) {
+      for (const auto& [inode_id, bits] : used_bits) {
+        const CapabilityBits held_bits = authority_.get_held_bits(index, inode_id);
+        if (has_bits(held_bits, bits)) continue;
+        recorder_.report_violation(make_error(
+            ErrorCode::kCorrupt,
+            "the {} of client={} uses bits={:#x} of inode_id={}, but the log has held_bits={:#x}",
+            user, index, bits, inode_id, held_bits));
+      }
+    };
+    check_bits("daemon", client.get_client().list_usable_bits());
+    check_bits("kernel", client.get_kernel_cache<KernelModel>().list_used_bits());
+  }
+
+  // Tests `predicate` periodically. A violation also ends the wait.
+  template <typename Predicate>
+  Result<void> wait_until(std::string_view condition, Predicate predicate) {
+    for (const Duration deadline = world_.get_time() + kProgressTimeout; !predicate();) {
+      CAPFS_RETURN_IF_ERROR(recorder_.get_verdict());
+      if (world_.get_time() >= deadline) {
+        const Operation* operation = recorder_.find_running_operation();
+        return make_error(ErrorCode::kTimeout, "no progress: timeout until {}{}", condition,
+                          operation == nullptr ? "" : "; oldest operation: " + operation->format());
+      }
+      advance_time(kPollInterval);
+    }
+    return {};
+  }
+
+  void advance_time(Duration duration) {
+    world_.advance_time(duration);
+    for (size_t index = 0; index < options_.client_count; ++index) check_client_bits(index);
+  }
+
+  // ---- Phases ----
+
+  uint64_t get_operation_count() { return recorder_.get_finished_count(); }
+
+  Result<void> run_faults() {
+    // The first start needs every server.
+    CAPFS_RETURN_IF_ERROR(
+        wait_until("the cluster has formed", [&] { return is_metadata_replicated(); }));
+    Random& random = world_.get_random();
+    const DurationRange interval{0ms, select_one<Duration>(random, {300ms, 1s, 3s})};
+    while (faults_.get_fault_count() == 0 || (get_operation_count() < kMinOperationCount &&
+                                              world_.get_time() < kMaxFaultPhaseDuration)) {
+      CAPFS_RETURN_IF_ERROR(recorder_.get_verdict());
+      faults_.inject_fault();
+      advance_time(random.generate_duration(interval));
+      faults_.restart_exited_processes();
+    }
+    faults_.end_all_faults();
+    return {};
+  }
+
+  Result<void> finish_workload() {
+    const uint64_t target_count =
+        std::max(kMinOperationCount, get_operation_count() + kOperationsAfterFaults);
+    while (get_operation_count() < target_count) {
+      CAPFS_RETURN_IF_ERROR(wait_until("an operation finishes", [&, count = get_operation_count()] {
+        faults_.restart_exited_processes();
+        return get_operation_count() > count;
+      }));
+    }
+    workload_.stop_applications();
+    CAPFS_RETURN_IF_ERROR(wait_until("all operations finish", [&] {
+      faults_.restart_exited_processes();
+      return !clients_.has_running_application();
+    }));
+    for (size_t index = 0; index < options_.client_count; ++index) clients_.shut_down_client(index);
+    return wait_until("all clients have shut down", [&] { return !clients_.has_running_client(); });
+  }
+
+  Result<void> read_all_files() {
+    cluster_.get_client(0).get_host().get_disk().erase_all();
+    clients_.restart_client(0);
+    const PendingTask<void> task =
+        cluster_.get_client(0).start(read_tree(clients_.find_calls(0), kRootInodeId));
+    CAPFS_RETURN_IF_ERROR(
+        wait_until("a new client has read all files", [&] { return task.is_complete(); }));
+    clients_.shut_down_client(0);
+    return {};
+  }
+
+  // Reads each range that was ever written, also of files that it has to recover first.
+  Task<> read_tree(SystemCalls* calls, InodeId inode_id) {
+    const std::optional<proto::Attributes> attributes = co_await calls->stat_inode(inode_id);
+    if (attributes && S_ISDIR(attributes->mode())) {
+      for (const auto& [name, child_id] : co_await calls->list_directory(inode_id))
+        co_await read_tree(calls, child_id);
+      co_return;
+    }
+    const std::optional<Descriptor> descriptor = co_await calls->open_file(inode_id, false);
+    if (!descriptor) co_return;
+    co_await calls->recover_file(inode_id);
+    RangeSet written_ranges;
+    for (const Operation& operation : recorder_.get_history().operations) {
+      if (operation.inode_id != inode_id || operation.kind == OperationKind::kRead) continue;
+      written_ranges.add(operation.offset, operation.offset + operation.data.size());
+    }
+    for (const proto::ByteRange& range : written_ranges.serialize()) {
+      const auto size = static_cast<uint32_t>(range.end() - range.begin() + 1);
+      if (co_await calls->read_direct(*descriptor, range.begin(), size)) continue;
+      recorder_.report_violation(make_violation("a file is unreadable after the faults",
+                                                recorder_.get_history().operations.back()));
+    }
+    co_await calls->close_file(*descriptor);
+  }
+
+  Result<void> check_healing() {
+    const files::FileState& state = authority_.get_state();
+    CAPFS_RETURN_IF_ERROR(wait_until("all sessions have ended", [&] {
+      return state.get_tables().sessions.get_sessions().empty();
+    }));
+    CAPFS_RETURN_IF_ERROR(
+        wait_until("the metadata is fully replicated", [&] { return is_metadata_replicated(); }));
+    CAPFS_RETURN_IF_ERROR(
+        wait_until("the data is fully replicated", [&] { return is_data_replicated(); }));
+    const auto live_bytes =
+        static_cast<double>(count_live_bytes() * cluster_.get_config().data_replica_count);
+    CAPFS_RETURN_IF_ERROR(wait_until("the data servers store exactly the live chunks", [&] {
+      return cluster_.sum_data_metric("capfs_data_stored_bytes") == live_bytes;
+    }));
+    Result<void> comparison;
+    std::ignore = wait_until("the replicas are identical", [&] {
+      comparison = {};
+      for (size_t index = 0; comparison && index < options_.metadata_server_count; ++index) {
+        comparison = authority_.compare_state(*cluster_.find_file_state(index));
+      }
+      return comparison.has_value();
+    });
+    return comparison;
+  }
+
+  bool is_metadata_replicated() const {
+    bool is_replicated = false;
+    for (size_t index = 0; index < options_.metadata_server_count; ++index) {
+      const Replica* replica = cluster_.find_replica(index);
+      if (replica == nullptr) return false;
+      is_replicated |= replica->get_status().is_fully_replicated();
+    }
+    return is_replicated;
+  }
+
+  bool is_data_replicated() {
+    const auto reply = world_.run_task(
+        administrator_,
+        root_shard_.call<proto::GetDataStatusResponse>(proto::GetDataStatusRequest()));
+    return reply && reply->body.is_fully_replicated();
+  }
+
+  uint64_t count_live_bytes() const {
+    const files::NamespaceStore& store = authority_.get_state().get_namespace();
+    std::map<std::pair<SessionId, uint64_t>, uint64_t> chunk_sizes;
+    for (const auto& [inode_id, inode] : recorder_.get_history().inodes) {
+      store.scan_segments(inode_id, 0, kUnboundedEnd, [&](uint64_t, const proto::ExtentPage& page) {
+        for (const proto::Extent& extent : page.extents()) {
+          const proto::ChunkReference& chunk = extent.chunk();
+          chunk_sizes[{chunk.id().session_id(), chunk.id().sequence()}] = chunk.size();
+        }
+        return true;
+      });
+    }
+    uint64_t byte_count = 0;
+    for (const auto& [chunk_id, size] : chunk_sizes) byte_count += size;
+    return byte_count;
+  }
+
+  void count_final_probes() {
+    recorder_.count_probe("operations", get_operation_count());
+    recorder_.count_probe("simulated seconds", world_.get_time() / 1s);
+    recorder_.count_probe("simulated events", world_.get_event_count());
+    recorder_.count_probe("evictions", authority_.get_state().get_tables().totals.eviction_count());
+    for (const char* name : kProbedMetadataMetrics) {
+      recorder_.count_probe(name, static_cast<uint64_t>(cluster_.sum_metadata_metric(name)));
+    }
+    for (const char* name : kProbedDataMetrics) {
+      recorder_.count_probe(name, static_cast<uint64_t>(cluster_.sum_data_metric(name)));
+    }
+    for (const Operation& operation : recorder_.get_history().operations) {
+      if (operation.is_from_kernel_cache) recorder_.count_probe("operations served by the kernel");
+      if (operation.is_interrupted) recorder_.count_probe("operations interrupted by an exit");
+      if (!operation.error) continue;
+      if (operation.error->code == ErrorCode::kLostWrite)
+        recorder_.count_probe("errors: lost write");
+      if (operation.error->code == ErrorCode::kNoSpace) recorder_.count_probe("errors: no space");
+      if (operation.error->code == ErrorCode::kStaleInode)
+        recorder_.count_probe("errors: stale inode");
+      if (operation.error->code == ErrorCode::kSessionFenced)
+        recorder_.count_probe("errors: unknown outcome");
+    }
+  }
+
+  Recorder recorder_;
+  AuthorityObserver authority_;
+  const ClusterOptions options_;
+  SimulatedCluster cluster_;
+  World& world_;
+  SimulatedProcess& administrator_;
+  RpcEndpoint endpoint_;
+  LeaderClient root_shard_;
+  Workload workload_;
+  ClientPool clients_;
+  FaultInjector faults_;
+};
+
+}  // namespace
+
+SimulationResult run_simulation(uint64_t seed) { return Simulation(seed).run_phases(); }
+
+}  // namespace capfs::sim

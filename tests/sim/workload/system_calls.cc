@@ -1,0 +1,267 @@
+#include "sim/workload/system_calls.h"
+
+#include "sim/workload/authority_observer.h"
+
+namespace capfs::sim {
+
+using enum OperationKind;
+
+SystemCalls::SystemCalls(SimulatedClient& client, size_t client_index, Recorder& recorder)
+    : loop_(client.get_process().get_loop()),
+      client_(client.get_client()),
+      kernel_(client.get_kernel_cache<KernelModel>()),
+      client_index_(client_index),
+      recorder_(recorder) {
+  kernel_.set_client(client_);
+}
+
+// ---- Names and attributes ----
+
+Task<InodeId> SystemCalls::look_up(EntryName entry) {
+  Operation& operation = start_operation({.kind = kLookUp, .entry = entry});
+  if (const InodeId* inode_id = kernel_.find_entry(entry)) {
+    operation.inode_id = *inode_id;
+    operation.is_from_kernel_cache = true;
+    recorder_.finish_operation(operation);
+    co_return *inode_id;
+  }
+  const Result<EntryResult> result = co_await client_.look_up(entry.parent_id, entry.name);
+  if (result && result->attributes) operation.inode_id = result->attributes->inode_id();
+  if (result && result->is_cacheable) kernel_.insert_entry(entry, operation.inode_id);
+  if (result && result->has_current_attributes) {
+    recorder_.add_observation(operation, {.kind = kStat,
+                                          .inode_id = operation.inode_id,
+                                          .size = result->attributes->size(),
+                                          .state = make_inode_state(*result->attributes)});
+  }
+  recorder_.finish_operation(operation, result);
+  co_return operation.inode_id;
+}
+
+Task<Listing> SystemCalls::list_directory(InodeId inode_id) {
+  Operation& operation = start_operation({.kind = kList, .inode_id = inode_id});
+  Listing& listing = operation.listing;
+  Result<DirectoryPage> page;
+  do {
+    page =
+        co_await client_.read_directory(inode_id, listing.empty() ? "" : listing.rbegin()->first);
+    if (!page) break;
+    for (const auto& entry : page->entries) listing[entry.name()] = entry.inode_id();
+  } while (!page->is_last_page);
+  recorder_.finish_operation(operation, page);
+  co_return operation.listing;
+}
+
+Task<std::optional<proto::Attributes>> SystemCalls::stat_inode(InodeId inode_id) {
+  Operation& operation = start_operation({.kind = kStat, .inode_id = inode_id});
+  Result<AttributesResult> result;
+  if (const proto::Attributes* attributes = kernel_.find_attributes(inode_id)) {
+    operation.is_from_kernel_cache = true;
+    result->attributes = *attributes;
+  } else {
+    result = co_await client_.get_attributes(inode_id);
+    if (result) kernel_.insert_attributes(*result);
+  }
+  if (result) {
+    operation.size = result->attributes.size();
+    operation.state = make_inode_state(result->attributes);
+  }
+  if (!recorder_.finish_operation(operation, result)) co_return std::nullopt;
+  co_return result->attributes;
+}
+
+Task<> SystemCalls::change_mode(InodeId inode_id, uint32_t mode) {
+  Operation& operation =
+      start_operation({.kind = kChangeMode, .inode_id = inode_id, .state = {.mode = mode}});
+  proto::SetAttributesOperation request;
+  request.set_inode_id(inode_id);
+  request.set_mode(mode);
+  const Result<AttributesResult> result = co_await client_.set_attributes(request);
+  if (recorder_.finish_operation(operation, result)) kernel_.insert_attributes(*result);
+}
+
+template <typename T>
+Task<Result<T>> SystemCalls::run_name_change(const Operation* operation, Task<Result<T>> change) {
+  for (const EntryName& entry : {operation->entry, operation->destination})
+    kernel_.begin_name_change(entry);
+  Result<T> result = co_await change;
+  for (const EntryName& entry : {operation->entry, operation->destination})
+    kernel_.end_name_change(entry);
+  co_return result;
+}
+
+Task<InodeId> SystemCalls::create_inode(EntryName entry, uint32_t mode) {
+  Operation& operation = start_operation({.kind = kCreate, .entry = entry});
+  proto::CreateOperation request;
+  request.set_parent_id(entry.parent_id);
+  request.set_name(entry.name);
+  request.set_mode(mode);
+  const Result<EntryResult> result = co_await run_name_change(&operation, client_.create(request));
+  if (result) operation.inode_id = result->attributes->inode_id();
+  if (result && result->is_cacheable) kernel_.insert_entry(entry, operation.inode_id);
+  recorder_.finish_operation(operation, result);
+  co_return operation.inode_id;
+}
+
+Task<> SystemCalls::link_inode(InodeId inode_id, EntryName entry) {
+  Operation& operation = start_operation({.kind = kLink, .inode_id = inode_id, .entry = entry});
+  proto::LinkOperation request;
+  request.set_parent_id(entry.parent_id);
+  request.set_name(entry.name);
+  request.set_inode_id(inode_id);
+  const Result<EntryResult> result = co_await run_name_change(&operation, client_.link(request));
+  if (result && result->is_cacheable) kernel_.insert_entry(entry, inode_id);
+  recorder_.finish_operation(operation, result);
+}
+
+Task<> SystemCalls::remove_entry(EntryName entry, bool is_directory) {
+  Operation& operation = start_operation({.kind = kRemove, .entry = entry});
+  proto::RemoveOperation request;
+  request.set_parent_id(entry.parent_id);
+  request.set_name(entry.name);
+  request.set_is_directory(is_directory);
+  recorder_.finish_operation(operation,
+                             co_await run_name_change(&operation, client_.remove(request)));
+}
+
+Task<> SystemCalls::rename_entry(EntryName source, EntryName destination, bool is_exchange) {
+  Operation& operation = start_operation(
+      {.kind = is_exchange ? kExchange : kRename, .entry = source, .destination = destination});
+  proto::RenameOperation request;
+  request.set_source_parent_id(source.parent_id);
+  request.set_source_name(source.name);
+  request.set_destination_parent_id(destination.parent_id);
+  request.set_destination_name(destination.name);
+  if (is_exchange) request.set_mode(proto::RenameOperation::EXCHANGE);
+  recorder_.finish_operation(operation,
+                             co_await run_name_change(&operation, client_.rename(request)));
+}
+
+Task<> SystemCalls::recover_file(InodeId inode_id) {
+  Operation& operation = start_operation({.kind = kRecover, .inode_id = inode_id});
+  recorder_.finish_operation(operation, co_await client_.recover(inode_id));
+}
+
+// ---- File data ----
+
+Operation& SystemCalls::start_operation(OperationKind kind, const Descriptor& descriptor,
+                                        uint64_t offset, uint64_t size) {
+  return start_operation({.kind = kind,
+                          .inode_id = descriptor.inode_id,
+                          .open_start = descriptor.open_start,
+                          .offset = offset,
+                          .size = size});
+}
+
+Task<Semaphore::Permit> SystemCalls::lock_direct_access(InodeId inode_id) {
+  Semaphore::Permit permit = co_await kernel_.get_inode(inode_id).access_lock.acquire();
+  co_await kernel_.write_back_pages(inode_id);
+  co_return permit;
+}
+
+Task<std::optional<Descriptor>> SystemCalls::open_file(InodeId inode_id, bool is_writable) {
+  Operation& operation = start_operation({.kind = kOpen, .inode_id = inode_id});
+  const Result<OpenResult> result = co_await client_.open(inode_id, is_writable);
+  if (!recorder_.finish_operation(operation, result)) co_return std::nullopt;
+  co_return Descriptor{result->handle, inode_id, is_writable, operation.start};
+}
+
+Task<> SystemCalls::close_file(Descriptor descriptor) {
+  if (descriptor.is_writable) co_await kernel_.write_back_pages(descriptor.inode_id);
+  client_.close(descriptor.handle);
+}
+
+Task<bool> SystemCalls::read_direct(Descriptor descriptor, uint64_t offset, uint32_t size) {
+  Operation& operation = start_operation(kRead, descriptor, offset, size);
+  const Semaphore::Permit permit = co_await lock_direct_access(descriptor.inode_id);
+  const Result<ReadResult> result = co_await client_.read({descriptor.handle, offset, size});
+  if (result) operation.data = Buffer::concatenate(result->parts);
+  co_return recorder_.finish_operation(operation, result);
+}
+
+Task<> SystemCalls::read_page(Descriptor descriptor, uint64_t page_index) {
+  Operation& operation = start_operation(kRead, descriptor, page_index * kPageSize, kPageSize);
+  KernelModel::Inode& inode = kernel_.get_inode(descriptor.inode_id);
+  if (const auto position = inode.pages.find(page_index); position != inode.pages.end()) {
+    operation.data = Buffer::copy_from(position->second.bytes);
+    operation.is_from_kernel_cache = true;
+    co_return recorder_.finish_operation(operation);
+  }
+  const Semaphore::Permit permit = co_await lock_direct_access(descriptor.inode_id);
+  const Result<ReadResult> result =
+      co_await client_.read({descriptor.handle, operation.offset, kPageSize});
+  if (result) operation.data = Buffer::concatenate(result->parts);
+  if (recorder_.finish_operation(operation, result) && inode.running_truncation_count == 0) {
+    inode.pages[page_index] = {std::string(operation.data.get_view())};
+  }
+}
+
+Task<bool> SystemCalls::write_direct(Descriptor descriptor, std::optional<uint64_t> offset,
+                                     Buffer data) {
+  Operation& operation = start_operation(offset ? kWrite : kAppend, descriptor, offset.value_or(0));
+  operation.data = data;
+  const Semaphore::Permit permit = co_await lock_direct_access(descriptor.inode_id);
+  const Result<WriteResult> result =
+      co_await client_.write({descriptor.handle, operation.offset, data, !offset});
+  if (result) {
+    operation.offset = result->offset;
+    kernel_.invalidate_attributes(descriptor.inode_id);
+    std::erase_if(kernel_.get_inode(descriptor.inode_id).pages, [&](const auto& entry) {
+      const uint64_t begin = entry.first * kPageSize;
+      return begin < operation.offset + data.size() &&
+             (operation.offset < begin + kPageSize || entry.second.bytes.size() < kPageSize);
+    });
+  }
+  co_return recorder_.finish_operation(operation, result);
+}
+
+Task<> SystemCalls::write_mapped(Descriptor descriptor, uint64_t offset, Buffer data) {
+  KernelModel::Inode& inode = kernel_.get_inode(descriptor.inode_id);
+  const uint64_t page_index = offset / kPageSize;
+  const auto is_mapped = [&] {
+    return inode.pages.contains(page_index) && inode.pages[page_index].mapping_handle != 0;
+  };
+  if (!is_mapped()) {
+    Operation& fault = start_operation(kMapPage, descriptor, page_index * kPageSize, kPageSize);
+    const auto permit = co_await inode.access_lock.acquire(KernelModel::kExclusiveAccess);
+    while (inode.running_write_back_count > 0) co_await inode.page_written.wait();
+    if (!is_mapped()) {
+      const Result<ReadResult> result =
+          co_await client_.read({descriptor.handle, fault.offset, kPageSize, true});
+      if (!result) fault.error = result.error();
+      if (const Buffer bytes = result ? Buffer::concatenate(result->parts) : Buffer();
+          !bytes.empty()) {
+        inode.pages[page_index] = {std::string(bytes.get_view()), descriptor.handle};
+      }
+    }
+    recorder_.finish_operation(fault);
+    if (!is_mapped()) co_return;
+  }
+  std::string& bytes = inode.pages[page_index].bytes;
+  const size_t page_offset = offset % kPageSize;
+  if (page_offset >= bytes.size()) co_return;
+  Operation& store = start_operation(kWrite, descriptor, offset);
+  store.data = data.slice(0, std::min(data.size(), bytes.size() - page_offset));
+  store.is_from_kernel_cache = true;
+  bytes.replace(page_offset, store.data.size(), store.data.get_view());
+  recorder_.finish_operation(store);
+}
+
+Task<> SystemCalls::truncate_file(InodeId inode_id, uint64_t size) {
+  Operation& operation = start_operation({.kind = kTruncate, .inode_id = inode_id, .size = size});
+  const Semaphore::Permit permit = co_await lock_direct_access(inode_id);
+  KernelModel::Inode& inode = kernel_.get_inode(inode_id);
+  inode.pages.clear();
+  ++inode.running_truncation_count;
+  const Result<AttributesResult> result = co_await client_.truncate(inode_id, size);
+  --inode.running_truncation_count;
+  if (recorder_.finish_operation(operation, result)) kernel_.insert_attributes(*result);
+}
+
+Task<> SystemCalls::sync_file(Descriptor descriptor) {
+  Operation& operation = start_operation(kSync, descriptor);
+  co_await kernel_.write_back_pages(descriptor.inode_id);
+  recorder_.finish_operation(operation, co_await client_.sync(descriptor.handle));
+}
+
+}  // namespace capfs::sim

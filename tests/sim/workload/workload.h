@@ -1,0 +1,68 @@
+#pragma once
+
+#include <vector>
+
+#include "sim/workload/system_calls.h"
+
+namespace capfs::sim {
+
+// Random applications that contend for a few names and files. The seed also decides the mix of
+// operations, the sizes and the offsets.
+class Workload {
+ public:
+  explicit Workload(Random& random);
+
+  // Runs one application until stop_applications(), and then closes its files.
+  Task<> run_application(SystemCalls* calls);
+  void stop_applications() { is_stopping_ = true; }
+
+ private:
+  struct Application {
+    SystemCalls& calls;
+    std::vector<Descriptor> descriptors;
+  };
+  using Action = Task<> (Workload::*)(Application*);
+
+  Task<> read_range(Application* application);
+  Task<> read_page(Application* application);
+  Task<> write_range(Application* application);
+  Task<> append_data(Application* application);
+  Task<> write_mapped(Application* application);
+  Task<> write_many_segments(Application* application);
+  Task<> write_fragments(Application* application);
+  Task<> truncate_file(Application* application);
+  Task<> sync_file(Application* application);
+  Task<> close_file(Application* application);
+  Task<> stat_inode(Application* application);
+  Task<> change_mode(Application* application);
+  Task<> recover_file(Application* application);
+  Task<> list_directory(Application* application);
+  Task<> link_file(Application* application);
+  Task<> remove_entry(Application* application);
+  Task<> rename_entry(Application* application);
+  Task<> make_directory(Application* application);
+
+  Task<InodeId> select_directory(Application* application);
+  Task<EntryName> select_entry(Application* application, bool is_directory);
+  // Returns a file that is open or has a name, or 0.
+  Task<InodeId> select_file(Application* application);
+  // Reuses a descriptor, or opens a file, which it creates if necessary.
+  Task<std::optional<Descriptor>> select_descriptor(Application* application, bool is_writable);
+  uint64_t generate_offset();
+  uint32_t generate_size();
+  Buffer generate_data(size_t size);
+
+  Random& random_;
+  // Each action appears as often as its weight.
+  std::vector<Action> actions_;
+  // Offsets are in a window around one of these.
+  std::vector<uint64_t> window_offsets_;
+  uint64_t window_size_;
+  uint32_t typical_size_;
+  double large_size_rate_;
+  size_t file_name_count_;
+  DurationRange idle_time_;
+  bool is_stopping_ = false;
+};
+
+}  // namespace capfs::sim
