@@ -107,7 +107,7 @@ void add_recorder_options(Command command, CheckOptions& options) {
 }
 
 void add_worker_options(Command command, WorkerOptions& options) {
-  command.add_count({"--threads", "Per mount; 5 or more run every kind of operation"},
+  command.add_count({"--threads", "Per mount; 6 or more run every kind of operation"},
                     options.thread_count, 1, 256);
   command.add_count({"--rate", "Operations per second and mount; 0 is unlimited"}, options.rate, 0,
                     1'000'000);

@@ -94,16 +94,21 @@ class NameVerifier {
   void verify_observation(const Operation& operation, uint64_t value) {
     std::vector<uint32_t> current_ids;
     std::vector<uint32_t> matching_ids;
+    bool has_concurrent_change = false;
     register_.visit_segments({}, [&](Range, const RangeRegister::Candidates& candidates) {
       for (const Candidate& candidate : candidates) {
         current_ids.push_back(candidate.operation_id);
+        has_concurrent_change |= candidate.applied_time > operation.start_time;
         if (is_match(candidate.value, value)) matching_ids.push_back(candidate.operation_id);
       }
     });
     for (const Operation* other : find_started_during(operations_, operation)) {
       const auto stored_value = get_stored_value(*other);
       if (stored_value && is_match(*stored_value, value)) matching_ids.push_back(other->id);
+      has_concurrent_change |= stored_value.has_value();
     }
+    // POSIX lets a listing omit an entry that changes meanwhile.
+    if (operation.kind == Invocation::LIST && value == kAbsent && has_concurrent_change) return;
     if (matching_ids.empty() ||
         (operation.kind == Invocation::CREATE && operation.error_number == ENOENT)) {
       findings_.add_violation(

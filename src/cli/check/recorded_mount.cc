@@ -1,5 +1,7 @@
 #include "cli/check/recorded_mount.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <dirent.h>
 #include <fcntl.h>
 #include <sys/sendfile.h>
 #include <sys/stat.h>
@@ -239,6 +241,25 @@ int RecordedMount::stat_name(uint64_t name) {
     completion.set_inode(attributes.st_ino);
     completion.set_size(attributes.st_size);
     return 0;
+  });
+}
+
+int RecordedMount::find_in_listing(uint64_t name) {
+  const std::filesystem::path path = format_name(name);
+  return run_operation(make_invocation(Invocation::LIST, name), [&](Completion& completion) {
+    FileDescriptor descriptor(
+        ::openat(directory_.get(), path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    DIR* listing = descriptor.is_open() ? ::fdopendir(descriptor.get()) : nullptr;
+    if (listing == nullptr) return -1;
+    descriptor.release();
+    const absl::Cleanup close_listing = [&] { ::closedir(listing); };
+    errno = ENOENT;  // readdir() keeps errno at the end of the listing.
+    while (const dirent* entry = ::readdir(listing)) {
+      if (path.filename().native() != entry->d_name) continue;
+      completion.set_inode(entry->d_ino);
+      return 0;
+    }
+    return -1;
   });
 }
 

@@ -61,6 +61,7 @@ class RecordedMount {
   int stat_file(OpenFile& file);
   int recover_file(const OpenFile& file);
   int stat_name(uint64_t name);
+  int find_in_listing(uint64_t name);
   int rename_file(OpenFile& file, uint64_t name);
   int unlink_name(uint64_t name);
   void report_final_read(uint64_t name);

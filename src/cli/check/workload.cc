@@ -20,6 +20,11 @@ constexpr std::array kThreadClasses = {
 constexpr uint32_t kSmallFileSize = 64 * kKiB;
 constexpr uint32_t kLargeFileSize = 5 * kMiB;
 constexpr size_t kMaxKeptFileCount = 6;
+constexpr uint32_t kIncompleteFileReadCount = 12;
+// One thread spreads its work over this many times more contended names. Its writes stay buffered
+// for long enough to be lost in a fault, and its reads find caches that are old.
+constexpr uint32_t kColdThreadIndex = 5;
+constexpr uint32_t kColdNameFactor = 8;
 constexpr Duration kRetryInterval = 50ms;
 // The rate limit lets a thread make up for this much blocked time.
 constexpr Duration kMaxBurstDuration = 1s;
@@ -96,13 +101,16 @@ class Workload {
 
   void run_step(const Receipt& receipt) {
     const NameClass name_class = kThreadClasses[thread_index_ % kThreadClasses.size()];
-    if (!kept_files_.empty() && draw_percent(30)) {
+    const bool is_cold = thread_index_ % kThreadClasses.size() == kColdThreadIndex;
+    if (!kept_files_.empty() && draw_percent(is_cold ? 70 : 30)) {
       use_kept_file();
     } else if (name_class == NameClass::kWriteOnce) {
       use_write_once_name(receipt);
     } else {
       // Low indexes are busier.
-      const uint64_t name = make_name(name_class, draw_below(draw_below(options_.file_count) + 1));
+      const uint32_t index = is_cold ? draw_below(options_.file_count * kColdNameFactor)
+                                     : draw_below(draw_below(options_.file_count) + 1);
+      const uint64_t name = make_name(name_class, index);
       if (!worker_.try_acquire_name(name)) return;
       use_shared_name(name);
       worker_.release_name(name);
@@ -121,7 +129,7 @@ class Workload {
   void use_shared_name(uint64_t name) {
     // make_unique_name() needs a first operation.
     if (draw_percent(12) || mount_.get_last_operation_id() == 0) {
-      mount_.stat_name(name);
+      draw_percent(75) ? mount_.stat_name(name) : mount_.find_in_listing(name);
       return;
     }
     switch (get_name_class(name)) {
@@ -162,7 +170,7 @@ class Workload {
     const bool is_changeable =
         file.is_writable && get_name_class(file.name) == NameClass::kContended;
     const int error_number =
-        is_changeable && draw_percent(50) ? change_file(file) : read_file(file);
+        is_changeable && draw_percent(70) ? change_file(file) : read_file(file);
     if (error_number == 0 || draw_percent(50)) {
       kept_files_.push_back(std::move(file));
     } else {
@@ -177,11 +185,16 @@ class Workload {
     do {
       error_number = read_file(file);
     } while (error_number == 0 && draw_percent(55));
-    // Other workers get some time to read the incomplete file.
-    if (error_number == EIO && draw_percent(25) && mount_.recover_file(file) == 0) {
+    if (error_number == EIO) examine_incomplete_file(file);
+    release_file(std::move(file));
+  }
+
+  void examine_incomplete_file(OpenFile& file) {
+    for (uint32_t index = 0; index < kIncompleteFileReadCount; ++index) read_file(file);
+    // Otherwise another worker also reads the incomplete file.
+    if (draw_percent(50) && mount_.recover_file(file) == 0) {
       mount_.read_range(Invocation::READ, file, 0, kMaxFileSize);
     }
-    release_file(std::move(file));
   }
 
   int read_file(OpenFile& file) {
