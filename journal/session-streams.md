@@ -75,3 +75,19 @@ million holders, which needs an incremental or copy-on-write table before a shar
 
 `models/capabilities.pml` has 1,098,350 states, checked in about 4 s with no violation. Each of ten
 variants without one safeguard fails within 634,000 states. The model found no bug in the design.
+
+## Removing safeguards from the code
+
+Each change was made alone, against the 110 tests in `tests/files/`.
+
+| Change | Failing tests | For example |
+|---|---|---|
+| Grant without waiting for the acknowledgement | 64 | `StormOfReadersCostsOneRevokeAndLinearWork` |
+| Apply a release that crosses a report | 25 | `ReleaseThatCrossesAGrantIsIgnored` |
+| Let an optional grant pass a waiter | 28 | `WaitersAreServedInArrivalOrder` |
+| Forget the intent at an eviction | 4 | `EvictionAfterCreateMakesTheWholeFileIncomplete` |
+| Accept a commit under the shared bits | 1 | `StormOfReadersCostsOneRevokeAndLinearWork` |
+| Propose a request after its lease expired | 1 | `LeaseIsCheckedWhenAQueuedRequestIsProposed` |
+| Renew an expired lease | 1 | `ExpiredLeaseIsNotRenewedAndOnlyTheLogEvicts` |
+| Count the leader's own pause against the leases | 1 | `PausedLeaderEvictsOnlyDeadClients` |
+| Do not retry events that a full connection refused | 1 | `EventsRefusedByAFullConnectionAreSentWithoutARenewal` |
