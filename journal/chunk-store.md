@@ -44,4 +44,5 @@ segment is now retried. When it loads, the server changes its boot ID, so its pe
 
 **A crash test that could not see an ordering bug.** Removing the sync between the tombstones and the
 hole punching failed no test. The test deleted only from open segments, whose records recovery verifies
-anyway. Half of its cases now seal the segment first.
+anyway. Sealing the segment in half of its cases did not expose the bug either. A separate test now
+makes the sealed header durable and cuts the power at each step of one deletion.

@@ -35,6 +35,11 @@ The fence is persisted, but safety does not depend on it: an old disk has an old
 a listing is that a new process stores nothing until a logged map names its boot ID. So a full disk can
 still be a source.
 
+Scrubbing was first paced in bytes. Seed 2221 of the random fault test, at that commit, left bit rot
+undetected for two scrub intervals: the scrubber had read large garbage chunks, and after their
+collection it paid that debt off at the much lower rate of what remained. It is now paced in chunks,
+with a separate limit on bytes.
+
 ## Measurements
 
 A cluster of three metadata and three data servers on one loaded machine, through real mounts. Each
@@ -59,7 +64,7 @@ Each was removed in turn from the product code.
 |---|---|
 | the sync before the acknowledgement; the directory sync | `DegradedWritesSurviveTotalPowerLossAndOneLostDisk` |
 | verification of unsynced records at start-up | `CrashAtEveryDiskOperationKeepsTheIndexTruthful` |
-| the sync before hole punching | none at first; now the same test |
+| the sync before hole punching | none at first; now `PowerLossDuringDeletionLeavesNoSlotThatDescribesAHole` |
 | the epoch check on a member's reply | `WriteThatSpansABackfillReachesTheNewMember` |
 | the write quorum | `MinorityTakesNoWrites` |
 | reconciliation before a disk counts as a replica | `OldDiskCatchesUpAndDropsItsGarbage` |

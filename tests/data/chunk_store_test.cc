@@ -150,7 +150,7 @@ TEST(ChunkStoreTest, CrashAtEveryDiskOperationKeepsTheIndexTruthful) {
     SCOPED_TRACE(seed);
     SimulatedStore disk(seed);
     disk.put_chunks(4, kSize);
-    // Recovery verifies the records of an open segment, but trusts the slots of a sealed one.
+    // A restart seals the segment.
     if (seed >= 300) disk.restart_process();
     if (seed % 3 == 0) {
       disk.host.crash_at_disk_operation(seed % 40);
@@ -186,6 +186,24 @@ TEST(ChunkStoreTest, CrashAtEveryDiskOperationKeepsTheIndexTruthful) {
     EXPECT_LE(disk.host.get_disk().get_used_bytes(),
               (list_segments(disk.host.get_disk())->size() * kSlotTableSize) +
                   (disk.store->get_chunk_count() * 8 * kKiB));
+  }
+}
+
+TEST(ChunkStoreTest, PowerLossDuringDeletionLeavesNoSlotThatDescribesAHole) {
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    SCOPED_TRACE(seed);
+    SimulatedStore disk(seed);
+    disk.put_chunks(2, 8000);
+    disk.restart_process();
+    // Once the sealed header is durable, recovery trusts the slots without reading the records.
+    ASSERT_OK(
+        disk.host.get_disk().open_file(get_segment_path(1), OpenMode::kExisting).value()->sync());
+    disk.store->remove_chunk(SimulatedStore::make_key(0));
+    disk.host.cut_power_at_disk_operation(seed % 6);
+    disk.world.advance_time(1s);
+    disk.restart_process();
+    if (disk.store->has_chunk(SimulatedStore::make_key(0))) EXPECT_OK(disk.read_chunk(0, 8000));
+    EXPECT_OK(disk.read_chunk(1, 8000));
   }
 }
 

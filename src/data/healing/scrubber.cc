@@ -20,20 +20,23 @@ Task<> run_scrubber(ServerContext* context) {
   if (store.get_chunk_count() != 0) {
     cursor = store.get_key_at(context->loop.generate_random() % store.get_chunk_count());
   }
-  for (double budget_bytes = 0;;) {
+  // The pace is in chunks. In bytes, one large chunk that is deleted afterwards would stall the
+  // scrub of the small remainder for longer than the interval.
+  double due_chunk_count = 0;
+  while (true) {
     co_await sleep_for(context->loop, kScrubStep);
-    const double bytes_per_second = std::min(
-        static_cast<double>(store.get_stored_bytes()) / Seconds(options.scrub_interval).count(),
-        static_cast<double>(options.scrub_bytes_per_second));
-    budget_bytes = std::min(budget_bytes, 0.0) + (bytes_per_second * Seconds(kScrubStep).count());
-    while (budget_bytes > 0 && store.get_chunk_count() != 0) {
+    due_chunk_count =
+        std::min(due_chunk_count, 0.0) + (static_cast<double>(store.get_chunk_count()) *
+                                          (Seconds(kScrubStep) / options.scrub_interval));
+    const uint64_t max_step_bytes = options.scrub_bytes_per_second * (kScrubStep / 1s);
+    for (uint64_t step_bytes = 0;
+         due_chunk_count > 0 && step_bytes < max_step_bytes && store.get_chunk_count() != 0;
+         --due_chunk_count) {
       const ChunkKey key = store.find_next_key(cursor).value_or(store.get_key_at(0));
       cursor = key.get_successor();
       const Result<ChunkSlice> chunk = co_await store.read_whole_chunk(key);
       scrubbed_count.Increment();
-      budget_bytes -= chunk ? chunk->chunk_size
-                            : static_cast<double>(store.get_stored_bytes()) /
-                                  static_cast<double>(store.get_chunk_count() + 1);
+      if (chunk) step_bytes += chunk->chunk_size;
     }
   }
 }
