@@ -64,6 +64,23 @@ TEST_F(LeaderClientTest, ReturnsOtherErrorsWithoutMovingOn) {
   EXPECT_TRUE(replicas[1].received_values.empty());
 }
 
+TEST_F(LeaderClientTest, CallToAllReplicasDoesNotWaitForSilentOnes) {
+  const auto call_all = [&] {
+    return world.run_task(
+        client.process, leader_client->call_all_replicas<Number>(&client.process.get_loop(),
+                                                                 make_number(1), {.timeout = 1s}));
+  };
+  set_leader(std::nullopt);
+  EXPECT_ERROR(call_all(), ErrorCode::kNotLeader);
+  replicas[0].process.pause();
+  EXPECT_ERROR(call_all(), ErrorCode::kTimeout);
+  set_leader(2);
+  const Duration start_time = world.get_time();
+  EXPECT_OK(call_all());
+  EXPECT_LT(world.get_time() - start_time, 1s);
+  EXPECT_EQ(leader_client->get_address(), replicas[2].address);
+}
+
 TEST_F(LeaderClientTest, ConcurrentCallersAllReachTheNewLeader) {
   world.get_network().set_default_conditions({.reordering_rate = 0.5});
   for (const size_t leader_index : {1, 0, 2, 1}) {

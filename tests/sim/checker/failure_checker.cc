@@ -52,7 +52,8 @@ bool is_lost_write_explained(const History& history, const Operation& operation)
            state.incomplete_ranges.overlaps(operation.offset, operation.offset + operation.size);
   };
   if (history.get_inode(operation.inode_id)
-          .state.has_value_during(operation.start, operation.end, is_affected) ||
+          .state.has_value_during(history.find_earliest_view(operation), operation.end,
+                                  is_affected) ||
       has_write_back_fault(history, operation.client_index, operation.end)) {
     return true;
   }
@@ -136,8 +137,9 @@ Result<void> check_losses(const History& history, InodeId inode_id, const InodeR
 
 Result<void> check_failure_causes(const History& history) {
   for (const auto& [session_id, session] : history.sessions) {
-    if (session.end != kNever && !history.has_fault(FaultEffect::kSessionEnd, session.client_index,
-                                                    session.start, session.end)) {
+    if (session.has_requests && session.end != kNever &&
+        !history.has_fault(FaultEffect::kSessionEnd, session.client_index, session.start,
+                           session.end)) {
       return make_error(ErrorCode::kCorrupt,
                         "no fault explains the end of session_id={} of client={} at tick={}",
                         session_id, session.client_index, session.end);

@@ -57,6 +57,20 @@ bool History::has_fault(FaultEffect effect, size_t client_index, Tick start, Tic
   });
 }
 
+Tick History::find_earliest_view(const Operation& observer) const {
+  using enum OperationKind;
+  Tick tick = observer.start;
+  for (const Operation& other : operations) {
+    const bool is_change = other.kind == kChangeMode || other.kind == kTruncate ||
+                           other.kind == kRecover ||
+                           (other.entry.parent_id != 0 && other.kind != kLookUp);
+    if (is_change && other.client_index == observer.client_index && other.end > observer.start) {
+      tick = std::min(tick, other.start);
+    }
+  }
+  return tick;
+}
+
 Tick History::get_effect_deadline(const Operation& operation) const {
   Tick deadline = operation.end;
   if (!operation.has_unknown_outcome()) return deadline;

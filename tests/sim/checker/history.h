@@ -143,6 +143,8 @@ struct SessionRecord {
   size_t client_index = 0;
   Tick start = 0;
   Tick end = kNever;
+  // A late copy of the request to open a session opens one that nobody uses.
+  bool has_requests = false;
 };
 
 // The failure that an injected fault may cause.
@@ -160,6 +162,9 @@ struct History {
   // Returns an empty record for an unknown inode.
   const InodeRecord& get_inode(InodeId inode_id) const;
   bool has_fault(FaultEffect effect, size_t client_index, Tick start, Tick end) const;
+  // The first tick whose state `observer` may show: a client need not show one of its own changes
+  // before that returns.
+  Tick find_earliest_view(const Operation& observer) const;
   // The last tick at which a change that `operation` requested can take effect.
   Tick get_effect_deadline(const Operation& operation) const;
 

@@ -24,28 +24,11 @@ std::set<InodeId> find_children(const History& history, const EntryName& entry,
   return children;
 }
 
-bool is_namespace_change(const Operation& operation) {
-  return operation.kind == OperationKind::kChangeMode ||
-         (operation.entry.parent_id != 0 && operation.kind != OperationKind::kLookUp);
-}
-
-// A client's listings and attributes need not show its own changes before those return.
-Tick find_earliest_view(const History& history, const Operation& observer) {
-  Tick tick = observer.start;
-  for (const Operation& other : history.operations) {
-    if (other.client_index == observer.client_index && other.end > observer.start &&
-        is_namespace_change(other)) {
-      tick = std::min(tick, other.start);
-    }
-  }
-  return tick;
-}
-
 Result<void> check_result(const History& history, const Operation& operation) {
   const InodeRecord& inode = history.get_inode(operation.inode_id);
   const auto had_value = [&](const auto& timeline, auto predicate) {
     return timeline.has_value_during(operation.start, operation.end, predicate) ||
-           timeline.has_value_during(find_earliest_view(history, operation), operation.end,
+           timeline.has_value_during(history.find_earliest_view(operation), operation.end,
                                      predicate);
   };
   switch (operation.kind) {

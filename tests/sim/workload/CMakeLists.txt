@@ -8,3 +8,12 @@ target_link_libraries(capfs_simulate PRIVATE capfs_sim_workload absl::strings CL
 if(NOT CAPFS_SANITIZERS)
   target_link_libraries(capfs_simulate PRIVATE PkgConfig::JEMALLOC)
 endif()
+
+foreach(first_seed RANGE 1 300 50)
+  math(EXPR last_seed "${first_seed} + 49")
+  add_test(NAME Simulation.Seeds${first_seed}To${last_seed}
+           COMMAND capfs_simulate --seeds ${first_seed}..${last_seed})
+  set_tests_properties(Simulation.Seeds${first_seed}To${last_seed} PROPERTIES
+                       TIMEOUT 900 LABELS simulation)
+endforeach()
+add_subdirectory(tests)

@@ -97,6 +97,7 @@ void AuthorityObserver::apply_step(const proto::FileCommand::Step& step, int64_t
   const files::Session* session = state_.get_tables().sessions.find(session_id);
   const bool is_open = session != nullptr;
   const proto::SessionRequest& request = step.request().request();
+  if (is_open && step.has_request()) history.sessions[session_id].has_requests = true;
   if (is_open && step.has_end_session()) record_session_end(session_id);
   if (is_open && request.sequence() == session->accepted_request_sequence + 1 &&
       !request.commit().lost_ranges().empty()) {

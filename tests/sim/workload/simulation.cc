@@ -278,6 +278,7 @@ class Simulation {
 
   void count_final_probes() {
     recorder_.count_probe("operations", get_operation_count());
+    recorder_.count_probe("faults", faults_.get_fault_count());
     recorder_.count_probe("simulated seconds", world_.get_time() / 1s);
     recorder_.count_probe("simulated events", world_.get_event_count());
     recorder_.count_probe("evictions", authority_.get_state().get_tables().totals.eviction_count());

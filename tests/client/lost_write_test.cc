@@ -1,0 +1,60 @@
+#include <gmock/gmock.h>
+
+#include "client/client_fixture.h"
+
+namespace capfs::sim {
+namespace {
+
+using LostWriteTest = ClientFixture;
+
+TEST_F(LostWriteTest, MappedStoreSurvivesAnEarlierLossOfItsHandle) {
+  save_file(get_writer(), "/file", "first");
+  const FileHandle handle = open_file(get_writer(), "/file", true);
+  write_range(get_writer(), handle, 0, "stale");
+  get_writer().get_process().pause();
+  ASSERT_OK(get_reader().run(get_reader().truncate_path("/file", 0)));
+  save_file(get_reader(), "/file", "fresh");
+  get_writer().get_process().resume();
+
+  Client& client = get_writer().get_client();
+  ASSERT_OK(
+      get_writer().run(client.read({.handle = handle, .size = 5, .needs_exclusive_access = true})));
+  EXPECT_OK(get_writer().run(client.write(
+      {.handle = handle, .data = Buffer::copy_from("store"), .is_page_writeback = true})));
+  EXPECT_TRUE(has_content(read_file(get_reader(), "/file"), "store"));
+}
+
+TEST_F(LostWriteTest, RecoverInvalidatesPagesThatWereLostToFullServers) {
+  save_file(get_writer(), "/file", "saved");
+  for (const std::string& host : cluster->list_data_hosts()) {
+    get_world().get_host(host).get_disk().set_conditions({.capacity_bytes = 0});
+  }
+  write_range(get_writer(), open_file(get_writer(), "/file", true), 0, generate_bytes(100 * kKiB));
+  EXPECT_ERROR(read_file(get_reader(), "/file"), ErrorCode::kLostWrite);
+
+  // The revoke has left the writer kCache, and its kernel the pages.
+  const InodeId inode_id = *get_writer().run(get_writer().resolve_path("/file"));
+  auto& invalidations = get_writer().get_kernel_cache().invalidations;
+  invalidations.clear();
+  EXPECT_EQ(get_writer().run(get_writer().get_client().recover(inode_id)), true);
+  EXPECT_THAT(invalidations, testing::ElementsAre(std::pair(inode_id, kSharedBits)));
+  EXPECT_TRUE(has_content(read_file(get_writer(), "/file"), "saved"));
+}
+
+TEST_F(LostWriteTest, LongMetadataOutageWithSilentReplicasLosesNothing) {
+  // The outage ends at each phase of the client's search for a leader.
+  for (Duration outage = 200s; outage < 212s; outage += 1s) {
+    start_cluster({.metadata_server_count = 5, .lease_duration = 4s});
+    const FileHandle handle = open_file(get_writer(), "/file", true);
+    write_range(get_writer(), handle, 0, "buffered");
+    for (const char* host : {"metadata-0", "metadata-1", "metadata-2"}) {
+      get_world().get_host(host).pause_processes();
+    }
+    get_world().advance_time(outage);
+    get_world().get_host("metadata-0").resume_processes();
+    EXPECT_OK(sync_file(get_writer(), handle)) << "outage_s=" << outage / 1s;
+  }
+}
+
+}  // namespace
+}  // namespace capfs::sim

@@ -1,0 +1,1 @@
+capfs_add_test(sim_checker capfs_sim_checker)

@@ -1,0 +1,252 @@
+#include "sim/checker/checker.h"
+
+#include <gmock/gmock.h>
+#include <sys/stat.h>
+
+#include "support/result_assertions.h"
+
+namespace capfs::sim {
+namespace {
+
+using enum OperationKind;
+
+constexpr InodeId kFileId = 2;
+constexpr size_t kWriter = 0;
+constexpr size_t kReader = 1;
+constexpr uint32_t kFileMode = S_IFREG | 0644;
+constexpr std::string_view kOldBytes = "old old old old ";
+constexpr std::string_view kNewBytes = "NEW-NEW-NEW-NEW-";
+
+// Builds a history in which each operation ends before the next starts. The writer has created the
+// file "name", written kOldBytes and synced them.
+class CheckerTest : public testing::Test {
+ protected:
+  CheckerTest() {
+    for (const size_t index : {kWriter, kReader}) {
+      history.sessions[index + 1] = {
+          .client_index = index, .start = history.advance_tick(), .has_requests = true};
+    }
+    history.inodes[kRootInodeId].state.set_value(history.advance_tick(),
+                                                 {.mode = S_IFDIR, .link_count = 1});
+    add_operation({.kind = kCreate, .entry = entry}, [&] {
+      set_listing({{entry.name, kFileId}});
+      set_incomplete(false);
+    });
+    add_write(kOldBytes);
+    add_operation({.kind = kSync});
+  }
+
+  // Runs `change_log` while the operation is running.
+  Operation& add_operation(Operation operation, const std::function<void()>& change_log = [] {}) {
+    if (operation.inode_id == 0 && operation.kind != kLookUp) operation.inode_id = kFileId;
+    operation.start = history.advance_tick();
+    change_log();
+    operation.end = history.advance_tick();
+    return history.operations.emplace_back(std::move(operation));
+  }
+  Operation& add_write(std::string_view bytes, uint64_t offset = 0) {
+    return add_operation({.kind = kWrite, .offset = offset, .data = Buffer::copy_from(bytes)});
+  }
+  // Reads the whole file.
+  Operation& add_read(std::string_view bytes) {
+    return add_operation(
+        {.kind = kRead, .client_index = kReader, .size = 100, .data = Buffer::copy_from(bytes)});
+  }
+  void add_stat(uint64_t size, uint32_t mode = kFileMode) {
+    add_operation({.kind = kStat,
+                   .client_index = kReader,
+                   .size = size,
+                   .state = {.mode = mode, .link_count = 1}});
+  }
+  void add_recover() {
+    add_operation({.kind = kRecover}, [&] {
+      history.inodes[kFileId].recoveries.push_back(history.advance_tick());
+      set_incomplete(false);
+    });
+  }
+
+  void set_listing(Listing listing) {
+    history.inodes[kRootInodeId].listing.set_value(history.advance_tick(), std::move(listing));
+  }
+  void set_incomplete(bool is_incomplete) {
+    InodeState state{.mode = kFileMode, .link_count = 1};
+    if (is_incomplete) state.incomplete_ranges.add(0, kUnboundedEnd);
+    history.inodes[kFileId].state.set_value(history.advance_tick(), state);
+  }
+  void evict_writer() {
+    history.faults.push_back({FaultEffect::kSessionEnd, kWriter, history.advance_tick()});
+    history.inodes[kFileId].losses.push_back({history.advance_tick(), kWriter});
+    history.sessions[kWriter + 1].end = history.advance_tick();
+    set_incomplete(true);
+  }
+
+  void expect_violation(const std::string& message) const {
+    const Result<void> result = check_history(history);
+    ASSERT_FALSE(result);
+    EXPECT_THAT(result.error().message, testing::HasSubstr(message));
+  }
+
+  const EntryName entry{kRootInodeId, "name"};
+  History history;
+};
+
+TEST_F(CheckerTest, AcceptsCurrentResults) {
+  add_write(kNewBytes, 20);
+  add_read(std::string(kOldBytes) + std::string(4, '\0') + std::string(kNewBytes));
+  add_stat(36);
+  add_operation({.kind = kTruncate, .size = 3});
+  add_operation({.kind = kAppend, .offset = 3, .data = Buffer::copy_from("er")});
+  add_read("older");
+  add_operation({.kind = kLookUp, .inode_id = kFileId, .entry = entry});
+  EXPECT_OK(check_history(history));
+}
+
+TEST_F(CheckerTest, AcceptsEitherVersionForAConcurrentRead) {
+  const Tick start = history.advance_tick();
+  add_write(kNewBytes);
+  add_read(kOldBytes).start = start;
+  add_read(kNewBytes).start = start;
+  EXPECT_OK(check_history(history));
+}
+
+TEST_F(CheckerTest, RejectsOlderBytes) {
+  add_write(kNewBytes);
+  add_read(kOldBytes);
+  expect_violation("wrong bytes in [0,16)");
+}
+
+TEST_F(CheckerTest, RejectsZeros) {
+  add_read(std::string(kOldBytes.size(), '\0'));
+  expect_violation("zeros in [0,16)");
+}
+
+TEST_F(CheckerTest, RejectsBytesOfAFailedOrLaterWrite) {
+  add_write(kNewBytes).is_interrupted = true;
+  add_read(kNewBytes);
+  add_write(kNewBytes);
+  expect_violation("wrong bytes");
+}
+
+TEST_F(CheckerTest, RejectsAFalseEndOfFile) {
+  add_write(kNewBytes, kOldBytes.size());
+  add_read(kOldBytes);
+  expect_violation("wrong file size: read");
+}
+
+TEST_F(CheckerTest, RejectsBytesThatWereTruncated) {
+  add_operation({.kind = kTruncate, .size = 0});
+  add_operation({.kind = kTruncate, .size = kOldBytes.size()});
+  add_read(kOldBytes);
+  expect_violation("wrong bytes");
+}
+
+TEST_F(CheckerTest, RejectsAStaleSize) {
+  add_write(kNewBytes, 50);
+  add_stat(kOldBytes.size());
+  expect_violation("wrong file size: stat");
+}
+
+TEST_F(CheckerTest, RejectsAnAppendThatOverwrites) {
+  add_operation({.kind = kAppend, .offset = 0, .data = Buffer::copy_from(kNewBytes)});
+  expect_violation("wrong file size: append");
+}
+
+TEST_F(CheckerTest, AcceptsAnErrorAfterALossAndOlderBytesAfterRecover) {
+  add_write(kNewBytes);
+  evict_writer();
+  add_read("").error = Error{ErrorCode::kLostWrite, ""};
+  add_recover();
+  add_read(kOldBytes);
+  EXPECT_OK(check_history(history));
+}
+
+TEST_F(CheckerTest, RejectsOlderBytesAfterALossWithoutRecover) {
+  add_write(kNewBytes);
+  evict_writer();
+  add_read(kOldBytes);
+  expect_violation("wrong bytes");
+}
+
+TEST_F(CheckerTest, RejectsTheLossOfASyncedWrite) {
+  add_write(kNewBytes);
+  add_operation({.kind = kSync});
+  evict_writer();
+  add_recover();
+  add_read(kOldBytes);
+  expect_violation("wrong bytes");
+}
+
+TEST_F(CheckerTest, RejectsAnEvictedWriteThatAppearsLater) {
+  add_write(kNewBytes);
+  evict_writer();
+  add_recover();
+  add_read(kOldBytes);
+  add_read(kNewBytes);
+  expect_violation("disagree on [0,16)");
+}
+
+TEST_F(CheckerTest, RejectsARecoveryThatNobodyRequested) {
+  evict_writer();
+  add_recover();
+  history.operations.pop_back();
+  expect_violation("without a call of recover");
+}
+
+TEST_F(CheckerTest, RejectsAnErrorWithoutALoss) {
+  add_read("").error = Error{ErrorCode::kLostWrite, ""};
+  expect_violation("no fault explains the error");
+}
+
+TEST_F(CheckerTest, RejectsNoSpaceWithoutAFullDisk) {
+  add_write(kNewBytes).error = Error{ErrorCode::kNoSpace, ""};
+  expect_violation("no fault explains the error");
+}
+
+TEST_F(CheckerTest, RejectsAnEvictionWithoutAFault) {
+  evict_writer();
+  history.faults.clear();
+  expect_violation("no fault explains the end of session_id=1");
+}
+
+TEST_F(CheckerTest, RejectsAStaleName) {
+  add_operation({.kind = kRemove, .entry = entry}, [&] { set_listing({}); });
+  add_operation({.kind = kLookUp, .client_index = kReader, .inode_id = kFileId, .entry = entry});
+  expect_violation("stale name");
+}
+
+TEST_F(CheckerTest, RejectsAStaleAbsentName) {
+  add_operation({.kind = kLookUp, .client_index = kReader, .entry = entry});
+  expect_violation("stale name");
+}
+
+TEST_F(CheckerTest, RejectsAStaleListing) {
+  add_operation({.kind = kList, .client_index = kReader, .inode_id = kRootInodeId});
+  expect_violation("stale listing");
+}
+
+TEST_F(CheckerTest, RejectsAStaleMode) {
+  add_stat(kOldBytes.size(), S_IFREG | 0600);
+  expect_violation("stale attributes");
+}
+
+TEST_F(CheckerTest, RejectsARemovalWithoutAnEffect) {
+  add_operation({.kind = kRemove, .entry = entry});
+  expect_violation("changed no name");
+}
+
+TEST_F(CheckerTest, RejectsARemovalThatIsExecutedTwice) {
+  add_operation({.kind = kRemove, .entry = entry}, [&] {
+    set_listing({});
+    add_operation({.kind = kLink, .entry = entry}, [&] { set_listing({{entry.name, kFileId}}); });
+    set_listing({});
+  });
+  expect_violation("no operation explains the change");
+}
+
+TEST_F(CheckerTest, RejectsNotFoundForAPresentName) {
+  add_operation({.kind = kRemove, .error = Error{ErrorCode::kNotFound, ""}, .entry = entry});
+  expect_violation("the namespace does not explain the error");
+}
+
+}  // namespace
+}  // namespace capfs::sim

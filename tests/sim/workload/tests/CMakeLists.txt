@@ -1,0 +1,1 @@
+capfs_add_test(simulation capfs_sim_workload)
