@@ -124,7 +124,9 @@ HandlerTask AttributeHandlers::set_attributes(Request* request, NodePointer node
     status.st_size = static_cast<off_t>(node->size);
   }
   if (!request->reply(fuse_reply_attr, &status, 0.0) && is_truncation) {
+    // The kernel has applied neither the size nor the truncation of its pages.
     context_.nodes.retire_node(*node);
+    co_await context_.invalidator.invalidate_pages(node);
   }
   co_return {};
 }

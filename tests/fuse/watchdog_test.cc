@@ -26,9 +26,9 @@ class WatchdogTest : public MountTest {
   void overwrite_file() { write_at(open_file(get_path(1), O_WRONLY), 0, "new"); }
 
   // mincore() sends no request.
-  bool is_page_cached() const {
+  static bool is_page_cached(const Mapping& target, size_t offset = 0) {
     unsigned char residency = 0;
-    EXPECT_EQ(get_errno(mincore(mapping->get_address(), kPageSize, &residency)), 0);
+    EXPECT_EQ(get_errno(mincore(target.get_address() + offset, kPageSize, &residency)), 0);
     return (residency & 1) != 0;
   }
 
@@ -47,7 +47,7 @@ class WatchdogTest : public MountTest {
 TEST_F(WatchdogTest, StoppedDaemonServesNoOldPageAndWorksAgainAfterItContinues) {
   ASSERT_OK(cluster.pause_process("client-0"));
   overwrite_file();
-  EXPECT_FALSE(is_page_cached());
+  EXPECT_FALSE(is_page_cached(*mapping));
   auto loaded = std::async([&] { return mapping->load(0, 3); });
   auto sent = std::async([&] { return send_file_at(reader, 0, 3); });
   EXPECT_EQ(loaded.wait_for(200ms), std::future_status::timeout);
@@ -60,23 +60,25 @@ TEST_F(WatchdogTest, StoppedDaemonServesNoOldPageAndWorksAgainAfterItContinues) 
 }
 
 TEST_F(WatchdogTest, ReadsThatTheStoppedDaemonHasReceivedDoNotBlockTheInvalidation) {
-  // The file's last chunk is neither fetched nor cached on mount 0.
+  // The invalidation reaches the locked first page before the cached last page.
   write_file(get_path(1, "cold"), std::string(kFileSize, 'c'));
   const FileDescriptor cold_file = open_file(get_path(0, "cold"), O_RDONLY);
+  const Mapping cold_mapping(cold_file, kFileSize);
+  EXPECT_EQ(cold_mapping.load(kFileSize - 1, 1), "c");
   ASSERT_OK(cluster.pause_process("data-0"));
-  auto page_read = std::async([&] { return send_file_at(cold_file, kFileSize - 1, 1); });
+  auto page_read = std::async([&] { return send_file_at(cold_file, 0, 1); });
   EXPECT_EQ(page_read.wait_for(300ms), std::future_status::timeout);
   ASSERT_OK(cluster.pause_process("client-0"));
   ASSERT_OK(cluster.resume_process("data-0"));
   auto queued_read = std::async([&] { return read_at(reader, 0, 3); });
 
   overwrite_file();
-  EXPECT_FALSE(is_page_cached());
+  EXPECT_FALSE(is_page_cached(cold_mapping, kFileSize - kPageSize));
   ASSERT_OK(cluster.resume_process("client-0"));
   const ReadOutcome page_data = page_read.get();
   EXPECT_TRUE(page_data == "c" || page_data == tl::unexpected(EIO));
   EXPECT_EQ(queued_read.get(), "new");
-  EXPECT_EQ(send_file_at(cold_file, kFileSize - 1, 1), "c");
+  EXPECT_EQ(send_file_at(cold_file, 0, 1), "c");
   EXPECT_EQ(mapping->load(0, 3), "new");
 }
 
@@ -118,7 +120,7 @@ TEST_F(WatchdogTest, DaemonThatIsKilledDuringInvalidationsExits) {
 
 TEST_F(WatchdogTest, LapsedLeaseInvalidatesPagesAndFailsNoRequest) {
   ASSERT_OK(cluster.kill_process("metadata-0"));
-  EXPECT_TRUE(wait_until([&] { return !is_page_cached(); }));
+  EXPECT_TRUE(wait_until([&] { return !is_page_cached(*mapping); }));
   auto loaded = std::async([&] { return mapping->load(0, 3); });
   EXPECT_EQ(loaded.wait_for(2s), std::future_status::timeout);
   ASSERT_OK(cluster.start_process("metadata-0"));
