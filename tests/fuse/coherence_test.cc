@@ -51,6 +51,10 @@ TEST_P(CoherenceTest, SizeChangeFailsOnlyPageAccessOfMappedDescriptor) {
   EXPECT_EQ(mapping.load(0, 4), "1234");
   write_at(writer, 4, "5678");
   EXPECT_EQ(get_status(reader).st_size, 8);
+  // A larger size in the kernel would expose the padding of a page that a reader still holds.
+  struct statx cached{};
+  ASSERT_EQ(statx(reader.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &cached), 0);
+  EXPECT_EQ(cached.stx_size, 4U);
   EXPECT_EQ(mapping.load(0, 4), tl::unexpected(EFAULT));
   EXPECT_EQ(send_file_at(reader, 0, 100), tl::unexpected(ESTALE));
   EXPECT_EQ(get_errno(lseek(reader.get(), 0, SEEK_END)), ESTALE);

@@ -2,6 +2,8 @@
 // the readers use mount 0.
 
 #include <cstring>
+#include <map>
+#include <mutex>
 
 #include "fuse/mount_fixture.h"
 #include "fuse/stress_threads.h"
@@ -121,23 +123,33 @@ TEST_P(KernelRaceTest, MappingShowsNoOldPageWhileOtherThreadsUnmapIt) {
 
 TEST_P(KernelRaceTest, HeldPageNeverShowsItsPaddingAfterAppend) {
   append_record();
-  std::atomic<std::shared_ptr<FileDescriptor>> reader = std::make_shared<FileDescriptor>();
+  std::mutex mutex;
+  std::map<std::thread::id, std::shared_ptr<FileDescriptor>> readers;
   const auto check_tail = [&] {
-    const ReadOutcome data = send_file_at(*reader.load(), written_size - 1, kPageSize);
-    ASSERT_EQ(data.value_or("").find('\0'), std::string::npos);
-    if (data) ++page_read_count;
+    const uint64_t offset = written_size - 1;
+    const auto reader = std::make_shared<FileDescriptor>(open_file(get_path(0), O_RDONLY));
+    std::unique_lock lock(mutex);
+    readers[std::this_thread::get_id()] = reader;
+    lock.unlock();
+    for (int attempt = 0; attempt < 50; ++attempt) {
+      const ReadOutcome data = send_file_at(*reader, offset, kPageSize);
+      if (!data) return;
+      ASSERT_TRUE(data->starts_with('x'));
+      ASSERT_EQ(data->find('\0'), std::string::npos);
+      ++page_read_count;
+    }
   };
   StressThreads threads;
-  for (size_t index = 0; index < 2 * kStarvedThreadCount; ++index)
+  for (size_t index = 0; index < kStarvedThreadCount; ++index)
     threads.add_starved_thread(check_tail);
-  threads.run_steps([&] {
-    reader = std::make_shared<FileDescriptor>(open_file(get_path(0), O_RDONLY));
-    pause_writer();
-    write_at(writer, written_size, "xxx");
-    written_size += 3;
-    ASSERT_EQ(get_status(*reader.load()).st_size, written_size);
+  // Offers the kernel each new size while sendfile() holds a page.
+  threads.add_thread([&] {
+    std::unique_lock lock(mutex);
+    const auto current_readers = readers;
+    lock.unlock();
+    for (const auto& [thread_id, reader] : current_readers) get_status(*reader);
   });
-  reader = std::make_shared<FileDescriptor>(open_file(get_path(0), O_RDONLY));
+  threads.run_steps([&] { append_record(); });
   check_tail();
   EXPECT_GT(page_read_count, 0U);
 }
