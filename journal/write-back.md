@@ -48,3 +48,15 @@ the reply arrives, which orders concurrent writes before it.
 | Drop the writes at the first `ENOSPC` | Makes an existing file incomplete because of a transient condition |
 | Keep them until there is space | A revoke never ends, so another client cannot even remove the file |
 | Keep them and fail `write()` and `fsync()`; report them as lost only for a revoke or a removed file | Chosen |
+
+## Two findings of the history checker
+
+**A lost tail was silent for `sendfile`.** `read()` at the committed end of an incomplete file failed, as designed. But `sendfile` stops at the size
+without a request, and `tar` and `rsync` never read beyond it, so a lost image was copied as an empty file. The wrong assumption was that every reader
+reads until it gets end of file. Such a file now reports one more byte, which fails when it is read, and no holes. Raising the stored size instead would
+move the append offset, and `recover` would have to undo it.
+
+**A synced file became incomplete although nothing was written after the `fsync`.** Its writer had called `sendfile` on the writable descriptor and then died.
+The kernel sends the same request for that page as for a fault of a writable mapping, and a later store sends none, so the page was in the intent. The daemon
+cannot learn whether a writable mapping exists. The choice is between this needless `EIO`, which `capfs recover` clears without loss, and silently lost
+stores. We keep the error. Read-only descriptors are not affected.

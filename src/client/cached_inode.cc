@@ -1,6 +1,23 @@
 #include "client/cached_inode.h"
 
 namespace capfs {
+namespace {
+
+bool has_lost_tail(const proto::Attributes& attributes, uint64_t size) {
+  return RangeSet(attributes.incomplete_ranges()).contains(size, size + 1);
+}
+
+}  // namespace
+
+proto::Attributes expose_lost_tail(proto::Attributes attributes) {
+  if (has_lost_tail(attributes, attributes.size())) attributes.set_size(attributes.size() + 1);
+  if (!attributes.incomplete_ranges().empty()) attributes.set_allocated_bytes(attributes.size());
+  return attributes;
+}
+
+uint64_t CachedInode::get_reported_size() const {
+  return get_size() + (has_lost_tail(attributes, get_size()) ? 1 : 0);
+}
 
 proto::Attributes CachedInode::get_attributes() const {
   proto::Attributes result = attributes;
@@ -16,7 +33,7 @@ proto::Attributes CachedInode::get_attributes() const {
       *result.mutable_change_time() = *time;
     }
   }
-  return result;
+  return expose_lost_tail(std::move(result));
 }
 
 }  // namespace capfs

@@ -101,6 +101,8 @@ struct CachedInode {
     return std::max(attributes.size(), writes.dirty_data.get_end_offset());
   }
   proto::Attributes get_attributes() const;
+  // The size that callers see; see expose_lost_tail().
+  uint64_t get_reported_size() const;
 
   const InodeId id;
   Session& session;
@@ -140,6 +142,11 @@ struct CachedInode {
   std::list<InodeId>::iterator recency_position;
   uint64_t accounted_bytes = 0;
 };
+
+// If the end of the file may have been lost, adds one byte to the size and reports no hole. That
+// byte fails when it is read. With the committed size, sendfile(), tar and rsync would never read
+// there, and would copy a short file without an error.
+proto::Attributes expose_lost_tail(proto::Attributes attributes);
 
 using InodePointer = std::shared_ptr<CachedInode>;
 

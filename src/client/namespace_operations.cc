@@ -128,7 +128,7 @@ Task<Result<AttributesResult>> NamespaceOperations::get_attributes(InodeId inode
     if (auto cached = find_cached_attributes(*inode)) co_return *std::move(cached);
     // The table's attributes may already come from a later lookup, which ignores dirty data.
     if (inode->session.has_lease() && !must_wait() && reply->inodes_size() == 1) {
-      co_return AttributesResult{reply->inodes(0).attributes()};
+      co_return AttributesResult{expose_lost_tail(reply->inodes(0).attributes())};
     }
   }
 }

@@ -55,6 +55,11 @@ TEST_F(StormTest, ReadersFailIfWriterIsKilledDuringFlush) {
   EXPECT_OK(cluster.kill_process("client-0"));
   control_data_servers(&DevCluster::resume_process);
   for (auto& read : reads) EXPECT_TRUE(read.get() == tl::unexpected(EIO));
+
+  // These stop at the reported size, and must not copy an empty file.
+  EXPECT_EQ(send_file_at(open_file(get_path(1), O_RDONLY), 0, kPageSize), tl::unexpected(EIO));
+  const std::string archive = cluster.get_temporary_directory() / "archive.tar";
+  EXPECT_GT(run_program({"tar", "--sparse", "-cf", archive, get_path(1)}).exit_status, 0);
 }
 
 TEST_F(StormTest, WriterPausedDuringFlushCannotCommitLater) {

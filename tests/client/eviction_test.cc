@@ -11,6 +11,19 @@ TEST_F(EvictionTest, LostNewFileFailsInsteadOfReadingEmpty) {
   EXPECT_ERROR(read_file(get_reader(), "/image"), ErrorCode::kLostWrite);
 }
 
+TEST_F(EvictionTest, SizeOfFileWithLostTailCoversFailingByte) {
+  save_file(get_writer(), "/log", "saved");
+  write_range(get_writer(), open_file(get_writer(), "/log", true), 5, "lost");
+  get_writer().get_host().cut_power();
+  SimulatedClient& reader = get_reader();
+  const proto::Attributes attributes = reader.run(reader.stat_path("/log")).value();
+  EXPECT_EQ(attributes.size(), 6);
+  EXPECT_ERROR(reader.run(reader.read_range(open_file(reader, "/log", false), 0, 6)),
+               ErrorCode::kLostWrite);
+  ASSERT_OK(reader.run(reader.get_client().recover(attributes.inode_id())));
+  EXPECT_EQ(reader.run(reader.stat_path("/log"))->size(), 5);
+}
+
 TEST_F(EvictionTest, OnlyLostRangeFailsAndRecoverRestoresSyncedVersion) {
   const std::string data = generate_bytes(100 * kKiB);
   save_file(get_writer(), "/file", data);

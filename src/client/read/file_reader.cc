@@ -64,8 +64,8 @@ Task<Result<ReadResult>> FileReader::read(FillToken token, uint64_t offset, uint
     CAPFS_CO_RETURN_IF_ERROR(bytes);
     CAPFS_CO_RETURN_IF_ERROR(check_complete(inode, offset, end));
     bytes->overlay(offset, active_read->later_writes, offset, end);
-    const uint64_t file_size = inode.get_size();
-    co_return ReadResult{bytes->get_parts(offset, std::min(end, file_size)), file_size};
+    co_return ReadResult{bytes->get_parts(offset, std::min(end, inode.get_size())),
+                         inode.get_reported_size()};
   }
 }
 

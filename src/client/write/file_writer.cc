@@ -33,7 +33,7 @@ Task<Result<WriteResult>> FileWriter::write(std::shared_ptr<OpenFile> file, Writ
       continue;
     }
     const uint64_t offset = request.is_append ? inode->get_size() : request.offset;
-    if (size == 0) co_return WriteResult{offset, inode->get_size()};
+    if (size == 0) co_return WriteResult{offset, inode->get_reported_size()};
     if (offset > kMaxFileSize - size) {
       co_return make_error(ErrorCode::kFileTooLarge, "write offset={} size={} ends beyond {}",
                            offset, size, kMaxFileSize);
@@ -49,7 +49,7 @@ Task<Result<WriteResult>> FileWriter::write(std::shared_ptr<OpenFile> file, Writ
       co_await widen_intent(inode, offset, offset + size);
     } else {
       buffer_write(inode, offset, request.data);
-      co_return WriteResult{offset, inode->get_size()};
+      co_return WriteResult{offset, inode->get_reported_size()};
     }
   }
 }
@@ -77,7 +77,7 @@ Task<Result<WriteResult>> FileWriter::write_back_page(std::shared_ptr<OpenFile> 
     const uint64_t size = std::min<uint64_t>(request.data.size(), file_size - request.offset);
     buffer_write(inode, request.offset, request.data.slice(0, size));
   }
-  co_return WriteResult{request.offset, file_size};
+  co_return WriteResult{request.offset, inode->get_reported_size()};
 }
 
 Task<Result<void>> FileWriter::prepare_mapped_writes(InodePointer inode, uint64_t begin,
