@@ -155,15 +155,12 @@ Task<> Session::renew_lease() {
   is_renewal_requested_ = false;
   const TimePoint send_time = loop_.get_time();
   const uint64_t sent_sequence = sent_request_sequence_;
-  // A new leader evicts the session one lease after its election. So after a failure, each replica
-  // is asked at least twice per lease, however many others are silent.
-  const CallOptions options{
-      .timeout = std::min(get_call_timeout(), std::max(lease_duration_ / 2, kMinCallTimeout)),
-      .priority = Priority::kHigh};
-  using Response = proto::RenewSessionResponse;
-  const auto reply = co_await (failed_call_count_ == 0
-                                   ? leader_.call<Response>(request, options)
-                                   : leader_.call_all_replicas<Response>(&loop_, request, options));
+  // A new leader evicts the session one lease after its election, so each replica is asked about
+  // twice per lease, however many others are silent.
+  const Duration timeout =
+      std::min(get_call_timeout(), std::max(lease_duration_ / 2, kMinCallTimeout));
+  const auto reply = co_await leader_.call_hedged<proto::RenewSessionResponse>(
+      &loop_, std::move(request), {.timeout = timeout, .priority = Priority::kHigh});
   if (has_error(reply, ErrorCode::kSessionFenced)) co_return abandon(reply.error().message);
   if (!reply) {
     ++failed_call_count_;

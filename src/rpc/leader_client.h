@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "rpc/endpoint.h"
@@ -24,43 +25,54 @@ class LeaderClient {
     co_return reply;
   }
 
-  // Like call(), but asks all replicas at once, so that silent ones do not delay the leader's
-  // reply.
+  // Like call(), but asks all other replicas at once if the presumed leader fails or has not
+  // replied after kHedgeDelay. So silent replicas do not delay the reply of a new leader.
   template <typename Response, typename Request>
-  Task<Result<Reply<Response>>> call_all_replicas(EventLoop* loop, Request request,
-                                                  CallOptions options = {}) {
-    Broadcast<Response> broadcast{Promise<Result<Reply<Response>>>(*loop), addresses_.size()};
+  Task<Result<Reply<Response>>> call_hedged(EventLoop* loop, Request request,
+                                            CallOptions options = {}) {
+    HedgedCall<Response> state{.call_finished = Condition(*loop)};
     TaskScope calls;
-    for (size_t index = 0; index < addresses_.size(); ++index) {
-      calls.spawn(call_replica(index, request, options, &broadcast));
+    const size_t first_index = leader_index_;
+    calls.spawn(call_replica(first_index, request, options, &state));
+    if (state.failure_count == 0) co_await state.call_finished.wait_for(kHedgeDelay);
+    for (size_t index = 0; index < addresses_.size() && !state.reply; ++index) {
+      if (index != first_index) calls.spawn(call_replica(index, request, options, &state));
     }
-    co_return co_await broadcast.result.wait();
+    while (!state.reply && state.failure_count < addresses_.size())
+      co_await state.call_finished.wait();
+    if (!state.reply) co_return tl::unexpected(std::move(state.failure));
+    record_leader_reply(state.leader_index);
+    co_return *std::move(state.reply);
   }
 
   // Returns the address of the presumed leader.
   const Address& get_address() const { return addresses_[leader_index_]; }
 
  private:
+  static constexpr Duration kHedgeDelay = 200ms;
+
   template <typename Response>
-  struct Broadcast {
-    Promise<Result<Reply<Response>>> result;
-    size_t pending_count = 0;
+  struct HedgedCall {
+    Condition call_finished;
+    std::optional<Result<Reply<Response>>> reply;
+    size_t leader_index = 0;
+    size_t failure_count = 0;
     Error failure{.code = ErrorCode::kNotLeader};
   };
 
   template <typename Response, typename Request>
   Task<> call_replica(size_t index, Request request, CallOptions options,
-                      Broadcast<Response>* broadcast) {
+                      HedgedCall<Response>* state) {
     auto reply = co_await endpoint_.call<Response>(addresses_[index], std::move(request),
                                                    std::move(options));
-    if (broadcast->result.is_set()) co_return;
-    if (reply || is_from_leader(reply.error())) {
-      record_leader_reply(index);
-      co_return broadcast->result.set_value(std::move(reply));
+    if (!reply && !is_from_leader(reply.error())) {
+      ++state->failure_count;
+      if (state->failure.code == ErrorCode::kNotLeader) state->failure = std::move(reply.error());
+    } else if (!state->reply) {
+      state->reply = std::move(reply);
+      state->leader_index = index;
     }
-    if (broadcast->failure.code == ErrorCode::kNotLeader) broadcast->failure = reply.error();
-    if (--broadcast->pending_count == 0)
-      broadcast->result.set_value(tl::unexpected(broadcast->failure));
+    state->call_finished.notify_all();
   }
 
   static bool is_from_leader(const Error& error);

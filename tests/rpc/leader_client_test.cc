@@ -64,21 +64,24 @@ TEST_F(LeaderClientTest, ReturnsOtherErrorsWithoutMovingOn) {
   EXPECT_TRUE(replicas[1].received_values.empty());
 }
 
-TEST_F(LeaderClientTest, CallToAllReplicasDoesNotWaitForSilentOnes) {
-  const auto call_all = [&] {
-    return world.run_task(
-        client.process, leader_client->call_all_replicas<Number>(&client.process.get_loop(),
-                                                                 make_number(1), {.timeout = 1s}));
+TEST_F(LeaderClientTest, HedgedCallDoesNotWaitForSilentReplicas) {
+  const auto run_hedged_call = [&] {
+    return world.run_task(client.process,
+                          leader_client->call_hedged<Number>(&client.process.get_loop(),
+                                                             make_number(1), {.timeout = 1s}));
   };
   set_leader(std::nullopt);
-  EXPECT_ERROR(call_all(), ErrorCode::kNotLeader);
+  EXPECT_ERROR(run_hedged_call(), ErrorCode::kNotLeader);
   replicas[0].process.pause();
-  EXPECT_ERROR(call_all(), ErrorCode::kTimeout);
+  EXPECT_ERROR(run_hedged_call(), ErrorCode::kTimeout);
   set_leader(2);
   const Duration start_time = world.get_time();
-  EXPECT_OK(call_all());
+  EXPECT_OK(run_hedged_call());
   EXPECT_LT(world.get_time() - start_time, 1s);
   EXPECT_EQ(leader_client->get_address(), replicas[2].address);
+  replicas[1].received_values.clear();
+  EXPECT_OK(run_hedged_call());
+  EXPECT_TRUE(replicas[1].received_values.empty());
 }
 
 TEST_F(LeaderClientTest, ConcurrentCallersAllReachTheNewLeader) {
