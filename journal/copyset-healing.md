@@ -35,6 +35,11 @@ The fence is persisted, but safety does not depend on it: an old disk has an old
 a listing is that a new process stores nothing until a logged map names its boot ID. So a full disk can
 still be a source.
 
+Replacement at first needed only one member that was up. The whole-system simulation then found reads
+that failed after the loss of a single disk: both intact members were down and were replaced, and the
+empty members all answered that the chunk did not exist. The data returned with the replaced servers,
+but the reader should have waited. A member is now removed only while another is complete.
+
 Scrubbing was first paced in bytes. Seed 2221 of the random fault test, at that commit, left bit rot
 undetected for two scrub intervals: the scrubber had read large garbage chunks, and after their
 collection it paid that debt off at the much lower rate of what remained. It is now paced in chunks,

@@ -172,6 +172,20 @@ TEST(HealingTest, ReplacedServerReturnsTheOnlyCopy) {
             sole_copy_count);
 }
 
+TEST(HealingTest, ReadWaitsForTheMembersThatAreDownInsteadOfTheirSpares) {
+  DataCluster cluster({.data_server_count = 6});
+  const WrittenChunk chunk = cluster.write_chunks(1, 1000).at(0);
+  const proto::Copyset copyset = cluster.get_map().copysets(chunk.reference.copyset_id());
+  for (const auto& member : copyset.members()) cluster.get_host(member.server_index()).cut_power();
+  restart_with_empty_disk(cluster, copyset.members(0).server_index());
+  cluster.get_world().advance_time(30s);
+  EXPECT_ERROR(cluster.read_chunk(chunk), ErrorCode::kUnavailable);
+
+  ASSERT_OK(cluster.restart_server(copyset.members(1).server_index()));
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  EXPECT_EQ(cluster.count_replicas(chunk), 3);
+}
+
 TEST(HealingTest, AddedServerReceivesNewChunks) {
   DataCluster cluster;
   const auto chunks = cluster.write_chunks(5, 1000);
@@ -299,6 +313,22 @@ TEST(FullDiskTest, FullDiskRefusesWritesKeepsDataAndRecoversAfterDeletion) {
   cluster.get_world().advance_time(3s);
   EXPECT_OK(cluster.write_chunk(300 * kKiB));
   expect_replica_count(cluster, chunks, 3);
+}
+
+TEST(FullDiskTest, LostRequestDoesNotDelayTheRefusal) {
+  DataCluster cluster;
+  cluster.get_disk(1).set_conditions({.capacity_bytes = 100 * kKiB});
+  cluster.get_world().advance_time(2s);
+  bool has_held_frame = false;
+  for (size_t index = 0; index < 3; ++index) {
+    cluster.get_network().hold_frames(
+        "client", cluster.get_host(index).get_name(), [&](const Frame& frame) {
+          return !frame.payload.empty() && !std::exchange(has_held_frame, true);
+        });
+  }
+  const Duration start_time = cluster.get_world().get_time();
+  EXPECT_ERROR(cluster.write_chunk(1000), ErrorCode::kNoSpace);
+  EXPECT_LT((cluster.get_world().get_time() - start_time) / 1ms, 1000);
 }
 
 TEST(FullDiskTest, WritesGoToTheCopysetsThatHaveRoom) {

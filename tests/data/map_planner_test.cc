@@ -9,7 +9,8 @@ namespace {
 
 using State = ServerVerdict::State;
 
-// A map in which every server is up. Server K is in failure domain K modulo `domain_count`.
+// A map in which every server is up and reconciled. Server K is in failure domain K modulo
+// `domain_count`.
 struct PlannedMap {
   PlannedMap(size_t server_count, size_t domain_count) {
     for (size_t index = 0; index < server_count; ++index) {
@@ -20,6 +21,11 @@ struct PlannedMap {
     apply_plan();
     verdicts.resize(server_count, {.state = State::kUp, .boot_id = 1});
     apply_plan();
+    for (int copyset_id = 0; copyset_id < map.copysets_size(); ++copyset_id) {
+      for (const auto& member : map.copysets(copyset_id).members()) {
+        verdicts[member.server_index()].complete_epochs[copyset_id] = member.join_epoch();
+      }
+    }
   }
 
   void apply_plan() {
@@ -92,11 +98,22 @@ TEST(MapPlannerTest, ReturningServerRegainsTheCopysetsThatAreNotBackfilledYet) {
   planned.verdicts[0] = {.state = State::kDown, .is_replaceable = true};
   planned.apply_plan();
   ASSERT_EQ(planned.count_copysets(0), 0);
-  for (ServerVerdict& verdict : planned.verdicts) verdict.reconciled_copyset_ids = {0};
+  for (ServerVerdict& verdict : planned.verdicts) verdict.complete_epochs.emplace(0, 9);
   planned.verdicts[0] = {.state = State::kUp, .boot_id = 2};
   planned.apply_plan();
   EXPECT_EQ(planned.count_copysets(0), 2);
   EXPECT_EQ(find_member(planned.map.copysets(0), 0), nullptr);
+}
+
+TEST(MapPlannerTest, PossibleLastCopyIsReplacedOnlyOnceItIsAbandoned) {
+  PlannedMap planned(4, 4);
+  for (ServerVerdict& verdict : planned.verdicts) verdict.complete_epochs.clear();
+  planned.verdicts[0] = {.state = State::kDown, .is_replaceable = true};
+  planned.apply_plan();
+  EXPECT_EQ(planned.count_copysets(0), 3);
+  planned.verdicts[0].is_abandoned = true;
+  planned.apply_plan();
+  EXPECT_EQ(planned.count_copysets(0), 0);
 }
 
 TEST(MapPlannerTest, InvalidMapsAreRefused) {

@@ -43,9 +43,9 @@ class ChunkOperation {
     const TimePoint start_time = context_.loop.get_time();
     while (true) {
       CAPFS_CO_RETURN_IF_ERROR(start_attempt_if_needed());
+      CAPFS_CO_RETURN_IF_ERROR(check_final_error());
       if (attempts_.get_pending_attempts().empty()) {
         context_.map_fetcher.request_refresh();
-        CAPFS_CO_RETURN_IF_ERROR(check_final_error());
         if (context_.loop.get_time() - start_time >= kTargetWaitTimeout) {
           co_return make_error(ErrorCode::kUnavailable, "no data server is usable: {}",
                                last_failure_);
@@ -79,7 +79,7 @@ class ChunkOperation {
   virtual Result<Task<Result<T>>> make_attempt(Target target) = 0;
   // Called when a server has refused an attempt or returned wrong data.
   virtual void record_failure(const Attempt& attempt) = 0;
-  // Called while nothing is pending. Fails if waiting for a server or a new map is pointless.
+  // Fails if the refusals so far decide the operation, whatever is still pending.
   virtual Result<void> check_final_error() const = 0;
 
   OperationContext& get_context() const { return context_; }

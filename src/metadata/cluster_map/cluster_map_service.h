@@ -14,6 +14,8 @@ struct ClusterMapOptions {
   // A data server that is down for this long is replaced in its copysets, if a spare exists.
   // If it returns before the spare has been backfilled, it gets its position back.
   Duration replacement_delay = 30s;
+  // A server that may have the last copy of a chunk is replaced only after this long.
+  Duration abandonment_delay = 1h;
   // How long a server stays down that the leader reaches but that other data servers do not.
   Duration exclusion_duration = 15s;
 };

@@ -92,17 +92,18 @@ std::vector<ServerVerdict> FailureDetector::get_verdicts() const {
   for (const Server& server : servers_) {
     ServerVerdict& verdict = verdicts.emplace_back();
     if (is_down(server)) {
-      verdict = {
-          .state = ServerVerdict::State::kDown,
-          .is_replaceable = now - server.down_since.value_or(now) >= options_.replacement_delay};
+      const Duration down_time = now - server.down_since.value_or(now);
+      verdict = {.state = ServerVerdict::State::kDown,
+                 .is_replaceable = down_time >= options_.replacement_delay,
+                 .is_abandoned = down_time >= options_.abandonment_delay};
     } else if (server.response) {
       verdict = {.state = ServerVerdict::State::kUp,
                  .boot_id = server.response->boot_id(),
                  .disk_id = server.response->disk_id(),
                  .is_full = server.response->is_full()};
       for (const proto::CopysetReport& report : server.response->copysets()) {
-        if (report.reconciled_epoch() != 0)
-          verdict.reconciled_copyset_ids.push_back(report.copyset_id());
+        if (report.reconciled_epoch() == 0 || report.lost_chunk_count() != 0) continue;
+        verdict.complete_epochs[report.copyset_id()] = report.reconciled_epoch();
       }
     }
   }

@@ -76,6 +76,7 @@ class MapBuilder {
       const proto::Copyset& copyset = map_.copysets(copyset_id);
       // A copyset with no source left waits for one of its members to return.
       if (count_active_members(copyset) == 0) return false;
+      if (!verdicts_[server_index].is_abandoned && !has_complete_member(copyset_id)) return false;
       ServerSet members = get_member_set(copyset);
       members.erase(server_index);
       const std::optional<ServerIndex> spare = select_server(members, /*requires_up=*/true);
@@ -120,8 +121,8 @@ class MapBuilder {
         const ServerIndex spare = member.server_index();
         if (!member.has_replaced_server_index() || member.replaced_server_index() != server_index ||
             verdicts_[spare].state == ServerVerdict::State::kUnknown ||
-            std::ranges::count(verdicts_[spare].reconciled_copyset_ids, copyset_id) != 0 ||
-            !can_substitute(copyset, spare, server_index)) {
+            verdicts_[spare].complete_epochs.contains(copyset_id) ||
+            !has_complete_member(copyset_id) || !can_substitute(copyset, spare, server_index)) {
           continue;
         }
         assign_member(copyset_id, spare, server_index).clear_replaced_server_index();
@@ -129,6 +130,17 @@ class MapBuilder {
         copysets_by_server_[server_index].push_back(copyset_id);
       }
     }
+  }
+
+  // Without one, the member to be removed may have the only copy of a chunk. Readers must then wait
+  // for it, and not hear from every member that the chunk does not exist.
+  bool has_complete_member(CopysetId copyset_id) const {
+    return std::ranges::any_of(map_.copysets(copyset_id).members(), [&](const auto& member) {
+      if (!is_active(member)) return false;
+      const auto& epochs = verdicts_[member.server_index()].complete_epochs;
+      const auto epoch = epochs.find(copyset_id);
+      return epoch != epochs.end() && epoch->second >= member.join_epoch();
+    });
   }
 
   bool can_substitute(const proto::Copyset& copyset, ServerIndex old_index,

@@ -1,8 +1,8 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <span>
-#include <vector>
 
 #include "rpc/data_plane/cluster_map.h"
 
@@ -17,9 +17,12 @@ struct ServerVerdict {
   uint64_t boot_id = 0;
   uint64_t disk_id = 0;
   bool is_full = false;
-  std::vector<CopysetId> reconciled_copyset_ids;  // Those reconciled at least once.
+  // The reconciled epoch of each copyset in which the server reports no lost chunk.
+  std::map<CopysetId, uint64_t> complete_epochs;
   // Only for kDown: the server has been down for long enough to be replaced.
   bool is_replaceable = false;
+  // Only for kDown: it has been down for so long that even its last copies are given up.
+  bool is_abandoned = false;
 };
 
 // Returns the successor of `map`, or nullopt if nothing has to change. `verdicts` has one element
