@@ -121,9 +121,12 @@ class FileChecker {
         return check_size(operation, operation.offset, operation.offset, &Mutation::loss_tick);
       case OperationKind::kStat:
         if (!S_ISREG(operation.state.mode)) return {};
-        return check_size(
-            operation, operation.size, operation.size,
-            operation.state.is_incomplete() ? &Mutation::loss_tick : &Mutation::recovery_tick);
+        // A file whose end may be lost has one more byte, which cannot be read.
+        if (operation.size > 0 &&
+            operation.state.incomplete_ranges.contains(operation.size - 1, operation.size)) {
+          return check_size(operation, operation.size - 1, operation.size, &Mutation::loss_tick);
+        }
+        return check_size(operation, operation.size, operation.size, &Mutation::recovery_tick);
       default:
         return {};
     }

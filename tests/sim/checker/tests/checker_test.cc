@@ -167,6 +167,16 @@ TEST_F(CheckerTest, RejectsOlderBytesAfterALossWithoutRecover) {
   expect_violation("wrong bytes");
 }
 
+TEST_F(CheckerTest, AcceptsAShortSizeAfterALossOnlyWithAnUnreadableLastByte) {
+  add_write(kNewBytes, kOldBytes.size());
+  evict_writer();
+  add_stat(kOldBytes.size() + 1);
+  history.operations.back().state.incomplete_ranges.add(kOldBytes.size(), kUnboundedEnd);
+  EXPECT_OK(check_history(history));
+  history.operations.back().size = kOldBytes.size();
+  expect_violation("wrong file size: stat");
+}
+
 TEST_F(CheckerTest, RejectsTheLossOfASyncedWrite) {
   add_write(kNewBytes);
   add_operation({.kind = kSync});
