@@ -26,12 +26,15 @@ void convert_references(proto::CheckRecord& record, uint32_t operation_count) {
   }
 }
 
+bool is_name_operation(Invocation::Kind kind) {
+  return kind == Invocation::OPEN || kind == Invocation::CREATE || kind == Invocation::STAT ||
+         kind == Invocation::UNLINK || kind == Invocation::LIST || kind == Invocation::FINAL_READ;
+}
+
 Result<void> add_invocation(History& history, const Invocation& invocation, uint32_t join_index) {
   const uint32_t descriptor = invocation.descriptor_id();
-  if (join_index >= history.joins.size() || descriptor > history.operations.size() ||
-      !Invocation::Kind_IsValid(invocation.kind())) {
-    return make_error(ErrorCode::kCorrupt, "invalid invocation: join_index={} {}", join_index,
-                      invocation.ShortDebugString());
+  if (join_index >= history.joins.size()) {
+    return make_error(ErrorCode::kCorrupt, "invalid join_index={}", join_index);
   }
   history.operations.push_back({
       .id = static_cast<uint32_t>(history.operations.size() + 1),
@@ -49,15 +52,10 @@ Result<void> add_invocation(History& history, const Invocation& invocation, uint
   return {};
 }
 
-Result<void> add_completion(History& history, const proto::CheckCompletion& completion) {
-  const uint32_t id = completion.operation_id();
-  if (id == 0 || id > history.operations.size() || completion.runs_size() % 2 != 0) {
-    return make_error(ErrorCode::kCorrupt, "invalid completion: operation_id={} runs_size={}", id,
-                      completion.runs_size());
-  }
-  Operation& operation = history.operations[id - 1];
+void add_completion(History& history, const proto::CheckCompletion& completion) {
+  Operation& operation = history.operations[completion.operation_id() - 1];
   // A worker sends a completion again if its connection failed before the receipt.
-  if (operation.is_complete()) return {};
+  if (operation.is_complete()) return;
   operation.end_time = history.end_time;
   operation.error_number = static_cast<int>(completion.error_number());
   if (operation.descriptor == 0) operation.inode = completion.inode();
@@ -69,7 +67,6 @@ Result<void> add_completion(History& history, const proto::CheckCompletion& comp
   operation.is_end_of_file = completion.is_end_of_file();
   operation.was_incomplete = completion.was_incomplete();
   operation.follows_pause = completion.follows_pause();
-  return {};
 }
 
 void add_join(History& history, const std::string& worker_name) {
@@ -117,11 +114,12 @@ Result<void> History::add_record(const proto::CheckRecord& record) {
     return make_error(ErrorCode::kCorrupt, "invalid delay_microseconds={}",
                       record.delay_microseconds());
   }
+  CAPFS_RETURN_IF_ERROR(validate_record(record, operations.size()));
   end_time += record.delay_microseconds();
   if (record.has_invocation()) {
     return add_invocation(*this, record.invocation(), record.join_index());
   }
-  if (record.has_completion()) return add_completion(*this, record.completion());
+  if (record.has_completion()) add_completion(*this, record.completion());
   if (record.has_join()) add_join(*this, record.join().worker_name());
   if (record.phase() == Receipt::FINAL_READS) workload_end_time = end_time;
   if (record.phase() == Receipt::FINISHED) is_finished = true;
@@ -154,6 +152,30 @@ std::string History::format_operation(const Operation& operation) const {
   if (operation.was_incomplete) text += " was_incomplete";
   if (operation.follows_pause) text += " follows_pause";
   return text;
+}
+
+Result<void> validate_record(const proto::CheckRecord& record, uint32_t operation_count) {
+  if (record.has_invocation()) {
+    const Invocation& invocation = record.invocation();
+    if (!Invocation::Kind_IsValid(invocation.kind()) ||
+        invocation.descriptor_id() > operation_count ||
+        (invocation.descriptor_id() == 0 && !is_name_operation(invocation.kind())) ||
+        operation_count + 1 == kCorruptBytes) {
+      return make_error(ErrorCode::kCorrupt, "invalid invocation: {}",
+                        invocation.ShortDebugString());
+    }
+  } else if (record.has_completion()) {
+    const proto::CheckCompletion& completion = record.completion();
+    bool is_valid = completion.operation_id() != 0 &&
+                    completion.operation_id() <= operation_count && completion.runs_size() % 2 == 0;
+    for (int index = 1; index < completion.runs_size(); index += 2)
+      is_valid &= completion.runs(index) != 0;
+    if (!is_valid) {
+      return make_error(ErrorCode::kCorrupt, "invalid completion: operation_id={} runs_size={}",
+                        completion.operation_id(), completion.runs_size());
+    }
+  }
+  return {};
 }
 
 std::string format_kind(Invocation::Kind kind) {

@@ -80,6 +80,9 @@ struct History {
   bool is_finished = false;
 };
 
+// Fails with kCorrupt unless `record` may follow `operation_count` invocations.
+Result<void> validate_record(const proto::CheckRecord& record, uint32_t operation_count);
+
 // Returns a lowercase name, such as "read".
 std::string format_kind(Invocation::Kind kind);
 // Returns "ok", "unreported", "SIGBUS" or the name of the errno.

@@ -46,16 +46,20 @@ class Recording {
     receipt.set_phase(phase_);
     receipt.set_run_id(run_id_);
     if (phase_ == Receipt::FINISHED) return receipt;
+    CAPFS_RETURN_IF_ERROR(validate_record(record, operation_count_));
     if (record.has_join()) {
       CAPFS_ASSIGN_OR_RETURN(join_index, add_join(record));
     } else if (!join_index) {
       return make_error(ErrorCode::kInvalidArgument, "the first record is not a join");
     } else if (record.has_invocation()) {
       record.set_join_index(*join_index);
-      CAPFS_RETURN_IF_ERROR(add_invocation(record));
+      add_invocation(record);
       receipt.set_operation_id(operation_count_);
     } else if (record.has_completion()) {
-      CAPFS_RETURN_IF_ERROR(add_completion(record));
+      append_record(record);
+      if (const auto entry = final_read_names_.extract(record.completion().operation_id())) {
+        unread_names_.erase(entry.mapped());
+      }
     } else {
       receipt.set_sample_name(select_sample_name());
       const size_t quota = kInitialWriteOnceQuota + (get_phase_age() / kWriteOnceInterval);
@@ -124,13 +128,8 @@ class Recording {
     return entry->second;
   }
 
-  Result<void> add_invocation(const proto::CheckRecord& record) {
+  void add_invocation(const proto::CheckRecord& record) {
     const Invocation& invocation = record.invocation();
-    if (invocation.descriptor_id() > operation_count_ || operation_count_ + 1 == kCorruptBytes ||
-        !Invocation::Kind_IsValid(invocation.kind())) {
-      return make_error(ErrorCode::kInvalidArgument, "invalid invocation: {}",
-                        invocation.ShortDebugString());
-    }
     append_record(record);
     ++operation_count_;
     const uint64_t name = invocation.name();
@@ -139,17 +138,6 @@ class Recording {
       if (get_name_class(name) != NameClass::kTemporary) unread_names_.insert(name);
       if (get_name_class(name) == NameClass::kWriteOnce) write_once_names_.push_back(name);
     }
-    return {};
-  }
-
-  Result<void> add_completion(const proto::CheckRecord& record) {
-    const uint32_t id = record.completion().operation_id();
-    if (id == 0 || id > operation_count_ || record.completion().runs_size() % 2 != 0) {
-      return make_error(ErrorCode::kInvalidArgument, "invalid completion: operation_id={}", id);
-    }
-    append_record(record);
-    if (const auto entry = final_read_names_.extract(id)) unread_names_.erase(entry.mapped());
-    return {};
   }
 
   uint64_t select_sample_name() {

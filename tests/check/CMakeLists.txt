@@ -1,0 +1,1 @@
+capfs_add_test(check capfs_test_support)
