@@ -1,6 +1,7 @@
 #include "cli/check/report.h"
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 
 #include "base/text.h"
@@ -25,7 +26,7 @@ constexpr std::array kCoverageNames = {
 
 constexpr size_t kReportedStallCount = 5;
 
-double convert_to_seconds(Time time) { return static_cast<double>(time / 1000) / 1000; }
+double convert_to_seconds(Time time) { return std::round(static_cast<double>(time) / 1000) / 1000; }
 
 template <typename Kind, size_t kCount>
 Report make_count_table(const std::array<const char*, kCount>& names,

@@ -1,0 +1,62 @@
+# The history checker for real mounts
+
+`capfs check` was written from the requirements and the documents alone, without reading the client, the servers or the simulator's checker.
+It has to order operations on 20 machines whose wall clocks are stepped and whose power fails, and check millions of them.
+
+## Real-time order
+
+| Option | Assessment |
+|---|---|
+| Wall clocks with an error bound | Unsound when clocks are stepped |
+| Monotonic clocks, mapped to one another by periodic pings | No message per operation, but it needs a drift bound, and a worker's unsent records die with it |
+| Local logs with vector clocks | A write must be synced to the local log before it starts, and only messages create order |
+| **One recorder that stamps each invocation and completion** | Chosen. Sound without any assumption, and the invocation is safe before the call starts |
+
+Only the last was built. It costs two round trips per operation and widens each interval by about one. A write that missed its reader by less than
+that is not detected. Three workers on tmpfs recorded 42,000 operations per second, and four capfs mounts 13,000. The requirement is 560.
+
+## Checking
+
+A general linearizability search is exponential in the number of unreported operations, and capfs promises no atomicity of a write. Writes have
+unique content, so each byte is a register that one pass can check. The pass keeps an interval map of the possible values.
+
+- The pass checks a read at its *start*, since the result is known offline, and looks up the changes that started during it only on a mismatch.
+  Checking at the completion would have to keep every overwritten value for as long as the slowest read, which is a whole pause.
+- Zeros, the end of file and absent names are not unique values. The size is a second register with one bit per byte, so the same code checks
+  content, sizes and names.
+- A file is identified by `statx` with `AT_STATX_DONT_SYNC`. An `fstat` after each open would refresh the very caches under test.
+  A recovery goes through `/proc/self/fd`: the name may already refer to another file.
+- An unreported truncation would explain zeros for the rest of the run. Replacing the files often would bound that without an assumption, but a
+  paused client's stale cache would then refer to files that nobody changes. So such a change is assumed to settle within 30 s.
+- A `stat` rules out no value, because it may report a size that is still buffered and is lost later.
+
+## The first workload hardly lost a write
+
+With only busy names, another worker revoked each buffered write within milliseconds. One thread now spreads its writes over eight times more
+names and keeps its descriptors, and a worker reads an incomplete file twelve more times before it may recover it. Four mounts, a 3 s lease:
+
+| Workload | Client kills and pauses | Reads with `EIO` | Recoveries | Reads of a recovered older version | Violations |
+|---|---|---|---|---|---|
+| Busy names only, 40 s | 6 | 7 | 2 | 0 | 0 |
+| With cold names, 50 s | 9 | 161 | 14 | 255 | 1 |
+
+The first run passed and proved little. That is why the report shows coverage.
+
+## Faults that it found
+
+| Finding | History |
+|---|---|
+| `synced_file_incomplete` | Create, write, `fsync`, keep the descriptor open. The client is killed 0.4 s later. Every read of the file gave `EIO` until a recovery |
+| `short_file` | A client is killed with a buffered append. On a new descriptor, `read` gave `EIO`, but `sendfile` reported the end of the file at the committed size |
+| `synced_data_lost` | A client is paused past its lease during a `rename`. The rename succeeded, and replaced a good file with one whose writes were lost |
+
+## Cost
+
+Histories of 20 workers on tmpfs, verified on one core of a busy machine:
+
+| Operations | File | Time | Peak memory |
+|---|---|---|---|
+| 147,008 | 2.4 MB | 0.40 s | 65 MB |
+| 547,749 | 9.1 MB | 1.44 s | 153 MB |
+
+A history from four capfs mounts under faults took 4.7 MB for 291,567 operations.
