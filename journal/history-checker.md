@@ -50,6 +50,9 @@ The first run passed and proved little. That is why the report shows coverage.
 | `short_file` | A client is killed with a buffered append. On a new descriptor, `read` gave `EIO`, but `sendfile` reported the end of the file at the committed size |
 | `synced_data_lost` | A client is paused past its lease during a `rename`. The rename succeeded, and replaced a good file with one whose writes were lost |
 
+The first is a limit of the kernel: in each such history the writer had also read the file through the page cache of its writable descriptor, after which a
+store would send no request. The checker now counts exactly that case as `writable_page_cache`. The second was fixed by reporting one more byte.
+
 ## Cost
 
 Histories of 20 workers on tmpfs, verified on one core of a busy machine:

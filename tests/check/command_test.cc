@@ -162,5 +162,42 @@ TEST_F(ClusterCheckTest, PassesWhileServersReturnWithEmptyOrOldState) {
   expect_pass(recorder_result.get());
 }
 
+TEST_F(ClusterCheckTest, PassesWhileClientsReturnWithEmptyOrOldCache) {
+  start_local_check(9s);
+  restart_with_old_state("client-0");
+  restart_with_empty_state("client-1");
+  expect_pass(recorder_result.get());
+}
+
+TEST_F(ClusterCheckTest, PassesWhileSeparateWorkerIsKilledWithItsMount) {
+  const std::string address =
+      fmt::format("127.0.0.1:{}", get_local_port(listen_on_address({"127.0.0.1", 0}).value()));
+  const auto start_worker = [&](size_t index) {
+    return Process::spawn(
+               {.arguments = {get_capfs_path(), "check", "worker", cluster.get_mount_path(index),
+                              "--recorder", address, fmt::format("--name=worker-{}", index),
+                              "--rate=1000", "--recorder-timeout=20s"}})
+        .value();
+  };
+  start_recorder({"check", "record", "--listen", address}, 8s);
+  std::vector<Process> workers;
+  workers.reserve(kMountCount);
+  for (size_t index = 0; index < kMountCount; ++index) workers.push_back(start_worker(index));
+  ASSERT_TRUE(wait_until([&] { return !std::filesystem::is_empty(cluster.get_mount_path(1)); }));
+  run_workload_briefly();
+
+  workers[0].send_signal(SIGKILL);
+  ASSERT_OK(cluster.kill_process("client-0"));
+  workers[0] = start_worker(0);
+  ASSERT_OK(cluster.start_process("client-0"));
+
+  json report = expect_pass(recorder_result.get());
+  EXPECT_EQ(report["workers"]["worker-0"]["start_count"], 2);
+  for (Process& worker : workers) {
+    EXPECT_TRUE(worker.wait_for_exit(60s));
+    EXPECT_EQ(worker.get_exit_status(), 0);
+  }
+}
+
 }  // namespace
 }  // namespace capfs::check

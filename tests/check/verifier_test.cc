@@ -219,6 +219,33 @@ TEST_F(VerifierTest, FindsSyncedFileThatNeedsRecovery) {
   EXPECT_THAT(list_violations(), ElementsAre("synced_file_incomplete"));
 }
 
+TEST_F(VerifierTest, ExceptsRecoveryAfterMappedReadOnWritableDescriptor) {
+  complete_read(Invocation::MMAP, writer, make_read_result({{synced_write, 64}}));
+  sync_file(writer, EIO);
+  recover_file(reader);
+  EXPECT_THAT(list_violations(), IsEmpty());
+  EXPECT_THAT(list_findings("exceptions"), ElementsAre("writable_page_cache"));
+  read_to_end(reader, {});
+  EXPECT_THAT(list_violations(), ElementsAre("synced_data_lost"));
+}
+
+TEST_F(VerifierTest, FindsSyncedFileThatNeedsRecoveryAfterMappedReadOnReadOnlyDescriptor) {
+  complete_read(Invocation::MMAP, reader, make_read_result({{synced_write, 64}}));
+  sync_file(reader, EIO);
+  sync_file(writer, EIO);
+  recover_file(reader);
+  EXPECT_THAT(list_violations(), ElementsAre("synced_file_incomplete"));
+}
+
+TEST_F(VerifierTest, ExceptsExtraByteOfSizeOnlyWhileFileMayBeIncomplete) {
+  lose_write(128);
+  stat_file(reader, 65);
+  recover_file(reader);
+  stat_file(reader, 65);
+  EXPECT_THAT(list_violations(), ElementsAre("corrupt_bytes"));
+  EXPECT_THAT(list_findings("exceptions"), ElementsAre("size_after_lost_write"));
+}
+
 TEST_F(VerifierTest, FindsFileWithoutFinalRead) {
   create_other_file(kOtherName);
   start_phase(Receipt::FINAL_READS);

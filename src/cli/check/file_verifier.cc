@@ -10,6 +10,9 @@
 namespace capfs::check {
 namespace {
 
+// close() does not wait for the commit that it starts.
+constexpr Time kCommitDelayAfterClose = kSecond;
+
 std::vector<Assignment> get_content(const Operation& read) {
   std::vector<Assignment> content;
   uint64_t offset = read.offset;
@@ -57,6 +60,7 @@ class FileVerifier {
 
   void complete_operation(const Operation& operation) {
     if (operation.is_file_change()) model_.complete_change(operation);
+    if (operation.was_incomplete) last_recovery_time_ = operation.start_time;
     if (valid_read_ids_.erase(operation.id) == 0) return;
     for (const Assignment& content : get_content(operation)) model_.apply_read(operation, content);
   }
@@ -166,12 +170,56 @@ class FileVerifier {
     findings_.add_violation(kind, description, observer, related_ids, operations_);
   }
 
+  // Returns true if a worker that may have written the file had a fault since the last recovery.
+  bool may_be_incomplete(const Operation& observer) const {
+    const auto last =
+        std::ranges::upper_bound(operations_, observer.end_time, {}, &Operation::start_time);
+    return std::any_of(
+        std::reverse_iterator(last), operations_.rend(), [&](const Operation* operation) {
+          return (operation->is_writable || operation->is_file_change()) &&
+                 index_.has_fault(operation->worker_index,
+                                  std::max(operation->start_time, last_recovery_time_),
+                                  observer.end_time);
+        });
+  }
+
+  // Returns true if a worker had a fault while it could store to a page without a request: from a
+  // read through the page cache of a writable descriptor until its last such descriptor is closed.
+  bool has_lost_writable_page(const Operation& recovery) const {
+    struct Writer {
+      size_t descriptor_count = 0;
+      Time page_time = kNever;
+    };
+    std::map<uint32_t, Writer> writers;
+    for (const Operation* operation : operations_) {
+      if (operation->start_time > recovery.end_time) break;
+      Writer& writer = writers[operation->worker_index];
+      if (operation->is_writable) ++writer.descriptor_count;
+      if (operation->descriptor == 0 || !history_.get_operation(operation->descriptor).is_writable)
+        continue;
+      if (operation->kind == Invocation::MMAP || operation->kind == Invocation::SENDFILE) {
+        writer.page_time = std::min(writer.page_time, operation->start_time);
+      } else if (operation->kind == Invocation::CLOSE && operation->is_successful() &&
+                 --writer.descriptor_count == 0) {
+        const Time page_time = std::exchange(writer.page_time, kNever);
+        if (page_time != kNever && index_.has_fault(operation->worker_index, page_time,
+                                                    operation->end_time + kCommitDelayAfterClose))
+          return true;
+      }
+    }
+    return std::ranges::any_of(writers, [&](const auto& entry) {
+      return entry.second.page_time != kNever &&
+             index_.has_fault(entry.first, entry.second.page_time, recovery.end_time);
+    });
+  }
+
   // The size of a file with buffered writes is not committed, so it constrains no later result.
   void verify_size(const Operation& stat) {
-    const uint64_t size = std::min(stat.size, kEndOfRegister - 1);
+    // An incomplete file reports one more byte, so that the kernel does not assume its end.
+    bool is_after_lost_write = stat.size % kWordSize == 1 && may_be_incomplete(stat);
+    const uint64_t size = std::min(stat.size - (is_after_lost_write ? 1 : 0), kEndOfRegister - 1);
     const Assignment end_of_file = {{size, size + 1}, 0};
     const Assignment last_byte = {{size == 0 ? 0 : size - 1, size}, 1};
-    bool is_after_lost_write = false;
     bool is_remote = false;
     for (const Assignment& observation : {end_of_file, last_byte}) {
       const Evaluation evaluation =
@@ -206,6 +254,10 @@ class FileVerifier {
       last_change = operation;
     }
     if (last_change == nullptr) return;
+    if (has_lost_writable_page(recovery)) {
+      ++findings_.exception_counts[ExceptionKind::kWritablePageCache];
+      return;
+    }
     findings_.add_violation(ViolationKind::kSyncedFileIncomplete,
                             "the file was incomplete although all its writes were synced", recovery,
                             {last_change->id}, operations_);
@@ -216,6 +268,7 @@ class FileVerifier {
   const OperationList& operations_;
   Findings& findings_;
   FileModel model_;
+  Time last_recovery_time_ = 0;  // The start of the last completed one that had an effect.
   std::unordered_set<uint32_t> valid_read_ids_;  // Until their completion.
 };
 

@@ -24,11 +24,12 @@ enum class ViolationKind : uint8_t {
   kReusedInode,
 };
 
-// A stale result that the documented limits allow.
+// A result that the documented limits allow.
 enum class ExceptionKind : uint8_t {
   kSendfileEndOfFile,
   kPageCacheAfterPause,
   kSizeAfterLostWrite,
+  kWritablePageCache,
 };
 
 // A situation that tests a promise.

@@ -48,6 +48,7 @@ Result<void> add_invocation(History& history, const Invocation& invocation, uint
       .name = invocation.name(),
       .source_name = invocation.source_name(),
       .inode = descriptor == 0 ? 0 : history.get_operation(descriptor).inode,
+      .is_writable = invocation.is_writable() || invocation.kind() == Invocation::CREATE,
   });
   return {};
 }
@@ -106,7 +107,8 @@ bool Operation::is_read() const {
 }
 
 bool Operation::is_file_change() const {
-  return kind == Invocation::WRITE || kind == Invocation::APPEND || kind == Invocation::TRUNCATE;
+  return kind == Invocation::WRITE || kind == Invocation::APPEND || kind == Invocation::STORE ||
+         kind == Invocation::TRUNCATE;
 }
 
 Result<void> History::add_record(const proto::CheckRecord& record) {
@@ -149,6 +151,7 @@ std::string History::format_operation(const Operation& operation) const {
              (operation.kind == Invocation::STAT || operation.kind == Invocation::FSTAT)) {
     text += fmt::format(" size={}", operation.size);
   }
+  if (operation.kind == Invocation::OPEN && operation.is_writable) text += " writable";
   if (operation.was_incomplete) text += " was_incomplete";
   if (operation.follows_pause) text += " follows_pause";
   return text;

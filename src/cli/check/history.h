@@ -34,7 +34,7 @@ struct Operation {
   // True for a success, and for an ENOENT or EEXIST that describes a name.
   bool has_result() const;
   bool is_read() const;
-  // True for a write, append or truncation.
+  // True for a write, append, store or truncation.
   bool is_file_change() const;
 
   uint32_t id = 0;
@@ -53,6 +53,8 @@ struct Operation {
   uint64_t inode = 0;
   uint64_t size = 0;
   std::vector<ContentRun> runs;
+  // For an open or create.
+  bool is_writable = false;
   bool is_end_of_file = false;
   bool was_incomplete = false;
   bool follows_pause = false;

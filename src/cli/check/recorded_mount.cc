@@ -28,7 +28,8 @@ void handle_bus_error(int signal_number) {
 }
 
 // Returns the number of words that were copied before a SIGBUS, or `word_count`.
-size_t copy_mapped_words(const volatile uint64_t* source, uint64_t* target, size_t word_count) {
+size_t copy_mapped_words(const volatile uint64_t* source, volatile uint64_t* target,
+                         size_t word_count) {
   sigjmp_buf jump_target;
   volatile size_t index = 0;
   if (sigsetjmp(jump_target, /*savemask=*/1) == 0) {
@@ -39,6 +40,23 @@ size_t copy_mapped_words(const volatile uint64_t* source, uint64_t* target, size
   std::atomic_signal_fence(std::memory_order_seq_cst);
   bus_error_target = nullptr;
   return index;
+}
+
+// Returns null with errno set after an error.
+uint64_t* map_file(OpenFile& file) {
+  if (!file.mapping) {
+    // A private mapping that is never written shows the page cache, like a shared one.
+    const int sharing = file.allows_stores || file.id % 2 == 0 ? MAP_SHARED : MAP_PRIVATE;
+    const int protection = file.allows_stores ? PROT_READ | PROT_WRITE : PROT_READ;
+    void* address = ::mmap(nullptr, kMaxFileSize, protection, sharing, file.descriptor.get(), 0);
+    if (address != MAP_FAILED) file.mapping.reset(address);
+  }
+  return static_cast<uint64_t*>(file.mapping.get());
+}
+
+// Unlike the file's name, this path cannot resolve to another file.
+std::string get_descriptor_path(const OpenFile& file) {
+  return fmt::format("/proc/self/fd/{}", file.descriptor.get());
 }
 
 // Sends no request to the file system, so it does not refresh a cache that is under test.
@@ -101,11 +119,13 @@ Result<void> RecordedMount::open_directory() {
 
 int RecordedMount::open_file(uint64_t name, int flags, OpenFile& file) {
   const auto kind = (flags & O_CREAT) != 0 ? Invocation::CREATE : Invocation::OPEN;
-  return run_operation(make_invocation(kind, name), [&](Completion& completion) {
+  Invocation invocation = make_invocation(kind, name);
+  invocation.set_is_writable((flags & O_ACCMODE) != O_RDONLY);
+  return run_operation(invocation, [&](Completion& completion) {
     const std::string path = format_name(name);
     file = {.id = completion.operation_id(),
             .name = name,
-            .is_writable = (flags & O_ACCMODE) != O_RDONLY,
+            .is_writable = invocation.is_writable(),
             .open_time = Clock::now()};
     const int descriptor = ::openat(directory_.get(), path.c_str(), flags | O_CLOEXEC, 0666);
     if (descriptor < 0) return -1;
@@ -136,16 +156,10 @@ int64_t RecordedMount::read_once(Invocation::Kind kind, OpenFile& file, uint32_t
     const ssize_t count = ::sendfile(sendfile_target_.get(), descriptor, &file_offset, length);
     return count <= 0 ? count : ::pread(sendfile_target_.get(), target, count, 0);
   }
-  if (!file.mapping) {
-    // A private mapping that is never written shows the page cache, like a shared one.
-    const int sharing = file.id % 2 == 0 ? MAP_SHARED : MAP_PRIVATE;
-    void* address = ::mmap(nullptr, kMaxFileSize, PROT_READ, sharing, descriptor, 0);
-    if (address == MAP_FAILED) return -1;
-    file.mapping.reset(address);
-  }
-  const size_t word_count =
-      copy_mapped_words(static_cast<uint64_t*>(file.mapping.get()) + (file_offset / kWordSize),
-                        &buffer_[position / kWordSize], length / kWordSize);
+  const uint64_t* mapping = map_file(file);
+  if (mapping == nullptr) return -1;
+  const size_t word_count = copy_mapped_words(mapping + (file_offset / kWordSize),
+                                              &buffer_[position / kWordSize], length / kWordSize);
   errno = EFAULT;
   return word_count == 0 ? -1 : static_cast<int64_t>(word_count * kWordSize);
 }
@@ -172,7 +186,7 @@ int RecordedMount::read_range(Invocation::Kind kind, OpenFile& file, uint32_t of
       completion.add_runs(run.length);
     }
     completion.set_is_end_of_file(count == 0);
-    if (count == 0) file.size_hint = offset + position;
+    if (count == 0 && position > 0) file.size_hint = offset + position;
     errno = error_number;
     return count;
   });
@@ -194,6 +208,31 @@ int RecordedMount::write_range(Invocation::Kind kind, OpenFile& file, uint32_t o
       if (count < 0) return -1;
       position += count;
     }
+    return 0;
+  });
+}
+
+int RecordedMount::store_range(OpenFile& file, uint32_t offset, uint32_t length) {
+  std::vector<uint64_t> words(length / kWordSize);
+  return run_operation(
+      make_invocation(Invocation::STORE, file, offset, length), [&](Completion& completion) {
+        generate_content(*run_id_, completion.operation_id(), offset, words);
+        uint64_t* mapping = map_file(file);
+        if (mapping == nullptr) return -1;
+        const size_t word_count =
+            copy_mapped_words(words.data(), mapping + (offset / kWordSize), words.size());
+        errno = EFAULT;
+        return word_count == words.size() ? 0 : -1;
+      });
+}
+
+int RecordedMount::reopen_and_truncate(OpenFile& file) {
+  return run_operation(make_invocation(Invocation::TRUNCATE, file), [&](Completion&) {
+    const int descriptor = ::open(get_descriptor_path(file).c_str(), O_RDWR | O_TRUNC | O_CLOEXEC);
+    if (descriptor < 0) return -1;
+    file.descriptor = FileDescriptor(descriptor);
+    file.is_writable = true;
+    file.size_hint = 0;
     return 0;
   });
 }
@@ -221,9 +260,7 @@ int RecordedMount::stat_file(OpenFile& file) {
 
 int RecordedMount::recover_file(const OpenFile& file) {
   return run_operation(make_invocation(Invocation::RECOVER, file), [&](Completion& completion) {
-    // Unlike the name, this path cannot resolve to another file.
-    const Result<bool> was_incomplete =
-        capfs::recover_file(fmt::format("/proc/self/fd/{}", file.descriptor.get()));
+    const Result<bool> was_incomplete = capfs::recover_file(get_descriptor_path(file));
     if (!was_incomplete) {
       errno = convert_to_errno(was_incomplete.error().code);
       return -1;

@@ -26,10 +26,12 @@ struct OpenFile {
   uint32_t id = 0;  // Of the operation that opened it.
   uint64_t name = 0;
   bool is_writable = false;
+  // Set before the first mapped access.
+  bool allows_stores = false;
   TimePoint open_time;
   // An estimate of the size, only for the selection of offsets.
   uint32_t size_hint = 0;
-  // Created by the first mapped read, and kept.
+  // Created by the first mapped access, and kept.
   std::unique_ptr<void, MappingDeleter> mapping;
 };
 
@@ -56,7 +58,10 @@ class RecordedMount {
   int read_range(Invocation::Kind kind, OpenFile& file, uint32_t offset, uint32_t length);
   // `kind` is WRITE, or APPEND for a descriptor with O_APPEND whose file should end at `offset`.
   int write_range(Invocation::Kind kind, OpenFile& file, uint32_t offset, uint32_t length);
+  int store_range(OpenFile& file, uint32_t offset, uint32_t length);
   int truncate_file(OpenFile& file, uint32_t size);
+  // Replaces the read-only descriptor of `file` by one that is opened with O_RDWR and O_TRUNC.
+  int reopen_and_truncate(OpenFile& file);
   int sync_file(const OpenFile& file);
   int stat_file(OpenFile& file);
   int recover_file(const OpenFile& file);

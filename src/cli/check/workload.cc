@@ -135,8 +135,10 @@ class Workload {
     switch (get_name_class(name)) {
       case NameClass::kContended:
         if (draw_below(2000) == 0) return publish_file(name);
+        if (draw_percent(3)) return overwrite_name(name);
         return draw_percent(50) ? change_name(name) : read_name(name);
       case NameClass::kPublished:
+        if (draw_percent(15)) return store_to_name(name);
         return draw_percent(25) ? publish_file(name) : read_name(name);
       case NameClass::kAppended:
         return draw_percent(50) ? append_to_file(name) : read_name(name);
@@ -169,8 +171,12 @@ class Workload {
     OpenFile file = take_kept_file();
     const bool is_changeable =
         file.is_writable && get_name_class(file.name) == NameClass::kContended;
-    const int error_number =
-        is_changeable && draw_percent(70) ? change_file(file) : read_file(file);
+    int error_number = 0;
+    if ((is_changeable || file.allows_stores) && draw_percent(70)) {
+      error_number = is_changeable ? change_file(file) : store_to_file(file);
+    } else {
+      error_number = read_file(file);
+    }
     if (error_number == 0 || draw_percent(50)) {
       kept_files_.push_back(std::move(file));
     } else {
@@ -246,7 +252,31 @@ class Workload {
     return error_number;
   }
 
-  // Writes a new file sequentially.
+  void overwrite_name(uint64_t name) {
+    OpenFile file;
+    if (mount_.open_file(name, O_RDONLY, file) != 0) return;
+    if (mount_.reopen_and_truncate(file) == 0) fill_file(file, get_size_limit(name));
+    release_file(std::move(file));
+  }
+
+  void store_to_name(uint64_t name) {
+    OpenFile file;
+    if (mount_.open_file(name, O_RDWR, file) != 0) return;
+    file.allows_stores = true;
+    if (mount_.stat_file(file) == 0) store_to_file(file);
+    release_file(std::move(file));
+  }
+
+  int store_to_file(OpenFile& file) {
+    const uint32_t size = file.size_hint / kWordSize * kWordSize;
+    if (size == 0) return 0;
+    const uint32_t offset = draw_offset(size - kWordSize);
+    const int error_number =
+        mount_.store_range(file, offset, draw_length(std::min(size - offset, kSmallFileSize)));
+    return error_number == 0 && draw_percent(25) ? mount_.sync_file(file) : error_number;
+  }
+
+  // Writes an empty file sequentially.
   int fill_file(OpenFile& file, uint32_t size_limit) {
     const uint32_t size = draw_length(size_limit);
     for (uint32_t offset = 0; offset < size;) {
