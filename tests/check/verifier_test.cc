@@ -246,6 +246,12 @@ TEST_F(VerifierTest, ExceptsExtraByteOfSizeOnlyWhileFileMayBeIncomplete) {
   EXPECT_THAT(list_findings("exceptions"), ElementsAre("size_after_lost_write"));
 }
 
+TEST_F(VerifierTest, ExceptsExtraByteOfSizeAfterFailedCreate) {
+  complete_operation(start_on_name(writing_worker, Invocation::CREATE, kOtherName), ENOTCONN);
+  stat_file(resolve_name(reading_worker, Invocation::OPEN, kOtherName, kOtherInode), 1);
+  EXPECT_THAT(list_violations(), IsEmpty());
+}
+
 TEST_F(VerifierTest, FindsFileWithoutFinalRead) {
   create_other_file(kOtherName);
   start_phase(Receipt::FINAL_READS);

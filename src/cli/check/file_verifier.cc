@@ -276,12 +276,21 @@ class FileVerifier {
 
 void verify_files(const HistoryIndex& index, Findings& findings) {
   std::map<uint64_t, OperationList> operations_by_inode;
+  std::map<uint64_t, OperationList> unresolved_creations_by_name;
   for (const Operation& operation : index.get_history().operations) {
+    if (operation.kind == Invocation::CREATE && !operation.has_result())
+      unresolved_creations_by_name[operation.name].push_back(&operation);
     const bool has_file = operation.descriptor != 0 || operation.is_successful();
     if (operation.inode != 0 && has_file)
       operations_by_inode[operation.inode].push_back(&operation);
   }
-  for (const auto& [inode, operations] : operations_by_inode) {
+  for (auto& [inode, operations] : operations_by_inode) {
+    if (std::ranges::find(operations, Invocation::CREATE, &Operation::kind) == operations.end()) {
+      // Its creation has an unknown outcome, and may have left the file incomplete.
+      const OperationList& creations = unresolved_creations_by_name[operations.front()->name];
+      operations.insert(operations.end(), creations.begin(), creations.end());
+      std::ranges::sort(operations, {}, &Operation::start_time);
+    }
     FileVerifier(index, operations, findings).verify_operations();
   }
 }
