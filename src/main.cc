@@ -1,3 +1,4 @@
+#include "cli/bench/fault_commands.h"
 #include "cli/commands.h"
 #include "cli/process_runtime.h"
 
@@ -16,6 +17,9 @@ int main(int argument_count, char** arguments) {
     capfs::add_administrator_commands(root);
     capfs::add_dev_commands(root);
     capfs::add_check_commands(root.add_subcommand("check", "Check the consistency of mounts"));
-    capfs::add_handoff_commands(root.add_subcommand("bench", "Run a benchmark"));
+    const capfs::Command bench = root.add_subcommand("bench", "Run a benchmark");
+    capfs::add_handoff_commands(bench);
+    capfs::add_failover_command(bench);
+    capfs::add_storm_command(bench);
   });
 }

@@ -1,0 +1,14 @@
+#pragma once
+
+// Benchmarks that start their own cluster and inject faults; see docs/failures.md.
+
+#include "cli/command_line.h"
+
+namespace capfs {
+
+// bench failover
+void add_failover_command(Command parent);
+// bench storm
+void add_storm_command(Command parent);
+
+}  // namespace capfs
