@@ -9,11 +9,16 @@ if(NOT CAPFS_SANITIZERS)
   target_link_libraries(capfs_simulate PRIVATE PkgConfig::JEMALLOC)
 endif()
 
-foreach(first_seed RANGE 1 300 50)
-  math(EXPR last_seed "${first_seed} + 49")
+# A seed takes about 15 times as long under the sanitizers.
+set(seed_count 300)
+if(CAPFS_SANITIZERS)
+  set(seed_count 50)
+endif()
+foreach(first_seed RANGE 1 ${seed_count} 25)
+  math(EXPR last_seed "${first_seed} + 24")
   add_test(NAME Simulation.Seeds${first_seed}To${last_seed}
            COMMAND capfs_simulate --seeds ${first_seed}..${last_seed})
   set_tests_properties(Simulation.Seeds${first_seed}To${last_seed} PROPERTIES
-                       TIMEOUT 900 LABELS simulation)
+                       TIMEOUT 600 LABELS simulation)
 endforeach()
 add_subdirectory(tests)
