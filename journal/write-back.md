@@ -49,7 +49,7 @@ the reply arrives, which orders concurrent writes before it.
 | Keep them until there is space | A revoke never ends, so another client cannot even remove the file |
 | Keep them and fail `write()` and `fsync()`; report them as lost only for a revoke or a removed file | Chosen |
 
-## Two findings of the history checker
+## Findings of the history checker
 
 **A lost tail was silent for `sendfile`.** `read()` at the committed end of an incomplete file failed, as designed. But `sendfile` stops at the size
 without a request, and `tar` and `rsync` never read beyond it, so a lost image was copied as an empty file. The wrong assumption was that every reader
@@ -60,3 +60,7 @@ move the append offset, and `recover` would have to undo it.
 The kernel sends the same request for that page as for a fault of a writable mapping, and a later store sends none, so the page was in the intent. The daemon
 cannot learn whether a writable mapping exists. The choice is between this needless `EIO`, which `capfs recover` clears without loss, and silently lost
 stores. We keep the error. Read-only descriptors are not affected.
+
+**A rename published a lost file.** The client flushed the source first, but a session that ended between the write and the flush left nothing to flush, and the
+rename then replaced a good file with an incomplete one and returned success. Only the authority sees every loss, also another client's, so it refuses to rename an
+incomplete file. Moving such a file aside now needs `capfs recover` first.

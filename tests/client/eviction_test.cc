@@ -118,6 +118,18 @@ TEST_F(EvictionTest, ShutdownCommitsOpenAndEmptyFiles) {
   EXPECT_TRUE(has_content(read_file(get_reader(), "/empty"), ""));
 }
 
+TEST_F(EvictionTest, RenameOfFileWithLostWritesFailsAndKeepsDestination) {
+  save_file(get_reader(), "/final", "previous");
+  write_range(get_writer(), open_file(get_writer(), "/temporary", true), 0, "lost");
+  get_writer().get_process().pause();
+  EXPECT_ERROR(get_reader().run(get_reader().rename_path("/temporary", "/final")),
+               ErrorCode::kLostWrite);
+  get_writer().get_process().resume();
+  EXPECT_ERROR(get_writer().run(get_writer().rename_path("/temporary", "/final")),
+               ErrorCode::kLostWrite);
+  EXPECT_TRUE(has_content(read_file(get_reader(), "/final"), "previous"));
+}
+
 TEST_F(EvictionTest, RenameCommitsItsSource) {
   write_range(get_writer(), open_file(get_writer(), "/temporary", true), 0, "published");
   ASSERT_OK(get_writer().run(get_writer().rename_path("/temporary", "/final")));

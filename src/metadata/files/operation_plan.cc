@@ -267,6 +267,10 @@ class Planner {
   // Makes `destination` name the child of `source`.
   Result<void> move_child(const Location& source, const Location& destination) {
     Attributes inode = *source.child;
+    // A rename publishes a file, and its success tells the writer that the file is durable.
+    if (!inode.incomplete_ranges().empty()) {
+      return source.make_failure(ErrorCode::kLostWrite, "is incomplete");
+    }
     CAPFS_RETURN_IF_ERROR(set_entry(destination, &inode));
     if (is_directory(inode) && inode.parent_id() != destination.parent.inode_id()) {
       CAPFS_ASSIGN_OR_RETURN(const bool is_cycle, is_below(destination, inode));
