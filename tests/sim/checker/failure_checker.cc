@@ -43,17 +43,27 @@ bool has_write_back_fault(const History& history, size_t client_index, Tick end)
          history.has_fault(FaultEffect::kDamagedSpill, client_index, 0, end);
 }
 
-bool is_lost_write_explained(const History& history, const Operation& operation) {
-  const bool is_read =
-      operation.kind == OperationKind::kRead || operation.kind == OperationKind::kMapPage;
+// True if `operation` must fail because of the incomplete ranges of a file.
+bool has_incomplete_operand(const History& history, const Operation& operation) {
+  using enum OperationKind;
+  const bool is_move = operation.kind == kRename || operation.kind == kExchange;
+  std::set<InodeId> inode_ids{operation.inode_id};
+  if (is_move) inode_ids = history.find_children(operation.entry, operation);
+  if (operation.kind == kExchange)
+    inode_ids.merge(history.find_children(operation.destination, operation));
   const auto is_affected = [&](const InodeState& state) {
-    if (operation.kind == OperationKind::kSync) return state.is_incomplete();
-    return is_read &&
+    if (is_move || operation.kind == kSync) return state.is_incomplete();
+    return (operation.kind == kRead || operation.kind == kMapPage) &&
            state.incomplete_ranges.overlaps(operation.offset, operation.offset + operation.size);
   };
-  if (history.get_inode(operation.inode_id)
-          .state.has_value_during(history.find_earliest_view(operation), operation.end,
-                                  is_affected) ||
+  return std::ranges::any_of(inode_ids, [&](InodeId inode_id) {
+    return history.get_inode(inode_id).state.has_value_during(history.find_earliest_view(operation),
+                                                              operation.end, is_affected);
+  });
+}
+
+bool is_lost_write_explained(const History& history, const Operation& operation) {
+  if (has_incomplete_operand(history, operation) ||
       has_write_back_fault(history, operation.client_index, operation.end)) {
     return true;
   }

@@ -14,6 +14,11 @@ static_assert(kKindNames.size() == static_cast<size_t>(OperationKind::kRecover) 
 
 }  // namespace
 
+InodeId find_child(const Listing& listing, const std::string& name) {
+  const auto position = listing.find(name);
+  return position == listing.end() ? 0 : position->second;
+}
+
 bool Operation::has_unknown_outcome() const {
   if (is_interrupted) return true;
   if (!error) return false;
@@ -55,6 +60,16 @@ bool History::has_fault(FaultEffect effect, size_t client_index, Tick start, Tic
     return fault.effect == effect && fault.client_index.value_or(client_index) == client_index &&
            fault.start <= end && start <= fault.end;
   });
+}
+
+std::set<InodeId> History::find_children(const EntryName& entry, const Operation& operation) const {
+  std::set<InodeId> children;
+  get_inode(entry.parent_id)
+      .listing.has_value_during(operation.start, operation.end, [&](const Listing& listing) {
+        children.insert(find_child(listing, entry.name));
+        return false;
+      });
+  return children;
 }
 
 Tick History::find_earliest_view(const Operation& observer) const {

@@ -7,6 +7,7 @@
 #include <limits>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -23,6 +24,9 @@ using Tick = uint64_t;
 inline constexpr Tick kNever = std::numeric_limits<Tick>::max();
 
 using Listing = std::map<std::string, InodeId>;
+
+// Returns 0 for an absent name.
+InodeId find_child(const Listing& listing, const std::string& name);
 
 struct InodeState {
   bool is_incomplete() const { return !incomplete_ranges.empty(); }
@@ -162,6 +166,8 @@ struct History {
   // Returns an empty record for an unknown inode.
   const InodeRecord& get_inode(InodeId inode_id) const;
   bool has_fault(FaultEffect effect, size_t client_index, Tick start, Tick end) const;
+  // Returns the inodes that `entry` named during `operation`, with 0 for an absent name.
+  std::set<InodeId> find_children(const EntryName& entry, const Operation& operation) const;
   // The first tick whose state `observer` may show: a client need not show one of its own changes
   // before that returns.
   Tick find_earliest_view(const Operation& observer) const;

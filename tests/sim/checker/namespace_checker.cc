@@ -7,23 +7,6 @@
 namespace capfs::sim {
 namespace {
 
-InodeId find_child(const Listing& listing, const std::string& name) {
-  const auto position = listing.find(name);
-  return position == listing.end() ? 0 : position->second;
-}
-
-// Returns the inodes that `entry` named during `operation`, with 0 for an absent name.
-std::set<InodeId> find_children(const History& history, const EntryName& entry,
-                                const Operation& operation) {
-  std::set<InodeId> children;
-  history.get_inode(entry.parent_id)
-      .listing.has_value_during(operation.start, operation.end, [&](const Listing& listing) {
-        children.insert(find_child(listing, entry.name));
-        return false;
-      });
-  return children;
-}
-
 Result<void> check_result(const History& history, const Operation& operation) {
   const InodeRecord& inode = history.get_inode(operation.inode_id);
   const auto had_value = [&](const auto& timeline, auto predicate) {
@@ -35,8 +18,22 @@ Result<void> check_result(const History& history, const Operation& operation) {
     case OperationKind::kLookUp:
     case OperationKind::kCreate:
     case OperationKind::kLink:
-      if (find_children(history, operation.entry, operation).contains(operation.inode_id)) break;
+      if (history.find_children(operation.entry, operation).contains(operation.inode_id)) break;
       return make_violation("stale name", operation);
+    case OperationKind::kRename:
+    case OperationKind::kExchange: {
+      const std::set<InodeId> targets = history.find_children(operation.destination, operation);
+      const auto is_movable = [&](InodeId inode_id) {
+        // Renaming one link of an inode over another changes nothing.
+        return inode_id != 0 && (targets.contains(inode_id) ||
+                                 history.get_inode(inode_id).state.has_value_during(
+                                     operation.start, operation.end, [](const InodeState& state) {
+                                       return !state.is_incomplete();
+                                     }));
+      };
+      if (std::ranges::any_of(history.find_children(operation.entry, operation), is_movable)) break;
+      return make_violation("an incomplete file was renamed", operation);
+    }
     case OperationKind::kList:
       if (had_value(inode.listing,
                     [&](const Listing& other) { return other == operation.listing; })) {
@@ -79,9 +76,9 @@ bool is_error_explained(const History& history, const Operation& operation) {
   const bool is_move = operation.destination.parent_id != 0;
   const bool is_insertion =
       operation.kind == OperationKind::kCreate || operation.kind == OperationKind::kLink;
-  const std::set<InodeId> sources = find_children(history, operation.entry, operation);
+  const std::set<InodeId> sources = history.find_children(operation.entry, operation);
   const std::set<InodeId> targets =
-      is_move ? find_children(history, operation.destination, operation) : sources;
+      is_move ? history.find_children(operation.destination, operation) : sources;
   const bool has_removed_inode = was_removed(operation.inode_id) ||
                                  was_removed(operation.entry.parent_id) ||
                                  was_removed(operation.destination.parent_id);
@@ -125,8 +122,8 @@ void add_claims(const History& history, const Operation& operation, NameChangeTa
   Claim claim{&operation, history.get_effect_deadline(operation), operation.has_succeeded()};
   if (operation.destination.parent_id != 0) {
     // Renaming one link of an inode over another changes nothing.
-    const std::set<InodeId> targets = find_children(history, operation.destination, operation);
-    for (const InodeId source : find_children(history, operation.entry, operation)) {
+    const std::set<InodeId> targets = history.find_children(operation.destination, operation);
+    for (const InodeId source : history.find_children(operation.entry, operation)) {
       if (source != 0 && targets.contains(source)) claim.is_mandatory = false;
     }
     table[{operation.destination, true}].claims.push_back(claim);

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <span>
+
 #include "sim/workload/random_selection.h"
 
 namespace capfs::sim {
@@ -67,6 +69,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, ClientPool& clients, Rec
       {"power loss of all servers", &FaultInjector::cut_power_of_servers, false},
       {"client shutdown", &FaultInjector::shut_down_client, false},
       {"empty or old disk", &FaultInjector::replace_disk, true},
+      {"old disk in the only quorum", &FaultInjector::roll_back_quorum_member, true},
       {"disk errors", &FaultInjector::fail_disk, true},
       {"slow disk", &FaultInjector::slow_disk, true},
       {"bit rot", &FaultInjector::flip_bits, false},
@@ -90,19 +93,25 @@ void FaultInjector::inject_fault() {
   const Duration lease = cluster_.get_config().lease_duration;
   const Duration duration =
       random_.generate_duration({1ms, select_one<Duration>(random_, {100ms, lease, 2 * lease})});
-  const size_t fault_id = ++fault_count_;
-  spdlog::info("fault_id={} begins: {} at host={} for duration_ms={}", fault_id, kind.name,
+  spdlog::info("fault_id={} begins: {} at host={} for duration_ms={}", fault_count_ + 1, kind.name,
                host.simulated->get_name(), duration / 1ms);
   recorder_.count_probe(fmt::format("fault: {}", kind.name));
   host.has_fault |= kind.is_exclusive;
-  active_faults_[fault_id] = [this, &host, is_exclusive = kind.is_exclusive,
-                              end_callback = std::move(end_callback),
-                              records = std::exchange(new_records_, {})]() mutable {
+  schedule_fault_end(duration, [&host, is_exclusive = kind.is_exclusive,
+                                end_callback = std::move(end_callback)]() mutable {
     if (is_exclusive) host.has_fault = false;
+    end_callback();
+  });
+}
+
+void FaultInjector::schedule_fault_end(Duration delay, Callback end_callback) {
+  const size_t fault_id = ++fault_count_;
+  active_faults_[fault_id] = [this, end_callback = std::move(end_callback),
+                              records = std::exchange(new_records_, {})]() mutable {
     end_callback();
     for (FaultRecord* record : records) record->end = recorder_.get_history().advance_tick();
   };
-  cluster_.get_world().schedule_callback(duration, [this, fault_id] { end_fault(fault_id); });
+  cluster_.get_world().schedule_callback(delay, [this, fault_id] { end_fault(fault_id); });
 }
 
 void FaultInjector::end_fault(size_t fault_id) {
@@ -342,6 +351,30 @@ Callback FaultInjector::replace_disk(Host& host) {
     disk.erase_all();
   }
   return make_restart(host);
+}
+
+Callback FaultInjector::roll_back_quorum_member(Host& host) {
+  if (host.kind != HostKind::kMetadata || !host.may_lose_disk) return nullptr;
+  const size_t replica_count = cluster_.get_config().metadata_servers.size();
+  // Blocks the replicas from `first_distance` after `host` on, just short of a majority.
+  const auto block_minority = [this, &host, replica_count](size_t first_distance) {
+    std::vector<std::pair<Host*, Host*>> links;
+    for (size_t count = 0; count < replica_count / 2; ++count) {
+      Host& replica = hosts_[(host.index + first_distance + count) % replica_count];
+      for (Host& peer : std::span(hosts_).first(replica_count)) {
+        links.insert(links.end(), {{&replica, &peer}, {&peer, &replica}});
+      }
+    }
+    return block_links(std::move(links));
+  };
+  return [this, &host, replica_count, block_minority, unblock = block_minority(1),
+          image = host.simulated->get_disk().copy_image()]() mutable {
+    unblock();
+    schedule_fault_end(2s, block_minority(1 + (replica_count / 2)));
+    host.simulated->cut_power();
+    host.simulated->get_disk().restore_image(image);
+    restart_host(host);
+  };
 }
 
 Callback FaultInjector::fail_disk(Host& host) {

@@ -59,6 +59,8 @@ class FaultInjector {
   Callback cut_power_of_servers(Host& host);
   Callback shut_down_client(Host& host);
   Callback replace_disk(Host& host);
+  // Lets a replica forget entries, and then reach only the replicas that never had them.
+  Callback roll_back_quorum_member(Host& host);
   Callback fail_disk(Host& host);
   Callback slow_disk(Host& host);
   Callback flip_bits(Host& host);
@@ -73,6 +75,7 @@ class FaultInjector {
   // Records that the session of a client at either end of the link may end, until the fault does.
   void record_link_fault(const Host& source, const Host& destination);
   void record_fault(FaultEffect effect, std::optional<size_t> client_index);
+  void schedule_fault_end(Duration delay, Callback end_callback);
   void end_fault(size_t fault_id);
 
   SimulatedCluster& cluster_;

@@ -218,6 +218,18 @@ TEST_F(CheckerTest, RejectsAnEvictionWithoutAFault) {
   expect_violation("no fault explains the end of session_id=1");
 }
 
+TEST_F(CheckerTest, RequiresThatTheRenameOfAnIncompleteFileFails) {
+  evict_writer();
+  Operation rename{.kind = kRename,
+                   .client_index = kReader,
+                   .entry = entry,
+                   .destination = {kRootInodeId, "final"}};
+  add_operation(rename).error = Error{ErrorCode::kLostWrite, ""};
+  EXPECT_OK(check_history(history));
+  add_operation(rename, [&] { set_listing({{"final", kFileId}}); });
+  expect_violation("an incomplete file was renamed");
+}
+
 TEST_F(CheckerTest, RejectsAStaleName) {
   add_operation({.kind = kRemove, .entry = entry}, [&] { set_listing({}); });
   add_operation({.kind = kLookUp, .client_index = kReader, .inode_id = kFileId, .entry = entry});
