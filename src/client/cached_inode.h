@@ -127,6 +127,8 @@ struct CachedInode {
   uint32_t unanswered_commit_count = 0;
 
   uint32_t writable_handle_count = 0;
+  // It had a writable handle and has none now, so no further write is expected.
+  bool is_writer_closed = false;
   // Increases whenever writes are lost. Writable handles that were open then fail for good.
   uint64_t loss_count = 0;
   bool is_write_back_urgent = false;

@@ -39,7 +39,9 @@ struct Client::Components final : SessionListener {
     }
     inodes.apply_report(report, submit_time);
     const InodePointer inode = inodes.find_inode(report.attributes().inode_id());
-    if (inode && has_bits(report.bits(), kWrite)) writer.schedule_write_back(inode, false);
+    if (!inode || !has_bits(report.bits(), kWrite)) return;
+    // A rename or removal right after close() crosses the release and reports the bits again.
+    writer.schedule_write_back(inode, /*is_urgent=*/inode->is_writer_closed);
   }
 
   void handle_revoke(uint64_t event_sequence, const proto::Revoke& revoke) override {
@@ -172,7 +174,10 @@ Task<Result<OpenResult>> Client::open(InodeId inode_id, bool is_writable) {
   CAPFS_CO_ASSIGN_OR_RETURN(const InodePointer inode, components_->inodes.get_inode(inode_id));
   OperationProtection protection;
   CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(inode, kSharedBits, &protection));
-  if (is_writable) ++inode->writable_handle_count;
+  if (is_writable) {
+    ++inode->writable_handle_count;
+    inode->is_writer_closed = false;
+  }
   const FileHandle handle = ++components_->last_handle;
   components_->open_files.emplace(
       handle, std::make_shared<OpenFile>(inode, is_writable, inode->loss_count));
@@ -244,12 +249,21 @@ void Client::close(FileHandle handle) {
   const auto node = components_->open_files.extract(handle);
   if (!node || !node.mapped()->is_writable) return;
   const InodePointer& inode = node.mapped()->inode;
-  if (--inode->writable_handle_count > 0 || !has_bits(inode->held_bits, kWrite)) return;
+  inode->is_writer_closed = --inode->writable_handle_count == 0;
+  if (!inode->is_writer_closed || !has_bits(inode->held_bits, kWrite)) return;
   inode->writes.mapped_ranges = {};
   components_->writer.schedule_write_back(inode, /*is_urgent=*/true);
 }
 
-Task<Result<DiskSpace>> Client::get_space() { return components_->chunk_io->get_space(); }
+Task<Result<DiskSpace>> Client::get_space() {
+  constexpr Duration kRetryDelay = 100ms;
+  while (true) {
+    Result<DiskSpace> space = co_await components_->chunk_io->get_space();
+    if (!has_error(space, ErrorCode::kUnavailable)) co_return space;
+    CAPFS_CO_RETURN_IF_ERROR(components_->writer.check_accepting_writes());
+    co_await sleep_for(components_->loop, kRetryDelay);
+  }
+}
 
 std::vector<std::pair<InodeId, CapabilityBits>> Client::list_usable_bits() const {
   std::vector<std::pair<InodeId, CapabilityBits>> entries;

@@ -41,6 +41,12 @@ TEST_F(FileDataTest, RandomWritesAndTruncationsMatchModel) {
   EXPECT_GT(get_writer().get_metric("capfs_client_compactions_total"), 0);
 }
 
+TEST_F(FileDataTest, SpaceQueryWaitsForTheClusterToForm) {
+  const Result<DiskSpace> space = get_reader().run(get_reader().get_client().get_space());
+  ASSERT_OK(space);
+  EXPECT_GT(space->available_bytes, 0);
+}
+
 TEST_F(FileDataTest, SparseFileHasZerosOnlyInHoles) {
   constexpr uint64_t kOffset = uint64_t{16} << 40;
   const FileHandle write_handle = open_file(get_writer(), "/sparse", true);

@@ -50,6 +50,14 @@ TEST_F(RevokeTest, ReaderAfterCloseNeedsNoRevoke) {
   EXPECT_EQ(get_writer().get_metric("capfs_client_write_revokes_total"), 0);
 }
 
+TEST_F(RevokeTest, ReaderAfterCloseAndRenameNeedsNoRevoke) {
+  save_file(get_writer(), "/temporary", "content");
+  ASSERT_OK(get_writer().run(get_writer().rename_path("/temporary", "/file")));
+  get_world().advance_time(1s);
+  EXPECT_TRUE(has_content(read_file(get_reader(), "/file"), "content"));
+  EXPECT_EQ(get_writer().get_metric("capfs_client_write_revokes_total"), 0);
+}
+
 TEST_F(RevokeTest, WriteWaitsForReadersKernelInvalidation) {
   save_file(get_writer(), "/file", "old");
   EXPECT_TRUE(has_content(read_file(get_reader(), "/file"), "old"));
