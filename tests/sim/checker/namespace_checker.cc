@@ -7,12 +7,29 @@
 namespace capfs::sim {
 namespace {
 
+// Renaming one link of an inode over another, or over itself, changes nothing.
+bool may_have_been_no_op(const History& history, const Operation& rename) {
+  if (rename.entry == rename.destination) return true;
+  const std::set<InodeId> targets = history.find_children(rename.destination, rename);
+  return std::ranges::any_of(history.find_children(rename.entry, rename), [&](InodeId inode_id) {
+    return targets.contains(inode_id) && history.get_inode(inode_id).state.has_value_during(
+                                             rename.start, rename.end, [](const InodeState& state) {
+                                               return state.link_count > 1;
+                                             });
+  });
+}
+
 Result<void> check_result(const History& history, const Operation& operation) {
   const InodeRecord& inode = history.get_inode(operation.inode_id);
   const auto had_value = [&](const auto& timeline, auto predicate) {
     return timeline.has_value_during(operation.start, operation.end, predicate) ||
            timeline.has_value_during(history.find_earliest_view(operation), operation.end,
                                      predicate);
+  };
+  const auto was_complete = [&](InodeId inode_id) {
+    return inode_id != 0 && history.get_inode(inode_id).state.has_value_during(
+                                operation.start, operation.end,
+                                [](const InodeState& state) { return !state.is_incomplete(); });
   };
   switch (operation.kind) {
     case OperationKind::kLookUp:
@@ -21,19 +38,12 @@ Result<void> check_result(const History& history, const Operation& operation) {
       if (history.find_children(operation.entry, operation).contains(operation.inode_id)) break;
       return make_violation("stale name", operation);
     case OperationKind::kRename:
-    case OperationKind::kExchange: {
-      const std::set<InodeId> targets = history.find_children(operation.destination, operation);
-      const auto is_movable = [&](InodeId inode_id) {
-        // Renaming one link of an inode over another changes nothing.
-        return inode_id != 0 && (targets.contains(inode_id) ||
-                                 history.get_inode(inode_id).state.has_value_during(
-                                     operation.start, operation.end, [](const InodeState& state) {
-                                       return !state.is_incomplete();
-                                     }));
-      };
-      if (std::ranges::any_of(history.find_children(operation.entry, operation), is_movable)) break;
+    case OperationKind::kExchange:
+      if (may_have_been_no_op(history, operation) ||
+          std::ranges::any_of(history.find_children(operation.entry, operation), was_complete)) {
+        break;
+      }
       return make_violation("an incomplete file was renamed", operation);
-    }
     case OperationKind::kList:
       if (had_value(inode.listing,
                     [&](const Listing& other) { return other == operation.listing; })) {
@@ -121,11 +131,7 @@ void add_claims(const History& history, const Operation& operation, NameChangeTa
   if (!operation.has_succeeded() && !operation.has_unknown_outcome()) return;
   Claim claim{&operation, history.get_effect_deadline(operation), operation.has_succeeded()};
   if (operation.destination.parent_id != 0) {
-    // Renaming one link of an inode over another changes nothing.
-    const std::set<InodeId> targets = history.find_children(operation.destination, operation);
-    for (const InodeId source : history.find_children(operation.entry, operation)) {
-      if (source != 0 && targets.contains(source)) claim.is_mandatory = false;
-    }
+    if (claim.is_mandatory && may_have_been_no_op(history, operation)) claim.is_mandatory = false;
     table[{operation.destination, true}].claims.push_back(claim);
   }
   const bool is_removal =
