@@ -235,6 +235,22 @@ TEST(SlowClusterTest, RequestsAvoidOneSlowDisk) {
   }
 }
 
+TEST(RebootTest, WriteContinuesAfterALostAttemptAndManyRefusals) {
+  DataCluster cluster({.data_server_count = 6});
+  // Opens every connection, so that the next request is lost on one.
+  cluster.write_chunks(100, 1000);
+  for (size_t index = 0; index < 6; ++index) cluster.get_host(index).cut_power();
+  const auto write = cluster.get_client_process().start_task(cluster.write_uncommitted(1000));
+  cluster.get_world().advance_time(10ms);
+  // The servers answer pings at once, but refuse writes until they have a map.
+  cluster.get_metadata_host(0).pause_processes();
+  for (size_t index = 0; index < 6; ++index) ASSERT_OK(cluster.restart_server(index));
+  cluster.get_world().advance_time(8s);
+  cluster.get_metadata_host(0).resume_processes();
+  ASSERT_TRUE(cluster.get_world().run_until_complete(write, 10s));
+  EXPECT_OK(write.get_result());
+}
+
 TEST(PartitionTest, WritesUseThePrimaryThatReachesBothOtherMembers) {
   DataCluster cluster;
   cluster.get_network().partition_hosts({"data-0"}, {"data-1"});

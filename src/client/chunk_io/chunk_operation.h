@@ -94,13 +94,19 @@ class ChunkOperation {
   }
 
  private:
-  static constexpr int kMaxAttemptCount = 10;
+  static constexpr size_t kMaxAttemptCount = 10;
   static constexpr Duration kTargetWaitTimeout = 1s;
   static constexpr Duration kPenaltyDuration = 3s;
 
   Result<void> start_attempt_if_needed() {
-    if (attempt_count_ == kMaxAttemptCount) return {};
     const auto& pending = attempts_.get_pending_attempts();
+    // A pending attempt may be lost with a connection that a reboot left open. It keeps the
+    // operation from ending, so attempts continue beyond the limit at a low rate.
+    if (attempt_count_ >= kMaxAttemptCount &&
+        (pending.empty() || pending.size() >= kMaxAttemptCount ||
+         context_.loop.get_time() - last_attempt_time_ < kTargetWaitTimeout)) {
+      return {};
+    }
     bool is_hedge = false;
     for (const Attempt& attempt : pending) {
       if (!attempt.result && context_.caller.has_failed(attempt.server_index)) continue;
@@ -115,6 +121,7 @@ class ChunkOperation {
     if (!target) return {};
     CAPFS_ASSIGN_OR_RETURN(Task<Result<T>> task, make_attempt(*target));
     ++attempt_count_;
+    last_attempt_time_ = context_.loop.get_time();
     context_.attempt_count.Increment();
     if (is_hedge) context_.hedge_count.Increment();
     attempts_.start_attempt(target->server_index, target->copyset_id, std::move(task));
@@ -129,7 +136,8 @@ class ChunkOperation {
   }
 
   OperationContext& context_;
-  int attempt_count_ = 0;
+  size_t attempt_count_ = 0;
+  TimePoint last_attempt_time_;
   std::string last_failure_ = "the cluster map is unknown, or its servers are down or silent";
   AttemptGroup<T> attempts_;
 };
