@@ -162,6 +162,15 @@ TEST_F(ClusterCheckTest, PassesWhileServersReturnWithEmptyOrOldState) {
   expect_pass(recorder_result.get());
 }
 
+TEST_F(ClusterCheckTest, PassesWhileClientsAreKilledAndPaused) {
+  start_local_check(9s);
+  ASSERT_OK(cluster.restart_process("client-0"));
+  run_workload_briefly();
+  pause_past_lease("client-1");
+  json report = expect_pass(recorder_result.get());
+  EXPECT_GT(report["longest_stalls"][0]["seconds"], kLease / 1s);
+}
+
 TEST_F(ClusterCheckTest, PassesWhileClientsReturnWithEmptyOrOldCache) {
   start_local_check(9s);
   restart_with_old_state("client-0");

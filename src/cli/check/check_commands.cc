@@ -56,9 +56,7 @@ Result<void> run_worker(const CheckOptions& options) {
   worker_options.recorder_address = *options.address;
   if (worker_options.name.empty()) worker_options.name = get_host_name();
   CAPFS_RETURN_IF_ERROR(check_identifier(worker_options.name));
-  const auto worker = std::make_shared<Worker>(worker_options);
-  start_worker_threads(worker);
-  return worker->wait_until_stopped();
+  return std::make_shared<Worker>(worker_options)->run_threads();
 }
 
 Result<void> run_local(const CheckOptions& options) {
@@ -69,7 +67,7 @@ Result<void> run_local(const CheckOptions& options) {
     CAPFS_RETURN_IF_ERROR(open_workload_directory(directory, options.worker));
   }
   CAPFS_ASSIGN_OR_RETURN(const FileDescriptor listener, listen_on_address({"127.0.0.1", 0}));
-  std::vector<std::jthread> monitor_threads;
+  std::vector<std::jthread> worker_threads;
   std::vector<std::shared_ptr<Worker>> workers;
   const absl::Cleanup stop_workers = [&] {
     for (const auto& worker : workers) worker->stop({});
@@ -80,9 +78,8 @@ Result<void> run_local(const CheckOptions& options) {
     worker_options.name = fmt::format("mount-{}", workers.size());
     worker_options.recorder_address = {"127.0.0.1", get_local_port(listener)};
     const auto& worker = workers.emplace_back(std::make_shared<Worker>(worker_options));
-    start_worker_threads(worker);
     // A worker that fails is evident in the report.
-    monitor_threads.emplace_back([worker] { std::ignore = worker->wait_until_stopped(); });
+    worker_threads.emplace_back([worker] { std::ignore = worker->run_threads(); });
   }
   CAPFS_RETURN_IF_ERROR(run_recorder(listener, options.recorder));
   return run_verify(options);

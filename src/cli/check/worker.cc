@@ -18,6 +18,7 @@ using Clock = std::chrono::steady_clock;
 constexpr Duration kTickInterval = 50ms;
 constexpr Duration kMinPauseDuration = 1s;
 constexpr Duration kResumeDuration = 1s;
+constexpr Duration kThreadExitTimeout = 3s;
 constexpr size_t kMaxThreadsPerName = 2;
 
 }  // namespace
@@ -45,13 +46,23 @@ void Worker::stop(Result<void> result) {
   if (!is_stopped_.exchange(true)) result_.set_value(std::move(result));
 }
 
-Result<void> Worker::wait_until_stopped() {
+Result<void> Worker::run_threads() {
+  running_thread_count_ = options_.thread_count;
+  for (uint32_t index = 0; index < options_.thread_count; ++index) {
+    std::thread([worker = shared_from_this(), index] {
+      run_workload(*worker, index);
+      --worker->running_thread_count_;
+    }).detach();
+  }
   std::future<Result<void>> result = result_.get_future();
   while (result.wait_for(kTickInterval) != std::future_status::ready) {
     const TimePoint now = Clock::now();
     if (now - tick_time_.load() > kMinPauseDuration) resume_time_ = now;
     tick_time_ = now;
   }
+  const TimePoint deadline = Clock::now() + kThreadExitTimeout;
+  while (running_thread_count_ > 0 && Clock::now() < deadline)
+    std::this_thread::sleep_for(kTickInterval);
   return result.get();
 }
 
@@ -73,12 +84,6 @@ bool Worker::try_acquire_name(uint64_t name) {
 void Worker::release_name(uint64_t name) {
   const std::scoped_lock lock(mutex_);
   acquired_names_.erase(acquired_names_.find(name));
-}
-
-void start_worker_threads(const std::shared_ptr<Worker>& worker) {
-  for (uint32_t index = 0; index < worker->get_options().thread_count; ++index) {
-    std::thread([worker, index] { run_workload(*worker, index); }).detach();
-  }
 }
 
 }  // namespace capfs::check

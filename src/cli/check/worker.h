@@ -36,7 +36,7 @@ Result<FileDescriptor> open_workload_directory(const std::filesystem::path& path
                                                const WorkerOptions& options);
 
 // The state that the threads of a worker share. Thread-safe.
-class Worker {
+class Worker : public std::enable_shared_from_this<Worker> {
  public:
   explicit Worker(WorkerOptions options);
 
@@ -46,8 +46,9 @@ class Worker {
   // The first call determines the result.
   void stop(Result<void> result);
   bool is_stopped() const { return is_stopped_; }
-  // Returns the result of stop(). Detects pauses of the process until then.
-  Result<void> wait_until_stopped();
+  // Runs the workload until stop(), and returns its result. Leaves behind the threads that a mount
+  // still blocks shortly afterwards; they keep the worker alive. Call once.
+  Result<void> run_threads();
 
   // Returns true if the process was paused after `open_time` and resumed less than 1 s ago.
   bool is_resuming(TimePoint open_time) const;
@@ -60,14 +61,12 @@ class Worker {
   const WorkerOptions options_;
   const uint64_t incarnation_;
   std::atomic<bool> is_stopped_ = false;
+  std::atomic<uint32_t> running_thread_count_ = 0;
   std::promise<Result<void>> result_;
   std::atomic<TimePoint> tick_time_;
   std::atomic<TimePoint> resume_time_;
   std::mutex mutex_;
   std::multiset<uint64_t> acquired_names_;
 };
-
-// Starts the threads of `worker`. They are detached, because a mount may block them indefinitely.
-void start_worker_threads(const std::shared_ptr<Worker>& worker);
 
 }  // namespace capfs::check
