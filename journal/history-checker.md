@@ -49,9 +49,14 @@ The first run passed and proved little. That is why the report shows coverage.
 | `synced_file_incomplete` | Create, write, `fsync`, keep the descriptor open. The client is killed 0.4 s later. Every read of the file gave `EIO` until a recovery |
 | `short_file` | A client is killed with a buffered append. On a new descriptor, `read` gave `EIO`, but `sendfile` reported the end of the file at the committed size |
 | `synced_data_lost` | A client is paused past its lease during a `rename`. The rename succeeded, and replaced a good file with one whose writes were lost |
+| `old_bytes` | A store to a mapping, then the daemon is stopped for 2.5 s of a 3 s lease. The writer's `close` failed, but a later read returned the bytes from before the store |
 
 The first is a limit of the kernel: in each such history the writer had also read the file through the page cache of its writable descriptor, after which a
-store would send no request. The checker now counts exactly that case as `writable_page_cache`. The second was fixed by reporting one more byte.
+store would send no request. The checker now counts exactly that case as `writable_page_cache`. The second was fixed by reporting one more byte, and the third by
+refusing to rename an incomplete file.
+
+The checker had one false alarm. A create that is in flight during a kill leaves an incomplete file whose inode no record ties to the create, so the
+extra byte had no explanation. A file without a known creation now includes the unresolved creates of its name.
 
 ## Cost
 
