@@ -31,6 +31,10 @@ constexpr auto kErrnoMappings = std::to_array<ErrnoMapping>({
     {ErrorCode::kTooManyLinks, EMLINK},
     {ErrorCode::kStaleInode, ESTALE},
     {ErrorCode::kBusy, EBUSY},
+    {ErrorCode::kWouldBlock, EAGAIN},
+    {ErrorCode::kNoLocks, ENOLCK},
+    {ErrorCode::kInterrupted, EINTR},
+    {ErrorCode::kNoAttribute, ENODATA},
 });
 
 }  // namespace

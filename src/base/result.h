@@ -39,6 +39,11 @@ enum class ErrorCode : uint8_t {
   kStaleEpoch = 25,
   kLostWrite = 26,  // The range or descriptor may have lost a write whose write() returned.
   kBusy = 27,
+  kWouldBlock = 28,   // Another owner has a conflicting file lock.
+  kNoLocks = 29,      // A lock table is full.
+  kInterrupted = 30,  // The caller cancelled its wait.
+  kLostLock = 31,     // A lock that was taken through the descriptor ended with its session.
+  kNoAttribute = 32,
 };
 
 struct Error {

@@ -29,27 +29,17 @@ struct RecoverOptions {
   bool is_recursive = false;
 };
 
-struct RecoverCounts {
-  size_t recovered_count = 0;
-  size_t error_count = 0;
-};
+using FileVisitor = std::function<Result<void>(const std::filesystem::path&)>;
 
-// Continues after an error, and follows no symbolic link below `path`.
-void recover_tree(const std::filesystem::path& path, bool is_directory, RecoverCounts& counts) {
-  const auto report_error = [&](const std::string& message) {
-    fmt::print(stderr, "capfs: {}\n", message);
-    ++counts.error_count;
-  };
+// Returns the number of errors, which it prints. Follows no symbolic link below `path`.
+size_t visit_tree(const std::filesystem::path& path, bool is_directory,
+                  const FileVisitor& visit_file) {
   if (!is_directory) {
-    const Result<bool> was_incomplete = recover_file(path);
-    if (!was_incomplete) {
-      report_error(was_incomplete.error().message);
-    } else if (*was_incomplete) {
-      fmt::print("Recovered {}\n", escape_bytes(path.native()));
-      ++counts.recovered_count;
-    }
-    return;
+    const Result<void> result = visit_file(path);
+    if (!result) fmt::print(stderr, "capfs: {}\n", result.error().message);
+    return result ? 0 : 1;
   }
+  size_t error_count = 0;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end;
        entry.increment(error)) {
@@ -57,31 +47,47 @@ void recover_tree(const std::filesystem::path& path, bool is_directory, RecoverC
     if (entry->is_symlink(ignored_error)) continue;
     const bool is_subdirectory = entry->is_directory(ignored_error);
     if (is_subdirectory || entry->is_regular_file(ignored_error)) {
-      recover_tree(entry->path(), is_subdirectory, counts);
+      error_count += visit_tree(entry->path(), is_subdirectory, visit_file);
     }
   }
-  if (error) report_error(fmt::format("list {}: {}", escape_bytes(path.native()), error.message()));
+  if (!error) return error_count;
+  fmt::print(stderr, "capfs: list {}: {}\n", escape_bytes(path.native()), error.message());
+  return error_count + 1;
+}
+
+// Visits `path`, or the regular files below it, and continues after an error.
+Result<void> visit_mounted_files(const std::filesystem::path& path, std::string_view participle,
+                                 const FileVisitor& visit_file) {
+  std::error_code ignored_error;  // The visitor reports it.
+  const bool is_directory = std::filesystem::is_directory(path, ignored_error);
+  // Refuses a directory of another file system once, and not each file in it.
+  if (is_directory) CAPFS_RETURN_IF_ERROR(read_mount_metrics(path));
+  const size_t error_count = visit_tree(path, is_directory, visit_file);
+  if (error_count == 0) return {};
+  return make_error(ErrorCode::kIoError, "paths that could not be {}: {}", participle, error_count);
 }
 
 Result<void> run_recover(const RecoverOptions& options) {
   std::error_code ignored_error;  // recover_file() reports it.
-  const bool is_directory = std::filesystem::is_directory(options.path, ignored_error);
-  if (is_directory) {
-    if (!options.is_recursive) {
-      return make_error(ErrorCode::kIsDirectory, "{} is a directory; add --recursive",
-                        escape_bytes(options.path.native()));
-    }
-    // Refuses a directory of another file system once, and not each file in it.
-    CAPFS_RETURN_IF_ERROR(read_mount_metrics(options.path));
+  if (!options.is_recursive && std::filesystem::is_directory(options.path, ignored_error)) {
+    return make_error(ErrorCode::kIsDirectory, "{} is a directory; add --recursive",
+                      escape_bytes(options.path.native()));
   }
-  RecoverCounts counts;
-  recover_tree(options.path, is_directory, counts);
-  if (counts.error_count > 0) {
-    return make_error(ErrorCode::kIoError, "paths that could not be recovered: {}",
-                      counts.error_count);
-  }
-  if (counts.recovered_count == 0) fmt::print("No incomplete file was found.\n");
+  size_t recovered_count = 0;
+  CAPFS_RETURN_IF_ERROR(visit_mounted_files(
+      options.path, "recovered", [&](const std::filesystem::path& path) -> Result<void> {
+        CAPFS_ASSIGN_OR_RETURN(const bool was_incomplete, recover_file(path));
+        if (!was_incomplete) return {};
+        fmt::print("Recovered {}\n", escape_bytes(path.native()));
+        ++recovered_count;
+        return {};
+      }));
+  if (recovered_count == 0) fmt::print("No incomplete file was found.\n");
   return {};
+}
+
+Result<void> run_flush(const std::filesystem::path& path) {
+  return visit_mounted_files(path, "flushed", flush_file);
 }
 
 Result<void> print_metrics(const std::filesystem::path& path) {
@@ -112,6 +118,10 @@ void add_mount_commands(Command parent) {
                    recover_options.path);
   recover.add_flag({"--recursive", "Recover every file below the directory PATH"},
                    recover_options.is_recursive);
+
+  Command flush = parent.add_subcommand("flush", "Commit every buffered write below a path");
+  flush.add_path({"PATH", "A file or directory on a mount", /*is_required=*/true},
+                 flush.set_action(run_flush));
 
   Command metrics = parent.add_subcommand("metrics", "Print the metrics of a mount's client");
   metrics.add_path({"PATH", "A file or directory on the mount", /*is_required=*/true},

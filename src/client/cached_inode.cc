@@ -21,11 +21,9 @@ uint64_t CachedInode::get_reported_size() const {
 
 proto::Attributes CachedInode::get_attributes() const {
   proto::Attributes result = attributes;
-  if (!writes.dirty_data.empty()) {
-    result.set_size(get_size());
-    result.set_allocated_bytes(
-        std::min(result.size(), result.allocated_bytes() + writes.dirty_data.get_byte_count()));
-  }
+  result.set_size(get_size());
+  result.set_allocated_bytes(
+      std::min(result.size(), result.allocated_bytes() + writes.count_uncommitted_bytes()));
   if (const auto& time = writes.modification_time) {
     *result.mutable_modification_time() = *time;
     if (std::pair(time->seconds(), time->nanoseconds()) >

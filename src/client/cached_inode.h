@@ -52,6 +52,10 @@ struct ReadState {
 struct WriteState {
   // True if the end of the session would make a range of the file incomplete.
   bool has_intent() const { return !sent_intent.empty() || !dirty_data.empty(); }
+  // An upper bound. Programs take a file without allocated blocks for one hole.
+  uint64_t count_uncommitted_bytes() const {
+    return dirty_data.get_byte_count() + mapped_ranges.get_byte_count();
+  }
   // Call when the request that carried or superseded `modification_time` has been answered.
   void forget_sent_modification_time() {
     if (is_modification_time_sent) modification_time.reset();

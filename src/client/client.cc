@@ -2,7 +2,9 @@
 
 #include <map>
 
+#include "client/file_locks.h"
 #include "client/namespace_operations.h"
+#include "client/read/hole_finder.h"
 #include "client/write/file_writer.h"
 
 namespace capfs {
@@ -56,9 +58,9 @@ struct Client::Components final : SessionListener {
     answer.set_inode_id(glimpse.inode_id());
     answer.set_glimpse_event_sequence(event_sequence);
     const WriteState& writes = (*inode)->writes;
+    answer.set_dirty_bytes(writes.count_uncommitted_bytes());
     if (!writes.dirty_data.empty()) {
       answer.set_size((*inode)->get_size());
-      answer.set_dirty_bytes(writes.dirty_data.get_byte_count());
       if (writes.modification_time) *answer.mutable_modification_time() = *writes.modification_time;
     }
     (*inode)->session.post(std::move(request));
@@ -70,7 +72,10 @@ struct Client::Components final : SessionListener {
   void handle_session_open(ShardId shard_id, const proto::SessionHandle& handle) override {
     sessions.record_session(shard_id, handle);
   }
-  void handle_session_end(ShardId shard_id) override { surrender.handle_session_end(shard_id); }
+  void handle_session_end(ShardId shard_id) override {
+    locks.handle_session_end(shard_id);
+    surrender.handle_session_end(shard_id);
+  }
   void handle_lease_extension(ShardId shard_id, TimePoint deadline) override {
     kernel_cache.set_lease_deadline(shard_id, deadline);
   }
@@ -82,6 +87,12 @@ struct Client::Components final : SessionListener {
     const auto position = open_files.find(handle);
     if (position != open_files.end()) return position->second;
     return make_error(ErrorCode::kInvalidArgument, "handle={} is not open", handle);
+  }
+
+  Result<std::shared_ptr<OpenFile>> get_writable_file(FileHandle handle) const {
+    CAPFS_ASSIGN_OR_RETURN(auto file, get_file(handle));
+    if (file->is_writable) return file;
+    return make_error(ErrorCode::kInvalidArgument, "handle={} is read-only", handle);
   }
 
   EventLoop& loop;
@@ -102,6 +113,7 @@ struct Client::Components final : SessionListener {
   CapabilitySurrender surrender;
   FileWriter writer;
   NamespaceOperations names;
+  FileLocks locks{loop};
   std::map<FileHandle, std::shared_ptr<OpenFile>> open_files;
   FileHandle last_handle = 0;
 };
@@ -200,6 +212,7 @@ Task<Result<ReadResult>> Client::read(ReadRequest request) {
     Result<ReadResult> result =
         co_await components_->reader.read(token, request.offset, request.size);
     if (has_error(result, ErrorCode::kStaleFill)) continue;
+    CAPFS_CO_RETURN_IF_ERROR(file->check_for_lost_locks());
     if (!result || !request.needs_exclusive_access) co_return result;
     // A downgrade or a local extension of the file does not make the token stale.
     if (inode->can_use(kExclusiveBits) &&
@@ -211,19 +224,51 @@ Task<Result<ReadResult>> Client::read(ReadRequest request) {
 }
 
 Task<Result<WriteResult>> Client::write(WriteRequest request) {
-  CAPFS_CO_ASSIGN_OR_RETURN(auto file, components_->get_file(request.handle));
-  if (!file->is_writable) {
-    co_return make_error(ErrorCode::kInvalidArgument, "handle={} is read-only", request.handle);
-  }
+  CAPFS_CO_ASSIGN_OR_RETURN(auto file, components_->get_writable_file(request.handle));
   co_return co_await components_->writer.write(std::move(file), std::move(request));
 }
 
-Task<Result<AttributesResult>> Client::truncate(InodeId inode_id, uint64_t size) {
+Task<Result<AttributesResult>> Client::truncate(InodeId inode_id, uint64_t size,
+                                                FileHandle handle) {
   CAPFS_CO_ASSIGN_OR_RETURN(const InodePointer inode, components_->inodes.get_inode(inode_id));
-  CAPFS_CO_RETURN_IF_ERROR(co_await components_->writer.truncate(inode, size));
+  const std::shared_ptr<OpenFile> file = components_->get_file(handle).value_or(nullptr);
+  CAPFS_CO_RETURN_IF_ERROR(co_await components_->writer.truncate(inode, size, file));
   components_->kernel_cache.invalidate_attributes(inode_id);
   co_return AttributesResult{inode->get_attributes()};
 }
+
+Task<Result<uint64_t>> Client::allocate(AllocateRequest request) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const auto file, components_->get_writable_file(request.handle));
+  CAPFS_CO_RETURN_IF_ERROR(co_await components_->writer.allocate(file, request));
+  components_->kernel_cache.invalidate_attributes(file->inode->id);
+  co_return file->inode->get_reported_size();
+}
+
+Task<Result<std::optional<uint64_t>>> Client::seek(FileHandle handle, uint64_t offset,
+                                                   SeekTarget target) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const auto file, components_->get_file(handle));
+  OperationProtection protection;
+  while (true) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(file->inode, kSharedBits, &protection));
+    CAPFS_CO_ASSIGN_OR_RETURN(const FillToken token, FillToken::issue(file->inode, kSharedBits));
+    const auto result = co_await find_seek_offset(&components_->metadata, token, offset, target);
+    CAPFS_CO_RETURN_IF_ERROR(file->check_for_lost_locks());
+    if (!has_error(result, ErrorCode::kStaleFill)) co_return result;
+  }
+}
+
+Task<Result<void>> Client::set_lock(LockRequest request) {
+  CAPFS_CO_ASSIGN_OR_RETURN(auto file, components_->get_file(request.handle));
+  co_return co_await components_->locks.set_lock(std::move(file), std::move(request));
+}
+
+Task<Result<std::optional<proto::FileLock>>> Client::test_lock(FileHandle handle,
+                                                               proto::FileLock lock) {
+  CAPFS_CO_ASSIGN_OR_RETURN(auto file, components_->get_file(handle));
+  co_return co_await components_->locks.test_lock(std::move(file), std::move(lock));
+}
+
+bool Client::has_locks(InodeId inode_id) const { return components_->locks.has_locks(inode_id); }
 
 Task<Result<void>> Client::sync(FileHandle handle) {
   CAPFS_CO_ASSIGN_OR_RETURN(const auto file, components_->get_file(handle));
@@ -247,6 +292,7 @@ Result<void> Client::check_handle(FileHandle handle) const {
 
 void Client::close(FileHandle handle) {
   const auto node = components_->open_files.extract(handle);
+  if (node) components_->locks.handle_close(*node.mapped());
   if (!node || !node.mapped()->is_writable) return;
   const InodePointer& inode = node.mapped()->inode;
   inode->is_writer_closed = --inode->writable_handle_count == 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -70,6 +71,25 @@ struct WriteResult {
   uint64_t file_size = 0;
 };
 
+// As fallocate(). No space is reserved, so a request with neither flag only extends the file.
+struct AllocateRequest {
+  FileHandle handle = 0;
+  uint64_t offset = 0;
+  uint64_t size = 0;
+  bool should_punch_hole = false;
+  bool should_keep_size = false;
+};
+
+enum class SeekTarget : uint8_t { kData, kHole };
+
+struct LockRequest {
+  FileHandle handle = 0;
+  proto::FileLock lock;
+  bool should_wait = false;
+  // Polled during a wait. Once it returns true, the request is granted or fails with kInterrupted.
+  std::function<bool()> is_interrupted;
+};
+
 struct DirectoryPage {
   std::vector<proto::DirectoryEntry> entries;  // In byte order, without "." and "..".
   bool is_last_page = false;
@@ -110,7 +130,13 @@ class Client {
   Task<Result<ReadResult>> read(ReadRequest request);
   // Writes all of the data or none.
   Task<Result<WriteResult>> write(WriteRequest request);
-  Task<Result<AttributesResult>> truncate(InodeId inode_id, uint64_t size);
+  // `handle` is the one that the caller truncates through, or 0.
+  Task<Result<AttributesResult>> truncate(InodeId inode_id, uint64_t size, FileHandle handle = 0);
+  // Committed when it returns. Returns the size of the file.
+  Task<Result<uint64_t>> allocate(AllocateRequest request);
+  // As lseek(), in blocks of 4 KiB, with nullopt for ENXIO. Buffered writes and the pages of
+  // writable mappings are data. An incomplete file has no holes.
+  Task<Result<std::optional<uint64_t>>> seek(FileHandle handle, uint64_t offset, SeekTarget target);
   // Returns once all earlier writes to the file are committed.
   Task<Result<void>> sync(FileHandle handle);
   // Fails with kLostWrite, for good, once writes were lost while this writable handle was open.
@@ -120,6 +146,14 @@ class Client {
   void close(FileHandle handle);
   // Accepts the last committed version of an incomplete file. Returns true if it was incomplete.
   Task<Result<bool>> recover(InodeId inode_id);
+
+  // An owner's locks end when every handle through which it has locked is closed. If they end with
+  // the session, those handles fail with kLostLock for good, except for unlocking.
+  Task<Result<void>> set_lock(LockRequest request);
+  // Returns a lock that conflicts with `lock`.
+  Task<Result<std::optional<proto::FileLock>>> test_lock(FileHandle handle, proto::FileLock lock);
+  // True if an owner on this client has a lock on the file.
+  bool has_locks(InodeId inode_id) const;
 
   Task<Result<DiskSpace>> get_space();
   // The bits that operations may rely on at this moment, by ascending inode.

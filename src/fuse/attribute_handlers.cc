@@ -85,7 +85,7 @@ HandlerTask AttributeHandlers::get_attributes(Request* request, NodePointer node
 }
 
 HandlerTask AttributeHandlers::set_attributes(Request* request, NodePointer node,
-                                              struct stat values, int fields) {
+                                              struct stat values, int fields, FileHandle handle) {
   const bool is_truncation = (fields & FUSE_SET_ATTR_SIZE) != 0;
   if (is_truncation && !node->was_born_private && !node->is_writable) {
     if (!context_.nodes.is_retrying(request->get_header().pid)) {
@@ -113,7 +113,8 @@ HandlerTask AttributeHandlers::set_attributes(Request* request, NodePointer node
                                           make_operation(node->inode_id, values, fields, now)));
   }
   if (is_truncation) {
-    CAPFS_CO_ASSIGN_OR_RETURN(result, co_await truncate_file(request, node, values.st_size));
+    CAPFS_CO_ASSIGN_OR_RETURN(result,
+                              co_await truncate_file(request, node, values.st_size, handle));
   } else {
     observe_reported_size(*request, *node, result.attributes.size());
   }
@@ -133,10 +134,10 @@ HandlerTask AttributeHandlers::set_attributes(Request* request, NodePointer node
 
 // Takes no access lock: its holder may be waiting for this node's dirty pages.
 Task<Result<AttributesResult>> AttributeHandlers::truncate_file(Request* request, NodePointer node,
-                                                                uint64_t size) {
+                                                                uint64_t size, FileHandle handle) {
   context_.nodes.end_retry(request->get_header().pid);
   ++node->running_change_count;
-  Result<AttributesResult> result = co_await context_.client.truncate(node->inode_id, size);
+  Result<AttributesResult> result = co_await context_.client.truncate(node->inode_id, size, handle);
   --node->running_change_count;
   if (!result) co_return result;
   node->size = size;

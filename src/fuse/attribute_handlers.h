@@ -12,13 +12,15 @@ class AttributeHandlers {
   // The kernel passes a handle when it needs the size for itself, as for SEEK_END.
   HandlerTask get_attributes(Request* request, NodePointer node, bool has_handle);
   // `fields` holds FUSE_SET_ATTR_* bits.
-  HandlerTask set_attributes(Request* request, NodePointer node, struct stat values, int fields);
+  HandlerTask set_attributes(Request* request, NodePointer node, struct stat values, int fields,
+                             FileHandle handle);
   HandlerTask read_link(Request* request, NodePointer node);
   HandlerTask get_space(Request* request, NodePointer node);
 
  private:
   void observe_reported_size(const Request& request, Node& node, uint64_t file_size) const;
-  Task<Result<AttributesResult>> truncate_file(Request* request, NodePointer node, uint64_t size);
+  Task<Result<AttributesResult>> truncate_file(Request* request, NodePointer node, uint64_t size,
+                                               FileHandle handle);
 
   const MountContext context_;
 };

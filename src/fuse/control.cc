@@ -64,4 +64,9 @@ Result<bool> recover_file(const std::filesystem::path& path) {
   return result != 0;
 }
 
+Result<void> flush_file(const std::filesystem::path& path) {
+  CAPFS_RETURN_IF_ERROR(send_command(path, O_RDONLY, fuse::kFlushCommand, nullptr));
+  return {};
+}
+
 }  // namespace capfs

@@ -23,4 +23,8 @@ Result<double> read_mount_metric(const std::filesystem::path& path, const std::s
 // to write. Returns true if the file was incomplete.
 Result<bool> recover_file(const std::filesystem::path& path);
 
+// Commits the writes that any client has buffered for the regular file `path`. Fails if the file is
+// incomplete.
+Result<void> flush_file(const std::filesystem::path& path);
+
 }  // namespace capfs

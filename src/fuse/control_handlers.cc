@@ -30,6 +30,13 @@ HandlerTask ControlHandlers::run_command(Request* request, NodePointer node, Fil
     co_return exchange_message<MetricValueMessage>(
         *request, input, std::bind_front(&ControlHandlers::read_metric_value, this));
   }
+  if (command == kFlushCommand && node->is_regular_file()) {
+    // fsync() would write this node's own dirty pages back first.
+    if (node->is_writable) co_await context_.invalidator.invalidate_pages(node);
+    CAPFS_CO_RETURN_IF_ERROR(co_await handles_.sync_file(request, node, handle));
+    request->reply(fuse_reply_ioctl, 0, nullptr, 0);
+    co_return {};
+  }
   if (command != kRecoverCommand) {
     request->reply_status(ENOTTY);
   } else if (!node->is_regular_file() || !handles_.is_writable(handle)) {

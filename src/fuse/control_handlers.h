@@ -11,7 +11,7 @@ namespace capfs::fuse {
 // The commands of control_messages.h. Any user who can open a path on the mount can send them.
 class ControlHandlers {
  public:
-  ControlHandlers(const MountContext& context, const HandleHandlers& handles)
+  ControlHandlers(const MountContext& context, HandleHandlers& handles)
       : context_(context), handles_(handles) {}
 
   HandlerTask run_command(Request* request, NodePointer node, FileHandle handle, unsigned command,
@@ -22,7 +22,7 @@ class ControlHandlers {
   Result<void> read_metric_value(MetricValueMessage& message) const;
 
   const MountContext context_;
-  const HandleHandlers& handles_;
+  HandleHandlers& handles_;
   uint64_t last_snapshot_id_ = 0;
   std::map<uint64_t, std::string> snapshots_;  // Those that are partly read.
 };

@@ -30,5 +30,7 @@ inline constexpr unsigned kReadMetricsTextCommand = _IOWR(kControlType, 1, Metri
 inline constexpr unsigned kReadMetricValueCommand = _IOWR(kControlType, 2, MetricValueMessage);
 // Requires a writable descriptor. Returns 1 if the file was incomplete.
 inline constexpr unsigned kRecoverCommand = _IO(kControlType, 3);
+// As fsync(), which could not tell a capfs mount from another file system.
+inline constexpr unsigned kFlushCommand = _IO(kControlType, 4);
 
 }  // namespace capfs::fuse

@@ -1,6 +1,7 @@
 #include "fuse/data_handlers.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
 
 #include <climits>
 
@@ -79,6 +80,8 @@ HandlerTask DataHandlers::read_pages(Request* request, NodePointer node, ReadReq
     context_.nodes.observe_size(*node, result.file_size);
     if (node->invalidation || node->is_retired || request->is_answered()) continue;
     node->has_served_pages = true;
+    // The allocated blocks include the pages of writable mappings.
+    if (read.needs_exclusive_access) context_.invalidator.invalidate_attributes(node->inode_id);
     context_.invalidator.record_page_reply(*node, unique, range);
     reply_data(*request, std::move(result.parts));
   }
@@ -139,6 +142,47 @@ HandlerTask DataHandlers::write_pages(Request* request, NodePointer node, WriteR
   CAPFS_CO_RETURN_IF_ERROR(co_await context_.client.write(std::move(write)));
   context_.invalidator.invalidate_attributes(node->inode_id);
   request->reply(fuse_reply_write, size);
+  co_return {};
+}
+
+HandlerTask DataHandlers::allocate_range(Request* request, NodePointer node, FileHandle handle,
+                                         int mode, off_t offset, off_t size) {
+  constexpr int kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
+  if ((mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) != 0) {
+    co_return make_error(ErrorCode::kNotSupported, "fallocate mode={:#x} is unknown", mode);
+  }
+  const AllocateRequest allocation{.handle = handle,
+                                   .offset = static_cast<uint64_t>(offset),
+                                   .size = static_cast<uint64_t>(size),
+                                   .should_punch_hole = (mode & kZeroingModes) != 0,
+                                   .should_keep_size = (mode & FALLOC_FL_KEEP_SIZE) != 0};
+  const Semaphore::Permit permit =
+      co_await lock_access(&context_.loop, node->group, /*is_exclusive=*/true);
+  if (request->is_answered()) co_return {};
+  co_await context_.invalidator.invalidate_sibling_pages(node, /*only_writable_nodes=*/false);
+  if (allocation.should_punch_hole) co_await context_.invalidator.invalidate_pages(node);
+  ++node->running_change_count;
+  const Result<uint64_t> file_size = co_await context_.client.allocate(allocation);
+  --node->running_change_count;
+  CAPFS_CO_RETURN_IF_ERROR(file_size);
+  if (!allocation.should_keep_size) {
+    node->size = std::max(node->size, allocation.offset + allocation.size);
+  }
+  context_.nodes.observe_size(*node, *file_size);
+  // Without the reply the kernel does not raise its size.
+  if (!request->reply(fuse_reply_err, 0)) context_.nodes.retire_node(*node);
+  co_return {};
+}
+
+HandlerTask DataHandlers::seek_file(Request* request, NodePointer /*node*/, FileHandle handle,
+                                    off_t offset, int whence) {
+  std::optional<uint64_t> position;
+  if (offset >= 0) {
+    const SeekTarget target = whence == SEEK_DATA ? SeekTarget::kData : SeekTarget::kHole;
+    CAPFS_CO_ASSIGN_OR_RETURN(position, co_await context_.client.seek(handle, offset, target));
+  }
+  if (position) request->reply(fuse_reply_lseek, static_cast<off_t>(*position));
+  request->reply_status(ENXIO);
   co_return {};
 }
 

@@ -27,6 +27,11 @@ class DataHandlers {
                            WriteOptions options);
   // For dirty mapped pages. An invalidation waits for it, so it waits for no lock.
   HandlerTask write_pages(Request* request, NodePointer node, WriteRequest write);
+  // `mode` is that of fallocate(), and `whence` is SEEK_DATA or SEEK_HOLE.
+  HandlerTask allocate_range(Request* request, NodePointer node, FileHandle handle, int mode,
+                             off_t offset, off_t size);
+  HandlerTask seek_file(Request* request, NodePointer node, FileHandle handle, off_t offset,
+                        int whence);
 
  private:
   Task<Result<void>> clear_privileges(InodeId inode_id);

@@ -4,6 +4,7 @@
 
 #include "fuse/data_handlers.h"
 #include "fuse/entry_handlers.h"
+#include "fuse/lock_handlers.h"
 
 namespace capfs::fuse {
 namespace {
@@ -63,7 +64,9 @@ fuse_file_info HandleHandlers::register_handle(Node& node, FileHandle handle, in
   node.was_opened = true;
   ++node.open_count;
   if (has_write_access(flags)) writable_handles_.insert(handle);
-  return {.direct_io = 1, .keep_cache = 1, .noflush = !has_write_access(flags), .fh = handle};
+  // FLUSH would double the cost of an open. Without it, RELEASE ends the descriptor's locks.
+  const bool needs_flush = has_write_access(flags) || context_.client.has_locks(node.inode_id);
+  return {.direct_io = 1, .keep_cache = 1, .noflush = !needs_flush, .fh = handle};
 }
 
 HandlerTask HandleHandlers::create_file(Request* request, NodePointer parent, std::string name,
@@ -125,7 +128,12 @@ Task<Result<OpenResult>> HandleHandlers::open_existing(InodeId inode_id, int fla
   co_return co_await context_.client.open(inode_id, has_write_access(flags));
 }
 
-HandlerTask HandleHandlers::flush_file(Request* request, NodePointer node, FileHandle handle) {
+HandlerTask HandleHandlers::flush_file(Request* request, NodePointer node, FileHandle handle,
+                                       uint64_t lock_owner) {
+  if (context_.client.has_locks(node->inode_id)) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await context_.client.set_lock(
+        {.handle = handle, .lock = convert_record_lock({.l_type = F_UNLCK}, lock_owner)}));
+  }
   if (!is_writable(handle)) co_return {};
   if (context_.should_wait_on_close) co_return co_await sync_file(request, node, handle);
   co_return context_.client.check_handle(handle);

@@ -18,7 +18,9 @@ class HandleHandlers {
   HandlerTask open_file(Request* request, NodePointer node, int flags);
   HandlerTask create_file(Request* request, NodePointer parent, std::string name, mode_t mode,
                           int flags);
-  HandlerTask flush_file(Request* request, NodePointer node, FileHandle handle);
+  // Also releases the fcntl() locks of `lock_owner`.
+  HandlerTask flush_file(Request* request, NodePointer node, FileHandle handle,
+                         uint64_t lock_owner);
   HandlerTask sync_file(Request* request, NodePointer node, FileHandle handle);
   // The kernel may already have forgotten the node.
   void release_file(NodeId node_id, FileHandle handle);

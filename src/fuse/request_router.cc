@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/xattr.h>
 
 namespace capfs::fuse {
 
@@ -95,11 +96,6 @@ struct RequestRouter::Callbacks {
             .should_clear_privileges = (flags & FUSE_WRITE_KILL_SUIDGID) != 0});
   }
 
-  // Without an answer from the daemon, the kernel would grant locks that exclude nobody else.
-  static void refuse_lock(fuse_req_t handle, bool is_unlock) {
-    fuse_reply_err(handle, is_unlock ? 0 : ENOLCK);
-  }
-
   static void add_entry_operations(fuse_lowlevel_ops& operations) {
     operations.lookup = [](fuse_req_t handle, fuse_ino_t, const char* name) {
       submit(handle, kOnAnySignal, &EntryHandlers::look_up, name);
@@ -141,8 +137,9 @@ struct RequestRouter::Callbacks {
       submit(handle, kOnAnySignal, &AttributeHandlers::get_attributes, file != nullptr);
     };
     operations.setattr = [](fuse_req_t handle, fuse_ino_t, struct stat* values, int fields,
-                            fuse_file_info*) {
-      submit(handle, kOnFatalSignal, &AttributeHandlers::set_attributes, *values, fields);
+                            fuse_file_info* file) {
+      submit(handle, kOnFatalSignal, &AttributeHandlers::set_attributes, *values, fields,
+             file == nullptr ? 0 : file->fh);
     };
     operations.readlink = [](fuse_req_t handle, fuse_ino_t) {
       submit(handle, kOnAnySignal, &AttributeHandlers::read_link);
@@ -189,7 +186,7 @@ struct RequestRouter::Callbacks {
     operations.read = read_file;
     operations.write = write_file;
     operations.flush = [](fuse_req_t handle, fuse_ino_t, fuse_file_info* file) {
-      submit(handle, kOnFatalSignal, &HandleHandlers::flush_file, file->fh);
+      submit(handle, kOnFatalSignal, &HandleHandlers::flush_file, file->fh, file->lock_owner);
     };
     operations.fsync = [](fuse_req_t handle, fuse_ino_t, int, fuse_file_info* file) {
       submit(handle, kOnFatalSignal, &HandleHandlers::sync_file, file->fh);
@@ -200,14 +197,46 @@ struct RequestRouter::Callbacks {
       });
       fuse_reply_err(handle, 0);
     };
-    operations.getlk = [](fuse_req_t handle, fuse_ino_t, fuse_file_info*, struct flock*) {
-      refuse_lock(handle, /*is_unlock=*/false);
+    operations.fallocate = [](fuse_req_t handle, fuse_ino_t, int mode, off_t offset, off_t size,
+                              fuse_file_info* file) {
+      submit(handle, kOnFatalSignal, &DataHandlers::allocate_range, file->fh, mode, offset, size);
     };
-    operations.setlk = [](fuse_req_t handle, fuse_ino_t, fuse_file_info*, struct flock* lock, int) {
-      refuse_lock(handle, lock->l_type == F_UNLCK);
+    operations.lseek = [](fuse_req_t handle, fuse_ino_t, off_t offset, int whence,
+                          fuse_file_info* file) {
+      submit(handle, kOnAnySignal, &DataHandlers::seek_file, file->fh, offset, whence);
     };
-    operations.flock = [](fuse_req_t handle, fuse_ino_t, fuse_file_info*, int operation) {
-      refuse_lock(handle, (operation & LOCK_UN) != 0);
+  }
+
+  static void add_lock_operations(fuse_lowlevel_ops& operations) {
+    operations.getlk = [](fuse_req_t handle, fuse_ino_t, fuse_file_info* file, struct flock* lock) {
+      submit(handle, kOnAnySignal, &LockHandlers::test_lock, file->fh,
+             convert_record_lock(*lock, file->lock_owner));
+    };
+    operations.setlk = [](fuse_req_t handle, fuse_ino_t, fuse_file_info* file, struct flock* lock,
+                          int should_wait) {
+      submit(handle, kOnFatalSignal, &LockHandlers::set_lock, file->fh,
+             convert_record_lock(*lock, file->lock_owner), should_wait != 0);
+    };
+    operations.flock = [](fuse_req_t handle, fuse_ino_t, fuse_file_info* file, int operation) {
+      submit(handle, kOnFatalSignal, &LockHandlers::set_lock, file->fh,
+             convert_flock(operation, file->fh), (operation & LOCK_NB) == 0);
+    };
+  }
+
+  static void add_extended_attribute_operations(fuse_lowlevel_ops& operations) {
+    using Handlers = ExtendedAttributeHandlers;
+    operations.getxattr = [](fuse_req_t handle, fuse_ino_t, const char* name, size_t size) {
+      submit(handle, kOnFatalSignal, &Handlers::get_value, name, size);
+    };
+    operations.listxattr = [](fuse_req_t handle, fuse_ino_t, size_t size) {
+      submit(handle, kOnAnySignal, &Handlers::list_names, size);
+    };
+    operations.setxattr = [](fuse_req_t handle, fuse_ino_t, const char* name, const char* value,
+                             size_t size, int flags) {
+      submit(handle, kOnFatalSignal, &Handlers::set_value, name, std::string(value, size), flags);
+    };
+    operations.removexattr = [](fuse_req_t handle, fuse_ino_t, const char* name) {
+      submit(handle, kOnFatalSignal, &Handlers::set_value, name, std::nullopt, XATTR_REPLACE);
     };
   }
 };
@@ -218,6 +247,8 @@ fuse_lowlevel_ops RequestRouter::get_operations() {
   Callbacks::add_attribute_operations(operations);
   Callbacks::add_directory_operations(operations);
   Callbacks::add_file_operations(operations);
+  Callbacks::add_lock_operations(operations);
+  Callbacks::add_extended_attribute_operations(operations);
   return operations;
 }
 

@@ -7,7 +7,9 @@
 #include "fuse/data_handlers.h"
 #include "fuse/directory_handlers.h"
 #include "fuse/entry_handlers.h"
+#include "fuse/extended_attribute_handlers.h"
 #include "fuse/handle_handlers.h"
+#include "fuse/lock_handlers.h"
 
 namespace capfs::fuse {
 
@@ -39,9 +41,12 @@ class RequestRouter {
   HandleHandlers handles_;
   DataHandlers data_;
   ControlHandlers control_;
+  LockHandlers locks_{context_};
+  ExtendedAttributeHandlers extended_attributes_{context_};
   const std::tuple<AttributeHandlers*, EntryHandlers*, DirectoryHandlers*, HandleHandlers*,
-                   DataHandlers*, ControlHandlers*>
-      handlers_{&attributes_, &entries_, &directories_, &handles_, &data_, &control_};
+                   DataHandlers*, ControlHandlers*, LockHandlers*, ExtendedAttributeHandlers*>
+      handlers_{&attributes_, &entries_, &directories_, &handles_,
+                &data_,       &control_, &locks_,       &extended_attributes_};
   InterruptMonitor interrupt_monitor_;
   TaskScope tasks_;
 };

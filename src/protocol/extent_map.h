@@ -20,6 +20,7 @@ class ExtentMap {
   void overlay(const proto::Extent& extent);
   // Removes the bytes at and beyond `size`.
   void truncate(uint64_t size);
+  void punch_hole(uint64_t begin, uint64_t end) { entries_.erase(begin, end); }
 
   // Returns the extents in [begin, end), clipped to it, by ascending offset.
   std::vector<proto::Extent> find_extents(uint64_t begin, uint64_t end) const;

@@ -9,6 +9,11 @@ inline constexpr uint64_t kMaxFileSize = uint64_t{1} << 50;
 inline constexpr size_t kMaxNameLength = 255;
 inline constexpr size_t kMaxSymlinkLength = 4095;
 inline constexpr uint32_t kMaxLinkCount = 65000;
+// The names and values of one inode's extended attributes, together.
+inline constexpr size_t kMaxExtendedAttributeBytes = 4 * kKiB;
+// Both count locked ranges and waiting lock requests.
+inline constexpr size_t kMaxFileLocks = 16384;
+inline constexpr size_t kMaxSessionLocks = 16384;
 
 // A file is divided into aligned segments, and its extent map into pages of segments.
 inline constexpr uint64_t kSegmentSize = kMaxChunkSize;

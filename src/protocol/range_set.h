@@ -30,6 +30,7 @@ class RangeSet {
   bool overlaps(uint64_t begin, uint64_t end) const;
   bool empty() const { return ranges_.empty(); }
   size_t get_range_count() const { return ranges_.iterative_size(); }
+  uint64_t get_byte_count() const { return boost::icl::length(ranges_); }
   ByteRanges serialize() const;
   bool operator==(const RangeSet& other) const { return ranges_ == other.ranges_; }
 

@@ -2,7 +2,6 @@
 
 #include <dirent.h>
 #include <gmock/gmock.h>
-#include <sys/file.h>
 #include <sys/statvfs.h>
 
 #include <array>
@@ -146,14 +145,6 @@ TEST_F(PosixTest, ReportsSpace) {
   EXPECT_TRUE(wait_until(
       [&] { return statvfs(get_path(0, ".").c_str(), &space) == 0 && space.f_bavail > 0; }));
   EXPECT_GE(space.f_blocks, space.f_bavail);
-}
-
-TEST_F(PosixTest, RefusesLocks) {
-  const FileDescriptor file = open_file(get_path(0), O_RDWR | O_CREAT);
-  struct flock lock{.l_type = F_WRLCK};
-  EXPECT_EQ(get_errno(flock(file.get(), LOCK_EX)), ENOLCK);
-  EXPECT_EQ(get_errno(fcntl(file.get(), F_SETLK, &lock)), ENOLCK);
-  EXPECT_EQ(get_errno(fcntl(file.get(), F_GETLK, &lock)), ENOLCK);
 }
 
 TEST_F(PosixTest, EnforcesPermissionsAndClearsSetUserIdBit) {

@@ -96,6 +96,21 @@ Task<Result<void>> MetadataFetcher::load_extent_page(FillToken token, uint64_t p
   co_return Result<void>();
 }
 
+Task<Result<uint64_t>> MetadataFetcher::find_next_segment(FillToken token, uint64_t page_index) {
+  CachedInode& inode = token.get_inode();
+  proto::ReadExtentsRequest request;
+  request.set_page_index(page_index);
+  request.set_finds_next_segment(true);
+  while (true) {
+    const auto response = co_await fetch_page<proto::ReadExtentsResponse>(
+        &inode, token, fmt::format("next-segment/{:x}", page_index), request);
+    CAPFS_CO_RETURN_IF_ERROR(token.check());
+    CAPFS_CO_RETURN_IF_ERROR(response);
+    if (is_current(token, response->data_version())) co_return response->next_segment_offset();
+    co_await inode.changed.wait_for(kVersionRetryDelay);
+  }
+}
+
 Task<Result<proto::ReadDirectoryResponse>> MetadataFetcher::read_directory_page(
     InodePointer directory, std::optional<FillToken> token, std::string after_name) {
   proto::ReadDirectoryRequest request;

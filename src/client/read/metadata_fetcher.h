@@ -21,6 +21,10 @@ class MetadataFetcher {
   Task<Result<std::vector<proto::Extent>>> find_extents(FillToken token, uint64_t begin,
                                                         uint64_t end);
 
+  // Returns ReadExtentsResponse::next_segment_offset, current when the caller resumes. Fails as
+  // find_extents().
+  Task<Result<uint64_t>> find_next_segment(FillToken token, uint64_t page_index);
+
   // Returns entries that were current during the call. With a `token` for kList it uses the disk
   // cache, and extends the listing in memory.
   Task<Result<proto::ReadDirectoryResponse>> read_directory_page(InodePointer directory,

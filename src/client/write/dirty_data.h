@@ -46,6 +46,7 @@ class DirtyData {
   void write(uint64_t offset, const Buffer& data, const DirtyMemory::Charge& charge);
   // Removes the bytes at and beyond `size`.
   void truncate(uint64_t size);
+  void erase(uint64_t begin, uint64_t end);
   // Removes the pieces of a segment that belong to `chunk`.
   void remove_chunk(uint64_t segment_index, const DirtyChunk* chunk);
   // Moves the segment's unsealed pieces into a new chunk, and returns it. Returns null, and changes
@@ -63,8 +64,6 @@ class DirtyData {
   uint64_t get_byte_count() const { return byte_count_; }
 
  private:
-  void erase(uint64_t begin, uint64_t end);
-
   IntervalMap<DirtyPiece> pieces_;
   uint64_t byte_count_ = 0;
 };

@@ -1,6 +1,7 @@
 #include "client/write/file_writer.h"
 
 #include "client/write/commit.h"
+#include "protocol/extended_attributes.h"
 #include "protocol/file_time.h"
 #include "protocol/limits.h"
 
@@ -12,6 +13,17 @@ constexpr uint64_t kBytesPerWrite = 320;
 // A write that reaches the end of a segment starts the upload if this much of it is unsealed.
 constexpr uint64_t kMinEarlyUploadBytes = kSegmentSize / 4;
 constexpr Duration kMemoryPollInterval = 20ms;
+
+// The kernel does this before a truncation, but not before a direct write.
+Task<Result<void>> remove_file_capabilities(InodePointer inode) {
+  proto::SessionRequest request;
+  request.mutable_set_attributes()->set_inode_id(inode->id);
+  request.mutable_set_attributes()->mutable_extended_attribute()->set_name(
+      std::string(kFileCapabilitiesName));
+  const auto reply = co_await inode->session.execute(std::move(request));
+  if (!has_error(reply, ErrorCode::kSessionFenced)) CAPFS_CO_RETURN_IF_ERROR(reply);
+  co_return Result<void>();
+}
 
 }  // namespace
 
@@ -37,6 +49,10 @@ Task<Result<WriteResult>> FileWriter::write(std::shared_ptr<OpenFile> file, Writ
     if (offset > kMaxFileSize - size) {
       co_return make_error(ErrorCode::kFileTooLarge, "write offset={} size={} ends beyond {}",
                            offset, size, kMaxFileSize);
+    }
+    if (find_extended_attribute(inode->attributes, kFileCapabilitiesName) != nullptr) {
+      CAPFS_CO_RETURN_IF_ERROR(co_await remove_file_capabilities(inode));
+      continue;
     }
     if (uploader_.is_out_of_space()) {
       co_return make_error(ErrorCode::kNoSpace, "the data servers have no space");
@@ -123,7 +139,8 @@ void FileWriter::relieve_memory_pressure(uint64_t byte_count) {
   }
 }
 
-Task<Result<void>> FileWriter::truncate(InodePointer inode, uint64_t size) {
+Task<Result<void>> FileWriter::truncate(InodePointer inode, uint64_t size,
+                                        std::shared_ptr<OpenFile> file) {
   if (size > kMaxFileSize) {
     co_return make_error(ErrorCode::kFileTooLarge, "size={} exceeds {}", size, kMaxFileSize);
   }
@@ -133,8 +150,32 @@ Task<Result<void>> FileWriter::truncate(InodePointer inode, uint64_t size) {
     if (!inode->can_truncate()) {
       CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(inode, kExclusiveBits, &protection));
     }
+    if (file) CAPFS_CO_RETURN_IF_ERROR(file->check_for_lost_locks());
     result = co_await flusher_.truncate(inode, size);
   } while (has_error(result, ErrorCode::kCapabilityNotHeld));
+  co_return result;
+}
+
+Task<Result<void>> FileWriter::allocate(std::shared_ptr<OpenFile> file, AllocateRequest request) {
+  const uint64_t begin = std::min(request.offset, kMaxFileSize + 1);
+  const uint64_t end = begin + std::min(request.size, kMaxFileSize + 1);
+  if (end > kMaxFileSize && !request.should_keep_size) {
+    co_return make_error(ErrorCode::kFileTooLarge, "offset={} size={} ends beyond {}",
+                         request.offset, request.size, kMaxFileSize);
+  }
+  if (request.should_keep_size && !request.should_punch_hole) {
+    co_return file->check_for_lost_writes();
+  }
+  OperationProtection protection;
+  Result<void> result;
+  do {
+    CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(file->inode, kExclusiveBits, &protection));
+    CAPFS_CO_RETURN_IF_ERROR(file->check_for_lost_writes());
+    result =
+        co_await flusher_.punch_hole(file->inode, begin, request.should_punch_hole ? end : begin,
+                                     request.should_keep_size ? 0 : end);
+  } while (has_error(result, ErrorCode::kCapabilityNotHeld) ||
+           has_error(result, ErrorCode::kStaleFill));
   co_return result;
 }
 

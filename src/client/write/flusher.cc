@@ -260,4 +260,44 @@ Task<Result<void>> Flusher::truncate(InodePointer inode, uint64_t size) {
   co_return Result<void>();
 }
 
+Task<Result<void>> Flusher::punch_hole(InodePointer inode, uint64_t begin, uint64_t end,
+                                       uint64_t minimum_size) {
+  const Flush flush{inode, NoSpacePolicy::kFail, inode->session.get_generation()};
+  const auto lock = co_await inode->flush_lock.acquire();
+  end = std::min(end, inode->get_size());
+  begin = std::min(begin, end);
+  // A hole inside one extent splits it, which may take its segment beyond the limit.
+  SegmentCommit segment{.segment_index = begin / kSegmentSize};
+  if (begin < end && end / kSegmentSize == segment.segment_index) {
+    proto::Extent& hole = segment.extents.emplace_back();
+    hole.set_offset(begin);
+    hole.set_length(static_cast<uint32_t>(end - begin));
+    segment.result = co_await compact_if_needed(&flush, &segment);
+  }
+  if (!flush.check_session() || !inode->can_use(kExclusiveBits)) {
+    co_return make_error(ErrorCode::kCapabilityNotHeld, "inode_id={} was revoked", inode->id);
+  }
+  CAPFS_CO_RETURN_IF_ERROR(segment.result);
+  if (begin == end && minimum_size <= inode->get_size()) co_return Result<void>();
+
+  proto::CommitOperation commit;
+  // The hole may remove the buffered write that determines the size.
+  commit.set_minimum_size(std::max(minimum_size, end));
+  commit.mutable_punched_range()->set_begin(begin);
+  commit.mutable_punched_range()->set_end(end);
+  if (segment.compacted_chunk) *commit.add_extents() = segment.extents.front();
+  *commit.mutable_modification_time() = make_file_time(loop_.get_wall_time_ns());
+  inode->writes.is_modification_time_sent = true;
+  const uint64_t previous_size = inode->attributes.size();
+  // Writes to the hole that complete before the reply are ordered before it.
+  CAPFS_CO_RETURN_IF_ERROR(
+      co_await submit_commit(inode, std::move(commit), inode->writes.sent_intent, [&] {
+        inode->invalidate_fills(kSharedBits);
+        inode->reads.extents.punch_hole(begin, end);
+        inode->writes.dirty_data.erase(begin, end);
+        apply_commit(*inode, std::span(&segment, 1), previous_size);
+      }));
+  co_return Result<void>();
+}
+
 }  // namespace capfs

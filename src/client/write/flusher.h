@@ -34,6 +34,11 @@ class Flusher {
   // Commits a new size and discards the buffered writes beyond it. Fails with kCapabilityNotHeld,
   // without any effect, unless CachedInode::can_truncate() holds when its turn comes.
   Task<Result<void>> truncate(InodePointer inode, uint64_t size);
+  // Commits a hole at [begin, end), which may be empty, and a size of at least `minimum_size`.
+  // Fails with kCapabilityNotHeld or kStaleFill, without any effect, if the exclusive bits are
+  // lost.
+  Task<Result<void>> punch_hole(InodePointer inode, uint64_t begin, uint64_t end,
+                                uint64_t minimum_size);
 
  private:
   // The sealed pieces of one segment when the flush began, and what to commit for them.

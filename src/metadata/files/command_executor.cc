@@ -40,7 +40,7 @@ void add_uncommitted_writes(const proto::GlimpseAnswer& answer, proto::Attribute
 bool has_reply(const Request& request) {
   return request.operation_case() != Request::OPERATION_NOT_SET &&
          !request.has_acknowledge_revoke() && !request.has_answer_glimpse() &&
-         !request.has_release();
+         !request.has_release() && !request.has_cancel_lock_wait();
 }
 
 void CommandExecutor::execute_step(const proto::FileCommand::Step& step) {
@@ -64,6 +64,7 @@ void CommandExecutor::open_session(const SessionIdentity& identity) {
 void CommandExecutor::end_session(const proto::FileCommand::EndSession& end) {
   if (tables_.sessions.find(end.session_id()) == nullptr) return;
   arbiter_.remove_session(end.session_id());
+  send_lock_replies(tables_.locks.remove_session(end.session_id()));
   tables_.sessions.remove(end.session_id());
   if (end.is_eviction()) tables_.totals.set_eviction_count(tables_.totals.eviction_count() + 1);
   effects_.changed_session_ids.insert(end.session_id());
@@ -89,6 +90,14 @@ void CommandExecutor::accept_request(const proto::FileCommand::Request& logged) 
 
 Result<void> CommandExecutor::start_operation(const Session& session, const Request& request) {
   if (request.has_commit()) return commit(session, request);
+  if (request.has_lock()) {
+    send_lock_replies(tables_.locks.execute(session.id, request.sequence(), request.lock()));
+    return {};
+  }
+  if (request.has_cancel_lock_wait()) {
+    send_lock_replies(tables_.locks.cancel_wait(session.id, request.cancel_lock_wait()));
+    return {};
+  }
   if (!has_reply(request)) {
     if (request.has_acknowledge_revoke()) {
       arbiter_.acknowledge_revoke(session.id, request.acknowledge_revoke());
@@ -242,6 +251,12 @@ void CommandExecutor::send_reply(SessionId session_id, uint64_t request_sequence
   proto::SessionEvent event;
   *event.mutable_reply() = std::move(reply);
   arbiter_.send_event(session_id, std::move(event));
+}
+
+void CommandExecutor::send_lock_replies(const LockTable::Replies& replies) {
+  for (const auto& [session_id, reply] : replies) {
+    send_reply(session_id, reply.request_sequence(), reply);
+  }
 }
 
 void CommandExecutor::send_error(SessionId session_id, uint64_t request_sequence,

@@ -40,6 +40,7 @@ class CommandExecutor {
   void run_scheduled_waiters();
 
   void send_reply(SessionId session_id, uint64_t request_sequence, proto::OperationReply reply);
+  void send_lock_replies(const LockTable::Replies& replies);
   void send_error(SessionId session_id, uint64_t request_sequence, const Error& error);
 
   NamespaceStore& store_;

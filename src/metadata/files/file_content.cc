@@ -62,9 +62,13 @@ Result<void> validate_chunks(const NamespaceStore& store, SessionId session_id,
 }
 
 Result<void> validate_commit(const proto::CommitOperation& commit) {
-  if (commit.truncate_size() > kMaxFileSize) {
-    return make_error(ErrorCode::kFileTooLarge, "truncate_size={} is above the limit of {}",
-                      commit.truncate_size(), kMaxFileSize);
+  const proto::ByteRange& hole = commit.punched_range();
+  if (std::max({commit.truncate_size(), commit.minimum_size(), hole.begin(), hole.end()}) >
+      kMaxFileSize) {
+    return make_error(ErrorCode::kFileTooLarge,
+                      "truncate_size={}, minimum_size={} or punched_range=[{},{}) is above {}",
+                      commit.truncate_size(), commit.minimum_size(), hole.begin(), hole.end(),
+                      kMaxFileSize);
   }
   for (const proto::Extent& extent : commit.extents()) {
     CAPFS_RETURN_IF_ERROR(validate_extent(extent));
@@ -80,8 +84,9 @@ Result<std::map<uint64_t, proto::ExtentPage>> build_segments(const NamespaceStor
   for (const proto::Extent& extent : commit.extents()) {
     segment_indices.insert(extent.offset() / kSegmentSize);
   }
-  if (commit.truncate_size() % kSegmentSize != 0) {
-    segment_indices.insert(commit.truncate_size() / kSegmentSize);
+  const proto::ByteRange& hole = commit.punched_range();
+  for (const uint64_t boundary : {commit.truncate_size(), hole.begin(), hole.end()}) {
+    if (boundary % kSegmentSize != 0) segment_indices.insert(boundary / kSegmentSize);
   }
 
   ExtentMap map;
@@ -90,6 +95,7 @@ Result<std::map<uint64_t, proto::ExtentPage>> build_segments(const NamespaceStor
     for (const proto::Extent& extent : segment.extents()) map.overlay(extent);
   }
   if (commit.has_truncate_size()) map.truncate(commit.truncate_size());
+  map.punch_hole(hole.begin(), hole.end());
   for (const proto::Extent& extent : commit.extents()) map.overlay(extent);
 
   std::map<uint64_t, proto::ExtentPage> segments;
@@ -142,13 +148,18 @@ Result<CommitResult> apply_commit(NamespaceStore& store, SessionId session_id,
   if (commit.has_truncate_size()) {
     const uint64_t size = commit.truncate_size();
     if (size < inode.size()) {
-      store.erase_segments_from(inode.inode_id(), divide_rounding_up(size, kSegmentSize), change);
+      store.erase_segments(inode.inode_id(), divide_rounding_up(size, kSegmentSize), kUnboundedEnd,
+                           change);
     }
     inode.set_size(size);
     RangeSet incomplete_ranges(inode.incomplete_ranges());
     incomplete_ranges.remove(size, kUnboundedEnd);
     *inode.mutable_incomplete_ranges() = incomplete_ranges.serialize();
   }
+  inode.set_size(std::max(inode.size(), commit.minimum_size()));
+  const proto::ByteRange& hole = commit.punched_range();
+  store.erase_segments(inode.inode_id(), divide_rounding_up(hole.begin(), kSegmentSize),
+                       hole.end() / kSegmentSize, change);
   for (const auto& [index, segment] : segments) {
     store.put_segment(inode.inode_id(), index, segment, change);
   }
@@ -156,7 +167,8 @@ Result<CommitResult> apply_commit(NamespaceStore& store, SessionId session_id,
     inode.set_size(std::max(inode.size(), extent.offset() + extent.length()));
   }
   inode.set_allocated_bytes(inode.allocated_bytes() + change.added_bytes - change.removed_bytes);
-  if (commit.has_truncate_size() || !commit.extents().empty()) {
+  if (commit.has_truncate_size() || commit.minimum_size() > 0 || commit.has_punched_range() ||
+      !commit.extents().empty()) {
     inode.set_data_version(inode.data_version() + 1);
   }
   if (commit.has_modification_time()) set_write_time(time, inode);

@@ -50,6 +50,7 @@ std::string FileState::save() const {
   tables_.capabilities.save(state);
   tables_.waiters.save(state);
   tables_.directory_changes.save(state);
+  tables_.locks.save(state);
   std::string bytes;
   CAPFS_CHECK(state.SerializeToString(&bytes), "the file state with holder_count={} exceeds 2 GiB",
               tables_.capabilities.get_holder_count());
@@ -69,6 +70,7 @@ Result<void> FileState::load(std::string_view state_bytes) {
   CAPFS_RETURN_IF_ERROR(tables.capabilities.load(state));
   CAPFS_RETURN_IF_ERROR(tables.waiters.load(state));
   tables.directory_changes.load(state);
+  CAPFS_RETURN_IF_ERROR(tables.locks.load(state, tables.sessions));
   CAPFS_RETURN_IF_ERROR(check_table_invariants(tables));
   tables_ = std::move(tables);
   namespace_.set_totals(state.namespace_totals());

@@ -7,6 +7,7 @@
 #include "base/units.h"
 #include "metadata/files/capability_table.h"
 #include "metadata/files/directory_changes.h"
+#include "metadata/files/lock_table.h"
 #include "metadata/files/namespace_store.h"
 #include "metadata/files/session_table.h"
 #include "metadata/files/wait_queue.h"
@@ -34,6 +35,7 @@ struct FileTables {
   CapabilityTable capabilities;
   WaitQueue waiters;
   DirectoryChanges directory_changes;
+  LockTable locks;
 };
 
 // What the leader must act on after a command.

@@ -223,6 +223,7 @@ Result<void> check_table_invariants(const FileTables& tables) {
 
 Result<void> check_invariants(const FileState& state) {
   CAPFS_RETURN_IF_ERROR(check_table_invariants(state.get_tables()));
+  CAPFS_RETURN_IF_ERROR(state.get_tables().locks.check_invariants());
   return NamespaceChecker(state).check_namespace();
 }
 

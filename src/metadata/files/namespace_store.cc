@@ -136,7 +136,7 @@ bool NamespaceStore::is_orphan(InodeId inode_id) const {
 size_t NamespaceStore::delete_inode(InodeId inode_id) {
   SegmentChange change;
   if (const Result<proto::Attributes> inode = get_inode(inode_id)) {
-    if (inode->allocated_bytes() > 0) erase_segments_from(inode_id, 0, change);
+    if (inode->allocated_bytes() > 0) erase_segments(inode_id, 0, kMaxKeyField, change);
     replace_totals(&*inode, nullptr);
   }
   store_.erase(make_key(Table::kInodes, {inode_id}));
@@ -235,10 +235,11 @@ void NamespaceStore::put_segment(InodeId inode_id, uint64_t segment_index,
   }
 }
 
-void NamespaceStore::erase_segments_from(InodeId inode_id, uint64_t begin_index,
-                                         SegmentChange& change) {
+void NamespaceStore::erase_segments(InodeId inode_id, uint64_t begin_index, uint64_t end_index,
+                                    SegmentChange& change) {
+  if (begin_index >= end_index) return;
   std::vector<uint64_t> segment_indices;
-  scan_segments(inode_id, begin_index, kMaxKeyField, [&](uint64_t index, const proto::ExtentPage&) {
+  scan_segments(inode_id, begin_index, end_index, [&](uint64_t index, const proto::ExtentPage&) {
     segment_indices.push_back(index);
     return true;
   });

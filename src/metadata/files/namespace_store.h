@@ -60,7 +60,8 @@ class NamespaceStore {
   // Both add their effect to `change`. Their time is proportional to the affected extents.
   void put_segment(InodeId inode_id, uint64_t segment_index, const proto::ExtentPage& segment,
                    SegmentChange& change);
-  void erase_segments_from(InodeId inode_id, uint64_t begin_index, SegmentChange& change);
+  void erase_segments(InodeId inode_id, uint64_t begin_index, uint64_t end_index,
+                      SegmentChange& change);
 
   // A chunk is live while a segment references it.
   bool is_chunk_live(const proto::ChunkId& chunk_id) const;

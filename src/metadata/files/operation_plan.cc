@@ -7,6 +7,7 @@
 
 #include "base/text.h"
 #include "metadata/files/file_content.h"
+#include "protocol/extended_attributes.h"
 #include "protocol/limits.h"
 
 namespace capfs::files {
@@ -143,6 +144,9 @@ class Planner {
     if (operation.has_mode()) inode.set_mode((inode.mode() & S_IFMT) | operation.mode());
     if (operation.has_uid()) inode.set_uid(operation.uid());
     if (operation.has_gid()) inode.set_gid(operation.gid());
+    if (operation.has_extended_attribute()) {
+      CAPFS_RETURN_IF_ERROR(change_extended_attribute(operation.extended_attribute(), inode));
+    }
     if (operation.has_access_time()) {
       CAPFS_ASSIGN_OR_RETURN(*inode.mutable_access_time(), validate_time(operation.access_time()));
     }

@@ -29,6 +29,16 @@ Result<proto::ReadExtentsResponse> read_extents(const FileState& state,
   }
   proto::ReadExtentsResponse response;
   response.set_data_version(inode.data_version());
+  if (request.finds_next_segment()) {
+    response.set_next_segment_offset(kMaxFileSize);
+    state.get_namespace().scan_segments(
+        inode.inode_id(), request.page_index() * (kExtentPageSpan / kSegmentSize),
+        kMaxFileSize / kSegmentSize, [&](uint64_t segment_index, const proto::ExtentPage&) {
+          response.set_next_segment_offset(segment_index * kSegmentSize);
+          return false;
+        });
+    return response;
+  }
   *response.mutable_page() =
       read_extent_page(state.get_namespace(), inode.inode_id(), request.page_index(), SIZE_MAX)
           .value();

@@ -1,0 +1,114 @@
+#include "client/file_locks.h"
+
+namespace capfs {
+namespace {
+
+constexpr Duration kInterruptionPollInterval = 50ms;
+
+proto::SessionRequest make_lock_request(InodeId inode_id, const proto::FileLock& lock) {
+  proto::SessionRequest request;
+  request.mutable_lock()->set_inode_id(inode_id);
+  *request.mutable_lock()->mutable_lock() = lock;
+  return request;
+}
+
+// Later requests of this client follow it in the stream, so nobody waits for the reply.
+void post_unlock(const CachedInode& inode, bool is_flock, uint64_t owner) {
+  proto::FileLock lock;
+  lock.set_is_flock(is_flock);
+  lock.set_owner(owner);
+  lock.set_end(kUnboundedEnd);
+  inode.session.post(make_lock_request(inode.id, lock));
+}
+
+}  // namespace
+
+Task<Result<std::optional<proto::FileLock>>> FileLocks::test_lock(std::shared_ptr<OpenFile> file,
+                                                                  proto::FileLock lock) {
+  proto::SessionRequest request = make_lock_request(file->inode->id, lock);
+  request.mutable_lock()->set_is_test(true);
+  while (true) {
+    const auto reply = co_await file->inode->session.execute(request);
+    CAPFS_CO_RETURN_IF_ERROR(file->check_for_lost_locks());
+    if (has_error(reply, ErrorCode::kSessionFenced)) continue;
+    CAPFS_CO_RETURN_IF_ERROR(reply);
+    co_return reply->has_conflicting_lock() ? std::optional(reply->conflicting_lock())
+                                            : std::nullopt;
+  }
+}
+
+Task<Result<void>> FileLocks::set_lock(std::shared_ptr<OpenFile> file, LockRequest request) {
+  const CachedInode& inode = *file->inode;
+  const proto::FileLock& lock = request.lock;
+  const bool is_unlock = lock.type() == proto::FileLock::NONE;
+  while (!is_unlock || files_by_owner_.contains({inode.id, lock.is_flock(), lock.owner()})) {
+    // An unlock is safe without a lease. A waiting request takes none of the session's slots.
+    if (!is_unlock) {
+      CAPFS_CO_RETURN_IF_ERROR(co_await inode.session.wait_for_lease());
+      CAPFS_CO_RETURN_IF_ERROR(file->check_for_lost_locks());
+    }
+    proto::SessionRequest message = make_lock_request(inode.id, lock);
+    TaskScope cancellation;
+    if (request.should_wait && !is_unlock) {
+      message.mutable_lock()->set_wait_id(++last_wait_id_);
+      cancellation.spawn(cancel_when_interrupted(file.get(), &request, last_wait_id_));
+    }
+    const auto reply = co_await inode.session.submit(
+        std::move(message),
+        [&](const proto::OperationReply& answer) { record_reply(*file, lock, answer); });
+    if (has_error(reply, ErrorCode::kSessionFenced)) continue;
+    CAPFS_CO_RETURN_IF_ERROR(reply);
+    co_return is_unlock ? Result<void>() : file->check_for_lost_locks();
+  }
+  co_return Result<void>();
+}
+
+Task<> FileLocks::cancel_when_interrupted(OpenFile* file, const LockRequest* request,
+                                          uint64_t wait_id) {
+  do {
+    co_await sleep_for(loop_, kInterruptionPollInterval);
+  } while (!file->is_closed && !(request->is_interrupted && request->is_interrupted()));
+  proto::SessionRequest message;
+  message.mutable_cancel_lock_wait()->set_inode_id(file->inode->id);
+  message.mutable_cancel_lock_wait()->set_wait_id(wait_id);
+  file->inode->session.post(std::move(message));
+}
+
+void FileLocks::record_reply(OpenFile& file, const proto::FileLock& lock,
+                             const proto::OperationReply& reply) {
+  const OwnerKey key{file.inode->id, lock.is_flock(), lock.owner()};
+  if (!reply.owner_has_locks()) {
+    files_by_owner_.erase(key);
+  } else if (reply.error_code() == 0 && lock.type() != proto::FileLock::NONE) {
+    files_by_owner_[key].insert(&file);
+    if (file.is_closed) handle_close(file);
+  }
+}
+
+bool FileLocks::has_locks(InodeId inode_id) const {
+  const auto first = files_by_owner_.lower_bound({inode_id, false, 0});
+  return first != files_by_owner_.end() && std::get<0>(first->first) == inode_id;
+}
+
+void FileLocks::handle_close(OpenFile& file) {
+  file.is_closed = true;
+  for (auto next = files_by_owner_.lower_bound({file.inode->id, false, 0});
+       next != files_by_owner_.end() && std::get<0>(next->first) == file.inode->id;) {
+    const auto entry = next++;
+    entry->second.erase(&file);
+    if (!entry->second.empty()) continue;
+    const auto [inode_id, is_flock, owner] = entry->first;
+    post_unlock(*file.inode, is_flock, owner);
+    files_by_owner_.erase(entry);
+  }
+}
+
+void FileLocks::handle_session_end(ShardId shard_id) {
+  std::erase_if(files_by_owner_, [shard_id](const auto& entry) {
+    if (get_shard_id(std::get<0>(entry.first)) != shard_id) return false;
+    for (OpenFile* file : entry.second) file->has_lost_lock = true;
+    return true;
+  });
+}
+
+}  // namespace capfs

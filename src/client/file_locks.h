@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <tuple>
+
+#include "client/client.h"
+#include "client/open_file.h"
+
+namespace capfs {
+
+// Sends lock requests to the authority, and remembers through which open files each owner has
+// locked, in order to unlock at their close and to fail them when the session ends. See Client for
+// the contracts.
+class FileLocks {
+ public:
+  explicit FileLocks(EventLoop& loop) : loop_(loop) {}
+
+  Task<Result<std::optional<proto::FileLock>>> test_lock(std::shared_ptr<OpenFile> file,
+                                                         proto::FileLock lock);
+  Task<Result<void>> set_lock(std::shared_ptr<OpenFile> file, LockRequest request);
+  bool has_locks(InodeId inode_id) const;
+
+  // Releases the locks of the owners that have locked through no other open file.
+  void handle_close(OpenFile& file);
+  void handle_session_end(ShardId shard_id);
+
+ private:
+  // The inode, FileLock::is_flock and FileLock::owner.
+  using OwnerKey = std::tuple<InodeId, bool, uint64_t>;
+
+  void record_reply(OpenFile& file, const proto::FileLock& lock,
+                    const proto::OperationReply& reply);
+  Task<> cancel_when_interrupted(OpenFile* file, const LockRequest* request, uint64_t wait_id);
+
+  EventLoop& loop_;
+  // The owners that may hold a lock. No set is empty, and its order has no effect.
+  std::map<OwnerKey, std::set<OpenFile*>> files_by_owner_;
+  uint64_t last_wait_id_ = 0;
+};
+
+}  // namespace capfs

@@ -1,0 +1,62 @@
+#include "fuse/lock_handlers.h"
+
+#include <sys/file.h>
+
+#include "protocol/range_set.h"
+
+namespace capfs::fuse {
+
+using Lock = proto::FileLock;
+
+Lock convert_record_lock(const struct flock& lock, uint64_t owner) {
+  Lock converted;
+  if (lock.l_type == F_RDLCK) converted.set_type(Lock::SHARED);
+  if (lock.l_type == F_WRLCK) converted.set_type(Lock::EXCLUSIVE);
+  converted.set_owner(owner);
+  converted.set_begin(lock.l_start);
+  converted.set_end(lock.l_len == 0 ? kUnboundedEnd : converted.begin() + lock.l_len);
+  converted.set_process_id(lock.l_pid);
+  return converted;
+}
+
+Lock convert_flock(int operation, FileHandle handle) {
+  Lock converted;
+  if ((operation & LOCK_SH) != 0) converted.set_type(Lock::SHARED);
+  if ((operation & LOCK_EX) != 0) converted.set_type(Lock::EXCLUSIVE);
+  converted.set_is_flock(true);
+  converted.set_owner(handle);
+  converted.set_end(kUnboundedEnd);
+  return converted;
+}
+
+HandlerTask LockHandlers::test_lock(Request* request, NodePointer /*node*/, FileHandle handle,
+                                    Lock lock) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const std::optional<Lock> conflict,
+                            co_await context_.client.test_lock(handle, std::move(lock)));
+  struct flock answer{.l_type = F_UNLCK, .l_whence = SEEK_SET};
+  if (conflict) {
+    answer.l_type = conflict->type() == Lock::SHARED ? F_RDLCK : F_WRLCK;
+    answer.l_start = static_cast<off_t>(conflict->begin());
+    if (conflict->end() != kUnboundedEnd) {
+      answer.l_len = static_cast<off_t>(conflict->end() - conflict->begin());
+    }
+    answer.l_pid = static_cast<pid_t>(conflict->process_id());
+  }
+  request->reply(fuse_reply_lock, &answer);
+  co_return {};
+}
+
+HandlerTask LockHandlers::set_lock(Request* request, NodePointer /*node*/, FileHandle handle,
+                                   Lock lock, bool should_wait) {
+  const auto is_interrupted = [request] {
+    return request->is_answered() || request->is_interrupted();
+  };
+  CAPFS_CO_RETURN_IF_ERROR(
+      co_await context_.client.set_lock({handle, lock, should_wait, is_interrupted}));
+  if (!request->is_answered() || lock.is_flock()) co_return {};
+  // The caller was killed, and its FLUSH may have preceded the grant.
+  lock.set_type(Lock::NONE);
+  co_return co_await context_.client.set_lock({.handle = handle, .lock = std::move(lock)});
+}
+
+}  // namespace capfs::fuse

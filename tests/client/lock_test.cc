@@ -1,0 +1,97 @@
+#include "client/client_fixture.h"
+#include "protocol/range_set.h"
+
+namespace capfs::sim {
+namespace {
+
+using Lock = proto::FileLock;
+
+class ClientLockTest : public ClientFixture {
+ protected:
+  void SetUp() override {
+    ClientFixture::SetUp();
+    save_file(get_writer(), "/file", "content");
+    holder_handle = open_file(get_writer(), "/file", true);
+    waiter_handle = open_file(get_reader(), "/file", true);
+    ASSERT_OK(get_writer().run(set_lock(get_writer(), holder_handle, Lock::EXCLUSIVE)));
+  }
+
+  Task<Result<void>> set_lock(SimulatedClient& client, FileHandle handle, Lock::Type type,
+                              bool should_wait = false) {
+    Lock lock;
+    lock.set_type(type);
+    lock.set_end(kUnboundedEnd);
+    return client.get_client().set_lock(
+        {handle, lock, should_wait, [this] { return is_interrupted; }});
+  }
+  PendingTask<Result<void>> start_waiter() {
+    auto waiter = get_reader().start(set_lock(get_reader(), waiter_handle, Lock::EXCLUSIVE, true));
+    get_world().advance_time(1s);
+    EXPECT_FALSE(waiter.is_complete());
+    return waiter;
+  }
+
+  FileHandle holder_handle = 0;
+  FileHandle waiter_handle = 0;
+  bool is_interrupted = false;
+};
+
+TEST_F(ClientLockTest, LockAndWaiterSurviveFailoverUntilTheClose) {
+  auto waiter = start_waiter();
+  cluster->find_leader_host()->cut_power();
+  get_world().advance_time(30s);
+  EXPECT_FALSE(waiter.is_complete());
+  write_range(get_writer(), holder_handle, 0, "C");
+  get_writer().run([](Client* client, FileHandle handle) -> Task<bool> {
+    client->close(handle);
+    co_return true;
+  }(&get_writer().get_client(), holder_handle));
+  get_world().advance_time(1s);
+  ASSERT_TRUE(waiter.is_complete());
+  EXPECT_OK(waiter.get_result());
+}
+
+TEST_F(ClientLockTest, InterruptedWaiterHoldsNothing) {
+  auto waiter = start_waiter();
+  is_interrupted = true;
+  get_world().advance_time(1s);
+  ASSERT_TRUE(waiter.is_complete());
+  EXPECT_ERROR(waiter.get_result(), ErrorCode::kInterrupted);
+  EXPECT_OK(get_writer().run(set_lock(get_writer(), holder_handle, Lock::NONE)));
+  EXPECT_OK(get_writer().run(set_lock(get_writer(), holder_handle, Lock::EXCLUSIVE)));
+}
+
+TEST_F(ClientLockTest, HandleFailsAfterItsLockEndedWithTheSession) {
+  SimulatedClient& holder = get_writer();
+  const FileHandle other_handle = open_file(holder, "/file", false);
+  auto waiter = start_waiter();
+  holder.get_process().pause();
+  get_world().advance_time(15s);
+  ASSERT_TRUE(waiter.is_complete());
+  EXPECT_OK(waiter.get_result());
+  holder.get_process().resume();
+
+  EXPECT_ERROR(holder.run(holder.write_range(holder_handle, 0, "late")), ErrorCode::kLostLock);
+  EXPECT_ERROR(holder.run(holder.read_range(holder_handle, 0, 1)), ErrorCode::kLostLock);
+  const InodeId inode_id = *holder.run(holder.resolve_path("/file"));
+  EXPECT_ERROR(holder.run(holder.get_client().truncate(inode_id, 0, holder_handle)),
+               ErrorCode::kLostLock);
+  EXPECT_ERROR(holder.run(set_lock(holder, holder_handle, Lock::SHARED)), ErrorCode::kLostLock);
+  EXPECT_TRUE(has_content(holder.run(holder.read_range(other_handle, 0, 99)), "content"));
+}
+
+TEST_F(ClientLockTest, WaiterAsksAgainInItsNextSession) {
+  auto waiter = start_waiter();
+  get_reader().get_process().pause();
+  get_world().advance_time(15s);
+  get_reader().get_process().resume();
+  get_world().advance_time(2s);
+  EXPECT_FALSE(waiter.is_complete());
+  EXPECT_OK(get_writer().run(set_lock(get_writer(), holder_handle, Lock::NONE)));
+  get_world().advance_time(1s);
+  ASSERT_TRUE(waiter.is_complete());
+  EXPECT_OK(waiter.get_result());
+}
+
+}  // namespace
+}  // namespace capfs::sim
