@@ -39,6 +39,19 @@ class ClientFixture : public testing::Test {
     return client.run(client.read_file(path));
   }
 
+  // Returns a handle whose write was lost while the reader replaced the content of "/file" with
+  // "fresh".
+  FileHandle lose_write_during_pause() {
+    save_file(get_writer(), "/file", "first");
+    const FileHandle handle = open_file(get_writer(), "/file", true);
+    write_range(get_writer(), handle, 0, "stale");
+    get_writer().get_process().pause();
+    EXPECT_OK(get_reader().run(get_reader().truncate_path("/file", 0)));
+    save_file(get_reader(), "/file", "fresh");
+    get_writer().get_process().resume();
+    return handle;
+  }
+
   // Holds the frames with file data between `client` and the data servers, in both directions.
   void hold_chunks(SimulatedClient& client) {
     const auto has_payload = [](const Frame& frame) { return !frame.payload.empty(); };

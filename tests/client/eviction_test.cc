@@ -49,13 +49,7 @@ TEST_F(EvictionTest, SyncedFileSurvivesItsWriter) {
 }
 
 TEST_F(EvictionTest, PausedWriterLosesWritesAndContinuesInNewSession) {
-  save_file(get_writer(), "/file", "first");
-  const FileHandle handle = open_file(get_writer(), "/file", true);
-  write_range(get_writer(), handle, 0, "stale");
-  get_writer().get_process().pause();
-  ASSERT_OK(get_reader().run(get_reader().truncate_path("/file", 0)));
-  save_file(get_reader(), "/file", "fresh");
-  get_writer().get_process().resume();
+  const FileHandle handle = lose_write_during_pause();
 
   EXPECT_ERROR(sync_file(get_writer(), handle), ErrorCode::kLostWrite);
   EXPECT_ERROR(get_writer().run(get_writer().write_range(handle, 0, "again")),

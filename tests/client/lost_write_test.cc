@@ -8,13 +8,7 @@ namespace {
 using LostWriteTest = ClientFixture;
 
 TEST_F(LostWriteTest, MappedStoreSurvivesAnEarlierLossOfItsHandle) {
-  save_file(get_writer(), "/file", "first");
-  const FileHandle handle = open_file(get_writer(), "/file", true);
-  write_range(get_writer(), handle, 0, "stale");
-  get_writer().get_process().pause();
-  ASSERT_OK(get_reader().run(get_reader().truncate_path("/file", 0)));
-  save_file(get_reader(), "/file", "fresh");
-  get_writer().get_process().resume();
+  const FileHandle handle = lose_write_during_pause();
 
   Client& client = get_writer().get_client();
   ASSERT_OK(
