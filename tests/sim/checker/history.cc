@@ -79,7 +79,8 @@ Tick History::find_earliest_view(const Operation& observer) const {
     const bool is_change = other.kind == kChangeMode || other.kind == kTruncate ||
                            other.kind == kRecover ||
                            (other.entry.parent_id != 0 && other.kind != kLookUp);
-    if (is_change && other.client_index == observer.client_index && other.end > observer.start) {
+    if (is_change && other.client_index == observer.client_index &&
+        get_effect_deadline(other) > observer.start) {
       tick = std::min(tick, other.start);
     }
   }

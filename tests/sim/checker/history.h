@@ -169,7 +169,7 @@ struct History {
   // Returns the inodes that `entry` named during `operation`, with 0 for an absent name.
   std::set<InodeId> find_children(const EntryName& entry, const Operation& operation) const;
   // The first tick whose state `observer` may show: a client need not show one of its own changes
-  // before that returns.
+  // before that returns or, if its outcome is unknown, its session ends.
   Tick find_earliest_view(const Operation& observer) const;
   // The last tick at which a change that `operation` requested can take effect.
   Tick get_effect_deadline(const Operation& operation) const;
