@@ -35,6 +35,7 @@ Only the chosen designs were built. The reasons against the others are arguments
 | 4 | `EIO` for a chunk that still had a copy; 2 seeds in about 10,000 | Both members with the chunk were replaced by spares that had not been filled | A member is replaced only while another is reconciled without lost chunks |
 | 5 | `ENOSPC` for 15 s after space had returned | A lost attempt stayed pending, so a write that had been refused never ended and never tried again | A refusal ends the write despite pending attempts |
 | 6 | An upload stalled for more than 60 s after a reboot of the data servers; 1 seed in 6,000 | Refusals used up the ten attempts while the first was lost on a half-open connection | Attempts continue once a second while one is pending |
+| 7 | As bug 4, after its fix | A member was replaced while the only other complete one had lost its disk, which the leader did not know yet | Readers also ask a replaced server, and wait for it, until its spare is backfilled |
 
 The first fix of bug 2 asked all replicas only after a whole round had failed. One seed in about 10,000 still lost a lease of 1 s
 in that first round.
@@ -43,7 +44,8 @@ in that first round.
 
 - Any later successful `fsync` counted as proof that a write was committed. It also succeeds after a truncation has cleared the loss.
 - A write was lost as a whole. Full servers lose it segment by segment.
-- A client's `stat` and listing had to show its own change as soon as the log did. They need to only once that call returns.
+- A client's `stat` and listing had to show its own change as soon as the log did. They need to only once that call returns or,
+  if its outcome is unknown, the session ends.
 - Every session that ended needed a fault. A late copy of an open request makes a session that nobody uses.
 - Every successful rename passed as "one link over another", which changes nothing, because the destination names the inode
   afterwards. A planted violation showed it.

@@ -315,6 +315,35 @@ TEST(FullDiskTest, FullDiskRefusesWritesKeepsDataAndRecoversAfterDeletion) {
   expect_replica_count(cluster, chunks, 3);
 }
 
+TEST(HealingTest, ReadWaitsForAReplacedMemberUntilItsSpareIsFilled) {
+  DataCluster cluster({.data_server_count = 6});
+  const WrittenChunk chunk = cluster.write_chunks(1, 1000).at(0);
+  const auto get_members = [&] {
+    return cluster.get_map().copysets(chunk.reference.copyset_id()).members();
+  };
+  const auto members = get_members();
+  // The spare cannot copy the chunk before the other two members lose it.
+  const std::vector<std::string> sources{cluster.get_host(members[1].server_index()).get_name(),
+                                         cluster.get_host(members[2].server_index()).get_name()};
+  for (const std::string& source : sources) {
+    for (size_t index = 0; index < 6; ++index) {
+      cluster.get_network().hold_frames(source, cluster.get_host(index).get_name(),
+                                        [](const Frame& frame) { return !frame.payload.empty(); });
+    }
+  }
+  cluster.get_host(members[0].server_index()).cut_power();
+  ASSERT_TRUE(cluster.wait_until(
+      [&] { return get_members()[0].server_index() != members[0].server_index(); }));
+  for (const int position : {1, 2})
+    restart_with_empty_disk(cluster, members[position].server_index());
+  cluster.get_world().advance_time(5s);
+  EXPECT_ERROR(cluster.read_chunk(chunk), ErrorCode::kUnavailable);
+
+  ASSERT_OK(cluster.restart_server(members[0].server_index()));
+  cluster.get_world().advance_time(500ms);
+  EXPECT_OK(cluster.read_chunk(chunk));
+}
+
 TEST(FullDiskTest, LostRequestDoesNotDelayTheRefusal) {
   DataCluster cluster;
   cluster.get_disk(1).set_conditions({.capacity_bytes = 100 * kKiB});

@@ -22,6 +22,17 @@ Task<Result<ChunkSlice>> read_from_server(OperationContext* context, ServerIndex
   co_return slice;
 }
 
+// Returns the members, and as inactive ones the replaced servers that may have the last copy of a
+// chunk.
+std::vector<proto::CopysetMember> list_sources(const proto::Copyset& copyset) {
+  std::vector<proto::CopysetMember> sources(copyset.members().begin(), copyset.members().end());
+  for (const proto::CopysetMember& member : copyset.members()) {
+    if (member.has_replaced_server_index())
+      sources.emplace_back().set_server_index(member.replaced_server_index());
+  }
+  return sources;
+}
+
 // Tries each member of the copyset until it has refused once.
 class ChunkRead final : public ChunkOperation<ChunkSlice> {
  public:
@@ -39,7 +50,7 @@ class ChunkRead final : public ChunkOperation<ChunkSlice> {
     DataServerCaller& caller = get_context().caller;
     // A member that the map calls down comes last, but is tried: the map may be out of date.
     std::optional<std::tuple<bool, int, bool, uint32_t, uint64_t, ServerIndex>> best;
-    for (const proto::CopysetMember& member : copyset->members()) {
+    for (const proto::CopysetMember& member : list_sources(*copyset)) {
       const ServerIndex index = member.server_index();
       if (failures_.contains(index)) continue;
       if (caller.is_silent(index)) {
@@ -72,7 +83,7 @@ class ChunkRead final : public ChunkOperation<ChunkSlice> {
     const proto::Copyset* copyset = find_chunk_copyset();
     if (copyset == nullptr) return {};
     bool is_missing_everywhere = true;
-    for (const proto::CopysetMember& member : copyset->members()) {
+    for (const proto::CopysetMember& member : list_sources(*copyset)) {
       const auto failure = failures_.find(member.server_index());
       if (failure == failures_.end()) return {};
       is_missing_everywhere = is_missing_everywhere && (failure->second == ErrorCode::kNotFound ||

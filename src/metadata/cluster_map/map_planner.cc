@@ -81,10 +81,25 @@ class MapBuilder {
       members.erase(server_index);
       const std::optional<ServerIndex> spare = select_server(members, /*requires_up=*/true);
       if (!spare || !can_substitute(copyset, server_index, *spare)) return false;
-      assign_member(copyset_id, server_index, *spare).set_replaced_server_index(server_index);
+      proto::CopysetMember& member = assign_member(copyset_id, server_index, *spare);
+      // The predecessor of a spare that was never filled has more of the chunks.
+      if (!member.has_replaced_server_index()) member.set_replaced_server_index(server_index);
       copysets_by_server_[*spare].push_back(copyset_id);
       return true;
     });
+  }
+
+  // Stops readers from waiting for a replaced server that has no chunk of its own any more.
+  void finish_replacements() {
+    for (int copyset_id = 0; copyset_id < map_.copysets_size(); ++copyset_id) {
+      for (proto::CopysetMember& member : *map_.mutable_copysets(copyset_id)->mutable_members()) {
+        if (member.has_replaced_server_index() &&
+            (is_complete(member, copyset_id) ||
+             verdicts_[member.replaced_server_index()].is_abandoned)) {
+          member.clear_replaced_server_index();
+        }
+      }
+    }
   }
 
   // Gives copysets to new servers, and to those that return after their replacement.
@@ -125,7 +140,7 @@ class MapBuilder {
             !has_complete_member(copyset_id) || !can_substitute(copyset, spare, server_index)) {
           continue;
         }
-        assign_member(copyset_id, spare, server_index).clear_replaced_server_index();
+        assign_member(copyset_id, spare, server_index).set_replaced_server_index(spare);
         std::erase(copysets_by_server_[spare], copyset_id);
         copysets_by_server_[server_index].push_back(copyset_id);
       }
@@ -135,12 +150,15 @@ class MapBuilder {
   // Without one, the member to be removed may have the only copy of a chunk. Readers must then wait
   // for it, and not hear from every member that the chunk does not exist.
   bool has_complete_member(CopysetId copyset_id) const {
-    return std::ranges::any_of(map_.copysets(copyset_id).members(), [&](const auto& member) {
-      if (!is_active(member)) return false;
-      const auto& epochs = verdicts_[member.server_index()].complete_epochs;
-      const auto epoch = epochs.find(copyset_id);
-      return epoch != epochs.end() && epoch->second >= member.join_epoch();
-    });
+    return std::ranges::any_of(map_.copysets(copyset_id).members(),
+                               [&](const auto& member) { return is_complete(member, copyset_id); });
+  }
+
+  bool is_complete(const proto::CopysetMember& member, CopysetId copyset_id) const {
+    if (!is_active(member)) return false;
+    const auto& epochs = verdicts_[member.server_index()].complete_epochs;
+    const auto epoch = epochs.find(copyset_id);
+    return epoch != epochs.end() && epoch->second >= member.join_epoch();
   }
 
   bool can_substitute(const proto::Copyset& copyset, ServerIndex old_index,
@@ -226,6 +244,7 @@ std::optional<proto::ClusterMap> plan_cluster_map(const proto::ClusterMap& map,
   for (ServerIndex index = 0; index < verdicts.size(); ++index) {
     if (verdicts[index].is_replaceable) builder.replace_server(index);
   }
+  builder.finish_replacements();
   builder.add_copysets(config.data_replica_count);
 
   if (next.SerializeAsString() == map.SerializeAsString()) return std::nullopt;

@@ -19,6 +19,7 @@ Result<void> validate_cluster_map(const proto::ClusterMap& map, const std::strin
   for (const proto::Copyset& copyset : map.copysets()) {
     const auto is_invalid = [&](const proto::CopysetMember& member) {
       return member.server_index() >= static_cast<uint32_t>(map.servers_size()) ||
+             member.replaced_server_index() >= static_cast<uint32_t>(map.servers_size()) ||
              member.join_epoch() > copyset.epoch() ||
              find_member(copyset, member.server_index()) != &member;
     };
