@@ -49,11 +49,13 @@ inline size_t count_mounts(const std::filesystem::path& directory) {
 
 // Counts the capfs processes, watchdogs included, that have `directory` in an argument.
 inline size_t count_processes(const std::filesystem::path& directory) {
+  const std::filesystem::path program = std::filesystem::canonical(get_capfs_path());
   size_t process_count = 0;
   for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
-    const std::string arguments = read_text(entry.path() / "cmdline");
-    if (arguments.starts_with(get_capfs_path()) &&
-        arguments.find(directory.native()) != std::string::npos) {
+    // First the program: reading the arguments of an unrelated process that hangs can block.
+    std::error_code ignored_error;
+    if (std::filesystem::read_symlink(entry.path() / "exe", ignored_error) == program &&
+        read_text(entry.path() / "cmdline").find(directory.native()) != std::string::npos) {
       ++process_count;
     }
   }
