@@ -202,6 +202,8 @@ TEST_P(KernelRaceTest, PathOperationsSucceedWithCurrentSizeDuringAppends) {
   append_record();
   const std::string path = get_path(0);
   const FileDescriptor early_reader = open_file(path, O_RDONLY);
+  // This retires the descriptor's node, so it does not get the pages of the sendfile() below.
+  append_record();
   StressThreads threads;
   const auto add_size_check = [&](const char* call, const std::function<uint64_t()>& get_size) {
     threads.add_starved_thread([this, call, get_size] {

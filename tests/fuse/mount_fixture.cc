@@ -21,7 +21,6 @@ thread_local sigjmp_buf* bus_error_target = nullptr;
 bool copy_mapped_bytes(char* destination, const char* source, size_t size) {
   static const bool kIsHandlerInstalled = [] {
     struct sigaction action{};
-    action.sa_flags = SA_NODEFER;
     action.sa_handler = [](int) {
       if (bus_error_target == nullptr) std::abort();
       siglongjmp(*std::exchange(bus_error_target, nullptr), 1);
@@ -30,7 +29,13 @@ bool copy_mapped_bytes(char* destination, const char* source, size_t size) {
   }();
   CAPFS_CHECK(kIsHandlerInstalled, "sigaction failed");
   sigjmp_buf target;
-  if (sigsetjmp(target, /*savemask=*/0) != 0) return false;
+  // Saving the signal mask would add a system call to each access.
+  if (sigsetjmp(target, /*savemask=*/0) != 0) {
+    sigset_t no_signals;
+    sigemptyset(&no_signals);
+    pthread_sigmask(SIG_SETMASK, &no_signals, nullptr);
+    return false;
+  }
   bus_error_target = &target;
   std::atomic_signal_fence(std::memory_order_seq_cst);
   std::memcpy(destination, source, size);

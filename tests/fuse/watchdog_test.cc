@@ -82,6 +82,35 @@ TEST_F(WatchdogTest, ReadsThatTheStoppedDaemonHasReceivedDoNotBlockTheInvalidati
   EXPECT_EQ(mapping->load(0, 3), "new");
 }
 
+TEST_F(WatchdogTest, DaemonThatIsStoppedUnderLoadServesNoOldPage) {
+  const FileDescriptor writer = open_file(get_path(1), O_WRONLY);
+  std::atomic<char> written_version = '.';
+  StressThreads threads;
+  for (int index = 0; index < 6; ++index) {
+    threads.add_thread([&, index] {
+      const char min_version = written_version;
+      const size_t offset = 3 + generate_random(kFileSize - 3);
+      if (index == 0) posix_fadvise(reader.get(), offset, 256 * kKiB, POSIX_FADV_DONTNEED);
+      // A blocked page fault could hold the lock that this process needs to allocate memory.
+      const ReadOutcome data = send_file_at(reader, offset, 1);
+      ASSERT_TRUE(!data || data->at(0) >= min_version);
+    });
+  }
+  const auto write_next_version = [&] {
+    write_at(writer, 0, std::string(kFileSize, written_version + 1));
+    ++written_version;
+  };
+  for (int pause_count = 0; pause_count < 2; ++pause_count) {
+    write_next_version();
+    EXPECT_EQ(read_at(reader, 0, 1), std::string(1, written_version));
+    ASSERT_OK(cluster.pause_process("client-0"));
+    write_next_version();
+    std::this_thread::sleep_for(100ms);
+    ASSERT_OK(cluster.resume_process("client-0"));
+    EXPECT_EQ(mapping->load(0, 1), std::string(1, written_version));
+  }
+}
+
 TEST_F(WatchdogTest, DirtyPageOfStoppedDaemonIsReportedAsLost) {
   const FileDescriptor writer = open_file(get_path(0), O_RDWR);
   const Mapping writable_mapping(writer, kPageSize, PROT_READ | PROT_WRITE);

@@ -1,0 +1,29 @@
+# The watchdog fails as few requests as it can
+
+## Problem
+
+A stopped or dead daemon cannot invalidate the kernel's pages, and a mapping keeps serving them. A second process can, but its
+invalidation blocks on each page read that nobody answers. The mount must also work again when a stopped daemon continues.
+
+## Options
+
+1. Abort the connection after invalidating. Simple, but it needs a remount.
+2. Take over the queue and fail every request. Programs that would only have waited get `EIO`, and each lost RELEASE leaks a handle.
+3. Hold the requests and requeue them afterwards. The daemon cannot tell these from requests that it has already executed, so an
+   append could run twice.
+4. Invalidate first. Only if that is blocked for 20 ms, requeue and take over the queue. Fail the requests that can block an
+   invalidation and those that the daemon has already received, and forward the rest to the daemon through a socket.
+
+## Choice
+
+Option 4; the others were not built. An idle stopped mount fails nothing. Three details decide correctness:
+
+- A node enters the shared table before the capability check, not before the reply. Otherwise a daemon that is stopped between the
+  two would install a page after the watchdog's pass.
+- A read that the watchdog has failed is still pending in the daemon, where its range is exempt from invalidation. Answering a newer
+  read of those pages removes it.
+- The watchdog learns of the daemon's death from the parent-death signal of the main thread, not from a pipe. A killed daemon keeps
+  its descriptors while one of its threads is blocked in an invalidation, and only the watchdog can release that thread.
+
+Our first test of the requeueing passed without it, because the blocked file and the checked file were invalidated on different
+threads. It now checks a page behind the locked one in the same file.
