@@ -27,3 +27,9 @@ Option 4; the others were not built. An idle stopped mount fails nothing. Three 
 
 Our first test of the requeueing passed without it, because the blocked file and the checked file were invalidated on different
 threads. It now checks a page behind the locked one in the same file.
+
+We had assumed that a daemon whose watchdog fires always loses its session. It does not if it continues between the watchdog's
+deadline, at 80% of the lease, and the end of the lease. The history checker found a store that was discarded in that window and then
+read as the older bytes with no error. The watchdog now sets a shared flag before it fails a page's write-back, and the daemon ends its
+sessions when it sees the flag, before any read and before any intent is dropped. That also loses the client's other buffered writes,
+with errors; marking only the affected files would need the client to commit lost ranges for them.

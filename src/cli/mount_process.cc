@@ -61,11 +61,13 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
                                      metrics, config.lease_duration);
   Client client(loop, *network->transport, *resources.disk, metrics, invalidator, config,
                 std::move(client_options));
+  invalidator.set_page_loss_handler(
+      [&client] { client.abandon_sessions("the watchdog has discarded dirty mapped pages"); });
   fuse::RequestRouter router(
       {loop, client, connection, nodes, invalidator, metrics, options.should_wait_on_close},
       opener);
   runtime.start_loops();
-  connection.start_threads(&router, watchdog.get_forwarding_socket(), request_termination);
+  connection.start_threads(&router, &watchdog, request_termination);
   spdlog::info("mounted on \"{}\"", escape_bytes(connection.get_mount_point().native()));
 
   wait_for_termination();

@@ -139,6 +139,10 @@ Task<Result<void>> Client::shut_down() {
   co_return make_error(ErrorCode::kLostWrite, "buffered writes were lost during the shutdown");
 }
 
+void Client::abandon_sessions(std::string_view reason) {
+  components_->sessions.abandon_sessions(reason);
+}
+
 Task<Result<EntryResult>> Client::look_up(InodeId parent_id, std::string name) {
   return components_->names.look_up(parent_id, std::move(name));
 }

@@ -112,6 +112,9 @@ class Client {
   // Commits all buffered writes, invalidates the KernelCache, closes the sessions and flushes the
   // disk cache. Fails if a write was lost. Later operations fail.
   Task<Result<void>> shut_down();
+  // Ends the sessions as an eviction would, so that every write intent becomes an incomplete range.
+  // For a KernelCache that has lost dirty pages; it may call this during an invalidation.
+  void abandon_sessions(std::string_view reason);
 
   Task<Result<EntryResult>> look_up(InodeId parent_id, std::string name);
   // Also returns the target of a symbolic link. Never forces another client to flush.

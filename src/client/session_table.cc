@@ -77,6 +77,10 @@ Task<> SessionTable::write_record() {
   if (!result) spdlog::warn("cannot record the open sessions: {}", result.error().format());
 }
 
+void SessionTable::abandon_sessions(std::string_view reason) {
+  for (const auto& [shard_id, session] : sessions_) session->abandon(reason);
+}
+
 Task<> SessionTable::close_sessions() {
   std::vector<Task<>> closings;
   closings.reserve(sessions_.size());

@@ -24,6 +24,7 @@ class SessionTable {
   // Requires shard_id < ClusterConfig::shard_count.
   Session& get_session(ShardId shard_id);
   void record_session(ShardId shard_id, const proto::SessionHandle& handle);
+  void abandon_sessions(std::string_view reason);
   Task<> close_sessions();
 
  private:

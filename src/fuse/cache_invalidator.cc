@@ -108,6 +108,10 @@ void CacheInvalidator::set_lease_deadline(ShardId shard_id, TimePoint deadline) 
   watchdog_.set_deadline(shard_id, deadline);
 }
 
+void CacheInvalidator::report_page_loss() {
+  if (watchdog_.take_discarded_pages()) page_loss_handler_();
+}
+
 // A needless invalidation would discard the reply to a waiting GETATTR.
 void CacheInvalidator::invalidate_cached_attributes(Node& node) {
   if (!std::exchange(node.has_cached_attributes, false)) return;
@@ -159,6 +163,7 @@ Task<> CacheInvalidator::invalidate_pages(NodePointer node, PageRange range) {
   co_await invalidation->completion.wait();
   if (node->open_count > 0) co_await run_barrier(node->id);
 
+  report_page_loss();
   if (is_whole_file) drop_page_accounting(*node);
   node->invalidation = nullptr;
   invalidation_ended_.notify_all();

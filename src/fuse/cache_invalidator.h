@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "base/async.h"
@@ -25,6 +26,14 @@ class CacheInvalidator final : public KernelCache {
   Task<> invalidate_shard(ShardId shard_id) override;
   void invalidate_attributes(InodeId inode_id) override;
   void set_lease_deadline(ShardId shard_id, TimePoint deadline) override;
+
+  // `handler` must turn the write intents into incomplete ranges. Set it before the loop starts.
+  void set_page_loss_handler(std::function<void()> handler) {
+    page_loss_handler_ = std::move(handler);
+  }
+  // Runs that handler if dirty pages were discarded. Call it before anything that could read the
+  // older bytes or drop the intent of a mapping. Each invalidation ends with it.
+  void report_page_loss();
 
   // Resumes when the pages of `range` that were answered before the call are written back and
   // unreachable.
@@ -69,6 +78,7 @@ class CacheInvalidator final : public KernelCache {
   Counter& invalidation_counter_;
   Counter& split_counter_;
   Counter& missed_barrier_counter_;
+  std::function<void()> page_loss_handler_;
   uint64_t total_page_bytes_ = 0;
   std::map<NodeId, NodePointer> nodes_with_pages_;  // The oldest node is evicted first.
   Condition invalidation_ended_;

@@ -82,13 +82,14 @@ Connection::~Connection() {
   fuse_session_destroy(session_);
 }
 
-void Connection::start_threads(RequestRouter* router, int forwarding_socket,
+void Connection::start_threads(RequestRouter* router, Watchdog* watchdog,
                                std::function<void()> on_closed) {
   router_ = router;
+  watchdog_ = watchdog;
   on_closed_ = std::move(on_closed);
   install_interrupting_handler(kStopSignal);
   for (size_t index = 0; index < get_thread_count(); ++index) start_thread(get_device());
-  start_thread(forwarding_socket);
+  start_thread(watchdog->get_forwarding_socket());
 }
 
 void Connection::start_thread(int descriptor) {
@@ -127,6 +128,7 @@ void Connection::receive_requests(int descriptor) {
     state.message = state.buffer.get_view().substr(0, size);
     // The watchdog requeued it after this process had received it: it must not execute twice.
     if (is_resent(get_header(state.message))) {
+      if (is_page_write_back(state.message)) watchdog_->record_discarded_pages();
       fail_request(get_device(), get_header(state.message), EIO);
       continue;
     }

@@ -13,6 +13,7 @@
 #include "base/thread_pool.h"
 #include "fuse/device.h"
 #include "fuse/libfuse.h"
+#include "fuse/watchdog.h"
 
 namespace capfs::fuse {
 
@@ -31,9 +32,9 @@ class Connection {
   int get_device() const { return fuse_session_fd(session_); }
   const std::filesystem::path& get_mount_point() const { return mount_point_; }
 
-  // `forwarding_socket` delivers the requests that the watchdog has received. `on_closed` runs, on
+  // One thread receives the requests that `watchdog` forwards. `on_closed` runs, on
   // any thread and maybe repeatedly, when the kernel or the watchdog has closed its end.
-  void start_threads(RequestRouter* router, int forwarding_socket, std::function<void()> on_closed);
+  void start_threads(RequestRouter* router, Watchdog* watchdog, std::function<void()> on_closed);
   void stop_threads();
   bool has_lost_watchdog() const { return has_lost_watchdog_; }
 
@@ -62,6 +63,7 @@ class Connection {
   const std::filesystem::path mount_point_;
   fuse_session* session_ = nullptr;
   RequestRouter* router_ = nullptr;
+  Watchdog* watchdog_ = nullptr;
   std::function<void()> on_closed_;
   std::atomic<bool> is_stopping_ = false;
   std::atomic<bool> has_lost_watchdog_ = false;

@@ -55,6 +55,11 @@ void fail_request(int device, const fuse_in_header& header, int error_number) {
   send_message(device, header.unique, -error_number);
 }
 
+bool is_page_write_back(std::string_view message) {
+  return get_header(message).opcode == FUSE_WRITE &&
+         (get_arguments<fuse_write_in>(message).write_flags & FUSE_WRITE_CACHE) != 0;
+}
+
 void install_interrupting_handler(int signal_number) {
   struct sigaction action{};
   action.sa_handler = [](int) {};

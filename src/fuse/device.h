@@ -54,6 +54,8 @@ const Arguments& get_arguments(std::string_view message) {
   return *reinterpret_cast<const Arguments*>(message.data() + sizeof(fuse_in_header));
 }
 
+bool is_page_write_back(std::string_view message);
+
 // Makes `signal_number` end a blocking system call with EINTR, and do nothing else.
 void install_interrupting_handler(int signal_number);
 

@@ -148,6 +148,7 @@ void HandleHandlers::release_file(NodeId node_id, FileHandle handle) {
   if (handle == kInternalHandle) return;
   if (const NodePointer node = context_.nodes.find_node(node_id)) --node->open_count;
   writable_handles_.erase(handle);
+  context_.invalidator.report_page_loss();
   context_.client.close(handle);
 }
 

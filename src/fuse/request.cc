@@ -19,10 +19,19 @@ constexpr uint64_t make_signal_mask(int signal_number) {
   return uint64_t{1} << (signal_number - 1);
 }
 
+// Neither is set for a thread that is only being stopped, traced or frozen.
+struct PendingSignals {
+  bool has_fatal_signal = false;
+  bool has_handled_signal = false;
+};
+
 // Reads `status`, because `stat` takes a lock that a thread in execve() holds.
-bool has_fatal_signal(uint32_t thread_id) {
+PendingSignals read_pending_signals(uint32_t thread_id) {
+  // The signal of an invisible thread may be fatal.
+  if (thread_id == 0) return {.has_handled_signal = true};
   std::ifstream status(fmt::format("/proc/{}/status", thread_id));
   uint64_t pending_mask = 0;
+  uint64_t handled_mask = 0;
   uint64_t survivable_mask = make_signal_mask(SIGCHLD) | make_signal_mask(SIGCONT) |
                              make_signal_mask(SIGSTOP) | make_signal_mask(SIGTSTP) |
                              make_signal_mask(SIGTTIN) | make_signal_mask(SIGTTOU) |
@@ -33,12 +42,14 @@ bool has_fatal_signal(uint32_t thread_id) {
     };
     if (line.starts_with("SigPnd:") || line.starts_with("ShdPnd:")) {
       pending_mask |= parse_mask();
-    } else if (line.starts_with("SigBlk:") || line.starts_with("SigIgn:") ||
-               line.starts_with("SigCgt:")) {
-      survivable_mask |= parse_mask();
+    } else if (line.starts_with("SigBlk:") || line.starts_with("SigIgn:")) {
+      pending_mask &= ~parse_mask();
+    } else if (line.starts_with("SigCgt:")) {
+      handled_mask = parse_mask();
     }
   }
-  return (pending_mask & ~survivable_mask) != 0;
+  return {.has_fatal_signal = (pending_mask & ~survivable_mask & ~handled_mask) != 0,
+          .has_handled_signal = (pending_mask & handled_mask) != 0};
 }
 
 }  // namespace
@@ -66,27 +77,27 @@ Task<> InterruptMonitor::poll_requests() {
     for (auto& [entry_id, entry] : entries_) {
       Request& request = *entry.request;
       if (request.is_answered() || ++entry.poll_count == 1) continue;
-      const bool is_interrupted = request.is_interrupted();
-      if (is_interrupted && entry.interruption == Interruption::kOnAnySignal &&
-          entry.poll_count >= kMinPollsBeforeInterruption) {
-        request.reply_status(EINTR);
-      } else if ((is_interrupted || request.get_header().opcode == FUSE_FLUSH) &&
-                 !std::exchange(entry.is_checking_caller, true)) {
-        // A killed process sends FLUSH while it exits, and no interrupt follows.
-        tasks_.spawn(interrupt_if_killed(entry_id, request.get_header().pid));
+      // A killed process sends FLUSH while it exits, and no interrupt follows.
+      if ((request.is_interrupted() || request.get_header().opcode == FUSE_FLUSH) &&
+          !std::exchange(entry.is_checking_caller, true)) {
+        tasks_.spawn(check_caller(entry_id, request.get_header().pid));
       }
     }
   }
   is_polling_ = false;
 }
 
-Task<> InterruptMonitor::interrupt_if_killed(uint64_t entry_id, uint32_t thread_id) {
-  const bool is_killed = co_await run_offloaded(
-      loop_, WorkKind::kCompute, [thread_id] { return has_fatal_signal(thread_id); });
+Task<> InterruptMonitor::check_caller(uint64_t entry_id, uint32_t thread_id) {
+  const PendingSignals signals = co_await run_offloaded(
+      loop_, WorkKind::kCompute, [thread_id] { return read_pending_signals(thread_id); });
   const auto entry = entries_.find(entry_id);
   if (entry == entries_.end()) co_return;
   entry->second.is_checking_caller = false;
-  if (is_killed) entry->second.request->reply_status(EINTR);
+  const bool accepts_handled_signal = entry->second.interruption == Interruption::kOnAnySignal &&
+                                      entry->second.poll_count >= kMinPollsBeforeInterruption;
+  if (signals.has_fatal_signal || (signals.has_handled_signal && accepts_handled_signal)) {
+    entry->second.request->reply_status(EINTR);
+  }
 }
 
 }  // namespace capfs::fuse

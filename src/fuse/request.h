@@ -75,7 +75,7 @@ class InterruptMonitor {
   };
 
   Task<> poll_requests();
-  Task<> interrupt_if_killed(uint64_t entry_id, uint32_t thread_id);
+  Task<> check_caller(uint64_t entry_id, uint32_t thread_id);
 
   EventLoop& loop_;
   std::map<uint64_t, Entry> entries_;

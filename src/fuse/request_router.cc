@@ -27,6 +27,7 @@ Task<> RequestRouter::run_handler(Request request, Interruption interruption,
                                                                    Parameters...),
                                   Parameters... arguments) {
   request_counter_.Increment();
+  context_.invalidator.report_page_loss();
   const NodePointer node = context_.nodes.find_node(request.get_header().nodeid);
   if (!node) co_return request.reply_status(ESTALE);
   if (opener_.answer_own_request(request, *node)) co_return;

@@ -88,6 +88,10 @@ std::optional<Watchdog::Slot> Watchdog::add_node(NodeId node_id) {
   return slot;
 }
 
+void Watchdog::record_discarded_pages() { state_->has_discarded_pages = true; }
+
+bool Watchdog::take_discarded_pages() { return state_->has_discarded_pages.exchange(false); }
+
 void Watchdog::remove_node(Slot slot) {
   state_->node_ids[slot] = 0;
   free_slots_.push_back(slot);

@@ -45,6 +45,11 @@ class Watchdog {
   std::optional<Slot> add_node(NodeId node_id);
   void remove_node(Slot slot);
 
+  // Thread-safe. Call before failing the write-back of a dirty page.
+  void record_discarded_pages();
+  // Returns true once after that call, or after the watchdog has failed such a write-back.
+  bool take_discarded_pages();
+
  private:
   Watchdog() = default;
 

@@ -49,7 +49,7 @@ bool can_block_invalidation(std::string_view message) {
     case FUSE_READ:
       return get_arguments<fuse_read_in>(message).lock_owner == 0;
     case FUSE_WRITE:
-      return (get_arguments<fuse_write_in>(message).write_flags & FUSE_WRITE_CACHE) != 0;
+      return is_page_write_back(message);
     case FUSE_SETATTR:
       return (get_arguments<fuse_setattr_in>(message).valid & FATTR_SIZE) != 0;
     default:
@@ -138,6 +138,7 @@ class WatchdogProcess {
     const std::string_view message = read_message();
     if (message.empty()) return;
     const fuse_in_header& header = get_header(message);
+    if (is_page_write_back(message)) resources_.state->has_discarded_pages = true;
     if (wait_for_daemon_death(0s)) {
       fail_request(resources_.device, header, ENOTCONN);
     } else if (is_resent(header) || can_block_invalidation(message) ||

@@ -10,10 +10,12 @@
 
 namespace capfs::fuse {
 
-// Written by the daemon and read by the watchdog. It has no lock, because the daemon may be
+// Shared by the daemon and the watchdog. It has no lock, because the daemon may be
 // stopped at any instruction.
 struct WatchdogState {
   uint32_t shard_count;
+  // Either process sets it before it fails the write-back of a dirty page.
+  std::atomic<bool> has_discarded_pages;
   // On CLOCK_BOOTTIME, by shard.
   std::array<std::atomic<TimePoint>, size_t{1} << (64 - kInodeSequenceBits)> deadlines;
   std::atomic<uint32_t> used_slot_count;
@@ -22,7 +24,7 @@ struct WatchdogState {
 };
 
 struct WatchdogResources {
-  const WatchdogState* state;
+  WatchdogState* state;
   pid_t daemon_id;
   int device;
   int forwarding_socket;

@@ -69,6 +69,21 @@ TEST_F(InterruptTest, HandledSignalDoesNotInterruptWrite) {
   EXPECT_EQ(read_file(get_path(1)), "123");
 }
 
+TEST_F(InterruptTest, StoppingAndContinuingTheCallerDoesNotInterruptIt) {
+  const pid_t child_id = fork();
+  char byte = 0;
+  if (child_id == 0) _exit(get_errno(pread(file.get(), &byte, 1, 0)));
+  Result<Process> child = Process::open(child_id);
+  ASSERT_OK(child);
+  for (const int signal_number : {0, SIGSTOP, SIGCONT}) {
+    child->send_signal(signal_number);
+    EXPECT_FALSE(child->wait_for_exit(500ms));
+  }
+  ASSERT_OK(cluster.resume_process("metadata-0"));
+  EXPECT_TRUE(child->wait_for_exit(60s));
+  EXPECT_EQ(child->get_exit_status(), 0);
+}
+
 // The exit also closes the writable descriptors, and each close() would wait for the server.
 TEST_F(InterruptTest, KilledProcessLeavesWriteFsyncAndClose) {
   for (const int signal_number : {SIGKILL, SIGTERM}) {

@@ -145,7 +145,7 @@ TEST_P(KernelRaceTest, HeldPageNeverShowsItsPaddingAfterAppend) {
   // Offers the kernel each new size while sendfile() holds a page.
   threads.add_thread([&] {
     std::unique_lock lock(mutex);
-    const auto current_readers = readers;
+    const std::vector current_readers(readers.begin(), readers.end());
     lock.unlock();
     for (const auto& [thread_id, reader] : current_readers) get_status(*reader);
   });
