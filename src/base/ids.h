@@ -24,4 +24,10 @@ constexpr InodeId make_inode_id(ShardId shard_id, uint64_t sequence) {
   return (uint64_t{shard_id} << kInodeSequenceBits) | sequence;
 }
 
+// The higher sequences are name IDs. Each identifies an entry whose inode is on another shard, and
+// takes the role of an inode ID in that entry's capabilities.
+inline constexpr uint64_t kMaxInodeSequence = (uint64_t{1} << (kInodeSequenceBits - 1)) - 1;
+
+constexpr bool is_name_id(InodeId inode_id) { return (inode_id & (kMaxInodeSequence + 1)) != 0; }
+
 }  // namespace capfs

@@ -19,7 +19,8 @@ namespace capfs {
 
 // What the client knows about a directory's entries.
 struct DirectoryState {
-  // Each entry is valid while the inode that it names has kName.
+  // The inode of each entry or, if that is on another shard, the entry's name ID. An entry is valid
+  // while that ID has kName.
   std::map<std::string, InodeId> present_names;
   // Valid under kList: names known to be absent, and the listing from the first name on.
   std::set<std::string> absent_names;
@@ -75,8 +76,8 @@ struct WriteState {
   bool has_recent_writeback = false;
 };
 
-// The client's state for one inode. The InodeTable creates it, and releases it only while nobody
-// else holds a pointer to it.
+// The client's state for one inode or name ID. The InodeTable creates it, and releases it only
+// while nobody else holds a pointer to it.
 struct CachedInode {
   CachedInode(EventLoop& loop, InodeId inode_id, Session& shard_session)
       : id(inode_id),

@@ -124,6 +124,11 @@ void InodeTable::record_entry(CachedInode& parent, const std::string& name, Inod
   if (const auto previous = directory.present_names.extract(name)) {
     const InodePointer previous_child = find_inode(previous.mapped());
     if (previous_child) previous_child->cached_links.erase({parent.id, name});
+    // A name ID belongs to one entry, so it is now of no use.
+    if (previous_child && is_name_id(previous_child->id) && previous_child->id != child_id) {
+      previous_child->attributes.set_link_count(0);
+      mark_for_release(previous_child->id);
+    }
   }
   const InodePointer child = find_inode(child_id);
   if (child && has_bits(child->held_bits, kName)) {
@@ -140,7 +145,7 @@ void InodeTable::record_entry(CachedInode& parent, const std::string& name, Inod
     if (is_in_listed_range) {
       proto::DirectoryEntry& entry = directory.listing[name];
       entry.set_name(name);
-      entry.set_inode_id(child_id);
+      entry.set_inode_id(is_name_id(child_id) ? child->attributes.named_inode_id() : child_id);
       entry.set_type(child->attributes.mode() & S_IFMT);
     }
   } else if (child_id != 0) {

@@ -38,7 +38,7 @@ class InodeTable {
   void drop_bits(CachedInode& inode, CapabilityBits bits);
 
   // Records that `name` in `parent` names `child_id`, or is absent if that is 0, as far as the held
-  // bits allow.
+  // bits allow. `child_id` is the name ID if the inode is on another shard.
   void record_entry(CachedInode& parent, const std::string& name, InodeId child_id);
   // Adds committed extents to a loaded page, or loads a page with them.
   void install_extent(CachedInode& inode, const proto::Extent& extent);

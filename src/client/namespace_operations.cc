@@ -32,6 +32,15 @@ proto::SessionRequest make_get_attributes_request(InodeId inode_id) {
   return request;
 }
 
+// Returns null unless `reply` reports the name ID of an entry for `inode_id`.
+const proto::Attributes* find_reported_name(const proto::OperationReply& reply, InodeId inode_id) {
+  for (const proto::InodeReport& report : reply.inodes()) {
+    if (inode_id != 0 && report.attributes().named_inode_id() == inode_id)
+      return &report.attributes();
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 Result<NamespaceOperations::Entry> NamespaceOperations::get_entry(InodeId parent_id,
@@ -42,6 +51,19 @@ Result<NamespaceOperations::Entry> NamespaceOperations::get_entry(InodeId parent
   }
   CAPFS_ASSIGN_OR_RETURN(InodePointer parent, inodes_.get_inode(parent_id));
   return Entry{std::move(parent), std::move(name)};
+}
+
+void NamespaceOperations::record_entry(const CachedInode& coordinator, const Entry& entry,
+                                       const proto::OperationReply& reply, InodeId inode_id) {
+  if (get_shard_id(entry.parent->id) == get_shard_id(coordinator.id)) {
+    const proto::Attributes* name = find_reported_name(reply, inode_id);
+    inodes_.record_entry(*entry.parent, entry.name, name == nullptr ? inode_id : name->inode_id());
+    return;
+  }
+  // The parent's shard has revoked what covered the entry, and may since have granted it again.
+  // Only the times of a contended directory are cached without a capability.
+  entry.parent->directory.times_deadline = {};
+  kernel_cache_.invalidate_attributes(entry.parent->id);
 }
 
 // ---- Reading ----
@@ -56,9 +78,14 @@ std::optional<EntryResult> NamespaceOperations::find_cached_entry(const Entry& e
     }
     return EntryResult{.is_cacheable = true};
   }
-  const Result<InodePointer> child = inodes_.get_inode(position->second);
+  Result<InodePointer> child = inodes_.get_inode(position->second);
+  if (child && is_name_id((*child)->id) && (*child)->can_use(kName)) {
+    child = inodes_.get_inode((*child)->attributes.named_inode_id());
+  }
   if (!child || !(*child)->can_use(kName)) return std::nullopt;
-  return EntryResult{(*child)->get_attributes(), find_cached_attributes(**child).has_value(), true};
+  // KernelCache invalidates entries by their inode, and knows nothing of name IDs.
+  return EntryResult{(*child)->get_attributes(), find_cached_attributes(**child).has_value(),
+                     !is_name_id(position->second)};
 }
 
 Task<Result<EntryResult>> NamespaceOperations::describe_entry(Entry entry, InodeId inode_id) {
@@ -73,8 +100,44 @@ Task<Result<EntryResult>> NamespaceOperations::describe_entry(Entry entry, Inode
   co_return EntryResult{child->get_attributes(), find_cached_attributes(*child).has_value()};
 }
 
+Task<Result<void>> NamespaceOperations::pin_remote_inode(InodeId inode_id) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const InodePointer inode, inodes_.get_inode(inode_id));
+  proto::SessionRequest request = make_get_attributes_request(inode_id);
+  request.mutable_get_attributes()->set_completes_lookup(true);
+  const auto handle_reply = [&inode](const proto::OperationReply&) {
+    // A directory that has never changed is empty.
+    if (has_bits(inode->held_bits, kList) && inode->attributes.data_version() == 0) {
+      inode->directory.is_listing_complete = true;
+    }
+  };
+  while (!inode->can_use(kName)) {
+    const auto reply = co_await inode->session.execute(request, handle_reply);
+    if (has_error(reply, ErrorCode::kSessionFenced)) continue;
+    CAPFS_CO_RETURN_IF_ERROR(reply);
+    if (inode->session.has_lease()) break;
+  }
+  co_return Result<void>();
+}
+
+Task<Result<EntryResult>> NamespaceOperations::describe_new_entry(Entry entry,
+                                                                  proto::OperationReply reply) {
+  if (const proto::Attributes* name = find_reported_name(reply, reply.inode_id())) {
+    const Result<void> pinning = co_await pin_remote_inode(reply.inode_id());
+    if (has_error(pinning, ErrorCode::kStaleInode)) {
+      // The operation has succeeded, and another client has already removed the inode.
+      proto::Attributes attributes;
+      attributes.set_inode_id(reply.inode_id());
+      attributes.set_mode(name->mode());
+      co_return EntryResult{attributes};
+    }
+    CAPFS_CO_RETURN_IF_ERROR(pinning);
+  }
+  co_return co_await describe_entry(entry, reply.inode_id());
+}
+
 Task<Result<EntryResult>> NamespaceOperations::look_up(InodeId parent_id, std::string name) {
   CAPFS_CO_ASSIGN_OR_RETURN(const Entry entry, get_entry(parent_id, std::move(name)));
+  InodeId deleted_inode_id = 0;
   while (true) {
     if (std::optional<EntryResult> cached = find_cached_entry(entry)) co_return *std::move(cached);
     proto::SessionRequest request;
@@ -83,13 +146,21 @@ Task<Result<EntryResult>> NamespaceOperations::look_up(InodeId parent_id, std::s
     const auto reply = co_await entry.parent->session.execute(
         std::move(request), [this, &entry](const proto::OperationReply& answer) {
           if (answer.error_code() == 0) {
-            inodes_.record_entry(*entry.parent, entry.name, answer.inode_id());
+            record_entry(*entry.parent, entry, answer, answer.inode_id());
           } else if (answer.error_code() == static_cast<uint32_t>(ErrorCode::kNotFound)) {
             inodes_.record_entry(*entry.parent, entry.name, 0);
           }
         });
     if (has_error(reply, ErrorCode::kSessionFenced)) continue;
     if (!has_error(reply, ErrorCode::kNotFound)) CAPFS_CO_RETURN_IF_ERROR(reply);
+    if (reply && find_reported_name(*reply, reply->inode_id()) != nullptr) {
+      const Result<void> pinning = co_await pin_remote_inode(reply->inode_id());
+      // The entry has changed meanwhile, unless it names the deleted inode again.
+      if (has_error(pinning, ErrorCode::kStaleInode) &&
+          std::exchange(deleted_inode_id, reply->inode_id()) != reply->inode_id())
+        continue;
+      CAPFS_CO_RETURN_IF_ERROR(pinning);
+    }
     co_return co_await describe_entry(entry, reply ? reply->inode_id() : 0);
   }
 }
@@ -197,9 +268,9 @@ Task<Result<EntryResult>> NamespaceOperations::create(proto::CreateOperation ope
   proto::SessionRequest request;
   *request.mutable_create() = std::move(operation);
   const auto handle_success = [this, &entry](const proto::OperationReply& answer) {
-    inodes_.record_entry(*entry.parent, entry.name, answer.inode_id());
+    record_entry(*entry.parent, entry, answer, answer.inode_id());
     const InodePointer child = inodes_.find_inode(answer.inode_id());
-    if (!child) return;
+    if (!child || &child->session != &entry.parent->session) return;
     child->directory.is_listing_complete = has_bits(child->held_bits, kList);
     if (has_bits(child->held_bits, kWrite)) {
       child->writes.sent_intent.add(0, kUnboundedEnd);
@@ -209,20 +280,20 @@ Task<Result<EntryResult>> NamespaceOperations::create(proto::CreateOperation ope
   CAPFS_CO_ASSIGN_OR_RETURN(
       const proto::OperationReply reply,
       co_await execute_change(entry.parent, std::move(request), {entry}, handle_success));
-  co_return co_await describe_entry(entry, reply.inode_id());
+  co_return co_await describe_new_entry(entry, reply);
 }
 
 Task<Result<EntryResult>> NamespaceOperations::link(proto::LinkOperation operation) {
   CAPFS_CO_ASSIGN_OR_RETURN(const Entry entry, get_entry(operation.parent_id(), operation.name()));
-  const InodeId inode_id = operation.inode_id();
   proto::SessionRequest request;
   *request.mutable_link() = std::move(operation);
-  CAPFS_CO_RETURN_IF_ERROR(
+  CAPFS_CO_ASSIGN_OR_RETURN(
+      const proto::OperationReply reply,
       co_await execute_change(entry.parent, std::move(request), {entry},
                               [this, &entry](const proto::OperationReply& answer) {
-                                inodes_.record_entry(*entry.parent, entry.name, answer.inode_id());
+                                record_entry(*entry.parent, entry, answer, answer.inode_id());
                               }));
-  co_return co_await describe_entry(entry, inode_id);
+  co_return co_await describe_new_entry(entry, reply);
 }
 
 Task<Result<void>> NamespaceOperations::remove(proto::RemoveOperation operation) {
@@ -263,8 +334,8 @@ Task<Result<void>> NamespaceOperations::rename(proto::RenameOperation operation)
   const auto handle_success = [&](const proto::OperationReply& answer) {
     // Renaming one link of an inode over another changes nothing.
     if (answer.inode_id() == answer.replaced_inode_id()) return;
-    inodes_.record_entry(*source.parent, source.name, is_exchange ? answer.replaced_inode_id() : 0);
-    inodes_.record_entry(*destination.parent, destination.name, answer.inode_id());
+    record_entry(*source.parent, source, answer, is_exchange ? answer.replaced_inode_id() : 0);
+    record_entry(*source.parent, destination, answer, answer.inode_id());
   };
   CAPFS_CO_RETURN_IF_ERROR(co_await execute_change(source.parent, std::move(request),
                                                    {source, destination}, handle_success));

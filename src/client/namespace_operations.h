@@ -39,6 +39,14 @@ class NamespaceOperations {
   std::optional<EntryResult> find_cached_entry(const Entry& entry);
   // Waits for a lease, and describes `inode_id`, which a reply has just placed at `entry`.
   Task<Result<EntryResult>> describe_entry(Entry entry, InodeId inode_id);
+  // Does for the inode what a lookup does for a child on its parent's shard. Fails with
+  // kStaleInode.
+  Task<Result<void>> pin_remote_inode(InodeId inode_id);
+  // describe_entry() after a create or link.
+  Task<Result<EntryResult>> describe_new_entry(Entry entry, proto::OperationReply reply);
+  // Records that `reply`, from the shard of `coordinator`, has set `entry` to `inode_id` or 0.
+  void record_entry(const CachedInode& coordinator, const Entry& entry,
+                    const proto::OperationReply& reply, InodeId inode_id);
   std::optional<AttributesResult> find_cached_attributes(const CachedInode& inode) const;
   // Executes a change on the shard of `inode`. `changed_entries` are not served meanwhile.
   Task<Result<proto::OperationReply>> execute_change(InodePointer inode,

@@ -14,6 +14,9 @@ enum class Access : uint8_t {
   kChangeEntries = 5,
   // Waits for a glimpse answer, and revokes nothing.
   kGlimpse = 6,
+  // Waits for the release of a transaction's lock on the inode or on one of its entries, and is
+  // then planned again. It is the waiter's only claim, and delays no other.
+  kAwaitUnlock = 15,
 };
 
 // Returns the bits that no other session may hold.
@@ -29,6 +32,7 @@ constexpr CapabilityBits get_conflicting_bits(Access access) {
     case Access::kChangeEntries:
       return kList;
     case Access::kGlimpse:
+    case Access::kAwaitUnlock:
       return 0;
   }
   return 0;

@@ -27,6 +27,7 @@ SessionId find_buffering_session(const CapabilityTable& capabilities, InodeId in
 bool is_claim_blocked(const FileTables& tables, SessionId session_id, Ticket ticket,
                       const Claim& claim) {
   const CapabilityTable& capabilities = tables.capabilities;
+  if (claim.access == Access::kAwaitUnlock) return false;
   if (claim.access == Access::kGlimpse) {
     const SessionId writer_id = find_buffering_session(capabilities, claim.inode_id);
     return writer_id != 0 && writer_id != session_id;
@@ -115,6 +116,10 @@ void CapabilityArbiter::schedule_exclusive_head(InodeId inode_id) {
   }
 }
 
+void CapabilityArbiter::schedule_unlock_waiters(InodeId inode_id) {
+  insert_all(scheduled_tickets_, tables_.waiters.get_tickets({inode_id, Access::kAwaitUnlock}));
+}
+
 std::optional<Ticket> CapabilityArbiter::take_scheduled_ticket() {
   for (std::set<Ticket>* tickets : {&scheduled_glimpse_tickets_, &scheduled_tickets_}) {
     if (!tickets->empty()) return tickets->extract(tickets->begin()).value();
@@ -127,7 +132,8 @@ CapabilityBits CapabilityArbiter::select_grantable_bits(SessionId session_id, In
   if (bits == 0) return 0;
   const std::optional<Holder> holder = tables_.capabilities.find_holder(session_id, inode_id);
   if (holder && holder->revoke) return 0;
-  bits &= ~tables_.waiters.get_contested_bits(inode_id);
+  bits &= ~(tables_.waiters.get_contested_bits(inode_id) |
+            tables_.transactions.get_locked_bits(inode_id));
   if (tables_.capabilities.has_other_holder(inode_id, session_id, kWriteBits)) bits &= kName;
   if (tables_.directory_changes.is_contended(inode_id, session_id)) bits &= ~kList;
   return bits;
@@ -209,10 +215,13 @@ void CapabilityArbiter::reduce_holder(SessionId session_id, InodeId inode_id,
       tables_.capabilities.find_holders(inode_id, {.any_bits = kList, .max_count = 2}).size() < 2) {
     insert_all(scheduled_tickets_, waiters.get_tickets({inode_id, Access::kChangeEntries}));
   }
-  if (!tables_.capabilities.is_pinned(inode_id) && store_.is_orphan(inode_id) &&
-      store_.delete_inode(inode_id) > 0) {
-    advance_garbage_generation();
-  }
+  delete_unpinned_orphan(inode_id);
+}
+
+bool CapabilityArbiter::delete_unpinned_orphan(InodeId inode_id) {
+  if (tables_.capabilities.is_pinned(inode_id) || !store_.is_orphan(inode_id)) return false;
+  if (store_.delete_inode(inode_id) > 0) advance_garbage_generation();
+  return true;
 }
 
 std::vector<Waiter> CapabilityArbiter::accept_glimpse_answer(SessionId session_id,

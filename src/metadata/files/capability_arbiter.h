@@ -27,6 +27,8 @@ class CapabilityArbiter {
   // Sends the revokes and glimpses that are missing for the claims without a predecessor.
   void request_claims(const Waiter& waiter);
   Waiter remove_waiter(Ticket ticket);
+  // Schedules the waiters with a kAwaitUnlock claim on the inode. Such a claim is never blocked.
+  void schedule_unlock_waiters(InodeId inode_id);
   // Returns the next waiter to examine. Those of a lost kBuffer come before all others, so that
   // they do not wait for the next writer; otherwise the order is by ticket.
   std::optional<Ticket> take_scheduled_ticket();
@@ -50,6 +52,8 @@ class CapabilityArbiter {
 
   // Drops the waiters and holders of a session, and turns its intents into incomplete ranges.
   void remove_session(SessionId session_id);
+  // Deletes the inode if it has neither a link nor a pin, and then returns true.
+  bool delete_unpinned_orphan(InodeId inode_id);
   // Records that a chunk may have become garbage.
   void advance_garbage_generation();
 

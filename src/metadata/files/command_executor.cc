@@ -13,11 +13,16 @@ using Request = proto::SessionRequest;
 // Above the size of any valid request that can wait, unless it has unknown fields.
 constexpr size_t kMaxWaitingRequestBytes = 8 * kKiB;
 
-proto::OperationReply make_error_reply(const Error& error) {
-  proto::OperationReply reply;
-  reply.set_error_code(static_cast<uint32_t>(error.code));
-  reply.set_error_message(error.message);
-  return reply;
+Result<void> check_waiting_size(const Request& request) {
+  const size_t size = request.ByteSizeLong();
+  if (size <= kMaxWaitingRequestBytes) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the request has size={}, above the limit of {} for one that waits", size,
+                    kMaxWaitingRequestBytes);
+}
+
+bool changes_entries(const Request& request) {
+  return request.has_create() || request.has_link() || request.has_remove() || request.has_rename();
 }
 
 proto::OperationReply make_inode_reply(proto::InodeReport report) {
@@ -47,6 +52,7 @@ void CommandExecutor::execute_step(const proto::FileCommand::Step& step) {
   if (step.has_open_session()) open_session(step.open_session());
   if (step.has_end_session()) end_session(step.end_session());
   if (step.has_request()) accept_request(step.request());
+  if (tables_.totals.has_other_shards()) execute_transaction_step(step);
   run_scheduled_waiters();
 }
 
@@ -65,6 +71,7 @@ void CommandExecutor::end_session(const proto::FileCommand::EndSession& end) {
   if (tables_.sessions.find(end.session_id()) == nullptr) return;
   arbiter_.remove_session(end.session_id());
   send_lock_replies(tables_.locks.remove_session(end.session_id()));
+  abort_transactions(end.session_id());
   tables_.sessions.remove(end.session_id());
   if (end.is_eviction()) tables_.totals.set_eviction_count(tables_.totals.eviction_count() + 1);
   effects_.changed_session_ids.insert(end.session_id());
@@ -164,7 +171,16 @@ void CommandExecutor::answer_glimpse(const Session& session, const proto::Glimps
 }
 
 Result<void> CommandExecutor::run_or_enqueue(Waiter waiter) {
-  CAPFS_ASSIGN_OR_RETURN(const OperationPlan plan, plan_operation(store_, waiter.request, time_));
+  const LocalView view(store_, tables_.transactions);
+  Result<OperationPlan> local_plan = plan_operation(view, waiter.request, time_);
+  if (const auto inode_id = view.get_frozen_inode_id())
+    return wait_for_unlock(std::move(waiter), *inode_id);
+  if (has_error(local_plan, ErrorCode::kCrossShard) && tables_.totals.has_other_shards() &&
+      changes_entries(waiter.request)) {
+    CAPFS_RETURN_IF_ERROR(check_waiting_size(waiter.request));
+    return begin_transaction(std::move(waiter));
+  }
+  CAPFS_ASSIGN_OR_RETURN(const OperationPlan plan, std::move(local_plan));
   CAPFS_RETURN_IF_ERROR(check_pin_limit(waiter.session_id, plan));
   waiter.claims.clear();
   for (const PlannedInode& inode : plan.inodes) {
@@ -177,16 +193,21 @@ Result<void> CommandExecutor::run_or_enqueue(Waiter waiter) {
     }
     waiter.claims.push_back(claim);
   }
+  if (const auto inode_id = find_lock_conflict(waiter, plan))
+    return wait_for_unlock(std::move(waiter), *inode_id);
   if (arbiter_.can_run(waiter)) {
     execute_plan(waiter, plan);
     return {};
   }
-  if (const size_t size = waiter.request.ByteSizeLong(); size > kMaxWaitingRequestBytes) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the request has size={}, above the limit of {} for one that waits", size,
-                      kMaxWaitingRequestBytes);
-  }
+  CAPFS_RETURN_IF_ERROR(check_waiting_size(waiter.request));
   arbiter_.request_claims(waiter);
+  tables_.waiters.add(std::move(waiter));
+  return {};
+}
+
+Result<void> CommandExecutor::wait_for_unlock(Waiter waiter, InodeId inode_id) {
+  CAPFS_RETURN_IF_ERROR(check_waiting_size(waiter.request));
+  waiter.claims = {{inode_id, Access::kAwaitUnlock}};
   tables_.waiters.add(std::move(waiter));
   return {};
 }
@@ -235,6 +256,11 @@ void CommandExecutor::run_scheduled_waiters() {
     const Waiter& waiter = tables_.waiters.get_waiters().at(*ticket);
     if (!arbiter_.can_run(waiter)) {
       arbiter_.request_claims(waiter);
+      continue;
+    }
+    if (const proto::SavedTransactionLock* lock = tables_.transactions.find_lock(*ticket)) {
+      arbiter_.remove_waiter(*ticket);
+      grant_or_enqueue(*lock);
       continue;
     }
     const SessionId session_id = waiter.session_id;

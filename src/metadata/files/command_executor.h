@@ -35,9 +35,28 @@ class CommandExecutor {
   void answer_glimpse(const Session& session, const proto::GlimpseAnswer& answer);
   // Validates the request of `waiter`, which is not queued, and then executes or queues it.
   Result<void> run_or_enqueue(Waiter waiter);
+  Result<void> wait_for_unlock(Waiter waiter, InodeId inode_id);
   Result<void> check_pin_limit(SessionId session_id, const OperationPlan& plan) const;
   void execute_plan(const Waiter& waiter, const OperationPlan& plan);
   void run_scheduled_waiters();
+
+  // These are in transaction_steps.cc.
+  void execute_transaction_step(const proto::FileCommand::Step& step);
+  // Returns an inode whose lock keeps the local `plan` of `waiter` from running.
+  std::optional<InodeId> find_lock_conflict(const Waiter& waiter, const OperationPlan& plan) const;
+  void add_lock(const proto::FileCommand::AcquireLock& acquire);
+  // Requires a waiting lock that is not queued.
+  void grant_or_enqueue(proto::SavedTransactionLock lock);
+  void freeze_lock(Ticket ticket);
+  // Both return the changed inodes that still exist, and the new name IDs.
+  std::vector<proto::Attributes> release_lock(Ticket ticket, const proto::ShardChanges& changes);
+  std::vector<proto::Attributes> apply_changes(const proto::ShardChanges& changes,
+                                               SessionId session_id);
+  Result<void> begin_transaction(Waiter waiter);
+  void decide_transaction(const proto::FileCommand::Decide& decide);
+  void finish_transaction(const proto::FileCommand::Finish& finish);
+  // Drops those of the session that have no decision.
+  void abort_transactions(SessionId session_id);
 
   void send_reply(SessionId session_id, uint64_t request_sequence, proto::OperationReply reply);
   void send_lock_replies(const LockTable::Replies& replies);

@@ -5,12 +5,14 @@
 #include "base/check.h"
 #include "metadata/files/queries.h"
 #include "metadata/files/session_leader.h"
+#include "metadata/files/transaction_coordinator.h"
 
 namespace capfs {
 namespace files {
 namespace {
 
 const RoleList kClientRoles{Role::kWorker, Role::kAdministrator};
+const RoleList kServerRoles{Role::kServer};
 const RoleList kOperatorRoles{Role::kServer, Role::kAdministrator};
 
 class FileService : public ReplicatedService {
@@ -19,7 +21,8 @@ class FileService : public ReplicatedService {
       : context_(context),
         state_(context.get_store(), context.get_shard_id(), limits),
         metrics_(context.get_metrics(), context.get_shard_id()),
-        leader_(context, state_, metrics_) {
+        leader_(context, state_, metrics_),
+        participant_(context, state_, leader_) {
     register_call(kClientRoles, &leader_, &SessionLeader::open_session);
     register_call(kClientRoles, &leader_, &SessionLeader::renew_session);
     register_call(kClientRoles, &leader_, &SessionLeader::close_session);
@@ -28,6 +31,11 @@ class FileService : public ReplicatedService {
     register_call(kOperatorRoles, this, &FileService::serve_garbage_chunks);
     register_call(kOperatorRoles, this, &FileService::serve_live_chunks);
     register_call(kAllRoles, this, &FileService::serve_statistics);
+    register_call(kServerRoles, this, &FileService::serve_record);
+    register_call(kServerRoles, this, &FileService::serve_lock);
+    register_call(kServerRoles, this, &FileService::serve_freeze);
+    register_call(kServerRoles, this, &FileService::serve_release);
+    register_call(kServerRoles, this, &FileService::serve_attempt);
     context.get_endpoint().register_message_handler<proto::SessionRequests>(
         kClientRoles, [this](const RequestContext& sender, proto::SessionRequests message) {
           leader_.receive_requests(sender, std::move(message));
@@ -48,6 +56,7 @@ class FileService : public ReplicatedService {
     metrics_.count_event(FileMetrics::Event::kWaiterCheck, effects->waiter_check_count);
     metrics_.set_statistics(get_statistics(state_));
     leader_.handle_effects(*effects);
+    if (effects->has_transaction_change) participant_.notify_change();
   }
 
   std::string save_state() const override { return state_.save(); }
@@ -58,8 +67,18 @@ class FileService : public ReplicatedService {
     return {};
   }
 
-  void start_leading() override { leader_.start_term(); }
-  void stop_leading() override { leader_.end_term(); }
+  void start_leading() override {
+    leader_.start_term();
+    if (context_.get_config().shard_count > 1)
+      coordinator_.emplace(context_, state_, leader_, participant_);
+  }
+
+  void stop_leading() override {
+    coordinator_.reset();
+    leader_.end_term();
+    participant_.notify_change();
+  }
+
   const FileState& get_state() const { return state_; }
 
  private:
@@ -92,8 +111,42 @@ class FileService : public ReplicatedService {
   Task<Result<proto::ReadDirectoryResponse>> serve_directory(RequestContext caller,
                                                              proto::ReadDirectoryRequest request) {
     CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
+    CAPFS_CO_RETURN_IF_ERROR(co_await participant_.wait_for_frozen_entries(request.inode_id()));
     CAPFS_CO_RETURN_IF_ERROR(leader_.authenticate(caller.peer, request.session()));
     co_return read_directory(state_, request);
+  }
+
+  Task<Result<proto::ReadRecordResponse>> serve_record(RequestContext /*caller*/,
+                                                       proto::ReadRecordRequest request) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
+    co_return co_await participant_.read_record(std::move(request));
+  }
+
+  Task<Result<proto::AcquireLockResponse>> serve_lock(RequestContext /*caller*/,
+                                                      proto::AcquireLockRequest request) {
+    return participant_.acquire_lock(std::move(request), /*session_id=*/0);
+  }
+
+  Task<Result<proto::LockStateResponse>> serve_freeze(RequestContext /*caller*/,
+                                                      proto::FreezeLockRequest request) {
+    return participant_.freeze_lock(std::move(request));
+  }
+
+  Task<Result<proto::LockStateResponse>> serve_release(RequestContext /*caller*/,
+                                                       proto::ReleaseLockRequest request) {
+    return participant_.release_lock(std::move(request));
+  }
+
+  Task<Result<proto::CheckAttemptResponse>> serve_attempt(RequestContext /*caller*/,
+                                                          proto::CheckAttemptRequest request) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
+    if (!coordinator_) {
+      co_return make_error(ErrorCode::kNotSupported,
+                           "this server is configured with shard_count=1");
+    }
+    proto::CheckAttemptResponse response;
+    response.set_has_ended(coordinator_->has_attempt_ended(request.nonce()));
+    co_return response;
   }
 
   // Garbage stays garbage, so the answer of an old leader is safe.
@@ -121,6 +174,8 @@ class FileService : public ReplicatedService {
   FileState state_;
   FileMetrics metrics_;
   SessionLeader leader_;
+  TransactionParticipant participant_;
+  std::optional<TransactionCoordinator> coordinator_;  // While leading one of several shards.
 };
 
 }  // namespace

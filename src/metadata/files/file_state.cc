@@ -35,6 +35,7 @@ Result<CommandEffects> FileState::apply(std::string_view command_bytes, int64_t 
   const proto::FileTime time = make_file_time(std::max<int64_t>(wall_time_ns, 0));
   namespace_.initialize(time);
   tables_.directory_changes.advance_clock(wall_time_ns);
+  if (command.has_other_shards()) tables_.totals.set_has_other_shards(true);
   CommandEffects effects;
   CommandExecutor executor(namespace_, tables_, limits_, time, effects);
   for (const proto::FileCommand::Step& step : command.steps()) executor.execute_step(step);
@@ -51,6 +52,7 @@ std::string FileState::save() const {
   tables_.waiters.save(state);
   tables_.directory_changes.save(state);
   tables_.locks.save(state);
+  tables_.transactions.save(state);
   std::string bytes;
   CAPFS_CHECK(state.SerializeToString(&bytes), "the file state with holder_count={} exceeds 2 GiB",
               tables_.capabilities.get_holder_count());
@@ -71,6 +73,7 @@ Result<void> FileState::load(std::string_view state_bytes) {
   CAPFS_RETURN_IF_ERROR(tables.waiters.load(state));
   tables.directory_changes.load(state);
   CAPFS_RETURN_IF_ERROR(tables.locks.load(state, tables.sessions));
+  CAPFS_RETURN_IF_ERROR(tables.transactions.load(state, namespace_.get_shard_id()));
   CAPFS_RETURN_IF_ERROR(check_table_invariants(tables));
   tables_ = std::move(tables);
   namespace_.set_totals(state.namespace_totals());

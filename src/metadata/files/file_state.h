@@ -10,12 +10,13 @@
 #include "metadata/files/lock_table.h"
 #include "metadata/files/namespace_store.h"
 #include "metadata/files/session_table.h"
+#include "metadata/files/transaction_table.h"
 #include "metadata/files/wait_queue.h"
 
 namespace capfs::files {
 
 // Covers commands, the saved state and the records in the store.
-inline constexpr uint32_t kFormatVersion = 1;
+inline constexpr uint32_t kFormatVersion = 2;
 
 // All replicas of a shard must use the same values, because some decide the result of commands.
 struct FileLimits {
@@ -36,6 +37,7 @@ struct FileTables {
   WaitQueue waiters;
   DirectoryChanges directory_changes;
   LockTable locks;
+  TransactionTable transactions;
 };
 
 // What the leader must act on after a command.
@@ -43,6 +45,7 @@ struct CommandEffects {
   // The sessions that were opened or ended, accepted a request or have new events.
   std::set<SessionId> changed_session_ids;
   bool has_open_or_end = false;
+  bool has_transaction_change = false;
   // The number of times that a waiting request was examined.
   uint64_t waiter_check_count = 0;
 };

@@ -7,6 +7,7 @@
 #include "metadata/files/capability_arbiter.h"
 #include "protocol/extent_map.h"
 #include "protocol/limits.h"
+#include "protocol/tree_checker.h"
 
 namespace capfs::files {
 namespace {
@@ -49,7 +50,16 @@ void check_waiter(const FileTables& tables, const Waiter& waiter, Verdict& verdi
     verdict.require(condition, "the waiter with ticket={} and session_id={} {}", waiter.ticket,
                     waiter.session_id, violation);
   };
-  require(tables.sessions.find(waiter.session_id) != nullptr, "has no session");
+  const proto::SavedTransactionLock* lock = tables.transactions.find_lock(waiter.ticket);
+  require(lock == nullptr || lock->state() == proto::SavedTransactionLock::WAITING,
+          "is a granted lock");
+  require(tables.sessions.find(waiter.session_id) != nullptr ||
+              (lock != nullptr && waiter.session_id == 0),
+          "has no session");
+  if (waiter.claims.front().access == Access::kAwaitUnlock) {
+    require(tables.transactions.is_locked(waiter.claims.front().inode_id), "waits for no lock");
+    return;
+  }
   const CapabilityTable& capabilities = tables.capabilities;
   bool is_blocked = false;
   for (const Claim& claim : waiter.claims) {
@@ -67,6 +77,24 @@ void check_waiter(const FileTables& tables, const Waiter& waiter, Verdict& verdi
     }
   }
   require(is_blocked, "could run");
+}
+
+void check_lock(const FileTables& tables, const proto::SavedTransactionLock& lock,
+                Verdict& verdict) {
+  if (lock.state() == proto::SavedTransactionLock::WAITING) {
+    verdict.require(tables.waiters.get_waiters().contains(lock.ticket()),
+                    "the waiting lock with ticket={} is not queued", lock.ticket());
+    return;
+  }
+  const auto require_revoked = [&](InodeId inode_id, CapabilityBits bits) {
+    verdict.require(!tables.capabilities.has_other_holder(inode_id, lock.session_id(), bits),
+                    "the lock with ticket={} conflicts with a holder of inode_id={}", lock.ticket(),
+                    inode_id);
+  };
+  const proto::LockSet& lock_set = lock.request().lock_set();
+  for (const InodeId inode_id : lock_set.inode_ids()) require_revoked(inode_id, kAllBits);
+  for (const InodeId name_id : lock.name_ids()) require_revoked(name_id, kAllBits);
+  for (const proto::EntryKey& key : lock_set.entries()) require_revoked(key.parent_id(), kList);
 }
 
 class NamespaceChecker {
@@ -92,22 +120,11 @@ class NamespaceChecker {
   void check_directory(const proto::Attributes& directory) {
     store_.scan_entries(directory.inode_id(), "", [&](const proto::DirectoryEntry& entry) {
       ++record_count_;
-      ++link_counts_[entry.inode_id()];
-      const auto child = inodes_.find(entry.inode_id());
-      return verdict_.require(
-          child != inodes_.end() && (child->second.mode() & S_IFMT) == entry.type() &&
-              (!S_ISDIR(entry.type()) || child->second.parent_id() == directory.inode_id()),
-          "an entry of inode_id={} does not match inode_id={}", directory.inode_id(),
-          entry.inode_id());
+      const bool is_remote = get_shard_id(entry.inode_id()) != store_.get_shard_id();
+      return verdict_.require(is_remote == is_name_id(entry.name_id()),
+                              "the entry of inode_id={} in parent_id={} has name_id={}",
+                              entry.inode_id(), directory.inode_id(), entry.name_id());
     });
-    InodeId ancestor_id = directory.inode_id();
-    for (size_t depth = 0;
-         depth < inodes_.size() && ancestor_id != kRootInodeId && inodes_.contains(ancestor_id);
-         ++depth) {
-      ancestor_id = inodes_.at(ancestor_id).parent_id();
-    }
-    verdict_.require(ancestor_id == kRootInodeId, "inode_id={} has no path to the root",
-                     directory.inode_id());
   }
 
   void check_segments(const proto::Attributes& file) {
@@ -140,11 +157,7 @@ class NamespaceChecker {
   }
 
   void check_links() {
-    ++link_counts_[kRootInodeId];
     for (const auto& [inode_id, inode] : inodes_) {
-      verdict_.require(inode.link_count() == link_counts_[inode_id],
-                       "inode_id={} has link_count={}, expected {}", inode_id, inode.link_count(),
-                       link_counts_[inode_id]);
       if (inode.link_count() > 0) continue;
       ++record_count_;
       verdict_.require(store_.is_orphan(inode_id) && tables_.capabilities.is_pinned(inode_id),
@@ -152,8 +165,8 @@ class NamespaceChecker {
     }
     for (const auto& [session_id, session] : tables_.sessions.get_sessions()) {
       for (const InodeId inode_id : tables_.capabilities.list_inodes(session_id)) {
-        verdict_.require(inodes_.contains(inode_id), "session_id={} pins the deleted inode_id={}",
-                         session_id, inode_id);
+        verdict_.require(inodes_.contains(inode_id) || is_name_id(inode_id),
+                         "session_id={} pins the deleted inode_id={}", session_id, inode_id);
       }
     }
   }
@@ -175,6 +188,7 @@ class NamespaceChecker {
   void check_totals() {
     proto::NamespaceTotals expected;
     expected.set_last_inode_sequence(store_.get_totals().last_inode_sequence());
+    expected.set_last_name_sequence(store_.get_totals().last_name_sequence());
     expected.set_inode_count(inodes_.size());
     for (const auto& [inode_id, inode] : inodes_) {
       expected.set_allocated_bytes(expected.allocated_bytes() + inode.allocated_bytes());
@@ -201,7 +215,6 @@ class NamespaceChecker {
   const FileTables& tables_;
   Verdict verdict_;
   std::map<InodeId, proto::Attributes> inodes_;
-  std::map<InodeId, uint32_t> link_counts_;
   std::map<ChunkKey, CopysetId> copyset_ids_;
   uint64_t record_count_ = 0;  // Entries, segments and orphans.
 };
@@ -218,13 +231,38 @@ Result<void> check_table_invariants(const FileTables& tables) {
   for (const auto& [ticket, waiter] : tables.waiters.get_waiters()) {
     check_waiter(tables, waiter, verdict);
   }
+  for (const auto& [ticket, lock] : tables.transactions.get_locks())
+    check_lock(tables, lock, verdict);
   return verdict.get_result();
 }
 
 Result<void> check_invariants(const FileState& state) {
   CAPFS_RETURN_IF_ERROR(check_table_invariants(state.get_tables()));
   CAPFS_RETURN_IF_ERROR(state.get_tables().locks.check_invariants());
-  return NamespaceChecker(state).check_namespace();
+  CAPFS_RETURN_IF_ERROR(NamespaceChecker(state).check_namespace());
+  return state.get_tables().totals.has_other_shards() ? Result<void>() : check_tree({&state});
+}
+
+Result<void> check_tree(const std::vector<const FileState*>& states) {
+  TreeChecker checker;
+  for (const FileState* state : states) {
+    const NamespaceStore& store = state->get_namespace();
+    std::vector<InodeId> directory_ids;
+    store.scan_inodes([&](const proto::Attributes& inode) {
+      checker.add_inode(inode);
+      if (S_ISDIR(inode.mode())) directory_ids.push_back(inode.inode_id());
+      return true;
+    });
+    for (const InodeId directory_id : directory_ids) {
+      store.scan_entries(directory_id, "", [&](const proto::DirectoryEntry& entry) {
+        checker.add_entry(directory_id, entry);
+        return true;
+      });
+    }
+  }
+  const std::vector<TreeFault> faults = checker.find_faults();
+  if (faults.empty()) return {};
+  return make_error(ErrorCode::kCorrupt, "{}", faults.front().description);
 }
 
 }  // namespace capfs::files

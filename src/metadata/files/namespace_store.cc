@@ -117,6 +117,26 @@ InodeId NamespaceStore::get_next_inode_id() const {
   return make_inode_id(shard_id_, totals_.last_inode_sequence() + 1);
 }
 
+Result<InodeId> NamespaceStore::get_new_inode_id(ShardId shard_id) const {
+  if (shard_id != shard_id_) {
+    return make_error(ErrorCode::kCrossShard, "shard_id={} cannot create an inode on shard_id={}",
+                      shard_id_, shard_id);
+  }
+  if (totals_.last_inode_sequence() < kMaxInodeSequence) return get_next_inode_id();
+  return make_error(ErrorCode::kNoSpace, "shard_id={} has no inode ID left", shard_id_);
+}
+
+InodeId NamespaceStore::reserve_inode_id() {
+  const InodeId inode_id = get_next_inode_id();
+  if (!is_name_id(inode_id)) totals_.set_last_inode_sequence(totals_.last_inode_sequence() + 1);
+  return inode_id;
+}
+
+InodeId NamespaceStore::allocate_name_id() {
+  totals_.set_last_name_sequence(totals_.last_name_sequence() + 1);
+  return make_inode_id(shard_id_, kMaxInodeSequence + totals_.last_name_sequence());
+}
+
 void NamespaceStore::put_inode(const proto::Attributes& inode) {
   if (inode.inode_id() == get_next_inode_id()) {
     totals_.set_last_inode_sequence(totals_.last_inode_sequence() + 1);
@@ -171,6 +191,15 @@ std::optional<proto::DirectoryEntry> NamespaceStore::find_entry(InodeId parent_i
   const std::optional<std::string> value = store_.get(key);
   if (!value) return std::nullopt;
   return parse_entry(key, *value);
+}
+
+bool NamespaceStore::has_entries(InodeId directory_id) const {
+  bool has_entry = false;
+  scan_entries(directory_id, "", [&](const proto::DirectoryEntry&) {
+    has_entry = true;
+    return false;
+  });
+  return has_entry;
 }
 
 void NamespaceStore::put_entry(InodeId parent_id, const proto::DirectoryEntry& entry) {

@@ -7,6 +7,7 @@
 #include "base/ids.h"
 #include "base/result.h"
 #include "metadata/files/files.pb.h"
+#include "metadata/files/namespace_view.h"
 #include "metadata/store/key_value_store.h"
 
 namespace capfs::files {
@@ -14,7 +15,7 @@ namespace capfs::files {
 // The records of one shard's namespace, laid out as in docs/formats/namespace.md. It maintains the
 // totals and the chunk index, and enforces no file system rule. A record that does not parse is a
 // storage error and stops the process. Visitors return false to stop, and must not write.
-class NamespaceStore {
+class NamespaceStore final : public NamespaceView {
  public:
   template <typename... Arguments>
   using Visitor = std::function<bool(Arguments...)>;
@@ -29,10 +30,13 @@ class NamespaceStore {
   // On the first call, creates the root directory if this is its shard.
   void initialize(const proto::FileTime& time);
 
-  // Fails with kCrossShard or kStaleInode.
-  Result<proto::Attributes> get_inode(InodeId inode_id) const;
-  // Returns the ID for the next new inode. put_inode() consumes it.
+  Result<proto::Attributes> get_inode(InodeId inode_id) const override;
+  // put_inode() consumes the ID that these two return.
   InodeId get_next_inode_id() const;
+  Result<InodeId> get_new_inode_id(ShardId shard_id) const override;
+  // Consumes an ID for a later put_inode(). If none is left, the result is a name ID.
+  InodeId reserve_inode_id();
+  InodeId allocate_name_id();
   // An inode without links is also recorded as an orphan.
   void put_inode(const proto::Attributes& inode);
   bool is_orphan(InodeId inode_id) const;
@@ -40,7 +44,9 @@ class NamespaceStore {
   size_t delete_inode(InodeId inode_id);
   void scan_inodes(const Visitor<const proto::Attributes&>& visitor) const;
 
-  std::optional<proto::DirectoryEntry> find_entry(InodeId parent_id, std::string_view name) const;
+  std::optional<proto::DirectoryEntry> find_entry(InodeId parent_id,
+                                                  std::string_view name) const override;
+  bool has_entries(InodeId directory_id) const override;
   // An `entry` with inode_id 0 erases the name.
   void put_entry(InodeId parent_id, const proto::DirectoryEntry& entry);
   // Visits the entries after `after_name` in byte order.

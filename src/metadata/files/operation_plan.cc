@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
 
 #include "base/text.h"
 #include "metadata/files/file_content.h"
@@ -64,19 +65,20 @@ struct Location {
     return {};
   }
   Result<void> require_absent() const {
-    if (child) return make_failure(ErrorCode::kAlreadyExists, "already exists");
+    if (entry) return make_failure(ErrorCode::kAlreadyExists, "already exists");
     return {};
   }
 
   Attributes parent;
   std::string_view name;
+  std::optional<proto::DirectoryEntry> entry;
   std::optional<Attributes> child;
 };
 
 // Builds one plan.
 class Planner {
  public:
-  Planner(const NamespaceStore& store, const proto::FileTime& time) : store_(store), time_(time) {}
+  Planner(const NamespaceView& store, const proto::FileTime& time) : store_(store), time_(time) {}
 
   Result<void> add_operation(const proto::SessionRequest& request) {
     using Request = proto::SessionRequest;
@@ -109,22 +111,37 @@ class Planner {
 
  private:
   Result<void> add_lookup(const proto::LookupOperation& lookup) {
-    CAPFS_ASSIGN_OR_RETURN(const Location location, resolve(lookup.parent_id(), lookup.name()));
+    CAPFS_ASSIGN_OR_RETURN(Location location, resolve_entry(lookup.parent_id(), lookup.name()));
     plan_.inodes.push_back(
         {.attributes = location.parent, .optional_bits = get_shared_bits(location.parent)});
+    if (location.entry && location.entry->name_id() != 0) {
+      plan_.inodes.push_back(
+          {.attributes = make_name_attributes(*location.entry), .optional_bits = kName});
+      plan_.inode_id = location.entry->inode_id();
+      return {};
+    }
+    CAPFS_RETURN_IF_ERROR(read_child(location));
     if (const Result<void> presence = location.require_present(); !presence) {
       plan_.error = presence.error();
       return {};
     }
-    add_subject(
-        {.attributes = *location.child, .optional_bits = get_shared_bits(*location.child) | kName});
+    add_found_inode(*location.child);
     return {};
+  }
+
+  void add_found_inode(const Attributes& inode) {
+    add_subject({.attributes = inode, .optional_bits = get_shared_bits(inode) | kName});
   }
 
   Result<void> add_get_attributes(const proto::GetAttributesOperation& operation) {
     CAPFS_ASSIGN_OR_RETURN(const Attributes inode, store_.get_inode(operation.inode_id()));
-    add_subject(
-        {.attributes = inode, .access = Access::kGlimpse, .optional_bits = get_shared_bits(inode)});
+    if (operation.completes_lookup()) {
+      add_found_inode(inode);
+    } else {
+      add_subject({.attributes = inode,
+                   .access = Access::kGlimpse,
+                   .optional_bits = get_shared_bits(inode)});
+    }
     return {};
   }
 
@@ -171,21 +188,24 @@ class Planner {
 
   Result<void> add_create(const proto::CreateOperation& create) {
     CAPFS_RETURN_IF_ERROR(validate_new_inode(create));
-    CAPFS_ASSIGN_OR_RETURN(const Location location, resolve(create.parent_id(), create.name()));
+    CAPFS_ASSIGN_OR_RETURN(const Location location,
+                           resolve_entry(create.parent_id(), create.name()));
     CAPFS_RETURN_IF_ERROR(location.require_absent());
-    if (get_shard_id(store_.get_next_inode_id()) != store_.get_shard_id()) {
-      return location.make_failure(ErrorCode::kNoSpace, "cannot be created: no inode ID is left");
-    }
-    const Attributes inode = make_inode(create, location.parent);
+    const ShardId shard_id = S_ISDIR(create.mode()) && create.has_shard_id()
+                                 ? create.shard_id()
+                                 : get_shard_id(create.parent_id());
+    CAPFS_ASSIGN_OR_RETURN(const InodeId inode_id, store_.get_new_inode_id(shard_id));
+    const Attributes inode = make_inode(inode_id, create, location.parent);
     CAPFS_RETURN_IF_ERROR(set_entry(location, &inode));
     const CapabilityBits bits = S_ISREG(inode.mode()) ? kExclusiveBits : get_shared_bits(inode);
     add_subject({.attributes = inode, .is_modified = true, .optional_bits = bits | kName});
     return {};
   }
 
-  Attributes make_inode(const proto::CreateOperation& create, const Attributes& parent) const {
+  Attributes make_inode(InodeId inode_id, const proto::CreateOperation& create,
+                        const Attributes& parent) const {
     Attributes inode;
-    inode.set_inode_id(store_.get_next_inode_id());
+    inode.set_inode_id(inode_id);
     inode.set_mode(create.mode());
     inode.set_uid(create.uid());
     inode.set_gid((parent.mode() & S_ISGID) != 0 ? parent.gid() : create.gid());
@@ -205,7 +225,7 @@ class Planner {
 
   Result<void> add_link(const proto::LinkOperation& link) {
     CAPFS_ASSIGN_OR_RETURN(Attributes inode, store_.get_inode(link.inode_id()));
-    CAPFS_ASSIGN_OR_RETURN(const Location location, resolve(link.parent_id(), link.name()));
+    CAPFS_ASSIGN_OR_RETURN(const Location location, resolve_entry(link.parent_id(), link.name()));
     CAPFS_RETURN_IF_ERROR(location.require_absent());
     const auto refuse_link = [&](ErrorCode code) {
       return make_error(code, "inode_id={} with mode={:#o} and link_count={} cannot be linked",
@@ -282,6 +302,7 @@ class Planner {
         return source.make_failure(ErrorCode::kInvalidArgument, "cannot move below itself");
       }
       inode.set_parent_id(destination.parent.inode_id());
+      plan_.moves_directory = true;
     }
     plan_.inodes.push_back(make_change(std::move(inode), Access::kChangeLinks));
     return {};
@@ -289,20 +310,36 @@ class Planner {
 
   Result<bool> is_below(const Location& location, const Attributes& inode) const {
     if (!is_directory(inode)) return false;
+    std::set<InodeId> visited_ids;
     for (Attributes ancestor = location.parent; ancestor.inode_id() != inode.inode_id();) {
       if (ancestor.inode_id() == kRootInodeId) return false;
+      // Records that were read from several shards at different times may show a cycle.
+      if (!visited_ids.insert(ancestor.inode_id()).second) {
+        return location.make_failure(ErrorCode::kCorrupt, "is below a cycle of directories");
+      }
       CAPFS_ASSIGN_OR_RETURN(ancestor, store_.get_inode(ancestor.parent_id()));
     }
     return true;
   }
 
-  Result<Location> resolve(InodeId parent_id, std::string_view name) const {
+  // Does not read the child, which may be on another shard.
+  Result<Location> resolve_entry(InodeId parent_id, std::string_view name) const {
     CAPFS_RETURN_IF_ERROR(validate_name(name));
     Location location{.name = name};
     CAPFS_ASSIGN_OR_RETURN(location.parent, get_directory(store_, parent_id));
-    if (const auto entry = store_.find_entry(parent_id, name)) {
-      CAPFS_ASSIGN_OR_RETURN(location.child, store_.get_inode(entry->inode_id()));
-    }
+    location.entry = store_.find_entry(parent_id, name);
+    return location;
+  }
+
+  Result<void> read_child(Location& location) const {
+    if (!location.entry) return {};
+    CAPFS_ASSIGN_OR_RETURN(location.child, store_.get_inode(location.entry->inode_id()));
+    return {};
+  }
+
+  Result<Location> resolve(InodeId parent_id, std::string_view name) const {
+    CAPFS_ASSIGN_OR_RETURN(Location location, resolve_entry(parent_id, name));
+    CAPFS_RETURN_IF_ERROR(read_child(location));
     return location;
   }
 
@@ -314,14 +351,9 @@ class Planner {
                  ? location.make_failure(ErrorCode::kNotDirectory, "is not a directory")
                  : location.make_failure(ErrorCode::kIsDirectory, "is a directory");
     }
-    bool has_entries = false;
-    if (expects_directory) {
-      store_.scan_entries(inode.inode_id(), "", [&](const proto::DirectoryEntry&) {
-        has_entries = true;
-        return false;
-      });
+    if (expects_directory && store_.has_entries(inode.inode_id())) {
+      return location.make_failure(ErrorCode::kDirectoryNotEmpty, "is not empty");
     }
-    if (has_entries) return location.make_failure(ErrorCode::kDirectoryNotEmpty, "is not empty");
     inode.set_link_count(inode.link_count() - 1);
     return make_change(std::move(inode), Access::kChangeLinks);
   }
@@ -363,14 +395,14 @@ class Planner {
     plan_.inodes.push_back(std::move(inode));
   }
 
-  const NamespaceStore& store_;
+  const NamespaceView& store_;
   const proto::FileTime& time_;
   OperationPlan plan_;
 };
 
 }  // namespace
 
-Result<OperationPlan> plan_operation(const NamespaceStore& store,
+Result<OperationPlan> plan_operation(const NamespaceView& store,
                                      const proto::SessionRequest& request,
                                      const proto::FileTime& time) {
   Planner planner(store, time);
@@ -378,14 +410,30 @@ Result<OperationPlan> plan_operation(const NamespaceStore& store,
   return planner.take_plan();
 }
 
-Result<Attributes> get_directory(const NamespaceStore& store, InodeId inode_id) {
+proto::OperationReply make_error_reply(const Error& error) {
+  proto::OperationReply reply;
+  reply.set_error_code(static_cast<uint32_t>(error.code));
+  reply.set_error_message(error.message);
+  return reply;
+}
+
+Attributes make_name_attributes(const proto::DirectoryEntry& entry) {
+  Attributes attributes;
+  attributes.set_inode_id(entry.name_id());
+  attributes.set_mode(entry.type());
+  attributes.set_link_count(1);
+  attributes.set_named_inode_id(entry.inode_id());
+  return attributes;
+}
+
+Result<Attributes> get_directory(const NamespaceView& store, InodeId inode_id) {
   CAPFS_ASSIGN_OR_RETURN(Attributes inode, store.get_inode(inode_id));
   if (is_directory(inode)) return inode;
   return make_error(ErrorCode::kNotDirectory, "inode_id={} with mode={:#o} is not a directory",
                     inode_id, inode.mode());
 }
 
-Result<Attributes> get_regular_file(const NamespaceStore& store, InodeId inode_id) {
+Result<Attributes> get_regular_file(const NamespaceView& store, InodeId inode_id) {
   CAPFS_ASSIGN_OR_RETURN(Attributes inode, store.get_inode(inode_id));
   if (S_ISREG(inode.mode())) return inode;
   return make_error(is_directory(inode) ? ErrorCode::kIsDirectory : ErrorCode::kInvalidArgument,

@@ -29,19 +29,24 @@ struct OperationPlan {
   std::vector<PlannedEntry> entries;
   InodeId inode_id = 0;
   InodeId replaced_inode_id = 0;
+  bool moves_directory = false;  // To another parent.
   // The error of a lookup that still reports its parent.
   std::optional<Error> error;
 };
 
 // Applies the POSIX rules to the untrusted `request`, without a change to `store` and without
 // regard to capabilities. Handles every operation that has a reply, except a commit.
-Result<OperationPlan> plan_operation(const NamespaceStore& store,
+Result<OperationPlan> plan_operation(const NamespaceView& store,
                                      const proto::SessionRequest& request,
                                      const proto::FileTime& time);
 
+proto::OperationReply make_error_reply(const Error& error);
+// Returns what an InodeReport says about the name ID of `entry`.
+proto::Attributes make_name_attributes(const proto::DirectoryEntry& entry);
+
 // Fails with kCrossShard, kStaleInode or kNotDirectory.
-Result<proto::Attributes> get_directory(const NamespaceStore& store, InodeId inode_id);
+Result<proto::Attributes> get_directory(const NamespaceView& store, InodeId inode_id);
 // Fails with kCrossShard, kStaleInode, kIsDirectory or kInvalidArgument.
-Result<proto::Attributes> get_regular_file(const NamespaceStore& store, InodeId inode_id);
+Result<proto::Attributes> get_regular_file(const NamespaceView& store, InodeId inode_id);
 
 }  // namespace capfs::files

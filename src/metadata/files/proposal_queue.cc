@@ -69,6 +69,12 @@ void ProposalQueue::add_end_session(SessionId session_id, bool is_eviction) {
   add_step(0, command);
 }
 
+void ProposalQueue::add_transaction_step(const proto::FileCommand::Step& step) {
+  proto::FileCommand command;
+  *command.add_steps() = step;
+  add_step(0, command);
+}
+
 bool ProposalQueue::is_full() const { return queued_bytes_ >= kMaxQueuedBytes; }
 
 size_t ProposalQueue::add_step(SessionId requesting_session_id, const proto::FileCommand& command) {
@@ -78,9 +84,11 @@ size_t ProposalQueue::add_step(SessionId requesting_session_id, const proto::Fil
   return charged_bytes;
 }
 
-ProposalQueue::Batch ProposalQueue::build_batch(const LeaseTracker& leases) const {
+ProposalQueue::Batch ProposalQueue::build_batch(const LeaseTracker& leases,
+                                                bool has_other_shards) const {
   proto::FileCommand header;
   header.set_format_version(kFormatVersion);
+  header.set_has_other_shards(has_other_shards);
   Batch batch{.command = header.SerializeAsString()};
   while (batch.step_count < steps_.size() && batch.command.size() < kMaxRequestBytes) {
     const Step& step = steps_[batch.step_count++];

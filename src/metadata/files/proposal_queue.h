@@ -20,9 +20,10 @@ class ProposalQueue {
   uint64_t get_received_sequence(const Session& session) const;
   void remove_session(SessionId session_id) { streams_.erase(session_id); }
 
-  // The caller bounds these two with is_full(), or by the number of sessions.
+  // The caller bounds these three with is_full(), or by the number of sessions.
   void add_open_session(const SessionIdentity& identity);
   void add_end_session(SessionId session_id, bool is_eviction);
+  void add_transaction_step(const proto::FileCommand::Step& step);
   bool is_full() const;
   bool empty() const { return steps_.empty(); }
 
@@ -31,7 +32,7 @@ class ProposalQueue {
     size_t step_count = 0;
   };
   // Returns the oldest steps, without the requests of sessions that have no valid lease.
-  Batch build_batch(const LeaseTracker& leases) const;
+  Batch build_batch(const LeaseTracker& leases, bool has_other_shards) const;
   // Call once the batch is proposed.
   void remove_steps(size_t step_count);
 

@@ -225,6 +225,17 @@ void SessionLeader::receive_requests(const RequestContext& context,
   }
 }
 
+Result<void> SessionLeader::queue_step(const proto::FileCommand::Step& step) {
+  CAPFS_RETURN_IF_ERROR(check_leading());
+  if (term_->proposals.is_full()) {
+    return make_error(ErrorCode::kOverloaded, "shard_id={} has a full proposal queue",
+                      context_.get_shard_id());
+  }
+  term_->proposals.add_transaction_step(step);
+  proposals_queued_.notify_all();
+  return {};
+}
+
 Task<> SessionLeader::run_lease_timer() {
   while (true) {
     while (!term_) co_await term_started_.wait();
@@ -264,7 +275,8 @@ Task<> SessionLeader::run_proposals() {
   while (true) {
     while (!term_ || term_->proposals.empty()) co_await proposals_queued_.wait();
     const uint64_t initial_term_count = ended_term_count_;
-    ProposalQueue::Batch batch = term_->proposals.build_batch(term_->leases);
+    ProposalQueue::Batch batch =
+        term_->proposals.build_batch(term_->leases, context_.get_config().shard_count > 1);
     if (!context_.propose(ServiceId::kFiles, std::move(batch.command))) {
       co_await sleep_for(context_.get_loop(), kProposalRetryDelay);
     } else if (ended_term_count_ == initial_term_count) {

@@ -32,6 +32,10 @@ class SessionLeader {
                                                           proto::CloseSessionRequest request);
   void receive_requests(const RequestContext& context, proto::SessionRequests message);
 
+  // Queues a step of a transaction. It is applied unless the term ends first. Fails with kNotLeader
+  // or kOverloaded.
+  Result<void> queue_step(const proto::FileCommand::Step& step);
+
   Result<void> check_leading() const;
   // Fails with kNotLeader or kSessionFenced. An old leader does not know the newest sessions, so
   // report kSessionFenced only after confirming the leadership.

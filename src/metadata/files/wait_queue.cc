@@ -126,7 +126,9 @@ Result<void> WaitQueue::load(const proto::SavedFileState& state) {
     for (const proto::SavedWaiter::Claim& claim : saved.claims()) {
       is_valid &= inode_ids.insert(claim.inode_id()).second &&
                   claim.access() >= static_cast<uint32_t>(Access::kReadData) &&
-                  claim.access() <= static_cast<uint32_t>(Access::kGlimpse);
+                  (claim.access() <= static_cast<uint32_t>(Access::kGlimpse) ||
+                   (claim.access() == static_cast<uint32_t>(Access::kAwaitUnlock) &&
+                    saved.claims_size() == 1));
       waiter.claims.push_back({claim.inode_id(), static_cast<Access>(claim.access())});
     }
     if (!is_valid) {

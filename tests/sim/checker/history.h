@@ -178,6 +178,7 @@ struct History {
   // References stay valid.
   std::deque<Operation> operations;
   std::map<InodeId, InodeRecord> inodes;
+  // The upper bits of a key name the shard, as in an inode ID.
   std::map<SessionId, SessionRecord> sessions;
   std::deque<FaultRecord> faults;
 };

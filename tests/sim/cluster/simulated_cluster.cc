@@ -26,11 +26,11 @@ std::vector<std::string> list_names(const std::vector<ServerConfig>& servers) {
   return names;
 }
 
-Task<> start_replica(Replica* replica, SimulatedProcess* process) {
+Task<> run_replica_start(Replica* replica, SimulatedHost* host) {
   const Result<void> result = co_await replica->start();
   if (result) co_return;
   spdlog::error("the replica did not start: {}", result.error().format());
-  process->crash();
+  host->crash_processes();
 }
 
 template <typename Entries>
@@ -48,7 +48,7 @@ class ObservedService final : public ReplicatedService {
       : service_(std::move(service)), observe_command_(std::move(observe_command)) {}
 
   void apply(const CommittedCommand& command) override {
-    if (observe_command_) observe_command_(command);
+    observe_command_(command);
     service_->apply(command);
   }
   std::string save_state() const override { return service_->save_state(); }
@@ -67,14 +67,16 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options)
     : options_(std::move(options)),
       world_(options_.seed),
       config_{.cluster_id = "simulated",
+              .shard_count = options_.shard_count,
               .lease_duration = options_.lease_duration,
               .metadata_servers = make_server_configs("metadata", options_.metadata_server_count),
               .data_servers = make_server_configs("data", options_.data_server_count)},
-      metadata_servers_(options_.metadata_server_count),
-      file_states_(options_.metadata_server_count),
+      replicas_(options_.metadata_server_count * options_.shard_count),
+      file_states_(replicas_.size()),
       data_servers_(options_.data_server_count),
       clients_(options_.client_count) {
-  for (size_t index = 0; index < metadata_servers_.size(); ++index) start_metadata_server(index);
+  for (size_t index = 0; index < options_.metadata_server_count; ++index)
+    start_metadata_server(index);
   for (size_t index = 0; index < data_servers_.size(); ++index) start_data_server(index);
   for (size_t index = 0; index < clients_.size(); ++index) start_client(index);
 }
@@ -87,22 +89,24 @@ std::vector<std::string> SimulatedCluster::list_data_hosts() const {
   return list_names(config_.data_servers);
 }
 
-SimulatedHost* SimulatedCluster::find_leader_host() {
-  for (size_t index = 0; index < metadata_servers_.size(); ++index) {
-    const auto& entry = metadata_servers_[index];
-    if (entry.process->is_running() && entry.server->get_status().is_leading()) {
+SimulatedHost* SimulatedCluster::find_leader_host(ShardId shard_id) {
+  for (size_t index = 0; index < options_.metadata_server_count; ++index) {
+    const Replica* replica = find_replica(index, shard_id);
+    if (replica != nullptr && replica->get_status().is_leading()) {
       return &world_.get_host(config_.metadata_servers[index].name);
     }
   }
   return nullptr;
 }
 
-const Replica* SimulatedCluster::find_replica(size_t index) const {
-  return metadata_servers_.at(index).find_running();
+const Replica* SimulatedCluster::find_replica(size_t index, ShardId shard_id) const {
+  return replicas_.at(get_replica_index(index, shard_id)).find_running();
 }
 
-const files::FileState* SimulatedCluster::find_file_state(size_t index) const {
-  return find_replica(index) == nullptr ? nullptr : file_states_[index];
+const files::FileState* SimulatedCluster::find_file_state(size_t index, ShardId shard_id) const {
+  return find_replica(index, shard_id) == nullptr
+             ? nullptr
+             : file_states_[get_replica_index(index, shard_id)];
 }
 
 const DataServer* SimulatedCluster::find_data_server(size_t index) const {
@@ -110,7 +114,7 @@ const DataServer* SimulatedCluster::find_data_server(size_t index) const {
 }
 
 double SimulatedCluster::sum_metadata_metric(const std::string& name) const {
-  return sum_metric(metadata_servers_, name);
+  return sum_metric(replicas_, name);
 }
 
 double SimulatedCluster::sum_data_metric(const std::string& name) const {
@@ -118,29 +122,41 @@ double SimulatedCluster::sum_data_metric(const std::string& name) const {
 }
 
 void SimulatedCluster::start_metadata_server(size_t index) {
-  SimulatedHost& host = world_.get_host(config_.metadata_servers.at(index).name);
-  auto& entry = metadata_servers_[index];
-  host.crash_processes();
+  world_.get_host(config_.metadata_servers.at(index).name).crash_processes();
+  for (ShardId shard_id = 0; shard_id < config_.shard_count; ++shard_id)
+    start_replica(index, shard_id);
+}
+
+void SimulatedCluster::start_replica(size_t index, ShardId shard_id) {
+  SimulatedHost& host = world_.get_host(config_.metadata_servers[index].name);
+  const size_t replica_index = get_replica_index(index, shard_id);
+  auto& entry = replicas_[replica_index];
   entry.server.reset();
   entry.process = &host.start_process();
-  file_states_[index] = nullptr;
+  file_states_[replica_index] = nullptr;
   ReplicaOptions replica_options = options_.replica_options;
   replica_options.config = config_;
   replica_options.server_index = static_cast<uint32_t>(index);
+  replica_options.shard_id = shard_id;
   replica_options.store_factory = create_memory_store_factory();
-  const auto create_files = [this, index](ReplicaContext& context) {
+  const auto create_files = [this, replica_index, shard_id](ReplicaContext& context) {
     std::unique_ptr<ReplicatedService> service = create_file_service(context);
-    file_states_[index] = &get_file_state(*service);
-    return std::make_unique<ObservedService>(std::move(service), options_.observe_command);
+    file_states_[replica_index] = &get_file_state(*service);
+    return std::make_unique<ObservedService>(std::move(service),
+                                             [this, shard_id](const CommittedCommand& command) {
+                                               if (options_.observe_command)
+                                                 options_.observe_command(shard_id, command);
+                                             });
   };
   const auto create_cluster_map = [this](ReplicaContext& context) {
     return create_cluster_map_service(context, options_.cluster_map_options);
   };
+  std::vector<ServiceFactory> factories{{ServiceId::kFiles, create_files}};
+  if (shard_id == kRootShardId) factories.push_back({ServiceId::kClusterMap, create_cluster_map});
   entry.server = Replica::create(
       {entry.process->get_loop(), entry.process->get_transport(), host.get_disk(), entry.metrics},
-      std::move(replica_options),
-      {{ServiceId::kFiles, create_files}, {ServiceId::kClusterMap, create_cluster_map}});
-  entry.process->spawn_task(start_replica(entry.server.get(), entry.process));
+      std::move(replica_options), std::move(factories));
+  entry.process->spawn_task(run_replica_start(entry.server.get(), &host));
 }
 
 void SimulatedCluster::start_data_server(size_t index) {

@@ -16,15 +16,16 @@ struct ClusterOptions {
   size_t metadata_server_count = 3;
   size_t data_server_count = 3;
   size_t client_count = 2;
+  uint32_t shard_count = 1;
   Duration lease_duration = 10s;
   ClientOptions client_options;
   DataServerOptions data_server_options;
-  // The cluster sets config, server_index and store_factory.
+  // The cluster sets config, server_index, shard_id and store_factory.
   ReplicaOptions replica_options;
   ClusterMapOptions cluster_map_options;
   SimulatedClient::KernelCacheFactory create_kernel_cache;
   // Called by each replica before it applies a command to its file service.
-  std::function<void(const CommittedCommand&)> observe_command;
+  std::function<void(ShardId, const CommittedCommand&)> observe_command;
 };
 
 // The real metadata servers, data servers and clients, each on its own simulated host, named
@@ -43,12 +44,12 @@ class SimulatedCluster {
   std::vector<std::string> list_metadata_hosts() const;
   std::vector<std::string> list_data_hosts() const;
   // Returns the host of the running leader, if there is one.
-  SimulatedHost* find_leader_host();
+  SimulatedHost* find_leader_host(ShardId shard_id = kRootShardId);
 
   size_t get_client_count() const { return clients_.size(); }
   // These three return null unless the server is running.
-  const Replica* find_replica(size_t index) const;
-  const files::FileState* find_file_state(size_t index) const;
+  const Replica* find_replica(size_t index, ShardId shard_id = kRootShardId) const;
+  const files::FileState* find_file_state(size_t index, ShardId shard_id = kRootShardId) const;
   const DataServer* find_data_server(size_t index) const;
   // Return the sum over the servers. Counters include earlier processes.
   double sum_metadata_metric(const std::string& name) const;
@@ -69,10 +70,16 @@ class SimulatedCluster {
     std::unique_ptr<Server> server;
   };
 
+  void start_replica(size_t index, ShardId shard_id);
+  size_t get_replica_index(size_t index, ShardId shard_id) const {
+    return (index * config_.shard_count) + shard_id;
+  }
+
   ClusterOptions options_;
   World world_;
   ClusterConfig config_;
-  std::vector<ServerProcess<Replica>> metadata_servers_;
+  // Each replica has its own process, for its event loop. Those of one server stop together.
+  std::vector<ServerProcess<Replica>> replicas_;
   std::vector<const files::FileState*> file_states_;
   std::vector<ServerProcess<DataServer>> data_servers_;
   std::vector<std::unique_ptr<SimulatedClient>> clients_;

@@ -21,4 +21,9 @@ foreach(first_seed RANGE 1 ${seed_count} 25)
   set_tests_properties(Simulation.Seeds${first_seed}To${last_seed} PROPERTIES
                        TIMEOUT 600 LABELS simulation)
 endforeach()
+foreach(shard_count 2 4)
+  add_test(NAME Simulation.${shard_count}Shards
+           COMMAND capfs_simulate --shards ${shard_count} --seeds 1..50)
+  set_tests_properties(Simulation.${shard_count}Shards PROPERTIES TIMEOUT 900 LABELS simulation)
+endforeach()
 add_subdirectory(tests)

@@ -23,6 +23,11 @@ Record parse_record(std::string_view bytes) {
   return record;
 }
 
+EntryName parse_entry_key(std::string_view key) {
+  return {boost::endian::load_big_u64(reinterpret_cast<const unsigned char*>(key.data()) + 1),
+          std::string(key.substr(1 + sizeof(InodeId)))};
+}
+
 std::string serialize_namespace(const files::NamespaceStore& store) {
   std::string bytes;
   std::vector<InodeId> inode_ids;
@@ -45,6 +50,11 @@ std::string format_step(const proto::FileCommand::Step& step) {
   if (step.has_end_session()) {
     return fmt::format("end session_id={} is_eviction={}", step.end_session().session_id(),
                        step.end_session().is_eviction());
+  }
+  if (!step.has_request()) {
+    return fmt::format("transaction step_field={} ticket={}", static_cast<int>(step.step_case()),
+                       step.freeze_lock().ticket() + step.release_lock().ticket() +
+                           step.decide().ticket() + step.finish().ticket());
   }
   const proto::SessionRequest& request = step.request().request();
   std::string text =
@@ -80,6 +90,7 @@ void AuthorityObserver::observe_command(const CommittedCommand& command) {
   }
   command_hashes_.emplace(command.index, hash);
   const auto parsed = parse_record<proto::FileCommand>(command.bytes);
+  has_other_shards_ = parsed.has_other_shards();
   for (const proto::FileCommand::Step& step : parsed.steps())
     apply_step(step, command.wall_time_ns);
   if (command_hashes_.size() % kCommandsPerFullCheck == 0) {
@@ -90,23 +101,29 @@ void AuthorityObserver::observe_command(const CommittedCommand& command) {
 void AuthorityObserver::apply_step(const proto::FileCommand::Step& step, int64_t wall_time_ns) {
   History& history = recorder_.get_history();
   if (spdlog::should_log(spdlog::level::debug)) {
-    spdlog::debug("log: tick={} {}", history.last_tick, format_step(step));
+    spdlog::debug("log: shard_id={} tick={} {}", shard_id_, history.last_tick, format_step(step));
   }
   const SessionId session_id =
       step.has_end_session() ? step.end_session().session_id() : step.request().session_id();
   const files::Session* session = state_.get_tables().sessions.find(session_id);
   const bool is_open = session != nullptr;
   const proto::SessionRequest& request = step.request().request();
-  if (is_open && step.has_request()) history.sessions[session_id].has_requests = true;
+  if (is_open && step.has_request()) get_session_record(session_id).has_requests = true;
   if (is_open && step.has_end_session()) record_session_end(session_id);
   if (is_open && request.sequence() == session->accepted_request_sequence + 1 &&
       !request.commit().lost_ranges().empty()) {
     recorder_.count_probe("losses reported in a commit");
     history.inodes[request.commit().inode_id()].losses.push_back(
-        {history.advance_tick(), history.sessions[session_id].client_index, false});
+        {history.advance_tick(), get_session_record(session_id).client_index, false});
+  }
+
+  if (step.has_decide() &&
+      state_.get_tables().transactions.find_transaction(step.decide().ticket()) != nullptr) {
+    record_decision(step.decide().decision());
   }
 
   proto::FileCommand command;
+  command.set_has_other_shards(has_other_shards_);
   command.set_format_version(files::kFormatVersion);
   *command.add_steps() = step;
   const Result<files::CommandEffects> effects =
@@ -115,17 +132,40 @@ void AuthorityObserver::apply_step(const proto::FileCommand::Step& step, int64_t
 
   if (step.has_open_session()) {
     const std::string& name = step.open_session().peer_name();
-    history.sessions.try_emplace(state_.get_tables().totals.last_session_id(),
-                                 std::stoul(name.substr(name.find('-') + 1)),
-                                 history.advance_tick());
+    history.sessions.try_emplace(
+        make_inode_id(shard_id_, state_.get_tables().totals.last_session_id()),
+        std::stoul(name.substr(name.find('-') + 1)), history.advance_tick());
   }
   recorder_.report_violation(files::check_table_invariants(state_.get_tables()));
-  if (is_open) check_client_(history.sessions[session_id].client_index);
+  if (is_open) check_client_(get_session_record(session_id).client_index);
+}
+
+SessionRecord& AuthorityObserver::get_session_record(SessionId session_id) const {
+  return recorder_.get_history().sessions[make_inode_id(shard_id_, session_id)];
+}
+
+void AuthorityObserver::record_decision(const proto::Decision& decision) {
+  History& history = recorder_.get_history();
+  proto::ShardChanges changes = decision.local_commit().changes();
+  for (const auto& commit : decision.remote_commits())
+    changes.MergeFrom(commit.request().changes());
+  recorder_.count_probe(
+      fmt::format("transactions on {} shards", decision.remote_commits_size() + 1));
+  for (const auto& change : changes.entries()) {
+    record_entry({change.parent_id(), change.entry().name()}, change.entry().inode_id());
+  }
+  for (const auto& change : changes.inodes()) {
+    Timeline<InodeState>& timeline = history.inodes[change.inode_id()].state;
+    InodeState state = timeline.get_latest();
+    state.link_count += change.link_count_change();
+    timeline.set_value(history.advance_tick(), state);
+  }
+  if (changes.has_new_inode()) record_inode(changes.new_inode());
 }
 
 void AuthorityObserver::record_session_end(SessionId session_id) {
   History& history = recorder_.get_history();
-  SessionRecord& session = history.sessions[session_id];
+  SessionRecord& session = get_session_record(session_id);
   const files::CapabilityTable& capabilities = state_.get_tables().capabilities;
   for (const InodeId inode_id : capabilities.list_inodes(session_id)) {
     if (capabilities.find_intent(session_id, inode_id) == nullptr) continue;
@@ -139,7 +179,7 @@ CapabilityBits AuthorityObserver::get_held_bits(size_t client_index, InodeId ino
   const files::FileTables& tables = state_.get_tables();
   CapabilityBits bits = 0;
   for (const auto& [session_id, session] : tables.sessions.get_sessions()) {
-    if (recorder_.get_history().sessions[session_id].client_index != client_index) continue;
+    if (get_session_record(session_id).client_index != client_index) continue;
     if (const auto holder = tables.capabilities.find_holder(session_id, inode_id))
       bits |= holder->bits;
   }
@@ -157,11 +197,9 @@ Result<void> AuthorityObserver::compare_state(const files::FileState& replica_st
   return files::check_invariants(replica_state);
 }
 
-void AuthorityObserver::record_entry(std::string_view key, InodeId inode_id) {
+void AuthorityObserver::record_entry(const EntryName& entry, InodeId inode_id) {
   History& history = recorder_.get_history();
-  const InodeId parent_id =
-      boost::endian::load_big_u64(reinterpret_cast<const unsigned char*>(key.data()) + 1);
-  const std::string name(key.substr(1 + sizeof(InodeId)));
+  const auto& [parent_id, name] = entry;
   Timeline<Listing>& timeline = history.inodes[parent_id].listing;
   Listing listing = timeline.get_latest();
   listing[name] = inode_id;
@@ -190,13 +228,13 @@ std::optional<std::string> AuthorityObserver::get(std::string_view key) {
 void AuthorityObserver::put(std::string_view key, std::string_view value) {
   records_.insert_or_assign(std::string(key), value);
   if (key.front() == kEntryTable)
-    record_entry(key, parse_record<proto::DirectoryEntry>(value).inode_id());
+    record_entry(parse_entry_key(key), parse_record<proto::DirectoryEntry>(value).inode_id());
   if (key.front() == kInodeTable) record_inode(parse_record<proto::Attributes>(value));
 }
 
 void AuthorityObserver::erase(std::string_view key) {
   records_.erase(std::string(key));
-  if (key.front() == kEntryTable) record_entry(key, 0);
+  if (key.front() == kEntryTable) record_entry(parse_entry_key(key), 0);
 }
 
 void AuthorityObserver::scan(std::string_view begin, std::string_view end, const Visitor& visitor) {

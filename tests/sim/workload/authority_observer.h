@@ -10,14 +10,16 @@ namespace capfs::sim {
 
 InodeState make_inode_state(const proto::Attributes& attributes);
 
-// Applies each committed command, when the first replica does, to its own copy of the file state,
-// which is therefore never behind any server. It records sessions, names, attributes and losses in
-// the History, checks the state's invariants, and checks that all replicas apply the same log.
+// Applies each committed command of one shard, when the first replica does, to its own copy of the
+// file state, which is therefore never behind any server. It records sessions, names, attributes
+// and losses in the History, checks the state's invariants, and checks that all replicas apply the
+// same log.
 class AuthorityObserver final : private KeyValueStore {
  public:
   // `check_client` runs after each step that may have removed bits from that client.
-  AuthorityObserver(Recorder& recorder, std::function<void(size_t client_index)> check_client)
-      : recorder_(recorder), check_client_(std::move(check_client)) {}
+  AuthorityObserver(Recorder& recorder, ShardId shard_id,
+                    std::function<void(size_t client_index)> check_client)
+      : recorder_(recorder), shard_id_(shard_id), check_client_(std::move(check_client)) {}
 
   void observe_command(const CommittedCommand& command);
 
@@ -35,13 +37,18 @@ class AuthorityObserver final : private KeyValueStore {
 
   void apply_step(const proto::FileCommand::Step& step, int64_t wall_time_ns);
   void record_session_end(SessionId session_id);
-  void record_entry(std::string_view key, InodeId inode_id);
+  SessionRecord& get_session_record(SessionId session_id) const;
+  // A transaction must appear to take effect on all shards at its decision.
+  void record_decision(const proto::Decision& decision);
+  void record_entry(const EntryName& entry, InodeId inode_id);
   void record_inode(const proto::Attributes& attributes);
 
   Recorder& recorder_;
+  ShardId shard_id_;
   std::function<void(size_t)> check_client_;
   std::map<std::string, std::string, std::less<>> records_;
-  files::FileState state_{*this, kRootShardId};
+  files::FileState state_{*this, shard_id_};
+  bool has_other_shards_ = false;
   std::map<uint64_t, size_t> command_hashes_;
   std::map<InodeId, uint64_t> data_versions_;
 };

@@ -19,24 +19,27 @@ Task<> KernelModel::invalidate_inode(InodeId inode_id, CapabilityBits lost_bits)
   inode.invalidating_bits = 0;
 }
 
-Task<> KernelModel::invalidate_shard(ShardId /*shard_id*/) {
+Task<> KernelModel::invalidate_shard(ShardId shard_id) {
   co_await sleep_for(process_.get_loop(),
                      world_.get_random().generate_duration(invalidation_delay_));
-  drop_all_cached_state();
-  for (auto& [inode_id, inode] : inodes_) co_await wait_for_write_back(&inode);
-  lease_deadline_.reset();
+  drop_shard_state(shard_id);
+  for (auto& [inode_id, inode] : inodes_) {
+    if (get_shard_id(inode_id) == shard_id) co_await wait_for_write_back(&inode);
+  }
+  lease_deadlines_.erase(shard_id);
 }
 
-void KernelModel::set_lease_deadline(ShardId /*shard_id*/, TimePoint deadline) {
-  lease_deadline_ = std::make_shared<TimePoint>(deadline);
+void KernelModel::set_lease_deadline(ShardId shard_id, TimePoint deadline) {
+  lease_deadlines_[shard_id] = std::make_shared<TimePoint>(deadline);
   const SimulatedClock& clock = host_.get_clock();
   // The watchdog is another process, so it runs while the client is paused.
-  world_.schedule_callback(clock.convert_to_true_duration(deadline - clock.get_time()),
-                           [this, armed_deadline = std::weak_ptr(lease_deadline_)] {
-                             if (armed_deadline.expired() || !process_.is_running()) return;
-                             recorder_.count_probe("watchdog invalidations");
-                             drop_all_cached_state();
-                           });
+  world_.schedule_callback(
+      clock.convert_to_true_duration(deadline - clock.get_time()),
+      [this, shard_id, armed_deadline = std::weak_ptr(lease_deadlines_[shard_id])] {
+        if (armed_deadline.expired() || !process_.is_running()) return;
+        recorder_.count_probe("watchdog invalidations");
+        drop_shard_state(shard_id);
+      });
 }
 
 void KernelModel::drop_cached_state(InodeId inode_id, CapabilityBits bits) {
@@ -55,9 +58,12 @@ void KernelModel::drop_cached_state(InodeId inode_id, CapabilityBits bits) {
   });
 }
 
-void KernelModel::drop_all_cached_state() {
-  entries_.clear();
-  for (const auto& [inode_id, inode] : inodes_) drop_cached_state(inode_id, kAllBits);
+void KernelModel::drop_shard_state(ShardId shard_id) {
+  std::erase_if(entries_,
+                [&](const auto& entry) { return get_shard_id(entry.first.parent_id) == shard_id; });
+  for (const auto& [inode_id, inode] : inodes_) {
+    if (get_shard_id(inode_id) == shard_id) drop_cached_state(inode_id, kAllBits);
+  }
 }
 
 Task<> KernelModel::write_back_page(Inode* inode, uint64_t page_index, Page page) {

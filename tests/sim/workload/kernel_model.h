@@ -76,7 +76,7 @@ class KernelModel final : public KernelCache {
  private:
   // Removes what was cached under `bits`, and starts the write-back of writable pages.
   void drop_cached_state(InodeId inode_id, CapabilityBits bits);
-  void drop_all_cached_state();
+  void drop_shard_state(ShardId shard_id);
   Task<> write_back_page(Inode* inode, uint64_t page_index, Page page);
   static Task<> wait_for_write_back(Inode* inode);
 
@@ -90,7 +90,7 @@ class KernelModel final : public KernelCache {
   std::map<EntryName, InodeId> entries_;
   std::multiset<EntryName> changing_names_;
   // Replaced by each new deadline, which cancels the watchdog's previous timer.
-  std::shared_ptr<TimePoint> lease_deadline_;
+  std::map<ShardId, std::shared_ptr<TimePoint>> lease_deadlines_;
 };
 
 }  // namespace capfs::sim

@@ -51,6 +51,7 @@ struct JobState {
 
 // In memory that all processes share.
 struct RunState {
+  uint32_t shard_count = 1;
   std::atomic<uint64_t> next_seed;
   std::atomic<uint64_t> passed_count;
   std::array<JobState, kMaxJobCount> jobs;
@@ -69,7 +70,7 @@ pid_t start_job(RunState& state, JobState& job, uint64_t last_seed) {
     job.current_seed = seed;
     const itimerval cpu_limit{.it_value = {.tv_sec = kSeedCpuLimitSeconds}};
     setitimer(ITIMER_PROF, &cpu_limit, nullptr);
-    const SimulationResult result = run_simulation(seed);
+    const SimulationResult result = run_simulation(seed, state.shard_count);
     job.add_probes(result.probes);
     if (result.verdict) {
       ++state.passed_count;
@@ -120,6 +121,7 @@ int run_program(int argument_count, char** arguments) {
   uint64_t first_seed = 1;
   uint64_t last_seed = 100;
   size_t job_count = 1;
+  uint32_t shard_count = 1;
   std::string log_level = "off";
   bool should_print_probes = false;
   const auto parse_seeds = [&](const std::string& text) {
@@ -135,6 +137,8 @@ int run_program(int argument_count, char** arguments) {
   };
   application.add_option_function<std::string>("--seeds", parse_seeds,
                                                "One seed, or an inclusive range; default 1..100");
+  application.add_option("--shards", shard_count, "Metadata shards; default 1")
+      ->check(CLI::Range(1, 16));
   application.add_option("--jobs", job_count, "Concurrent processes")
       ->check(CLI::Range(size_t{1}, kMaxJobCount));
   application
@@ -147,7 +151,8 @@ int run_program(int argument_count, char** arguments) {
 
   const auto start_time = std::chrono::steady_clock::now();
   const auto memory = boost::interprocess::anonymous_shared_memory(sizeof(RunState));
-  RunState& state = *new (memory.get_address()) RunState{.next_seed = first_seed};
+  RunState& state =
+      *new (memory.get_address()) RunState{.shard_count = shard_count, .next_seed = first_seed};
   const bool has_clean_exits = run_jobs(state, job_count, last_seed);
 
   if (should_print_probes) print_probes(state);

@@ -6,6 +6,7 @@
 
 #include <array>
 
+#include "metadata/files/invariants.h"
 #include "protocol/cluster.pb.h"
 #include "protocol/limits.h"
 #include "rpc/leader_client.h"
@@ -50,15 +51,14 @@ class SimulatedTimeFormatter final : public spdlog::formatter {
 
 class Simulation {
  public:
-  explicit Simulation(uint64_t seed)
-      : authority_(recorder_, [this](size_t index) { check_client_bits(index); }),
-        options_(generate_cluster_options(seed)),
-        cluster_(add_observers(options_)),
+  Simulation(uint64_t seed, uint32_t shard_count)
+      : options_(generate_cluster_options(seed)),
+        cluster_(add_shards_and_observers(options_, shard_count)),
         world_(cluster_.get_world()),
         administrator_(world_.get_host("administrator").start_process(Role::kAdministrator)),
         endpoint_(administrator_.get_loop(), administrator_.get_transport()),
         root_shard_(endpoint_, cluster_.get_config(), kRootShardId),
-        workload_(world_.get_random()),
+        workload_(world_.get_random(), shard_count > 1),
         clients_(cluster_, workload_, recorder_),
         faults_(cluster_, clients_, recorder_) {
     recorder_.set_world(world_);
@@ -87,9 +87,14 @@ class Simulation {
   }
 
  private:
-  ClusterOptions add_observers(ClusterOptions options) {
-    options.observe_command = [this](const CommittedCommand& command) {
-      authority_.observe_command(command);
+  ClusterOptions add_shards_and_observers(ClusterOptions options, uint32_t shard_count) {
+    options.shard_count = shard_count;
+    for (ShardId shard_id = 0; shard_id < shard_count; ++shard_id) {
+      authorities_.emplace_back(recorder_, shard_id,
+                                [this](size_t index) { check_client_bits(index); });
+    }
+    options.observe_command = [this](ShardId shard_id, const CommittedCommand& command) {
+      authorities_.at(shard_id).observe_command(command);
     };
     options.create_kernel_cache = [this](World& world, SimulatedHost& host,
                                          SimulatedProcess& process) {
@@ -110,7 +115,8 @@ class Simulation {
     if (!client.get_process().is_running()) return;
     const auto check_bits = [&](std::string_view user, const auto& used_bits) {
       for (const auto& [inode_id, bits] : used_bits) {
-        const CapabilityBits held_bits = authority_.get_held_bits(index, inode_id);
+        const CapabilityBits held_bits =
+            authorities_.at(get_shard_id(inode_id)).get_held_bits(index, inode_id);
         if (has_bits(held_bits, bits)) continue;
         recorder_.report_violation(make_error(
             ErrorCode::kCorrupt,
@@ -140,6 +146,20 @@ class Simulation {
   void advance_time(Duration duration) {
     world_.advance_time(duration);
     for (size_t index = 0; index < options_.client_count; ++index) check_client_bits(index);
+    if (authorities_.size() > 1 && !has_decided_transaction()) {
+      std::vector<const files::FileState*> states;
+      states.reserve(authorities_.size());
+      for (const AuthorityObserver& authority : authorities_)
+        states.push_back(&authority.get_state());
+      recorder_.report_violation(files::check_tree(states));
+    }
+  }
+
+  bool has_decided_transaction() const {
+    return std::ranges::any_of(authorities_, [](const AuthorityObserver& authority) {
+      return std::ranges::any_of(authority.get_state().get_tables().transactions.get_transactions(),
+                                 [](const auto& entry) { return entry.second.has_decision(); });
+    });
   }
 
   // ---- Phases ----
@@ -218,9 +238,13 @@ class Simulation {
   }
 
   Result<void> check_healing() {
-    const files::FileState& state = authority_.get_state();
-    CAPFS_RETURN_IF_ERROR(wait_until("all sessions have ended", [&] {
-      return state.get_tables().sessions.get_sessions().empty();
+    CAPFS_RETURN_IF_ERROR(wait_until("all sessions, transactions and locks have ended", [&] {
+      return std::ranges::all_of(authorities_, [](const AuthorityObserver& authority) {
+        const files::FileTables& tables = authority.get_state().get_tables();
+        return tables.sessions.get_sessions().empty() &&
+               tables.transactions.get_transactions().empty() &&
+               tables.transactions.get_locks().empty();
+      });
     }));
     CAPFS_RETURN_IF_ERROR(
         wait_until("the metadata is fully replicated", [&] { return is_metadata_replicated(); }));
@@ -235,7 +259,10 @@ class Simulation {
     std::ignore = wait_until("the replicas are identical", [&] {
       comparison = {};
       for (size_t index = 0; comparison && index < options_.metadata_server_count; ++index) {
-        comparison = authority_.compare_state(*cluster_.find_file_state(index));
+        for (ShardId shard_id = 0; comparison && shard_id < authorities_.size(); ++shard_id) {
+          comparison =
+              authorities_[shard_id].compare_state(*cluster_.find_file_state(index, shard_id));
+        }
       }
       return comparison.has_value();
     });
@@ -243,13 +270,16 @@ class Simulation {
   }
 
   bool is_metadata_replicated() const {
-    bool is_replicated = false;
-    for (size_t index = 0; index < options_.metadata_server_count; ++index) {
-      const Replica* replica = cluster_.find_replica(index);
-      if (replica == nullptr) return false;
-      is_replicated |= replica->get_status().is_fully_replicated();
+    for (ShardId shard_id = 0; shard_id < authorities_.size(); ++shard_id) {
+      bool is_replicated = false;
+      for (size_t index = 0; index < options_.metadata_server_count; ++index) {
+        const Replica* replica = cluster_.find_replica(index, shard_id);
+        if (replica == nullptr) return false;
+        is_replicated |= replica->get_status().is_fully_replicated();
+      }
+      if (!is_replicated) return false;
     }
-    return is_replicated;
+    return true;
   }
 
   bool is_data_replicated() {
@@ -260,13 +290,14 @@ class Simulation {
   }
 
   uint64_t count_live_bytes() const {
-    const files::NamespaceStore& store = authority_.get_state().get_namespace();
-    std::map<std::pair<SessionId, uint64_t>, uint64_t> chunk_sizes;
+    std::map<std::string, uint64_t> chunk_sizes;
     for (const auto& [inode_id, inode] : recorder_.get_history().inodes) {
+      const files::NamespaceStore& store =
+          authorities_.at(get_shard_id(inode_id)).get_state().get_namespace();
       store.scan_segments(inode_id, 0, kUnboundedEnd, [&](uint64_t, const proto::ExtentPage& page) {
         for (const proto::Extent& extent : page.extents()) {
           const proto::ChunkReference& chunk = extent.chunk();
-          chunk_sizes[{chunk.id().session_id(), chunk.id().sequence()}] = chunk.size();
+          chunk_sizes[chunk.id().SerializeAsString()] = chunk.size();
         }
         return true;
       });
@@ -281,7 +312,10 @@ class Simulation {
     recorder_.count_probe("faults", faults_.get_fault_count());
     recorder_.count_probe("simulated seconds", world_.get_time() / 1s);
     recorder_.count_probe("simulated events", world_.get_event_count());
-    recorder_.count_probe("evictions", authority_.get_state().get_tables().totals.eviction_count());
+    for (const AuthorityObserver& authority : authorities_) {
+      recorder_.count_probe("evictions",
+                            authority.get_state().get_tables().totals.eviction_count());
+    }
     for (const char* name : kProbedMetadataMetrics) {
       recorder_.count_probe(name, static_cast<uint64_t>(cluster_.sum_metadata_metric(name)));
     }
@@ -303,7 +337,7 @@ class Simulation {
   }
 
   Recorder recorder_;
-  AuthorityObserver authority_;
+  std::deque<AuthorityObserver> authorities_;  // By shard.
   const ClusterOptions options_;
   SimulatedCluster cluster_;
   World& world_;
@@ -317,6 +351,8 @@ class Simulation {
 
 }  // namespace
 
-SimulationResult run_simulation(uint64_t seed) { return Simulation(seed).run_phases(); }
+SimulationResult run_simulation(uint64_t seed, uint32_t shard_count) {
+  return Simulation(seed, shard_count).run_phases();
+}
 
 }  // namespace capfs::sim

@@ -17,8 +17,8 @@ struct SimulationResult {
 };
 
 // Runs a whole cluster under a workload of at least kMinOperationCount operations and at least one
-// fault, lets it heal, and checks the history. `seed` determines everything. The default logger's
-// lines show the simulated time meanwhile. Aborts if the system under test does.
-SimulationResult run_simulation(uint64_t seed);
+// fault, lets it heal, and checks the history. The arguments determine everything. The default
+// logger's lines show the simulated time meanwhile. Aborts if the system under test does.
+SimulationResult run_simulation(uint64_t seed, uint32_t shard_count = 1);
 
 }  // namespace capfs::sim

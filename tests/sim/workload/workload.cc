@@ -25,14 +25,15 @@ const std::string& get_data_pool() {
 
 }  // namespace
 
-Workload::Workload(Random& random)
+Workload::Workload(Random& random, bool has_many_shards)
     : random_(random),
       window_offsets_{0},
       window_size_(select_one(random, {2 * kKiB, 12 * kKiB, 12 * kKiB, 160 * kKiB})),
       typical_size_(select_one(random, {64, 700, 700, 5000})),
       large_size_rate_(select_one(random, {0.0, 0.0, 0.01})),
       file_name_count_(random.generate_between(1, 5)),
-      idle_time_{0ms, select_one<Duration>(random, {100ms, 400ms, 1000ms})} {
+      idle_time_{0ms, select_one<Duration>(random, {100ms, 400ms, 1000ms})},
+      descent_rate_(has_many_shards ? select_one(random, {0.5, 0.7}) : 0.2) {
   if (random.generate_bool(0.3)) window_offsets_.push_back(kSegmentSize - (window_size_ / 2));
   if (random.generate_bool(0.3)) window_offsets_.push_back(kExtentPageSpan - (window_size_ / 2));
 
@@ -54,11 +55,12 @@ Workload::Workload(Random& random)
   add_action(&Workload::stat_inode, 16, 0);
   add_action(&Workload::change_mode, 3, 0.3);
   add_action(&Workload::recover_file, 6, 0.15);
+  const size_t name_factor = has_many_shards ? select_one<size_t>(random, {2, 6, 20}) : 1;
   add_action(&Workload::list_directory, 8, 0.1);
-  add_action(&Workload::link_file, 3, 0.4);
-  add_action(&Workload::remove_entry, 4, 0.3);
-  add_action(&Workload::rename_entry, 5, 0.3);
-  add_action(&Workload::make_directory, 2, 0.3);
+  add_action(&Workload::link_file, 3 * name_factor, 0.4);
+  add_action(&Workload::remove_entry, 4 * name_factor, 0.3);
+  add_action(&Workload::rename_entry, 5 * name_factor, has_many_shards ? 0.1 : 0.3);
+  add_action(&Workload::make_directory, 2 * name_factor, has_many_shards ? 0 : 0.3);
 }
 
 Task<> Workload::run_application(SystemCalls* calls) {
@@ -91,7 +93,7 @@ Buffer Workload::generate_data(size_t size) {
 
 Task<InodeId> Workload::select_directory(Application* application) {
   InodeId directory_id = kRootInodeId;
-  while (random_.generate_bool(0.2)) {
+  while (random_.generate_bool(descent_rate_)) {
     const InodeId child_id = co_await application->calls.look_up(
         {directory_id, fmt::format("directory-{}", random_.generate_below(2))});
     if (child_id != 0) directory_id = child_id;

@@ -10,7 +10,8 @@ namespace capfs::sim {
 // operations, the sizes and the offsets.
 class Workload {
  public:
-  explicit Workload(Random& random);
+  // With `has_many_shards`, more operations change names, and more are below the root.
+  Workload(Random& random, bool has_many_shards);
 
   // Runs one application until stop_applications(), and then closes its files.
   Task<> run_application(SystemCalls* calls);
@@ -62,6 +63,7 @@ class Workload {
   double large_size_rate_;
   size_t file_name_count_;
   DurationRange idle_time_;
+  double descent_rate_;
   bool is_stopping_ = false;
 };
 

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "base/ids.h"
+#include "base/result.h"
+#include "protocol/types.pb.h"
+
+namespace capfs::files {
+
+// The records that an operation's plan depends on: those of one shard, or those that the
+// coordinator of a transaction has read from several.
+class NamespaceView {
+ public:
+  virtual ~NamespaceView() = default;
+
+  // Fails with kCrossShard or kStaleInode.
+  virtual Result<proto::Attributes> get_inode(InodeId inode_id) const = 0;
+  virtual std::optional<proto::DirectoryEntry> find_entry(InodeId parent_id,
+                                                          std::string_view name) const = 0;
+  virtual bool has_entries(InodeId directory_id) const = 0;
+  // Returns the ID for a new inode on `shard_id`. Fails with kCrossShard or kNoSpace.
+  virtual Result<InodeId> get_new_inode_id(ShardId shard_id) const = 0;
+};
+
+}  // namespace capfs::files

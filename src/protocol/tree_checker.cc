@@ -1,0 +1,75 @@
+#include "protocol/tree_checker.h"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+namespace capfs {
+
+using Kind = TreeFault::Kind;
+
+void TreeChecker::add_inode(const proto::Attributes& inode) {
+  inodes_[inode.inode_id()] = {inode.mode() & S_IFMT, inode.link_count(), inode.parent_id()};
+}
+
+void TreeChecker::add_entry(InodeId parent_id, const proto::DirectoryEntry& entry) {
+  entries_by_inode_.emplace(entry.inode_id(), Entry{parent_id, entry.type()});
+}
+
+std::vector<TreeFault> TreeChecker::find_faults() const {
+  std::vector<TreeFault> faults;
+  find_entry_faults(faults);
+  find_link_faults(faults);
+  find_cycles(faults);
+  return faults;
+}
+
+void TreeChecker::find_entry_faults(std::vector<TreeFault>& faults) const {
+  for (const auto& [inode_id, entry] : entries_by_inode_) {
+    const auto add_fault = [&](Kind kind, std::string_view problem) {
+      faults.emplace_back(kind, inode_id,
+                          fmt::format("the entry of inode_id={} in parent_id={} {}", inode_id,
+                                      entry.parent_id, problem));
+    };
+    const auto parent = inodes_.find(entry.parent_id);
+    const auto child = inodes_.find(inode_id);
+    if (parent == inodes_.end() || parent->second.link_count == 0) {
+      add_fault(Kind::kOrphan, "is an orphan: its directory is removed");
+    }
+    if (child == inodes_.end()) {
+      add_fault(Kind::kDanglingEntry, "is dangling: the inode does not exist");
+    } else if (child->second.type != entry.type ||
+               (S_ISDIR(entry.type) && child->second.parent_id != entry.parent_id)) {
+      add_fault(Kind::kMismatchedEntry, "does not match the inode's type or parent_id");
+    }
+  }
+}
+
+void TreeChecker::find_link_faults(std::vector<TreeFault>& faults) const {
+  for (const auto& [inode_id, inode] : inodes_) {
+    const size_t entry_count =
+        entries_by_inode_.count(inode_id) + (inode_id == kRootInodeId ? 1 : 0);
+    if (inode.link_count == entry_count) continue;
+    faults.emplace_back(entry_count == 0 ? Kind::kOrphan : Kind::kWrongLinkCount, inode_id,
+                        fmt::format("inode_id={} {}: link_count={}, expected {}", inode_id,
+                                    entry_count == 0 ? "is an orphan" : "has a wrong link count",
+                                    inode.link_count, entry_count));
+  }
+}
+
+void TreeChecker::find_cycles(std::vector<TreeFault>& faults) const {
+  // The directory at which the walk that first reached each directory has started.
+  std::map<InodeId, InodeId> start_ids{{kRootInodeId, 0}};
+  for (const auto& [start_id, start] : inodes_) {
+    if (!S_ISDIR(start.type) || start.link_count == 0) continue;
+    auto next = inodes_.find(start_id);
+    while (next != inodes_.end() && start_ids.emplace(next->first, start_id).second) {
+      next = inodes_.find(next->second.parent_id);
+    }
+    if (next != inodes_.end() && start_ids.at(next->first) == start_id) {
+      faults.emplace_back(Kind::kCycle, next->first,
+                          fmt::format("inode_id={} is in a cycle of directories", next->first));
+    }
+  }
+}
+
+}  // namespace capfs
