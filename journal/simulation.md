@@ -36,14 +36,19 @@ Only the chosen designs were built. The reasons against the others are arguments
 | 5 | `ENOSPC` for 15 s after space had returned | A lost attempt stayed pending, so a write that had been refused never ended and never tried again | A refusal ends the write despite pending attempts |
 | 6 | An upload stalled for more than 60 s after a reboot of the data servers; 1 seed in 6,000 | Refusals used up the ten attempts while the first was lost on a half-open connection | Attempts continue once a second while one is pending |
 | 7 | As bug 4, after its fix | A member was replaced while the only other complete one had lost its disk, which the leader did not know yet | Readers also ask a replaced server, and wait for it, until its spare is backfilled |
+| 8 | `stat` of an incomplete file gave the rolled-back size without its unreadable last byte; 4 seeds in 100,000 | A glimpse was answered while a truncation was unanswered, so the old size was combined with the new incomplete ranges | Such an answer carries no size |
 
 The first fix of bug 2 asked all replicas only after a whole round had failed. One seed in about 10,000 still lost a lease of 1 s
 in that first round.
 
+The first run of seeds 1 to 100,000, on commit 43d34d5 with 16 machines of 8 cores, took 126 s and 13,436 CPU-seconds. Nine seeds failed:
+four from bug 8, and five from a wrong rule of the checker.
+
 ## Wrong guesses in the checker
 
 - Any later successful `fsync` counted as proof that a write was committed. It also succeeds after a truncation has cleared the loss.
-- A write was lost as a whole. Full servers lose it segment by segment.
+- A write was lost as a whole. Full servers lose it segment by segment, and page by page where a mapped page was
+  written back over it (5 seeds in 100,000).
 - A client's `stat` and listing had to show its own change as soon as the log did. They need to only once that call returns or,
   if its outcome is unknown, the session ends.
 - Every session that ended needed a fault. A late copy of an open request makes a session that nobody uses.

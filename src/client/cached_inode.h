@@ -66,6 +66,7 @@ struct WriteState {
   // The time of the last write, until the authority has it or a later one.
   std::optional<proto::FileTime> modification_time;
   bool is_modification_time_sent = false;
+  bool has_unanswered_truncation = false;
   // The intent in the last commit sent, and the part that the log holds whichever of the
   // unanswered commits have been applied. Only the latter may cover a write.
   RangeSet sent_intent;

@@ -60,7 +60,8 @@ struct Client::Components final : SessionListener {
     const WriteState& writes = (*inode)->writes;
     answer.set_dirty_bytes(writes.count_uncommitted_bytes());
     if (!writes.dirty_data.empty()) {
-      answer.set_size((*inode)->get_size());
+      // The answer follows that truncation in the stream, so the authority has the later size.
+      if (!writes.has_unanswered_truncation) answer.set_size((*inode)->get_size());
       if (writes.modification_time) *answer.mutable_modification_time() = *writes.modification_time;
     }
     (*inode)->session.post(std::move(request));

@@ -35,6 +35,27 @@ TEST_F(LostWriteTest, RecoverInvalidatesPagesThatWereLostToFullServers) {
   EXPECT_TRUE(has_content(read_file(get_writer(), "/file"), "saved"));
 }
 
+TEST_F(LostWriteTest, StatDuringATruncationDoesNotHideALostEndOfFile) {
+  save_file(get_writer(), "/file", "saved");
+  write_range(get_writer(), open_file(get_writer(), "/file", true), 5, " and lost");
+  get_writer().get_host().cut_power();
+  cluster->start_client(0);
+  write_range(get_writer(), open_file(get_writer(), "/file", true), 0, "S");
+  const InodeId inode_id = *get_reader().run(get_reader().resolve_path("/file"));
+
+  // The glimpse reaches the writer after it has sent the truncation, and before the reply.
+  const std::string leader = cluster->find_leader_host()->get_name();
+  cluster->get_network().hold_frames(leader, "client-0");
+  const auto stat = get_reader().start(get_reader().get_client().get_attributes(inode_id));
+  get_world().advance_time(10ms);
+  const auto truncation = get_writer().start(get_writer().get_client().truncate(inode_id, 2));
+  get_world().advance_time(10ms);
+  cluster->get_network().release_frames(leader, "client-0");
+  ASSERT_TRUE(get_world().run_until_complete(stat));
+  ASSERT_OK(stat.get_result());
+  EXPECT_EQ(stat.get_result()->attributes.size(), 2);
+}
+
 TEST_F(LostWriteTest, LongMetadataOutageWithSilentReplicasLosesNothing) {
   // The outage ends at each phase of the client's search for a leader.
   for (Duration outage = 200s; outage < 212s; outage += 1s) {

@@ -249,12 +249,14 @@ Task<Result<void>> Flusher::truncate(InodePointer inode, uint64_t size) {
   commit.set_truncate_size(size);
   *commit.mutable_modification_time() = make_file_time(loop_.get_wall_time_ns());
   inode->writes.is_modification_time_sent = true;
+  inode->writes.has_unanswered_truncation = true;
   // Writes that complete before the reply are ordered before the truncation.
   CAPFS_CO_RETURN_IF_ERROR(
       co_await submit_commit(inode, std::move(commit), inode->writes.sent_intent, [&inode, size] {
         inode->invalidate_fills(kSharedBits);
         inode->reads.extents.truncate(size);
         inode->writes.dirty_data.truncate(size);
+        inode->writes.has_unanswered_truncation = false;
         inode->writes.forget_sent_modification_time();
       }));
   co_return Result<void>();

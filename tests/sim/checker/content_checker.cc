@@ -1,6 +1,5 @@
 #include <sys/stat.h>
 
-#include "protocol/limits.h"
 #include "sim/checker/checker.h"
 
 namespace capfs::sim {
@@ -166,10 +165,10 @@ class FileChecker {
     const uint64_t end_offset = read.offset + read.data.size();
     std::vector<Mutation*> overlapping;
     std::vector<uint64_t> boundaries{read.offset, end_offset};
-    // Each segment of a write is lost separately.
-    for (uint64_t index = (read.offset / kSegmentSize) + 1; index * kSegmentSize < end_offset;
-         ++index) {
-      boundaries.push_back(index * kSegmentSize);
+    // Each segment of a write is lost separately, and so is each page that is written back over it.
+    for (uint64_t index = (read.offset / kPageSize) + 1;
+         !record_.losses.empty() && index * kPageSize < end_offset; ++index) {
+      boundaries.push_back(index * kPageSize);
     }
     Tick replacement_tick = 0;
     for (Mutation& mutation : mutations_) {

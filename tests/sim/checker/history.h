@@ -23,6 +23,8 @@ namespace capfs::sim {
 using Tick = uint64_t;
 inline constexpr Tick kNever = std::numeric_limits<Tick>::max();
 
+inline constexpr uint32_t kPageSize = 4096;
+
 using Listing = std::map<std::string, InodeId>;
 
 // Returns 0 for an absent name.

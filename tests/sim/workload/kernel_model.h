@@ -9,8 +9,6 @@
 
 namespace capfs::sim {
 
-inline constexpr uint32_t kPageSize = 4096;
-
 // The caches of a kernel above one client process. It retains pages, attributes and names for as
 // long as the KernelCache contract allows: an invalidation removes them only just before it
 // resumes, and the watchdog only at the lease deadline. SystemCalls fills and serves them.
