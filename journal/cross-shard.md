@@ -49,3 +49,61 @@ A local operation does not revoke from its requester, because the reply updates 
 order. The streams of other shards are not ordered with that reply, so those shards revoke from the
 requester like from any client. The coordinator commits its own part last, in the step that sends the
 reply, so on that shard nothing changes.
+
+### Placement
+
+The client picks a random shard for each directory. The alternative, the parent's shard below some
+depth, makes most `mkdir` calls local, but leaves a large tree on one shard. It was not built.
+
+## Measurements
+
+One run each, through a mount, on a machine whose processors and disk were shared with several
+builds (load average 35 on 32 cores). Only the ratios mean anything.
+
+| 200 sequential calls | 1 shard | 4 shards |
+|---|---|---|
+| `mkdir` | 0.72 s | 3.08 s |
+| `touch` in one directory | 1.53 s | 1.38 s |
+| `rename` to another directory | 1.21 s | 3.75 s |
+| cold `stat` of those files | 1.79 s | 1.76 s |
+| `cp -r` of `src/` (not 200 calls) | 3.24 s | 2.97 s |
+
+A remote `mkdir` is seven log entries in sequence instead of one: request, two locks, decision,
+commit, finish, and the client's pin. Not tried: taking the coordinator's lock in the request's
+entry, and creating the inode without a lock, which would leave five.
+
+## Do the tests find a missing safeguard?
+
+Each safeguard was removed in turn. The simulation ran seeds 1 to 100 with four shards.
+
+| Removed | Scenario tests | Failed seeds |
+|---|---|---|
+| The move lock | fail | 0 |
+| Waiting for a frozen record | passed | 29 |
+| The revoke of a name ID | fail | 26 |
+| Releasing abandoned locks | fail | 34 |
+| Keeping the locks of a decided attempt after a leader change | passed | 1 |
+| Comparing the locks of the second plan | fail | 6 |
+
+The two rows that passed led to `DecidedRenameStaysFrozenUntilTheNextCoordinatorCommitsIt`,
+which fails for both. The
+random workload does not find a cycle, because two crossing directory moves are too rare in it.
+
+The first 1,500 seeds with four shards had two failures, neither in a transaction: a glimpse answer
+during a truncation, and a chunk whose only intact copy was on a former member of its copyset. Then
+1,500 seeds each with two, three and four shards passed.
+
+## Checking a running cluster
+
+`capfs fsck` scans the shards one after another, so a concurrent `rename` looks like an orphan or a
+second link. A consistent snapshot would have to stop all transactions. Instead a fault counts only
+if a second scan finds it again and the inode's change time is the same in both, since every change
+of a link sets that time. The price is that a file that is being written is not judged.
+
+## Adding shards
+
+A client cannot use a shard that its configuration lacks. If one worker created a directory on a new
+shard before the others knew that shard, they could not enter it. So `placement_shard_count` keeps
+new directories on the old shards until every process has the new `shard_count`. Putting the shard
+count in the cluster map would avoid the remounts, but every server would have to start replicas, and
+the watchdog to add deadlines, at run time.

@@ -4,6 +4,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -39,6 +40,8 @@ struct ClusterConfig {
 
   std::string cluster_id;
   uint32_t shard_count = 1;
+  // If set, only this many shards get new directories. See "Adding shards" in docs/deployment.md.
+  std::optional<uint32_t> placement_shard_count;
   uint32_t data_replica_count = 3;
   Duration lease_duration = 10s;
   std::vector<ServerConfig> metadata_servers;

@@ -169,15 +169,19 @@ Result<ClusterConfig> read_root_table(const TableReader& root) {
         "format_version",
         fmt::format("{} is not supported; this program reads {}", format_version, kFormatVersion));
   }
-  CAPFS_RETURN_IF_ERROR(
-      root.check_keys({"format_version", "cluster_id", "shard_count", "data_replica_count",
-                       "lease_duration", "metadata_servers", "data_servers"}));
+  CAPFS_RETURN_IF_ERROR(root.check_keys({"format_version", "cluster_id", "shard_count",
+                                         "placement_shard_count", "data_replica_count",
+                                         "lease_duration", "metadata_servers", "data_servers"}));
 
   ClusterConfig config;
   CAPFS_ASSIGN_OR_RETURN(config.cluster_id, root.read_string("cluster_id", parse_identifier));
   if (root.has_key("shard_count")) {
     CAPFS_ASSIGN_OR_RETURN(config.shard_count,
                            root.read_positive_integer("shard_count", kMaxShardCount));
+  }
+  if (root.has_key("placement_shard_count")) {
+    CAPFS_ASSIGN_OR_RETURN(config.placement_shard_count,
+                           root.read_positive_integer("placement_shard_count", config.shard_count));
   }
   if (root.has_key("data_replica_count")) {
     CAPFS_ASSIGN_OR_RETURN(config.data_replica_count,
@@ -250,9 +254,12 @@ Result<ClusterConfig> parse_cluster_config(std::string_view text, std::string_vi
 
 std::string format_cluster_config(const ClusterConfig& config) {
   return fmt::format(
-      "format_version = {}\ncluster_id = {}\nshard_count = {}\ndata_replica_count = {}\n"
+      "format_version = {}\ncluster_id = {}\nshard_count = {}\n{}data_replica_count = {}\n"
       "lease_duration = \"{}\"\n{}{}",
       kFormatVersion, quote_string(config.cluster_id), config.shard_count,
+      config.placement_shard_count
+          ? fmt::format("placement_shard_count = {}\n", *config.placement_shard_count)
+          : "",
       config.data_replica_count, format_duration(config.lease_duration),
       format_servers("metadata_servers", config.metadata_servers),
       format_servers("data_servers", config.data_servers));

@@ -2,6 +2,7 @@
 #include "cli/cluster_status.h"
 #include "cli/commands.h"
 #include "cli/common_options.h"
+#include "metadata/fsck/file_system_check.h"
 
 namespace capfs {
 namespace {
@@ -19,6 +20,27 @@ Result<void> run_status(const StatusOptions& options) {
   fmt::print("{}", options.is_json ? status.format_json() : status.format_text());
   if (status.list_problems().empty()) return {};
   return make_error(ErrorCode::kUnavailable, "the cluster is not healthy");
+}
+
+struct FsckOptions {
+  ClusterAccess access;
+  Duration timeout = 30s;
+};
+
+Result<void> run_fsck(const FsckOptions& options) {
+  CAPFS_ASSIGN_OR_RETURN(const std::unique_ptr<RpcCaller> caller,
+                         RpcCaller::create(options.access, Role::kAdministrator));
+  CAPFS_ASSIGN_OR_RETURN(
+      const FileSystemReport report,
+      run_task_and_wait(caller->get_loop(),
+                        check_file_system(&caller->get_loop(), &caller->get_endpoint(),
+                                          &caller->get_config(), options.timeout)));
+  for (const std::string& fault : report.faults) fmt::print("{}\n", fault);
+  fmt::print("Checked {} inodes, {} entries and {} chunks.\n", report.inode_count,
+             report.entry_count, report.chunk_count);
+  if (report.faults.empty()) return {};
+  return make_error(ErrorCode::kCorrupt, "the file system has fault_count={}",
+                    report.faults.size());
 }
 
 struct OverrideOptions {
@@ -57,6 +79,12 @@ void add_administrator_commands(Command parent) {
   add_cluster_options(status, status_options.access);
   status.add_flag({"--json", "Print a JSON object"}, status_options.is_json);
   status.add_duration({"--timeout", "Timeout of each request"}, status_options.timeout);
+
+  Command fsck =
+      parent.add_subcommand("fsck", "Check the namespace and the chunks of a running cluster");
+  FsckOptions& fsck_options = fsck.set_action(run_fsck);
+  add_cluster_options(fsck, fsck_options.access);
+  fsck.add_duration({"--timeout", "How long a failed request is repeated"}, fsck_options.timeout);
 
   Command override_wait = parent.add_subcommand(
       "override-restart-wait",

@@ -22,9 +22,10 @@ std::vector<ServerConfig> make_servers(std::string_view prefix, size_t server_co
 
 }  // namespace
 
-void add_cluster_settings_options(Command command, ClusterSettings& settings) {
-  command.add_count({"--shards", "Metadata shards; default: 1"}, settings.shard_count, 1,
-                    kMaxShardCount);
+void add_cluster_settings_options(Command command, ClusterSettings& settings,
+                                  uint32_t default_shard_count) {
+  command.add_count({"--shards", fmt::format("Metadata shards; default: {}", default_shard_count)},
+                    settings.shard_count, 1, kMaxShardCount);
   command.add_count({"--data-replicas", "Copies of each chunk; default: 3, or one per data server"},
                     settings.data_replica_count, 1, 9);
   command.add_duration({"--lease", "Duration of a client's lease; default: 10s"},

@@ -25,7 +25,8 @@ struct ClusterSettings {
   std::optional<Duration> lease_duration;
 };
 
-void add_cluster_settings_options(Command command, ClusterSettings& settings);
+void add_cluster_settings_options(Command command, ClusterSettings& settings,
+                                  uint32_t default_shard_count = 1);
 
 // Returns a configuration with a random ID, and servers named "metadata-K" and "data-K" that have
 // no address yet.

@@ -12,7 +12,7 @@ void add_init_command(Command parent);
 void add_server_commands(Command parent);
 // mount, recover, metrics
 void add_mount_commands(Command parent);
-// status, override-restart-wait
+// status, fsck, override-restart-wait
 void add_administrator_commands(Command parent);
 // dev up, dev start, dev down
 void add_dev_commands(Command parent);

@@ -162,7 +162,8 @@ Task<Result<DirectoryPage>> Client::read_directory(InodeId inode_id, std::string
 
 Task<Result<EntryResult>> Client::create(proto::CreateOperation operation) {
   CAPFS_CO_RETURN_IF_ERROR(components_->writer.check_accepting_writes());
-  const uint32_t shard_count = components_->config.shard_count;
+  const ClusterConfig& config = components_->config;
+  const uint32_t shard_count = config.placement_shard_count.value_or(config.shard_count);
   if (S_ISDIR(operation.mode()) && !operation.has_shard_id() && shard_count > 1) {
     operation.set_shard_id(static_cast<ShardId>(components_->loop.generate_random() % shard_count));
   }

@@ -47,7 +47,7 @@ class DataServerImplementation final : public DataServer {
     add_handler({Role::kServer}, &Self::replicate_chunk);
     add_handler({Role::kServer}, &Self::fetch_chunk);
     add_handler({Role::kServer}, &Self::list_chunks);
-    add_handler({Role::kServer}, &Self::find_missing_chunks);
+    add_handler({Role::kServer, Role::kAdministrator}, &Self::find_missing_chunks);
     tasks_.spawn(run_scrubber(&context_));
     tasks_.spawn(run_stray_chunk_transfer(&context_, &queries_));
   }

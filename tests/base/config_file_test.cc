@@ -72,6 +72,8 @@ TEST(ConfigFileTest, ErrorNamesFileLineAndCause) {
            {"\"farm\"", "\"farm", "2: Error while parsing string"},
            {"shard_count", "shards", "3: shards: unknown key"},
            {"= 4", "= \"4\"", "3: shard_count: expected an integer"},
+           {"= 4", "= 4\nplacement_shard_count = 5",
+            "4: placement_shard_count: 5 is not between 1 and 4"},
            {"= 4", "= -4", "3: shard_count: -4 is not between 1 and 1024"},
            {"replica_count = 1", "replica_count = 2", "4: data_replica_count: 2 exceeds"},
            {"\"1500ms\"", "10", "5: lease_duration: expected a string"},

@@ -1,5 +1,7 @@
 // status, override-restart-wait, recover and metrics.
 
+#include <fstream>
+
 #include "cli/cli_test_helpers.h"
 
 namespace capfs {
@@ -56,8 +58,30 @@ TEST_F(AdministrationTest, StatusReportsStoppedCluster) {
   EXPECT_TRUE(cluster.get_status().at("data").is_null());
 }
 
+TEST_F(AdministrationTest, FsckChecksEveryShardAndFindsAMissingChunk) {
+  ASSERT_OK(cluster.start({"--mounts=1", "--data-servers=1", "--wait-on-close"}));
+  for (int index = 0; index < 8; ++index) {
+    std::filesystem::create_directories(cluster.get_mount_path(0) / std::to_string(index) /
+                                        "child");
+  }
+  std::ofstream(cluster.get_mount_path(0) / "0/child/file") << std::string(100 * kKiB, 'x');
+  const auto run_fsck = [&] {
+    return run_capfs({"fsck", "--cluster", cluster.get_cluster_file()});
+  };
+  const ProgramResult intact = run_fsck();
+  EXPECT_OK(intact.check_success());
+  EXPECT_EQ(intact.output, "Checked 18 inodes, 17 entries and 1 chunks.\n");
+
+  ASSERT_OK(cluster.kill_process("data-0"));
+  std::filesystem::remove_all(cluster.get_state_directory("data-0") / "segments");
+  ASSERT_OK(cluster.start_process("data-0"));
+  const ProgramResult damaged = run_fsck();
+  EXPECT_TRUE(has_failed_with(damaged, kFailureStatus, "fault_count=1"));
+  EXPECT_THAT(damaged.output, HasSubstr("is missing"));
+}
+
 TEST_F(AdministrationTest, OverrideEndsRestartWait) {
-  ASSERT_OK(cluster.start({"--mounts=0"}));
+  ASSERT_OK(cluster.start({"--mounts=0", "--shards=1"}));
   const auto run_override = [&](const std::string& option) {
     return run_capfs({"override-restart-wait", "--cluster", cluster.get_cluster_file(),
                       "--name=metadata-1", option});

@@ -74,7 +74,7 @@ TEST_F(DevTest, UpStartsOnlyProcessesThatHaveExited) {
 TEST_F(DevTest, UpRejectsChangeOfFixedOption) {
   ASSERT_OK(cluster.start({"--mounts=0", "--metadata-servers=1", "--data-servers=1"}));
   EXPECT_OK(cluster.start({"--data-servers=1", "--lease=10s"}));
-  EXPECT_TRUE(has_failed_with(run_dev("up", {"--shards=2"}), kFailureStatus, "has --shards 1"));
+  EXPECT_TRUE(has_failed_with(run_dev("up", {"--shards=2"}), kFailureStatus, "has --shards 3"));
   EXPECT_TRUE(has_failed_with(run_dev("up", {"--lease=3s"}), kFailureStatus, "has --lease 10s"));
 }
 

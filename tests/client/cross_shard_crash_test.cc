@@ -78,7 +78,8 @@ class CrossShardCrashTest : public ShardedFixture {
 
   void inject_crash(Crash crash) {
     has_crashed_ = true;
-    if (crash == Crash::kClient || crash == Crash::kClientAndAllServers) cluster->start_client(0);
+    if (crash == Crash::kClient || crash == Crash::kClientAndAllServers)
+      get_writer().get_host().crash_processes();
     const std::vector<std::string> hosts = cluster->list_metadata_hosts();
     for (size_t index = 0; index < hosts.size(); ++index) {
       if (crash != Crash::kAllServers && crash != Crash::kClientAndAllServers &&
@@ -100,6 +101,7 @@ class CrossShardCrashTest : public ShardedFixture {
     has_crashed_ = false;
     EXPECT_TRUE(get_world().run_until([&] { return crash == Crash::kNone || has_crashed_; }));
     if (crash == Crash::kClient || crash == Crash::kClientAndAllServers) {
+      cluster->start_client(0);
       // Lets the old sessions end, and with them a request that is still on its way.
       get_world().advance_time(5s);
       return std::nullopt;

@@ -245,6 +245,41 @@ TEST_F(CrossShardTest, SlowRevokeDelaysNoUnrelatedOperation) {
   EXPECT_TRUE(has_content(read_file(get_writer(), "/2/slow/file"), "content"));
 }
 
+TEST_F(CrossShardTest, DecidedRenameStaysFrozenUntilTheNextCoordinatorCommitsIt) {
+  save_file(get_writer(), "/1/file", "content");
+  const auto rename = get_writer().start(rename_path(get_writer(), "/1/file", "/2/destination"));
+  const std::vector<std::string> hosts = cluster->list_metadata_hosts();
+  const size_t leader_index =
+      std::ranges::find(hosts, cluster->find_leader_host(1)->get_name()) - hosts.begin();
+  const auto& transactions =
+      cluster->find_file_state(leader_index, 1)->get_tables().transactions.get_transactions();
+  ASSERT_TRUE(get_world().run_until(
+      [&] { return !transactions.empty() && transactions.begin()->second.has_decision(); }));
+  // The commit is the only remaining call between servers that has the name in its header.
+  const auto is_commit = [](const Frame& frame) {
+    return frame.header.get_view().find("destination") != std::string_view::npos;
+  };
+  for (const std::string& source : hosts) {
+    for (const std::string& target : hosts)
+      cluster->get_network().hold_frames(source, target, is_commit);
+  }
+  cluster->start_metadata_server(leader_index);
+  const auto old_lookup = get_reader().start(get_reader().resolve_path("/1/file"));
+  const auto new_lookup = get_reader().start(get_reader().resolve_path("/2/destination"));
+  get_world().advance_time(5s);
+  EXPECT_FALSE(rename.is_complete() || old_lookup.is_complete() || new_lookup.is_complete());
+
+  for (const std::string& source : hosts) {
+    for (const std::string& target : hosts) cluster->get_network().release_frames(source, target);
+  }
+  ASSERT_TRUE(get_world().run_until([&] {
+    return rename.is_complete() && old_lookup.is_complete() && new_lookup.is_complete();
+  }));
+  EXPECT_OK(rename.get_result());
+  EXPECT_ERROR(old_lookup.get_result(), ErrorCode::kNotFound);
+  EXPECT_OK(new_lookup.get_result());
+}
+
 TEST_F(CrossShardTest, ConcurrentRenamesOntoOneNameAllSucceed) {
   constexpr int kRenameCount = 24;
   const auto get_source = [](int index) { return fmt::format("/{}/{}", 1 + (index % 3), index); };

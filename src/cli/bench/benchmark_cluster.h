@@ -19,7 +19,7 @@ class BenchmarkCluster {
   ~BenchmarkCluster();
 
   // `options` are those of `capfs dev up`. Call once, before any other method.
-  Result<void> start(const OptionValues& options);
+  Result<void> start(OptionValues options);
   // Restarts the killed processes, continues the suspended ones, and waits for a healthy cluster.
   Result<void> restore_processes();
   // Kills the clients, and stops the servers. Does nothing after a success.

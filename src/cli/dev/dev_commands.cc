@@ -24,6 +24,9 @@ constexpr Duration kPreviousExitTimeout = 5s;
 // For the clients of a failed start, which no application has used.
 constexpr Duration kFailedStartFlushTimeout = 2s;
 
+// One leader for each of the default servers.
+constexpr uint32_t kDefaultShardCount = 3;
+
 struct UpOptions {
   std::filesystem::path directory;
   std::optional<uint32_t> mount_count;
@@ -81,6 +84,7 @@ Result<void> create_cluster(const UpOptions& options) {
   ClusterConfig config = make_cluster_config(
       options.cluster_settings, options.metadata_server_count.value_or(kDefaultServerCount),
       options.data_server_count.value_or(kDefaultServerCount));
+  config.shard_count = options.cluster_settings.shard_count.value_or(kDefaultShardCount);
   CAPFS_RETURN_IF_ERROR(assign_loopback_addresses(config));
   CAPFS_RETURN_IF_ERROR(create_cluster_directory(options.directory, config));
   return write_dev_settings(options.directory, {});
@@ -223,7 +227,7 @@ void add_up_command(Command parent) {
                     0, kMaxMountCount);
   command.add_count({"--metadata-servers", "Default: 3"}, options.metadata_server_count, 1, 9);
   command.add_count({"--data-servers", "Default: 3"}, options.data_server_count, 1, 1024);
-  add_cluster_settings_options(command, options.cluster_settings);
+  add_cluster_settings_options(command, options.cluster_settings, kDefaultShardCount);
   add_client_options(command.add_group("Options of each client", &options.given_client_options),
                      options.client_options);
   add_data_server_options(

@@ -30,6 +30,7 @@ class FileService : public ReplicatedService {
     register_call(kClientRoles, this, &FileService::serve_directory);
     register_call(kOperatorRoles, this, &FileService::serve_garbage_chunks);
     register_call(kOperatorRoles, this, &FileService::serve_live_chunks);
+    register_call(kOperatorRoles, this, &FileService::serve_record_list);
     register_call(kAllRoles, this, &FileService::serve_statistics);
     register_call(kServerRoles, this, &FileService::serve_record);
     register_call(kServerRoles, this, &FileService::serve_lock);
@@ -162,6 +163,13 @@ class FileService : public ReplicatedService {
       RequestContext /*caller*/, proto::ListLiveChunksRequest request) {
     CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
     co_return list_live_chunks(state_, request);
+  }
+
+  Task<Result<proto::ListRecordsResponse>> serve_record_list(RequestContext /*caller*/,
+                                                             proto::ListRecordsRequest request) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
+    CAPFS_CO_RETURN_IF_ERROR(co_await participant_.wait_for_frozen_locks());
+    co_return list_records(state_, request);
   }
 
   Task<Result<proto::GetShardStatisticsResponse>> serve_statistics(

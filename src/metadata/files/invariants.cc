@@ -247,18 +247,14 @@ Result<void> check_tree(const std::vector<const FileState*>& states) {
   TreeChecker checker;
   for (const FileState* state : states) {
     const NamespaceStore& store = state->get_namespace();
-    std::vector<InodeId> directory_ids;
     store.scan_inodes([&](const proto::Attributes& inode) {
       checker.add_inode(inode);
-      if (S_ISDIR(inode.mode())) directory_ids.push_back(inode.inode_id());
       return true;
     });
-    for (const InodeId directory_id : directory_ids) {
-      store.scan_entries(directory_id, "", [&](const proto::DirectoryEntry& entry) {
-        checker.add_entry(directory_id, entry);
-        return true;
-      });
-    }
+    store.scan_all_entries(0, "", [&](InodeId parent_id, const proto::DirectoryEntry& entry) {
+      checker.add_entry(parent_id, entry);
+      return true;
+    });
   }
   const std::vector<TreeFault> faults = checker.find_faults();
   if (faults.empty()) return {};

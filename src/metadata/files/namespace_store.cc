@@ -178,11 +178,13 @@ void NamespaceStore::replace_totals(const proto::Attributes* old_inode,
   if (new_inode != nullptr) add_inode(*new_inode, 1);
 }
 
-void NamespaceStore::scan_inodes(const Visitor<const proto::Attributes&>& visitor) const {
-  const std::string prefix = make_key(Table::kInodes, {});
-  store_.scan(prefix, make_prefix_end(prefix), [&](std::string_view key, std::string_view value) {
-    return visitor(parse_record<proto::Attributes>(key, value));
-  });
+void NamespaceStore::scan_inodes(const Visitor<const proto::Attributes&>& visitor,
+                                 InodeId after_inode_id) const {
+  store_.scan(make_key(Table::kInodes, {after_inode_id}) + '\0',
+              make_prefix_end(make_key(Table::kInodes, {})),
+              [&](std::string_view key, std::string_view value) {
+                return visitor(parse_record<proto::Attributes>(key, value));
+              });
 }
 
 std::optional<proto::DirectoryEntry> NamespaceStore::find_entry(InodeId parent_id,
@@ -219,6 +221,16 @@ void NamespaceStore::scan_entries(InodeId parent_id, std::string_view after_name
               make_prefix_end(make_entry_key(parent_id, "")),
               [&](std::string_view key, std::string_view value) {
                 return visitor(parse_entry(key, value));
+              });
+}
+
+void NamespaceStore::scan_all_entries(
+    InodeId after_parent_id, std::string_view after_name,
+    const Visitor<InodeId, const proto::DirectoryEntry&>& visitor) const {
+  store_.scan(make_entry_key(after_parent_id, after_name) + '\0',
+              make_prefix_end(make_key(Table::kEntries, {})),
+              [&](std::string_view key, std::string_view value) {
+                return visitor(parse_key_field(key, 0), parse_entry(key, value));
               });
 }
 

@@ -42,7 +42,8 @@ class NamespaceStore final : public NamespaceView {
   bool is_orphan(InodeId inode_id) const;
   // Deletes an orphan with its extents. Returns the number of chunks that left the index.
   size_t delete_inode(InodeId inode_id);
-  void scan_inodes(const Visitor<const proto::Attributes&>& visitor) const;
+  void scan_inodes(const Visitor<const proto::Attributes&>& visitor,
+                   InodeId after_inode_id = 0) const;
 
   std::optional<proto::DirectoryEntry> find_entry(InodeId parent_id,
                                                   std::string_view name) const override;
@@ -52,6 +53,10 @@ class NamespaceStore final : public NamespaceView {
   // Visits the entries after `after_name` in byte order.
   void scan_entries(InodeId parent_id, std::string_view after_name,
                     const Visitor<const proto::DirectoryEntry&>& visitor) const;
+
+  // Visits the entries of all directories after the given one, by parent and name.
+  void scan_all_entries(InodeId after_parent_id, std::string_view after_name,
+                        const Visitor<InodeId, const proto::DirectoryEntry&>& visitor) const;
 
   proto::ExtentPage get_segment(InodeId inode_id, uint64_t segment_index) const;
   // Visits the nonempty segments with an index in [begin_index, end_index).

@@ -8,6 +8,7 @@ namespace capfs::files {
 namespace {
 
 constexpr int kMaxChunkIdCount = 4096;
+constexpr int kMaxListedRecordCount = 1024;
 
 Result<void> check_pin(const FileState& state, const proto::SessionHandle& session,
                        InodeId inode_id) {
@@ -100,6 +101,33 @@ proto::ListLiveChunksResponse list_live_chunks(const FileState& state,
         if (response.is_last_page()) *response.add_chunk_ids() = chunk_id;
         return response.is_last_page();
       });
+  return response;
+}
+
+proto::ListRecordsResponse list_records(const FileState& state,
+                                        const proto::ListRecordsRequest& request) {
+  proto::ListRecordsResponse response;
+  const auto add_entry = [&](InodeId parent_id, const proto::DirectoryEntry& entry) {
+    proto::ListRecordsResponse::Entry& record = *response.add_entries();
+    record.set_parent_id(parent_id);
+    *record.mutable_entry() = entry;
+    return response.entries_size() < kMaxListedRecordCount;
+  };
+  const auto add_inode = [&](const proto::Attributes& inode) {
+    proto::Attributes& record = *response.add_inodes();
+    record.set_inode_id(inode.inode_id());
+    record.set_mode(inode.mode());
+    record.set_link_count(inode.link_count());
+    record.set_parent_id(inode.parent_id());
+    *record.mutable_change_time() = inode.change_time();
+    return response.inodes_size() < kMaxListedRecordCount;
+  };
+  const NamespaceStore& store = state.get_namespace();
+  if (request.lists_entries()) {
+    store.scan_all_entries(request.after_inode_id(), request.after_name(), add_entry);
+  } else {
+    store.scan_inodes(add_inode, request.after_inode_id());
+  }
   return response;
 }
 

@@ -19,6 +19,8 @@ Result<proto::FindGarbageChunksResponse> find_garbage_chunks(
     const FileState& state, const proto::FindGarbageChunksRequest& request);
 proto::ListLiveChunksResponse list_live_chunks(const FileState& state,
                                                const proto::ListLiveChunksRequest& request);
+proto::ListRecordsResponse list_records(const FileState& state,
+                                        const proto::ListRecordsRequest& request);
 proto::GetShardStatisticsResponse get_statistics(const FileState& state);
 
 }  // namespace capfs::files

@@ -54,7 +54,19 @@ Task<Result<proto::ReadRecordResponse>> TransactionParticipant::read_record(
 }
 
 Task<Result<void>> TransactionParticipant::wait_for_frozen_entries(InodeId directory_id) {
-  return wait_until([this, tickets = table_.list_frozen_entry_locks(directory_id)] {
+  return wait_for_release(table_.list_frozen_entry_locks(directory_id));
+}
+
+Task<Result<void>> TransactionParticipant::wait_for_frozen_locks() {
+  std::vector<Ticket> tickets;
+  for (const auto& [ticket, lock] : table_.get_locks()) {
+    if (lock.state() == Lock::FROZEN) tickets.push_back(ticket);
+  }
+  return wait_for_release(std::move(tickets));
+}
+
+Task<Result<void>> TransactionParticipant::wait_for_release(std::vector<Ticket> tickets) {
+  return wait_until([this, tickets = std::move(tickets)] {
     return std::ranges::none_of(
         tickets, [this](Ticket ticket) { return table_.find_lock(ticket) != nullptr; });
   });

@@ -21,6 +21,8 @@ class TransactionParticipant {
   Task<Result<proto::ReadRecordResponse>> read_record(proto::ReadRecordRequest request);
   // Waits for the release of the locks that now freeze entries of the directory.
   Task<Result<void>> wait_for_frozen_entries(InodeId directory_id);
+  // The same for all locks that are now frozen.
+  Task<Result<void>> wait_for_frozen_locks();
 
   // The lock revokes nothing from `session_id`, which is 0 for another shard's coordinator.
   Task<Result<proto::AcquireLockResponse>> acquire_lock(proto::AcquireLockRequest request,
@@ -31,6 +33,7 @@ class TransactionParticipant {
  private:
   // Proposes a step that freezes or releases the lock with `ticket`, and waits for its effect.
   Task<Result<proto::LockStateResponse>> advance_lock(Ticket ticket, proto::FileCommand::Step step);
+  Task<Result<void>> wait_for_release(std::vector<Ticket> tickets);
   Task<Result<void>> wait_until(std::function<bool()> is_done);
 
   ReplicaContext& context_;

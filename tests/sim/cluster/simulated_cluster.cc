@@ -121,6 +121,13 @@ double SimulatedCluster::sum_data_metric(const std::string& name) const {
   return sum_metric(data_servers_, name);
 }
 
+void SimulatedCluster::set_shard_counts(uint32_t shard_count, uint32_t placement_shard_count) {
+  config_.shard_count = shard_count;
+  config_.placement_shard_count = placement_shard_count;
+  replicas_.resize(options_.metadata_server_count * shard_count);
+  file_states_.resize(replicas_.size());
+}
+
 void SimulatedCluster::start_metadata_server(size_t index) {
   world_.get_host(config_.metadata_servers.at(index).name).crash_processes();
   for (ShardId shard_id = 0; shard_id < config_.shard_count; ++shard_id)

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <vector>
 
@@ -55,6 +56,8 @@ class SimulatedCluster {
   double sum_metadata_metric(const std::string& name) const;
   double sum_data_metric(const std::string& name) const;
 
+  // Changes the configuration of the processes that start afterwards.
+  void set_shard_counts(uint32_t shard_count, uint32_t placement_shard_count);
   void start_metadata_server(size_t index);
   void start_data_server(size_t index);
   // Invalidates references to the previous client with this index.
@@ -63,7 +66,9 @@ class SimulatedCluster {
  private:
   template <typename Server>
   struct ServerProcess {
-    const Server* find_running() const { return process->is_running() ? server.get() : nullptr; }
+    const Server* find_running() const {
+      return server && process->is_running() ? server.get() : nullptr;
+    }
 
     SimulatedProcess* process = nullptr;
     Metrics metrics;
@@ -72,14 +77,14 @@ class SimulatedCluster {
 
   void start_replica(size_t index, ShardId shard_id);
   size_t get_replica_index(size_t index, ShardId shard_id) const {
-    return (index * config_.shard_count) + shard_id;
+    return (shard_id * options_.metadata_server_count) + index;
   }
 
   ClusterOptions options_;
   World world_;
   ClusterConfig config_;
   // Each replica has its own process, for its event loop. Those of one server stop together.
-  std::vector<ServerProcess<Replica>> replicas_;
+  std::deque<ServerProcess<Replica>> replicas_;
   std::vector<const files::FileState*> file_states_;
   std::vector<ServerProcess<DataServer>> data_servers_;
   std::vector<std::unique_ptr<SimulatedClient>> clients_;

@@ -1,0 +1,36 @@
+#include "metadata/replica/leader_placement.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace capfs {
+namespace {
+
+constexpr Duration kCheckInterval = 250ms;
+constexpr int kHealthyChecksBeforeTransfer = 20;
+
+}  // namespace
+
+Task<> balance_leadership(ReplicaComponents components, NodeDriver* driver) {
+  const ReplicaOptions& options = components.options;
+  const size_t preferred_index = options.shard_id % options.config.metadata_servers.size();
+  if (options.config.shard_count == 1 || options.server_index == preferred_index) co_return;
+  for (int healthy_check_count = 0;;) {
+    co_await sleep_for(components.loop, kCheckInterval);
+    const raft::Status status = driver->get_node().get_status();
+    const auto preferred = std::ranges::find_if(status.followers, [&](const auto& follower) {
+      return follower.member.server_index == preferred_index && follower.member.is_voter &&
+             follower.is_caught_up;
+    });
+    healthy_check_count = preferred == status.followers.end() ? 0 : healthy_check_count + 1;
+    if (healthy_check_count < kHealthyChecksBeforeTransfer) continue;
+    healthy_check_count = 0;
+    if (driver->modify_node().transfer_leadership(preferred->member.replica_id)) {
+      spdlog::info("shard {}: transferring the leadership to the preferred server_index={}",
+                   options.shard_id, preferred_index);
+    }
+  }
+}
+
+}  // namespace capfs

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "metadata/replica/node_driver.h"
+
+namespace capfs {
+
+// Balances the leaders of a cluster with several shards. Shard N prefers server N modulo the number
+// of servers. Another leader transfers the leadership once that server has been a caught-up voter
+// for 5 s, and tries no more often than that. Runs until it is cancelled.
+Task<> balance_leadership(ReplicaComponents components, NodeDriver* driver);
+
+}  // namespace capfs
