@@ -64,7 +64,7 @@ fuse_file_info HandleHandlers::register_handle(Node& node, FileHandle handle, in
   node.was_opened = true;
   ++node.open_count;
   if (has_write_access(flags)) writable_handles_.insert(handle);
-  // FLUSH would double the cost of an open. Without it, RELEASE ends the descriptor's locks.
+  // FLUSH adds a request to every close. Without it, RELEASE ends the descriptor's locks.
   const bool needs_flush = has_write_access(flags) || context_.client.has_locks(node.inode_id);
   return {.direct_io = 1, .keep_cache = 1, .noflush = !needs_flush, .fh = handle};
 }

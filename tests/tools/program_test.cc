@@ -1,4 +1,4 @@
-// Unmodified programs, each across two mounts.
+// Unmodified programs, each across two mounts of a sharded cluster.
 
 #include <sys/xattr.h>
 
@@ -9,6 +9,8 @@ namespace {
 
 class ProgramTest : public AcceptanceTest {
  public:
+  std::vector<std::string> get_cluster_options() const override { return {"--shards=4"}; }
+
   // Runs `script` in a local directory, with the mounts in $FIRST and $SECOND. It stops at the
   // first failed command. `generate_sources DIRECTORY` writes a C program that prints 210.
   void run_script(const std::string& script) const {
@@ -114,17 +116,18 @@ TEST_F(ProgramTest, SecondRsyncCopiesNothing) {
 
 TEST_F(ProgramTest, SqliteSerializesWritersOnTwoMounts) {
   run_script(R"script(
-      sqlite3 "$FIRST/database" 'CREATE TABLE rows(number INTEGER, padding BLOB)'
+      mkdir "$FIRST/job"
+      sqlite3 "$FIRST/job/database" 'CREATE TABLE rows(number INTEGER, padding BLOB)'
       insert_rows() {
         for index in $(seq 40); do
           echo 'BEGIN IMMEDIATE; INSERT INTO rows SELECT count(*), randomblob(3000) FROM rows; COMMIT;'
-        done | sqlite3 -bail -cmd '.timeout 200000' "$1/database"
+        done | sqlite3 -bail -cmd '.timeout 200000' "$1/job/database"
       }
       insert_rows "$FIRST" &
       insert_rows "$SECOND"
       wait $!
-      test "$(sqlite3 "$FIRST/database" 'PRAGMA integrity_check')" = ok
-      test "$(sqlite3 "$SECOND/database" 'SELECT count(DISTINCT number) FROM rows')" = 80
+      test "$(sqlite3 "$FIRST/job/database" 'PRAGMA integrity_check')" = ok
+      test "$(sqlite3 "$SECOND/job/database" 'SELECT count(DISTINCT number) FROM rows')" = 80
   )script");
 }
 
@@ -206,12 +209,16 @@ TEST_F(ProgramTest, NameThatIsReplacedByRenameAlwaysOpensOneWholeVersion) {
   const auto make_version = [](int version) {
     return std::string(1 + (version * 7919 % 200'000), static_cast<char>(version));
   };
-  write_file(get_path(0), make_version(0));
+  for (const char* name : {"staging", "published"}) {
+    std::filesystem::create_directory(get_path(0, name));
+  }
+  const std::string path = "published/file";
+  write_file(get_path(0, path), make_version(0));
   std::atomic<int> published_version = 0;
   const auto read_versions = [&](size_t client_index) {
     for (int minimum_version = 0; minimum_version < kVersionCount;) {
       minimum_version = published_version;
-      const ReadOutcome content = read_file(get_path(client_index));
+      const ReadOutcome content = read_file(get_path(client_index, path));
       ASSERT_TRUE(content && !content->empty()) << "errno=" << (content ? 0 : content.error());
       const int version = static_cast<uint8_t>(content->front());
       ASSERT_GE(version, minimum_version);
@@ -223,8 +230,9 @@ TEST_F(ProgramTest, NameThatIsReplacedByRenameAlwaysOpensOneWholeVersion) {
     readers.push_back(start_thread([&, client_index] { read_versions(client_index); }));
   }
   for (int version = 1; version <= kVersionCount; ++version) {
-    write_file(get_path(0, "next"), make_version(version));
-    EXPECT_EQ(get_errno(rename(get_path(0, "next").c_str(), get_path(0).c_str())), 0);
+    const std::string source = get_path(0, version % 2 == 0 ? "staging/next" : "published/next");
+    write_file(source, make_version(version));
+    EXPECT_EQ(get_errno(rename(source.c_str(), get_path(0, path).c_str())), 0);
     published_version = version;
   }
 }
