@@ -91,7 +91,14 @@ random workload does not find a cycle, because two crossing directory moves are 
 
 The first 1,500 seeds with four shards had two failures, neither in a transaction: a glimpse answer
 during a truncation, and a chunk whose only intact copy was on a former member of its copyset. Then
-1,500 seeds each with two, three and four shards passed.
+1,500 seeds each with two, three and four shards passed, and later 2,500 each with three and five.
+
+On real mounts, 12 threads on three mounts made random namespace calls in one small tree for 45 s,
+while a metadata server was killed four times. `capfs fsck` found no fault during or after the run,
+and the slowest call took 1.5 s. About 2% of the calls failed with `ESTALE`. One shard gives a
+similar rate (335 against 248 in 15 s, with about twice the calls), so the transactions are not the
+cause. The cause was not traced; the likely one is a path walk through a directory that another
+mount moves.
 
 ## Checking a running cluster
 
