@@ -34,6 +34,9 @@ Nearly no opened file is ever locked, so a read-only descriptor gets FLUSH only 
 RELEASE covers the rest: an owner's locks end when every descriptor through which it locked is closed. "Every" matters, because the
 kernel derives the owner from a pointer that it can reuse before the asynchronous RELEASE arrives.
 
+The first version still lost a lock: a late RELEASE could send its unlock behind the same owner's next request, which then returned success.
+A review found it, and `LateCloseDoesNotReleaseALockInProgress` reproduces it. Such a request is now repeated.
+
 ## Left out
 
 Deadlock detection. FUSE does not distinguish process locks from open file description locks, for which Linux detects no deadlock, so

@@ -41,7 +41,8 @@ Task<Result<void>> FileLocks::set_lock(std::shared_ptr<OpenFile> file, LockReque
   const CachedInode& inode = *file->inode;
   const proto::FileLock& lock = request.lock;
   const bool is_unlock = lock.type() == proto::FileLock::NONE;
-  while (!is_unlock || files_by_owner_.contains({inode.id, lock.is_flock(), lock.owner()})) {
+  const OwnerKey key{inode.id, lock.is_flock(), lock.owner()};
+  while (!is_unlock || files_by_owner_.contains(key)) {
     // An unlock is safe without a lease. A waiting request takes none of the session's slots.
     if (!is_unlock) {
       CAPFS_CO_RETURN_IF_ERROR(co_await inode.session.wait_for_lease());
@@ -53,11 +54,14 @@ Task<Result<void>> FileLocks::set_lock(std::shared_ptr<OpenFile> file, LockReque
       message.mutable_lock()->set_wait_id(++last_wait_id_);
       cancellation.spawn(cancel_when_interrupted(file.get(), &request, last_wait_id_));
     }
+    const auto unanswered = unanswered_requests_.emplace(key, false);
     const auto reply = co_await inode.session.submit(
         std::move(message),
         [&](const proto::OperationReply& answer) { record_reply(*file, lock, answer); });
+    const bool must_repeat = unanswered_requests_.extract(unanswered).mapped();
     if (has_error(reply, ErrorCode::kSessionFenced)) continue;
     CAPFS_CO_RETURN_IF_ERROR(reply);
+    if (must_repeat && !file->is_closed) continue;
     co_return is_unlock ? Result<void>() : file->check_for_lost_locks();
   }
   co_return Result<void>();
@@ -99,6 +103,8 @@ void FileLocks::handle_close(OpenFile& file) {
     if (!entry->second.empty()) continue;
     const auto [inode_id, is_flock, owner] = entry->first;
     post_unlock(*file.inode, is_flock, owner);
+    const auto [first, last] = unanswered_requests_.equal_range(entry->first);
+    for (auto request = first; request != last; ++request) request->second = true;
     files_by_owner_.erase(entry);
   }
 }

@@ -36,6 +36,8 @@ class FileLocks {
   EventLoop& loop_;
   // The owners that may hold a lock. No set is empty, and its order has no effect.
   std::map<OwnerKey, std::set<OpenFile*>> files_by_owner_;
+  // True if a close has sent an unlock after the request, which may have undone the grant.
+  std::multimap<OwnerKey, bool> unanswered_requests_;
   uint64_t last_wait_id_ = 0;
 };
 

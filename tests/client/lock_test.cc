@@ -24,6 +24,12 @@ class ClientLockTest : public ClientFixture {
     return client.get_client().set_lock(
         {handle, lock, should_wait, [this] { return is_interrupted; }});
   }
+  void close_holder_handle() {
+    get_writer().run([](Client* client, FileHandle handle) -> Task<bool> {
+      client->close(handle);
+      co_return true;
+    }(&get_writer().get_client(), holder_handle));
+  }
   PendingTask<Result<void>> start_waiter() {
     auto waiter = get_reader().start(set_lock(get_reader(), waiter_handle, Lock::EXCLUSIVE, true));
     get_world().advance_time(1s);
@@ -42,13 +48,22 @@ TEST_F(ClientLockTest, LockAndWaiterSurviveFailoverUntilTheClose) {
   get_world().advance_time(30s);
   EXPECT_FALSE(waiter.is_complete());
   write_range(get_writer(), holder_handle, 0, "C");
-  get_writer().run([](Client* client, FileHandle handle) -> Task<bool> {
-    client->close(handle);
-    co_return true;
-  }(&get_writer().get_client(), holder_handle));
+  close_holder_handle();
   get_world().advance_time(1s);
   ASSERT_TRUE(waiter.is_complete());
   EXPECT_OK(waiter.get_result());
+}
+
+// The kernel's report of a close may arrive after the same process's next lock request.
+TEST_F(ClientLockTest, LateCloseDoesNotReleaseALockInProgress) {
+  SimulatedClient& holder = get_writer();
+  auto relock = holder.start(set_lock(holder, open_file(holder, "/file", true), Lock::EXCLUSIVE));
+  close_holder_handle();
+  ASSERT_TRUE(get_world().run_until_complete(relock));
+  EXPECT_OK(relock.get_result());
+  get_world().advance_time(1s);
+  EXPECT_ERROR(get_reader().run(set_lock(get_reader(), waiter_handle, Lock::SHARED)),
+               ErrorCode::kWouldBlock);
 }
 
 TEST_F(ClientLockTest, InterruptedWaiterHoldsNothing) {
