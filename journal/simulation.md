@@ -44,6 +44,10 @@ in that first round.
 The first run of seeds 1 to 100,000, on commit 43d34d5 with 16 machines of 8 cores, took 126 s and 13,436 CPU-seconds. Nine seeds failed:
 four from bug 8, and five from a wrong rule of the checker.
 
+On 9a7d5b6 all 100,000 passed with one shard. With three shards, seed 22760 returned a listing that never existed. A client's cross-shard
+rename had taken effect but was unanswered, its later create in the same directory was answered, and the cached listing had only the second
+change. Lookups already bypassed the cache during an unanswered change; listings now do too.
+
 ## Wrong guesses in the checker
 
 - Any later successful `fsync` counted as proof that a write was committed. It also succeeds after a truncation has cleared the loss.

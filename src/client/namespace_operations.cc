@@ -214,9 +214,12 @@ Task<Result<DirectoryPage>> NamespaceOperations::read_directory(InodeId inode_id
       if (has_error(reply, ErrorCode::kSessionFenced)) continue;
       CAPFS_CO_RETURN_IF_ERROR(reply);
     }
-    if (auto cached = find_cached_page(*directory, after_name)) co_return *std::move(cached);
+    // An unanswered change of this client may have taken effect, and no revoke tells of it.
     std::optional<FillToken> token;
-    if (Result<FillToken> issued = FillToken::issue(directory, kList)) token = *std::move(issued);
+    if (directory->directory.changing_names.empty()) {
+      if (auto cached = find_cached_page(*directory, after_name)) co_return *std::move(cached);
+      if (Result<FillToken> issued = FillToken::issue(directory, kList)) token = *std::move(issued);
+    }
     const auto response = co_await metadata_.read_directory_page(directory, token, after_name);
     // A page from the disk cache is current only while the lease is.
     if (has_error(response, ErrorCode::kSessionFenced) || !directory->session.has_lease()) continue;

@@ -68,6 +68,23 @@ TEST_F(NamespaceTest, NameWithUnansweredRemovalIsNotServedFromCache) {
   EXPECT_TRUE(has_content(read.get_result(), "new"));
 }
 
+TEST_F(NamespaceTest, ListingWithUnansweredRemovalIsNotServedFromCache) {
+  SimulatedClient& reader = get_reader();
+  save_file(reader, "/name", "content");
+  EXPECT_THAT(reader.run(reader.list_directory("/")).value(), ElementsAre("name"));
+  const std::string leader = cluster->find_leader_host()->get_name();
+  cluster->get_network().hold_frames(leader, "client-1");
+  const auto removal = reader.start(reader.remove_path("/name"));
+  get_world().advance_time(100ms);
+  EXPECT_ERROR(read_file(get_writer(), "/name"), ErrorCode::kNotFound);
+
+  const auto listing = reader.start(reader.list_directory("/"));
+  get_world().advance_time(100ms);
+  cluster->get_network().release_frames(leader, "client-1");
+  ASSERT_TRUE(get_world().run_until_complete(listing));
+  EXPECT_THAT(listing.get_result().value(), ElementsAre());
+}
+
 TEST_F(NamespaceTest, FlushDoesNotOverwriteLaterModificationTime) {
   SimulatedClient& writer = get_writer();
   const FileHandle handle = open_file(writer, "/file", true);
