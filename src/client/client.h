@@ -78,6 +78,9 @@ struct AllocateRequest {
   uint64_t size = 0;
   bool should_punch_hole = false;
   bool should_keep_size = false;
+  // If set, it receives an object that delays revokes of the file, each for at most a second.
+  // Destroy that object before the client.
+  std::shared_ptr<void>* revoke_delay = nullptr;
 };
 
 enum class SeekTarget : uint8_t { kData, kHole };

@@ -21,14 +21,14 @@ void drop_listing(DirectoryState& directory) {
   directory.times_deadline = {};
 }
 
+}  // namespace
+
 OperationProtection protect_operation(const InodePointer& inode) {
   ++inode->protected_operation_count;
   return {nullptr, [inode](void*) {
             if (--inode->protected_operation_count == 0) inode->changed.notify_all();
           }};
 }
-
-}  // namespace
 
 Task<Result<void>> acquire_bits(InodePointer inode, CapabilityBits bits,
                                 OperationProtection* protection) {

@@ -14,6 +14,7 @@ namespace capfs {
 // Delays a revoke until the operation that waited for the grant has finished, so that nobody
 // starves. It affects only fairness: the delay is bounded, and operations check their bits again.
 using OperationProtection = std::shared_ptr<void>;
+OperationProtection protect_operation(const InodePointer& inode);
 
 // Waits until `inode` can use kSharedBits or kExclusiveBits, and requests them if necessary. They
 // are usable when the caller resumes. Engages `protection` if it had to wait.

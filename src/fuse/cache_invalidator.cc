@@ -61,6 +61,11 @@ bool fetch_size(int descriptor) {
   return false;
 }
 
+// The kernel sends LSEEK under the inode lock, and the daemon refuses a negative offset at once.
+bool acquire_inode_lock(int descriptor) {
+  return lseek(descriptor, -1, SEEK_DATA) < 0 && errno == ENXIO;
+}
+
 }  // namespace
 
 CacheInvalidator::CacheInvalidator(EventLoop& loop, int device, NodeTable& nodes,
@@ -223,6 +228,10 @@ Task<> CacheInvalidator::run_barrier(NodeId node_id) {
 
 Task<bool> CacheInvalidator::refresh_size(NodeId node_id) {
   return run_with_descriptor(node_id, fetch_size);
+}
+
+Task<bool> CacheInvalidator::wait_for_inode_lock(NodeId node_id) {
+  return run_with_descriptor(node_id, acquire_inode_lock);
 }
 
 Task<bool> CacheInvalidator::run_with_descriptor(NodeId node_id, bool (*action)(int descriptor)) {

@@ -43,6 +43,9 @@ class CacheInvalidator final : public KernelCache {
 
   // Makes the kernel's size of a retired node without pages current. Returns false if it cannot.
   Task<bool> refresh_size(NodeId node_id);
+  // Returns true once the system call that holds the node's inode lock has released it, or false
+  // if that takes too long or cannot be observed.
+  Task<bool> wait_for_inode_lock(NodeId node_id);
 
   // Call when a page READ arrives, before anything waits. The caller removes the entry of
   // `deferred_reads` if it does not call record_page_reply().

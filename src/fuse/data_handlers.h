@@ -6,7 +6,8 @@ namespace capfs::fuse {
 
 // Exclusive for a write, and for a page READ on a writable node. Shared for other page READs. A
 // holder may wait for the client and for invalidations, and neither of those takes the lock.
-Task<Semaphore::Permit> lock_access(EventLoop* loop, NodeGroup* group, bool is_exclusive);
+// Also waits while another node of the file guards a PendingHole.
+Task<Semaphore::Permit> lock_access(EventLoop* loop, NodePointer node, bool is_exclusive);
 
 struct WriteOptions {
   bool should_sync = false;
@@ -36,6 +37,8 @@ class DataHandlers {
  private:
   Task<Result<void>> clear_privileges(InodeId inode_id);
   Task<Result<void>> write_exclusively(Request* request, NodePointer node, WriteRequest write);
+  // Returns false if the kernel may still zero the hole that is pending at the call.
+  Task<bool> wait_for_hole_zeroing(NodePointer node);
   void reply_data(Request& request, std::vector<Buffer> parts) const;
 
   const MountContext context_;

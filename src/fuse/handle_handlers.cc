@@ -54,7 +54,7 @@ HandlerTask HandleHandlers::open_file(Request* request, NodePointer node, int fl
 Task<> HandleHandlers::make_writable(NodePointer node) {
   Semaphore::Permit permit;
   if (node->was_opened) {
-    permit = co_await lock_access(&context_.loop, node->group, /*is_exclusive=*/true);
+    permit = co_await lock_access(&context_.loop, node, /*is_exclusive=*/true);
     co_await context_.invalidator.invalidate_pages(node);
   }
   node->is_writable = true;

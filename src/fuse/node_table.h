@@ -20,6 +20,7 @@ namespace capfs::fuse {
 
 struct Node;
 struct PageInvalidation;
+struct PendingHole;
 using NodePointer = std::shared_ptr<Node>;
 
 // The nodes of one inode. It exists as long as one of them does.
@@ -83,6 +84,7 @@ struct Node : std::enable_shared_from_this<Node> {
   std::shared_ptr<PageInvalidation> invalidation;
   // While the kernel waits for this request, it writes no dirty page of the node back.
   Request* pending_truncation = nullptr;
+  std::shared_ptr<PendingHole> pending_hole;
 };
 
 struct stat convert_to_stat(const proto::Attributes& attributes);

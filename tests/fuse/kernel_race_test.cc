@@ -12,6 +12,7 @@ namespace capfs {
 namespace {
 
 constexpr size_t kStarvedThreadCount = 4;
+constexpr size_t kHoleOffset = 64;
 
 // Returns `size` bytes in which each word is `version`.
 std::string make_version_data(uint64_t version, size_t size) {
@@ -26,6 +27,23 @@ uint64_t decode_version(std::string_view data) {
   uint64_t version = 0;
   std::memcpy(&version, data.data(), std::min(data.size(), sizeof(version)));
   return version;
+}
+
+// Zeroes the word at kHoleOffset if `descriptor` is set, and then resets it to -1.
+void punch_requested_hole(std::atomic<int>& descriptor) {
+  if (descriptor < 0) return std::this_thread::sleep_for(100us);
+  const int mode =
+      generate_random(2) == 0 ? FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE : FALLOC_FL_ZERO_RANGE;
+  EXPECT_EQ(get_errno(fallocate(descriptor, mode, kHoleOffset, 8)), 0);
+  descriptor = -1;
+}
+
+// Also returns after SIGBUS.
+void wait_for_hole(const Mapping& mapping) {
+  while (!testing::Test::HasFailure() &&
+         decode_version(mapping.load(kHoleOffset, 8).value_or("")) != 0) {
+    std::this_thread::yield();
+  }
 }
 
 class KernelRaceTest : public MountTest, public testing::WithParamInterface<size_t> {
@@ -289,6 +307,64 @@ TEST_P(KernelRaceTest, TruncationWithDirtyPagesDoesNotDeadlockWithReader) {
     ++written_version;
     ASSERT_EQ(get_errno(ftruncate(writer.get(), kPageSize * (1 + generate_random(4)))), 0);
   });
+}
+
+// The kernel zeroes the hole's part of a cached page after the reply to fallocate().
+TEST_P(KernelRaceTest, LateZeroingOfHoleNeverHidesLaterWrite) {
+  // A page read may fail after this time.
+  constexpr Duration kHoleGuardDuration = 1s;
+  write_next_version(kPageSize);
+  std::atomic<int> punched_descriptor = -1;
+  StressThreads threads;
+  threads.add_starved_thread([&] { punch_requested_hole(punched_descriptor); });
+  threads.run_steps([&] {
+    const FileDescriptor puncher = open_file(get_path(0), O_RDWR);
+    const Mapping mapping(puncher, kPageSize);
+    const std::string data = make_version_data(++written_version, 8);
+    const auto start_time = std::chrono::steady_clock::now();
+    punched_descriptor = puncher.get();
+    // A write that follows the sight of the hole is ordered after it.
+    wait_for_hole(mapping);
+    threads.run_during_starvation([&] {
+      write_at(writer, kHoleOffset, data);
+      std::ignore = mapping.load(kHoleOffset, 8);
+    });
+    while (punched_descriptor >= 0) std::this_thread::sleep_for(100us);
+    const ReadOutcome mapped_data = mapping.load(kHoleOffset, 8);
+    ASSERT_EQ(read_at(writer, kHoleOffset, 8), data);
+    if (!mapped_data && std::chrono::steady_clock::now() - start_time > kHoleGuardDuration) return;
+    ASSERT_EQ(mapped_data, data);
+    ++page_read_count;
+  });
+  EXPECT_GT(page_read_count, 0U);
+}
+
+TEST_P(KernelRaceTest, LateZeroingOfHoleNeverLeavesMappingDifferentFromFile) {
+  write_next_version(kPageSize);
+  std::atomic<int> punched_descriptor = -1;
+  StressThreads threads;
+  threads.add_starved_thread([&] { punch_requested_hole(punched_descriptor); });
+  threads.run_steps([&] {
+    const FileDescriptor puncher = open_file(get_path(GetParam()), O_RDWR);
+    const Mapping mapping(puncher, kPageSize, PROT_READ | PROT_WRITE);
+    write_next_version(kPageSize);
+    punched_descriptor = puncher.get();
+    wait_for_hole(mapping);
+    threads.run_during_starvation([&] {
+      mapping.store(kHoleOffset, make_version_data(written_version, 8));
+      sync_file_range(puncher.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+    });
+    while (punched_descriptor >= 0) std::this_thread::sleep_for(100us);
+    // A read through another descriptor would invalidate the page.
+    ASSERT_TRUE(wait_until(
+        [&] {
+          const ReadOutcome mapped_data = mapping.load(kHoleOffset, 8);
+          if (mapped_data) ++page_read_count;
+          return !mapped_data || mapped_data == read_at(puncher, kHoleOffset, 8);
+        },
+        10s));
+  });
+  EXPECT_GT(page_read_count, 0U);
 }
 
 INSTANTIATE_TEST_SUITE_P(Writer, KernelRaceTest, testing::Values(0, 1),

@@ -53,7 +53,10 @@ void StressThreads::add_thread(Operation operation) {
 }
 
 void StressThreads::add_starved_thread(Operation operation) {
-  const auto bind_to_core = [core = select_core()] { sched_setaffinity(0, sizeof(core), &core); };
+  last_starved_core_ = select_core();
+  const auto bind_to_core = [core = last_starved_core_] {
+    sched_setaffinity(0, sizeof(core), &core);
+  };
   start_thread(bind_to_core, preempt_core);
   start_thread(
       [bind_to_core] {
@@ -62,6 +65,16 @@ void StressThreads::add_starved_thread(Operation operation) {
         sched_setscheduler(0, SCHED_IDLE, &parameters);
       },
       std::move(operation));
+}
+
+void StressThreads::run_during_starvation(const Operation& operation) const {
+  const auto end_time = std::chrono::steady_clock::now() + 100ms;
+  const std::jthread occupant([&](const std::stop_token& token) {
+    sched_setaffinity(0, sizeof(last_starved_core_), &last_starved_core_);
+    while (!token.stop_requested() && std::chrono::steady_clock::now() < end_time) {
+    }
+  });
+  operation();
 }
 
 void StressThreads::run_steps(const Operation& step) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sched.h>
+
 #include <atomic>
 #include <functional>
 #include <list>
@@ -20,6 +22,9 @@ class StressThreads {
   // The thread has the lowest priority, and shares its core with one that preempts it every few
   // microseconds for up to 2 ms. That widens each window between two steps in the kernel.
   void add_starved_thread(Operation operation);
+  // Runs `operation` on the calling thread, while the last starved thread's core is fully occupied
+  // for up to 100 ms.
+  void run_during_starvation(const Operation& operation) const;
 
   // Repeats `step` on the calling thread for a few seconds, and until each thread has repeated its
   // operation. Ends early if the test has failed.
@@ -30,6 +35,7 @@ class StressThreads {
 
   std::atomic<bool> is_stopping_ = false;
   std::atomic<size_t> slow_thread_count_ = 0;
+  cpu_set_t last_starved_core_{};
   std::list<std::jthread> threads_;
 };
 

@@ -171,11 +171,13 @@ Task<Result<void>> FileWriter::allocate(std::shared_ptr<OpenFile> file, Allocate
   do {
     CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(file->inode, kExclusiveBits, &protection));
     CAPFS_CO_RETURN_IF_ERROR(file->check_for_lost_writes());
+    protection = protect_operation(file->inode);
     result =
         co_await flusher_.punch_hole(file->inode, begin, request.should_punch_hole ? end : begin,
                                      request.should_keep_size ? 0 : end);
   } while (has_error(result, ErrorCode::kCapabilityNotHeld) ||
            has_error(result, ErrorCode::kStaleFill));
+  if (request.revoke_delay != nullptr) *request.revoke_delay = std::move(protection);
   co_return result;
 }
 
