@@ -16,6 +16,8 @@ packages=(
   e2fsprogs erofs-utils gcc libclang-rt-19-dev libgmock-dev libgtest-dev llvm-19 spin squashfs-tools
   # The programs that tests/tools runs on mounts
   ccache fio git libc6-dev make rsync sqlite3
+  # scripts/check-safeguards.sh
+  patch
   # Lint
   clang-format-19 clang-tidy-19 shellcheck
 )
