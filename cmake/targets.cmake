@@ -36,6 +36,9 @@ function(capfs_add_test name)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
-  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST
+  # A new mount namespace keeps the mounts of concurrent tests alive after their unmount.
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST TEST_FILTER "-*InMountNamespace"
                        PROPERTIES TIMEOUT 600 LABELS ${name})
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST TEST_FILTER "*InMountNamespace"
+                       PROPERTIES TIMEOUT 600 LABELS ${name} RUN_SERIAL TRUE)
 endfunction()

@@ -110,7 +110,7 @@ TEST_F(DevTest, UpReportsBusyMountPointAndLeavesItMounted) {
   expect_nothing_running(cluster.get_directory());
 }
 
-TEST_F(DevTest, UpReportsMissingFuseDevice) {
+TEST_F(DevTest, UpReportsMissingFuseDeviceInMountNamespace) {
   if (run_program({"unshare", "--mount", "true"}).exit_status != 0) {
     GTEST_SKIP() << "a mount namespace needs root";
   }

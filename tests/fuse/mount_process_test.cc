@@ -53,7 +53,7 @@ TEST_F(MountProcessTest, NamesTheCauseOfFailedMount) {
   EXPECT_THAT(get_mount_error(cluster.get_state_directory("data-0")), HasSubstr("is in use"));
 }
 
-TEST_F(MountProcessTest, NamesMissingDevice) {
+TEST_F(MountProcessTest, NamesMissingDeviceInMountNamespace) {
   if (geteuid() != 0) GTEST_SKIP() << "requires root";
   EXPECT_THAT(get_mount_error(mount_point, {"unshare", "--mount", "sh", "-c",
                                             R"(mount -t tmpfs none /dev && exec "$0" "$@")"}),

@@ -16,14 +16,18 @@ namespace {
 
 constexpr Duration kExitTimeout = 120s;
 
-bool has_only_stopped_threads(pid_t process_id) {
-  std::error_code error;
-  for (const auto& thread :
-       std::filesystem::directory_iterator(fmt::format("/proc/{}/task", process_id), error)) {
-    const Result<std::string> status = read_whole_file(thread.path() / "status");
-    if (status && status->find("State:\tT") == std::string::npos) return false;
+// A thread in an uninterruptible wait stops before it runs user code again, once another thread has
+// begun the stop. It may wait for the stopped threads, as a kernel invalidation waits for a READ.
+bool is_process_stopped(pid_t process_id) {
+  std::string states;
+  for (const auto& entry :
+       std::filesystem::directory_iterator(fmt::format("/proc/{}/task", process_id))) {
+    const Result<std::string> status = read_whole_file(entry.path() / "stat");
+    if (!status) return false;
+    states += status->at(status->rfind(") ") + 2);
   }
-  return true;
+  return states.find('T') != std::string::npos &&
+         states.find_first_not_of("TD") == std::string::npos;
 }
 
 }  // namespace
@@ -129,7 +133,7 @@ Result<void> DevCluster::terminate_process(const std::string& name) {
 Result<void> DevCluster::pause_process(const std::string& name) {
   CAPFS_ASSIGN_OR_RETURN(const Process process, find_process(name));
   process.send_signal(SIGSTOP);
-  if (wait_until([&] { return has_only_stopped_threads(process.get_id()); })) return {};
+  if (wait_until([&] { return is_process_stopped(process.get_id()); })) return {};
   return make_error(ErrorCode::kTimeout, "a thread of {} did not stop", name);
 }
 

@@ -54,7 +54,7 @@ class DevCluster {
   Result<void> kill_process(const std::string& name);
   // Sends SIGTERM and waits for the exit.
   Result<void> terminate_process(const std::string& name);
-  // Sends SIGSTOP and waits until every thread has stopped.
+  // Sends SIGSTOP and waits until no thread can run user code.
   Result<void> pause_process(const std::string& name);
   Result<void> resume_process(const std::string& name);
 
