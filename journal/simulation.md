@@ -48,6 +48,11 @@ On 9a7d5b6 all 100,000 passed with one shard. With three shards, seed 22760 retu
 rename had taken effect but was unanswered, its later create in the same directory was answered, and the cached listing had only the second
 change. Lookups already bypassed the cache during an unanswered change; listings now do too.
 
+That fix changed every run, and the next pass, on aac3c1a, failed seeds 37546 and 90383 with one shard: no progress for 60 s. A chunk write had one attempt
+pending that was lost on a half-open connection, and it had excluded every other target after a transient refusal. This is bug 6 again, whose fix
+had lifted only the limit on attempts. Letting only the refusing primaries be tried again fixed the first seed and not the second. All of a write's
+exclusions now expire after 3 s, and a write without a target refreshes its map.
+
 ## Wrong guesses in the checker
 
 - Any later successful `fsync` counted as proof that a write was committed. It also succeeds after a truncation has cleared the loss.

@@ -251,6 +251,29 @@ TEST(RebootTest, WriteContinuesAfterALostAttemptAndManyRefusals) {
   EXPECT_OK(write.get_result());
 }
 
+TEST(RebootTest, WriteContinuesAfterALostAttemptAndRefusalsByEveryPrimary) {
+  DataCluster cluster;
+  cluster.write_chunks(100, 1000);
+  const auto set_links_blocked = [&](const std::vector<std::string>& sources, bool is_blocked) {
+    for (const std::string& source : sources) {
+      for (const char* server : {"data-0", "data-1", "data-2"}) {
+        cluster.get_network().get_link(source, server).is_blocked = is_blocked;
+      }
+    }
+  };
+  set_links_blocked({"client"}, true);
+  const auto write = cluster.get_client_process().start_task(cluster.write_uncommitted(1000));
+  cluster.get_world().advance_time(10ms);
+  set_links_blocked({"client"}, false);
+  // Each primary refuses while it cannot reach the other members, and the epoch cannot change.
+  cluster.get_metadata_host(0).pause_processes();
+  set_links_blocked({"data-0", "data-1", "data-2"}, true);
+  cluster.get_world().advance_time(15s);
+  set_links_blocked({"data-0", "data-1", "data-2"}, false);
+  ASSERT_TRUE(cluster.get_world().run_until_complete(write, 20s));
+  EXPECT_OK(write.get_result());
+}
+
 TEST(PartitionTest, WritesUseThePrimaryThatReachesBothOtherMembers) {
   DataCluster cluster;
   cluster.get_network().partition_hosts({"data-0"}, {"data-1"});

@@ -7,6 +7,8 @@
 namespace capfs {
 namespace {
 
+constexpr Duration kRefusalLifetime = 3s;
+
 Task<Result<proto::ChunkReference>> write_to_primary(OperationContext* context,
                                                      ServerIndex server_index,
                                                      proto::WriteChunkRequest request,
@@ -77,6 +79,11 @@ class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
 
   std::optional<Target> select_target() override {
     DataServerCaller& caller = get_context().caller;
+    // An attempt that was lost keeps this write pending long after the refusals are out of date.
+    if (get_context().loop.get_time() >= refusal_expiry_time_) {
+      full_copysets_.clear();
+      failed_targets_.clear();
+    }
     const proto::ClusterMap& map = *caller.get_map();
     for (int index = 0; index < map.servers_size(); ++index) {
       if (map.servers(index).is_up() && caller.is_silent(index)) caller.probe_server(index);
@@ -95,6 +102,7 @@ class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
         best_cost = cost;
       }
     }
+    if (!best_target) get_context().map_fetcher.request_refresh();
     return best_target;
   }
 
@@ -112,6 +120,7 @@ class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
 
   void record_failure(const Attempt& attempt) override {
     get_context().map_fetcher.request_refresh();
+    refusal_expiry_time_ = get_context().loop.get_time() + kRefusalLifetime;
     if (has_error(*attempt.result, ErrorCode::kNoSpace)) {
       full_copysets_.insert(attempt.copyset_id);
       return;
@@ -137,8 +146,9 @@ class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
   ChunkIo::ChunkIdAllocator allocate_id_;
   std::multiset<CopysetId> attempted_copysets_;
   std::set<CopysetId> full_copysets_;
-  // A primary that failed is tried again only in a later epoch.
+  // A primary that failed is tried again in a later epoch, or after `refusal_expiry_time_`.
   std::set<std::tuple<CopysetId, uint64_t, ServerIndex>> failed_targets_;
+  TimePoint refusal_expiry_time_;
 };
 
 }  // namespace
