@@ -68,3 +68,12 @@ Histories of 20 workers on tmpfs, verified on one core of a busy machine:
 | 547,749 | 9.1 MB | 1.44 s | 153 MB |
 
 A history from four capfs mounts under faults took 4.7 MB for 291,567 operations.
+
+## Runs on separate machines
+
+A five-minute pilot on 8472874 reported only the two cases that the checker had not yet been taught: the extra byte of an incomplete file, and the
+writable page cache. The next run, on 88f36aa with one shard, had 19 minutes of faults and no violation in 1,525,059 checked operations; we stopped it before its
+final reads, to test the sharded code. The completed runs are in `docs/consistency.md`.
+
+The separate machines found no violation that local runs and the simulator had not found first. The pilot's logs did show that `statfs` failed with `EIO`
+before the cluster had formed, instead of waiting.
