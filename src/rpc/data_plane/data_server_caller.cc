@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 
 #include "protocol/data.pb.h"
 
@@ -75,14 +74,14 @@ void DataServerCaller::probe_server(ServerIndex server_index) {
   const TimePoint now = loop_.get_time();
   if (admit_event(now, server.next_ping_time, kPingInterval)) {
     if (!server.unanswered_since) server.unanswered_since = now;
-    tasks_.spawn(send_ping(server_index, kDataConnectionCount));
+    tasks_.spawn(send_ping(server_index, ConnectionSelector::kConnectionCount));
   }
   if (!is_silent(server_index)) return;
   report_server(server_index);
   // The endpoint replaces a dead connection only after a timeout on it, which a cancelled call
   // never reaches.
   if (admit_event(now, server.next_connection_test_time, kPingCallTimeout)) {
-    for (uint32_t index = 0; index < kDataConnectionCount; ++index) {
+    for (uint32_t index = 0; index < ConnectionSelector::kConnectionCount; ++index) {
       tasks_.spawn(send_ping(server_index, index));
     }
   }
@@ -104,12 +103,7 @@ void DataServerCaller::report_server(ServerIndex server_index) {
 }
 
 uint32_t DataServerCaller::count_calls(ServerIndex server_index) const {
-  const auto& counts = servers_.at(server_index).call_counts;
-  return std::reduce(counts.begin(), counts.end());
-}
-
-uint32_t DataServerCaller::select_connection(const Server& server) {
-  return std::ranges::min_element(server.call_counts) - server.call_counts.begin();
+  return servers_.at(server_index).connections.count_calls();
 }
 
 Address DataServerCaller::get_address(ServerIndex server_index) const {

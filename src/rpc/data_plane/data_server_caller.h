@@ -1,11 +1,9 @@
 #pragma once
 
-#include <absl/cleanup/cleanup.h>
-
-#include <array>
 #include <deque>
 
 #include "rpc/data_plane/cluster_map.h"
+#include "rpc/data_plane/connection_selector.h"
 #include "rpc/endpoint.h"
 
 namespace capfs {
@@ -34,9 +32,8 @@ class DataServerCaller {
   Task<Result<Reply<Response>>> call(ServerIndex server_index, Request request, Buffer payload,
                                      Duration silence_timeout, Duration timeout = 60s) {
     Server& server = servers_.at(server_index);
-    const uint32_t connection_index = select_connection(server);
-    ++server.call_counts.at(connection_index);
-    const absl::Cleanup end_call = [&] { --server.call_counts.at(connection_index); };
+    const uint32_t connection_index = server.connections.select_connection();
+    const auto tracked_call = server.connections.track_call(connection_index);
 
     const TimePoint start_time = loop_.get_time();
     const Promise<Result<Reply<Response>>> reply(loop_);
@@ -70,11 +67,8 @@ class DataServerCaller {
   uint32_t count_calls(ServerIndex server_index) const;
 
  private:
-  // Each connection is encrypted by one thread, which limits its rate.
-  static constexpr uint32_t kDataConnectionCount = 4;
-
   struct Server {
-    std::array<uint32_t, kDataConnectionCount> call_counts{};
+    ConnectionSelector connections;
     TimePoint reply_time = TimePoint::min();
     // The time of the first ping or connection failure since the last reply.
     std::optional<TimePoint> unanswered_since;
@@ -95,7 +89,6 @@ class DataServerCaller {
     reply.set_value(std::move(result));
   }
 
-  static uint32_t select_connection(const Server& server);
   Address get_address(ServerIndex server_index) const;
   Duration get_silence(ServerIndex server_index) const;
   Duration get_congestion_delay(const Server& server) const;
