@@ -1,7 +1,21 @@
 #include "cli/cluster_status.h"
 
+#include <algorithm>
+#include <utility>
+
 namespace capfs {
 namespace {
+
+constexpr Duration kElectionPollInterval = 50ms;
+
+bool can_elect_leader(const ShardStatus& shard) {
+  const auto voter_count = std::ranges::count_if(shard.replicas, [](const auto& replica) {
+    return replica && !replica->is_waiting_after_restart() &&
+           replica->role() != proto::REPLICA_ROLE_JOINING &&
+           replica->role() != proto::REPLICA_ROLE_FAILED;
+  });
+  return std::cmp_greater(2 * voter_count, shard.replicas.size());
+}
 
 class StatusQuery {
  public:
@@ -35,8 +49,21 @@ class StatusQuery {
             shard_id, server_index);
   }
 
+  // A change of leader is routine, so its outcome is reported and not its progress.
   Task<> query_shard(ShardId shard_id) {
-    ShardStatus& shard = status_.shards[shard_id];
+    EventLoop& loop = caller_.get_loop();
+    const TimePoint deadline = loop.get_time() + timeout_;
+    const ShardStatus& shard = status_.shards[shard_id];
+    while (true) {
+      co_await sample_shard(shard_id);
+      const bool is_complete = shard.statistics && (shard_id != kRootShardId || status_.data);
+      if (is_complete || !can_elect_leader(shard) || loop.get_time() >= deadline) co_return;
+      co_await sleep_for(loop, kElectionPollInterval);
+    }
+  }
+
+  Task<> sample_shard(ShardId shard_id) {
+    ShardStatus& shard = status_.shards[shard_id] = {};
     shard.replicas.resize(status_.config.metadata_servers.size());
     std::vector<Task<>> queries;
     queries.reserve(shard.replicas.size());

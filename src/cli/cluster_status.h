@@ -38,7 +38,8 @@ struct ClusterStatus {
 // Above the 1 s for which a leader waits for the heartbeat of a data server before it reports.
 inline constexpr Duration kStatusTimeout = 3s;
 
-// Asks all replicas at once, and then the leaders. `timeout` applies to each call.
+// Asks all replicas at once, and then the leaders. `timeout` applies to each call, and to the
+// wait for a running election.
 ClusterStatus query_cluster_status(RpcCaller& caller, Duration timeout = kStatusTimeout);
 
 }  // namespace capfs

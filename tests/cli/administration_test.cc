@@ -13,7 +13,7 @@ using testing::HasSubstr;
 class AdministrationTest : public DevClusterTest {
  public:
   ProgramResult run_status() const {
-    return run_capfs({"status", "--cluster", cluster.get_cluster_file()});
+    return run_capfs({"status", "--cluster", cluster.get_cluster_file(), "--timeout=20s"});
   }
 
   bool wait_for_status_text(const std::string& expected_text) const {
@@ -49,6 +49,15 @@ TEST_F(AdministrationTest, StatusFailsWhileServerIsDown) {
     ASSERT_OK(cluster.start_process(name));
     EXPECT_OK(cluster.wait_until_healthy());
   }
+}
+
+TEST_F(AdministrationTest, StatusWaitsForRunningElection) {
+  ASSERT_OK(cluster.start({"--mounts=0", "--shards=1"}));
+  const std::string old_leader = cluster.get_status().at("shards").at(0).at("leader");
+  ASSERT_OK(cluster.kill_process(old_leader));
+  const nlohmann::json leader = cluster.get_status().at("shards").at(0).at("leader");
+  EXPECT_TRUE(leader.is_string());
+  EXPECT_NE(leader, old_leader);
 }
 
 TEST_F(AdministrationTest, StatusReportsStoppedCluster) {

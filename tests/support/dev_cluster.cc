@@ -161,7 +161,7 @@ double DevCluster::get_client_metric(size_t client_index, const std::string& met
 
 nlohmann::json DevCluster::get_status() const {
   return nlohmann::json::parse(
-      run_capfs({"status", "--cluster", get_cluster_file(), "--json"}).output);
+      run_capfs({"status", "--cluster", get_cluster_file(), "--json", "--timeout=20s"}).output);
 }
 
 Result<void> DevCluster::wait_until_healthy(Duration timeout) const {
