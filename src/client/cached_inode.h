@@ -132,6 +132,8 @@ struct CachedInode {
   Semaphore flush_lock;
   uint32_t unanswered_commit_count = 0;
 
+  // A lookup has waited for the authority since the last open.
+  bool has_cold_lookup = false;
   uint32_t writable_handle_count = 0;
   // It had a writable handle and has none now, so no further write is expected.
   bool is_writer_closed = false;

@@ -32,7 +32,10 @@ struct Client::Components final : SessionListener {
         flusher(loop, inodes, uploader, reader, metadata, dirty_memory, metrics, options),
         surrender(loop, inodes, flusher, uploader, kernel_cache, metrics),
         writer(loop, flusher, uploader, surrender, dirty_memory, options),
-        names(loop, inodes, metadata, flusher, kernel_cache) {}
+        names(loop, inodes, metadata, flusher, kernel_cache, metrics),
+        cold_open_count(
+            metrics.add_counter("capfs_client_cold_opens_total",
+                                "Opens whose lookup or capability needed the authority")) {}
 
   void handle_report(const proto::InodeReport& report, TimePoint submit_time) override {
     // A commit that reports lost writes may reduce the size.
@@ -114,6 +117,7 @@ struct Client::Components final : SessionListener {
   CapabilitySurrender surrender;
   FileWriter writer;
   NamespaceOperations names;
+  Counter& cold_open_count;
   FileLocks locks{loop};
   std::map<FileHandle, std::shared_ptr<OpenFile>> open_files;
   FileHandle last_handle = 0;
@@ -194,6 +198,9 @@ Task<Result<bool>> Client::recover(InodeId inode_id) {
 
 Task<Result<OpenResult>> Client::open(InodeId inode_id, bool is_writable) {
   CAPFS_CO_ASSIGN_OR_RETURN(const InodePointer inode, components_->inodes.get_inode(inode_id));
+  if (std::exchange(inode->has_cold_lookup, false) || !inode->can_use(kSharedBits)) {
+    components_->cold_open_count.Increment();
+  }
   OperationProtection protection;
   CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(inode, kSharedBits, &protection));
   if (is_writable) {

@@ -161,6 +161,11 @@ Task<Result<EntryResult>> NamespaceOperations::look_up(InodeId parent_id, std::s
         continue;
       CAPFS_CO_RETURN_IF_ERROR(pinning);
     }
+    if (!reply) {
+      cold_failed_lookup_count_.Increment();
+    } else if (const InodePointer child = inodes_.find_inode(reply->inode_id())) {
+      child->has_cold_lookup = true;
+    }
     co_return co_await describe_entry(entry, reply ? reply->inode_id() : 0);
   }
 }

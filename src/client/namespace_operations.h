@@ -12,12 +12,15 @@ namespace capfs {
 class NamespaceOperations {
  public:
   NamespaceOperations(EventLoop& loop, InodeTable& inodes, MetadataFetcher& metadata,
-                      Flusher& flusher, KernelCache& kernel_cache)
+                      Flusher& flusher, KernelCache& kernel_cache, Metrics& metrics)
       : loop_(loop),
         inodes_(inodes),
         metadata_(metadata),
         flusher_(flusher),
-        kernel_cache_(kernel_cache) {}
+        kernel_cache_(kernel_cache),
+        cold_failed_lookup_count_(
+            metrics.add_counter("capfs_client_cold_failed_lookups_total",
+                                "Lookups of an absent name that needed the authority")) {}
 
   Task<Result<EntryResult>> look_up(InodeId parent_id, std::string name);
   Task<Result<AttributesResult>> get_attributes(InodeId inode_id);
@@ -60,6 +63,7 @@ class NamespaceOperations {
   MetadataFetcher& metadata_;
   Flusher& flusher_;
   KernelCache& kernel_cache_;
+  Counter& cold_failed_lookup_count_;
 };
 
 }  // namespace capfs

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/async.h"
-#include "client/client.h"
+#include "client/path_client.h"
 #include "sim/world/world.h"
 
 namespace capfs::sim {
@@ -35,9 +35,8 @@ class RecordingKernelCache final : public KernelCache {
   EventLoop& loop_;
 };
 
-// One run of a client process, with operations on absolute paths in the manner of system calls.
-// The process must crash before this object is destroyed.
-class SimulatedClient {
+// One run of a client process. The process must crash before this object is destroyed.
+class SimulatedClient : public PathClient {
  public:
   // Returns the kernel cache for a new process.
   using KernelCacheFactory =
@@ -53,7 +52,6 @@ class SimulatedClient {
   Cache& get_kernel_cache() {
     return dynamic_cast<Cache&>(*kernel_cache_);
   }
-  Client& get_client() { return client_; }
   double get_metric(const std::string& name, const Metrics::Labels& labels = {}) const {
     return metrics_.get_value(name, labels);
   }
@@ -68,34 +66,13 @@ class SimulatedClient {
     return world_.run_task(process_, std::move(task));
   }
 
-  Task<Result<InodeId>> resolve_path(std::string path);
-  Task<Result<proto::Attributes>> stat_path(std::string path);
-  Task<Result<InodeId>> create_path(std::string path, uint32_t mode);
-  Task<Result<void>> remove_path(std::string path, bool is_directory = false);
-  Task<Result<void>> rename_path(std::string source, std::string destination);
-  Task<Result<void>> truncate_path(std::string path, uint64_t size);
-  Task<Result<std::vector<std::string>>> list_directory(std::string path);
-  // A writable open creates a missing file.
-  Task<Result<FileHandle>> open_path(std::string path, bool is_writable);
-
-  // These two make one request for each mebibyte, like the kernel.
-  Task<Result<std::string>> read_range(FileHandle handle, uint64_t offset, uint64_t size);
-  Task<Result<void>> write_range(FileHandle handle, uint64_t offset, std::string data);
-
-  // Opens, reads to the end of file and closes.
-  Task<Result<std::string>> read_file(std::string path);
-  // Opens, writes at offset 0, syncs and closes.
-  Task<Result<void>> save_file(std::string path, std::string data);
-
  private:
-  Task<Result<std::pair<InodeId, std::string>>> resolve_parent(std::string path);
-
   World& world_;
   SimulatedHost& host_;
   SimulatedProcess& process_;
   Metrics metrics_;
   std::unique_ptr<KernelCache> kernel_cache_;
-  Client client_;
+  Client simulated_client_;
 };
 
 }  // namespace capfs::sim
