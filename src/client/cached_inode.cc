@@ -19,6 +19,11 @@ uint64_t CachedInode::get_reported_size() const {
   return get_size() + (has_lost_tail(attributes, get_size()) ? 1 : 0);
 }
 
+Result<void> CachedInode::check_loss_count(uint64_t earlier_count) const {
+  if (loss_count == earlier_count) return {};
+  return make_error(ErrorCode::kLostWrite, "buffered writes to inode_id={} were lost", id);
+}
+
 proto::Attributes CachedInode::get_attributes() const {
   proto::Attributes result = attributes;
   result.set_size(get_size());

@@ -109,6 +109,8 @@ struct CachedInode {
   proto::Attributes get_attributes() const;
   // The size that callers see; see expose_lost_tail().
   uint64_t get_reported_size() const;
+  // Fails with kLostWrite if writes were lost since `loss_count` had the value `earlier_count`.
+  Result<void> check_loss_count(uint64_t earlier_count) const;
 
   const InodeId id;
   Session& session;

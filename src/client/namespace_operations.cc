@@ -323,9 +323,7 @@ Task<Result<void>> NamespaceOperations::flush_entry(Entry entry) {
   if (!inode) co_return Result<void>();
   const uint64_t loss_count = inode->loss_count;
   CAPFS_CO_RETURN_IF_ERROR(co_await flusher_.flush(inode, NoSpacePolicy::kFail));
-  if (inode->loss_count == loss_count) co_return Result<void>();
-  co_return make_error(ErrorCode::kLostWrite, "buffered writes to inode_id={} were lost",
-                       inode->id);
+  co_return inode->check_loss_count(loss_count);
 }
 
 Task<Result<void>> NamespaceOperations::rename(proto::RenameOperation operation) {

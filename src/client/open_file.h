@@ -13,8 +13,8 @@ struct OpenFile {
   }
   // Also fails after a lost lock, which must stop the writes that it protected.
   Result<void> check_for_lost_writes() const {
-    if (!is_writable || inode->loss_count == initial_loss_count) return check_for_lost_locks();
-    return make_error(ErrorCode::kLostWrite, "buffered writes to inode_id={} were lost", inode->id);
+    if (is_writable) CAPFS_RETURN_IF_ERROR(inode->check_loss_count(initial_loss_count));
+    return check_for_lost_locks();
   }
 
   InodePointer inode;

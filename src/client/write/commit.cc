@@ -8,14 +8,12 @@ namespace {
 // A writer that needs more separate ranges than this gets an intent for the whole file.
 constexpr size_t kMaxRequestedRanges = 4;
 
-// A lost write that extends the file also loses the hole before it and the new end of file.
-std::pair<uint64_t, uint64_t> get_affected_range(const CachedInode& inode, uint64_t begin,
-                                                 uint64_t end) {
-  const uint64_t size = inode.get_size();
-  return end > size ? std::pair(std::min(begin, size), kUnboundedEnd) : std::pair(begin, end);
-}
-
 }  // namespace
+
+std::pair<uint64_t, uint64_t> get_affected_range(uint64_t begin, uint64_t end, uint64_t file_size) {
+  if (end <= file_size) return {begin, end};
+  return {std::min(begin, file_size), kUnboundedEnd};
+}
 
 Task<Result<proto::OperationReply>> submit_commit(const InodePointer& inode,
                                                   proto::CommitOperation commit, RangeSet intent,
@@ -45,12 +43,12 @@ Task<Result<proto::OperationReply>> submit_commit(const InodePointer& inode,
 }
 
 bool is_covered_by_intent(const CachedInode& inode, uint64_t begin, uint64_t end) {
-  const auto [affected_begin, affected_end] = get_affected_range(inode, begin, end);
+  const auto [affected_begin, affected_end] = get_affected_range(begin, end, inode.get_size());
   return inode.writes.logged_intent.contains(affected_begin, affected_end);
 }
 
 Task<> widen_intent(InodePointer inode, uint64_t begin, uint64_t end) {
-  std::tie(begin, end) = get_affected_range(*inode, begin, end);
+  std::tie(begin, end) = get_affected_range(begin, end, inode->get_size());
   RangeSet intent = inode->writes.sent_intent;
   if (intent.contains(begin, end)) co_return co_await inode->changed.wait();
   const bool is_sequential = begin > 0 && intent.contains(begin - 1, begin);

@@ -1,10 +1,15 @@
 #pragma once
 
 #include <functional>
+#include <utility>
 
 #include "client/cached_inode.h"
 
 namespace capfs {
+
+// Returns the range that must fail for readers if a write of [begin, end) is lost from a file of
+// `file_size`. A write that extends the file also loses the hole before it and the end of file.
+std::pair<uint64_t, uint64_t> get_affected_range(uint64_t begin, uint64_t end, uint64_t file_size);
 
 // Appends a commit that replaces the inode's write intent with `intent`, coarsened to the
 // protocol's limit. The intent counts as reduced from this moment, and as widened from the reply.

@@ -32,10 +32,9 @@ proto::Extent make_extent(uint64_t begin, uint64_t end, const DirtyChunk& chunk,
   return extent;
 }
 
-// Adds [begin, end) as a reader must see it when it is lost from a file of `committed_size`.
 void add_affected_range(uint64_t begin, uint64_t end, uint64_t committed_size, RangeSet& ranges) {
-  ranges.add(begin, end);
-  if (end > committed_size) ranges.add(committed_size, kUnboundedEnd);
+  const auto [affected_begin, affected_end] = get_affected_range(begin, end, committed_size);
+  ranges.add(affected_begin, affected_end);
 }
 
 }  // namespace
