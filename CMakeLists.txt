@@ -45,12 +45,19 @@ pkg_check_modules(PROMETHEUS REQUIRED IMPORTED_TARGET prometheus-cpp-core)
 pkg_check_modules(ROCKSDB REQUIRED IMPORTED_TARGET rocksdb)
 pkg_check_modules(TOML REQUIRED IMPORTED_TARGET tomlplusplus)
 
+# Debian 12 has the C implementation of BLAKE3 only as a part of LLVM. The archive contributes just
+# those objects.
+find_path(BLAKE3_INCLUDE_DIRECTORY llvm-c/blake3.h PATHS /usr/include/llvm-c-19 REQUIRED)
+find_library(BLAKE3_LIBRARY libLLVMSupport.a PATHS /usr/lib/llvm-19/lib REQUIRED)
+
 include(cmake/targets.cmake)
 
 # One library per layer. A layer may include only the layers that it links.
 capfs_add_layer(base absl::any_invocable Boost::headers OpenSSL::Crypto PkgConfig::ISAL
                 PkgConfig::PROMETHEUS PkgConfig::TOML protobuf::libprotobuf spdlog::spdlog
                 Threads::Threads)
+target_include_directories(capfs_base SYSTEM PRIVATE ${BLAKE3_INCLUDE_DIRECTORY})
+target_link_libraries(capfs_base PRIVATE ${BLAKE3_LIBRARY})
 capfs_add_layer(protocol capfs_base)
 capfs_add_layer(rpc capfs_protocol OpenSSL::SSL)
 capfs_add_layer(raft capfs_base)

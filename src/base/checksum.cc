@@ -1,6 +1,7 @@
 #include "base/checksum.h"
 
 #include <isa-l/crc.h>
+#include <llvm-c/blake3.h>
 #include <openssl/evp.h>
 
 #include <climits>
@@ -23,6 +24,15 @@ Sha256 compute_sha256(std::string_view bytes) {
       EVP_Digest(bytes.data(), bytes.size(), reinterpret_cast<unsigned char*>(hash.data()), nullptr,
                  kAlgorithm, nullptr);
   CAPFS_CHECK(status == 1, "EVP_Digest returned {}", status);
+  return hash;
+}
+
+Blake3 compute_blake3(std::string_view bytes) {
+  llvm_blake3_hasher hasher;
+  llvm_blake3_hasher_init(&hasher);
+  llvm_blake3_hasher_update(&hasher, bytes.data(), bytes.size());
+  Blake3 hash;
+  llvm_blake3_hasher_finalize(&hasher, reinterpret_cast<uint8_t*>(hash.data()), hash.size());
   return hash;
 }
 

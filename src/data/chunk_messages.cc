@@ -28,7 +28,7 @@ void append_chunk_ids(std::span<const ChunkKey> keys, ChunkIdList& ids) {
 Result<ChunkSlice> assemble_chunk(std::string block_hashes, Buffer data) {
   const auto chunk_size = static_cast<uint32_t>(data.size());
   if (data.empty() || data.size() > kMaxChunkSize ||
-      block_hashes.size() != get_block_count(chunk_size) * sizeof(Sha256)) {
+      block_hashes.size() != get_block_count(chunk_size) * sizeof(Blake3)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "chunk_size={} is not within [1,{}], or does not match block_hashes_size={}",
                       data.size(), kMaxChunkSize, block_hashes.size());

@@ -10,7 +10,7 @@ namespace {
 std::string hash_blocks(std::string_view data) {
   std::string hashes;
   for (size_t offset = 0; offset < data.size(); offset += kBlockSize) {
-    hashes += get_view(compute_sha256(data.substr(offset, kBlockSize)));
+    hashes += get_view(compute_blake3(data.substr(offset, kBlockSize)));
   }
   return hashes;
 }
@@ -31,7 +31,7 @@ ChunkSlice hash_chunk(Buffer data) {
 Result<void> verify_chunk_slice(const ChunkSlice& slice) {
   const uint32_t block_count = get_block_count(slice.chunk_size);
   if (slice.chunk_size > kMaxChunkSize || slice.blocks.begin >= slice.blocks.end ||
-      slice.blocks.end > block_count || slice.block_hashes.size() != block_count * sizeof(Sha256) ||
+      slice.blocks.end > block_count || slice.block_hashes.size() != block_count * sizeof(Blake3) ||
       slice.data.size() != slice.blocks.get_byte_count(slice.chunk_size)) {
     return make_error(ErrorCode::kCorrupt,
                       "inconsistent chunk slice: chunk_size={} blocks=[{},{}) data_size={} "
@@ -43,7 +43,7 @@ Result<void> verify_chunk_slice(const ChunkSlice& slice) {
     return make_error(ErrorCode::kCorrupt, "block_hashes does not match the chunk digest");
   }
   if (!std::string_view(slice.block_hashes)
-           .substr(slice.blocks.begin * sizeof(Sha256))
+           .substr(slice.blocks.begin * sizeof(Blake3))
            .starts_with(hash_blocks(slice.data.get_view()))) {
     return make_error(ErrorCode::kCorrupt, "data of blocks=[{},{}) does not match block_hashes",
                       slice.blocks.begin, slice.blocks.end);

@@ -15,7 +15,7 @@ inline constexpr uint32_t kMaxChunkSize = kMiB;
 // The unit of verification, of partial fetches and of caching. A chunk's last block may be shorter.
 inline constexpr uint32_t kBlockSize = 64 * kKiB;
 
-// The SHA-256 of the concatenated SHA-256 hashes of a chunk's blocks.
+// The SHA-256 of the concatenated BLAKE3 hashes of a chunk's blocks.
 using Digest = Sha256;
 
 constexpr uint32_t get_block_count(uint32_t chunk_size) {

@@ -8,7 +8,7 @@ namespace {
 
 class DiskFaultTest : public testing::Test, public SimulatedCache {
  protected:
-  // Overwrites the only entry's data, and recomputes every CRC32C so that only SHA-256 can tell.
+  // Overwrites the only entry's data, and recomputes every CRC32C so that only the hash can tell.
   void replace_data_with_valid_checksums(std::string_view data) {
     const std::string name = std::filesystem::path(list_files(".data").front()).stem();
     cache::SegmentFiles files(disk, name);

@@ -31,7 +31,7 @@ bool is_valid_range(BlockRange blocks, uint32_t block_count) {
 void check_slice(const ChunkSlice& slice) {
   const uint32_t block_count = get_block_count(slice.chunk_size);
   CAPFS_CHECK(block_count <= kMaxBlockCount && is_valid_range(slice.blocks, block_count) &&
-                  slice.block_hashes.size() == block_count * sizeof(Sha256) &&
+                  slice.block_hashes.size() == block_count * sizeof(Blake3) &&
                   slice.data.size() == slice.blocks.get_byte_count(slice.chunk_size),
               "unverified slice: chunk_size={} blocks=[{},{}) data_size={}", slice.chunk_size,
               slice.blocks.begin, slice.blocks.end, slice.data.size());

@@ -26,7 +26,7 @@ struct Entry {
   Segment* segment = nullptr;
   Entry* next_in_bucket = nullptr;
   uint32_t last_use_epoch = 0;
-  // The blocks whose SHA-256 this process has checked, or that it wrote.
+  // The blocks whose hash this process has checked, or that it wrote.
   BlockMask verified_blocks = 0;
   uint8_t hit_count = 0;
   bool is_linked = false;

@@ -60,7 +60,8 @@ std::optional<uint64_t> parse_hex_word(std::string_view text) {
 }  // namespace
 
 uint32_t Extent::get_hashes_size() const {
-  return sizeof(Sha256) * (key.kind == EntryKind::kChunk ? get_block_count(total_size) : 1);
+  return key.kind == EntryKind::kChunk ? sizeof(Blake3) * get_block_count(total_size)
+                                       : sizeof(Sha256);
 }
 
 uint32_t Extent::get_data_size(BlockRange blocks) const {

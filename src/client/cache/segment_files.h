@@ -33,7 +33,7 @@ class SegmentFiles {
                                  std::string_view block_hashes, std::string_view data);
 
   // Reads `blocks` of the slot's extent and checks their CRC32C. With `is_digest_checked`, also
-  // checks their SHA-256 and returns the block hashes. Fails with kCorrupt or the disk's error.
+  // checks their hashes and returns the block hashes. Fails with kCorrupt or the disk's error.
   Result<ChunkSlice> read_blocks(const IndexSlot& slot, BlockRange blocks, bool is_digest_checked);
 
   // Succeeds if the files are absent.

@@ -84,7 +84,7 @@ uint32_t compute_metadata_checksum(const ChunkKey& key, std::string_view metadat
 }  // namespace
 
 uint32_t RecordLocation::get_metadata_size() const {
-  return (get_block_count(chunk_size) * (sizeof(Sha256) + sizeof(Uint32))) + sizeof(Uint32);
+  return (get_block_count(chunk_size) * (sizeof(Blake3) + sizeof(Uint32))) + sizeof(Uint32);
 }
 
 uint32_t RecordLocation::get_allocated_size() const {
@@ -150,7 +150,7 @@ Result<ChunkSlice> decode_record(const SlotEntry& entry, std::string_view metada
                       entry.key.format());
   }
   const size_t checksum_offset = metadata.size() - sizeof(Uint32);
-  const std::string_view hashes = metadata.substr(0, get_block_count(chunk_size) * sizeof(Sha256));
+  const std::string_view hashes = metadata.substr(0, get_block_count(chunk_size) * sizeof(Blake3));
   const Digest digest = compute_sha256(hashes);
   if (load_value<Uint32>(metadata.substr(checksum_offset)) !=
           compute_metadata_checksum(entry.key, metadata.substr(0, checksum_offset)) ||
