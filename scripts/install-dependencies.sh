@@ -21,6 +21,7 @@ packages=(
   # Lint
   clang-format-19 clang-tidy-19 shellcheck
 )
+if [[ $(uname -m) == x86_64 ]]; then packages+=(libipsec-mb-dev); fi
 
 if ! command -v dpkg-query >/dev/null; then
   echo "This script supports Debian only. Install the equivalents of: ${packages[*]}" >&2

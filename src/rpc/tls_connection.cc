@@ -274,27 +274,27 @@ class SocketConnection final : public TlsConnection,
   Result<void> write_batch() {
     // wait_for_output_space() calls this function again.
     if (!unsent_output_.empty() || !is_established_) return {};
-    CAPFS_ASSIGN_OR_RETURN(const bool is_queue_empty, encrypt_batch());
-    CAPFS_RETURN_IF_ERROR(session_.flush());
+    const bool is_queue_empty = encrypt_batch();
+    session_.flush();
     CAPFS_RETURN_IF_ERROR(send_output());
     if (!is_queue_empty && unsent_output_.empty()) post_step([this] { return write_batch(); });
     return {};
   }
 
   // Returns true if no frame is left.
-  Result<bool> encrypt_batch() {
+  bool encrypt_batch() {
     for (size_t budget = kBatchSize; budget > 0;) {
       if (unencrypted_.header.empty() && unencrypted_.payload.empty()) {
         std::optional<Frame> frame = send_queue_.pop_frame();
         unencrypted_ = frame ? std::move(*frame) : Frame{};
         if (!frame) return true;
         const FramePrefix prefix = encode_frame_prefix(unencrypted_);
-        CAPFS_RETURN_IF_ERROR(session_.encrypt({prefix.data(), prefix.size()}));
+        session_.encrypt({prefix.data(), prefix.size()});
         budget -= std::min(budget, prefix.size());
       }
       for (Buffer* part : {&unencrypted_.header, &unencrypted_.payload}) {
         const std::string_view bytes = part->get_view().substr(0, budget);
-        CAPFS_RETURN_IF_ERROR(session_.encrypt(bytes));
+        session_.encrypt(bytes);
         budget -= bytes.size();
         *part = part->slice(bytes.size(), part->size() - bytes.size());
       }

@@ -8,7 +8,6 @@
 namespace capfs {
 namespace {
 
-constexpr size_t kRecordSize = SSL3_RT_MAX_PLAIN_LENGTH;
 constexpr long kMaxCertificateListSize = 16 * kKiB;
 
 // Returns kProtocolName in the ALPN wire format.
@@ -50,6 +49,7 @@ Result<SslContextPointer> create_tls_context(const Credentials& credentials) {
   SSL_CTX_set_max_cert_list(context, kMaxCertificateListSize);
   SSL_CTX_set_alpn_select_cb(context, select_protocol, nullptr);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_keylog_callback(context, TlsSession::record_secret);
   SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN | SSL_MODE_RELEASE_BUFFERS);
   return pointer;
 }
@@ -58,6 +58,7 @@ TlsSession::TlsSession(SSL_CTX& context, TlsSide side, std::string* output,
                        uint64_t records_per_key)
     : ssl_(SSL_new(&context)), output_(output), records_per_key_(records_per_key) {
   CAPFS_CHECK(ssl_ != nullptr, "SSL_new: {}", take_openssl_error());
+  SSL_set_app_data(ssl_.get(), this);
   BIO* bio = create_bio(this);
   SSL_set_bio(ssl_.get(), bio, bio);
   if (side == TlsSide::kClient) {
@@ -67,11 +68,7 @@ TlsSession::TlsSession(SSL_CTX& context, TlsSide side, std::string* output,
   }
 }
 
-void TlsSession::set_input(std::string_view ciphertext) {
-  // SSL_get_error() would report an error that other code left in this thread's queue.
-  ERR_clear_error();
-  input_ = ciphertext;
-}
+void TlsSession::set_input(std::string_view ciphertext) { input_ = ciphertext; }
 
 BIO* TlsSession::create_bio(TlsSession* session) {
   static const BIO_METHOD* const kMethod = [] {
@@ -102,8 +99,10 @@ BIO* TlsSession::create_bio(TlsSession* session) {
 }
 
 Result<bool> TlsSession::continue_handshake() {
+  // SSL_get_error() would report an error that other code left in this thread's queue.
+  ERR_clear_error();
   if (const int status = SSL_do_handshake(ssl_.get()); status != 1) {
-    CAPFS_RETURN_IF_ERROR(check_needs_input(status, "TLS handshake"));
+    CAPFS_RETURN_IF_ERROR(check_needs_input(status));
     return false;
   }
   const unsigned char* protocol = nullptr;
@@ -118,55 +117,46 @@ Result<bool> TlsSession::continue_handshake() {
     return make_error(ErrorCode::kPermissionDenied, "the peer sent no certificate");
   }
   CAPFS_ASSIGN_OR_RETURN(peer_, get_certificate_identity(*certificate));
+  start_record_layer();
   return true;
 }
 
-Result<size_t> TlsSession::decrypt(std::span<char> plaintext) {
-  size_t size = 0;
-  const int status = SSL_read_ex(ssl_.get(), plaintext.data(), plaintext.size(), &size);
-  if (status == 1) return size;
-  CAPFS_RETURN_IF_ERROR(check_needs_input(status, "TLS read"));
-  return 0;
-}
-
-Result<void> TlsSession::encrypt(std::string_view plaintext) {
-  if (!partial_record_.empty()) {
-    const std::string_view head = plaintext.substr(0, kRecordSize - partial_record_.size());
-    partial_record_.append(head);
-    plaintext.remove_prefix(head.size());
-    if (partial_record_.size() < kRecordSize) return {};
-    CAPFS_RETURN_IF_ERROR(write_records(partial_record_));
+void TlsSession::record_secret(const SSL* ssl, const char* line) {
+  auto* session = static_cast<TlsSession*>(SSL_get_app_data(ssl));
+  const std::string_view text = line;
+  const bool is_client_secret = text.starts_with("CLIENT_TRAFFIC_SECRET_0 ");
+  if (session == nullptr || !(is_client_secret || text.starts_with("SERVER_TRAFFIC_SECRET_0 "))) {
+    return;
   }
-  const size_t full_records_size = plaintext.size() - (plaintext.size() % kRecordSize);
-  partial_record_.assign(plaintext.substr(full_records_size));
-  return write_records(plaintext.substr(0, full_records_size));
-}
-
-Result<void> TlsSession::flush() { return write_records(std::exchange(partial_record_, {})); }
-
-Result<void> TlsSession::write_records(std::string_view plaintext) {
-  if (plaintext.empty()) return {};
-  // OpenSSL refuses a key update while it processes one from the peer; a later write retries.
-  if (key_record_count_ >= records_per_key_ && SSL_is_init_finished(ssl_.get()) == 1) {
-    if (SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) {
-      return make_openssl_error("TLS key update");
-    }
-    key_record_count_ = 0;
-  }
-  key_record_count_ += divide_rounding_up(plaintext.size(), kRecordSize);
+  TrafficSecret& secret =
+      (is_client_secret ? session->client_secret_ : session->server_secret_).emplace();
   size_t size = 0;
-  if (SSL_write_ex(ssl_.get(), plaintext.data(), plaintext.size(), &size) == 1) return {};
-  return make_openssl_error("TLS write");
+  const int status = OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), &size,
+                                           line + text.rfind(' ') + 1, /*sep=*/'\0');
+  CAPFS_CHECK(status == 1 && size == secret.size(), "traffic secret of size={}", size);
 }
 
-Result<void> TlsSession::check_needs_input(int status, std::string_view operation) const {
+// OpenSSL has used neither secret yet, because it reads no record beyond the handshake and sends no
+// session ticket.
+void TlsSession::start_record_layer() {
+  CAPFS_CHECK(client_secret_ && server_secret_, "the handshake revealed no traffic secrets");
+  const bool is_server = SSL_is_server(ssl_.get()) == 1;
+  writer_ = std::make_unique<RecordWriter>(is_server ? *server_secret_ : *client_secret_, output_,
+                                           records_per_key_);
+  reader_ = std::make_unique<RecordReader>(is_server ? *client_secret_ : *server_secret_, *writer_);
+  OPENSSL_cleanse(client_secret_->data(), client_secret_->size());
+  OPENSSL_cleanse(server_secret_->data(), server_secret_->size());
+  ssl_.reset();
+}
+
+Result<void> TlsSession::check_needs_input(int status) const {
   const int error = SSL_get_error(ssl_.get(), status);
   if (error == SSL_ERROR_WANT_READ) return {};
   if (error == SSL_ERROR_ZERO_RETURN) {
     return make_error(ErrorCode::kUnavailable, "closed by the peer");
   }
   const long verify_result = SSL_get_verify_result(ssl_.get());
-  if (verify_result == X509_V_OK) return make_openssl_error(operation);
+  if (verify_result == X509_V_OK) return make_openssl_error("TLS handshake");
   ERR_clear_error();
   return make_error(ErrorCode::kPermissionDenied,
                     "the peer's certificate is not valid for this cluster: {}",

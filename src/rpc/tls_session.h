@@ -1,11 +1,13 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
 
 #include "rpc/certificates.h"
 #include "rpc/openssl.h"
+#include "rpc/tls_records.h"
 
 namespace capfs {
 
@@ -19,7 +21,8 @@ Result<SslContextPointer> create_tls_context(const Credentials& credentials);
 enum class TlsSide : uint8_t { kClient, kServer };
 
 // The TLS state of one connection, without I/O: ciphertext comes from and goes to memory, so that
-// one system call can move many records. Not thread-safe. Every error is final.
+// one system call can move many records. OpenSSL makes the handshake, and the record layer of
+// tls_records.h continues with its secrets. Not thread-safe. Every error is final.
 class TlsSession {
  public:
   // RFC 8446 section 5.5 allows 2^24.5 records for each AES-GCM key.
@@ -36,27 +39,35 @@ class TlsSession {
 
   // Returns false if it needs more input.
   Result<bool> continue_handshake();
-  // Valid after the handshake.
+
+  // The remaining methods require a complete handshake.
   const PeerIdentity& get_peer() const { return peer_; }
 
-  // Returns the number of bytes stored in `plaintext`, which is 0 if it needs more input.
-  Result<size_t> decrypt(std::span<char> plaintext);
+  // Returns the number of bytes stored in `plaintext`, which is 0 if it needs more input. May
+  // overwrite the rest of `plaintext`.
+  Result<size_t> decrypt(std::span<char> plaintext) { return reader_->decrypt(input_, plaintext); }
 
   // Packs consecutive calls into full records. flush() encrypts the remainder.
-  Result<void> encrypt(std::string_view plaintext);
-  Result<void> flush();
+  void encrypt(std::string_view plaintext) { writer_->encrypt(plaintext); }
+  void flush() { writer_->flush(); }
 
  private:
-  static BIO* create_bio(TlsSession* session);
-  Result<void> write_records(std::string_view plaintext);
-  Result<void> check_needs_input(int status, std::string_view operation) const;
+  friend Result<SslContextPointer> create_tls_context(const Credentials& credentials);
 
-  SslPointer ssl_;
+  static BIO* create_bio(TlsSession* session);
+  // OpenSSL reveals the traffic secrets only as lines of its key log.
+  static void record_secret(const SSL* ssl, const char* line);
+  void start_record_layer();
+  Result<void> check_needs_input(int status) const;
+
+  SslPointer ssl_;  // Null after the handshake.
   std::string_view input_;
   std::string* output_;
-  std::string partial_record_;
   uint64_t records_per_key_;
-  uint64_t key_record_count_ = 0;
+  std::optional<TrafficSecret> client_secret_;
+  std::optional<TrafficSecret> server_secret_;
+  std::unique_ptr<RecordWriter> writer_;
+  std::unique_ptr<RecordReader> reader_;
   PeerIdentity peer_;
 };
 

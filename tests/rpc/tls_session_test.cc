@@ -48,16 +48,16 @@ class TlsSessionTest : public testing::Test {
 
 TEST_F(TlsSessionTest, SmallWritesShareOneRecord) {
   constexpr size_t kRecordOverhead = 22;
-  for (int index = 0; index < 100; ++index) ASSERT_OK(client.session.encrypt("0123456789"));
-  ASSERT_OK(client.session.flush());
+  for (int index = 0; index < 100; ++index) client.session.encrypt("0123456789");
+  client.session.flush();
   EXPECT_EQ(client.output.size(), 1000 + kRecordOverhead);
 }
 
 TEST_F(TlsSessionTest, KeyUpdatePrecedesTheFirstRecordAboveTheLimit) {
   std::vector<size_t> output_sizes;
   for (int index = 0; index < 3; ++index) {
-    ASSERT_OK(client.session.encrypt("x"));
-    ASSERT_OK(client.session.flush());
+    client.session.encrypt("x");
+    client.session.flush();
     output_sizes.push_back(std::exchange(client.output, {}).size());
   }
   EXPECT_EQ(output_sizes[1], output_sizes[0]);
@@ -68,9 +68,9 @@ TEST_F(TlsSessionTest, StreamSurvivesKeyUpdatesInBothDirections) {
   for (size_t size = 1; size < 200'000; size = (size * 2) + 1) {
     const std::string plaintext = fmt::format("{:x>{}}", size % 10, size);
     for (Side* side : {&client, &server}) {
-      ASSERT_OK(side->session.encrypt("head"));
-      ASSERT_OK(side->session.encrypt(plaintext));
-      ASSERT_OK(side->session.flush());
+      side->session.encrypt("head");
+      side->session.encrypt(plaintext);
+      side->session.flush();
     }
     transfer_output(client, server);
     transfer_output(server, client);
@@ -80,12 +80,116 @@ TEST_F(TlsSessionTest, StreamSurvivesKeyUpdatesInBothDirections) {
 }
 
 TEST_F(TlsSessionTest, ModifiedCiphertextIsRejected) {
-  ASSERT_OK(client.session.encrypt("plaintext"));
-  ASSERT_OK(client.session.flush());
+  client.session.encrypt("plaintext");
+  client.session.flush();
   client.output[10] ^= 1;
   transfer_output(client, server);
   std::array<char, 100> block{};
   EXPECT_FALSE(server.session.decrypt(block));
+}
+
+TEST_F(TlsSessionTest, ReplayedRecordIsRejected) {
+  client.session.encrypt("plaintext");
+  client.session.flush();
+  client.output += client.output;
+  transfer_output(client, server);
+  std::array<char, 100> block{};
+  EXPECT_EQ(server.session.decrypt(block).value(), 9);
+  EXPECT_FALSE(server.session.decrypt(block));
+}
+
+TEST_F(TlsSessionTest, OversizedRecordIsRejectedAtItsHeader) {
+  server.session.set_input("\x17\x03\x03\x40\x12");
+  std::array<char, 100> block{};
+  EXPECT_FALSE(server.session.decrypt(block));
+}
+
+TEST_F(TlsSessionTest, InputMayEndAtAnyByte) {
+  const std::string expected = fmt::format("{:x>40000}", "end");
+  client.session.encrypt(expected);
+  client.session.flush();
+  std::string plaintext;
+  for (size_t offset = 0; offset < client.output.size(); ++offset) {
+    server.session.set_input(std::string_view(client.output).substr(offset, 1));
+    plaintext += decrypt_input(server);
+  }
+  EXPECT_EQ(plaintext, expected);
+}
+
+// The client is OpenSSL with its own record layer.
+class TlsInteroperabilityTest : public TlsSessionTest {
+ protected:
+  void SetUp() override {
+    SSL_set_bio(peer.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+    SSL_set_connect_state(peer.get());
+    do {
+      SSL_do_handshake(peer.get());
+      exchange_output();
+    } while (!server.session.continue_handshake().value());
+  }
+
+  void exchange_output() {
+    BIO_write(SSL_get_rbio(peer.get()), server.output.data(),
+              static_cast<int>(server.output.size()));
+    server.output.clear();
+    server.input.resize(BIO_ctrl_pending(SSL_get_wbio(peer.get())));
+    BIO_read(SSL_get_wbio(peer.get()), server.input.data(), static_cast<int>(server.input.size()));
+    server.session.set_input(server.input);
+  }
+
+  std::string read_from_peer() {
+    std::string plaintext;
+    std::array<char, 5000> block{};
+    for (size_t size = 0; SSL_read_ex(peer.get(), block.data(), block.size(), &size) == 1;) {
+      plaintext.append(block.data(), size);
+    }
+    return plaintext;
+  }
+
+  SslPointer peer{SSL_new(context.get())};
+};
+
+TEST_F(TlsInteroperabilityTest, OpenSslExchangesPaddedRecordsAcrossKeyUpdates) {
+  ASSERT_EQ(SSL_set_block_padding(peer.get(), 512), 1);
+  for (int size = 1; size < 200'000; size = (size * 2) + 1) {
+    const std::string plaintext = fmt::format("{:x>{}}", size % 10, size) + '\0';
+    ASSERT_EQ(SSL_key_update(peer.get(), SSL_KEY_UPDATE_REQUESTED), 1);
+    ASSERT_EQ(SSL_write(peer.get(), plaintext.data(), size + 1), size + 1);
+    server.session.encrypt("head");
+    server.session.encrypt(plaintext);
+    server.session.flush();
+    exchange_output();
+    EXPECT_EQ(decrypt_input(server), plaintext);
+    EXPECT_EQ(read_from_peer(), "head" + plaintext);
+  }
+}
+
+TEST_F(TlsInteroperabilityTest, CloseNotificationEndsTheStream) {
+  SSL_shutdown(peer.get());
+  exchange_output();
+  std::array<char, 100> block{};
+  EXPECT_EQ(server.session.decrypt(block).error().message, "closed by the peer");
+}
+
+TEST(AesGcmTest, BothImplementationsAgreeAndRejectAModifiedTag) {
+  const AesGcm::Key key{1, 2, 3};
+  const AesGcm::Nonce nonce{4, 5, 6};
+  const std::array ciphers{AesGcm::create(key), AesGcm::create_portable(key)};
+  for (size_t size = 1; size < 20'000; size += 1 + (size / 8)) {
+    const std::string plaintext = fmt::format("{:x>{}}", size % 10, size);
+    const std::array parts{std::string_view(plaintext).substr(0, size / 3),
+                           std::string_view(plaintext).substr(size / 3)};
+    for (size_t index = 0; index < ciphers.size(); ++index) {
+      std::string ciphertext(size + AesGcm::kTagSize, '\0');
+      ciphers.at(index)->encrypt(nonce, "header", parts, ciphertext.data());
+      std::string output(size, '\0');
+      AesGcm& other = *ciphers.at(1 - index);
+      ASSERT_TRUE(other.decrypt(nonce, "header", ciphertext, output.data())) << size;
+      ASSERT_EQ(output, plaintext);
+      ciphertext.back() ^= 1;
+      ASSERT_FALSE(other.decrypt(nonce, "header", ciphertext, output.data())) << size;
+    }
+  }
 }
 
 }  // namespace

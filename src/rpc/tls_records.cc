@@ -1,0 +1,201 @@
+#include "rpc/tls_records.h"
+
+#include <openssl/core_names.h>
+#include <openssl/kdf.h>
+
+#include <boost/endian/conversion.hpp>
+
+#include "base/check.h"
+#include "rpc/openssl.h"
+
+namespace capfs {
+namespace {
+
+using namespace std::string_view_literals;
+
+constexpr size_t kMaxContentSize = SSL3_RT_MAX_PLAIN_LENGTH;
+// The outer type and the version, which the size of the body follows.
+constexpr std::string_view kHeaderPrefix = "\x17\x03\x03";
+constexpr size_t kHeaderSize = SSL3_RT_HEADER_LENGTH;
+// The inner type and the tag.
+constexpr size_t kTrailerSize = 1 + AesGcm::kTagSize;
+constexpr std::string_view kKeyUpdate = "\x18\x00\x00\x01\x00"sv;
+constexpr std::string_view kKeyUpdateWithRequest = "\x18\x00\x00\x01\x01"sv;
+
+// HKDF-Expand-Label with an empty context. `output` may be `secret`.
+void expand_secret(const TrafficSecret& secret, std::string_view label, std::span<uint8_t> output) {
+  static EVP_KDF* const kAlgorithm = EVP_KDF_fetch(nullptr, OSSL_KDF_NAME_TLS1_3_KDF, nullptr);
+  const std::unique_ptr<EVP_KDF_CTX, OpenSslDeleter<EVP_KDF_CTX_free>> context(
+      EVP_KDF_CTX_new(kAlgorithm));
+  const auto make_parameter = [](const char* name, const auto& bytes) {
+    return OSSL_PARAM_construct_octet_string(
+        name, const_cast<void*>(static_cast<const void*>(bytes.data())), bytes.size());
+  };
+  int mode = EVP_KDF_HKDF_MODE_EXPAND_ONLY;
+  const std::array parameters{
+      OSSL_PARAM_construct_int(OSSL_KDF_PARAM_MODE, &mode),
+      OSSL_PARAM_construct_utf8_string(OSSL_KDF_PARAM_DIGEST, const_cast<char*>("SHA256"), 0),
+      make_parameter(OSSL_KDF_PARAM_KEY, secret),
+      make_parameter(OSSL_KDF_PARAM_PREFIX, "tls13 "sv),
+      make_parameter(OSSL_KDF_PARAM_LABEL, label),
+      OSSL_PARAM_construct_end()};
+  const int status = EVP_KDF_derive(context.get(), output.data(), output.size(), parameters.data());
+  CAPFS_CHECK(status == 1, "cannot derive label={}: {}", label, take_openssl_error());
+}
+
+// Returns the size of the record that starts with `bytes`, or of a header if `bytes` has less.
+Result<size_t> parse_record_size(std::string_view bytes) {
+  if (bytes.size() < kHeaderSize) return kHeaderSize;
+  const size_t body_size =
+      boost::endian::load_big_u16(reinterpret_cast<const uint8_t*>(&bytes[kHeaderPrefix.size()]));
+  if (!bytes.starts_with(kHeaderPrefix) || body_size < kTrailerSize ||
+      body_size > kMaxContentSize + kTrailerSize) {
+    return make_error(ErrorCode::kUnavailable, "invalid TLS record header: type={} body_size={}",
+                      static_cast<uint8_t>(bytes.front()), body_size);
+  }
+  return kHeaderSize + body_size;
+}
+
+void release_storage(std::string& text) { std::string().swap(text); }
+
+}  // namespace
+
+TrafficKey::~TrafficKey() { OPENSSL_cleanse(secret_.data(), secret_.size()); }
+
+void TrafficKey::derive_key() {
+  AesGcm::Key key;
+  expand_secret(secret_, "key", key);
+  expand_secret(secret_, "iv", initial_nonce_);
+  cipher_ = AesGcm::create(key);
+  OPENSSL_cleanse(key.data(), key.size());
+  record_count_ = 0;
+}
+
+void TrafficKey::update_key() {
+  expand_secret(secret_, "traffic upd", secret_);
+  derive_key();
+}
+
+AesGcm::Nonce TrafficKey::take_nonce() {
+  AesGcm::Nonce nonce = initial_nonce_;
+  uint8_t* suffix = &nonce.at(nonce.size() - sizeof(uint64_t));
+  boost::endian::store_big_u64(suffix, boost::endian::load_big_u64(suffix) ^ record_count_++);
+  return nonce;
+}
+
+void RecordWriter::encrypt(std::string_view plaintext) {
+  while (partial_record_.size() + plaintext.size() >= kMaxContentSize) {
+    const std::string_view tail = plaintext.substr(0, kMaxContentSize - partial_record_.size());
+    write_data_record(partial_record_, tail);
+    partial_record_.clear();
+    plaintext.remove_prefix(tail.size());
+  }
+  partial_record_.append(plaintext);
+}
+
+void RecordWriter::flush() {
+  if (!partial_record_.empty()) write_data_record(partial_record_, "");
+  release_storage(partial_record_);
+}
+
+void RecordWriter::write_data_record(std::string_view head, std::string_view tail) {
+  if (std::exchange(is_key_update_requested_, false) ||
+      key_.get_record_count() >= records_per_key_) {
+    write_record(RecordType::kHandshake, kKeyUpdate, "");
+    key_.update_key();
+  }
+  write_record(RecordType::kApplicationData, head, tail);
+}
+
+void RecordWriter::write_record(RecordType type, std::string_view head, std::string_view tail) {
+  const size_t body_size = head.size() + tail.size() + kTrailerSize;
+  const size_t offset = output_->size();
+  output_->resize(offset + kHeaderSize + body_size);
+  char* header = &(*output_)[offset];
+  kHeaderPrefix.copy(header, kHeaderPrefix.size());
+  boost::endian::store_big_u16(reinterpret_cast<uint8_t*>(header + kHeaderPrefix.size()),
+                               body_size);
+  const char type_byte = static_cast<char>(type);
+  key_.get_cipher().encrypt(key_.take_nonce(), {header, kHeaderSize},
+                            std::array{head, tail, std::string_view(&type_byte, 1)},
+                            header + kHeaderSize);
+}
+
+Result<size_t> RecordReader::decrypt(std::string_view& input, std::span<char> plaintext) {
+  while (buffered_plaintext_.empty()) {
+    CAPFS_ASSIGN_OR_RETURN(const std::string_view record, take_record(input));
+    if (record.empty()) return 0;
+    const size_t inner_size = record.size() - kHeaderSize - AesGcm::kTagSize;
+    const bool is_direct = inner_size <= plaintext.size();
+    std::string buffer(is_direct ? 0 : inner_size, '\0');
+    CAPFS_ASSIGN_OR_RETURN(const size_t size,
+                           decrypt_record(record, is_direct ? plaintext.data() : buffer.data()));
+    release_storage(partial_record_);
+    if (size == 0) continue;
+    if (is_direct) return size;
+    buffer.resize(size);
+    buffered_plaintext_ = std::move(buffer);
+    buffered_offset_ = 0;
+  }
+  const size_t size =
+      buffered_plaintext_.copy(plaintext.data(), plaintext.size(), buffered_offset_);
+  buffered_offset_ += size;
+  if (buffered_offset_ == buffered_plaintext_.size()) release_storage(buffered_plaintext_);
+  return size;
+}
+
+Result<std::string_view> RecordReader::take_record(std::string_view& input) {
+  while (true) {
+    const std::string_view bytes = partial_record_.empty() ? input : partial_record_;
+    CAPFS_ASSIGN_OR_RETURN(const size_t size, parse_record_size(bytes));
+    if (bytes.size() >= size) {
+      if (partial_record_.empty()) input.remove_prefix(size);
+      return bytes.substr(0, size);
+    }
+    if (input.empty()) return std::string_view();
+    const std::string_view part = input.substr(0, size - partial_record_.size());
+    partial_record_.reserve(size);
+    partial_record_.append(part);
+    input.remove_prefix(part.size());
+  }
+}
+
+Result<size_t> RecordReader::decrypt_record(std::string_view record, char* output) {
+  const std::string_view body = record.substr(kHeaderSize);
+  if (!key_.get_cipher().decrypt(key_.take_nonce(), record.substr(0, kHeaderSize), body, output)) {
+    return make_error(ErrorCode::kUnavailable, "a TLS record of size={} is not authentic",
+                      record.size());
+  }
+  const std::string_view inner(output, body.size() - AesGcm::kTagSize);
+  // Padding of zeros may follow the type.
+  const size_t content_size = inner.find_last_not_of('\0');
+  if (content_size == std::string_view::npos) {
+    return make_error(ErrorCode::kUnavailable, "a TLS record of size={} has no content type",
+                      record.size());
+  }
+  const auto type = static_cast<RecordType>(inner[content_size]);
+  if (type == RecordType::kApplicationData) return content_size;
+  CAPFS_RETURN_IF_ERROR(handle_control_record(type, inner.substr(0, content_size)));
+  return 0;
+}
+
+Result<void> RecordReader::handle_control_record(RecordType type, std::string_view content) {
+  if (type == RecordType::kHandshake &&
+      (content == kKeyUpdate || content == kKeyUpdateWithRequest)) {
+    key_.update_key();
+    if (content == kKeyUpdateWithRequest) writer_.request_key_update();
+    return {};
+  }
+  if (type != RecordType::kAlert || content.size() != 2) {
+    return make_error(ErrorCode::kUnavailable, "unexpected TLS record: type={} content_size={}",
+                      static_cast<int>(type), content.size());
+  }
+  const auto description = static_cast<uint8_t>(content.back());
+  if (description == SSL_AD_CLOSE_NOTIFY) {
+    return make_error(ErrorCode::kUnavailable, "closed by the peer");
+  }
+  return make_error(ErrorCode::kUnavailable, "TLS alert from the peer: {}",
+                    SSL_alert_desc_string_long(description));
+}
+
+}  // namespace capfs
