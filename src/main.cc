@@ -1,4 +1,5 @@
 #include "cli/bench/fault_commands.h"
+#include "cli/bench/load/load_commands.h"
 #include "cli/commands.h"
 #include "cli/process_runtime.h"
 
@@ -19,6 +20,7 @@ int main(int argument_count, char** arguments) {
     capfs::add_check_commands(root.add_subcommand("check", "Check the consistency of mounts"));
     const capfs::Command bench = root.add_subcommand("bench", "Run a benchmark");
     capfs::add_handoff_commands(bench);
+    capfs::add_load_commands(bench);
     capfs::add_failover_command(bench);
     capfs::add_storm_command(bench);
   });

@@ -16,18 +16,6 @@
 namespace capfs {
 namespace {
 
-Result<std::string> make_instance_id(const std::filesystem::path& cache_directory) {
-  CAPFS_ASSIGN_OR_RETURN(const std::string boot_id,
-                         read_whole_file("/proc/sys/kernel/random/boot_id"));
-  struct stat status{};
-  if (stat(cache_directory.c_str(), &status) != 0) {
-    return make_system_error(
-        errno, fmt::format("cache directory \"{}\"", escape_bytes(cache_directory.native())));
-  }
-  return fmt::format("{}/{}/{}", boot_id.substr(0, boot_id.find('\n')), status.st_dev,
-                     status.st_ino);
-}
-
 // Returns the lock that excludes the previous mount with `cache_directory` and its watchdog.
 Result<FileDescriptor> claim_cache_directory(const std::filesystem::path& cache_directory,
                                              const ClusterConfig& config) {
@@ -85,6 +73,18 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
 }
 
 }  // namespace
+
+Result<std::string> make_instance_id(const std::filesystem::path& cache_directory) {
+  CAPFS_ASSIGN_OR_RETURN(const std::string boot_id,
+                         read_whole_file("/proc/sys/kernel/random/boot_id"));
+  struct stat status{};
+  if (stat(cache_directory.c_str(), &status) != 0) {
+    return make_system_error(
+        errno, fmt::format("cache directory \"{}\"", escape_bytes(cache_directory.native())));
+  }
+  return fmt::format("{}/{}/{}", boot_id.substr(0, boot_id.find('\n')), status.st_dev,
+                     status.st_ino);
+}
 
 Result<void> run_mount_process(const MountProcessOptions& options) {
   CAPFS_ASSIGN_OR_RETURN(const ClusterConfig config, read_cluster_config(options.cluster_file));

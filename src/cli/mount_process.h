@@ -21,6 +21,9 @@ struct MountProcessOptions {
   bool should_wait_on_close = false;
 };
 
+// Returns ClientOptions::instance_id for an existing `cache_directory`.
+Result<std::string> make_instance_id(const std::filesystem::path& cache_directory);
+
 // Mounts the file system and serves it until it is unmounted or the process receives SIGTERM,
 // SIGINT or SIGHUP. Then commits the buffered writes and unmounts; fails if a write was lost.
 //

@@ -103,15 +103,22 @@ Task<> fulfill_promise(Task<T> task, std::promise<T> promise) {
 
 }  // namespace internal
 
+// Starts `task` in `scope`, which belongs to the running `loop`. The caller must not be on it.
+template <typename T>
+std::future<T> start_task(SystemEventLoop& loop, TaskScope& scope, Task<T> task) {
+  std::promise<T> promise;
+  std::future<T> future = promise.get_future();
+  loop.run_and_wait(
+      [&] { scope.spawn(internal::fulfill_promise(std::move(task), std::move(promise))); });
+  return future;
+}
+
 // Runs `task` on `loop` and blocks until it returns. `loop` must keep running until then, and the
 // caller must not be on it.
 template <typename T>
 T run_task_and_wait(SystemEventLoop& loop, Task<T> task) {
-  std::promise<T> promise;
-  std::future<T> future = promise.get_future();
   TaskScope scope;
-  loop.run_and_wait(
-      [&] { scope.spawn(internal::fulfill_promise(std::move(task), std::move(promise))); });
+  std::future<T> future = start_task(loop, scope, std::move(task));
   future.wait();
   // The callback that fulfilled the promise uses `scope` until it returns.
   loop.run_and_wait([] {});

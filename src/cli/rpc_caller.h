@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <thread>
 
 #include "cli/process_runtime.h"
 #include "rpc/endpoint.h"
@@ -31,6 +32,42 @@ class RpcCaller {
         run_task_and_wait(
             loop_, endpoint_.call<Response>(address, std::move(request), std::move(options))));
     return std::move(reply.body);
+  }
+
+  // Repeats call() while `address` does not answer, until `timeout` has expired.
+  template <typename Response, typename Request>
+  Result<Response> call_until_answered(const Address& address, const Request& request,
+                                       Duration timeout, const CallOptions& options = {}) {
+    const TimePoint deadline = loop_.get_time() + timeout;
+    for (Duration delay = 50ms;; delay = std::min<Duration>(2 * delay, 1s)) {
+      Result<Response> response = call<Response>(address, request, options);
+      if (!has_error(response, ErrorCode::kUnavailable) &&
+          !has_error(response, ErrorCode::kTimeout)) {
+        return response;
+      }
+      if (loop_.get_time() >= deadline) {
+        return make_error(ErrorCode::kUnavailable, "{} does not answer: {}", address.format(),
+                          response.error().message);
+      }
+      std::this_thread::sleep_for(delay);
+    }
+  }
+
+  // Answers the calls of workers on get_loop(). Returns `address` with the port that it has bound.
+  template <typename Request, typename Response>
+  Result<Address> serve_workers(Address address,
+                                std::function<Task<Result<Reply<Response>>>(Request)> handler) {
+    Result<void> result;
+    loop_.run_and_wait([&] {
+      endpoint_.register_call_handler<Request, Response>(
+          {Role::kWorker}, [handler](const RequestContext&, Request request) {
+            return handler(std::move(request));
+          });
+      result = endpoint_.listen(address);
+      address.port = transport_.get_listen_port();
+    });
+    CAPFS_RETURN_IF_ERROR(result);
+    return address;
   }
 
  private:

@@ -52,6 +52,7 @@ class SimulatedClient : public PathClient {
   Cache& get_kernel_cache() {
     return dynamic_cast<Cache&>(*kernel_cache_);
   }
+  const Metrics& get_metrics() const { return metrics_; }
   double get_metric(const std::string& name, const Metrics::Labels& labels = {}) const {
     return metrics_.get_value(name, labels);
   }

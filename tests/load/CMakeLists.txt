@@ -1,0 +1,5 @@
+capfs_add_test(load capfs_cli capfs_sim_cluster)
+
+add_executable(farm_simulation benchmark/farm_simulation.cc simulated_farm.cc)
+target_include_directories(farm_simulation PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(farm_simulation PRIVATE capfs_cli capfs_sim_cluster)

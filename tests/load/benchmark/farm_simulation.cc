@@ -1,0 +1,66 @@
+// Runs the open load of a farm in virtual time, where processors are infinitely fast. It shows what
+// grows with the client count: messages, waits for round trips, and the stall after a failure.
+
+#include <spdlog/spdlog.h>
+
+#include "cli/bench/load/load_report.h"
+#include "cli/bench/load/load_result.h"
+#include "cli/command_line.h"
+#include "load/simulated_farm.h"
+
+namespace capfs::sim {
+namespace {
+
+struct SimulationOptions {
+  uint32_t client_count = 10'000;
+  uint32_t shard_count = 8;
+  uint32_t open_rate = 20'000;
+  uint32_t create_rate = 0;
+  Duration duration = 10s;
+  bool has_power_loss = false;
+};
+
+Result<void> run_simulation(const SimulationOptions& options) {
+  proto::LoadStep step;
+  step.mutable_data_set()->set_directory_count(32);
+  step.mutable_data_set()->set_file_count(50'000);
+  step.mutable_data_set()->set_max_file_bytes(4 * kKiB);
+  step.mutable_rates()->set_open_count(options.open_rate);
+  step.mutable_rates()->set_create_count(options.create_rate);
+  step.set_duration_ns(options.duration.count());
+  step.set_is_cold(true);
+  SimulatedFarm farm({.metadata_server_count = 5,
+                      .data_server_count = 6,
+                      .client_count = options.client_count,
+                      .shard_count = options.shard_count},
+                     step);
+  farm.get_cluster().get_network().set_default_conditions({.latency = {900us, 1100us}});
+  CAPFS_RETURN_IF_ERROR(farm.prepare_files());
+
+  if (options.has_power_loss) farm.schedule_power_loss(options.duration / 4);
+  const uint64_t initial_frame_count = farm.count_metadata_frames();
+  const proto::LoadResult result = farm.run_step(proto::LoadStep::KIND_RUN);
+  fmt::print("{}  Frames per second to the metadata servers: {}\n",
+             format_load_text(describe_load(farm.get_step(), options.client_count, result)),
+             (farm.count_metadata_frames() - initial_frame_count) * 1s / options.duration);
+  return check_load_result(result);
+}
+
+void add_options(Command command) {
+  SimulationOptions& options = command.set_action(run_simulation);
+  command.add_count({"--clients", "Clients"}, options.client_count, 1, 60'000);
+  command.add_count({"--shards", "Shards"}, options.shard_count, 1, 64);
+  command.add_count({"--rate", "Cold opens per second"}, options.open_rate, 0, 1'000'000);
+  command.add_count({"--create-rate", "Creates per second"}, options.create_rate, 0, 1'000'000);
+  command.add_duration({"--duration", "Of the load"}, options.duration);
+  command.add_flag({"--power-loss", "Of a leader, a data server and 5% of the clients"},
+                   options.has_power_loss);
+}
+
+}  // namespace
+}  // namespace capfs::sim
+
+int main(int argument_count, char** arguments) {
+  spdlog::set_level(spdlog::level::err);
+  return capfs::run_command_line(argument_count, arguments, capfs::sim::add_options);
+}
