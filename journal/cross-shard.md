@@ -97,8 +97,7 @@ On real mounts, 12 threads on three mounts made random namespace calls in one sm
 while a metadata server was killed four times. `capfs fsck` found no fault during or after the run,
 and the slowest call took 1.5 s. About 2% of the calls failed with `ESTALE`. One shard gives a
 similar rate (335 against 248 in 15 s, with about twice the calls), so the transactions are not the
-cause. The cause was not traced; the likely one is a path walk through a directory that another
-mount moves.
+cause. The cause was in the kernel; see [moved-directories.md](moved-directories.md).
 
 ## Checking a running cluster
 

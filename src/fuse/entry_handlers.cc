@@ -36,10 +36,13 @@ proto::CreateOperation make_create_operation(const Request& request, const Node&
   return operation;
 }
 
-void EntryHandlers::reply_entry(Request& request, const EntryResult& result) const {
+void EntryHandlers::reply_entry(Request& request, const Node& parent, const EntryResult& result) {
   if (!result.attributes) return request.reply_status(ENOENT);
+  const bool is_directory = S_ISDIR(result.attributes->mode());
+  if (is_directory) directory_parents_.select_node(result.attributes->inode_id(), parent.id);
   const NodePointer node = context_.nodes.look_up_node(
       *result.attributes, result.has_current_attributes, request.get_header().pid);
+  if (is_directory) directory_parents_.set_parent(node->id, parent.id);
   const fuse_entry_param entry = make_entry(*node, *result.attributes);
   if (!request.reply(fuse_reply_entry, &entry)) forget_node(node->id, 1);
 }
@@ -47,7 +50,7 @@ void EntryHandlers::reply_entry(Request& request, const EntryResult& result) con
 HandlerTask EntryHandlers::look_up(Request* request, NodePointer parent, std::string name) {
   CAPFS_CO_ASSIGN_OR_RETURN(const EntryResult result,
                             co_await context_.client.look_up(parent->inode_id, std::move(name)));
-  reply_entry(*request, result);
+  reply_entry(*request, *parent, result);
   co_return {};
 }
 
@@ -59,7 +62,7 @@ HandlerTask EntryHandlers::create_inode(Request* request, NodePointer parent, st
   operation.set_symlink_target(std::move(symlink_target));
   CAPFS_CO_ASSIGN_OR_RETURN(const EntryResult result,
                             co_await context_.client.create(std::move(operation)));
-  reply_entry(*request, result);
+  reply_entry(*request, *parent, result);
   co_return {};
 }
 
@@ -72,7 +75,7 @@ HandlerTask EntryHandlers::link_inode(Request* request, NodePointer parent, std:
   operation.set_inode_id(inode_id);
   CAPFS_CO_ASSIGN_OR_RETURN(const EntryResult result,
                             co_await context_.client.link(std::move(operation)));
-  reply_entry(*request, result);
+  reply_entry(*request, *parent, result);
   co_return {};
 }
 
@@ -97,14 +100,34 @@ HandlerTask EntryHandlers::rename_entry(Request* /*request*/, NodePointer parent
   operation.set_destination_parent_id(destination_parent_id);
   operation.set_destination_name(std::move(new_name));
   operation.set_mode(mode);
-  co_return co_await context_.client.rename(std::move(operation));
+  if (parent->id == new_parent_id) co_return co_await context_.client.rename(std::move(operation));
+
+  // The kernel has just looked both names up, so these are usually cached.
+  CAPFS_CO_ASSIGN_OR_RETURN(
+      const EntryResult source,
+      co_await context_.client.look_up(parent->inode_id, operation.source_name()));
+  EntryResult exchanged;
+  if (mode == proto::RenameOperation::EXCHANGE) {
+    CAPFS_CO_ASSIGN_OR_RETURN(exchanged, co_await context_.client.look_up(
+                                             destination_parent_id, operation.destination_name()));
+  }
+  CAPFS_CO_RETURN_IF_ERROR(co_await context_.client.rename(std::move(operation)));
+  if (source.attributes) {
+    directory_parents_.move_node(source.attributes->inode_id(), parent->id, new_parent_id);
+  }
+  if (exchanged.attributes) {
+    directory_parents_.move_node(exchanged.attributes->inode_id(), new_parent_id, parent->id);
+  }
+  co_return {};
 }
 
-void EntryHandlers::forget_node(NodeId node_id, uint64_t lookup_count) const {
+void EntryHandlers::forget_node(NodeId node_id, uint64_t lookup_count) {
   const NodePointer node = context_.nodes.find_node(node_id);
   if (!node) return;
   context_.nodes.forget_node(*node, lookup_count);
-  if (node->lookup_count == 0) context_.invalidator.drop_page_accounting(*node);
+  if (node->lookup_count > 0) return;
+  context_.invalidator.drop_page_accounting(*node);
+  directory_parents_.forget_node(node_id);
 }
 
 }  // namespace capfs::fuse

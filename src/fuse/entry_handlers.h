@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "fuse/directory_parents.h"
 #include "fuse/mount_context.h"
 
 namespace capfs::fuse {
@@ -26,12 +27,13 @@ class EntryHandlers {
                            bool is_directory);
   HandlerTask rename_entry(Request* request, NodePointer parent, std::string name,
                            NodeId new_parent_id, std::string new_name, unsigned flags);
-  void forget_node(NodeId node_id, uint64_t lookup_count) const;
+  void forget_node(NodeId node_id, uint64_t lookup_count);
 
  private:
-  void reply_entry(Request& request, const EntryResult& result) const;
+  void reply_entry(Request& request, const Node& parent, const EntryResult& result);
 
   const MountContext context_;
+  DirectoryParents directory_parents_{context_.nodes};
 };
 
 }  // namespace capfs::fuse

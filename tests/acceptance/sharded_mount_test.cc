@@ -84,5 +84,30 @@ TEST_F(ShardedMountTest, OtherMountSeesDirectoryMovesAtOnce) {
   EXPECT_OK(run_capfs({"fsck", "--cluster", cluster.get_cluster_file()}).check_success());
 }
 
+// The kernel looks the source up while it holds its rename lock, so it cannot move a dentry then.
+TEST_F(ShardedMountTest, DirectoryThatAnotherMountHasMovedCanBeMovedAgain) {
+  std::filesystem::create_directory(get_path(0, "1/directory"));
+  const FileDescriptor directory = open_file(get_path(0, "1/directory"), O_RDONLY | O_DIRECTORY);
+  std::filesystem::rename(get_path(1, "1/directory"), get_path(1, "2/directory"));
+  EXPECT_EQ(rename_path("2/directory", "0/directory"), 0);
+  save_file("0/directory/file", "content");
+  EXPECT_EQ(faccessat(directory.get(), "file", F_OK, 0), 0);
+}
+
+TEST_F(ShardedMountTest, OpenDirectoryFollowsAMoveThroughItsOwnMount) {
+  const FileDescriptor first = open_file(get_path(0, "1"), O_RDONLY | O_DIRECTORY);
+  const FileDescriptor second = open_file(get_path(0, "2"), O_RDONLY | O_DIRECTORY);
+  const auto expect_path = [&](const FileDescriptor& directory, const std::string& name) {
+    EXPECT_TRUE(std::filesystem::is_directory(get_path(0, name)));
+    EXPECT_EQ(std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", directory.get())),
+              get_path(0, name));
+  };
+  EXPECT_EQ(rename_path("1", "0/moved"), 0);
+  expect_path(first, "0/moved");
+  EXPECT_EQ(rename_path("0/moved", "2", RENAME_EXCHANGE), 0);
+  expect_path(first, "2");
+  expect_path(second, "0/moved");
+}
+
 }  // namespace
 }  // namespace capfs
