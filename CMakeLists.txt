@@ -59,7 +59,7 @@ capfs_add_layer(base absl::any_invocable Boost::headers OpenSSL::Crypto PkgConfi
 target_include_directories(capfs_base SYSTEM PRIVATE ${BLAKE3_INCLUDE_DIRECTORY})
 target_link_libraries(capfs_base PRIVATE ${BLAKE3_LIBRARY})
 capfs_add_layer(protocol capfs_base)
-capfs_add_layer(rpc capfs_protocol OpenSSL::SSL)
+capfs_add_layer(rpc capfs_protocol absl::strings OpenSSL::SSL)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   find_library(IPSEC_MB_LIBRARY IPSec_MB REQUIRED)
   target_link_libraries(capfs_rpc PRIVATE ${IPSEC_MB_LIBRARY})

@@ -1,5 +1,6 @@
 #include "cli/bench/fault_commands.h"
 #include "cli/bench/load/load_commands.h"
+#include "cli/certificate_commands.h"
 #include "cli/commands.h"
 #include "cli/process_runtime.h"
 
@@ -13,6 +14,7 @@ int main(int argument_count, char** arguments) {
   capfs::initialize_process();
   return capfs::run_command_line(argument_count, arguments, [](capfs::Command root) {
     capfs::add_init_command(root);
+    capfs::add_certificate_commands(root);
     capfs::add_server_commands(root);
     capfs::add_mount_commands(root);
     capfs::add_administrator_commands(root);

@@ -49,7 +49,7 @@ ClusterConfig make_cluster_config(const ClusterSettings& settings, size_t metada
 Result<void> create_cluster_directory(const std::filesystem::path& directory,
                                       const ClusterConfig& config) {
   const std::filesystem::path cluster_file = directory / kClusterFileName;
-  const std::filesystem::path authority_file = directory / "authority.pem";
+  const std::filesystem::path authority_file = directory / kAuthorityFileName;
   const std::filesystem::path credentials_directory =
       get_credentials_path(cluster_file, kWorkerName).parent_path();
   CAPFS_RETURN_IF_ERROR(parse_cluster_config(format_cluster_config(config), kClusterFileName));
@@ -74,9 +74,10 @@ Result<void> create_cluster_directory(const std::filesystem::path& directory,
   for (const auto* servers : {&config.metadata_servers, &config.data_servers}) {
     for (const ServerConfig& server : *servers) identities.push_back({Role::kServer, server.name});
   }
-  for (const auto& [role, name] : identities) {
-    CAPFS_ASSIGN_OR_RETURN(const Credentials credentials, issue_credentials(authority, role, name));
-    CAPFS_RETURN_IF_ERROR(write_credentials(get_credentials_path(cluster_file, name), credentials));
+  for (const PeerIdentity& identity : identities) {
+    CAPFS_ASSIGN_OR_RETURN(const Credentials credentials, issue_credentials(authority, identity));
+    CAPFS_RETURN_IF_ERROR(
+        write_credentials(get_credentials_path(cluster_file, identity.name), credentials));
   }
   return write_cluster_config(cluster_file, config);
 }

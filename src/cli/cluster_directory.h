@@ -16,6 +16,7 @@
 namespace capfs {
 
 inline constexpr const char* kClusterFileName = "cluster.toml";
+inline constexpr const char* kAuthorityFileName = "authority.pem";
 inline constexpr uint32_t kMaxShardCount = 1024;
 
 // The settings of a new cluster that the user may choose.

@@ -1,4 +1,5 @@
 #include "base/text.h"
+#include "cli/access_calls.h"
 #include "cli/commands.h"
 #include "cli/common_options.h"
 #include "fuse/control.h"
@@ -9,7 +10,19 @@ namespace {
 struct MountOptions {
   ClusterAccess access;
   MountProcessOptions process_options;
+  std::string subdirectory;
 };
+
+// Its threads have ended when it returns, as run_mount_process() requires.
+Result<InodeId> find_mount_root(const MountOptions& options, const AccessScope& scope) {
+  constexpr Duration kResolutionTimeout = 60s;
+  CAPFS_ASSIGN_OR_RETURN(
+      const std::string path,
+      normalize_path(options.subdirectory.empty() ? scope.subtree : options.subdirectory));
+  if (path.empty() && scope.subtree.empty()) return kRootInodeId;
+  CAPFS_ASSIGN_OR_RETURN(const auto caller, RpcCaller::create(options.access, Role::kWorker));
+  return resolve_directory(*caller, path, kResolutionTimeout);
+}
 
 Result<void> run_mount(const MountOptions& options) {
   MountProcessOptions process_options = options.process_options;
@@ -19,6 +32,8 @@ Result<void> run_mount(const MountOptions& options) {
                            ProcessRuntime::create(options.access, Role::kWorker, kWorkerName));
     process_options.credentials = runtime->get_credentials();
   }
+  CAPFS_ASSIGN_OR_RETURN(process_options.client_options.root_inode_id,
+                         find_mount_root(options, process_options.credentials.identity.scope));
   std::string& client_name = process_options.client_options.client_name;
   if (client_name.empty()) client_name = get_host_name();
   return run_mount_process(process_options);
@@ -109,6 +124,10 @@ void add_mount_commands(Command parent) {
                  process_options.cache_directory);
   mount.add_text({"--name", "The client's name in the servers' logs; default: the host name"},
                  process_options.client_options.client_name);
+  mount.add_text({"--subdirectory", "The directory to mount; default: the certificate's subtree"},
+                 mount_options.subdirectory);
+  mount.add_flag({"--read-only", "Mount read-only, as a read-only certificate always does"},
+                 process_options.is_read_only);
   add_client_options(mount, process_options);
 
   Command recover =

@@ -36,6 +36,7 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
                          const MountResources& resources) {
   ClientOptions client_options = options.client_options;
   CAPFS_ASSIGN_OR_RETURN(client_options.instance_id, make_instance_id(options.cache_directory));
+  client_options.sends_link_hints = !options.credentials.identity.scope.subtree.empty();
   ProcessRuntime runtime(config, options.credentials);
   CAPFS_ASSIGN_OR_RETURN(const NetworkLoop* network, runtime.add_loop("client"));
   SystemEventLoop& loop = *network->loop;
@@ -43,7 +44,7 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   fuse::Connection& connection = *resources.connection;
   fuse::Watchdog& watchdog = *resources.watchdog;
 
-  fuse::NodeTable nodes(watchdog, metrics);
+  fuse::NodeTable nodes(watchdog, metrics, client_options.root_inode_id);
   fuse::NodeOpener opener(connection.get_device(), connection.get_mount_point(), nodes);
   fuse::CacheInvalidator invalidator(loop, connection.get_device(), nodes, opener, watchdog,
                                      metrics, config.lease_duration);
@@ -99,7 +100,9 @@ Result<void> run_mount_process(const MountProcessOptions& options) {
   CAPFS_ASSIGN_OR_RETURN(resources.disk, PosixDisk::open(options.cache_directory));
   CAPFS_ASSIGN_OR_RETURN(
       resources.connection,
-      fuse::Connection::mount(mount_point, fuse::RequestRouter::get_operations()));
+      fuse::Connection::mount(
+          mount_point, fuse::RequestRouter::get_operations(),
+          options.is_read_only || options.credentials.identity.scope.is_read_only));
   CAPFS_ASSIGN_OR_RETURN(resources.watchdog,
                          fuse::Watchdog::start(resources.connection->get_device(), std::move(lock),
                                                config.shard_count));

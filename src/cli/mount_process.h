@@ -17,6 +17,8 @@ struct MountProcessOptions {
   std::filesystem::path mount_point;
   // `instance_id` is ignored: the mount derives it from the boot and `cache_directory`.
   ClientOptions client_options;
+  // Also true if the certificate is read-only.
+  bool is_read_only = false;
   // Makes close() of a writable descriptor wait like fsync().
   bool should_wait_on_close = false;
 };

@@ -13,6 +13,7 @@
 
 #include "base/config_file.h"
 #include "base/text.h"
+#include "rpc/credentials_watcher.h"
 
 namespace capfs {
 namespace {
@@ -104,6 +105,7 @@ Result<NetworkLoop*> ProcessRuntime::add_loop(const std::string& name,
   options.metrics = &metrics_;
   auto network_loop = std::make_unique<NetworkLoop>();
   network_loop->loop = std::make_unique<SystemEventLoop>(worker_pools_, name);
+  const std::lock_guard lock(mutex_);
   CAPFS_ASSIGN_OR_RETURN(
       network_loop->transport,
       TlsTransport::create(*network_loop->loop, network_threads_, credentials_, options));
@@ -112,9 +114,22 @@ Result<NetworkLoop*> ProcessRuntime::add_loop(const std::string& name,
 
 void ProcessRuntime::start_loops() {
   for (const auto& network_loop : loops_) network_loop->loop->start();
+  if (credentials_.file.empty()) return;
+  credentials_watcher_ =
+      watch_credentials(credentials_, std::bind_front(&ProcessRuntime::replace_credentials, this));
+}
+
+void ProcessRuntime::replace_credentials(const Credentials& credentials) {
+  const std::lock_guard lock(mutex_);
+  credentials_ = credentials;
+  for (const auto& network_loop : loops_) {
+    const Result<void> result = network_loop->transport->replace_credentials(credentials);
+    if (!result) spdlog::error("{}", result.error().message);
+  }
 }
 
 void ProcessRuntime::stop_loops() {
+  credentials_watcher_ = {};
   for (const auto& network_loop : loops_) network_loop->loop->stop();
 }
 

@@ -5,7 +5,9 @@
 #include <filesystem>
 #include <future>
 #include <memory>
+#include <mutex>
 #include <string>
+#include <thread>
 #include <type_traits>
 #include <vector>
 
@@ -69,24 +71,32 @@ class ProcessRuntime {
   ~ProcessRuntime() { stop_loops(); }
 
   const ClusterConfig& get_config() const { return config_; }
-  const Credentials& get_credentials() const { return credentials_; }
+  Credentials get_credentials() const {
+    const std::lock_guard lock(mutex_);
+    return credentials_;
+  }
   Metrics& get_metrics() { return metrics_; }
 
   // Adds a loop that is not running yet, and that lives as long as the runtime. `name` is the name
   // of its thread.
   Result<NetworkLoop*> add_loop(const std::string& name, TlsTransportOptions options = {});
-  // Call at most once.
+  // Call at most once. Until stop_loops(), a renewal of the credentials file takes effect.
   void start_loops();
   // Idempotent.
   void stop_loops();
 
  private:
+  void replace_credentials(const Credentials& credentials);
+
   ClusterConfig config_;
+  // The watcher's thread holds it while it changes `credentials_` and reads `loops_`.
+  mutable std::mutex mutex_;
   Credentials credentials_;
   Metrics metrics_;
   std::shared_ptr<WorkerPools> worker_pools_;
   std::shared_ptr<NetworkThreads> network_threads_;
   std::vector<std::unique_ptr<NetworkLoop>> loops_;
+  std::jthread credentials_watcher_;
 };
 
 namespace internal {

@@ -6,6 +6,7 @@
 #include "client/namespace_operations.h"
 #include "client/read/hole_finder.h"
 #include "client/write/file_writer.h"
+#include "rpc/revocation_follower.h"
 
 namespace capfs {
 
@@ -18,6 +19,7 @@ struct Client::Components final : SessionListener {
         config(std::move(cluster_config)),
         options(std::move(client_options)),
         endpoint(loop, transport),
+        revocations(loop, endpoint, disk, config),
         cache(Cache::open(loop, disk, metrics,
                           {config.cluster_id, options.memory_cache_bytes, options.disk_cache_bytes,
                            options.spill_bytes})),
@@ -73,8 +75,10 @@ struct Client::Components final : SessionListener {
   std::vector<InodeId> find_progressing_revokes(ShardId shard_id) override {
     return surrender.find_progressing_revokes(shard_id);
   }
+  void add_link_hints(proto::SessionRequest& request) override { inodes.add_link_hints(request); }
   void handle_session_open(ShardId shard_id, const proto::SessionHandle& handle) override {
     sessions.record_session(shard_id, handle);
+    chunk_io->set_session_key(shard_id, handle.key());
   }
   void handle_session_end(ShardId shard_id) override {
     locks.handle_session_end(shard_id);
@@ -104,6 +108,7 @@ struct Client::Components final : SessionListener {
   const ClusterConfig config;
   const ClientOptions options;
   RpcEndpoint endpoint;
+  RevocationFollower revocations;
   const std::unique_ptr<Cache> cache;
   const std::unique_ptr<ChunkIo> chunk_io;
   DirtyMemory dirty_memory;

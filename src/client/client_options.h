@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "base/ids.h"
 #include "base/units.h"
 
 namespace capfs {
@@ -12,6 +13,10 @@ struct ClientOptions {
   // client ends the sessions that an earlier one with the same nonempty value left open, so the
   // caller must ensure that the earlier one's kernel caches are invalid.
   std::string instance_id;
+  // The directory at which paths start.
+  InodeId root_inode_id = kRootInodeId;
+  // True if the certificate has a subtree, whose shards need a LinkHint for an unpinned file.
+  bool sends_link_hints = false;
 
   uint64_t memory_cache_bytes = 256 * kMiB;
   uint64_t disk_cache_bytes = 10 * kGiB;

@@ -60,6 +60,10 @@ Task<Result<void>> FileLocks::set_lock(std::shared_ptr<OpenFile> file, LockReque
         [&](const proto::OperationReply& answer) { record_reply(*file, lock, answer); });
     const bool must_repeat = unanswered_requests_.extract(unanswered).mapped();
     if (has_error(reply, ErrorCode::kSessionFenced)) continue;
+    if (has_error(reply, ErrorCode::kOverloaded)) {
+      co_await sleep_for(loop_, kInterruptionPollInterval);
+      continue;
+    }
     CAPFS_CO_RETURN_IF_ERROR(reply);
     if (must_repeat && !file->is_closed) continue;
     co_return is_unlock ? Result<void>() : file->check_for_lost_locks();

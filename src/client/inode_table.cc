@@ -1,6 +1,7 @@
 #include "client/inode_table.h"
 
 #include "protocol/limits.h"
+#include "protocol/request_access.h"
 
 namespace capfs {
 namespace {
@@ -131,6 +132,7 @@ void InodeTable::record_entry(CachedInode& parent, const std::string& name, Inod
     }
   }
   const InodePointer child = find_inode(child_id);
+  if (child) record_link_hint(parent.id, name, *child);
   if (child && has_bits(child->held_bits, kName)) {
     directory.present_names[name] = child_id;
     child->cached_links.emplace(parent.id, name);
@@ -156,6 +158,27 @@ void InodeTable::record_entry(CachedInode& parent, const std::string& name, Inod
     if (!is_in_listed_range) directory.absent_names.insert(name);
   }
   update_memory_use(parent);
+}
+
+void InodeTable::record_link_hint(InodeId parent_id, const std::string& name,
+                                  const CachedInode& child) {
+  if (!options_.sends_link_hints || child.is_directory()) return;
+  const Result<InodePointer> inode =
+      get_inode(is_name_id(child.id) ? child.attributes.named_inode_id() : child.id);
+  if (!inode) return;
+  proto::LinkHint& hint = *((*inode)->link_hint = std::make_unique<proto::LinkHint>());
+  hint.set_inode_id((*inode)->id);
+  hint.set_parent_id(parent_id);
+  hint.set_name(name);
+}
+
+void InodeTable::add_link_hints(proto::SessionRequest& request) const {
+  if (!options_.sends_link_hints) return;
+  const RequestAccess access = get_request_access(request).value_or(RequestAccess());
+  for (const InodeId inode_id : access.inode_ids) {
+    const InodePointer inode = find_inode(inode_id);
+    if (inode && inode->link_hint) *request.add_link_hints() = *inode->link_hint;
+  }
 }
 
 void InodeTable::install_extent(CachedInode& inode, const proto::Extent& extent) {

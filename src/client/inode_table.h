@@ -41,6 +41,9 @@ class InodeTable {
   // Records that `name` in `parent` names `child_id`, or is absent if that is 0, as far as the held
   // bits allow. `child_id` is the name ID if the inode is on another shard.
   void record_entry(CachedInode& parent, const std::string& name, InodeId child_id);
+  // Remembers that `name` in `parent_id` names `child`, for add_link_hints().
+  void record_link_hint(InodeId parent_id, const std::string& name, const CachedInode& child);
+  void add_link_hints(proto::SessionRequest& request) const;
   // Adds committed extents to a loaded page, or loads a page with them.
   void install_extent(CachedInode& inode, const proto::Extent& extent);
   void install_page(CachedInode& inode, uint64_t page_index, const proto::ExtentPage& page);

@@ -83,6 +83,7 @@ std::optional<EntryResult> NamespaceOperations::find_cached_entry(const Entry& e
     child = inodes_.get_inode((*child)->attributes.named_inode_id());
   }
   if (!child || !(*child)->can_use(kName)) return std::nullopt;
+  inodes_.record_link_hint(entry.parent->id, entry.name, **child);
   // KernelCache invalidates entries by their inode, and knows nothing of name IDs.
   return EntryResult{(*child)->get_attributes(), find_cached_attributes(**child).has_value(),
                      !is_name_id(position->second)};

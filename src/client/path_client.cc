@@ -14,7 +14,7 @@ Task<Result<std::pair<InodeId, std::string>>> PathClient::resolve_parent(std::st
 }
 
 Task<Result<InodeId>> PathClient::resolve_path(std::string path) {
-  if (path.size() <= 1) co_return kRootInodeId;
+  if (path.size() <= 1) co_return root_inode_id_;
   CAPFS_CO_ASSIGN_OR_RETURN(const auto entry, co_await resolve_parent(path));
   CAPFS_CO_ASSIGN_OR_RETURN(const EntryResult found,
                             co_await client_.look_up(entry.first, entry.second));

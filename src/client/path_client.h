@@ -12,7 +12,8 @@ namespace capfs {
 // follows no symbolic link. `client` must outlive the operations.
 class PathClient {
  public:
-  explicit PathClient(Client* client) : client_(*client) {}
+  explicit PathClient(Client* client, InodeId root_inode_id = kRootInodeId)
+      : client_(*client), root_inode_id_(root_inode_id) {}
 
   Client& get_client() { return client_; }
 
@@ -39,6 +40,7 @@ class PathClient {
   Task<Result<std::pair<InodeId, std::string>>> resolve_parent(std::string path);
 
   Client& client_;
+  InodeId root_inode_id_;
 };
 
 }  // namespace capfs

@@ -21,6 +21,7 @@ constexpr Duration kMaxRenewalInterval = 500ms;
 constexpr Duration kMinCallTimeout = 500ms;
 constexpr uint32_t kFailedCallsPerTimeoutStep = 3;
 constexpr uint32_t kMaxTimeoutSteps = 8;
+constexpr Duration kRefusalRetryDelay = 1s;
 constexpr int kCloseAttemptsAtShutdown = 3;
 constexpr uint64_t kMaxUnacknowledgedEvents = 256;
 
@@ -85,6 +86,7 @@ bool Session::has_lease() const {
 Task<Result<void>> Session::wait_for_lease() {
   while (!has_lease()) {
     if (is_closing_) co_return make_error(ErrorCode::kIoError, "the client has shut down");
+    if (refusal_) co_return tl::unexpected(*refusal_);
     co_await state_changed_.wait();
   }
   co_return Result<void>();
@@ -117,10 +119,15 @@ Task<> Session::open_session() {
       handle_.set_key(request.key());
       incarnation_ = reply->body.incarnation();
       is_open_ = !is_closing_;
+      refusal_.reset();
       listener_.handle_session_open(shard_id_, handle_);
       co_return;
     }
-    if (++failed_call_count_ % 100 == 20) {
+    if (has_error(reply, ErrorCode::kPermissionDenied)) {
+      if (!std::exchange(refusal_, reply.error())) spdlog::error("{}", reply.error().message);
+      state_changed_.notify_all();
+      co_await state_changed_.wait_for(kRefusalRetryDelay);
+    } else if (++failed_call_count_ % 100 == 20) {
       spdlog::warn("cannot open a session with shard_id={}: {}", shard_id_, reply.error().format());
     }
     co_await sleep_for(loop_, kRetryDelay);
@@ -161,7 +168,11 @@ Task<> Session::renew_lease() {
       std::min(get_call_timeout(), std::max(lease_duration_ / 2, kMinCallTimeout));
   const auto reply = co_await leader_.call_hedged<proto::RenewSessionResponse>(
       &loop_, std::move(request), {.timeout = timeout, .priority = Priority::kHigh});
-  if (has_error(reply, ErrorCode::kSessionFenced)) co_return abandon(reply.error().message);
+  // While the lease lasts, a renewed certificate can still replace a revoked one without a loss.
+  if (has_error(reply, ErrorCode::kSessionFenced) ||
+      (has_error(reply, ErrorCode::kPermissionDenied) && !has_lease())) {
+    co_return abandon(reply.error().message);
+  }
   if (!reply) {
     ++failed_call_count_;
     co_return co_await sleep_for(loop_, kRetryDelay);
@@ -277,6 +288,7 @@ Task<Result<proto::OperationReply>> Session::submit(proto::SessionRequest reques
   const Promise<Result<proto::OperationReply>> promise(loop_);
   if (is_open_) {
     request_count_.Increment();
+    listener_.add_link_hints(request);
     post(std::move(request));
     pending_replies_.emplace(last_request_sequence_,
                              PendingReply{loop_.get_time(), std::move(handle_reply), promise});

@@ -24,6 +24,7 @@ class SessionListener {
   virtual void handle_revoke(uint64_t event_sequence, const proto::Revoke& revoke) = 0;
   virtual void handle_glimpse(uint64_t event_sequence, const proto::Glimpse& glimpse) = 0;
   virtual std::vector<InodeId> find_progressing_revokes(ShardId shard_id) = 0;
+  virtual void add_link_hints(proto::SessionRequest& request) = 0;
 
   virtual void handle_session_open(ShardId shard_id, const proto::SessionHandle& handle) = 0;
   // Every capability, pin and buffered write of the shard is void.
@@ -51,7 +52,7 @@ class Session {
   // True if capabilities may be used at this moment.
   bool has_lease() const;
   Duration get_remaining_lease() const { return serve_deadline_ - loop_.get_time(); }
-  // Fails only after close().
+  // Fails after close(), and between sessions while the shard refuses the certificate.
   Task<Result<void>> wait_for_lease();
   // Increases when a session ends.
   uint64_t get_generation() const { return generation_; }
@@ -135,6 +136,7 @@ class Session {
   bool is_open_ = false;
   bool is_closing_ = false;
   bool is_closed_ = false;
+  std::optional<Error> refusal_;  // Of the certificate, since the last session ended.
   uint64_t generation_ = 0;
   uint64_t incarnation_ = 0;
 

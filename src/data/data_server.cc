@@ -10,7 +10,9 @@
 #include "data/healing/reconciler.h"
 #include "data/healing/scrubber.h"
 #include "data/healing/stray_chunks.h"
+#include "data/write_authorizer.h"
 #include "data/write_coordinator.h"
+#include "rpc/revocation_follower.h"
 
 namespace capfs {
 namespace {
@@ -21,7 +23,7 @@ using HandlerTask = Task<Result<Reply<Response>>>;
 // No handler fails with kUnavailable or kTimeout: to the caller, those mean that no reply came.
 class DataServerImplementation final : public DataServer {
  public:
-  DataServerImplementation(EventLoop& loop, Transport& transport, Metrics& metrics,
+  DataServerImplementation(EventLoop& loop, Transport& transport, Disk& disk, Metrics& metrics,
                            ClusterConfig config, std::string name, DataServerOptions options,
                            std::unique_ptr<DiskIdentity> identity,
                            std::unique_ptr<ChunkStore> store)
@@ -32,6 +34,8 @@ class DataServerImplementation final : public DataServer {
         identity_(std::move(identity)),
         store_(std::move(store)),
         endpoint_(loop, transport),
+        revocations_(loop, endpoint_, disk, config_),
+        write_authorizer_(loop, endpoint_, metrics, config_),
         caller_(loop, endpoint_, config_, name_),
         context_{loop, endpoint_, metrics, config_, options_, *identity_, *store_, caller_, {}},
         coordinator_(context_),
@@ -41,7 +45,8 @@ class DataServerImplementation final : public DataServer {
     using Self = DataServerImplementation;
     add_handler(kAllRoles, &Self::answer_ping);
     add_handler(kAllRoles, &Self::get_map);
-    add_handler(kAllRoles, &Self::write_chunk);
+    endpoint_.register_call_handler<proto::WriteChunkRequest, proto::WriteChunkResponse>(
+        kAllRoles, std::bind_front(&Self::write_chunk, this));
     add_handler(kAllRoles, &Self::read_chunk);
     add_handler({Role::kServer}, &Self::answer_heartbeat);
     add_handler({Role::kServer}, &Self::replicate_chunk);
@@ -135,9 +140,12 @@ class DataServerImplementation final : public DataServer {
     return parse_chunk_key(config_, reference.copyset_id(), reference.id());
   }
 
-  HandlerTask<proto::WriteChunkResponse> write_chunk(proto::WriteChunkRequest request,
-                                                     Buffer payload) {
+  HandlerTask<proto::WriteChunkResponse> write_chunk(RequestContext sender,
+                                                     proto::WriteChunkRequest request) {
     CAPFS_CO_ASSIGN_OR_RETURN(const ChunkKey key, parse_key(request.chunk()));
+    CAPFS_CO_RETURN_IF_ERROR(co_await write_authorizer_.check_write(
+        std::move(sender.peer), request.chunk().id(), request.session_key()));
+    const Buffer payload = std::move(sender.payload);
     CAPFS_CO_ASSIGN_OR_RETURN(ChunkSlice chunk,
                               assemble_chunk(request.chunk(), request.block_hashes(), payload));
     CAPFS_CO_RETURN_IF_ERROR(co_await coordinator_.write_chunk(key, std::move(chunk)));
@@ -231,6 +239,8 @@ class DataServerImplementation final : public DataServer {
   std::unique_ptr<DiskIdentity> identity_;
   std::unique_ptr<ChunkStore> store_;
   RpcEndpoint endpoint_;
+  RevocationFollower revocations_;
+  WriteAuthorizer write_authorizer_;
   DataServerCaller caller_;
   ServerContext context_;
   WriteCoordinator coordinator_;
@@ -251,7 +261,7 @@ Result<std::unique_ptr<DataServer>> DataServer::create(EventLoop& loop, Transpor
   CAPFS_ASSIGN_OR_RETURN(auto identity,
                          DiskIdentity::open(loop, disk, config.cluster_id, server_config.name));
   CAPFS_ASSIGN_OR_RETURN(auto store, ChunkStore::open(loop, disk, metrics, options.reserved_bytes));
-  auto server = std::make_unique<DataServerImplementation>(loop, transport, metrics, config,
+  auto server = std::make_unique<DataServerImplementation>(loop, transport, disk, metrics, config,
                                                            server_config.name, options,
                                                            std::move(identity), std::move(store));
   CAPFS_RETURN_IF_ERROR(server->listen(server_config.address));

@@ -45,10 +45,12 @@ void negotiate_features(void* /*connection*/, fuse_conn_info* features) {
 }  // namespace
 
 Result<std::unique_ptr<Connection>> Connection::mount(const std::filesystem::path& mount_point,
-                                                      const fuse_lowlevel_ops& operations) {
+                                                      const fuse_lowlevel_ops& operations,
+                                                      bool is_read_only) {
   std::unique_ptr<Connection> connection(new Connection(mount_point));
   std::string options = "-ofsname=capfs,subtype=capfs,default_permissions,noatime";
   if (geteuid() == 0) options += ",allow_other";
+  if (is_read_only) options += ",ro";
   std::string program_name = "capfs";
   std::array<char*, 2> argument_values{program_name.data(), options.data()};
   fuse_args arguments = FUSE_ARGS_INIT(argument_values.size(), argument_values.data());

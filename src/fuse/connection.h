@@ -25,7 +25,8 @@ class Connection {
  public:
   // Mounts, and starts no thread. The kernel queues requests until start_threads().
   static Result<std::unique_ptr<Connection>> mount(const std::filesystem::path& mount_point,
-                                                   const fuse_lowlevel_ops& operations);
+                                                   const fuse_lowlevel_ops& operations,
+                                                   bool is_read_only);
   // Stops the threads and unmounts. Every request must have been answered.
   ~Connection();
 

@@ -36,7 +36,7 @@ Permissions get_permissions(const proto::Attributes& attributes) {
   return {attributes.mode(), attributes.uid(), attributes.gid()};
 }
 
-NodeTable::NodeTable(Watchdog& watchdog, Metrics& metrics)
+NodeTable::NodeTable(Watchdog& watchdog, Metrics& metrics, InodeId root_inode_id)
     : watchdog_(watchdog),
       node_gauge_(metrics.add_gauge("capfs_fuse_nodes", "Kernel inodes of the mount")),
       retirement_counter_(metrics.add_counter("capfs_fuse_retired_nodes_total",
@@ -44,7 +44,7 @@ NodeTable::NodeTable(Watchdog& watchdog, Metrics& metrics)
       retry_counter_(metrics.add_counter("capfs_fuse_path_retries_total",
                                          "Path operations repeated on a private kernel inode")) {
   proto::Attributes root;
-  root.set_inode_id(kRootInodeId);
+  root.set_inode_id(root_inode_id);
   root.set_mode(S_IFDIR);
   const NodePointer node = add_node(FUSE_ROOT_ID, root);
   node->group->shared_node = node.get();

@@ -93,7 +93,7 @@ Permissions get_permissions(const proto::Attributes& attributes);
 // The nodes of a mount. Owned by the event loop, and must outlive every NodePointer.
 class NodeTable {
  public:
-  NodeTable(Watchdog& watchdog, Metrics& metrics);
+  NodeTable(Watchdog& watchdog, Metrics& metrics, InodeId root_inode_id);
   ~NodeTable() { nodes_.clear(); }
 
   // Returns null if the kernel has forgotten the node.

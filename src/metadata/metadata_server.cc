@@ -1,5 +1,6 @@
 #include "metadata/metadata_server.h"
 
+#include "metadata/access/revocation_service.h"
 #include "metadata/cluster_map/cluster_map_service.h"
 #include "metadata/files/file_service.h"
 
@@ -7,7 +8,8 @@ namespace capfs {
 
 std::unique_ptr<Replica> create_metadata_replica(const ReplicaEnvironment& environment,
                                                  ReplicaOptions options) {
-  std::vector<ServiceFactory> factories{{ServiceId::kFiles, create_file_service}};
+  std::vector<ServiceFactory> factories{{ServiceId::kFiles, create_file_service},
+                                        {ServiceId::kRevocations, create_revocation_service}};
   if (options.shard_id == kRootShardId) {
     factories.push_back({ServiceId::kClusterMap, [](ReplicaContext& context) {
                            return create_cluster_map_service(context);

@@ -1,8 +1,9 @@
 #include "rpc/certificates.h"
 
 #include <openssl/pem.h>
-#include <openssl/rand.h>
 #include <openssl/x509v3.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <initializer_list>
@@ -16,7 +17,6 @@ namespace capfs {
 namespace {
 
 constexpr int kBackdatingDays = 366;
-constexpr int kValidityDays = 20 * 366;
 constexpr mode_t kKeyFileMode = 0600;
 
 struct Field {
@@ -66,19 +66,20 @@ bool add_extensions(X509* certificate, X509* issuer, std::initializer_list<Field
 }
 
 // The certificate is self-signed if `issuer` is null.
-Result<KeyPair> create_key_pair(const KeyPair* issuer, std::initializer_list<Field> subject,
+Result<KeyPair> create_key_pair(const KeyPair* issuer, uint64_t previous_serial, Duration validity,
+                                std::initializer_list<Field> subject,
                                 std::initializer_list<Field> extensions) {
   KeyPair pair{CertificatePointer(X509_new()),
                KeyPointer(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"))};
   if (issuer == nullptr) issuer = &pair;
   X509* certificate = pair.certificate.get();
-  uint64_t serial_number = 0;
+  const Duration now = std::chrono::system_clock::now().time_since_epoch();
+  const uint64_t serial_number = std::max<uint64_t>(now.count(), previous_serial + 1);
   const bool is_created =
       certificate != nullptr && pair.key && X509_set_version(certificate, X509_VERSION_3) == 1 &&
-      RAND_bytes(reinterpret_cast<unsigned char*>(&serial_number), sizeof(serial_number)) == 1 &&
       ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), serial_number) == 1 &&
       X509_time_adj_ex(X509_getm_notBefore(certificate), -kBackdatingDays, 0, nullptr) != nullptr &&
-      X509_time_adj_ex(X509_getm_notAfter(certificate), kValidityDays, 0, nullptr) != nullptr &&
+      X509_time_adj_ex(X509_getm_notAfter(certificate), 0, validity / 1s, nullptr) != nullptr &&
       X509_set_pubkey(certificate, pair.key.get()) == 1 && add_subject(certificate, subject) &&
       X509_set_issuer_name(certificate, X509_get_subject_name(issuer->certificate.get())) == 1 &&
       add_extensions(certificate, issuer->certificate.get(), extensions) &&
@@ -132,6 +133,10 @@ Result<Value> read_pem_file(const std::filesystem::path& path,
   CAPFS_ASSIGN_OR_RETURN(const std::string pem, read_whole_file(path));
   Result<Value> value = parse(pem);
   if (!value) return make_error(value.error().code, "{}: {}", path.native(), value.error().message);
+  if (struct stat status{}; stat(path.c_str(), &status) == 0 && (status.st_mode & S_IROTH) != 0) {
+    spdlog::warn("every user can read the private key in {}; run chmod 600 on it",
+                 escape_bytes(path.native()));
+  }
   return value;
 }
 
@@ -141,27 +146,39 @@ Result<CertificateAuthority> create_certificate_authority(const std::string& clu
   CAPFS_RETURN_IF_ERROR(check_identifier(cluster_id));
   CAPFS_ASSIGN_OR_RETURN(
       const KeyPair pair,
-      create_key_pair(nullptr, {{NID_organizationName, "capfs"}, {NID_commonName, cluster_id}},
+      create_key_pair(nullptr, 0, kDefaultCertificateValidity,
+                      {{NID_organizationName, "capfs"}, {NID_commonName, cluster_id}},
                       {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
                        {NID_key_usage, "critical,keyCertSign,cRLSign"},
                        {NID_subject_key_identifier, "hash"}}));
   return make_authority(pair);
 }
 
-Result<Credentials> issue_credentials(const CertificateAuthority& authority, Role role,
-                                      const std::string& name) {
-  CAPFS_RETURN_IF_ERROR(check_identifier(name));
+Result<Credentials> issue_credentials(const CertificateAuthority& authority,
+                                      const PeerIdentity& identity, Duration validity) {
+  CAPFS_RETURN_IF_ERROR(check_identifier(identity.name));
+  AccessScope scope = identity.scope;
+  CAPFS_ASSIGN_OR_RETURN(scope.subtree, normalize_path(scope.subtree));
+  if (scope.is_restricted() && identity.role != Role::kWorker) {
+    return make_error(ErrorCode::kInvalidArgument, "only a worker can be restricted, not role={}",
+                      get_role_name(identity.role));
+  }
+  if (validity < 1s || validity > kDefaultCertificateValidity) {
+    return make_error(ErrorCode::kInvalidArgument, "the validity must be between 1s and {}d",
+                      kDefaultCertificateValidity / 24h);
+  }
   CAPFS_ASSIGN_OR_RETURN(const KeyPair issuer,
                          parse_key_pair(authority.private_key + authority.certificate));
   CAPFS_ASSIGN_OR_RETURN(
       const KeyPair pair,
-      create_key_pair(
-          &issuer,
-          {{NID_organizationalUnitName, std::string(get_role_name(role))}, {NID_commonName, name}},
-          {{NID_basic_constraints, "critical,CA:FALSE"},
-           {NID_key_usage, "critical,digitalSignature"},
-           {NID_ext_key_usage, "serverAuth,clientAuth"},
-           {NID_authority_key_identifier, "keyid"}}));
+      create_key_pair(&issuer, identity.serial, validity,
+                      {{NID_organizationalUnitName, std::string(get_role_name(identity.role))},
+                       {NID_commonName, identity.name},
+                       {NID_description, encode_scope(scope)}},
+                      {{NID_basic_constraints, "critical,CA:FALSE"},
+                       {NID_key_usage, "critical,digitalSignature"},
+                       {NID_ext_key_usage, "serverAuth,clientAuth"},
+                       {NID_authority_key_identifier, "keyid"}}));
   return make_credentials(*issuer.certificate, pair);
 }
 
@@ -181,7 +198,9 @@ Result<void> write_credentials(const std::filesystem::path& path, const Credenti
 }
 
 Result<Credentials> read_credentials(const std::filesystem::path& path) {
-  return read_pem_file(path, parse_credentials);
+  CAPFS_ASSIGN_OR_RETURN(Credentials credentials, read_pem_file(path, parse_credentials));
+  credentials.file = path;
+  return credentials;
 }
 
 }  // namespace capfs

@@ -20,6 +20,7 @@ constexpr Duration kProbeTimeout = 3s;
 constexpr Duration kMinReplyRetryDelay = 1ms;
 constexpr Duration kMaxReplyRetryDelay = 32ms;
 constexpr Duration kReplyStallTimeout = 60s;
+constexpr Duration kRefusedConnectionLifetime = 1s;
 
 Frame make_error_reply(Envelope envelope, const Error& error) {
   envelope.kind = EnvelopeKind::kErrorReply;
@@ -69,6 +70,8 @@ struct RpcEndpoint::Connection {
 
   ConnectionId id = 0;
   std::optional<std::pair<Address, uint32_t>> outgoing_key;
+  std::optional<PeerIdentity> peer;  // Set by the first frame, like `refusal`.
+  std::optional<Error> refusal;
   // The value is the reply, with the envelope removed from its header.
   std::map<uint64_t, Promise<Result<Frame>>> pending_calls;
   std::array<CallQueue, 2> queues;
@@ -140,6 +143,42 @@ void RpcEndpoint::add_disconnect_handler(std::function<void(const Address& addre
   disconnect_handlers_.push_back(std::move(handler));
 }
 
+void RpcEndpoint::set_peer_filter(std::function<Result<void>(const PeerIdentity&)> filter) {
+  peer_filter_ = std::move(filter);
+  for (const auto& [connection_id, connection] : std::map(connections_)) {
+    const Result<void> result = connection->peer ? peer_filter_(*connection->peer) : Result<void>();
+    if (!result) abort_connection(connection_id, result.error());
+  }
+}
+
+// An admitted connection is closed without an error reply, because its peer may have a renewed
+// certificate for the next one.
+bool RpcEndpoint::admit_frame(Connection& connection, const PeerIdentity& peer,
+                              const Envelope& envelope) {
+  if (peer.expiry_time_ns != 0 && peer.expiry_time_ns < loop_.get_wall_time_ns()) {
+    abort_connection(connection.id,
+                     {ErrorCode::kUnavailable, "the peer's certificate has expired"});
+    return false;
+  }
+  if (!connection.peer) {
+    connection.peer = peer;
+    if (const Result<void> result = peer_filter_ ? peer_filter_(peer) : Result<void>(); !result) {
+      connection.refusal = result.error();
+      background_tasks_.spawn(close_refused_connection(connection.id, result.error()));
+    }
+  }
+  if (connection.refusal && envelope.kind == EnvelopeKind::kRequest) {
+    std::ignore = transport_.send(connection.id, make_error_reply(envelope, *connection.refusal),
+                                  envelope.priority);
+  }
+  return !connection.refusal;
+}
+
+Task<> RpcEndpoint::close_refused_connection(ConnectionId connection_id, Error refusal) {
+  co_await sleep_for(loop_, kRefusedConnectionLifetime);
+  abort_connection(connection_id, refusal);
+}
+
 void RpcEndpoint::cancel_handlers() {
   handler_tasks_.cancel_all();
   for (const auto& [connection_id, connection] : connections_) {
@@ -160,6 +199,7 @@ void RpcEndpoint::handle_frame(ConnectionId connection_id, const PeerIdentity& p
     return;
   }
   const ConnectionPointer connection = add_connection(connection_id);
+  if (!admit_frame(*connection, peer, *envelope)) return;
   ++connection->received_frame_count;
   Buffer body = frame.header.slice(kEnvelopeSize, frame.header.size() - kEnvelopeSize);
 

@@ -110,6 +110,10 @@ class RpcEndpoint : private TransportHandler {
   // `handler` runs when a connection to `address`, opened by this endpoint, has failed.
   void add_disconnect_handler(std::function<void(const Address& address)> handler);
 
+  // Closes the connections whose peer fails `filter`. A later connection of such a peer gets the
+  // filter's error for each call, reaches no handler, and is closed after a second.
+  void set_peer_filter(std::function<Result<void>(const PeerIdentity&)> filter);
+
   // Destroys the running handlers. The owner of the endpoint calls it before it destroys the
   // objects that those handlers use.
   void cancel_handlers();
@@ -151,6 +155,8 @@ class RpcEndpoint : private TransportHandler {
                                                     const PeerIdentity& peer) const;
   ConnectionPointer open_connection(const Address& address, uint32_t connection_index);
   ConnectionPointer add_connection(ConnectionId connection_id);
+  bool admit_frame(Connection& connection, const PeerIdentity& peer, const Envelope& envelope);
+  Task<> close_refused_connection(ConnectionId connection_id, Error refusal);
   void abort_connection(ConnectionId connection_id, const Error& error);
   Task<> probe_connection(ConnectionPointer connection);
   void send_control_frame(ConnectionId connection_id, EnvelopeKind kind);
@@ -169,6 +175,7 @@ class RpcEndpoint : private TransportHandler {
   std::map<ConnectionId, ConnectionPointer> connections_;
   std::map<std::pair<Address, uint32_t>, ConnectionPointer> outgoing_connections_;
   std::vector<std::function<void(const Address&)>> disconnect_handlers_;
+  std::function<Result<void>(const PeerIdentity&)> peer_filter_;
   TaskScope background_tasks_;
   TaskScope handler_tasks_;
 };

@@ -47,6 +47,8 @@ class LeaderClient {
 
   // Returns the address of the presumed leader.
   const Address& get_address() const { return addresses_[leader_index_]; }
+  // False for the errors after which a call moves on, or should be repeated.
+  static bool is_from_leader(const Error& error);
 
  private:
   static constexpr Duration kHedgeDelay = 200ms;
@@ -75,7 +77,6 @@ class LeaderClient {
     state->call_finished.notify_all();
   }
 
-  static bool is_from_leader(const Error& error);
   void record_leader_reply(size_t index);
   Task<Result<Buffer>> call_untyped(const google::protobuf::MessageLite* request,
                                     google::protobuf::MessageLite* response, CallOptions options);

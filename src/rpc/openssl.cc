@@ -3,6 +3,9 @@
 #include <openssl/err.h>
 #include <openssl/pem.h>
 
+#include <algorithm>
+#include <ctime>
+
 #include "base/text.h"
 
 namespace capfs {
@@ -25,6 +28,19 @@ std::string_view get_subject_field(const X509& certificate, int field_id) {
   const ASN1_STRING* value = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
   return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(value)),
           static_cast<size_t>(ASN1_STRING_length(value))};
+}
+
+// An unknown restriction is an error, so that no version grants more than the certificate states.
+Result<AccessScope> decode_scope(std::string_view text) {
+  AccessScope scope;
+  if (text.empty()) return scope;
+  const size_t separator = text.find(':');
+  scope.is_read_only = text.starts_with("ro");
+  scope.squashes_root = text.substr(0, separator).find(',') != std::string_view::npos;
+  CAPFS_ASSIGN_OR_RETURN(scope.subtree, normalize_path(text.substr(separator + 1)));
+  if (encode_scope(scope) == text) return scope;
+  return make_error(ErrorCode::kNotSupported, "the certificate has the unknown restriction \"{}\"",
+                    escape_bytes(text));
 }
 
 }  // namespace
@@ -63,7 +79,22 @@ Result<PeerIdentity> get_certificate_identity(const X509& certificate) {
                          parse_role(get_subject_field(certificate, NID_organizationalUnitName)));
   const std::string_view name = get_subject_field(certificate, NID_commonName);
   CAPFS_RETURN_IF_ERROR(check_identifier(name));
-  return PeerIdentity{role, std::string(name)};
+  PeerIdentity identity{.role = role, .name = std::string(name)};
+  CAPFS_ASSIGN_OR_RETURN(identity.scope,
+                         decode_scope(get_subject_field(certificate, NID_description)));
+  tm expiry_time{};
+  if (ASN1_INTEGER_get_uint64(&identity.serial, X509_get0_serialNumber(&certificate)) != 1 ||
+      ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &expiry_time) != 1) {
+    return make_openssl_error("the certificate's serial number or expiry time is invalid");
+  }
+  identity.expiry_time_ns =
+      std::clamp<int64_t>(timegm(&expiry_time), 1, Duration::max() / 1s) * (1s / 1ns);
+  return identity;
+}
+
+std::string encode_scope(const AccessScope& scope) {
+  return fmt::format("{}{}:{}", scope.is_read_only ? "ro" : "rw",
+                     scope.squashes_root ? ",root-squash" : "", scope.subtree);
 }
 
 }  // namespace capfs

@@ -33,7 +33,10 @@ tl::unexpected<Error> make_openssl_error(std::string_view operation);
 Result<CertificatePointer> parse_certificate(std::string_view pem, size_t index = 0);
 Result<KeyPointer> parse_private_key(std::string_view pem);
 
-// The role is the subject's organizational unit, and the name is its common name.
+// The role is the subject's organizational unit, and the name is its common name. The description
+// has the restrictions.
 Result<PeerIdentity> get_certificate_identity(const X509& certificate);
+// Returns the subject's description: "ro" or "rw", ",root-squash" if set, ":" and the subtree.
+std::string encode_scope(const AccessScope& scope);
 
 }  // namespace capfs

@@ -1,11 +1,13 @@
 #include "rpc/tls_transport.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
 #include <condition_variable>
 #include <mutex>
 #include <unordered_map>
 
+#include "rpc/connection_pool.h"
 #include "rpc/frame_codec.h"
 #include "rpc/network_threads.h"
 #include "rpc/tcp_listener.h"
@@ -18,6 +20,16 @@ namespace {
 // Anybody can cause a refusal, so its log lines are rate-limited.
 constexpr Duration kMinRefusalLogInterval = 1s;
 
+// A flood must leave descriptors for files and outgoing connections. The kernel assigns the lowest
+// free one, so the value of a new descriptor shows how many are in use.
+bool is_reserved_descriptor(const FileDescriptor& socket) {
+  constexpr rlim_t kMaxReservedCount = 4096;
+  rlimit limit{};
+  return getrlimit(RLIMIT_NOFILE, &limit) == 0 &&
+         std::cmp_greater_equal(socket.get(),
+                                limit.rlim_cur - std::min(limit.rlim_cur / 8, kMaxReservedCount));
+}
+
 // The table on whose behalf the current thread is inside EventLoop::dispatch().
 thread_local const void* dispatching_table = nullptr;
 
@@ -28,11 +40,15 @@ struct TransportMetrics {
         received_bytes(metrics.add_counter("capfs_transport_received_bytes_total",
                                            "Bytes of the frames received")),
         handshake_failures(metrics.add_counter("capfs_transport_handshake_failures_total",
-                                               "Connections that failed before authentication")) {}
+                                               "Connections that failed before authentication")),
+        refused_connections(
+            metrics.add_counter("capfs_transport_refused_connections_total",
+                                "Incoming connections refused or displaced at a limit")) {}
 
   Counter& sent_bytes;
   Counter& received_bytes;
   Counter& handshake_failures;
+  Counter& refused_connections;
 };
 
 // The open connections of one transport, and the passage of their events to the event loop. Shared
@@ -44,32 +60,52 @@ class ConnectionTable final : public TlsConnectionObserver,
                   const TlsTransportOptions& options)
       : loop_(loop),
         threads_(threads),
-        tls_context_(std::move(tls_context)),
         options_(options),
-        metrics_(options.metrics != nullptr ? *options.metrics : unexported_metrics_) {}
+        metrics_(options.metrics != nullptr ? *options.metrics : unexported_metrics_),
+        tls_context_(std::move(tls_context)) {}
 
   void set_handler(TransportHandler& handler) { handler_ = &handler; }
   TransportMetrics& get_metrics() { return metrics_; }
 
+  void replace_tls_context(SslContextPointer tls_context) {
+    const std::lock_guard lock(mutex_);
+    tls_context_ = std::move(tls_context);
+  }
+
   ConnectionId add_outgoing(const Address& address) {
     const std::lock_guard lock(mutex_);
     const TlsConnection::Parameters parameters = make_parameters();
-    entries_[parameters.connection_id] = {TlsConnection::connect(parameters, address), false};
+    entries_[parameters.connection_id] = {TlsConnection::connect(parameters, address)};
     return parameters.connection_id;
   }
 
   void add_incoming(FileDescriptor socket, const Address& peer_address) {
-    const std::lock_guard lock(mutex_);
+    const bool is_reserved = is_reserved_descriptor(socket);
+    std::unique_lock lock(mutex_);
     if (is_shut_down_) return;
-    if (incoming_count_ >= options_.max_incoming_connection_count) {
-      log_refusal(fmt::format("connection with {}: max_incoming_connection_count={} is reached",
-                              peer_address.format(), incoming_count_));
-      return;
+    std::optional<ConnectionId> displaced_id;
+    const bool is_pending_full = pending_.size() >= options_.max_pending_connection_count;
+    if (is_pending_full || is_reserved ||
+        incoming_.size() >= options_.max_incoming_connection_count) {
+      metrics_.refused_connections.Increment();
+      log_refusal(fmt::format("a connection at the limit of incoming_count={} or pending_count={}",
+                              incoming_.size(), pending_.size()));
+      displaced_id = (is_pending_full ? pending_ : incoming_).select_displaced(peer_address.host);
+      if (!displaced_id) return;
     }
-    ++incoming_count_;
     const TlsConnection::Parameters parameters = make_parameters();
+    incoming_.add_connection(peer_address.host, parameters.connection_id);
+    pending_.add_connection(peer_address.host, parameters.connection_id);
     entries_[parameters.connection_id] = {
-        TlsConnection::accept(parameters, std::move(socket), peer_address), true};
+        TlsConnection::accept(parameters, std::move(socket), peer_address), peer_address.host};
+    if (!displaced_id) return;
+    const Entry displaced = extract_entry(*displaced_id).value();
+    displaced.connection->close();
+    lock.unlock();
+    if (!displaced.has_received_frame) return;
+    dispatch_to_loop([self = shared_from_this(), connection_id = *displaced_id] {
+      self->deliver_displacement(connection_id);
+    });
   }
 
   // Returns null if the connection is closed.
@@ -96,6 +132,7 @@ class ConnectionTable final : public TlsConnectionObserver,
   }
 
   void report_frames(ConnectionId connection_id, std::vector<Frame> frames) override {
+    record_frame(connection_id);
     dispatch_to_loop(
         [self = shared_from_this(), connection_id, frames = std::move(frames)]() mutable {
           self->deliver_frames(connection_id, std::move(frames));
@@ -112,7 +149,8 @@ class ConnectionTable final : public TlsConnectionObserver,
  private:
   struct Entry {
     std::shared_ptr<TlsConnection> connection;
-    bool is_incoming = false;
+    std::string source_host{};  // Empty if the connection is outgoing.
+    bool has_received_frame = false;
   };
 
   // Requires `mutex_`.
@@ -131,10 +169,30 @@ class ConnectionTable final : public TlsConnectionObserver,
 
   std::optional<Entry> remove_entry(ConnectionId connection_id) {
     const std::lock_guard lock(mutex_);
+    return extract_entry(connection_id);
+  }
+
+  // Requires `mutex_`.
+  std::optional<Entry> extract_entry(ConnectionId connection_id) {
     auto node = entries_.extract(connection_id);
     if (!node) return std::nullopt;
-    if (node.mapped().is_incoming) --incoming_count_;
+    incoming_.remove_connection(node.mapped().source_host, connection_id);
+    pending_.remove_connection(node.mapped().source_host, connection_id);
     return std::move(node.mapped());
+  }
+
+  void record_frame(ConnectionId connection_id) {
+    const std::lock_guard lock(mutex_);
+    const auto entry = entries_.find(connection_id);
+    if (entry != entries_.end() && !std::exchange(entry->second.has_received_frame, true)) {
+      pending_.remove_connection(entry->second.source_host, connection_id);
+    }
+  }
+
+  void deliver_displacement(ConnectionId connection_id) {
+    if (const std::lock_guard lock(mutex_); is_shut_down_) return;
+    handler_->handle_close(connection_id,
+                           {ErrorCode::kUnavailable, "displaced at the limit of connections"});
   }
 
   void dispatch_to_loop(Callback callback) {
@@ -171,7 +229,7 @@ class ConnectionTable final : public TlsConnectionObserver,
     if (!entry) return;
     entry->connection.reset();
     if (!is_established) metrics_.handshake_failures.Increment();
-    if (entry->is_incoming && !is_established) {
+    if (!entry->source_host.empty() && !is_established) {
       const std::lock_guard lock(mutex_);
       log_refusal(error.message);
       return;
@@ -181,18 +239,18 @@ class ConnectionTable final : public TlsConnectionObserver,
 
   EventLoop& loop_;
   NetworkThreads& threads_;
-  const SslContextPointer tls_context_;
   const TlsTransportOptions options_;
 
-  // Only the event loop uses these.
-  TransportHandler* handler_ = nullptr;
+  TransportHandler* handler_ = nullptr;  // Only the event loop uses it.
   Metrics unexported_metrics_;
   TransportMetrics metrics_;
 
   std::mutex mutex_;  // Guards the members below.
   std::unordered_map<ConnectionId, Entry> entries_;
   ConnectionId next_connection_id_ = 1;
-  size_t incoming_count_ = 0;
+  SslContextPointer tls_context_;
+  ConnectionPool incoming_;
+  ConnectionPool pending_;
   size_t dispatch_count_ = 0;
   std::condition_variable dispatch_finished_;
   TimePoint next_refusal_log_time_;
@@ -220,6 +278,12 @@ class SocketTransport final : public TlsTransport {
 
   uint16_t get_listen_port() const override {
     return listeners_.empty() ? 0 : listeners_.back()->get_port();
+  }
+
+  Result<void> replace_credentials(const Credentials& credentials) override {
+    CAPFS_ASSIGN_OR_RETURN(SslContextPointer tls_context, create_tls_context(credentials));
+    table_->replace_tls_context(std::move(tls_context));
+    return {};
   }
 
   ConnectionId connect(const Address& address) override { return table_->add_outgoing(address); }

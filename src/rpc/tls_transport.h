@@ -31,8 +31,10 @@ struct TlsTransportOptions {
   Role listener_role = Role::kServer;
   // Covers name resolution, the TCP connection and the TLS handshake.
   Duration handshake_timeout = 5s;
-  // Further incoming connections are closed at once.
+  // At either limit, or near the process's limit of descriptors, a new connection displaces one of
+  // the host that has the most, or else is closed. A connection is pending until its first frame.
   size_t max_incoming_connection_count = 32768;
+  size_t max_pending_connection_count = 12288;
   // The remaining limits apply to each connection. A queue below its limit accepts any frame.
   size_t max_normal_queue_bytes = 64 * kMiB;
   size_t max_high_queue_bytes = 16 * kMiB;
@@ -53,6 +55,8 @@ class TlsTransport : public Transport {
 
   // Returns the port of the last successful listen(), which picks a free one for port 0.
   virtual uint16_t get_listen_port() const = 0;
+  // Applies to later connections. Thread-safe.
+  virtual Result<void> replace_credentials(const Credentials& credentials) = 0;
 };
 
 }  // namespace capfs

@@ -8,6 +8,7 @@
 #include "base/cluster_config.h"
 #include "base/result.h"
 #include "base/units.h"
+#include "rpc/access_scope.h"
 
 namespace capfs {
 
@@ -24,6 +25,9 @@ Result<Role> parse_role(std::string_view role_name);
 struct PeerIdentity {
   Role role = Role::kWorker;
   std::string name;
+  AccessScope scope{};
+  uint64_t serial = 0;         // Higher in each renewal of the certificate.
+  int64_t expiry_time_ns = 0;  // Since 1970. 0 if the peer has no certificate, as in a simulation.
 };
 
 // A kHigh frame overtakes the queued kNormal frames of its connection.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/access.pb.h"
 #include "protocol/shard.pb.h"
 
 namespace capfs {
@@ -20,6 +21,8 @@ class ReferenceService final : public ReplicatedService {
             {Role::kServer}, [this](auto, auto request) { return find_garbage(request); });
     endpoint.register_call_handler<proto::ListLiveChunksRequest, proto::ListLiveChunksResponse>(
         {Role::kServer}, [this](auto, auto request) { return list_live_chunks(request); });
+    endpoint.register_call_handler<proto::CheckSessionRequest, proto::CheckSessionResponse>(
+        {Role::kServer}, [](auto, auto) { return confirm_session(); });
   }
 
   void apply(const CommittedCommand&) override {}
@@ -29,6 +32,10 @@ class ReferenceService final : public ReplicatedService {
   void stop_leading() override {}
 
  private:
+  static Task<Result<Reply<proto::CheckSessionResponse>>> confirm_session() {
+    co_return Reply<proto::CheckSessionResponse>();
+  }
+
   Task<Result<Reply<proto::FindGarbageChunksResponse>>> find_garbage(
       proto::FindGarbageChunksRequest request) {
     CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());

@@ -21,6 +21,10 @@ class ClusterChunkIo final : public ChunkIo {
         reads_(loop, caller_, map_fetcher_, metrics, "read", kMinReadHedgeDelay),
         writes_(loop, caller_, map_fetcher_, metrics, "write", kMinWriteHedgeDelay) {}
 
+  void set_session_key(ShardId shard_id, uint64_t key) override {
+    writes_.session_keys[shard_id] = key;
+  }
+
   Task<Result<proto::ChunkReference>> write_chunk(ChunkSlice chunk,
                                                   ChunkIdAllocator allocate_id) override {
     return write_to_any_copyset(&writes_, std::move(chunk), std::move(allocate_id));
@@ -34,6 +38,7 @@ class ClusterChunkIo final : public ChunkIo {
     const auto reply = co_await root_shard_.call<proto::GetDataSpaceResponse>(
         proto::GetDataSpaceRequest(), {.timeout = kSpaceQueryTimeout});
     if (reply) last_space_ = {reply->body.total_bytes(), reply->body.available_bytes()};
+    if (has_error(reply, ErrorCode::kPermissionDenied)) co_return tl::unexpected(reply.error());
     if (last_space_) co_return *last_space_;
     co_return make_error(ErrorCode::kUnavailable, "the capacity is unknown: {}",
                          reply.error().message);

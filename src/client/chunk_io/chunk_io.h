@@ -24,6 +24,9 @@ class ChunkIo {
                                          const ClusterConfig& config);
   virtual ~ChunkIo() = default;
 
+  // Later writes present `key` as proof that the shard's session in a chunk's ID is this client's.
+  virtual void set_session_key(ShardId shard_id, uint64_t key) = 0;
+
   // Returns once the whole `chunk` is durable on a copyset. Each attempt takes a new ID, and a
   // failed or slow one is followed at once by one on another copyset. `allocate_id` is not called
   // after the task ends. Fails with kNoSpace if no copyset has room, or with kUnavailable.

@@ -24,6 +24,7 @@ struct OperationContext {
   std::map<ServerIndex, TimePoint> penalty_end_times;
   // The unfinished writes that each server stores, as the primary or not.
   std::map<ServerIndex, uint32_t> replica_write_counts;
+  std::map<ShardId, uint64_t> session_keys;
   Counter& attempt_count;
   Counter& failed_attempt_count;
   Counter& hedge_count;

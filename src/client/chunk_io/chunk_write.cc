@@ -113,6 +113,7 @@ class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
     reference.set_digest(std::string(get_view(chunk_.digest)));
     reference.set_size(chunk_.chunk_size);
     reference.set_copyset_id(target.copyset_id);
+    request.set_session_key(get_context().session_keys[reference.id().shard_id()]);
     request.set_block_hashes(chunk_.block_hashes);
     attempted_copysets_.insert(target.copyset_id);
     return write_to_primary(&get_context(), target.server_index, std::move(request), chunk_.data);

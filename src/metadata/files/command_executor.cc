@@ -96,6 +96,10 @@ void CommandExecutor::accept_request(const proto::FileCommand::Request& logged) 
 }
 
 Result<void> CommandExecutor::start_operation(const Session& session, const Request& request) {
+  if (request.has_refusal()) {
+    return make_error(static_cast<ErrorCode>(request.refusal().error_code()), "{}",
+                      request.refusal().error_message());
+  }
   if (request.has_commit()) return commit(session, request);
   if (request.has_lock()) {
     send_lock_replies(tables_.locks.execute(session.id, request.sequence(), request.lock()));

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/check.h"
+#include "metadata/access/authorizer.h"
 #include "metadata/files/queries.h"
 #include "metadata/files/session_leader.h"
 #include "metadata/files/transaction_coordinator.h"
@@ -22,7 +23,8 @@ class FileService : public ReplicatedService {
         state_(context.get_store(), context.get_shard_id(), limits),
         metrics_(context.get_metrics(), context.get_shard_id()),
         leader_(context, state_, metrics_),
-        participant_(context, state_, leader_) {
+        participant_(context, state_, leader_),
+        authorizer_(context, state_, leader_, participant_) {
     register_call(kClientRoles, &leader_, &SessionLeader::open_session);
     register_call(kClientRoles, &leader_, &SessionLeader::renew_session);
     register_call(kClientRoles, &leader_, &SessionLeader::close_session);
@@ -39,7 +41,7 @@ class FileService : public ReplicatedService {
     register_call(kServerRoles, this, &FileService::serve_attempt);
     context.get_endpoint().register_message_handler<proto::SessionRequests>(
         kClientRoles, [this](const RequestContext& sender, proto::SessionRequests message) {
-          leader_.receive_requests(sender, std::move(message));
+          authorizer_.receive_requests(sender, std::move(message));
         });
   }
 
@@ -112,6 +114,7 @@ class FileService : public ReplicatedService {
   Task<Result<proto::ReadDirectoryResponse>> serve_directory(RequestContext caller,
                                                              proto::ReadDirectoryRequest request) {
     CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
+    CAPFS_CO_RETURN_IF_ERROR(co_await authorizer_.check_directory(caller.peer, request.inode_id()));
     CAPFS_CO_RETURN_IF_ERROR(co_await participant_.wait_for_frozen_entries(request.inode_id()));
     CAPFS_CO_RETURN_IF_ERROR(leader_.authenticate(caller.peer, request.session()));
     co_return read_directory(state_, request);
@@ -183,6 +186,7 @@ class FileService : public ReplicatedService {
   FileMetrics metrics_;
   SessionLeader leader_;
   TransactionParticipant participant_;
+  Authorizer authorizer_;
   std::optional<TransactionCoordinator> coordinator_;  // While leading one of several shards.
 };
 

@@ -11,7 +11,7 @@
 namespace capfs {
 
 // Tags log entries and snapshot sections. The values are part of the disk format.
-enum class ServiceId : uint8_t { kFiles = 1, kClusterMap = 2 };
+enum class ServiceId : uint8_t { kFiles = 1, kClusterMap = 2, kRevocations = 3 };
 
 inline constexpr size_t kMaxCommandBytes = 3 * kMiB;
 

@@ -5,7 +5,7 @@ namespace capfs::sim {
 SimulatedClient::SimulatedClient(World& world, SimulatedHost& host, const ClusterConfig& config,
                                  const ClientOptions& options,
                                  const KernelCacheFactory& create_kernel_cache)
-    : PathClient(&simulated_client_),
+    : PathClient(&simulated_client_, options.root_inode_id),
       world_(world),
       host_(host),
       process_(host.start_process(Role::kWorker)),

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "metadata/access/revocation_service.h"
 #include "metadata/files/file_service.h"
 #include "metadata/store/store_factories.h"
 
@@ -158,7 +159,8 @@ void SimulatedCluster::start_replica(size_t index, ShardId shard_id) {
   const auto create_cluster_map = [this](ReplicaContext& context) {
     return create_cluster_map_service(context, options_.cluster_map_options);
   };
-  std::vector<ServiceFactory> factories{{ServiceId::kFiles, create_files}};
+  std::vector<ServiceFactory> factories{{ServiceId::kFiles, create_files},
+                                        {ServiceId::kRevocations, create_revocation_service}};
   if (shard_id == kRootShardId) factories.push_back({ServiceId::kClusterMap, create_cluster_map});
   entry.server = Replica::create(
       {entry.process->get_loop(), entry.process->get_transport(), host.get_disk(), entry.metrics},
@@ -183,12 +185,14 @@ void SimulatedCluster::start_data_server(size_t index) {
   }
 }
 
-SimulatedClient& SimulatedCluster::start_client(size_t index) {
+SimulatedClient& SimulatedCluster::start_client(size_t index, InodeId root_inode_id) {
   SimulatedHost& host = world_.get_host(fmt::format("client-{}", index));
   host.crash_processes();
   clients_.at(index).reset();
   ClientOptions client_options = options_.client_options;
   client_options.client_name = client_options.instance_id = host.get_name();
+  client_options.root_inode_id = root_inode_id;
+  client_options.sends_link_hints = !host.certificate.scope.subtree.empty();
   clients_[index] = std::make_unique<SimulatedClient>(world_, host, config_, client_options,
                                                       options_.create_kernel_cache);
   return *clients_[index];

@@ -36,8 +36,9 @@ SimulatedHost::SimulatedHost(Scheduler& scheduler, SimulatedNetwork& network, st
 
 SimulatedProcess& SimulatedHost::start_process(Role role) {
   power_on();
-  return processes_.emplace_back(scheduler_, network_, clock_, disk_, name_,
-                                 PeerIdentity{role, name_});
+  certificate.role = role;
+  if (certificate.name.empty()) certificate.name = name_;
+  return processes_.emplace_back(scheduler_, network_, clock_, disk_, name_, certificate);
 }
 
 void SimulatedHost::power_on() {

@@ -94,7 +94,7 @@ class SimulatedHost {
   // False from a power loss, or a crash at a disk operation, until the host is started again.
   bool is_up() const { return is_up_; }
 
-  // Calls power_on() first. The process's certificate has `role` and the name of the host.
+  // Calls power_on() first. The process has `certificate`, with `role`.
   SimulatedProcess& start_process(Role role = Role::kServer);
   void power_on();
   void crash_processes();
@@ -109,6 +109,9 @@ class SimulatedHost {
   void cut_power_at_disk_operation(uint64_t operation_index,
                                    PowerLossMode mode = PowerLossMode::kRandom);
   void crash_at_disk_operation(uint64_t operation_index);
+
+  // Without a name, it gets that of the host.
+  PeerIdentity certificate;
 
  private:
   Scheduler& scheduler_;

@@ -1,0 +1,179 @@
+#include "metadata/access/authorizer.h"
+
+#include <sys/stat.h>
+
+#include "metadata/access/root_squash.h"
+
+namespace capfs::files {
+namespace {
+
+// A message beyond either limit is dropped, and the client resends it.
+constexpr size_t kMaxQueuedBytes = 256 * kMiB;
+constexpr size_t kMaxSessionQueuedBytes = 16 * kMiB;
+constexpr size_t kRequestOverheadBytes = 256;
+constexpr Duration kPredecessorTimeout = 250ms;
+constexpr Duration kPredecessorPollInterval = 1ms;
+
+}  // namespace
+
+Authorizer::Authorizer(ReplicaContext& context, const FileState& state, SessionLeader& leader,
+                       TransactionParticipant& participant)
+    : context_(context),
+      state_(state),
+      leader_(leader),
+      records_(context, participant),
+      subtrees_(context.get_loop(), records_),
+      refusal_count_(context.get_metrics().add_counter(
+          "capfs_shard_unauthorized_requests_total",
+          "Requests refused for a subtree, read-only or root squash restriction",
+          {{"shard", std::to_string(context.get_shard_id())}})) {
+  RpcEndpoint& endpoint = context.get_endpoint();
+  endpoint.register_call_handler<proto::CheckSessionRequest, proto::CheckSessionResponse>(
+      {Role::kServer}, std::bind_front(&Authorizer::check_session, this));
+  endpoint.register_call_handler<proto::ResolveDirectoryRequest, proto::ResolveDirectoryResponse>(
+      kAllRoles, std::bind_front(&Authorizer::resolve_directory, this));
+}
+
+void Authorizer::receive_requests(const RequestContext& sender, proto::SessionRequests message) {
+  if (!sender.peer.scope.is_restricted()) {
+    leader_.receive_requests(sender, std::move(message));
+    return;
+  }
+  if (!leader_.authenticate(sender.peer, message.session())) {
+    // The leader answers with a hint to renew.
+    message.clear_requests();
+    leader_.receive_requests(sender, std::move(message));
+    return;
+  }
+  if (charged_bytes_ >= kMaxQueuedBytes) return;
+  const SessionId session_id = message.session().session_id();
+  const auto [entry, is_new] = queues_.try_emplace(session_id);
+  SessionQueue& queue = entry->second;
+  if (queue.charged_bytes >= kMaxSessionQueuedBytes) return;
+  const size_t charged_bytes =
+      message.ByteSizeLong() + ((message.requests_size() + 1) * kRequestOverheadBytes);
+  queue.messages.push_back({{.connection_id = sender.connection_id, .peer = sender.peer},
+                            std::move(message),
+                            charged_bytes});
+  queue.charged_bytes += charged_bytes;
+  charged_bytes_ += charged_bytes;
+  if (is_new) tasks_.spawn(drain_queue(session_id));
+}
+
+Task<> Authorizer::drain_queue(SessionId session_id) {
+  SessionQueue& queue = queues_.at(session_id);
+  for (; !queue.messages.empty(); queue.messages.pop_front()) {
+    auto& [sender, message, charged_bytes] = queue.messages.front();
+    co_await authorize_message(&sender, std::move(message));
+    queue.charged_bytes -= charged_bytes;
+    charged_bytes_ -= charged_bytes;
+  }
+  queues_.erase(session_id);
+}
+
+Task<> Authorizer::authorize_message(const RequestContext* sender, proto::SessionRequests message) {
+  const SessionId session_id = message.session().session_id();
+  google::protobuf::RepeatedPtrField<proto::SessionRequest> requests;
+  requests.Swap(message.mutable_requests());
+  for (proto::SessionRequest& request : requests) {
+    const auto may_depend_on_predecessor = [&] {
+      return !request.has_lookup() && has_unapplied_predecessor(session_id, request.sequence());
+    };
+    const bool had_predecessor = may_depend_on_predecessor();
+    Result<void> result = co_await authorize_request(&sender->peer.scope, session_id, &request);
+    // An earlier request of the stream may create or pin the inode.
+    if (has_error(result, ErrorCode::kStaleInode) && had_predecessor) {
+      leader_.receive_requests(*sender, message);
+      message.clear_requests();
+      const TimePoint deadline = context_.get_loop().get_time() + kPredecessorTimeout;
+      while (may_depend_on_predecessor() && context_.get_loop().get_time() < deadline) {
+        co_await sleep_for(context_.get_loop(), kPredecessorPollInterval);
+      }
+      // The client resends the remaining requests.
+      if (may_depend_on_predecessor()) co_return;
+      result = co_await authorize_request(&sender->peer.scope, session_id, &request);
+    }
+    request.clear_link_hints();
+    if (!result) {
+      if (!has_error(result, ErrorCode::kOverloaded)) refusal_count_.Increment();
+      request.mutable_refusal()->set_error_code(static_cast<uint32_t>(result.error().code));
+      request.mutable_refusal()->set_error_message(result.error().message);
+    }
+    *message.add_requests() = std::move(request);
+  }
+  leader_.receive_requests(*sender, std::move(message));
+}
+
+bool Authorizer::has_unapplied_predecessor(SessionId session_id, uint64_t sequence) const {
+  const Session* session = state_.get_tables().sessions.find(session_id);
+  return session != nullptr && sequence > session->accepted_request_sequence + 1;
+}
+
+Task<Result<void>> Authorizer::authorize_request(const AccessScope* scope, SessionId session_id,
+                                                 proto::SessionRequest* request) {
+  const std::optional<RequestAccess> access = get_request_access(*request);
+  if (!access || (access->is_write && scope->is_read_only)) {
+    co_return make_error(ErrorCode::kPermissionDenied,
+                         "operation={} is not allowed for a certificate with {}",
+                         static_cast<int>(request->operation_case()), scope->format());
+  }
+  if (!scope->subtree.empty()) {
+    for (const RequestAccess::Entry& entry : access->entries) {
+      CAPFS_CO_RETURN_IF_ERROR(co_await subtrees_.check_directory(scope->subtree, entry.parent_id));
+    }
+    for (const InodeId inode_id : access->inode_ids) {
+      CAPFS_CO_RETURN_IF_ERROR(co_await check_inode(scope, session_id, inode_id, request));
+    }
+  }
+  if (!access->is_write || !scope->squashes_root) co_return {};
+  co_return co_await apply_root_squash(&records_, &*access, request);
+}
+
+// Only a directory records its parent. Any other inode needs a pin, which an authorized request
+// has created, or a link in the subtree. A pin does not allow a new link, which would outlast it.
+Task<Result<void>> Authorizer::check_inode(const AccessScope* scope, SessionId session_id,
+                                           InodeId inode_id, const proto::SessionRequest* request) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const auto inode, co_await records_.read_inode(inode_id));
+  if (S_ISDIR(inode.mode())) co_return co_await subtrees_.check_directory(scope->subtree, inode_id);
+  if (!request->has_link() && state_.get_tables().capabilities.find_holder(session_id, inode_id)) {
+    co_return {};
+  }
+  const auto& hints = request->link_hints();
+  const auto hint = std::ranges::find(hints, inode_id, &proto::LinkHint::inode_id);
+  if (hint != hints.end()) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await subtrees_.check_directory(scope->subtree, hint->parent_id()));
+    CAPFS_CO_ASSIGN_OR_RETURN(const auto entry,
+                              co_await records_.read_entry(hint->parent_id(), hint->name()));
+    if (entry.inode_id() == inode_id) co_return {};
+  }
+  // This code makes the kernel look the path up again.
+  co_return make_error(ErrorCode::kStaleInode, "inode_id={} has no known link in the {}", inode_id,
+                       scope->format());
+}
+
+Task<Result<Reply<proto::CheckSessionResponse>>> Authorizer::check_session(
+    RequestContext /*caller*/, proto::CheckSessionRequest request) {
+  const PeerIdentity owner{.name = request.peer_name()};
+  if (!leader_.authenticate(owner, request.session())) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
+    CAPFS_CO_RETURN_IF_ERROR(leader_.authenticate(owner, request.session()));
+  }
+  co_return Reply<proto::CheckSessionResponse>();
+}
+
+Task<Result<Reply<proto::ResolveDirectoryResponse>>> Authorizer::resolve_directory(
+    RequestContext caller, proto::ResolveDirectoryRequest request) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const std::string path, normalize_path(request.path()));
+  if (!caller.peer.scope.contains_path(path)) {
+    refusal_count_.Increment();
+    co_return make_error(ErrorCode::kPermissionDenied, "the path is outside the certificate's {}",
+                         caller.peer.scope.format());
+  }
+  CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
+  CAPFS_CO_ASSIGN_OR_RETURN(const InodeId inode_id, co_await subtrees_.resolve_directory(path));
+  Reply<proto::ResolveDirectoryResponse> reply;
+  reply.body.set_inode_id(inode_id);
+  co_return reply;
+}
+
+}  // namespace capfs::files

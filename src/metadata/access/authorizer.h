@@ -1,0 +1,62 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "metadata/access/subtree_checker.h"
+#include "protocol/access.pb.h"
+
+namespace capfs::files {
+
+// Enforces the AccessScope of certificates on a shard's leader, before a request is proposed, and
+// serves CheckSessionRequest and ResolveDirectoryRequest. The constructor's arguments must outlive
+// it. See docs/security.md.
+class Authorizer {
+ public:
+  Authorizer(ReplicaContext& context, const FileState& state, SessionLeader& leader,
+             TransactionParticipant& participant);
+
+  // Passes `message` to the SessionLeader, in arrival order, and at once if the sender has no
+  // restriction. A refused operation is replaced by its error, which keeps the stream in sequence.
+  void receive_requests(const RequestContext& sender, proto::SessionRequests message);
+  // For queries. Fails with kPermissionDenied, kStaleInode or kOverloaded.
+  Task<Result<void>> check_directory(const PeerIdentity& peer, InodeId directory_id) {
+    return subtrees_.check_directory(peer.scope.subtree, directory_id);
+  }
+
+ private:
+  struct QueuedMessage {
+    RequestContext sender;
+    proto::SessionRequests message;
+    size_t charged_bytes = 0;
+  };
+  struct SessionQueue {
+    std::deque<QueuedMessage> messages;
+    size_t charged_bytes = 0;
+  };
+
+  Task<> drain_queue(SessionId session_id);
+  Task<> authorize_message(const RequestContext* sender, proto::SessionRequests message);
+  // True if the session has requests before `sequence` that are not applied yet.
+  bool has_unapplied_predecessor(SessionId session_id, uint64_t sequence) const;
+  Task<Result<void>> authorize_request(const AccessScope* scope, SessionId session_id,
+                                       proto::SessionRequest* request);
+  Task<Result<void>> check_inode(const AccessScope* scope, SessionId session_id, InodeId inode_id,
+                                 const proto::SessionRequest* request);
+  Task<Result<Reply<proto::CheckSessionResponse>>> check_session(
+      RequestContext caller, proto::CheckSessionRequest request);
+  Task<Result<Reply<proto::ResolveDirectoryResponse>>> resolve_directory(
+      RequestContext caller, proto::ResolveDirectoryRequest request);
+
+  ReplicaContext& context_;
+  const FileState& state_;
+  SessionLeader& leader_;
+  RecordReader records_;
+  SubtreeChecker subtrees_;
+  Counter& refusal_count_;
+  std::map<SessionId, SessionQueue> queues_;  // A queue exists while its drain_queue() runs.
+  size_t charged_bytes_ = 0;
+  TaskScope tasks_;
+};
+
+}  // namespace capfs::files

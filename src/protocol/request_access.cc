@@ -1,0 +1,61 @@
+#include "protocol/request_access.h"
+
+namespace capfs {
+namespace {
+
+RequestAccess::Entry make_entry(const auto& operation) {
+  return {operation.parent_id(), operation.name()};
+}
+
+}  // namespace
+
+// The switch has no default, so that a new operation does not compile until it is classified.
+std::optional<RequestAccess> get_request_access(const proto::SessionRequest& request) {
+  using Request = proto::SessionRequest;
+  switch (request.operation_case()) {
+    case Request::kLookup:
+      return RequestAccess{.entries = {make_entry(request.lookup())}};
+    case Request::kGetAttributes:
+      return RequestAccess{.inode_ids = {request.get_attributes().inode_id()}};
+    case Request::kLock:
+      return RequestAccess{.inode_ids = {request.lock().inode_id()}};
+    case Request::kAcquire:
+      return RequestAccess{.inode_ids = {request.acquire().inode_id()},
+                           .is_write = request.acquire().is_exclusive()};
+    case Request::kCommit:  // The state machine requires kWrite on the inode.
+      return RequestAccess{.is_write = true};
+    case Request::kSetAttributes:
+      return RequestAccess{.inode_ids = {request.set_attributes().inode_id()}, .is_write = true};
+    case Request::kRecover:
+      return RequestAccess{.inode_ids = {request.recover().inode_id()}, .is_write = true};
+    case Request::kCreate:
+      // The state machine requires kCreate on the parent.
+      if (request.create().batched_inode_id() != 0) return RequestAccess{.is_write = true};
+      return RequestAccess{.entries = {make_entry(request.create())}, .is_write = true};
+    case Request::kRemove:
+      return RequestAccess{.entries = {make_entry(request.remove())}, .is_write = true};
+    case Request::kLink:
+      return RequestAccess{.inode_ids = {request.link().inode_id()},
+                           .entries = {make_entry(request.link())},
+                           .is_write = true};
+    case Request::kRename: {
+      const proto::RenameOperation& rename = request.rename();
+      return RequestAccess{.entries = {{rename.source_parent_id(), rename.source_name()},
+                                       {rename.destination_parent_id(), rename.destination_name()}},
+                           .is_write = true};
+    }
+    // These affect only what the session already holds.
+    case Request::OPERATION_NOT_SET:
+    case Request::kAcknowledgeRevoke:
+    case Request::kAnswerGlimpse:
+    case Request::kRelease:
+    case Request::kCancelLockWait:
+    case Request::kEndCreateBatch:
+      return RequestAccess();
+    case Request::kRefusal:
+      break;
+  }
+  return std::nullopt;
+}
+
+}  // namespace capfs
