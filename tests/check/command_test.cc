@@ -63,6 +63,8 @@ TEST_F(LocalDirectoryCheckTest, PassesOnOneDirectoryOfTmpfs) {
   ASSERT_NE(mkdtemp(shared_directory.data()), nullptr);
   json report = expect_pass(run_check(shared_directory, shared_directory));
   for (const json& count : report["exceptions"]) EXPECT_EQ(count, 0);
+  EXPECT_GT(report["operations"]["move"]["ok"], 0);
+  EXPECT_GT(report["operations"]["link"]["ok"], 0);
   std::filesystem::remove_all(shared_directory);
 }
 
@@ -95,6 +97,14 @@ class ClusterCheckTest : public DevClusterTest {
     }
     start_recorder(arguments, duration);
     run_workload_briefly();
+  }
+
+  // Returns the report of the run, and requires an intact file system after it.
+  json finish_check() {
+    json report = expect_pass(recorder_result.get());
+    EXPECT_OK(cluster.wait_until_healthy());
+    EXPECT_OK(run_capfs({"fsck", "--cluster", cluster.get_cluster_file()}).check_success());
+    return report;
   }
 
   static void run_workload_briefly() { std::this_thread::sleep_for(1s); }
@@ -131,7 +141,7 @@ class ClusterCheckTest : public DevClusterTest {
 
 TEST_F(ClusterCheckTest, PassesWithoutFaultsOrErrors) {
   start_local_check(4s);
-  json report = expect_pass(recorder_result.get());
+  json report = finish_check();
   EXPECT_EQ(report["exceptions"]["size_after_lost_write"], 0);
   for (const auto& [kind, counts] : report["operations"].items()) {
     for (const auto& [outcome, count] : counts.items()) {
@@ -149,7 +159,7 @@ TEST_F(ClusterCheckTest, PassesWhileServersAreKilledAndPaused) {
   ASSERT_OK(cluster.restart_process("data-0"));
   ASSERT_OK(cluster.wait_until_healthy());
   pause_past_lease(get_leader());
-  expect_pass(recorder_result.get());
+  finish_check();
 }
 
 TEST_F(ClusterCheckTest, PassesWhileServersReturnWithEmptyOrOldState) {
@@ -159,7 +169,7 @@ TEST_F(ClusterCheckTest, PassesWhileServersReturnWithEmptyOrOldState) {
   ASSERT_OK(cluster.wait_until_healthy());
   restart_with_old_state(get_leader());
   restart_with_old_state("data-2");
-  expect_pass(recorder_result.get());
+  finish_check();
 }
 
 TEST_F(ClusterCheckTest, PassesWhileClientsAreKilledAndPaused) {
@@ -167,7 +177,7 @@ TEST_F(ClusterCheckTest, PassesWhileClientsAreKilledAndPaused) {
   ASSERT_OK(cluster.restart_process("client-0"));
   run_workload_briefly();
   pause_past_lease("client-1");
-  json report = expect_pass(recorder_result.get());
+  json report = finish_check();
   EXPECT_GT(report["longest_stalls"][0]["seconds"], kLease / 1s);
 }
 
@@ -175,7 +185,7 @@ TEST_F(ClusterCheckTest, PassesWhileClientsReturnWithEmptyOrOldCache) {
   start_local_check(9s);
   restart_with_old_state("client-0");
   restart_with_empty_state("client-1");
-  expect_pass(recorder_result.get());
+  finish_check();
 }
 
 TEST_F(ClusterCheckTest, PassesWhileSeparateWorkerIsKilledWithItsMount) {
@@ -200,7 +210,7 @@ TEST_F(ClusterCheckTest, PassesWhileSeparateWorkerIsKilledWithItsMount) {
   workers[0] = start_worker(0);
   ASSERT_OK(cluster.start_process("client-0"));
 
-  json report = expect_pass(recorder_result.get());
+  json report = finish_check();
   EXPECT_EQ(report["workers"]["worker-0"]["start_count"], 2);
   for (Process& worker : workers) {
     EXPECT_TRUE(worker.wait_for_exit(60s));

@@ -64,6 +64,7 @@ class HistoryBuilder {
   uint32_t resolve_name(uint32_t worker, Invocation::Kind kind, uint64_t name, uint64_t inode) {
     Completion completion;
     completion.set_inode(inode);
+    completion.set_link_count(1);
     return complete_operation(start_on_name(worker, kind, name), inode == 0 ? ENOENT : 0,
                               completion);
   }
@@ -76,6 +77,29 @@ class HistoryBuilder {
     invocation.set_source_name(creation.name);
     invocation.set_name(name);
     return complete_operation(start_operation(creation.join_index, invocation));
+  }
+
+  uint32_t start_link(uint32_t descriptor, uint64_t name) {
+    Invocation invocation;
+    invocation.set_kind(Invocation::LINK);
+    invocation.set_descriptor_id(descriptor);
+    invocation.set_name(name);
+    return start_operation(history.get_operation(descriptor).join_index, invocation);
+  }
+
+  // Of the first moved directory.
+  uint32_t start_move(uint32_t worker, uint64_t source_index, uint64_t parent_index) {
+    Invocation invocation;
+    invocation.set_kind(Invocation::MOVE);
+    invocation.set_source_name(make_moved_name(0, source_index));
+    invocation.set_name(make_moved_name(0, parent_index));
+    return start_operation(worker, invocation);
+  }
+
+  uint32_t traverse_directory(uint32_t worker, uint64_t parent_index, int error_number) {
+    return complete_operation(
+        start_on_name(worker, Invocation::TRAVERSE, make_moved_name(0, parent_index)),
+        error_number);
   }
 
   uint32_t write_range(uint32_t descriptor, uint32_t offset, uint32_t length) {
@@ -113,9 +137,10 @@ class HistoryBuilder {
     return complete_read(Invocation::READ, descriptor, make_read_result(runs, true));
   }
 
-  uint32_t stat_file(uint32_t descriptor, uint64_t size) {
+  uint32_t stat_file(uint32_t descriptor, uint64_t size, uint32_t link_count = 1) {
     Completion completion;
     completion.set_size(size);
+    completion.set_link_count(link_count);
     return complete_operation(start_on_file(Invocation::FSTAT, descriptor), 0, completion);
   }
 

@@ -15,6 +15,7 @@ using testing::IsEmpty;
 constexpr uint64_t kName = make_name(NameClass::kContended, 0);
 constexpr uint64_t kOtherName = make_name(NameClass::kPublished, 0);
 constexpr uint64_t kTemporaryName = make_name(NameClass::kTemporary, 0);
+constexpr uint64_t kLinkedName = make_name(NameClass::kLinked, 0);
 constexpr uint64_t kInode = 7;
 constexpr uint64_t kOtherInode = 8;
 
@@ -292,6 +293,58 @@ TEST_F(VerifierTest, UnreportedCreateExplainsOnlyUnknownInode) {
   resolve_name(reading_worker, Invocation::OPEN, kOtherName, kInode);
   resolve_name(reading_worker, Invocation::OPEN, kOtherName, 0);
   EXPECT_THAT(list_violations(), ElementsAre("stale_name", "stale_name"));
+}
+
+TEST_F(VerifierTest, FindsMissingLinkAndOldBytesThroughALink) {
+  complete_operation(start_link(writer, kLinkedName));
+  complete_operation(start_link(reader, kLinkedName), EEXIST);
+  const uint32_t link = resolve_name(reading_worker, Invocation::OPEN, kLinkedName, kInode);
+  read_prefix(link, {{write_range(writer, 0, 64), 64}});
+  EXPECT_THAT(list_violations(), IsEmpty());
+  read_prefix(link, {{synced_write, 64}});
+  resolve_name(reading_worker, Invocation::OPEN, kLinkedName, 0);
+  EXPECT_THAT(list_violations(), ElementsAre("old_bytes", "stale_name"));
+}
+
+TEST_F(VerifierTest, FindsLinkCountThatMissesALinkOrARemoval) {
+  const uint32_t link = start_link(writer, kLinkedName);
+  stat_file(reader, 64, /*link_count=*/1);
+  stat_file(reader, 64, /*link_count=*/2);
+  complete_operation(link);
+  stat_file(reader, 64, /*link_count=*/2);
+  EXPECT_THAT(list_violations(), IsEmpty());
+  EXPECT_THAT(list_findings("coverage"), Contains("hard_link_count"));
+  stat_file(reader, 64, /*link_count=*/1);
+  complete_operation(start_on_name(writing_worker, Invocation::UNLINK, kLinkedName));
+  stat_file(reader, 64, /*link_count=*/2);
+  EXPECT_THAT(list_violations(), ElementsAre("wrong_link_count", "wrong_link_count"));
+}
+
+TEST_F(VerifierTest, FindsDirectoryInItsOldParent) {
+  traverse_directory(reading_worker, 0, 0);
+  complete_operation(start_move(writing_worker, 0, 1));
+  complete_operation(start_move(reading_worker, 0, 2), ENOENT);
+  traverse_directory(reading_worker, 1, 0);
+  EXPECT_THAT(list_violations(), IsEmpty());
+  traverse_directory(reading_worker, 0, 0);
+  EXPECT_THAT(list_violations(), ElementsAre("misplaced_directory"));
+}
+
+TEST_F(VerifierTest, FindsDirectoryInTwoParentsAfterConcurrentMoves) {
+  const uint32_t move = start_move(writing_worker, 0, 1);
+  complete_operation(start_move(reading_worker, 0, 2));
+  complete_operation(move);
+  traverse_directory(reading_worker, 1, 0);
+  traverse_directory(reading_worker, 2, 0);
+  EXPECT_THAT(list_violations(), ElementsAre("misplaced_directory"));
+}
+
+TEST_F(VerifierTest, FindsDirectoryInNoParentAfterAFailedMove) {
+  complete_operation(start_move(writing_worker, 0, 1), EIO);
+  traverse_directory(reading_worker, 0, ENOENT);
+  EXPECT_THAT(list_violations(), IsEmpty());
+  traverse_directory(reading_worker, 1, ENOENT);
+  EXPECT_THAT(list_violations(), ElementsAre("misplaced_directory"));
 }
 
 TEST_F(VerifierTest, FindsReusedInode) {

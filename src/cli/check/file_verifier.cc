@@ -33,22 +33,15 @@ class FileVerifier {
         model_(index, operations) {}
 
   void verify_operations() {
-    for (const Event& event : sort_events(operations_)) {
-      if (event.is_start) {
-        start_operation(*event.operation);
-      } else {
-        complete_operation(*event.operation);
-      }
-    }
+    replay_operations(operations_, std::bind_front(&FileVerifier::start_operation, this),
+                      std::bind_front(&FileVerifier::complete_operation, this));
   }
 
  private:
   void start_operation(const Operation& operation) {
     if (operation.is_file_change()) model_.start_change(operation);
     if (operation.is_read() && operation.is_complete()) verify_read(operation);
-    if (operation.kind == Invocation::STAT || operation.kind == Invocation::FSTAT) {
-      if (operation.is_successful()) verify_size(operation);
-    }
+    if (operation.is_stat() && operation.is_successful()) verify_size(operation);
     if (operation.was_incomplete) verify_recovery(operation);
     if (operation.error_number == EIO) {
       if (operation.is_read()) ++findings_.coverage_counts[CoverageKind::kReadError];

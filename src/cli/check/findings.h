@@ -22,6 +22,8 @@ enum class ViolationKind : uint8_t {
   kUnreadableFile,
   kStaleName,
   kReusedInode,
+  kWrongLinkCount,
+  kMisplacedDirectory,
 };
 
 // A result that the documented limits allow.
@@ -41,11 +43,14 @@ enum class CoverageKind : uint8_t {
   kRemoteName,
   kSyncedRead,
   kFinalRead,
-  // The remaining ones need faults.
+  // These four need faults.
   kReadError,
   kWriterError,
   kRecovery,
   kReadAfterRecovery,
+  // These need the eighth thread of a worker.
+  kHardLinkCount,
+  kRemoteMove,
 };
 
 struct Violation {

@@ -28,7 +28,8 @@ void convert_references(proto::CheckRecord& record, uint32_t operation_count) {
 
 bool is_name_operation(Invocation::Kind kind) {
   return kind == Invocation::OPEN || kind == Invocation::CREATE || kind == Invocation::STAT ||
-         kind == Invocation::UNLINK || kind == Invocation::LIST || kind == Invocation::FINAL_READ;
+         kind == Invocation::UNLINK || kind == Invocation::LIST || kind == Invocation::FINAL_READ ||
+         kind == Invocation::MOVE || kind == Invocation::TRAVERSE;
 }
 
 Result<void> add_invocation(History& history, const Invocation& invocation, uint32_t join_index) {
@@ -61,6 +62,7 @@ void add_completion(History& history, const proto::CheckCompletion& completion) 
   operation.error_number = static_cast<int>(completion.error_number());
   if (operation.descriptor == 0) operation.inode = completion.inode();
   operation.size = completion.size();
+  operation.link_count = completion.link_count();
   operation.runs.reserve(completion.runs_size() / 2);
   for (int index = 0; index < completion.runs_size(); index += 2) {
     operation.runs.push_back({completion.runs(index), completion.runs(index + 1)});
@@ -106,6 +108,12 @@ bool Operation::is_read() const {
   return kind == Invocation::READ || kind == Invocation::MMAP || kind == Invocation::SENDFILE;
 }
 
+bool Operation::may_change_name() const {
+  return (is_successful() || !has_result()) &&
+         (kind == Invocation::CREATE || kind == Invocation::LINK || kind == Invocation::RENAME ||
+          kind == Invocation::MOVE || kind == Invocation::UNLINK);
+}
+
 bool Operation::is_file_change() const {
   return kind == Invocation::WRITE || kind == Invocation::APPEND || kind == Invocation::STORE ||
          kind == Invocation::TRUNCATE;
@@ -147,9 +155,8 @@ std::string History::format_operation(const Operation& operation) const {
   text += " -> " + format_outcome(operation) + format_runs(operation);
   if (operation.kind == Invocation::SENDFILE) {
     text += fmt::format(" cached_size={}", operation.size);
-  } else if (operation.is_successful() &&
-             (operation.kind == Invocation::STAT || operation.kind == Invocation::FSTAT)) {
-    text += fmt::format(" size={}", operation.size);
+  } else if (operation.is_successful() && operation.is_stat()) {
+    text += fmt::format(" size={} link_count={}", operation.size, operation.link_count);
   }
   if (operation.kind == Invocation::OPEN && operation.is_writable) text += " writable";
   if (operation.was_incomplete) text += " was_incomplete";

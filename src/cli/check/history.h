@@ -16,7 +16,7 @@
 
 namespace capfs::check {
 
-inline constexpr uint32_t kFormatVersion = 1;
+inline constexpr uint32_t kFormatVersion = 2;
 
 // Microseconds on the recorder's monotonic clock. No two records have the same time.
 using Time = uint64_t;
@@ -34,6 +34,9 @@ struct Operation {
   // True for a success, and for an ENOENT or EEXIST that describes a name.
   bool has_result() const;
   bool is_read() const;
+  bool is_stat() const { return kind == Invocation::STAT || kind == Invocation::FSTAT; }
+  // True for a change of a name, unless its error shows that it had no effect.
+  bool may_change_name() const;
   // True for a write, append, store or truncation.
   bool is_file_change() const;
 
@@ -58,6 +61,7 @@ struct Operation {
   bool is_end_of_file = false;
   bool was_incomplete = false;
   bool follows_pause = false;
+  uint32_t link_count = 0;
 };
 
 // One start of a worker.

@@ -18,7 +18,13 @@ bool is_fault_symptom(const Operation& operation) {
 
 }  // namespace
 
-std::vector<Event> sort_events(const OperationList& operations) {
+void replay_operations(const OperationList& operations, const OperationVisitor& visit_start,
+                       const OperationVisitor& visit_completion) {
+  struct Event {
+    Time time = 0;
+    const Operation* operation = nullptr;
+    bool is_start = false;
+  };
   std::vector<Event> events;
   events.reserve(2 * operations.size());
   for (const Operation* operation : operations) {
@@ -26,7 +32,8 @@ std::vector<Event> sort_events(const OperationList& operations) {
     if (operation->is_complete()) events.push_back({operation->end_time, operation});
   }
   std::ranges::sort(events, {}, &Event::time);
-  return events;
+  for (const Event& event : events)
+    (event.is_start ? visit_start : visit_completion)(*event.operation);
 }
 
 std::span<const Operation* const> find_started_during(const OperationList& operations,

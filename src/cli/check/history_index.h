@@ -2,6 +2,8 @@
 
 // What a whole history says about each operation, for the checks of names and files.
 
+#include <functional>
+#include <map>
 #include <span>
 #include <unordered_map>
 #include <vector>
@@ -11,15 +13,12 @@
 namespace capfs::check {
 
 using OperationList = std::vector<const Operation*>;  // Ordered by start time.
+using OperationsByName = std::map<uint64_t, OperationList>;
+using OperationVisitor = std::function<void(const Operation&)>;
 
-struct Event {
-  Time time = 0;
-  const Operation* operation = nullptr;
-  bool is_start = false;
-};
-
-// Returns the starts and the completions of `operations` in time order.
-std::vector<Event> sort_events(const OperationList& operations);
+// Visits the starts and the completions of `operations` in time order.
+void replay_operations(const OperationList& operations, const OperationVisitor& visit_start,
+                       const OperationVisitor& visit_completion);
 
 // Returns those of `operations` that start while the complete `operation` runs.
 std::span<const Operation* const> find_started_during(const OperationList& operations,

@@ -117,6 +117,29 @@ Result<void> RecordedMount::open_directory() {
   return {};
 }
 
+Result<void> RecordedMount::create_tree() {
+  has_tree_ = has_tree_ || ::faccessat(directory_.get(), kTreeName, F_OK, 0) == 0;
+  if (has_tree_) return {};
+  // A failure may be that of a dead mount.
+  is_directory_valid_ = false;
+  const std::string name =
+      fmt::format("{}-{:016x}-{}", kTreeName, worker_.get_incarnation(), gettid());
+  CAPFS_ASSIGN_OR_RETURN(const FileDescriptor tree, open_subdirectory(directory_, name));
+  for (uint64_t index = 0; index < kParentCount; ++index) {
+    CAPFS_RETURN_IF_ERROR(open_subdirectory(tree, std::to_string(index)));
+  }
+  for (uint64_t index = 0; index < kMovedDirectoryCount; ++index) {
+    const std::filesystem::path path = format_name(make_moved_name(index, 0));
+    CAPFS_ASSIGN_OR_RETURN(const FileDescriptor moved,
+                           open_subdirectory(tree, path.lexically_relative(kTreeName)));
+    CAPFS_RETURN_IF_ERROR(open_subdirectory(moved, kInnerName));
+  }
+  // It cannot replace the tree of another worker, which is not empty.
+  const int status = ::renameat(directory_.get(), name.c_str(), directory_.get(), kTreeName);
+  if (status != 0 && errno == ENOTEMPTY) return {};
+  return check_system_call(status, "rename", name);
+}
+
 int RecordedMount::open_file(uint64_t name, int flags, OpenFile& file) {
   const auto kind = (flags & O_CREAT) != 0 ? Invocation::CREATE : Invocation::OPEN;
   Invocation invocation = make_invocation(kind, name);
@@ -253,6 +276,7 @@ int RecordedMount::stat_file(OpenFile& file) {
     struct stat attributes = {};
     if (::fstat(file.descriptor.get(), &attributes) != 0) return -1;
     completion.set_size(attributes.st_size);
+    completion.set_link_count(attributes.st_nlink);
     file.size_hint = convert_to_size_hint(attributes.st_size);
     return 0;
   });
@@ -277,6 +301,7 @@ int RecordedMount::stat_name(uint64_t name) {
     if (::fstatat(directory_.get(), path.c_str(), &attributes, 0) != 0) return -1;
     completion.set_inode(attributes.st_ino);
     completion.set_size(attributes.st_size);
+    completion.set_link_count(attributes.st_nlink);
     return 0;
   });
 }
@@ -300,17 +325,42 @@ int RecordedMount::find_in_listing(uint64_t name) {
   });
 }
 
-int RecordedMount::rename_file(OpenFile& file, uint64_t name) {
-  Invocation invocation = make_invocation(Invocation::RENAME, file);
-  invocation.set_source_name(file.name);
+int RecordedMount::run_rename(Invocation invocation, uint64_t source_name, uint64_t name) {
+  invocation.set_source_name(source_name);
   invocation.set_name(name);
-  const std::string source_path = format_name(file.name);
+  const std::string source_path = format_name(source_name);
   const std::string target_path = format_name(name);
-  const int error_number = run_operation(invocation, [&](Completion&) {
+  return run_operation(invocation, [&](Completion&) {
     return ::renameat(directory_.get(), source_path.c_str(), directory_.get(), target_path.c_str());
   });
+}
+
+int RecordedMount::rename_file(OpenFile& file, uint64_t name) {
+  const int error_number = run_rename(make_invocation(Invocation::RENAME, file), file.name, name);
   if (error_number == 0) file.name = name;
   return error_number;
+}
+
+int RecordedMount::move_directory(uint64_t source_name, uint64_t name) {
+  return run_rename(make_invocation(Invocation::MOVE, name), source_name, name);
+}
+
+int RecordedMount::traverse_directory(uint64_t name) {
+  const std::string path = fmt::format("{}/{}", format_name(name), kInnerName);
+  return run_operation(make_invocation(Invocation::TRAVERSE, name), [&](Completion&) {
+    return ::faccessat(directory_.get(), path.c_str(), F_OK, 0);
+  });
+}
+
+int RecordedMount::link_file(const OpenFile& file, uint64_t name) {
+  Invocation invocation = make_invocation(Invocation::LINK, file);
+  invocation.set_name(name);
+  const std::string source_path = get_descriptor_path(file);
+  const std::string path = format_name(name);
+  return run_operation(invocation, [&](Completion&) {
+    return ::linkat(AT_FDCWD, source_path.c_str(), directory_.get(), path.c_str(),
+                    AT_SYMLINK_FOLLOW);
+  });
 }
 
 int RecordedMount::unlink_name(uint64_t name) {

@@ -46,6 +46,8 @@ class RecordedMount {
   // Opens the directory of the run, again after an error that suggests a remount. Call after
   // poll_recorder(), and run no operation if it fails.
   Result<void> open_directory();
+  // Creates kTreeName in one step, unless it exists. Operations on its names need it.
+  Result<void> create_tree();
 
   // Returns a number that no other thread of the run gets. It changes with each operation.
   uint32_t get_last_operation_id() const { return last_operation_id_; }
@@ -68,7 +70,10 @@ class RecordedMount {
   int stat_name(uint64_t name);
   int find_in_listing(uint64_t name);
   int rename_file(OpenFile& file, uint64_t name);
+  int link_file(const OpenFile& file, uint64_t name);
   int unlink_name(uint64_t name);
+  int move_directory(uint64_t source_name, uint64_t name);
+  int traverse_directory(uint64_t name);
   void report_final_read(uint64_t name);
 
  private:
@@ -77,6 +82,7 @@ class RecordedMount {
   // `execute` returns a negative value with errno set, or fills in its completion.
   int run_operation(const Invocation& invocation,
                     const std::function<int64_t(Completion&)>& execute);
+  int run_rename(Invocation invocation, uint64_t source_name, uint64_t name);
   // Reconnects as needed. Returns nothing once the worker has stopped.
   std::optional<Receipt> exchange_record(const proto::CheckRecord& record);
   Result<Receipt> try_exchange_record(const proto::CheckRecord& record);
@@ -90,6 +96,7 @@ class RecordedMount {
   // Operations are relative to this, so none reaches the directory below an absent mount.
   FileDescriptor directory_;
   bool is_directory_valid_ = false;
+  bool has_tree_ = false;
   FileDescriptor sendfile_target_;
   std::vector<uint64_t> buffer_;
   uint32_t last_operation_id_ = 0;

@@ -134,7 +134,8 @@ class Recording {
     ++operation_count_;
     const uint64_t name = invocation.name();
     if (invocation.kind() == Invocation::FINAL_READ) final_read_names_[operation_count_] = name;
-    if (invocation.kind() == Invocation::CREATE || invocation.kind() == Invocation::RENAME) {
+    if (invocation.kind() == Invocation::CREATE || invocation.kind() == Invocation::RENAME ||
+        invocation.kind() == Invocation::LINK) {
       if (get_name_class(name) != NameClass::kTemporary) unread_names_.insert(name);
       if (get_name_class(name) == NameClass::kWriteOnce) write_once_names_.push_back(name);
     }

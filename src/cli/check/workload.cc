@@ -16,7 +16,7 @@ using Clock = std::chrono::steady_clock;
 
 constexpr std::array kThreadClasses = {
     NameClass::kContended, NameClass::kPublished, NameClass::kWriteOnce, NameClass::kAppended,
-    NameClass::kUnlinked,  NameClass::kContended, NameClass::kContended, NameClass::kAppended};
+    NameClass::kUnlinked,  NameClass::kContended, NameClass::kContended, NameClass::kLinked};
 constexpr uint32_t kSmallFileSize = 64 * kKiB;
 constexpr uint32_t kLargeFileSize = 5 * kMiB;
 constexpr size_t kMaxKeptFileCount = 6;
@@ -102,8 +102,11 @@ class Workload {
   void run_step(const Receipt& receipt) {
     const NameClass name_class = kThreadClasses[thread_index_ % kThreadClasses.size()];
     const bool is_cold = thread_index_ % kThreadClasses.size() == kColdThreadIndex;
+    if (name_class == NameClass::kLinked && !mount_.create_tree()) return;
     if (!kept_files_.empty() && draw_percent(is_cold ? 70 : 30)) {
       use_kept_file();
+    } else if (name_class == NameClass::kLinked && draw_percent(50)) {
+      use_moved_directory();
     } else if (name_class == NameClass::kWriteOnce) {
       use_write_once_name(receipt);
     } else {
@@ -142,11 +145,37 @@ class Workload {
         return draw_percent(25) ? publish_file(name) : read_name(name);
       case NameClass::kAppended:
         return draw_percent(50) ? append_to_file(name) : read_name(name);
+      case NameClass::kLinked:
+        return use_linked_name(name);
       default:
         if (draw_percent(25)) return create_file(name);
         if (draw_percent(10)) return publish_file(name);
         if (draw_percent(70)) return read_name(name);
         mount_.unlink_name(name);
+    }
+  }
+
+  void use_linked_name(uint64_t name) {
+    if (draw_percent(50)) return draw_percent(70) ? read_name(name) : change_name(name);
+    OpenFile file;
+    const uint64_t source_name = make_name(NameClass::kContended, draw_below(options_.file_count));
+    if (mount_.open_file(source_name, O_RDONLY, file) != 0) return;
+    if (mount_.link_file(file, name) == EEXIST) mount_.unlink_name(name);
+    mount_.stat_file(file);
+    release_file(std::move(file));
+  }
+
+  // Searches the parents for the directory, and then may move it to the next one.
+  void use_moved_directory() {
+    const uint64_t directory_index = draw_below(kMovedDirectoryCount);
+    const uint64_t first_index = draw_below(kParentCount);
+    for (uint64_t index = first_index; index < first_index + kParentCount; ++index) {
+      const uint64_t name = make_moved_name(directory_index, index % kParentCount);
+      if (mount_.traverse_directory(name) != 0) continue;
+      if (draw_percent(50)) {
+        mount_.move_directory(name, make_moved_name(directory_index, (index + 1) % kParentCount));
+      }
+      return;
     }
   }
 
