@@ -7,15 +7,21 @@
 
 namespace capfs::sim {
 
-// Each byte, size and end of file comes from a write or truncation that no later one had replaced
-// when the operation began. A write is exempt only if the log recorded a loss of its client's
-// writes before anything proved it committed, and the file was then recovered. Such a write is
-// either present in all reads after the loss or absent from all.
+// Each byte, size and end of file comes from a write, hole or truncation that no later one had
+// replaced when the operation began. A write is exempt only if the log recorded a loss of its
+// client's writes before anything proved it committed, and the file was then recovered. Such a
+// write is either present in all reads after the loss or absent from all. Each write that the shard
+// applied belongs to one call.
 Result<void> check_file_contents(const History& history);
 
-// Each name, listing, mode and link count was current in the log at some time during its operation.
-// Each change of a name in the log belongs to one operation, and each successful operation has one.
+// Each name, listing, mode, link count and extended attribute was current in the log at some time
+// during its operation. Each change of a name in the log belongs to one operation, and each
+// successful operation has one.
 Result<void> check_namespace(const History& history);
+
+// No two conflicting locks are held at one time, each refusal has a conflicting lock, and a
+// descriptor stops working once its lock has ended with the session.
+Result<void> check_locks(const History& history);
 
 // Each error, ended session, loss and recovery has a cause: the state of the namespace, an injected
 // fault or a call of recover.
@@ -24,6 +30,7 @@ Result<void> check_failure_causes(const History& history);
 inline Result<void> check_history(const History& history) {
   CAPFS_RETURN_IF_ERROR(check_file_contents(history));
   CAPFS_RETURN_IF_ERROR(check_namespace(history));
+  CAPFS_RETURN_IF_ERROR(check_locks(history));
   return check_failure_causes(history);
 }
 

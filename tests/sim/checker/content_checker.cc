@@ -8,11 +8,14 @@ namespace {
 // A shorter range may match the wrong write by chance.
 constexpr uint64_t kMinIdentifyingBytes = 8;
 
-// A write, or a truncation, which sets the bytes from the new size on to zero.
+// A write, a hole, or a truncation, which sets the bytes from the new size on to zero.
 struct Mutation {
   bool is_truncation() const { return end_offset == kUnboundedEnd; }
+  bool may_extend_file() const {
+    return !is_truncation() && operation->kind != OperationKind::kPunchHole;
+  }
   bool has_bytes(uint64_t offset, std::string_view bytes) const {
-    if (!is_truncation()) {
+    if (operation != nullptr && operation->is_write()) {
       return operation->data.get_view().substr(offset - begin_offset, bytes.size()) == bytes;
     }
     return bytes.find_first_not_of('\0') == std::string_view::npos;
@@ -35,31 +38,20 @@ struct Mutation {
   RangeSet absent_ranges;
 };
 
-bool is_write(const Operation& operation) {
-  return operation.kind == OperationKind::kWrite || operation.kind == OperationKind::kAppend;
-}
-
 class FileChecker {
  public:
   FileChecker(const History& history, InodeId inode_id, std::vector<const Operation*> operations)
-      : record_(history.get_inode(inode_id)), operations_(std::move(operations)) {
-    mutations_.emplace_back();
-    for (const Operation* operation : operations_) {
-      if (is_write(*operation) && operation->has_succeeded()) {
-        add_write(*operation);
-      } else if (operation->kind == OperationKind::kTruncate &&
-                 (operation->has_succeeded() || operation->has_unknown_outcome())) {
-        mutations_.push_back({.operation = operation,
-                              .begin_offset = operation->size,
-                              .start = operation->start,
-                              .end = history.get_effect_deadline(*operation),
-                              .has_unknown_outcome = operation->has_unknown_outcome()});
-      }
-    }
-    std::ranges::sort(mutations_, std::greater(), &Mutation::end);
-  }
+      : history_(history),
+        record_(history.get_inode(inode_id)),
+        operations_(std::move(operations)) {}
 
   Result<void> check_operations() {
+    mutations_.emplace_back();
+    for (const InodeRecord::MixedWrite& write : record_.mixed_writes) {
+      CAPFS_RETURN_IF_ERROR(add_mixed_write(write));
+    }
+    for (const Operation* operation : operations_) add_mutation(*operation);
+    std::ranges::sort(mutations_, std::greater(), &Mutation::end);
     for (const Operation* operation : operations_) {
       if (operation->has_succeeded()) CAPFS_RETURN_IF_ERROR(check_operation(*operation));
     }
@@ -70,6 +62,48 @@ class FileChecker {
   Tick find_recovery_after(Tick tick) const {
     const auto position = std::ranges::upper_bound(record_.recoveries, tick);
     return position == record_.recoveries.end() ? kNever : *position;
+  }
+
+  // Finds the call of `write`, which has then taken effect at that tick and cannot be lost.
+  Result<void> add_mixed_write(const InodeRecord::MixedWrite& write) {
+    const auto call = std::ranges::find_if(operations_, [&](const Operation* other) {
+      const bool is_offset_unknown =
+          other->kind == OperationKind::kAppend && !other->has_succeeded();
+      return other->is_write() && other->client_index == write.client_index &&
+             other->start < write.tick && other->data.get_view() == write.data &&
+             (other->has_succeeded() || other->has_unknown_outcome()) &&
+             (is_offset_unknown || other->offset == write.offset) &&
+             write.tick < history_.get_effect_deadline(*other) && !mixed_calls_.contains(other);
+    });
+    if (call == operations_.end()) {
+      return make_error(ErrorCode::kCorrupt,
+                        "no call explains the mixed write of client={} at offset={} and tick={}",
+                        write.client_index, write.offset, write.tick);
+    }
+    mixed_calls_.insert(*call);
+    mutations_.push_back({.operation = *call,
+                          .begin_offset = write.offset,
+                          .end_offset = write.offset + write.data.size(),
+                          .start = write.tick,
+                          .end = write.tick});
+    return {};
+  }
+
+  void add_mutation(const Operation& operation) {
+    if (operation.is_write() && operation.has_succeeded() && !mixed_calls_.contains(&operation)) {
+      add_write(operation);
+    }
+    const bool is_truncation = operation.kind == OperationKind::kTruncate;
+    if ((is_truncation || operation.is_allocation()) &&
+        (operation.has_succeeded() || operation.has_unknown_outcome())) {
+      mutations_.push_back(
+          {.operation = &operation,
+           .begin_offset = is_truncation ? operation.size : operation.offset,
+           .end_offset = is_truncation ? kUnboundedEnd : operation.offset + operation.size,
+           .start = operation.start,
+           .end = history_.get_effect_deadline(operation),
+           .has_unknown_outcome = operation.has_unknown_outcome()});
+    }
   }
 
   void add_write(const Operation& write) {
@@ -103,7 +137,7 @@ class FileChecker {
         return completion == states.end() || other->end < completion->tick;
       }
       return other->client_index != write.client_index && other->end < loss_tick &&
-             (is_write(*other) || other->kind == OperationKind::kRead);
+             (other->is_write() || other->kind == OperationKind::kRead);
     });
   }
 
@@ -146,11 +180,13 @@ class FileChecker {
       uint64_t possible_size = 0;
       for (const Mutation& write : mutations_) {
         if (write.end < base.start) break;
-        if (write.is_truncation() || write.end >= observer.end) continue;
+        if (!write.may_extend_file() || write.start >= observer.end) continue;
+        if (write.operation == &observer) continue;
         if (write.*exemption < observer.end) {
           // A part of the write may remain, or a page that was mapped in the hole before it.
           possible_size = std::max(possible_size, std::min(write.end_offset, maximum));
-        } else if (write.end > base.end && write.end < observer.start) {
+        } else if (!write.has_unknown_outcome && write.start > base.end &&
+                   write.end < observer.start) {
           certain_size = std::max(certain_size, write.end_offset);
         } else if (write.end_offset <= maximum) {
           possible_size = std::max(possible_size, write.end_offset);
@@ -244,8 +280,10 @@ class FileChecker {
     return {};
   }
 
+  const History& history_;
   const InodeRecord& record_;
   std::vector<const Operation*> operations_;
+  std::set<const Operation*> mixed_calls_;
   // The latest end first.
   std::vector<Mutation> mutations_;
 };

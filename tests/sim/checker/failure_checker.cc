@@ -33,7 +33,7 @@ bool has_requested_intent(const History& history, const SessionRecord& session, 
     return operation.client_index == session.client_index && is_on_inode &&
            operation.start < session.end && session.start < operation.end &&
            (kind == kCreate || kind == kWrite || kind == kAppend || kind == kMapPage ||
-            kind == kTruncate);
+            kind == kTruncate || operation.is_allocation());
   });
 }
 
@@ -76,6 +76,14 @@ bool is_lost_write_explained(const History& history, const Operation& operation)
                           });
 }
 
+bool is_lost_lock_explained(const History& history, const Operation& operation) {
+  return std::ranges::any_of(history.operations, [&](const Operation& lock) {
+    return lock.kind == OperationKind::kLock && lock.open_start == operation.open_start &&
+           lock.start < operation.end &&
+           has_lost_session(history, lock.client_index, lock.start, operation.end);
+  });
+}
+
 bool is_stale_inode_explained(const History& history, const Operation& operation) {
   // An open file outlives its last link, but not the session.
   if (operation.open_start != 0 &&
@@ -97,13 +105,18 @@ bool is_error_explained(const History& history, const Operation& operation) {
     case ErrorCode::kAlreadyExists:
     case ErrorCode::kDirectoryNotEmpty:
     case ErrorCode::kInvalidArgument:
+    case ErrorCode::kNoAttribute:
       return true;  // See check_namespace().
+    case ErrorCode::kWouldBlock:
+      return operation.kind == OperationKind::kLock;  // See check_locks().
+    case ErrorCode::kLostLock:
+      return is_lost_lock_explained(history, operation);
     case ErrorCode::kStaleInode:
       return is_stale_inode_explained(history, operation);
     case ErrorCode::kLostWrite:
       return is_lost_write_explained(history, operation);
     case ErrorCode::kSessionFenced:
-      return operation.open_start == 0 &&
+      return (operation.open_start == 0 || operation.is_write() || operation.is_allocation()) &&
              has_lost_session(history, operation.client_index, 0, operation.end);
     case ErrorCode::kNoSpace:
       return history.has_fault(FaultEffect::kNoSpace, operation.client_index, operation.start,

@@ -7,9 +7,10 @@
 namespace capfs::sim {
 namespace {
 
-constexpr std::array kKindNames{"look_up", "list",   "stat",     "chmod", "create", "link",
-                                "remove",  "rename", "exchange", "open",  "read",   "map_page",
-                                "write",   "append", "truncate", "sync",  "recover"};
+constexpr std::array kKindNames{
+    "look_up",    "list",       "stat", "chmod",  "set_attribute", "create", "link",   "remove",
+    "rename",     "exchange",   "open", "read",   "map_page",      "write",  "append", "truncate",
+    "punch_hole", "zero_range", "lock", "unlock", "sync",          "recover"};
 static_assert(kKindNames.size() == static_cast<size_t>(OperationKind::kRecover) + 1);
 
 }  // namespace
@@ -40,7 +41,11 @@ std::string Operation::format() const {
     text += fmt::format(" mode={:#o} link_count={} is_incomplete={}", state.mode, state.link_count,
                         state.is_incomplete());
   }
-  if (entry.parent_id == 0) {
+  if (!state.extended_attribute.empty()) text += " attribute=" + state.extended_attribute;
+  if (lock.owner() != 0) {
+    text += fmt::format(" owner={} type={} is_flock={} range=[{},{})", lock.owner(),
+                        static_cast<int>(lock.type()), lock.is_flock(), lock.begin(), lock.end());
+  } else if (entry.parent_id == 0) {
     text += fmt::format(" offset={} size={} data_size={}", offset, size, data.size());
   }
   if (is_from_kernel_cache) text += " (kernel cache)";
@@ -77,7 +82,8 @@ Tick History::find_earliest_view(const Operation& observer) const {
   Tick tick = observer.start;
   for (const Operation& other : operations) {
     const bool is_change = other.kind == kChangeMode || other.kind == kTruncate ||
-                           other.kind == kRecover ||
+                           other.kind == kRecover || other.kind == kChangeAttribute ||
+                           other.is_allocation() ||
                            (other.entry.parent_id != 0 && other.kind != kLookUp);
     if (is_change && other.client_index == observer.client_index &&
         get_effect_deadline(other) > observer.start) {

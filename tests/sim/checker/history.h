@@ -16,6 +16,7 @@
 #include "base/result.h"
 #include "base/units.h"
 #include "protocol/range_set.h"
+#include "protocol/session.pb.h"
 
 namespace capfs::sim {
 
@@ -24,6 +25,7 @@ using Tick = uint64_t;
 inline constexpr Tick kNever = std::numeric_limits<Tick>::max();
 
 inline constexpr uint32_t kPageSize = 4096;
+inline constexpr std::string_view kAttributeName = "user.test";
 
 using Listing = std::map<std::string, InodeId>;
 
@@ -37,6 +39,8 @@ struct InodeState {
   uint32_t mode = 0;
   uint32_t link_count = 0;
   RangeSet incomplete_ranges;
+  // The value of kAttributeName, or empty if it is absent.
+  std::string extended_attribute;
 };
 
 struct EntryName {
@@ -51,6 +55,7 @@ enum class OperationKind : uint8_t {
   kList,
   kStat,
   kChangeMode,
+  kChangeAttribute,  // Sets or removes the extended attribute.
   kCreate,
   kLink,
   kRemove,
@@ -62,6 +67,10 @@ enum class OperationKind : uint8_t {
   kWrite,    // Also a store to a mapped page. It takes effect when it returns.
   kAppend,
   kTruncate,
+  kPunchHole,  // Keeps the size.
+  kZeroRange,  // Also raises the size to the end of the range, which may be empty.
+  kLock,
+  kUnlock,
   kSync,
   kRecover,
 };
@@ -69,6 +78,10 @@ enum class OperationKind : uint8_t {
 // One call of an application, with its result.
 struct Operation {
   bool has_succeeded() const { return !error && !is_interrupted; }
+  bool is_write() const { return kind == OperationKind::kWrite || kind == OperationKind::kAppend; }
+  bool is_allocation() const {
+    return kind == OperationKind::kPunchHole || kind == OperationKind::kZeroRange;
+  }
   // True if a change may or may not have happened.
   bool has_unknown_outcome() const;
   std::string format() const;
@@ -92,12 +105,13 @@ struct Operation {
   EntryName destination;
   // For an append, the result.
   uint64_t offset = 0;
-  // The requested bytes of a read, the new size of a truncation or the result of a stat.
+  // The requested bytes of a read or a hole, the new size of a truncation or the result of a stat.
   uint64_t size = 0;
   Buffer data;
-  // The result of a stat, or the mode of kChangeMode.
+  // The result of a stat, or the argument of kChangeMode or kChangeAttribute.
   InodeState state;
   Listing listing;
+  proto::FileLock lock;
 };
 
 // The successive values of one variable. It has the default value before the first change.
@@ -138,9 +152,18 @@ struct InodeRecord {
     bool is_session_end = true;
   };
 
+  // The shard applied a write itself, in the mixed state.
+  struct MixedWrite {
+    Tick tick = 0;
+    size_t client_index = 0;
+    uint64_t offset = 0;
+    std::string data;
+  };
+
   Timeline<InodeState> state;
   Timeline<Listing> listing;
   std::vector<Loss> losses;
+  std::vector<MixedWrite> mixed_writes;
   // When the incomplete ranges were cleared without a truncation.
   std::vector<Tick> recoveries;
 };

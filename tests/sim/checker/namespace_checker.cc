@@ -53,7 +53,8 @@ Result<void> check_result(const History& history, const Operation& operation) {
     case OperationKind::kStat:
       if (had_value(inode.state, [&](const InodeState& state) {
             return state.mode == operation.state.mode &&
-                   state.link_count == operation.state.link_count;
+                   state.link_count == operation.state.link_count &&
+                   state.extended_attribute == operation.state.extended_attribute;
           })) {
         break;
       }
@@ -66,6 +67,14 @@ Result<void> check_result(const History& history, const Operation& operation) {
         break;
       }
       return make_violation("the mode did not change", operation);
+    case OperationKind::kChangeAttribute:
+      if (inode.state.has_value_during(
+              operation.start, operation.end, [&](const InodeState& state) {
+                return state.extended_attribute == operation.state.extended_attribute;
+              })) {
+        break;
+      }
+      return make_violation("the extended attribute did not change", operation);
     default:
       break;
   }
@@ -83,6 +92,14 @@ bool is_error_explained(const History& history, const Operation& operation) {
     return history.get_inode(inode_id).listing.has_value_during(
         operation.start, operation.end, [](const Listing& listing) { return !listing.empty(); });
   };
+  const auto had_attribute = [&](bool is_present) {
+    return operation.kind == OperationKind::kChangeAttribute &&
+           history.get_inode(operation.inode_id)
+               .state.has_value_during(operation.start, operation.end,
+                                       [&](const InodeState& state) {
+                                         return state.extended_attribute.empty() != is_present;
+                                       });
+  };
   const bool is_move = operation.destination.parent_id != 0;
   const bool is_insertion =
       operation.kind == OperationKind::kCreate || operation.kind == OperationKind::kLink;
@@ -98,7 +115,9 @@ bool is_error_explained(const History& history, const Operation& operation) {
       return has_removed_inode || (!is_insertion && sources.contains(0)) ||
              (operation.kind == OperationKind::kExchange && targets.contains(0));
     case ErrorCode::kAlreadyExists:
-      return is_insertion && *targets.rbegin() != 0;
+      return (is_insertion && *targets.rbegin() != 0) || had_attribute(true);
+    case ErrorCode::kNoAttribute:
+      return had_attribute(false);
     case ErrorCode::kDirectoryNotEmpty:
       return std::ranges::any_of(targets, had_entries);
     case ErrorCode::kInvalidArgument:

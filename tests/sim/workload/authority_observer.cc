@@ -5,6 +5,7 @@
 #include <boost/endian/conversion.hpp>
 
 #include "metadata/files/invariants.h"
+#include "protocol/extended_attributes.h"
 
 namespace capfs::sim {
 namespace {
@@ -77,7 +78,9 @@ std::string format_step(const proto::FileCommand::Step& step) {
 }  // namespace
 
 InodeState make_inode_state(const proto::Attributes& attributes) {
-  return {attributes.mode(), attributes.link_count(), RangeSet(attributes.incomplete_ranges())};
+  const proto::ExtendedAttribute* attribute = find_extended_attribute(attributes, kAttributeName);
+  return {attributes.mode(), attributes.link_count(), RangeSet(attributes.incomplete_ranges()),
+          attribute == nullptr ? "" : attribute->value()};
 }
 
 void AuthorityObserver::observe_command(const CommittedCommand& command) {

@@ -328,6 +328,8 @@ class Simulation {
       if (!operation.error) continue;
       if (operation.error->code == ErrorCode::kLostWrite)
         recorder_.count_probe("errors: lost write");
+      if (operation.error->code == ErrorCode::kLostLock) recorder_.count_probe("errors: lost lock");
+      if (operation.error->code == ErrorCode::kWouldBlock) recorder_.count_probe("refused locks");
       if (operation.error->code == ErrorCode::kNoSpace) recorder_.count_probe("errors: no space");
       if (operation.error->code == ErrorCode::kStaleInode)
         recorder_.count_probe("errors: stale inode");

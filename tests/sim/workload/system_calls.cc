@@ -80,6 +80,17 @@ Task<> SystemCalls::change_mode(InodeId inode_id, uint32_t mode) {
   if (recorder_.finish_operation(operation, result)) kernel_.insert_attributes(*result);
 }
 
+Task<> SystemCalls::change_attribute(InodeId inode_id, proto::ExtendedAttributeChange change) {
+  Operation& operation = start_operation({.kind = kChangeAttribute,
+                                          .inode_id = inode_id,
+                                          .state = {.extended_attribute = change.value()}});
+  change.set_name(std::string(kAttributeName));
+  proto::SetAttributesOperation request;
+  request.set_inode_id(inode_id);
+  *request.mutable_extended_attribute() = std::move(change);
+  recorder_.finish_operation(operation, co_await client_.set_attributes(request));
+}
+
 template <typename T>
 Task<Result<T>> SystemCalls::run_name_change(const Operation* operation, Task<Result<T>> change) {
   for (const EntryName& entry : {operation->entry, operation->destination})
@@ -247,15 +258,54 @@ Task<> SystemCalls::write_mapped(Descriptor descriptor, uint64_t offset, Buffer 
   recorder_.finish_operation(store);
 }
 
-Task<> SystemCalls::truncate_file(InodeId inode_id, uint64_t size) {
-  Operation& operation = start_operation({.kind = kTruncate, .inode_id = inode_id, .size = size});
+template <typename T>
+Task<Result<T>> SystemCalls::run_size_change(InodeId inode_id, Task<Result<T>> change) {
   const Semaphore::Permit permit = co_await lock_direct_access(inode_id);
   KernelModel::Inode& inode = kernel_.get_inode(inode_id);
   inode.pages.clear();
   ++inode.running_truncation_count;
-  const Result<AttributesResult> result = co_await client_.truncate(inode_id, size);
+  Result<T> result = co_await change;
   --inode.running_truncation_count;
+  co_return result;
+}
+
+Task<> SystemCalls::truncate_file(InodeId inode_id, uint64_t size) {
+  Operation& operation = start_operation({.kind = kTruncate, .inode_id = inode_id, .size = size});
+  const Result<AttributesResult> result =
+      co_await run_size_change(inode_id, client_.truncate(inode_id, size));
   if (recorder_.finish_operation(operation, result)) kernel_.insert_attributes(*result);
+}
+
+Task<> SystemCalls::allocate_range(Descriptor descriptor, AllocateRequest request) {
+  request.handle = descriptor.handle;
+  const uint64_t hole_size = request.should_punch_hole ? request.size : 0;
+  Operation& operation =
+      start_operation(request.should_keep_size ? kPunchHole : kZeroRange, descriptor,
+                      request.offset + request.size - hole_size, hole_size);
+  recorder_.finish_operation(
+      operation, co_await run_size_change(descriptor.inode_id, client_.allocate(request)));
+}
+
+Task<> SystemCalls::seek_data(Descriptor descriptor, uint64_t offset) {
+  constexpr uint64_t kMaxCheckedBytes = 256 * kKiB;
+  Operation& operation = start_operation(kRead, descriptor, offset);
+  const auto result = co_await client_.seek(descriptor.handle, offset, SeekTarget::kData);
+  if (const uint64_t position = result.value_or(std::nullopt).value_or(offset); position > offset) {
+    operation.size = std::min(position - offset, kMaxCheckedBytes);
+    operation.data = Buffer::copy_from(std::string(operation.size, '\0'));
+    recorder_.count_probe("holes skipped by a seek");
+  }
+  recorder_.finish_operation(operation, result);
+}
+
+Task<bool> SystemCalls::set_lock(Descriptor descriptor, proto::FileLock lock, bool should_wait) {
+  Operation& operation =
+      start_operation(lock.type() == proto::FileLock::NONE ? kUnlock : kLock, descriptor);
+  operation.lock = lock;
+  co_return recorder_.finish_operation(
+      operation,
+      co_await client_.set_lock(
+          {.handle = descriptor.handle, .lock = std::move(lock), .should_wait = should_wait}));
 }
 
 Task<> SystemCalls::sync_file(Descriptor descriptor) {

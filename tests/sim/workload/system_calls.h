@@ -24,6 +24,8 @@ class SystemCalls {
   Task<Listing> list_directory(InodeId inode_id);
   Task<std::optional<proto::Attributes>> stat_inode(InodeId inode_id);
   Task<> change_mode(InodeId inode_id, uint32_t mode);
+  // Sets kAttributeName, or removes it if `change` has no value.
+  Task<> change_attribute(InodeId inode_id, proto::ExtendedAttributeChange change);
   Task<InodeId> create_inode(EntryName entry, uint32_t mode);
   Task<> link_inode(InodeId inode_id, EntryName entry);
   Task<> remove_entry(EntryName entry, bool is_directory);
@@ -40,7 +42,13 @@ class SystemCalls {
   // Stores the part of `data` that is in the page of `offset` and before the end of file.
   Task<> write_mapped(Descriptor descriptor, uint64_t offset, Buffer data);
   Task<> truncate_file(InodeId inode_id, uint64_t size);
+  // `request` must punch a hole or extend the file.
+  Task<> allocate_range(Descriptor descriptor, AllocateRequest request);
+  // Records the bytes that SEEK_DATA skips as a read of zeros.
+  Task<> seek_data(Descriptor descriptor, uint64_t offset);
   Task<> sync_file(Descriptor descriptor);
+  // Unlocks if `lock` has no type.
+  Task<bool> set_lock(Descriptor descriptor, proto::FileLock lock, bool should_wait);
 
  private:
   Operation& start_operation(Operation operation) {
@@ -50,6 +58,9 @@ class SystemCalls {
                              uint64_t size = 0);
   // Waits until the inode has no writable page, and keeps it so.
   Task<Semaphore::Permit> lock_direct_access(InodeId inode_id);
+  // Keeps the inode's pages out of the kernel's cache while `change` runs.
+  template <typename T>
+  Task<Result<T>> run_size_change(InodeId inode_id, Task<Result<T>> change);
   // Keeps the operation's names out of the kernel's cache while `change` runs.
   template <typename T>
   Task<Result<T>> run_name_change(const Operation* operation, Task<Result<T>> change);

@@ -50,10 +50,14 @@ Workload::Workload(Random& random, bool has_many_shards)
   add_action(&Workload::write_many_segments, 1, 0.85);
   add_action(&Workload::write_fragments, 1, 0.85);
   add_action(&Workload::truncate_file, 6, 0.2);
+  add_action(&Workload::allocate_range, 6, 0.4);
+  add_action(&Workload::seek_data, 4, 0.4);
+  add_action(&Workload::use_lock, 12, 0.5);
   add_action(&Workload::sync_file, 10, 0.1);
   add_action(&Workload::close_file, 10, 0.1);
   add_action(&Workload::stat_inode, 16, 0);
   add_action(&Workload::change_mode, 3, 0.3);
+  add_action(&Workload::change_attribute, 4, 0.4);
   add_action(&Workload::recover_file, 6, 0.15);
   const size_t name_factor = has_many_shards ? select_one<size_t>(random, {2, 6, 20}) : 1;
   add_action(&Workload::list_directory, 8, 0.1);
@@ -112,6 +116,10 @@ Task<InodeId> Workload::select_file(Application* application) {
   const std::vector<Descriptor>& descriptors = application->descriptors;
   if (!descriptors.empty() && random_.generate_bool(0.5)) co_return descriptors.back().inode_id;
   co_return co_await application->calls.look_up(co_await select_entry(application, false));
+}
+
+Task<InodeId> Workload::select_inode(Application* application) {
+  return random_.generate_bool(0.15) ? select_directory(application) : select_file(application);
 }
 
 Task<std::optional<Descriptor>> Workload::select_descriptor(Application* application,
@@ -208,6 +216,43 @@ Task<> Workload::truncate_file(Application* application) {
                                               random_.generate_bool(0.3) ? 0 : generate_offset());
 }
 
+Task<> Workload::allocate_range(Application* application) {
+  const auto descriptor = co_await select_descriptor(application, true);
+  if (!descriptor) co_return;
+  AllocateRequest request{.offset = generate_offset(),
+                          .size = generate_size() * select_one<uint64_t>(random_, {1, 1, 8, 1000}),
+                          .should_punch_hole = random_.generate_bool(0.8)};
+  request.should_keep_size = request.should_punch_hole && random_.generate_bool(0.7);
+  co_await application->calls.allocate_range(*descriptor, request);
+}
+
+Task<> Workload::seek_data(Application* application) {
+  const auto descriptor = co_await select_descriptor(application, false);
+  if (descriptor) co_await application->calls.seek_data(*descriptor, generate_offset());
+}
+
+// An application holds one lock at a time, so its waits cannot deadlock.
+Task<> Workload::use_lock(Application* application) {
+  const auto descriptor = co_await select_descriptor(application, true);
+  if (!descriptor) co_return;
+  SystemCalls& calls = application->calls;
+  proto::FileLock lock;
+  lock.set_owner(++last_lock_owner_);
+  lock.set_type(random_.generate_bool(0.7) ? proto::FileLock::EXCLUSIVE : proto::FileLock::SHARED);
+  lock.set_is_flock(random_.generate_bool(0.3));
+  lock.set_begin(lock.is_flock() ? 0 : random_.generate_below(3));
+  lock.set_end(lock.is_flock() ? kUnboundedEnd : lock.begin() + random_.generate_between(1, 3));
+  const bool should_wait = random_.generate_bool(0.5);
+  if (co_await calls.set_lock(*descriptor, lock, should_wait)) {
+    co_await sleep_for(calls.get_loop(), random_.generate_duration(idle_time_) / 2);
+    const uint64_t offset = generate_offset();
+    co_await calls.write_direct(*descriptor, offset, generate_data(generate_size()));
+    co_await calls.read_direct(*descriptor, offset, generate_size());
+  }
+  lock.clear_type();
+  co_await calls.set_lock(*descriptor, lock, /*should_wait=*/false);
+}
+
 Task<> Workload::sync_file(Application* application) {
   const auto descriptor = co_await select_descriptor(application, false);
   if (descriptor) co_await application->calls.sync_file(*descriptor);
@@ -229,16 +274,24 @@ Task<> Workload::recover_file(Application* application) {
 // ---- Actions on names and attributes ----
 
 Task<> Workload::stat_inode(Application* application) {
-  const InodeId inode_id = co_await (random_.generate_bool(0.15) ? select_directory(application)
-                                                                 : select_file(application));
+  const InodeId inode_id = co_await select_inode(application);
   if (inode_id != 0) co_await application->calls.stat_inode(inode_id);
 }
 
 Task<> Workload::change_mode(Application* application) {
-  const InodeId inode_id = co_await (random_.generate_bool(0.15) ? select_directory(application)
-                                                                 : select_file(application));
+  const InodeId inode_id = co_await select_inode(application);
   if (inode_id != 0)
     co_await application->calls.change_mode(inode_id, random_.generate_between(1, ACCESSPERMS));
+}
+
+Task<> Workload::change_attribute(Application* application) {
+  const InodeId inode_id = co_await select_inode(application);
+  if (inode_id == 0) co_return;
+  proto::ExtendedAttributeChange change;
+  if (random_.generate_bool(0.7)) change.set_value(std::to_string(random_.generate_below(1000)));
+  change.set_must_be_present(!change.has_value() || random_.generate_bool(0.2));
+  change.set_must_be_absent(!change.must_be_present() && random_.generate_bool(0.3));
+  co_await application->calls.change_attribute(inode_id, std::move(change));
 }
 
 Task<> Workload::list_directory(Application* application) {

@@ -32,10 +32,14 @@ class Workload {
   Task<> write_many_segments(Application* application);
   Task<> write_fragments(Application* application);
   Task<> truncate_file(Application* application);
+  Task<> allocate_range(Application* application);
+  Task<> seek_data(Application* application);
+  Task<> use_lock(Application* application);
   Task<> sync_file(Application* application);
   Task<> close_file(Application* application);
   Task<> stat_inode(Application* application);
   Task<> change_mode(Application* application);
+  Task<> change_attribute(Application* application);
   Task<> recover_file(Application* application);
   Task<> list_directory(Application* application);
   Task<> link_file(Application* application);
@@ -47,6 +51,8 @@ class Workload {
   Task<EntryName> select_entry(Application* application, bool is_directory);
   // Returns a file that is open or has a name, or 0.
   Task<InodeId> select_file(Application* application);
+  // Returns a file, sometimes a directory, or 0.
+  Task<InodeId> select_inode(Application* application);
   // Reuses a descriptor, or opens a file, which it creates if necessary.
   Task<std::optional<Descriptor>> select_descriptor(Application* application, bool is_writable);
   uint64_t generate_offset();
@@ -64,6 +70,7 @@ class Workload {
   size_t file_name_count_;
   DurationRange idle_time_;
   double descent_rate_;
+  uint64_t last_lock_owner_ = 0;
   bool is_stopping_ = false;
 };
 

@@ -65,6 +65,18 @@ class CheckerTest : public testing::Test {
     });
   }
 
+  Operation& add_lock(OperationKind kind, size_t client_index, proto::FileLock::Type type) {
+    Operation operation{.kind = kind, .client_index = client_index, .open_start = client_index + 1};
+    operation.lock.set_owner(client_index + 1);
+    operation.lock.set_type(type);
+    operation.lock.set_end(1);
+    return add_operation(std::move(operation));
+  }
+  void apply_mixed_write(std::string_view bytes, uint64_t offset) {
+    history.inodes[kFileId].mixed_writes.push_back(
+        {history.advance_tick(), kWriter, offset, std::string(bytes)});
+  }
+
   void set_listing(Listing listing) {
     history.inodes[kRootInodeId].listing.set_value(history.advance_tick(), std::move(listing));
   }
@@ -249,6 +261,92 @@ TEST_F(CheckerTest, RejectsAStaleListing) {
 TEST_F(CheckerTest, RejectsAStaleMode) {
   add_stat(kOldBytes.size(), S_IFREG | 0600);
   expect_violation("stale attributes");
+}
+
+TEST_F(CheckerTest, RejectsAStaleExtendedAttribute) {
+  const InodeState state{.mode = kFileMode, .link_count = 1, .extended_attribute = "value"};
+  add_operation({.kind = kChangeAttribute, .state = state},
+                [&] { history.inodes[kFileId].state.set_value(history.advance_tick(), state); });
+  EXPECT_OK(check_history(history));
+  add_stat(kOldBytes.size());
+  expect_violation("stale attributes");
+}
+
+TEST_F(CheckerTest, RejectsAnAttributeChangeWithoutAnEffect) {
+  add_operation({.kind = kChangeAttribute, .state = {.extended_attribute = "value"}});
+  expect_violation("the extended attribute did not change");
+}
+
+TEST_F(CheckerTest, RejectsAlreadyExistsForAnAbsentAttribute) {
+  add_operation({.kind = kChangeAttribute, .error = Error{ErrorCode::kNoAttribute, ""}});
+  EXPECT_OK(check_history(history));
+  add_operation({.kind = kChangeAttribute, .error = Error{ErrorCode::kAlreadyExists, ""}});
+  expect_violation("the namespace does not explain the error");
+}
+
+TEST_F(CheckerTest, RejectsBytesInAHole) {
+  add_operation({.kind = kPunchHole, .offset = 8, .size = 100});
+  add_read(std::string(kOldBytes.substr(0, 8)) + std::string(8, '\0'));
+  EXPECT_OK(check_history(history));
+  add_read(kOldBytes);
+  expect_violation("wrong bytes in [8,16)");
+}
+
+TEST_F(CheckerTest, RejectsASizeThatMissesAnAllocation) {
+  add_operation({.kind = kZeroRange, .offset = 40});
+  add_stat(40);
+  EXPECT_OK(check_history(history));
+  add_stat(kOldBytes.size());
+  expect_violation("wrong file size");
+}
+
+TEST_F(CheckerTest, RejectsConflictingLocks) {
+  add_lock(kLock, kWriter, proto::FileLock::SHARED);
+  Operation& second_lock = add_lock(kLock, kReader, proto::FileLock::SHARED);
+  EXPECT_OK(check_history(history));
+  second_lock.lock.set_type(proto::FileLock::EXCLUSIVE);
+  expect_violation("a lock conflicts with");
+}
+
+TEST_F(CheckerTest, RejectsARefusalAfterTheUnlock) {
+  const Error refusal{ErrorCode::kWouldBlock, ""};
+  add_lock(kLock, kWriter, proto::FileLock::EXCLUSIVE);
+  add_lock(kLock, kReader, proto::FileLock::SHARED).error = refusal;
+  add_lock(kUnlock, kWriter, proto::FileLock::NONE);
+  EXPECT_OK(check_history(history));
+  add_lock(kLock, kReader, proto::FileLock::SHARED).error = refusal;
+  expect_violation("no lock explains the refusal");
+}
+
+TEST_F(CheckerTest, RejectsAWriteAfterItsLockEndedWithTheSession) {
+  const Tick open_start = add_lock(kLock, kWriter, proto::FileLock::EXCLUSIVE).open_start;
+  evict_writer();
+  add_lock(kLock, kReader, proto::FileLock::EXCLUSIVE);
+  Operation& write = add_write(kNewBytes);
+  write.open_start = open_start;
+  write.error = Error{ErrorCode::kLostLock, ""};
+  EXPECT_OK(check_history(history));
+  write.error.reset();
+  expect_violation("after its lock had ended");
+}
+
+TEST_F(CheckerTest, RejectsAMixedAppendThatIsAppliedTwice) {
+  const Operation append{
+      .kind = kAppend, .is_interrupted = true, .data = Buffer::copy_from(kNewBytes)};
+  add_operation(append, [&] { apply_mixed_write(kNewBytes, 16); });
+  add_read(std::string(kOldBytes) + std::string(kNewBytes));
+  EXPECT_OK(check_history(history));
+  apply_mixed_write(kNewBytes, 32);
+  expect_violation("no call explains the mixed write");
+}
+
+TEST_F(CheckerTest, RejectsTheLossOfAMixedWrite) {
+  add_operation({.kind = kWrite, .data = Buffer::copy_from(kNewBytes)},
+                [&] { apply_mixed_write(kNewBytes, 0); });
+  evict_writer();
+  add_recover();
+  add_read(kOldBytes);
+  expect_violation("wrong bytes");
 }
 
 TEST_F(CheckerTest, RejectsARemovalWithoutAnEffect) {

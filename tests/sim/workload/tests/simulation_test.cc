@@ -34,13 +34,16 @@ TEST_F(SimulationTest, SeedsReachTheRareEvents) {
                                        "capfs_data_repaired_chunks_total",
                                        "capfs_replica_installed_snapshots_total",
                                        "empty disks",
+                                       "errors: lost lock",
                                        "errors: lost write",
                                        "errors: no space",
                                        "evictions",
+                                       "holes skipped by a seek",
                                        "losses reported in a commit",
                                        "mapped pages refused",
                                        "old disks",
                                        "recovered files",
+                                       "refused locks",
                                        "watchdog invalidations"};
   for (uint64_t seed = 1001; seed <= 1500 && !missing_probes.empty(); ++seed) {
     SimulationResult result = run_simulation(seed);
