@@ -31,7 +31,13 @@ struct DirectoryState {
   std::multiset<std::string> changing_names;
   // Without kList, the times in the attributes may be served until then.
   TimePoint times_deadline;
+
+  // Hints for the SiblingPrefetcher.
+  TimePoint locality_deadline;
+  InodeId last_opened_id = 0;
 };
+
+enum class DataUse : uint8_t { kNone, kPrefetched, kOpened };
 
 // The committed extent map, valid under kCache, and the reads in progress.
 struct ReadState {
@@ -47,6 +53,7 @@ struct ReadState {
   std::set<uint64_t> loading_pages;
   uint64_t extent_bytes = 0;  // An estimate of the memory of `extents`.
   std::vector<std::weak_ptr<ActiveRead>> active_reads;
+  DataUse data_use = DataUse::kNone;
 };
 
 // Buffered writes and the write intent, valid under kWrite.
@@ -123,6 +130,8 @@ struct CachedInode {
   bool is_invalidating_kernel = false;
   bool is_pinned = false;
   bool is_acquiring = false;
+  // Granted as the sibling of another entry, and not looked up since.
+  bool is_grant_unused = false;
   // Increases to invalidate every FillToken of this inode.
   uint64_t fill_generation = 0;
   // Operations that waited for the present grant and have not finished. A revoke waits for them.

@@ -30,11 +30,12 @@ struct Client::Components final : SessionListener {
         chunks(loop, *chunk_io, *cache, metrics),
         metadata(inodes, *cache, metrics),
         reader(loop, chunks, metadata, options),
+        prefetcher(loop, inodes, reader, metrics, options),
         uploader(loop, *chunk_io, *cache, dirty_memory, metrics),
         flusher(loop, inodes, uploader, reader, metadata, dirty_memory, metrics, options),
         surrender(loop, inodes, flusher, uploader, kernel_cache, metrics),
         writer(loop, flusher, uploader, surrender, dirty_memory, options),
-        names(loop, inodes, metadata, flusher, kernel_cache, metrics),
+        names(loop, inodes, metadata, prefetcher, flusher, kernel_cache, metrics),
         cold_open_count(
             metrics.add_counter("capfs_client_cold_opens_total",
                                 "Opens whose lookup or capability needed the authority")) {}
@@ -117,6 +118,7 @@ struct Client::Components final : SessionListener {
   ChunkFetcher chunks;
   MetadataFetcher metadata;
   FileReader reader;
+  SiblingPrefetcher prefetcher;
   ChunkUploader uploader;
   Flusher flusher;
   CapabilitySurrender surrender;
@@ -211,6 +213,8 @@ Task<Result<OpenResult>> Client::open(InodeId inode_id, bool is_writable) {
   if (is_writable) {
     ++inode->writable_handle_count;
     inode->is_writer_closed = false;
+  } else {
+    components_->prefetcher.handle_open(inode);
   }
   const FileHandle handle = ++components_->last_handle;
   components_->open_files.emplace(

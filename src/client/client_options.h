@@ -27,6 +27,9 @@ struct ClientOptions {
   Duration write_back_delay = 5s;
   // The most that a sequential reader fetches ahead of its position.
   uint64_t read_ahead_bytes = 32 * kMiB;
+  // The most entries whose capabilities one lookup prefetches. 0 also disables their data's
+  // prefetch.
+  uint32_t sibling_count = 128;
   // Writes of up to this size per segment are stored in the metadata.
   uint32_t inline_data_bytes = 8 * kKiB;
   // The least recently used capabilities beyond these bounds are released.

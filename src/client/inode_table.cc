@@ -11,6 +11,7 @@ constexpr uint64_t kBytesPerExtent = 320;
 constexpr uint64_t kBytesPerName = 192;
 
 constexpr size_t kMaxAbsentNames = 8192;
+constexpr size_t kMaxCachedListingEntries = 65536;
 // A pin outlives the last use by this much, so that the open that follows a lookup finds the inode
 // even if another client has replaced it in between.
 constexpr Duration kPinGracePeriod = 2s;
@@ -181,6 +182,23 @@ void InodeTable::add_link_hints(proto::SessionRequest& request) const {
   }
 }
 
+void InodeTable::extend_listing(
+    CachedInode& directory, const std::string& after_name,
+    const google::protobuf::RepeatedPtrField<proto::DirectoryEntry>& entries, bool has_last_entry) {
+  DirectoryState& state = directory.directory;
+  const bool continues_listing =
+      after_name.empty() || (!state.listing.empty() && after_name <= state.listing.rbegin()->first);
+  if (state.is_listing_complete || !continues_listing ||
+      state.listing.size() >= kMaxCachedListingEntries) {
+    return;
+  }
+  for (const proto::DirectoryEntry& entry : entries) {
+    state.listing.insert_or_assign(state.listing.end(), entry.name(), entry);
+  }
+  state.is_listing_complete = has_last_entry;
+  update_memory_use(directory);
+}
+
 void InodeTable::install_extent(CachedInode& inode, const proto::Extent& extent) {
   inode.reads.loaded_pages.insert(extent.offset() / kExtentPageSpan);
   inode.reads.extents.overlay(extent);
@@ -198,6 +216,7 @@ void InodeTable::drop_extents(CachedInode& inode) {
   inode.reads.extents = {};
   inode.reads.loaded_pages.clear();
   inode.reads.extent_bytes = 0;
+  inode.reads.data_use = DataUse::kNone;
 }
 
 void InodeTable::update_memory_use(CachedInode& inode) {

@@ -47,8 +47,11 @@ class InodeTable {
   // Adds committed extents to a loaded page, or loads a page with them.
   void install_extent(CachedInode& inode, const proto::Extent& extent);
   void install_page(CachedInode& inode, uint64_t page_index, const proto::ExtentPage& page);
-  // Call after a change to the inode's listing.
-  void update_memory_use(CachedInode& inode);
+  // Adds the current `entries`, which follow `after_name`, if they continue the cached listing.
+  // Requires kList.
+  void extend_listing(CachedInode& directory, const std::string& after_name,
+                      const google::protobuf::RepeatedPtrField<proto::DirectoryEntry>& entries,
+                      bool has_last_entry);
 
   // Makes the inode a candidate for release once it is removed or has no bits.
   void mark_for_release(InodeId inode_id) { marked_inode_ids_.insert(inode_id); }
@@ -60,6 +63,7 @@ class InodeTable {
 
  private:
   void drop_extents(CachedInode& inode);
+  void update_memory_use(CachedInode& inode);
 
   EventLoop& loop_;
   SessionTable& sessions_;

@@ -79,6 +79,7 @@ std::optional<EntryResult> NamespaceOperations::find_cached_entry(const Entry& e
     return EntryResult{.is_cacheable = true};
   }
   Result<InodePointer> child = inodes_.get_inode(position->second);
+  if (child) prefetcher_.handle_lookup_hit(**child);
   if (child && is_name_id((*child)->id) && (*child)->can_use(kName)) {
     child = inodes_.get_inode((*child)->attributes.named_inode_id());
   }
@@ -87,6 +88,14 @@ std::optional<EntryResult> NamespaceOperations::find_cached_entry(const Entry& e
   // KernelCache invalidates entries by their inode, and knows nothing of name IDs.
   return EntryResult{(*child)->get_attributes(), find_cached_attributes(**child).has_value(),
                      !is_name_id(position->second)};
+}
+
+InodeId NamespaceOperations::find_remote_inode(const Entry& entry) const {
+  const auto& names = entry.parent->directory.present_names;
+  const auto position = names.find(entry.name);
+  if (position == names.end() || !is_name_id(position->second)) return 0;
+  const InodePointer name = inodes_.find_inode(position->second);
+  return name && name->can_use(kName) ? name->attributes.named_inode_id() : 0;
 }
 
 Task<Result<EntryResult>> NamespaceOperations::describe_entry(Entry entry, InodeId inode_id) {
@@ -141,13 +150,22 @@ Task<Result<EntryResult>> NamespaceOperations::look_up(InodeId parent_id, std::s
   InodeId deleted_inode_id = 0;
   while (true) {
     if (std::optional<EntryResult> cached = find_cached_entry(entry)) co_return *std::move(cached);
+    if (const InodeId inode_id = find_remote_inode(entry); inode_id != 0) {
+      // The second search fails if the entry was revoked meanwhile, or the inode has no kName.
+      if (co_await pin_remote_inode(inode_id)) {
+        if (auto cached = find_cached_entry(entry)) co_return *std::move(cached);
+      }
+    }
     proto::SessionRequest request;
-    request.mutable_lookup()->set_parent_id(parent_id);
-    request.mutable_lookup()->set_name(entry.name);
+    proto::LookupOperation& lookup = *request.mutable_lookup();
+    lookup.set_parent_id(parent_id);
+    lookup.set_name(entry.name);
+    prefetcher_.request_siblings(*entry.parent, lookup);
     const auto reply = co_await entry.parent->session.execute(
-        std::move(request), [this, &entry](const proto::OperationReply& answer) {
+        request, [this, &entry, &lookup](const proto::OperationReply& answer) {
           if (answer.error_code() == 0) {
             record_entry(*entry.parent, entry, answer, answer.inode_id());
+            prefetcher_.apply_siblings(*entry.parent, lookup, answer);
           } else if (answer.error_code() == static_cast<uint32_t>(ErrorCode::kNotFound)) {
             inodes_.record_entry(*entry.parent, entry.name, 0);
           }

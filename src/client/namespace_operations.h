@@ -3,6 +3,7 @@
 #include "client/client.h"
 #include "client/inode_table.h"
 #include "client/read/metadata_fetcher.h"
+#include "client/read/sibling_prefetcher.h"
 #include "client/write/flusher.h"
 
 namespace capfs {
@@ -12,10 +13,12 @@ namespace capfs {
 class NamespaceOperations {
  public:
   NamespaceOperations(EventLoop& loop, InodeTable& inodes, MetadataFetcher& metadata,
-                      Flusher& flusher, KernelCache& kernel_cache, Metrics& metrics)
+                      SiblingPrefetcher& prefetcher, Flusher& flusher, KernelCache& kernel_cache,
+                      Metrics& metrics)
       : loop_(loop),
         inodes_(inodes),
         metadata_(metadata),
+        prefetcher_(prefetcher),
         flusher_(flusher),
         kernel_cache_(kernel_cache),
         cold_failed_lookup_count_(
@@ -40,6 +43,8 @@ class NamespaceOperations {
 
   Result<Entry> get_entry(InodeId parent_id, std::string name);
   std::optional<EntryResult> find_cached_entry(const Entry& entry);
+  // Returns the inode on another shard that the cached `entry` names, or 0.
+  InodeId find_remote_inode(const Entry& entry) const;
   // Waits for a lease, and describes `inode_id`, which a reply has just placed at `entry`.
   Task<Result<EntryResult>> describe_entry(Entry entry, InodeId inode_id);
   // Does for the inode what a lookup does for a child on its parent's shard. Fails with
@@ -61,6 +66,7 @@ class NamespaceOperations {
   EventLoop& loop_;
   InodeTable& inodes_;
   MetadataFetcher& metadata_;
+  SiblingPrefetcher& prefetcher_;
   Flusher& flusher_;
   KernelCache& kernel_cache_;
   Counter& cold_failed_lookup_count_;

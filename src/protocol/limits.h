@@ -35,6 +35,9 @@ inline constexpr size_t kMaxReleaseItems = 4096;
 // commits, which never wait.
 inline constexpr size_t kMaxWaitingRequests = 1024;
 inline constexpr size_t kMaxDirectoryPageEntries = 1024;
+// A lookup lists at most this many siblings, and grants those of at most this size.
+inline constexpr size_t kMaxSiblingCount = 256;
+inline constexpr uint64_t kMaxSiblingFileSize = kSegmentSize;
 
 // How long a directory counts as contended after a change, and the most that its times may lag.
 inline constexpr Duration kContendedDirectoryPeriod = 1s;

@@ -5,7 +5,6 @@
 namespace capfs {
 namespace {
 
-constexpr size_t kMaxCachedListingEntries = 65536;
 constexpr Duration kVersionRetryDelay = 10ms;
 
 std::string make_record_key(const CachedInode& inode, std::string_view record_name) {
@@ -119,14 +118,8 @@ Task<Result<proto::ReadDirectoryResponse>> MetadataFetcher::read_directory_page(
       proto::ReadDirectoryResponse response,
       co_await fetch_page<proto::ReadDirectoryResponse>(
           directory.get(), token, "entries/" + after_name, std::move(request)));
-  DirectoryState& state = directory->directory;
-  const bool continues_listing =
-      after_name.empty() || (!state.listing.empty() && after_name <= state.listing.rbegin()->first);
-  if (is_current(token, response.data_version()) && continues_listing &&
-      state.listing.size() < kMaxCachedListingEntries) {
-    for (const auto& entry : response.entries()) state.listing[entry.name()] = entry;
-    state.is_listing_complete |= response.is_last_page();
-    inodes_.update_memory_use(*directory);
+  if (is_current(token, response.data_version())) {
+    inodes_.extend_listing(*directory, after_name, response.entries(), response.is_last_page());
   }
   co_return response;
 }

@@ -141,11 +141,13 @@ CapabilityBits CapabilityArbiter::select_grantable_bits(SessionId session_id, In
 
 proto::InodeReport CapabilityArbiter::report_inode(const Session& session,
                                                    const proto::Attributes& inode,
-                                                   CapabilityBits granted_bits) {
+                                                   CapabilityBits granted_bits,
+                                                   bool includes_first_page) {
   const InodeId inode_id = inode.inode_id();
   Holder holder = tables_.capabilities.find_holder(session.id, inode_id).value_or(Holder{});
   proto::InodeReport report;
-  if (has_bits(granted_bits & ~holder.bits, kRead) && S_ISREG(inode.mode())) {
+  if (includes_first_page && has_bits(granted_bits & ~holder.bits, kRead) &&
+      S_ISREG(inode.mode())) {
     auto page = inode.allocated_bytes() == 0
                     ? proto::ExtentPage()
                     : read_extent_page(store_, inode_id, 0, kMaxReportedPageBytes);

@@ -38,7 +38,7 @@ class CapabilityArbiter {
                                        CapabilityBits bits) const;
   // Pins the inode, adds `granted_bits`, and returns the report for the session's next event.
   proto::InodeReport report_inode(const Session& session, const proto::Attributes& inode,
-                                  CapabilityBits granted_bits);
+                                  CapabilityBits granted_bits, bool includes_first_page = true);
   uint64_t send_event(SessionId session_id, proto::SessionEvent event);
 
   // These three ignore input that is out of date or matches no holder.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "metadata/files/file_content.h"
+#include "metadata/files/sibling_grants.h"
 #include "protocol/limits.h"
 
 namespace capfs::files {
@@ -250,6 +251,9 @@ void CommandExecutor::execute_plan(const Waiter& waiter, const OperationPlan& pl
       whole_file.add(0, kUnboundedEnd);
       tables_.capabilities.set_intent(session.id, inode_id, std::move(whole_file));
     }
+  }
+  if (const auto& lookup = waiter.request.lookup(); lookup.has_siblings() && !plan.error) {
+    grant_siblings(store_, tables_, limits_, arbiter_, session, lookup, reply);
   }
   send_reply(session.id, waiter.request.sequence(), std::move(reply));
 }

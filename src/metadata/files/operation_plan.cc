@@ -18,10 +18,6 @@ using proto::Attributes;
 
 bool is_directory(const Attributes& inode) { return S_ISDIR(inode.mode()); }
 
-CapabilityBits get_shared_bits(const Attributes& inode) {
-  return is_directory(inode) ? kCache | kList : kSharedBits;
-}
-
 Result<void> validate_name(std::string_view name) {
   if (name.size() > kMaxNameLength) {
     return make_error(ErrorCode::kNameTooLong, "a name has length={}, above the limit of {}",
@@ -113,7 +109,7 @@ class Planner {
   Result<void> add_lookup(const proto::LookupOperation& lookup) {
     CAPFS_ASSIGN_OR_RETURN(Location location, resolve_entry(lookup.parent_id(), lookup.name()));
     plan_.inodes.push_back(
-        {.attributes = location.parent, .optional_bits = get_shared_bits(location.parent)});
+        {.attributes = location.parent, .optional_bits = get_shared_bits(S_IFDIR)});
     if (location.entry && location.entry->name_id() != 0) {
       plan_.inodes.push_back(
           {.attributes = make_name_attributes(*location.entry), .optional_bits = kName});
@@ -130,7 +126,7 @@ class Planner {
   }
 
   void add_found_inode(const Attributes& inode) {
-    add_subject({.attributes = inode, .optional_bits = get_shared_bits(inode) | kName});
+    add_subject({.attributes = inode, .optional_bits = get_shared_bits(inode.mode()) | kName});
   }
 
   Result<void> add_get_attributes(const proto::GetAttributesOperation& operation) {
@@ -140,7 +136,7 @@ class Planner {
     } else {
       add_subject({.attributes = inode,
                    .access = Access::kGlimpse,
-                   .optional_bits = get_shared_bits(inode)});
+                   .optional_bits = get_shared_bits(inode.mode())});
     }
     return {};
   }
@@ -197,7 +193,8 @@ class Planner {
     CAPFS_ASSIGN_OR_RETURN(const InodeId inode_id, store_.get_new_inode_id(shard_id));
     const Attributes inode = make_inode(inode_id, create, location.parent);
     CAPFS_RETURN_IF_ERROR(set_entry(location, &inode));
-    const CapabilityBits bits = S_ISREG(inode.mode()) ? kExclusiveBits : get_shared_bits(inode);
+    const CapabilityBits bits =
+        S_ISREG(inode.mode()) ? kExclusiveBits : get_shared_bits(inode.mode());
     add_subject({.attributes = inode, .is_modified = true, .optional_bits = bits | kName});
     return {};
   }
@@ -408,6 +405,10 @@ Result<OperationPlan> plan_operation(const NamespaceView& store,
   Planner planner(store, time);
   CAPFS_RETURN_IF_ERROR(planner.add_operation(request));
   return planner.take_plan();
+}
+
+CapabilityBits get_shared_bits(uint32_t mode) {
+  return S_ISDIR(mode) ? kCache | kList : kSharedBits;
 }
 
 proto::OperationReply make_error_reply(const Error& error) {

@@ -40,6 +40,8 @@ Result<OperationPlan> plan_operation(const NamespaceView& store,
                                      const proto::SessionRequest& request,
                                      const proto::FileTime& time);
 
+// Returns the bits that any number of sessions may hold on an inode of the type in `mode`.
+CapabilityBits get_shared_bits(uint32_t mode);
 proto::OperationReply make_error_reply(const Error& error);
 // Returns what an InodeReport says about the name ID of `entry`.
 proto::Attributes make_name_attributes(const proto::DirectoryEntry& entry);

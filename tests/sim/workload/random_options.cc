@@ -26,6 +26,7 @@ ClusterOptions generate_cluster_options(uint64_t seed) {
                          .spill_bytes = select_bytes({0, 8 * kKiB, kGiB, kGiB}),
                          .write_back_delay = select_duration({10ms, 500ms, 5s}),
                          .read_ahead_bytes = select_bytes({0, 128 * kKiB, 32 * kMiB}),
+                         .sibling_count = select_one<uint32_t>(random, {0, 2, 128, 128}),
                          .inline_data_bytes = select_one<uint32_t>(random, {0, 0, 512, 8 * kKiB}),
                          .max_cached_inodes = select_one<size_t>(random, {1, 4, 50000}),
                          .metadata_memory_bytes = select_bytes({kKiB, 16 * kKiB, 128 * kMiB})},

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <algorithm>
+
+namespace capfs {
+
+// Bounds a prefetcher's waste by its success. Each prefetched item costs one unit of credit, so
+// the count of items is at most initial_credit + hit_reward * hits + miss_reward * misses, plus
+// those of the requests in flight.
+class PrefetchBudget {
+ public:
+  struct Parameters {
+    double initial_credit = 0;
+    // From here on, the prefetcher needs no sign of locality.
+    double confident_credit = 0;
+    double max_credit = 0;
+    // The inverse of the lowest hit rate that is worth the cost.
+    double hit_reward = 0;
+    // Lets a prefetcher that has stopped notice a change of the workload.
+    double miss_reward = 0;
+  };
+
+  explicit PrefetchBudget(const Parameters& parameters)
+      : parameters_(parameters), credit_(parameters.initial_credit) {}
+
+  bool can_prefetch(bool has_locality) const {
+    return credit_ > 0 && (has_locality || credit_ >= parameters_.confident_credit);
+  }
+  void charge_item() { --credit_; }
+  void record_hit() {
+    credit_ = std::min(credit_ + parameters_.hit_reward, parameters_.max_credit);
+  }
+  // Misses alone never make the prefetcher confident.
+  void record_miss() {
+    if (credit_ < parameters_.initial_credit) credit_ += parameters_.miss_reward;
+  }
+
+ private:
+  Parameters parameters_;
+  double credit_;
+};
+
+}  // namespace capfs

@@ -1,0 +1,160 @@
+#include "client/read/sibling_prefetcher.h"
+
+#include "protocol/limits.h"
+
+namespace capfs {
+namespace {
+
+// A grant in a shared reply costs the shard and the client about a sixteenth of a round trip.
+constexpr PrefetchBudget::Parameters kGrantBudget{.initial_credit = 2048,
+                                                  .confident_credit = 3072,
+                                                  .max_credit = 8192,
+                                                  .hit_reward = 16,
+                                                  .miss_reward = 1.0 / 8};
+// A prefetched file costs as much as one that is read, so half of them must be used.
+constexpr PrefetchBudget::Parameters kDataBudget{.initial_credit = 32,
+                                                 .confident_credit = 64,
+                                                 .max_credit = 128,
+                                                 .hit_reward = 2,
+                                                 .miss_reward = 1.0 / 32};
+
+// Two misses in one directory within this period are a sign of locality.
+constexpr Duration kLocalityPeriod = 10s;
+constexpr uint32_t kMaxUnopenedCount = 64;
+constexpr uint64_t kMaxFetchedFileSize = 256 * kKiB;
+constexpr size_t kFollowingFileCount = 8;
+constexpr uint64_t kMaxConcurrentFetches = 32;
+
+Counter& add_prefetch_counter(Metrics& metrics, const std::string& kind) {
+  return metrics.add_counter("capfs_client_prefetched_siblings_total",
+                             "Files whose capability or data was fetched before any use",
+                             {{"kind", kind}});
+}
+
+Counter& add_hit_counter(Metrics& metrics, const std::string& kind) {
+  return metrics.add_counter("capfs_client_used_siblings_total",
+                             "Files whose prefetched capability or data was used",
+                             {{"kind", kind}});
+}
+
+}  // namespace
+
+SiblingPrefetcher::SiblingPrefetcher(EventLoop& loop, InodeTable& inodes, FileReader& reader,
+                                     Metrics& metrics, const ClientOptions& options)
+    : loop_(loop),
+      inodes_(inodes),
+      reader_(reader),
+      options_(options),
+      granted_count_(add_prefetch_counter(metrics, "capability")),
+      used_grant_count_(add_hit_counter(metrics, "capability")),
+      fetched_count_(add_prefetch_counter(metrics, "data")),
+      used_fetch_count_(add_hit_counter(metrics, "data")),
+      grant_budget_(kGrantBudget),
+      data_budget_(kDataBudget),
+      fetch_slots_(loop, kMaxConcurrentFetches) {}
+
+// ---- Capabilities ----
+
+void SiblingPrefetcher::request_siblings(CachedInode& parent, proto::LookupOperation& lookup) {
+  DirectoryState& directory = parent.directory;
+  const TimePoint now = loop_.get_time();
+  const bool has_locality = std::exchange(directory.locality_deadline, now + kLocalityPeriod) > now;
+  if (options_.sibling_count == 0 || !grant_budget_.can_prefetch(has_locality)) return;
+  proto::LookupOperation::Siblings& siblings = *lookup.mutable_siblings();
+  siblings.set_max_count(options_.sibling_count);
+  // A program that has listed a large directory usually continues in that order.
+  siblings.set_follow_name(directory.listing.size() > options_.sibling_count ||
+                           (!directory.is_listing_complete && !directory.listing.empty()));
+  siblings.set_include_first_pages(unopened_count_ < kMaxUnopenedCount);
+}
+
+void SiblingPrefetcher::apply_siblings(CachedInode& parent, const proto::LookupOperation& lookup,
+                                       const proto::OperationReply& reply) {
+  grant_budget_.record_miss();
+  ++unopened_count_;
+  if (reply.siblings().empty() && !reply.has_last_sibling()) return;
+  for (const proto::DirectoryEntry& entry : reply.siblings()) {
+    const InodePointer child =
+        inodes_.find_inode(entry.name_id() != 0 ? entry.name_id() : entry.inode_id());
+    if (!child || !has_bits(child->held_bits, kName) ||
+        parent.directory.present_names.contains(entry.name())) {
+      continue;
+    }
+    inodes_.record_entry(parent, entry.name(), child->id);
+    child->is_grant_unused = true;
+    grant_budget_.charge_item();
+    granted_count_.Increment();
+  }
+  if (!has_bits(parent.held_bits, kList)) return;
+  inodes_.extend_listing(parent, lookup.siblings().follow_name() ? lookup.name() : "",
+                         reply.siblings(), reply.has_last_sibling());
+}
+
+void SiblingPrefetcher::handle_lookup_hit(CachedInode& child) {
+  if (!std::exchange(child.is_grant_unused, false)) return;
+  child.has_cold_lookup = true;
+  grant_budget_.record_hit();
+  used_grant_count_.Increment();
+  ++unopened_count_;
+}
+
+// ---- Data ----
+
+void SiblingPrefetcher::handle_open(const InodePointer& inode) {
+  const DataUse previous_use = std::exchange(inode->reads.data_use, DataUse::kOpened);
+  if (previous_use == DataUse::kOpened || options_.sibling_count == 0) return;
+  unopened_count_ = 0;
+  if (previous_use == DataUse::kPrefetched) {
+    data_budget_.record_hit();
+    used_fetch_count_.Increment();
+  } else if (start_fetch(inode)) {
+    data_budget_.record_miss();
+  } else {
+    return;
+  }
+  prefetch_following_files(*inode, previous_use == DataUse::kPrefetched);
+}
+
+void SiblingPrefetcher::prefetch_following_files(const CachedInode& inode, bool was_prefetched) {
+  if (inode.cached_links.empty()) return;
+  const auto& [parent_id, name] = *inode.cached_links.begin();
+  const InodePointer parent = inodes_.find_inode(parent_id);
+  if (!parent) return;
+  const auto& names = parent->directory.present_names;
+  auto next = names.find(name);
+  if (next == names.end()) return;
+  const InodeId previous_id = std::exchange(parent->directory.last_opened_id, inode.id);
+  const bool is_sequential =
+      was_prefetched || (next != names.begin() && std::prev(next)->second == previous_id);
+  for (size_t count = 0; count < kFollowingFileCount && ++next != names.end() &&
+                         data_budget_.can_prefetch(is_sequential);
+       ++count) {
+    const InodePointer sibling = inodes_.find_inode(next->second);
+    if (!sibling || sibling->reads.data_use != DataUse::kNone || !start_fetch(sibling)) continue;
+    sibling->reads.data_use = DataUse::kPrefetched;
+    data_budget_.charge_item();
+    fetched_count_.Increment();
+  }
+}
+
+bool SiblingPrefetcher::start_fetch(const InodePointer& inode) {
+  if (!S_ISREG(inode->attributes.mode()) || inode->attributes.size() > kMaxFetchedFileSize ||
+      !inode->can_use(kSharedBits)) {
+    return false;
+  }
+  Semaphore::Permit permit = fetch_slots_.try_acquire();
+  if (!permit) return false;
+  tasks_.spawn(fetch_file(FillToken::issue(inode, kSharedBits).value(), std::move(permit)));
+  return true;
+}
+
+Task<> SiblingPrefetcher::fetch_file(FillToken token, [[maybe_unused]] Semaphore::Permit permit) {
+  // The request that caused the fetch is answered first.
+  co_await yield_to_loop(loop_);
+  const auto size =
+      static_cast<uint32_t>(std::min(token.get_inode().attributes.size(), kMaxFetchedFileSize));
+  // A later read repeats a fetch that has failed, and reports the error.
+  std::ignore = co_await reader_.read(token, 0, size);
+}
+
+}  // namespace capfs

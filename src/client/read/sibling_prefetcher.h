@@ -1,0 +1,48 @@
+#pragma once
+
+#include "client/inode_table.h"
+#include "client/read/file_reader.h"
+#include "client/read/prefetch_budget.h"
+
+namespace capfs {
+
+// Prefetches the capabilities and the data of the files next to those that are used, as long as
+// enough of the earlier prefetches were used. See journal/sibling-prefetch.md.
+class SiblingPrefetcher {
+ public:
+  SiblingPrefetcher(EventLoop& loop, InodeTable& inodes, FileReader& reader, Metrics& metrics,
+                    const ClientOptions& options);
+
+  // Call before `lookup` is sent. Sets `lookup.siblings()` if the budget allows it.
+  void request_siblings(CachedInode& parent, proto::LookupOperation& lookup);
+  // Call while the successful `reply` to `lookup` is processed.
+  void apply_siblings(CachedInode& parent, const proto::LookupOperation& lookup,
+                      const proto::OperationReply& reply);
+  // Call when a lookup of `child` is served from the cache.
+  void handle_lookup_hit(CachedInode& child);
+  // Starts to fetch a small file, and possibly the next ones, at its first read-only open.
+  void handle_open(const InodePointer& inode);
+
+ private:
+  void prefetch_following_files(const CachedInode& inode, bool was_prefetched);
+  // Returns false if `inode` is no small file that can be read at this moment.
+  bool start_fetch(const InodePointer& inode);
+  Task<> fetch_file(FillToken token, Semaphore::Permit permit);
+
+  EventLoop& loop_;
+  InodeTable& inodes_;
+  FileReader& reader_;
+  const ClientOptions& options_;
+  Counter& granted_count_;
+  Counter& used_grant_count_;
+  Counter& fetched_count_;
+  Counter& used_fetch_count_;
+  PrefetchBudget grant_budget_;
+  PrefetchBudget data_budget_;
+  // First lookups of an inode since the last first open. Programs such as find open nothing.
+  uint32_t unopened_count_ = 0;
+  Semaphore fetch_slots_;
+  TaskScope tasks_;
+};
+
+}  // namespace capfs

@@ -1,0 +1,62 @@
+#include "metadata/files/sibling_grants.h"
+
+#include <sys/stat.h>
+
+#include "metadata/files/operation_plan.h"
+#include "protocol/limits.h"
+
+namespace capfs::files {
+namespace {
+
+// The size of the reports at which a reply is closed.
+constexpr size_t kTargetReportBytes = 256 * kKiB;
+
+// Returns the attributes to report for `entry`, or nullopt for a large file. A needless holder
+// would delay the next writer of an image.
+std::optional<proto::Attributes> find_grantable_attributes(const NamespaceStore& store,
+                                                           const proto::DirectoryEntry& entry) {
+  if (entry.name_id() != 0) return make_name_attributes(entry);
+  Result<proto::Attributes> inode = store.get_inode(entry.inode_id());
+  if (!inode || inode->size() > kMaxSiblingFileSize) return std::nullopt;
+  return *std::move(inode);
+}
+
+}  // namespace
+
+void grant_siblings(const NamespaceStore& store, const FileTables& tables, const FileLimits& limits,
+                    CapabilityArbiter& arbiter, const Session& session,
+                    const proto::LookupOperation& lookup, proto::OperationReply& reply) {
+  const CapabilityTable& capabilities = tables.capabilities;
+  const proto::LookupOperation::Siblings& siblings = lookup.siblings();
+  const size_t max_count = std::min<size_t>(siblings.max_count(), kMaxSiblingCount);
+  // A directory that others are changing has no kList, and neither has one with a locked entry.
+  if (arbiter.select_grantable_bits(session.id, lookup.parent_id(), kList) == 0 ||
+      capabilities.count_holders(session.id) + max_count > limits.max_session_pin_count) {
+    return;
+  }
+  reply.set_has_last_sibling(true);
+  size_t report_bytes = 0;
+  const auto add_sibling = [&](const proto::DirectoryEntry& entry) {
+    if (std::cmp_equal(reply.siblings_size(), max_count) || report_bytes >= kTargetReportBytes) {
+      reply.set_has_last_sibling(false);
+      return false;
+    }
+    *reply.add_siblings() = entry;
+    const InodeId inode_id = entry.name_id() != 0 ? entry.name_id() : entry.inode_id();
+    const CapabilityBits bits = kName | (entry.name_id() != 0 ? 0 : get_shared_bits(entry.type()));
+    const std::optional<Holder> holder = capabilities.find_holder(session.id, inode_id);
+    if ((holder && has_bits(holder->bits, bits)) ||
+        arbiter.select_grantable_bits(session.id, inode_id, bits) != bits) {
+      return true;
+    }
+    if (const auto attributes = find_grantable_attributes(store, entry)) {
+      proto::InodeReport& report = *reply.add_inodes();
+      report = arbiter.report_inode(session, *attributes, bits, siblings.include_first_pages());
+      report_bytes += report.ByteSizeLong();
+    }
+    return true;
+  };
+  store.scan_entries(lookup.parent_id(), siblings.follow_name() ? lookup.name() : "", add_sibling);
+}
+
+}  // namespace capfs::files

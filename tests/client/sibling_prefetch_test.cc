@@ -1,0 +1,107 @@
+#include <sys/stat.h>
+
+#include "client/client_fixture.h"
+#include "protocol/limits.h"
+
+namespace capfs::sim {
+namespace {
+
+class SiblingPrefetchTest : public ClientFixture {
+ protected:
+  static std::string make_path(size_t directory_index, size_t file_index) {
+    return fmt::format("/{}/file-{:04}", directory_index, file_index);
+  }
+  static std::string make_content(const std::string& path, size_t size) {
+    return path + std::string(size, 'x');
+  }
+
+  void create_tree(size_t directory_count, size_t file_count, size_t size) {
+    SimulatedClient& writer = get_writer();
+    for (size_t directory_index = 0; directory_index < directory_count; ++directory_index) {
+      ASSERT_OK(
+          writer.run(writer.create_path(fmt::format("/{}", directory_index), S_IFDIR | 0755)));
+      for (size_t file_index = 0; file_index < file_count; ++file_index) {
+        const std::string path = make_path(directory_index, file_index);
+        const FileHandle handle = open_file(writer, path, true);
+        write_range(writer, handle, 0, make_content(path, size));
+        writer.get_client().close(handle);
+      }
+    }
+    get_world().advance_time(2 * kContendedDirectoryPeriod);
+  }
+  void expect_content(const std::string& path, size_t size) {
+    EXPECT_TRUE(has_content(read_file(get_reader(), path), make_content(path, size))) << path;
+  }
+  double count_requests() {
+    return get_reader().get_metric("capfs_client_metadata_requests_total");
+  }
+  double count_prefetched(const std::string& kind) {
+    return get_reader().get_metric("capfs_client_prefetched_siblings_total", {{"kind", kind}});
+  }
+};
+
+constexpr size_t kChunkFileSize = 20 * kKiB;
+
+TEST_F(SiblingPrefetchTest, SecondMissGrantsTheDirectoryAndAnswersAbsentNames) {
+  create_tree(1, 30, 100);
+  for (size_t index = 0; index < 30; ++index) expect_content(make_path(0, index * 7 % 30), 100);
+  EXPECT_ERROR(read_file(get_reader(), "/0/absent"), ErrorCode::kNotFound);
+  EXPECT_EQ(get_reader().run(get_reader().list_directory("/0")).value().size(), 30);
+  EXPECT_EQ(count_requests(), 3);
+  EXPECT_EQ(get_reader().get_metric("capfs_client_metadata_queries_total"), 0);
+}
+
+TEST_F(SiblingPrefetchTest, LargeDirectoryIsGrantedInTheOrderOfUse) {
+  create_tree(1, 600, 10);
+  for (size_t index = 0; index < 600; ++index) expect_content(make_path(0, index), 10);
+  EXPECT_LE(count_requests(), 7);
+}
+
+TEST_F(SiblingPrefetchTest, OneOpenPerDirectoryPrefetchesNoFile) {
+  create_tree(20, 10, kChunkFileSize);
+  for (size_t index = 0; index < 20; ++index) {
+    expect_content(make_path(index, index % 10), kChunkFileSize);
+  }
+  // The root's entries are the only siblings.
+  EXPECT_EQ(count_prefetched("capability"), 18);
+  EXPECT_EQ(count_prefetched("data"), 0);
+}
+
+TEST_F(SiblingPrefetchTest, UnusedGrantsStopThePrefetch) {
+  create_tree(60, 100, 0);
+  for (size_t index = 0; index < 60; ++index) {
+    expect_content(make_path(index, 3), 0);
+    expect_content(make_path(index, 50), 0);
+  }
+  EXPECT_GT(count_prefetched("capability"), 1000);
+  EXPECT_LT(count_prefetched("capability"), 3500);
+}
+
+TEST_F(SiblingPrefetchTest, SequentialReaderFindsTheDataFetched) {
+  create_tree(1, 40, kChunkFileSize);
+  for (size_t index = 0; index < 40; ++index) expect_content(make_path(0, index), kChunkFileSize);
+  EXPECT_EQ(get_reader().get_metric("capfs_client_used_siblings_total", {{"kind", "data"}}), 38);
+}
+
+TEST_F(SiblingPrefetchTest, PrefetchedFilesFollowOtherClientsChanges) {
+  create_tree(1, 6, kChunkFileSize);
+  const FileHandle dirty_handle = open_file(get_writer(), make_path(0, 2), true);
+  write_range(get_writer(), dirty_handle, 0, "buffered");
+  expect_content(make_path(0, 0), kChunkFileSize);
+  expect_content(make_path(0, 1), kChunkFileSize);
+  get_world().advance_time(100ms);
+  // The file with buffered writes is skipped, and its writer is not revoked.
+  EXPECT_EQ(count_prefetched("data"), 3);
+  EXPECT_EQ(get_writer().get_metric("capfs_client_write_revokes_total"), 0);
+
+  save_file(get_writer(), make_path(0, 3), "overwritten");
+  ASSERT_OK(get_writer().run(get_writer().remove_path(make_path(0, 4))));
+  save_file(get_writer(), "/0/new", "new");
+  EXPECT_TRUE(read_file(get_reader(), make_path(0, 2)).value().starts_with("buffered"));
+  EXPECT_TRUE(read_file(get_reader(), make_path(0, 3)).value().starts_with("overwritten"));
+  EXPECT_ERROR(read_file(get_reader(), make_path(0, 4)), ErrorCode::kNotFound);
+  EXPECT_TRUE(has_content(read_file(get_reader(), "/0/new"), "new"));
+}
+
+}  // namespace
+}  // namespace capfs::sim
