@@ -8,3 +8,10 @@ foreach(safeguard WAIT_FOR_ACKNOWLEDGEMENT FLUSH_BEFORE_ACKNOWLEDGEMENT RELEASE_
   capfs_add_model_test(CapabilityModel.FailsWithout_${safeguard} capabilities
                        "pan:1: assertion violated" -DWITHOUT_${safeguard})
 endforeach()
+
+# The sanitizers replace jemalloc, from which the benchmark reads the heap size.
+if(NOT CAPFS_SANITIZERS)
+  add_executable(state_benchmark benchmark/state_benchmark.cc requests.cc)
+  target_include_directories(state_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(state_benchmark PRIVATE capfs_metadata PkgConfig::JEMALLOC)
+endif()
