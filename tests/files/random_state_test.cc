@@ -141,7 +141,7 @@ class RandomStateTest : public testing::TestWithParam<uint64_t> {
       const std::optional<CapabilityBits> bits = shard.get_bits(*client.session, inode_id);
       ASSERT_TRUE(bits && has_bits(*bits, inode.bits)) << "inode_id=" << inode_id;
       // The reply to the client's own change may be on its way.
-      if (!client.unanswered_requests.empty() && !session.events.get_events().empty()) continue;
+      if (!client.unanswered_requests.empty() && session.events.count_events() > 0) continue;
       const proto::Attributes current = shard.get_inode(inode_id).value();
       if (has_bits(inode.bits, kName))
         ASSERT_EQ(inode.attributes.link_count(), current.link_count());

@@ -24,7 +24,7 @@ TEST_F(StreamTest, EventsAreRetainedUntilAcknowledged) {
   const EventStream& events = shard.get_state().get_tables().sessions.find(first.get_id())->events;
   first.submit(make_get_attributes(kRoot));
   first.submit(make_get_attributes(kRoot));
-  EXPECT_EQ(events.get_events().size(), 2);
+  EXPECT_EQ(events.count_events(), 2);
   Request request = first.number_request({});
   request.set_acknowledged_event_sequence(UINT64_MAX);
   first.deliver(request);

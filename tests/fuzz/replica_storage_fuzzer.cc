@@ -37,7 +37,8 @@ std::string create_state(Disk& disk, const std::string& checkpoint_suffix) {
   ReplicaStorage storage(disk, make_options());
   const OpenedReplica opened = storage.open({.new_replica_id = kReplicaId}).value();
   opened.state.store->put("key", "value");
-  SnapshotContent content{.service_states = {{ServiceId::kFiles, "state"}}};
+  SnapshotContent content;
+  content.state_writers[ServiceId::kFiles] = [] { return std::string("state"); };
   content.write_checkpoint = [&](const std::string& directory) {
     Result<void> result = opened.state.store->begin_checkpoint()(directory);
     write_bytes(disk, directory + "/entries", /*offset=*/16, checkpoint_suffix);

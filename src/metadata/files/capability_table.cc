@@ -31,30 +31,32 @@ const CapabilityTable::SessionHolders& CapabilityTable::get_session_holders(
     SessionId session_id) const {
   static const SessionHolders kNoHolders;
   const auto entry = holders_by_session_.find(session_id);
-  return entry == holders_by_session_.end() ? kNoHolders : entry->second;
+  return entry == holders_by_session_.end() ? kNoHolders : entry->second.get();
 }
 
-std::optional<Holder> CapabilityTable::find_holder(SessionId session_id, InodeId inode_id) const {
-  const SessionHolders& holders = get_session_holders(session_id);
-  const std::optional<Grant> grant = find_value(holders.grants, inode_id);
-  if (!grant) return std::nullopt;
-  return Holder{.bits = grant->bits,
-                .report_sequence = grant->report_sequence,
+std::optional<Holder> CapabilityTable::find_session_holder(const SessionHolders& holders,
+                                                           InodeId inode_id) {
+  const auto grant = holders.grants.find(inode_id);
+  if (grant == holders.grants.end()) return std::nullopt;
+  return Holder{.bits = static_cast<CapabilityBits>(grant->second.bits),
+                .report_sequence = grant->second.report_sequence,
                 .revoke = find_value(holders.revokes, inode_id),
                 .glimpse = find_value(holders.glimpses, inode_id)};
 }
 
+std::optional<Holder> CapabilityTable::find_holder(SessionId session_id, InodeId inode_id) const {
+  return find_session_holder(get_session_holders(session_id), inode_id);
+}
+
 void CapabilityTable::set_holder(SessionId session_id, InodeId inode_id,
                                  const std::optional<Holder>& holder) {
-  auto& groups = groups_by_inode_[inode_id];
-  if (const std::optional<Holder> old_holder = find_holder(session_id, inode_id)) {
-    groups.erase({get_group(*old_holder), session_id});
-    --holder_count_;
+  SessionHolders& holders = holders_by_session_[session_id].modify();
+  const std::optional<Holder> old_holder = find_session_holder(holders, inode_id);
+  if (!old_holder || !holder || get_group(*old_holder) != get_group(*holder)) {
+    if (old_holder) index_.erase(make_index_key(inode_id, get_group(*old_holder), session_id));
+    if (holder) index_.insert(make_index_key(inode_id, get_group(*holder), session_id));
   }
-  SessionHolders& holders = holders_by_session_[session_id];
   if (holder) {
-    groups.emplace(get_group(*holder), session_id);
-    ++holder_count_;
     holders.grants[inode_id] = {holder->bits, holder->report_sequence};
   } else {
     holders.grants.erase(inode_id);
@@ -63,7 +65,6 @@ void CapabilityTable::set_holder(SessionId session_id, InodeId inode_id,
   set_value(holders.revokes, inode_id, state.revoke);
   set_value(holders.glimpses, inode_id, state.glimpse);
   if (!has_bits(state.bits, kWrite)) holders.intents.erase(inode_id);
-  if (groups.empty()) groups_by_inode_.erase(inode_id);
   if (holders.grants.empty()) holders_by_session_.erase(session_id);
 }
 
@@ -74,34 +75,50 @@ const RangeSet* CapabilityTable::find_intent(SessionId session_id, InodeId inode
 }
 
 void CapabilityTable::set_intent(SessionId session_id, InodeId inode_id, RangeSet intent) {
-  set_value(holders_by_session_.at(session_id).intents, inode_id,
+  set_value(holders_by_session_.at(session_id).modify().intents, inode_id,
             intent.empty() ? std::nullopt : std::optional(std::move(intent)));
+}
+
+bool CapabilityTable::is_pinned(InodeId inode_id) const {
+  const auto first = index_.lower_bound({inode_id, 0});
+  return first != index_.end() && first->first == inode_id;
+}
+
+template <typename Visitor>
+void CapabilityTable::visit_holders(InodeId inode_id, const Filter& filter,
+                                    const Visitor& visit) const {
+  for (auto next = index_.lower_bound({inode_id, 0});
+       next != index_.end() && next->first == inode_id;) {
+    const auto group = static_cast<Group>(next->second >> kCounterBitCount);
+    const SessionId session_id = next->second & kMaxCounter;
+    if ((filter.any_bits != 0 && (group & filter.any_bits) == 0) ||
+        (filter.excludes_revoked && (group & kRevokedGroupFlag) != 0)) {
+      next = index_.lower_bound(make_index_key(inode_id, group + 1, 0));
+      continue;
+    }
+    if (session_id != filter.excluded_session_id && !visit(session_id)) return;
+    ++next;
+  }
 }
 
 std::vector<SessionId> CapabilityTable::find_holders(InodeId inode_id, const Filter& filter) const {
   std::vector<SessionId> session_ids;
-  const auto entry = groups_by_inode_.find(inode_id);
-  if (entry == groups_by_inode_.end()) return session_ids;
-  const auto& groups = entry->second;
-  for (auto next = groups.begin(); next != groups.end() && session_ids.size() < filter.max_count;) {
-    const auto [group, session_id] = *next;
-    if ((filter.any_bits != 0 && (group & filter.any_bits) == 0) ||
-        (filter.excludes_revoked && (group & kRevokedGroupFlag) != 0)) {
-      next = groups.lower_bound({group + 1, 0});
-      continue;
-    }
-    if (session_id != filter.excluded_session_id) session_ids.push_back(session_id);
-    ++next;
-  }
+  visit_holders(inode_id, filter, [&](SessionId session_id) {
+    session_ids.push_back(session_id);
+    return session_ids.size() < filter.max_count;
+  });
   return session_ids;
 }
 
 bool CapabilityTable::has_other_holder(InodeId inode_id, SessionId session_id,
                                        CapabilityBits bits) const {
-  return bits != 0 &&
-         !find_holders(inode_id,
-                       {.any_bits = bits, .excluded_session_id = session_id, .max_count = 1})
-              .empty();
+  if (bits == 0) return false;
+  bool has_holder = false;
+  visit_holders(inode_id, {.any_bits = bits, .excluded_session_id = session_id}, [&](SessionId) {
+    has_holder = true;
+    return false;
+  });
+  return has_holder;
 }
 
 std::vector<InodeId> CapabilityTable::list_inodes(SessionId session_id) const {
@@ -124,80 +141,108 @@ size_t CapabilityTable::count_holders(SessionId session_id) const {
   return get_session_holders(session_id).grants.size();
 }
 
-void CapabilityTable::save(proto::SavedFileState& state) const {
+SectionWriter CapabilityTable::capture() const {
+  std::map<SessionId, std::shared_ptr<const SessionHolders>> sessions;
   for (const auto& [session_id, holders] : holders_by_session_) {
-    proto::SavedCapabilities& saved = *state.add_capabilities();
-    saved.set_session_id(session_id);
-    for (const auto& [inode_id, grant] : holders.grants) {
-      saved.add_inode_ids(inode_id);
-      saved.add_bits(grant.bits);
-      saved.add_report_sequences(grant.report_sequence);
+    sessions.emplace(session_id, holders.share());
+  }
+  return [sessions = std::move(sessions)](std::string& output) mutable {
+    for (auto& [session_id, holders] : sessions) {
+      proto::SavedFileState section;
+      proto::SavedCapabilities& saved = *section.add_capabilities();
+      saved.set_session_id(session_id);
+      save_session(*std::exchange(holders, nullptr), saved);
+      section.AppendToString(&output);
     }
-    for (const auto& [inode_id, revoke] : holders.revokes) {
-      auto& saved_revoke = *saved.add_revokes();
-      saved_revoke.set_inode_id(inode_id);
-      saved_revoke.set_event_sequence(revoke.event_sequence);
-      saved_revoke.set_revoked_bits(revoke.revoked_bits);
-      saved_revoke.set_is_pin_released(revoke.is_pin_released);
-    }
-    for (const auto& [inode_id, glimpse] : holders.glimpses) {
-      auto& saved_glimpse = *saved.add_glimpses();
-      saved_glimpse.set_inode_id(inode_id);
-      saved_glimpse.set_event_sequence(glimpse.event_sequence);
-      saved_glimpse.set_last_ticket(glimpse.last_ticket);
-    }
-    for (const auto& [inode_id, intent] : holders.intents) {
-      auto& saved_intent = *saved.add_intents();
-      saved_intent.set_inode_id(inode_id);
-      *saved_intent.mutable_ranges() = intent.serialize();
-    }
+  };
+}
+
+void CapabilityTable::save_session(const SessionHolders& holders, proto::SavedCapabilities& saved) {
+  for (const auto& [inode_id, grant] : holders.grants) {
+    saved.add_inode_ids(inode_id);
+    saved.add_bits(grant.bits);
+    saved.add_report_sequences(grant.report_sequence);
+  }
+  for (const auto& [inode_id, revoke] : holders.revokes) {
+    auto& saved_revoke = *saved.add_revokes();
+    saved_revoke.set_inode_id(inode_id);
+    saved_revoke.set_event_sequence(revoke.event_sequence);
+    saved_revoke.set_revoked_bits(revoke.revoked_bits);
+    saved_revoke.set_is_pin_released(revoke.is_pin_released);
+  }
+  for (const auto& [inode_id, glimpse] : holders.glimpses) {
+    auto& saved_glimpse = *saved.add_glimpses();
+    saved_glimpse.set_inode_id(inode_id);
+    saved_glimpse.set_event_sequence(glimpse.event_sequence);
+    saved_glimpse.set_last_ticket(glimpse.last_ticket);
+  }
+  for (const auto& [inode_id, intent] : holders.intents) {
+    auto& saved_intent = *saved.add_intents();
+    saved_intent.set_inode_id(inode_id);
+    *saved_intent.mutable_ranges() = intent.serialize();
   }
 }
 
 Result<void> CapabilityTable::load(const proto::SavedFileState& state) {
-  for (const proto::SavedCapabilities& saved : state.capabilities()) {
-    CAPFS_RETURN_IF_ERROR(load_session(saved));
-  }
-  // A holder of a session that is not saved would never be removed.
-  size_t reachable_count = 0;
+  std::set<SessionId> unused_session_ids;
   for (const proto::SavedSession& session : state.sessions()) {
-    reachable_count += count_holders(session.session_id());
+    unused_session_ids.insert(session.session_id());
   }
-  if (reachable_count == holder_count_) return {};
-  return make_error(ErrorCode::kCorrupt, "the saved sessions have {} of holder_count={}",
-                    reachable_count, holder_count_);
+  std::vector<IndexKey> keys;
+  for (const proto::SavedCapabilities& saved : state.capabilities()) {
+    const SessionId session_id = saved.session_id();
+    // A holder of a session that is not saved would never be removed.
+    if (unused_session_ids.erase(session_id) == 0 || saved.inode_ids().empty()) {
+      return make_error(ErrorCode::kCorrupt,
+                        "the saved holders of session_id={} are empty, repeated or have no session",
+                        session_id);
+    }
+    SessionHolders& holders = holders_by_session_[session_id].modify();
+    CAPFS_RETURN_IF_ERROR(load_session(saved, holders));
+    for (const auto& [inode_id, grant] : holders.grants) {
+      const Holder holder{.bits = static_cast<CapabilityBits>(grant.bits),
+                          .revoke = find_value(holders.revokes, inode_id)};
+      keys.push_back(make_index_key(inode_id, get_group(holder), session_id));
+    }
+  }
+  // Ascending insertions are faster, and leave full nodes.
+  std::ranges::sort(keys);
+  index_.insert(keys.begin(), keys.end());
+  return {};
 }
 
-Result<void> CapabilityTable::load_session(const proto::SavedCapabilities& saved) {
-  const SessionId session_id = saved.session_id();
+Result<void> CapabilityTable::load_session(const proto::SavedCapabilities& saved,
+                                           SessionHolders& holders) {
   const auto refuse = [&](std::string_view problem) {
-    return make_error(ErrorCode::kCorrupt, "the saved holders of session_id={} have {}", session_id,
-                      problem);
+    return make_error(ErrorCode::kCorrupt, "the saved holders of session_id={} have {}",
+                      saved.session_id(), problem);
   };
-  if (holders_by_session_.contains(session_id) || saved.bits_size() != saved.inode_ids_size() ||
-      saved.report_sequences_size() != saved.inode_ids_size() ||
-      std::ranges::any_of(saved.bits(), [](uint32_t bits) { return bits > kAllBits; })) {
-    return refuse("a duplicate, arrays of different sizes or unknown bits");
+  if (saved.bits_size() != saved.inode_ids_size() ||
+      saved.report_sequences_size() != saved.inode_ids_size()) {
+    return refuse("arrays of different sizes");
   }
   for (int index = 0; index < saved.inode_ids_size(); ++index) {
-    set_holder(session_id, saved.inode_ids(index),
-               Holder{.bits = saved.bits(index), .report_sequence = saved.report_sequences(index)});
+    if (saved.bits(index) > kAllBits || saved.report_sequences(index) > kMaxCounter) {
+      return refuse("unknown bits or a report_sequence that is out of range");
+    }
+    holders.grants.emplace_hint(holders.grants.end(), saved.inode_ids(index),
+                                Grant{saved.bits(index), saved.report_sequences(index)});
   }
   for (const auto& revoke : saved.revokes()) {
-    std::optional<Holder> holder = find_holder(session_id, revoke.inode_id());
-    if (!holder || revoke.revoked_bits() > kAllBits) return refuse("an invalid revoke");
-    holder->revoke = {revoke.event_sequence(), revoke.revoked_bits(), revoke.is_pin_released()};
-    set_holder(session_id, revoke.inode_id(), holder);
+    if (!holders.grants.contains(revoke.inode_id()) || revoke.revoked_bits() > kAllBits) {
+      return refuse("an invalid revoke");
+    }
+    holders.revokes[revoke.inode_id()] = {revoke.event_sequence(), revoke.revoked_bits(),
+                                          revoke.is_pin_released()};
   }
   for (const auto& glimpse : saved.glimpses()) {
-    std::optional<Holder> holder = find_holder(session_id, glimpse.inode_id());
-    if (!holder) return refuse("a glimpse without a holder");
-    holder->glimpse = {glimpse.event_sequence(), glimpse.last_ticket()};
-    set_holder(session_id, glimpse.inode_id(), holder);
+    if (!holders.grants.contains(glimpse.inode_id())) return refuse("a glimpse without a holder");
+    holders.glimpses[glimpse.inode_id()] = {glimpse.event_sequence(), glimpse.last_ticket()};
   }
   for (const auto& intent : saved.intents()) {
-    if (!find_holder(session_id, intent.inode_id())) return refuse("an intent without a holder");
-    set_intent(session_id, intent.inode_id(), RangeSet(intent.ranges()));
+    if (!holders.grants.contains(intent.inode_id())) return refuse("an intent without a holder");
+    RangeSet ranges(intent.ranges());
+    if (!ranges.empty()) holders.intents[intent.inode_id()] = std::move(ranges);
   }
   return {};
 }

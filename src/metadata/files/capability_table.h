@@ -1,10 +1,16 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/any_invocable.h>
+
 #include <map>
 #include <optional>
 #include <set>
 #include <vector>
 
+#include "base/copy_on_write.h"
 #include "base/ids.h"
 #include "base/result.h"
 #include "metadata/files/files.pb.h"
@@ -15,6 +21,13 @@ namespace capfs::files {
 
 // The arrival number of a waiting request, unique within a shard.
 using Ticket = uint64_t;
+
+// Session IDs and event sequences are stored in this many bits.
+inline constexpr int kCounterBitCount = 48;
+inline constexpr uint64_t kMaxCounter = (uint64_t{1} << kCounterBitCount) - 1;
+
+// Appends fields of a SavedFileState to its argument. Runs once, on any thread.
+using SectionWriter = absl::AnyInvocable<void(std::string&)>;
 
 struct OutstandingRevoke {
   uint64_t event_sequence = 0;
@@ -44,7 +57,8 @@ struct Holder {
 };
 
 // Holders and write intents, indexed by session and by inode. It enforces no rule. The holders of
-// an inode are grouped by their bits, so a query costs O(log n) plus the size of its result.
+// an inode are grouped by their bits, so a query costs O(log n) plus the size of its result. Both
+// indexes are B-trees, which grow without a pause. See journal/shard-scale.md.
 class CapabilityTable {
  public:
   std::optional<Holder> find_holder(SessionId session_id, InodeId inode_id) const;
@@ -56,7 +70,7 @@ class CapabilityTable {
   // Requires a holder.
   void set_intent(SessionId session_id, InodeId inode_id, RangeSet intent);
 
-  bool is_pinned(InodeId inode_id) const { return groups_by_inode_.contains(inode_id); }
+  bool is_pinned(InodeId inode_id) const;
 
   struct Filter {
     // Selects holders with any of these blocking bits. 0 selects every holder.
@@ -74,20 +88,21 @@ class CapabilityTable {
   // The event sequence and inode of each outstanding revoke and glimpse of a session.
   std::map<uint64_t, InodeId> list_outstanding_events(SessionId session_id) const;
   size_t count_holders(SessionId session_id) const;
-  size_t get_holder_count() const { return holder_count_; }
+  size_t get_holder_count() const { return index_.size(); }
 
-  void save(proto::SavedFileState& state) const;
+  // Takes time in proportion to the sessions, not the holders.
+  SectionWriter capture() const;
   // Requires an empty table. Fails with kCorrupt.
   Result<void> load(const proto::SavedFileState& state);
 
  private:
   struct Grant {
-    CapabilityBits bits = 0;
-    uint64_t report_sequence = 0;
+    uint64_t bits : 64 - kCounterBitCount;
+    uint64_t report_sequence : kCounterBitCount;
   };
   // Few holders have a revoke, a glimpse or an intent, so those are stored apart.
   struct SessionHolders {
-    std::map<InodeId, Grant> grants;
+    absl::btree_map<InodeId, Grant> grants;
     std::map<InodeId, OutstandingRevoke> revokes;
     std::map<InodeId, OutstandingGlimpse> glimpses;
     std::map<InodeId, RangeSet> intents;
@@ -95,14 +110,24 @@ class CapabilityTable {
   // The blocking bits, with kRevokedGroupFlag if a revoke is outstanding.
   using Group = uint32_t;
   static constexpr Group kRevokedGroupFlag = kAllBits + 1;
+  static_assert(kRevokedGroupFlag < (1U << (63 - kCounterBitCount)));
+  // The inode, and the group above the session ID.
+  using IndexKey = std::pair<InodeId, uint64_t>;
 
+  static IndexKey make_index_key(InodeId inode_id, Group group, SessionId session_id) {
+    return {inode_id, (uint64_t{group} << kCounterBitCount) | session_id};
+  }
   static Group get_group(const Holder& holder);
+  static std::optional<Holder> find_session_holder(const SessionHolders& holders, InodeId inode_id);
+  static void save_session(const SessionHolders& holders, proto::SavedCapabilities& saved);
+  static Result<void> load_session(const proto::SavedCapabilities& saved, SessionHolders& holders);
   const SessionHolders& get_session_holders(SessionId session_id) const;
-  Result<void> load_session(const proto::SavedCapabilities& saved);
+  // Ignores `filter.max_count`. `visit` returns false to stop.
+  template <typename Visitor>
+  void visit_holders(InodeId inode_id, const Filter& filter, const Visitor& visit) const;
 
-  std::map<SessionId, SessionHolders> holders_by_session_;
-  std::map<InodeId, std::set<std::pair<Group, SessionId>>> groups_by_inode_;
-  size_t holder_count_ = 0;
+  absl::flat_hash_map<SessionId, CopyOnWrite<SessionHolders>> holders_by_session_;
+  absl::btree_set<IndexKey> index_;
 };
 
 }  // namespace capfs::files

@@ -65,9 +65,19 @@ class FileService : public ReplicatedService {
   std::string save_state() const override { return state_.save(); }
 
   Result<void> load_state(std::string_view state) override {
-    CAPFS_RETURN_IF_ERROR(state_.load(state));
-    metrics_.set_statistics(get_statistics(state_));
-    return {};
+    return parse_state(std::string(state))();
+  }
+
+  StateWriter capture_state() const override { return state_.capture(); }
+
+  StateInstaller parse_state(std::string bytes) override {
+    return [this,
+            state = FileState::parse(bytes, context_.get_shard_id())]() mutable -> Result<void> {
+      if (!state) return tl::unexpected(state.error());
+      state_.install(*state);
+      metrics_.set_statistics(get_statistics(state_));
+      return {};
+    };
   }
 
   void start_leading() override {

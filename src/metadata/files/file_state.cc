@@ -1,9 +1,11 @@
 #include "metadata/files/file_state.h"
 
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/wire_format_lite.h>
+
 #include <algorithm>
 #include <limits>
 
-#include "base/check.h"
 #include "metadata/files/command_executor.h"
 #include "metadata/files/invariants.h"
 #include "protocol/file_time.h"
@@ -11,12 +13,32 @@
 namespace capfs::files {
 namespace {
 
+constexpr size_t kMaxMessageBytes = std::numeric_limits<int>::max();
+
+// Protobuf parses at most 2 GiB at once, so a longer message is merged field by field.
+bool merge_fields(std::string_view bytes, google::protobuf::MessageLite& message) {
+  using google::protobuf::io::CodedInputStream;
+  while (!bytes.empty()) {
+    const auto* data = reinterpret_cast<const uint8_t*>(bytes.data());
+    int size = static_cast<int>(std::min(bytes.size(), kMaxMessageBytes));
+    if (bytes.size() > kMaxMessageBytes) {
+      CodedInputStream field(data, size);
+      if (!google::protobuf::internal::WireFormatLite::SkipField(&field, field.ReadTag())) {
+        return false;
+      }
+      size = field.CurrentPosition();
+    }
+    CodedInputStream input(data, size);
+    if (!message.MergeFromCodedStream(&input) || !input.ConsumedEntireMessage()) return false;
+    bytes.remove_prefix(size);
+  }
+  return true;
+}
+
 template <typename Message>
 Result<Message> parse_versioned(std::string_view bytes) {
   Message message;
-  if (bytes.size() > std::numeric_limits<int>::max() ||
-      !message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
-      message.format_version() == 0) {
+  if (!merge_fields(bytes, message) || message.format_version() == 0) {
     return make_error(ErrorCode::kCorrupt, "{} of size={} does not parse or has no format_version",
                       message.GetTypeName(), bytes.size());
   }
@@ -42,28 +64,37 @@ Result<CommandEffects> FileState::apply(std::string_view command_bytes, int64_t 
   return effects;
 }
 
-std::string FileState::save() const {
+std::string FileState::save() const { return capture()(); }
+
+absl::AnyInvocable<std::string()> FileState::capture() const {
   proto::SavedFileState state;
   state.set_format_version(kFormatVersion);
   *state.mutable_totals() = tables_.totals;
   *state.mutable_namespace_totals() = namespace_.get_totals();
-  tables_.sessions.save(state);
-  tables_.capabilities.save(state);
   tables_.waiters.save(state);
   tables_.directory_changes.save(state);
   tables_.locks.save(state);
   tables_.transactions.save(state);
-  std::string bytes;
-  CAPFS_CHECK(state.SerializeToString(&bytes), "the file state with holder_count={} exceeds 2 GiB",
-              tables_.capabilities.get_holder_count());
-  return bytes;
+  // Concatenated messages parse as their merge.
+  return [state = std::move(state), write_sessions = tables_.sessions.capture(),
+          write_capabilities = tables_.capabilities.capture()]() mutable {
+    std::string bytes = state.SerializeAsString();
+    write_sessions(bytes);
+    write_capabilities(bytes);
+    return bytes;
+  };
 }
 
 Result<void> FileState::load(std::string_view state_bytes) {
+  CAPFS_ASSIGN_OR_RETURN(ParsedState state, parse(state_bytes, namespace_.get_shard_id()));
+  install(state);
+  return {};
+}
+
+Result<FileState::ParsedState> FileState::parse(std::string_view state_bytes, ShardId shard_id) {
   CAPFS_ASSIGN_OR_RETURN(const auto state, parse_versioned<proto::SavedFileState>(state_bytes));
-  constexpr uint64_t kMaxCounter = std::numeric_limits<int64_t>::max();
   const proto::FileServiceTotals& totals = state.totals();
-  if (totals.last_session_id() > kMaxCounter || totals.last_ticket() > kMaxCounter) {
+  if (totals.last_session_id() > kMaxCounter || totals.last_ticket() > INT64_MAX) {
     return make_error(ErrorCode::kCorrupt, "last_session_id={} or last_ticket={} is out of range",
                       totals.last_session_id(), totals.last_ticket());
   }
@@ -73,11 +104,14 @@ Result<void> FileState::load(std::string_view state_bytes) {
   CAPFS_RETURN_IF_ERROR(tables.waiters.load(state));
   tables.directory_changes.load(state);
   CAPFS_RETURN_IF_ERROR(tables.locks.load(state, tables.sessions));
-  CAPFS_RETURN_IF_ERROR(tables.transactions.load(state, namespace_.get_shard_id()));
+  CAPFS_RETURN_IF_ERROR(tables.transactions.load(state, shard_id));
   CAPFS_RETURN_IF_ERROR(check_table_invariants(tables));
-  tables_ = std::move(tables);
-  namespace_.set_totals(state.namespace_totals());
-  return {};
+  return ParsedState{std::move(tables), state.namespace_totals()};
+}
+
+void FileState::install(ParsedState& state) {
+  std::swap(tables_, state.tables);
+  namespace_.set_totals(state.namespace_totals);
 }
 
 }  // namespace capfs::files

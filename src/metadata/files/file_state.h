@@ -67,6 +67,17 @@ class FileState {
   // kNotSupported.
   Result<void> load(std::string_view state_bytes);
 
+  // The parts of save() and load(). Those whose time depends on the number of holders, parse() and
+  // the result of capture(), may run on any thread.
+  struct ParsedState {
+    FileTables tables;
+    proto::NamespaceTotals namespace_totals;
+  };
+  absl::AnyInvocable<std::string()> capture() const;
+  static Result<ParsedState> parse(std::string_view state_bytes, ShardId shard_id);
+  // Leaves the previous tables in `state`.
+  void install(ParsedState& state);
+
   const FileLimits& get_limits() const { return limits_; }
   const NamespaceStore& get_namespace() const { return namespace_; }
   const FileTables& get_tables() const { return tables_; }

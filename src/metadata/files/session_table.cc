@@ -5,26 +5,37 @@
 namespace capfs::files {
 namespace {
 
-size_t get_charged_bytes(const proto::SessionEvent& event) {
-  constexpr size_t kEventOverheadBytes = 256;
-  return kEventOverheadBytes + event.ByteSizeLong();
-}
+constexpr size_t kEventOverheadBytes = 256;
 
 std::pair<uint64_t, std::string> make_identity_key(const SessionIdentity& identity) {
   return {identity.key(), identity.peer_name()};
+}
+
+void save_session(const Session& session, proto::SavedSession& saved) {
+  saved.set_session_id(session.id);
+  *saved.mutable_identity() = session.identity;
+  saved.set_accepted_request_sequence(session.accepted_request_sequence);
+  saved.set_chunk_watermark(session.chunk_watermark);
+  uint64_t sequence = session.events.get_acknowledged_sequence();
+  saved.set_acknowledged_event_sequence(sequence);
+  while (sequence < session.events.get_last_sequence()) {
+    *saved.add_events() = session.events.get_event(++sequence);
+  }
 }
 
 }  // namespace
 
 uint64_t EventStream::append(proto::SessionEvent event) {
   event.set_sequence(get_last_sequence() + 1);
-  retained_bytes_ += get_charged_bytes(event);
-  return events_.emplace_back(std::move(event)).sequence();
+  const size_t charged_bytes = kEventOverheadBytes + event.ByteSizeLong();
+  retained_bytes_ += charged_bytes;
+  events_.push_back({std::make_shared<proto::SessionEvent>(std::move(event)), charged_bytes});
+  return get_last_sequence();
 }
 
 void EventStream::acknowledge(uint64_t sequence) {
   for (; acknowledged_sequence_ < sequence && !events_.empty(); ++acknowledged_sequence_) {
-    retained_bytes_ -= get_charged_bytes(events_.front());
+    retained_bytes_ -= events_.front().charged_bytes;
     events_.pop_front();
   }
 }
@@ -58,17 +69,14 @@ const Session* SessionTable::find_by_identity(const SessionIdentity& identity) c
   return entry == ids_by_identity_.end() ? nullptr : find(entry->second);
 }
 
-void SessionTable::save(proto::SavedFileState& state) const {
-  for (const auto& [session_id, session] : sessions_) {
-    proto::SavedSession& saved = *state.add_sessions();
-    saved.set_session_id(session_id);
-    *saved.mutable_identity() = session.identity;
-    saved.set_accepted_request_sequence(session.accepted_request_sequence);
-    saved.set_chunk_watermark(session.chunk_watermark);
-    saved.set_acknowledged_event_sequence(session.events.get_acknowledged_sequence());
-    saved.mutable_events()->Assign(session.events.get_events().begin(),
-                                   session.events.get_events().end());
-  }
+SectionWriter SessionTable::capture() const {
+  return [sessions = sessions_](std::string& output) {
+    for (const auto& [session_id, session] : sessions) {
+      proto::SavedFileState section;
+      save_session(session, *section.add_sessions());
+      section.AppendToString(&output);
+    }
+  };
 }
 
 Result<void> SessionTable::load(const proto::SavedFileState& state) {

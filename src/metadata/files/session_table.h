@@ -2,11 +2,12 @@
 
 #include <deque>
 #include <map>
+#include <memory>
 #include <string>
 
 #include "base/ids.h"
 #include "base/result.h"
-#include "metadata/files/files.pb.h"
+#include "metadata/files/capability_table.h"
 
 namespace capfs::files {
 
@@ -27,15 +28,20 @@ class EventStream {
   uint64_t get_last_sequence() const { return acknowledged_sequence_ + events_.size(); }
   // Requires a `sequence` above the acknowledged one, and at most the last.
   const proto::SessionEvent& get_event(uint64_t sequence) const {
-    return events_.at(sequence - acknowledged_sequence_ - 1);
+    return *events_.at(sequence - acknowledged_sequence_ - 1).event;
   }
-  const std::deque<proto::SessionEvent>& get_events() const { return events_; }
+  size_t count_events() const { return events_.size(); }
   // The serialized sizes plus a fixed overhead per event.
   size_t get_retained_bytes() const { return retained_bytes_; }
 
  private:
+  struct RetainedEvent {
+    std::shared_ptr<const proto::SessionEvent> event;  // Shared with snapshots in progress.
+    size_t charged_bytes = 0;
+  };
+
   uint64_t acknowledged_sequence_;
-  std::deque<proto::SessionEvent> events_;
+  std::deque<RetainedEvent> events_;
   size_t retained_bytes_ = 0;
 };
 
@@ -60,7 +66,7 @@ class SessionTable {
   const Session* find_by_identity(const SessionIdentity& identity) const;
   const std::map<SessionId, Session>& get_sessions() const { return sessions_; }
 
-  void save(proto::SavedFileState& state) const;
+  SectionWriter capture() const;
   // Requires an empty table. Fails with kCorrupt.
   Result<void> load(const proto::SavedFileState& state);
 

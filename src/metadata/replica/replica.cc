@@ -122,7 +122,7 @@ class ReplicaHost final : public Replica, private ReplicaContext {
     identity_ = opened.identity;
     replica_id_ = opened.replica_id;
     run_id_ = loop_.generate_random();
-    CAPFS_CO_RETURN_IF_ERROR(state_machine_.restore(std::move(opened.state)));
+    CAPFS_CO_RETURN_IF_ERROR(co_await state_machine_.restore(std::move(opened.state)));
     is_empty_ = !identity_.has_group() && !identity_.has_unknown_history();
     co_return opened;
   }

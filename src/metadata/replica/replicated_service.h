@@ -48,6 +48,9 @@ class ReplicaContext {
   virtual Task<Result<void>> confirm_leadership() = 0;
 };
 
+using StateWriter = absl::AnyInvocable<std::string()>;
+using StateInstaller = absl::AnyInvocable<Result<void>()>;
+
 // A deterministic state machine on a shard's log, with the handlers that serve it.
 class ReplicatedService {
  public:
@@ -59,6 +62,19 @@ class ReplicatedService {
   virtual std::string save_state() const = 0;
   // Replaces that state, at start-up or with a received snapshot. Never called while leading.
   virtual Result<void> load_state(std::string_view state) = 0;
+
+  // The replica calls these two instead. A service with a large state overrides them, so that the
+  // event loop does not wait for it.
+
+  // The result returns what save_state() returns now. It runs once, on any thread.
+  virtual StateWriter capture_state() const {
+    return [state = save_state()]() mutable { return std::move(state); };
+  }
+  // Runs on any thread, while the service is in use. The result has the effect of load_state(). It
+  // runs at most once, on the event loop, and is destroyed on any thread.
+  virtual StateInstaller parse_state(std::string state) {
+    return [this, state = std::move(state)] { return load_state(state); };
+  }
 
   // This replica is the leader and has applied an entry of its own term.
   virtual void start_leading() = 0;

@@ -84,10 +84,10 @@ Result<void> write_manifest(Disk& disk, const std::string& directory,
 
 Result<void> write_content(Disk& disk, const std::string& directory, SnapshotContent& content) {
   CAPFS_RETURN_IF_ERROR(content.write_checkpoint(directory));
-  for (const auto& [service_id, state] : content.service_states) {
+  for (auto& [service_id, write_state] : content.state_writers) {
     const std::string path =
         fmt::format("{}/{}{}", directory, kServiceFilePrefix, static_cast<int>(service_id));
-    CAPFS_RETURN_IF_ERROR(write_file_range(disk, path, OpenMode::kCreateEmpty, 0, state));
+    CAPFS_RETURN_IF_ERROR(write_file_range(disk, path, OpenMode::kCreateEmpty, 0, write_state()));
   }
   CAPFS_ASSIGN_OR_RETURN(const auto names, disk.list_directory(directory));
   for (const std::string& name : names) {

@@ -18,7 +18,7 @@ using ServiceStates = std::map<ServiceId, std::string>;
 struct SnapshotContent {
   raft::SnapshotManifest manifest;  // Without files.
   CheckpointStore::CheckpointWriter write_checkpoint;
-  ServiceStates service_states;
+  std::map<ServiceId, StateWriter> state_writers;
   // Files that are unchanged since the previous snapshot, and are therefore not read again.
   std::map<std::string, proto::RaftSnapshotFile> unchanged_files;
 };

@@ -134,7 +134,7 @@ Task<Result<void>> SnapshotManager::install_received_snapshot(raft::SnapshotMani
   CAPFS_CO_ASSIGN_OR_RETURN(
       RestoredState state,
       co_await run_offloaded(components_.loop, WorkKind::kDisk, publish_and_restore));
-  CAPFS_CO_RETURN_IF_ERROR(components_.state_machine.restore(std::move(state)));
+  CAPFS_CO_RETURN_IF_ERROR(co_await components_.state_machine.restore(std::move(state)));
   published_indices_.insert(index);
   is_newest_snapshot_damaged_ = false;
   components_.metrics.installed_snapshots.Increment();

@@ -1,7 +1,10 @@
 #include "metadata/replica/state_machine.h"
 
+#include <algorithm>
 #include <boost/endian/arithmetic.hpp>
 #include <cstring>
+
+#include "base/async.h"
 
 namespace capfs {
 namespace {
@@ -22,34 +25,46 @@ Buffer encode_command(ServiceId service_id, int64_t wall_time_ns, std::string_vi
   return data;
 }
 
-Result<void> StateMachine::restore(RestoredState state) {
-  std::swap(store_, state.store);
-  if (state.store) {
-    context_.get_loop().offload(
-        WorkKind::kDisk, [store = std::move(state.store)]() mutable { store.reset(); }, [] {});
-  }
-  newest_snapshot_ = state.manifest.value_or(raft::SnapshotManifest());
+Task<Result<void>> StateMachine::restore(RestoredState state) {
   if (services_.empty()) {
     for (const ServiceFactory& factory : service_factories_) {
       services_.emplace(factory.service_id, factory.create_service(context_));
+      initial_states_[factory.service_id] = services_[factory.service_id]->save_state();
     }
-    initial_states_ = save_service_states();
   }
+  ServiceStates states = state.manifest ? std::move(state.service_states) : initial_states_;
+  raft::SnapshotManifest manifest = state.manifest.value_or(raft::SnapshotManifest());
+  if (!std::ranges::equal(states, services_, [](const auto& saved, const auto& service) {
+        return saved.first == service.first;
+      })) {
+    co_return make_error(ErrorCode::kNotSupported,
+                         "the {} services of snapshot_index={} differ from the {} of this replica",
+                         states.size(), manifest.position().index(), services_.size());
+  }
+  std::vector<StateInstaller> installers = co_await run_offloaded(
+      context_.get_loop(), WorkKind::kDisk, [this, states = std::move(states)]() mutable {
+        std::vector<StateInstaller> results;
+        for (auto& [service_id, bytes] : states) {
+          results.push_back(services_.at(service_id)->parse_state(std::move(bytes)));
+        }
+        return results;
+      });
 
-  const ServiceStates& states = state.manifest ? state.service_states : initial_states_;
-  if (states.size() != services_.size()) {
-    return make_error(ErrorCode::kNotSupported, "snapshot_index={} has {} services, expected {}",
-                      newest_snapshot_.position().index(), states.size(), services_.size());
+  std::swap(store_, state.store);
+  newest_snapshot_ = std::move(manifest);
+  Result<void> result;
+  for (StateInstaller& install : installers) {
+    if (result) result = install();
   }
-  for (const auto& [service_id, service] : services_) {
-    const auto entry = states.find(service_id);
-    if (entry == states.end()) {
-      return make_error(ErrorCode::kNotSupported, "snapshot_index={} lacks service_id={}",
-                        newest_snapshot_.position().index(), static_cast<int>(service_id));
-    }
-    CAPFS_RETURN_IF_ERROR(service->load_state(entry->second));
-  }
-  return {};
+  // Destroying the previous state may block.
+  context_.get_loop().offload(
+      WorkKind::kDisk,
+      [store = std::move(state.store), installers = std::move(installers)]() mutable {
+        store.reset();
+        installers.clear();
+      },
+      [] {});
+  co_return result;
 }
 
 Result<void> StateMachine::apply(const raft::Entry& entry) {
@@ -67,7 +82,10 @@ Result<void> StateMachine::apply(const raft::Entry& entry) {
 }
 
 SnapshotContent StateMachine::capture_snapshot(raft::SnapshotManifest manifest) {
-  SnapshotContent content{.manifest = std::move(manifest), .service_states = save_service_states()};
+  SnapshotContent content{.manifest = std::move(manifest)};
+  for (const auto& [service_id, service] : services_) {
+    content.state_writers[service_id] = service->capture_state();
+  }
   content.write_checkpoint = store_->begin_checkpoint();
   for (const proto::RaftSnapshotFile& file : newest_snapshot_.files()) {
     if (store_->is_immutable_file(file.name())) content.unchanged_files.emplace(file.name(), file);
@@ -87,12 +105,6 @@ void StateMachine::start_leading() {
 
 void StateMachine::stop_leading() {
   for (const auto& [service_id, service] : services_) service->stop_leading();
-}
-
-ServiceStates StateMachine::save_service_states() const {
-  ServiceStates states;
-  for (const auto& [service_id, service] : services_) states[service_id] = service->save_state();
-  return states;
 }
 
 }  // namespace capfs

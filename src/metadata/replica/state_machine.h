@@ -21,7 +21,8 @@ class StateMachine final : public KeyValueStore {
       : context_(context), service_factories_(std::move(service_factories)) {}
 
   // The first call creates the services. After a failure, only restore() may be called.
-  Result<void> restore(RestoredState state);
+  // The state changes in one callback, once a worker has parsed it.
+  Task<Result<void>> restore(RestoredState state);
   // Fails with kNotSupported, and has no effect, unless the entry is a command of a known service.
   Result<void> apply(const raft::Entry& entry);
   // `manifest` comes from Node::begin_snapshot().
@@ -40,8 +41,6 @@ class StateMachine final : public KeyValueStore {
   }
 
  private:
-  ServiceStates save_service_states() const;
-
   ReplicaContext& context_;
   std::vector<ServiceFactory> service_factories_;
   std::unique_ptr<CheckpointStore> store_;

@@ -54,6 +54,10 @@ class ObservedService final : public ReplicatedService {
   }
   std::string save_state() const override { return service_->save_state(); }
   Result<void> load_state(std::string_view state) override { return service_->load_state(state); }
+  StateWriter capture_state() const override { return service_->capture_state(); }
+  StateInstaller parse_state(std::string state) override {
+    return service_->parse_state(std::move(state));
+  }
   void start_leading() override { service_->start_leading(); }
   void stop_leading() override { service_->stop_leading(); }
 
