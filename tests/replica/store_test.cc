@@ -132,7 +132,7 @@ TEST_P(StoreTest, TruncatedCheckpointIsCorrupt) {
 using RocksDbStoreTest = StoreFixture;
 
 TEST_F(RocksDbStoreTest, CheckpointFailsIfALaterMemtableMayHaveBeenFlushed) {
-  factory = create_rocksdb_store_factory(directory.get_path(), {.memtable_bytes = 64 * kKiB});
+  factory = create_rocksdb_store_factory(directory.get_path(), {.cache_bytes = 256 * kKiB});
   const auto store = open_store().value();
   store->put("key", "value");
   CheckpointStore::CheckpointWriter write_checkpoint = store->begin_checkpoint();

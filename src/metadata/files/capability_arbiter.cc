@@ -148,9 +148,7 @@ proto::InodeReport CapabilityArbiter::report_inode(const Session& session,
   proto::InodeReport report;
   if (includes_first_page && has_bits(granted_bits & ~holder.bits, kRead) &&
       S_ISREG(inode.mode())) {
-    auto page = inode.allocated_bytes() == 0
-                    ? proto::ExtentPage()
-                    : read_extent_page(store_, inode_id, 0, kMaxReportedPageBytes);
+    auto page = read_extent_page(store_, inode, 0, kMaxReportedPageBytes);
     if (page) *report.mutable_first_page() = std::move(*page);
   }
   holder.bits |= granted_bits;
@@ -221,7 +219,7 @@ void CapabilityArbiter::reduce_holder(SessionId session_id, InodeId inode_id,
 }
 
 bool CapabilityArbiter::delete_unpinned_orphan(InodeId inode_id) {
-  if (tables_.capabilities.is_pinned(inode_id) || !store_.is_orphan(inode_id)) return false;
+  if (!store_.is_orphan(inode_id) || tables_.capabilities.is_pinned(inode_id)) return false;
   if (store_.delete_inode(inode_id) > 0) advance_garbage_generation();
   return true;
 }

@@ -185,12 +185,18 @@ void add_incomplete_ranges(const RangeSet& ranges, proto::Attributes& inode) {
   *inode.mutable_incomplete_ranges() = incomplete_ranges.serialize();
 }
 
-std::optional<proto::ExtentPage> read_extent_page(const NamespaceStore& store, InodeId inode_id,
+std::optional<proto::ExtentPage> read_extent_page(const NamespaceStore& store, const proto::Attributes& inode,
                                                   uint64_t page_index, size_t max_bytes) {
   constexpr uint64_t kPageSegmentCount = kExtentPageSpan / kSegmentSize;
   proto::ExtentPage page;
+  if (inode.allocated_bytes() == 0) return page;
+  // A point read is cached and uses the Bloom filters, and a scan does neither.
+  if (page_index == 0 && inode.size() <= kSegmentSize) {
+    page = store.get_segment(inode.inode_id(), 0);
+    return page.ByteSizeLong() <= max_bytes ? std::optional(std::move(page)) : std::nullopt;
+  }
   size_t page_bytes = 0;
-  store.scan_segments(inode_id, page_index * kPageSegmentCount,
+  store.scan_segments(inode.inode_id(), page_index * kPageSegmentCount,
                       (page_index + 1) * kPageSegmentCount,
                       [&](uint64_t, const proto::ExtentPage& segment) {
                         page.MergeFrom(segment);

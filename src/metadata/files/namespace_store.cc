@@ -87,6 +87,15 @@ uint64_t sum_lengths(const proto::ExtentPage& segment) {
 
 }  // namespace
 
+void NamespaceStore::restore(const proto::NamespaceTotals& totals) {
+  totals_ = totals;
+  orphan_ids_.clear();
+  const std::string prefix = make_key(Table::kOrphans, {});
+  store_.scan(prefix, make_prefix_end(prefix), [&](std::string_view key, std::string_view) {
+    return orphan_ids_.insert(parse_key_field(key, 0)).second;
+  });
+}
+
 void NamespaceStore::initialize(const proto::FileTime& time) {
   if (totals_.last_inode_sequence() != 0) return;
   totals_.set_last_inode_sequence(kRootInodeSequence);
@@ -146,11 +155,9 @@ void NamespaceStore::put_inode(const proto::Attributes& inode) {
     replace_totals(old_inode ? &*old_inode : nullptr, &inode);
   }
   store_.put(make_key(Table::kInodes, {inode.inode_id()}), inode.SerializeAsString());
-  if (inode.link_count() == 0) store_.put(make_key(Table::kOrphans, {inode.inode_id()}), "");
-}
-
-bool NamespaceStore::is_orphan(InodeId inode_id) const {
-  return store_.get(make_key(Table::kOrphans, {inode_id})).has_value();
+  if (inode.link_count() == 0 && orphan_ids_.insert(inode.inode_id()).second) {
+    store_.put(make_key(Table::kOrphans, {inode.inode_id()}), "");
+  }
 }
 
 size_t NamespaceStore::delete_inode(InodeId inode_id) {
@@ -161,6 +168,7 @@ size_t NamespaceStore::delete_inode(InodeId inode_id) {
   }
   store_.erase(make_key(Table::kInodes, {inode_id}));
   store_.erase(make_key(Table::kOrphans, {inode_id}));
+  orphan_ids_.erase(inode_id);
   return change.dropped_chunk_count;
 }
 

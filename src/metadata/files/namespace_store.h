@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <functional>
 #include <optional>
 #include <string_view>
@@ -25,7 +27,8 @@ class NamespaceStore final : public NamespaceView {
   ShardId get_shard_id() const { return shard_id_; }
   // The totals are kept in memory. The owner saves and restores them.
   const proto::NamespaceTotals& get_totals() const { return totals_; }
-  void set_totals(const proto::NamespaceTotals& totals) { totals_ = totals; }
+  // Call whenever the content of the store was replaced.
+  void restore(const proto::NamespaceTotals& totals);
 
   // On the first call, creates the root directory if this is its shard.
   void initialize(const proto::FileTime& time);
@@ -39,7 +42,7 @@ class NamespaceStore final : public NamespaceView {
   InodeId allocate_name_id();
   // An inode without links is also recorded as an orphan.
   void put_inode(const proto::Attributes& inode);
-  bool is_orphan(InodeId inode_id) const;
+  bool is_orphan(InodeId inode_id) const { return orphan_ids_.contains(inode_id); }
   // Deletes an orphan with its extents. Returns the number of chunks that left the index.
   size_t delete_inode(InodeId inode_id);
   void scan_inodes(const Visitor<const proto::Attributes&>& visitor,
@@ -92,6 +95,8 @@ class NamespaceStore final : public NamespaceView {
   KeyValueStore& store_;
   ShardId shard_id_;
   proto::NamespaceTotals totals_;
+  // A copy of the table, which every release of a last pin reads. Each orphan has a holder.
+  absl::btree_set<InodeId> orphan_ids_;
 };
 
 }  // namespace capfs::files

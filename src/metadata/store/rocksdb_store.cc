@@ -7,12 +7,14 @@
 #include <rocksdb/utilities/table_properties_collectors.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <limits>
 #include <mutex>
 #include <thread>
 
 #include "metadata/store/empty_range_cache.h"
+#include "metadata/store/record_cache.h"
 #include "metadata/store/store_factories.h"
 
 namespace capfs {
@@ -23,6 +25,14 @@ namespace fs = std::filesystem;
 constexpr Duration kFlushPollInterval = 1ms;
 // A seek that passes more tombstones than this is recorded in the EmptyRangeCache.
 constexpr uint64_t kMaxSkippedTombstones = 32;
+// One is active, and the others wait for a flush.
+constexpr int kMaxMemtableCount = 3;
+
+// The size of each memtable of a store, and of its record cache.
+uint64_t get_buffer_bytes(const RocksDbOptions& options) {
+  return std::clamp(options.cache_bytes / options.store_count / (kMaxMemtableCount + 1), 64 * kKiB,
+                    32 * kMiB);
+}
 
 bool is_table_file(std::string_view name) { return name.ends_with(".sst"); }
 
@@ -45,7 +55,7 @@ rocksdb::Options make_database_options(const RocksDbOptions& store_options) {
   rocksdb::Options options;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
   options.compression = rocksdb::kLZ4Compression;
-  options.write_buffer_size = store_options.memtable_bytes;
+  options.write_buffer_size = get_buffer_bytes(store_options);
   options.memtable_whole_key_filtering = true;
   options.memtable_prefix_bloom_size_ratio = 0.02;
   options.allow_concurrent_memtable_write = false;
@@ -53,7 +63,7 @@ rocksdb::Options make_database_options(const RocksDbOptions& store_options) {
   options.max_background_jobs = 8;
   options.max_open_files = 1024;
   // A write stall blocks the event loop, so these limits are above the defaults.
-  options.max_write_buffer_number = 4;
+  options.max_write_buffer_number = kMaxMemtableCount;
   options.level0_slowdown_writes_trigger = 40;
   options.level0_stop_writes_trigger = 64;
   options.table_properties_collector_factories.push_back(
@@ -185,23 +195,34 @@ class Database {
 
 class RocksDbStore final : public CheckpointStore {
  public:
-  RocksDbStore(fs::path disk_directory, std::shared_ptr<Database> database)
-      : disk_directory_(std::move(disk_directory)), database_(std::move(database)) {}
+  RocksDbStore(fs::path disk_directory, std::shared_ptr<Database> database, size_t record_cache_bytes)
+      : disk_directory_(std::move(disk_directory)), database_(std::move(database)), records_(record_cache_bytes) {}
 
   std::optional<std::string> get(std::string_view key) override {
-    std::string value;
-    const rocksdb::Status status = database_->get_handle().Get({}, key, &value);
-    if (status.IsNotFound()) return std::nullopt;
-    database_->exit_on_error(status, "read");
+    if (RecordCache::Value cached; records_.find_record(key, cached)) {
+      return std::optional<std::string>(cached);
+    }
+    std::optional<std::string> value(std::in_place);
+    const rocksdb::Status status = database_->get_handle().Get({}, key, &*value);
+    if (status.IsNotFound()) {
+      value.reset();
+    } else {
+      database_->exit_on_error(status, "read");
+    }
+    records_.put_record(key, value);
     return value;
   }
 
   void put(std::string_view key, std::string_view value) override {
     empty_ranges_.exclude_key(key);
+    records_.put_record(key, value);
     database_->write(key, value);
   }
 
-  void erase(std::string_view key) override { database_->write(key, std::nullopt); }
+  void erase(std::string_view key) override {
+    records_.put_record(key, std::nullopt);
+    database_->write(key, std::nullopt);
+  }
 
   void scan(std::string_view begin, std::string_view end, const Visitor& visitor) override {
     const std::string_view seek_key = empty_ranges_.skip_empty_range(begin);
@@ -239,13 +260,14 @@ class RocksDbStore final : public CheckpointStore {
   fs::path disk_directory_;
   std::shared_ptr<Database> database_;
   EmptyRangeCache empty_ranges_;
+  RecordCache records_;
 };
 
 }  // namespace
 
 StoreFactory create_rocksdb_store_factory(fs::path disk_directory, const RocksDbOptions& options) {
   return
-      [disk_directory = std::move(disk_directory), shared_options = make_database_options(options)](
+      [disk_directory = std::move(disk_directory), shared_options = make_database_options(options), record_cache_bytes = get_buffer_bytes(options)](
           Disk& /*disk*/,
           const StoreLocation& location) -> Result<std::unique_ptr<CheckpointStore>> {
         auto database = std::make_shared<Database>(disk_directory / location.working_directory);
@@ -256,7 +278,7 @@ StoreFactory create_rocksdb_store_factory(fs::path disk_directory, const RocksDb
         rocksdb::Options database_options = shared_options;
         database_options.create_if_missing = !location.checkpoint_directory;
         CAPFS_RETURN_IF_ERROR(database->open(database_options));
-        return std::make_unique<RocksDbStore>(disk_directory, std::move(database));
+        return std::make_unique<RocksDbStore>(disk_directory, std::move(database), record_cache_bytes);
       };
 }
 

@@ -7,11 +7,13 @@
 
 namespace capfs {
 
+// The stores of one factory use at most twice `cache_bytes`, whatever their number and content.
 struct RocksDbOptions {
-  // Shared by all stores of one factory. Includes their indexes and Bloom filters.
+  // The block cache, which the stores share. Includes their indexes and Bloom filters. The same
+  // amount is divided among their memtables and record caches.
   uint64_t cache_bytes = 512 * kMiB;
-  // A store has one active memtable, and at most three that wait for a flush.
-  uint64_t memtable_bytes = 32 * kMiB;
+  // The most stores that are in use at once.
+  uint32_t store_count = 1;
 };
 
 // The stores of a real process. The Disk passed to the factory must be a PosixDisk on
