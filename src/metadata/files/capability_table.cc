@@ -52,9 +52,11 @@ void CapabilityTable::set_holder(SessionId session_id, InodeId inode_id,
                                  const std::optional<Holder>& holder) {
   SessionHolders& holders = holders_by_session_[session_id].modify();
   const std::optional<Holder> old_holder = find_session_holder(holders, inode_id);
-  if (!old_holder || !holder || get_group(*old_holder) != get_group(*holder)) {
-    if (old_holder) index_.erase(make_index_key(inode_id, get_group(*old_holder), session_id));
-    if (holder) index_.insert(make_index_key(inode_id, get_group(*holder), session_id));
+  const auto old_group = old_holder ? std::optional(get_group(*old_holder)) : std::nullopt;
+  const auto group = holder ? std::optional(get_group(*holder)) : std::nullopt;
+  if (group != old_group) {
+    if (old_group) get_index(*old_group).erase(make_index_key(inode_id, *old_group, session_id));
+    if (group) get_index(*group).insert(make_index_key(inode_id, *group, session_id));
   }
   if (holder) {
     holders.grants[inode_id] = {holder->bits, holder->report_sequence};
@@ -80,45 +82,40 @@ void CapabilityTable::set_intent(SessionId session_id, InodeId inode_id, RangeSe
 }
 
 bool CapabilityTable::is_pinned(InodeId inode_id) const {
-  const auto first = index_.lower_bound({inode_id, 0});
-  return first != index_.end() && first->first == inode_id;
-}
-
-template <typename Visitor>
-void CapabilityTable::visit_holders(InodeId inode_id, const Filter& filter,
-                                    const Visitor& visit) const {
-  for (auto next = index_.lower_bound({inode_id, 0});
-       next != index_.end() && next->first == inode_id;) {
-    const auto group = static_cast<Group>(next->second >> kCounterBitCount);
-    const SessionId session_id = next->second & kMaxCounter;
-    if ((filter.any_bits != 0 && (group & filter.any_bits) == 0) ||
-        (filter.excludes_revoked && (group & kRevokedGroupFlag) != 0)) {
-      next = index_.lower_bound(make_index_key(inode_id, group + 1, 0));
-      continue;
-    }
-    if (session_id != filter.excluded_session_id && !visit(session_id)) return;
-    ++next;
-  }
+  return !find_holders(inode_id, {.max_count = 1}).empty();
 }
 
 std::vector<SessionId> CapabilityTable::find_holders(InodeId inode_id, const Filter& filter) const {
   std::vector<SessionId> session_ids;
-  visit_holders(inode_id, filter, [&](SessionId session_id) {
-    session_ids.push_back(session_id);
-    return session_ids.size() < filter.max_count;
-  });
+  append_holders(writer_index_, inode_id, filter, session_ids);
+  if (filter.any_bits == 0 || (filter.any_bits & kReaderBits) != 0) {
+    append_holders(reader_index_, inode_id, filter, session_ids);
+  }
   return session_ids;
+}
+
+void CapabilityTable::append_holders(const Index& index, InodeId inode_id, const Filter& filter,
+                                     std::vector<SessionId>& session_ids) {
+  for (auto next = index.lower_bound({inode_id, 0});
+       next != index.end() && next->first == inode_id && session_ids.size() < filter.max_count;) {
+    const auto group = static_cast<Group>(next->second >> kCounterBitCount);
+    const SessionId session_id = next->second & kMaxCounter;
+    if ((filter.any_bits != 0 && (group & filter.any_bits) == 0) ||
+        (filter.excludes_revoked && (group & kRevokedGroupFlag) != 0)) {
+      next = index.lower_bound(make_index_key(inode_id, group + 1, 0));
+      continue;
+    }
+    if (session_id != filter.excluded_session_id) session_ids.push_back(session_id);
+    ++next;
+  }
 }
 
 bool CapabilityTable::has_other_holder(InodeId inode_id, SessionId session_id,
                                        CapabilityBits bits) const {
-  if (bits == 0) return false;
-  bool has_holder = false;
-  visit_holders(inode_id, {.any_bits = bits, .excluded_session_id = session_id}, [&](SessionId) {
-    has_holder = true;
-    return false;
-  });
-  return has_holder;
+  return bits != 0 &&
+         !find_holders(inode_id,
+                       {.any_bits = bits, .excluded_session_id = session_id, .max_count = 1})
+              .empty();
 }
 
 std::vector<InodeId> CapabilityTable::list_inodes(SessionId session_id) const {
@@ -207,7 +204,10 @@ Result<void> CapabilityTable::load(const proto::SavedFileState& state) {
   }
   // Ascending insertions are faster, and leave full nodes.
   std::ranges::sort(keys);
-  index_.insert(keys.begin(), keys.end());
+  for (const IndexKey& key : keys) {
+    Index& index = get_index(static_cast<Group>(key.second >> kCounterBitCount));
+    index.insert(index.end(), key);
+  }
   return {};
 }
 

@@ -88,7 +88,7 @@ class CapabilityTable {
   // The event sequence and inode of each outstanding revoke and glimpse of a session.
   std::map<uint64_t, InodeId> list_outstanding_events(SessionId session_id) const;
   size_t count_holders(SessionId session_id) const;
-  size_t get_holder_count() const { return index_.size(); }
+  size_t get_holder_count() const { return reader_index_.size() + writer_index_.size(); }
 
   // Takes time in proportion to the sessions, not the holders.
   SectionWriter capture() const;
@@ -111,23 +111,28 @@ class CapabilityTable {
   using Group = uint32_t;
   static constexpr Group kRevokedGroupFlag = kAllBits + 1;
   static_assert(kRevokedGroupFlag < (1U << (63 - kCounterBitCount)));
+  static constexpr CapabilityBits kReaderBits = kSharedBits | kName | kList;
   // The inode, and the group above the session ID.
   using IndexKey = std::pair<InodeId, uint64_t>;
+  using Index = absl::btree_set<IndexKey>;
 
   static IndexKey make_index_key(InodeId inode_id, Group group, SessionId session_id) {
     return {inode_id, (uint64_t{group} << kCounterBitCount) | session_id};
   }
+  static bool is_writer_group(Group group) { return (group & kAllBits & ~kReaderBits) != 0; }
   static Group get_group(const Holder& holder);
   static std::optional<Holder> find_session_holder(const SessionHolders& holders, InodeId inode_id);
+  static void append_holders(const Index& index, InodeId inode_id, const Filter& filter,
+                             std::vector<SessionId>& session_ids);
   static void save_session(const SessionHolders& holders, proto::SavedCapabilities& saved);
   static Result<void> load_session(const proto::SavedCapabilities& saved, SessionHolders& holders);
   const SessionHolders& get_session_holders(SessionId session_id) const;
-  // Ignores `filter.max_count`. `visit` returns false to stop.
-  template <typename Visitor>
-  void visit_holders(InodeId inode_id, const Filter& filter, const Visitor& visit) const;
+  Index& get_index(Group group) { return is_writer_group(group) ? writer_index_ : reader_index_; }
 
   absl::flat_hash_map<SessionId, CopyOnWrite<SessionHolders>> holders_by_session_;
-  absl::btree_set<IndexKey> index_;
+  // Every grant searches for writers. They are few, so their index stays in the CPU cache.
+  Index reader_index_;
+  Index writer_index_;
 };
 
 }  // namespace capfs::files

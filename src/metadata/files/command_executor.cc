@@ -61,7 +61,6 @@ void CommandExecutor::open_session(const SessionIdentity& identity) {
   effects_.has_open_or_end = true;
   const SessionId session_id = tables_.totals.last_session_id() + 1;
   if (tables_.sessions.get_sessions().size() >= limits_.max_session_count ||
-      session_id > kMaxCounter ||
       tables_.sessions.add(session_id, identity) == nullptr) {
     return;
   }

@@ -57,7 +57,8 @@ bool EventSender::send_events(const Session& session, Attachment& attachment) {
     proto::SessionEvents message = make_message(shard_id_, session.id);
     message.set_accepted_request_sequence(session.accepted_request_sequence);
     for (size_t size = 0; sequence < events.get_last_sequence() && size < kMaxRequestBytes;) {
-      size += (*message.add_events() = events.get_event(++sequence)).ByteSizeLong();
+      *message.add_events() = events.get_event(++sequence);
+      size += events.get_event_size(sequence);
     }
     if (!endpoint_.send(attachment.connection_id, message, {.priority = Priority::kHigh})) {
       return false;

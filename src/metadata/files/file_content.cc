@@ -185,7 +185,8 @@ void add_incomplete_ranges(const RangeSet& ranges, proto::Attributes& inode) {
   *inode.mutable_incomplete_ranges() = incomplete_ranges.serialize();
 }
 
-std::optional<proto::ExtentPage> read_extent_page(const NamespaceStore& store, const proto::Attributes& inode,
+std::optional<proto::ExtentPage> read_extent_page(const NamespaceStore& store,
+                                                  const proto::Attributes& inode,
                                                   uint64_t page_index, size_t max_bytes) {
   constexpr uint64_t kPageSegmentCount = kExtentPageSpan / kSegmentSize;
   proto::ExtentPage page;

@@ -28,7 +28,8 @@ void add_incomplete_ranges(const RangeSet& ranges, proto::Attributes& inode);
 
 // Returns nullopt if the serialized page would exceed `max_bytes`. Requires a page below
 // kMaxFileSize.
-std::optional<proto::ExtentPage> read_extent_page(const NamespaceStore& store, const proto::Attributes& inode,
+std::optional<proto::ExtentPage> read_extent_page(const NamespaceStore& store,
+                                                  const proto::Attributes& inode,
                                                   uint64_t page_index, size_t max_bytes);
 
 }  // namespace capfs::files

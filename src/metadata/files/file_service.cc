@@ -71,13 +71,13 @@ class FileService : public ReplicatedService {
   StateWriter capture_state() const override { return state_.capture(); }
 
   StateInstaller parse_state(std::string bytes) override {
-    return [this,
-            state = FileState::parse(bytes, context_.get_shard_id())]() mutable -> Result<void> {
-      if (!state) return tl::unexpected(state.error());
-      state_.install(*state);
-      metrics_.set_statistics(get_statistics(state_));
-      return {};
-    };
+    return
+        [this, state = FileState::parse(bytes, context_.get_shard_id())]() mutable -> Result<void> {
+          if (!state) return tl::unexpected(state.error());
+          state_.install(*state);
+          metrics_.set_statistics(get_statistics(state_));
+          return {};
+        };
   }
 
   void start_leading() override {

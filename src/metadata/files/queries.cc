@@ -41,8 +41,7 @@ Result<proto::ReadExtentsResponse> read_extents(const FileState& state,
     return response;
   }
   *response.mutable_page() =
-      read_extent_page(state.get_namespace(), inode, request.page_index(), SIZE_MAX)
-          .value();
+      read_extent_page(state.get_namespace(), inode, request.page_index(), SIZE_MAX).value();
   return response;
 }
 

@@ -76,7 +76,7 @@ void SessionLeader::track_session(const Session& session) {
   uint64_t& sequence = term_->timed_sequences[session.id];
   sequence = std::max(sequence, events.get_acknowledged_sequence());
   while (sequence < events.get_last_sequence()) {
-    if (!events.get_event(++sequence).has_reply()) {
+    if (!events.is_reply(++sequence)) {
       term_->leases.start_event_timer(session.id, sequence);
     }
   }

@@ -2,6 +2,8 @@
 
 #include <limits>
 
+#include "base/check.h"
+
 namespace capfs::files {
 namespace {
 
@@ -27,29 +29,40 @@ void save_session(const Session& session, proto::SavedSession& saved) {
 
 uint64_t EventStream::append(proto::SessionEvent event) {
   event.set_sequence(get_last_sequence() + 1);
-  const size_t charged_bytes = kEventOverheadBytes + event.ByteSizeLong();
-  retained_bytes_ += charged_bytes;
-  events_.push_back({std::make_shared<proto::SessionEvent>(std::move(event)), charged_bytes});
+  Buffer bytes = Buffer::allocate(event.ByteSizeLong());
+  event.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(bytes.get_mutable_data()));
+  retained_bytes_ += kEventOverheadBytes + bytes.size();
+  events_.push_back({std::move(bytes), event.has_reply()});
   return get_last_sequence();
+}
+
+proto::SessionEvent EventStream::get_event(uint64_t sequence) const {
+  const Buffer& bytes = get_retained_event(sequence).bytes;
+  proto::SessionEvent event;
+  CAPFS_CHECK(event.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())),
+              "the event with sequence={} does not parse", sequence);
+  return event;
 }
 
 void EventStream::acknowledge(uint64_t sequence) {
   for (; acknowledged_sequence_ < sequence && !events_.empty(); ++acknowledged_sequence_) {
-    retained_bytes_ -= events_.front().charged_bytes;
+    retained_bytes_ -= kEventOverheadBytes + events_.front().bytes.size();
     events_.pop_front();
   }
 }
 
 Session* SessionTable::add(SessionId session_id, const SessionIdentity& identity) {
-  if (sessions_.contains(session_id) ||
+  if (session_id > kMaxCounter || sessions_.contains(session_id) ||
       !ids_by_identity_.emplace(make_identity_key(identity), session_id).second) {
     return nullptr;
   }
-  return &(
-      sessions_[session_id] = {.id = session_id, .identity = identity, .events = EventStream()});
+  Session& session = sessions_[session_id];
+  session = {.id = session_id, .identity = identity, .events = EventStream()};
+  return sessions_by_id_[session_id] = &session;
 }
 
 void SessionTable::remove(SessionId session_id) {
+  sessions_by_id_.erase(session_id);
   if (const auto node = sessions_.extract(session_id)) {
     ids_by_identity_.erase(make_identity_key(node.mapped().identity));
   }
@@ -60,8 +73,8 @@ Session* SessionTable::find(SessionId session_id) {
 }
 
 const Session* SessionTable::find(SessionId session_id) const {
-  const auto entry = sessions_.find(session_id);
-  return entry == sessions_.end() ? nullptr : &entry->second;
+  const auto entry = sessions_by_id_.find(session_id);
+  return entry == sessions_by_id_.end() ? nullptr : entry->second;
 }
 
 const Session* SessionTable::find_by_identity(const SessionIdentity& identity) const {

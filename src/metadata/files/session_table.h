@@ -2,9 +2,9 @@
 
 #include <deque>
 #include <map>
-#include <memory>
 #include <string>
 
+#include "base/buffer.h"
 #include "base/ids.h"
 #include "base/result.h"
 #include "metadata/files/capability_table.h"
@@ -26,19 +26,27 @@ class EventStream {
 
   uint64_t get_acknowledged_sequence() const { return acknowledged_sequence_; }
   uint64_t get_last_sequence() const { return acknowledged_sequence_ + events_.size(); }
-  // Requires a `sequence` above the acknowledged one, and at most the last.
-  const proto::SessionEvent& get_event(uint64_t sequence) const {
-    return *events_.at(sequence - acknowledged_sequence_ - 1).event;
+  // These three require a `sequence` above the acknowledged one, and at most the last.
+  proto::SessionEvent get_event(uint64_t sequence) const;
+  size_t get_event_size(uint64_t sequence) const {
+    return get_retained_event(sequence).bytes.size();
   }
+  bool is_reply(uint64_t sequence) const { return get_retained_event(sequence).is_reply; }
   size_t count_events() const { return events_.size(); }
   // The serialized sizes plus a fixed overhead per event.
   size_t get_retained_bytes() const { return retained_bytes_; }
 
  private:
+  // Serialized, because a parsed reply has dozens of allocations, each a cache miss when it is
+  // freed.
   struct RetainedEvent {
-    std::shared_ptr<const proto::SessionEvent> event;  // Shared with snapshots in progress.
-    size_t charged_bytes = 0;
+    Buffer bytes;  // Shared with snapshots in progress.
+    bool is_reply = false;
   };
+
+  const RetainedEvent& get_retained_event(uint64_t sequence) const {
+    return events_.at(sequence - acknowledged_sequence_ - 1);
+  }
 
   uint64_t acknowledged_sequence_;
   std::deque<RetainedEvent> events_;
@@ -56,7 +64,11 @@ struct Session {
 // The open sessions. References stay valid until remove().
 class SessionTable {
  public:
-  // Returns null if the ID or the identity is in use.
+  SessionTable() = default;
+  SessionTable(SessionTable&&) = default;
+  SessionTable& operator=(SessionTable&&) = default;
+
+  // Returns null if the ID is above kMaxCounter, or if it or the identity is in use.
   Session* add(SessionId session_id, const SessionIdentity& identity);
   void remove(SessionId session_id);
 
@@ -72,6 +84,8 @@ class SessionTable {
 
  private:
   std::map<SessionId, Session> sessions_;
+  // The search of `sessions_` would cost a cache miss per level.
+  absl::flat_hash_map<SessionId, Session*> sessions_by_id_;
   std::map<std::pair<uint64_t, std::string>, SessionId> ids_by_identity_;
 };
 

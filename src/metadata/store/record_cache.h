@@ -8,8 +8,8 @@
 
 namespace capfs {
 
-// A direct-mapped cache of small records, and of the absence of keys, with a fixed size. A hit costs
-// one memory access instead of a search of RocksDB's memtable and tables. Not thread-safe.
+// A direct-mapped cache of small records, and of the absence of keys, with a fixed size. A hit
+// costs one memory access instead of a search of RocksDB's memtable and tables. Not thread-safe.
 class RecordCache {
  public:
   // Unset for a key that is absent from the store.

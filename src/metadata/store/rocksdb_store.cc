@@ -195,8 +195,11 @@ class Database {
 
 class RocksDbStore final : public CheckpointStore {
  public:
-  RocksDbStore(fs::path disk_directory, std::shared_ptr<Database> database, size_t record_cache_bytes)
-      : disk_directory_(std::move(disk_directory)), database_(std::move(database)), records_(record_cache_bytes) {}
+  RocksDbStore(fs::path disk_directory, std::shared_ptr<Database> database,
+               size_t record_cache_bytes)
+      : disk_directory_(std::move(disk_directory)),
+        database_(std::move(database)),
+        records_(record_cache_bytes) {}
 
   std::optional<std::string> get(std::string_view key) override {
     if (RecordCache::Value cached; records_.find_record(key, cached)) {
@@ -266,20 +269,21 @@ class RocksDbStore final : public CheckpointStore {
 }  // namespace
 
 StoreFactory create_rocksdb_store_factory(fs::path disk_directory, const RocksDbOptions& options) {
-  return
-      [disk_directory = std::move(disk_directory), shared_options = make_database_options(options), record_cache_bytes = get_buffer_bytes(options)](
-          Disk& /*disk*/,
-          const StoreLocation& location) -> Result<std::unique_ptr<CheckpointStore>> {
-        auto database = std::make_shared<Database>(disk_directory / location.working_directory);
-        if (location.checkpoint_directory) {
-          CAPFS_RETURN_IF_ERROR(
-              database->restore_checkpoint(disk_directory / *location.checkpoint_directory));
-        }
-        rocksdb::Options database_options = shared_options;
-        database_options.create_if_missing = !location.checkpoint_directory;
-        CAPFS_RETURN_IF_ERROR(database->open(database_options));
-        return std::make_unique<RocksDbStore>(disk_directory, std::move(database), record_cache_bytes);
-      };
+  return [disk_directory = std::move(disk_directory),
+          shared_options = make_database_options(options),
+          record_cache_bytes = get_buffer_bytes(options)](
+             Disk& /*disk*/,
+             const StoreLocation& location) -> Result<std::unique_ptr<CheckpointStore>> {
+    auto database = std::make_shared<Database>(disk_directory / location.working_directory);
+    if (location.checkpoint_directory) {
+      CAPFS_RETURN_IF_ERROR(
+          database->restore_checkpoint(disk_directory / *location.checkpoint_directory));
+    }
+    rocksdb::Options database_options = shared_options;
+    database_options.create_if_missing = !location.checkpoint_directory;
+    CAPFS_RETURN_IF_ERROR(database->open(database_options));
+    return std::make_unique<RocksDbStore>(disk_directory, std::move(database), record_cache_bytes);
+  };
 }
 
 }  // namespace capfs

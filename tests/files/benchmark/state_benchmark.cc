@@ -118,9 +118,11 @@ void measure_snapshot(FileState& state, KeyValueStore& store) {
   const double save_seconds = measure_cpu_seconds([&] { bytes = write_state(); });
   const size_t initial_heap_bytes = get_heap_bytes();
   FileState copy(store, kRootShardId);
-  const double load_seconds = measure_cpu_seconds([&] { CAPFS_CHECK(copy.load(bytes), "the saved state does not load"); });
+  const double load_seconds =
+      measure_cpu_seconds([&] { CAPFS_CHECK(copy.load(bytes), "the saved state does not load"); });
   fmt::print(
-      "snapshot: holder_count={} capture_ms={:.1f} save_ms={:.0f} load_ms={:.0f} saved_bytes_each={:.1f} "
+      "snapshot: holder_count={} capture_ms={:.1f} save_ms={:.0f} load_ms={:.0f} "
+      "saved_bytes_each={:.1f} "
       "heap_bytes_each={}\n",
       holder_count, capture_seconds * 1e3, save_seconds * 1e3, load_seconds * 1e3,
       static_cast<double>(bytes.size()) / static_cast<double>(holder_count),
