@@ -2,6 +2,8 @@
 
 #include <limits>
 
+#include "cli/peer_network.h"
+
 namespace capfs {
 
 void add_cluster_options(Command command, ClusterAccess& access) {
@@ -30,6 +32,10 @@ void add_client_options(Command command, MountProcessOptions& options) {
                        client.write_back_delay);
   command.add_flag({"--wait-on-close", "Make close() of a writable descriptor wait like fsync()"},
                    options.should_wait_on_close);
+  command.add_choice({"--peers", "Whether to exchange file data with other workers"},
+                     options.peer_mode_name, kPeerModeNames);
+  command.add_size({"--peer-upload-rate", "Limit of the bytes sent to other workers per second"},
+                   client.peer_upload_bytes_per_second, kMiB);
 }
 
 void add_data_server_options(Command command, DataServerOptions& options) {

@@ -9,6 +9,7 @@
 #include "base/posix_disk.h"
 #include "base/text.h"
 #include "base/whole_file.h"
+#include "cli/peer_network.h"
 #include "cli/process_runtime.h"
 #include "fuse/mount_point.h"
 #include "fuse/request_router.h"
@@ -48,8 +49,11 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   fuse::NodeOpener opener(connection.get_device(), connection.get_mount_point(), nodes);
   fuse::CacheInvalidator invalidator(loop, connection.get_device(), nodes, opener, watchdog,
                                      metrics, config.lease_duration);
+  client_options.peer_mode = get_peer_mode(options.peer_mode_name);
+  CAPFS_ASSIGN_OR_RETURN(const PeerNetwork peer_network,
+                         create_peer_network(runtime, loop, options.peer_listen_address));
   Client client(loop, *network->transport, *resources.disk, metrics, invalidator, config,
-                std::move(client_options));
+                std::move(client_options), peer_network);
   invalidator.set_page_loss_handler(
       [&client] { client.abandon_sessions("the watchdog has discarded dirty mapped pages"); });
   fuse::RequestRouter router(

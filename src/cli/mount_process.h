@@ -21,6 +21,9 @@ struct MountProcessOptions {
   bool is_read_only = false;
   // Makes close() of a writable descriptor wait like fsync().
   bool should_wait_on_close = false;
+  // The value of --peers, which replaces `client_options.peer_mode`.
+  std::string peer_mode_name = "on";
+  std::optional<Address> peer_listen_address;
 };
 
 // Returns ClientOptions::instance_id for an existing `cache_directory`.

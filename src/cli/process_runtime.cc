@@ -102,14 +102,18 @@ ProcessRuntime::ProcessRuntime(ClusterConfig config, Credentials credentials)
 
 Result<NetworkLoop*> ProcessRuntime::add_loop(const std::string& name,
                                               TlsTransportOptions options) {
-  options.metrics = &metrics_;
   auto network_loop = std::make_unique<NetworkLoop>();
   network_loop->loop = std::make_unique<SystemEventLoop>(worker_pools_, name);
-  const std::lock_guard lock(mutex_);
-  CAPFS_ASSIGN_OR_RETURN(
-      network_loop->transport,
-      TlsTransport::create(*network_loop->loop, network_threads_, credentials_, options));
+  CAPFS_ASSIGN_OR_RETURN(network_loop->transport, add_transport(*network_loop->loop, options));
   return loops_.emplace_back(std::move(network_loop)).get();
+}
+
+Result<TlsTransport*> ProcessRuntime::add_transport(EventLoop& loop, TlsTransportOptions options) {
+  options.metrics = &metrics_;
+  const std::lock_guard lock(mutex_);
+  CAPFS_ASSIGN_OR_RETURN(auto transport,
+                         TlsTransport::create(loop, network_threads_, credentials_, options));
+  return transports_.emplace_back(std::move(transport)).get();
 }
 
 void ProcessRuntime::start_loops() {
@@ -122,8 +126,8 @@ void ProcessRuntime::start_loops() {
 void ProcessRuntime::replace_credentials(const Credentials& credentials) {
   const std::lock_guard lock(mutex_);
   credentials_ = credentials;
-  for (const auto& network_loop : loops_) {
-    const Result<void> result = network_loop->transport->replace_credentials(credentials);
+  for (const auto& transport : transports_) {
+    const Result<void> result = transport->replace_credentials(credentials);
     if (!result) spdlog::error("{}", result.error().message);
   }
 }

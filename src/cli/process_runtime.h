@@ -52,7 +52,7 @@ struct ClusterAccess {
 // An event loop and the transport that delivers to it.
 struct NetworkLoop {
   std::unique_ptr<SystemEventLoop> loop;
-  std::unique_ptr<TlsTransport> transport;
+  TlsTransport* transport = nullptr;
 };
 
 // The configuration, credentials, metrics and threads of one process. Create it, add loops,
@@ -80,6 +80,8 @@ class ProcessRuntime {
   // Adds a loop that is not running yet, and that lives as long as the runtime. `name` is the name
   // of its thread.
   Result<NetworkLoop*> add_loop(const std::string& name, TlsTransportOptions options = {});
+  // Adds a further transport for one of those loops. It lives as long as the runtime.
+  Result<TlsTransport*> add_transport(EventLoop& loop, TlsTransportOptions options);
   // Call at most once. Until stop_loops(), a renewal of the credentials file takes effect.
   void start_loops();
   // Idempotent.
@@ -89,13 +91,14 @@ class ProcessRuntime {
   void replace_credentials(const Credentials& credentials);
 
   ClusterConfig config_;
-  // The watcher's thread holds it while it changes `credentials_` and reads `loops_`.
+  // The watcher's thread holds it while it changes `credentials_` and reads `transports_`.
   mutable std::mutex mutex_;
   Credentials credentials_;
   Metrics metrics_;
   std::shared_ptr<WorkerPools> worker_pools_;
   std::shared_ptr<NetworkThreads> network_threads_;
   std::vector<std::unique_ptr<NetworkLoop>> loops_;
+  std::vector<std::unique_ptr<TlsTransport>> transports_;
   std::jthread credentials_watcher_;
 };
 

@@ -54,6 +54,9 @@ struct ReadState {
   uint64_t extent_bytes = 0;  // An estimate of the memory of `extents`.
   std::vector<std::weak_ptr<ActiveRead>> active_reads;
   DataUse data_use = DataUse::kNone;
+  // The bytes fetched in ascending order since the last fetch at offset 0, and where they end.
+  uint64_t scanned_bytes = 0;
+  uint64_t scan_offset = 0;
 };
 
 // Buffered writes and the write intent, valid under kWrite.

@@ -4,6 +4,7 @@
 
 #include "client/file_locks.h"
 #include "client/namespace_operations.h"
+#include "client/peer/peer_server.h"
 #include "client/read/hole_finder.h"
 #include "client/write/file_writer.h"
 #include "rpc/revocation_follower.h"
@@ -13,7 +14,8 @@ namespace capfs {
 // The parts of a client, each declared after those that it uses, and the routing of session events.
 struct Client::Components final : SessionListener {
   Components(EventLoop& event_loop, Transport& transport, Disk& disk, Metrics& metrics,
-             KernelCache& kernel, ClusterConfig cluster_config, ClientOptions client_options)
+             KernelCache& kernel, ClusterConfig cluster_config, ClientOptions client_options,
+             const PeerNetwork& peer_network)
       : loop(event_loop),
         kernel_cache(kernel),
         config(std::move(cluster_config)),
@@ -27,7 +29,8 @@ struct Client::Components final : SessionListener {
         dirty_memory(loop, options.dirty_memory_bytes),
         sessions(loop, endpoint, disk, metrics, config, options, *this),
         inodes(loop, sessions, config, options),
-        chunks(loop, *chunk_io, *cache, metrics),
+        peers(PeerTransfer::create(loop, peer_network, chunk_io->get_caller(), metrics, options)),
+        chunks(loop, *chunk_io, *cache, peers.get(), metrics),
         metadata(inodes, *cache, metrics),
         reader(loop, chunks, metadata, options),
         prefetcher(loop, inodes, reader, metrics, options),
@@ -38,7 +41,12 @@ struct Client::Components final : SessionListener {
         names(loop, inodes, metadata, prefetcher, flusher, kernel_cache, metrics),
         cold_open_count(
             metrics.add_counter("capfs_client_cold_opens_total",
-                                "Opens whose lookup or capability needed the authority")) {}
+                                "Opens whose lookup or capability needed the authority")) {
+    if (!peers) return;
+    revocations.add_endpoint(peers->endpoint);
+    peer_server.emplace(loop, peers->endpoint, inodes, metadata, chunks, metrics,
+                        options.peer_upload_bytes_per_second);
+  }
 
   void handle_report(const proto::InodeReport& report, TimePoint submit_time) override {
     // A commit that reports lost writes may reduce the size.
@@ -115,8 +123,10 @@ struct Client::Components final : SessionListener {
   DirtyMemory dirty_memory;
   SessionTable sessions;
   InodeTable inodes;
+  const std::unique_ptr<PeerTransfer> peers;
   ChunkFetcher chunks;
   MetadataFetcher metadata;
+  std::optional<PeerServer> peer_server;
   FileReader reader;
   SiblingPrefetcher prefetcher;
   ChunkUploader uploader;
@@ -131,9 +141,11 @@ struct Client::Components final : SessionListener {
 };
 
 Client::Client(EventLoop& loop, Transport& transport, Disk& disk, Metrics& metrics,
-               KernelCache& kernel_cache, ClusterConfig config, ClientOptions options)
+               KernelCache& kernel_cache, ClusterConfig config, ClientOptions options,
+               const PeerNetwork& peer_network)
     : components_(std::make_unique<Components>(loop, transport, disk, metrics, kernel_cache,
-                                               std::move(config), std::move(options))) {
+                                               std::move(config), std::move(options),
+                                               peer_network)) {
   loop.post([components = components_.get()] {
     components->sessions.start_sessions();
     components->surrender.start_releasing_inodes();

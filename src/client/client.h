@@ -12,6 +12,7 @@
 #include "base/metrics.h"
 #include "client/client_options.h"
 #include "client/kernel_cache.h"
+#include "client/peer/peer_network.h"
 #include "protocol/session.pb.h"
 #include "rpc/transport.h"
 
@@ -109,7 +110,8 @@ class Client {
  public:
   // Blocks while it loads the cache index. `disk` is the cache directory.
   Client(EventLoop& loop, Transport& transport, Disk& disk, Metrics& metrics,
-         KernelCache& kernel_cache, ClusterConfig config, ClientOptions options);
+         KernelCache& kernel_cache, ClusterConfig config, ClientOptions options,
+         const PeerNetwork& peer_network = {});
   ~Client();
 
   // Commits all buffered writes, invalidates the KernelCache, closes the sessions and flushes the

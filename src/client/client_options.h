@@ -7,6 +7,15 @@
 
 namespace capfs {
 
+enum class PeerMode : uint8_t {
+  kOff,
+  // Trees for a file that is being scanned, and referrals for other reads of whole chunks.
+  kTrees,
+  // Referrals for every chunk. It never fetches on behalf of a peer, but it is slower for
+  // simultaneous readers, so use it only for comparisons. See journal/peer-transfer.md.
+  kReferrals,
+};
+
 struct ClientOptions {
   std::string client_name;
   // Names this boot of the machine and this cache directory, and differs for a copy of either. A
@@ -35,6 +44,13 @@ struct ClientOptions {
   // The least recently used capabilities beyond these bounds are released.
   size_t max_cached_inodes = 50000;
   uint64_t metadata_memory_bytes = 128 * kMiB;
+  PeerMode peer_mode = PeerMode::kTrees;
+  uint64_t peer_upload_bytes_per_second = 2 * kGiB;
+  // A smaller chunk is not worth a round trip to the tracker. The smallest file with a swarm of its
+  // own, and the width of that swarm's rows, are proportional to it.
+  uint32_t min_peer_chunk_bytes = 512 * kKiB;
+  // The copies of each chunk that a swarm fetches from the data servers.
+  uint32_t peer_root_row_count = 2;
 };
 
 }  // namespace capfs

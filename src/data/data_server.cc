@@ -10,6 +10,7 @@
 #include "data/healing/reconciler.h"
 #include "data/healing/scrubber.h"
 #include "data/healing/stray_chunks.h"
+#include "data/swarm_tracker.h"
 #include "data/write_authorizer.h"
 #include "data/write_coordinator.h"
 #include "rpc/revocation_follower.h"
@@ -41,13 +42,15 @@ class DataServerImplementation final : public DataServer {
         coordinator_(context_),
         queries_(context_),
         reconciler_(context_, queries_),
-        collector_(context_, queries_) {
+        collector_(context_, queries_),
+        tracker_(loop, metrics) {
     using Self = DataServerImplementation;
     add_handler(kAllRoles, &Self::answer_ping);
     add_handler(kAllRoles, &Self::get_map);
     endpoint_.register_call_handler<proto::WriteChunkRequest, proto::WriteChunkResponse>(
         kAllRoles, std::bind_front(&Self::write_chunk, this));
     add_handler(kAllRoles, &Self::read_chunk);
+    add_handler({Role::kWorker}, &Self::join_swarm);
     add_handler({Role::kServer}, &Self::answer_heartbeat);
     add_handler({Role::kServer}, &Self::replicate_chunk);
     add_handler({Role::kServer}, &Self::fetch_chunk);
@@ -166,6 +169,11 @@ class DataServerImplementation final : public DataServer {
     co_return reply;
   }
 
+  HandlerTask<proto::JoinSwarmResponse> join_swarm(proto::JoinSwarmRequest request, Buffer) {
+    CAPFS_CO_ASSIGN_OR_RETURN(proto::JoinSwarmResponse plan, tracker_.join_swarm(request));
+    co_return Reply<proto::JoinSwarmResponse>{.body = std::move(plan)};
+  }
+
   HandlerTask<proto::ReplicateChunkResponse> replicate_chunk(proto::ReplicateChunkRequest request,
                                                              Buffer payload) {
     CAPFS_CO_RETURN_IF_ERROR(check_registered());
@@ -247,6 +255,7 @@ class DataServerImplementation final : public DataServer {
   ShardQueries queries_;
   Reconciler reconciler_;
   GarbageCollector collector_;
+  SwarmTracker tracker_;
   TaskScope tasks_;
 };
 

@@ -139,6 +139,14 @@ bool RpcEndpoint::send(ConnectionId connection_id, const google::protobuf::Messa
   return transport_.send(connection_id, std::move(frame), options.priority).has_value();
 }
 
+void RpcEndpoint::disconnect(const Address& address) {
+  while (true) {
+    const auto entry = outgoing_connections_.lower_bound({address, 0});
+    if (entry == outgoing_connections_.end() || entry->first.first != address) return;
+    abort_connection(entry->second->id, {ErrorCode::kUnavailable, "the caller has disconnected"});
+  }
+}
+
 void RpcEndpoint::add_disconnect_handler(std::function<void(const Address& address)> handler) {
   disconnect_handlers_.push_back(std::move(handler));
 }

@@ -107,6 +107,9 @@ class RpcEndpoint : private TransportHandler {
          }});
   }
 
+  // Closes the connections that this endpoint has opened to `address`, as if they had failed.
+  void disconnect(const Address& address);
+
   // `handler` runs when a connection to `address`, opened by this endpoint, has failed.
   void add_disconnect_handler(std::function<void(const Address& address)> handler);
 

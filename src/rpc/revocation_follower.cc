@@ -49,18 +49,22 @@ RevocationFollower::RevocationFollower(EventLoop& loop, RpcEndpoint& endpoint, D
   } else if (!content && !has_error(content, ErrorCode::kNotFound)) {
     spdlog::warn("ignoring the copy of the revocation list: {}", content.error().format());
   }
-  enforce_revocations(list_, endpoint);
+  add_endpoint(endpoint);
   endpoint.register_call_handler<proto::GetRevocationsRequest, proto::Revocations>(
       {Role::kAdministrator}, std::bind_front(answer_query, list_));
-  tasks_.spawn(follow_revocations(&loop, &endpoint, &config,
-                                  [this, &endpoint](const proto::Revocations& revocations) {
-                                    if (list_->merge(revocations)) {
-                                      enforce_revocations(list_, endpoint);
-                                      if (!std::exchange(is_writing_, true))
-                                        tasks_.spawn(write_copy());
-                                    }
-                                    return Result<void>();
-                                  }));
+  tasks_.spawn(
+      follow_revocations(&loop, &endpoint, &config, [this](const proto::Revocations& revocations) {
+        if (list_->merge(revocations)) {
+          for (RpcEndpoint* target : endpoints_) enforce_revocations(list_, *target);
+          if (!std::exchange(is_writing_, true)) tasks_.spawn(write_copy());
+        }
+        return Result<void>();
+      }));
+}
+
+void RevocationFollower::add_endpoint(RpcEndpoint& endpoint) {
+  endpoints_.push_back(&endpoint);
+  enforce_revocations(list_, endpoint);
 }
 
 Task<> RevocationFollower::write_copy() {

@@ -18,6 +18,9 @@ class RevocationFollower {
   RevocationFollower(EventLoop& loop, RpcEndpoint& endpoint, Disk& disk,
                      const ClusterConfig& config);
 
+  // Enforces the list on `endpoint` too, which must exist as long as the loop runs.
+  void add_endpoint(RpcEndpoint& endpoint);
+
  private:
   Task<> write_copy();
 
@@ -25,6 +28,7 @@ class RevocationFollower {
   Disk& disk_;
   const std::string path_;
   const std::shared_ptr<RevocationList> list_ = std::make_shared<RevocationList>();
+  std::vector<RpcEndpoint*> endpoints_;
   bool is_writing_ = false;
   TaskScope tasks_;
 };

@@ -44,6 +44,8 @@ class ClusterChunkIo final : public ChunkIo {
                          reply.error().message);
   }
 
+  DataServerCaller& get_caller() override { return caller_; }
+
  private:
   LeaderClient root_shard_;
   DataServerCaller caller_;

@@ -8,7 +8,7 @@
 #include "base/metrics.h"
 #include "protocol/chunk.h"
 #include "protocol/types.pb.h"
-#include "rpc/endpoint.h"
+#include "rpc/data_plane/data_server_caller.h"
 
 namespace capfs {
 
@@ -40,6 +40,8 @@ class ChunkIo {
 
   // The capacity for file data, after replication.
   virtual Task<Result<DiskSpace>> get_space() = 0;
+
+  virtual DataServerCaller& get_caller() = 0;
 };
 
 }  // namespace capfs

@@ -11,14 +11,24 @@ Counter& add_fetch_counter(Metrics& metrics, const std::string& source) {
                              "Bytes of chunks fetched, read-ahead included", {{"source", source}});
 }
 
+void record_scan(ReadState& reads, const proto::Extent& extent) {
+  if (extent.offset() == 0) reads.scanned_bytes = reads.scan_offset = 0;
+  if (extent.offset() < reads.scan_offset) return;
+  reads.scanned_bytes += extent.length();
+  reads.scan_offset = extent.offset() + extent.length();
+}
+
 }  // namespace
 
-ChunkFetcher::ChunkFetcher(EventLoop& loop, ChunkIo& chunk_io, Cache& cache, Metrics& metrics)
+ChunkFetcher::ChunkFetcher(EventLoop& loop, ChunkIo& chunk_io, Cache& cache, PeerTransfer* peers,
+                           Metrics& metrics)
     : loop_(loop),
       chunk_io_(chunk_io),
       cache_(cache),
+      peers_(peers),
       discarded_fill_count_(add_discarded_fill_counter(metrics)),
       cache_byte_count_(add_fetch_counter(metrics, "cache")),
+      peer_byte_count_(add_fetch_counter(metrics, "peer")),
       server_byte_count_(add_fetch_counter(metrics, "server")),
       demand_slots_(loop, kMaxConcurrentTransfers),
       read_ahead_slots_(loop, kMaxConcurrentTransfers) {}
@@ -30,15 +40,14 @@ Task<Result<Buffer>> ChunkFetcher::fetch_extent(FillToken token, proto::Extent e
   CAPFS_CO_ASSIGN_OR_RETURN(const Digest digest, parse_digest(extent.chunk().digest()));
   const BlockRange blocks{extent.chunk_offset() / kBlockSize,
                           get_block_count(extent.chunk_offset() + extent.length())};
+  record_scan(token.get_inode().reads, extent);
   while (true) {
     std::shared_ptr<Transfer> transfer = find_transfer(digest, blocks);
     const bool is_own_transfer = !transfer;
     if (is_own_transfer) {
-      transfer =
-          std::make_shared<Transfer>(token, extent.chunk(), digest, blocks, Condition(loop_));
-      tasks_.spawn(run_transfer(transfer, purpose));
+      transfer = start_transfer({token, extent, digest, blocks, Condition(loop_)}, purpose);
     }
-    while (!transfer->result) co_await transfer->finished.wait();
+    while (!transfer->result) co_await transfer->changed.wait();
     CAPFS_CO_RETURN_IF_ERROR(token.check());
     const Result<Buffer>& result = *transfer->result;
     if (result) {
@@ -50,6 +59,26 @@ Task<Result<Buffer>> ChunkFetcher::fetch_extent(FillToken token, proto::Extent e
   }
 }
 
+Task<Result<Buffer>> ChunkFetcher::fetch_for_peer(FillToken token, proto::Extent extent,
+                                                  FetchRank requester_rank) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const Digest digest, parse_digest(extent.chunk().digest()));
+  const BlockRange blocks{0, get_block_count(extent.chunk().size())};
+  std::shared_ptr<Transfer> transfer = find_transfer(digest, blocks);
+  if (!transfer) {
+    transfer =
+        start_transfer({token, extent, digest, blocks, Condition(loop_)}, FetchPurpose::kRelay);
+  }
+  while (!transfer->result) {
+    if (transfer->rank && *transfer->rank >= requester_rank) {
+      co_return make_error(ErrorCode::kNotFound, "the fetch has rank={}, expected less than {}",
+                           *transfer->rank, requester_rank);
+    }
+    co_await transfer->changed.wait();
+  }
+  CAPFS_CO_RETURN_IF_ERROR(token.check());
+  co_return *transfer->result;
+}
+
 std::shared_ptr<ChunkFetcher::Transfer> ChunkFetcher::find_transfer(const Digest& digest,
                                                                     BlockRange blocks) const {
   for (auto [next, end] = transfers_.equal_range(digest); next != end; ++next) {
@@ -59,37 +88,79 @@ std::shared_ptr<ChunkFetcher::Transfer> ChunkFetcher::find_transfer(const Digest
   return nullptr;
 }
 
+std::shared_ptr<ChunkFetcher::Transfer> ChunkFetcher::start_transfer(Transfer transfer,
+                                                                     FetchPurpose purpose) {
+  auto shared_transfer = std::make_shared<Transfer>(std::move(transfer));
+  tasks_.spawn(run_transfer(shared_transfer, purpose));
+  return shared_transfer;
+}
+
 Task<> ChunkFetcher::run_transfer(std::shared_ptr<Transfer> transfer, FetchPurpose purpose) {
   const auto position = transfers_.emplace(transfer->digest, transfer);
   transfer->result = co_await read_blocks(transfer.get(), purpose);
   transfers_.erase(position);
-  transfer->finished.notify_all();
+  transfer->changed.notify_all();
 }
 
-Task<Result<Buffer>> ChunkFetcher::read_blocks(const Transfer* transfer, FetchPurpose purpose) {
+Task<Result<Buffer>> ChunkFetcher::read_blocks(Transfer* transfer, FetchPurpose purpose) {
+  const proto::Extent& extent = transfer->extent;
+  const uint32_t chunk_size = extent.chunk().size();
   if (std::optional<Buffer> data =
-          co_await cache_.read_blocks(transfer->digest, transfer->chunk.size(), transfer->blocks)) {
-    cache_byte_count_.Increment(static_cast<double>(data->size()));
+          co_await cache_.read_blocks(transfer->digest, chunk_size, transfer->blocks)) {
+    if (purpose != FetchPurpose::kRelay) {
+      cache_byte_count_.Increment(static_cast<double>(data->size()));
+    }
     co_return *std::move(data);
   }
+  if (peers_ == nullptr || transfer->blocks.get_byte_count(chunk_size) != chunk_size) {
+    co_return co_await read_from_servers(transfer, purpose);
+  }
+
+  const CachedInode& inode = transfer->token.get_inode();
+  SwarmTable::Membership membership;
+  if (purpose == FetchPurpose::kRelay) {
+    CAPFS_CO_ASSIGN_OR_RETURN(membership.route, peers_->swarms->find_relay_route(inode, extent));
+  } else {
+    membership = co_await peers_->swarms->find_route(&inode, &extent);
+  }
+  transfer->rank = membership.route.rank;
+  transfer->changed.notify_all();
+  if (!membership.route.sources.empty()) {
+    co_await cache_.wait_for_write_capacity();
+    CAPFS_CO_RETURN_IF_ERROR(transfer->token.check());
+    if (auto chunk = co_await peers_->reader.read_chunk(membership.route, inode.id, &extent)) {
+      co_return complete_fill(*transfer, *std::move(chunk), peer_byte_count_);
+    }
+    transfer->rank = kServerRank;
+  }
+  co_return co_await read_from_servers(transfer, purpose);
+}
+
+Task<Result<Buffer>> ChunkFetcher::read_from_servers(const Transfer* transfer,
+                                                     FetchPurpose purpose) {
   Semaphore& slots = purpose == FetchPurpose::kDemand ? demand_slots_ : read_ahead_slots_;
   while (true) {
     auto permit = co_await slots.acquire();
     co_await cache_.wait_for_write_capacity();
     CAPFS_CO_RETURN_IF_ERROR(transfer->token.check());
-    Result<ChunkSlice> slice = co_await chunk_io_.read_chunk(transfer->chunk, transfer->blocks);
-    if (slice && transfer->token.is_stale()) discarded_fill_count_.Increment();
+    Result<ChunkSlice> slice =
+        co_await chunk_io_.read_chunk(transfer->extent.chunk(), transfer->blocks);
+    if (slice) co_return complete_fill(*transfer, *std::move(slice), server_byte_count_);
     CAPFS_CO_RETURN_IF_ERROR(transfer->token.check());
-    if (slice) {
-      Buffer data = slice->data;
-      server_byte_count_.Increment(static_cast<double>(data.size()));
-      cache_.insert_blocks(*std::move(slice));
-      co_return data;
-    }
     if (!has_error(slice, ErrorCode::kUnavailable)) co_return tl::unexpected(slice.error());
     permit.reset();
     co_await sleep_for(loop_, kRetryDelay);
   }
+}
+
+Result<Buffer> ChunkFetcher::complete_fill(const Transfer& transfer, ChunkSlice slice,
+                                           Counter& byte_count) {
+  if (transfer.token.is_stale()) discarded_fill_count_.Increment();
+  CAPFS_RETURN_IF_ERROR(transfer.token.check());
+  Buffer data = slice.data;
+  byte_count.Increment(static_cast<double>(data.size()));
+  cache_.insert_blocks(std::move(slice));
+  return data;
 }
 
 }  // namespace capfs

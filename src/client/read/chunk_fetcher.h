@@ -6,43 +6,60 @@
 #include "client/cache/cache.h"
 #include "client/chunk_io/chunk_io.h"
 #include "client/fill_token.h"
+#include "client/peer/peer_transfer.h"
 
 namespace capfs {
 
-enum class FetchPurpose : uint8_t { kDemand, kReadAhead };
+enum class FetchPurpose : uint8_t { kDemand, kReadAhead, kRelay };
 
-// The only path from the caches and the data servers to file data. Concurrent fetches of the same
-// blocks share one transfer.
+// The only path from the caches, the peers and the data servers to file data. Concurrent fetches
+// of the same blocks share one transfer.
 class ChunkFetcher {
  public:
-  ChunkFetcher(EventLoop& loop, ChunkIo& chunk_io, Cache& cache, Metrics& metrics);
+  // `peers` may be null.
+  ChunkFetcher(EventLoop& loop, ChunkIo& chunk_io, Cache& cache, PeerTransfer* peers,
+               Metrics& metrics);
 
   // Returns the bytes of `extent`, which has a source. Waits for unreachable servers. Fails with
   // kNotFound if no replica has the chunk, and with kStaleFill if `token` is or becomes stale; a
   // reply is then discarded and enters no cache.
   Task<Result<Buffer>> fetch_extent(FillToken token, proto::Extent extent, FetchPurpose purpose);
 
+  // Returns the whole chunk of `extent` if it is cached, or if this client fetches it at a rank
+  // below `requester_rank`. Fails with kNotFound otherwise, and like fetch_extent().
+  Task<Result<Buffer>> fetch_for_peer(FillToken token, proto::Extent extent,
+                                      FetchRank requester_rank);
+
  private:
   struct Transfer {
     FillToken token;
-    proto::ChunkReference chunk;
+    proto::Extent extent;
     Digest digest;
     BlockRange blocks;
-    Condition finished;
-    std::optional<Result<Buffer>> result;
+    Condition changed;
+    // Unset while the source is undecided.
+    std::optional<FetchRank> rank{};
+    std::optional<Result<Buffer>> result{};
   };
 
   std::shared_ptr<Transfer> find_transfer(const Digest& digest, BlockRange blocks) const;
+  std::shared_ptr<Transfer> start_transfer(Transfer transfer, FetchPurpose purpose);
   Task<> run_transfer(std::shared_ptr<Transfer> transfer, FetchPurpose purpose);
-  Task<Result<Buffer>> read_blocks(const Transfer* transfer, FetchPurpose purpose);
+  Task<Result<Buffer>> read_blocks(Transfer* transfer, FetchPurpose purpose);
+  Task<Result<Buffer>> read_from_servers(const Transfer* transfer, FetchPurpose purpose);
+  // Caches `slice` and returns its data, unless the token has become stale.
+  Result<Buffer> complete_fill(const Transfer& transfer, ChunkSlice slice, Counter& byte_count);
 
   EventLoop& loop_;
   ChunkIo& chunk_io_;
   Cache& cache_;
+  PeerTransfer* peers_;
   Counter& discarded_fill_count_;
   Counter& cache_byte_count_;
+  Counter& peer_byte_count_;
   Counter& server_byte_count_;
-  // Separate, so that a demand read does not queue behind read-ahead.
+  // For the data servers only: a fetch that waits for a peer must not block one that the peer waits
+  // for. Separate, so that a demand read does not queue behind read-ahead.
   Semaphore demand_slots_;
   Semaphore read_ahead_slots_;
   std::multimap<Digest, std::shared_ptr<Transfer>> transfers_;

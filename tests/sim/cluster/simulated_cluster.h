@@ -55,6 +55,9 @@ class SimulatedCluster {
   // Return the sum over the servers. Counters include earlier processes.
   double sum_metadata_metric(const std::string& name) const;
   double sum_data_metric(const std::string& name) const;
+  double get_data_metric(size_t index, const std::string& name) const {
+    return data_servers_.at(index).metrics.get_value(name);
+  }
 
   // Changes the configuration of the processes that start afterwards.
   void set_shard_counts(uint32_t shard_count, uint32_t placement_shard_count);

@@ -5,13 +5,20 @@
 namespace capfs::sim {
 namespace {
 
-constexpr std::array kProbedMetrics{
-    "capfs_cache_dropped_entries_total",  "capfs_cache_evicted_segments_total",
-    "capfs_chunk_hedges_total",           "capfs_client_compactions_total",
-    "capfs_client_discarded_fills_total", "capfs_client_lease_lapses_total",
-    "capfs_client_lost_sessions_total",   "capfs_client_metadata_queries_total",
-    "capfs_client_released_inodes_total", "capfs_client_spilled_bytes_total",
-    "capfs_client_write_revokes_total"};
+constexpr std::array kProbedMetrics{"capfs_cache_dropped_entries_total",
+                                    "capfs_cache_evicted_segments_total",
+                                    "capfs_chunk_hedges_total",
+                                    "capfs_client_compactions_total",
+                                    "capfs_client_discarded_fills_total",
+                                    "capfs_client_lease_lapses_total",
+                                    "capfs_client_lost_sessions_total",
+                                    "capfs_client_metadata_queries_total",
+                                    "capfs_client_released_inodes_total",
+                                    "capfs_client_spilled_bytes_total",
+                                    "capfs_client_write_revokes_total",
+                                    "capfs_peer_failed_requests_total",
+                                    "capfs_peer_hedges_total",
+                                    "capfs_peer_uploaded_bytes_total"};
 
 }  // namespace
 

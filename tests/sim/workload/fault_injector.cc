@@ -74,6 +74,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, ClientPool& clients, Rec
       {"slow disk", &FaultInjector::slow_disk, true},
       {"bit rot", &FaultInjector::flip_bits, false},
       {"full disks", &FaultInjector::fill_disks, false},
+      {"wrong bytes from a peer", &FaultInjector::corrupt_peer_replies, false},
   };
   // A run with few kinds has many faults of each, and few excuses for an error.
   const double selection_rate = select_one(random_, {0.15, 0.4, 1.0});
@@ -191,6 +192,20 @@ Callback FaultInjector::degrade_network(Host& /*host*/) {
   record_fault(FaultEffect::kSessionEnd, std::nullopt);
   cluster_.get_network().set_default_conditions(generate_link_conditions(random_));
   return [this] { cluster_.get_network().set_default_conditions({}); };
+}
+
+Callback FaultInjector::corrupt_peer_replies(Host& host) {
+  if (host.kind != HostKind::kClient) return nullptr;
+  const auto set_rate = [this, &host](double rate) {
+    for (const Host& peer : hosts_) {
+      if (peer.kind != HostKind::kClient) continue;
+      cluster_.get_network()
+          .get_link(host.simulated->get_name(), peer.simulated->get_name())
+          .payload_corruption_rate = rate;
+    }
+  };
+  set_rate(1);
+  return [set_rate] { set_rate(0); };
 }
 
 Callback FaultInjector::degrade_link(Host& host) {

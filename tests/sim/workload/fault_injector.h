@@ -45,6 +45,7 @@ class FaultInjector {
 
   Callback degrade_network(Host& host);
   Callback degrade_link(Host& host);
+  Callback corrupt_peer_replies(Host& host);
   Callback delay_link(Host& host);
   Callback reset_connections(Host& host);
   Callback block_link(Host& host);

@@ -29,7 +29,12 @@ ClusterOptions generate_cluster_options(uint64_t seed) {
                          .sibling_count = select_one<uint32_t>(random, {0, 2, 128, 128}),
                          .inline_data_bytes = select_one<uint32_t>(random, {0, 0, 512, 8 * kKiB}),
                          .max_cached_inodes = select_one<size_t>(random, {1, 4, 50000}),
-                         .metadata_memory_bytes = select_bytes({kKiB, 16 * kKiB, 128 * kMiB})},
+                         .metadata_memory_bytes = select_bytes({kKiB, 16 * kKiB, 128 * kMiB}),
+                         .peer_mode = select_one(random, {PeerMode::kOff, PeerMode::kTrees,
+                                                          PeerMode::kTrees, PeerMode::kReferrals}),
+                         .min_peer_chunk_bytes =
+                             select_one<uint32_t>(random, {1, 1, kKiB, 64 * kKiB}),
+                         .peer_root_row_count = 1},
       .data_server_options = {.collection_interval = select_duration({200ms, 1s}),
                               .scrub_interval = 4s},
       .replica_options = {.snapshot_threshold_bytes =

@@ -6,6 +6,7 @@ void SimulatedProcess::crash() {
   if (!is_running()) return;
   loop_.stop();
   transport_.shut_down();
+  peer_transport_.shut_down();
   // The current event may be running one of the tasks.
   scheduler_.run_after_event([this] {
     for (const std::weak_ptr<TaskScope>& weak_scope : std::exchange(scopes_, {})) {

@@ -49,10 +49,13 @@ class SimulatedProcess {
                    SimulatedDisk& disk, std::string host, PeerIdentity identity)
       : scheduler_(scheduler),
         loop_(scheduler, clock, disk),
-        transport_(network, loop_, std::move(host), std::move(identity)) {}
+        transport_(network, loop_, host, identity),
+        peer_transport_(network, loop_, std::move(host), std::move(identity), Role::kWorker) {}
 
   SimulatedEventLoop& get_loop() { return loop_; }
   SimulatedTransport& get_transport() { return transport_; }
+  // Connects to workers.
+  SimulatedTransport& get_peer_transport() { return peer_transport_; }
   bool is_running() const { return !loop_.is_stopped(); }
 
   // Like SIGSTOP and SIGCONT: the clock keeps running and the connections stay open.
@@ -79,6 +82,7 @@ class SimulatedProcess {
   Scheduler& scheduler_;
   SimulatedEventLoop loop_;
   SimulatedTransport transport_;
+  SimulatedTransport peer_transport_;
   std::vector<std::weak_ptr<TaskScope>> scopes_;
   std::shared_ptr<TaskScope> detached_scope_ = std::make_shared<TaskScope>();
 };

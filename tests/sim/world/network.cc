@@ -43,6 +43,12 @@ void SimulatedNetwork::release_frames(const std::string& source, const std::stri
   for (Callback& deliver : std::exchange(link.held_deliveries, {})) deliver();
 }
 
+HostInterface* SimulatedNetwork::find_interface(const std::string& host, uint64_t wire_size) {
+  if (wire_size < 16 * kKiB) return nullptr;
+  const auto entry = interfaces_.find(host);
+  return entry == interfaces_.end() ? nullptr : &entry->second;
+}
+
 bool SimulatedNetwork::is_host_powered(const std::string& host) const {
   const auto entry = is_powered_by_host_.find(host);
   return entry != is_powered_by_host_.end() && entry->second;

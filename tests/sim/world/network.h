@@ -31,11 +31,24 @@ using FrameFilter = std::function<bool(const Frame&)>;
 struct Link {
   std::optional<LinkConditions> conditions;
   bool is_blocked = false;
+  // The probability that a payload has a wrong byte or is cut short, as from a faulty sender.
+  double payload_corruption_rate = 0;
   FrameFilter hold_filter;
   std::vector<Callback> held_deliveries;
   Duration busy_until{};
   uint64_t sent_frame_count = 0;
   uint64_t sent_bytes = 0;
+};
+
+// A host's rate in each direction, which all its links share.
+struct HostInterface {
+  Duration get_transfer_time(uint64_t size) const {
+    return Duration(size * std::nano::den / bytes_per_second);
+  }
+
+  uint64_t bytes_per_second = 0;
+  Duration send_end_time{};
+  Duration receive_end_time{};
 };
 
 // The links between hosts, which are named by Address::host. A fault applies to the frames that
@@ -50,6 +63,10 @@ class SimulatedNetwork {
   void set_link_conditions(const std::string& source, const std::string& destination,
                            const std::optional<LinkConditions>& conditions) {
     get_link(source, destination).conditions = conditions;
+  }
+  // Limits the large frames of `host`. Small ones pass them, as under fair queueing.
+  void set_host_rate(const std::string& host, uint64_t bytes_per_second) {
+    interfaces_[host].bytes_per_second = bytes_per_second;
   }
   // Bounds the send queue of each connection and priority. An empty queue accepts any frame.
   void set_queue_capacity(uint64_t byte_count) { queue_capacity_bytes_ = byte_count; }
@@ -97,11 +114,14 @@ class SimulatedNetwork {
     return scheduler_.get_random().generate_duration(get_conditions(link).latency);
   }
   bool is_host_powered(const std::string& host) const;
+  // Returns null if no host rate applies to a frame of `wire_size`.
+  HostInterface* find_interface(const std::string& host, uint64_t wire_size);
 
   Scheduler& scheduler_;
   LinkConditions conditions_;
   uint64_t queue_capacity_bytes_ = 64 * kMiB;
   std::map<std::pair<std::string, std::string>, Link> links_;
+  std::map<std::string, HostInterface> interfaces_;
   std::map<std::string, bool> is_powered_by_host_;
   std::map<Address, SimulatedTransport*> listeners_;
   std::vector<SimulatedTransport*> transports_;

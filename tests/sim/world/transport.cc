@@ -16,6 +16,14 @@ uint64_t get_wire_size(const Frame& frame) {
   return kFrameOverheadBytes + frame.header.size() + frame.payload.size();
 }
 
+Buffer corrupt_payload(const Buffer& payload, Random& random) {
+  const size_t offset = random.generate_between(0, payload.size() - 1);
+  if (random.generate_bool(0.25)) return payload.slice(0, offset);
+  Buffer copy = Buffer::copy_from(payload.get_view());
+  copy.get_mutable_data()[offset] ^= 1;
+  return copy;
+}
+
 struct FrameQueue {
   void push_frame(Frame frame) {
     byte_count += get_wire_size(frame);
@@ -63,8 +71,12 @@ struct SimulatedTransport::Socket {
 };
 
 SimulatedTransport::SimulatedTransport(SimulatedNetwork& network, SimulatedEventLoop& loop,
-                                       std::string host, PeerIdentity identity)
-    : network_(network), loop_(loop), host_(std::move(host)), identity_(std::move(identity)) {
+                                       std::string host, PeerIdentity identity, Role listener_role)
+    : network_(network),
+      loop_(loop),
+      host_(std::move(host)),
+      identity_(std::move(identity)),
+      listener_role_(listener_role) {
   network_.transports_.push_back(this);
 }
 
@@ -119,8 +131,8 @@ void SimulatedTransport::attempt_handshake(const SocketPointer& socket, const Ad
     return;
   }
   SimulatedTransport& server = *listener->second;
-  if (server.identity_.role != Role::kServer) {
-    schedule_failure(socket, 0ns, "the peer does not have the server role");
+  if (server.identity_.role != listener_role_) {
+    schedule_failure(socket, 0ns, "the peer does not have the expected role");
     return;
   }
   const SocketPointer peer = server.add_socket(host_);
@@ -181,9 +193,18 @@ void SimulatedTransport::transmit_frame(const SocketPointer& socket, Frame frame
   link.busy_until = std::max(link.busy_until, get_time()) +
                     Duration(wire_size * std::nano::den / conditions.bytes_per_second);
   socket->busy_until = link.busy_until;
+  if (HostInterface* interface = network_.find_interface(host_, wire_size)) {
+    interface->send_end_time =
+        std::max(interface->send_end_time, get_time()) + interface->get_transfer_time(wire_size);
+    socket->busy_until = std::max(socket->busy_until, interface->send_end_time);
+  }
   if (link.is_blocked || random.generate_bool(conditions.loss_rate)) return;
+  if (link.payload_corruption_rate > 0 && !frame.payload.empty() &&
+      random.generate_bool(link.payload_corruption_rate)) {
+    frame.payload = corrupt_payload(frame.payload, random);
+  }
 
-  Duration arrival_time = link.busy_until + network_.generate_latency(link);
+  Duration arrival_time = socket->busy_until + network_.generate_latency(link);
   const SocketPointer peer = socket->get_open_peer();
   if (!peer) {
     if (!socket->inbound_link->is_blocked && network_.is_host_powered(socket->remote_host)) {
@@ -215,9 +236,23 @@ void SimulatedTransport::schedule_arrival(const SocketPointer& socket, Duration 
                                           Frame frame) {
   socket->unread_bytes += get_wire_size(frame);
   socket->transport->loop_.schedule_event(delay, [socket, frame = std::move(frame)]() mutable {
-    socket->receive_queue.push_frame(std::move(frame));
-    socket->transport->deliver_frames(socket);
+    SimulatedTransport& transport = *socket->transport;
+    const uint64_t wire_size = get_wire_size(frame);
+    const Duration now = transport.get_time();
+    if (HostInterface* interface = transport.network_.find_interface(transport.host_, wire_size)) {
+      interface->receive_end_time =
+          std::max(now, interface->receive_end_time + interface->get_transfer_time(wire_size));
+      transport.loop_.schedule_event(interface->receive_end_time - now,
+                                     std::bind_front(&receive_frame, socket, std::move(frame)));
+    } else {
+      receive_frame(socket, std::move(frame));
+    }
   });
+}
+
+void SimulatedTransport::receive_frame(const SocketPointer& socket, Frame frame) {
+  socket->receive_queue.push_frame(std::move(frame));
+  socket->transport->deliver_frames(socket);
 }
 
 void SimulatedTransport::deliver_frames(const SocketPointer& socket) {

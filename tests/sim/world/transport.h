@@ -9,7 +9,7 @@ namespace capfs::sim {
 class SimulatedTransport final : public Transport {
  public:
   SimulatedTransport(SimulatedNetwork& network, SimulatedEventLoop& loop, std::string host,
-                     PeerIdentity identity);
+                     PeerIdentity identity, Role listener_role = Role::kServer);
 
   void set_handler(TransportHandler& handler) override { handler_ = &handler; }
   Result<void> listen(const Address& address) override;
@@ -36,6 +36,7 @@ class SimulatedTransport final : public Transport {
   void transmit_frame(const SocketPointer& socket, Frame frame);
   // Schedules a delivery on the loop of `socket`. The frame occupies the window until then.
   static void schedule_arrival(const SocketPointer& socket, Duration delay, Frame frame);
+  static void receive_frame(const SocketPointer& socket, Frame frame);
   void deliver_frames(const SocketPointer& socket);
   // Closes `socket` after `delay` and tells the handler. `reason` has static storage.
   static void schedule_failure(const SocketPointer& socket, Duration delay, const char* reason);
@@ -45,6 +46,7 @@ class SimulatedTransport final : public Transport {
   SimulatedEventLoop& loop_;
   std::string host_;
   PeerIdentity identity_;
+  Role listener_role_;  // That connect() requires.
   TransportHandler* handler_ = nullptr;
   ConnectionId next_connection_id_ = 1;
   std::map<ConnectionId, SocketPointer> sockets_;

@@ -8,6 +8,7 @@
 #include "cli/bench/load/load_client.h"
 #include "cli/bench/load/load_coordinator.h"
 #include "cli/bench/load/load_result.h"
+#include "cli/peer_network.h"
 
 namespace capfs {
 namespace {
@@ -99,9 +100,12 @@ class LoadWorker {
       ClientOptions client_options = options.client_options.client_options;
       client_options.client_name = get_host_name() + ":" + directory.native();
       CAPFS_ASSIGN_OR_RETURN(client_options.instance_id, make_instance_id(directory));
-      hosted.client =
-          std::make_unique<Client>(*hosted.loop, *network->transport, *hosted.disk, hosted.metrics,
-                                   hosted.kernel_cache, runtime_->get_config(), client_options);
+      client_options.peer_mode = get_peer_mode(options.client_options.peer_mode_name);
+      CAPFS_ASSIGN_OR_RETURN(const PeerNetwork peer_network,
+                             create_peer_network(*runtime_, *hosted.loop, std::nullopt));
+      hosted.client = std::make_unique<Client>(
+          *hosted.loop, *network->transport, *hosted.disk, hosted.metrics, hosted.kernel_cache,
+          runtime_->get_config(), client_options, peer_network);
       hosted.target = create_client_target(*hosted.client, hosted.metrics);
     } else {
       hosted.target = create_mount_target(*hosted.loop, options.mount_point);

@@ -32,6 +32,8 @@ TEST_F(SimulationTest, SeedsReachTheRareEvents) {
                                        "capfs_data_damaged_chunks_total",
                                        "capfs_data_degraded_writes_total",
                                        "capfs_data_repaired_chunks_total",
+                                       "capfs_peer_failed_requests_total",
+                                       "capfs_peer_uploaded_bytes_total",
                                        "capfs_replica_installed_snapshots_total",
                                        "empty disks",
                                        "errors: lost lock",

@@ -1,0 +1,180 @@
+#include "client/peer/peer_reader.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cmath>
+
+namespace capfs {
+namespace {
+
+constexpr Duration kMinHedgeDelay = 300ms;
+constexpr Duration kPollInterval = 50ms;
+// Ends a request that hedging has long since replaced.
+constexpr Duration kRequestTimeout = 10s;
+constexpr Duration kPenaltyDuration = 2s;
+constexpr Duration kUnreachableExclusion = 5s;
+constexpr Duration kWrongReplyExclusion = 10min;
+// The latency of an unused peer is forgotten at this rate, so that the peer is tried again.
+constexpr Duration kLatencyHalfLife = 2s;
+// An alternative source must be this much faster than the planned one, whose load is balanced.
+constexpr double kAlternativeCostFactor = 2;
+constexpr size_t kMaxPeerCount = 64;
+
+Counter& add_error_counter(Metrics& metrics, const std::string& cause) {
+  return metrics.add_counter("capfs_peer_failed_requests_total",
+                             "Chunk requests to peers that did not return the chunk",
+                             {{"cause", cause}});
+}
+
+}  // namespace
+
+PeerReader::PeerReader(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics)
+    : loop_(loop),
+      endpoint_(endpoint),
+      hedge_policy_(loop, kMinHedgeDelay),
+      request_count_(metrics.add_counter("capfs_peer_requests_total", "Chunk requests to peers")),
+      hedge_count_(metrics.add_counter("capfs_peer_hedges_total",
+                                       "Chunk requests sent elsewhere because a peer was slow")),
+      miss_count_(add_error_counter(metrics, "refused")),
+      failure_count_(add_error_counter(metrics, "unreachable")),
+      wrong_reply_count_(add_error_counter(metrics, "wrong_data")) {}
+
+Task<std::optional<ChunkSlice>> PeerReader::read_chunk(PeerRoute route, InodeId inode_id,
+                                                       const proto::Extent* extent) {
+  proto::ReadPeerChunkRequest request;
+  request.set_inode_id(inode_id);
+  request.set_offset(extent->offset());
+  request.set_digest(extent->chunk().digest());
+  request.set_rank(route.rank);
+  const auto read =
+      std::make_shared<Read>(std::move(request), extent->chunk().size(), Condition(loop_));
+  TimePoint send_time;
+  while (!read->chunk) {
+    const int pending_count = static_cast<int>(read->pending_sources.size());
+    if (pending_count > 0) {
+      if (!hedge_policy_.admit_hedge(send_time, pending_count - 1)) {
+        co_await read->changed.wait_for(kPollInterval);
+        continue;
+      }
+      hedge_count_.Increment();
+    }
+    std::optional<Address> source = take_source(route.sources);
+    if (!source) co_return std::nullopt;
+    send_time = loop_.get_time();
+    tasks_.spawn(run_request(read, *std::move(source)));
+  }
+  co_return read->chunk;
+}
+
+bool PeerReader::has_failed(const Address& address) const {
+  const auto entry = peers_.find(address);
+  return entry != peers_.end() && loop_.get_time() < entry->second.penalty_end_time;
+}
+
+bool PeerReader::is_excluded(const Address& address) const {
+  const auto entry = peers_.find(address);
+  return entry != peers_.end() && loop_.get_time() < entry->second.exclusion_end_time;
+}
+
+Duration PeerReader::estimate_latency(const Peer& peer) const {
+  const TimePoint now = loop_.get_time();
+  Duration latency = peer.latency.value_or(mean_latency_);
+  if (!peer.request_times.empty()) return std::max(latency, now - *peer.request_times.begin());
+  const std::chrono::duration<double> idle_time = now - peer.last_use_time;
+  return mean_latency_ + duration_cast<Duration>((latency - mean_latency_) *
+                                                 std::exp2(-idle_time / kLatencyHalfLife));
+}
+
+std::optional<Address> PeerReader::take_source(std::vector<Address>& sources) const {
+  std::erase_if(sources, [&](const Address& address) { return is_excluded(address); });
+  if (sources.empty()) return std::nullopt;
+  const auto compute_cost = [&](const Address& address) {
+    const auto entry = peers_.find(address);
+    const Duration latency =
+        entry == peers_.end() ? mean_latency_ : estimate_latency(entry->second);
+    const double factor = &address == sources.data() ? 1 : kAlternativeCostFactor;
+    return std::pair(has_failed(address), (latency + kPollInterval) * factor);
+  };
+  const auto best = std::ranges::min_element(sources, {}, compute_cost);
+  Address address = std::move(*best);
+  sources.erase(best);
+  return address;
+}
+
+Task<> PeerReader::run_request(std::shared_ptr<Read> read, Address address) {
+  request_count_.Increment();
+  read->pending_sources.push_back(address);
+  const TimePoint start_time = loop_.get_time();
+  // An entry with an unanswered request is never removed.
+  Peer& peer = peers_[address];
+  if (peer.latency && peer.request_times.empty()) peer.latency = estimate_latency(peer);
+  const auto request_time = peer.request_times.insert(start_time);
+  remove_idle_peers();
+  Result<ChunkSlice> chunk = co_await call_peer(read.get(), address);
+  peer.request_times.erase(request_time);
+  peer.last_use_time = loop_.get_time();
+
+  const auto own_entry = std::ranges::find(read->pending_sources, address);
+  if (chunk) {
+    const Duration latency = loop_.get_time() - start_time;
+    peer.latency = ((3 * peer.latency.value_or(latency)) + latency) / 4;
+    if (!read->chunk) {
+      mean_latency_ += (latency - mean_latency_) / 16;
+      hedge_policy_.record_latency(latency);
+      for (auto overtaken = read->pending_sources.begin(); overtaken != own_entry; ++overtaken) {
+        peers_.at(*overtaken).penalty_end_time = loop_.get_time() + kPenaltyDuration;
+      }
+      read->chunk = *std::move(chunk);
+    }
+  } else {
+    record_failure(peer, address, chunk.error());
+  }
+  read->pending_sources.erase(own_entry);
+  read->changed.notify_all();
+}
+
+Task<Result<ChunkSlice>> PeerReader::call_peer(const Read* read, Address address) {
+  CAPFS_CO_ASSIGN_OR_RETURN(auto reply,
+                            co_await endpoint_.call<proto::ReadPeerChunkResponse>(
+                                std::move(address), read->request, {.timeout = kRequestTimeout}));
+  if (read->chunk) co_return *read->chunk;
+  if (reply.payload.size() == read->chunk_size) {
+    ChunkSlice chunk = co_await run_offloaded(
+        loop_, WorkKind::kCompute, [data = std::move(reply.payload)] { return hash_chunk(data); });
+    if (get_view(chunk.digest) == read->request.digest()) co_return chunk;
+  }
+  co_return make_error(ErrorCode::kCorrupt,
+                       "the reply for inode_id={} offset={} does not match the digest",
+                       read->request.inode_id(), read->request.offset());
+}
+
+void PeerReader::record_failure(Peer& peer, const Address& address, const Error& error) {
+  const TimePoint now = loop_.get_time();
+  if (error.code == ErrorCode::kCorrupt) {
+    wrong_reply_count_.Increment();
+    if (!is_excluded(address))
+      spdlog::warn("excluding peer={}: {}", address.format(), error.message);
+    peer.exclusion_end_time = now + kWrongReplyExclusion;
+  } else if (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout) {
+    failure_count_.Increment();
+    peer.exclusion_end_time = std::max(peer.exclusion_end_time, now + kUnreachableExclusion);
+  } else {
+    miss_count_.Increment();
+  }
+  peer.penalty_end_time = std::max(peer.exclusion_end_time, now + kPenaltyDuration);
+}
+
+void PeerReader::remove_idle_peers() {
+  while (peers_.size() > kMaxPeerCount) {
+    const auto oldest = std::ranges::min_element(peers_, {}, [](const auto& entry) {
+      const Peer& peer = entry.second;
+      return std::pair(!peer.request_times.empty(), peer.last_use_time);
+    });
+    if (!oldest->second.request_times.empty()) return;
+    endpoint_.disconnect(oldest->first);
+    peers_.erase(oldest);
+  }
+}
+
+}  // namespace capfs

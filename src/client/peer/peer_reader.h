@@ -1,0 +1,70 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "base/metrics.h"
+#include "client/peer/peer_route.h"
+#include "protocol/chunk.h"
+#include "protocol/types.pb.h"
+#include "rpc/data_plane/hedge_policy.h"
+#include "rpc/endpoint.h"
+
+namespace capfs {
+
+// Reads chunks from other clients: chooses among the sources of a route by their latency, hedges,
+// verifies the replies, and bounds the outgoing connections.
+class PeerReader {
+ public:
+  PeerReader(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics);
+
+  // Returns the whole chunk of `extent`, verified against its digest. Returns nullopt, in bounded
+  // time, if the caller should read it from the data servers.
+  Task<std::optional<ChunkSlice>> read_chunk(PeerRoute route, InodeId inode_id,
+                                             const proto::Extent* extent);
+  // True if the last request to the peer failed or was overtaken, and that was recent.
+  bool has_failed(const Address& address) const;
+
+ private:
+  struct Peer {
+    std::multiset<TimePoint> request_times;  // Of the unanswered requests.
+    std::optional<Duration> latency;
+    TimePoint last_use_time;
+    // Until then, the peer is tried last, or not at all.
+    TimePoint penalty_end_time = TimePoint::min();
+    TimePoint exclusion_end_time = TimePoint::min();
+  };
+
+  // Shared by a read and its requests, which may outlast it.
+  struct Read {
+    proto::ReadPeerChunkRequest request;
+    uint32_t chunk_size = 0;
+    Condition changed;
+    std::vector<Address> pending_sources;  // The oldest request first.
+    std::optional<ChunkSlice> chunk;
+  };
+
+  // Removes the best usable source from `sources`, and returns it.
+  std::optional<Address> take_source(std::vector<Address>& sources) const;
+  Duration estimate_latency(const Peer& peer) const;
+  bool is_excluded(const Address& address) const;
+  Task<> run_request(std::shared_ptr<Read> read, Address address);
+  Task<Result<ChunkSlice>> call_peer(const Read* read, Address address);
+  void record_failure(Peer& peer, const Address& address, const Error& error);
+  void remove_idle_peers();
+
+  EventLoop& loop_;
+  RpcEndpoint& endpoint_;
+  HedgePolicy hedge_policy_;
+  Duration mean_latency_{};
+  std::map<Address, Peer> peers_;
+  Counter& request_count_;
+  Counter& hedge_count_;
+  Counter& miss_count_;
+  Counter& failure_count_;
+  Counter& wrong_reply_count_;
+  TaskScope tasks_;
+};
+
+}  // namespace capfs

@@ -1,0 +1,73 @@
+#include "client/peer/peer_server.h"
+
+namespace capfs {
+namespace {
+
+constexpr uint64_t kMaxRequestCount = 256;
+// The rate may be exceeded by what it allows in this time.
+constexpr Duration kBurstDuration = 50ms;
+constexpr Duration kMaxUploadDelay = 250ms;
+
+}  // namespace
+
+PeerServer::PeerServer(EventLoop& loop, RpcEndpoint& endpoint, InodeTable& inodes,
+                       MetadataFetcher& metadata, ChunkFetcher& chunks, Metrics& metrics,
+                       uint64_t upload_bytes_per_second)
+    : loop_(loop),
+      endpoint_(endpoint),
+      inodes_(inodes),
+      metadata_(metadata),
+      chunks_(chunks),
+      upload_bytes_per_second_(upload_bytes_per_second),
+      request_slots_(loop, kMaxRequestCount),
+      uploaded_bytes_(
+          metrics.add_counter("capfs_peer_uploaded_bytes_total", "Chunk bytes sent to peers")) {
+  endpoint.register_call_handler<proto::ReadPeerChunkRequest, proto::ReadPeerChunkResponse>(
+      {Role::kWorker}, [this](const RequestContext&, proto::ReadPeerChunkRequest request) {
+        return serve_chunk(std::move(request));
+      });
+}
+
+Task<Result<Reply<proto::ReadPeerChunkResponse>>> PeerServer::serve_chunk(
+    proto::ReadPeerChunkRequest request) {
+  const Semaphore::Permit slot = request_slots_.try_acquire();
+  if (!slot) {
+    co_return make_error(ErrorCode::kOverloaded, "request_count={} is reached", kMaxRequestCount);
+  }
+  Result<Buffer> data = co_await find_chunk(&request);
+  // One answer for every cause, so that a caller without the digest learns nothing.
+  if (!data) co_return make_error(ErrorCode::kNotFound, "this client cannot serve the chunk");
+  CAPFS_CO_RETURN_IF_ERROR(co_await wait_for_upload(data->size()));
+  uploaded_bytes_.Increment(static_cast<double>(data->size()));
+  co_return Reply<proto::ReadPeerChunkResponse>{.payload = *std::move(data)};
+}
+
+Task<Result<Buffer>> PeerServer::find_chunk(const proto::ReadPeerChunkRequest* request) {
+  InodePointer inode = inodes_.find_inode(request->inode_id());
+  if (inode && request->offset() < inode->attributes.size()) {
+    CAPFS_CO_ASSIGN_OR_RETURN(const FillToken token,
+                              FillToken::issue(std::move(inode), kSharedBits));
+    CAPFS_CO_ASSIGN_OR_RETURN(
+        const auto extents,
+        co_await metadata_.find_extents(token, request->offset(), request->offset() + 1));
+    if (!extents.empty() && extents.front().has_chunk() &&
+        extents.front().chunk().digest() == request->digest()) {
+      co_return co_await chunks_.fetch_for_peer(token, extents.front(), request->rank());
+    }
+  }
+  co_return make_error(ErrorCode::kNotFound, "inode_id={} has no such chunk", request->inode_id());
+}
+
+Task<Result<void>> PeerServer::wait_for_upload(uint64_t size) {
+  const TimePoint now = loop_.get_time();
+  const TimePoint start_time = std::max(upload_end_time_, now - kBurstDuration);
+  if (start_time - now > kMaxUploadDelay) {
+    co_return make_error(ErrorCode::kOverloaded, "upload_bytes_per_second={} is reached",
+                         upload_bytes_per_second_);
+  }
+  upload_end_time_ = start_time + Duration(size * std::nano::den / upload_bytes_per_second_);
+  if (start_time > now) co_await sleep_for(loop_, start_time - now);
+  co_return {};
+}
+
+}  // namespace capfs

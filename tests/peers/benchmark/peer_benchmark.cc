@@ -1,0 +1,42 @@
+// Runs one simulated handoff and prints its times in units of the link's time for the file.
+
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+
+#include "peers/peer_scenario.h"
+
+int main(int argument_count, char** arguments) {
+  using capfs::PeerMode;
+  capfs::sim::PeerScenario scenario;
+  CLI::App application("Simulates a handoff with peer transfer");
+  const std::map<std::string, PeerMode> modes{
+      {"off", PeerMode::kOff}, {"on", PeerMode::kTrees}, {"referrals", PeerMode::kReferrals}};
+  application.add_option("--peers", scenario.peer_mode)->transform(CLI::CheckedTransformer(modes));
+  application.add_option("--seed", scenario.seed);
+  application.add_option("--readers", scenario.reader_count);
+  application.add_option("--data-servers", scenario.data_server_count);
+  application.add_option("--size", scenario.file_size)->transform(CLI::AsSizeValue(false));
+  application.add_option("--link-rate", scenario.link_bytes_per_second);
+  application.add_option("--start-spread", scenario.start_spread);
+  application.add_option("--slow", scenario.slow_reader_count);
+  application.add_option("--partial", scenario.partial_reader_count);
+  application.add_option("--corrupting", scenario.corrupting_reader_count);
+  application.add_option("--dying", scenario.dying_reader_count);
+  application.add_flag("--dying-tracker", scenario.does_tracker_die);
+  CLI11_PARSE(application, argument_count, arguments);
+  spdlog::set_level(spdlog::level::err);
+
+  const capfs::sim::PeerScenarioResult result = run_peer_scenario(scenario);
+  const std::vector<double>& times = result.relative_times;
+  const auto file_size = static_cast<double>(scenario.file_size);
+  fmt::print(
+      "median={:.2f} p99={:.2f} server_share={:.3f} max_upload={:.2f} wasted={:.3f} hedges={} "
+      "refused={} connections={} tracker_requests={} failed={}\n",
+      times.at(times.size() / 2), times.at(capfs::divide_rounding_up(times.size() * 99, 100) - 1),
+      result.get_server_share(), result.max_uploaded_bytes / file_size,
+      (result.uploaded_bytes - result.peer_bytes) / (result.server_bytes + result.peer_bytes),
+      result.hedge_count, result.refused_request_count, result.max_connection_count,
+      result.tracker_request_count, result.failed_read_count);
+  return result.failed_read_count == 0 ? 0 : 1;
+}

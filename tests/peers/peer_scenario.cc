@@ -1,0 +1,186 @@
+#include "peers/peer_scenario.h"
+
+#include <algorithm>
+
+#include "sim/cluster/simulated_cluster.h"
+
+namespace capfs::sim {
+namespace {
+
+constexpr DurationRange kLatency{900us, 1100us};
+
+enum class ReaderKind : uint8_t { kOrdinary, kSlow, kPartial, kCorrupting, kDying };
+
+struct Reader {
+  SimulatedClient* client = nullptr;
+  ReaderKind kind = ReaderKind::kOrdinary;
+  std::optional<Duration> duration;
+  bool has_failed = false;
+};
+
+class ScenarioRun {
+ public:
+  explicit ScenarioRun(const PeerScenario& scenario)
+      : scenario_(scenario),
+        link_time_(scenario.file_size * std::nano::den / scenario.link_bytes_per_second),
+        // The simulated clients share the buffers of a memory cache, but not those of a disk.
+        cluster_(
+            {.seed = scenario.seed,
+             .data_server_count = scenario.data_server_count,
+             .client_count = scenario.reader_count + 1,
+             .client_options = {.memory_cache_bytes = (2 * scenario.file_size) + (256 * kMiB),
+                                .disk_cache_bytes = 0,
+                                .peer_mode = scenario.peer_mode,
+                                .peer_upload_bytes_per_second = scenario.upload_bytes_per_second}}),
+        content_(get_world().get_random().generate_bytes(scenario.file_size)),
+        readers_(scenario.reader_count) {}
+
+  PeerScenarioResult run_readers() {
+    SimulatedClient& writer = cluster_.get_client(0);
+    CAPFS_CHECK(writer.run(writer.save_file("/image", content_)).has_value(), "the write failed");
+    get_world().advance_time(1s);
+    assign_kinds();
+    set_link_conditions();
+    for (Reader& reader : readers_) reader.client->get_process().spawn_task(read_file(&reader));
+    get_world().advance_time(link_time_ * 3 / 10);
+    inject_failures();
+    const auto is_finished = [](const Reader& reader) {
+      return reader.duration || reader.kind == ReaderKind::kDying ||
+             reader.kind == ReaderKind::kSlow;
+    };
+    for (const Reader& reader : readers_) {
+      CAPFS_CHECK(get_world().run_until([&] { return is_finished(reader); }, 1h), "a read hangs");
+    }
+    return collect_result();
+  }
+
+ private:
+  World& get_world() { return cluster_.get_world(); }
+
+  void assign_kinds() {
+    for (size_t index = 0; index < readers_.size(); ++index) {
+      readers_[index].client = &cluster_.get_client(index + 1);
+    }
+    for (const auto& [kind, count] :
+         {std::pair(ReaderKind::kSlow, scenario_.slow_reader_count),
+          std::pair(ReaderKind::kPartial, scenario_.partial_reader_count),
+          std::pair(ReaderKind::kCorrupting, scenario_.corrupting_reader_count),
+          std::pair(ReaderKind::kDying, scenario_.dying_reader_count)}) {
+      for (size_t index = 0; index < count; ++index) {
+        const size_t reader_index = (index * readers_.size() / count) + static_cast<size_t>(kind);
+        readers_[reader_index % readers_.size()].kind = kind;
+      }
+    }
+  }
+
+  void set_link_conditions() {
+    SimulatedNetwork& network = cluster_.get_network();
+    const LinkConditions conditions{.latency = kLatency, .bytes_per_second = 100'000'000'000};
+    network.set_default_conditions(conditions);
+    for (const std::string& host : cluster_.list_data_hosts()) {
+      network.set_host_rate(host, scenario_.link_bytes_per_second);
+    }
+    for (const Reader& reader : readers_) {
+      const std::string& host = reader.client->get_host().get_name();
+      network.set_host_rate(
+          host, scenario_.link_bytes_per_second / (reader.kind == ReaderKind::kSlow ? 10 : 1));
+      if (reader.kind != ReaderKind::kCorrupting) continue;
+      for (const Reader& other : readers_) {
+        network.get_link(host, other.client->get_host().get_name()).payload_corruption_rate = 1;
+      }
+    }
+  }
+
+  void inject_failures() {
+    for (const Reader& reader : readers_) {
+      if (reader.kind == ReaderKind::kDying) reader.client->get_host().cut_power();
+    }
+    if (!scenario_.does_tracker_die) return;
+    std::map<double, size_t> indices_by_load;
+    for (size_t index = 0; index < scenario_.data_server_count; ++index) {
+      indices_by_load[cluster_.get_data_metric(index, "capfs_tracker_requests_total")] = index;
+    }
+    get_world().get_host(cluster_.list_data_hosts()[indices_by_load.rbegin()->second]).cut_power();
+  }
+
+  Task<bool> verify_segment(SimulatedClient* client, FileHandle handle, uint64_t offset) {
+    const Result<ReadResult> result = co_await client->get_client().read({handle, offset, kMiB});
+    if (!result) co_return false;
+    std::string_view expected = std::string_view(content_).substr(offset, kMiB);
+    for (const Buffer& part : result->parts) {
+      if (!expected.starts_with(part.get_view())) co_return false;
+      expected.remove_prefix(part.size());
+    }
+    co_return expected.empty();
+  }
+
+  Task<> read_file(Reader* reader) {
+    Random& random = get_world().get_random();
+    co_await sleep_for(reader->client->get_process().get_loop(),
+                       random.generate_duration(
+                           {0ns, duration_cast<Duration>(link_time_ * scenario_.start_spread)}));
+    const Duration start_time = get_world().get_time();
+    const Result<FileHandle> handle = co_await reader->client->open_path("/image", false);
+    reader->has_failed = !handle;
+    const uint64_t segment_count = divide_rounding_up(content_.size(), kMiB);
+    const bool is_partial = reader->kind == ReaderKind::kPartial;
+    const uint64_t read_count =
+        is_partial ? divide_rounding_up(segment_count * 6, 100) : segment_count;
+    for (uint64_t index = 0; index < read_count && !reader->has_failed; ++index) {
+      const uint64_t segment = is_partial ? random.generate_between(0, segment_count - 1) : index;
+      reader->has_failed = !co_await verify_segment(reader->client, *handle, segment * kMiB);
+    }
+    reader->duration = get_world().get_time() - start_time;
+  }
+
+  PeerScenarioResult collect_result() const {
+    PeerScenarioResult result;
+    const bool are_all_partial = scenario_.partial_reader_count == readers_.size();
+    for (const Reader& reader : readers_) {
+      SimulatedClient& client = *reader.client;
+      if (reader.kind == ReaderKind::kOrdinary || are_all_partial) {
+        result.relative_times.push_back(std::chrono::duration<double>(*reader.duration) /
+                                        link_time_);
+      }
+      result.failed_read_count += reader.has_failed ? 1 : 0;
+      const double server_bytes =
+          client.get_metric("capfs_client_fetched_bytes_total", {{"source", "server"}});
+      const double peer_bytes =
+          client.get_metric("capfs_client_fetched_bytes_total", {{"source", "peer"}});
+      const double uploaded_bytes = client.get_metric("capfs_peer_uploaded_bytes_total");
+      result.server_bytes += server_bytes;
+      result.peer_bytes += peer_bytes;
+      result.uploaded_bytes += uploaded_bytes;
+      result.hedge_count += client.get_metric("capfs_peer_hedges_total");
+      result.refused_request_count +=
+          client.get_metric("capfs_peer_failed_requests_total", {{"cause", "refused"}});
+      result.wrong_reply_count +=
+          client.get_metric("capfs_peer_failed_requests_total", {{"cause", "wrong_data"}});
+      result.max_uploaded_bytes = std::max(result.max_uploaded_bytes, uploaded_bytes);
+      if (reader.kind == ReaderKind::kPartial) {
+        result.max_partial_reader_bytes =
+            std::max(result.max_partial_reader_bytes, server_bytes + peer_bytes);
+      }
+      result.max_connection_count =
+          std::max(result.max_connection_count,
+                   client.get_process().get_peer_transport().get_connection_count());
+    }
+    std::ranges::sort(result.relative_times);
+    result.tracker_request_count = cluster_.sum_data_metric("capfs_tracker_requests_total");
+    return result;
+  }
+
+  PeerScenario scenario_;
+  Duration link_time_;
+  SimulatedCluster cluster_;
+  std::string content_;
+  std::vector<Reader> readers_;
+};
+
+}  // namespace
+
+PeerScenarioResult run_peer_scenario(const PeerScenario& scenario) {
+  return ScenarioRun(scenario).run_readers();
+}
+
+}  // namespace capfs::sim

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <vector>
+
+#include "client/client_options.h"
+
+namespace capfs::sim {
+
+// One handoff on a simulated cluster whose hosts all have the same link rate. The special readers
+// of each kind are spread evenly over the readers.
+struct PeerScenario {
+  uint64_t seed = 1;
+  PeerMode peer_mode = PeerMode::kTrees;
+  size_t data_server_count = 6;
+  size_t reader_count = 24;
+  uint64_t file_size = 64 * kMiB;
+  uint64_t link_bytes_per_second = 100'000'000;
+  uint64_t upload_bytes_per_second = ClientOptions().peer_upload_bytes_per_second;
+  // Each reader starts at a random time within this fraction of the link's time for the file.
+  double start_spread = 0;
+  // With a tenth of the link rate.
+  size_t slow_reader_count = 0;
+  // They read 6% of the chunks, each its own random choice.
+  size_t partial_reader_count = 0;
+  // Everything that they send to a peer is corrupted.
+  size_t corrupting_reader_count = 0;
+  // These lose power after 30% of the link's time for the file. The server is the busiest tracker.
+  size_t dying_reader_count = 0;
+  bool does_tracker_die = false;
+};
+
+struct PeerScenarioResult {
+  // From the start to the last byte of each ordinary reader, in units of the link's time for the
+  // file, in ascending order.
+  std::vector<double> relative_times;
+  size_t failed_read_count = 0;  // Wrong bytes included.
+  // Sums over all readers.
+  double server_bytes = 0;
+  double peer_bytes = 0;
+  double uploaded_bytes = 0;
+  double hedge_count = 0;
+  double refused_request_count = 0;
+  double wrong_reply_count = 0;
+  double tracker_request_count = 0;
+  // Maxima over the readers.
+  double max_uploaded_bytes = 0;
+  double max_partial_reader_bytes = 0;
+  size_t max_connection_count = 0;
+
+  double get_server_share() const { return server_bytes / (server_bytes + peer_bytes); }
+};
+
+PeerScenarioResult run_peer_scenario(const PeerScenario& scenario);
+
+}  // namespace capfs::sim
