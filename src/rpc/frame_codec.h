@@ -27,6 +27,7 @@ class FrameDecoder {
   // they complete, if any. After an error the decoder must not be used.
   Result<std::optional<Frame>> commit_input(size_t size);
   bool has_partial_frame() const { return position_ > 0; }
+  size_t get_partial_frame_size() const { return position_; }
 
  private:
   FramePrefix prefix_{};

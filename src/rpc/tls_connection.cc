@@ -27,6 +27,8 @@ using Socket = asio::posix::stream_descriptor;
 // in the core's cache between the cipher and the kernel's copy.
 constexpr size_t kBatchSize = 256 * kKiB;
 
+constexpr size_t kMaxUnreportedFrameSize = 16 * kKiB;
+
 struct SocketOption {
   int level;
   int name;
@@ -203,7 +205,8 @@ class SocketConnection final : public TlsConnection,
   }
 
   Result<void> start_handshake() {
-    CAPFS_RETURN_IF_ERROR(process_input({}));
+    // A listener allocates the handshake's buffers only when the peer has sent something.
+    if (side_ == TlsSide::kClient) CAPFS_RETURN_IF_ERROR(process_input({}));
     wait_for_input();
     return {};
   }
@@ -222,8 +225,22 @@ class SocketConnection final : public TlsConnection,
            (is_receiving_ && undelivered_bytes_ <= options_.max_undelivered_bytes);
   }
 
+  // Under overload, a listener would otherwise spend its time on handshakes that the peer abandons
+  // before they finish. See journal/subtrees-and-revocation.md.
+  Result<void> check_first_input_age() {
+    tcp_info info{};
+    socklen_t size = sizeof(info);
+    getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
+    if (info.tcpi_last_data_recv * 1ms <= options_.handshake_timeout / 2) return {};
+    return make_error(ErrorCode::kOverloaded, "the handshake has already waited for {}ms",
+                      info.tcpi_last_data_recv);
+  }
+
   Result<void> read_batch() {
     if (!may_read()) return {};
+    if (side_ == TlsSide::kServer && !std::exchange(has_read_, true)) {
+      CAPFS_RETURN_IF_ERROR(check_first_input_age());
+    }
     std::string& buffer = network_.input_buffer;
     buffer.resize(kBatchSize);
     const ssize_t size = recv(socket_.native_handle(), buffer.data(), buffer.size(), 0);
@@ -245,6 +262,10 @@ class SocketConnection final : public TlsConnection,
     // The output is the handshake, or the alert that tells the peer why it was refused.
     const Result<void> send_result = send_output();
     if (!frames.empty()) observer_->report_frames(connection_id_, std::move(frames));
+    if (const size_t size = decoder_.get_partial_frame_size();
+        side_ == TlsSide::kServer && size > kMaxUnreportedFrameSize) {
+      observer_->report_partial_frame(connection_id_, size);
+    }
     return decode_result ? send_result : decode_result;
   }
 
@@ -378,6 +399,7 @@ class SocketConnection final : public TlsConnection,
   FrameDecoder decoder_;
   Frame unencrypted_;          // The remainder of the frame that is being written.
   std::string unsent_output_;  // Not empty exactly while wait_for_output_space() is pending.
+  bool has_read_ = false;
   bool is_established_ = false;
   bool is_waiting_for_input_ = false;
   bool is_closed_ = false;

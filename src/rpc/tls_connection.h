@@ -17,6 +17,8 @@ class TlsConnectionObserver {
   virtual ~TlsConnectionObserver() = default;
 
   virtual void report_frames(ConnectionId connection_id, std::vector<Frame> frames) = 0;
+  // The bytes received of an incoming connection's unfinished frame, unless they are few.
+  virtual void report_partial_frame(ConnectionId connection_id, size_t size) = 0;
   // The last event.
   virtual void report_failure(ConnectionId connection_id, Error error, bool is_established) = 0;
 };

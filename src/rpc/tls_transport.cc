@@ -10,6 +10,7 @@
 #include "rpc/connection_pool.h"
 #include "rpc/frame_codec.h"
 #include "rpc/network_threads.h"
+#include "rpc/partial_frame_table.h"
 #include "rpc/tcp_listener.h"
 #include "rpc/tls_connection.h"
 #include "rpc/tls_session.h"
@@ -81,15 +82,14 @@ class ConnectionTable final : public TlsConnectionObserver,
 
   void add_incoming(FileDescriptor socket, const Address& peer_address) {
     const bool is_reserved = is_reserved_descriptor(socket);
-    std::unique_lock lock(mutex_);
+    const std::lock_guard lock(mutex_);
     if (is_shut_down_) return;
     std::optional<ConnectionId> displaced_id;
     const bool is_pending_full = pending_.size() >= options_.max_pending_connection_count;
     if (is_pending_full || is_reserved ||
         incoming_.size() >= options_.max_incoming_connection_count) {
-      metrics_.refused_connections.Increment();
-      log_refusal(fmt::format("a connection at the limit of incoming_count={} or pending_count={}",
-                              incoming_.size(), pending_.size()));
+      report_limit(
+          fmt::format("incoming_count={} or pending_count={}", incoming_.size(), pending_.size()));
       displaced_id = (is_pending_full ? pending_ : incoming_).select_displaced(peer_address.host);
       if (!displaced_id) return;
     }
@@ -98,14 +98,7 @@ class ConnectionTable final : public TlsConnectionObserver,
     pending_.add_connection(peer_address.host, parameters.connection_id);
     entries_[parameters.connection_id] = {
         TlsConnection::accept(parameters, std::move(socket), peer_address), peer_address.host};
-    if (!displaced_id) return;
-    const Entry displaced = extract_entry(*displaced_id).value();
-    displaced.connection->close();
-    lock.unlock();
-    if (!displaced.has_received_frame) return;
-    dispatch_to_loop([self = shared_from_this(), connection_id = *displaced_id] {
-      self->deliver_displacement(connection_id);
-    });
+    if (displaced_id) displace_connection(*displaced_id);
   }
 
   // Returns null if the connection is closed.
@@ -139,6 +132,16 @@ class ConnectionTable final : public TlsConnectionObserver,
         });
   }
 
+  void report_partial_frame(ConnectionId connection_id, size_t size) override {
+    const std::lock_guard lock(mutex_);
+    if (!entries_.contains(connection_id)) return;
+    partial_frames_.set_size(connection_id, size);
+    while (partial_frames_.get_total_size() > options_.max_partial_frame_bytes) {
+      report_limit(fmt::format("max_partial_frame_bytes={}", options_.max_partial_frame_bytes));
+      displace_connection(partial_frames_.get_oldest());
+    }
+  }
+
   void report_failure(ConnectionId connection_id, Error error, bool is_established) override {
     dispatch_to_loop(
         [self = shared_from_this(), connection_id, error = std::move(error), is_established] {
@@ -160,10 +163,16 @@ class ConnectionTable final : public TlsConnectionObserver,
   }
 
   // Requires `mutex_`.
-  void log_refusal(const std::string& message) {
+  void report_limit(const std::string& limit) {
+    metrics_.refused_connections.Increment();
+    log_refusal("a connection at the limit of " + limit, next_limit_log_time_);
+  }
+
+  // Requires `mutex_`.
+  void log_refusal(const std::string& message, TimePoint& next_log_time) {
     const TimePoint now = loop_.get_time();
-    if (now < next_refusal_log_time_) return;
-    next_refusal_log_time_ = now + kMinRefusalLogInterval;
+    if (now < next_log_time) return;
+    next_log_time = now + kMinRefusalLogInterval;
     spdlog::warn("refused {}", message);
   }
 
@@ -178,11 +187,22 @@ class ConnectionTable final : public TlsConnectionObserver,
     if (!node) return std::nullopt;
     incoming_.remove_connection(node.mapped().source_host, connection_id);
     pending_.remove_connection(node.mapped().source_host, connection_id);
+    partial_frames_.remove_frame(connection_id);
     return std::move(node.mapped());
+  }
+
+  // Requires `mutex_`.
+  void displace_connection(ConnectionId connection_id) {
+    const Entry entry = extract_entry(connection_id).value();
+    entry.connection->close();
+    if (!entry.has_received_frame) return;
+    loop_.post(
+        [self = shared_from_this(), connection_id] { self->deliver_displacement(connection_id); });
   }
 
   void record_frame(ConnectionId connection_id) {
     const std::lock_guard lock(mutex_);
+    partial_frames_.remove_frame(connection_id);
     const auto entry = entries_.find(connection_id);
     if (entry != entries_.end() && !std::exchange(entry->second.has_received_frame, true)) {
       pending_.remove_connection(entry->second.source_host, connection_id);
@@ -192,7 +212,7 @@ class ConnectionTable final : public TlsConnectionObserver,
   void deliver_displacement(ConnectionId connection_id) {
     if (const std::lock_guard lock(mutex_); is_shut_down_) return;
     handler_->handle_close(connection_id,
-                           {ErrorCode::kUnavailable, "displaced at the limit of connections"});
+                           {ErrorCode::kUnavailable, "displaced at a limit of the listener"});
   }
 
   void dispatch_to_loop(Callback callback) {
@@ -231,7 +251,7 @@ class ConnectionTable final : public TlsConnectionObserver,
     if (!is_established) metrics_.handshake_failures.Increment();
     if (!entry->source_host.empty() && !is_established) {
       const std::lock_guard lock(mutex_);
-      log_refusal(error.message);
+      log_refusal(error.message, next_refusal_log_time_);
       return;
     }
     handler_->handle_close(connection_id, error);
@@ -251,9 +271,11 @@ class ConnectionTable final : public TlsConnectionObserver,
   SslContextPointer tls_context_;
   ConnectionPool incoming_;
   ConnectionPool pending_;
+  PartialFrameTable partial_frames_;
   size_t dispatch_count_ = 0;
   std::condition_variable dispatch_finished_;
   TimePoint next_refusal_log_time_;
+  TimePoint next_limit_log_time_;
   bool is_shut_down_ = false;
 };
 

@@ -35,6 +35,8 @@ struct TlsTransportOptions {
   // the host that has the most, or else is closed. A connection is pending until its first frame.
   size_t max_incoming_connection_count = 32768;
   size_t max_pending_connection_count = 12288;
+  // Of all incoming connections. Above it, the one with the oldest unfinished frame is closed.
+  size_t max_partial_frame_bytes = 2 * kGiB;
   // The remaining limits apply to each connection. A queue below its limit accepts any frame.
   size_t max_normal_queue_bytes = 64 * kMiB;
   size_t max_high_queue_bytes = 16 * kMiB;

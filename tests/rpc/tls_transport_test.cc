@@ -3,13 +3,11 @@
 #include <sys/socket.h>
 
 #include <condition_variable>
-#include <csignal>
 #include <deque>
 #include <latch>
 
-#include "base/file_descriptor.h"
+#include "rpc/raw_client.h"
 #include "rpc/tls_process.h"
-#include "rpc/tls_session.h"
 #include "support/result_assertions.h"
 
 namespace capfs {
@@ -88,47 +86,6 @@ class Recorder final : public TransportHandler {
   std::condition_variable changed_;
   std::vector<ReceivedFrame> frames_;
   std::deque<Error> errors_;
-};
-
-FileDescriptor connect_socket(const Address& address) {
-  FileDescriptor descriptor(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  const sockaddr_in peer{
-      .sin_family = AF_INET, .sin_port = htons(address.port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  CAPFS_CHECK(
-      connect(descriptor.get(), reinterpret_cast<const sockaddr*>(&peer), sizeof(peer)) == 0,
-      "connect: errno={}", errno);
-  return descriptor;
-}
-
-bool is_closed_by_peer(const FileDescriptor& descriptor) {
-  char byte = 0;
-  return recv(descriptor.get(), &byte, 1, 0) <= 0;
-}
-
-// A blocking OpenSSL client, for input that TlsTransport never produces.
-class RawClient {
- public:
-  RawClient(const Address& address, const std::function<void(SSL*)>& configure = nullptr)
-      : socket_(connect_socket(address)) {
-    std::ignore = std::signal(SIGPIPE, SIG_IGN);
-    if (configure) configure(ssl_.get());
-    SSL_set_fd(ssl_.get(), socket_.get());
-    SSL_connect(ssl_.get());
-  }
-
-  void write_bytes(std::string_view bytes) {
-    SSL_write(ssl_.get(), bytes.data(), static_cast<int>(bytes.size()));
-  }
-  bool is_disconnected() {
-    char byte = 0;
-    return SSL_read(ssl_.get(), &byte, 1) <= 0;
-  }
-
- private:
-  FileDescriptor socket_;
-  SslContextPointer context_ =
-      create_tls_context(issue_test_credentials(Role::kWorker, "raw")).value();
-  SslPointer ssl_{SSL_new(context_.get())};
 };
 
 constexpr std::string_view kEncodedFrame = "\2\0\0\0\3\0\0\0hhppp"sv;
@@ -248,11 +205,11 @@ TEST_F(TlsTransportTest, ServerRequiresCertificateTlsVersionAndProtocol) {
       },
       [](SSL* ssl) { SSL_set_alpn_protos(ssl, nullptr, 0); }};
   for (const auto& defect : defects) {
-    RawClient raw_client(address, defect);
+    RawTlsClient raw_client(address, worker_credentials, defect);
     raw_client.write_bytes(kEncodedFrame);
     EXPECT_TRUE(raw_client.is_disconnected());
   }
-  RawClient valid_client(address);
+  RawTlsClient valid_client(address, worker_credentials);
   for (const char byte : kEncodedFrame) valid_client.write_bytes({&byte, 1});
   const std::vector<ReceivedFrame> frames = server->wait_for_frames(1);
   ASSERT_EQ(frames.size(), 1);
@@ -261,7 +218,7 @@ TEST_F(TlsTransportTest, ServerRequiresCertificateTlsVersionAndProtocol) {
 
 TEST_F(TlsTransportTest, OversizedFrameClosesTheConnection) {
   for (const std::string_view prefix : {"\1\0\x80\0\0\0\0\0"sv, "\0\0\0\0\xff\xff\xff\xff"sv}) {
-    RawClient raw_client(address);
+    RawTlsClient raw_client(address, worker_credentials);
     raw_client.write_bytes(prefix);
     EXPECT_THAT(server->wait_for_close(), HasSubstr("frame too large"));
     EXPECT_TRUE(raw_client.is_disconnected());
@@ -270,7 +227,7 @@ TEST_F(TlsTransportTest, OversizedFrameClosesTheConnection) {
 
 TEST_F(TlsTransportTest, TruncatedFrameIsNotDelivered) {
   for (size_t size = 1; size < kEncodedFrame.size(); ++size) {
-    RawClient(address).write_bytes(kEncodedFrame.substr(0, size));
+    RawTlsClient(address, worker_credentials).write_bytes(kEncodedFrame.substr(0, size));
     EXPECT_THAT(server->wait_for_close(), HasSubstr("within a frame"));
   }
   EXPECT_THAT(server->wait_for_frames(0), IsEmpty());
@@ -289,6 +246,50 @@ TEST_F(TlsTransportTest, ConnectionLimitCountsOnlyOpenConnections) {
   server->wait_for_close();
   EXPECT_ERROR(client->send(connection_id, "late"), ErrorCode::kUnavailable);
   open_connection();
+}
+
+TEST_F(TlsTransportTest, FloodOfOneHostDisplacesOnlyItsOwnConnections) {
+  for (const TlsTransportOptions& options :
+       {TlsTransportOptions{.handshake_timeout = 1h, .max_incoming_connection_count = 9},
+        TlsTransportOptions{.handshake_timeout = 1h, .max_pending_connection_count = 8}}) {
+    start_server(server_credentials, options);
+    const ConnectionId connection_id = open_connection().first;
+    std::vector<FileDescriptor> sockets;
+    while (sockets.size() < 8) sockets.push_back(connect_socket(address, "127.0.0.2"));
+    EXPECT_TRUE(is_closed_by_peer(connect_socket(address, "127.0.0.2")));
+    open_connection();
+    EXPECT_TRUE(is_closed_by_peer(sockets.back()));
+    ASSERT_OK(client->send(connection_id, "still open"));
+    server->wait_for_frames(3);
+  }
+}
+
+TEST_F(TlsTransportTest, OldestUnfinishedFrameIsDroppedAtTheMemoryLimit) {
+  start_server(server_credentials, {.max_partial_frame_bytes = 5 * kMiB});
+  const std::string unfinished_frame =
+      std::string("\0\0\0\0\0\0\x40\0"sv) + std::string(3 * kMiB, 'x');
+  RawTlsClient first(address, worker_credentials);
+  first.write_bytes(kEncodedFrame);
+  RawTlsClient second(address, worker_credentials);
+  second.write_bytes(kEncodedFrame);
+  server->wait_for_frames(2);
+  for (RawTlsClient* sender : {&first, &second}) sender->write_bytes(unfinished_frame);
+  EXPECT_THAT(server->wait_for_close(), HasSubstr("limit"));
+  // Finished frames count for nothing.
+  const ConnectionId connection_id = client->connect(address);
+  for (int index = 0; index < 20; ++index) ASSERT_OK(client->send(connection_id, "", megabyte));
+  server->wait_for_frames(22);
+}
+
+TEST_F(TlsTransportTest, LaterConnectionsUseReplacedCredentials) {
+  const ConnectionId connection_id = open_connection().first;
+  const Credentials renewed = issue_test_credentials(Role::kWorker, "worker-7");
+  ASSERT_OK(client->process.transport->replace_credentials(renewed));
+  open_connection();
+  ASSERT_OK(client->send(connection_id, "old"));
+  const std::vector<ReceivedFrame> frames = server->wait_for_frames(3);
+  EXPECT_EQ(frames[1].peer.serial, renewed.identity.serial);
+  EXPECT_EQ(frames[2].peer.serial, worker_credentials.identity.serial);
 }
 
 TEST_F(TlsTransportTest, PausedReceiverFillsTheQueueAndHighPriorityOvertakesIt) {
@@ -332,7 +333,7 @@ TEST_F(TlsTransportTest, NoFrameIsDeliveredAfterClose) {
   server->process.loop.run_and_wait([&] {
     server->frame_action = [&](ConnectionId id) { server->process.transport->close(id); };
   });
-  RawClient raw_client(address);
+  RawTlsClient raw_client(address, worker_credentials);
   raw_client.write_bytes(std::string(kEncodedFrame) + std::string(kEncodedFrame));
   EXPECT_TRUE(raw_client.is_disconnected());
   server->process.loop.run_and_wait([] {});
