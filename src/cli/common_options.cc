@@ -36,6 +36,8 @@ void add_client_options(Command command, MountProcessOptions& options) {
                      options.peer_mode_name, kPeerModeNames);
   command.add_size({"--peer-upload-rate", "Limit of the bytes sent to other workers per second"},
                    client.peer_upload_bytes_per_second, kMiB);
+  command.add_duration({"--poll-duration", "Limit of the polling for the kernel's next request"},
+                       options.poll_duration);
 }
 
 void add_data_server_options(Command command, DataServerOptions& options) {

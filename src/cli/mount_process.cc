@@ -47,8 +47,10 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
 
   fuse::NodeTable nodes(watchdog, metrics, client_options.root_inode_id);
   fuse::NodeOpener opener(connection.get_device(), connection.get_mount_point(), nodes);
-  fuse::CacheInvalidator invalidator(loop, connection.get_device(), nodes, opener, watchdog,
-                                     metrics, config.lease_duration);
+  fuse::EntryExpirer expirer(loop, connection.get_device(), nodes, metrics);
+  fuse::EntryCache entries(loop, expirer, nodes, metrics, config.lease_duration);
+  fuse::CacheInvalidator invalidator(loop, connection.get_device(), nodes, entries, opener,
+                                     watchdog, metrics, config.lease_duration);
   client_options.peer_mode = get_peer_mode(options.peer_mode_name);
   CAPFS_ASSIGN_OR_RETURN(const PeerNetwork peer_network,
                          create_peer_network(runtime, loop, options.peer_listen_address));
@@ -56,11 +58,11 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
                 std::move(client_options), peer_network);
   invalidator.set_page_loss_handler(
       [&client] { client.abandon_sessions("the watchdog has discarded dirty mapped pages"); });
-  fuse::RequestRouter router(
-      {loop, client, connection, nodes, invalidator, metrics, options.should_wait_on_close},
-      opener);
+  fuse::RequestRouter router({loop, client, connection, nodes, invalidator, entries, expirer,
+                              metrics, options.should_wait_on_close},
+                             opener);
   runtime.start_loops();
-  connection.start_threads(&router, &watchdog, request_termination);
+  connection.start_threads(&router, &watchdog, options.poll_duration, request_termination);
   spdlog::info("mounted on \"{}\"", escape_bytes(connection.get_mount_point().native()));
 
   wait_for_termination();
@@ -70,6 +72,7 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   runtime.stop_loops();
   router.fail_waiting_requests();
   invalidator.wait_for_blocking_calls();
+  expirer.wait_for_blocking_calls();
   connection.stop_threads();
   if (result && connection.has_lost_watchdog()) {
     return make_error(ErrorCode::kIoError, "unmounted because the watchdog process has died");

@@ -24,6 +24,8 @@ struct MountProcessOptions {
   // The value of --peers, which replaces `client_options.peer_mode`.
   std::string peer_mode_name = "on";
   std::optional<Address> peer_listen_address;
+  // The longest time for which the mount polls for the next request before it sleeps.
+  Duration poll_duration = 200us;
 };
 
 // Returns ClientOptions::instance_id for an existing `cache_directory`.

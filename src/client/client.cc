@@ -90,6 +90,7 @@ struct Client::Components final : SessionListener {
     chunk_io->set_session_key(shard_id, handle.key());
   }
   void handle_session_end(ShardId shard_id) override {
+    kernel_cache.invalidate_entries(shard_id);
     locks.handle_session_end(shard_id);
     surrender.handle_session_end(shard_id);
   }

@@ -32,9 +32,11 @@ struct EntryResult {
   // inode_id and the type are certain unless `has_current_attributes`.
   std::optional<proto::Attributes> attributes;
   bool has_current_attributes = false;
-  // A KernelCache may retain the entry until the inode loses kName or, if the name is absent, until
+  // A KernelCache may retain the entry until `name_id` loses kName or, if the name is absent, until
   // the directory loses kList.
   bool is_cacheable = false;
+  // The inode or, if that is on another shard than the directory, the entry's name ID.
+  InodeId name_id = 0;
 };
 
 struct OpenResult {

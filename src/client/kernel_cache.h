@@ -24,7 +24,12 @@ class KernelCache {
 
   // The same for all bits of all inodes of a shard, when its lease or session ends. Lookups do not
   // complete either. It may overlap invalidate_inode(), and covers what that has not finished.
+  // Entries may remain if they are unusable until the lease is extended.
   virtual Task<> invalidate_shard(ShardId shard_id) = 0;
+
+  // The session has ended, so the entries that remain in the shard's directories must never become
+  // usable again. Must not block.
+  virtual void invalidate_entries(ShardId /*shard_id*/) {}
 
   // An operation of this client, other than a write, has changed the inode's attributes. Called
   // before that operation completes. Must not block.

@@ -85,9 +85,8 @@ std::optional<EntryResult> NamespaceOperations::find_cached_entry(const Entry& e
   }
   if (!child || !(*child)->can_use(kName)) return std::nullopt;
   inodes_.record_link_hint(entry.parent->id, entry.name, **child);
-  // KernelCache invalidates entries by their inode, and knows nothing of name IDs.
   return EntryResult{(*child)->get_attributes(), find_cached_attributes(**child).has_value(),
-                     !is_name_id(position->second)};
+                     /*is_cacheable=*/true, position->second};
 }
 
 InodeId NamespaceOperations::find_remote_inode(const Entry& entry) const {

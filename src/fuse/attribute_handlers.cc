@@ -53,8 +53,12 @@ void AttributeHandlers::observe_reported_size(const Request& request, Node& node
 
 HandlerTask AttributeHandlers::get_attributes(Request* request, NodePointer node, bool has_handle) {
   const CacheableRequestScope scope(context_.nodes, *node);
-  CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult result,
+  CAPFS_CO_ASSIGN_OR_RETURN(AttributesResult result,
                             co_await context_.client.get_attributes(node->inode_id));
+  while (context_.expirer.is_fenced(*node) && !request->is_answered()) {
+    co_await context_.expirer.wait_for_fence(request, node);
+    CAPFS_CO_ASSIGN_OR_RETURN(result, co_await context_.client.get_attributes(node->inode_id));
+  }
   if (request->is_answered()) co_return {};
   observe_reported_size(*request, *node, result.attributes.size());
   const Permissions permissions = get_permissions(result.attributes);
@@ -80,7 +84,7 @@ HandlerTask AttributeHandlers::get_attributes(Request* request, NodePointer node
   const Duration timeout = is_cacheable ? result.cache_timeout : 0s;
   if (timeout > 0s) node->has_cached_attributes = true;
   const struct stat status = convert_to_stat(result.attributes);
-  request->reply(fuse_reply_attr, &status, std::chrono::duration<double>(timeout).count());
+  request->reply(fuse_reply_attr, &status, convert_to_seconds(timeout));
   co_return {};
 }
 
@@ -88,7 +92,7 @@ HandlerTask AttributeHandlers::set_attributes(Request* request, NodePointer node
                                               struct stat values, int fields, FileHandle handle) {
   const bool is_truncation = (fields & FUSE_SET_ATTR_SIZE) != 0;
   if (is_truncation && !node->was_born_private && !node->is_writable) {
-    if (!context_.nodes.is_retrying(request->get_header().pid)) {
+    if (!context_.nodes.is_repeated_on_same_node(*request)) {
       context_.nodes.request_retry(*request);
       co_return {};
     }

@@ -69,11 +69,12 @@ bool acquire_inode_lock(int descriptor) {
 }  // namespace
 
 CacheInvalidator::CacheInvalidator(EventLoop& loop, int device, NodeTable& nodes,
-                                   NodeOpener& opener, Watchdog& watchdog, Metrics& metrics,
-                                   Duration lease_duration)
+                                   EntryCache& entries, NodeOpener& opener, Watchdog& watchdog,
+                                   Metrics& metrics, Duration lease_duration)
     : loop_(loop),
       device_(device),
       nodes_(nodes),
+      entries_(entries),
       opener_(opener),
       watchdog_(watchdog),
       page_budget_bytes_(std::max<uint64_t>(lease_duration / 1ms, 100) * kPageBytesPerLeaseSecond /
@@ -92,7 +93,8 @@ CacheInvalidator::CacheInvalidator(EventLoop& loop, int device, NodeTable& nodes
       blocking_pool_(std::make_unique<ThreadPool>("fuse-invalidate", kMaxBlockingThreads)) {}
 
 Task<> CacheInvalidator::invalidate_inode(InodeId inode_id, CapabilityBits lost_bits) {
-  return revoke_nodes(nodes_.get_inode_nodes(inode_id), lost_bits);
+  co_await revoke_nodes(nodes_.get_inode_nodes(inode_id), lost_bits);
+  co_await entries_.invalidate_inode(inode_id, lost_bits);
 }
 
 Task<> CacheInvalidator::invalidate_shard(ShardId shard_id) {

@@ -6,24 +6,27 @@
 #include "base/async.h"
 #include "base/thread_pool.h"
 #include "client/kernel_cache.h"
+#include "fuse/entry_cache.h"
 #include "fuse/node_opener.h"
 #include "fuse/node_table.h"
 
 namespace capfs::fuse {
 
-// Accounts for the pages and attributes that the kernel caches, and invalidates them. Entry
-// replies have no timeout, so there is no directory entry to invalidate. Owned by the event loop.
+// Accounts for the pages and attributes that the kernel caches, and invalidates them. It leaves
+// the directory entries to the EntryCache. Owned by the event loop.
 //
 // A page invalidation never waits for a deferred READ: it skips the READ's pages, which are locked
 // and hold no data. So no page READ of a node may be answered with data while the node has an
 // `invalidation`.
 class CacheInvalidator final : public KernelCache {
  public:
-  CacheInvalidator(EventLoop& loop, int device, NodeTable& nodes, NodeOpener& opener,
-                   Watchdog& watchdog, Metrics& metrics, Duration lease_duration);
+  CacheInvalidator(EventLoop& loop, int device, NodeTable& nodes, EntryCache& entries,
+                   NodeOpener& opener, Watchdog& watchdog, Metrics& metrics,
+                   Duration lease_duration);
 
   Task<> invalidate_inode(InodeId inode_id, CapabilityBits lost_bits) override;
   Task<> invalidate_shard(ShardId shard_id) override;
+  void invalidate_entries(ShardId shard_id) override { entries_.invalidate_shard(shard_id); }
   void invalidate_attributes(InodeId inode_id) override;
   void set_lease_deadline(ShardId shard_id, TimePoint deadline) override;
 
@@ -73,6 +76,7 @@ class CacheInvalidator final : public KernelCache {
   EventLoop& loop_;
   const int device_;
   NodeTable& nodes_;
+  EntryCache& entries_;
   NodeOpener& opener_;
   Watchdog& watchdog_;
   const uint64_t page_budget_bytes_;

@@ -9,14 +9,21 @@
 #include <limits>
 
 #include "base/text.h"
+#include "fuse/queue_poller.h"
 
 namespace capfs::fuse {
 namespace {
 
 // FUSE_DIRECT_IO_ALLOW_MMAP in `flags2`, which libfuse 3.14 cannot request.
 constexpr uint32_t kAllowSharedMappingFlag = 1U << 4;
+// FUSE_HAS_EXPIRE_ONLY in `flags2`.
+constexpr uint32_t kExpireOnlyFlag = 1U << 3;
 constexpr int kStopSignal = SIGUSR2;
 constexpr size_t kMinAdoptedBytes = kMaxTransferBytes / 8 * 7;
+// Another thread needs about as long to wake up as this many bytes need to be copied.
+constexpr size_t kMinParallelReplyBytes = 128 * kKiB;
+// How long large replies go to the pool after one has delayed a request.
+constexpr Duration kParallelReplyPeriod = 10ms;
 
 // What a request thread is processing.
 struct ReceiveState {
@@ -24,11 +31,21 @@ struct ReceiveState {
   std::string_view message;
   bool is_buffer_adopted = false;
   Callback large_reply;
+  size_t large_reply_bytes = 0;
+  std::chrono::steady_clock::time_point parallel_reply_deadline;
 };
 
 thread_local ReceiveState* receive_state = nullptr;
 
-size_t get_thread_count() { return std::clamp(std::thread::hardware_concurrency(), 4U, 16U); }
+size_t get_reply_thread_count() { return std::clamp(std::thread::hardware_concurrency(), 1U, 16U); }
+
+// One sequential reader is fastest without a change of threads, and several with parallel copies.
+void send_large_reply(ReceiveState& state, const QueuePoller& poller) {
+  std::exchange(state.large_reply, nullptr)();
+  if (state.large_reply_bytes >= kMinParallelReplyBytes && poller.has_request()) {
+    state.parallel_reply_deadline = std::chrono::steady_clock::now() + kParallelReplyPeriod;
+  }
+}
 
 void negotiate_features(void* /*connection*/, fuse_conn_info* features) {
   // Invalidation deadlocks without ASYNC_READ, or if the kernel holds a READ back in its background
@@ -72,7 +89,7 @@ Result<std::unique_ptr<Connection>> Connection::mount(const std::filesystem::pat
                       "mounting requires CAP_SYS_ADMIN or fusermount3",
                       escape_bytes(mount_point.native()));
   }
-  connection->reply_pool_ = std::make_unique<ThreadPool>("fuse-reply", get_thread_count());
+  connection->reply_pool_ = std::make_unique<ThreadPool>("fuse-reply", get_reply_thread_count());
   return connection;
 }
 
@@ -84,21 +101,21 @@ Connection::~Connection() {
   fuse_session_destroy(session_);
 }
 
-void Connection::start_threads(RequestRouter* router, Watchdog* watchdog,
+void Connection::start_threads(RequestRouter* router, Watchdog* watchdog, Duration poll_duration,
                                std::function<void()> on_closed) {
   router_ = router;
   watchdog_ = watchdog;
   on_closed_ = std::move(on_closed);
   install_interrupting_handler(kStopSignal);
-  for (size_t index = 0; index < get_thread_count(); ++index) start_thread(get_device());
-  start_thread(watchdog->get_forwarding_socket());
+  start_thread(get_device(), poll_duration);
+  start_thread(watchdog->get_forwarding_socket(), /*poll_duration=*/0s);
 }
 
-void Connection::start_thread(int descriptor) {
+void Connection::start_thread(int descriptor, Duration poll_duration) {
   RequestThread* entry = &threads_.emplace_back();
-  entry->thread = std::thread([this, entry, descriptor] {
+  entry->thread = std::thread([this, entry, descriptor, poll_duration] {
     set_thread_name("fuse-request");
-    receive_requests(descriptor);
+    receive_requests(descriptor, poll_duration);
     entry->has_exited = true;
   });
 }
@@ -116,10 +133,12 @@ void Connection::stop_threads() {
   threads_.clear();
 }
 
-void Connection::receive_requests(int descriptor) {
+void Connection::receive_requests(int descriptor, Duration poll_duration) {
   ReceiveState state{.buffer = Buffer::allocate(kMaxMessageBytes)};
   receive_state = &state;
+  QueuePoller poller(descriptor, poll_duration);
   while (!is_stopping_) {
+    poller.begin_wait();
     const ssize_t size = read(descriptor, state.buffer.get_mutable_data(), state.buffer.size());
     if (size < 0 && (errno == EINTR || errno == EAGAIN || errno == ENOENT)) continue;
     if (size <= 0) {
@@ -127,6 +146,7 @@ void Connection::receive_requests(int descriptor) {
       on_closed_();
       break;
     }
+    poller.end_wait();
     state.message = state.buffer.get_view().substr(0, size);
     // The watchdog requeued it after this process had received it: it must not execute twice.
     if (is_resent(get_header(state.message))) {
@@ -136,7 +156,7 @@ void Connection::receive_requests(int descriptor) {
     }
     const fuse_buf buffer{.size = state.message.size(), .mem = state.buffer.get_mutable_data()};
     fuse_session_process_buf(session_, &buffer);
-    if (state.large_reply) std::exchange(state.large_reply, nullptr)();
+    if (state.large_reply) send_large_reply(state, poller);
     if (std::exchange(state.is_buffer_adopted, false)) {
       state.buffer = Buffer::allocate(kMaxMessageBytes);
     }
@@ -144,16 +164,22 @@ void Connection::receive_requests(int descriptor) {
   receive_state = nullptr;
 }
 
-ssize_t Connection::write_reply(int device, iovec* parts, int part_count, void* /*connection*/) {
+ssize_t Connection::write_reply(int device, iovec* parts, int part_count, void* connection) {
   if (receive_state != nullptr && get_header(receive_state->message).opcode == FUSE_INIT &&
       part_count == 2 && parts[1].iov_len == sizeof(fuse_init_out)) {
     static_cast<fuse_init_out*>(parts[1].iov_base)->flags2 |= kAllowSharedMappingFlag;
+    const auto& offer = get_arguments<fuse_init_in>(receive_state->message);
+    static_cast<Connection*>(connection)->can_expire_entries_ =
+        (offer.flags & FUSE_INIT_EXT) != 0 && (offer.flags2 & kExpireOnlyFlag) != 0;
   }
   return writev(device, parts, part_count);
 }
 
-void Connection::run_large_reply(Callback reply) {
-  if (receive_state != nullptr && !receive_state->large_reply) {
+void Connection::run_large_reply(size_t size, Callback reply) {
+  if (receive_state != nullptr && !receive_state->large_reply &&
+      (size < kMinParallelReplyBytes ||
+       std::chrono::steady_clock::now() >= receive_state->parallel_reply_deadline)) {
+    receive_state->large_reply_bytes = size;
     receive_state->large_reply = std::move(reply);
   } else {
     reply_pool_->submit(std::move(reply));

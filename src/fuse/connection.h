@@ -33,15 +33,19 @@ class Connection {
   int get_device() const { return fuse_session_fd(session_); }
   const std::filesystem::path& get_mount_point() const { return mount_point_; }
 
-  // One thread receives the requests that `watchdog` forwards. `on_closed` runs, on
-  // any thread and maybe repeatedly, when the kernel or the watchdog has closed its end.
-  void start_threads(RequestRouter* router, Watchdog* watchdog, std::function<void()> on_closed);
+  // One thread receives from the kernel, and polls for up to `poll_duration` before it sleeps.
+  // Another receives the requests that `watchdog` forwards. `on_closed` runs, on any thread and
+  // maybe repeatedly, when the kernel or the watchdog has closed its end.
+  void start_threads(RequestRouter* router, Watchdog* watchdog, Duration poll_duration,
+                     std::function<void()> on_closed);
   void stop_threads();
+  // False before Linux 6.5, which cannot invalidate an entry without detaching the mounts below it.
+  bool can_expire_entries() const { return can_expire_entries_; }
   bool has_lost_watchdog() const { return has_lost_watchdog_; }
 
-  // Runs `reply`, which copies much data, outside the event loop: on the calling request thread
-  // once that has left the loop, or else on a pool.
-  void run_large_reply(Callback reply);
+  // Runs `reply`, which copies `size` bytes, outside the event loop: on the calling request thread
+  // once that has left the loop, or on a pool if other requests would wait.
+  void run_large_reply(size_t size, Callback reply);
 
   // For libfuse callbacks, about the request that they handle.
   static RequestRouter& get_router(fuse_req_t handle);
@@ -58,8 +62,8 @@ class Connection {
   explicit Connection(std::filesystem::path mount_point) : mount_point_(std::move(mount_point)) {}
 
   static ssize_t write_reply(int device, iovec* parts, int part_count, void* connection);
-  void start_thread(int descriptor);
-  void receive_requests(int descriptor);
+  void start_thread(int descriptor, Duration poll_duration);
+  void receive_requests(int descriptor, Duration poll_duration);
 
   const std::filesystem::path mount_point_;
   fuse_session* session_ = nullptr;
@@ -68,6 +72,7 @@ class Connection {
   std::function<void()> on_closed_;
   std::atomic<bool> is_stopping_ = false;
   std::atomic<bool> has_lost_watchdog_ = false;
+  std::atomic<bool> can_expire_entries_ = false;
   std::list<RequestThread> threads_;
   std::unique_ptr<ThreadPool> reply_pool_;
 };

@@ -99,7 +99,7 @@ void DataHandlers::reply_data(Request& request, std::vector<Buffer> parts) const
   for (const Buffer& part : parts) size += part.size();
   if (size < kMinLargeReplyBytes) return send_data(request, parts);
   context_.connection.run_large_reply(
-      [request = std::move(request), parts = std::move(parts)]() mutable {
+      size, [request = std::move(request), parts = std::move(parts)]() mutable {
         send_data(request, parts);
       });
 }

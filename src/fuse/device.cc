@@ -43,6 +43,16 @@ bool invalidate_node_pages(int device, NodeId node_id, PageRange range) {
                                     .len = static_cast<int64_t>(length)});
 }
 
+bool invalidate_node_entry(int device, NodeId parent_id, std::string_view name,
+                           bool should_remove) {
+  const fuse_notify_inval_entry_out arguments{.parent = parent_id,
+                                              .namelen = static_cast<uint32_t>(name.size()),
+                                              .flags = should_remove ? 0U : FUSE_EXPIRE_ONLY};
+  std::string body(reinterpret_cast<const char*>(&arguments), sizeof(arguments));
+  body.append(name).push_back('\0');
+  return send_message(device, 0, FUSE_NOTIFY_INVAL_ENTRY, {body.data(), body.size()});
+}
+
 bool resend_requests(int device) { return send_message(device, 0, kResendNotification); }
 
 bool is_resent(const fuse_in_header& header) { return (header.unique & kResentBit) != 0; }

@@ -38,6 +38,10 @@ bool invalidate_node_attributes(int device, NodeId node_id);
 // Also invalidates the attributes. Writes dirty pages back, and blocks on each locked page.
 bool invalidate_node_pages(int device, NodeId node_id, PageRange range);
 
+// Makes the next path walk look `name` up again. With `should_remove`, it also drops the entries
+// and detaches the mounts below it. Blocks on the directory's lock.
+bool invalidate_node_entry(int device, NodeId parent_id, std::string_view name, bool should_remove);
+
 // Queues all received and unanswered requests again, marked as resent. A reply to the original
 // then fails. Requires Linux 6.9.
 bool resend_requests(int device);

@@ -5,8 +5,8 @@
 namespace capfs::fuse {
 namespace {
 
-Result<InodeId> find_inode_id(const NodeTable& nodes, NodeId node_id) {
-  if (const NodePointer node = nodes.find_node(node_id)) return node->inode_id;
+Result<NodePointer> get_node(const NodeTable& nodes, NodeId node_id) {
+  if (NodePointer node = nodes.find_node(node_id)) return node;
   return make_error(ErrorCode::kStaleInode, "unknown node_id={}", node_id);
 }
 
@@ -36,51 +36,70 @@ proto::CreateOperation make_create_operation(const Request& request, const Node&
   return operation;
 }
 
-void EntryHandlers::reply_entry(Request& request, const Node& parent, const EntryResult& result) {
-  if (!result.attributes) return request.reply_status(ENOENT);
+void EntryHandlers::reply_entry(Request& request, const EntryName& name,
+                                const EntryResult& result) {
+  if (request.is_answered()) return;
+  const NodePointer node =
+      result.attributes ? look_up_node(request, *name.parent, result) : nullptr;
+  if (!node && request.get_header().opcode != FUSE_LOOKUP) return request.reply_status(ENOENT);
+  // Node 0 means that the name is absent.
+  fuse_entry_param entry = node ? make_entry(*node, *result.attributes) : fuse_entry_param{};
+  const bool is_permitted =
+      context_.connection.can_expire_entries() && (!node || node->is_shared());
+  entry.entry_timeout =
+      convert_to_seconds(context_.entries.admit_entry(request, name, result, is_permitted));
+  if (!request.reply(fuse_reply_entry, &entry) && node) forget_node(node->id, 1);
+}
+
+NodePointer EntryHandlers::look_up_node(const Request& request, const Node& parent,
+                                        const EntryResult& result) {
   const bool is_directory = S_ISDIR(result.attributes->mode());
   if (is_directory) directory_parents_.select_node(result.attributes->inode_id(), parent.id);
-  const NodePointer node = context_.nodes.look_up_node(
-      *result.attributes, result.has_current_attributes, request.get_header().pid);
+  NodePointer node = context_.nodes.look_up_node(*result.attributes, result.has_current_attributes,
+                                                 request.get_header().pid);
   if (is_directory) directory_parents_.set_parent(node->id, parent.id);
-  const fuse_entry_param entry = make_entry(*node, *result.attributes);
-  if (!request.reply(fuse_reply_entry, &entry)) forget_node(node->id, 1);
+  return node;
 }
 
 HandlerTask EntryHandlers::look_up(Request* request, NodePointer parent, std::string name) {
   CAPFS_CO_ASSIGN_OR_RETURN(const EntryResult result,
-                            co_await context_.client.look_up(parent->inode_id, std::move(name)));
-  reply_entry(*request, *parent, result);
+                            co_await context_.client.look_up(parent->inode_id, name));
+  reply_entry(*request, {std::move(parent), std::move(name)}, result);
   co_return {};
 }
 
 HandlerTask EntryHandlers::create_inode(Request* request, NodePointer parent, std::string name,
                                         mode_t mode, dev_t device, std::string symlink_target) {
-  proto::CreateOperation operation =
-      make_create_operation(*request, *parent, std::move(name), mode);
+  const auto change = context_.entries.begin_change(*request, {{parent, name}});
+  if (!change) co_return {};
+  proto::CreateOperation operation = make_create_operation(*request, *parent, name, mode);
   operation.set_device(device);
   operation.set_symlink_target(std::move(symlink_target));
   CAPFS_CO_ASSIGN_OR_RETURN(const EntryResult result,
                             co_await context_.client.create(std::move(operation)));
-  reply_entry(*request, *parent, result);
+  reply_entry(*request, {std::move(parent), std::move(name)}, result);
   co_return {};
 }
 
 HandlerTask EntryHandlers::link_inode(Request* request, NodePointer parent, std::string name,
                                       NodeId source_id) {
-  CAPFS_CO_ASSIGN_OR_RETURN(const InodeId inode_id, find_inode_id(context_.nodes, source_id));
+  CAPFS_CO_ASSIGN_OR_RETURN(const NodePointer source, get_node(context_.nodes, source_id));
+  const auto change = context_.entries.begin_change(*request, {{parent, name}});
+  if (!change) co_return {};
   proto::LinkOperation operation;
   operation.set_parent_id(parent->inode_id);
-  operation.set_name(std::move(name));
-  operation.set_inode_id(inode_id);
+  operation.set_name(name);
+  operation.set_inode_id(source->inode_id);
   CAPFS_CO_ASSIGN_OR_RETURN(const EntryResult result,
                             co_await context_.client.link(std::move(operation)));
-  reply_entry(*request, *parent, result);
+  reply_entry(*request, {std::move(parent), std::move(name)}, result);
   co_return {};
 }
 
-HandlerTask EntryHandlers::remove_entry(Request* /*request*/, NodePointer parent, std::string name,
+HandlerTask EntryHandlers::remove_entry(Request* request, NodePointer parent, std::string name,
                                         bool is_directory) {
+  const auto change = context_.entries.begin_change(*request, {{parent, name}});
+  if (!change) co_return {};
   proto::RemoveOperation operation;
   operation.set_parent_id(parent->inode_id);
   operation.set_name(std::move(name));
@@ -88,16 +107,18 @@ HandlerTask EntryHandlers::remove_entry(Request* /*request*/, NodePointer parent
   co_return co_await context_.client.remove(std::move(operation));
 }
 
-HandlerTask EntryHandlers::rename_entry(Request* /*request*/, NodePointer parent, std::string name,
+HandlerTask EntryHandlers::rename_entry(Request* request, NodePointer parent, std::string name,
                                         NodeId new_parent_id, std::string new_name,
                                         unsigned flags) {
   CAPFS_CO_ASSIGN_OR_RETURN(const auto mode, convert_rename_flags(flags));
-  CAPFS_CO_ASSIGN_OR_RETURN(const InodeId destination_parent_id,
-                            find_inode_id(context_.nodes, new_parent_id));
+  CAPFS_CO_ASSIGN_OR_RETURN(const NodePointer new_parent, get_node(context_.nodes, new_parent_id));
+  const auto change =
+      context_.entries.begin_change(*request, {{parent, name}, {new_parent, new_name}});
+  if (!change) co_return {};
   proto::RenameOperation operation;
   operation.set_source_parent_id(parent->inode_id);
   operation.set_source_name(std::move(name));
-  operation.set_destination_parent_id(destination_parent_id);
+  operation.set_destination_parent_id(new_parent->inode_id);
   operation.set_destination_name(std::move(new_name));
   operation.set_mode(mode);
   if (parent->id == new_parent_id) co_return co_await context_.client.rename(std::move(operation));
@@ -109,7 +130,7 @@ HandlerTask EntryHandlers::rename_entry(Request* /*request*/, NodePointer parent
   EntryResult exchanged;
   if (mode == proto::RenameOperation::EXCHANGE) {
     CAPFS_CO_ASSIGN_OR_RETURN(exchanged, co_await context_.client.look_up(
-                                             destination_parent_id, operation.destination_name()));
+                                             new_parent->inode_id, operation.destination_name()));
   }
   CAPFS_CO_RETURN_IF_ERROR(co_await context_.client.rename(std::move(operation)));
   if (source.attributes) {
@@ -127,6 +148,7 @@ void EntryHandlers::forget_node(NodeId node_id, uint64_t lookup_count) {
   context_.nodes.forget_node(*node, lookup_count);
   if (node->lookup_count > 0) return;
   context_.invalidator.drop_page_accounting(*node);
+  context_.entries.forget_directory(*node);
   directory_parents_.forget_node(node_id);
 }
 

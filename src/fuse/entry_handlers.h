@@ -7,8 +7,8 @@
 
 namespace capfs::fuse {
 
-// Returns an entry that the kernel neither trusts nor keeps attributes from. It could not be
-// invalidated: the requester creates the inode only after the reply.
+// Returns an entry without timeouts. Its attributes could not be invalidated, because the requester
+// creates the inode only after the reply.
 fuse_entry_param make_entry(const Node& node, const proto::Attributes& attributes);
 
 proto::CreateOperation make_create_operation(const Request& request, const Node& parent,
@@ -30,7 +30,8 @@ class EntryHandlers {
   void forget_node(NodeId node_id, uint64_t lookup_count);
 
  private:
-  void reply_entry(Request& request, const Node& parent, const EntryResult& result);
+  void reply_entry(Request& request, const EntryName& name, const EntryResult& result);
+  NodePointer look_up_node(const Request& request, const Node& parent, const EntryResult& result);
 
   const MountContext context_;
   DirectoryParents directory_parents_{context_.nodes};

@@ -30,14 +30,13 @@ bool is_open_permitted(const fuse_in_header& caller, const proto::Attributes& fi
 }  // namespace
 
 HandlerTask HandleHandlers::open_file(Request* request, NodePointer node, int flags) {
-  const uint32_t thread_id = request->get_header().pid;
-  // A retry that reaches the same node came through /proc/self/fd or a bind mount.
-  const bool can_retry = !node->was_born_private && !context_.nodes.is_retrying(thread_id);
+  const bool can_retry =
+      !node->was_born_private && !context_.nodes.is_repeated_on_same_node(*request);
   if (can_retry && (has_write_access(flags) || !node->is_shared())) {
     context_.nodes.request_retry(*request);
     co_return {};
   }
-  context_.nodes.end_retry(thread_id);
+  context_.nodes.end_retry(request->get_header().pid);
   if (has_write_access(flags)) NodeTable::make_private(*node);
   if ((flags & O_ACCMODE) == O_RDWR) co_await make_writable(node);
 
@@ -71,6 +70,8 @@ fuse_file_info HandleHandlers::register_handle(Node& node, FileHandle handle, in
 
 HandlerTask HandleHandlers::create_file(Request* request, NodePointer parent, std::string name,
                                         mode_t mode, int flags) {
+  const auto change = context_.entries.begin_change(*request, {{parent, name}});
+  if (!change) co_return {};
   const Result<OpenResult> result = co_await create_and_open(
       request, make_create_operation(*request, *parent, std::move(name), mode), flags);
   if (has_error(result, ErrorCode::kAlreadyExists) && (flags & O_EXCL) == 0) {

@@ -16,6 +16,8 @@ struct MountContext {
   Connection& connection;
   NodeTable& nodes;
   CacheInvalidator& invalidator;
+  EntryCache& entries;
+  EntryExpirer& expirer;
   Metrics& metrics;
   bool should_wait_on_close;
 };

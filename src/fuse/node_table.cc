@@ -42,7 +42,7 @@ NodeTable::NodeTable(Watchdog& watchdog, Metrics& metrics, InodeId root_inode_id
       retirement_counter_(metrics.add_counter("capfs_fuse_retired_nodes_total",
                                               "Kernel inodes retired by a size change")),
       retry_counter_(metrics.add_counter("capfs_fuse_path_retries_total",
-                                         "Path operations repeated on a private kernel inode")) {
+                                         "Path operations that the kernel was told to repeat")) {
   proto::Attributes root;
   root.set_inode_id(root_inode_id);
   root.set_mode(S_IFDIR);
@@ -74,7 +74,8 @@ std::vector<NodePointer> NodeTable::get_watched_shard_nodes(ShardId shard_id) co
 
 NodePointer NodeTable::look_up_node(const proto::Attributes& attributes,
                                     bool are_attributes_current, uint32_t thread_id) {
-  if (S_ISREG(attributes.mode()) && is_retrying(thread_id)) return add_private_node(attributes);
+  if (S_ISREG(attributes.mode()) && needs_private_node(thread_id))
+    return add_private_node(attributes);
   if (const auto group = groups_.find(attributes.inode_id()); group != groups_.end()) {
     Node* const& shared_node = group->second.shared_node;
     if (shared_node != nullptr && are_attributes_current) {
@@ -143,19 +144,32 @@ void NodeTable::make_private(Node& node) {
   if (node.is_shared()) node.group->shared_node = nullptr;
 }
 
-void NodeTable::request_retry(Request& request) {
+void NodeTable::request_retry(Request& request, bool needs_private_node) {
+  if (request.is_answered()) return;
   if (retrying_threads_.size() >= kMaxRetryingThreads) {
     std::erase_if(retrying_threads_, [&](const auto& entry) {
-      return entry.second + (kMaxRetryingThreads / 2) < retry_count_;
+      return entry.second.sequence + (kMaxRetryingThreads / 2) < retry_count_;
     });
   }
-  retrying_threads_[request.get_header().pid] = ++retry_count_;
+  retrying_threads_[request.get_header().pid] = {++retry_count_, request.get_header().nodeid,
+                                                 needs_private_node};
   retry_counter_.Increment();
   request.reply_status(ESTALE);
 }
 
 bool NodeTable::is_retrying(uint32_t thread_id) const {
   return thread_id == 0 || retrying_threads_.contains(thread_id);
+}
+
+bool NodeTable::needs_private_node(uint32_t thread_id) const {
+  const auto retry = retrying_threads_.find(thread_id);
+  return thread_id == 0 || (retry != retrying_threads_.end() && retry->second.needs_private_node);
+}
+
+bool NodeTable::is_repeated_on_same_node(const Request& request) const {
+  const auto retry = retrying_threads_.find(request.get_header().pid);
+  return retry != retrying_threads_.end() &&
+         retry->second.refusing_node_id == request.get_header().nodeid;
 }
 
 void NodeTable::update_watchdog(Node& node) {

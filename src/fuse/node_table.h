@@ -30,6 +30,9 @@ struct NodeGroup {
   Node* shared_node = nullptr;
   // The kernel caches no attributes of the inode while this is not 0.
   uint32_t running_setattr_count = 0;
+  // The kernel retains no new entry of a directory while this is not 0, or before that time.
+  uint32_t running_entry_change_count = 0;
+  TimePoint entry_caching_start_time;
   // Orders the writes and page READs of different nodes. Created at its first use.
   std::unique_ptr<Semaphore> access_lock;
 };
@@ -71,6 +74,8 @@ struct Node : std::enable_shared_from_this<Node> {
   bool has_served_pages = false;
   // A write or a truncation through this node is inside the client.
   uint32_t running_change_count = 0;
+  // The requests other than GETATTR, any of which may hold the kernel's lock of a directory.
+  uint32_t running_request_count = 0;
 
   bool has_cached_attributes = false;
   // An upper bound of what the kernel caches.
@@ -87,6 +92,9 @@ struct Node : std::enable_shared_from_this<Node> {
   std::shared_ptr<PendingHole> pending_hole;
 };
 
+inline double convert_to_seconds(Duration timeout) {
+  return std::chrono::duration<double>(timeout).count();
+}
 struct stat convert_to_stat(const proto::Attributes& attributes);
 Permissions get_permissions(const proto::Attributes& attributes);
 
@@ -114,16 +122,26 @@ class NodeTable {
   void retire_node(Node& node);
   static void make_private(Node& node);
 
-  // Answers ESTALE, so that the kernel repeats the path walk, which then gets a private node.
-  void request_retry(Request& request);
+  // Answers ESTALE, so that the kernel repeats the path walk and looks every name up again.
+  void request_retry(Request& request, bool needs_private_node = true);
   // Also true for an invisible thread, whose retry could not be recognized.
   bool is_retrying(uint32_t thread_id) const;
+  // True if `request` has reached the node that has refused its thread before. That path leads
+  // through /proc/self/fd or a bind mount, and another retry would not help.
+  bool is_repeated_on_same_node(const Request& request) const;
   void end_retry(uint32_t thread_id) { retrying_threads_.erase(thread_id); }
 
   // Call after a change to what the kernel caches, or may soon cache, for `node`.
   void update_watchdog(Node& node);
 
  private:
+  struct Retry {
+    uint64_t sequence;  // Orders the entries by age.
+    NodeId refusing_node_id;
+    bool needs_private_node;
+  };
+
+  bool needs_private_node(uint32_t thread_id) const;
   NodePointer add_node(NodeId node_id, const proto::Attributes& attributes);
   void destroy_node(Node* node);
 
@@ -132,8 +150,8 @@ class NodeTable {
   Counter& retirement_counter_;
   Counter& retry_counter_;
   NodeId next_node_id_ = FUSE_ROOT_ID + 1;
-  // The value orders the entries by age. A retry that ends in an error leaves its entry.
-  std::unordered_map<uint32_t, uint64_t> retrying_threads_;
+  // A retry that ends in an error leaves its entry.
+  std::unordered_map<uint32_t, Retry> retrying_threads_;
   uint64_t retry_count_ = 0;
   std::unordered_map<InodeId, NodeGroup> groups_;
   std::map<std::pair<ShardId, NodeId>, Node*> watched_nodes_;

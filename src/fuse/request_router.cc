@@ -1,5 +1,6 @@
 #include "fuse/request_router.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/xattr.h>
@@ -28,12 +29,17 @@ Task<> RequestRouter::run_handler(Request request, Interruption interruption,
                                   Parameters... arguments) {
   request_counter_.Increment();
   context_.invalidator.report_page_loss();
+  context_.entries.observe_request(request.get_header());
   const NodePointer node = context_.nodes.find_node(request.get_header().nodeid);
   if (!node) co_return request.reply_status(ESTALE);
   if (opener_.answer_own_request(request, *node)) co_return;
   const InterruptMonitor::Registration registration(interrupt_monitor_, request, interruption);
+  const uint32_t lock_count = request.get_header().opcode == FUSE_GETATTR ? 0 : 1;
+  node->running_request_count += lock_count;
+  const absl::Cleanup cleanup = [&] { node->running_request_count -= lock_count; };
   const Result<void> result =
       co_await (std::get<Handlers*>(handlers_)->*handler)(&request, node, std::move(arguments)...);
+  if (has_error(result, ErrorCode::kStaleInode)) context_.nodes.request_retry(request);
   if (!result) request.reply_error(result.error());
   request.reply_status(0);
 }

@@ -30,6 +30,7 @@ Task<> KernelModel::invalidate_shard(ShardId shard_id) {
 }
 
 void KernelModel::set_lease_deadline(ShardId shard_id, TimePoint deadline) {
+  suspended_shards_.erase(shard_id);
   lease_deadlines_[shard_id] = std::make_shared<TimePoint>(deadline);
   const SimulatedClock& clock = host_.get_clock();
   // The watchdog is another process, so it runs while the client is paused.
@@ -53,16 +54,19 @@ void KernelModel::drop_cached_state(InodeId inode_id, CapabilityBits bits) {
     return true;
   });
   std::erase_if(entries_, [&](const auto& entry) {
-    return entry.second == 0 ? entry.first.parent_id == inode_id && has_bits(bits, kList)
-                             : entry.second == inode_id && has_bits(bits, kName);
+    return entry.second.holder_id == inode_id && has_bits(bits, entry.second.bit);
   });
 }
 
-void KernelModel::drop_shard_state(ShardId shard_id) {
+void KernelModel::invalidate_entries(ShardId shard_id) {
   std::erase_if(entries_,
                 [&](const auto& entry) { return get_shard_id(entry.first.parent_id) == shard_id; });
+}
+
+void KernelModel::drop_shard_state(ShardId shard_id) {
+  suspended_shards_.insert(shard_id);
   for (const auto& [inode_id, inode] : inodes_) {
-    if (get_shard_id(inode_id) == shard_id) drop_cached_state(inode_id, kAllBits);
+    if (get_shard_id(inode_id) == shard_id) drop_cached_state(inode_id, kExclusiveBits);
   }
 }
 
@@ -101,11 +105,14 @@ void KernelModel::insert_attributes(const AttributesResult& result) {
 
 const InodeId* KernelModel::find_entry(const EntryName& entry) const {
   const auto position = entries_.find(entry);
-  return position == entries_.end() ? nullptr : &position->second;
+  return position == entries_.end() || !is_usable(position->second) ? nullptr
+                                                                    : &position->second.inode_id;
 }
 
-void KernelModel::insert_entry(const EntryName& entry, InodeId inode_id) {
-  if (!changing_names_.contains(entry)) entries_[entry] = inode_id;
+void KernelModel::insert_entry(const EntryName& entry, const EntryResult& result) {
+  if (!result.is_cacheable || changing_names_.contains(entry)) return;
+  entries_[entry] = result.attributes ? Entry{result.attributes->inode_id(), result.name_id, kName}
+                                      : Entry{0, entry.parent_id, kList};
 }
 
 void KernelModel::begin_name_change(const EntryName& entry) {
@@ -121,8 +128,8 @@ std::map<InodeId, CapabilityBits> KernelModel::list_used_bits() {
       bits[inode_id] |= page.mapping_handle == 0 ? kCache : kCache | kBuffer;
     }
   }
-  for (const auto& [entry, inode_id] : entries_) {
-    bits[inode_id == 0 ? entry.parent_id : inode_id] |= inode_id == 0 ? kList : kName;
+  for (const auto& [name, entry] : entries_) {
+    if (is_usable(entry)) bits[entry.holder_id] |= entry.bit;
   }
   return bits;
 }

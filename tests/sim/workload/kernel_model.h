@@ -50,6 +50,7 @@ class KernelModel final : public KernelCache {
 
   Task<> invalidate_inode(InodeId inode_id, CapabilityBits lost_bits) override;
   Task<> invalidate_shard(ShardId shard_id) override;
+  void invalidate_entries(ShardId shard_id) override;
   void invalidate_attributes(InodeId inode_id) override { get_inode(inode_id).attributes.reset(); }
   void set_lease_deadline(ShardId shard_id, TimePoint deadline) override;
 
@@ -59,7 +60,7 @@ class KernelModel final : public KernelCache {
   const proto::Attributes* find_attributes(InodeId inode_id);
   const InodeId* find_entry(const EntryName& entry) const;
   void insert_attributes(const AttributesResult& result);
-  void insert_entry(const EntryName& entry, InodeId inode_id);
+  void insert_entry(const EntryName& entry, const EntryResult& result);
   // A name is not cached between these two calls.
   void begin_name_change(const EntryName& entry);
   void end_name_change(const EntryName& entry) {
@@ -72,6 +73,16 @@ class KernelModel final : public KernelCache {
   std::map<InodeId, CapabilityBits> list_used_bits();
 
  private:
+  struct Entry {
+    InodeId inode_id = 0;
+    // The inode or name ID, and its bit, under which the entry is cached.
+    InodeId holder_id = 0;
+    CapabilityBits bit = 0;
+  };
+
+  bool is_usable(const Entry& entry) const {
+    return !suspended_shards_.contains(get_shard_id(entry.holder_id));
+  }
   // Removes what was cached under `bits`, and starts the write-back of writable pages.
   void drop_cached_state(InodeId inode_id, CapabilityBits bits);
   void drop_shard_state(ShardId shard_id);
@@ -85,7 +96,9 @@ class KernelModel final : public KernelCache {
   const DurationRange invalidation_delay_;
   Client* client_ = nullptr;
   std::map<InodeId, Inode> inodes_;
-  std::map<EntryName, InodeId> entries_;
+  std::map<EntryName, Entry> entries_;
+  // Their entries are unusable until the lease is extended.
+  std::set<ShardId> suspended_shards_;
   std::multiset<EntryName> changing_names_;
   // Replaced by each new deadline, which cancels the watchdog's previous timer.
   std::map<ShardId, std::shared_ptr<TimePoint>> lease_deadlines_;

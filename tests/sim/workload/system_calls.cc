@@ -27,7 +27,7 @@ Task<InodeId> SystemCalls::look_up(EntryName entry) {
   }
   const Result<EntryResult> result = co_await client_.look_up(entry.parent_id, entry.name);
   if (result && result->attributes) operation.inode_id = result->attributes->inode_id();
-  if (result && result->is_cacheable) kernel_.insert_entry(entry, operation.inode_id);
+  if (result) kernel_.insert_entry(entry, *result);
   if (result && result->has_current_attributes) {
     recorder_.add_observation(operation, {.kind = kStat,
                                           .inode_id = operation.inode_id,
@@ -109,7 +109,7 @@ Task<InodeId> SystemCalls::create_inode(EntryName entry, uint32_t mode) {
   request.set_mode(mode);
   const Result<EntryResult> result = co_await run_name_change(&operation, client_.create(request));
   if (result) operation.inode_id = result->attributes->inode_id();
-  if (result && result->is_cacheable) kernel_.insert_entry(entry, operation.inode_id);
+  if (result) kernel_.insert_entry(entry, *result);
   recorder_.finish_operation(operation, result);
   co_return operation.inode_id;
 }
@@ -121,7 +121,7 @@ Task<> SystemCalls::link_inode(InodeId inode_id, EntryName entry) {
   request.set_name(entry.name);
   request.set_inode_id(inode_id);
   const Result<EntryResult> result = co_await run_name_change(&operation, client_.link(request));
-  if (result && result->is_cacheable) kernel_.insert_entry(entry, inode_id);
+  if (result) kernel_.insert_entry(entry, *result);
   recorder_.finish_operation(operation, result);
 }
 
