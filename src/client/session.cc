@@ -16,8 +16,7 @@ namespace {
 constexpr int kServePercent = 70;
 constexpr int kWatchdogPercent = 80;
 
-// Renewals also detect a dead leader and lost messages, so they are frequent under any lease.
-constexpr Duration kMaxRenewalInterval = 500ms;
+constexpr Duration kMaxOpenRetryDelay = 1s;
 constexpr Duration kMinCallTimeout = 500ms;
 constexpr uint32_t kFailedCallsPerTimeoutStep = 3;
 constexpr uint32_t kMaxTimeoutSteps = 8;
@@ -29,7 +28,8 @@ constexpr uint64_t kMaxUnacknowledgedEvents = 256;
 
 Session::Session(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics,
                  const ClusterConfig& config, ShardId shard_id, std::string client_name,
-                 SessionListener& listener, proto::SessionHandle previous_handle)
+                 SessionListener& listener, ServerContacts& server_contacts,
+                 proto::SessionHandle previous_handle)
     : loop_(loop),
       endpoint_(endpoint),
       shard_id_(shard_id),
@@ -46,6 +46,7 @@ Session::Session(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics,
       handle_(std::move(previous_handle)),
       lease_duration_(config.lease_duration),
       last_watch_time_(loop.get_time()),
+      renewal_schedule_(server_contacts, shard_id),
       state_changed_(loop),
       renewal_requested_(loop),
       invalidation_lock_(loop, 1),
@@ -66,10 +67,6 @@ bool Session::is_transient(const Error& error) {
 
 tl::unexpected<Error> Session::make_fenced_error() const {
   return make_error(ErrorCode::kSessionFenced, "the session with shard_id={} has ended", shard_id_);
-}
-
-Duration Session::get_renewal_interval() const {
-  return std::min(lease_duration_ / 10, kMaxRenewalInterval);
 }
 
 Duration Session::get_call_timeout() const {
@@ -111,7 +108,8 @@ Task<> Session::open_session() {
   proto::OpenSessionRequest request;
   request.set_key(loop_.generate_random());
   request.set_client_name(client_name_);
-  while (!is_closing_) {
+  for (Duration delay = kRetryDelay; !is_closing_;
+       delay = std::min(delay * 5 / 4, kMaxOpenRetryDelay)) {
     const auto reply = co_await leader_.call<proto::OpenSessionResponse>(
         request, {.timeout = get_call_timeout(), .priority = Priority::kHigh});
     if (reply) {
@@ -130,7 +128,7 @@ Task<> Session::open_session() {
     } else if (++failed_call_count_ % 100 == 20) {
       spdlog::warn("cannot open a session with shard_id={}: {}", shard_id_, reply.error().format());
     }
-    co_await sleep_for(loop_, kRetryDelay);
+    co_await sleep_for(loop_, delay);
   }
 }
 
@@ -161,6 +159,7 @@ Task<> Session::renew_lease() {
   }
   is_renewal_requested_ = false;
   const TimePoint send_time = loop_.get_time();
+  renewal_schedule_.record_renewal_start(send_time);
   const uint64_t sent_sequence = sent_request_sequence_;
   // A new leader evicts the session one lease after its election, so each replica is asked about
   // twice per lease, however many others are silent.
@@ -186,6 +185,7 @@ Task<> Session::renew_lease() {
     sent_request_sequence_ = std::min(received_sequence, last_request_sequence_);
   }
   stream_address_ = leader_.get_address();
+  renewal_schedule_.record_renewal_reply(*stream_address_, loop_.get_time());
   if (processed_event_sequence_ != acknowledged_event_sequence_ ||
       get_chunk_watermark() != posted_watermark_) {
     post({});
@@ -202,8 +202,18 @@ Task<> Session::renew_lease() {
     serve_deadline_ = serve_deadline;
     if (!std::exchange(is_serving_, true)) state_changed_.notify_all();
   }
-  if (is_open_ && !is_renewal_requested_) {
-    co_await renewal_requested_.wait_for(has_lease() ? get_renewal_interval() : kRetryDelay);
+  co_await wait_until_renewal_is_due();
+}
+
+Task<> Session::wait_until_renewal_is_due() {
+  const TimePoint retry_time = loop_.get_time() + kRetryDelay;
+  while (is_open_ && !is_renewal_requested_) {
+    std::optional<TimePoint> submit_time;
+    if (!pending_replies_.empty()) submit_time = pending_replies_.begin()->second.submit_time;
+    const TimePoint due_time =
+        has_lease() ? renewal_schedule_.get_due_time(lease_duration_, submit_time) : retry_time;
+    if (loop_.get_time() >= due_time) break;
+    co_await renewal_requested_.wait_for(due_time - loop_.get_time());
   }
 }
 
@@ -270,6 +280,9 @@ void Session::handle_disconnect(const Address& address) {
 
 void Session::post(proto::SessionRequest request) {
   if (!is_open_) return;
+  if (request.operation_case() != proto::SessionRequest::OPERATION_NOT_SET) {
+    renewal_schedule_.record_request(loop_.get_time());
+  }
   acknowledged_event_sequence_ = processed_event_sequence_;
   posted_watermark_ = get_chunk_watermark();
   request.set_sequence(++last_request_sequence_);
@@ -338,6 +351,7 @@ void Session::drop_accepted_requests(uint64_t accepted_sequence) {
 
 void Session::handle_events(const proto::SessionEvents& events) {
   if (!is_open_ || events.session_id() != handle_.session_id()) return;
+  renewal_schedule_.record_events(loop_.get_time());
   if (events.should_renew()) request_renewal();
   drop_accepted_requests(events.accepted_request_sequence());
   for (const proto::SessionEvent& event : events.events()) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/metrics.h"
+#include "client/renewal_schedule.h"
 #include "protocol/session.pb.h"
 #include "rpc/leader_client.h"
 
@@ -47,7 +48,7 @@ class Session {
   // empty.
   Session(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics, const ClusterConfig& config,
           ShardId shard_id, std::string client_name, SessionListener& listener,
-          proto::SessionHandle previous_handle);
+          ServerContacts& server_contacts, proto::SessionHandle previous_handle);
 
   // True if capabilities may be used at this moment.
   bool has_lease() const;
@@ -104,7 +105,6 @@ class Session {
 
   static bool is_transient(const Error& error);
   tl::unexpected<Error> make_fenced_error() const;
-  Duration get_renewal_interval() const;
   Duration get_call_timeout() const;
   uint64_t get_chunk_watermark() const;
   bool was_paused() const;
@@ -113,6 +113,7 @@ class Session {
   Task<> open_session();
   Task<> close_session();
   Task<> renew_lease();
+  Task<> wait_until_renewal_is_due();
   Task<> watch_lease();
   Task<> stop_serving();
   void request_renewal();
@@ -145,6 +146,7 @@ class Session {
   bool is_serving_ = false;
   TimePoint serve_deadline_;
   TimePoint last_watch_time_;
+  RenewalSchedule renewal_schedule_;
   bool is_renewal_requested_ = false;
   uint32_t failed_call_count_ = 0;
   Condition state_changed_;

@@ -57,7 +57,7 @@ Session& SessionTable::get_session(ShardId shard_id) {
   std::unique_ptr<Session>& session = sessions_[shard_id];
   if (!session) {
     session = std::make_unique<Session>(loop_, endpoint_, metrics_, config_, shard_id,
-                                        options_.client_name, listener_,
+                                        options_.client_name, listener_, server_contacts_,
                                         record_.sessions(static_cast<int>(shard_id)));
   }
   return *session;

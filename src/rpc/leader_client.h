@@ -34,12 +34,15 @@ class LeaderClient {
     TaskScope calls;
     const size_t first_index = leader_index_;
     calls.spawn(call_replica(first_index, request, options, &state));
-    if (state.failure_count == 0) co_await state.call_finished.wait_for(kHedgeDelay);
+    if (state.failure_count == 0 && !is_leader_lost_) {
+      co_await state.call_finished.wait_for(kHedgeDelay);
+    }
     for (size_t index = 0; index < addresses_.size() && !state.reply; ++index) {
       if (index != first_index) calls.spawn(call_replica(index, request, options, &state));
     }
     while (!state.reply && state.failure_count < addresses_.size())
       co_await state.call_finished.wait();
+    is_leader_lost_ = !state.reply;
     if (!state.reply) co_return tl::unexpected(std::move(state.failure));
     record_leader_reply(state.leader_index);
     co_return *std::move(state.reply);
@@ -86,6 +89,8 @@ class LeaderClient {
   size_t leader_index_ = 0;
   // Counts the replies from a leader. A failure is outdated if one arrived during its attempt.
   uint64_t leader_reply_count_ = 0;
+  // The last call_hedged() found no leader.
+  bool is_leader_lost_ = false;
 };
 
 }  // namespace capfs

@@ -11,6 +11,8 @@ namespace {
 
 constexpr size_t kMaxClientNameLength = 255;
 constexpr Duration kProposalRetryDelay = 2ms;
+// Below the shortest timeout of a renewal.
+constexpr Duration kElectionWait = 400ms;
 constexpr Duration kSessionChangeTimeout = 30s;
 
 // Above this, the client has ignored kOverloaded or acknowledges no events. The limit leaves room
@@ -49,6 +51,7 @@ void SessionLeader::end_term() {
   if (!term_) return;
   for (const auto& entry : sessions_.get_sessions()) term_->events.detach(entry.first);
   term_.reset();
+  term_end_time_ = context_.get_loop().get_time();
   ++ended_term_count_;
   sessions_changed_.notify_all();
 }
@@ -142,6 +145,11 @@ Task<Result<proto::OpenSessionResponse>> SessionLeader::open_session(
 
 Task<Result<proto::RenewSessionResponse>> SessionLeader::renew_session(
     RequestContext context, proto::RenewSessionRequest request) {
+  // The client has lost its leader and asks every replica. Waiting for the election spares it the
+  // polling. But the last leader is asked first, and must not delay the search.
+  if (!term_ && context_.get_loop().get_time() >= term_end_time_ + lease_duration_) {
+    co_await term_started_.wait_for(kElectionWait);
+  }
   CAPFS_CO_RETURN_IF_ERROR(check_leading());
   const SessionId session_id = request.session().session_id();
   Result<void> renewal =

@@ -66,6 +66,7 @@ class SessionLeader {
   FileMetrics& metrics_;
   Duration lease_duration_;
   std::optional<Term> term_;
+  TimePoint term_end_time_ = TimePoint::min();
   uint64_t ended_term_count_ = 0;
   Condition term_started_;
   Condition proposals_queued_;

@@ -23,7 +23,7 @@ struct SimulationOptions {
 Result<void> run_simulation(const SimulationOptions& options) {
   proto::LoadStep step;
   step.mutable_data_set()->set_directory_count(32);
-  step.mutable_data_set()->set_file_count(50'000);
+  step.mutable_data_set()->set_file_count(4096);
   step.mutable_data_set()->set_max_file_bytes(4 * kKiB);
   step.mutable_rates()->set_open_count(options.open_rate);
   step.mutable_rates()->set_create_count(options.create_rate);

@@ -1,0 +1,40 @@
+# When a session renews
+
+## Problem
+
+Every session renewed every 500 ms, because renewals also detect a dead leader. A farm has a session for each client and shard, so 3,000 clients and
+40 shards send 240,000 renewals per second: as many messages as the whole required load of 60,000 opens with their failed lookups. A renewal that
+followed any reply was itself followed by an acknowledgement, which is a log entry.
+
+During an election, each client also asked every replica every 50 ms, or, if the old leader was silent, only once per 750 ms.
+
+## Options
+
+1. **One renewal per server for all its shards,** as first designed. Each shard has its own loop, port and connection, so the server would pass each
+   renewal between threads, and one stalled shard would delay the leases of the others. Not built.
+2. **Renew only as the lease needs it,** every 2 s. A new leader cannot reach an idle holder before that holder renews, so an operation that
+   conflicts with it would wait up to 2 s after the election. That misses the failover target. Not built.
+3. **Every 2 s, and whenever an answer is missing.** An answer is missing if a request is 500 ms old, or if the leader's *server* has been silent for
+   500 ms on all of its shards. A leader that steps down on a live server already tells its clients. This has the message count of option 1 under
+   load, and no new message.
+
+For the election, a replica that does not lead holds a renewal for up to 400 ms, and answers at once if it wins. A replica that has just stepped down
+does not hold it, because clients ask it first. After a round without a leader, a client asks all replicas at once.
+
+## Measurements
+
+`farm_simulation --clients 100`, with five metadata servers and a round trip of 2 ms, in virtual time. A rate of 2,000 opens is 8,000 requests.
+
+| | Every 500 ms | Option 3 |
+|---|---:|---:|
+| Frames per second beyond the requests, 20 shards, idle | 5,705 | 2,282 |
+| The same at 2,000 opens per second | 8,141 | 2,270 |
+| The same with 5 shards | 2,025 | 542 |
+| Longest open when a leader's server loses power (one seed) | 1,091 ms | 713 ms |
+
+The first three rows come from the schedule alone, and the last from the held renewals.
+
+## Cost
+
+A lease is up to 2 s old instead of 0.5 s. So a client serves from its cache through an outage of at least 5 s instead of 6.5 s, and a dead holder is
+evicted up to 1.5 s sooner. A leader whose loop hangs while its server's other shards work is noticed by an idle holder after up to 2 s.
