@@ -17,6 +17,9 @@ constexpr int kServePercent = 70;
 constexpr int kWatchdogPercent = 80;
 
 constexpr Duration kMaxOpenRetryDelay = 1s;
+// Each timeout costs another replica a handshake, which all clients may need at the same time.
+constexpr Duration kMinOpenTimeout = 1500ms;
+constexpr Duration kMaxConnectionCheckInterval = 60s;
 constexpr Duration kMinCallTimeout = 500ms;
 constexpr uint32_t kFailedCallsPerTimeoutStep = 3;
 constexpr uint32_t kMaxTimeoutSteps = 8;
@@ -54,6 +57,7 @@ Session::Session(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics,
       held_sequences_(std::make_shared<std::multiset<uint64_t>>()) {
   tasks_.spawn(watch_lease());
   tasks_.spawn(run_sessions());
+  tasks_.spawn(connect_to_followers());
 }
 
 bool Session::is_transient(const Error& error) {
@@ -111,7 +115,8 @@ Task<> Session::open_session() {
   for (Duration delay = kRetryDelay; !is_closing_;
        delay = std::min(delay * 5 / 4, kMaxOpenRetryDelay)) {
     const auto reply = co_await leader_.call<proto::OpenSessionResponse>(
-        request, {.timeout = get_call_timeout(), .priority = Priority::kHigh});
+        request,
+        {.timeout = std::max(get_call_timeout(), kMinOpenTimeout), .priority = Priority::kHigh});
     if (reply) {
       handle_.set_session_id(reply->body.session_id());
       handle_.set_key(request.key());
@@ -214,6 +219,15 @@ Task<> Session::wait_until_renewal_is_due() {
         has_lease() ? renewal_schedule_.get_due_time(lease_duration_, submit_time) : retry_time;
     if (loop_.get_time() >= due_time) break;
     co_await renewal_requested_.wait_for(due_time - loop_.get_time());
+  }
+}
+
+// Otherwise a new leader would begin with a handshake for every client. The delay spreads those.
+Task<> Session::connect_to_followers() {
+  while (!is_closing_) {
+    if (has_lease()) leader_.prepare_connections();
+    co_await sleep_for(loop_,
+                       Duration(loop_.generate_random() % kMaxConnectionCheckInterval.count()));
   }
 }
 

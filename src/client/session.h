@@ -114,6 +114,7 @@ class Session {
   Task<> close_session();
   Task<> renew_lease();
   Task<> wait_until_renewal_is_due();
+  Task<> connect_to_followers();
   Task<> watch_lease();
   Task<> stop_serving();
   void request_renewal();

@@ -17,6 +17,8 @@ namespace {
 constexpr size_t kRequestOverheadBytes = 512;
 constexpr size_t kMaxErrorMessageSize = 4 * kKiB;
 constexpr Duration kProbeTimeout = 3s;
+// Before its first frame, a connection may be waiting for its handshake at a busy server.
+constexpr Duration kFirstProbeTimeout = 20s;
 constexpr Duration kMinReplyRetryDelay = 1ms;
 constexpr Duration kMaxReplyRetryDelay = 32ms;
 constexpr Duration kReplyStallTimeout = 60s;
@@ -145,6 +147,11 @@ void RpcEndpoint::disconnect(const Address& address) {
     if (entry == outgoing_connections_.end() || entry->first.first != address) return;
     abort_connection(entry->second->id, {ErrorCode::kUnavailable, "the caller has disconnected"});
   }
+}
+
+void RpcEndpoint::prepare_connection(const Address& address) {
+  if (outgoing_connections_.contains({address, 0})) return;
+  send_control_frame(open_connection(address, 0)->id, EnvelopeKind::kPing);
 }
 
 void RpcEndpoint::add_disconnect_handler(std::function<void(const Address& address)> handler) {
@@ -307,12 +314,13 @@ Task<> RpcEndpoint::probe_connection(ConnectionPointer connection) {
   connection->is_probing = true;
   const uint64_t initial_frame_count = connection->received_frame_count;
   send_control_frame(connection->id, EnvelopeKind::kPing);
-  co_await sleep_for(loop_, kProbeTimeout);
+  const Duration timeout = initial_frame_count == 0 ? kFirstProbeTimeout : kProbeTimeout;
+  co_await sleep_for(loop_, timeout);
   connection->is_probing = false;
   if (connection->is_closed || connection->received_frame_count != initial_frame_count) co_return;
   abort_connection(connection->id,
                    {ErrorCode::kUnavailable,
-                    fmt::format("no reply to a ping within timeout={}ms", kProbeTimeout / 1ms)});
+                    fmt::format("no reply to a ping within timeout={}ms", timeout / 1ms)});
 }
 
 void RpcEndpoint::send_control_frame(ConnectionId connection_id, EnvelopeKind kind) {

@@ -110,6 +110,9 @@ class RpcEndpoint : private TransportHandler {
   // Closes the connections that this endpoint has opened to `address`, as if they had failed.
   void disconnect(const Address& address);
 
+  // Connects to `address` unless a connection exists, so that a later call needs no handshake.
+  void prepare_connection(const Address& address);
+
   // `handler` runs when a connection to `address`, opened by this endpoint, has failed.
   void add_disconnect_handler(std::function<void(const Address& address)> handler);
 

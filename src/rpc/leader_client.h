@@ -48,6 +48,11 @@ class LeaderClient {
     co_return *std::move(state.reply);
   }
 
+  // Connects to every replica.
+  void prepare_connections() {
+    for (const Address& address : addresses_) endpoint_.prepare_connection(address);
+  }
+
   // Returns the address of the presumed leader.
   const Address& get_address() const { return addresses_[leader_index_]; }
   // False for the errors after which a call moves on, or should be repeated.

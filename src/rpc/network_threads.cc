@@ -1,11 +1,20 @@
 #include "rpc/network_threads.h"
 
+#include <sys/resource.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <boost/asio/executor_work_guard.hpp>
 
-#include "base/thread_pool.h"
-
 namespace capfs {
+
+void NetworkContext::offload_handshake(Callback job) {
+  constexpr int kHandshakeNiceness = 10;
+  handshake_pool->submit([job = std::move(job)]() mutable {
+    setpriority(PRIO_PROCESS, gettid(), kHandshakeNiceness);
+    job();
+  });
+}
 
 NetworkThreads::NetworkThreads(size_t thread_count)
     : implementation_(std::make_unique<Implementation>(
@@ -31,6 +40,7 @@ NetworkContext& NetworkThreads::Implementation::select_context() {
   const std::lock_guard lock(mutex_);
   if (workers_.size() < thread_count_) {
     const auto context = std::make_shared<NetworkContext>();
+    context->handshake_pool = &handshake_pool_;
     workers_.push_back({context, std::thread([context] {
                           set_thread_name("network");
                           const auto guard = boost::asio::make_work_guard(context->io_context);

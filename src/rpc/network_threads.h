@@ -9,6 +9,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/thread_pool.h"
 #include "rpc/tls_transport.h"
 
 namespace capfs {
@@ -16,6 +17,11 @@ namespace capfs {
 // What the connections of one thread share. A handler leaves nothing in the buffers, so an idle
 // connection needs none of its own.
 struct NetworkContext {
+  // Runs `job` on a thread of lower priority, so that a burst of handshakes does not delay the
+  // established connections. See journal/connection-storms.md.
+  void offload_handshake(Callback job);
+
+  ThreadPool* handshake_pool = nullptr;
   std::string input_buffer;
   std::string output_buffer;
   boost::asio::io_context io_context{/*concurrency_hint=*/1};
@@ -23,7 +29,8 @@ struct NetworkContext {
 
 class NetworkThreads::Implementation {
  public:
-  explicit Implementation(size_t thread_count) : thread_count_(thread_count) {}
+  explicit Implementation(size_t thread_count)
+      : thread_count_(thread_count), handshake_pool_("handshake", thread_count) {}
   Implementation(const Implementation&) = delete;
   Implementation& operator=(const Implementation&) = delete;
   ~Implementation();
@@ -41,6 +48,7 @@ class NetworkThreads::Implementation {
   std::mutex mutex_;
   std::vector<Worker> workers_;
   size_t selection_count_ = 0;
+  ThreadPool handshake_pool_;  // Its jobs use the contexts.
 };
 
 }  // namespace capfs

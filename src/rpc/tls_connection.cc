@@ -28,6 +28,8 @@ using Socket = asio::posix::stream_descriptor;
 constexpr size_t kBatchSize = 256 * kKiB;
 
 constexpr size_t kMaxUnreportedFrameSize = 16 * kKiB;
+// A server that has accepted the connection may have thousands of other handshakes to do first.
+constexpr int kBusyServerTimeoutFactor = 4;
 
 struct SocketOption {
   int level;
@@ -74,7 +76,7 @@ class SocketConnection final : public TlsConnection,
 
   void start_connecting() {
     post_step([this]() -> Result<void> {
-      start_handshake_timer();
+      start_handshake_timer(options_.handshake_timeout);
       error_code error;
       const asio::ip::address address = asio::ip::make_address(peer_address_.host, error);
       if (error) {
@@ -88,9 +90,10 @@ class SocketConnection final : public TlsConnection,
 
   void start_accepted(FileDescriptor socket) {
     post_step([this, socket = std::move(socket)]() mutable -> Result<void> {
-      start_handshake_timer();
+      start_handshake_timer(options_.handshake_timeout);
       CAPFS_RETURN_IF_ERROR(assign_socket(std::move(socket)));
-      return start_handshake();
+      wait_for_input();
+      return {};
     });
   }
 
@@ -146,10 +149,10 @@ class SocketConnection final : public TlsConnection,
     });
   }
 
-  void start_handshake_timer() {
-    handshake_timer_.expires_after(options_.handshake_timeout);
-    handshake_timer_.async_wait(make_handler([this](error_code /*error*/) -> Result<void> {
-      if (is_established_) return {};
+  void start_handshake_timer(Duration timeout) {
+    handshake_timer_.expires_after(timeout);
+    handshake_timer_.async_wait(make_handler([this](error_code error) -> Result<void> {
+      if (error || is_established_) return {};
       return make_error(ErrorCode::kUnavailable, "no handshake within timeout={}ms",
                         options_.handshake_timeout / 1ms);
     }));
@@ -192,7 +195,10 @@ class SocketConnection final : public TlsConnection,
     int error_number = 0;
     socklen_t size = sizeof(error_number);
     getsockopt(socket_.native_handle(), SOL_SOCKET, SO_ERROR, &error_number, &size);
-    return error_number == 0 ? start_handshake() : connect_next_endpoint(error_number);
+    if (error_number != 0) return connect_next_endpoint(error_number);
+    start_handshake_timer(kBusyServerTimeoutFactor * options_.handshake_timeout);
+    start_handshake_step({});
+    return {};
   }
 
   Result<void> assign_socket(FileDescriptor socket) {
@@ -204,10 +210,50 @@ class SocketConnection final : public TlsConnection,
     return {};
   }
 
-  Result<void> start_handshake() {
-    // A listener allocates the handshake's buffers only when the peer has sent something.
-    if (side_ == TlsSide::kClient) CAPFS_RETURN_IF_ERROR(process_input({}));
+  // Nothing is read, and the timer stands still, until finish_handshake_step().
+  void start_handshake_step(std::string_view input) {
+    const Duration remaining_time = handshake_timer_.expiry() - std::chrono::steady_clock::now();
+    handshake_timer_.cancel();
+    handshake_input_ = input;
+    network_.offload_handshake([this, self = shared_from_this(), remaining_time]() mutable {
+      std::string output;
+      session_.set_input(handshake_input_);
+      Result<bool> is_complete = is_closed_ ? false : session_.continue_handshake(&output);
+      // The network thread must drop the last reference.
+      auto handler = make_handler(
+          [this, remaining_time, output = std::move(output), is_complete = std::move(is_complete)] {
+            start_handshake_timer(remaining_time);
+            return finish_handshake_step(output, is_complete);
+          });
+      self.reset();
+      asio::post(network_.io_context, std::move(handler));
+    });
+  }
+
+  // `output` is the handshake, or the alert that tells the peer why it was refused.
+  Result<void> finish_handshake_step(const std::string& output, const Result<bool>& is_complete) {
+    network_.output_buffer = output;
+    const Result<void> send_result = send_output();
+    CAPFS_RETURN_IF_ERROR(is_complete);
+    CAPFS_RETURN_IF_ERROR(send_result);
+    if (*is_complete) {
+      CAPFS_RETURN_IF_ERROR(establish_connection());
+      CAPFS_RETURN_IF_ERROR(process_input());
+      std::string().swap(handshake_input_);
+    }
     wait_for_input();
+    return {};
+  }
+
+  Result<void> establish_connection() {
+    if (side_ == TlsSide::kClient && get_peer().role != options_.listener_role) {
+      return make_error(ErrorCode::kPermissionDenied, "peer={} has role={}, expected {}",
+                        get_peer().name, get_role_name(get_peer().role),
+                        get_role_name(options_.listener_role));
+    }
+    is_established_ = true;
+    handshake_timer_.cancel();
+    post_step([this] { return write_batch(); });
     return {};
   }
 
@@ -249,17 +295,23 @@ class SocketConnection final : public TlsConnection,
                         decoder_.has_partial_frame() ? " within a frame" : "");
     }
     if (size < 0 && errno != EAGAIN && errno != EINTR) return make_system_error(errno, "receive");
-    if (size > 0) CAPFS_RETURN_IF_ERROR(process_input({buffer.data(), static_cast<size_t>(size)}));
+    if (size > 0) {
+      const std::string_view ciphertext(buffer.data(), size);
+      if (!is_established_) {
+        start_handshake_step(ciphertext);
+        return {};
+      }
+      session_.set_input(ciphertext);
+      CAPFS_RETURN_IF_ERROR(process_input());
+    }
     wait_for_input();
     return {};
   }
 
-  // Consumes all of `ciphertext`, because its buffer belongs to the thread.
-  Result<void> process_input(std::string_view ciphertext) {
-    session_.set_input(ciphertext);
+  // Consumes all of the session's input, because its buffer belongs to the thread.
+  Result<void> process_input() {
     std::vector<Frame> frames;
     const Result<void> decode_result = decode_frames(frames);
-    // The output is the handshake, or the alert that tells the peer why it was refused.
     const Result<void> send_result = send_output();
     if (!frames.empty()) observer_->report_frames(connection_id_, std::move(frames));
     if (const size_t size = decoder_.get_partial_frame_size();
@@ -270,18 +322,6 @@ class SocketConnection final : public TlsConnection,
   }
 
   Result<void> decode_frames(std::vector<Frame>& frames) {
-    if (!is_established_) {
-      CAPFS_ASSIGN_OR_RETURN(const bool is_complete, session_.continue_handshake());
-      if (!is_complete) return {};
-      if (side_ == TlsSide::kClient && get_peer().role != options_.listener_role) {
-        return make_error(ErrorCode::kPermissionDenied, "peer={} has role={}, expected {}",
-                          get_peer().name, get_role_name(get_peer().role),
-                          get_role_name(options_.listener_role));
-      }
-      is_established_ = true;
-      handshake_timer_.cancel();
-      post_step([this] { return write_batch(); });
-    }
     while (true) {
       CAPFS_ASSIGN_OR_RETURN(const size_t size, session_.decrypt(decoder_.get_input_buffer()));
       if (size == 0) return {};
@@ -387,14 +427,16 @@ class SocketConnection final : public TlsConnection,
   NetworkContext& network_;
 
   SendQueue send_queue_;
+  std::atomic<bool> is_closed_ = false;
   std::atomic<bool> is_receiving_ = true;
   std::atomic<size_t> undelivered_bytes_ = 0;
 
-  // Only the network thread uses the members below.
+  // Only the network thread uses the members below, or a handshake step in its place.
   Socket socket_;
   asio::steady_timer handshake_timer_;
   std::optional<tcp::resolver> resolver_;
   std::deque<tcp::endpoint> endpoints_;  // Not tried yet.
+  std::string handshake_input_;
   TlsSession session_;
   FrameDecoder decoder_;
   Frame unencrypted_;          // The remainder of the frame that is being written.
@@ -402,7 +444,6 @@ class SocketConnection final : public TlsConnection,
   bool has_read_ = false;
   bool is_established_ = false;
   bool is_waiting_for_input_ = false;
-  bool is_closed_ = false;
 };
 
 }  // namespace

@@ -82,7 +82,7 @@ BIO* TlsSession::create_bio(TlsSession* session) {
       return *read_size > 0 ? 1 : 0;
     });
     BIO_meth_set_write_ex(method, [](BIO* bio, const char* data, size_t size, size_t* write_size) {
-      static_cast<TlsSession*>(BIO_get_data(bio))->output_->append(data, size);
+      static_cast<TlsSession*>(BIO_get_data(bio))->handshake_output_->append(data, size);
       *write_size = size;
       return 1;
     });
@@ -98,7 +98,8 @@ BIO* TlsSession::create_bio(TlsSession* session) {
   return bio;
 }
 
-Result<bool> TlsSession::continue_handshake() {
+Result<bool> TlsSession::continue_handshake(std::string* output) {
+  handshake_output_ = output != nullptr ? output : output_;
   // SSL_get_error() would report an error that other code left in this thread's queue.
   ERR_clear_error();
   if (const int status = SSL_do_handshake(ssl_.get()); status != 1) {

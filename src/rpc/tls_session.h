@@ -37,8 +37,9 @@ class TlsSession {
   // `ciphertext` must stay valid until continue_handshake() or decrypt() has asked for more.
   void set_input(std::string_view ciphertext);
 
-  // Returns false if it needs more input.
-  Result<bool> continue_handshake();
+  // Returns false if it needs more input. Appends its records to `output`, if set, and then touches
+  // nothing outside this object.
+  Result<bool> continue_handshake(std::string* output = nullptr);
 
   // The remaining methods require a complete handshake.
   const PeerIdentity& get_peer() const { return peer_; }
@@ -63,6 +64,7 @@ class TlsSession {
   SslPointer ssl_;  // Null after the handshake.
   std::string_view input_;
   std::string* output_;
+  std::string* handshake_output_ = nullptr;
   uint64_t records_per_key_;
   std::optional<TrafficSecret> client_secret_;
   std::optional<TrafficSecret> server_secret_;
