@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "cli/peer_network.h"
+#include "protocol/limits.h"
 
 namespace capfs {
 
@@ -28,6 +29,8 @@ void add_client_options(Command command, MountProcessOptions& options) {
                    client.spill_bytes);
   command.add_size({"--read-ahead-size", "Limit of the read-ahead of a sequential reader"},
                    client.read_ahead_bytes);
+  command.add_count({"--max-prefetched-entries", "Limit of the entries that a lookup prefetches"},
+                    client.sibling_count, 0, kMaxSiblingCount);
   command.add_duration({"--write-back-delay", "Time from a buffered write to its commit"},
                        client.write_back_delay);
   command.add_flag({"--wait-on-close", "Make close() of a writable descriptor wait like fsync()"},

@@ -22,7 +22,8 @@ LoadStep make_step(Duration duration) {
 }
 
 TEST(FarmTest, EveryOpenOfAColdLoadNeedsTheAuthority) {
-  SimulatedFarm farm({.client_count = 10, .shard_count = 2}, make_step(3s));
+  SimulatedFarm farm({.client_count = 10, .shard_count = 2, .client_options = {.sibling_count = 0}},
+                     make_step(3s));
   ASSERT_OK(farm.prepare_files());
   const proto::LoadResult result = farm.run_step(LoadStep::KIND_RUN);
   EXPECT_OK(check_load_result(result));
@@ -48,7 +49,7 @@ TEST(FarmTest, MixedLoadVerifiesAndRemovesEverythingThatItWrote) {
   EXPECT_OK(check_load_result(result));
   EXPECT_LT(result.totals().at("cold_opens"), result.totals().at("opens"));
   EXPECT_GT(result.totals().at("removes"), 0);
-  EXPECT_GT(result.totals().at("fetched_bytes"), 10 * kMiB);
+  EXPECT_GT(result.totals().at("server_bytes") + result.totals().at("peer_bytes"), 10 * kMiB);
   EXPECT_GT(result.totals().at("verified_new_bytes"), 10 * kMiB);
   SimulatedClient& client = farm.get_cluster().get_client(1);
   EXPECT_EQ(client.run(client.list_directory("/")), std::vector<std::string>());

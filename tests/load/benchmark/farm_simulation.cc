@@ -32,7 +32,8 @@ Result<void> run_simulation(const SimulationOptions& options) {
   SimulatedFarm farm({.metadata_server_count = 5,
                       .data_server_count = 6,
                       .client_count = options.client_count,
-                      .shard_count = options.shard_count},
+                      .shard_count = options.shard_count,
+                      .client_options = {.sibling_count = 0}},
                      step);
   farm.get_cluster().get_network().set_default_conditions({.latency = {900us, 1100us}});
   CAPFS_RETURN_IF_ERROR(farm.prepare_files());

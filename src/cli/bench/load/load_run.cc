@@ -21,7 +21,7 @@ struct ClientCounter {
 std::vector<ClientCounter> list_client_counters() {
   return {{"cold_opens", "capfs_client_cold_opens_total"},
           {"cold_failed_lookups", "capfs_client_cold_failed_lookups_total"},
-          {"fetched_bytes", "capfs_client_fetched_bytes_total"},
+          {"server_bytes", "capfs_client_fetched_bytes_total", {{"source", "server"}}},
           {"peer_bytes", "capfs_client_fetched_bytes_total", {{"source", "peer"}}},
           {"lease_lapses", "capfs_client_lease_lapses_total"},
           {"lost_sessions", "capfs_client_lost_sessions_total"}};
