@@ -15,8 +15,6 @@ namespace capfs {
 namespace {
 
 constexpr int64_t kFormatVersion = 1;
-constexpr int64_t kMaxShardCount = 1024;
-constexpr int64_t kMaxDataReplicaCount = 9;
 constexpr Duration kMinLeaseDuration = 100ms;
 constexpr Duration kMaxLeaseDuration = 1h;
 constexpr size_t kMaxDotsPerLine = 200;
@@ -147,7 +145,7 @@ class ServerListReader {
         next->second.first_port <= last_port) {
       return table.make_key_error(
           "address", fmt::format("{} overlaps ports {} to {} of {} (a metadata server uses one "
-                                 "port for each shard)",
+                                 "port, and one more for each shard)",
                                  server.address.format(), next->second.first_port, next->first.port,
                                  next->second.server_name));
     }
@@ -170,7 +168,7 @@ Result<ClusterConfig> read_root_table(const TableReader& root) {
         fmt::format("{} is not supported; this program reads {}", format_version, kFormatVersion));
   }
   CAPFS_RETURN_IF_ERROR(root.check_keys({"format_version", "cluster_id", "shard_count",
-                                         "placement_shard_count", "data_replica_count",
+                                         "metadata_replica_count", "data_replica_count",
                                          "lease_duration", "metadata_servers", "data_servers"}));
 
   ClusterConfig config;
@@ -179,13 +177,13 @@ Result<ClusterConfig> read_root_table(const TableReader& root) {
     CAPFS_ASSIGN_OR_RETURN(config.shard_count,
                            root.read_positive_integer("shard_count", kMaxShardCount));
   }
-  if (root.has_key("placement_shard_count")) {
-    CAPFS_ASSIGN_OR_RETURN(config.placement_shard_count,
-                           root.read_positive_integer("placement_shard_count", config.shard_count));
+  if (root.has_key("metadata_replica_count")) {
+    CAPFS_ASSIGN_OR_RETURN(config.metadata_replica_count,
+                           root.read_positive_integer("metadata_replica_count", kMaxReplicaCount));
   }
   if (root.has_key("data_replica_count")) {
     CAPFS_ASSIGN_OR_RETURN(config.data_replica_count,
-                           root.read_positive_integer("data_replica_count", kMaxDataReplicaCount));
+                           root.read_positive_integer("data_replica_count", kMaxReplicaCount));
   }
   if (root.has_key("lease_duration")) {
     CAPFS_ASSIGN_OR_RETURN(config.lease_duration,
@@ -193,11 +191,18 @@ Result<ClusterConfig> read_root_table(const TableReader& root) {
   }
 
   ServerListReader servers;
-  CAPFS_ASSIGN_OR_RETURN(config.metadata_servers,
-                         servers.read_servers(root, "metadata_servers", config.shard_count));
+  CAPFS_ASSIGN_OR_RETURN(
+      config.metadata_servers,
+      servers.read_servers(root, "metadata_servers", count_metadata_ports(config.shard_count)));
   CAPFS_ASSIGN_OR_RETURN(config.data_servers, servers.read_servers(root, "data_servers", 1));
   if (config.metadata_servers.empty()) {
     return root.make_key_error("metadata_servers", "at least one server is required");
+  }
+  if (config.metadata_servers.size() < config.metadata_replica_count) {
+    return root.make_key_error(
+        "metadata_replica_count",
+        fmt::format("{} exceeds the number of metadata servers, {}",
+                    config.metadata_replica_count.value_or(0), config.metadata_servers.size()));
   }
   if (config.data_servers.size() < config.data_replica_count) {
     return root.make_key_error("data_replica_count",
@@ -232,6 +237,7 @@ std::string quote_string(const std::string& text) {
 std::string format_servers(std::string_view key, const std::vector<ServerConfig>& servers) {
   std::string text;
   for (const ServerConfig& server : servers) {
+    if (server.is_removed()) continue;
     text += fmt::format("\n[[{}]]\nname = {}\naddress = {}\n", key, quote_string(server.name),
                         quote_string(server.address.format()));
     if (server.failure_domain.empty()) continue;
@@ -257,8 +263,8 @@ std::string format_cluster_config(const ClusterConfig& config) {
       "format_version = {}\ncluster_id = {}\nshard_count = {}\n{}data_replica_count = {}\n"
       "lease_duration = \"{}\"\n{}{}",
       kFormatVersion, quote_string(config.cluster_id), config.shard_count,
-      config.placement_shard_count
-          ? fmt::format("placement_shard_count = {}\n", *config.placement_shard_count)
+      config.metadata_replica_count
+          ? fmt::format("metadata_replica_count = {}\n", *config.metadata_replica_count)
           : "",
       config.data_replica_count, format_duration(config.lease_duration),
       format_servers("metadata_servers", config.metadata_servers),

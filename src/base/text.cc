@@ -37,4 +37,10 @@ Result<void> check_identifier(std::string_view identifier) {
                     escape_bytes(identifier), kMaxIdentifierSize);
 }
 
+std::string format_bytes(uint64_t byte_count) {
+  const bool is_large = byte_count >= 1'000'000'000;
+  return fmt::format("{:.1f} {}", static_cast<double>(byte_count) / (is_large ? 1e9 : 1e6),
+                     is_large ? "GB" : "MB");
+}
+
 }  // namespace capfs

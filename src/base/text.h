@@ -17,4 +17,7 @@ bool is_name_character(char character);
 // Checks the name of a cluster, server or certificate: 1 to 64 name characters.
 Result<void> check_identifier(std::string_view identifier);
 
+// Returns "1.5 GB" or "0.3 MB".
+std::string format_bytes(uint64_t byte_count);
+
 }  // namespace capfs

@@ -44,6 +44,7 @@ class EnforcementPoll {
       }));
     }
     for (const ServerConfig& server : config.data_servers) {
+      if (server.is_removed()) continue;
       polls.push_back(poll_until_confirmed(server.name, [this, address = server.address] {
         return caller_.get_endpoint().call<proto::Revocations>(address, request_,
                                                                {.timeout = kCallTimeout});

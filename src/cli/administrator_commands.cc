@@ -1,3 +1,4 @@
+#include "base/shard_placement.h"
 #include "cli/cluster_directory.h"
 #include "cli/cluster_status.h"
 #include "cli/commands.h"
@@ -60,7 +61,9 @@ Result<void> override_restart_wait(const OverrideOptions& options) {
                       *options.shard_id, config.shard_count - 1);
   }
   for (ShardId shard_id = 0; shard_id < config.shard_count; ++shard_id) {
-    if (options.shard_id && options.shard_id != shard_id) continue;
+    if ((options.shard_id && options.shard_id != shard_id) ||
+        !get_shard_placement(config, shard_id).is_host(server_index))
+      continue;
     CAPFS_ASSIGN_OR_RETURN(const auto response,
                            caller->call<proto::OverrideRestartWaitResponse>(
                                config.get_replica_address(server_index, shard_id),
@@ -95,6 +98,8 @@ void add_administrator_commands(Command parent) {
                          override_options.name);
   override_wait.add_count({"--shard", "Default: every shard"}, override_options.shard_id, 0,
                           kMaxShardCount - 1);
+
+  add_topology_commands(parent);
 }
 
 }  // namespace capfs

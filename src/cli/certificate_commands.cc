@@ -2,6 +2,7 @@
 
 #include <fmt/chrono.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -86,6 +87,9 @@ struct RevokeOptions {
 
 Result<proto::Revocation> make_revocation(const RevokeOptions& options,
                                           const ClusterConfig& config) {
+  const auto is_named = [&](const ServerConfig& server) {
+    return server.name == options.name && !server.is_removed();
+  };
   proto::Revocation revocation;
   revocation.set_name(options.name);
   revocation.set_minimum_serial(kAllSerials);
@@ -94,8 +98,8 @@ Result<proto::Revocation> make_revocation(const RevokeOptions& options,
                            read_named_credentials(options.access.cluster_file, options.name));
     revocation.set_name(current.identity.name);
     revocation.set_minimum_serial(current.identity.serial);
-  } else if (find_server_index(config.metadata_servers, options.name) ||
-             find_server_index(config.data_servers, options.name)) {
+  } else if (std::ranges::any_of(config.metadata_servers, is_named) ||
+             std::ranges::any_of(config.data_servers, is_named)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "{} is a server of the cluster; remove it first, or renew its certificate "
                       "and use --superseded",

@@ -26,8 +26,11 @@ void add_cluster_settings_options(Command command, ClusterSettings& settings,
                                   uint32_t default_shard_count) {
   command.add_count({"--shards", fmt::format("Metadata shards; default: {}", default_shard_count)},
                     settings.shard_count, 1, kMaxShardCount);
+  command.add_count(
+      {"--metadata-replicas", "Of each shard; default: 5, or one per metadata server"},
+      settings.metadata_replica_count, 1, kMaxReplicaCount);
   command.add_count({"--data-replicas", "Copies of each chunk; default: 3, or one per data server"},
-                    settings.data_replica_count, 1, 9);
+                    settings.data_replica_count, 1, kMaxReplicaCount);
   command.add_duration({"--lease", "Duration of a client's lease; default: 10s"},
                        settings.lease_duration);
 }
@@ -38,6 +41,7 @@ ClusterConfig make_cluster_config(const ClusterSettings& settings, size_t metada
   std::random_device random;
   config.cluster_id = fmt::format("{:08x}{:08x}{:08x}", random(), random(), random());
   config.shard_count = settings.shard_count.value_or(config.shard_count);
+  config.metadata_replica_count = settings.metadata_replica_count;
   config.data_replica_count = settings.data_replica_count.value_or(
       std::min<size_t>(config.data_replica_count, data_server_count));
   config.lease_duration = settings.lease_duration.value_or(config.lease_duration);

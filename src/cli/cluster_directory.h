@@ -17,11 +17,11 @@ namespace capfs {
 
 inline constexpr const char* kClusterFileName = "cluster.toml";
 inline constexpr const char* kAuthorityFileName = "authority.pem";
-inline constexpr uint32_t kMaxShardCount = 1024;
 
 // The settings of a new cluster that the user may choose.
 struct ClusterSettings {
   std::optional<uint32_t> shard_count;
+  std::optional<uint32_t> metadata_replica_count;
   std::optional<uint32_t> data_replica_count;
   std::optional<Duration> lease_duration;
 };

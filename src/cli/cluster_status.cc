@@ -9,7 +9,8 @@ namespace {
 constexpr Duration kElectionPollInterval = 50ms;
 
 bool can_elect_leader(const ShardStatus& shard) {
-  const auto voter_count = std::ranges::count_if(shard.replicas, [](const auto& replica) {
+  const auto voter_count = std::ranges::count_if(shard.replicas, [](const auto& entry) {
+    const auto& replica = entry.second;
     return replica && !replica->is_waiting_after_restart() &&
            replica->role() != proto::REPLICA_ROLE_JOINING &&
            replica->role() != proto::REPLICA_ROLE_FAILED;
@@ -43,12 +44,6 @@ class StatusQuery {
     co_return std::move(reply.body);
   }
 
-  Task<> query_replica(ShardId shard_id, uint32_t server_index) {
-    status_.shards[shard_id].replicas[server_index] =
-        co_await call_replica<proto::GetReplicaStatusResponse, proto::GetReplicaStatusRequest>(
-            shard_id, server_index);
-  }
-
   // A change of leader is routine, so its outcome is reported and not its progress.
   Task<> query_shard(ShardId shard_id) {
     EventLoop& loop = caller_.get_loop();
@@ -63,23 +58,10 @@ class StatusQuery {
   }
 
   Task<> sample_shard(ShardId shard_id) {
-    ShardStatus& shard = status_.shards[shard_id] = {};
-    shard.replicas.resize(status_.config.metadata_servers.size());
-    std::vector<Task<>> queries;
-    queries.reserve(shard.replicas.size());
-    for (uint32_t index = 0; index < shard.replicas.size(); ++index) {
-      queries.push_back(query_replica(shard_id, index));
-    }
-    co_await wait_for_all(caller_.get_loop(), std::move(queries));
-
-    // A deposed leader may not have learned of the newer term yet.
-    uint64_t leader_term = 0;
-    for (uint32_t index = 0; index < shard.replicas.size(); ++index) {
-      const auto& replica = shard.replicas[index];
-      if (!replica || !replica->is_leading() || replica->term() < leader_term) continue;
-      leader_term = replica->term();
-      shard.leader_index = index;
-    }
+    ShardStatus& shard = status_.shards[shard_id] = {
+        co_await survey_shard(&caller_.get_loop(), &caller_.get_endpoint(), &status_.config,
+                              shard_id, timeout_),
+        std::nullopt};
     if (!shard.leader_index) co_return;
 
     auto statistics =
@@ -107,6 +89,7 @@ bool ClusterStatus::is_writable() const {
 }
 
 ClusterStatus query_cluster_status(RpcCaller& caller, Duration timeout) {
+  std::ignore = caller.refresh_config();  // Without a topology, the file's servers are reported.
   StatusQuery query(caller, timeout);
   return run_task_and_wait(caller.get_loop(), query.query_cluster());
 }

@@ -5,16 +5,14 @@
 #include <vector>
 
 #include "cli/rpc_caller.h"
+#include "metadata/replica/shard_survey.h"
 #include "protocol/cluster.pb.h"
 #include "protocol/replica.pb.h"
 #include "protocol/shard.pb.h"
 
 namespace capfs {
 
-struct ShardStatus {
-  // By server index.
-  std::vector<Result<proto::GetReplicaStatusResponse>> replicas;
-  std::optional<uint32_t> leader_index;
+struct ShardStatus : ShardSurvey {
   // Unset if no leader answered.
   std::optional<proto::GetShardStatisticsResponse> statistics;
 };

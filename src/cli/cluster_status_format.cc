@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "base/text.h"
 #include "cli/cluster_status.h"
 
 namespace capfs {
@@ -15,12 +16,6 @@ struct ReplicaSummary {
   std::string state;
   std::string problem;  // Follows the server's name. Empty for a healthy replica.
 };
-
-std::string format_bytes(uint64_t byte_count) {
-  const bool is_large = byte_count >= 1'000'000'000;
-  return fmt::format("{:.1f} {}", static_cast<double>(byte_count) / (is_large ? 1e9 : 1e6),
-                     is_large ? "GB" : "MB");
-}
 
 std::string describe_restart_wait(const ClusterConfig& config, uint32_t server_index,
                                   const proto::GetReplicaStatusResponse& replica) {
@@ -39,14 +34,14 @@ std::string describe_restart_wait(const ClusterConfig& config, uint32_t server_i
 
 ReplicaSummary summarize_replica(const ClusterConfig& config, const ShardStatus& shard,
                                  uint32_t server_index) {
-  const auto& replica = shard.replicas[server_index];
+  const auto& replica = shard.replicas.at(server_index);
   if (!replica) return {"unreachable", "is unreachable: " + replica.error().message};
   if (replica->role() == proto::REPLICA_ROLE_FAILED) {
     return {"failed", "has a storage error: " + replica->failure_message()};
   }
   if (replica->role() == proto::REPLICA_ROLE_JOINING) {
     return {"joining",
-            "has not joined the group; it needs a leader or, in a new cluster, all metadata "
+            "has not joined the group; it needs a leader or, in a new shard, all of its "
             "servers"};
   }
   if (replica->is_waiting_after_restart()) {
@@ -55,7 +50,7 @@ ReplicaSummary summarize_replica(const ClusterConfig& config, const ShardStatus&
   if (shard.leader_index == server_index) return {"leader", ""};
   if (!shard.leader_index) return {"electing", ""};
   const bool is_caught_up =
-      std::ranges::any_of(shard.replicas[*shard.leader_index]->members(), [&](const auto& member) {
+      std::ranges::any_of(shard.get_leader().members(), [&](const auto& member) {
         return member.replica_id() == replica->replica_id() && member.is_voter() &&
                member.is_caught_up();
       });
@@ -67,14 +62,14 @@ void add_shard_problems(const ClusterConfig& config, const ShardStatus& shard, S
                         std::vector<std::string>& problems) {
   const size_t initial_count = problems.size();
   if (!shard.leader_index) problems.push_back(fmt::format("Shard {} has no leader.", shard_id));
-  for (uint32_t index = 0; index < shard.replicas.size(); ++index) {
+  for (const auto& [index, replica] : shard.replicas) {
     const std::string problem = summarize_replica(config, shard, index).problem;
     if (problem.empty()) continue;
     problems.push_back(
         fmt::format("Shard {}: {} {}.", shard_id, config.metadata_servers[index].name, problem));
   }
   if (problems.size() > initial_count) return;
-  if (!shard.replicas[*shard.leader_index]->is_fully_replicated()) {
+  if (!shard.get_leader().is_fully_replicated()) {
     problems.push_back(fmt::format("Shard {} is changing its membership.", shard_id));
   } else if (!shard.statistics) {
     problems.push_back(fmt::format("The leader of shard {} does not serve requests.", shard_id));
@@ -121,7 +116,7 @@ std::string format_shard_text(const ClusterConfig& config, const ShardStatus& sh
                         format_bytes(statistics->allocated_bytes()), statistics->session_count(),
                         statistics->holder_count());
   }
-  for (uint32_t index = 0; index < shard.replicas.size(); ++index) {
+  for (const auto& [index, replica] : shard.replicas) {
     text += fmt::format("\n  {:<12} {:<12} {}", config.metadata_servers[index].name,
                         summarize_replica(config, shard, index).state,
                         config.get_replica_address(index, shard_id).format());
@@ -146,12 +141,12 @@ Json convert_shard_to_json(const ClusterConfig& config, const ShardStatus& shard
                            ShardId shard_id) {
   Json json{{"shard_id", shard_id}, {"leader", nullptr}, {"replicas", Json::array()}};
   if (shard.leader_index) json["leader"] = config.metadata_servers[*shard.leader_index].name;
-  for (uint32_t index = 0; index < shard.replicas.size(); ++index) {
+  for (const auto& [index, replica] : shard.replicas) {
     Json& replica_json = json["replicas"].emplace_back(
         Json{{"name", config.metadata_servers[index].name},
              {"address", config.get_replica_address(index, shard_id).format()},
              {"state", summarize_replica(config, shard, index).state}});
-    if (const auto& replica = shard.replicas[index]) {
+    if (replica) {
       replica_json.update({{"term", replica->term()},
                            {"commit_index", replica->commit_index()},
                            {"applied_index", replica->applied_index()},

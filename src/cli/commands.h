@@ -12,8 +12,10 @@ void add_init_command(Command parent);
 void add_server_commands(Command parent);
 // mount, recover, metrics
 void add_mount_commands(Command parent);
-// status, fsck, override-restart-wait
+// status, fsck, override-restart-wait, and the commands of cli/operations/
 void add_administrator_commands(Command parent);
+// server, set-shards, rebalance, progress, config
+void add_topology_commands(Command parent);
 // dev up, dev start, dev down
 void add_dev_commands(Command parent);
 // bench handoff, bench handoff-reader

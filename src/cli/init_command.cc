@@ -79,7 +79,8 @@ void print_instructions(const InitOptions& options, const ClusterConfig& config)
 Result<void> run_init(const InitOptions& options) {
   ClusterConfig config = make_cluster_config(options.settings, options.metadata_hosts.size(),
                                              options.data_hosts.size());
-  CAPFS_RETURN_IF_ERROR(assign_hosts(options.metadata_hosts, kFirstMetadataPort, config.shard_count,
+  CAPFS_RETURN_IF_ERROR(assign_hosts(options.metadata_hosts, kFirstMetadataPort,
+                                     count_reserved_metadata_ports(config.shard_count),
                                      config.metadata_servers));
   CAPFS_RETURN_IF_ERROR(assign_hosts(options.data_hosts, kFirstDataPort, 1, config.data_servers));
   CAPFS_RETURN_IF_ERROR(check_failure_domains(config));

@@ -110,9 +110,9 @@ Result<void> run_mount_process(const MountProcessOptions& options) {
       fuse::Connection::mount(
           mount_point, fuse::RequestRouter::get_operations(),
           options.is_read_only || options.credentials.identity.scope.is_read_only));
-  CAPFS_ASSIGN_OR_RETURN(resources.watchdog,
-                         fuse::Watchdog::start(resources.connection->get_device(), std::move(lock),
-                                               config.shard_count));
+  CAPFS_ASSIGN_OR_RETURN(
+      resources.watchdog,
+      fuse::Watchdog::start(resources.connection->get_device(), std::move(lock), kMaxShardCount));
   return serve_mount(options, config, resources);
 }
 

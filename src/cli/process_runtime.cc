@@ -116,6 +116,11 @@ Result<TlsTransport*> ProcessRuntime::add_transport(EventLoop& loop, TlsTranspor
   return transports_.emplace_back(std::move(transport)).get();
 }
 
+void ProcessRuntime::remove_loop(const NetworkLoop* network_loop) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(loops_, [&](const auto& entry) { return entry.get() == network_loop; });
+}
+
 void ProcessRuntime::start_loops() {
   for (const auto& network_loop : loops_) network_loop->loop->start();
   if (credentials_.file.empty()) return;

@@ -77,12 +77,15 @@ class ProcessRuntime {
   }
   Metrics& get_metrics() { return metrics_; }
 
-  // Adds a loop that is not running yet, and that lives as long as the runtime. `name` is the name
+  // Adds a loop that is not running yet, and that lives until remove_loop(). `name` is the name
   // of its thread.
   Result<NetworkLoop*> add_loop(const std::string& name, TlsTransportOptions options = {});
   // Adds a further transport for one of those loops. It lives as long as the runtime.
   Result<TlsTransport*> add_transport(EventLoop& loop, TlsTransportOptions options);
-  // Call at most once. Until stop_loops(), a renewal of the credentials file takes effect.
+  // Destroys a loop that has stopped, and its transport.
+  void remove_loop(const NetworkLoop* network_loop);
+  // Starts the loops that exist now. Call at most once. Until stop_loops(), a renewal of the
+  // credentials file takes effect.
   void start_loops();
   // Idempotent.
   void stop_loops();

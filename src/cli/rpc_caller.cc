@@ -1,5 +1,7 @@
 #include "cli/rpc_caller.h"
 
+#include "rpc/topology/topology.h"
+
 namespace capfs {
 
 Result<std::unique_ptr<RpcCaller>> RpcCaller::create(const ClusterAccess& access, Role role,
@@ -10,15 +12,24 @@ Result<std::unique_ptr<RpcCaller>> RpcCaller::create(const ClusterAccess& access
                              role == Role::kWorker ? kWorkerName : kAdministratorName));
   CAPFS_ASSIGN_OR_RETURN(NetworkLoop* const network,
                          runtime->add_loop("rpc", {.listener_role = listener_role}));
-  return std::make_unique<RpcCaller>(std::move(runtime), *network);
+  auto caller = std::make_unique<RpcCaller>(std::move(runtime), *network);
+  // While the cluster is down or forming, the file is the best guess.
+  if (role == Role::kAdministrator) std::ignore = caller->refresh_config();
+  return caller;
 }
 
 RpcCaller::RpcCaller(std::unique_ptr<ProcessRuntime> runtime, NetworkLoop& network)
     : runtime_(std::move(runtime)),
+      config_(runtime_->get_config()),
       loop_(*network.loop),
       transport_(*network.transport),
       endpoint_(loop_, transport_) {
   runtime_->start_loops();
+}
+
+Result<void> RpcCaller::refresh_config() {
+  constexpr Duration kTimeout = 2s;
+  return run_task_and_wait(loop_, fetch_topology(&loop_, &endpoint_, &config_, kTimeout));
 }
 
 }  // namespace capfs

@@ -12,14 +12,20 @@ namespace capfs {
 class RpcCaller {
  public:
   // Uses the default credentials of `role`, which is kAdministrator or kWorker. The called peers
-  // must have `listener_role`.
+  // must have `listener_role`. An administrator also gets the topology, if a server reports it.
   static Result<std::unique_ptr<RpcCaller>> create(const ClusterAccess& access, Role role,
                                                    Role listener_role = Role::kServer);
 
   RpcCaller(std::unique_ptr<ProcessRuntime> runtime, NetworkLoop& network);
   ~RpcCaller() { runtime_->stop_loops(); }
 
-  const ClusterConfig& get_config() const { return runtime_->get_config(); }
+  // The content of cluster.toml, until refresh_config() installs the topology. These three are not
+  // thread-safe.
+  const ClusterConfig& get_config() const { return config_; }
+  ClusterConfig& get_mutable_config() { return config_; }
+  // Fails if no listed server has reported a topology so far.
+  Result<void> refresh_config();
+
   SystemEventLoop& get_loop() { return loop_; }
   // These two are for use on get_loop() only.
   RpcEndpoint& get_endpoint() { return endpoint_; }
@@ -72,6 +78,7 @@ class RpcCaller {
 
  private:
   std::unique_ptr<ProcessRuntime> runtime_;
+  ClusterConfig config_;
   SystemEventLoop& loop_;
   TlsTransport& transport_;
   RpcEndpoint endpoint_;

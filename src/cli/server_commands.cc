@@ -2,17 +2,22 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
-#include <future>
 #include <limits>
+#include <thread>
 
 #include "base/posix_disk.h"
+#include "cli/cluster_directory.h"
 #include "cli/commands.h"
 #include "cli/common_options.h"
+#include "cli/rpc_caller.h"
+#include "cli/threaded_replica_launcher.h"
 #include "data/data_server.h"
-#include "metadata/metadata_server.h"
 
 namespace capfs {
 namespace {
+
+constexpr Duration kTopologyTimeout = 10s;
+constexpr Duration kTopologyRetryDelay = 100ms;
 
 struct ServerOptions {
   ClusterAccess access;
@@ -27,7 +32,6 @@ struct ServerOptions {
 struct ServerProcess {
   std::unique_ptr<PosixDisk> disk;
   std::unique_ptr<ProcessRuntime> runtime;
-  uint32_t server_index = 0;
 };
 
 Result<ServerProcess> open_server_process(const ServerOptions& options,
@@ -37,7 +41,14 @@ Result<ServerProcess> open_server_process(const ServerOptions& options,
   // Before the credentials, whose default path depends on a valid name.
   CAPFS_ASSIGN_OR_RETURN(const ClusterConfig config,
                          read_cluster_config(options.access.cluster_file));
-  CAPFS_ASSIGN_OR_RETURN(process.server_index, find_server_index(config.*servers, options.name));
+  // A server that was added later has credentials, but is not in the file.
+  const bool is_listed = find_server_index(config.metadata_servers, options.name) ||
+                         find_server_index(config.data_servers, options.name);
+  if (is_listed ||
+      (options.access.credentials_file.empty() &&
+       !is_existing_path(get_credentials_path(options.access.cluster_file, options.name)))) {
+    CAPFS_RETURN_IF_ERROR(find_server_index(config.*servers, options.name));
+  }
   CAPFS_ASSIGN_OR_RETURN(process.runtime,
                          ProcessRuntime::create(options.access, Role::kServer, options.name));
   CAPFS_ASSIGN_OR_RETURN(process.disk, PosixDisk::open(options.state_directory));
@@ -56,69 +67,57 @@ void serve_until_termination(const ServerOptions& options, const Address& addres
   spdlog::info("{} is stopping", options.name);
 }
 
-struct HostedReplica {
-  SystemEventLoop* loop;
-  std::unique_ptr<Replica> replica;
-};
-
-// Runs `method` of every replica concurrently, each on its own loop.
-template <typename T>
-std::vector<std::future<T>> run_on_replicas(const std::vector<HostedReplica>& replicas,
-                                            Task<T> (Replica::*method)()) {
-  std::vector<std::future<T>> results;
-  results.reserve(replicas.size());
-  for (const HostedReplica& hosted : replicas) {
-    results.push_back(std::async(std::launch::async, [&hosted, method] {
-      return run_task_and_wait(*hosted.loop, (*hosted.replica.*method)());
-    }));
-  }
-  for (const std::future<T>& result : results) result.wait();
-  return results;
-}
-
 Result<void> run_metadata_server(const ServerOptions& options) {
   CAPFS_ASSIGN_OR_RETURN(const ServerProcess process,
                          open_server_process(options, &ClusterConfig::metadata_servers));
   ProcessRuntime& runtime = *process.runtime;
-  const ClusterConfig& config = runtime.get_config();
-  const StoreFactory store_factory =
-      create_rocksdb_store_factory(process.disk->get_directory(), options.store_options);
-
-  std::vector<HostedReplica> replicas;
+  CAPFS_ASSIGN_OR_RETURN(NetworkLoop* const network, runtime.add_loop("supervisor"));
+  SystemEventLoop& loop = *network->loop;
+  ThreadedReplicaLauncher launcher(runtime, loop, *process.disk, options.store_options);
+  ReplicaSupervisor supervisor(loop, *network->transport, *process.disk, runtime.get_config(),
+                               options.name, launcher);
   const absl::Cleanup loop_stopper = [&] { runtime.stop_loops(); };
-  for (ShardId shard_id = 0; shard_id < config.shard_count; ++shard_id) {
-    CAPFS_ASSIGN_OR_RETURN(NetworkLoop* const network,
-                           runtime.add_loop(fmt::format("shard-{}", shard_id)));
-    replicas.push_back(
-        {network->loop.get(), create_metadata_replica({.loop = *network->loop,
-                                                       .transport = *network->transport,
-                                                       .disk = *process.disk,
-                                                       .metrics = runtime.get_metrics()},
-                                                      {.config = config,
-                                                       .server_index = process.server_index,
-                                                       .shard_id = shard_id,
-                                                       .store_factory = store_factory})});
-  }
   runtime.start_loops();
-  for (auto& result : run_on_replicas(replicas, &Replica::start)) {
-    CAPFS_RETURN_IF_ERROR(result.get());
-  }
-  serve_until_termination(options, config.metadata_servers[process.server_index].address);
-  run_on_replicas(replicas, &Replica::transfer_leadership);
+  CAPFS_RETURN_IF_ERROR(run_task_and_wait(loop, supervisor.start()));
+  serve_until_termination(options, supervisor.get_address());
+  loop.stop();
+  launcher.transfer_leaderships();
   return {};
+}
+
+// Returns the file's configuration or, if it does not list the data server, the cluster's.
+Result<ClusterConfig> find_data_server_config(const ServerOptions& options,
+                                              const ClusterConfig& config) {
+  if (find_server_index(config.data_servers, options.name)) return config;
+  CAPFS_ASSIGN_OR_RETURN(auto runtime,
+                         ProcessRuntime::create(options.access, Role::kServer, options.name));
+  CAPFS_ASSIGN_OR_RETURN(NetworkLoop* const network, runtime->add_loop("topology"));
+  RpcCaller caller(std::move(runtime), *network);
+  // The metadata servers may be starting at the same time.
+  const TimePoint deadline = caller.get_loop().get_time() + kTopologyTimeout;
+  while (!(caller.refresh_config() &&
+           find_server_index(caller.get_config().data_servers, options.name)) &&
+         caller.get_loop().get_time() < deadline) {
+    std::this_thread::sleep_for(kTopologyRetryDelay);
+  }
+  return caller.get_config();
 }
 
 Result<void> run_data_server(const ServerOptions& options) {
   CAPFS_ASSIGN_OR_RETURN(const ServerProcess process,
                          open_server_process(options, &ClusterConfig::data_servers));
   ProcessRuntime& runtime = *process.runtime;
+  CAPFS_ASSIGN_OR_RETURN(const ClusterConfig config,
+                         find_data_server_config(options, runtime.get_config()));
+  CAPFS_ASSIGN_OR_RETURN(const uint32_t server_index,
+                         find_server_index(config.data_servers, options.name));
   CAPFS_ASSIGN_OR_RETURN(NetworkLoop* const network, runtime.add_loop("data"));
   CAPFS_ASSIGN_OR_RETURN(
       const std::unique_ptr<DataServer> server,
       DataServer::create(*network->loop, *network->transport, *process.disk, runtime.get_metrics(),
-                         runtime.get_config(), process.server_index, options.data_options));
+                         config, server_index, options.data_options));
   runtime.start_loops();
-  serve_until_termination(options, runtime.get_config().data_servers[process.server_index].address);
+  serve_until_termination(options, config.data_servers[server_index].address);
   runtime.stop_loops();
   return {};
 }
@@ -138,7 +137,8 @@ ServerOptions& add_server_options(Command command, Result<void> (*run)(const Ser
 }  // namespace
 
 void add_server_commands(Command parent) {
-  Command metadata = parent.add_subcommand("metadata-server", "Run one replica of every shard");
+  Command metadata = parent.add_subcommand(
+      "metadata-server", "Run the replicas of the shards that are assigned to a server");
   metadata.add_size({"--store-cache-size", "Limit of the RocksDB cache of all shards"},
                     add_server_options(metadata, run_metadata_server).store_options.cache_bytes,
                     kMiB);

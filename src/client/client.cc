@@ -8,6 +8,7 @@
 #include "client/read/hole_finder.h"
 #include "client/write/file_writer.h"
 #include "rpc/revocation_follower.h"
+#include "rpc/topology/topology.h"
 
 namespace capfs {
 
@@ -28,7 +29,7 @@ struct Client::Components final : SessionListener {
         chunk_io(ChunkIo::create(loop, endpoint, metrics, config)),
         dirty_memory(loop, options.dirty_memory_bytes),
         sessions(loop, endpoint, disk, metrics, config, options, *this),
-        inodes(loop, sessions, config, options),
+        inodes(loop, sessions, options),
         peers(PeerTransfer::create(loop, peer_network, chunk_io->get_caller(), metrics, options)),
         chunks(loop, *chunk_io, *cache, peers.get(), metrics),
         metadata(inodes, *cache, metrics),
@@ -115,7 +116,7 @@ struct Client::Components final : SessionListener {
 
   EventLoop& loop;
   KernelCache& kernel_cache;
-  const ClusterConfig config;
+  ClusterConfig config;
   const ClientOptions options;
   RpcEndpoint endpoint;
   RevocationFollower revocations;
@@ -139,6 +140,7 @@ struct Client::Components final : SessionListener {
   FileLocks locks{loop};
   std::map<FileHandle, std::shared_ptr<OpenFile>> open_files;
   FileHandle last_handle = 0;
+  TaskScope topology_task;
 };
 
 Client::Client(EventLoop& loop, Transport& transport, Disk& disk, Metrics& metrics,
@@ -148,6 +150,8 @@ Client::Client(EventLoop& loop, Transport& transport, Disk& disk, Metrics& metri
                                                std::move(config), std::move(options),
                                                peer_network)) {
   loop.post([components = components_.get()] {
+    components->topology_task.spawn(
+        follow_topology(&components->loop, &components->endpoint, &components->config));
     components->sessions.start_sessions();
     components->surrender.start_releasing_inodes();
   });
@@ -186,8 +190,7 @@ Task<Result<DirectoryPage>> Client::read_directory(InodeId inode_id, std::string
 
 Task<Result<EntryResult>> Client::create(proto::CreateOperation operation) {
   CAPFS_CO_RETURN_IF_ERROR(components_->writer.check_accepting_writes());
-  const ClusterConfig& config = components_->config;
-  const uint32_t shard_count = config.placement_shard_count.value_or(config.shard_count);
+  const uint32_t shard_count = components_->config.get_placement_shard_count();
   if (S_ISDIR(operation.mode()) && !operation.has_shard_id() && shard_count > 1) {
     operation.set_shard_id(static_cast<ShardId>(components_->loop.generate_random() % shard_count));
   }

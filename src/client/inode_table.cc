@@ -58,9 +58,10 @@ Task<Result<void>> acquire_bits(InodePointer inode, CapabilityBits bits,
 
 Result<InodePointer> InodeTable::get_inode(InodeId inode_id) {
   const ShardId shard_id = get_shard_id(inode_id);
-  if (shard_id >= config_.shard_count) {
-    return make_error(ErrorCode::kStaleInode, "inode_id={} is on shard_id={}, but shard_count={}",
-                      inode_id, shard_id, config_.shard_count);
+  if (shard_id >= kMaxShardCount) {
+    return make_error(ErrorCode::kStaleInode,
+                      "inode_id={} is on shard_id={}, but max_shard_count={}", inode_id, shard_id,
+                      kMaxShardCount);
   }
   InodePointer& inode = inodes_[inode_id];
   if (inode) {

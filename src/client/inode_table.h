@@ -24,9 +24,8 @@ Task<Result<void>> acquire_bits(InodePointer inode, CapabilityBits bits,
 // The inodes that the client knows, with what their capabilities allow it to cache.
 class InodeTable {
  public:
-  InodeTable(EventLoop& loop, SessionTable& sessions, const ClusterConfig& config,
-             const ClientOptions& options)
-      : loop_(loop), sessions_(sessions), config_(config), options_(options) {}
+  InodeTable(EventLoop& loop, SessionTable& sessions, const ClientOptions& options)
+      : loop_(loop), sessions_(sessions), options_(options) {}
 
   // Returns the inode's state, new if necessary, and marks it as recently used.
   Result<InodePointer> get_inode(InodeId inode_id);
@@ -67,7 +66,6 @@ class InodeTable {
 
   EventLoop& loop_;
   SessionTable& sessions_;
-  const ClusterConfig& config_;
   const ClientOptions& options_;
   std::map<InodeId, InodePointer> inodes_;
   std::list<InodeId> recency_;  // The least recently used first.

@@ -31,7 +31,6 @@ SessionTable::SessionTable(EventLoop& loop, RpcEndpoint& endpoint, Disk& disk, M
   }
   record_.set_cluster_id(config.cluster_id);
   record_.set_instance_id(options.instance_id);
-  while (std::cmp_less(record_.sessions_size(), config.shard_count)) record_.add_sessions();
 
   endpoint.register_message_handler<proto::SessionEvents>(
       {Role::kServer}, [this](const RequestContext&, const proto::SessionEvents& events) {
@@ -44,18 +43,17 @@ SessionTable::SessionTable(EventLoop& loop, RpcEndpoint& endpoint, Disk& disk, M
 }
 
 void SessionTable::start_sessions() {
-  for (ShardId shard_id = 0; shard_id < config_.shard_count; ++shard_id) {
-    if (shard_id == kRootShardId ||
-        record_.sessions(static_cast<int>(shard_id)).session_id() != 0) {
-      get_session(shard_id);
-    }
+  get_session(kRootShardId);
+  for (int shard_id = 0; shard_id < record_.sessions_size(); ++shard_id) {
+    if (record_.sessions(shard_id).session_id() != 0) get_session(shard_id);
   }
 }
 
 Session& SessionTable::get_session(ShardId shard_id) {
-  CAPFS_CHECK(shard_id < config_.shard_count, "shard_id={}", shard_id);
+  CAPFS_CHECK(shard_id < kMaxShardCount, "shard_id={}", shard_id);
   std::unique_ptr<Session>& session = sessions_[shard_id];
   if (!session) {
+    while (std::cmp_less_equal(record_.sessions_size(), shard_id)) record_.add_sessions();
     session = std::make_unique<Session>(loop_, endpoint_, metrics_, config_, shard_id,
                                         options_.client_name, listener_, server_contacts_,
                                         record_.sessions(static_cast<int>(shard_id)));

@@ -21,7 +21,7 @@ class SessionTable {
 
   // Opens the root shard's session, and those that replace the previous process's.
   void start_sessions();
-  // Requires shard_id < ClusterConfig::shard_count.
+  // Requires shard_id < kMaxShardCount. The session waits for a topology that has the shard.
   Session& get_session(ShardId shard_id);
   void record_session(ShardId shard_id, const proto::SessionHandle& handle);
   void abandon_sessions(std::string_view reason);

@@ -2,21 +2,19 @@
 
 namespace capfs {
 
-Result<ChunkKey> parse_chunk_key(const ClusterConfig& config, CopysetId copyset_id,
-                                 const proto::ChunkId& id) {
-  if (id.shard_id() >= config.shard_count || copyset_id > kMaxCopysetId) {
+Result<ChunkKey> parse_chunk_key(CopysetId copyset_id, const proto::ChunkId& id) {
+  if (id.shard_id() >= kMaxShardCount || copyset_id > kMaxCopysetId) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "shard_id={} is not below shard_count={}, or copyset_id={} exceeds {}",
-                      id.shard_id(), config.shard_count, copyset_id, kMaxCopysetId);
+                      "shard_id={} is not below max_shard_count={}, or copyset_id={} exceeds {}",
+                      id.shard_id(), kMaxShardCount, copyset_id, kMaxCopysetId);
   }
   return ChunkKey::create(copyset_id, id);
 }
 
-Result<std::vector<ChunkKey>> parse_chunk_keys(const ClusterConfig& config, CopysetId copyset_id,
-                                               const ChunkIdList& ids) {
+Result<std::vector<ChunkKey>> parse_chunk_keys(CopysetId copyset_id, const ChunkIdList& ids) {
   std::vector<ChunkKey> keys;
   for (const proto::ChunkId& id : ids) {
-    CAPFS_ASSIGN_OR_RETURN(keys.emplace_back(), parse_chunk_key(config, copyset_id, id));
+    CAPFS_ASSIGN_OR_RETURN(keys.emplace_back(), parse_chunk_key(copyset_id, id));
   }
   return keys;
 }

@@ -14,10 +14,8 @@ namespace capfs {
 using ChunkIdList = google::protobuf::RepeatedPtrField<proto::ChunkId>;
 
 // Fails with kInvalidArgument if `id` names no shard of the cluster, or `copyset_id` is too high.
-Result<ChunkKey> parse_chunk_key(const ClusterConfig& config, CopysetId copyset_id,
-                                 const proto::ChunkId& id);
-Result<std::vector<ChunkKey>> parse_chunk_keys(const ClusterConfig& config, CopysetId copyset_id,
-                                               const ChunkIdList& ids);
+Result<ChunkKey> parse_chunk_key(CopysetId copyset_id, const proto::ChunkId& id);
+Result<std::vector<ChunkKey>> parse_chunk_keys(CopysetId copyset_id, const ChunkIdList& ids);
 void append_chunk_ids(std::span<const ChunkKey> keys, ChunkIdList& ids);
 
 // Returns a whole chunk whose digest is that of `block_hashes`. Checks the sizes, but not `data`.

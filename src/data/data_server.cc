@@ -14,6 +14,7 @@
 #include "data/write_authorizer.h"
 #include "data/write_coordinator.h"
 #include "rpc/revocation_follower.h"
+#include "rpc/topology/topology.h"
 
 namespace capfs {
 namespace {
@@ -56,6 +57,7 @@ class DataServerImplementation final : public DataServer {
     add_handler({Role::kServer}, &Self::fetch_chunk);
     add_handler({Role::kServer}, &Self::list_chunks);
     add_handler({Role::kServer, Role::kAdministrator}, &Self::find_missing_chunks);
+    tasks_.spawn(follow_topology(&loop, &endpoint_, &config_));
     tasks_.spawn(run_scrubber(&context_));
     tasks_.spawn(run_stray_chunk_transfer(&context_, &queries_));
   }
@@ -140,7 +142,7 @@ class DataServerImplementation final : public DataServer {
   }
 
   Result<ChunkKey> parse_key(const proto::ChunkReference& reference) const {
-    return parse_chunk_key(config_, reference.copyset_id(), reference.id());
+    return parse_chunk_key(reference.copyset_id(), reference.id());
   }
 
   HandlerTask<proto::WriteChunkResponse> write_chunk(RequestContext sender,

@@ -3,6 +3,7 @@
 #include "metadata/access/revocation_service.h"
 #include "metadata/cluster_map/cluster_map_service.h"
 #include "metadata/files/file_service.h"
+#include "metadata/topology/topology_service.h"
 
 namespace capfs {
 
@@ -14,6 +15,7 @@ std::unique_ptr<Replica> create_metadata_replica(const ReplicaEnvironment& envir
     factories.push_back({ServiceId::kClusterMap, [](ReplicaContext& context) {
                            return create_cluster_map_service(context);
                          }});
+    factories.push_back({ServiceId::kTopology, create_topology_service});
   }
   return Replica::create(environment, std::move(options), std::move(factories));
 }

@@ -5,8 +5,8 @@
 
 namespace capfs {
 
-// Returns a replica with the file service and, on shard 0, the cluster map. A metadata server, real
-// or simulated, is one such replica for each shard, each with its own event loop and transport:
+// Returns a replica with the file service and, on shard 0, the cluster map and the topology. A
+// metadata server is a ReplicaSupervisor and such replicas, each with its own loop and transport:
 //
 //   auto replica = create_metadata_replica(
 //       {.loop = loop, .transport = transport, .disk = disk, .metrics = metrics},

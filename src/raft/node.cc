@@ -325,7 +325,8 @@ Status Node::get_status() const {
                 .durable_index = log.get_durable_index(),
                 .last_index = log.get_last_index(),
                 .log_bytes = log.count_bytes(log.get_base_index(), log.get_last_index()),
-                .membership = log.get_membership()};
+                .membership = log.get_membership(),
+                .is_membership_committed = log.get_membership_index() <= state_.commit_index};
   if (leader_) {
     status.role = Role::kLeader;
     status.followers = leader_->list_followers();

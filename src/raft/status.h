@@ -46,6 +46,7 @@ struct Status {
 
   // The newest in the log, committed or not. Empty on a replica that has not joined.
   Membership membership;
+  bool is_membership_committed = false;
   // On a leader, the other members.
   std::vector<FollowerStatus> followers;
 };

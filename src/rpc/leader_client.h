@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/cluster_config.h"
 #include "rpc/endpoint.h"
 
 namespace capfs {
@@ -11,7 +12,8 @@ namespace capfs {
 // outlive its calls.
 class LeaderClient {
  public:
-  // `config` must list at least one metadata server.
+  // `config` must outlive the client, which follows the topologies that are installed in it. Calls
+  // to a shard that it does not have fail with kNotLeader.
   LeaderClient(RpcEndpoint& endpoint, const ClusterConfig& config, ShardId shard_id);
 
   // Tries each replica at most once, starting with the presumed leader and moving on after
@@ -32,66 +34,78 @@ class LeaderClient {
                                             CallOptions options = {}) {
     HedgedCall<Response> state{.call_finished = Condition(*loop)};
     TaskScope calls;
-    const size_t first_index = leader_index_;
-    calls.spawn(call_replica(first_index, request, options, &state));
+    CAPFS_CO_RETURN_IF_ERROR(update_addresses());
+    const AddressList addresses = addresses_;
+    const Address first_address = leader_address_;
+    calls.spawn(call_replica(first_address, request, options, &state));
     if (state.failure_count == 0 && !is_leader_lost_) {
       co_await state.call_finished.wait_for(kHedgeDelay);
     }
-    for (size_t index = 0; index < addresses_.size() && !state.reply; ++index) {
-      if (index != first_index) calls.spawn(call_replica(index, request, options, &state));
+    for (const Address& address : *addresses) {
+      if (address != first_address && !state.reply) {
+        calls.spawn(call_replica(address, request, options, &state));
+      }
     }
-    while (!state.reply && state.failure_count < addresses_.size())
+    while (!state.reply && state.failure_count < addresses->size())
       co_await state.call_finished.wait();
     is_leader_lost_ = !state.reply;
     if (!state.reply) co_return tl::unexpected(std::move(state.failure));
-    record_leader_reply(state.leader_index);
+    record_leader_reply(state.leader_address);
     co_return *std::move(state.reply);
   }
 
   // Connects to every replica.
   void prepare_connections() {
-    for (const Address& address : addresses_) endpoint_.prepare_connection(address);
+    if (!update_addresses()) return;
+    for (const Address& address : *addresses_) endpoint_.prepare_connection(address);
   }
 
   // Returns the address of the presumed leader.
-  const Address& get_address() const { return addresses_[leader_index_]; }
+  const Address& get_address() const { return leader_address_; }
   // False for the errors after which a call moves on, or should be repeated.
   static bool is_from_leader(const Error& error);
 
  private:
+  // A call keeps the list with which it began.
+  using AddressList = std::shared_ptr<const std::vector<Address>>;
+
   static constexpr Duration kHedgeDelay = 200ms;
 
   template <typename Response>
   struct HedgedCall {
     Condition call_finished;
     std::optional<Result<Reply<Response>>> reply;
-    size_t leader_index = 0;
+    Address leader_address;
     size_t failure_count = 0;
     Error failure{.code = ErrorCode::kNotLeader};
   };
 
   template <typename Response, typename Request>
-  Task<> call_replica(size_t index, Request request, CallOptions options,
+  Task<> call_replica(Address address, Request request, CallOptions options,
                       HedgedCall<Response>* state) {
-    auto reply = co_await endpoint_.call<Response>(addresses_[index], std::move(request),
-                                                   std::move(options));
+    auto reply = co_await endpoint_.call<Response>(address, std::move(request), std::move(options));
     if (!reply && !is_from_leader(reply.error())) {
       ++state->failure_count;
       if (state->failure.code == ErrorCode::kNotLeader) state->failure = std::move(reply.error());
     } else if (!state->reply) {
       state->reply = std::move(reply);
-      state->leader_index = index;
+      state->leader_address = std::move(address);
     }
     state->call_finished.notify_all();
   }
 
-  void record_leader_reply(size_t index);
+  // Afterwards `addresses_` contains `leader_address_`.
+  Result<void> update_addresses();
+  void record_leader_reply(const Address& address);
   Task<Result<Buffer>> call_untyped(const google::protobuf::MessageLite* request,
                                     google::protobuf::MessageLite* response, CallOptions options);
 
   RpcEndpoint& endpoint_;
-  std::vector<Address> addresses_;
-  size_t leader_index_ = 0;
+  const ClusterConfig& config_;
+  ShardId shard_id_;
+  std::optional<uint64_t> topology_version_;  // Of `addresses_`.
+  AddressList addresses_;
+  Address leader_address_;
   // Counts the replies from a leader. A failure is outdated if one arrived during its attempt.
   uint64_t leader_reply_count_ = 0;
   // The last call_hedged() found no leader.

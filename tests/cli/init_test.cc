@@ -34,7 +34,7 @@ TEST_F(InitTest, AssignsPortsAndFailureDomains) {
   const ProgramResult result = run_init("a, a,b:9000", "a,a/rack2,[::1]:9100/rack3");
   ASSERT_OK(result.check_success());
   const ClusterConfig config = read_cluster_config(directory / "cluster.toml").value();
-  EXPECT_EQ(config.metadata_servers.at(1).address, (Address{"a", 7102}));
+  EXPECT_EQ(config.metadata_servers.at(1).address, (Address{"a", 7200}));
   EXPECT_EQ(config.metadata_servers.at(2).address, (Address{"b", 9000}));
   EXPECT_EQ(config.data_servers.at(0).failure_domain, "a");
   EXPECT_EQ(config.data_servers.at(1).address, (Address{"a", 7001}));

@@ -68,9 +68,9 @@ TEST(ChunkIoTest, ServerRefusesCorruptOrMalformedWrites) {
   request.set_block_hashes(other.block_hashes);
   EXPECT_ERROR(write(request, other.data), ErrorCode::kCorrupt);
   request = make_write_request(chunk, 1);
-  request.mutable_chunk()->set_copyset_id(5);
+  request.mutable_chunk()->set_copyset_id(500);
   EXPECT_ERROR(write(request, chunk.data), ErrorCode::kStaleEpoch);
-  request.mutable_chunk()->mutable_id()->set_shard_id(1);
+  request.mutable_chunk()->mutable_id()->set_shard_id(kMaxShardCount);
   EXPECT_ERROR(write(request, chunk.data), ErrorCode::kInvalidArgument);
   EXPECT_EQ(cluster.get_metrics(0).get_value("capfs_data_chunks"), 0);
 
@@ -236,7 +236,8 @@ TEST(SlowClusterTest, RequestsAvoidOneSlowDisk) {
 }
 
 TEST(RebootTest, WriteContinuesAfterALostAttemptAndManyRefusals) {
-  DataCluster cluster({.data_server_count = 6});
+  DataCluster cluster(
+      {.data_server_count = 6, .map_options = {.replacement_delay = 10s, .min_copyset_count = 1}});
   // Opens every connection, so that the next request is lost on one.
   cluster.write_chunks(100, 1000);
   for (size_t index = 0; index < 6; ++index) cluster.get_host(index).cut_power();

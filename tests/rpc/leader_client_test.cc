@@ -15,10 +15,10 @@ using testing::ElementsAre;
 class LeaderClientTest : public testing::Test {
  protected:
   LeaderClientTest() {
-    ClusterConfig config;
     for (const char* name : {"a", "b", "c"}) {
-      config.metadata_servers.push_back(
-          {.address = replicas.emplace_back(world, name, Role::kServer).address});
+      Address address = replicas.emplace_back(world, name, Role::kServer).address;
+      --address.port;  // The root shard has the server's second port.
+      config.metadata_servers.push_back({.address = address});
     }
     leader_client.emplace(client.endpoint, config, kRootShardId);
   }
@@ -37,6 +37,7 @@ class LeaderClientTest : public testing::Test {
   sim::World world{/*seed=*/1};
   std::deque<EchoNode> replicas;
   EchoNode client{world, "client", Role::kWorker};
+  ClusterConfig config;
   std::optional<LeaderClient> leader_client;
 };
 

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "base/shard_placement.h"
 #include "base/text.h"
 #include "cli/cluster_directory.h"
 #include "cli/cluster_status.h"
@@ -41,11 +42,18 @@ struct UpOptions {
 };
 
 struct DevCluster {
+  // Servers that were added later are not in cluster.toml, but have credentials.
   std::vector<DaemonId> list_servers() const {
-    std::vector<DaemonId> ids =
-        make_daemon_ids(DaemonKind::kMetadata, config.metadata_servers.size());
-    std::ranges::copy(make_daemon_ids(DaemonKind::kData, config.data_servers.size()),
-                      std::back_inserter(ids));
+    std::vector<DaemonId> ids;
+    for (const auto& [kind, listed_count] :
+         {std::pair{DaemonKind::kMetadata, config.metadata_servers.size()},
+          {DaemonKind::kData, config.data_servers.size()}}) {
+      for (DaemonId id{kind, 0}; id.index < listed_count || is_existing_path(get_credentials_path(
+                                                                get_cluster_file(), id.get_name()));
+           ++id.index) {
+        ids.push_back(id);
+      }
+    }
     return ids;
   }
   std::vector<DaemonId> list_clients() const {
@@ -100,6 +108,8 @@ Result<void> check_fixed_options(const UpOptions& options, const ClusterConfig& 
   using FixedCount = std::tuple<std::string_view, std::optional<uint32_t>, size_t>;
   for (const auto& [name, given_count, existing_count] : std::initializer_list<FixedCount>{
            {"--shards", settings.shard_count, config.shard_count},
+           {"--metadata-replicas", settings.metadata_replica_count,
+            get_metadata_replica_count(config)},
            {"--data-replicas", settings.data_replica_count, config.data_replica_count},
            {"--metadata-servers", options.metadata_server_count, config.metadata_servers.size()},
            {"--data-servers", options.data_server_count, config.data_servers.size()}}) {
@@ -225,7 +235,7 @@ void add_up_command(Command parent) {
   add_directory_argument(command, options.directory);
   command.add_count({"--mounts", "Clients, mounted on DIR/mnt/K; default: 2"}, options.mount_count,
                     0, kMaxMountCount);
-  command.add_count({"--metadata-servers", "Default: 3"}, options.metadata_server_count, 1, 9);
+  command.add_count({"--metadata-servers", "Default: 3"}, options.metadata_server_count, 1, 100);
   command.add_count({"--data-servers", "Default: 3"}, options.data_server_count, 1, 1024);
   add_cluster_settings_options(command, options.cluster_settings, kDefaultShardCount);
   add_client_options(command.add_group("Options of each client", &options.given_client_options),

@@ -30,7 +30,7 @@ class ClusterMapFetcher {
   RpcEndpoint& endpoint_;
   DataServerCaller& caller_;
   LeaderClient& root_shard_;
-  std::vector<ServerConfig> data_servers_;
+  const std::vector<ServerConfig>& data_servers_;
   bool is_refreshing_ = false;
   TaskScope tasks_;
 };

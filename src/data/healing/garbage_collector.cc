@@ -16,15 +16,23 @@ constexpr Duration kPageDelayPerServer = 10ms;
 GarbageCollector::GarbageCollector(ServerContext& context, ShardQueries& queries)
     : context_(context),
       queries_(queries),
-      shards_(context.config.shard_count),
       pacing_lock_(context.loop, 1),
       examined_count_(context.metrics.add_counter("capfs_data_collection_examined_chunks_total",
                                                   "Chunks whose references were looked up")),
       collected_count_(context.metrics.add_counter("capfs_data_collected_chunks_total",
                                                    "Chunks deleted as garbage")) {
   context.store.set_insertion_handler([this](const ChunkKey& key) { record_new_chunk(key); });
-  for (ShardId shard_id = 0; shard_id < shards_.size(); ++shard_id) {
-    tasks_.spawn(run_collection(shard_id));
+  tasks_.spawn(start_collections());
+}
+
+// The first scan of a new shard covers the chunks that were stored before.
+Task<> GarbageCollector::start_collections() {
+  while (true) {
+    while (shards_.size() < context_.config.shard_count) {
+      shards_.emplace_back();
+      tasks_.spawn(run_collection(shards_.size() - 1));
+    }
+    co_await sleep_for(context_.loop, context_.options.collection_interval);
   }
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "data/healing/shard_queries.h"
 
 namespace capfs {
@@ -21,6 +23,7 @@ class GarbageCollector {
   void record_new_chunk(const ChunkKey& key);
   // Advances `cursor` past the returned keys.
   std::vector<ChunkKey> list_shard_keys(ShardId shard_id, ChunkKey& cursor) const;
+  Task<> start_collections();
   Task<> run_collection(ShardId shard_id);
   Task<Result<void>> collect_shard(ShardId shard_id);
   // Returns the shard's garbage generation.
@@ -28,7 +31,7 @@ class GarbageCollector {
 
   ServerContext& context_;
   ShardQueries& queries_;
-  std::vector<ShardProgress> shards_;
+  std::deque<ShardProgress> shards_;  // A deque, because suspended tasks refer to its elements.
   Semaphore pacing_lock_;
   Counter& examined_count_;
   Counter& collected_count_;

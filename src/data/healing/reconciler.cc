@@ -53,6 +53,7 @@ void Reconciler::append_reports(proto::HeartbeatResponse& response) const {
     proto::CopysetReport& report = *response.add_copysets();
     report.set_copyset_id(copyset_id);
     report.set_reconciled_epoch(progress.reconciled_epoch);
+    report.set_stored_bytes(context_.store.get_copyset_bytes(copyset_id));
     report.set_damaged_chunk_count(
         count_copyset_keys(context_.store.get_damaged_keys(), copyset_id));
     report.set_lost_chunk_count(progress.lost_chunk_count +
@@ -115,7 +116,7 @@ Task<Result<uint64_t>> Reconciler::copy_from_member(CopysetId copyset_id, uint64
     CAPFS_CO_ASSIGN_OR_RETURN(const auto page, co_await call_peer<proto::ListChunksResponse>(
                                                    &context_, server_index, request));
     CAPFS_CO_ASSIGN_OR_RETURN(std::vector<ChunkKey> keys,
-                              parse_chunk_keys(context_.config, copyset_id, page.body.chunk_ids()));
+                              parse_chunk_keys(copyset_id, page.body.chunk_ids()));
     if (keys.empty()) co_return lost_count;
     *request.mutable_first_id() = keys.back().get_successor().get_chunk_id();
     std::erase_if(keys, [&](const ChunkKey& key) { return context_.store.has_chunk(key); });

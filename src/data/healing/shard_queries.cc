@@ -12,10 +12,8 @@ constexpr Duration kQueryTimeout = 2s;
 
 }  // namespace
 
-ShardQueries::ShardQueries(ServerContext& context) : context_(context) {
-  for (ShardId shard_id = 0; shard_id < context.config.shard_count; ++shard_id) {
-    leaders_.emplace_back(context.endpoint, context.config, shard_id);
-  }
+LeaderClient& ShardQueries::get_leader(ShardId shard_id) {
+  return leaders_.try_emplace(shard_id, context_.endpoint, context_.config, shard_id).first->second;
 }
 
 Task<Result<ShardQueries::GarbageReport>> ShardQueries::find_garbage(ShardId shard_id,
@@ -23,7 +21,7 @@ Task<Result<ShardQueries::GarbageReport>> ShardQueries::find_garbage(ShardId sha
   proto::FindGarbageChunksRequest request;
   append_chunk_ids(keys, *request.mutable_chunk_ids());
   CAPFS_CO_ASSIGN_OR_RETURN(const auto reply,
-                            co_await leaders_.at(shard_id).call<proto::FindGarbageChunksResponse>(
+                            co_await get_leader(shard_id).call<proto::FindGarbageChunksResponse>(
                                 std::move(request), {.timeout = kQueryTimeout}));
   CAPFS_CO_RETURN_IF_ERROR(
       co_await context_.identity.bind_shard(shard_id, reply.body.incarnation()));
@@ -40,9 +38,7 @@ Task<Result<ShardQueries::GarbageReport>> ShardQueries::find_garbage(ShardId sha
 
 Task<std::vector<ChunkKey>> ShardQueries::exclude_garbage(std::vector<ChunkKey> keys) {
   std::map<ShardId, std::vector<ChunkKey>> keys_by_shard;
-  for (const ChunkKey& key : keys) {
-    if (key.shard_id < leaders_.size()) keys_by_shard[key.shard_id].push_back(key);
-  }
+  for (const ChunkKey& key : keys) keys_by_shard[key.shard_id].push_back(key);
   std::set<ChunkKey> garbage_keys;
   for (auto& [shard_id, shard_keys] : keys_by_shard) {
     const Result<GarbageReport> report = co_await find_garbage(shard_id, std::move(shard_keys));
@@ -58,10 +54,10 @@ Task<Result<ShardQueries::LivePage>> ShardQueries::list_live_chunks(ChunkKey aft
   *request.mutable_after_id() = after_key.get_chunk_id();
   CAPFS_CO_ASSIGN_OR_RETURN(
       const auto reply,
-      co_await leaders_.at(after_key.shard_id)
+      co_await get_leader(after_key.shard_id)
           .call<proto::ListLiveChunksResponse>(std::move(request), {.timeout = kQueryTimeout}));
-  CAPFS_CO_ASSIGN_OR_RETURN(
-      auto keys, parse_chunk_keys(context_.config, after_key.copyset_id, reply.body.chunk_ids()));
+  CAPFS_CO_ASSIGN_OR_RETURN(auto keys,
+                            parse_chunk_keys(after_key.copyset_id, reply.body.chunk_ids()));
   const bool is_last_page = reply.body.is_last_page() || keys.empty();
   co_return LivePage{std::move(keys), is_last_page};
 }

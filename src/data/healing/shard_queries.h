@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <map>
 
 #include "data/server_context.h"
 #include "rpc/leader_client.h"
@@ -19,7 +19,7 @@ class ShardQueries {
     bool is_last_page = false;
   };
 
-  explicit ShardQueries(ServerContext& context);
+  explicit ShardQueries(ServerContext& context) : context_(context) {}
 
   // `keys` has at most 4,096 chunks of `shard_id`. Fails if the shard has another incarnation than
   // the one that the disk is bound to.
@@ -30,8 +30,10 @@ class ShardQueries {
   Task<Result<LivePage>> list_live_chunks(ChunkKey after_key);
 
  private:
+  LeaderClient& get_leader(ShardId shard_id);
+
   ServerContext& context_;
-  std::deque<LeaderClient> leaders_;
+  std::map<ShardId, LeaderClient> leaders_;
 };
 
 }  // namespace capfs

@@ -27,9 +27,8 @@ Task<Result<std::vector<ChunkKey>>> complete_member(ServerContext* context, Shar
                                                     proto::FindMissingChunksRequest request) {
   CAPFS_CO_ASSIGN_OR_RETURN(const auto reply, co_await call_peer<proto::FindMissingChunksResponse>(
                                                   context, server_index, request));
-  CAPFS_CO_ASSIGN_OR_RETURN(
-      auto missing_keys,
-      parse_chunk_keys(context->config, request.copyset_id(), reply.body.chunk_ids()));
+  CAPFS_CO_ASSIGN_OR_RETURN(auto missing_keys,
+                            parse_chunk_keys(request.copyset_id(), reply.body.chunk_ids()));
   std::vector<ChunkKey> unreadable_keys;
   for (const ChunkKey& key : co_await queries->exclude_garbage(std::move(missing_keys))) {
     const Result<void> result = co_await send_chunk(context, server_index, key);

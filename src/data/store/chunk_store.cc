@@ -96,8 +96,10 @@ Task<> ChunkStore::retry_segments(std::deque<SegmentId> segment_ids) {
 void ChunkStore::insert_entry(const SlotEntry& entry) {
   const auto [position, is_new] = index_.try_emplace(entry.key, entry.location);
   stored_bytes_ += entry.location.chunk_size;
+  copyset_bytes_[entry.key.copyset_id] += entry.location.chunk_size;
   if (is_new) return;
   stored_bytes_ -= position->second.chunk_size;
+  copyset_bytes_[entry.key.copyset_id] -= position->second.chunk_size;
   writer_.release_record(std::exchange(position->second, entry.location));
   damaged_keys_.erase(entry.key);
 }
@@ -190,6 +192,7 @@ void ChunkStore::remove_chunk(const ChunkKey& key) {
   const auto stored = index_.find(key);
   if (stored == index_.end()) return;
   stored_bytes_ -= stored->second.chunk_size;
+  copyset_bytes_[key.copyset_id] -= stored->second.chunk_size;
   writer_.release_record(stored->second);
   index_.erase(stored);
   damaged_keys_.erase(key);

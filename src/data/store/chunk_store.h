@@ -48,6 +48,10 @@ class ChunkStore {
   const std::set<ChunkKey>& get_damaged_keys() const { return damaged_keys_; }
   size_t get_chunk_count() const { return index_.size(); }
   uint64_t get_stored_bytes() const { return stored_bytes_; }
+  uint64_t get_copyset_bytes(CopysetId copyset_id) const {
+    const auto entry = copyset_bytes_.find(copyset_id);
+    return entry == copyset_bytes_.end() ? 0 : entry->second;
+  }
   // The segments that were unreadable in open() and have been loaded since.
   uint64_t get_late_segment_count() const { return late_segment_count_; }
 
@@ -79,6 +83,7 @@ class ChunkStore {
   std::set<ChunkKey> appending_keys_;
   Condition append_finished_;
   uint64_t stored_bytes_ = 0;
+  absl::btree_map<CopysetId, uint64_t> copyset_bytes_;
   uint64_t late_segment_count_ = 0;
   std::function<void(const ChunkKey&)> insertion_handler_;
   Semaphore read_slots_;

@@ -36,7 +36,8 @@ class ClusterMapService final : public ReplicatedService {
     endpoint.register_call_handler<proto::GetDataSpaceRequest, proto::GetDataSpaceResponse>(
         kAllRoles, [this](auto, auto) { return get_space(); });
     endpoint.register_call_handler<proto::GetDataStatusRequest, proto::GetDataStatusResponse>(
-        {Role::kServer, Role::kAdministrator}, [this](auto, auto) { return get_status(); });
+        {Role::kServer, Role::kAdministrator},
+        [this](auto, auto request) { return get_status(std::move(request)); });
     endpoint.register_message_handler<proto::SuspectDataServer>(
         kAllRoles, [this](const RequestContext& request_context, const auto& report) {
           if (detector_) detector_->handle_suspicion(report, request_context.peer.role);
@@ -91,8 +92,9 @@ class ClusterMapService final : public ReplicatedService {
   // A refused proposal is repeated at the next heartbeat interval.
   void propose_changes() {
     if (is_proposing_) return;
-    const std::optional<proto::ClusterMap> next = plan_cluster_map(
-        map_, context_.get_config(), context_.get_incarnation(), detector_->get_verdicts());
+    const std::optional<proto::ClusterMap> next =
+        plan_cluster_map(map_, context_.get_config(), context_.get_incarnation(),
+                         detector_->get_verdicts(), options_.min_copyset_count);
     if (!next) return;
     is_proposing_ = context_.propose(ServiceId::kClusterMap, next->SerializeAsString()).has_value();
   }
@@ -116,7 +118,8 @@ class ClusterMapService final : public ReplicatedService {
   }
 
   // Polls first, so that a server that has just died or lost its disk never counts as a replica.
-  Task<Result<Reply<proto::GetDataStatusResponse>>> get_status() {
+  Task<Result<Reply<proto::GetDataStatusResponse>>> get_status(
+      proto::GetDataStatusRequest request) {
     CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
     EventLoop& loop = context_.get_loop();
     const uint64_t mark = detector_->poll_servers();
@@ -126,7 +129,7 @@ class ClusterMapService final : public ReplicatedService {
       CAPFS_CO_RETURN_IF_ERROR(check_leading());
     }
     co_return Reply<proto::GetDataStatusResponse>{
-        .body = compute_data_status(map_, detector_->get_responses(mark))};
+        .body = compute_data_status(map_, detector_->get_responses(mark), request)};
   }
 
   ReplicaContext& context_;

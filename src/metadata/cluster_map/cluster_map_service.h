@@ -18,6 +18,8 @@ struct ClusterMapOptions {
   Duration abandonment_delay = 1h;
   // How long a server stays down that the leader reaches but that other data servers do not.
   Duration exclusion_duration = 15s;
+  // Of a new cluster. The first chunks can later spread over at most this many sets of servers.
+  uint32_t min_copyset_count = 8;
 };
 
 // Returns the service ServiceId::kClusterMap, which only the root shard hosts. It registers the

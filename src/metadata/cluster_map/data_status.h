@@ -10,7 +10,8 @@ namespace capfs {
 using HeartbeatResponses = std::span<const proto::HeartbeatResponse* const>;
 
 proto::GetDataStatusResponse compute_data_status(const proto::ClusterMap& map,
-                                                 HeartbeatResponses responses);
+                                                 HeartbeatResponses responses,
+                                                 const proto::GetDataStatusRequest& request);
 
 // Counts the servers that are up. Fails with kBusy if there is none.
 Result<proto::GetDataSpaceResponse> compute_data_space(HeartbeatResponses responses,

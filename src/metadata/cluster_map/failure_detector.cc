@@ -100,8 +100,13 @@ std::vector<ServerVerdict> FailureDetector::get_verdicts() const {
       verdict = {.state = ServerVerdict::State::kUp,
                  .boot_id = server.response->boot_id(),
                  .disk_id = server.response->disk_id(),
-                 .is_full = server.response->is_full()};
+                 .is_full = server.response->is_full(),
+                 .total_bytes = server.response->total_bytes(),
+                 .available_bytes = server.response->available_bytes()};
       for (const proto::CopysetReport& report : server.response->copysets()) {
+        verdict.copyset_bytes[report.copyset_id()] = report.stored_bytes();
+        if (report.damaged_chunk_count() != 0)
+          verdict.damaged_copyset_ids.insert(report.copyset_id());
         if (report.reconciled_epoch() == 0 || report.lost_chunk_count() != 0) continue;
         verdict.complete_epochs[report.copyset_id()] = report.reconciled_epoch();
       }
@@ -148,6 +153,10 @@ Task<> FailureDetector::run_heartbeats() {
 
 Task<> FailureDetector::send_heartbeat(ServerIndex server_index) {
   Server& server = servers_[server_index];
+  if (is_removed(map_.servers(server_index))) {
+    server.is_unresponsive = true;
+    co_return;
+  }
   const uint64_t sequence = next_sequence_++;
   const TimePoint send_time = loop_.get_time();
   proto::HeartbeatRequest request;

@@ -5,6 +5,8 @@
 #include <tuple>
 #include <vector>
 
+#include "metadata/cluster_map/copyset_mover.h"
+
 namespace capfs {
 namespace {
 
@@ -12,14 +14,6 @@ namespace {
 // disk losses fatal.
 constexpr int kCopysetsPerServer = 6;
 constexpr int kMaxCopysetsPerServer = 32;
-
-using ServerSet = std::set<ServerIndex>;
-
-ServerSet get_member_set(const proto::Copyset& copyset) {
-  ServerSet servers;
-  for (const auto& member : copyset.members()) servers.insert(member.server_index());
-  return servers;
-}
 
 // Builds the next map from a copy of the current one.
 class MapBuilder {
@@ -41,9 +35,15 @@ class MapBuilder {
       entry.set_host(server.address.host);
       entry.set_port(server.address.port);
       entry.set_failure_domain(server.failure_domain);
+      entry.set_state(static_cast<proto::TopologyServer::State>(server.state));
+      if (server.is_removed()) entry.clear_boot_id();
       ++index;
     }
-    copysets_by_server_.resize(map_.servers_size());
+    index_copysets();
+  }
+
+  void index_copysets() {
+    copysets_by_server_.assign(map_.servers_size(), {});
     for (int copyset_id = 0; copyset_id < map_.copysets_size(); ++copyset_id) {
       for (const auto& member : map_.copysets(copyset_id).members()) {
         copysets_by_server_[member.server_index()].push_back(copyset_id);
@@ -67,7 +67,7 @@ class MapBuilder {
       assign_member(copyset_id, server_index, server_index);
     }
     if (!is_up) return;
-    undo_replacements(server_index);
+    if (is_in_service(server)) undo_replacements(server_index);
     if (copysets_by_server_[server_index].empty()) unplaced_servers_.push_back(server_index);
   }
 
@@ -76,6 +76,11 @@ class MapBuilder {
       const proto::Copyset& copyset = map_.copysets(copyset_id);
       // A copyset with no source left waits for one of its members to return.
       if (count_active_members(copyset) == 0) return false;
+      if (const proto::CopysetMember* incoming = find_incoming_member(copyset);
+          incoming != nullptr && (incoming->server_index() == server_index ||
+                                  incoming->source_server_index() == server_index)) {
+        return false;
+      }
       if (!verdicts_[server_index].is_abandoned && !has_complete_member(copyset_id)) return false;
       ServerSet members = get_member_set(copyset);
       members.erase(server_index);
@@ -102,6 +107,23 @@ class MapBuilder {
     }
   }
 
+  void mark_all_servers_unplaced() {
+    unplaced_servers_.clear();
+    for (int index = 0; index < map_.servers_size(); ++index) {
+      if (map_.servers(index).is_up()) unplaced_servers_.push_back(index);
+    }
+  }
+
+  // A copyset is the unit that moves, so a small cluster has several with the same members.
+  void duplicate_copysets(uint32_t min_copyset_count) {
+    const int distinct_count = map_.copysets_size();
+    while (distinct_count > 0 && std::cmp_less(map_.copysets_size(), min_copyset_count)) {
+      for (int copyset_id = 0; copyset_id < distinct_count; ++copyset_id) {
+        append_copyset(get_member_set(map_.copysets(copyset_id)));
+      }
+    }
+  }
+
   // Gives copysets to new servers, and to those that return after their replacement.
   void add_copysets(size_t replica_count) {
     if (unplaced_servers_.empty()) return;
@@ -110,7 +132,8 @@ class MapBuilder {
     for (const auto& copyset : map_.copysets()) existing_sets.insert(get_member_set(copyset));
     for (size_t target_count = 1; target_count <= kCopysetsPerServer; ++target_count) {
       for (const ServerIndex server_index : unplaced_servers_) {
-        if (copysets_by_server_[server_index].size() >= target_count ||
+        if (!is_in_service(map_.servers(server_index)) ||
+            copysets_by_server_[server_index].size() >= target_count ||
             map_.copysets_size() >= kMaxCopysetsPerServer * map_.servers_size()) {
           continue;
         }
@@ -155,18 +178,16 @@ class MapBuilder {
   }
 
   bool is_complete(const proto::CopysetMember& member, CopysetId copyset_id) const {
-    if (!is_active(member)) return false;
-    const auto& epochs = verdicts_[member.server_index()].complete_epochs;
-    const auto epoch = epochs.find(copyset_id);
-    return epoch != epochs.end() && epoch->second >= member.join_epoch();
+    return is_active(member) &&
+           verdicts_[member.server_index()].is_complete(copyset_id, member.join_epoch());
   }
 
   bool can_substitute(const proto::Copyset& copyset, ServerIndex old_index,
                       ServerIndex new_index) const {
     ServerSet members = get_member_set(copyset);
     members.erase(old_index);
-    return !members.contains(new_index) &&
-           count_same_domain(new_index, members) <= count_same_domain(old_index, members);
+    return !members.contains(new_index) && count_same_domain(map_, new_index, members) <=
+                                               count_same_domain(map_, old_index, members);
   }
 
   // Starts a new epoch in which `new_index` has the position of `old_index`.
@@ -192,13 +213,6 @@ class MapBuilder {
     }
   }
 
-  int count_same_domain(ServerIndex server_index, const ServerSet& members) const {
-    const std::string& domain = map_.servers(server_index).failure_domain();
-    return static_cast<int>(std::ranges::count_if(members, [&](ServerIndex member) {
-      return !domain.empty() && map_.servers(member).failure_domain() == domain;
-    }));
-  }
-
   // Returns the best server to add to `members`. One that has never been up may be chosen unless
   // `requires_up` is set, because the first copysets are made before any server has started.
   std::optional<ServerIndex> select_server(const ServerSet& members, bool requires_up) const {
@@ -214,9 +228,10 @@ class MapBuilder {
     for (ServerIndex index = 0; index < shared_counts.size(); ++index) {
       const proto::DataServerEntry& server = map_.servers(index);
       const bool is_available = server.is_up() || (!requires_up && server.boot_id() == 0);
-      if (members.contains(index) || !is_available || server.is_full()) continue;
-      const std::tuple cost{count_same_domain(index, members), copysets_by_server_[index].size(),
-                            shared_counts[index], index};
+      if (members.contains(index) || !is_available || server.is_full() || !is_in_service(server))
+        continue;
+      const std::tuple cost{count_same_domain(map_, index, members),
+                            copysets_by_server_[index].size(), shared_counts[index], index};
       if (!best || cost < *best) best = cost;
     }
     return best ? std::optional(std::get<3>(*best)) : std::nullopt;
@@ -230,9 +245,24 @@ class MapBuilder {
 
 }  // namespace
 
+ServerSet get_member_set(const proto::Copyset& copyset) {
+  ServerSet servers;
+  for (const auto& member : copyset.members()) servers.insert(member.server_index());
+  return servers;
+}
+
+int count_same_domain(const proto::ClusterMap& map, ServerIndex server_index,
+                      const ServerSet& members) {
+  const std::string& domain = map.servers(server_index).failure_domain();
+  return static_cast<int>(std::ranges::count_if(members, [&](ServerIndex member) {
+    return !domain.empty() && map.servers(member).failure_domain() == domain;
+  }));
+}
+
 std::optional<proto::ClusterMap> plan_cluster_map(const proto::ClusterMap& map,
                                                   const ClusterConfig& config, uint64_t incarnation,
-                                                  std::span<const ServerVerdict> verdicts) {
+                                                  std::span<const ServerVerdict> verdicts,
+                                                  uint32_t min_copyset_count) {
   proto::ClusterMap next = map;
   next.set_format_version(kClusterMapFormatVersion);
   next.set_cluster_id(config.cluster_id);
@@ -245,7 +275,14 @@ std::optional<proto::ClusterMap> plan_cluster_map(const proto::ClusterMap& map,
     if (verdicts[index].is_replaceable) builder.replace_server(index);
   }
   builder.finish_replacements();
-  builder.add_copysets(config.data_replica_count);
+  move_copysets(next, config.rebalance_generation, verdicts);
+  builder.index_copysets();
+  // New servers take over existing copysets first, and get empty ones only to fill their share.
+  if (next.balanced_generation() != map.balanced_generation()) builder.mark_all_servers_unplaced();
+  if (map.copysets().empty() || next.balanced_generation() >= config.rebalance_generation) {
+    builder.add_copysets(config.data_replica_count);
+  }
+  if (map.copysets().empty()) builder.duplicate_copysets(min_copyset_count);
 
   if (next.SerializeAsString() == map.SerializeAsString()) return std::nullopt;
   next.set_version(map.version() + 1);

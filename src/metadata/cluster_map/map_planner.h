@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 
 #include "rpc/data_plane/cluster_map.h"
@@ -12,11 +13,20 @@ namespace capfs {
 struct ServerVerdict {
   enum class State : uint8_t { kUnknown, kUp, kDown };
 
+  bool is_complete(CopysetId copyset_id, uint64_t epoch) const {
+    const auto entry = complete_epochs.find(copyset_id);
+    return entry != complete_epochs.end() && entry->second >= epoch;
+  }
+
   State state = State::kUnknown;
   // Only for kUp.
   uint64_t boot_id = 0;
   uint64_t disk_id = 0;
   bool is_full = false;
+  uint64_t total_bytes = 0;
+  uint64_t available_bytes = 0;
+  std::map<CopysetId, uint64_t> copyset_bytes;
+  std::set<CopysetId> damaged_copyset_ids;
   // The reconciled epoch of each copyset in which the server reports no lost chunk.
   std::map<CopysetId, uint64_t> complete_epochs;
   // Only for kDown: the server has been down for long enough to be replaced.
@@ -25,10 +35,19 @@ struct ServerVerdict {
   bool is_abandoned = false;
 };
 
+using ServerSet = std::set<ServerIndex>;
+
+ServerSet get_member_set(const proto::Copyset& copyset);
+// Counts the `members` in the failure domain of `server_index`.
+int count_same_domain(const proto::ClusterMap& map, ServerIndex server_index,
+                      const ServerSet& members);
+
 // Returns the successor of `map`, or nullopt if nothing has to change. `verdicts` has one element
-// for each server of `map`. A pure function.
+// for each server of `map`. The first map has at least `min_copyset_count` copysets. A pure
+// function.
 std::optional<proto::ClusterMap> plan_cluster_map(const proto::ClusterMap& map,
                                                   const ClusterConfig& config, uint64_t incarnation,
-                                                  std::span<const ServerVerdict> verdicts);
+                                                  std::span<const ServerVerdict> verdicts,
+                                                  uint32_t min_copyset_count = 1);
 
 }  // namespace capfs

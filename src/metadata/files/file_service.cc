@@ -82,8 +82,7 @@ class FileService : public ReplicatedService {
 
   void start_leading() override {
     leader_.start_term();
-    if (context_.get_config().shard_count > 1)
-      coordinator_.emplace(context_, state_, leader_, participant_);
+    coordinator_.emplace(context_, state_, leader_, participant_);
   }
 
   void stop_leading() override {
@@ -154,10 +153,6 @@ class FileService : public ReplicatedService {
   Task<Result<proto::CheckAttemptResponse>> serve_attempt(RequestContext /*caller*/,
                                                           proto::CheckAttemptRequest request) {
     CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
-    if (!coordinator_) {
-      co_return make_error(ErrorCode::kNotSupported,
-                           "this server is configured with shard_count=1");
-    }
     proto::CheckAttemptResponse response;
     response.set_has_ended(coordinator_->has_attempt_ended(request.nonce()));
     co_return response;
@@ -197,7 +192,7 @@ class FileService : public ReplicatedService {
   SessionLeader leader_;
   TransactionParticipant participant_;
   Authorizer authorizer_;
-  std::optional<TransactionCoordinator> coordinator_;  // While leading one of several shards.
+  std::optional<TransactionCoordinator> coordinator_;  // While leading.
 };
 
 }  // namespace

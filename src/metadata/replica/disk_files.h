@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/disk.h"
+#include "base/ids.h"
 
 namespace capfs {
 
@@ -12,6 +13,10 @@ namespace capfs {
 inline constexpr uint32_t kReplicaFormatVersion = 1;
 inline constexpr uint32_t kIdentityMagic = 0x49524643;  // "CFRI"
 inline constexpr uint32_t kManifestMagic = 0x4e534643;  // "CFSN"
+
+inline std::string get_replica_directory(ShardId shard_id) {
+  return fmt::format("shard-{}", shard_id);
+}
 
 // Removes a file, or a directory with its content. Succeeds if `path` does not exist.
 Result<void> remove_tree(Disk& disk, const std::string& path);

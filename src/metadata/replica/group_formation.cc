@@ -8,7 +8,6 @@ namespace capfs {
 namespace {
 
 constexpr Duration kProbeInterval = 100ms;
-constexpr uint32_t kFormingServerIndex = 0;
 
 }  // namespace
 
@@ -18,10 +17,11 @@ uint64_t generate_identifier(EventLoop& loop) {
 
 raft::Membership get_initial_membership(const proto::ReplicaGroup& group) {
   raft::Membership membership;
-  for (const raft::ReplicaId replica_id : group.initial_replica_ids()) {
-    membership.push_back({.replica_id = replica_id,
-                          .server_index = static_cast<uint32_t>(membership.size()),
-                          .is_voter = true});
+  for (uint32_t index = 0; const raft::ReplicaId replica_id : group.initial_replica_ids()) {
+    if (replica_id != 0) {
+      membership.push_back({.replica_id = replica_id, .server_index = index, .is_voter = true});
+    }
+    ++index;
   }
   return membership;
 }
@@ -35,9 +35,17 @@ bool is_initial_member(const proto::ReplicaGroup& group, uint32_t server_index,
 Task<proto::ReplicaGroup> GroupFormation::find_or_form_group(raft::ReplicaId replica_id,
                                                              bool is_empty) {
   const uint32_t server_index = components_.options.server_index;
-  spdlog::info("shard {}: waiting for a leader, or for every metadata server to start empty",
+  spdlog::info("shard {}: waiting for a leader, or for each of its servers to start empty",
                components_.options.shard_id);
   for (;; co_await sleep_for(components_.loop, kProbeInterval)) {
+    if (const ShardPlacement placement = components_.options.get_placement();
+        std::ranges::count(placement.initial_replica_ids, replica_id) != 0) {
+      proto::ReplicaGroup group;
+      group.set_incarnation(placement.incarnation);
+      group.mutable_initial_replica_ids()->Assign(placement.initial_replica_ids.begin(),
+                                                  placement.initial_replica_ids.end());
+      co_return group;
+    }
     const uint64_t initial_epoch = probe_epoch_;
     const ProbeResponses responses = co_await probe_servers(components_, list_other_servers());
     if (probe_epoch_ != initial_epoch) continue;
@@ -48,7 +56,7 @@ Task<proto::ReplicaGroup> GroupFormation::find_or_form_group(raft::ReplicaId rep
         co_return response.group();
       }
     }
-    if (!is_empty || server_index != kFormingServerIndex) continue;
+    if (!is_empty || !is_forming_server()) continue;
     if (auto group = co_await try_form_group(replica_id, responses)) co_return std::move(*group);
   }
 }
@@ -72,18 +80,29 @@ Task<std::optional<proto::ReplicaGroup>> GroupFormation::try_form_group(
   }
   proto::ReplicaGroup group;
   group.set_incarnation(generate_identifier(components_.loop));
-  group.add_initial_replica_ids(replica_id);
-  for (const auto& response : responses) group.add_initial_replica_ids(response.replica_id());
+  auto& replica_ids = *group.mutable_initial_replica_ids();
+  replica_ids.Resize(static_cast<int>(components_.options.config.metadata_servers.size()), 0);
+  replica_ids.Set(static_cast<int>(components_.options.server_index), replica_id);
+  for (const auto& response : responses) {
+    replica_ids.Set(static_cast<int>(response.server_index()), response.replica_id());
+  }
   spdlog::info("shard {}: every server is empty; forming the group with incarnation={:x}",
                components_.options.shard_id, group.incarnation());
   co_return group;
 }
 
+// Once a topology exists, only the root shard chooses groups: servers that have different versions
+// of a placement could otherwise form two.
+bool GroupFormation::is_forming_server() const {
+  const ReplicaOptions& options = components_.options;
+  return options.config.topology_version == 0 &&
+         options.server_index == std::ranges::min(options.get_placement().server_indices);
+}
+
 std::vector<uint32_t> GroupFormation::list_other_servers() const {
-  std::vector<uint32_t> servers;
-  for (uint32_t index = 0; index < components_.options.config.metadata_servers.size(); ++index) {
-    if (index != components_.options.server_index) servers.push_back(index);
-  }
+  const ReplicaOptions& options = components_.options;
+  std::vector<uint32_t> servers = options.get_placement().list_hosts();
+  std::erase(servers, options.server_index);
   return servers;
 }
 

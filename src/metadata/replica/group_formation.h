@@ -17,8 +17,9 @@ class GroupFormation {
  public:
   explicit GroupFormation(const ReplicaComponents& components) : components_(components) {}
 
-  // Returns an existing group, or on server 0 a new one if `is_empty` and every other server is
-  // empty too. Before it suspends again, the caller must stop reporting an empty state.
+  // Returns an existing group or that of the topology. Without a topology, the shard's lowest
+  // server forms a new one if `is_empty` and its other servers are empty too. Before it suspends
+  // again, the caller must stop reporting an empty state.
   Task<proto::ReplicaGroup> find_or_form_group(raft::ReplicaId replica_id, bool is_empty);
 
   // Call for ProbeReplicaRequest::is_forming_group.
@@ -27,6 +28,7 @@ class GroupFormation {
  private:
   Task<std::optional<proto::ReplicaGroup>> try_form_group(raft::ReplicaId replica_id,
                                                           ProbeResponses first_responses);
+  bool is_forming_server() const;
   std::vector<uint32_t> list_other_servers() const;
 
   ReplicaComponents components_;

@@ -14,10 +14,13 @@ constexpr int kHealthyChecksBeforeTransfer = 20;
 
 Task<> balance_leadership(ReplicaComponents components, NodeDriver* driver) {
   const ReplicaOptions& options = components.options;
-  const size_t preferred_index = options.shard_id % options.config.metadata_servers.size();
-  if (options.config.shard_count == 1 || options.server_index == preferred_index) co_return;
   for (int healthy_check_count = 0;;) {
     co_await sleep_for(components.loop, kCheckInterval);
+    if (!driver->is_leading() || options.config.shard_count == 1) {
+      healthy_check_count = 0;
+      continue;
+    }
+    const uint32_t preferred_index = options.get_placement().server_indices.front();
     const raft::Status status = driver->get_node().get_status();
     const auto preferred = std::ranges::find_if(status.followers, [&](const auto& follower) {
       return follower.member.server_index == preferred_index && follower.member.is_voter &&

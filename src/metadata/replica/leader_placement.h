@@ -4,8 +4,8 @@
 
 namespace capfs {
 
-// Balances the leaders of a cluster with several shards. Shard N prefers server N modulo the number
-// of servers. Another leader transfers the leadership once that server has been a caught-up voter
+// Balances the leaders of a cluster with several shards. Each shard prefers the first server of its
+// placement. Another leader transfers the leadership once that server has been a caught-up voter
 // for 5 s, and tries no more often than that. Runs until it is cancelled.
 Task<> balance_leadership(ReplicaComponents components, NodeDriver* driver);
 

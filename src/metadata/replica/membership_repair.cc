@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "metadata/replica/probe.h"
 
 namespace capfs {
@@ -37,7 +39,7 @@ class MembershipRepair {
 
   void advance_learners() {
     const raft::Status status = driver_.get_node().get_status();
-    for (uint32_t index = 0; index < get_server_count(); ++index) {
+    for (const uint32_t index : components_.options.get_placement().server_indices) {
       const ServerMembers members(status, index);
       if (!members.learner) continue;
       const raft::Member& learner = members.learner->member;
@@ -52,10 +54,32 @@ class MembershipRepair {
     }
   }
 
+  // A voter leaves only while every assigned server has a caught-up one, so redundancy never drops.
+  void remove_unassigned_members() {
+    const ShardPlacement placement = components_.options.get_placement();
+    const raft::Status status = driver_.get_node().get_status();
+    const uint32_t own_index = components_.options.server_index;
+    const bool is_complete = std::ranges::all_of(placement.server_indices, [&](uint32_t index) {
+      const ServerMembers members(status, index);
+      return index == own_index || (members.voter && members.voter->is_caught_up);
+    });
+    for (const raft::FollowerStatus& follower : status.followers) {
+      const raft::Member& member = follower.member;
+      if (!placement.is_assigned(member.server_index) && (is_complete || !member.is_voter)) {
+        return remove_member(member);
+      }
+    }
+    if (!is_complete || placement.is_assigned(own_index)) return;
+    // A leader cannot remove itself.
+    if (const auto successor = ServerMembers(status, placement.server_indices.front()).voter) {
+      std::ignore = driver_.modify_node().transfer_leadership(successor->member.replica_id);
+    }
+  }
+
   Task<> admit_new_identities() {
     std::vector<uint32_t> silent_servers;
     const raft::Status status = driver_.get_node().get_status();
-    for (uint32_t index = 0; index < get_server_count(); ++index) {
+    for (const uint32_t index : components_.options.get_placement().server_indices) {
       const ServerMembers members(status, index);
       if (index != components_.options.server_index && !members.is_voter_active() &&
           !members.is_learner_active()) {
@@ -70,11 +94,11 @@ class MembershipRepair {
   }
 
  private:
-  size_t get_server_count() const { return components_.options.config.metadata_servers.size(); }
-
   void admit_identity(const raft::Member& member) {
     const ServerMembers members(driver_.get_node().get_status(), member.server_index);
-    if (members.has_member(member.replica_id)) return;
+    if (members.has_member(member.replica_id) ||
+        !components_.options.get_placement().is_assigned(member.server_index))
+      return;
     if (members.learner) {
       remove_member(members.learner->member);
     } else {
@@ -110,6 +134,7 @@ Task<> repair_membership(ReplicaComponents components, NodeDriver* driver, uint6
     co_await sleep_for(components.loop, kRepairInterval);
     if (!driver->is_leading()) continue;
     repair.advance_learners();
+    repair.remove_unassigned_members();
     if (admission.get_task_count() == 0) admission.spawn(repair.admit_new_identities());
   }
 }

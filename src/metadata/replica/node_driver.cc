@@ -145,7 +145,7 @@ Result<void> NodeDriver::execute_output(raft::Output output) {
 
 void NodeDriver::send_message(const proto::RaftMessage& message) {
   const ReplicaOptions& options = components_.options;
-  // The membership may name a server that was removed from the configuration.
+  // The membership may name a server that is only in a newer topology.
   if (message.to_server_index() >= options.config.metadata_servers.size()) return;
   Buffer payload = Buffer::allocate(message.ByteSizeLong());
   message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(payload.get_mutable_data()));

@@ -10,6 +10,7 @@
 #include "metadata/replica/membership_repair.h"
 #include "metadata/replica/node_driver.h"
 #include "metadata/replica/replica_status.h"
+#include "rpc/topology/topology.h"
 
 namespace capfs {
 namespace {
@@ -72,17 +73,24 @@ class ReplicaHost final : public Replica, private ReplicaContext {
     }
   }
 
+  void install_topology(const proto::ClusterTopology& topology) override {
+    if (const Result<void> result = capfs::install_topology(topology, options_.config); !result) {
+      spdlog::error("shard {}: {}", options_.shard_id, result.error().message);
+    }
+  }
+
   proto::GetReplicaStatusResponse get_status() const override {
     proto::GetReplicaStatusResponse status;
     if (driver_) {
       status = encode_node_status(driver_->get_node().get_status(), is_leading(),
-                                  options_.config.metadata_servers.size());
+                                  options_.get_placement());
     } else if (failure_) {
       status.set_role(proto::REPLICA_ROLE_FAILED);
       status.set_failure_message(escape_bytes(failure_->message));
     }
     status.set_shard_id(options_.shard_id);
     status.set_server_index(options_.server_index);
+    status.set_topology_version(options_.config.topology_version);
     status.set_replica_id(replica_id_);
     status.set_incarnation(get_incarnation());
     return status;

@@ -30,6 +30,9 @@ class Replica {
   // Before a planned shutdown: if this replica leads, waits up to 1 s for another to take over.
   virtual Task<> transfer_leadership() = 0;
 
+  // Ignores a topology that is not newer. A leader then moves the shard to its assigned servers.
+  virtual void install_topology(const proto::ClusterTopology& topology) = 0;
+
   // Leaves metrics_text empty.
   virtual proto::GetReplicaStatusResponse get_status() const = 0;
 };

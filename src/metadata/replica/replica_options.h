@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/shard_placement.h"
 #include "metadata/replica/replicated_service.h"
 #include "metadata/store/checkpoint_store.h"
 #include "raft/options.h"
@@ -20,6 +21,8 @@ struct ReplicaEnvironment {
 };
 
 struct ReplicaOptions {
+  ShardPlacement get_placement() const { return get_shard_placement(config, shard_id); }
+
   ClusterConfig config;
   // Into ClusterConfig::metadata_servers.
   uint32_t server_index = 0;

@@ -31,7 +31,7 @@ proto::ReplicaMemberStatus encode_member(const raft::Status& status, const raft:
 }  // namespace
 
 proto::GetReplicaStatusResponse encode_node_status(const raft::Status& status, bool is_leading,
-                                                   size_t server_count) {
+                                                   const ShardPlacement& placement) {
   proto::GetReplicaStatusResponse response;
   response.set_role(encode_role(status.role));
   response.set_term(status.term);
@@ -46,11 +46,14 @@ proto::GetReplicaStatusResponse encode_node_status(const raft::Status& status, b
   size_t caught_up_voter_count = 0;
   for (const raft::Member& member : status.membership) {
     const auto& member_status = *response.add_members() = encode_member(status, member);
-    if (member.is_voter && member_status.is_caught_up() && member.server_index < server_count) {
+    if (member.is_voter && member_status.is_caught_up() &&
+        placement.is_assigned(member.server_index)) {
       ++caught_up_voter_count;
     }
   }
-  response.set_is_fully_replicated(is_leading && caught_up_voter_count == server_count);
+  response.set_is_fully_replicated(is_leading && status.is_membership_committed &&
+                                   caught_up_voter_count == placement.server_indices.size() &&
+                                   caught_up_voter_count == status.membership.size());
   return response;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/cluster_config.h"
 #include "protocol/replica.pb.h"
 #include "raft/status.h"
 
@@ -7,6 +8,6 @@ namespace capfs {
 
 // Returns the fields of the status that describe a running Raft node.
 proto::GetReplicaStatusResponse encode_node_status(const raft::Status& status, bool is_leading,
-                                                   size_t server_count);
+                                                   const ShardPlacement& placement);
 
 }  // namespace capfs

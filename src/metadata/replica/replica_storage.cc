@@ -19,7 +19,7 @@ constexpr size_t kMinServerCountForReplacement = 3;
 ReplicaStorage::ReplicaStorage(Disk& disk, ReplicaOptions options)
     : disk_(disk),
       options_(std::move(options)),
-      directory_(fmt::format("shard-{}", options_.shard_id)),
+      directory_(get_replica_directory(options_.shard_id)),
       snapshots_(disk, get_path("state/snapshots")) {}
 
 Result<OpenedReplica> ReplicaStorage::open(const OpenSeeds& seeds) {
@@ -129,7 +129,7 @@ Result<OpenedReplica> ReplicaStorage::open_state(const OpenSeeds& seeds) {
 }
 
 Result<void> ReplicaStorage::check_replaceable(const Error& damage) const {
-  const size_t server_count = options_.config.metadata_servers.size();
+  const size_t server_count = options_.get_placement().server_indices.size();
   if (server_count < kMinServerCountForReplacement) {
     return make_error(ErrorCode::kCorrupt,
                       "{} is damaged, and metadata_server_count={} is too small to replace it: {}",

@@ -10,8 +10,12 @@
 
 namespace capfs {
 
+namespace proto {
+class ClusterTopology;
+}
+
 // Tags log entries and snapshot sections. The values are part of the disk format.
-enum class ServiceId : uint8_t { kFiles = 1, kClusterMap = 2, kRevocations = 3 };
+enum class ServiceId : uint8_t { kFiles = 1, kClusterMap = 2, kRevocations = 3, kTopology = 4 };
 
 inline constexpr size_t kMaxCommandBytes = 3 * kMiB;
 
@@ -30,6 +34,8 @@ class ReplicaContext {
   virtual RpcEndpoint& get_endpoint() = 0;
   virtual Metrics& get_metrics() = 0;
   virtual const ClusterConfig& get_config() const = 0;
+  // Makes get_config() return `topology`, if it is newer. For the service that replicates it.
+  virtual void install_topology(const proto::ClusterTopology& /*topology*/) {}
   virtual ShardId get_shard_id() const = 0;
   // The same object for the replica's lifetime. Only the file service uses it.
   virtual KeyValueStore& get_store() = 0;

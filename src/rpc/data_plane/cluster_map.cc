@@ -20,6 +20,8 @@ Result<void> validate_cluster_map(const proto::ClusterMap& map, const std::strin
     const auto is_invalid = [&](const proto::CopysetMember& member) {
       return member.server_index() >= static_cast<uint32_t>(map.servers_size()) ||
              member.replaced_server_index() >= static_cast<uint32_t>(map.servers_size()) ||
+             (member.has_source_server_index() &&
+              find_member(copyset, member.source_server_index()) == nullptr) ||
              member.join_epoch() > copyset.epoch() ||
              find_member(copyset, member.server_index()) != &member;
     };
@@ -43,6 +45,12 @@ const proto::Copyset* find_copyset(const proto::ClusterMap& map, CopysetId copys
 const proto::CopysetMember* find_member(const proto::Copyset& copyset, ServerIndex server_index) {
   const auto member =
       std::ranges::find(copyset.members(), server_index, &proto::CopysetMember::server_index);
+  return member == copyset.members().end() ? nullptr : &*member;
+}
+
+const proto::CopysetMember* find_incoming_member(const proto::Copyset& copyset) {
+  const auto member =
+      std::ranges::find_if(copyset.members(), &proto::CopysetMember::has_source_server_index);
   return member == copyset.members().end() ? nullptr : &*member;
 }
 

@@ -25,6 +25,15 @@ Address get_server_address(const proto::DataServerEntry& server);
 // Each returns null if there is no such entry.
 const proto::Copyset* find_copyset(const proto::ClusterMap& map, CopysetId copyset_id);
 const proto::CopysetMember* find_member(const proto::Copyset& copyset, ServerIndex server_index);
+// The additional member of a copyset that is moving.
+const proto::CopysetMember* find_incoming_member(const proto::Copyset& copyset);
+
+inline bool is_in_service(const proto::DataServerEntry& server) {
+  return server.state() == proto::TopologyServer::ACTIVE;
+}
+inline bool is_removed(const proto::DataServerEntry& server) {
+  return server.state() == proto::TopologyServer::REMOVED;
+}
 
 // An active member is up, and stores every write of the current epoch.
 inline bool is_active(const proto::CopysetMember& member) { return member.join_epoch() != 0; }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/shard_placement.h"
 #include "protocol/data.pb.h"
 
 namespace capfs {
@@ -28,17 +29,10 @@ bool admit_event(TimePoint now, TimePoint& next_time, Duration interval) {
 
 DataServerCaller::DataServerCaller(EventLoop& loop, RpcEndpoint& endpoint,
                                    const ClusterConfig& config, std::string reporter_name)
-    : loop_(loop),
-      endpoint_(endpoint),
-      cluster_id_(config.cluster_id),
-      reporter_name_(std::move(reporter_name)) {
-  for (size_t index = 0; index < config.metadata_servers.size(); ++index) {
-    root_shard_addresses_.push_back(config.get_replica_address(index, kRootShardId));
-  }
-}
+    : loop_(loop), endpoint_(endpoint), config_(config), reporter_name_(std::move(reporter_name)) {}
 
 Result<void> DataServerCaller::install_map(proto::ClusterMap map) {
-  CAPFS_RETURN_IF_ERROR(validate_cluster_map(map, cluster_id_));
+  CAPFS_RETURN_IF_ERROR(validate_cluster_map(map, config_.cluster_id));
   if (map_->version() != 0 && map.incarnation() != map_->incarnation()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the cluster map has incarnation={:x}, expected {:x}", map.incarnation(),
@@ -97,7 +91,7 @@ void DataServerCaller::report_server(ServerIndex server_index) {
   report.set_reporter_name(reporter_name_);
   report.set_silence_ms(get_silence(server_index) / 1ms);
   // To every replica, because a search for the leader could wait on the same dead machine.
-  for (const Address& address : root_shard_addresses_) {
+  for (const Address& address : list_replica_addresses(config_, kRootShardId)) {
     endpoint_.send(address, report, {.priority = Priority::kHigh});
   }
 }

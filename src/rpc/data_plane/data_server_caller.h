@@ -17,7 +17,8 @@ inline constexpr Duration kDataPollInterval = 25ms;
 // shard. Owned by the endpoint's event loop, and must outlive its calls.
 class DataServerCaller {
  public:
-  // `reporter_name` is the name of this data server, and empty in a client.
+  // `reporter_name` is the name of this data server, and empty in a client. `config` must outlive
+  // the caller.
   DataServerCaller(EventLoop& loop, RpcEndpoint& endpoint, const ClusterConfig& config,
                    std::string reporter_name);
 
@@ -100,9 +101,8 @@ class DataServerCaller {
 
   EventLoop& loop_;
   RpcEndpoint& endpoint_;
-  std::string cluster_id_;
+  const ClusterConfig& config_;
   std::string reporter_name_;
-  std::vector<Address> root_shard_addresses_;
   ClusterMapPointer map_ = std::make_shared<proto::ClusterMap>();
   std::deque<Server> servers_;  // A deque, because suspended calls refer to its elements.
 

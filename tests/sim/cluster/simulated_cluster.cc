@@ -5,40 +5,40 @@
 #include "metadata/access/revocation_service.h"
 #include "metadata/files/file_service.h"
 #include "metadata/store/store_factories.h"
+#include "metadata/topology/replica_supervisor.h"
+#include "metadata/topology/topology_service.h"
 
 namespace capfs::sim {
 namespace {
 
 constexpr uint16_t kServerPort = 7000;
 
+ServerConfig make_server_config(std::string_view role, size_t index) {
+  const std::string name = fmt::format("{}-{}", role, index);
+  return {name, {name, kServerPort}, name};
+}
+
 std::vector<ServerConfig> make_server_configs(std::string_view role, size_t server_count) {
   std::vector<ServerConfig> servers;
-  for (size_t index = 0; index < server_count; ++index) {
-    const std::string name = fmt::format("{}-{}", role, index);
-    servers.push_back({name, {name, kServerPort}, name});
-  }
+  while (servers.size() < server_count) servers.push_back(make_server_config(role, servers.size()));
   return servers;
 }
 
-std::vector<std::string> list_names(const std::vector<ServerConfig>& servers) {
+std::vector<std::string> list_names(std::string_view role, size_t server_count) {
   std::vector<std::string> names;
-  names.reserve(servers.size());
-  for (const ServerConfig& server : servers) names.push_back(server.name);
+  while (names.size() < server_count) names.push_back(make_server_config(role, names.size()).name);
   return names;
 }
 
-Task<> run_replica_start(Replica* replica, SimulatedHost* host) {
-  const Result<void> result = co_await replica->start();
+Task<> run_supervisor_start(ReplicaSupervisor* supervisor, SimulatedHost* host) {
+  const Result<void> result = co_await supervisor->start();
   if (result) co_return;
-  spdlog::error("the replica did not start: {}", result.error().format());
+  spdlog::error("the metadata server did not start: {}", result.error().format());
   host->crash_processes();
 }
 
-template <typename Entries>
-double sum_metric(const Entries& entries, const std::string& name) {
-  double sum = 0;
-  for (const auto& entry : entries) sum += entry.metrics.get_value(name);
-  return sum;
+Task<> run_replica_start(Replica* replica, EventLoop* caller_loop, Promise<Result<void>> promise) {
+  caller_loop->post([promise, result = co_await replica->start()] { promise.set_value(result); });
 }
 
 // Shows each command to an observer before the wrapped service applies it.
@@ -68,50 +68,165 @@ class ObservedService final : public ReplicatedService {
 
 }  // namespace
 
+// The supervisor and each replica have their own process, for its event loop. They stop together.
+class SimulatedCluster::MetadataServer final : public ReplicaLauncher {
+ public:
+  struct ReplicaProcess : ServerProcess<Replica> {
+    const files::FileState* file_state = nullptr;
+  };
+
+  MetadataServer(const ClusterOptions& options, SimulatedHost& host)
+      : options_(options), host_(host) {}
+
+  void start_supervisor(const ClusterConfig& config) {
+    host_.crash_processes();
+    supervisor.server.reset();
+    for (auto& [shard_id, entry] : replicas) entry.server.reset();
+    supervisor.process = &host_.start_process();
+    supervisor.server = std::make_unique<ReplicaSupervisor>(
+        supervisor.process->get_loop(), supervisor.process->get_transport(), host_.get_disk(),
+        config, host_.get_name(), *this);
+    supervisor.process->spawn_task(run_supervisor_start(supervisor.server.get(), &host_));
+  }
+
+  Task<Result<void>> start_replica(ClusterConfig config, uint32_t server_index,
+                                   ShardId shard_id) override {
+    ReplicaProcess& entry = replicas[shard_id];
+    entry.process = &host_.start_process();
+    entry.file_state = nullptr;
+    ReplicaOptions replica_options = options_.replica_options;
+    replica_options.config = std::move(config);
+    replica_options.server_index = server_index;
+    replica_options.shard_id = shard_id;
+    replica_options.store_factory = create_memory_store_factory();
+    entry.server = Replica::create({entry.process->get_loop(), entry.process->get_transport(),
+                                    host_.get_disk(), entry.metrics},
+                                   std::move(replica_options), make_factories(entry, shard_id));
+    EventLoop& loop = supervisor.process->get_loop();
+    const Promise<Result<void>> promise(loop);
+    entry.process->spawn_task(run_replica_start(entry.server.get(), &loop, promise));
+    Result<void> result = co_await promise.wait();
+    if (!result) stop_replica(shard_id);
+    co_return result;
+  }
+
+  void install_topology(const proto::ClusterTopology& topology) override {
+    for (const auto& [shard_id, entry] : replicas) {
+      if (entry.find_running() == nullptr) continue;
+      entry.process->get_loop().post(
+          [replica = entry.server.get(), topology] { replica->install_topology(topology); });
+    }
+  }
+
+  void stop_replica(ShardId shard_id) override {
+    replicas.at(shard_id).process->crash();
+    replicas.at(shard_id).server.reset();
+  }
+
+  const ReplicaProcess* find_running_replica(ShardId shard_id) const {
+    const auto entry = replicas.find(shard_id);
+    return entry != replicas.end() && entry->second.find_running() != nullptr ? &entry->second
+                                                                              : nullptr;
+  }
+
+  ServerProcess<ReplicaSupervisor> supervisor;
+  std::map<ShardId, ReplicaProcess> replicas;
+
+ private:
+  std::vector<ServiceFactory> make_factories(ReplicaProcess& entry, ShardId shard_id) {
+    const auto create_files = [this, &entry, shard_id](ReplicaContext& context) {
+      std::unique_ptr<ReplicatedService> service = create_file_service(context);
+      entry.file_state = &get_file_state(*service);
+      return std::make_unique<ObservedService>(std::move(service),
+                                               [this, shard_id](const CommittedCommand& command) {
+                                                 if (options_.observe_command)
+                                                   options_.observe_command(shard_id, command);
+                                               });
+    };
+    const auto create_cluster_map = [this](ReplicaContext& context) {
+      return create_cluster_map_service(context, options_.cluster_map_options);
+    };
+    std::vector<ServiceFactory> factories{{ServiceId::kFiles, create_files},
+                                          {ServiceId::kRevocations, create_revocation_service}};
+    if (shard_id == kRootShardId) {
+      factories.push_back({ServiceId::kClusterMap, create_cluster_map});
+      factories.push_back({ServiceId::kTopology, create_topology_service});
+    }
+    return factories;
+  }
+
+  const ClusterOptions& options_;
+  SimulatedHost& host_;
+};
+
 SimulatedCluster::SimulatedCluster(ClusterOptions options)
     : options_(std::move(options)),
       world_(options_.seed),
       config_{.cluster_id = "simulated",
               .shard_count = options_.shard_count,
+              .metadata_replica_count = options_.metadata_replica_count,
               .lease_duration = options_.lease_duration,
               .metadata_servers = make_server_configs("metadata", options_.metadata_server_count),
               .data_servers = make_server_configs("data", options_.data_server_count)},
-      replicas_(options_.metadata_server_count * options_.shard_count),
-      file_states_(replicas_.size()),
       data_servers_(options_.data_server_count),
       clients_(options_.client_count) {
-  for (size_t index = 0; index < options_.metadata_server_count; ++index)
+  for (size_t index = 0; index < options_.metadata_server_count; ++index) {
+    declare_metadata_server();
     start_metadata_server(index);
+  }
   for (size_t index = 0; index < data_servers_.size(); ++index) start_data_server(index);
   for (size_t index = 0; index < clients_.size(); ++index) start_client(index);
 }
 
+SimulatedCluster::~SimulatedCluster() { world_.crash_all_processes(); }
+
+ClusterConfig SimulatedCluster::get_current_config() const {
+  const ClusterConfig* newest = &config_;
+  for (const auto& server : metadata_servers_) {
+    const ReplicaSupervisor* supervisor = server->supervisor.find_running();
+    if (supervisor != nullptr &&
+        supervisor->get_config().topology_version > newest->topology_version) {
+      newest = &supervisor->get_config();
+    }
+  }
+  return *newest;
+}
+
 std::vector<std::string> SimulatedCluster::list_metadata_hosts() const {
-  return list_names(config_.metadata_servers);
+  return list_names("metadata", metadata_servers_.size());
 }
 
 std::vector<std::string> SimulatedCluster::list_data_hosts() const {
-  return list_names(config_.data_servers);
+  return list_names("data", data_servers_.size());
+}
+
+size_t SimulatedCluster::get_metadata_host_index(const std::string& name) const {
+  const std::vector<std::string> hosts = list_metadata_hosts();
+  return std::ranges::find(hosts, name) - hosts.begin();
 }
 
 SimulatedHost* SimulatedCluster::find_leader_host(ShardId shard_id) {
-  for (size_t index = 0; index < options_.metadata_server_count; ++index) {
+  for (size_t index = 0; index < metadata_servers_.size(); ++index) {
     const Replica* replica = find_replica(index, shard_id);
     if (replica != nullptr && replica->get_status().is_leading()) {
-      return &world_.get_host(config_.metadata_servers[index].name);
+      return &world_.get_host(make_server_config("metadata", index).name);
     }
   }
   return nullptr;
 }
 
+bool SimulatedCluster::is_metadata_server_running(size_t index) const {
+  return metadata_servers_.at(index)->supervisor.find_running() != nullptr;
+}
+
 const Replica* SimulatedCluster::find_replica(size_t index, ShardId shard_id) const {
-  return replicas_.at(get_replica_index(index, shard_id)).find_running();
+  const auto* entry = metadata_servers_.at(index)->find_running_replica(shard_id);
+  return entry == nullptr ? nullptr : entry->server.get();
 }
 
 const files::FileState* SimulatedCluster::find_file_state(size_t index, ShardId shard_id) const {
-  return find_replica(index, shard_id) == nullptr
-             ? nullptr
-             : file_states_[get_replica_index(index, shard_id)];
+  const auto* entry = metadata_servers_.at(index)->find_running_replica(shard_id);
+  return entry == nullptr ? nullptr : entry->file_state;
 }
 
 const DataServer* SimulatedCluster::find_data_server(size_t index) const {
@@ -119,68 +234,46 @@ const DataServer* SimulatedCluster::find_data_server(size_t index) const {
 }
 
 double SimulatedCluster::sum_metadata_metric(const std::string& name) const {
-  return sum_metric(replicas_, name);
+  double sum = 0;
+  for (const auto& server : metadata_servers_) {
+    for (const auto& [shard_id, entry] : server->replicas) sum += entry.metrics.get_value(name);
+  }
+  return sum;
 }
 
 double SimulatedCluster::sum_data_metric(const std::string& name) const {
-  return sum_metric(data_servers_, name);
+  double sum = 0;
+  for (const auto& entry : data_servers_) sum += entry.metrics.get_value(name);
+  return sum;
 }
 
-void SimulatedCluster::set_shard_counts(uint32_t shard_count, uint32_t placement_shard_count) {
-  config_.shard_count = shard_count;
-  config_.placement_shard_count = placement_shard_count;
-  replicas_.resize(options_.metadata_server_count * shard_count);
-  file_states_.resize(replicas_.size());
+ServerConfig SimulatedCluster::declare_metadata_server() {
+  ServerConfig server = make_server_config("metadata", metadata_servers_.size());
+  metadata_servers_.push_back(
+      std::make_unique<MetadataServer>(options_, world_.get_host(server.name)));
+  return server;
+}
+
+ServerConfig SimulatedCluster::declare_data_server() {
+  data_servers_.emplace_back();
+  return make_server_config("data", data_servers_.size() - 1);
 }
 
 void SimulatedCluster::start_metadata_server(size_t index) {
-  world_.get_host(config_.metadata_servers.at(index).name).crash_processes();
-  for (ShardId shard_id = 0; shard_id < config_.shard_count; ++shard_id)
-    start_replica(index, shard_id);
-}
-
-void SimulatedCluster::start_replica(size_t index, ShardId shard_id) {
-  SimulatedHost& host = world_.get_host(config_.metadata_servers[index].name);
-  const size_t replica_index = get_replica_index(index, shard_id);
-  auto& entry = replicas_[replica_index];
-  entry.server.reset();
-  entry.process = &host.start_process();
-  file_states_[replica_index] = nullptr;
-  ReplicaOptions replica_options = options_.replica_options;
-  replica_options.config = config_;
-  replica_options.server_index = static_cast<uint32_t>(index);
-  replica_options.shard_id = shard_id;
-  replica_options.store_factory = create_memory_store_factory();
-  const auto create_files = [this, replica_index, shard_id](ReplicaContext& context) {
-    std::unique_ptr<ReplicatedService> service = create_file_service(context);
-    file_states_[replica_index] = &get_file_state(*service);
-    return std::make_unique<ObservedService>(std::move(service),
-                                             [this, shard_id](const CommittedCommand& command) {
-                                               if (options_.observe_command)
-                                                 options_.observe_command(shard_id, command);
-                                             });
-  };
-  const auto create_cluster_map = [this](ReplicaContext& context) {
-    return create_cluster_map_service(context, options_.cluster_map_options);
-  };
-  std::vector<ServiceFactory> factories{{ServiceId::kFiles, create_files},
-                                        {ServiceId::kRevocations, create_revocation_service}};
-  if (shard_id == kRootShardId) factories.push_back({ServiceId::kClusterMap, create_cluster_map});
-  entry.server = Replica::create(
-      {entry.process->get_loop(), entry.process->get_transport(), host.get_disk(), entry.metrics},
-      std::move(replica_options), std::move(factories));
-  entry.process->spawn_task(run_replica_start(entry.server.get(), &host));
+  metadata_servers_.at(index)->start_supervisor(config_);
 }
 
 void SimulatedCluster::start_data_server(size_t index) {
-  SimulatedHost& host = world_.get_host(config_.data_servers.at(index).name);
+  ClusterConfig config = config_;
+  config.data_servers = make_server_configs("data", data_servers_.size());
+  SimulatedHost& host = world_.get_host(config.data_servers.at(index).name);
   auto& entry = data_servers_[index];
   host.crash_processes();
   entry.server.reset();
   entry.process = &host.start_process();
   auto server =
       DataServer::create(entry.process->get_loop(), entry.process->get_transport(), host.get_disk(),
-                         entry.metrics, config_, index, options_.data_server_options);
+                         entry.metrics, config, index, options_.data_server_options);
   if (server) {
     entry.server = *std::move(server);
   } else {

@@ -18,6 +18,7 @@ struct ClusterOptions {
   size_t data_server_count = 3;
   size_t client_count = 2;
   uint32_t shard_count = 1;
+  std::optional<uint32_t> metadata_replica_count;
   Duration lease_duration = 10s;
   ClientOptions client_options;
   DataServerOptions data_server_options;
@@ -36,19 +37,25 @@ class SimulatedCluster {
  public:
   // Starts every process. Operations wait until the cluster has formed.
   explicit SimulatedCluster(ClusterOptions options = {});
-  ~SimulatedCluster() { world_.crash_all_processes(); }
+  ~SimulatedCluster();
 
   World& get_world() { return world_; }
   SimulatedNetwork& get_network() { return world_.get_network(); }
+  // The content of cluster.toml, which never changes.
   const ClusterConfig& get_config() const { return config_; }
+  // Returns the newest topology of a running metadata server.
+  ClusterConfig get_current_config() const;
   SimulatedClient& get_client(size_t index) { return *clients_.at(index); }
   std::vector<std::string> list_metadata_hosts() const;
   std::vector<std::string> list_data_hosts() const;
+  // The index of this class's methods. It may differ from the topology's index for added servers.
+  size_t get_metadata_host_index(const std::string& name) const;
   // Returns the host of the running leader, if there is one.
   SimulatedHost* find_leader_host(ShardId shard_id = kRootShardId);
 
   size_t get_client_count() const { return clients_.size(); }
-  // These three return null unless the server is running.
+  bool is_metadata_server_running(size_t index) const;
+  // These three return null unless the server is running and has that replica.
   const Replica* find_replica(size_t index, ShardId shard_id = kRootShardId) const;
   const files::FileState* find_file_state(size_t index, ShardId shard_id = kRootShardId) const;
   const DataServer* find_data_server(size_t index) const;
@@ -59,8 +66,10 @@ class SimulatedCluster {
     return data_servers_.at(index).metrics.get_value(name);
   }
 
-  // Changes the configuration of the processes that start afterwards.
-  void set_shard_counts(uint32_t shard_count, uint32_t placement_shard_count);
+  // Each returns a server that the configuration does not list, with the next index of its kind.
+  // Add it to the topology before starting it.
+  ServerConfig declare_metadata_server();
+  ServerConfig declare_data_server();
   void start_metadata_server(size_t index);
   void start_data_server(size_t index);
   // Invalidates references to the previous client with this index.
@@ -78,18 +87,13 @@ class SimulatedCluster {
     std::unique_ptr<Server> server;
   };
 
-  void start_replica(size_t index, ShardId shard_id);
-  size_t get_replica_index(size_t index, ShardId shard_id) const {
-    return (shard_id * options_.metadata_server_count) + index;
-  }
+  class MetadataServer;
 
   ClusterOptions options_;
   World world_;
   ClusterConfig config_;
-  // Each replica has its own process, for its event loop. Those of one server stop together.
-  std::deque<ServerProcess<Replica>> replicas_;
-  std::vector<const files::FileState*> file_states_;
-  std::vector<ServerProcess<DataServer>> data_servers_;
+  std::vector<std::unique_ptr<MetadataServer>> metadata_servers_;
+  std::deque<ServerProcess<DataServer>> data_servers_;
   std::vector<std::unique_ptr<SimulatedClient>> clients_;
 };
 

@@ -4,6 +4,7 @@
 
 #include <span>
 
+#include "base/shard_placement.h"
 #include "sim/workload/random_selection.h"
 
 namespace capfs::sim {
@@ -33,7 +34,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, ClientPool& clients, Rec
       random_(cluster.get_world().get_random()) {
   World& world = cluster.get_world();
   const std::vector<std::string> metadata_hosts = cluster.list_metadata_hosts();
-  const size_t minority_count = metadata_hosts.size() / 2;
+  const size_t minority_count = get_metadata_replica_count(cluster.get_config()) / 2;
   const size_t victim_count = random_.generate_between(0, minority_count);
   const size_t first_victim_index = random_.generate_below(metadata_hosts.size());
   for (size_t index = 0; index < metadata_hosts.size(); ++index) {
@@ -153,7 +154,7 @@ FaultInjector::Host& FaultInjector::select_host() {
 }
 
 bool FaultInjector::is_running(const Host& host) {
-  if (host.kind == HostKind::kMetadata) return cluster_.find_replica(host.index) != nullptr;
+  if (host.kind == HostKind::kMetadata) return cluster_.is_metadata_server_running(host.index);
   if (host.kind == HostKind::kData) return cluster_.find_data_server(host.index) != nullptr;
   return clients_.find_calls(host.index) != nullptr;
 }

@@ -52,6 +52,7 @@ struct JobState {
 // In memory that all processes share.
 struct RunState {
   uint32_t shard_count = 1;
+  bool is_reconfigured = false;
   std::atomic<uint64_t> next_seed;
   std::atomic<uint64_t> passed_count;
   std::array<JobState, kMaxJobCount> jobs;
@@ -70,7 +71,7 @@ pid_t start_job(RunState& state, JobState& job, uint64_t last_seed) {
     job.current_seed = seed;
     const itimerval cpu_limit{.it_value = {.tv_sec = kSeedCpuLimitSeconds}};
     setitimer(ITIMER_PROF, &cpu_limit, nullptr);
-    const SimulationResult result = run_simulation(seed, state.shard_count);
+    const SimulationResult result = run_simulation(seed, state.shard_count, state.is_reconfigured);
     job.add_probes(result.probes);
     if (result.verdict) {
       ++state.passed_count;
@@ -124,6 +125,7 @@ int run_program(int argument_count, char** arguments) {
   uint32_t shard_count = 1;
   std::string log_level = "off";
   bool should_print_probes = false;
+  bool is_reconfigured = false;
   const auto parse_seeds = [&](const std::string& text) {
     const size_t separator_index = text.find("..");
     const std::string last_text =
@@ -145,14 +147,16 @@ int run_program(int argument_count, char** arguments) {
       .add_option("--log", log_level,
                   "info shows faults and servers; debug adds operations and log entries")
       ->check(CLI::IsMember({"off", "warn", "info", "debug"}));
+  application.add_flag("--reconfigure", is_reconfigured,
+                       "Add, drain and remove servers, and grow from 1 shard to --shards");
   application.add_flag("--probes", should_print_probes, "Print how often each rare event occurred");
   CLI11_PARSE(application, argument_count, arguments);
   spdlog::set_level(spdlog::level::from_str(log_level));
 
   const auto start_time = std::chrono::steady_clock::now();
   const auto memory = boost::interprocess::anonymous_shared_memory(sizeof(RunState));
-  RunState& state =
-      *new (memory.get_address()) RunState{.shard_count = shard_count, .next_seed = first_seed};
+  RunState& state = *new (memory.get_address()) RunState{
+      .shard_count = shard_count, .is_reconfigured = is_reconfigured, .next_seed = first_seed};
   const bool has_clean_exits = run_jobs(state, job_count, last_seed);
 
   if (should_print_probes) print_probes(state);

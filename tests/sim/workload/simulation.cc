@@ -6,6 +6,7 @@
 
 #include <array>
 
+#include "base/shard_placement.h"
 #include "metadata/files/invariants.h"
 #include "protocol/cluster.pb.h"
 #include "protocol/limits.h"
@@ -15,6 +16,7 @@
 #include "sim/workload/fault_injector.h"
 #include "sim/workload/random_options.h"
 #include "sim/workload/random_selection.h"
+#include "sim/workload/reconfigurer.h"
 
 namespace capfs::sim {
 namespace {
@@ -51,13 +53,15 @@ class SimulatedTimeFormatter final : public spdlog::formatter {
 
 class Simulation {
  public:
-  Simulation(uint64_t seed, uint32_t shard_count)
+  Simulation(uint64_t seed, uint32_t shard_count, bool is_reconfigured)
       : options_(generate_cluster_options(seed)),
-        cluster_(add_shards_and_observers(options_, shard_count)),
+        cluster_(add_shards_and_observers(options_, shard_count, is_reconfigured)),
         world_(cluster_.get_world()),
         administrator_(world_.get_host("administrator").start_process(Role::kAdministrator)),
         endpoint_(administrator_.get_loop(), administrator_.get_transport()),
-        root_shard_(endpoint_, cluster_.get_config(), kRootShardId),
+        reconfigurer_(is_reconfigured
+                          ? std::make_unique<Reconfigurer>(cluster_, recorder_, shard_count)
+                          : nullptr),
         workload_(world_.get_random(), shard_count > 1),
         clients_(cluster_, workload_, recorder_),
         faults_(cluster_, clients_, recorder_) {
@@ -87,8 +91,9 @@ class Simulation {
   }
 
  private:
-  ClusterOptions add_shards_and_observers(ClusterOptions options, uint32_t shard_count) {
-    options.shard_count = shard_count;
+  ClusterOptions add_shards_and_observers(ClusterOptions options, uint32_t shard_count,
+                                          bool is_reconfigured) {
+    options.shard_count = is_reconfigured ? 1 : shard_count;
     for (ShardId shard_id = 0; shard_id < shard_count; ++shard_id) {
       authorities_.emplace_back(recorder_, shard_id,
                                 [this](size_t index) { check_client_bits(index); });
@@ -170,6 +175,7 @@ class Simulation {
     // The first start needs every server.
     CAPFS_RETURN_IF_ERROR(
         wait_until("the cluster has formed", [&] { return is_metadata_replicated(); }));
+    if (reconfigurer_) reconfigurer_->start_changes();
     Random& random = world_.get_random();
     const DurationRange interval{0ms, select_one<Duration>(random, {300ms, 1s, 3s})};
     while (faults_.get_fault_count() == 0 || (get_operation_count() < kMinOperationCount &&
@@ -180,7 +186,10 @@ class Simulation {
       faults_.restart_exited_processes();
     }
     faults_.end_all_faults();
-    return {};
+    return wait_until("the topology changes are finished", [&] {
+      faults_.restart_exited_processes();
+      return !reconfigurer_ || reconfigurer_->finish_changes();
+    });
   }
 
   Result<void> finish_workload() {
@@ -258,22 +267,28 @@ class Simulation {
     Result<void> comparison;
     std::ignore = wait_until("the replicas are identical", [&] {
       comparison = {};
-      for (size_t index = 0; comparison && index < options_.metadata_server_count; ++index) {
-        for (ShardId shard_id = 0; comparison && shard_id < authorities_.size(); ++shard_id) {
+      const ClusterConfig config = cluster_.get_current_config();
+      for (ShardId shard_id = 0; shard_id < authorities_.size(); ++shard_id) {
+        for (const uint32_t index : get_shard_placement(config, shard_id).server_indices) {
+          const size_t host_index =
+              cluster_.get_metadata_host_index(config.metadata_servers[index].name);
           comparison =
-              authorities_[shard_id].compare_state(*cluster_.find_file_state(index, shard_id));
+              authorities_[shard_id].compare_state(*cluster_.find_file_state(host_index, shard_id));
+          if (!comparison) return false;
         }
       }
-      return comparison.has_value();
+      return true;
     });
     return comparison;
   }
 
   bool is_metadata_replicated() const {
-    for (ShardId shard_id = 0; shard_id < authorities_.size(); ++shard_id) {
+    const ClusterConfig config = cluster_.get_current_config();
+    for (ShardId shard_id = 0; shard_id < config.shard_count; ++shard_id) {
       bool is_replicated = false;
-      for (size_t index = 0; index < options_.metadata_server_count; ++index) {
-        const Replica* replica = cluster_.find_replica(index, shard_id);
+      for (const uint32_t index : get_shard_placement(config, shard_id).server_indices) {
+        const Replica* replica = cluster_.find_replica(
+            cluster_.get_metadata_host_index(config.metadata_servers[index].name), shard_id);
         if (replica == nullptr) return false;
         is_replicated |= replica->get_status().is_fully_replicated();
       }
@@ -283,9 +298,11 @@ class Simulation {
   }
 
   bool is_data_replicated() {
+    const ClusterConfig config = cluster_.get_current_config();
+    LeaderClient root_shard(endpoint_, config, kRootShardId);
     const auto reply = world_.run_task(
         administrator_,
-        root_shard_.call<proto::GetDataStatusResponse>(proto::GetDataStatusRequest()));
+        root_shard.call<proto::GetDataStatusResponse>(proto::GetDataStatusRequest()));
     return reply && reply->body.is_fully_replicated();
   }
 
@@ -345,7 +362,7 @@ class Simulation {
   World& world_;
   SimulatedProcess& administrator_;
   RpcEndpoint endpoint_;
-  LeaderClient root_shard_;
+  std::unique_ptr<Reconfigurer> reconfigurer_;
   Workload workload_;
   ClientPool clients_;
   FaultInjector faults_;
@@ -353,8 +370,8 @@ class Simulation {
 
 }  // namespace
 
-SimulationResult run_simulation(uint64_t seed, uint32_t shard_count) {
-  return Simulation(seed, shard_count).run_phases();
+SimulationResult run_simulation(uint64_t seed, uint32_t shard_count, bool is_reconfigured) {
+  return Simulation(seed, shard_count, is_reconfigured).run_phases();
 }
 
 }  // namespace capfs::sim

@@ -18,7 +18,9 @@ struct SimulationResult {
 
 // Runs a whole cluster under a workload of at least kMinOperationCount operations and at least one
 // fault, lets it heal, and checks the history. The arguments determine everything. The default
-// logger's lines show the simulated time meanwhile. Aborts if the system under test does.
-SimulationResult run_simulation(uint64_t seed, uint32_t shard_count = 1);
+// logger's lines show the simulated time meanwhile. Aborts if the system under test does. If
+// `is_reconfigured`, the cluster starts with one shard, and its topology changes during the faults.
+SimulationResult run_simulation(uint64_t seed, uint32_t shard_count = 1,
+                                bool is_reconfigured = false);
 
 }  // namespace capfs::sim

@@ -1,0 +1,151 @@
+#include "metadata/administration/administrator.h"
+
+#include <algorithm>
+#include <array>
+#include <set>
+
+#include "base/text.h"
+#include "metadata/replica/shard_survey.h"
+#include "rpc/topology/topology.h"
+
+namespace capfs {
+namespace {
+
+constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kSurveyTimeout = 2s;
+
+// The leader's view lags by an election timeout, so each voter must also have answered itself.
+bool keeps_majority(const ShardSurvey& survey, const std::set<uint32_t>& stopping_indices) {
+  if (!survey.leader_index) return false;
+  size_t voter_count = 0;
+  size_t remaining_count = 0;
+  for (const proto::ReplicaMemberStatus& member : survey.get_leader().members()) {
+    if (!member.is_voter()) continue;
+    ++voter_count;
+    const auto entry = survey.replicas.find(member.server_index());
+    if (member.is_caught_up() && !stopping_indices.contains(member.server_index()) &&
+        entry != survey.replicas.end() && entry->second &&
+        entry->second->replica_id() == member.replica_id() &&
+        !entry->second->is_waiting_after_restart()) {
+      ++remaining_count;
+    }
+  }
+  return 2 * remaining_count > voter_count;
+}
+
+void add_data_progress(const ClusterConfig& config, const proto::GetDataStatusResponse& data,
+                       ChangeProgress& progress) {
+  progress.moving_copyset_count = data.moving_copyset_count();
+  progress.remaining_move_bytes = data.remaining_move_bytes();
+  progress.is_rebalancing = data.balanced_generation() < config.rebalance_generation;
+  for (const proto::DataServerStatus& status : data.servers()) {
+    const auto server = std::ranges::find(config.data_servers, status.name(), &ServerConfig::name);
+    if (server == config.data_servers.end()) continue;
+    if (!server->is_active()) {
+      if (!status.is_drained()) progress.draining_servers.push_back(status);
+    } else if (status.state() == proto::DataServerStatus::STATE_DOWN || status.is_full()) {
+      progress.obstacles.push_back(
+          fmt::format("{} is {}", status.name(), status.is_full() ? "full" : "down"));
+    }
+  }
+  if (data.lost_chunk_count() > 0) {
+    progress.obstacles.push_back(fmt::format("{} chunks are lost", data.lost_chunk_count()));
+  }
+}
+
+}  // namespace
+
+Task<bool> Administrator::prepare_retry(ErrorCode code, TimePoint deadline) {
+  constexpr std::array kTransientCodes{ErrorCode::kNotLeader, ErrorCode::kUnavailable,
+                                       ErrorCode::kTimeout, ErrorCode::kOverloaded,
+                                       ErrorCode::kBusy};
+  if (std::ranges::count(kTransientCodes, code) == 0 || loop_.get_time() >= deadline)
+    co_return false;
+  co_await sleep_for(loop_, kRetryDelay);
+  std::ignore = co_await fetch_topology(&loop_, &endpoint_, &config_, kSurveyTimeout);
+  co_return true;
+}
+
+Task<Result<void>> Administrator::refresh_topology() {
+  CAPFS_CO_ASSIGN_OR_RETURN(const auto response, co_await call_shard<proto::GetTopologyResponse>(
+                                                     kRootShardId, proto::GetTopologyRequest()));
+  co_return install_topology(response.topology(), config_);
+}
+
+Task<Result<void>> Administrator::change_topology(proto::ChangeTopologyRequest request) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const auto response, co_await call_shard<proto::ChangeTopologyResponse>(
+                                                     kRootShardId, std::move(request)));
+  co_return install_topology(response.topology(), config_);
+}
+
+Task<Result<ChangeProgress>> Administrator::get_progress() {
+  CAPFS_CO_RETURN_IF_ERROR(co_await refresh_topology());
+  CAPFS_CO_ASSIGN_OR_RETURN(const auto data, co_await call_shard<proto::GetDataStatusResponse>(
+                                                 kRootShardId, proto::GetDataStatusRequest()));
+  const ClusterConfig config = config_;
+  ChangeProgress progress;
+  add_data_progress(config, data, progress);
+  progress.forming_shard_count = config.shard_count - config.get_placement_shard_count();
+  const auto surveys = co_await survey_shards(&loop_, &endpoint_, config, kSurveyTimeout);
+  std::set<uint32_t> silent_indices;
+  for (ShardId shard_id = 0; shard_id < config.get_placement_shard_count(); ++shard_id) {
+    const ShardSurvey& survey = surveys[shard_id];
+    const ShardPlacement& placement = config.shard_placements[shard_id];
+    // A shard that only gains replicas has no leaving server.
+    const bool lacks_voters =
+        survey.leader_index &&
+        std::cmp_less(std::ranges::count_if(survey.get_leader().members(),
+                                            &proto::ReplicaMemberStatus::is_voter),
+                      placement.server_indices.size());
+    if (!placement.leaving_server_indices.empty() || lacks_voters) ++progress.moving_shard_count;
+  }
+  for (const ShardSurvey& survey : surveys) {
+    for (const auto& [index, replica] : survey.replicas) {
+      if (!replica) silent_indices.insert(index);
+    }
+  }
+  for (const uint32_t index : silent_indices) {
+    progress.obstacles.push_back(
+        fmt::format("{} does not run all its replicas", config.metadata_servers[index].name));
+  }
+  co_return progress;
+}
+
+Task<Result<std::vector<std::string>>> Administrator::list_stop_hazards(
+    std::vector<std::string> names) {
+  CAPFS_CO_RETURN_IF_ERROR(co_await refresh_topology());
+  const ClusterConfig config = config_;
+  std::set<uint32_t> metadata_indices;
+  proto::GetDataStatusRequest request;
+  for (const std::string& name : names) {
+    const auto server = std::ranges::find(config.metadata_servers, name, &ServerConfig::name);
+    if (server != config.metadata_servers.end()) {
+      metadata_indices.insert(server - config.metadata_servers.begin());
+    } else if (std::ranges::count(config.data_servers, name, &ServerConfig::name) != 0) {
+      request.add_stopping_server_names(name);
+    } else {
+      co_return make_error(ErrorCode::kNotFound, "the cluster has no server \"{}\"",
+                           escape_bytes(name));
+    }
+  }
+  std::vector<std::string> hazards;
+  const auto surveys = co_await survey_shards(&loop_, &endpoint_, config, kSurveyTimeout);
+  for (ShardId shard_id = 0; shard_id < config.shard_count; ++shard_id) {
+    const ShardPlacement& placement = config.shard_placements[shard_id];
+    if (std::ranges::any_of(metadata_indices,
+                            [&](uint32_t index) { return placement.is_host(index); }) &&
+        !keeps_majority(surveys[shard_id], metadata_indices)) {
+      hazards.push_back(
+          fmt::format("Shard {} would have no majority of up-to-date replicas.", shard_id));
+    }
+  }
+  CAPFS_CO_ASSIGN_OR_RETURN(const auto data, co_await call_shard<proto::GetDataStatusResponse>(
+                                                 kRootShardId, std::move(request)));
+  if (data.endangered_copyset_count() > 0) {
+    hazards.push_back(fmt::format("{} copysets would have no majority of up-to-date members.",
+                                  data.endangered_copyset_count()));
+  }
+  co_return hazards;
+}
+
+}  // namespace capfs

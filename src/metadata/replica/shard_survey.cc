@@ -1,0 +1,63 @@
+#include "metadata/replica/shard_survey.h"
+
+#include "base/shard_placement.h"
+
+namespace capfs {
+namespace {
+
+Task<> query_replica(RpcEndpoint* endpoint, Address address, Duration timeout,
+                     Result<proto::GetReplicaStatusResponse>* status) {
+  auto reply = co_await endpoint->call<proto::GetReplicaStatusResponse>(
+      std::move(address), proto::GetReplicaStatusRequest(), {.timeout = timeout});
+  if (reply) {
+    *status = std::move(reply->body);
+  } else {
+    *status = tl::unexpected(std::move(reply.error()));
+  }
+}
+
+// A deposed leader may not have learned of the newer term yet.
+void find_leader(ShardSurvey& survey) {
+  for (const auto& [index, replica] : survey.replicas) {
+    if (replica && replica->is_leading() &&
+        (!survey.leader_index || replica->term() > survey.get_leader().term())) {
+      survey.leader_index = index;
+    }
+  }
+}
+
+Task<> store_survey(Task<ShardSurvey> task, ShardSurvey* survey) { *survey = co_await task; }
+
+}  // namespace
+
+Task<ShardSurvey> survey_shard(EventLoop* loop, RpcEndpoint* endpoint, const ClusterConfig* config,
+                               ShardId shard_id, Duration timeout) {
+  const ShardPlacement placement = get_shard_placement(*config, shard_id);
+  ShardSurvey survey;
+  std::vector<Task<>> queries;
+  for (const uint32_t index : placement.list_hosts()) {
+    queries.push_back(query_replica(endpoint, config->get_replica_address(index, shard_id), timeout,
+                                    &survey.replicas[index]));
+  }
+  co_await wait_for_all(*loop, std::move(queries));
+  find_leader(survey);
+  for (const uint32_t index : placement.leaving_server_indices) {
+    if (index != survey.leader_index) survey.replicas.erase(index);
+  }
+  co_return survey;
+}
+
+Task<std::vector<ShardSurvey>> survey_shards(EventLoop* loop, RpcEndpoint* endpoint,
+                                             ClusterConfig config, Duration timeout) {
+  std::vector<ShardSurvey> surveys(config.shard_count);
+  std::vector<Task<>> tasks;
+  tasks.reserve(surveys.size());
+  for (ShardId shard_id = 0; shard_id < config.shard_count; ++shard_id) {
+    tasks.push_back(
+        store_survey(survey_shard(loop, endpoint, &config, shard_id, timeout), &surveys[shard_id]));
+  }
+  co_await wait_for_all(*loop, std::move(tasks));
+  co_return surveys;
+}
+
+}  // namespace capfs

@@ -1,0 +1,227 @@
+#include "metadata/topology/replica_supervisor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/shard_placement.h"
+#include "base/text.h"
+#include "metadata/replica/disk_files.h"
+
+namespace capfs {
+namespace {
+
+constexpr const char* kTopologyPath = "topology";
+constexpr const char* kTrashPath = "deleted-shard";
+constexpr uint32_t kTopologyMagic = 0x50544643;  // "CFTP"
+constexpr Duration kPollInterval = 250ms;
+constexpr Duration kFormationPollInterval = 50ms;
+constexpr Duration kPollTimeout = 1s;
+constexpr Duration kConfirmationLifetime = 2s;
+constexpr Duration kMaxWaitDuration = 10s;
+constexpr Duration kRetryDelay = 1s;
+
+// The rename makes the deletion of each directory atomic.
+Result<void> delete_replica_directories(Disk& disk, const std::set<std::string>& directories) {
+  CAPFS_RETURN_IF_ERROR(remove_tree(disk, kTrashPath));
+  CAPFS_ASSIGN_OR_RETURN(const std::vector<std::string> names, disk.list_directory(""));
+  for (const std::string& name : names) {
+    if (!directories.contains(name)) continue;
+    spdlog::info("deleting {}, because the shard has moved to other servers", name);
+    CAPFS_RETURN_IF_ERROR(disk.rename(name, kTrashPath));
+    CAPFS_RETURN_IF_ERROR(disk.sync_directory(""));
+    CAPFS_RETURN_IF_ERROR(remove_tree(disk, kTrashPath));
+  }
+  return {};
+}
+
+}  // namespace
+
+ReplicaSupervisor::ReplicaSupervisor(EventLoop& loop, Transport& transport, Disk& disk,
+                                     ClusterConfig config, std::string server_name,
+                                     ReplicaLauncher& launcher)
+    : loop_(loop),
+      disk_(disk),
+      config_(std::move(config)),
+      server_name_(std::move(server_name)),
+      launcher_(launcher),
+      endpoint_(loop, transport),
+      revocations_(loop, endpoint_, disk, config_),
+      root_shard_(endpoint_, config_, kRootShardId),
+      changed_(loop) {
+  endpoint_.register_call_handler<proto::GetTopologyRequest, proto::GetTopologyResponse>(
+      kAllRoles, [this](auto, auto request) { return serve_topology(std::move(request)); });
+}
+
+Task<Result<void>> ReplicaSupervisor::start() {
+  CAPFS_CO_RETURN_IF_ERROR(co_await load_topology());
+  // An empty server with an outdated file must not form a second root shard.
+  if (config_.topology_version == 0 || !find_server_index()) {
+    std::ignore = co_await fetch_topology(&loop_, &endpoint_, &config_, kPollTimeout);
+  }
+  if (!find_server_index()) co_await confirm_topology();
+  const std::optional<uint32_t> server_index = find_server_index();
+  if (!server_index) {
+    co_return make_error(ErrorCode::kNotFound,
+                         "\"{}\" is not a metadata server of the file or of the running cluster; "
+                         "run `capfs server add` first",
+                         escape_bytes(server_name_));
+  }
+  address_ = config_.metadata_servers[*server_index].address;
+  CAPFS_CO_RETURN_IF_ERROR(endpoint_.listen(address_));
+  CAPFS_CO_RETURN_IF_ERROR(co_await start_assigned_replicas());
+  tasks_.spawn(run_reconciliation());
+  tasks_.spawn(run_polls());
+  co_return {};
+}
+
+Task<Result<void>> ReplicaSupervisor::load_topology() {
+  const auto topology = co_await run_offloaded(loop_, WorkKind::kDisk, [disk = &disk_] {
+    return read_message_file<proto::ClusterTopology>(*disk, kTopologyPath, kTopologyMagic);
+  });
+  // The other servers, or the root shard's log, have a copy.
+  if (has_error(topology, ErrorCode::kNotFound) || has_error(topology, ErrorCode::kCorrupt)) {
+    co_return {};
+  }
+  CAPFS_CO_RETURN_IF_ERROR(topology);
+  CAPFS_CO_RETURN_IF_ERROR(install_topology(*topology, config_));
+  stored_version_ = config_.topology_version;
+  co_return {};
+}
+
+Task<Result<void>> ReplicaSupervisor::store_topology() {
+  while (stored_version_ != config_.topology_version) {
+    const proto::ClusterTopology topology = encode_topology(config_);
+    CAPFS_CO_RETURN_IF_ERROR(co_await run_offloaded(
+        loop_, WorkKind::kDisk, [disk = &disk_, content = topology.SerializeAsString()] {
+          return write_checked_file(*disk, kTopologyPath, kTopologyMagic, kReplicaFormatVersion,
+                                    content);
+        }));
+    stored_version_ = topology.version();
+  }
+  co_return {};
+}
+
+std::optional<uint32_t> ReplicaSupervisor::find_server_index() const {
+  const auto& servers = config_.metadata_servers;
+  const auto server = std::ranges::find(servers, server_name_, &ServerConfig::name);
+  if (server == servers.end()) return std::nullopt;
+  return server - servers.begin();
+}
+
+// The file may be outdated, so it only decides where the root shard of a new cluster forms.
+bool ReplicaSupervisor::is_assigned(ShardId shard_id) const {
+  const std::optional<uint32_t> server_index = find_server_index();
+  return server_index && (config_.topology_version != 0 || shard_id == kRootShardId) &&
+         get_shard_placement(config_, shard_id).is_host(*server_index);
+}
+
+bool ReplicaSupervisor::is_current() const {
+  return confirmed_version_ != 0 && loop_.get_time() - confirmation_time_ < kConfirmationLifetime;
+}
+
+Task<Result<void>> ReplicaSupervisor::start_assigned_replicas() {
+  Result<void> result;
+  std::vector<Task<>> starts;
+  for (ShardId shard_id = 0; shard_id < config_.shard_count; ++shard_id) {
+    if (is_assigned(shard_id) && !running_shard_ids_.contains(shard_id)) {
+      starts.push_back(start_replica(shard_id, &result));
+    }
+  }
+  co_await wait_for_all(loop_, std::move(starts));
+  co_return result;
+}
+
+Task<> ReplicaSupervisor::start_replica(ShardId shard_id, Result<void>* result) {
+  Result<void> outcome =
+      co_await launcher_.start_replica(config_, find_server_index().value_or(0), shard_id);
+  if (outcome) {
+    running_shard_ids_.insert(shard_id);
+  } else {
+    *result = std::move(outcome);
+  }
+}
+
+Task<Result<void>> ReplicaSupervisor::delete_unassigned_replicas() {
+  std::set<std::string> directories;
+  for (ShardId shard_id = 0; shard_id < config_.shard_count; ++shard_id) {
+    if (is_assigned(shard_id)) continue;
+    if (running_shard_ids_.erase(shard_id) != 0) launcher_.stop_replica(shard_id);
+    directories.insert(get_replica_directory(shard_id));
+  }
+  if (directories.empty()) co_return {};
+  co_return co_await run_offloaded(loop_, WorkKind::kDisk, [disk = &disk_, directories] {
+    return delete_replica_directories(*disk, directories);
+  });
+}
+
+Task<bool> ReplicaSupervisor::confirm_topology() {
+  proto::GetTopologyRequest request;
+  request.set_known_version(config_.topology_version);
+  const auto reply = co_await root_shard_.call_hedged<proto::GetTopologyResponse>(
+      &loop_, request, {.timeout = kPollTimeout, .priority = Priority::kHigh});
+  if (!reply) co_return false;
+  if (reply->body.has_topology()) {
+    if (const auto result = install_topology(reply->body.topology(), config_); !result) {
+      spdlog::error("{}", result.error().message);
+      co_await sleep_for(loop_, kMaxWaitDuration);  // Limits the rate of that message.
+      co_return false;
+    }
+  }
+  confirmed_version_ = config_.topology_version;
+  confirmation_time_ = loop_.get_time();
+  co_return true;
+}
+
+Task<> ReplicaSupervisor::run_polls() {
+  TimePoint fetch_time = loop_.get_time();
+  while (true) {
+    const std::pair previous_versions(config_.topology_version, confirmed_version_);
+    // The root shard may have moved to servers that this one does not expect.
+    if (!co_await confirm_topology() && loop_.get_time() - fetch_time >= kRetryDelay) {
+      std::ignore = co_await fetch_topology(&loop_, &endpoint_, &config_, kPollTimeout);
+      fetch_time = loop_.get_time();
+    }
+    if (previous_versions != std::pair(config_.topology_version, confirmed_version_)) {
+      changed_.notify_all();
+    }
+    const bool is_forming =
+        config_.topology_version == 0 || config_.shard_placements.back().incarnation == 0;
+    co_await sleep_for(loop_, is_forming ? kFormationPollInterval : kPollInterval);
+  }
+}
+
+Task<> ReplicaSupervisor::run_reconciliation() {
+  for (uint64_t cleaned_version = 0;;) {
+    // A replica reports only a stored version, so a restart cannot take that report back.
+    Result<void> result = co_await store_topology();
+    const uint64_t version = config_.topology_version;
+    if (result && version != 0) launcher_.install_topology(encode_topology(config_));
+    if (auto start_result = co_await start_assigned_replicas(); !start_result)
+      result = start_result;
+    // Another server's copy of the topology may be older than a replica on this disk.
+    if (result && cleaned_version != version && confirmed_version_ == version &&
+        config_.topology_version == version) {
+      result = co_await delete_unassigned_replicas();
+      if (result) cleaned_version = version;
+    }
+    if (!result) {
+      spdlog::error("cannot apply topology_version={}: {}", version, result.error().message);
+      co_await sleep_for(loop_, kRetryDelay);
+    } else if (config_.topology_version == version &&
+               (confirmed_version_ != version || cleaned_version == version)) {
+      co_await changed_.wait();
+    }
+  }
+}
+
+Task<Result<Reply<proto::GetTopologyResponse>>> ReplicaSupervisor::serve_topology(
+    proto::GetTopologyRequest request) {
+  if (config_.topology_version <= request.known_version() && is_current()) {
+    co_await changed_.wait_for(std::min<Duration>(request.wait_ms() * 1ms, kMaxWaitDuration));
+  }
+  co_return Reply<proto::GetTopologyResponse>{
+      .body = make_topology_response(config_, request, is_current())};
+}
+
+}  // namespace capfs

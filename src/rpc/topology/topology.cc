@@ -1,0 +1,192 @@
+#include "rpc/topology/topology.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/text.h"
+
+namespace capfs {
+namespace {
+
+constexpr Duration kMaxPollDuration = 2s;
+constexpr Duration kReplyTimeout = 1s;
+constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kErrorLogInterval = 10s;
+
+using ServerList = google::protobuf::RepeatedPtrField<proto::TopologyServer>;
+
+std::vector<ServerConfig> decode_servers(const ServerList& servers) {
+  std::vector<ServerConfig> configs(servers.size());
+  std::ranges::transform(servers, configs.begin(), decode_server);
+  return configs;
+}
+
+Result<void> validate_topology(const proto::ClusterTopology& topology,
+                               const ClusterConfig& config) {
+  if (topology.format_version() != kTopologyFormatVersion) {
+    return make_error(ErrorCode::kNotSupported,
+                      "the topology has format_version={}, but this program reads {}",
+                      topology.format_version(), kTopologyFormatVersion);
+  }
+  if (topology.cluster_id() != config.cluster_id ||
+      (config.topology_version != 0 && topology.incarnation() != config.root_incarnation)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the topology has cluster_id={} incarnation={:x}, expected {} and {:x}; the "
+                      "file system was restored or created again",
+                      escape_bytes(topology.cluster_id()), topology.incarnation(),
+                      config.cluster_id, config.root_incarnation);
+  }
+  const auto is_known_server = [&](uint32_t index) {
+    return std::cmp_less(index, topology.metadata_servers_size());
+  };
+  const auto is_valid_shard = [&](const proto::TopologyShard& shard) {
+    return !shard.server_indices().empty() &&
+           std::ranges::all_of(shard.server_indices(), is_known_server) &&
+           std::ranges::all_of(shard.leaving_server_indices(), is_known_server);
+  };
+  if (topology.placement_shard_count() == 0 ||
+      std::cmp_greater(topology.placement_shard_count(), topology.shards_size()) ||
+      std::cmp_greater(topology.shards_size(), kMaxShardCount) ||
+      !std::ranges::all_of(topology.shards(), is_valid_shard)) {
+    return make_error(ErrorCode::kCorrupt, "the topology of version={} has an invalid shard",
+                      topology.version());
+  }
+  return {};
+}
+
+// Returns whether the server's topology is current.
+Task<Result<bool>> poll_server(RpcEndpoint* endpoint, ClusterConfig* config, Address address,
+                               Duration poll_duration, Duration reply_timeout) {
+  proto::GetTopologyRequest request;
+  request.set_known_version(config->topology_version);
+  request.set_wait_ms(poll_duration / 1ms);
+  CAPFS_CO_ASSIGN_OR_RETURN(const auto reply, co_await endpoint->call<proto::GetTopologyResponse>(
+                                                  std::move(address), std::move(request),
+                                                  {.timeout = poll_duration + reply_timeout,
+                                                   .priority = Priority::kHigh}));
+  if (reply.body.has_topology()) {
+    CAPFS_CO_RETURN_IF_ERROR(install_topology(reply.body.topology(), *config));
+  }
+  co_return reply.body.is_current();
+}
+
+Task<> report_poll(Task<Result<bool>> poll, size_t* remaining_count, Promise<> completion) {
+  const Result<bool> is_current = co_await poll;
+  if (--*remaining_count == 0 || is_current.value_or(false)) completion.set_value();
+}
+
+}  // namespace
+
+ServerConfig decode_server(const proto::TopologyServer& server) {
+  return {.name = server.name(),
+          .address = {server.host(), static_cast<uint16_t>(server.port())},
+          .failure_domain = server.failure_domain(),
+          .state = static_cast<ServerState>(server.state())};
+}
+
+proto::TopologyServer encode_server(const ServerConfig& server) {
+  proto::TopologyServer entry;
+  entry.set_name(server.name);
+  entry.set_host(server.address.host);
+  entry.set_port(server.address.port);
+  entry.set_failure_domain(server.failure_domain);
+  entry.set_state(static_cast<proto::TopologyServer::State>(server.state));
+  return entry;
+}
+
+proto::ClusterTopology encode_topology(const ClusterConfig& config) {
+  proto::ClusterTopology topology;
+  topology.set_format_version(kTopologyFormatVersion);
+  topology.set_cluster_id(config.cluster_id);
+  topology.set_incarnation(config.root_incarnation);
+  topology.set_version(config.topology_version);
+  for (const ServerConfig& server : config.metadata_servers) {
+    *topology.add_metadata_servers() = encode_server(server);
+  }
+  for (const ServerConfig& server : config.data_servers) {
+    *topology.add_data_servers() = encode_server(server);
+  }
+  for (const auto& [servers, leaving_servers, incarnation, replica_ids] : config.shard_placements) {
+    proto::TopologyShard& shard = *topology.add_shards();
+    shard.mutable_server_indices()->Assign(servers.begin(), servers.end());
+    shard.mutable_leaving_server_indices()->Assign(leaving_servers.begin(), leaving_servers.end());
+    shard.set_incarnation(incarnation);
+    shard.mutable_initial_replica_ids()->Assign(replica_ids.begin(), replica_ids.end());
+  }
+  topology.set_placement_shard_count(config.get_placement_shard_count());
+  topology.set_metadata_replica_count(config.metadata_replica_count.value_or(0));
+  topology.set_rebalance_generation(config.rebalance_generation);
+  return topology;
+}
+
+proto::GetTopologyResponse make_topology_response(const ClusterConfig& config,
+                                                  const proto::GetTopologyRequest& request,
+                                                  bool is_current) {
+  proto::GetTopologyResponse response;
+  if (config.topology_version > request.known_version()) {
+    *response.mutable_topology() = encode_topology(config);
+  }
+  response.set_is_current(is_current && config.topology_version != 0);
+  return response;
+}
+
+Result<void> install_topology(const proto::ClusterTopology& topology, ClusterConfig& config) {
+  CAPFS_RETURN_IF_ERROR(validate_topology(topology, config));
+  if (topology.version() <= config.topology_version) return {};
+  config.root_incarnation = topology.incarnation();
+  config.topology_version = topology.version();
+  config.metadata_servers = decode_servers(topology.metadata_servers());
+  config.data_servers = decode_servers(topology.data_servers());
+  config.shard_count = topology.shards_size();
+  config.shard_placements.clear();
+  for (const proto::TopologyShard& shard : topology.shards()) {
+    config.shard_placements.push_back(
+        {{shard.server_indices().begin(), shard.server_indices().end()},
+         {shard.leaving_server_indices().begin(), shard.leaving_server_indices().end()},
+         shard.incarnation(),
+         {shard.initial_replica_ids().begin(), shard.initial_replica_ids().end()}});
+  }
+  config.placement_shard_count = topology.placement_shard_count();
+  config.metadata_replica_count = topology.metadata_replica_count();
+  config.rebalance_generation = topology.rebalance_generation();
+  return {};
+}
+
+Task<Result<void>> fetch_topology(EventLoop* loop, RpcEndpoint* endpoint, ClusterConfig* config,
+                                  Duration timeout) {
+  std::vector<ServerConfig> servers = config->metadata_servers;
+  std::erase_if(servers, std::mem_fn(&ServerConfig::is_removed));
+  size_t remaining_count = servers.size();
+  const Promise<> completion(*loop);
+  TaskScope polls;
+  for (const ServerConfig& server : servers) {
+    polls.spawn(report_poll(poll_server(endpoint, config, server.address, 0s, timeout),
+                            &remaining_count, completion));
+  }
+  co_await completion.wait();
+  if (config->topology_version != 0) co_return {};
+  co_return make_error(ErrorCode::kUnavailable,
+                       "none of the {} listed metadata servers has reported the topology",
+                       servers.size());
+}
+
+Task<> follow_topology(EventLoop* loop, RpcEndpoint* endpoint, ClusterConfig* config) {
+  // A client must learn of a shard's new leader well within its lease.
+  const Duration poll_duration = std::min(config->lease_duration / 5, kMaxPollDuration);
+  for (uint64_t index = loop->generate_random();; ++index) {
+    const ServerConfig server = config->metadata_servers[index % config->metadata_servers.size()];
+    if (server.is_removed()) continue;
+    Result<bool> is_current = true;
+    while (is_current.value_or(false)) {
+      is_current =
+          co_await poll_server(endpoint, config, server.address, poll_duration, kReplyTimeout);
+    }
+    const bool is_incompatible = has_error(is_current, ErrorCode::kInvalidArgument) ||
+                                 has_error(is_current, ErrorCode::kNotSupported);
+    if (is_incompatible) spdlog::error("server={}: {}", server.name, is_current.error().message);
+    co_await sleep_for(*loop, is_incompatible ? kErrorLogInterval : kRetryDelay);
+  }
+}
+
+}  // namespace capfs
