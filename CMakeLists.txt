@@ -82,6 +82,8 @@ if(NOT CAPFS_SANITIZERS)
   target_link_libraries(capfs PRIVATE PkgConfig::JEMALLOC)
 endif()
 
+include(cmake/install.cmake)
+
 if(CAPFS_BUILD_TESTS)
   enable_testing()
   add_subdirectory(tests)

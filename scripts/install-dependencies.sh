@@ -18,6 +18,8 @@ packages=(
   ccache fio git libc6-dev make rsync sqlite3
   # scripts/check-safeguards.sh
   patch
+  # scripts/package.sh
+  dpkg-dev file
   # Lint
   clang-format-19 clang-tidy-19 shellcheck
 )

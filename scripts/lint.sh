@@ -11,7 +11,7 @@ if (($# > 0)); then
   cd "$repository_directory"
 else
   cd "$repository_directory"
-  mapfile -t files < <(find src tests scripts models .ci -type f 2>/dev/null | sort)
+  mapfile -t files < <(find src tests scripts packaging models .ci -type f 2>/dev/null | sort)
 fi
 
 select_files() { printf '%s\n' "${files[@]}" | grep -E "$1" || true; }
@@ -26,7 +26,7 @@ export -f run_clang_tidy
 
 exit_status=0
 select_files '\.(cc|h)$' | xargs -r clang-format-19 --dry-run --Werror || exit_status=1
-select_files '\.sh$|^\.ci/run$' | xargs -r shellcheck --external-sources || exit_status=1
+select_files '\.(sh|bash)$|^\.ci/run$|/(mount\.capfs|postinst)$' | xargs -r shellcheck --external-sources || exit_status=1
 # shellcheck disable=SC2016  # The inner shell expands $1.
 select_files '\.cc$' |
   xargs -r -n 1 -P "$job_count" bash -c 'run_clang_tidy "$1"' clang-tidy || exit_status=1
