@@ -9,9 +9,13 @@ foreach(safeguard WAIT_FOR_ACKNOWLEDGEMENT FLUSH_BEFORE_ACKNOWLEDGEMENT RELEASE_
                        "pan:1: assertion violated" -DWITHOUT_${safeguard})
 endforeach()
 
-# The sanitizers replace jemalloc, from which the benchmark reads the heap size.
+# The sanitizers replace jemalloc, which the benchmarks need.
 if(NOT CAPFS_SANITIZERS)
-  add_executable(state_benchmark benchmark/state_benchmark.cc requests.cc)
-  target_include_directories(state_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  target_link_libraries(state_benchmark PRIVATE capfs_metadata PkgConfig::JEMALLOC)
+  foreach(benchmark state_benchmark shard_benchmark)
+    add_executable(${benchmark} benchmark/${benchmark}.cc requests.cc)
+    target_include_directories(${benchmark} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+    target_link_libraries(${benchmark} PRIVATE PkgConfig::JEMALLOC)
+  endforeach()
+  target_link_libraries(state_benchmark PRIVATE capfs_metadata)
+  target_link_libraries(shard_benchmark PRIVATE capfs_cli)
 endif()
