@@ -159,6 +159,7 @@ Task<Result<EntryResult>> NamespaceOperations::look_up(InodeId parent_id, std::s
     proto::LookupOperation& lookup = *request.mutable_lookup();
     lookup.set_parent_id(parent_id);
     lookup.set_name(entry.name);
+    lookup.set_has_list_bit(entry.parent->can_use(kList));
     prefetcher_.request_siblings(*entry.parent, lookup);
     const auto reply = co_await entry.parent->session.execute(
         request, [this, &entry, &lookup](const proto::OperationReply& answer) {

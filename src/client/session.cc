@@ -189,9 +189,13 @@ Task<> Session::renew_lease() {
   if (stream_address_ != leader_.get_address() || received_sequence < sent_sequence) {
     sent_request_sequence_ = std::min(received_sequence, last_request_sequence_);
   }
+  if (stream_address_ != leader_.get_address()) unsequenced_lookups_.mark_all_unsent();
+  unsequenced_lookups_.mark_overdue_unsent(loop_.get_time());
   stream_address_ = leader_.get_address();
   renewal_schedule_.record_renewal_reply(*stream_address_, loop_.get_time());
-  if (processed_event_sequence_ != acknowledged_event_sequence_ ||
+  // An acknowledgement costs a log step, and the next request carries one anyway.
+  if ((processed_event_sequence_ != acknowledged_event_sequence_ &&
+       loop_.get_time() >= acknowledgement_time_ + lease_duration_) ||
       get_chunk_watermark() != posted_watermark_) {
     post({});
   }
@@ -214,7 +218,11 @@ Task<> Session::wait_until_renewal_is_due() {
   const TimePoint retry_time = loop_.get_time() + kRetryDelay;
   while (is_open_ && !is_renewal_requested_) {
     std::optional<TimePoint> submit_time;
-    if (!pending_replies_.empty()) submit_time = pending_replies_.begin()->second.submit_time;
+    for (const uint64_t first_sequence : {uint64_t{0}, kUnsequencedFlag}) {
+      const auto oldest = pending_replies_.lower_bound(first_sequence);
+      if (oldest == pending_replies_.end()) continue;
+      submit_time = std::min(submit_time.value_or(TimePoint::max()), oldest->second.submit_time);
+    }
     const TimePoint due_time =
         has_lease() ? renewal_schedule_.get_due_time(lease_duration_, submit_time) : retry_time;
     if (loop_.get_time() >= due_time) break;
@@ -255,6 +263,7 @@ Task<> Session::stop_serving() {
 }
 
 void Session::request_renewal() {
+  unsequenced_lookups_.mark_all_unsent();
   is_renewal_requested_ = true;
   renewal_requested_.notify_all();
 }
@@ -269,7 +278,8 @@ void Session::abandon(std::string_view reason) {
   ++generation_;
   stream_address_.reset();
   unaccepted_requests_.clear();
-  last_request_sequence_ = sent_request_sequence_ = 0;
+  unsequenced_lookups_.clear();
+  last_request_sequence_ = sent_request_sequence_ = last_ordered_sequence_ = 0;
   processed_event_sequence_ = acknowledged_event_sequence_ = 0;
   for (const auto& [sequence, pending] : std::exchange(pending_replies_, {})) {
     pending.promise.set_value(make_fenced_error());
@@ -298,11 +308,32 @@ void Session::post(proto::SessionRequest request) {
     renewal_schedule_.record_request(loop_.get_time());
   }
   acknowledged_event_sequence_ = processed_event_sequence_;
+  acknowledgement_time_ = loop_.get_time();
   posted_watermark_ = get_chunk_watermark();
   request.set_sequence(++last_request_sequence_);
   request.set_acknowledged_event_sequence(acknowledged_event_sequence_);
   request.set_chunk_watermark(posted_watermark_);
+  if (request.operation_case() != proto::SessionRequest::OPERATION_NOT_SET &&
+      !request.has_release() && !request.has_lookup()) {
+    last_ordered_sequence_ = last_request_sequence_;
+  }
   unaccepted_requests_.push_back(std::move(request));
+  schedule_send();
+}
+
+bool Session::can_bypass_stream(const proto::SessionRequest& request) const {
+  return request.has_lookup() && (unaccepted_requests_.empty() ||
+                                  unaccepted_requests_.front().sequence() > last_ordered_sequence_);
+}
+
+uint64_t Session::post_unsequenced(proto::SessionRequest request) {
+  renewal_schedule_.record_request(loop_.get_time());
+  request.set_acknowledged_event_sequence(processed_event_sequence_);
+  schedule_send();
+  return unsequenced_lookups_.add_lookup(std::move(request));
+}
+
+void Session::schedule_send() {
   if (std::exchange(is_send_scheduled_, true)) return;
   loop_.post([this] {
     is_send_scheduled_ = false;
@@ -316,8 +347,13 @@ Task<Result<proto::OperationReply>> Session::submit(proto::SessionRequest reques
   if (is_open_) {
     request_count_.Increment();
     listener_.add_link_hints(request);
-    post(std::move(request));
-    pending_replies_.emplace(last_request_sequence_,
+    uint64_t sequence = last_request_sequence_ + 1;
+    if (can_bypass_stream(request)) {
+      sequence = post_unsequenced(std::move(request));
+    } else {
+      post(std::move(request));
+    }
+    pending_replies_.emplace(sequence,
                              PendingReply{loop_.get_time(), std::move(handle_reply), promise});
   } else {
     promise.set_value(make_fenced_error());
@@ -339,6 +375,10 @@ Task<Result<proto::OperationReply>> Session::execute(proto::SessionRequest reque
 void Session::send_requests() {
   if (was_paused()) abandon("the process was paused for longer than the lease");
   if (!stream_address_) return;
+  if (proto::SessionRequests lookups; unsequenced_lookups_.take_unsent(loop_.get_time(), lookups)) {
+    *lookups.mutable_session() = handle_;
+    endpoint_.send(*stream_address_, lookups);
+  }
   auto next = std::ranges::upper_bound(unaccepted_requests_, sent_request_sequence_, {},
                                        &proto::SessionRequest::sequence);
   while (next != unaccepted_requests_.end()) {
@@ -377,17 +417,25 @@ void Session::handle_events(const proto::SessionEvents& events) {
     if (event.has_revoke()) listener_.handle_revoke(event.sequence(), event.revoke());
     if (event.has_glimpse()) listener_.handle_glimpse(event.sequence(), event.glimpse());
   }
+  for (const proto::UnloggedReply& reply : events.unlogged_replies()) process_unlogged_reply(reply);
   if (processed_event_sequence_ - acknowledged_event_sequence_ >= kMaxUnacknowledgedEvents)
     post({});
 }
 
 void Session::process_reply(const proto::OperationReply& reply) {
   const auto node = pending_replies_.extract(reply.request_sequence());
-  if (!node) return;
-  const PendingReply& pending = node.mapped();
+  // A lookup that was resent may have a second reply, whose reports also count.
   for (const proto::InodeReport& report : reply.inodes()) {
-    listener_.handle_report(report, pending.submit_time);
+    listener_.handle_report(report, node ? node.mapped().submit_time : TimePoint());
   }
+  if (!node) return;
+  // The shard has logged the lookup, and with it the acknowledgement that it carried.
+  if (const uint64_t sequence = unsequenced_lookups_.remove_lookup(reply.request_sequence());
+      sequence > acknowledged_event_sequence_) {
+    acknowledged_event_sequence_ = sequence;
+    acknowledgement_time_ = loop_.get_time();
+  }
+  const PendingReply& pending = node.mapped();
   if (pending.handle_reply) pending.handle_reply(reply);
   if (reply.error_code() == 0) {
     pending.promise.set_value(reply);
@@ -395,6 +443,15 @@ void Session::process_reply(const proto::OperationReply& reply) {
     pending.promise.set_value(
         make_error(static_cast<ErrorCode>(reply.error_code()), "{}", reply.error_message()));
   }
+}
+
+void Session::process_unlogged_reply(const proto::UnloggedReply& unlogged) {
+  const auto pending = pending_replies_.find(unlogged.reply().request_sequence());
+  if (pending == pending_replies_.end()) return;
+  unsequenced_lookups_.remove_lookup(pending->first);
+  // At another position in the stream, the result is valid but must not be cached.
+  if (unlogged.event_sequence() != processed_event_sequence_) pending->second.handle_reply = {};
+  process_reply(unlogged.reply());
 }
 
 // ---- Chunk identifiers ----

@@ -10,6 +10,7 @@
 
 #include "base/metrics.h"
 #include "client/renewal_schedule.h"
+#include "client/unsequenced_lookups.h"
 #include "protocol/session.pb.h"
 #include "rpc/leader_client.h"
 
@@ -59,7 +60,8 @@ class Session {
   uint64_t get_generation() const { return generation_; }
   uint64_t get_incarnation() const { return incarnation_; }
 
-  // Appends `request` to the stream at once. The task returns the reply, the reply's error, or
+  // Appends `request` to the stream at once. A lookup bypasses the stream unless it could overtake
+  // an operation. The task returns the reply, the reply's error, or
   // kSessionFenced if the session ends first, in which case the outcome is unknown.
   Task<Result<proto::OperationReply>> submit(proto::SessionRequest request,
                                              ReplyHandler handle_reply = {});
@@ -119,9 +121,13 @@ class Session {
   Task<> stop_serving();
   void request_renewal();
 
+  bool can_bypass_stream(const proto::SessionRequest& request) const;
+  uint64_t post_unsequenced(proto::SessionRequest request);
+  void schedule_send();
   void send_requests();
   void drop_accepted_requests(uint64_t accepted_sequence);
   void process_reply(const proto::OperationReply& reply);
+  void process_unlogged_reply(const proto::UnloggedReply& unlogged);
 
   EventLoop& loop_;
   RpcEndpoint& endpoint_;
@@ -159,11 +165,15 @@ class Session {
   std::deque<proto::SessionRequest> unaccepted_requests_;
   uint64_t last_request_sequence_ = 0;
   uint64_t sent_request_sequence_ = 0;
+  // The last request that a lookup must not overtake.
+  uint64_t last_ordered_sequence_ = 0;
+  UnsequencedLookups unsequenced_lookups_;
   bool is_send_scheduled_ = false;
   std::map<uint64_t, PendingReply> pending_replies_;
   Semaphore request_slots_;
   uint64_t processed_event_sequence_ = 0;
   uint64_t acknowledged_event_sequence_ = 0;
+  TimePoint acknowledgement_time_;
 
   uint64_t next_chunk_sequence_ = 1;
   uint64_t posted_watermark_ = 1;

@@ -26,6 +26,8 @@ inline constexpr size_t kMaxReportedPageBytes = 40 * kKiB;
 // The serialized size of one SessionRequest, and the size at which a batch of requests or events
 // is closed.
 inline constexpr size_t kMaxRequestBytes = kMiB;
+// Marks the sequence of a SessionRequest that is outside the request stream.
+inline constexpr uint64_t kUnsequencedFlag = uint64_t{1} << 63;
 // Ranges in an intent, and in the lost ranges of a commit.
 inline constexpr size_t kMaxIntentRanges = 16;
 // A file with more incomplete ranges has the closest ones merged.

@@ -351,20 +351,105 @@ TEST_F(EventLimitTest, ClientThatAcknowledgesNoEventsLosesItsSessionAfterItsLeas
 
 class MassEvictionTest : public LeaderTest {
  protected:
-  MassEvictionTest() : LeaderTest(1, {.max_evicted_holders_per_second = 1}) {}
+  MassEvictionTest() : LeaderTest(1, {.max_ended_holders_per_command = 1}) {}
 };
 
-TEST_F(MassEvictionTest, IsSpreadOverTimeAndStartsWithBlockingSessions) {
+TEST_F(MassEvictionTest, IsSpreadOverCommandsAndStartsWithBlockingSessions) {
   for (int index = 0; index < 10; ++index) {
     SimulatedClient& client = add_client(fmt::format("dead-{}", index));
     ASSERT_OK(client.open_session());
     file_id = client.execute(make_create(kRootInodeId, std::to_string(index))).inode_id();
     client.process.crash();
   }
-  EXPECT_EQ(reader.execute(make_acquire(file_id, kSharedBits)).error_code(), 0);
-  EXPECT_EQ(get_statistics().eviction_count(), 1);
+  const uint64_t acquire = reader.submit(make_acquire(file_id, kSharedBits));
+  world.advance_time(1s);
+  leader->holds_commits = true;
   world.advance_time(kLease);
-  EXPECT_EQ(get_statistics().eviction_count(), 10);
+  EXPECT_EQ(leader->uncommitted_commands.size(), 1);
+  leader->committed_commands.clear();
+  leader->holds_commits = false;
+  EXPECT_EQ(reader.wait_for_reply(acquire).error_code(), 0);
+  EXPECT_TRUE(world.run_until([&] { return get_statistics().eviction_count() == 10; }));
+  ASSERT_EQ(leader->committed_commands.size(), 10);
+  EXPECT_EQ(leader->committed_commands.front().steps(0).end_session().session_id(),
+            other_clients.back().handle.session_id());
+}
+
+TEST_F(LeaderTest, BacklogWaitsInTheQueueAndEvictsNoClient) {
+  writer.acknowledges_revokes = true;
+  const uint64_t acquire = reader.submit(make_acquire(file_id, kSharedBits));
+  ASSERT_TRUE(world.run_until([&] { return get_statistics().revoke_count() == 1; }));
+  leader->holds_commits = true;
+  constexpr size_t kRequestCount = 5000;
+  for (size_t count = 0; count < kRequestCount; ++count) reader.submit(make_watermark(0));
+  world.advance_time(3 * kLease);
+  EXPECT_OK(writer.renew());
+  size_t step_count = 0;
+  for (const std::string& bytes : leader->uncommitted_commands) {
+    proto::FileCommand command;
+    ASSERT_TRUE(command.ParseFromString(bytes));
+    step_count += command.steps_size();
+  }
+  EXPECT_LT(step_count, kRequestCount * 2 / 3);
+  leader->holds_commits = false;
+  EXPECT_EQ(reader.wait_for_reply(acquire).error_code(), 0);
+  EXPECT_EQ(reader.execute(make_get_attributes(file_id)).error_code(), 0);
+  EXPECT_EQ(get_statistics().eviction_count(), 0);
+}
+
+constexpr auto kNotFound = static_cast<uint32_t>(ErrorCode::kNotFound);
+
+Request make_lookup_under_list_bit(const std::string& name) {
+  Request request = make_lookup(kRootInodeId, name);
+  request.mutable_lookup()->set_has_list_bit(true);
+  return request;
+}
+
+TEST_F(LeaderTest, UnsequencedLookupIsLoggedOnlyIfItGrants) {
+  world.advance_time(2 * kContendedDirectoryPeriod);
+  const auto first = reader.wait_for_reply(reader.send_unsequenced(make_lookup(kRootInodeId, "a")));
+  EXPECT_EQ(first.error_code(), kNotFound);
+  ASSERT_EQ(first.inodes_size(), 1);
+  EXPECT_TRUE(has_bits(first.inodes(0).bits(), kList));
+  const size_t logged_count = count_logged_requests();
+
+  leader->holds_confirmations = true;
+  const uint64_t second = reader.send_unsequenced(make_lookup_under_list_bit("b"));
+  EXPECT_EQ(reader.wait_for_reply(second).error_code(), kNotFound);
+  EXPECT_EQ(count_logged_requests(), logged_count);
+  const uint64_t third = reader.send_unsequenced(make_lookup_under_list_bit("file"));
+  EXPECT_EQ(reader.wait_for_reply(third).inode_id(), file_id);
+  EXPECT_EQ(count_logged_requests(), logged_count + 1);
+}
+
+TEST_F(LeaderTest, FailedLookupWithoutTheListBitWaitsForAConfirmation) {
+  EXPECT_FALSE(has_bits(reader.execute(make_lookup(kRootInodeId, "a")).inodes(0).bits(), kList));
+  const size_t logged_count = count_logged_requests();
+  leader->holds_confirmations = true;
+  const uint64_t lookup = reader.send_unsequenced(make_lookup(kRootInodeId, "b"));
+  // The client has seen an event of a newer leader, whose state this one lacks.
+  Request newer = make_lookup_under_list_bit("c");
+  newer.set_acknowledged_event_sequence(reader.events.size() + 1);
+  const uint64_t newer_lookup = reader.send_unsequenced(newer);
+  world.advance_time(1s);
+  EXPECT_EQ(reader.find_reply(lookup), nullptr);
+  EXPECT_EQ(reader.find_reply(newer_lookup), nullptr);
+  leader->holds_confirmations = false;
+  EXPECT_EQ(reader.wait_for_reply(lookup).error_code(), kNotFound);
+  EXPECT_EQ(count_logged_requests(), logged_count);
+}
+
+TEST_F(LeaderTest, FloodOfLookupsIsDroppedAndLeasesContinue) {
+  leader->holds_commits = true;
+  constexpr size_t kLookupCount = 15000;
+  for (size_t count = 0; count < kLookupCount; ++count) {
+    reader.send_unsequenced(make_lookup(kRootInodeId, "file"));
+  }
+  world.advance_time(2 * kLease);
+  EXPECT_OK(reader.renew());
+  leader->holds_commits = false;
+  EXPECT_EQ(writer.execute(make_get_attributes(file_id)).error_code(), 0);
+  EXPECT_LT(count_logged_requests(), kLookupCount * 3 / 4);
 }
 
 class LossyNetworkTest : public testing::WithParamInterface<uint64_t>, public LeaderTest {

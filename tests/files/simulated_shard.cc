@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "protocol/limits.h"
 #include "support/result_assertions.h"
 
 namespace capfs::files {
@@ -113,6 +114,18 @@ uint64_t SimulatedClient::submit(Request request) {
   return requests_.size();
 }
 
+uint64_t SimulatedClient::send_unsequenced(Request lookup) {
+  const uint64_t lookup_id = kUnsequencedFlag | ++unsequenced_count_;
+  lookup.set_sequence(lookup_id);
+  lookup.set_acknowledged_event_sequence(
+      std::max<uint64_t>(lookup.acknowledged_event_sequence(), events.size()));
+  proto::SessionRequests message;
+  *message.mutable_session() = handle;
+  *message.add_requests() = std::move(lookup);
+  endpoint_.send(leader_address, message);
+  return lookup_id;
+}
+
 void SimulatedClient::send_requests(const std::vector<uint64_t>& sequences) {
   proto::SessionRequests message;
   *message.mutable_session() = handle;
@@ -123,6 +136,9 @@ void SimulatedClient::send_requests(const std::vector<uint64_t>& sequences) {
 void SimulatedClient::receive_events(const proto::SessionEvents& message) {
   hint_count += message.should_renew() ? 1 : 0;
   accepted_sequence = std::max(accepted_sequence, message.accepted_request_sequence());
+  for (const proto::UnloggedReply& unlogged : message.unlogged_replies()) {
+    replies_.emplace(unlogged.reply().request_sequence(), unlogged.reply());
+  }
   for (const proto::SessionEvent& event : message.events()) {
     if (event.sequence() != events.size() + 1) continue;
     events.push_back(event);

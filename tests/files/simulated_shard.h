@@ -83,6 +83,8 @@ class SimulatedClient {
 
   // Returns the request's sequence.
   uint64_t submit(Request request);
+  // Sends a lookup once, outside the stream, and returns its ID.
+  uint64_t send_unsequenced(Request lookup);
   // Sends the submitted requests with these sequences in one message.
   void send_requests(const std::vector<uint64_t>& sequences);
   const proto::OperationReply* find_reply(uint64_t request_sequence) const;
@@ -108,6 +110,7 @@ class SimulatedClient {
   sim::World& world_;
   RpcEndpoint endpoint_;
   std::vector<Request> requests_;
+  uint64_t unsequenced_count_ = 0;
   std::map<uint64_t, proto::OperationReply> replies_;
 };
 

@@ -113,6 +113,18 @@ TEST_F(StreamTest, MalformedCommandsAndStatesAreRefusedWithoutAnEffect) {
   EXPECT_TRUE(state.save() == original);
 }
 
+TEST_F(StreamTest, CapturedStateIgnoresLaterCommands) {
+  const InodeId file_id = first.get_inode_id(make_create(kRoot, "file"));
+  second.submit(make_acquire(file_id, kSharedBits));
+  const std::string expected = shard.get_state().save();
+  auto write_state = shard.get_state().capture();
+  first.acknowledge_revokes();
+  second.get_report(make_create(kRoot, "other"));
+  shard.evict(first);
+  EXPECT_TRUE(write_state() == expected);
+  EXPECT_FALSE(shard.get_state().save() == expected);
+}
+
 TEST_F(StreamTest, InvariantCheckDetectsEachMissingRecord) {
   const InodeId file_id = first.get_inode_id(make_create(kRoot, "file"));
   first.get_report(

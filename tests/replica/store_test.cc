@@ -5,6 +5,7 @@
 
 #include "base/posix_disk.h"
 #include "metadata/store/empty_range_cache.h"
+#include "metadata/store/record_cache.h"
 #include "metadata/store/store_factories.h"
 #include "sim/world/random.h"
 #include "support/result_assertions.h"
@@ -29,6 +30,24 @@ Entries scan_entries(KeyValueStore& store, std::string_view begin, std::string_v
 Entries read_all_entries(KeyValueStore& store) { return scan_entries(store, "", "\xff\xff\xff"); }
 
 std::string format_key(uint64_t number) { return fmt::format("key-{:08}", number); }
+
+TEST(RecordCacheTest, HitIsAlwaysTheLastVersion) {
+  sim::Random random(1);
+  RecordCache cache(kKiB);
+  std::map<std::string, std::optional<std::string>> records;
+  size_t hit_count = 0;
+  for (int count = 0; count < 10000; ++count) {
+    const std::string key = format_key(random.generate_between(0, 15));
+    if (RecordCache::Value value; cache.find_record(key, value)) {
+      ASSERT_EQ(value, records.at(key));
+      ++hit_count;
+    }
+    records[key] = random.generate_bytes(random.generate_between(0, 200));
+    if (random.generate_bool(0.2)) records[key].reset();
+    cache.put_record(key, records[key]);
+  }
+  EXPECT_GT(hit_count, 1000);
+}
 
 class StoreFixture : public testing::Test {
  protected:

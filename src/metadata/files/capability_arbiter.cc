@@ -127,15 +127,15 @@ std::optional<Ticket> CapabilityArbiter::take_scheduled_ticket() {
   return std::nullopt;
 }
 
-CapabilityBits CapabilityArbiter::select_grantable_bits(SessionId session_id, InodeId inode_id,
-                                                        CapabilityBits bits) const {
+CapabilityBits select_grantable_bits(const FileTables& tables, SessionId session_id,
+                                     InodeId inode_id, CapabilityBits bits) {
   if (bits == 0) return 0;
-  const std::optional<Holder> holder = tables_.capabilities.find_holder(session_id, inode_id);
+  const std::optional<Holder> holder = tables.capabilities.find_holder(session_id, inode_id);
   if (holder && holder->revoke) return 0;
-  bits &= ~(tables_.waiters.get_contested_bits(inode_id) |
-            tables_.transactions.get_locked_bits(inode_id));
-  if (tables_.capabilities.has_other_holder(inode_id, session_id, kWriteBits)) bits &= kName;
-  if (tables_.directory_changes.is_contended(inode_id, session_id)) bits &= ~kList;
+  bits &= ~(tables.waiters.get_contested_bits(inode_id) |
+            tables.transactions.get_locked_bits(inode_id));
+  if (tables.capabilities.has_other_holder(inode_id, session_id, kWriteBits)) bits &= kName;
+  if (tables.directory_changes.is_contended(inode_id, session_id)) bits &= ~kList;
   return bits;
 }
 

@@ -14,6 +14,10 @@ bool is_claim_blocked(const FileTables& tables, SessionId session_id, Ticket tic
 // Returns the session that has kBuffer on an inode, or 0.
 SessionId find_buffering_session(const CapabilityTable& capabilities, InodeId inode_id);
 
+// Returns the part of `bits` that needs no revoke and passes no waiter.
+CapabilityBits select_grantable_bits(const FileTables& tables, SessionId session_id,
+                                     InodeId inode_id, CapabilityBits bits);
+
 // The capability rules, for the duration of one command: grants, revokes, glimpses and releases.
 // Each change schedules only the waiters that it may unblock, which keeps a storm linear. The
 // caller takes and examines the scheduled waiters before the next request.
@@ -33,9 +37,10 @@ class CapabilityArbiter {
   // they do not wait for the next writer; otherwise the order is by ticket.
   std::optional<Ticket> take_scheduled_ticket();
 
-  // Returns the part of `bits` that needs no revoke and passes no waiter.
   CapabilityBits select_grantable_bits(SessionId session_id, InodeId inode_id,
-                                       CapabilityBits bits) const;
+                                       CapabilityBits bits) const {
+    return files::select_grantable_bits(tables_, session_id, inode_id, bits);
+  }
   // Pins the inode, adds `granted_bits`, and returns the report for the session's next event.
   proto::InodeReport report_inode(const Session& session, const proto::Attributes& inode,
                                   CapabilityBits granted_bits, bool includes_first_page = true);

@@ -82,8 +82,11 @@ void CommandExecutor::end_session(const proto::FileCommand::EndSession& end) {
 void CommandExecutor::accept_request(const proto::FileCommand::Request& logged) {
   const Request& request = logged.request();
   Session* session = tables_.sessions.find(logged.session_id());
-  if (session == nullptr || request.sequence() != session->accepted_request_sequence + 1) return;
-  session->accepted_request_sequence = request.sequence();
+  if (session == nullptr) return;
+  if (!is_unsequenced_lookup(request)) {
+    if (request.sequence() != session->accepted_request_sequence + 1) return;
+    session->accepted_request_sequence = request.sequence();
+  }
   session->events.acknowledge(request.acknowledged_event_sequence());
   effects_.changed_session_ids.insert(session->id);
 

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/ids.h"
+#include "base/units.h"
 #include "metadata/files/files.pb.h"
 
 namespace capfs::files {
@@ -14,6 +15,9 @@ namespace capfs::files {
 class DirectoryChanges {
  public:
   void advance_clock(int64_t wall_time_ns);
+  bool is_clock_near(int64_t wall_time_ns, Duration tolerance) const {
+    return wall_time_ns_ >= wall_time_ns - tolerance.count() && wall_time_ns_ <= wall_time_ns;
+  }
   void record_change(InodeId directory_id, SessionId session_id);
   // Tests for a recent change by a session other than `session_id`.
   bool is_contended(InodeId directory_id, SessionId session_id) const;

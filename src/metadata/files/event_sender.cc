@@ -26,7 +26,9 @@ void send_renewal_hint(RpcEndpoint& endpoint, ConnectionId connection_id, ShardI
 void EventSender::attach(const Session& session, ConnectionId connection_id,
                          uint64_t received_event_sequence) {
   const uint64_t last_sequence = session.events.get_last_sequence();
-  attachments_[session.id] = {connection_id, std::min(received_event_sequence, last_sequence)};
+  Attachment& attachment = attachments_[session.id];
+  attachment.connection_id = connection_id;
+  attachment.sent_sequence = std::min(received_event_sequence, last_sequence);
   if (received_event_sequence < last_sequence) schedule(session.id);
 }
 
@@ -41,6 +43,13 @@ void EventSender::detach(SessionId session_id) {
   }
 }
 
+void EventSender::add_unlogged_reply(SessionId session_id, proto::UnloggedReply reply) {
+  const auto entry = attachments_.find(session_id);
+  if (entry == attachments_.end()) return;
+  entry->second.unlogged_replies.push_back(std::move(reply));
+  schedule(session_id);
+}
+
 void EventSender::flush() {
   for (const SessionId session_id : std::exchange(scheduled_ids_, {})) {
     const auto entry = attachments_.find(session_id);
@@ -53,12 +62,17 @@ void EventSender::flush() {
 bool EventSender::send_events(const Session& session, Attachment& attachment) {
   const EventStream& events = session.events;
   uint64_t sequence = std::max(attachment.sent_sequence, events.get_acknowledged_sequence());
+  std::vector<proto::UnloggedReply> replies = std::exchange(attachment.unlogged_replies, {});
   do {
     proto::SessionEvents message = make_message(shard_id_, session.id);
     message.set_accepted_request_sequence(session.accepted_request_sequence);
     for (size_t size = 0; sequence < events.get_last_sequence() && size < kMaxRequestBytes;) {
       *message.add_events() = events.get_event(++sequence);
       size += events.get_event_size(sequence);
+    }
+    if (sequence == events.get_last_sequence()) {
+      for (proto::UnloggedReply& reply : replies)
+        *message.add_unlogged_replies() = std::move(reply);
     }
     if (!endpoint_.send(attachment.connection_id, message, {.priority = Priority::kHigh})) {
       return false;

@@ -1,7 +1,9 @@
 #pragma once
 
-#include <map>
+#include <absl/container/flat_hash_map.h>
+
 #include <set>
+#include <vector>
 
 #include "metadata/files/session_table.h"
 #include "rpc/endpoint.h"
@@ -26,6 +28,8 @@ class EventSender {
 
   // Makes flush() send the session's accepted request sequence and its unsent events.
   void schedule(SessionId session_id) { scheduled_ids_.insert(session_id); }
+  // Makes flush() also send `reply`, once, if the session is attached.
+  void add_unlogged_reply(SessionId session_id, proto::UnloggedReply reply);
   // Schedules the sessions whose connection refused a message.
   void schedule_retries() { scheduled_ids_.merge(std::exchange(failed_ids_, {})); }
   bool has_scheduled_sessions() const { return !scheduled_ids_.empty(); }
@@ -35,6 +39,7 @@ class EventSender {
   struct Attachment {
     ConnectionId connection_id = 0;
     uint64_t sent_sequence = 0;
+    std::vector<proto::UnloggedReply> unlogged_replies;
   };
 
   bool send_events(const Session& session, Attachment& attachment);
@@ -42,7 +47,7 @@ class EventSender {
   RpcEndpoint& endpoint_;
   ShardId shard_id_;
   const SessionTable& sessions_;
-  std::map<SessionId, Attachment> attachments_;
+  absl::flat_hash_map<SessionId, Attachment> attachments_;
   std::set<SessionId> scheduled_ids_;
   std::set<SessionId> failed_ids_;
 };

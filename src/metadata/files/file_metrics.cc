@@ -20,6 +20,7 @@ constexpr std::array kEventCounters{
            "Session requests that were duplicated, out of sequence or above a queue limit"},
     Series{"capfs_shard_refused_renewals_total", "Renewals of stuck, expired or ending sessions"},
     Series{"capfs_shard_waiter_checks_total", "Examinations of waiting requests"},
+    Series{"capfs_shard_unlogged_lookups_total", "Lookups answered without a log entry"},
 };
 
 constexpr std::array kStatisticGauges{

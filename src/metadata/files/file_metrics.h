@@ -11,7 +11,13 @@ namespace capfs::files {
 // The metrics of one replica's file service, labelled with the shard.
 class FileMetrics {
  public:
-  enum class Event : uint8_t { kQueuedRequest, kDroppedRequest, kRefusedRenewal, kWaiterCheck };
+  enum class Event : uint8_t {
+    kQueuedRequest,
+    kDroppedRequest,
+    kRefusedRenewal,
+    kWaiterCheck,
+    kUnloggedLookup
+  };
 
   FileMetrics(Metrics& metrics, ShardId shard_id);
 

@@ -24,9 +24,9 @@ struct FileLimits {
   // At either limit, a session's operations other than commits fail with kOverloaded.
   size_t max_retained_event_bytes = 32 * kMiB;
   size_t max_session_pin_count = size_t{1} << 20;
-  // Dropping a holder blocks every replica's loop for microseconds, so the leader spreads a mass
-  // eviction over time. It evicts at least one session per tick. See journal/session-streams.md.
-  size_t max_evicted_holders_per_second = 131072;
+  // Dropping a holder blocks every replica's loop for about 1 us, so the leader ends sessions one
+  // command at a time. A command ends at least one. See journal/shard-scale.md.
+  size_t max_ended_holders_per_command = 4096;
 };
 
 // The replicated state that is in memory.

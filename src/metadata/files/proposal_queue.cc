@@ -13,8 +13,18 @@ constexpr size_t kMaxQueuedBytes = 256 * kMiB;
 // So that one session cannot fill the queue.
 constexpr size_t kMaxSessionQueuedBytes = 16 * kMiB;
 constexpr size_t kStepOverheadBytes = 64;
-// A batch is closed at kMaxRequestBytes, so its last step may add as much again.
-static_assert((2 * kMaxRequestBytes) + kKiB <= kMaxCommandBytes);
+constexpr size_t kMaxQueuedStepCount = 262144;
+
+// The unit of cost is the time to apply a lookup, about 20 us.
+constexpr size_t kBytesPerCost = 128;
+constexpr size_t kMaxBatchCost = 512;
+constexpr size_t kMaxProposedCost = 4 * kMaxBatchCost;
+// The loop applies this in less than the delay after which a client resends a lookup.
+constexpr size_t kMaxUnsequencedCost = 8192;
+// The fixed part of the cost of ending a session.
+constexpr size_t kSessionCostInHolders = 16;
+// The last step may take a batch above kMaxBatchCost.
+static_assert((kMaxBatchCost * kBytesPerCost) + (2 * kMaxRequestBytes) <= kMaxCommandBytes);
 
 // Keeps the position of an oversized request in its stream, but not its operation.
 proto::FileCommand::Request make_logged_request(SessionId session_id,
@@ -35,18 +45,61 @@ proto::FileCommand::Request make_logged_request(SessionId session_id,
 
 }  // namespace
 
+size_t ProposalQueue::Step::get_charged_bytes() const { return kStepOverheadBytes + bytes.size(); }
+
 ProposalQueue::Admission ProposalQueue::add_request(const Session& session,
                                                     proto::SessionRequest request) {
   const uint64_t next_sequence = get_received_sequence(session) + 1;
-  Stream& stream = streams_[session.id];
   if (request.sequence() < next_sequence) return Admission::kDuplicate;
+  record_answer(session.id, request);
+  Stream& stream = streams_[session.id];
   if (is_full() || stream.queued_bytes >= kMaxSessionQueuedBytes) return Admission::kQueueFull;
   if (request.sequence() > next_sequence) return Admission::kGap;
-  proto::FileCommand command;
-  *command.add_steps()->mutable_request() = make_logged_request(session.id, std::move(request));
   stream.received_sequence = next_sequence;
-  stream.queued_bytes += add_step(session.id, command);
+  add_request_step(session.id, std::move(request));
   return Admission::kQueued;
+}
+
+ProposalQueue::Admission ProposalQueue::add_unsequenced_lookup(SessionId session_id,
+                                                               proto::SessionRequest request) {
+  if (unsequenced_cost_ >= kMaxUnsequencedCost) return Admission::kQueueFull;
+  add_request_step(session_id, std::move(request));
+  steps_.back().is_unsequenced = true;
+  unsequenced_cost_ += steps_.back().cost;
+  return Admission::kQueued;
+}
+
+void ProposalQueue::add_request_step(SessionId session_id, proto::SessionRequest request) {
+  proto::FileCommand command;
+  *command.add_steps()->mutable_request() = make_logged_request(session_id, std::move(request));
+  add_step(session_id, command);
+  streams_[session_id].queued_bytes += steps_.back().get_charged_bytes();
+}
+
+void ProposalQueue::record_answer(SessionId session_id, const proto::SessionRequest& request) {
+  if (!request.has_acknowledge_revoke() && !request.has_answer_glimpse()) return;
+  const auto& acknowledgement = request.acknowledge_revoke();
+  const auto& answer = request.answer_glimpse();
+  auto& answered_events = streams_[session_id].answered_events;
+  // A holder has at most one revoke and one glimpse.
+  if (answered_events.size() > 2 * state_.get_tables().capabilities.count_holders(session_id)) {
+    list_unanswered_events(session_id);
+  }
+  answered_events.insert(
+      request.has_answer_glimpse()
+          ? std::pair(answer.glimpse_event_sequence(), answer.inode_id())
+          : std::pair(acknowledgement.revoke_event_sequence(), acknowledgement.inode_id()));
+}
+
+std::map<uint64_t, InodeId> ProposalQueue::list_unanswered_events(SessionId session_id) {
+  auto events = state_.get_tables().capabilities.list_outstanding_events(session_id);
+  std::erase_if(streams_[session_id].answered_events, [&](const auto& answered) {
+    const auto event = events.find(answered.first);
+    if (event == events.end() || event->second != answered.second) return true;
+    events.erase(event);
+    return false;
+  });
+  return events;
 }
 
 uint64_t ProposalQueue::get_received_sequence(const Session& session) const {
@@ -62,11 +115,10 @@ void ProposalQueue::add_open_session(const SessionIdentity& identity) {
 }
 
 void ProposalQueue::add_end_session(SessionId session_id, bool is_eviction) {
-  proto::FileCommand command;
-  proto::FileCommand::EndSession& end = *command.add_steps()->mutable_end_session();
+  if (std::exchange(streams_[session_id].is_ending, true)) return;
+  proto::FileCommand::EndSession& end = ends_.emplace_back();
   end.set_session_id(session_id);
   end.set_is_eviction(is_eviction);
-  add_step(0, command);
 }
 
 void ProposalQueue::add_transaction_step(const proto::FileCommand::Step& step) {
@@ -75,23 +127,48 @@ void ProposalQueue::add_transaction_step(const proto::FileCommand::Step& step) {
   add_step(0, command);
 }
 
-bool ProposalQueue::is_full() const { return queued_bytes_ >= kMaxQueuedBytes; }
+bool ProposalQueue::is_full() const {
+  return queued_bytes_ >= kMaxQueuedBytes || steps_.size() >= kMaxQueuedStepCount;
+}
 
-size_t ProposalQueue::add_step(SessionId requesting_session_id, const proto::FileCommand& command) {
-  steps_.push_back({requesting_session_id, command.SerializeAsString()});
-  const size_t charged_bytes = kStepOverheadBytes + steps_.back().bytes.size();
-  queued_bytes_ += charged_bytes;
-  return charged_bytes;
+void ProposalQueue::add_step(SessionId requesting_session_id, const proto::FileCommand& command) {
+  std::string bytes = command.SerializeAsString();
+  const size_t sibling_count = std::min<size_t>(
+      command.steps(0).request().request().lookup().siblings().max_count(), kMaxSiblingCount);
+  steps_.push_back({.requesting_session_id = requesting_session_id,
+                    .cost = 1 + (bytes.size() / kBytesPerCost) + (sibling_count / 2),
+                    .bytes = std::move(bytes)});
+  queued_bytes_ += steps_.back().get_charged_bytes();
+}
+
+bool ProposalQueue::can_propose_steps() const {
+  return !steps_.empty() && proposed_cost_ < kMaxProposedCost;
+}
+
+// An end follows the requests of its session.
+bool ProposalQueue::can_propose_end(size_t end_index) const {
+  if (proposed_end_count_ > 0 || end_index >= ends_.size()) return false;
+  const auto stream = streams_.find(ends_[end_index].session_id());
+  return stream == streams_.end() || stream->second.queued_bytes == 0;
 }
 
 ProposalQueue::Batch ProposalQueue::build_batch(const LeaseTracker& leases,
                                                 bool has_other_shards) const {
+  Batch batch;
   proto::FileCommand header;
   header.set_format_version(kFormatVersion);
   header.set_has_other_shards(has_other_shards);
-  Batch batch{.command = header.SerializeAsString()};
-  while (batch.step_count < steps_.size() && batch.command.size() < kMaxRequestBytes) {
+  for (size_t holder_count = 0; holder_count < state_.get_limits().max_ended_holders_per_command &&
+                                can_propose_end(batch.end_count);) {
+    const proto::FileCommand::EndSession& end = ends_[batch.end_count++];
+    *header.add_steps()->mutable_end_session() = end;
+    holder_count +=
+        kSessionCostInHolders + state_.get_tables().capabilities.count_holders(end.session_id());
+  }
+  batch.command = header.SerializeAsString();
+  while (can_propose_steps() && batch.step_count < steps_.size() && batch.cost < kMaxBatchCost) {
     const Step& step = steps_[batch.step_count++];
+    batch.cost += step.cost;
     if (step.requesting_session_id == 0 || leases.has_valid_lease(step.requesting_session_id)) {
       batch.command += step.bytes;
     }
@@ -99,14 +176,27 @@ ProposalQueue::Batch ProposalQueue::build_batch(const LeaseTracker& leases,
   return batch;
 }
 
-void ProposalQueue::remove_steps(size_t step_count) {
-  for (; step_count > 0; --step_count) {
-    const size_t charged_bytes = kStepOverheadBytes + steps_.front().bytes.size();
-    queued_bytes_ -= charged_bytes;
-    const auto stream = streams_.find(steps_.front().requesting_session_id);
-    if (stream != streams_.end()) stream->second.queued_bytes -= charged_bytes;
+void ProposalQueue::record_proposal(const Batch& batch) {
+  for (size_t count = 0; count < batch.step_count; ++count) {
+    const Step& step = steps_.front();
+    queued_bytes_ -= step.get_charged_bytes();
+    if (step.is_unsequenced) unsequenced_cost_ -= step.cost;
+    const auto stream = streams_.find(step.requesting_session_id);
+    if (stream != streams_.end()) stream->second.queued_bytes -= step.get_charged_bytes();
     steps_.pop_front();
   }
+  ends_.erase(ends_.begin(), ends_.begin() + static_cast<ptrdiff_t>(batch.end_count));
+  proposed_batches_.push_back({.end_count = batch.end_count, .cost = batch.cost});
+  proposed_cost_ += batch.cost;
+  proposed_end_count_ += batch.end_count;
+}
+
+// During a term, the applied commands are the proposed ones, in the same order.
+void ProposalQueue::record_application() {
+  if (proposed_batches_.empty()) return;
+  proposed_cost_ -= proposed_batches_.front().cost;
+  proposed_end_count_ -= proposed_batches_.front().end_count;
+  proposed_batches_.pop_front();
 }
 
 }  // namespace capfs::files

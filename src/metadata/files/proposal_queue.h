@@ -1,57 +1,91 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <deque>
 #include <map>
+#include <set>
 #include <string>
 
+#include "metadata/files/file_state.h"
 #include "metadata/files/lease_tracker.h"
-#include "metadata/files/session_table.h"
 
 namespace capfs::files {
 
-// The steps that the leader has received in its term but not yet proposed, in arrival order.
+// The steps that the leader has received in its term but not yet proposed, in arrival order, and
+// the commands that it has proposed but not yet applied. A replica applies committed commands
+// without a pause, so the queue bounds their cost: under overload steps wait here, and the loop
+// stays free for renewals. The ends of sessions have a queue of their own, so that they do not
+// delay requests.
 class ProposalQueue {
  public:
   enum class Admission : uint8_t { kQueued, kDuplicate, kGap, kQueueFull };
 
+  // `state` must outlive the queue.
+  explicit ProposalQueue(const FileState& state) : state_(state) {}
+
   // Queues `request` only if it is the next of `session`. The client resends the others.
   Admission add_request(const Session& session, proto::SessionRequest request);
+  Admission add_unsequenced_lookup(SessionId session_id, proto::SessionRequest request);
   // Returns the last request of `session` that is applied, proposed or queued.
   uint64_t get_received_sequence(const Session& session) const;
+  // Returns the session's outstanding revokes and glimpses, by event sequence, without those whose
+  // answer has arrived and waits for the log.
+  std::map<uint64_t, InodeId> list_unanswered_events(SessionId session_id);
   void remove_session(SessionId session_id) { streams_.erase(session_id); }
 
-  // The caller bounds these three with is_full(), or by the number of sessions.
-  void add_open_session(const SessionIdentity& identity);
+  // Has no effect if the end of that session is already queued or proposed.
   void add_end_session(SessionId session_id, bool is_eviction);
+  // The caller bounds these two with is_full().
+  void add_open_session(const SessionIdentity& identity);
   void add_transaction_step(const proto::FileCommand::Step& step);
   bool is_full() const;
-  bool empty() const { return steps_.empty(); }
 
   struct Batch {
     std::string command;  // A FileCommand, at most kMaxCommandBytes long.
     size_t step_count = 0;
+    size_t end_count = 0;
+    size_t cost = 0;  // Of the steps, in lookups.
   };
+  bool can_build_batch() const { return can_propose_steps() || can_propose_end(0); }
   // Returns the oldest steps, without the requests of sessions that have no valid lease.
   Batch build_batch(const LeaseTracker& leases, bool has_other_shards) const;
-  // Call once the batch is proposed.
-  void remove_steps(size_t step_count);
+  void record_proposal(const Batch& batch);
+  // Call after each applied command.
+  void record_application();
 
  private:
   struct Step {
+    size_t get_charged_bytes() const;
+
     SessionId requesting_session_id = 0;  // 0 unless the step is a request.
+    bool is_unsequenced = false;
+    size_t cost = 0;
     // A FileCommand with one step. Concatenated messages parse as their merge.
     std::string bytes;
   };
   struct Stream {
     uint64_t received_sequence = 0;
     size_t queued_bytes = 0;
+    bool is_ending = false;
+    std::set<std::pair<uint64_t, InodeId>> answered_events;
   };
 
-  size_t add_step(SessionId requesting_session_id, const proto::FileCommand& command);
+  void add_step(SessionId requesting_session_id, const proto::FileCommand& command);
+  void add_request_step(SessionId session_id, proto::SessionRequest request);
+  void record_answer(SessionId session_id, const proto::SessionRequest& request);
+  bool can_propose_steps() const;
+  bool can_propose_end(size_t end_index) const;
 
+  const FileState& state_;
   std::deque<Step> steps_;
-  std::map<SessionId, Stream> streams_;
+  std::deque<proto::FileCommand::EndSession> ends_;
+  absl::flat_hash_map<SessionId, Stream> streams_;
   size_t queued_bytes_ = 0;
+  size_t unsequenced_cost_ = 0;
+  std::deque<Batch> proposed_batches_;  // Without their commands.
+  size_t proposed_cost_ = 0;
+  size_t proposed_end_count_ = 0;
 };
 
 }  // namespace capfs::files

@@ -42,9 +42,32 @@ SessionLeader::SessionLeader(ReplicaContext& context, const FileState& state, Fi
 
 void SessionLeader::start_term() {
   term_.emplace(Term{.leases = {context_.get_loop(), lease_duration_},
+                     .proposals = ProposalQueue(state_),
                      .events = {context_.get_endpoint(), context_.get_shard_id(), sessions_}});
+  term_->lookups =
+      std::make_unique<LookupServer>(context_, state_, metrics_, make_lookup_handlers());
   for (const auto& [session_id, session] : sessions_.get_sessions()) track_session(session);
   term_started_.notify_all();
+}
+
+LookupServer::Handlers SessionLeader::make_lookup_handlers() {
+  return {.log_lookup =
+              [this](const Session& session, proto::SessionRequest request) {
+                count_admission(
+                    term_->proposals.add_unsequenced_lookup(session.id, std::move(request)));
+                proposals_queued_.notify_all();
+              },
+          .send_reply =
+              [this](SessionId session_id, proto::UnloggedReply reply) {
+                term_->events.add_unlogged_reply(session_id, std::move(reply));
+                events_scheduled_.notify_all();
+              }};
+}
+
+void SessionLeader::count_admission(ProposalQueue::Admission admission) {
+  metrics_.count_event(admission == ProposalQueue::Admission::kQueued
+                           ? FileMetrics::Event::kQueuedRequest
+                           : FileMetrics::Event::kDroppedRequest);
 }
 
 void SessionLeader::end_term() {
@@ -70,6 +93,8 @@ void SessionLeader::handle_effects(const CommandEffects& effects) {
     }
   }
   events_scheduled_.notify_all();
+  term_->proposals.record_application();
+  if (term_->proposals.can_build_batch()) proposals_queued_.notify_all();
   if (effects.has_open_or_end) sessions_changed_.notify_all();
 }
 
@@ -158,8 +183,7 @@ Task<Result<proto::RenewSessionResponse>> SessionLeader::renew_session(
   if (const Result<const Session*> session = authenticate(context.peer, request.session())) {
     term_->events.attach(**session, context.connection_id, request.received_event_sequence());
     events_scheduled_.notify_all();
-    renewal = term_->leases.renew(
-        request, state_.get_tables().capabilities.list_outstanding_events(session_id));
+    renewal = term_->leases.renew(request, term_->proposals.list_unanswered_events(session_id));
   }
   CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
   CAPFS_CO_ASSIGN_OR_RETURN(const Session* session, authenticate(context.peer, request.session()));
@@ -179,10 +203,6 @@ Task<Result<proto::CloseSessionResponse>> SessionLeader::close_session(
   const auto has_ended = [&] { return sessions_.find(session_id) == nullptr; };
   if (!has_ended()) {
     CAPFS_CO_RETURN_IF_ERROR(authenticate(context.peer, request.session()));
-    if (term_->proposals.is_full()) {
-      co_return make_error(ErrorCode::kOverloaded, "shard_id={} has a full proposal queue",
-                           context_.get_shard_id());
-    }
     term_->leases.stop_renewals(session_id);
     term_->proposals.add_end_session(session_id, /*is_eviction=*/false);
     proposals_queued_.notify_all();
@@ -217,14 +237,17 @@ void SessionLeader::receive_requests(const RequestContext& context,
   bool should_renew = !session || !term_->events.is_attached(session_id, context.connection_id);
   if (session && term_->leases.check_renewable(session_id)) {
     for (proto::SessionRequest& request : *message.mutable_requests()) {
+      if (is_unsequenced_lookup(request)) {
+        term_->lookups->add_lookup(session_id, std::move(request));
+        continue;
+      }
       const Admission admission = term_->proposals.add_request(**session, std::move(request));
-      metrics_.count_event(admission == Admission::kQueued ? FileMetrics::Event::kQueuedRequest
-                                                           : FileMetrics::Event::kDroppedRequest);
+      count_admission(admission);
       should_renew |= admission == Admission::kGap;
       // The client has missed the accepted sequence.
       if (admission == Admission::kDuplicate) term_->events.schedule(session_id);
     }
-    proposals_queued_.notify_all();
+    if (term_->proposals.can_build_batch()) proposals_queued_.notify_all();
     if (term_->events.has_scheduled_sessions()) events_scheduled_.notify_all();
   }
   if (should_renew) {
@@ -263,12 +286,7 @@ void SessionLeader::queue_evictions() {
   std::ranges::partition(session_ids, [&](SessionId session_id) {
     return !capabilities.list_outstanding_events(session_id).empty();
   });
-  const size_t max_holder_count = state_.get_limits().max_evicted_holders_per_second *
-                                  LeaseTracker::get_tick_interval(lease_duration_) / 1s;
-  size_t holder_count = 0;
   for (const SessionId session_id : session_ids) {
-    if (holder_count > max_holder_count) break;
-    holder_count += capabilities.count_holders(session_id);
     spdlog::warn("shard {}: evicting session_id={} of client_name=\"{}\": its lease has expired",
                  context_.get_shard_id(), session_id,
                  escape_bytes(sessions_.find(session_id)->identity.client_name()));
@@ -281,14 +299,14 @@ void SessionLeader::queue_evictions() {
 // Resumes one callback after the first arrival, so a batch has what arrived in one loop iteration.
 Task<> SessionLeader::run_proposals() {
   while (true) {
-    while (!term_ || term_->proposals.empty()) co_await proposals_queued_.wait();
+    while (!term_ || !term_->proposals.can_build_batch()) co_await proposals_queued_.wait();
     const uint64_t initial_term_count = ended_term_count_;
     ProposalQueue::Batch batch =
         term_->proposals.build_batch(term_->leases, context_.get_config().shard_count > 1);
     if (!context_.propose(ServiceId::kFiles, std::move(batch.command))) {
       co_await sleep_for(context_.get_loop(), kProposalRetryDelay);
     } else if (ended_term_count_ == initial_term_count) {
-      term_->proposals.remove_steps(batch.step_count);
+      term_->proposals.record_proposal(batch);
     }
   }
 }

@@ -7,6 +7,7 @@
 #include "metadata/files/file_metrics.h"
 #include "metadata/files/file_state.h"
 #include "metadata/files/lease_tracker.h"
+#include "metadata/files/lookup_server.h"
 #include "metadata/files/proposal_queue.h"
 #include "metadata/replica/replicated_service.h"
 
@@ -48,13 +49,16 @@ class SessionLeader {
     ProposalQueue proposals;
     EventSender events;
     // The last event of each session for which a timer was considered.
-    std::map<SessionId, uint64_t> timed_sequences;
+    absl::flat_hash_map<SessionId, uint64_t> timed_sequences;
+    std::unique_ptr<LookupServer> lookups;
   };
 
   Task<> run_lease_timer();
   Task<> run_proposals();
   Task<> run_event_delivery();
   void queue_evictions();
+  LookupServer::Handlers make_lookup_handlers();
+  void count_admission(ProposalQueue::Admission admission);
   void track_session(const Session& session);
   // Waits until `is_done`, which is tested after each applied opening or end of a session. Fails
   // with kNotLeader or kTimeout.

@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "base/check.h"
+#include "protocol/limits.h"
 
 namespace capfs::files {
 namespace {
@@ -26,6 +27,11 @@ void save_session(const Session& session, proto::SavedSession& saved) {
 }
 
 }  // namespace
+
+bool is_unsequenced_lookup(const proto::SessionRequest& request) {
+  return (request.sequence() & kUnsequencedFlag) != 0 &&
+         (request.has_lookup() || request.has_refusal());
+}
 
 uint64_t EventStream::append(proto::SessionEvent event) {
   event.set_sequence(get_last_sequence() + 1);

@@ -13,6 +13,9 @@ namespace capfs::files {
 
 using SessionIdentity = proto::FileCommand::OpenSession;
 
+// The leader replaces a lookup that the sender may not make by a refusal.
+bool is_unsequenced_lookup(const proto::SessionRequest& request);
+
 // The events of one session that the client has not acknowledged.
 class EventStream {
  public:

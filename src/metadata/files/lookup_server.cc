@@ -1,0 +1,110 @@
+#include "metadata/files/lookup_server.h"
+
+#include "metadata/files/capability_arbiter.h"
+#include "metadata/files/operation_plan.h"
+
+namespace capfs::files {
+namespace {
+
+// Queued lookups and unconfirmed replies. The loop serves this many in well under the delay after
+// which a client resends.
+constexpr size_t kMaxPendingCount = 16384;
+constexpr size_t kSliceLookupCount = 128;
+// Above the size of a lookup of the longest name.
+constexpr size_t kMaxLookupBytes = kKiB;
+// Only commands advance the clock that ends the contention of a directory.
+constexpr Duration kMaxClockLag = 100ms;
+
+}  // namespace
+
+LookupServer::LookupServer(ReplicaContext& context, const FileState& state, FileMetrics& metrics,
+                           Handlers handlers)
+    : context_(context),
+      state_(state),
+      metrics_(metrics),
+      handlers_(std::move(handlers)),
+      lookups_queued_(context.get_loop()) {
+  tasks_.spawn(serve_queued_lookups());
+}
+
+void LookupServer::add_lookup(SessionId session_id, proto::SessionRequest request) {
+  if (queued_lookups_.size() + unconfirmed_count_ >= kMaxPendingCount ||
+      request.ByteSizeLong() > kMaxLookupBytes) {
+    metrics_.count_event(FileMetrics::Event::kDroppedRequest);
+    return;
+  }
+  queued_lookups_.emplace_back(session_id, std::move(request));
+  lookups_queued_.notify_all();
+}
+
+Task<> LookupServer::serve_queued_lookups() {
+  while (true) {
+    co_await (queued_lookups_.empty() ? lookups_queued_.wait()
+                                      : yield_to_loop(context_.get_loop()));
+    for (size_t count = 0; count < kSliceLookupCount && !queued_lookups_.empty(); ++count) {
+      auto& [session_id, request] = queued_lookups_.front();
+      if (const Session* session = state_.get_tables().sessions.find(session_id)) {
+        serve_lookup(*session, std::move(request));
+      }
+      queued_lookups_.pop_front();
+    }
+    if (!unconfirmed_replies_.empty()) {
+      tasks_.spawn(send_after_confirmation(std::exchange(unconfirmed_replies_, {})));
+    }
+  }
+}
+
+void LookupServer::serve_lookup(const Session& session, proto::SessionRequest request) {
+  if (!can_fail_unlogged(session, request)) {
+    handlers_.log_lookup(session, std::move(request));
+    return;
+  }
+  metrics_.count_event(FileMetrics::Event::kUnloggedLookup);
+  proto::UnloggedReply unlogged;
+  unlogged.set_event_sequence(session.events.get_last_sequence());
+  unlogged.mutable_reply()->set_request_sequence(request.sequence());
+  unlogged.mutable_reply()->set_error_code(static_cast<uint32_t>(ErrorCode::kNotFound));
+  // Under kList, the directory was as of the acknowledged event when the client created the
+  // request. Any state from that event on is therefore recent enough, even on a deposed leader.
+  if (request.lookup().has_list_bit() &&
+      unlogged.event_sequence() >= request.acknowledged_event_sequence()) {
+    handlers_.send_reply(session.id, std::move(unlogged));
+  } else {
+    unconfirmed_replies_.emplace_back(session.id, std::move(unlogged));
+    ++unconfirmed_count_;
+  }
+}
+
+bool LookupServer::can_fail_unlogged(const Session& session,
+                                     const proto::SessionRequest& request) const {
+  const proto::LookupOperation& lookup = request.lookup();
+  const FileTables& tables = state_.get_tables();
+  // A shortcut that saves the plan of a lookup that succeeds.
+  if (state_.get_namespace().find_entry(lookup.parent_id(), lookup.name())) return false;
+  if (!lookup.has_list_bit() &&
+      (select_grantable_bits(tables, session.id, lookup.parent_id(), kList) != 0 ||
+       !tables.directory_changes.is_clock_near(context_.get_loop().get_wall_time_ns(),
+                                               kMaxClockLag))) {
+    return false;
+  }
+  // The log path pins the parent, and waits for a session that may have entries of its own.
+  if (!tables.capabilities.find_holder(session.id, lookup.parent_id()) ||
+      tables.capabilities.has_other_holder(lookup.parent_id(), session.id,
+                                           kAllBits & ~(kSharedBits | kName | kList))) {
+    return false;
+  }
+  const LocalView view(state_.get_namespace(), tables.transactions);
+  const Result<OperationPlan> plan = plan_operation(view, request, proto::FileTime());
+  return plan && plan->error && plan->error->code == ErrorCode::kNotFound &&
+         !view.get_frozen_inode_id();
+}
+
+// The state was read before the confirmation began, so this replica was then the leader.
+Task<> LookupServer::send_after_confirmation(std::vector<Reply> replies) {
+  const Result<void> confirmation = co_await context_.confirm_leadership();
+  unconfirmed_count_ -= replies.size();
+  if (!confirmation) co_return;
+  for (auto& [session_id, reply] : replies) handlers_.send_reply(session_id, std::move(reply));
+}
+
+}  // namespace capfs::files
