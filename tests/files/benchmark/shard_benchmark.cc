@@ -1,6 +1,7 @@
-// Drives the metadata shards of a running cluster through real sessions, without the client's caches
-// and without data servers: the chunks that its extents name do not exist. The load is closed-loop,
-// and the sessions of one thread share a connection. Use a cluster that is discarded afterwards.
+// Drives the metadata shards of a running cluster through real sessions, without the client's
+// caches and without data servers: the chunks that its extents name do not exist. The load is
+// closed-loop, and the sessions of one thread share a connection. Use a cluster that is discarded
+// afterwards.
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
@@ -297,10 +298,12 @@ class Benchmark {
     // The commit is posted before the acknowledgement of a revoke that follows the grant.
     Request commit = make_commit(file.inode_id(), {make_inline_extent(0, std::to_string(index))});
     std::optional<Task<Result<proto::OperationReply>>> commit_reply;
-    co_await client->session.execute(
+    const auto grant = co_await client->session.execute(
         make_acquire(file.inode_id(), kExclusiveBits),
         [&](const auto&) { commit_reply = client->session.submit(commit); });
-    CAPFS_CHECK(commit_reply && co_await std::move(*commit_reply), "a commit failed");
+    CAPFS_CHECK(grant, "an acquire failed: {}", grant.error().format());
+    const auto reply = co_await std::move(commit_reply).value();
+    CAPFS_CHECK(reply, "a commit failed: {}", reply.error().format());
   }
 
   ProcessRuntime& runtime_;
