@@ -51,7 +51,8 @@ class DataServerImplementation final : public DataServer {
     endpoint_.register_call_handler<proto::WriteChunkRequest, proto::WriteChunkResponse>(
         kAllRoles, std::bind_front(&Self::write_chunk, this));
     add_handler(kAllRoles, &Self::read_chunk);
-    add_handler({Role::kWorker}, &Self::join_swarm);
+    endpoint_.register_call_handler<proto::JoinSwarmRequest, proto::JoinSwarmResponse>(
+        {Role::kWorker}, std::bind_front(&Self::join_swarm, this));
     add_handler({Role::kServer}, &Self::answer_heartbeat);
     add_handler({Role::kServer}, &Self::replicate_chunk);
     add_handler({Role::kServer}, &Self::fetch_chunk);
@@ -171,8 +172,10 @@ class DataServerImplementation final : public DataServer {
     co_return reply;
   }
 
-  HandlerTask<proto::JoinSwarmResponse> join_swarm(proto::JoinSwarmRequest request, Buffer) {
-    CAPFS_CO_ASSIGN_OR_RETURN(proto::JoinSwarmResponse plan, tracker_.join_swarm(request));
+  HandlerTask<proto::JoinSwarmResponse> join_swarm(RequestContext sender,
+                                                   proto::JoinSwarmRequest request) {
+    CAPFS_CO_ASSIGN_OR_RETURN(proto::JoinSwarmResponse plan,
+                              tracker_.join_swarm(request, sender.peer.scope.subtree));
     co_return Reply<proto::JoinSwarmResponse>{.body = std::move(plan)};
   }
 

@@ -95,13 +95,15 @@ SwarmTracker::SwarmTracker(EventLoop& loop, Metrics& metrics, size_t max_member_
       request_count_(metrics.add_counter("capfs_tracker_requests_total",
                                          "Requests to join, renew or leave a swarm")) {}
 
-Result<proto::JoinSwarmResponse> SwarmTracker::join_swarm(const proto::JoinSwarmRequest& request) {
+Result<proto::JoinSwarmResponse> SwarmTracker::join_swarm(const proto::JoinSwarmRequest& request,
+                                                          const std::string& subtree) {
   request_count_.Increment();
   CAPFS_RETURN_IF_ERROR(validate_request(request));
   remove_expired_members();
   const TimePoint now = loop_.get_time();
   const Address address = decode_peer_address(request.address());
-  auto entry = swarms_.find(request.swarm_id());
+  const std::pair key(request.swarm_id(), subtree);
+  auto entry = swarms_.find(key);
   const bool is_member = entry != swarms_.end() && entry->second.positions.contains(address);
   if (request.lifetime_ms() == 0) {
     if (is_member) entry->second.remove_member(entry->second.positions.at(address));
@@ -113,7 +115,7 @@ Result<proto::JoinSwarmResponse> SwarmTracker::join_swarm(const proto::JoinSwarm
       return make_error(ErrorCode::kOverloaded, "the tracker has member_count={}", member_count_);
     }
     ++member_count_;
-    entry = swarms_.try_emplace(request.swarm_id(), request.shape(), now).first;
+    entry = swarms_.try_emplace(key, request.shape(), now).first;
   }
   Swarm& swarm = entry->second;
   remove_failed_members(swarm, request);

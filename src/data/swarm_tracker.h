@@ -16,7 +16,9 @@ class SwarmTracker {
   SwarmTracker(EventLoop& loop, Metrics& metrics, size_t max_member_count = 200'000);
 
   // Fails with kInvalidArgument, or with kOverloaded if the swarms have `max_member_count` members.
-  Result<proto::JoinSwarmResponse> join_swarm(const proto::JoinSwarmRequest& request);
+  // Members reveal digests to each other, so each certificate `subtree` has swarms of its own.
+  Result<proto::JoinSwarmResponse> join_swarm(const proto::JoinSwarmRequest& request,
+                                              const std::string& subtree = "");
 
  private:
   struct Member {
@@ -46,7 +48,7 @@ class SwarmTracker {
 
   EventLoop& loop_;
   size_t max_member_count_;
-  std::map<uint64_t, Swarm> swarms_;
+  std::map<std::pair<uint64_t, std::string>, Swarm> swarms_;
   size_t member_count_ = 0;
   TimePoint next_expiry_check_time_ = TimePoint::min();
   Counter& request_count_;

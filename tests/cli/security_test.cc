@@ -115,6 +115,19 @@ TEST_F(SecurityTest, RevokedWorkerIsRefusedAndOthersContinue) {
       has_failed_with(run_certificate({"revoke", "data-0"}), kFailureStatus, "is a server"));
 }
 
+TEST_F(SecurityTest, LateRenewalRestoresARefusedMount) {
+  ASSERT_OK(run_certificate({"issue", "late"}).check_success());
+  const fs::path copy = get_credentials_file("copy");
+  fs::copy(get_credentials_file("late"), copy);
+  const fs::path mount = start_mount("copy");
+  write_text(root / "file", "content");
+  ASSERT_OK(run_certificate({"renew", "late"}).check_success());
+  ASSERT_OK(run_certificate({"revoke", "late", "--superseded", "--timeout=120s"}).check_success());
+  EXPECT_TRUE(wait_until([&] { return get_open_error(mount / "file", O_RDONLY) == EACCES; }));
+  fs::copy(get_credentials_file("late"), copy, fs::copy_options::overwrite_existing);
+  EXPECT_TRUE(wait_until([&] { return read_text(mount / "file") == "content"; }));
+}
+
 TEST_F(SecurityTest, EveryRoleIsRenewedWithoutARestart) {
   std::ofstream open_file(root / "open");
   open_file << "before" << std::flush;

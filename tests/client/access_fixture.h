@@ -12,7 +12,8 @@ class RawCaller {
   RawCaller(SimulatedCluster& cluster, const std::string& host_name, const PeerIdentity& identity)
       : cluster_(cluster),
         process_(start_process(cluster.get_world().get_host(host_name), identity)),
-        endpoint_(process_.get_loop(), process_.get_transport()) {}
+        endpoint_(process_.get_loop(), process_.get_transport()),
+ peer_endpoint_(process_.get_loop(), process_.get_peer_transport()) {}
   RawCaller(const RawCaller&) = delete;
   RawCaller& operator=(const RawCaller&) = delete;
   ~RawCaller() { process_.crash(); }
@@ -27,6 +28,11 @@ class RawCaller {
     return cluster_.get_world().run_task(
         process_, endpoint_.call<Response>(std::move(address), std::move(request),
                                            {.timeout = 30s, .payload = std::move(payload)}));
+  }
+  template <typename Response, typename Request>
+  Result<Reply<Response>> call_peer(Address address, Request request) {
+    return cluster_.get_world().run_task(
+        process_, peer_endpoint_.call<Response>(std::move(address), std::move(request)));
   }
 
   proto::SessionHandle open_session(ShardId shard_id, uint64_t key) {
@@ -49,6 +55,7 @@ class RawCaller {
   SimulatedCluster& cluster_;
   SimulatedProcess& process_;
   RpcEndpoint endpoint_;
+  RpcEndpoint peer_endpoint_;
 };
 
 // Client 0 is unrestricted, and client 1 gets the certificate under test.

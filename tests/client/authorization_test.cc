@@ -5,6 +5,7 @@
 #include "metadata/access/subtree_checker.h"
 #include "protocol/chunk.h"
 #include "protocol/data.pb.h"
+#include "protocol/peer.pb.h"
 #include "protocol/shard.pb.h"
 #include "protocol/transaction.pb.h"
 
@@ -241,6 +242,26 @@ TEST_F(AuthorizationTest, DataServerAcceptsOnlyChunksOfTheWritersOwnSession) {
   EXPECT_ERROR(write_chunk(stranger, session_id, 11), kDenied);
   EXPECT_ERROR(write_chunk(owner, session_id + 100, 11), kDenied);
   EXPECT_ERROR(write_chunk(reader, reader.open_session(1, /*key=*/33).session_id(), 33), kDenied);
+}
+
+TEST_F(AuthorizationTest, SwarmHasMembersOfOneSubtreeOnly) {
+  const auto join_swarm = [&](const std::string& host, const std::string& subtree) {
+    RawCaller caller(*cluster, host, {.scope = {.subtree = subtree}});
+    proto::JoinSwarmRequest request;
+    request.mutable_address()->set_host(host);
+    request.mutable_address()->set_port(1);
+    request.mutable_shape()->set_row_size(1);
+    request.mutable_shape()->set_root_row_count(1);
+    request.mutable_shape()->set_fan_out(1);
+    request.set_lifetime_ms(60'000);
+    return caller.call_server<proto::JoinSwarmResponse>(get_data_address(0), request)
+        .value()
+        .body.position();
+  };
+  EXPECT_EQ(join_swarm("first", "/a"), 0);
+  EXPECT_EQ(join_swarm("second", "/b"), 0);
+  EXPECT_EQ(join_swarm("third", ""), 0);
+  EXPECT_EQ(join_swarm("fourth", "/a"), 1);
 }
 
 TEST_F(AuthorizationTest, WorkerCannotActAsServerAdministratorOrAnotherSession) {

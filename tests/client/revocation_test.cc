@@ -1,5 +1,6 @@
 #include "client/access_fixture.h"
 #include "protocol/data.pb.h"
+#include "protocol/peer.pb.h"
 #include "protocol/shard.pb.h"
 #include "rpc/revocation_list.h"
 
@@ -108,6 +109,19 @@ TEST_F(RevocationTest, SurvivesSnapshotsAndReachesAServerThatWasDown) {
   get_world().advance_time(20s);
   EXPECT_GT(cluster->find_replica(0)->get_status().snapshot_index(), 0);
   EXPECT_EQ(count_refusals({.name = "lost"}), kEndpointCount);
+}
+
+TEST_F(RevocationTest, ReachesWorkersThatServePeers) {
+  save_file(get_writer(), "/large", generate_bytes(8 * kMiB));
+  ASSERT_OK(read_file(get_reader(), "/large"));
+  const auto call_peer = [&](const std::string& name) {
+    RawCaller caller(*cluster, name, {});
+    return caller.call_peer<proto::ReadPeerChunkResponse>({"client-1", 7300},
+                                                          proto::ReadPeerChunkRequest());
+  };
+  ASSERT_OK(revoke_certificates("lost"));
+  EXPECT_ERROR(call_peer("lost"), kDenied);
+  EXPECT_ERROR(call_peer("other"), ErrorCode::kNotFound);
 }
 
 TEST_F(RevocationTest, RenewedCertificateOutlivesItsPredecessors) {
