@@ -100,6 +100,8 @@ std::vector<std::string> wait_for_enforcement(RpcCaller& caller,
 }
 
 Result<InodeId> resolve_directory(RpcCaller& caller, const std::string& path, Duration timeout) {
+  // The root shard may have left the servers in cluster.toml.
+  std::ignore = caller.refresh_config();
   proto::ResolveDirectoryRequest request;
   request.set_path(path);
   CAPFS_ASSIGN_OR_RETURN(

@@ -1,38 +1,33 @@
 #include <absl/strings/ascii.h>
 
-#include <set>
-
 #include "base/text.h"
+#include "cli/certificate_commands.h"
 #include "cli/cluster_directory.h"
 #include "cli/commands.h"
+#include "cli/hosts_file.h"
 #include "cli/process_runtime.h"
 
 namespace capfs {
 namespace {
-
-constexpr uint16_t kFirstDataPort = 7000;
-constexpr uint16_t kFirstMetadataPort = 7100;
 
 struct InitOptions {
   std::filesystem::path directory;
   std::vector<std::string> metadata_hosts;
   std::vector<std::string> data_hosts;
   ClusterSettings settings;
+  OptionValues given_values;  // Of `settings`.
+  std::filesystem::path hosts_file;
 };
 
-// Parses "HOST[:PORT][/FAILURE_DOMAIN]" for each server. Those without a port that share a host get
-// consecutive ranges of `port_count` ports.
-Result<void> assign_hosts(const std::vector<std::string>& entries, uint16_t first_port,
-                          uint32_t port_count, std::vector<ServerConfig>& servers) {
-  std::map<std::string, uint32_t> used_port_counts;
+// Parses "HOST[:PORT][/FAILURE_DOMAIN]" for each server.
+Result<void> assign_hosts(const std::vector<std::string>& entries, DefaultPorts default_ports,
+                          std::vector<ServerConfig>& servers) {
   for (size_t index = 0; index < entries.size(); ++index) {
     const std::string entry(absl::StripAsciiWhitespace(entries[index]));
     const size_t separator = entry.find('/');
     std::string address = entry.substr(0, separator);
     if (address.ends_with(']') || address.find(':') == std::string::npos) {
-      uint32_t& used_port_count = used_port_counts[address];
-      address += fmt::format(":{}", first_port + used_port_count);
-      used_port_count += port_count;
+      address += fmt::format(":{}", default_ports.allocate_port(address));
     }
     ServerConfig& server = servers[index];
     CAPFS_ASSIGN_OR_RETURN(server.address, parse_address(address));
@@ -43,16 +38,16 @@ Result<void> assign_hosts(const std::vector<std::string>& entries, uint16_t firs
 }
 
 Result<void> check_failure_domains(const ClusterConfig& config) {
-  std::set<std::string> domains;
-  for (const ServerConfig& server : config.data_servers) domains.insert(server.failure_domain);
-  if (domains.size() >= config.data_replica_count) return {};
+  const size_t domain_count = count_failure_domains(config.data_servers);
+  if (domain_count >= config.data_replica_count) return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "{} copies of each chunk need as many failure domains, but --data-servers has "
                     "{}; add hosts, name the domains with HOST/DOMAIN, or lower --data-replicas",
-                    config.data_replica_count, domains.size());
+                    config.data_replica_count, domain_count);
 }
 
-void print_instructions(const InitOptions& options, const ClusterConfig& config) {
+void print_instructions(const InitOptions& options, const ClusterPlan& plan) {
+  const ClusterConfig& config = plan.config;
   fmt::print(
       "Created the cluster {} in {}.\n"
       "Keep authority.pem on this machine. Copy the files that are named below to /etc/capfs on\n"
@@ -73,19 +68,46 @@ void print_instructions(const InitOptions& options, const ClusterConfig& config)
   }
   print_command("Each worker", kWorkerName, "mount",
                 " --cache-directory /var/cache/capfs /mnt/capfs");
+  for (const PeerIdentity& worker : plan.workers) {
+    print_command(fmt::format("Workers of {}, {}", worker.name, worker.scope.format()), worker.name,
+                  "mount",
+                  fmt::format(" --credentials {} --cache-directory /var/cache/capfs /mnt/capfs",
+                              get_credentials_path("/etc/capfs/", worker.name).string()));
+  }
   print_command("An administrator's machine", kAdministratorName, "status", "");
 }
 
-Result<void> run_init(const InitOptions& options) {
+Result<ClusterPlan> make_plan(const InitOptions& options) {
+  if (!options.hosts_file.empty()) {
+    if (options.given_values.empty() && options.metadata_hosts.empty() &&
+        options.data_hosts.empty()) {
+      return read_hosts_file(options.hosts_file);
+    }
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--hosts excludes every other option; put the settings in that file");
+  }
+  if (options.metadata_hosts.empty() || options.data_hosts.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "give --hosts, or both --metadata-servers and --data-servers");
+  }
   ClusterConfig config = make_cluster_config(options.settings, options.metadata_hosts.size(),
                                              options.data_hosts.size());
-  CAPFS_RETURN_IF_ERROR(assign_hosts(options.metadata_hosts, kFirstMetadataPort,
-                                     count_reserved_metadata_ports(config.shard_count),
+  CAPFS_RETURN_IF_ERROR(assign_hosts(options.metadata_hosts,
+                                     DefaultPorts::for_metadata_servers(config.shard_count),
                                      config.metadata_servers));
-  CAPFS_RETURN_IF_ERROR(assign_hosts(options.data_hosts, kFirstDataPort, 1, config.data_servers));
+  CAPFS_RETURN_IF_ERROR(
+      assign_hosts(options.data_hosts, DefaultPorts::for_data_servers(), config.data_servers));
   CAPFS_RETURN_IF_ERROR(check_failure_domains(config));
-  CAPFS_RETURN_IF_ERROR(create_cluster_directory(options.directory, config));
-  print_instructions(options, config);
+  return ClusterPlan{.config = std::move(config)};
+}
+
+Result<void> run_init(const InitOptions& options) {
+  CAPFS_ASSIGN_OR_RETURN(const ClusterPlan plan, make_plan(options));
+  CAPFS_RETURN_IF_ERROR(create_cluster_directory(options.directory, plan.config));
+  for (const PeerIdentity& worker : plan.workers) {
+    CAPFS_RETURN_IF_ERROR(issue_certificate_file(options.directory / kClusterFileName, worker));
+  }
+  print_instructions(options, plan);
   return {};
 }
 
@@ -96,11 +118,12 @@ void add_init_command(Command parent) {
       "init", "Write the configuration and certificates of a cluster of separate machines");
   InitOptions& options = command.set_action(run_init);
   command.add_path({"DIR", "Created if it is missing", /*is_required=*/true}, options.directory);
-  command.add_list({"--metadata-servers", "HOST[:PORT],...", /*is_required=*/true},
-                   options.metadata_hosts, ',');
-  command.add_list({"--data-servers", "HOST[:PORT][/FAILURE_DOMAIN],...", /*is_required=*/true},
-                   options.data_hosts, ',');
-  add_cluster_settings_options(command, options.settings);
+  command.add_path({"--hosts", "A TOML file of hosts, in place of the other options"},
+                   options.hosts_file);
+  command.add_list({"--metadata-servers", "HOST[:PORT],..."}, options.metadata_hosts, ',');
+  command.add_list({"--data-servers", "HOST[:PORT][/FAILURE_DOMAIN],..."}, options.data_hosts, ',');
+  add_cluster_settings_options(command.add_group("Settings", &options.given_values),
+                               options.settings);
 }
 
 }  // namespace capfs

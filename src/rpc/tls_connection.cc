@@ -27,6 +27,8 @@ using Socket = asio::posix::stream_descriptor;
 // in the core's cache between the cipher and the kernel's copy.
 constexpr size_t kBatchSize = 256 * kKiB;
 
+// What an unauthenticated connection may keep in the queue of the handshake threads.
+constexpr size_t kMaxHandshakeInputSize = 4 * kKiB;
 constexpr size_t kMaxUnreportedFrameSize = 16 * kKiB;
 // A server that has accepted the connection may have thousands of other handshakes to do first.
 constexpr int kBusyServerTimeoutFactor = 4;
@@ -215,10 +217,18 @@ class SocketConnection final : public TlsConnection,
     const Duration remaining_time = handshake_timer_.expiry() - std::chrono::steady_clock::now();
     handshake_timer_.cancel();
     handshake_input_ = input;
-    network_.offload_handshake([this, self = shared_from_this(), remaining_time]() mutable {
+    network_.offload_handshake([this, self = shared_from_this(), remaining_time,
+                                deadline = get_step_deadline()]() mutable {
       std::string output;
       session_.set_input(handshake_input_);
-      Result<bool> is_complete = is_closed_ ? false : session_.continue_handshake(&output);
+      Result<bool> is_complete = false;
+      if (std::chrono::steady_clock::now() > deadline) {
+        is_complete =
+            make_error(ErrorCode::kOverloaded, "the handshake did not start within timeout={}ms",
+                       options_.handshake_timeout / 1ms);
+      } else if (!is_closed_) {
+        is_complete = session_.continue_handshake(&output);
+      }
       // The network thread must drop the last reference.
       auto handler = make_handler(
           [this, remaining_time, output = std::move(output), is_complete = std::move(is_complete)] {
@@ -271,25 +281,25 @@ class SocketConnection final : public TlsConnection,
            (is_receiving_ && undelivered_bytes_ <= options_.max_undelivered_bytes);
   }
 
+  // Returns the time after which the handshake step for the input just read is not worth starting.
   // Under overload, a listener would otherwise spend its time on handshakes that the peer abandons
   // before they finish. See journal/subtrees-and-revocation.md.
-  Result<void> check_first_input_age() {
+  TimePoint get_step_deadline() {
+    if (side_ == TlsSide::kClient || std::exchange(has_started_handshake_, true))
+      return TimePoint::max();
     tcp_info info{};
     socklen_t size = sizeof(info);
     getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
-    if (info.tcpi_last_data_recv * 1ms <= options_.handshake_timeout / 2) return {};
-    return make_error(ErrorCode::kOverloaded, "the handshake has already waited for {}ms",
-                      info.tcpi_last_data_recv);
+    return std::chrono::steady_clock::now() - (info.tcpi_last_data_recv * 1ms) +
+           options_.handshake_timeout;
   }
 
   Result<void> read_batch() {
     if (!may_read()) return {};
-    if (side_ == TlsSide::kServer && !std::exchange(has_read_, true)) {
-      CAPFS_RETURN_IF_ERROR(check_first_input_age());
-    }
     std::string& buffer = network_.input_buffer;
     buffer.resize(kBatchSize);
-    const ssize_t size = recv(socket_.native_handle(), buffer.data(), buffer.size(), 0);
+    const ssize_t size = recv(socket_.native_handle(), buffer.data(),
+                              is_established_ ? buffer.size() : kMaxHandshakeInputSize, 0);
     if (size == 0) {
       return make_error(ErrorCode::kUnavailable, "closed by the peer{}",
                         decoder_.has_partial_frame() ? " within a frame" : "");
@@ -441,7 +451,7 @@ class SocketConnection final : public TlsConnection,
   FrameDecoder decoder_;
   Frame unencrypted_;          // The remainder of the frame that is being written.
   std::string unsent_output_;  // Not empty exactly while wait_for_output_space() is pending.
-  bool has_read_ = false;
+  bool has_started_handshake_ = false;
   bool is_established_ = false;
   bool is_waiting_for_input_ = false;
 };

@@ -1,8 +1,11 @@
+#include <absl/strings/str_replace.h>
+
 #include <csignal>
 
 #include "base/config_file.h"
 #include "cli/cli_test_helpers.h"
 #include "cli/dev/loopback_addresses.h"
+#include "rpc/certificates.h"
 
 namespace capfs {
 namespace {
@@ -46,6 +49,74 @@ TEST_F(InitTest, AssignsPortsAndFailureDomains) {
     EXPECT_EQ(fs::status(directory / key_file).permissions(),
               fs::perms::owner_read | fs::perms::owner_write);
   }
+}
+
+constexpr std::string_view kHostsFile = R"(shard_count = 2
+data_replica_count = 2
+
+[[hosts]]
+address = "a"
+roles = ["metadata", "data"]
+
+[[hosts]]
+address = "::1"
+roles = ["data"]
+data_port = 9000
+failure_domain = "rack 2"
+
+[[workers]]
+name = "team"
+subtree = "/teams/a/"
+read_only = true
+)";
+
+class HostsFileTest : public InitTest {
+ public:
+  ProgramResult run_with_text(const std::string& text) const {
+    write_text(hosts_file, text);
+    return run_capfs({"init", directory, "--hosts", hosts_file});
+  }
+
+  fs::path hosts_file = cluster.get_temporary_directory() / "hosts.toml";
+};
+
+TEST_F(HostsFileTest, CreatesServersAndWorkersFromAFileSavedOnWindows) {
+  ASSERT_OK(
+      run_with_text("\xef\xbb\xbf" + absl::StrReplaceAll(std::string(kHostsFile), {{"\n", "\r\n"}}))
+          .check_success());
+  const ClusterConfig config = read_cluster_config(directory / "cluster.toml").value();
+  EXPECT_EQ(config.shard_count, 2);
+  EXPECT_EQ(config.metadata_servers.at(0).address, (Address{"a", 7100}));
+  EXPECT_EQ(config.data_servers.at(0).failure_domain, "a");
+  EXPECT_EQ(config.data_servers.at(1).address, (Address{"::1", 9000}));
+  EXPECT_EQ(config.data_servers.at(1).failure_domain, "rack 2");
+  EXPECT_EQ(read_credentials(directory / "credentials/team.pem").value().identity.scope,
+            (AccessScope{.subtree = "/teams/a", .is_read_only = true}));
+}
+
+TEST_F(HostsFileTest, ErrorsNameTheFileLineAndCause) {
+  const std::vector<std::array<std::string, 3>> cases{
+      {"shard_count", "shards", ":1: shards: unknown key"},
+      {"shard_count = 2", "shard_count = 0", ":1: shard_count: 0 is not between"},
+      {"rack 2", "a", ":2: data_replica_count: 2 copies of each chunk need as many failure"},
+      {"\"a\"", "\"a:7000\"", ":5: address: must have no port"},
+      {"\"a\"", "\"a b\"", ":5: address: \"a b\" is no host name"},
+      {"[\"data\"]", "[\"storage\"]", ":10: roles: expected one or more of"},
+      {"\"metadata\", ", "", ":4: hosts: no [[hosts]] table has the role \"metadata\""},
+      {"data_port", "metadata_port", ":11: metadata_port: roles does not have"},
+      {"9000", "90000", ":11: data_port: 90000 is not between"},
+      {"\"team\"", "\"worker\"", ":15: name: worker is already in use"},
+      {"/teams/a/", "teams", ":16: subtree: path \"teams\" must start with"},
+      {"true", "\"yes\"", ":17: read_only: expected true or false"},
+      {"read_only", "readonly", ":17: readonly: unknown key"}};
+  for (const auto& [original, replacement, message] : cases) {
+    EXPECT_TRUE(has_failed_with(
+        run_with_text(absl::StrReplaceAll(std::string(kHostsFile), {{original, replacement}})),
+        kFailureStatus, hosts_file.native() + message));
+  }
+  EXPECT_TRUE(has_failed_with(run_capfs({"init", directory, "--hosts", hosts_file, "--shards=2"}),
+                              kFailureStatus, "excludes"));
+  EXPECT_FALSE(fs::exists(directory));
 }
 
 TEST_F(InitTest, NeverOverwritesKeys) {

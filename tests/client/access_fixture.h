@@ -13,7 +13,7 @@ class RawCaller {
       : cluster_(cluster),
         process_(start_process(cluster.get_world().get_host(host_name), identity)),
         endpoint_(process_.get_loop(), process_.get_transport()),
- peer_endpoint_(process_.get_loop(), process_.get_peer_transport()) {}
+        peer_endpoint_(process_.get_loop(), process_.get_peer_transport()) {}
   RawCaller(const RawCaller&) = delete;
   RawCaller& operator=(const RawCaller&) = delete;
   ~RawCaller() { process_.crash(); }
