@@ -12,6 +12,8 @@ foreach(role metadata data)
   configure_file(packaging/systemd/server.service.in ${unit_file} @ONLY)
   install(FILES ${unit_file} DESTINATION lib/systemd/system)
 endforeach()
+install(FILES packaging/systemd/capfs-expire@.service packaging/systemd/capfs-expire@.timer
+        DESTINATION lib/systemd/system)
 install(FILES packaging/systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME capfs.conf)
 
 install(FILES packaging/completion.bash RENAME capfs

@@ -16,6 +16,8 @@ void add_mount_commands(Command parent);
 void add_administrator_commands(Command parent);
 // server, set-shards, rebalance, progress, config
 void add_topology_commands(Command parent);
+// usage, expire
+void add_tree_commands(Command parent);
 // dev up, dev start, dev down
 void add_dev_commands(Command parent);
 // bench handoff, bench handoff-reader

@@ -61,6 +61,18 @@ std::string get_host_name() {
   return name.data();
 }
 
+Result<std::filesystem::path> create_temporary_directory() {
+  std::error_code error;
+  std::filesystem::path parent = std::filesystem::temp_directory_path(error);
+  if (!error) parent = std::filesystem::canonical(parent, error);
+  if (error) return make_system_error(error.value(), "the temporary directory (TMPDIR)");
+  std::string path = parent / "capfs-XXXXXX";
+  if (::mkdtemp(path.data()) == nullptr) {
+    return make_system_error(errno, "create " + escape_bytes(path));
+  }
+  return path;
+}
+
 std::filesystem::path get_credentials_path(const std::filesystem::path& cluster_file,
                                            const std::string& name) {
   return cluster_file.parent_path() / "credentials" / (name + ".pem");

@@ -33,6 +33,9 @@ void request_termination();
 
 std::string get_host_name();
 
+// Returns the canonical path of a new directory below TMPDIR.
+Result<std::filesystem::path> create_temporary_directory();
+
 // Returns where `capfs init` stores the credentials `name`, beside `cluster_file`.
 std::filesystem::path get_credentials_path(const std::filesystem::path& cluster_file,
                                            const std::string& name);

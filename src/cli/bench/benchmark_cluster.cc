@@ -21,7 +21,7 @@ BenchmarkCluster::~BenchmarkCluster() {
 Result<void> BenchmarkCluster::start(OptionValues options) {
   // The benchmarks use only the root shard, whose leader must not move back during a measurement.
   options.try_emplace("--shards", "1");
-  CAPFS_ASSIGN_OR_RETURN(directory_, create_benchmark_directory());
+  CAPFS_ASSIGN_OR_RETURN(directory_, create_temporary_directory());
   // A failed `dev up` stops what it has started.
   CAPFS_RETURN_IF_ERROR(run_dev_command("up", options));
   is_running_ = true;

@@ -5,6 +5,7 @@
 #include "base/text.h"
 #include "cli/dev/dev_settings.h"
 #include "cli/dev/mount_point.h"
+#include "cli/process_runtime.h"
 
 namespace capfs {
 namespace {
@@ -36,18 +37,6 @@ std::vector<std::filesystem::path> find_dev_mounts(const std::filesystem::path& 
   return mount_points;
 }
 
-Result<std::filesystem::path> create_benchmark_directory() {
-  std::error_code error;
-  std::filesystem::path parent = std::filesystem::temp_directory_path(error);
-  if (!error) parent = std::filesystem::canonical(parent, error);
-  if (error) return make_system_error(error.value(), "the temporary directory (TMPDIR)");
-  std::string path = parent / "capfs-bench-XXXXXX";
-  if (::mkdtemp(path.data()) == nullptr) {
-    return make_system_error(errno, "create " + escape_bytes(path));
-  }
-  return path;
-}
-
 TemporaryMounts::~TemporaryMounts() {
   if (!daemons_) return;
   if (const Result<void> result = daemons_->stop_started_daemons(kFlushTimeout); !result) {
@@ -63,7 +52,7 @@ TemporaryMounts::~TemporaryMounts() {
 Result<std::vector<std::filesystem::path>> TemporaryMounts::start_mounts(
     const std::filesystem::path& cluster_file, const OptionValues& client_options,
     size_t mount_count) {
-  CAPFS_ASSIGN_OR_RETURN(directory_, create_benchmark_directory());
+  CAPFS_ASSIGN_OR_RETURN(directory_, create_temporary_directory());
   daemons_.emplace(directory_,
                    DaemonArguments{.cluster_file = std::filesystem::absolute(cluster_file),
                                    .client_options = client_options});

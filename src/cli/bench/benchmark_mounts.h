@@ -14,9 +14,6 @@ Result<void> check_directory(const std::filesystem::path& path);
 // Returns the mounts of the running clients, if `cluster_file` is that of a `capfs dev` cluster.
 std::vector<std::filesystem::path> find_dev_mounts(const std::filesystem::path& cluster_file);
 
-// Returns the canonical path of a new directory below TMPDIR.
-Result<std::filesystem::path> create_benchmark_directory();
-
 // A directory below TMPDIR for a benchmark's logs and additional clients. The destructor stops
 // those clients and removes the directory with their caches.
 class TemporaryMounts {

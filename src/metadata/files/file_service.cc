@@ -33,6 +33,8 @@ class FileService : public ReplicatedService {
     register_call(kOperatorRoles, this, &FileService::serve_garbage_chunks);
     register_call(kOperatorRoles, this, &FileService::serve_live_chunks);
     register_call(kOperatorRoles, this, &FileService::serve_record_list);
+    register_call(kOperatorRoles, this, &FileService::serve_directory_scan);
+    register_call(kOperatorRoles, this, &FileService::serve_inodes);
     register_call(kAllRoles, this, &FileService::serve_statistics);
     register_call(kServerRoles, this, &FileService::serve_record);
     register_call(kServerRoles, this, &FileService::serve_lock);
@@ -178,6 +180,18 @@ class FileService : public ReplicatedService {
     CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
     CAPFS_CO_RETURN_IF_ERROR(co_await participant_.wait_for_frozen_locks());
     co_return list_records(state_, request);
+  }
+
+  Task<Result<proto::ScanDirectoryResponse>> serve_directory_scan(
+      RequestContext /*caller*/, proto::ScanDirectoryRequest request) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
+    co_return scan_directory(state_, request);
+  }
+
+  Task<Result<proto::ReadInodesResponse>> serve_inodes(RequestContext /*caller*/,
+                                                       proto::ReadInodesRequest request) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
+    co_return read_inodes(state_, request);
   }
 
   Task<Result<proto::GetShardStatisticsResponse>> serve_statistics(

@@ -240,6 +240,15 @@ class Planner {
   Result<void> add_remove(const proto::RemoveOperation& remove) {
     CAPFS_ASSIGN_OR_RETURN(const Location location, resolve(remove.parent_id(), remove.name()));
     CAPFS_RETURN_IF_ERROR(location.require_present());
+    const auto get_version = [](const proto::Attributes& inode) {
+      return std::tuple(inode.inode_id(), inode.data_version(), inode.change_time().seconds(),
+                        inode.change_time().nanoseconds());
+    };
+    if (remove.has_unchanged_inode() &&
+        get_version(*location.child) != get_version(remove.unchanged_inode())) {
+      return make_error(ErrorCode::kBusy, "inode_id={} has changed or was replaced",
+                        remove.unchanged_inode().inode_id());
+    }
     CAPFS_ASSIGN_OR_RETURN(PlannedInode removed, make_unlinked(location, remove.is_directory()));
     CAPFS_RETURN_IF_ERROR(set_entry(location, nullptr));
     add_subject(std::move(removed));

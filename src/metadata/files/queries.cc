@@ -17,6 +17,18 @@ Result<void> check_pin(const FileState& state, const proto::SessionHandle& sessi
                     session.session_id(), inode_id);
 }
 
+template <typename Response>
+void add_directory_page(const FileState& state, InodeId directory_id, std::string_view after_name,
+                        Response& response) {
+  response.set_is_last_page(true);
+  state.get_namespace().scan_entries(
+      directory_id, after_name, [&](const proto::DirectoryEntry& entry) {
+        response.set_is_last_page(response.entries_size() < int{kMaxDirectoryPageEntries});
+        if (response.is_last_page()) *response.add_entries() = entry;
+        return response.is_last_page();
+      });
+}
+
 }  // namespace
 
 Result<proto::ReadExtentsResponse> read_extents(const FileState& state,
@@ -52,13 +64,7 @@ Result<proto::ReadDirectoryResponse> read_directory(const FileState& state,
                          get_directory(state.get_namespace(), request.inode_id()));
   proto::ReadDirectoryResponse response;
   response.set_data_version(directory.data_version());
-  response.set_is_last_page(true);
-  state.get_namespace().scan_entries(
-      directory.inode_id(), request.after_name(), [&](const proto::DirectoryEntry& entry) {
-        response.set_is_last_page(response.entries_size() < int{kMaxDirectoryPageEntries});
-        if (response.is_last_page()) *response.add_entries() = entry;
-        return response.is_last_page();
-      });
+  add_directory_page(state, directory.inode_id(), request.after_name(), response);
   return response;
 }
 
@@ -126,6 +132,30 @@ proto::ListRecordsResponse list_records(const FileState& state,
     store.scan_all_entries(request.after_inode_id(), request.after_name(), add_entry);
   } else {
     store.scan_inodes(add_inode, request.after_inode_id());
+  }
+  return response;
+}
+
+proto::ScanDirectoryResponse scan_directory(const FileState& state,
+                                            const proto::ScanDirectoryRequest& request) {
+  proto::ScanDirectoryResponse response;
+  add_directory_page(state, request.directory_id(), request.after_name(), response);
+  return response;
+}
+
+Result<proto::ReadInodesResponse> read_inodes(const FileState& state,
+                                              const proto::ReadInodesRequest& request) {
+  if (request.inode_ids_size() > int{kMaxDirectoryPageEntries}) {
+    return make_error(ErrorCode::kInvalidArgument, "inode_ids has size={}, above the limit of {}",
+                      request.inode_ids_size(), kMaxDirectoryPageEntries);
+  }
+  proto::ReadInodesResponse response;
+  for (const InodeId inode_id : request.inode_ids()) {
+    Result<proto::Attributes> inode = state.get_namespace().get_inode(inode_id);
+    if (!inode) continue;
+    inode->clear_symlink_target();
+    inode->clear_extended_attributes();
+    *response.add_inodes() = *std::move(inode);
   }
   return response;
 }

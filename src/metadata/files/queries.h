@@ -21,6 +21,10 @@ proto::ListLiveChunksResponse list_live_chunks(const FileState& state,
                                                const proto::ListLiveChunksRequest& request);
 proto::ListRecordsResponse list_records(const FileState& state,
                                         const proto::ListRecordsRequest& request);
+proto::ScanDirectoryResponse scan_directory(const FileState& state,
+                                            const proto::ScanDirectoryRequest& request);
+Result<proto::ReadInodesResponse> read_inodes(const FileState& state,
+                                              const proto::ReadInodesRequest& request);
 proto::GetShardStatisticsResponse get_statistics(const FileState& state);
 
 }  // namespace capfs::files

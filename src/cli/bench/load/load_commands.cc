@@ -66,7 +66,7 @@ class LocalWorkers {
   }
 
   Result<void> start_workers(const LoadOptions& options, const Address& coordinator_address) {
-    CAPFS_ASSIGN_OR_RETURN(directory_, create_benchmark_directory());
+    CAPFS_ASSIGN_OR_RETURN(directory_, create_temporary_directory());
     OptionValues common = options.given_client_options;
     if (options.is_cold) common.try_emplace("--max-prefetched-entries", "0");
     common["--cluster"] = options.access.cluster_file;

@@ -3,11 +3,11 @@
 #include <deque>
 #include <thread>
 
-#include "base/posix_disk.h"
 #include "cli/bench/benchmark_mounts.h"
 #include "cli/bench/load/load_client.h"
 #include "cli/bench/load/load_coordinator.h"
 #include "cli/bench/load/load_result.h"
+#include "cli/direct_client.h"
 #include "cli/peer_network.h"
 
 namespace capfs {
@@ -17,24 +17,10 @@ using Clock = std::chrono::steady_clock;
 
 constexpr Duration kShutdownTimeout = 20s;
 
-// A client without a mount has no cache above it.
-class NullKernelCache final : public KernelCache {
- public:
-  Task<> invalidate_inode(InodeId /*inode_id*/, CapabilityBits /*lost_bits*/) override {
-    co_return;
-  }
-  Task<> invalidate_shard(ShardId /*shard_id*/) override { co_return; }
-  void invalidate_attributes(InodeId /*inode_id*/) override {}
-  void set_lease_deadline(ShardId /*shard_id*/, TimePoint /*deadline*/) override {}
-};
-
 // One client, with its own loop, sessions, connections and cache.
 struct HostedClient {
   SystemEventLoop* loop = nullptr;
-  Metrics metrics;
-  NullKernelCache kernel_cache;
-  std::unique_ptr<PosixDisk> disk;
-  std::unique_ptr<Client> client;
+  std::unique_ptr<DirectClient> client;  // Null for a mount.
   std::unique_ptr<LoadTarget> target;
   std::unique_ptr<LoadClient> load;
   TaskScope tasks;
@@ -76,7 +62,8 @@ class LoadWorker {
     std::vector<std::future<Result<void>>> closings;
     for (HostedClient& hosted : clients_) {
       if (!hosted.client) continue;
-      closings.push_back(start_task(*hosted.loop, hosted.tasks, hosted.client->shut_down()));
+      closings.push_back(
+          start_task(*hosted.loop, hosted.tasks, hosted.client->get_client().shut_down()));
     }
     wait_for_futures(closings, kShutdownTimeout);
   }
@@ -96,17 +83,13 @@ class LoadWorker {
     hosted.loop = network->loop.get();
     if (options.mount_point.empty()) {
       const std::filesystem::path directory = options.cache_directory / std::to_string(index);
-      CAPFS_ASSIGN_OR_RETURN(hosted.disk, PosixDisk::open(directory));
       ClientOptions client_options = options.client_options.client_options;
       client_options.client_name = get_host_name() + ":" + directory.native();
-      CAPFS_ASSIGN_OR_RETURN(client_options.instance_id, make_instance_id(directory));
       client_options.peer_mode = get_peer_mode(options.client_options.peer_mode_name);
-      CAPFS_ASSIGN_OR_RETURN(const PeerNetwork peer_network,
-                             create_peer_network(*runtime_, *hosted.loop, std::nullopt));
-      hosted.client = std::make_unique<Client>(
-          *hosted.loop, *network->transport, *hosted.disk, hosted.metrics, hosted.kernel_cache,
-          runtime_->get_config(), client_options, peer_network);
-      hosted.target = create_client_target(*hosted.client, hosted.metrics);
+      CAPFS_ASSIGN_OR_RETURN(hosted.client,
+                             DirectClient::create(*runtime_, *network, directory, client_options));
+      hosted.target =
+          create_client_target(hosted.client->get_client(), hosted.client->get_metrics());
     } else {
       hosted.target = create_mount_target(*hosted.loop, options.mount_point);
     }

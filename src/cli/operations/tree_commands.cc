@@ -1,0 +1,215 @@
+// usage, expire
+
+#include <absl/cleanup/cleanup.h>
+#include <sys/stat.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/text.h"
+#include "cli/commands.h"
+#include "cli/direct_client.h"
+#include "cli/operations/administrator_session.h"
+#include "metadata/administration/tree_scan.h"
+#include "protocol/access.pb.h"
+#include "rpc/access_scope.h"
+
+namespace capfs {
+namespace {
+
+struct TreeOptions {
+  AdministratorOptions administrator;
+  std::string path;
+  bool is_json = false;
+  uint32_t depth = 1;
+  std::optional<Duration> minimum_age;
+  bool is_dry_run = false;
+};
+
+struct Usage {
+  // A file with several links counts once in total.
+  void add_file(const proto::Attributes& inode) {
+    ++file_count;
+    size_bytes += inode.size() / inode.link_count();
+    stored_bytes += inode.allocated_bytes() / inode.link_count();
+  }
+
+  uint64_t file_count = 0;
+  uint64_t size_bytes = 0;
+  uint64_t stored_bytes = 0;
+};
+
+// `root_path` is "" for the root of the file system.
+using BatchVisitor =
+    std::function<Result<void>(const std::string& root_path, std::vector<ScannedEntry> entries)>;
+
+Result<void> scan_tree(AdministratorSession& session, const std::string& path,
+                       const BatchVisitor& visit_batch) {
+  Administrator& administrator = session.get_administrator();
+  proto::ResolveDirectoryRequest request;
+  CAPFS_ASSIGN_OR_RETURN(*request.mutable_path(), normalize_path(path));
+  CAPFS_ASSIGN_OR_RETURN(const auto root,
+                         session.run(administrator.call_shard<proto::ResolveDirectoryResponse>(
+                             kRootShardId, request)));
+  for (TreeScan scan(administrator, root.inode_id()); !scan.is_finished();) {
+    CAPFS_ASSIGN_OR_RETURN(std::vector<ScannedEntry> entries, session.run(scan.read_entries()));
+    CAPFS_RETURN_IF_ERROR(visit_batch(request.path(), std::move(entries)));
+  }
+  return {};
+}
+
+// Adds `entry` to each directory above it that is at most `max_depth` below `root_path`.
+void add_usage(const std::string& root_path, const ScannedEntry& entry, uint32_t max_depth,
+               std::map<std::string, Usage>& usages) {
+  const bool is_directory = S_ISDIR(entry.attributes.mode());
+  const std::string path = entry.directory_path + (is_directory ? "/" + entry.name : "") + "/";
+  size_t end = 0;
+  for (uint32_t depth = 0; depth <= max_depth && end != std::string::npos; ++depth) {
+    Usage& usage = usages[root_path + path.substr(0, end)];
+    if (!is_directory) usage.add_file(entry.attributes);
+    end = path.find('/', end + 1);
+  }
+}
+
+Result<void> run_usage(const TreeOptions& options) {
+  CAPFS_ASSIGN_OR_RETURN(const auto session, AdministratorSession::open(options.administrator));
+  std::map<std::string, Usage> usages;
+  CAPFS_RETURN_IF_ERROR(
+      scan_tree(*session, options.path, [&](const std::string& root_path, const auto& entries) {
+        usages.try_emplace(root_path);
+        for (const ScannedEntry& entry : entries)
+          add_usage(root_path, entry, options.depth, usages);
+        return Result<void>();
+      }));
+  nlohmann::ordered_json rows = nlohmann::ordered_json::array();
+  if (!options.is_json) fmt::print("{:>12} {:>12} {:>12}  Directory\n", "Stored", "Size", "Files");
+  for (const auto& [path, usage] : usages) {
+    const std::string name = path.empty() ? "/" : escape_bytes(path);
+    if (options.is_json) {
+      rows.push_back({{"path", name},
+                      {"stored_bytes", usage.stored_bytes},
+                      {"size_bytes", usage.size_bytes},
+                      {"file_count", usage.file_count}});
+    } else {
+      fmt::print("{:>12} {:>12} {:>12}  {}\n", format_bytes(usage.stored_bytes),
+                 format_bytes(usage.size_bytes), usage.file_count, name);
+    }
+  }
+  if (options.is_json) fmt::print("{}\n", rows.dump(2));
+  return {};
+}
+
+class Expiry {
+ public:
+  Expiry(const TreeOptions& options, SystemEventLoop& loop, Client& client)
+      : options_(options),
+        loop_(loop),
+        client_(client),
+        cutoff_seconds_((Duration(loop.get_wall_time_ns()) - *options.minimum_age) / 1s) {}
+
+  Task<Result<void>> expire_entries(std::string root_path, std::vector<ScannedEntry> entries) {
+    std::vector<Task<>> removals;
+    for (const ScannedEntry& entry : entries) {
+      const proto::Attributes& inode = entry.attributes;
+      // The change time is that of the file's arrival, also if an archive gave it an older one.
+      if (S_ISDIR(inode.mode()) ||
+          std::max(inode.change_time().seconds(), inode.modification_time().seconds()) >=
+              cutoff_seconds_) {
+        continue;
+      }
+      removals.push_back(expire_entry(root_path + entry.directory_path + "/" + entry.name, &entry));
+    }
+    co_await wait_for_all(loop_, std::move(removals));
+    co_return result_;
+  }
+
+  const Usage& get_expired_usage() const { return expired_usage_; }
+
+ private:
+  Task<> expire_entry(std::string path, const ScannedEntry* entry) {
+    if (!options_.is_dry_run) {
+      proto::RemoveOperation operation;
+      operation.set_parent_id(entry->directory_id);
+      operation.set_name(entry->name);
+      *operation.mutable_unchanged_inode() = entry->attributes;
+      const Result<void> removal = co_await client_.remove(std::move(operation));
+      // The file has changed or gone since the scan.
+      for (const ErrorCode code :
+           {ErrorCode::kBusy, ErrorCode::kNotFound, ErrorCode::kStaleInode}) {
+        if (has_error(removal, code)) co_return;
+      }
+      if (!removal) {
+        result_ = make_error(removal.error().code, "remove {}: {}", escape_bytes(path),
+                             removal.error().message);
+        co_return;
+      }
+    }
+    expired_usage_.add_file(entry->attributes);
+    fmt::print("{}\n", escape_bytes(path));
+  }
+
+  const TreeOptions& options_;
+  SystemEventLoop& loop_;
+  Client& client_;
+  const int64_t cutoff_seconds_;
+  Usage expired_usage_;
+  Result<void> result_;
+};
+
+Result<void> run_expire(const TreeOptions& options) {
+  CAPFS_ASSIGN_OR_RETURN(const auto session, AdministratorSession::open(options.administrator));
+  CAPFS_ASSIGN_OR_RETURN(const std::filesystem::path cache_directory, create_temporary_directory());
+  const absl::Cleanup remove_cache = [&] {
+    std::error_code ignored_error;
+    std::filesystem::remove_all(cache_directory, ignored_error);
+  };
+  CAPFS_ASSIGN_OR_RETURN(const auto runtime,
+                         ProcessRuntime::create(options.administrator.access, Role::kAdministrator,
+                                                kAdministratorName));
+  CAPFS_ASSIGN_OR_RETURN(const NetworkLoop* network, runtime->add_loop("client"));
+  CAPFS_ASSIGN_OR_RETURN(
+      const auto client,
+      DirectClient::create(
+          *runtime, *network, cache_directory,
+          {.client_name = "expire", .disk_cache_bytes = 0, .peer_mode = PeerMode::kOff}));
+  SystemEventLoop& loop = *network->loop;
+  runtime->start_loops();
+
+  Expiry expiry(options, loop, client->get_client());
+  const Result<void> result =
+      scan_tree(*session, options.path, [&](const std::string& root_path, auto entries) {
+        return run_task_and_wait(loop, expiry.expire_entries(root_path, std::move(entries)));
+      });
+  std::ignore = run_task_and_wait(loop, client->get_client().shut_down());  // It wrote no data.
+  runtime->stop_loops();
+  std::fflush(stdout);
+  fmt::print(stderr, "{} {} files with {}.\n", options.is_dry_run ? "Would remove" : "Removed",
+             expiry.get_expired_usage().file_count,
+             format_bytes(expiry.get_expired_usage().stored_bytes));
+  return result;
+}
+
+TreeOptions& add_tree_options(Command command, Result<void> (*run)(const TreeOptions&)) {
+  TreeOptions& options = command.set_action(run);
+  command.add_text({"PATH", "A directory, from the root of the file system", /*is_required=*/true},
+                   options.path);
+  add_administrator_options(command, options.administrator);
+  return options;
+}
+
+}  // namespace
+
+void add_tree_commands(Command parent) {
+  Command usage = parent.add_subcommand("usage", "Report the files and bytes of each directory");
+  TreeOptions& usage_options = add_tree_options(usage, run_usage);
+  usage.add_count({"--depth", "Levels of subdirectories to report"}, usage_options.depth, 0, 1000);
+  usage.add_flag({"--json", "Print a JSON array"}, usage_options.is_json);
+
+  Command expire =
+      parent.add_subcommand("expire", "Remove the files below a directory that are too old");
+  TreeOptions& expire_options = add_tree_options(expire, run_expire);
+  expire.add_duration({"--older-than", "Since the file's last change", /*is_required=*/true},
+                      expire_options.minimum_age);
+  expire.add_flag({"--dry-run", "Only list the files"}, expire_options.is_dry_run);
+}
+
+}  // namespace capfs
