@@ -3,6 +3,9 @@
 #include <gtest/gtest.h>
 
 #include <array>
+#include <cstring>
+
+#include "base/buffer_pool.h"
 
 namespace capfs {
 namespace {
@@ -21,6 +24,27 @@ TEST(BufferTest, ConcatenateCopiesOnlySeveralParts) {
   EXPECT_EQ(Buffer::concatenate(parts).get_view(), "abc");
   EXPECT_EQ(Buffer::concatenate(std::span(parts).first(1)).data(), parts[0].data());
   EXPECT_TRUE(Buffer::concatenate({}).empty());
+}
+
+TEST(BufferPoolTest, SlotsAreDisjointAndUnusedSlabsAreUnmapped) {
+  BufferPool pool;
+  std::vector<std::shared_ptr<char>> slots;
+  for (int index = 0; index < 64; ++index) {
+    slots.push_back(pool.allocate_slot(BufferPool::kSlotSize));
+    std::memset(slots.back().get(), index, BufferPool::kSlotSize);
+  }
+  for (int index = 0; index < 64; ++index) {
+    EXPECT_EQ(slots[index].get()[0], index);
+    EXPECT_EQ(slots[index].get()[BufferPool::kSlotSize - 1], index);
+  }
+  const size_t peak_bytes = pool.get_mapped_bytes();
+  for (std::shared_ptr<char>& slot : slots) {
+    slot.reset();
+    slot = pool.allocate_slot(kMiB);
+  }
+  EXPECT_EQ(pool.get_mapped_bytes(), peak_bytes);
+  slots.clear();
+  EXPECT_EQ(pool.get_mapped_bytes(), BufferPool::kMaxUnusedSlabCount * BufferPool::kSlabSize);
 }
 
 TEST(BufferDeathTest, SliceOutsideTheBufferAborts) {

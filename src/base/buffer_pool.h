@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "base/units.h"
+
+namespace capfs {
+
+// Storage for chunk-sized buffers in transparent huge pages, which make page faults, TLB misses and
+// the kernel's pinning of pages cheaper. See journal/data-pipeline.md. Thread-safe. The pool must
+// outlive its slots.
+class BufferPool {
+ public:
+  // A chunk and the header of a message that carries it.
+  static constexpr size_t kSlotSize = kMiB + (64 * kKiB);
+  static constexpr size_t kSlabSize = 16 * kMiB;
+  // Further unused slabs are returned to the operating system.
+  static constexpr size_t kMaxUnusedSlabCount = 2;
+
+  BufferPool() = default;
+  BufferPool(const BufferPool&) = delete;
+  BufferPool& operator=(const BufferPool&) = delete;
+  ~BufferPool();
+
+  // Returns uninitialized, page-aligned storage. Requires size <= kSlotSize.
+  std::shared_ptr<char> allocate_slot(size_t size);
+  size_t get_mapped_bytes() const;
+
+ private:
+  void release_slot(char* slot);
+
+  mutable std::mutex mutex_;
+  // The free slots, by the address of their slab. Allocation prefers the first slab, so that the
+  // last ones become unused.
+  std::map<char*, std::vector<char*>> slabs_;
+};
+
+}  // namespace capfs
