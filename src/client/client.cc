@@ -33,7 +33,7 @@ struct Client::Components final : SessionListener {
         peers(PeerTransfer::create(loop, peer_network, chunk_io->get_caller(), metrics, options)),
         chunks(loop, *chunk_io, *cache, peers.get(), metrics),
         metadata(inodes, *cache, metrics),
-        reader(loop, chunks, metadata, options),
+        reader(loop, chunks, metadata, *cache, options),
         prefetcher(loop, inodes, reader, metrics, options),
         uploader(loop, *chunk_io, *cache, dirty_memory, metrics),
         flusher(loop, inodes, uploader, reader, metadata, dirty_memory, metrics, options),

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/cached_inode.h"
+#include "client/read/read_ahead_planner.h"
 
 namespace capfs {
 
@@ -22,12 +23,7 @@ struct OpenFile {
   uint64_t initial_loss_count = 0;
   bool has_lost_lock = false;
   bool is_closed = false;
-
-  // The current sequential run of reads, and how far read-ahead has been started for it.
-  uint64_t next_read_offset = 0;
-  uint64_t sequential_bytes = 0;
-  uint64_t read_ahead_offset = 0;
-  uint64_t read_ahead_generation = 0;
+  ReadAheadPlanner read_ahead;
 };
 
 }  // namespace capfs

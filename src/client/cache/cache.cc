@@ -91,6 +91,13 @@ class TieredCache final : public Cache {
     insert_in_memory(run);
   }
 
+  void release_memory(const Digest& digest) override {
+    const EntryKey key{digest, EntryKind::kChunk};
+    if ((recent_runs_.get_block_mask(key) & ~get_stored_mask(key)) != 0) return;
+    recent_runs_.erase_runs(key);
+    enforce_memory_limit();
+  }
+
   Task<> wait_for_write_capacity() override {
     while (get_queued_bytes() > memory_bytes_ / kWriteWaitDivisor) {
       const Duration remaining = last_progress_time_ + kWriteStallTimeout - loop_.get_time();

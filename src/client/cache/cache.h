@@ -47,6 +47,8 @@ class Cache {
   virtual bool contains_blocks(const Digest& digest, BlockRange blocks) const = 0;
   // Makes the verified `slice` readable at once, and writes it to disk in the background.
   virtual void insert_blocks(ChunkSlice slice) = 0;
+  // Frees the memory of a chunk that is unlikely to be read soon, if the disk tier has it.
+  virtual void release_memory(const Digest& digest) = 0;
   // Resumes when the memory that background disk writes hold is below its bound. Producers await
   // it before they fetch more. It does not wait for a disk that has stopped making progress.
   virtual Task<> wait_for_write_capacity() = 0;

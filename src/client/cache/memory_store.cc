@@ -53,6 +53,13 @@ void MemoryStore::erase_run(const EntryKey& key, uint32_t begin_block) {
   if (position != runs_by_position_.end()) erase_position(position);
 }
 
+void MemoryStore::erase_runs(const EntryKey& key) {
+  auto position = runs_by_position_.lower_bound({key, 0});
+  while (position != runs_by_position_.end() && position->first.key == key) {
+    position = erase_position(position);
+  }
+}
+
 void MemoryStore::evict_down_to(uint64_t byte_count) {
   while (used_bytes_ > byte_count) erase_run(runs_.front().key, runs_.front().blocks.begin);
 }

@@ -27,6 +27,7 @@ class MemoryStore {
   void insert_run(BlockRun run);
   // Removes the run of `key` that starts at `begin_block`, if there is one.
   void erase_run(const EntryKey& key, uint32_t begin_block);
+  void erase_runs(const EntryKey& key);
   void evict_down_to(uint64_t byte_count);
 
   // Returns a run that has the block and marks it as used, or null. Valid until the next change.

@@ -5,11 +5,9 @@
 namespace capfs {
 namespace {
 
-// The kernel splits a large read into concurrent requests, which may arrive out of order.
-constexpr uint64_t kMinSequentialDistance = 128 * kKiB;
-constexpr uint64_t kMaxSequentialDistance = 4 * kMiB;
-// The read-ahead window, as a multiple of the bytes already read sequentially.
-constexpr uint64_t kWindowGrowthFactor = 4;
+// A stream beyond this size releases the memory of what it has read, except for the last bytes.
+constexpr uint64_t kMinReleasingStreamBytes = 16 * kMiB;
+constexpr uint64_t kRetainedStreamBytes = 4 * kMiB;
 constexpr uint64_t kMaxConcurrentWindows = 2;
 constexpr Duration kCommitPollInterval = 10ms;
 
@@ -27,10 +25,11 @@ Result<void> check_complete(const CachedInode& inode, uint64_t begin, uint64_t e
 }  // namespace
 
 FileReader::FileReader(EventLoop& loop, ChunkFetcher& chunks, MetadataFetcher& metadata,
-                       const ClientOptions& options)
+                       Cache& cache, const ClientOptions& options)
     : loop_(loop),
       chunks_(chunks),
       metadata_(metadata),
+      cache_(cache),
       options_(options),
       read_ahead_bytes_(loop, std::min(kMaxConcurrentWindows * options.read_ahead_bytes,
                                        options.memory_cache_bytes / 2)) {}
@@ -134,37 +133,41 @@ Task<> FileReader::fetch_extent(FillToken token, proto::Extent extent, ByteMap* 
 
 void FileReader::read_ahead(const FillToken& token, OpenFile& file, uint64_t offset,
                             uint32_t size) {
-  const uint64_t distance =
-      std::max(offset, file.next_read_offset) - std::min(offset, file.next_read_offset);
-  if (distance >
-      std::clamp(file.sequential_bytes / 2, kMinSequentialDistance, kMaxSequentialDistance)) {
-    file.sequential_bytes = file.next_read_offset = file.read_ahead_offset = 0;
-  }
   const CachedInode& inode = token.get_inode();
-  if (std::exchange(file.read_ahead_generation, inode.fill_generation) != inode.fill_generation) {
-    file.read_ahead_offset = 0;
+  // A read at the end of the file says nothing about the next one.
+  if (offset >= inode.attributes.size()) return;
+  ReadAheadPlanner::Stream& stream =
+      file.read_ahead.record_read(offset, size, inode.fill_generation);
+  if (stream.byte_count > kMinReleasingStreamBytes) {
+    const uint64_t end =
+        (offset - std::min(offset, kRetainedStreamBytes)) / kSegmentSize * kSegmentSize;
+    if (stream.released_offset < end) {
+      tasks_.spawn(release_range(token, std::exchange(stream.released_offset, end), end));
+    }
   }
-  const uint64_t window =
-      std::min(options_.read_ahead_bytes, kWindowGrowthFactor * file.sequential_bytes);
-  file.sequential_bytes += size;
-  file.next_read_offset = std::max(file.next_read_offset, offset + size);
-  if (window < kBlockSize) return;
 
-  // Whole segments make fewer and larger requests, once the window is worth one. The first range
-  // includes this read, which shares its transfer, but not the block that the previous read
-  // fetched.
-  const uint64_t unit = window >= kSegmentSize ? kSegmentSize : kBlockSize;
+  // The first range includes this read, which shares its transfer, but not the block that the
+  // previous read fetched.
   const uint64_t end =
-      std::min(inode.attributes.size(), divide_rounding_up(offset + size + window, unit) * unit);
-  file.read_ahead_offset =
-      std::max(file.read_ahead_offset, divide_rounding_up(offset, kBlockSize) * kBlockSize);
-  while (file.read_ahead_offset < end) {
-    const uint64_t begin = file.read_ahead_offset;
+      std::min(inode.attributes.size(), stream.get_window_end(options_.read_ahead_bytes));
+  stream.fetched_offset =
+      std::max(stream.fetched_offset, divide_rounding_up(offset, kBlockSize) * kBlockSize);
+  while (stream.fetched_offset < end) {
+    const uint64_t begin = stream.fetched_offset;
     const uint64_t range_end = std::min(end, ((begin / kSegmentSize) + 1) * kSegmentSize);
     Semaphore::Permit permit = read_ahead_bytes_.try_acquire(range_end - begin);
     if (!permit) return;
-    file.read_ahead_offset = range_end;
+    stream.fetched_offset = range_end;
     tasks_.spawn(prefetch_range(token, begin, range_end, std::move(permit)));
+  }
+}
+
+Task<> FileReader::release_range(FillToken token, uint64_t begin, uint64_t end) {
+  const auto extents = co_await metadata_.find_extents(token, begin, end);
+  if (!extents) co_return;
+  for (const proto::Extent& extent : *extents) {
+    if (!extent.has_chunk()) continue;
+    if (const auto digest = parse_digest(extent.chunk().digest())) cache_.release_memory(*digest);
   }
 }
 

@@ -10,7 +10,7 @@ namespace capfs {
 // Assembles file content from the committed extents and the buffered writes, and reads ahead.
 class FileReader {
  public:
-  FileReader(EventLoop& loop, ChunkFetcher& chunks, MetadataFetcher& metadata,
+  FileReader(EventLoop& loop, ChunkFetcher& chunks, MetadataFetcher& metadata, Cache& cache,
              const ClientOptions& options);
 
   // Returns the bytes as they are when the caller resumes. Fails with kStaleFill, after which the
@@ -21,7 +21,8 @@ class FileReader {
   Task<Result<void>> fetch_extents(FillToken token, std::vector<proto::Extent> extents,
                                    ByteMap* output);
 
-  // Records a read of `file`, and prefetches beyond it if the reads are sequential.
+  // Records a read of `file`, and prefetches beyond it if the reads are sequential. A long
+  // sequence also releases the memory behind it, so that it reuses a few buffers.
   void read_ahead(const FillToken& token, OpenFile& file, uint64_t offset, uint32_t size);
 
  private:
@@ -29,10 +30,12 @@ class FileReader {
   Task<Result<ByteMap>> read_snapshot(FillToken token, uint64_t begin, uint64_t end,
                                       ReadState::ActiveRead* active_read);
   Task<> prefetch_range(FillToken token, uint64_t begin, uint64_t end, Semaphore::Permit permit);
+  Task<> release_range(FillToken token, uint64_t begin, uint64_t end);
 
   EventLoop& loop_;
   ChunkFetcher& chunks_;
   MetadataFetcher& metadata_;
+  Cache& cache_;
   const ClientOptions& options_;
   Semaphore read_ahead_bytes_;
   TaskScope tasks_;

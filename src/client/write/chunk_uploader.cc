@@ -91,7 +91,10 @@ Task<> ChunkUploader::upload_chunk(const Upload* upload) {
   // Only the digest in a committed map, or this client's dirty data, leads to this entry.
   slot.reset();
   co_await cache_.wait_for_write_capacity();
+  const Digest digest = slice.digest;
   cache_.insert_blocks(std::move(slice));
+  // A full chunk is part of a large file, which would otherwise displace the whole memory cache.
+  if (chunk.size == kMaxChunkSize) cache_.release_memory(digest);
 }
 
 Task<> ChunkUploader::transfer_chunk(const Upload* upload, ChunkSlice slice) {

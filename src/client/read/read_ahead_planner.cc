@@ -1,0 +1,59 @@
+#include "client/read/read_ahead_planner.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/chunk.h"
+#include "protocol/limits.h"
+
+namespace capfs {
+namespace {
+
+constexpr size_t kMaxStreamCount = 8;
+constexpr uint64_t kMaxReorderDistance = 4 * kMiB;
+// The window, relative to the bytes read. It is also what a stream wastes when it ends.
+constexpr uint64_t kWindowFactorFromStart = 8;
+constexpr uint64_t kWindowDivisorAfterSeek = 4;
+
+// The kernel splits a large read into concurrent requests, which may arrive out of order.
+bool continues_stream(const ReadAheadPlanner::Stream& stream, uint64_t offset, uint32_t size) {
+  const uint64_t distance =
+      std::max(offset, stream.next_offset) - std::min(offset, stream.next_offset);
+  return distance <= std::min(kMaxReorderDistance, (2 * uint64_t{size}) + (stream.byte_count / 8));
+}
+
+}  // namespace
+
+uint64_t ReadAheadPlanner::Stream::get_window_end(uint64_t max_window_bytes) const {
+  const uint64_t window =
+      std::min(max_window_bytes, is_from_start ? byte_count * kWindowFactorFromStart
+                                               : byte_count / kWindowDivisorAfterSeek);
+  if (window < kBlockSize) return 0;
+  // Whole segments make fewer and larger requests, once the window is worth one.
+  const uint64_t unit = window >= kSegmentSize ? kSegmentSize : kBlockSize;
+  return divide_rounding_up(next_offset + window, unit) * unit;
+}
+
+ReadAheadPlanner::Stream& ReadAheadPlanner::record_read(uint64_t offset, uint32_t size,
+                                                        uint64_t fill_generation) {
+  if (std::exchange(fill_generation_, fill_generation) != fill_generation) {
+    for (Stream& stream : streams_) stream.fetched_offset = 0;
+  }
+  auto match = std::ranges::find_if(
+      streams_, [&](const Stream& stream) { return continues_stream(stream, offset, size); });
+  if (match == streams_.end()) {
+    if (streams_.size() == kMaxStreamCount) streams_.pop_back();
+    match = streams_.insert(
+        streams_.end(),
+        {.is_from_start = offset == 0, .next_offset = offset, .released_offset = offset});
+  }
+  std::rotate(streams_.begin(), match, std::next(match));
+  Stream& stream = streams_.front();
+  if (offset + size > stream.next_offset) {
+    stream.byte_count += offset + size - std::max(offset, stream.next_offset);
+    stream.next_offset = offset + size;
+  }
+  return stream;
+}
+
+}  // namespace capfs
