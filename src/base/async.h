@@ -171,4 +171,13 @@ auto run_offloaded(EventLoop& loop, WorkKind kind, Work work) {
   }
 }
 
+// Runs `work`, which hashes or copies `byte_count` bytes, like run_offloaded(). Small work runs on
+// the loop instead, because it takes less time than waking a thread.
+template <typename Work>
+Task<std::invoke_result_t<Work&>> run_computation(EventLoop* loop, size_t byte_count, Work work) {
+  constexpr size_t kMaxInlineBytes = 64 * kKiB;
+  if (byte_count <= kMaxInlineBytes) co_return work();
+  co_return co_await run_offloaded(*loop, WorkKind::kCompute, std::move(work));
+}
+
 }  // namespace capfs

@@ -25,6 +25,11 @@ constexpr Duration kMaxInlineDuration = 200us;
 // The loop whose callbacks the current thread is running.
 thread_local const void* current_loop = nullptr;
 
+// Whether the current thread is inside a dispatch() that may still adopt compute work, or has.
+enum class Adoption : uint8_t { kForbidden, kAllowed, kPending };
+thread_local Adoption adoption = Adoption::kForbidden;
+thread_local bool is_adopting_thread = false;
+
 Duration read_clock(clockid_t clock_id) {
   timespec time{};
   clock_gettime(clock_id, &time);
@@ -297,6 +302,8 @@ uint64_t SystemEventLoop::generate_random() {
   return value;
 }
 
+void SystemEventLoop::adopt_compute_work_on_this_thread() { is_adopting_thread = true; }
+
 void SystemEventLoop::post(Callback callback) {
   state_->add_callback(std::move(callback), /*may_run_inline=*/false);
 }
@@ -304,7 +311,12 @@ void SystemEventLoop::post(Callback callback) {
 void SystemEventLoop::dispatch(Callback callback) {
   // The callback may let another thread destroy the loop before this call returns.
   const std::shared_ptr<State> state = state_;
+  const bool may_adopt = is_adopting_thread && current_loop == nullptr;
+  if (may_adopt) adoption = Adoption::kAllowed;
   state->add_callback(std::move(callback), /*may_run_inline=*/true);
+  if (may_adopt && std::exchange(adoption, Adoption::kForbidden) == Adoption::kPending) {
+    state->run_next_work(WorkKind::kCompute);
+  }
 }
 
 TimerId SystemEventLoop::start_timer(Duration delay, Callback callback) {
@@ -315,6 +327,11 @@ void SystemEventLoop::cancel_timer(TimerId timer_id) { state_->cancel_timer(time
 
 void SystemEventLoop::offload(WorkKind kind, Callback work, Callback completion) {
   if (!state_->add_work(kind, std::move(work), std::move(completion))) return;
+  if (kind == WorkKind::kCompute && adoption == Adoption::kAllowed &&
+      current_loop == state_.get()) {
+    adoption = Adoption::kPending;
+    return;
+  }
   pools_->get_pool(kind).submit([state = state_, kind] { state->run_next_work(kind); });
 }
 

@@ -45,6 +45,10 @@ class SystemEventLoop final : public EventLoop {
   // Runs `callback` on the loop and blocks until it has returned. Returns false if the loop stopped
   // first. Must not be called on the loop.
   bool run_and_wait(Callback callback);
+  // From now on, when dispatch() runs callbacks on the calling thread, that thread also runs the
+  // first compute work that they offload, after it has left the loop. For threads that have just
+  // produced the input of such work: it saves a wake-up and a transfer between processor caches.
+  static void adopt_compute_work_on_this_thread();
 
   TimePoint get_time() const override;
   int64_t get_wall_time_ns() const override;

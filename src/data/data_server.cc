@@ -185,9 +185,8 @@ class DataServerImplementation final : public DataServer {
     CAPFS_CO_ASSIGN_OR_RETURN(const ChunkKey key, parse_key(request.chunk()));
     CAPFS_CO_ASSIGN_OR_RETURN(ChunkSlice chunk,
                               assemble_chunk(request.chunk(), request.block_hashes(), payload));
-    const uint32_t checksum = co_await run_offloaded(context_.loop, WorkKind::kCompute, [payload] {
-      return compute_crc32c(payload.get_view());
-    });
+    const uint32_t checksum = co_await run_computation(
+        &context_.loop, payload.size(), [payload] { return compute_crc32c(payload.get_view()); });
     if (checksum != request.payload_crc32c()) {
       co_return make_error(ErrorCode::kCorrupt, "chunk={} has payload_crc32c={:#x}, expected {:#x}",
                            key.format(), checksum, request.payload_crc32c());

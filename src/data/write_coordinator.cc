@@ -156,12 +156,12 @@ Task<Result<void>> WriteCoordinator::write_chunk(ChunkKey key, ChunkSlice chunk)
   }
   CAPFS_CO_ASSIGN_OR_RETURN(
       proto::ReplicateChunkRequest request,
-      co_await run_offloaded(context_.loop, WorkKind::kCompute,
-                             [key, chunk]() -> Result<proto::ReplicateChunkRequest> {
-                               auto checked_request = make_replicate_request(key, chunk);
-                               CAPFS_RETURN_IF_ERROR(verify_chunk_slice(chunk));
-                               return checked_request;
-                             }));
+      co_await run_computation(&context_.loop, chunk.chunk_size,
+                               [key, chunk]() -> Result<proto::ReplicateChunkRequest> {
+                                 auto checked_request = make_replicate_request(key, chunk);
+                                 CAPFS_RETURN_IF_ERROR(verify_chunk_slice(chunk));
+                                 return checked_request;
+                               }));
   Write write(*this, key, std::move(chunk), std::move(request));
   co_return co_await write.run_until_durable();
 }

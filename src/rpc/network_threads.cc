@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <boost/asio/executor_work_guard.hpp>
 
+#include "base/system_event_loop.h"
+
 namespace capfs {
 
 void NetworkContext::offload_handshake(Callback job) {
@@ -43,6 +45,7 @@ NetworkContext& NetworkThreads::Implementation::select_context() {
     context->handshake_pool = &handshake_pool_;
     workers_.push_back({context, std::thread([context] {
                           set_thread_name("network");
+                          SystemEventLoop::adopt_compute_work_on_this_thread();
                           const auto guard = boost::asio::make_work_guard(context->io_context);
                           context->io_context.run();
                         })});

@@ -16,8 +16,8 @@ Task<Result<ChunkSlice>> read_from_server(OperationContext* context, ServerIndex
   context->map_fetcher.observe_version(server_index, reply.body.map_version());
   slice.block_hashes = std::move(*reply.body.mutable_block_hashes());
   slice.data = std::move(reply.payload);
-  CAPFS_CO_RETURN_IF_ERROR(co_await run_offloaded(context->loop, WorkKind::kCompute,
-                                                  [slice] { return verify_chunk_slice(slice); }));
+  CAPFS_CO_RETURN_IF_ERROR(co_await run_computation(&context->loop, slice.data.size(),
+                                                    [slice] { return verify_chunk_slice(slice); }));
   context->transferred_bytes.Increment(static_cast<double>(slice.data.size()));
   co_return slice;
 }

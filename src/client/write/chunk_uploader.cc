@@ -58,10 +58,10 @@ Task<> ChunkUploader::run_upload(Upload upload) {
 
 Task<> ChunkUploader::upload_chunk(const Upload* upload) {
   DirtyChunk& chunk = *upload->chunk;
-  ChunkSlice slice = co_await run_offloaded(loop_, WorkKind::kCompute,
-                                            [parts = chunk.content.get_parts(0, chunk.size)] {
-                                              return hash_chunk(Buffer::concatenate(parts));
-                                            });
+  ChunkSlice slice = co_await run_computation(&loop_, chunk.size,
+                                              [parts = chunk.content.get_parts(0, chunk.size)] {
+                                                return hash_chunk(Buffer::concatenate(parts));
+                                              });
   chunk.content.assign(0, slice.data);
 
   Semaphore& slots = chunk.size > kMaxSmallChunkSize ? large_chunk_slots_ : small_chunk_slots_;
