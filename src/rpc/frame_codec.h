@@ -28,6 +28,10 @@ class FrameDecoder {
   Result<std::optional<Frame>> commit_input(size_t size);
   bool has_partial_frame() const { return position_ > 0; }
   size_t get_partial_frame_size() const { return position_; }
+  // Returns how many bytes of the current frame are known to be missing.
+  size_t get_missing_size() const {
+    return prefix_.size() + frame_.header.size() + frame_.payload.size() - position_;
+  }
 
  private:
   FramePrefix prefix_{};

@@ -270,10 +270,23 @@ class SocketConnection final : public TlsConnection,
   void wait_for_input() {
     if (is_waiting_for_input_ || !may_read()) return;
     is_waiting_for_input_ = true;
+    update_receive_threshold();
     socket_.async_wait(Socket::wait_read, make_handler([this](error_code /*error*/) {
                          is_waiting_for_input_ = false;
                          return read_batch();
                        }));
+  }
+
+  // Within a large frame, the thread wakes once for each batch and not for each packet. The session
+  // may hold up to one record of the missing bytes.
+  void update_receive_threshold() {
+    constexpr size_t kMaxBufferedBytes = SSL3_RT_MAX_PACKET_SIZE;
+    const size_t missing_size = decoder_.get_missing_size();
+    const int threshold = static_cast<int>(
+        std::clamp(missing_size, kMaxBufferedBytes + 1, kMaxBufferedBytes + kBatchSize) -
+        kMaxBufferedBytes);
+    if (std::exchange(receive_threshold_, threshold) == threshold) return;
+    setsockopt(socket_.native_handle(), SOL_SOCKET, SO_RCVLOWAT, &threshold, sizeof(threshold));
   }
 
   bool may_read() const {
@@ -452,6 +465,7 @@ class SocketConnection final : public TlsConnection,
   Frame unencrypted_;          // The remainder of the frame that is being written.
   std::string unsent_output_;  // Not empty exactly while wait_for_output_space() is pending.
   bool has_started_handshake_ = false;
+  int receive_threshold_ = 1;
   bool is_established_ = false;
   bool is_waiting_for_input_ = false;
 };
