@@ -41,13 +41,13 @@ class ChunkOperation {
 
   // Fails with the error of make_attempt() or check_final_error(), or with kUnavailable.
   Task<Result<T>> run_attempts() {
-    const TimePoint start_time = context_.loop.get_time();
+    last_attempt_time_ = context_.loop.get_time();
     while (true) {
       CAPFS_CO_RETURN_IF_ERROR(start_attempt_if_needed());
       CAPFS_CO_RETURN_IF_ERROR(check_final_error());
       if (attempts_.get_pending_attempts().empty()) {
         context_.map_fetcher.request_refresh();
-        if (context_.loop.get_time() - start_time >= kTargetWaitTimeout) {
+        if (context_.loop.get_time() - last_attempt_time_ >= kTargetWaitTimeout) {
           co_return make_error(ErrorCode::kUnavailable, "no data server is usable: {}",
                                last_failure_);
         }
@@ -101,9 +101,13 @@ class ChunkOperation {
 
   Result<void> start_attempt_if_needed() {
     const auto& pending = attempts_.get_pending_attempts();
+    const uint64_t map_version = context_.caller.get_map()->version();
+    // Refusals under an older map say nothing about the current one.
+    const size_t max_attempt_count =
+        map_version > last_attempt_map_version_ ? 2 * kMaxAttemptCount : kMaxAttemptCount;
     // A pending attempt may be lost with a connection that a reboot left open. It keeps the
     // operation from ending, so attempts continue beyond the limit at a low rate.
-    if (attempt_count_ >= kMaxAttemptCount &&
+    if (attempt_count_ >= max_attempt_count &&
         (pending.empty() || pending.size() >= kMaxAttemptCount ||
          context_.loop.get_time() - last_attempt_time_ < kTargetWaitTimeout)) {
       return {};
@@ -122,6 +126,7 @@ class ChunkOperation {
     if (!target) return {};
     CAPFS_ASSIGN_OR_RETURN(Task<Result<T>> task, make_attempt(*target));
     ++attempt_count_;
+    last_attempt_map_version_ = map_version;
     last_attempt_time_ = context_.loop.get_time();
     context_.attempt_count.Increment();
     if (is_hedge) context_.hedge_count.Increment();
@@ -139,6 +144,7 @@ class ChunkOperation {
   OperationContext& context_;
   size_t attempt_count_ = 0;
   TimePoint last_attempt_time_;
+  uint64_t last_attempt_map_version_ = 0;
   std::string last_failure_ = "the cluster map is unknown, or its servers are down or silent";
   AttemptGroup<T> attempts_;
 };
