@@ -190,5 +190,33 @@ TEST_F(SystemEventLoopTest, IdleLoopThreadDoesNotWake) {
   EXPECT_LE(samples.at(1).ru_nvcsw - samples.at(0).ru_nvcsw, 5);
 }
 
+TEST(WorkAdoptionTest, DispatchingThreadRunsOneWorkItemOutsideTheLoop) {
+  SystemEventLoop loop;
+  loop.start();
+  std::thread([&] {
+    SystemEventLoop::adopt_compute_work_on_this_thread();
+    const std::thread::id own_id = std::this_thread::get_id();
+    // The loop's own thread runs the callback if it is not idle yet.
+    for (bool is_inline = false; !is_inline;) {
+      std::atomic<int> adopted_count = 0;
+      std::latch completions(3);
+      const auto work = [&] {
+        // This would abort on the loop.
+        loop.run_and_wait([] {});
+        if (std::this_thread::get_id() == own_id) ++adopted_count;
+      };
+      loop.dispatch([&] {
+        is_inline = std::this_thread::get_id() == own_id;
+        for (int index = 0; index < 3; ++index) {
+          loop.offload(WorkKind::kCompute, work, [&] { completions.count_down(); });
+        }
+      });
+      completions.wait();
+      loop.run_and_wait([] {});
+      EXPECT_EQ(adopted_count, is_inline ? 1 : 0);
+    }
+  }).join();
+}
+
 }  // namespace
 }  // namespace capfs
