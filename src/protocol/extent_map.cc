@@ -30,15 +30,15 @@ Result<void> validate_extent(const proto::Extent& extent) {
   return {};
 }
 
-ExtentMap::Entry ExtentMap::Entry::slice(uint64_t skipped_bytes, uint64_t length) const {
-  Entry part;
-  part.extent.set_offset(extent.offset() + skipped_bytes);
-  part.extent.set_length(static_cast<uint32_t>(length));
+proto::Extent slice_extent(const proto::Extent& extent, uint64_t skipped_bytes, uint64_t length) {
+  proto::Extent part;
+  part.set_offset(extent.offset() + skipped_bytes);
+  part.set_length(static_cast<uint32_t>(length));
   if (extent.has_chunk()) {
-    *part.extent.mutable_chunk() = extent.chunk();
-    part.extent.set_chunk_offset(extent.chunk_offset() + static_cast<uint32_t>(skipped_bytes));
+    *part.mutable_chunk() = extent.chunk();
+    part.set_chunk_offset(extent.chunk_offset() + static_cast<uint32_t>(skipped_bytes));
   } else {
-    part.extent.set_inline_data(extent.inline_data().substr(skipped_bytes, length));
+    part.set_inline_data(extent.inline_data().substr(skipped_bytes, length));
   }
   return part;
 }

@@ -12,6 +12,9 @@ namespace capfs {
 // and within its source, and has a well-formed chunk reference. Accepts untrusted input.
 Result<void> validate_extent(const proto::Extent& extent);
 
+// Returns `length` bytes of `extent`, which has a source, after its first `skipped_bytes`.
+proto::Extent slice_extent(const proto::Extent& extent, uint64_t skipped_bytes, uint64_t length);
+
 // Some or all of a file's extents. The authority and the client apply commits with this one class,
 // so that their maps agree.
 class ExtentMap {
@@ -29,7 +32,9 @@ class ExtentMap {
 
  private:
   struct Entry {
-    Entry slice(uint64_t skipped_bytes, uint64_t length) const;
+    Entry slice(uint64_t skipped_bytes, uint64_t length) const {
+      return {slice_extent(extent, skipped_bytes, length)};
+    }
     proto::Extent extent;
   };
 

@@ -11,6 +11,11 @@ Counter& add_fetch_counter(Metrics& metrics, const std::string& source) {
                              "Bytes of chunks fetched, read-ahead included", {{"source", source}});
 }
 
+BlockRange get_extent_blocks(const proto::Extent& extent) {
+  return {extent.chunk_offset() / kBlockSize,
+          get_block_count(extent.chunk_offset() + extent.length())};
+}
+
 void record_scan(ReadState& reads, const proto::Extent& extent) {
   if (extent.offset() == 0) reads.scanned_bytes = reads.scan_offset = 0;
   if (extent.offset() < reads.scan_offset) return;
@@ -38,8 +43,7 @@ Task<Result<Buffer>> ChunkFetcher::fetch_extent(FillToken token, proto::Extent e
   CAPFS_CO_RETURN_IF_ERROR(token.check());
   if (!extent.has_chunk()) co_return Buffer::copy_from(extent.inline_data());
   CAPFS_CO_ASSIGN_OR_RETURN(const Digest digest, parse_digest(extent.chunk().digest()));
-  const BlockRange blocks{extent.chunk_offset() / kBlockSize,
-                          get_block_count(extent.chunk_offset() + extent.length())};
+  const BlockRange blocks = get_extent_blocks(extent);
   record_scan(token.get_inode().reads, extent);
   while (true) {
     std::shared_ptr<Transfer> transfer = find_transfer(digest, blocks);
@@ -57,6 +61,28 @@ Task<Result<Buffer>> ChunkFetcher::fetch_extent(FillToken token, proto::Extent e
     // Another caller's transfer may have had another token, or another chunk with this digest.
     if (is_own_transfer) co_return result;
   }
+}
+
+std::vector<proto::Extent> ChunkFetcher::split_extent(const proto::Extent& extent) const {
+  if (!extent.has_chunk()) return {extent};
+  const Result<Digest> digest = parse_digest(extent.chunk().digest());
+  const BlockRange blocks = get_extent_blocks(extent);
+  if (!digest || blocks.get_byte_count(extent.chunk().size()) == extent.chunk().size()) {
+    return {extent};
+  }
+  const auto find_source = [&](uint32_t block_index) {
+    const BlockRange block{block_index, block_index + 1};
+    return std::pair(cache_.contains_blocks(*digest, block), find_transfer(*digest, block));
+  };
+  std::vector<proto::Extent> parts;
+  uint32_t begin = 0;
+  for (uint32_t index = blocks.begin + 1; index <= blocks.end; ++index) {
+    if (index < blocks.end && find_source(index) == find_source(index - 1)) continue;
+    const uint32_t end = std::min(extent.length(), (index * kBlockSize) - extent.chunk_offset());
+    parts.push_back(slice_extent(extent, begin, end - begin));
+    begin = end;
+  }
+  return parts;
 }
 
 Task<Result<Buffer>> ChunkFetcher::fetch_for_peer(FillToken token, proto::Extent extent,

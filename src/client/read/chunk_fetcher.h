@@ -25,6 +25,11 @@ class ChunkFetcher {
   // reply is then discarded and enters no cache.
   Task<Result<Buffer>> fetch_extent(FillToken token, proto::Extent extent, FetchPurpose purpose);
 
+  // Splits `extent` where its blocks change between cached, being fetched and missing, so that the
+  // fetches of the parts transfer no block twice. A whole chunk is not split, because peers
+  // exchange whole chunks.
+  std::vector<proto::Extent> split_extent(const proto::Extent& extent) const;
+
   // Returns the whole chunk of `extent` if it is cached, or if this client fetches it at a rank
   // below `requester_rank`. Fails with kNotFound otherwise, and like fetch_extent().
   Task<Result<Buffer>> fetch_for_peer(FillToken token, proto::Extent extent,

@@ -111,8 +111,10 @@ Task<Result<void>> FileReader::fetch_extents(FillToken token, std::vector<proto:
   Result<void> result;
   std::vector<Task<>> fetches;
   fetches.reserve(extents.size());
-  for (proto::Extent& extent : extents) {
-    fetches.push_back(fetch_extent(token, std::move(extent), output, &result));
+  for (const proto::Extent& extent : extents) {
+    for (proto::Extent& part : chunks_.split_extent(extent)) {
+      fetches.push_back(fetch_extent(token, std::move(part), output, &result));
+    }
   }
   co_await wait_for_all(loop_, std::move(fetches));
   CAPFS_CO_RETURN_IF_ERROR(token.check());
@@ -176,7 +178,9 @@ Task<> FileReader::prefetch_range(FillToken token, uint64_t begin, uint64_t end,
   const auto extents = co_await metadata_.find_extents(token, begin, end);
   if (!extents) co_return;
   for (const proto::Extent& extent : *extents) {
-    if (!co_await chunks_.fetch_extent(token, extent, FetchPurpose::kReadAhead)) co_return;
+    for (const proto::Extent& part : chunks_.split_extent(extent)) {
+      if (!co_await chunks_.fetch_extent(token, part, FetchPurpose::kReadAhead)) co_return;
+    }
   }
 }
 
