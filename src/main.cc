@@ -26,5 +26,7 @@ int main(int argument_count, char** arguments) {
     capfs::add_load_commands(bench);
     capfs::add_failover_command(bench);
     capfs::add_storm_command(bench);
+    capfs::add_publish_command(bench);
+    capfs::add_log_command(bench);
   });
 }

@@ -33,6 +33,11 @@ void add_client_options(Command command, MountProcessOptions& options) {
                     client.sibling_count, 0, kMaxSiblingCount);
   command.add_duration({"--write-back-delay", "Time from a buffered write to its commit"},
                        client.write_back_delay);
+  command.add_size(
+      {"--mixed-write-size", "Largest write in the mixed state, up to 4KiB; 0 disables"},
+      client.mixed_write_bytes);
+  command.add_duration({"--min-hold-time", "Time for which a writer keeps a contended file"},
+                       client.min_hold_time);
   command.add_flag({"--wait-on-close", "Make close() of a writable descriptor wait like fsync()"},
                    options.should_wait_on_close);
   command.add_choice({"--peers", "Whether to exchange file data with other workers"},

@@ -133,6 +133,8 @@ struct CachedInode {
   bool is_invalidating_kernel = false;
   bool is_pinned = false;
   bool is_acquiring = false;
+  bool is_mixed = false;  // From the last report.
+  TimePoint buffer_grant_time;
   // Granted as the sibling of another entry, and not looked up since.
   bool is_grant_unused = false;
   // Increases to invalidate every FillToken of this inode.

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "client/file_locks.h"
+#include "client/mixed_access.h"
 #include "client/namespace_operations.h"
 #include "client/peer/peer_server.h"
 #include "client/read/hole_finder.h"
@@ -37,8 +38,9 @@ struct Client::Components final : SessionListener {
         prefetcher(loop, inodes, reader, metrics, options),
         uploader(loop, *chunk_io, *cache, dirty_memory, metrics),
         flusher(loop, inodes, uploader, reader, metadata, dirty_memory, metrics, options),
-        surrender(loop, inodes, flusher, uploader, kernel_cache, metrics),
-        writer(loop, flusher, uploader, surrender, dirty_memory, options),
+        surrender(loop, inodes, flusher, uploader, kernel_cache, metrics, options),
+        mixed(reader, surrender, metrics),
+        writer(loop, flusher, uploader, surrender, mixed, dirty_memory, options),
         names(loop, inodes, metadata, prefetcher, flusher, kernel_cache, metrics),
         cold_open_count(
             metrics.add_counter("capfs_client_cold_opens_total",
@@ -134,6 +136,7 @@ struct Client::Components final : SessionListener {
   ChunkUploader uploader;
   Flusher flusher;
   CapabilitySurrender surrender;
+  MixedAccess mixed;
   FileWriter writer;
   NamespaceOperations names;
   Counter& cold_open_count;
@@ -225,7 +228,11 @@ Task<Result<OpenResult>> Client::open(InodeId inode_id, bool is_writable) {
     components_->cold_open_count.Increment();
   }
   OperationProtection protection;
-  CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(inode, kSharedBits, &protection));
+  CAPFS_CO_ASSIGN_OR_RETURN(
+      const auto mixed_attributes,
+      co_await components_->mixed.get_committed_attributes(inode, &protection));
+  if (!mixed_attributes)
+    CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(inode, kSharedBits, &protection));
   if (is_writable) {
     ++inode->writable_handle_count;
     inode->is_writer_closed = false;
@@ -235,7 +242,7 @@ Task<Result<OpenResult>> Client::open(InodeId inode_id, bool is_writable) {
   const FileHandle handle = ++components_->last_handle;
   components_->open_files.emplace(
       handle, std::make_shared<OpenFile>(inode, is_writable, inode->loss_count));
-  co_return OpenResult{handle, inode->get_attributes()};
+  co_return OpenResult{handle, mixed_attributes ? *mixed_attributes : inode->get_attributes()};
 }
 
 Task<Result<ReadResult>> Client::read(ReadRequest request) {
@@ -243,6 +250,11 @@ Task<Result<ReadResult>> Client::read(ReadRequest request) {
   const InodePointer& inode = file->inode;
   const uint64_t end = request.offset + request.size;
   OperationProtection protection;
+  if (request.is_uncached && inode->is_mixed) {
+    CAPFS_CO_ASSIGN_OR_RETURN(auto result, co_await components_->mixed.read(
+                                               file, request.offset, request.size, &protection));
+    if (result) co_return *std::move(result);
+  }
   for (bool is_first_attempt = true;; is_first_attempt = false) {
     CAPFS_CO_RETURN_IF_ERROR(co_await (
         request.needs_exclusive_access
@@ -318,6 +330,10 @@ Task<Result<void>> Client::sync(FileHandle handle) {
   CAPFS_CO_RETURN_IF_ERROR(file->check_for_lost_writes());
   // Without kWrite, the grant proves that no client buffers a write.
   OperationProtection protection;
+  CAPFS_CO_ASSIGN_OR_RETURN(
+      const auto mixed_attributes,
+      co_await components_->mixed.get_committed_attributes(inode, &protection));
+  if (mixed_attributes) co_return file->check_for_lost_writes();
   if (!has_bits(inode->held_bits, kWrite) || !inode->session.has_lease()) {
     CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(inode, kSharedBits, &protection));
   }

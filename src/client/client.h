@@ -41,7 +41,7 @@ struct EntryResult {
 
 struct OpenResult {
   FileHandle handle = 0;
-  proto::Attributes attributes;  // Current.
+  proto::Attributes attributes;  // Current at some moment of the call.
 };
 
 struct ReadRequest {
@@ -50,6 +50,9 @@ struct ReadRequest {
   uint32_t size = 0;
   // For pages that a writable mapping may change without a request.
   bool needs_exclusive_access = false;
+  // No KernelCache retains the result. In the mixed state it is then valid at some moment of the
+  // call, and not necessarily when the caller resumes.
+  bool is_uncached = false;
 };
 
 struct ReadResult {
@@ -138,7 +141,7 @@ class Client {
   // Opens a regular file. Waits for another client's buffered writes to be committed.
   Task<Result<OpenResult>> open(InodeId inode_id, bool is_writable);
   Task<Result<ReadResult>> read(ReadRequest request);
-  // Writes all of the data or none.
+  // Writes all of the data or none. After kSessionFenced, it is unknown which.
   Task<Result<WriteResult>> write(WriteRequest request);
   // `handle` is the one that the caller truncates through, or 0.
   Task<Result<AttributesResult>> truncate(InodeId inode_id, uint64_t size, FileHandle handle = 0);

@@ -41,6 +41,14 @@ struct ClientOptions {
   uint32_t sibling_count = 128;
   // Writes of up to this size per segment are stored in the metadata.
   uint32_t inline_data_bytes = 8 * kKiB;
+  // Writes of up to this size may put a contended file into the mixed state. At most
+  // kMaxMixedWriteBytes; 0 leaves every file to alternate between its writers and readers.
+  uint64_t mixed_write_bytes = 4 * kKiB;
+  // A revoke of the right to buffer writes waits until the client has had it for this long.
+  // With `mixed_write_bytes` 0, 10 ms makes an appender that never pauses several times as fast as
+  // in the mixed state. It is off because every other client's access then takes that long. Turn
+  // it on for bulk output in small writes that others follow. See journal/mixed-state.md.
+  Duration min_hold_time = 0s;
   // The least recently used capabilities beyond these bounds are released.
   size_t max_cached_inodes = 50000;
   uint64_t metadata_memory_bytes = 128 * kMiB;

@@ -1,12 +1,13 @@
 #pragma once
 
+#include "base/check.h"
 #include "client/cached_inode.h"
 
 namespace capfs {
 
-// Permission to fetch and cache the content of one inode. Only a held capability issues one, and a
-// revoke, a truncation or the end of the session makes it stale. A reply that arrives for a stale
-// token must be neither cached nor returned.
+// Permission to fetch and cache the content of one inode. Only a held capability or the shard's
+// answer to a mixed read issues one, and a revoke, a truncation or the end of the session makes it
+// stale. A reply that arrives for a stale token must be neither cached nor returned.
 class FillToken {
  public:
   // Fails with kCapabilityNotHeld unless an operation can use `bits` now.
@@ -20,6 +21,13 @@ class FillToken {
     if (!has_bits(inode->held_bits, kExclusiveBits)) {
       return make_not_held_error(*inode, kExclusiveBits);
     }
+    return FillToken(std::move(inode));
+  }
+
+  // For the extents in `reply`, which the shard reported while no session could buffer a write.
+  static FillToken issue_for_mixed_read(InodePointer inode, const proto::OperationReply& reply) {
+    CAPFS_CHECK(reply.has_mixed_access() && reply.inode_id() == inode->id,
+                "the reply is no mixed read of inode_id={}", inode->id);
     return FillToken(std::move(inode));
   }
 

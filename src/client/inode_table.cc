@@ -33,7 +33,7 @@ OperationProtection protect_operation(const InodePointer& inode) {
 }
 
 Task<Result<void>> acquire_bits(InodePointer inode, CapabilityBits bits,
-                                OperationProtection* protection) {
+                                OperationProtection* protection, bool is_for_small_write) {
   if (inode->can_use(bits)) co_return Result<void>();
   protection->reset();
   while (!inode->can_use(bits)) {
@@ -45,6 +45,7 @@ Task<Result<void>> acquire_bits(InodePointer inode, CapabilityBits bits,
       proto::SessionRequest request;
       request.mutable_acquire()->set_inode_id(inode->id);
       request.mutable_acquire()->set_is_exclusive(has_bits(bits, kWrite));
+      request.mutable_acquire()->set_is_for_small_write(is_for_small_write);
       inode->is_acquiring = true;
       const auto reply = co_await inode->session.execute(std::move(request));
       inode->is_acquiring = false;
@@ -92,6 +93,9 @@ void InodeTable::apply_report(const proto::InodeReport& report, TimePoint submit
   if (!found) return;
   CachedInode& inode = **found;
   inode.attributes = report.attributes();
+  inode.is_mixed = report.is_mixed();
+  if (has_bits(report.bits() & ~inode.held_bits, kBuffer))
+    inode.buffer_grant_time = loop_.get_time();
   inode.held_bits |= report.bits();
   inode.is_pinned = true;
   inode.directory.times_deadline = submit_time + kContendedDirectoryPeriod;

@@ -19,7 +19,7 @@ OperationProtection protect_operation(const InodePointer& inode);
 // Waits until `inode` can use kSharedBits or kExclusiveBits, and requests them if necessary. They
 // are usable when the caller resumes. Engages `protection` if it had to wait.
 Task<Result<void>> acquire_bits(InodePointer inode, CapabilityBits bits,
-                                OperationProtection* protection);
+                                OperationProtection* protection, bool is_for_small_write = false);
 
 // The inodes that the client knows, with what their capabilities allow it to cache.
 class InodeTable {

@@ -23,12 +23,13 @@ void add_release_item(const CachedInode& inode, proto::SessionRequest& request) 
 
 CapabilitySurrender::CapabilitySurrender(EventLoop& loop, InodeTable& inodes, Flusher& flusher,
                                          const ChunkUploader& uploader, KernelCache& kernel_cache,
-                                         Metrics& metrics)
+                                         Metrics& metrics, const ClientOptions& options)
     : loop_(loop),
       inodes_(inodes),
       flusher_(flusher),
       uploader_(uploader),
       kernel_cache_(kernel_cache),
+      options_(options),
       revoke_count_(metrics.add_counter("capfs_client_revokes_total", "Revokes received")),
       write_revoke_count_(metrics.add_counter("capfs_client_write_revokes_total",
                                               "Revokes of the right to buffer writes")),
@@ -84,7 +85,11 @@ void CapabilitySurrender::handle_revoke(uint64_t event_sequence, const proto::Re
 Task<> CapabilitySurrender::run_revoke(InodePointer inode, uint64_t event_sequence,
                                        CapabilityBits retained_bits) {
   const auto position = revoked_inodes_.emplace(inode->id, inode.get());
-  if (co_await surrender_bits(inode, retained_bits)) {
+  const uint64_t generation = inode->session.get_generation();
+  const Duration hold_time = inode->buffer_grant_time + options_.min_hold_time - loop_.get_time();
+  if (hold_time > 0s && has_bits(inode->held_bits, kBuffer)) co_await sleep_for(loop_, hold_time);
+  if (generation == inode->session.get_generation() &&
+      co_await surrender_bits(inode, retained_bits)) {
     proto::SessionRequest request;
     request.mutable_acknowledge_revoke()->set_inode_id(inode->id);
     request.mutable_acknowledge_revoke()->set_revoke_event_sequence(event_sequence);

@@ -15,7 +15,8 @@ namespace capfs {
 class CapabilitySurrender {
  public:
   CapabilitySurrender(EventLoop& loop, InodeTable& inodes, Flusher& flusher,
-                      const ChunkUploader& uploader, KernelCache& kernel_cache, Metrics& metrics);
+                      const ChunkUploader& uploader, KernelCache& kernel_cache, Metrics& metrics,
+                      const ClientOptions& options);
 
   void handle_revoke(uint64_t event_sequence, const proto::Revoke& revoke);
   std::vector<InodeId> find_progressing_revokes(ShardId shard_id);
@@ -42,6 +43,7 @@ class CapabilitySurrender {
   Flusher& flusher_;
   const ChunkUploader& uploader_;
   KernelCache& kernel_cache_;
+  const ClientOptions& options_;
   Counter& revoke_count_;
   Counter& write_revoke_count_;
   Counter& lost_file_count_;

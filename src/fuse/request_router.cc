@@ -79,7 +79,8 @@ struct RequestRouter::Callbacks {
                         fuse_file_info* file) {
     const ReadRequest read{.handle = file->fh,
                            .offset = static_cast<uint64_t>(offset),
-                           .size = static_cast<uint32_t>(size)};
+                           .size = static_cast<uint32_t>(size),
+                           .is_uncached = file->lock_owner != 0};
     // A failed page READ would be SIGBUS.
     if (file->lock_owner == 0)
       return submit(handle, kOnFatalSignal, &DataHandlers::read_pages, read);

@@ -43,5 +43,12 @@ inline constexpr uint64_t kMaxSiblingFileSize = kSegmentSize;
 
 // How long a directory counts as contended after a change, and the most that its times may lag.
 inline constexpr Duration kContendedDirectoryPeriod = 1s;
+// The period grows to this while several sessions keep changing the directory.
+inline constexpr Duration kMaxContendedDirectoryPeriod = 30s;
+
+// Larger reads and writes of a file in the mixed state take a capability.
+inline constexpr size_t kMaxMixedReadBytes = kSegmentSize;
+inline constexpr size_t kMaxMixedWriteBytes = 4 * kKiB;
+inline constexpr Duration kMixedStateTimeout = 1s;
 
 }  // namespace capfs

@@ -45,5 +45,20 @@ TEST_P(FailoverBenchmarkTest, ReportsEachOperationOfEachRound) {
 
 INSTANTIATE_TEST_SUITE_P(, FailoverBenchmarkTest, testing::Values("kill", "stop"));
 
+using SharingBenchmarkTest = FaultBenchmarkTest;
+
+TEST_F(SharingBenchmarkTest, PublishVerifiesTheFilesOfTheSurvivors) {
+  const nlohmann::json report =
+      run_benchmark({"publish", "--clients=3", "--kills=1", "--kill-interval=1s",
+                     "--create-interval=50ms", "--lease=3s"});
+  EXPECT_GT(report.at("verified_file_count"), 0);
+}
+
+TEST_F(SharingBenchmarkTest, LogHasEachRecordOfEachAppenderOnce) {
+  const nlohmann::json report =
+      run_benchmark({"log", "--appenders=2", "--followers=2", "--duration=3s"});
+  EXPECT_GT(report.at("verified_record_count"), 0);
+}
+
 }  // namespace
 }  // namespace capfs

@@ -10,5 +10,9 @@ namespace capfs {
 void add_failover_command(Command parent);
 // bench storm
 void add_storm_command(Command parent);
+// bench publish
+void add_publish_command(Command parent);
+// bench log, which injects no fault
+void add_log_command(Command parent);
 
 }  // namespace capfs

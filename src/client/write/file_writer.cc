@@ -41,7 +41,14 @@ Task<Result<WriteResult>> FileWriter::write(std::shared_ptr<OpenFile> file, Writ
     CAPFS_CO_RETURN_IF_ERROR(check_accepting_writes());
     CAPFS_CO_RETURN_IF_ERROR(file->check_for_lost_writes());
     if (!inode->can_use(kExclusiveBits)) {
-      CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(inode, kExclusiveBits, &protection));
+      const bool is_small =
+          size > 0 && size <= std::min(options_.mixed_write_bytes, kMaxMixedWriteBytes);
+      if (is_small && inode->is_mixed) {
+        CAPFS_CO_ASSIGN_OR_RETURN(const auto result,
+                                  co_await mixed_.write(file, request, &protection));
+        if (result) co_return *result;
+      }
+      CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(inode, kExclusiveBits, &protection, is_small));
       continue;
     }
     const uint64_t offset = request.is_append ? inode->get_size() : request.offset;

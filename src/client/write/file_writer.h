@@ -3,6 +3,7 @@
 #include <map>
 
 #include "client/client.h"
+#include "client/mixed_access.h"
 #include "client/open_file.h"
 #include "client/surrender.h"
 #include "client/write/flusher.h"
@@ -13,11 +14,13 @@ namespace capfs {
 class FileWriter {
  public:
   FileWriter(EventLoop& loop, Flusher& flusher, const ChunkUploader& uploader,
-             CapabilitySurrender& surrender, DirtyMemory& memory, const ClientOptions& options)
+             CapabilitySurrender& surrender, MixedAccess& mixed, DirtyMemory& memory,
+             const ClientOptions& options)
       : loop_(loop),
         flusher_(flusher),
         uploader_(uploader),
         surrender_(surrender),
+        mixed_(mixed),
         memory_(memory),
         options_(options) {}
 
@@ -47,6 +50,7 @@ class FileWriter {
   Flusher& flusher_;
   const ChunkUploader& uploader_;
   CapabilitySurrender& surrender_;
+  MixedAccess& mixed_;
   DirtyMemory& memory_;
   const ClientOptions& options_;
   // The files that have a running write-back task.

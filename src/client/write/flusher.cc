@@ -279,7 +279,7 @@ Task<Result<void>> Flusher::punch_hole(InodePointer inode, uint64_t begin, uint6
     co_return make_error(ErrorCode::kCapabilityNotHeld, "inode_id={} was revoked", inode->id);
   }
   CAPFS_CO_RETURN_IF_ERROR(segment.result);
-  if (begin == end && minimum_size <= inode->get_size()) co_return Result<void>();
+  if (begin == end && minimum_size <= inode->attributes.size()) co_return Result<void>();
 
   proto::CommitOperation commit;
   // The hole may remove the buffered write that determines the size.

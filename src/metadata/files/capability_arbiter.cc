@@ -135,6 +135,7 @@ CapabilityBits select_grantable_bits(const FileTables& tables, SessionId session
   bits &= ~(tables.waiters.get_contested_bits(inode_id) |
             tables.transactions.get_locked_bits(inode_id));
   if (tables.capabilities.has_other_holder(inode_id, session_id, kWriteBits)) bits &= kName;
+  if (tables.is_mixed(inode_id)) bits &= kName;
   if (tables.directory_changes.is_contended(inode_id, session_id)) bits &= ~kList;
   return bits;
 }
@@ -157,6 +158,7 @@ proto::InodeReport CapabilityArbiter::report_inode(const Session& session,
   tables_.capabilities.set_holder(session.id, inode_id, holder);
   *report.mutable_attributes() = inode;
   report.set_bits(holder.get_retained_bits());
+  report.set_is_mixed(tables_.is_mixed(inode_id));
   return report;
 }
 

@@ -208,6 +208,7 @@ Result<void> CommandExecutor::run_or_enqueue(Waiter waiter) {
     return {};
   }
   CAPFS_RETURN_IF_ERROR(check_waiting_size(waiter.request));
+  record_alternation(waiter);
   arbiter_.request_claims(waiter);
   tables_.waiters.add(std::move(waiter));
   return {};
@@ -234,6 +235,8 @@ Result<void> CommandExecutor::check_pin_limit(SessionId session_id,
 }
 
 void CommandExecutor::execute_plan(const Waiter& waiter, const OperationPlan& plan) {
+  if (waiter.request.has_acquire() && execute_mixed_access(waiter, plan.inodes.front().attributes))
+    return;
   const Session& session = *tables_.sessions.find(waiter.session_id);
   for (const PlannedEntry& planned : plan.entries) {
     store_.put_entry(planned.parent_id, planned.entry);

@@ -40,6 +40,11 @@ class CommandExecutor {
   void execute_plan(const Waiter& waiter, const OperationPlan& plan);
   void run_scheduled_waiters();
 
+  // These two are in mixed_steps.cc, and take an AcquireOperation.
+  void record_alternation(const Waiter& waiter);
+  // Returns false, without an effect, if the request must get its bits instead.
+  bool execute_mixed_access(const Waiter& waiter, proto::Attributes inode);
+
   // These are in transaction_steps.cc.
   void execute_transaction_step(const proto::FileCommand::Step& step);
   // Returns an inode whose lock keeps the local `plan` of `waiter` from running.

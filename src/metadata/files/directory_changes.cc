@@ -8,6 +8,7 @@ namespace capfs::files {
 namespace {
 
 constexpr uint64_t kPeriodNs = kContendedDirectoryPeriod.count();
+constexpr uint64_t kMaxPeriodNs = kMaxContendedDirectoryPeriod.count();
 constexpr size_t kMaxDirectoryCount = 65536;
 
 }  // namespace
@@ -16,28 +17,40 @@ void DirectoryChanges::advance_clock(int64_t wall_time_ns) {
   if (wall_time_ns > wall_time_ns_) {
     const uint64_t step_ns =
         static_cast<uint64_t>(wall_time_ns) - static_cast<uint64_t>(wall_time_ns_);
-    elapsed_ns_ += std::min(step_ns, kPeriodNs);
+    elapsed_ns_ += std::min(step_ns, kMaxPeriodNs);
   }
   wall_time_ns_ = wall_time_ns;
-  while (!expiries_.empty() && expiries_.begin()->first <= elapsed_ns_) remove_oldest();
+  while (!expiries_.empty() && expiries_.begin()->first + kMaxPeriodNs <= elapsed_ns_)
+    remove_oldest();
 }
 
 void DirectoryChanges::record_change(InodeId directory_id, SessionId session_id) {
   const auto entry = directories_.find(directory_id);
   Directory directory = entry == directories_.end() ? Directory() : entry->second;
-  if (directory.session_id() != session_id) {
+  if (entry == directories_.end()) {
+    directory.set_first_change_ns(elapsed_ns_);
+    directory.set_period_ns(kPeriodNs);
+  } else if (directory.session_id() != session_id) {
+    // Neither a short burst of many sessions nor a few changes far apart prolong the period.
+    directory.set_session_switch_count(
+        std::min<uint64_t>(directory.session_switch_count() + 1, kMaxPeriodNs / kPeriodNs));
+    directory.set_period_ns(
+        std::max(kPeriodNs, std::min(elapsed_ns_ - directory.first_change_ns(),
+                                     directory.session_switch_count() * kPeriodNs)));
     directory.set_other_session_expiry_ns(directory.expiry_ns());
   }
   directory.set_inode_id(directory_id);
   directory.set_session_id(session_id);
-  directory.set_expiry_ns(elapsed_ns_ + kPeriodNs);
+  directory.set_expiry_ns(elapsed_ns_ + directory.period_ns());
   set_directory(directory);
 }
 
 bool DirectoryChanges::is_contended(InodeId directory_id, SessionId session_id) const {
   const auto entry = directories_.find(directory_id);
-  return entry != directories_.end() && (entry->second.session_id() != session_id ||
-                                         entry->second.other_session_expiry_ns() > elapsed_ns_);
+  if (entry == directories_.end()) return false;
+  const Directory& directory = entry->second;
+  return elapsed_ns_ < (directory.session_id() == session_id ? directory.other_session_expiry_ns()
+                                                             : directory.expiry_ns());
 }
 
 void DirectoryChanges::set_directory(const Directory& directory) {

@@ -9,15 +9,18 @@
 
 namespace capfs::files {
 
-// The directories whose entries changed within kContendedDirectoryPeriod. Time is the sum of the
-// forward steps of the commands' wall clock, so a step in either direction prolongs no entry.
-// Forgetting an entry early is safe: it costs a revoke.
+// The directories whose entries changed recently. A change counts for kContendedDirectoryPeriod,
+// or, if several sessions have been changing the directory, for as long as they have done so, up to
+// kMaxContendedDirectoryPeriod. Time is the sum of the forward steps of the commands' wall clock,
+// so a step in either direction prolongs no entry. Forgetting an entry early is safe: it costs a
+// revoke.
 class DirectoryChanges {
  public:
   void advance_clock(int64_t wall_time_ns);
   bool is_clock_near(int64_t wall_time_ns, Duration tolerance) const {
     return wall_time_ns_ >= wall_time_ns - tolerance.count() && wall_time_ns_ <= wall_time_ns;
   }
+  uint64_t get_elapsed_ns() const { return elapsed_ns_; }
   void record_change(InodeId directory_id, SessionId session_id);
   // Tests for a recent change by a session other than `session_id`.
   bool is_contended(InodeId directory_id, SessionId session_id) const;

@@ -73,6 +73,7 @@ absl::AnyInvocable<std::string()> FileState::capture() const {
   *state.mutable_namespace_totals() = namespace_.get_totals();
   tables_.waiters.save(state);
   tables_.directory_changes.save(state);
+  tables_.mixed_files.save(state);
   tables_.locks.save(state);
   tables_.transactions.save(state);
   // Concatenated messages parse as their merge.
@@ -103,6 +104,7 @@ Result<FileState::ParsedState> FileState::parse(std::string_view state_bytes, Sh
   CAPFS_RETURN_IF_ERROR(tables.capabilities.load(state));
   CAPFS_RETURN_IF_ERROR(tables.waiters.load(state));
   tables.directory_changes.load(state);
+  tables.mixed_files.load(state);
   CAPFS_RETURN_IF_ERROR(tables.locks.load(state, tables.sessions));
   CAPFS_RETURN_IF_ERROR(tables.transactions.load(state, shard_id));
   CAPFS_RETURN_IF_ERROR(check_table_invariants(tables));

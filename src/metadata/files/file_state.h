@@ -8,6 +8,7 @@
 #include "metadata/files/capability_table.h"
 #include "metadata/files/directory_changes.h"
 #include "metadata/files/lock_table.h"
+#include "metadata/files/mixed_files.h"
 #include "metadata/files/namespace_store.h"
 #include "metadata/files/session_table.h"
 #include "metadata/files/transaction_table.h"
@@ -31,11 +32,15 @@ struct FileLimits {
 
 // The replicated state that is in memory.
 struct FileTables {
+  uint64_t get_time_ns() const { return directory_changes.get_elapsed_ns(); }
+  bool is_mixed(InodeId inode_id) const { return mixed_files.is_mixed(inode_id, get_time_ns()); }
+
   proto::FileServiceTotals totals;
   SessionTable sessions;
   CapabilityTable capabilities;
   WaitQueue waiters;
   DirectoryChanges directory_changes;
+  MixedFiles mixed_files;
   LockTable locks;
   TransactionTable transactions;
 };

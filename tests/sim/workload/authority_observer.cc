@@ -120,6 +120,12 @@ void AuthorityObserver::apply_step(const proto::FileCommand::Step& step, int64_t
         {history.advance_tick(), get_session_record(session_id).client_index, false});
   }
 
+  if (is_open && request.sequence() == session->accepted_request_sequence + 1 &&
+      request.acquire().has_mixed_write()) {
+    unanswered_mixed_writes_[{session_id, request.sequence()}] =
+        request.acquire().mixed_write().data();
+  }
+
   if (step.has_decide() &&
       state_.get_tables().transactions.find_transaction(step.decide().ticket()) != nullptr) {
     record_decision(step.decide().decision());
@@ -139,8 +145,40 @@ void AuthorityObserver::apply_step(const proto::FileCommand::Step& step, int64_t
         make_inode_id(shard_id_, state_.get_tables().totals.last_session_id()),
         std::stoul(name.substr(name.find('-') + 1)), history.advance_tick());
   }
+  record_mixed_writes();
   recorder_.report_violation(files::check_table_invariants(state_.get_tables()));
   if (is_open) check_client_(get_session_record(session_id).client_index);
+}
+
+void AuthorityObserver::record_mixed_writes() {
+  History& history = recorder_.get_history();
+  // One step may run several waiters. Their versions give the order.
+  std::map<std::pair<InodeId, uint64_t>, InodeRecord::MixedWrite> writes;
+  std::erase_if(unanswered_mixed_writes_, [&](const auto& entry) {
+    const auto [session_id, sequence] = entry.first;
+    const files::Session* session = state_.get_tables().sessions.find(session_id);
+    if (session == nullptr) return true;
+    const files::EventStream& events = session->events;
+    for (uint64_t next = events.get_last_sequence(); next > events.get_acknowledged_sequence();
+         --next) {
+      const proto::SessionEvent event = events.get_event(next);
+      const proto::OperationReply& reply = event.reply();
+      if (reply.request_sequence() != sequence) continue;
+      if (!reply.has_mixed_access()) return true;
+      const proto::Attributes& inode = reply.inodes(0).attributes();
+      writes[{inode.inode_id(), inode.data_version()}] = {
+          .client_index = get_session_record(session_id).client_index,
+          .offset = reply.mixed_access().write_offset(),
+          .data = entry.second};
+      return true;
+    }
+    return false;
+  });
+  for (auto& [key, write] : writes) {
+    recorder_.count_probe("mixed writes");
+    write.tick = history.advance_tick();
+    history.inodes[key.first].mixed_writes.push_back(std::move(write));
+  }
 }
 
 SessionRecord& AuthorityObserver::get_session_record(SessionId session_id) const {

@@ -36,6 +36,8 @@ class AuthorityObserver final : private KeyValueStore {
   void scan(std::string_view begin, std::string_view end, const Visitor& visitor) override;
 
   void apply_step(const proto::FileCommand::Step& step, int64_t wall_time_ns);
+  // Call after each step, before its replies can be acknowledged.
+  void record_mixed_writes();
   void record_session_end(SessionId session_id);
   SessionRecord& get_session_record(SessionId session_id) const;
   // A transaction must appear to take effect on all shards at its decision.
@@ -51,6 +53,8 @@ class AuthorityObserver final : private KeyValueStore {
   bool has_other_shards_ = false;
   std::map<uint64_t, size_t> command_hashes_;
   std::map<InodeId, uint64_t> data_versions_;
+  // By session and request sequence.
+  std::map<std::pair<SessionId, uint64_t>, std::string> unanswered_mixed_writes_;
 };
 
 }  // namespace capfs::sim

@@ -28,6 +28,8 @@ ClusterOptions generate_cluster_options(uint64_t seed) {
                          .read_ahead_bytes = select_bytes({0, 128 * kKiB, 32 * kMiB}),
                          .sibling_count = select_one<uint32_t>(random, {0, 2, 128, 128}),
                          .inline_data_bytes = select_one<uint32_t>(random, {0, 0, 512, 8 * kKiB}),
+                         .mixed_write_bytes = select_bytes({0, 4 * kKiB}),
+                         .min_hold_time = select_duration({0ms, 0ms, 0ms, 10ms}),
                          .max_cached_inodes = select_one<size_t>(random, {1, 4, 50000}),
                          .metadata_memory_bytes = select_bytes({kKiB, 16 * kKiB, 128 * kMiB}),
                          .peer_mode = select_one(random, {PeerMode::kOff, PeerMode::kTrees,

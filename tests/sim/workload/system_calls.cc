@@ -185,7 +185,8 @@ Task<> SystemCalls::close_file(Descriptor descriptor) {
 Task<bool> SystemCalls::read_direct(Descriptor descriptor, uint64_t offset, uint32_t size) {
   Operation& operation = start_operation(kRead, descriptor, offset, size);
   const Semaphore::Permit permit = co_await lock_direct_access(descriptor.inode_id);
-  const Result<ReadResult> result = co_await client_.read({descriptor.handle, offset, size});
+  const Result<ReadResult> result = co_await client_.read(
+      {.handle = descriptor.handle, .offset = offset, .size = size, .is_uncached = true});
   if (result) operation.data = Buffer::concatenate(result->parts);
   co_return recorder_.finish_operation(operation, result);
 }

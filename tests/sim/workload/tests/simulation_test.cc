@@ -43,6 +43,7 @@ TEST_F(SimulationTest, SeedsReachTheRareEvents) {
                                        "holes skipped by a seek",
                                        "losses reported in a commit",
                                        "mapped pages refused",
+                                       "mixed writes",
                                        "old disks",
                                        "recovered files",
                                        "refused locks",
