@@ -36,6 +36,8 @@ struct LoadOptions {
 
   Duration duration = 30s;
   uint32_t open_rate = 1000;
+  uint32_t run_count = 1;
+  uint32_t open_rate_step = 0;
   uint32_t create_rate = 0;
   uint64_t read_rate = 0;
   uint64_t write_rate = 0;
@@ -130,8 +132,10 @@ Result<void> check_options(const LoadOptions& options) {
 
 // Enough for every open of a client to be its first of that file.
 uint32_t compute_file_count(const LoadOptions& options) {
-  const double open_count = std::chrono::duration<double>(options.duration).count() *
-                            options.open_rate / std::max(options.client_count - 1, 1U);
+  const double open_count =
+      std::chrono::duration<double>(options.duration).count() * options.run_count *
+      (options.open_rate + (0.5 * options.open_rate_step * (options.run_count - 1))) /
+      std::max(options.client_count - 1, 1U);
   return std::min<double>((1.25 * open_count) + (4.0 * options.directory_count), kMaxFileCount);
 }
 
@@ -185,6 +189,21 @@ class LoadBenchmark {
     CAPFS_ASSIGN_OR_RETURN(
         const proto::LoadResult preparation,
         run_checked_step(proto::LoadStep::KIND_CACHE_DIRECTORIES, "Looking up the directories"));
+    for (uint32_t index = 0; index < options_.run_count; ++index) {
+      step_.mutable_rates()->set_open_count(options_.open_rate +
+                                            (1.0 * index * options_.open_rate_step));
+      CAPFS_RETURN_IF_ERROR(measure_load(preparation));
+    }
+    if (options_.should_keep_files) return {};
+    CAPFS_RETURN_IF_ERROR(
+        run_checked_step(proto::LoadStep::KIND_REMOVE_FILES, "Removing the files"));
+    CAPFS_RETURN_IF_ERROR(
+        run_checked_step(proto::LoadStep::KIND_REMOVE_DIRECTORIES, "Removing the directories"));
+    return {};
+  }
+
+ private:
+  Result<void> measure_load(const proto::LoadResult& preparation) {
     CAPFS_ASSIGN_OR_RETURN(proto::LoadResult result,
                            run_step(proto::LoadStep::KIND_RUN, "Running the load"));
     const uint32_t client_count = coordinator_.count_joined_clients();
@@ -201,16 +220,9 @@ class LoadBenchmark {
     fmt::print("{}", options_.is_json ? report.dump() + "\n" : format_load_text(report));
     std::fflush(stdout);
     CAPFS_RETURN_IF_ERROR(check_load_result(result));
-    CAPFS_RETURN_IF_ERROR(check_client_count(result));
-    if (options_.should_keep_files) return {};
-    CAPFS_RETURN_IF_ERROR(
-        run_checked_step(proto::LoadStep::KIND_REMOVE_FILES, "Removing the files"));
-    CAPFS_RETURN_IF_ERROR(
-        run_checked_step(proto::LoadStep::KIND_REMOVE_DIRECTORIES, "Removing the directories"));
-    return {};
+    return check_client_count(result);
   }
 
- private:
   Result<proto::LoadResult> run_step(StepKind kind, std::string_view description) {
     fmt::print(stderr, "{:7.1f} s  {}\n",
                std::chrono::duration<double>(Clock::now() - start_time_).count(), description);
@@ -265,6 +277,9 @@ void add_common_options(Command command, LoadOptions& options) {
   command.add_count({"--rate", "Opens per second, each with three failed lookups"},
                     options.open_rate, 0, kMaxRate);
   command.add_duration({"--duration", "Of the measured load"}, options.duration);
+  command.add_count({"--runs", "Each has its own report"}, options.run_count, 1, 1000);
+  command.add_count({"--rate-step", "Added to --rate for each further run"}, options.open_rate_step,
+                    0, kMaxRate);
   command.add_list({"--mount", "Repeatable: a mount that is one of the clients"},
                    options.mount_points, '\0');
   command.add_address({"--listen", "Wait here for the clients that have no --mount"},
