@@ -1,5 +1,7 @@
 #include "client/cached_inode.h"
 
+#include "protocol/file_time.h"
+
 namespace capfs {
 namespace {
 
@@ -29,13 +31,7 @@ proto::Attributes CachedInode::get_attributes() const {
   result.set_size(get_size());
   result.set_allocated_bytes(
       std::min(result.size(), result.allocated_bytes() + writes.count_uncommitted_bytes()));
-  if (const auto& time = writes.modification_time) {
-    *result.mutable_modification_time() = *time;
-    if (std::pair(time->seconds(), time->nanoseconds()) >
-        std::pair(result.change_time().seconds(), result.change_time().nanoseconds())) {
-      *result.mutable_change_time() = *time;
-    }
-  }
+  if (writes.modification_time) set_write_time(*writes.modification_time, result);
   return expose_lost_tail(std::move(result));
 }
 

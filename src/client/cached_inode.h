@@ -32,6 +32,15 @@ struct DirectoryState {
   // Without kList, the times in the attributes may be served until then.
   TimePoint times_deadline;
 
+  uint32_t running_lookup_count = 0;
+
+  // This client has made the directory and has had kList ever since.
+  bool is_private = false;
+  // A batch of creates ends unless the next one comes before this.
+  TimePoint batch_deadline;
+  uint64_t batched_create_count = 0;
+  uint64_t answered_create_count = 0;
+
   // Hints for the SiblingPrefetcher.
   TimePoint locality_deadline;
   InodeId last_opened_id = 0;
@@ -63,6 +72,11 @@ struct ReadState {
 struct WriteState {
   // True if the end of the session would make a range of the file incomplete.
   bool has_intent() const { return !sent_intent.empty() || !dirty_data.empty(); }
+  // A create logs this intent.
+  void assume_whole_file_intent() {
+    sent_intent.add(0, kUnboundedEnd);
+    logged_intent = sent_intent;
+  }
   // An upper bound. Programs take a file without allocated blocks for one hole.
   uint64_t count_uncommitted_bytes() const {
     return dirty_data.get_byte_count() + mapped_ranges.get_byte_count();

@@ -12,6 +12,14 @@
 #include "rpc/topology/topology.h"
 
 namespace capfs {
+namespace {
+
+Result<void> check_complete(const proto::Attributes& inode) {
+  if (inode.incomplete_ranges().empty()) return {};
+  return make_error(ErrorCode::kLostWrite, "inode_id={} is incomplete", inode.inode_id());
+}
+
+}  // namespace
 
 // The parts of a client, each declared after those that it uses, and the routing of session events.
 struct Client::Components final : SessionListener {
@@ -41,7 +49,8 @@ struct Client::Components final : SessionListener {
         surrender(loop, inodes, flusher, uploader, kernel_cache, metrics, options),
         mixed(reader, surrender, metrics),
         writer(loop, flusher, uploader, surrender, mixed, dirty_memory, options),
-        names(loop, inodes, metadata, prefetcher, flusher, kernel_cache, metrics),
+        batcher(loop, inodes, metrics, options),
+        names(loop, inodes, metadata, prefetcher, batcher, flusher, kernel_cache, metrics),
         cold_open_count(
             metrics.add_counter("capfs_client_cold_opens_total",
                                 "Opens whose lookup or capability needed the authority")) {
@@ -95,6 +104,7 @@ struct Client::Components final : SessionListener {
   void handle_session_end(ShardId shard_id) override {
     kernel_cache.invalidate_entries(shard_id);
     locks.handle_session_end(shard_id);
+    batcher.handle_session_end(shard_id);
     surrender.handle_session_end(shard_id);
   }
   void handle_lease_extension(ShardId shard_id, TimePoint deadline) override {
@@ -138,6 +148,7 @@ struct Client::Components final : SessionListener {
   CapabilitySurrender surrender;
   MixedAccess mixed;
   FileWriter writer;
+  CreateBatcher batcher;
   NamespaceOperations names;
   Counter& cold_open_count;
   FileLocks locks{loop};
@@ -164,7 +175,10 @@ Client::~Client() { components_->endpoint.cancel_handlers(); }
 
 Task<Result<void>> Client::shut_down() {
   components_->writer.stop_accepting_writes();
+  const auto suspension = components_->batcher.suspend_batches();
+  Task<> batch_ends = components_->batcher.end_batches();
   const bool is_committed = co_await components_->surrender.release_all_write_bits();
+  co_await batch_ends;
   co_await components_->sessions.close_sessions();
   co_await components_->cache->flush();
   if (is_committed) co_return Result<void>();
@@ -214,7 +228,9 @@ Task<Result<void>> Client::rename(proto::RenameOperation operation) {
 
 Task<Result<bool>> Client::recover(InodeId inode_id) {
   CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult current, co_await get_attributes(inode_id));
-  if (current.attributes.incomplete_ranges().empty()) co_return false;
+  if (current.attributes.incomplete_ranges().empty() || !S_ISREG(current.attributes.mode())) {
+    co_return false;
+  }
   CAPFS_CO_ASSIGN_OR_RETURN(const InodePointer inode, components_->inodes.get_inode(inode_id));
   // The kernel may still have pages with writes that this client has lost.
   co_await components_->surrender.release_bits(inode, kExclusiveBits);
@@ -337,10 +353,19 @@ Task<Result<void>> Client::sync(FileHandle handle) {
   if (!has_bits(inode->held_bits, kWrite) || !inode->session.has_lease()) {
     CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(inode, kSharedBits, &protection));
   }
+  // A crash after this must not make the file's directory incomplete.
+  Task<> batch_ends = components_->batcher.end_batches(get_shard_id(inode->id));
   CAPFS_CO_RETURN_IF_ERROR(co_await components_->flusher.flush(inode, NoSpacePolicy::kFail));
-  CAPFS_CO_RETURN_IF_ERROR(file->check_for_lost_writes());
-  if (inode->attributes.incomplete_ranges().empty()) co_return Result<void>();
-  co_return make_error(ErrorCode::kLostWrite, "inode_id={} is incomplete", inode->id);
+  Result<void> result = file->check_for_lost_writes();
+  if (result) result = check_complete(inode->attributes);
+  co_await batch_ends;
+  co_return result;
+}
+
+Task<Result<void>> Client::sync_directory(InodeId inode_id) {
+  co_await components_->batcher.end_batches(get_shard_id(inode_id));
+  CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult current, co_await get_attributes(inode_id));
+  co_return check_complete(current.attributes);
 }
 
 Result<void> Client::check_handle(FileHandle handle) const {

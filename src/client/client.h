@@ -132,6 +132,7 @@ class Client {
   Task<Result<AttributesResult>> set_attributes(proto::SetAttributesOperation operation);
   // Returns the entries after `after_name`, which is empty for the first page.
   Task<Result<DirectoryPage>> read_directory(InodeId inode_id, std::string after_name);
+  // In a burst, the create of a regular file may return before it is logged; see CreateBatcher.
   Task<Result<EntryResult>> create(proto::CreateOperation operation);
   Task<Result<EntryResult>> link(proto::LinkOperation operation);
   Task<Result<void>> remove(proto::RemoveOperation operation);
@@ -152,12 +153,15 @@ class Client {
   Task<Result<std::optional<uint64_t>>> seek(FileHandle handle, uint64_t offset, SeekTarget target);
   // Returns once all earlier writes to the file are committed.
   Task<Result<void>> sync(FileHandle handle);
+  // Returns once all earlier creates in the directory are logged. Fails if it is incomplete.
+  Task<Result<void>> sync_directory(InodeId inode_id);
   // Fails with kLostWrite, for good, once writes were lost while this writable handle was open.
   Result<void> check_handle(FileHandle handle) const;
   // After the last writable handle, starts the write-back and does not wait for it. Operations
   // that are still running on the handle complete normally.
   void close(FileHandle handle);
   // Accepts the last committed version of an incomplete file. Returns true if it was incomplete.
+  // Removes the file if it is the marker of a directory's lost creates.
   Task<Result<bool>> recover(InodeId inode_id);
 
   // An owner's locks end when every handle through which it has locked is closed. If they end with

@@ -34,6 +34,10 @@ struct ClientOptions {
   uint64_t spill_bytes = 8 * kGiB;
   // Buffered writes are committed this long after the first of them.
   Duration write_back_delay = 5s;
+  // Creates are batched from this many on, while each follows the last within the timeout. A
+  // timeout of 0 disables batching.
+  uint32_t min_burst_create_count = 8;
+  Duration create_batch_timeout = 100ms;
   // The most that a sequential reader fetches ahead of its position.
   uint64_t read_ahead_bytes = 32 * kMiB;
   // The most entries whose capabilities one lookup prefetches. 0 also disables their data's

@@ -20,6 +20,7 @@ void drop_listing(DirectoryState& directory) {
   directory.absent_names.clear();
   directory.listing.clear();
   directory.is_listing_complete = false;
+  directory.is_private = false;
   directory.times_deadline = {};
 }
 
@@ -96,7 +97,8 @@ void InodeTable::apply_report(const proto::InodeReport& report, TimePoint submit
   inode.is_mixed = report.is_mixed();
   if (has_bits(report.bits() & ~inode.held_bits, kBuffer))
     inode.buffer_grant_time = loop_.get_time();
-  inode.held_bits |= report.bits();
+  // The CreateBatcher adds kCreate, because a report may cross the end of its batch.
+  inode.held_bits |= report.bits() & ~kCreate;
   inode.is_pinned = true;
   inode.directory.times_deadline = submit_time + kContendedDirectoryPeriod;
   if (report.has_first_page() && has_bits(report.bits(), kSharedBits)) {

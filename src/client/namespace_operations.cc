@@ -1,5 +1,6 @@
 #include "client/namespace_operations.h"
 
+#include "protocol/entry_name.h"
 #include "protocol/limits.h"
 
 namespace capfs {
@@ -161,6 +162,7 @@ Task<Result<EntryResult>> NamespaceOperations::look_up(InodeId parent_id, std::s
     lookup.set_name(entry.name);
     lookup.set_has_list_bit(entry.parent->can_use(kList));
     prefetcher_.request_siblings(*entry.parent, lookup);
+    ++entry.parent->directory.running_lookup_count;
     const auto reply = co_await entry.parent->session.execute(
         request, [this, &entry, &lookup](const proto::OperationReply& answer) {
           if (answer.error_code() == 0) {
@@ -170,6 +172,7 @@ Task<Result<EntryResult>> NamespaceOperations::look_up(InodeId parent_id, std::s
             inodes_.record_entry(*entry.parent, entry.name, 0);
           }
         });
+    --entry.parent->directory.running_lookup_count;
     if (has_error(reply, ErrorCode::kSessionFenced)) continue;
     if (!has_error(reply, ErrorCode::kNotFound)) CAPFS_CO_RETURN_IF_ERROR(reply);
     if (reply && find_reported_name(*reply, reply->inode_id()) != nullptr) {
@@ -244,6 +247,8 @@ Task<Result<DirectoryPage>> NamespaceOperations::read_directory(InodeId inode_id
       if (auto cached = find_cached_page(*directory, after_name)) co_return *std::move(cached);
       if (Result<FillToken> issued = FillToken::issue(directory, kList)) token = *std::move(issued);
     }
+    // The query is not part of the request stream.
+    co_await wait_for_batched_creates(directory);
     const auto response = co_await metadata_.read_directory_page(directory, token, after_name);
     // A page from the disk cache is current only while the lease is.
     if (has_error(response, ErrorCode::kSessionFenced) || !directory->session.has_lease()) continue;
@@ -292,26 +297,34 @@ Task<Result<AttributesResult>> NamespaceOperations::set_attributes(
 
 Task<Result<EntryResult>> NamespaceOperations::create(proto::CreateOperation operation) {
   CAPFS_CO_ASSIGN_OR_RETURN(const Entry entry, get_entry(operation.parent_id(), operation.name()));
+  if (const InodePointer child = batcher_.try_create(entry.parent, operation)) {
+    kernel_cache_.invalidate_attributes(entry.parent->id);
+    co_return EntryResult{child->get_attributes(), true, true, child->id};
+  }
   proto::SessionRequest request;
-  *request.mutable_create() = std::move(operation);
-  const auto handle_success = [this, &entry](const proto::OperationReply& answer) {
+  *request.mutable_create() = operation;
+  const auto handle_success = [this, &entry, &operation](const proto::OperationReply& answer) {
     record_entry(*entry.parent, entry, answer, answer.inode_id());
+    batcher_.start_batch(entry.parent, operation, answer);
     const InodePointer child = inodes_.find_inode(answer.inode_id());
     if (!child || &child->session != &entry.parent->session) return;
     child->directory.is_listing_complete = has_bits(child->held_bits, kList);
-    if (has_bits(child->held_bits, kWrite)) {
-      child->writes.sent_intent.add(0, kUnboundedEnd);
-      child->writes.logged_intent = child->writes.sent_intent;
-    }
+    if (has_bits(child->held_bits, kWrite)) child->writes.assume_whole_file_intent();
   };
   CAPFS_CO_ASSIGN_OR_RETURN(
       const proto::OperationReply reply,
       co_await execute_change(entry.parent, std::move(request), {entry}, handle_success));
-  co_return co_await describe_new_entry(entry, reply);
+  Result<EntryResult> result = co_await describe_new_entry(entry, reply);
+  const InodePointer child = inodes_.find_inode(reply.inode_id());
+  if (child && child->is_directory()) batcher_.handle_new_directory(*child);
+  co_return result;
 }
 
 Task<Result<EntryResult>> NamespaceOperations::link(proto::LinkOperation operation) {
   CAPFS_CO_ASSIGN_OR_RETURN(const Entry entry, get_entry(operation.parent_id(), operation.name()));
+  // The parent's shard may ask another for the inode.
+  const auto suspension = batcher_.suspend_batches();
+  co_await batcher_.end_batches(get_shard_id(operation.inode_id()));
   proto::SessionRequest request;
   *request.mutable_link() = std::move(operation);
   CAPFS_CO_ASSIGN_OR_RETURN(
@@ -325,6 +338,8 @@ Task<Result<EntryResult>> NamespaceOperations::link(proto::LinkOperation operati
 
 Task<Result<void>> NamespaceOperations::remove(proto::RemoveOperation operation) {
   CAPFS_CO_ASSIGN_OR_RETURN(const Entry entry, get_entry(operation.parent_id(), operation.name()));
+  const auto suspension = operation.is_directory() ? batcher_.suspend_batches() : nullptr;
+  if (suspension) co_await batcher_.end_batches();
   proto::SessionRequest request;
   *request.mutable_remove() = std::move(operation);
   CAPFS_CO_RETURN_IF_ERROR(co_await execute_change(
@@ -351,6 +366,9 @@ Task<Result<void>> NamespaceOperations::rename(proto::RenameOperation operation)
   CAPFS_CO_ASSIGN_OR_RETURN(const Entry destination, get_entry(operation.destination_parent_id(),
                                                                operation.destination_name()));
   const bool is_exchange = operation.mode() == proto::RenameOperation::EXCHANGE;
+  // A published directory must not become incomplete.
+  const auto suspension = batcher_.suspend_batches();
+  co_await batcher_.end_batches();
   CAPFS_CO_RETURN_IF_ERROR(co_await flush_entry(source));
   if (is_exchange) CAPFS_CO_RETURN_IF_ERROR(co_await flush_entry(destination));
 
@@ -371,7 +389,17 @@ Task<Result<void>> NamespaceOperations::recover(InodePointer inode) {
   proto::SessionRequest request;
   request.mutable_recover()->set_inode_id(inode->id);
   CAPFS_CO_RETURN_IF_ERROR(co_await execute_change(inode, std::move(request), {}));
-  co_return Result<void>();
+  // Among regular files, only the marker of lost creates has a parent.
+  if (inode->attributes.parent_id() == 0) co_return Result<void>();
+  proto::RemoveOperation removal;
+  removal.set_parent_id(inode->attributes.parent_id());
+  removal.set_name(std::string(kLostCreatesName));
+  const Result<EntryResult> marker = co_await look_up(removal.parent_id(), removal.name());
+  if (!marker || !marker->attributes || marker->attributes->inode_id() != inode->id) {
+    co_return Result<void>();
+  }
+  const Result<void> result = co_await remove(std::move(removal));
+  co_return has_error(result, ErrorCode::kNotFound) ? Result<void>() : result;
 }
 
 }  // namespace capfs

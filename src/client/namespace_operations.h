@@ -4,6 +4,7 @@
 #include "client/inode_table.h"
 #include "client/read/metadata_fetcher.h"
 #include "client/read/sibling_prefetcher.h"
+#include "client/write/create_batcher.h"
 #include "client/write/flusher.h"
 
 namespace capfs {
@@ -13,12 +14,13 @@ namespace capfs {
 class NamespaceOperations {
  public:
   NamespaceOperations(EventLoop& loop, InodeTable& inodes, MetadataFetcher& metadata,
-                      SiblingPrefetcher& prefetcher, Flusher& flusher, KernelCache& kernel_cache,
-                      Metrics& metrics)
+                      SiblingPrefetcher& prefetcher, CreateBatcher& batcher, Flusher& flusher,
+                      KernelCache& kernel_cache, Metrics& metrics)
       : loop_(loop),
         inodes_(inodes),
         metadata_(metadata),
         prefetcher_(prefetcher),
+        batcher_(batcher),
         flusher_(flusher),
         kernel_cache_(kernel_cache),
         cold_failed_lookup_count_(
@@ -67,6 +69,7 @@ class NamespaceOperations {
   InodeTable& inodes_;
   MetadataFetcher& metadata_;
   SiblingPrefetcher& prefetcher_;
+  CreateBatcher& batcher_;
   Flusher& flusher_;
   KernelCache& kernel_cache_;
   Counter& cold_failed_lookup_count_;

@@ -56,6 +56,10 @@ HandlerTask DirectoryHandlers::read_directory(Request* request, NodePointer node
   co_return {};
 }
 
+HandlerTask DirectoryHandlers::sync_directory(Request* /*request*/, NodePointer node) {
+  co_return co_await context_.client.sync_directory(node->inode_id);
+}
+
 Task<Result<void>> DirectoryHandlers::extend_listing(InodeId inode_id, Listing* listing) {
   if (listing->entries.empty()) {
     CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult directory,

@@ -18,6 +18,7 @@ class DirectoryHandlers {
   // Offset 0 starts a new listing.
   HandlerTask read_directory(Request* request, NodePointer node, uint64_t handle, uint64_t offset,
                              size_t size);
+  HandlerTask sync_directory(Request* request, NodePointer node);
   void release_directory(uint64_t handle) { listings_.erase(handle); }
 
  private:

@@ -177,9 +177,8 @@ struct RequestRouter::Callbacks {
       });
       fuse_reply_err(handle, 0);
     };
-    // A change to a directory is durable before it returns.
     operations.fsyncdir = [](fuse_req_t handle, fuse_ino_t, int, fuse_file_info*) {
-      fuse_reply_err(handle, 0);
+      submit(handle, kOnFatalSignal, &DirectoryHandlers::sync_directory);
     };
   }
 

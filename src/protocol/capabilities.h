@@ -21,12 +21,15 @@ inline constexpr CapabilityBits kName = 16;
 // Caching a directory's listing, absent names, times and data_version. Not granted within
 // kContendedDirectoryPeriod of another session's change to the entries.
 inline constexpr CapabilityBits kList = 32;
+// Returning from the create of a regular file in this directory before it is logged. No other
+// session has a bit other than kName. If the session ends with it, the directory is incomplete.
+inline constexpr CapabilityBits kCreate = 64;
 
 inline constexpr CapabilityBits kSharedBits = kRead | kCache;
 inline constexpr CapabilityBits kWriteBits = kWrite | kBuffer;
 // Conflicts with every bit of another session except kName.
 inline constexpr CapabilityBits kExclusiveBits = kSharedBits | kWriteBits;
-inline constexpr CapabilityBits kAllBits = kExclusiveBits | kName | kList;
+inline constexpr CapabilityBits kAllBits = kExclusiveBits | kName | kList | kCreate;
 
 constexpr bool has_bits(CapabilityBits held_bits, CapabilityBits required_bits) {
   return (held_bits & required_bits) == required_bits;

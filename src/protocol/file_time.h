@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <utility>
 
 #include "base/units.h"
 #include "protocol/types.pb.h"
@@ -15,6 +16,17 @@ inline proto::FileTime make_file_time(int64_t wall_time_ns) {
   time.set_seconds(seconds.count());
   time.set_nanoseconds(static_cast<uint32_t>((wall_time - seconds).count()));
   return time;
+}
+
+inline bool is_earlier(const proto::FileTime& left, const proto::FileTime& right) {
+  return std::pair(left.seconds(), left.nanoseconds()) <
+         std::pair(right.seconds(), right.nanoseconds());
+}
+
+// Sets the modification time, and raises the change time to it.
+inline void set_write_time(const proto::FileTime& time, proto::Attributes& inode) {
+  *inode.mutable_modification_time() = time;
+  if (is_earlier(inode.change_time(), time)) *inode.mutable_change_time() = time;
 }
 
 }  // namespace capfs

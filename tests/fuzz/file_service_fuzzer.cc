@@ -60,13 +60,16 @@ class StepGenerator {
   void add_entry_operation(proto::SessionRequest& request) {
     switch (choose(4)) {
       case 0:
-        return set_location(request.mutable_create()).set_mode(choose(1) == 0 ? S_IFREG : S_IFDIR);
+        set_location(request.mutable_create()).set_mode(choose(1) == 0 ? S_IFREG : S_IFDIR);
+        request.mutable_create()->set_starts_batch(choose(7) == 7);
+        if (choose(7) == 7) request.mutable_create()->set_batched_inode_id(choose_inode());
+        return;
       case 1:
         return set_location(request.mutable_remove()).set_is_directory(input_.ConsumeBool());
       case 2:
         return set_location(request.mutable_link()).set_inode_id(choose_inode());
       case 3:
-        set_location(request.mutable_lookup());
+        set_location(request.mutable_lookup()).mutable_siblings()->set_max_count(choose(3));
         return;
       default:
         proto::RenameOperation& rename = *request.mutable_rename();

@@ -92,7 +92,6 @@ void SiblingPrefetcher::apply_siblings(CachedInode& parent, const proto::LookupO
 
 void SiblingPrefetcher::handle_lookup_hit(CachedInode& child) {
   if (!std::exchange(child.is_grant_unused, false)) return;
-  child.has_cold_lookup = true;
   grant_budget_.record_hit();
   used_grant_count_.Increment();
   ++unopened_count_;

@@ -30,7 +30,7 @@ constexpr CapabilityBits get_conflicting_bits(Access access) {
     case Access::kChangeLinks:
       return kAllBits;
     case Access::kChangeEntries:
-      return kList;
+      return kList | kCreate;
     case Access::kGlimpse:
     case Access::kAwaitUnlock:
       return 0;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "metadata/files/create_batches.h"
 #include "metadata/files/file_content.h"
 #include "protocol/limits.h"
 
@@ -134,7 +135,9 @@ CapabilityBits select_grantable_bits(const FileTables& tables, SessionId session
   if (holder && holder->revoke) return 0;
   bits &= ~(tables.waiters.get_contested_bits(inode_id) |
             tables.transactions.get_locked_bits(inode_id));
-  if (tables.capabilities.has_other_holder(inode_id, session_id, kWriteBits)) bits &= kName;
+  if (tables.capabilities.has_other_holder(inode_id, session_id, kWriteBits | kCreate)) {
+    bits &= kName;
+  }
   if (tables.is_mixed(inode_id)) bits &= kName;
   if (tables.directory_changes.is_contended(inode_id, session_id)) bits &= ~kList;
   return bits;
@@ -146,6 +149,8 @@ proto::InodeReport CapabilityArbiter::report_inode(const Session& session,
                                                    bool includes_first_page) {
   const InodeId inode_id = inode.inode_id();
   Holder holder = tables_.capabilities.find_holder(session.id, inode_id).value_or(Holder{});
+  // No name is known to be absent from an incomplete directory.
+  if (!inode.incomplete_ranges().empty()) granted_bits &= ~kList;
   proto::InodeReport report;
   if (includes_first_page && has_bits(granted_bits & ~holder.bits, kRead) &&
       S_ISREG(inode.mode())) {
@@ -213,8 +218,10 @@ void CapabilityArbiter::reduce_holder(SessionId session_id, InodeId inode_id,
     insert_all(scheduled_tickets_, waiters.find_leading_readers(inode_id));
   }
   // A waiter's own kList does not block it, so the last holder but one may also unblock it.
-  if (has_bits(lost_bits, kList) &&
-      tables_.capabilities.find_holders(inode_id, {.any_bits = kList, .max_count = 2}).size() < 2) {
+  const CapabilityTable::Filter filter{.any_bits = get_conflicting_bits(Access::kChangeEntries),
+                                       .max_count = 2};
+  if ((lost_bits & filter.any_bits) != 0 &&
+      tables_.capabilities.find_holders(inode_id, filter).size() < 2) {
     insert_all(scheduled_tickets_, waiters.get_tickets({inode_id, Access::kChangeEntries}));
   }
   delete_unpinned_orphan(inode_id);
@@ -257,8 +264,9 @@ void CapabilityArbiter::remove_session(SessionId session_id) {
         store_.put_inode(*inode);
       }
     }
-    reduce_holder(session_id, inode_id,
-                  tables_.capabilities.find_holder(session_id, inode_id).value(), std::nullopt);
+    const Holder holder = tables_.capabilities.find_holder(session_id, inode_id).value();
+    if (has_bits(holder.bits, kCreate)) record_lost_creates(store_, tables_.transactions, inode_id);
+    reduce_holder(session_id, inode_id, holder, std::nullopt);
   }
   advance_garbage_generation();
 }

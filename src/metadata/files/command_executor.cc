@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "metadata/files/create_batches.h"
 #include "metadata/files/file_content.h"
 #include "metadata/files/sibling_grants.h"
+#include "protocol/file_time.h"
 #include "protocol/limits.h"
 
 namespace capfs::files {
@@ -105,6 +107,11 @@ Result<void> CommandExecutor::start_operation(const Session& session, const Requ
                       request.refusal().error_message());
   }
   if (request.has_commit()) return commit(session, request);
+  if (request.create().batched_inode_id() != 0) return execute_batched_create(session, request);
+  if (request.has_end_create_batch()) {
+    end_create_batch(session, request);
+    return {};
+  }
   if (request.has_lock()) {
     send_lock_replies(tables_.locks.execute(session.id, request.sequence(), request.lock()));
     return {};
@@ -179,6 +186,11 @@ void CommandExecutor::answer_glimpse(const Session& session, const proto::Glimps
 }
 
 Result<void> CommandExecutor::run_or_enqueue(Waiter waiter) {
+  if (const auto directory_id =
+          find_foreign_batch(tables_.capabilities, waiter.session_id, waiter.request)) {
+    waiter.claims = {{*directory_id, Access::kChangeEntries}};
+    return enqueue_waiter(std::move(waiter));
+  }
   const LocalView view(store_, tables_.transactions);
   Result<OperationPlan> local_plan = plan_operation(view, waiter.request, time_);
   if (const auto inode_id = view.get_frozen_inode_id())
@@ -207,6 +219,10 @@ Result<void> CommandExecutor::run_or_enqueue(Waiter waiter) {
     execute_plan(waiter, plan);
     return {};
   }
+  return enqueue_waiter(std::move(waiter));
+}
+
+Result<void> CommandExecutor::enqueue_waiter(Waiter waiter) {
   CAPFS_RETURN_IF_ERROR(check_waiting_size(waiter.request));
   record_alternation(waiter);
   arbiter_.request_claims(waiter);
@@ -258,6 +274,7 @@ void CommandExecutor::execute_plan(const Waiter& waiter, const OperationPlan& pl
       tables_.capabilities.set_intent(session.id, inode_id, std::move(whole_file));
     }
   }
+  if (waiter.request.create().starts_batch()) start_create_batch(session.id, reply);
   if (const auto& lookup = waiter.request.lookup(); lookup.has_siblings() && !plan.error) {
     grant_siblings(store_, tables_, limits_, arbiter_, session, lookup, reply);
   }

@@ -35,6 +35,7 @@ class CommandExecutor {
   void answer_glimpse(const Session& session, const proto::GlimpseAnswer& answer);
   // Validates the request of `waiter`, which is not queued, and then executes or queues it.
   Result<void> run_or_enqueue(Waiter waiter);
+  Result<void> enqueue_waiter(Waiter waiter);
   Result<void> wait_for_unlock(Waiter waiter, InodeId inode_id);
   Result<void> check_pin_limit(SessionId session_id, const OperationPlan& plan) const;
   void execute_plan(const Waiter& waiter, const OperationPlan& plan);
@@ -44,6 +45,12 @@ class CommandExecutor {
   void record_alternation(const Waiter& waiter);
   // Returns false, without an effect, if the request must get its bits instead.
   bool execute_mixed_access(const Waiter& waiter, proto::Attributes inode);
+
+  // These are in create_batches.cc.
+  // Adds kCreate on the parent, if it can be granted, to the `reply` to a create.
+  void start_create_batch(SessionId session_id, proto::OperationReply& reply);
+  Result<void> execute_batched_create(const Session& session, const proto::SessionRequest& request);
+  void end_create_batch(const Session& session, const proto::SessionRequest& request);
 
   // These are in transaction_steps.cc.
   void execute_transaction_step(const proto::FileCommand::Step& step);

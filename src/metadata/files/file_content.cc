@@ -5,6 +5,7 @@
 #include <set>
 
 #include "protocol/extent_map.h"
+#include "protocol/file_time.h"
 #include "protocol/limits.h"
 
 namespace capfs::files {
@@ -126,14 +127,6 @@ Result<proto::FileTime> validate_time(const proto::FileTime& time) {
   copy.set_seconds(time.seconds());
   copy.set_nanoseconds(time.nanoseconds());
   return copy;
-}
-
-void set_write_time(const proto::FileTime& time, proto::Attributes& inode) {
-  const auto make_pair = [](const proto::FileTime& value) {
-    return std::pair(value.seconds(), value.nanoseconds());
-  };
-  *inode.mutable_modification_time() = time;
-  if (make_pair(time) > make_pair(inode.change_time())) *inode.mutable_change_time() = time;
 }
 
 Result<CommitResult> apply_commit(NamespaceStore& store, SessionId session_id,

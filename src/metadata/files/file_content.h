@@ -10,9 +10,6 @@ namespace capfs::files {
 // Fails with kInvalidArgument unless the nanoseconds are below one second.
 Result<proto::FileTime> validate_time(const proto::FileTime& time);
 
-// Sets the modification time, and raises the change time to it.
-void set_write_time(const proto::FileTime& time, proto::Attributes& inode);
-
 struct CommitResult {
   proto::Attributes inode;
   size_t dropped_chunk_count = 0;

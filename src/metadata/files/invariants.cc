@@ -36,7 +36,7 @@ void check_holder(const CapabilityTable& capabilities, SessionId session_id, Ino
     verdict.require(condition, "session_id={} with bits={:#x} on inode_id={} has {}", session_id,
                     holder.bits, inode_id, violation);
   };
-  require((holder.get_blocking_bits() & kWriteBits) == 0 ||
+  require((holder.get_blocking_bits() & (kWriteBits | kCreate)) == 0 ||
               !capabilities.has_other_holder(inode_id, session_id, kAllBits & ~kName),
           "a conflicting holder");
   require(has_bits(holder.bits, kWrite) ||
@@ -94,7 +94,8 @@ void check_lock(const FileTables& tables, const proto::SavedTransactionLock& loc
   const proto::LockSet& lock_set = lock.request().lock_set();
   for (const InodeId inode_id : lock_set.inode_ids()) require_revoked(inode_id, kAllBits);
   for (const InodeId name_id : lock.name_ids()) require_revoked(name_id, kAllBits);
-  for (const proto::EntryKey& key : lock_set.entries()) require_revoked(key.parent_id(), kList);
+  for (const proto::EntryKey& key : lock_set.entries())
+    require_revoked(key.parent_id(), kList | kCreate);
 }
 
 class NamespaceChecker {

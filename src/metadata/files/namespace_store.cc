@@ -136,9 +136,14 @@ Result<InodeId> NamespaceStore::get_new_inode_id(ShardId shard_id) const {
 }
 
 InodeId NamespaceStore::reserve_inode_id() {
-  const InodeId inode_id = get_next_inode_id();
-  if (!is_name_id(inode_id)) totals_.set_last_inode_sequence(totals_.last_inode_sequence() + 1);
-  return inode_id;
+  return reserve_inode_ids(1).value_or(make_inode_id(shard_id_, kMaxInodeSequence + 1));
+}
+
+std::optional<InodeId> NamespaceStore::reserve_inode_ids(uint64_t count) {
+  if (totals_.last_inode_sequence() > kMaxInodeSequence - count) return std::nullopt;
+  const InodeId first_id = get_next_inode_id();
+  totals_.set_last_inode_sequence(totals_.last_inode_sequence() + count);
+  return first_id;
 }
 
 InodeId NamespaceStore::allocate_name_id() {

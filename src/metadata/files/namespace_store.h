@@ -39,6 +39,8 @@ class NamespaceStore final : public NamespaceView {
   Result<InodeId> get_new_inode_id(ShardId shard_id) const override;
   // Consumes an ID for a later put_inode(). If none is left, the result is a name ID.
   InodeId reserve_inode_id();
+  // Consumes `count` consecutive IDs and returns the first, if that many are left.
+  std::optional<InodeId> reserve_inode_ids(uint64_t count);
   InodeId allocate_name_id();
   // An inode without links is also recorded as an orphan.
   void put_inode(const proto::Attributes& inode);

@@ -8,8 +8,10 @@
 
 #include "base/text.h"
 #include "metadata/files/file_content.h"
+#include "protocol/entry_name.h"
 #include "protocol/extended_attributes.h"
 #include "protocol/limits.h"
+#include "protocol/new_inode.h"
 
 namespace capfs::files {
 namespace {
@@ -17,19 +19,6 @@ namespace {
 using proto::Attributes;
 
 bool is_directory(const Attributes& inode) { return S_ISDIR(inode.mode()); }
-
-Result<void> validate_name(std::string_view name) {
-  if (name.size() > kMaxNameLength) {
-    return make_error(ErrorCode::kNameTooLong, "a name has length={}, above the limit of {}",
-                      name.size(), kMaxNameLength);
-  }
-  if (name.empty() || name == "." || name == ".." ||
-      name.find_first_of(std::string_view("/\0", 2)) != std::string_view::npos) {
-    return make_error(ErrorCode::kInvalidArgument, "name=\"{}\" is not a valid entry name",
-                      escape_bytes(name));
-  }
-  return {};
-}
 
 Result<void> validate_new_inode(const proto::CreateOperation& create) {
   constexpr std::array<uint32_t, 7> kTypes{S_IFREG,  S_IFDIR, S_IFLNK, S_IFIFO,
@@ -173,7 +162,7 @@ class Planner {
 
   Result<void> add_recover(const proto::RecoverOperation& recover) {
     CAPFS_ASSIGN_OR_RETURN(Attributes inode, store_.get_inode(recover.inode_id()));
-    if (inode.incomplete_ranges().empty()) {
+    if (inode.incomplete_ranges().empty() || is_directory(inode)) {
       add_subject({.attributes = std::move(inode)});
     } else {
       inode.clear_incomplete_ranges();
@@ -190,34 +179,16 @@ class Planner {
     const ShardId shard_id = S_ISDIR(create.mode()) && create.has_shard_id()
                                  ? create.shard_id()
                                  : get_shard_id(create.parent_id());
-    CAPFS_ASSIGN_OR_RETURN(const InodeId inode_id, store_.get_new_inode_id(shard_id));
-    const Attributes inode = make_inode(inode_id, create, location.parent);
+    InodeId inode_id = create.batched_inode_id();
+    if (inode_id == 0) {
+      CAPFS_ASSIGN_OR_RETURN(inode_id, store_.get_new_inode_id(shard_id));
+    }
+    const Attributes inode = make_new_inode(inode_id, create, location.parent, time_);
     CAPFS_RETURN_IF_ERROR(set_entry(location, &inode));
     const CapabilityBits bits =
         S_ISREG(inode.mode()) ? kExclusiveBits : get_shared_bits(inode.mode());
     add_subject({.attributes = inode, .is_modified = true, .optional_bits = bits | kName});
     return {};
-  }
-
-  Attributes make_inode(InodeId inode_id, const proto::CreateOperation& create,
-                        const Attributes& parent) const {
-    Attributes inode;
-    inode.set_inode_id(inode_id);
-    inode.set_mode(create.mode());
-    inode.set_uid(create.uid());
-    inode.set_gid((parent.mode() & S_ISGID) != 0 ? parent.gid() : create.gid());
-    inode.set_link_count(1);
-    inode.set_symlink_target(create.symlink_target());
-    inode.set_size(create.symlink_target().size());
-    if (S_ISCHR(create.mode()) || S_ISBLK(create.mode())) inode.set_device(create.device());
-    if (is_directory(inode)) {
-      inode.set_mode(create.mode() | (parent.mode() & S_ISGID));
-      inode.set_parent_id(parent.inode_id());
-    }
-    *inode.mutable_access_time() = time_;
-    *inode.mutable_modification_time() = time_;
-    *inode.mutable_change_time() = time_;
-    return inode;
   }
 
   Result<void> add_link(const proto::LinkOperation& link) {
@@ -334,6 +305,9 @@ class Planner {
     Location location{.name = name};
     CAPFS_ASSIGN_OR_RETURN(location.parent, get_directory(store_, parent_id));
     location.entry = store_.find_entry(parent_id, name);
+    if (!location.entry && !location.parent.incomplete_ranges().empty()) {
+      return location.make_failure(ErrorCode::kLostWrite, "may have been created and lost");
+    }
     return location;
   }
 
@@ -377,8 +351,7 @@ class Planner {
       planned.entry.set_type(inode->mode() & S_IFMT);
     }
     Attributes parent = location.parent;
-    parent.set_data_version(parent.data_version() + 1);
-    *parent.mutable_modification_time() = time_;
+    record_entry_change(location.name, time_, parent);
     add_inode_once(make_change(std::move(parent), Access::kChangeEntries));
     return {};
   }
@@ -414,6 +387,12 @@ Result<OperationPlan> plan_operation(const NamespaceView& store,
   Planner planner(store, time);
   CAPFS_RETURN_IF_ERROR(planner.add_operation(request));
   return planner.take_plan();
+}
+
+void record_entry_change(std::string_view name, const proto::FileTime& time, Attributes& parent) {
+  parent.set_data_version(parent.data_version() + 1);
+  *parent.mutable_modification_time() = time;
+  if (name == kLostCreatesName) parent.clear_incomplete_ranges();
 }
 
 CapabilityBits get_shared_bits(uint32_t mode) {

@@ -40,6 +40,9 @@ Result<OperationPlan> plan_operation(const NamespaceView& store,
                                      const proto::SessionRequest& request,
                                      const proto::FileTime& time);
 
+// Updates `parent` for a change to its entry `name`, except for the change time.
+void record_entry_change(std::string_view name, const proto::FileTime& time,
+                         proto::Attributes& parent);
 // Returns the bits that any number of sessions may hold on an inode of the type in `mode`.
 CapabilityBits get_shared_bits(uint32_t mode);
 proto::OperationReply make_error_reply(const Error& error);

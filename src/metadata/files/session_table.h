@@ -61,6 +61,7 @@ struct Session {
   SessionIdentity identity;
   uint64_t accepted_request_sequence = 0;
   uint64_t chunk_watermark = 0;
+  proto::InodeIdRange reserved_inode_ids;
   EventStream events;
 };
 

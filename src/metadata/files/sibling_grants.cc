@@ -30,7 +30,8 @@ void grant_siblings(const NamespaceStore& store, const FileTables& tables, const
   const proto::LookupOperation::Siblings& siblings = lookup.siblings();
   const size_t max_count = std::min<size_t>(siblings.max_count(), kMaxSiblingCount);
   // A directory that others are changing has no kList, and neither has one with a locked entry.
-  if (arbiter.select_grantable_bits(session.id, lookup.parent_id(), kList) == 0 ||
+  if (!has_bits(reply.inodes(0).bits(), kList) ||
+      arbiter.select_grantable_bits(session.id, lookup.parent_id(), kList) == 0 ||
       capabilities.count_holders(session.id) + max_count > limits.max_session_pin_count) {
     return;
   }

@@ -129,8 +129,7 @@ std::vector<proto::Attributes> CommandExecutor::apply_changes(const proto::Shard
     }
     store_.put_entry(change.parent_id(), entry);
     tables_.directory_changes.record_change(change.parent_id(), session_id);
-    parent->set_data_version(parent->data_version() + 1);
-    *parent->mutable_modification_time() = time_;
+    record_entry_change(entry.name(), time_, *parent);
     inodes[change.parent_id()] = *std::move(parent);
   }
   for (const proto::ShardChanges::Inode& change : changes.inodes()) {

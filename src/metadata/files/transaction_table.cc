@@ -121,7 +121,7 @@ bool TransactionTable::is_locked(InodeId inode_id) const {
 
 CapabilityBits TransactionTable::get_locked_bits(InodeId inode_id) const {
   if (tickets_by_inode_.contains(inode_id)) return kAllBits;
-  return has_entry_lock(inode_id) ? kList : 0;
+  return has_entry_lock(inode_id) ? kList | kCreate : 0;
 }
 
 std::optional<InodeId> TransactionTable::find_conflict(const proto::LockSet& lock_set) const {

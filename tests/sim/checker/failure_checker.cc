@@ -1,3 +1,6 @@
+#include <array>
+#include <functional>
+
 #include "sim/checker/checker.h"
 
 namespace capfs::sim {
@@ -62,8 +65,19 @@ bool has_incomplete_operand(const History& history, const Operation& operation) 
   });
 }
 
+// True if `operation` needed a name that was absent from an incomplete directory.
+bool has_incomplete_parent(const History& history, const Operation& operation) {
+  return std::ranges::any_of(
+      std::array{operation.entry, operation.destination}, [&](const EntryName& entry) {
+        return history.find_children(entry, operation).contains(0) &&
+               history.get_inode(entry.parent_id)
+                   .state.has_value_during(operation.start, operation.end,
+                                           std::mem_fn(&InodeState::is_incomplete));
+      });
+}
+
 bool is_lost_write_explained(const History& history, const Operation& operation) {
-  if (has_incomplete_operand(history, operation) ||
+  if (has_incomplete_operand(history, operation) || has_incomplete_parent(history, operation) ||
       has_write_back_fault(history, operation.client_index, operation.end)) {
     return true;
   }

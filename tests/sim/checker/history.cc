@@ -54,6 +54,14 @@ std::string Operation::format() const {
   return text;
 }
 
+void History::set_entry(const EntryName& entry, InodeId inode_id) {
+  Timeline<Listing>& timeline = inodes[entry.parent_id].listing;
+  Listing listing = timeline.get_latest();
+  listing[entry.name] = inode_id;
+  if (inode_id == 0) listing.erase(entry.name);
+  timeline.set_value(advance_tick(), std::move(listing));
+}
+
 const InodeRecord& History::get_inode(InodeId inode_id) const {
   static const InodeRecord kUnknownInode;
   const auto position = inodes.find(inode_id);

@@ -188,6 +188,8 @@ struct FaultRecord {
 
 struct History {
   Tick advance_tick() { return ++last_tick; }
+  // Changes the listing at a new tick. An `inode_id` of 0 removes the name.
+  void set_entry(const EntryName& entry, InodeId inode_id);
   // Returns an empty record for an unknown inode.
   const InodeRecord& get_inode(InodeId inode_id) const;
   bool has_fault(FaultEffect effect, size_t client_index, Tick start, Tick end) const;
@@ -206,6 +208,12 @@ struct History {
   // The upper bits of a key name the shard, as in an inode ID.
   std::map<SessionId, SessionRecord> sessions;
   std::deque<FaultRecord> faults;
+
+  // Changes that have returned, and are therefore in the timelines, but not yet in the log.
+  std::map<InodeId, const Operation*> unlogged_creates;
+  std::map<InodeId, const Operation*> unlogged_mode_changes;
+  // When the end of a session undid such a create.
+  std::set<Tick> lost_create_ticks;
 };
 
 }  // namespace capfs::sim

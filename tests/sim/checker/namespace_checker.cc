@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "protocol/entry_name.h"
 #include "sim/checker/checker.h"
 
 namespace capfs::sim {
@@ -33,6 +34,10 @@ Result<void> check_result(const History& history, const Operation& operation) {
   };
   switch (operation.kind) {
     case OperationKind::kLookUp:
+      if (operation.inode_id == 0 && !was_complete(operation.entry.parent_id)) {
+        return make_violation("a name that may have been lost is reported as absent", operation);
+      }
+      [[fallthrough]];
     case OperationKind::kCreate:
     case OperationKind::kLink:
       if (history.find_children(operation.entry, operation).contains(operation.inode_id)) break;
@@ -225,8 +230,13 @@ Result<void> check_namespace(const History& history) {
     }
   }
   for (const auto& [inode_id, inode] : history.inodes) add_changes(inode_id, inode.listing, table);
-  for (auto& [key, name_changes] : table)
+  for (auto& [key, name_changes] : table) {
+    // The end of a session adds this name, and a recovery removes it.
+    if (key.first.name == kLostCreatesName) continue;
+    std::erase_if(name_changes.change_ticks,
+                  [&](Tick tick) { return history.lost_create_ticks.contains(tick); });
     CAPFS_RETURN_IF_ERROR(check_name_changes(key.first, std::move(name_changes)));
+  }
   return {};
 }
 

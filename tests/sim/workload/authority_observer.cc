@@ -1,11 +1,13 @@
 #include "sim/workload/authority_observer.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <boost/endian/conversion.hpp>
 
 #include "metadata/files/invariants.h"
 #include "protocol/extended_attributes.h"
+#include "sim/checker/checker.h"
 
 namespace capfs::sim {
 namespace {
@@ -112,7 +114,11 @@ void AuthorityObserver::apply_step(const proto::FileCommand::Step& step, int64_t
   const bool is_open = session != nullptr;
   const proto::SessionRequest& request = step.request().request();
   if (is_open && step.has_request()) get_session_record(session_id).has_requests = true;
-  if (is_open && step.has_end_session()) record_session_end(session_id);
+  std::vector<InodeId> incomplete_ids;
+  if (is_open && step.has_end_session()) {
+    incomplete_ids = undo_unlogged_changes(session_id);
+    record_session_end(session_id);
+  }
   if (is_open && request.sequence() == session->accepted_request_sequence + 1 &&
       !request.commit().lost_ranges().empty()) {
     recorder_.count_probe("losses reported in a commit");
@@ -147,6 +153,12 @@ void AuthorityObserver::apply_step(const proto::FileCommand::Step& step, int64_t
   }
   record_mixed_writes();
   recorder_.report_violation(files::check_table_invariants(state_.get_tables()));
+  check_unlogged_changes();
+  for (const InodeId inode_id : incomplete_ids) {
+    if (history.get_inode(inode_id).state.get_latest().is_incomplete()) continue;
+    recorder_.report_violation(
+        make_error(ErrorCode::kCorrupt, "inode_id={} has lost a change but is complete", inode_id));
+  }
   if (is_open) check_client_(get_session_record(session_id).client_index);
 }
 
@@ -193,7 +205,8 @@ void AuthorityObserver::record_decision(const proto::Decision& decision) {
   recorder_.count_probe(
       fmt::format("transactions on {} shards", decision.remote_commits_size() + 1));
   for (const auto& change : changes.entries()) {
-    record_entry({change.parent_id(), change.entry().name()}, change.entry().inode_id());
+    recorder_.get_history().set_entry({change.parent_id(), change.entry().name()},
+                                      change.entry().inode_id());
   }
   for (const auto& change : changes.inodes()) {
     Timeline<InodeState>& timeline = history.inodes[change.inode_id()].state;
@@ -217,6 +230,12 @@ void AuthorityObserver::record_session_end(SessionId session_id) {
 }
 
 CapabilityBits AuthorityObserver::get_held_bits(size_t client_index, InodeId inode_id) const {
+  const auto& unlogged_creates = recorder_.get_history().unlogged_creates;
+  if (const auto create = unlogged_creates.find(inode_id); create != unlogged_creates.end()) {
+    const bool is_covered =
+        has_bits(get_held_bits(client_index, create->second->entry.parent_id), kCreate);
+    return is_covered ? kExclusiveBits | kName : 0;
+  }
   const files::FileTables& tables = state_.get_tables();
   CapabilityBits bits = 0;
   for (const auto& [session_id, session] : tables.sessions.get_sessions()) {
@@ -238,14 +257,47 @@ Result<void> AuthorityObserver::compare_state(const files::FileState& replica_st
   return files::check_invariants(replica_state);
 }
 
-void AuthorityObserver::record_entry(const EntryName& entry, InodeId inode_id) {
+std::vector<InodeId> AuthorityObserver::undo_unlogged_changes(SessionId session_id) {
   History& history = recorder_.get_history();
-  const auto& [parent_id, name] = entry;
-  Timeline<Listing>& timeline = history.inodes[parent_id].listing;
-  Listing listing = timeline.get_latest();
-  listing[name] = inode_id;
-  if (inode_id == 0) listing.erase(name);
-  timeline.set_value(history.advance_tick(), std::move(listing));
+  const auto is_held = [&](InodeId inode_id, CapabilityBits bit) {
+    const auto holder = state_.get_tables().capabilities.find_holder(session_id, inode_id);
+    return holder && has_bits(holder->bits, bit);
+  };
+  std::vector<InodeId> incomplete_ids;
+  std::erase_if(history.unlogged_creates, [&](const auto& item) {
+    const auto& [inode_id, create] = item;
+    if (!is_held(create->entry.parent_id, kCreate)) return false;
+    recorder_.count_probe("lost creates");
+    history.set_entry(create->entry, 0);
+    history.lost_create_ticks.insert(history.last_tick);
+    history.unlogged_mode_changes.erase(inode_id);
+    InodeRecord& inode = history.inodes[inode_id];
+    inode.losses.push_back({history.advance_tick(), create->client_index});
+    inode.state.set_value(history.advance_tick(), {.mode = inode.state.get_latest().mode});
+    incomplete_ids.push_back(create->entry.parent_id);
+    return true;
+  });
+  std::erase_if(history.unlogged_mode_changes, [&](const auto& item) {
+    if (!is_held(item.first, kWrite)) return false;
+    // A removed file is deleted with the session.
+    if (history.get_inode(item.first).state.get_latest().link_count > 0) {
+      incomplete_ids.push_back(item.first);
+    }
+    return true;
+  });
+  return incomplete_ids;
+}
+
+void AuthorityObserver::check_unlogged_changes() {
+  const History& history = recorder_.get_history();
+  for (const auto* changes : {&history.unlogged_creates, &history.unlogged_mode_changes}) {
+    for (const auto& [inode_id, change] : *changes) {
+      if (get_shard_id(inode_id) == shard_id_ &&
+          !has_bits(get_held_bits(change->client_index, inode_id), kWrite)) {
+        recorder_.report_violation(make_violation("a change was silently lost", *change));
+      }
+    }
+  }
 }
 
 void AuthorityObserver::record_inode(const proto::Attributes& attributes) {
@@ -258,7 +310,13 @@ void AuthorityObserver::record_inode(const proto::Attributes& attributes) {
     recorder_.count_probe("recovered files");
     inode.recoveries.push_back(history.advance_tick());
   }
-  inode.state.set_value(history.advance_tick(), make_inode_state(attributes));
+  InodeState state = make_inode_state(attributes);
+  history.unlogged_creates.erase(attributes.inode_id());
+  if (auto change = history.unlogged_mode_changes.extract(attributes.inode_id())) {
+    state.mode = (state.mode & S_IFMT) | change.mapped()->state.mode;
+    if (state.mode != attributes.mode()) history.unlogged_mode_changes.insert(std::move(change));
+  }
+  inode.state.set_value(history.advance_tick(), state);
 }
 
 std::optional<std::string> AuthorityObserver::get(std::string_view key) {
@@ -269,13 +327,14 @@ std::optional<std::string> AuthorityObserver::get(std::string_view key) {
 void AuthorityObserver::put(std::string_view key, std::string_view value) {
   records_.insert_or_assign(std::string(key), value);
   if (key.front() == kEntryTable)
-    record_entry(parse_entry_key(key), parse_record<proto::DirectoryEntry>(value).inode_id());
+    recorder_.get_history().set_entry(parse_entry_key(key),
+                                      parse_record<proto::DirectoryEntry>(value).inode_id());
   if (key.front() == kInodeTable) record_inode(parse_record<proto::Attributes>(value));
 }
 
 void AuthorityObserver::erase(std::string_view key) {
   records_.erase(std::string(key));
-  if (key.front() == kEntryTable) record_entry(parse_entry_key(key), 0);
+  if (key.front() == kEntryTable) recorder_.get_history().set_entry(parse_entry_key(key), 0);
 }
 
 void AuthorityObserver::scan(std::string_view begin, std::string_view end, const Visitor& visitor) {

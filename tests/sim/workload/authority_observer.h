@@ -42,7 +42,11 @@ class AuthorityObserver final : private KeyValueStore {
   SessionRecord& get_session_record(SessionId session_id) const;
   // A transaction must appear to take effect on all shards at its decision.
   void record_decision(const proto::Decision& decision);
-  void record_entry(const EntryName& entry, InodeId inode_id);
+  // Undoes the unlogged changes of a session that is about to end. Returns the inodes that must
+  // then be incomplete.
+  std::vector<InodeId> undo_unlogged_changes(SessionId session_id);
+  // Requires that the client of each unlogged change has the bit that covers it.
+  void check_unlogged_changes();
   void record_inode(const proto::Attributes& attributes);
 
   Recorder& recorder_;

@@ -1,6 +1,7 @@
 #include "sim/workload/recorder.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 namespace capfs::sim {
 
@@ -28,6 +29,29 @@ void Recorder::add_observation(const Operation& operation, Operation observation
   observation.end = history_.advance_tick();
   observation.end_time = world_->get_time();
   history_.operations.push_back(std::move(observation));
+}
+
+void Recorder::record_create(const Operation& operation, uint32_t mode) {
+  Timeline<InodeState>& timeline = history_.inodes[operation.inode_id].state;
+  if (timeline.get_latest().mode != 0) return;
+  count_probe("batched creates");
+  history_.unlogged_creates[operation.inode_id] = &operation;
+  timeline.set_value(history_.advance_tick(), {.mode = mode, .link_count = 1});
+  history_.set_entry(operation.entry, operation.inode_id);
+}
+
+void Recorder::record_mode_change(const Operation& operation) {
+  Timeline<InodeState>& timeline = history_.inodes[operation.inode_id].state;
+  if (timeline.has_value_during(operation.start, kNever, [&](const InodeState& state) {
+        return (state.mode & ALLPERMS) == operation.state.mode;
+      })) {
+    return;
+  }
+  count_probe("buffered mode changes");
+  history_.unlogged_mode_changes[operation.inode_id] = &operation;
+  InodeState state = timeline.get_latest();
+  state.mode = (state.mode & S_IFMT) | operation.state.mode;
+  timeline.set_value(history_.advance_tick(), state);
 }
 
 void Recorder::interrupt_operations(size_t client_index) {

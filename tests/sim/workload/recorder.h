@@ -29,6 +29,10 @@ class Recorder {
   }
   // Records a further result of the running `operation`, as an operation with the same interval.
   void add_observation(const Operation& operation, Operation observation);
+  // Both take a running operation that has succeeded. If the log does not have its change yet, they
+  // add it to the timelines, and the AuthorityObserver verifies that it is logged or visibly lost.
+  void record_create(const Operation& operation, uint32_t mode);
+  void record_mode_change(const Operation& operation);
   // Call when the process of a client has ended.
   void interrupt_operations(size_t client_index);
   // Counts the calls that have returned.

@@ -77,6 +77,7 @@ Task<> SystemCalls::change_mode(InodeId inode_id, uint32_t mode) {
   request.set_inode_id(inode_id);
   request.set_mode(mode);
   const Result<AttributesResult> result = co_await client_.set_attributes(request);
+  if (result) recorder_.record_mode_change(operation);
   if (recorder_.finish_operation(operation, result)) kernel_.insert_attributes(*result);
 }
 
@@ -110,6 +111,7 @@ Task<InodeId> SystemCalls::create_inode(EntryName entry, uint32_t mode) {
   const Result<EntryResult> result = co_await run_name_change(&operation, client_.create(request));
   if (result) operation.inode_id = result->attributes->inode_id();
   if (result) kernel_.insert_entry(entry, *result);
+  if (result) recorder_.record_create(operation, mode);
   recorder_.finish_operation(operation, result);
   co_return operation.inode_id;
 }

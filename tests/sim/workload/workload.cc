@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "protocol/entry_name.h"
 #include "protocol/limits.h"
 #include "sim/workload/random_selection.h"
 
@@ -65,6 +66,9 @@ Workload::Workload(Random& random, bool has_many_shards)
   add_action(&Workload::remove_entry, 4 * name_factor, 0.3);
   add_action(&Workload::rename_entry, 5 * name_factor, has_many_shards ? 0.1 : 0.3);
   add_action(&Workload::make_directory, 2 * name_factor, has_many_shards ? 0 : 0.3);
+  add_action(&Workload::fill_new_directory, 3, 0.4);
+  add_action(&Workload::read_all_files, 2, 0.4);
+  add_action(&Workload::recover_directory, 2, 0.3);
 }
 
 Task<> Workload::run_application(SystemCalls* calls) {
@@ -96,6 +100,7 @@ Buffer Workload::generate_data(size_t size) {
 }
 
 Task<InodeId> Workload::select_directory(Application* application) {
+  if (filled_directory_id_ != 0 && random_.generate_bool(0.1)) co_return filled_directory_id_;
   InodeId directory_id = kRootInodeId;
   while (random_.generate_bool(descent_rate_)) {
     const InodeId child_id = co_await application->calls.look_up(
@@ -320,6 +325,52 @@ Task<> Workload::rename_entry(Application* application) {
 Task<> Workload::make_directory(Application* application) {
   co_await application->calls.create_inode(co_await select_entry(application, true),
                                            S_IFDIR | 0755);
+}
+
+Task<> Workload::fill_new_directory(Application* application) {
+  SystemCalls& calls = application->calls;
+  const EntryName entry{co_await select_directory(application),
+                        fmt::format("filled-{}", filled_directory_count_++)};
+  const InodeId directory_id = co_await calls.create_inode(entry, S_IFDIR | 0755);
+  if (directory_id == 0) co_return;
+  filled_directory_id_ = directory_id;
+  for (size_t count = random_.generate_between(2, 12); count > 0; --count) {
+    const InodeId inode_id = co_await calls.create_inode(
+        {directory_id, fmt::format("file-{}", random_.generate_below(16))}, S_IFREG | 0644);
+    const auto descriptor = inode_id == 0 ? std::nullopt : co_await calls.open_file(inode_id, true);
+    if (!descriptor) continue;
+    co_await calls.write_direct(*descriptor, 0, generate_data(generate_size()));
+    if (random_.generate_bool(0.3)) {
+      co_await calls.change_mode(inode_id, random_.generate_between(1, ACCESSPERMS));
+    }
+    co_await calls.close_file(*descriptor);
+    if (random_.generate_bool(0.1)) co_await calls.list_directory(directory_id);
+    // Faults come seconds apart, so a burst must last to meet one.
+    if (random_.generate_bool(0.5)) {
+      co_await sleep_for(calls.get_loop(), random_.generate_duration(idle_time_));
+    }
+  }
+}
+
+Task<> Workload::read_all_files(Application* application) {
+  SystemCalls& calls = application->calls;
+  const InodeId directory_id = co_await select_directory(application);
+  for (const auto& [name, listed_id] : co_await calls.list_directory(directory_id)) {
+    if (!name.starts_with("file")) continue;
+    const InodeId inode_id = co_await calls.look_up({directory_id, name});
+    const auto descriptor =
+        inode_id == 0 ? std::nullopt : co_await calls.open_file(inode_id, false);
+    if (!descriptor) continue;
+    co_await calls.read_direct(*descriptor, 0, generate_size());
+    co_await calls.close_file(*descriptor);
+  }
+}
+
+Task<> Workload::recover_directory(Application* application) {
+  const EntryName entry{co_await select_directory(application), std::string(kLostCreatesName)};
+  if (random_.generate_bool(0.5)) co_return co_await application->calls.remove_entry(entry, false);
+  const InodeId inode_id = co_await application->calls.look_up(entry);
+  if (inode_id != 0) co_await application->calls.recover_file(inode_id);
 }
 
 }  // namespace capfs::sim

@@ -46,6 +46,9 @@ class Workload {
   Task<> remove_entry(Application* application);
   Task<> rename_entry(Application* application);
   Task<> make_directory(Application* application);
+  Task<> fill_new_directory(Application* application);
+  Task<> read_all_files(Application* application);
+  Task<> recover_directory(Application* application);
 
   Task<InodeId> select_directory(Application* application);
   Task<EntryName> select_entry(Application* application, bool is_directory);
@@ -71,6 +74,9 @@ class Workload {
   DurationRange idle_time_;
   double descent_rate_;
   uint64_t last_lock_owner_ = 0;
+  // The directory that fill_new_directory() has made last, or 0.
+  InodeId filled_directory_id_ = 0;
+  uint64_t filled_directory_count_ = 0;
   bool is_stopping_ = false;
 };
 

@@ -1,0 +1,28 @@
+#include "protocol/new_inode.h"
+
+#include <sys/stat.h>
+
+namespace capfs {
+
+proto::Attributes make_new_inode(InodeId inode_id, const proto::CreateOperation& create,
+                                 const proto::Attributes& parent, const proto::FileTime& time) {
+  proto::Attributes inode;
+  inode.set_inode_id(inode_id);
+  inode.set_mode(create.mode());
+  inode.set_uid(create.uid());
+  inode.set_gid((parent.mode() & S_ISGID) != 0 ? parent.gid() : create.gid());
+  inode.set_link_count(1);
+  inode.set_symlink_target(create.symlink_target());
+  inode.set_size(create.symlink_target().size());
+  if (S_ISCHR(create.mode()) || S_ISBLK(create.mode())) inode.set_device(create.device());
+  if (S_ISDIR(create.mode())) {
+    inode.set_mode(create.mode() | (parent.mode() & S_ISGID));
+    inode.set_parent_id(parent.inode_id());
+  }
+  *inode.mutable_access_time() = time;
+  *inode.mutable_modification_time() = time;
+  *inode.mutable_change_time() = time;
+  return inode;
+}
+
+}  // namespace capfs

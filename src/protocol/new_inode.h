@@ -1,0 +1,12 @@
+#pragma once
+
+#include "base/ids.h"
+#include "protocol/session.pb.h"
+
+namespace capfs {
+
+// Returns the attributes of the inode that the valid `create` adds to `parent`.
+proto::Attributes make_new_inode(InodeId inode_id, const proto::CreateOperation& create,
+                                 const proto::Attributes& parent, const proto::FileTime& time);
+
+}  // namespace capfs
