@@ -1,6 +1,6 @@
 #include "client/cached_inode.h"
 
-#include "protocol/file_time.h"
+#include "protocol/buffered_attributes.h"
 
 namespace capfs {
 namespace {
@@ -31,6 +31,7 @@ proto::Attributes CachedInode::get_attributes() const {
   result.set_size(get_size());
   result.set_allocated_bytes(
       std::min(result.size(), result.allocated_bytes() + writes.count_uncommitted_bytes()));
+  if (writes.attribute_change) apply_buffered_attributes(*writes.attribute_change, result);
   if (writes.modification_time) set_write_time(*writes.modification_time, result);
   return expose_lost_tail(std::move(result));
 }

@@ -76,10 +76,16 @@ struct WriteState {
   void assume_whole_file_intent() {
     sent_intent.add(0, kUnboundedEnd);
     logged_intent = sent_intent;
+    is_new_file = true;
   }
   // An upper bound. Programs take a file without allocated blocks for one hole.
   uint64_t count_uncommitted_bytes() const {
     return dirty_data.get_byte_count() + mapped_ranges.get_byte_count();
+  }
+  void add_unsent_modification_time(proto::CommitOperation& commit) {
+    if (modification_time && !std::exchange(is_modification_time_sent, true)) {
+      *commit.mutable_modification_time() = *modification_time;
+    }
   }
   // Call when the request that carried or superseded `modification_time` has been answered.
   void forget_sent_modification_time() {
@@ -91,6 +97,11 @@ struct WriteState {
   std::optional<proto::FileTime> modification_time;
   bool is_modification_time_sent = false;
   bool has_unanswered_truncation = false;
+  // This client has created the file, and has had kWrite ever since.
+  bool is_new_file = false;
+  // The fields of a buffered change of attributes, until the commit with them is answered.
+  std::unique_ptr<proto::CommitOperation> attribute_change;
+  bool is_attribute_change_sent = false;
   // The intent in the last commit sent, and the part that the log holds whichever of the
   // unanswered commits have been applied. Only the latter may cover a write.
   RangeSet sent_intent;
@@ -161,6 +172,7 @@ struct CachedInode {
   // Held while a commit that changes the data is prepared or unanswered.
   Semaphore flush_lock;
   uint32_t unanswered_commit_count = 0;
+  uint32_t running_attribute_change_count = 0;
 
   // A lookup has waited for the authority since the last open.
   bool has_cold_lookup = false;

@@ -7,6 +7,7 @@
 #include "client/namespace_operations.h"
 #include "client/peer/peer_server.h"
 #include "client/read/hole_finder.h"
+#include "client/write/commit.h"
 #include "client/write/file_writer.h"
 #include "rpc/revocation_follower.h"
 #include "rpc/topology/topology.h"
@@ -79,6 +80,7 @@ struct Client::Components final : SessionListener {
   void handle_glimpse(uint64_t event_sequence, const proto::Glimpse& glimpse) override {
     const Result<InodePointer> inode = inodes.get_inode(glimpse.inode_id());
     if (!inode) return;
+    send_attribute_change(*inode);
     proto::SessionRequest request;
     proto::GlimpseAnswer& answer = *request.mutable_answer_glimpse();
     answer.set_inode_id(glimpse.inode_id());

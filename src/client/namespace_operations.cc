@@ -1,6 +1,10 @@
 #include "client/namespace_operations.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include "client/write/commit.h"
 #include "protocol/entry_name.h"
+#include "protocol/file_time.h"
 #include "protocol/limits.h"
 
 namespace capfs {
@@ -283,6 +287,13 @@ Task<Result<proto::OperationReply>> NamespaceOperations::execute_change(
 Task<Result<AttributesResult>> NamespaceOperations::set_attributes(
     proto::SetAttributesOperation operation) {
   CAPFS_CO_ASSIGN_OR_RETURN(const InodePointer inode, inodes_.get_inode(operation.inode_id()));
+  if (buffer_attribute_change(*inode, operation, make_file_time(loop_.get_wall_time_ns()))) {
+    kernel_cache_.invalidate_attributes(inode->id);
+    co_return co_await get_attributes(inode->id);
+  }
+  send_attribute_change(inode);
+  ++inode->running_attribute_change_count;
+  const absl::Cleanup end_change = [&inode] { --inode->running_attribute_change_count; };
   // A later flush must not overwrite this time with that of an earlier write.
   const bool sets_time = operation.has_modification_time();
   if (sets_time) inode->writes.is_modification_time_sent = true;

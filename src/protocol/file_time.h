@@ -18,6 +18,16 @@ inline proto::FileTime make_file_time(int64_t wall_time_ns) {
   return time;
 }
 
+// The copy has no unknown fields.
+inline proto::FileTime copy_time(const proto::FileTime& time) {
+  proto::FileTime copy;
+  copy.set_seconds(time.seconds());
+  copy.set_nanoseconds(time.nanoseconds());
+  return copy;
+}
+
+inline bool is_valid_time(const proto::FileTime& time) { return Duration(time.nanoseconds()) < 1s; }
+
 inline bool is_earlier(const proto::FileTime& left, const proto::FileTime& right) {
   return std::pair(left.seconds(), left.nanoseconds()) <
          std::pair(right.seconds(), right.nanoseconds());

@@ -1,5 +1,6 @@
 #include "client/write/commit.h"
 
+#include "protocol/file_time.h"
 #include "protocol/limits.h"
 
 namespace capfs {
@@ -18,6 +19,13 @@ std::pair<uint64_t, uint64_t> get_affected_range(uint64_t begin, uint64_t end, u
 Task<Result<proto::OperationReply>> submit_commit(const InodePointer& inode,
                                                   proto::CommitOperation commit, RangeSet intent,
                                                   std::function<void()> handle_success) {
+  WriteState& writes = inode->writes;
+  const bool has_attribute_change =
+      writes.attribute_change && !std::exchange(writes.is_attribute_change_sent, true);
+  if (has_attribute_change) {
+    commit.MergeFrom(*writes.attribute_change);
+    writes.add_unsent_modification_time(commit);
+  }
   intent.coarsen(kMaxIntentRanges);
   commit.set_inode_id(inode->id);
   *commit.mutable_intent() = intent.serialize();
@@ -29,17 +37,53 @@ Task<Result<proto::OperationReply>> submit_commit(const InodePointer& inode,
   ++inode->unanswered_commit_count;
   inode->changed.notify_all();
   return inode->session.submit(
-      std::move(request),
-      [inode, handle_success = std::move(handle_success)](const proto::OperationReply& reply) {
+      std::move(request), [inode, has_attribute_change, handle_success = std::move(handle_success)](
+                              const proto::OperationReply& reply) {
         if (reply.error_code() != 0) {
           return inode->session.abandon("a commit was refused: " + reply.error_message());
         }
         if (--inode->unanswered_commit_count == 0) {
           inode->writes.logged_intent = inode->writes.sent_intent;
         }
+        if (has_attribute_change) inode->writes.attribute_change.reset();
         if (handle_success) handle_success();
         inode->changed.notify_all();
       });
+}
+
+bool buffer_attribute_change(CachedInode& inode, const proto::SetAttributesOperation& operation,
+                             const proto::FileTime& now) {
+  WriteState& writes = inode.writes;
+  const bool is_covered = writes.is_new_file && inode.can_use(kExclusiveBits) &&
+                          writes.logged_intent.contains(0, kUnboundedEnd) &&
+                          inode.unanswered_commit_count == 0 &&
+                          inode.running_attribute_change_count == 0;
+  // A commit would raise the change time to a modification time in the future.
+  if (!is_covered || operation.has_extended_attribute() || operation.mode() > ACCESSPERMS ||
+      (operation.has_uid() && operation.uid() != inode.attributes.uid()) ||
+      (operation.has_gid() && operation.gid() != inode.attributes.gid()) ||
+      !is_valid_time(operation.access_time()) || !is_valid_time(operation.modification_time()) ||
+      is_earlier(now, operation.modification_time())) {
+    return false;
+  }
+  if (!writes.attribute_change)
+    writes.attribute_change = std::make_unique<proto::CommitOperation>();
+  writes.is_attribute_change_sent = false;
+  proto::CommitOperation& change = *writes.attribute_change;
+  *change.mutable_change_time() = now;
+  if (operation.has_mode()) change.set_mode(operation.mode());
+  if (operation.has_access_time()) *change.mutable_access_time() = operation.access_time();
+  if (operation.has_modification_time()) {
+    writes.modification_time = operation.modification_time();
+    writes.is_modification_time_sent = false;
+  }
+  return true;
+}
+
+void send_attribute_change(const InodePointer& inode) {
+  const WriteState& writes = inode->writes;
+  if (!writes.attribute_change || writes.is_attribute_change_sent) return;
+  std::ignore = submit_commit(inode, {}, writes.sent_intent);
 }
 
 bool is_covered_by_intent(const CachedInode& inode, uint64_t begin, uint64_t end) {

@@ -19,6 +19,13 @@ Task<Result<proto::OperationReply>> submit_commit(const InodePointer& inode,
                                                   proto::CommitOperation commit, RangeSet intent,
                                                   std::function<void()> handle_success = {});
 
+// Leaves `operation` to the next commit and returns true, if its loss would make the whole file
+// incomplete and the shard cannot refuse it. `now` becomes the change time.
+bool buffer_attribute_change(CachedInode& inode, const proto::SetAttributesOperation& operation,
+                             const proto::FileTime& now);
+// Appends a commit if such a change has not been sent yet.
+void send_attribute_change(const InodePointer& inode);
+
 // Returns true if the logged intent covers a write of [begin, end).
 bool is_covered_by_intent(const CachedInode& inode, uint64_t begin, uint64_t end);
 

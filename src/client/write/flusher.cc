@@ -204,9 +204,7 @@ Task<Result<void>> Flusher::commit_segments(const Flush* flush, std::span<Segmen
   }
   lost_ranges.coarsen(kMaxIntentRanges);
   *commit.mutable_lost_ranges() = lost_ranges.serialize();
-  if (writes.modification_time && !std::exchange(writes.is_modification_time_sent, true)) {
-    *commit.mutable_modification_time() = *writes.modification_time;
-  }
+  writes.add_unsent_modification_time(commit);
 
   RangeSet intent = writes.mapped_ranges;
   for (const auto& [begin, end, piece] : writes.dirty_data.find_pieces(0, kUnboundedEnd)) {

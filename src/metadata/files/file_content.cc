@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "protocol/buffered_attributes.h"
 #include "protocol/extent_map.h"
 #include "protocol/file_time.h"
 #include "protocol/limits.h"
@@ -74,6 +75,12 @@ Result<void> validate_commit(const proto::CommitOperation& commit) {
   for (const proto::Extent& extent : commit.extents()) {
     CAPFS_RETURN_IF_ERROR(validate_extent(extent));
   }
+  if (commit.mode() > ACCESSPERMS) {
+    return make_error(ErrorCode::kInvalidArgument, "a commit has mode={:#o}, above 0777",
+                      commit.mode());
+  }
+  CAPFS_RETURN_IF_ERROR(validate_time(commit.access_time()));
+  CAPFS_RETURN_IF_ERROR(validate_time(commit.change_time()));
   CAPFS_RETURN_IF_ERROR(validate_ranges("lost_ranges", commit.lost_ranges()));
   return validate_ranges("intent", commit.intent());
 }
@@ -118,15 +125,11 @@ Result<std::map<uint64_t, proto::ExtentPage>> build_segments(const NamespaceStor
 }  // namespace
 
 Result<proto::FileTime> validate_time(const proto::FileTime& time) {
-  if (Duration(time.nanoseconds()) >= 1s) {
+  if (!is_valid_time(time)) {
     return make_error(ErrorCode::kInvalidArgument, "a time has nanoseconds={}, not below 10^9",
                       time.nanoseconds());
   }
-  // The copy has no unknown fields.
-  proto::FileTime copy;
-  copy.set_seconds(time.seconds());
-  copy.set_nanoseconds(time.nanoseconds());
-  return copy;
+  return copy_time(time);
 }
 
 Result<CommitResult> apply_commit(NamespaceStore& store, SessionId session_id,
@@ -164,6 +167,7 @@ Result<CommitResult> apply_commit(NamespaceStore& store, SessionId session_id,
       !commit.extents().empty()) {
     inode.set_data_version(inode.data_version() + 1);
   }
+  apply_buffered_attributes(commit, inode);
   if (commit.has_modification_time()) set_write_time(time, inode);
   add_incomplete_ranges(RangeSet(commit.lost_ranges()), inode);
   store.put_inode(inode);
