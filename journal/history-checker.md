@@ -77,3 +77,12 @@ final reads, to test the sharded code. The completed runs are in `docs/consisten
 
 The separate machines found no violation that local runs and the simulator had not found first. The pilot's logs did show that `statfs` failed with `EIO`
 before the cluster had formed, instead of waiting.
+
+## Directory moves and link counts
+
+`rename` does not say which directory it moved, so a register for each name could only track presence. Then two concurrent moves that both
+succeed, leaving the directory in two parents, look valid. Instead a fixed set of directories carries its identity in its name, and each is one
+register whose value is its parent. `ENOENT` is the observation "not this parent". That also finds a directory that is in none.
+
+A link count is compared with two bounds: the names that the file had for the whole call, and those that it may have had at any moment of it.
+Both come from sorted lists of interval ends, so a `stat` costs two binary searches for each.

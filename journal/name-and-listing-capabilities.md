@@ -41,8 +41,18 @@ before each create.
 | 10 ms: the rule applies | 19 |
 | 2 s: it never applies, which is also the count without the rule | 9,513 |
 
-So a directory that changes every few seconds still revokes everyone who looked since its last change.
-A period that grows with repeated revokes would reduce that, and has not been tried.
+With a fixed period, a directory that changes every few seconds revokes everyone who looked since its
+last change. Worse, if one of them has died, the next create waits for its lease. In
+`SharedDirectoryTest`, with a create every 2.5 s and a client that lists the directory and dies, the
+longest create took 9.8 s. With a create every 50 ms by 200 clients, the fixed period was enough.
+
+So the period now grows by 1 s whenever a change comes from another session than the previous one, up to
+30 s, and that test's longest create is below 1 s. It also never exceeds the time since the first of
+those changes. Without that bound, a parallel build that fills a directory in one second would cost its
+readers their cached misses for half a minute. A directory with one writer keeps the period of 1 s.
+
+No rule can protect the first create in a directory that has been quiet: its readers must cache misses
+without messages, and a silent reader may be alive and cut off.
 
 The period must be a function of the log, and the log has only the proposer's wall clock. Comparing wall
 times would keep a directory contended for an hour after the clock steps back by an hour. The state

@@ -88,3 +88,13 @@ Each safeguard was removed in turn. Seeds 1 to 20 ran first, then 21 to 100, the
 
 Independent faults did not expose the restart rule: an old disk does harm only between two particular partitions. One fault
 now arranges all three.
+
+## Locks, holes and extended attributes
+
+These joined the workload later. Within 600 seeds, the new size check found one fault in the product: `fallocate` committed nothing if buffered
+writes already reached the requested size, so an eviction took back an extension that had returned
+(`SparseFileTest.AllocatedSizeSurvivesTheLossOfALongerWrite`).
+
+Each new rule has a planted violation in `CheckerTest`. Two faults were also planted in the client, in one build, for seeds 1 to 600. A
+descriptor that ignores the loss of its lock was reported in 22 seeds. A hole that stays out of the client's own extent map was reported as that
+hole's old bytes in 42.
