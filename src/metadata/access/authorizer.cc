@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kMaxQueuedBytes = 256 * kMiB;
 constexpr size_t kMaxSessionQueuedBytes = 16 * kMiB;
 constexpr size_t kRequestOverheadBytes = 256;
+// Keeps a refused lookup below the size at which the LookupServer drops one.
+constexpr size_t kMaxRefusalMessageSize = 512;
 constexpr Duration kPredecessorTimeout = 250ms;
 constexpr Duration kPredecessorPollInterval = 1ms;
 
@@ -97,7 +99,8 @@ Task<> Authorizer::authorize_message(const RequestContext* sender, proto::Sessio
     if (!result) {
       if (!has_error(result, ErrorCode::kOverloaded)) refusal_count_.Increment();
       request.mutable_refusal()->set_error_code(static_cast<uint32_t>(result.error().code));
-      request.mutable_refusal()->set_error_message(result.error().message);
+      request.mutable_refusal()->set_error_message(
+          result.error().message.substr(0, kMaxRefusalMessageSize));
     }
     *message.add_requests() = std::move(request);
   }
