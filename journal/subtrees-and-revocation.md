@@ -34,6 +34,10 @@ Three cases did not fit at first:
 - **Peer transfer leaked digests.** A swarm's ID derives from the inode number, and members send each other the digests that they want. So a
   restricted worker could have joined any swarm and then read the chunks. The tracker now keys swarms by subtree too.
 
+The cost was below the noise. Extracting 901 files and directories on three shards took 4.4 to 5.1 s with a subtree certificate and 4.6 to 5.2 s
+without (three alternating runs, load average 102). `capfs check run` on two subtree mounts, one with `--max-cached-inodes 5`, passed with
+160,081 operations.
+
 `get_request_access()` is a switch without a default, so that a new operation does not compile until it is classified.
 
 ## Revocation
@@ -66,7 +70,7 @@ cost is one round trip before a session's first chunk on each server.
 With one limit on connections, a flood from one host locked out all others. A limit for each host would break workers behind one address,
 so a full listener displaces a connection of the host that has the most.
 
-One process opened 10,000 TLS connections at once to a data server, and repeated each until a call succeeded. The load average was between 97
+One process opened 10,000 TLS connections at once to a data server, and repeated each until a call succeeded. The load average was between 72
 and 222 on 32 cores, and the host's OpenSSL configuration prefers P-384 (1,040 key exchanges a second, against 22,380 for X25519).
 
 | Server | Time | Repeated connections | Server CPU | Peak memory |
@@ -74,7 +78,13 @@ and 222 on 32 cores, and the host's OpenSSL configuration prefers P-384 (1,040 k
 | All cores, three runs | 6.3 to 8.0 s | 298 to 2,635 | 44 to 52 s | 151 to 181 MiB |
 | Two cores | not finished after 70 s | | 141 s | 121 MiB |
 | Two cores, shedding | 31.3 s | 35,423 | 57 s | 137 MiB |
+| Two cores, [handshake threads](connection-storms.md) | 17.2 s | 0 | 34 s | 499 MiB |
+| One core, handshake threads | not finished after 70 s | | 70 s | 375 MiB |
+| One core, handshake threads, shedding in their queue | 34.7 s | 25,191 | 35 s | 241 MiB |
 
 We had expected the accept backlog to pace the handshakes. It did, but 4,096 queued handshakes took longer than the clients' timeout of 5 s, so
-the server worked only on connections that were about to be closed. It now closes one whose first bytes have waited for half the timeout, which
-`TCP_INFO` reveals. We did not fix the key exchange to X25519: that is OpenSSL's default anyway, so it would only override an operator's policy.
+the server worked only on connections that were about to be closed. Shedding closes one whose first bytes have waited too long, which
+`TCP_INFO` reveals. The handshake threads and a client timeout of 20 s then moved the queue behind that check, and only raised the load at which
+it collapsed. The check is now at the end of their queue, with a limit of 5 s.
+
+We did not fix the key exchange to X25519: that is OpenSSL's default anyway, so it would only override an operator's policy.
