@@ -1,15 +1,15 @@
 #include "fuse/connection.h"
 
+#include <fcntl.h>
+#include <sched.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
-#include <csignal>
 #include <limits>
 
 #include "base/text.h"
-#include "fuse/queue_poller.h"
 
 namespace capfs::fuse {
 namespace {
@@ -18,34 +18,19 @@ namespace {
 constexpr uint32_t kAllowSharedMappingFlag = 1U << 4;
 // FUSE_HAS_EXPIRE_ONLY in `flags2`.
 constexpr uint32_t kExpireOnlyFlag = 1U << 3;
-constexpr int kStopSignal = SIGUSR2;
-constexpr size_t kMinAdoptedBytes = kMaxTransferBytes / 8 * 7;
-// Another thread needs about as long to wake up as this many bytes need to be copied.
-constexpr size_t kMinParallelReplyBytes = 128 * kKiB;
-// How long large replies go to the pool after one has delayed a request.
-constexpr Duration kParallelReplyPeriod = 10ms;
+// A thread that polls or copies in parallel must leave a core to the caller of the request.
+constexpr size_t kMinCoreCountForPolling = 4;
+constexpr size_t kMaxThreadCount = 16;
+// Copying less takes about as long as waking another thread.
+constexpr size_t kMinLargeReplyBytes = 128 * kKiB;
 
-// What a request thread is processing.
-struct ReceiveState {
-  Buffer buffer;
-  std::string_view message;
-  bool is_buffer_adopted = false;
-  Callback large_reply;
-  size_t large_reply_bytes = 0;
-  std::chrono::steady_clock::time_point parallel_reply_deadline;
-};
-
-thread_local ReceiveState* receive_state = nullptr;
-
-size_t get_reply_thread_count() { return std::clamp(std::thread::hardware_concurrency(), 1U, 16U); }
-
-// One sequential reader is fastest without a change of threads, and several with parallel copies.
-void send_large_reply(ReceiveState& state, const QueuePoller& poller) {
-  std::exchange(state.large_reply, nullptr)();
-  if (state.large_reply_bytes >= kMinParallelReplyBytes && poller.has_request()) {
-    state.parallel_reply_deadline = std::chrono::steady_clock::now() + kParallelReplyPeriod;
-  }
+size_t get_core_count() {
+  cpu_set_t cores;
+  // The call fails on a machine with more cores than the set has bits.
+  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
 }
+
+size_t get_thread_count() { return std::clamp<size_t>(get_core_count() / 2, 1, kMaxThreadCount); }
 
 void negotiate_features(void* /*connection*/, fuse_conn_info* features) {
   // Invalidation deadlocks without ASYNC_READ, or if the kernel holds a READ back in its background
@@ -83,13 +68,14 @@ Result<std::unique_ptr<Connection>> Connection::mount(const std::filesystem::pat
                              }};
   if (connection->session_ == nullptr ||
       fuse_session_mount(connection->session_, mount_point.c_str()) != 0 ||
-      fuse_session_custom_io(connection->session_, &hooks, connection->get_device()) != 0) {
+      fuse_session_custom_io(connection->session_, &hooks, connection->get_device()) != 0 ||
+      fcntl(connection->get_device(), F_SETFL, O_NONBLOCK) != 0) {
     return make_error(ErrorCode::kIoError,
                       "cannot mount on \"{}\": the message of libfuse above names the cause; "
                       "mounting requires CAP_SYS_ADMIN or fusermount3",
                       escape_bytes(mount_point.native()));
   }
-  connection->reply_pool_ = std::make_unique<ThreadPool>("fuse-reply", get_reply_thread_count());
+  connection->reply_pool_ = std::make_unique<ThreadPool>("fuse-reply", get_thread_count());
   return connection;
 }
 
@@ -102,100 +88,61 @@ Connection::~Connection() {
 }
 
 void Connection::start_threads(RequestRouter* router, Watchdog* watchdog, Duration poll_duration,
-                               std::function<void()> on_closed) {
+                               const std::function<void()>& on_closed) {
   router_ = router;
   watchdog_ = watchdog;
-  on_closed_ = std::move(on_closed);
-  install_interrupting_handler(kStopSignal);
-  start_thread(get_device(), poll_duration);
-  start_thread(watchdog->get_forwarding_socket(), /*poll_duration=*/0s);
-}
-
-void Connection::start_thread(int descriptor, Duration poll_duration) {
-  RequestThread* entry = &threads_.emplace_back();
-  entry->thread = std::thread([this, entry, descriptor, poll_duration] {
-    set_thread_name("fuse-request");
-    receive_requests(descriptor, poll_duration);
-    entry->has_exited = true;
-  });
+  const auto process = std::bind_front(&Connection::process_message, this);
+  kernel_threads_.emplace(RequestThreads::Options{
+      .descriptor = get_device(),
+      .max_thread_count = get_thread_count(),
+      .poll_duration = get_core_count() >= kMinCoreCountForPolling ? poll_duration : 0s,
+      .process_message = process,
+      .on_closed = on_closed});
+  forwarding_threads_.emplace(
+      RequestThreads::Options{.descriptor = watchdog->get_forwarding_socket(),
+                              .process_message = process,
+                              .on_closed = [this, on_closed] {
+                                has_lost_watchdog_ = true;
+                                on_closed();
+                              }});
 }
 
 void Connection::stop_threads() {
-  is_stopping_ = true;
-  for (RequestThread& entry : threads_) {
-    // A signal that arrives just before read() is lost, so it is repeated.
-    while (!entry.has_exited) {
-      pthread_kill(entry.thread.native_handle(), kStopSignal);
-      std::this_thread::sleep_for(200us);
-    }
-    entry.thread.join();
-  }
-  threads_.clear();
+  kernel_threads_.reset();
+  forwarding_threads_.reset();
 }
 
-void Connection::receive_requests(int descriptor, Duration poll_duration) {
-  ReceiveState state{.buffer = Buffer::allocate(kMaxMessageBytes)};
-  receive_state = &state;
-  QueuePoller poller(descriptor, poll_duration);
-  while (!is_stopping_) {
-    poller.begin_wait();
-    const ssize_t size = read(descriptor, state.buffer.get_mutable_data(), state.buffer.size());
-    if (size < 0 && (errno == EINTR || errno == EAGAIN || errno == ENOENT)) continue;
-    if (size <= 0) {
-      if (descriptor != get_device()) has_lost_watchdog_ = true;
-      on_closed_();
-      break;
-    }
-    poller.end_wait();
-    state.message = state.buffer.get_view().substr(0, size);
-    // The watchdog requeued it after this process had received it: it must not execute twice.
-    if (is_resent(get_header(state.message))) {
-      if (is_page_write_back(state.message)) watchdog_->record_discarded_pages();
-      fail_request(get_device(), get_header(state.message), EIO);
-      continue;
-    }
-    const fuse_buf buffer{.size = state.message.size(), .mem = state.buffer.get_mutable_data()};
-    fuse_session_process_buf(session_, &buffer);
-    if (state.large_reply) send_large_reply(state, poller);
-    if (std::exchange(state.is_buffer_adopted, false)) {
-      state.buffer = Buffer::allocate(kMaxMessageBytes);
-    }
+void Connection::process_message(std::string_view message) {
+  // The watchdog requeued it after this process had received it: it must not execute twice.
+  if (is_resent(get_header(message))) {
+    if (is_page_write_back(message)) watchdog_->record_discarded_pages();
+    return fail_request(get_device(), get_header(message), EIO);
   }
-  receive_state = nullptr;
+  const fuse_buf buffer{.size = message.size(), .mem = const_cast<char*>(message.data())};
+  fuse_session_process_buf(session_, &buffer);
 }
 
 ssize_t Connection::write_reply(int device, iovec* parts, int part_count, void* connection) {
-  if (receive_state != nullptr && get_header(receive_state->message).opcode == FUSE_INIT &&
-      part_count == 2 && parts[1].iov_len == sizeof(fuse_init_out)) {
+  const std::string_view message = RequestThreads::get_current_message();
+  if (!message.empty() && get_header(message).opcode == FUSE_INIT && part_count == 2 &&
+      parts[1].iov_len == sizeof(fuse_init_out)) {
     static_cast<fuse_init_out*>(parts[1].iov_base)->flags2 |= kAllowSharedMappingFlag;
-    const auto& offer = get_arguments<fuse_init_in>(receive_state->message);
+    const auto& offer = get_arguments<fuse_init_in>(message);
     static_cast<Connection*>(connection)->can_expire_entries_ =
         (offer.flags & FUSE_INIT_EXT) != 0 && (offer.flags2 & kExpireOnlyFlag) != 0;
   }
   return writev(device, parts, part_count);
 }
 
-void Connection::run_large_reply(size_t size, Callback reply) {
-  if (receive_state != nullptr && !receive_state->large_reply &&
-      (size < kMinParallelReplyBytes ||
-       std::chrono::steady_clock::now() >= receive_state->parallel_reply_deadline)) {
-    receive_state->large_reply_bytes = size;
-    receive_state->large_reply = std::move(reply);
-  } else {
-    reply_pool_->submit(std::move(reply));
-  }
+void Connection::run_reply(size_t size, Callback reply) {
+  const bool is_large = size >= kMinLargeReplyBytes;
+  if (RequestThreads::defer_reply(reply, is_large)) return;
+  if (is_large) return reply_pool_->submit(std::move(reply));
+  reply();
 }
 
 RequestRouter& Connection::get_router(fuse_req_t handle) {
   return *static_cast<Connection*>(fuse_req_userdata(handle))->router_;
-}
-
-std::string_view Connection::get_current_message() { return receive_state->message; }
-
-Buffer Connection::take_message_data(std::string_view data) {
-  if (data.size() < kMinAdoptedBytes) return Buffer::copy_from(data);
-  receive_state->is_buffer_adopted = true;
-  return receive_state->buffer.slice(data.data() - receive_state->buffer.data(), data.size());
 }
 
 }  // namespace capfs::fuse

@@ -50,8 +50,6 @@ struct PendingHole {
 namespace {
 
 constexpr uint64_t kAccessLockCapacity = uint64_t{1} << 32;
-// Copying less takes about as long as leaving the event loop.
-constexpr size_t kMinLargeReplyBytes = 32 * kKiB;
 constexpr Duration kTruncationPollInterval = 1ms;
 
 void send_data(Request& request, const std::vector<Buffer>& parts) {
@@ -97,11 +95,10 @@ Task<Semaphore::Permit> lock_access(EventLoop* loop, NodePointer node, bool is_e
 void DataHandlers::reply_data(Request& request, std::vector<Buffer> parts) const {
   size_t size = 0;
   for (const Buffer& part : parts) size += part.size();
-  if (size < kMinLargeReplyBytes) return send_data(request, parts);
-  context_.connection.run_large_reply(
-      size, [request = std::move(request), parts = std::move(parts)]() mutable {
-        send_data(request, parts);
-      });
+  context_.connection.run_reply(size,
+                                [request = std::move(request), parts = std::move(parts)]() mutable {
+                                  send_data(request, parts);
+                                });
 }
 
 HandlerTask DataHandlers::read_direct(Request* request, NodePointer node, ReadRequest read) {

@@ -58,6 +58,7 @@ const Arguments& get_arguments(std::string_view message) {
   return *reinterpret_cast<const Arguments*>(message.data() + sizeof(fuse_in_header));
 }
 
+bool is_page_read(std::string_view message);
 bool is_page_write_back(std::string_view message);
 
 // Makes `signal_number` end a blocking system call with EINTR, and do nothing else.

@@ -45,7 +45,11 @@ HandlerTask HandleHandlers::open_file(Request* request, NodePointer node, int fl
   const fuse_file_info file = register_handle(*node, result.handle, flags);
   context_.nodes.observe_size(*node, result.attributes.size());
   if (can_retry && node->is_retired) context_.nodes.request_retry(*request);
-  if (!request->reply(fuse_reply_open, &file)) release_file(node->id, result.handle);
+  context_.connection.run_reply(/*size=*/0, [this, request = std::move(*request), file,
+                                             node_id = node->id]() mutable {
+    if (request.reply(fuse_reply_open, &file)) return;
+    context_.loop.dispatch([this, node_id, handle = file.fh] { release_file(node_id, handle); });
+  });
   co_return {};
 }
 

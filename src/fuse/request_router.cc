@@ -52,7 +52,7 @@ struct RequestRouter::Callbacks {
                      HandlerTask (Handlers::*handler)(Request*, NodePointer, Parameters...),
                      std::type_identity_t<Parameters>... arguments) {
     RequestRouter* router = &Connection::get_router(handle);
-    Request request(handle, get_header(Connection::get_current_message()));
+    Request request(handle, get_header(RequestThreads::get_current_message()));
     router->context_.loop.dispatch([router, interruption, handler, request = std::move(request),
                                     ... arguments = std::move(arguments)]() mutable {
       router->tasks_.spawn(
@@ -91,14 +91,14 @@ struct RequestRouter::Callbacks {
                          fuse_file_info* file) {
     WriteRequest write{.handle = file->fh,
                        .offset = static_cast<uint64_t>(offset),
-                       .data = Connection::take_message_data({data, size}),
+                       .data = RequestThreads::take_message_data({data, size}),
                        .is_append = file->writepage == 0 && (file->flags & O_APPEND) != 0,
                        .is_page_writeback = file->writepage != 0};
     if (write.is_page_writeback) {
       return submit(handle, kNever, &DataHandlers::write_pages, std::move(write));
     }
     const uint32_t flags =
-        get_arguments<fuse_write_in>(Connection::get_current_message()).write_flags;
+        get_arguments<fuse_write_in>(RequestThreads::get_current_message()).write_flags;
     submit(handle, kOnFatalSignal, &DataHandlers::write_direct, std::move(write),
            {.should_sync = (file->flags & O_DSYNC) != 0,
             .should_clear_privileges = (flags & FUSE_WRITE_KILL_SUIDGID) != 0});

@@ -45,7 +45,7 @@ Result<std::unique_ptr<Watchdog>> Watchdog::start(int device, FileDescriptor loc
   }
 
   std::array<int, 2> sockets{};
-  if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
+  if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0, sockets.data()) != 0) {
     return make_system_error(errno, "cannot create the watchdog's socket");
   }
   watchdog->forwarding_socket_ = FileDescriptor(sockets[0]);

@@ -1,9 +1,9 @@
 #include "fuse/watchdog_process.h"
 
+#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
-#include <sys/time.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -45,16 +45,9 @@ void close_other_descriptors(std::vector<int> kept_descriptors) {
 
 // Returns true for a request that locks a page or suspends the write-back of a node.
 bool can_block_invalidation(std::string_view message) {
-  switch (get_header(message).opcode) {
-    case FUSE_READ:
-      return get_arguments<fuse_read_in>(message).lock_owner == 0;
-    case FUSE_WRITE:
-      return is_page_write_back(message);
-    case FUSE_SETATTR:
-      return (get_arguments<fuse_setattr_in>(message).valid & FATTR_SIZE) != 0;
-    default:
-      return false;
-  }
+  return is_page_read(message) || is_page_write_back(message) ||
+         (get_header(message).opcode == FUSE_SETATTR &&
+          (get_arguments<fuse_setattr_in>(message).valid & FATTR_SIZE) != 0);
 }
 
 class WatchdogProcess {
@@ -148,16 +141,12 @@ class WatchdogProcess {
     }
   }
 
-  // Returns nothing after kReceiveTimeout. O_NONBLOCK would also affect the daemon's descriptor.
+  // Returns nothing after kReceiveTimeout.
   std::string_view read_message() {
-    constexpr timeval kInterval{.tv_usec = kReceiveTimeout / 1us};
-    const itimerval running_timer{.it_interval = kInterval, .it_value = kInterval};
-    const itimerval stopped_timer{};
-    setitimer(ITIMER_REAL, &running_timer, nullptr);
+    pollfd queue{.fd = resources_.device, .events = POLLIN};
+    poll(&queue, 1, kReceiveTimeout / 1ms);
     const ssize_t size = read(resources_.device, buffer_.get_mutable_data(), buffer_.size());
-    const bool has_failed = size < 0 && errno != EINTR;
-    setitimer(ITIMER_REAL, &stopped_timer, nullptr);
-    if (has_failed) std::this_thread::sleep_for(kReceiveTimeout);
+    if (size < 0 && errno != EAGAIN) std::this_thread::sleep_for(kReceiveTimeout);
     return buffer_.get_view().substr(0, std::max<ssize_t>(size, 0));
   }
 
@@ -175,9 +164,7 @@ void run_watchdog_process(const WatchdogResources& resources) {
   setsid();
   sigset_t signals;
   sigfillset(&signals);
-  sigdelset(&signals, SIGALRM);
   sigprocmask(SIG_SETMASK, &signals, nullptr);
-  install_interrupting_handler(SIGALRM);
   prctl(PR_SET_PDEATHSIG, kDaemonDeathSignal);
   set_thread_name("capfs-watchdog");
   close_other_descriptors(

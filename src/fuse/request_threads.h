@@ -1,0 +1,69 @@
+#pragma once
+
+#include <pthread.h>
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string_view>
+
+#include "base/buffer.h"
+#include "base/thread_pool.h"
+
+namespace capfs::fuse {
+
+// The threads that read one queue of requests. A request thread never waits for anything but the
+// next request, so the daemon sees a READ for every locked page.
+//
+// One caller is fastest with one thread, whose caches stay warm. More threads start while several
+// callers wait, and end when the queue is empty. Only the last one sleeps. See
+// journal/fuse-round-trips.md.
+class RequestThreads {
+ public:
+  struct Options {
+    int descriptor = -1;  // Non-blocking.
+    size_t max_thread_count = 1;
+    // During a burst of requests, a thread polls for this long before it ends or sleeps.
+    Duration poll_duration{0};
+    std::function<void(std::string_view message)> process_message;
+    // Runs, maybe repeatedly, when the other end is closed.
+    std::function<void()> on_closed;
+  };
+
+  explicit RequestThreads(Options options);
+  // Waits for the requests that are being processed.
+  ~RequestThreads();
+
+  // The rest is about the calling thread. The message is empty unless that is a request thread.
+  static std::string_view get_current_message();
+  // Returns `data`, a part of the current message, without a copy if it is most of the buffer.
+  static Buffer take_message_data(std::string_view data);
+  // Makes a request thread run `reply` after process_message(), and so outside the event loop.
+  // Returns false, and leaves `reply` alone, on another thread or for a second large reply.
+  static bool defer_reply(Callback& reply, bool is_large);
+
+ private:
+  struct ThreadState;
+
+  void add_thread();
+  void run_thread();
+  // Returns false if the thread must end. It is then no longer counted.
+  bool receive_message(ThreadState& state);
+  // Returns true, and no longer counts the thread, if another one remains.
+  bool leave_unless_last();
+  void sleep_until_readable();
+  void observe_backlog(ThreadState& state, bool was_queued);
+
+  static thread_local ThreadState* current_state;
+
+  const Options options_;
+  std::atomic<bool> is_stopping_ = false;
+  std::mutex mutex_;
+  size_t thread_count_ = 0;                   // Guarded by `mutex_`.
+  std::optional<pthread_t> sleeping_thread_;  // Guarded by `mutex_`.
+  ThreadPool pool_;
+};
+
+}  // namespace capfs::fuse
