@@ -46,6 +46,9 @@ void add_client_options(Command command, MountProcessOptions& options) {
                    client.peer_upload_bytes_per_second, kMiB);
   command.add_duration({"--poll-duration", "Limit of the polling for the kernel's next request"},
                        options.poll_duration);
+  command.add_duration(
+      {"--settle-duration", "Age from which a file is read through the page cache"},
+      options.settle_duration);
 }
 
 void add_data_server_options(Command command, DataServerOptions& options) {

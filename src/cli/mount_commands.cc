@@ -2,6 +2,7 @@
 #include "cli/access_calls.h"
 #include "cli/commands.h"
 #include "cli/common_options.h"
+#include "cli/mounted_files.h"
 #include "fuse/control.h"
 
 namespace capfs {
@@ -43,44 +44,6 @@ struct RecoverOptions {
   std::filesystem::path path;
   bool is_recursive = false;
 };
-
-using FileVisitor = std::function<Result<void>(const std::filesystem::path&)>;
-
-// Returns the number of errors, which it prints. Follows no symbolic link below `path`.
-size_t visit_tree(const std::filesystem::path& path, bool is_directory,
-                  const FileVisitor& visit_file) {
-  if (!is_directory) {
-    const Result<void> result = visit_file(path);
-    if (!result) fmt::print(stderr, "capfs: {}\n", result.error().message);
-    return result ? 0 : 1;
-  }
-  size_t error_count = 0;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end;
-       entry.increment(error)) {
-    std::error_code ignored_error;  // The entry was removed after the listing.
-    if (entry->is_symlink(ignored_error)) continue;
-    const bool is_subdirectory = entry->is_directory(ignored_error);
-    if (is_subdirectory || entry->is_regular_file(ignored_error)) {
-      error_count += visit_tree(entry->path(), is_subdirectory, visit_file);
-    }
-  }
-  if (!error) return error_count;
-  fmt::print(stderr, "capfs: list {}: {}\n", escape_bytes(path.native()), error.message());
-  return error_count + 1;
-}
-
-// Visits `path`, or the regular files below it, and continues after an error.
-Result<void> visit_mounted_files(const std::filesystem::path& path, std::string_view participle,
-                                 const FileVisitor& visit_file) {
-  std::error_code ignored_error;  // The visitor reports it.
-  const bool is_directory = std::filesystem::is_directory(path, ignored_error);
-  // Refuses a directory of another file system once, and not each file in it.
-  if (is_directory) CAPFS_RETURN_IF_ERROR(read_mount_metrics(path));
-  const size_t error_count = visit_tree(path, is_directory, visit_file);
-  if (error_count == 0) return {};
-  return make_error(ErrorCode::kIoError, "paths that could not be {}: {}", participle, error_count);
-}
 
 Result<void> run_recover(const RecoverOptions& options) {
   std::error_code ignored_error;  // recover_file() reports it.
@@ -143,6 +106,8 @@ void add_mount_commands(Command parent) {
   Command flush = parent.add_subcommand("flush", "Commit every buffered write below a path");
   flush.add_path({"PATH", "A file or directory on a mount", /*is_required=*/true},
                  flush.set_action(run_flush));
+
+  add_warm_command(parent);
 
   Command metrics = parent.add_subcommand("metrics", "Print the metrics of a mount's client");
   metrics.add_path({"PATH", "A file or directory on the mount", /*is_required=*/true},

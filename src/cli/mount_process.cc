@@ -42,6 +42,8 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   CAPFS_ASSIGN_OR_RETURN(const NetworkLoop* network, runtime.add_loop("client"));
   SystemEventLoop& loop = *network->loop;
   Metrics& metrics = runtime.get_metrics();
+  metrics.add_gauge("capfs_cache_disk_limit_bytes", "Limit of the disk cache")
+      .Set(static_cast<double>(client_options.disk_cache_bytes));
   fuse::Connection& connection = *resources.connection;
   fuse::Watchdog& watchdog = *resources.watchdog;
 
@@ -59,7 +61,7 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   invalidator.set_page_loss_handler(
       [&client] { client.abandon_sessions("the watchdog has discarded dirty mapped pages"); });
   fuse::RequestRouter router({loop, client, connection, nodes, invalidator, entries, expirer,
-                              metrics, options.should_wait_on_close},
+                              metrics, options.should_wait_on_close, options.settle_duration},
                              opener);
   runtime.start_loops();
   connection.start_threads(&router, &watchdog, options.poll_duration, request_termination);

@@ -26,6 +26,8 @@ struct MountProcessOptions {
   std::optional<Address> peer_listen_address;
   // The longest time for which the mount polls for the next request before it sleeps.
   Duration poll_duration = 200us;
+  // How long a file must be unchanged before read() may use the kernel's page cache.
+  Duration settle_duration = 30s;
 };
 
 // Returns ClientOptions::instance_id for an existing `cache_directory`.

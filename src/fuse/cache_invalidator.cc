@@ -268,14 +268,16 @@ void CacheInvalidator::record_page_reply(Node& node, uint64_t unique, PageRange 
                std::max(node.page_bytes, kNodeCostBytes + node.size));
   total_page_bytes_ += page_bytes - std::exchange(node.page_bytes, page_bytes);
   page_gauge_.Set(static_cast<double>(total_page_bytes_));
-  nodes_with_pages_.try_emplace(node.id, node.shared_from_this());
+  const uint64_t old_sequence = std::exchange(node.last_page_sequence, ++page_reply_count_);
+  nodes_with_pages_.emplace(node.last_page_sequence, node.shared_from_this());
+  nodes_with_pages_.erase(old_sequence);
 }
 
 void CacheInvalidator::drop_page_accounting(Node& node) {
   total_page_bytes_ -= std::exchange(node.page_bytes, 0);
   page_gauge_.Set(static_cast<double>(total_page_bytes_));
   nodes_.update_watchdog(node);
-  nodes_with_pages_.erase(NodeId{node.id});
+  nodes_with_pages_.erase(uint64_t{node.last_page_sequence});
 }
 
 }  // namespace capfs::fuse

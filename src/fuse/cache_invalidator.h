@@ -53,6 +53,8 @@ class CacheInvalidator final : public KernelCache {
   // Call when a page READ arrives, before anything waits. The caller removes the entry of
   // `deferred_reads` if it does not call record_page_reply().
   void defer_read(Node& node, uint64_t unique, PageRange range);
+  // False if a file of `size` would displace nearly all pages, or its own.
+  bool can_retain_file(uint64_t size) const { return size <= page_budget_bytes_ / 4 * 3; }
   // Resumes when `node` has no invalidation and the kernel holds less than the page budget.
   Task<> wait_for_page_admission(NodePointer node);
   void record_page_reply(Node& node, uint64_t unique, PageRange range);
@@ -87,7 +89,9 @@ class CacheInvalidator final : public KernelCache {
   Counter& missed_barrier_counter_;
   std::function<void()> page_loss_handler_;
   uint64_t total_page_bytes_ = 0;
-  std::map<NodeId, NodePointer> nodes_with_pages_;  // The oldest node is evicted first.
+  // By Node::last_page_sequence. The first is evicted first.
+  std::map<uint64_t, NodePointer> nodes_with_pages_;
+  uint64_t page_reply_count_ = 0;
   Condition invalidation_ended_;
   Semaphore invalidation_slots_;
   // A call that is no longer awaited keeps its thread until a deferred READ is answered.

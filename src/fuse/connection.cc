@@ -35,10 +35,11 @@ size_t get_thread_count() { return std::clamp<size_t>(get_core_count() / 2, 1, k
 void negotiate_features(void* /*connection*/, fuse_conn_info* features) {
   // Invalidation deadlocks without ASYNC_READ, or if the kernel holds a READ back in its background
   // queue. Without ATOMIC_O_TRUNC every truncation is a SETATTR. With ASYNC_DIO the kernel would
-  // cut an asynchronous read at its cached size.
+  // cut an asynchronous read at its cached size. AUTO_INVAL_DATA makes a read from the page cache
+  // check the attributes, which end with the lease.
   features->want =
       features->capable & (FUSE_CAP_ASYNC_READ | FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_IOCTL_DIR |
-                           FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS);
+                           FUSE_CAP_AUTO_INVAL_DATA | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS);
   features->max_background = std::numeric_limits<uint16_t>::max();
   features->congestion_threshold = features->max_background;
   features->max_write = kMaxTransferBytes;

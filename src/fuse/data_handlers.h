@@ -22,7 +22,7 @@ class DataHandlers {
 
   // For read() and its relatives. The kernel keeps nothing.
   HandlerTask read_direct(Request* request, NodePointer node, ReadRequest read);
-  // For mappings and splice().
+  // For mappings, splice() and the descriptors of settled files.
   HandlerTask read_pages(Request* request, NodePointer node, ReadRequest read);
   HandlerTask write_direct(Request* request, NodePointer node, WriteRequest write,
                            WriteOptions options);

@@ -5,9 +5,13 @@
 #include "fuse/data_handlers.h"
 #include "fuse/entry_handlers.h"
 #include "fuse/lock_handlers.h"
+#include "protocol/file_time.h"
 
 namespace capfs::fuse {
 namespace {
+
+// A smaller file saves few requests, and is more likely to be a log that somebody follows.
+constexpr uint64_t kMinSettledFileSize = 128 * kKiB;
 
 bool has_write_access(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
 
@@ -42,8 +46,11 @@ HandlerTask HandleHandlers::open_file(Request* request, NodePointer node, int fl
 
   CAPFS_CO_ASSIGN_OR_RETURN(const OpenResult result,
                             co_await context_.client.open(node->inode_id, has_write_access(flags)));
-  const fuse_file_info file = register_handle(*node, result.handle, flags);
+  fuse_file_info file = register_handle(*node, result.handle, flags);
   context_.nodes.observe_size(*node, result.attributes.size());
+  if (node->is_shared() && (flags & O_DIRECT) == 0 && is_settled(result.attributes)) {
+    file.direct_io = 0;
+  }
   if (can_retry && node->is_retired) context_.nodes.request_retry(*request);
   context_.connection.run_reply(/*size=*/0, [this, request = std::move(*request), file,
                                              node_id = node->id]() mutable {
@@ -51,6 +58,14 @@ HandlerTask HandleHandlers::open_file(Request* request, NodePointer node, int fl
     context_.loop.dispatch([this, node_id, handle = file.fh] { release_file(node_id, handle); });
   });
   co_return {};
+}
+
+bool HandleHandlers::is_settled(const proto::Attributes& file) const {
+  const int64_t settled_time_ns =
+      context_.loop.get_wall_time_ns() - context_.settle_duration.count();
+  return file.finished_write_count() <= 1 && file.incomplete_ranges().empty() &&
+         file.size() >= kMinSettledFileSize && context_.invalidator.can_retain_file(file.size()) &&
+         is_earlier(file.change_time(), make_file_time(settled_time_ns));
 }
 
 // Pages that were read without exclusive access must not become dirty.

@@ -7,9 +7,9 @@
 
 namespace capfs::fuse {
 
-// The life cycle of a descriptor of a regular file. The kernel's handle is the client's. Every
-// descriptor has direct_io, and a writable one has a private node, so that its size changes cannot
-// race with the pages of another descriptor.
+// The life cycle of a descriptor of a regular file. The kernel's handle is the client's. Only a
+// read-only descriptor of a settled file has no direct_io. A writable one has a private node, so
+// that its size changes cannot race with the pages of another descriptor.
 class HandleHandlers {
  public:
   explicit HandleHandlers(const MountContext& context) : context_(context) {}
@@ -31,6 +31,8 @@ class HandleHandlers {
   Task<Result<OpenResult>> create_and_open(Request* request, proto::CreateOperation operation,
                                            int flags);
   Task<Result<OpenResult>> open_existing(InodeId inode_id, int flags);
+  // True if `file` is unlikely to change its size, which would fail a read through the page cache.
+  bool is_settled(const proto::Attributes& file) const;
   Task<> make_writable(NodePointer node);
   fuse_file_info register_handle(Node& node, FileHandle handle, int flags);
 

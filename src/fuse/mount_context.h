@@ -20,6 +20,7 @@ struct MountContext {
   EntryExpirer& expirer;
   Metrics& metrics;
   bool should_wait_on_close;
+  Duration settle_duration;
 };
 
 using HandlerTask = Task<Result<void>>;

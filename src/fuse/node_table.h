@@ -80,6 +80,8 @@ struct Node : std::enable_shared_from_this<Node> {
   bool has_cached_attributes = false;
   // An upper bound of what the kernel caches.
   uint64_t page_bytes = 0;
+  // Orders the nodes by their last page reply.
+  uint64_t last_page_sequence = 0;
   // Requests whose reply the kernel may cache.
   uint32_t cacheable_request_count = 0;
   std::optional<Watchdog::Slot> watchdog_slot;

@@ -50,6 +50,24 @@ constexpr std::array kSideDoors{
         "Mmap",
         [](const FileDescriptor& file) { return Mapping(file, kFileSize).load(0, kFileSize); }},
     SideDoor{"Sendfile", send_whole_file},
+    SideDoor{"Warm",
+             [](const FileDescriptor& file) {
+               const std::string path = fmt::format("/proc/{}/fd/{}", getpid(), file.get());
+               EXPECT_OK(run_capfs({"warm", std::filesystem::read_symlink(path)}).check_success());
+               return read_at(file, 0, kFileSize);
+             }},
+    // As tar and rsync, which take a file without blocks for one hole.
+    SideDoor{"Stat",
+             [](const FileDescriptor& file) {
+               const struct stat status = get_status(file);
+               if (status.st_blocks == 0) return ReadOutcome(std::string(status.st_size, '\0'));
+               return read_at(file, 0, status.st_size);
+             }},
+    SideDoor{"SeekData",
+             [](const FileDescriptor& file) {
+               if (lseek(file.get(), 0, SEEK_DATA) != 0) return ReadOutcome("a hole at offset 0");
+               return read_at(file, 0, lseek(file.get(), 0, SEEK_HOLE));
+             }},
 };
 
 class UnflushedFileTest : public AcceptanceTest {
@@ -93,6 +111,23 @@ TEST_P(SideDoorTest, WaitsOnDescriptorOpenedBeforeTheWrite) {
 
 INSTANTIATE_TEST_SUITE_P(, SideDoorTest, testing::ValuesIn(kSideDoors),
                          [](const auto& parameter) { return parameter.param.name; });
+
+// Unlike the accesses above, nothing reads the file before the command has finished.
+TEST_F(UnflushedFileTest, WarmWaitsAndLeavesNothingToFetch) {
+  const std::string content = generate_content(kFileSize);
+  const auto warm_and_read = [&] {
+    EXPECT_OK(run_capfs({"warm", cluster.get_mount_path(1)}).check_success());
+    const auto count_fetched_bytes = [&] {
+      return get_fetched_bytes(1, "server") + get_fetched_bytes(1, "peer");
+    };
+    const double fetched_bytes = count_fetched_bytes();
+    EXPECT_GE(fetched_bytes, kFileSize);
+    ReadOutcome data = read_file(get_path(1));
+    EXPECT_EQ(count_fetched_bytes(), fetched_bytes);
+    return data;
+  };
+  expect_access_waits(open_file(get_path(0), O_WRONLY | O_CREAT), content, warm_and_read, content);
+}
 
 TEST_F(UnflushedFileTest, FileBackedErofsMountWaits) {
   if (geteuid() != 0) GTEST_SKIP() << "mount() needs root";

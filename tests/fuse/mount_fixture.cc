@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/check.h"
+#include "base/whole_file.h"
 #include "fuse/control.h"
 
 namespace capfs {
@@ -142,6 +143,13 @@ std::vector<std::string> MountTest::make_mount_arguments(
           "--cluster",         cluster.get_cluster_file(),
           "--cache-directory", cluster.get_temporary_directory() / "cache",
           mount_point};
+}
+
+Result<Process> MountTest::find_watchdog() const {
+  CAPFS_ASSIGN_OR_RETURN(const pid_t daemon_id, cluster.get_process_id("client-0"));
+  CAPFS_ASSIGN_OR_RETURN(const std::string children,
+                         read_whole_file(fmt::format("/proc/{0}/task/{0}/children", daemon_id)));
+  return Process::open(std::stoi(children));
 }
 
 Result<Process> MountTest::spawn_mount(const std::filesystem::path& mount_point,

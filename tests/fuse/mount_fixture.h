@@ -77,6 +77,8 @@ class MountTest : public DevClusterTest {
   std::string get_path(size_t client_index, const std::string& name = "file") const {
     return cluster.get_mount_path(client_index) / name;
   }
+  // Returns the watchdog of mount 0.
+  Result<Process> find_watchdog() const;
   // Starts `capfs mount` on `mount_point` through `prefix`, a command that runs its arguments.
   Result<Process> spawn_mount(const std::filesystem::path& mount_point,
                               std::vector<std::string> prefix = {}) const;

@@ -3,7 +3,6 @@
 #include <csignal>
 #include <future>
 
-#include "base/whole_file.h"
 #include "fuse/mount_fixture.h"
 #include "fuse/stress_threads.h"
 
@@ -30,13 +29,6 @@ class WatchdogTest : public MountTest {
     unsigned char residency = 0;
     EXPECT_EQ(get_errno(mincore(target.get_address() + offset, kPageSize, &residency)), 0);
     return (residency & 1) != 0;
-  }
-
-  Result<Process> find_watchdog() const {
-    CAPFS_ASSIGN_OR_RETURN(const pid_t daemon_id, cluster.get_process_id("client-0"));
-    CAPFS_ASSIGN_OR_RETURN(const std::string children,
-                           read_whole_file(fmt::format("/proc/{0}/task/{0}/children", daemon_id)));
-    return Process::open(std::stoi(children));
   }
 
   static constexpr size_t kFileSize = 4 * kMiB;

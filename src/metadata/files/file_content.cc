@@ -166,6 +166,10 @@ Result<CommitResult> apply_commit(NamespaceStore& store, SessionId session_id,
   if (commit.has_truncate_size() || commit.minimum_size() > 0 || commit.has_punched_range() ||
       !commit.extents().empty()) {
     inode.set_data_version(inode.data_version() + 1);
+    if (commit.intent().empty() &&
+        (inode.allocated_bytes() > 0 || inode.finished_write_count() > 0)) {
+      inode.set_finished_write_count(std::min(inode.finished_write_count() + 1, 2U));
+    }
   }
   apply_buffered_attributes(commit, inode);
   if (commit.has_modification_time()) set_write_time(time, inode);

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace capfs {
+
+using FileVisitor = std::function<Result<void>(const std::filesystem::path&)>;
+
+// Visits `path`, or the regular files below it, and follows no symbolic link below it. Prints each
+// error and continues. Fails at the end with the count of paths that could not be `participle`.
+Result<void> visit_mounted_files(const std::filesystem::path& path, std::string_view participle,
+                                 const FileVisitor& visit_file);
+
+}  // namespace capfs

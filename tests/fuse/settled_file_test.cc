@@ -1,0 +1,184 @@
+// Descriptors of settled files, whose read() uses the kernel's page cache. Mount 0 reads.
+
+#include <csignal>
+
+#include "acceptance/acceptance_fixture.h"
+#include "fuse/stress_threads.h"
+
+namespace capfs {
+namespace {
+
+// Not a multiple of the page size, so the last page has padding.
+constexpr size_t kFileSize = (256 * kKiB) + 100;
+
+class SettledFileTest : public MountTest {
+ public:
+  std::vector<std::string> get_cluster_options() const override { return {"--settle-duration=0s"}; }
+
+  // Waits for the commit, after which any descriptor is that of a settled file.
+  void save_file(size_t client_index, const std::string& content,
+                 const std::string& name = "file") {
+    const FileDescriptor file = open_file(get_path(client_index, name), O_WRONLY | O_CREAT);
+    write_at(file, 0, content);
+    ASSERT_EQ(get_errno(fsync(file.get())), 0);
+  }
+
+  // mincore() sends no request. The mapping comes first, because that of a direct_io descriptor
+  // drops the pages.
+  static bool uses_page_cache(const FileDescriptor& file) {
+    const Mapping mapping(file, kPageSize);
+    EXPECT_TRUE(read_at(file, 0, 1));
+    unsigned char residency = 0;
+    EXPECT_EQ(get_errno(mincore(mapping.get_address(), kPageSize, &residency)), 0);
+    return (residency & 1) != 0;
+  }
+
+  FileDescriptor open_settled_file() const {
+    FileDescriptor file;
+    // A lapse of the lease drops the pages.
+    EXPECT_TRUE(wait_until([&] {
+      file = open_file(get_path(0), O_RDONLY);
+      return uses_page_cache(file);
+    }));
+    return file;
+  }
+};
+
+class SettledWriterTest : public SettledFileTest, public testing::WithParamInterface<size_t> {};
+
+TEST_P(SettledWriterTest, DescriptorFollowsOverwritesAndFailsAfterSizeChange) {
+  save_file(1, std::string(kFileSize, 'a'));
+  const FileDescriptor reader = open_settled_file();
+  const FileDescriptor writer = open_file(get_path(GetParam()), O_WRONLY);
+  write_at(writer, 0, "b");
+  EXPECT_EQ(read_at(reader, 0, 2), "ba");
+  EXPECT_EQ(read_at(reader, kFileSize, 1), "");
+  write_at(writer, kFileSize, "c");
+  EXPECT_EQ(read_at(reader, kFileSize, 1), tl::unexpected(ESTALE));
+  EXPECT_EQ(read_at(reader, 0, 1), tl::unexpected(ESTALE));
+  EXPECT_EQ(get_status(reader).st_size, kFileSize + 1);
+  EXPECT_EQ(read_at(open_file(get_path(0), O_RDONLY), kFileSize - 1, 10), "ac");
+}
+
+TEST_P(SettledWriterTest, DescriptorThatHasReadNothingNeverReportsOldEndOfFile) {
+  save_file(1, std::string(kFileSize, 'a'));
+  const FileDescriptor reader = open_file(get_path(0), O_RDONLY);
+  write_at(open_file(get_path(GetParam()), O_WRONLY), kFileSize, "b");
+  EXPECT_EQ(read_at(reader, kFileSize, 1), tl::unexpected(ESTALE));
+}
+
+TEST_P(SettledWriterTest, ReadsDuringOverwritesReturnNoOldBytes) {
+  save_file(1, std::string(kFileSize, '\0'));
+  const FileDescriptor reader = open_settled_file();
+  const FileDescriptor writer = open_file(get_path(GetParam()), O_WRONLY);
+  std::atomic<uint64_t> written_version = 0;
+  const auto check_version = [&] {
+    const uint64_t min_version = written_version;
+    uint64_t version = 0;
+    ASSERT_EQ(pread(reader.get(), &version, sizeof(version),
+                    generate_random(kFileSize / kPageSize) * kPageSize),
+              sizeof(version));
+    ASSERT_GE(version, min_version);
+  };
+  StressThreads threads;
+  for (int index = 0; index < 3; ++index) {
+    threads.add_thread(check_version);
+    threads.add_starved_thread(check_version);
+  }
+  threads.run_steps([&] {
+    const std::vector<uint64_t> words(kFileSize / sizeof(uint64_t), written_version + 1);
+    write_at(writer, 0,
+             {reinterpret_cast<const char*>(words.data()), std::span(words).size_bytes()});
+    ++written_version;
+    std::this_thread::sleep_for(1us * generate_random(2000));
+  });
+}
+
+TEST_P(SettledWriterTest, ReadsDuringAppendReturnNeitherPaddingNorOldEndOfFile) {
+  struct Round {
+    FileDescriptor reader;
+    std::atomic<bool> is_appended = false;
+  };
+  std::mutex mutex;
+  std::shared_ptr<Round> current_round;
+  StressThreads threads;
+  for (int index = 0; index < 4; ++index) {
+    threads.add_starved_thread([&] {
+      std::unique_lock lock(mutex);
+      const std::shared_ptr<Round> round = current_round;
+      lock.unlock();
+      if (!round) return;
+      const bool is_appended = round->is_appended;
+      const ReadOutcome data = read_at(round->reader, kFileSize - 1, kPageSize);
+      if (data == tl::unexpected(ESTALE)) return;
+      ASSERT_TRUE(data == "ab" || (data == "a" && !is_appended)) << testing::PrintToString(data);
+    });
+  }
+  threads.run_steps([&] {
+    std::filesystem::remove(get_path(1));
+    save_file(1, std::string(kFileSize, 'a'));
+    const auto round = std::make_shared<Round>(open_settled_file());
+    std::unique_lock lock(mutex);
+    current_round = round;
+    lock.unlock();
+    std::this_thread::sleep_for(1us * generate_random(2000));
+    write_at(open_file(get_path(GetParam()), O_WRONLY), kFileSize, "b");
+    round->is_appended = true;
+    std::this_thread::sleep_for(2ms);
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Writer, SettledWriterTest, testing::Values(0, 1),
+                         [](const auto& test) { return test.param == 0 ? "Local" : "Remote"; });
+
+TEST_F(SettledFileTest, SmallAndRewrittenFilesKeepFollowingAppends) {
+  save_file(1, "small", "small");
+  save_file(1, std::string(kFileSize, 'a'), "rewritten");
+  save_file(1, "b", "rewritten");
+  for (const char* name : {"small", "rewritten"}) {
+    const FileDescriptor reader = open_file(get_path(0, name), O_RDONLY);
+    EXPECT_FALSE(uses_page_cache(reader)) << name;
+    const off_t size = get_status(reader).st_size;
+    write_at(open_file(get_path(1, name), O_WRONLY), size, "c");
+    EXPECT_EQ(read_at(reader, size, 10), "c") << name;
+  }
+}
+
+class ShortLeaseSettledTest : public SettledFileTest {
+ public:
+  std::vector<std::string> get_cluster_options() const override {
+    return {"--settle-duration=0s", "--lease=3s"};
+  }
+};
+
+TEST_F(ShortLeaseSettledTest, StoppedDaemonAndWatchdogServeNoOldRead) {
+  save_file(1, std::string(kFileSize, 'a'));
+  const FileDescriptor reader = open_settled_file();
+  const Result<Process> watchdog = find_watchdog();
+  ASSERT_OK(watchdog);
+  watchdog->send_signal(SIGSTOP);
+  ASSERT_OK(cluster.pause_process("client-0"));
+  write_at(open_file(get_path(1), O_WRONLY), 0, "b");
+  auto data = start_thread([&] { return read_at(reader, 0, 1); });
+  EXPECT_TRUE(is_blocked(data, 200ms));
+  watchdog->send_signal(SIGCONT);
+  ASSERT_OK(cluster.resume_process("client-0"));
+  const ReadOutcome outcome = data.get();
+  EXPECT_TRUE(outcome == "b" || outcome == tl::unexpected(EIO)) << testing::PrintToString(outcome);
+}
+
+class RecentFileTest : public SettledFileTest {
+ public:
+  std::vector<std::string> get_cluster_options() const override { return {"--settle-duration=1h"}; }
+};
+
+TEST_F(RecentFileTest, KeepsFollowingAppends) {
+  save_file(1, std::string(kFileSize, 'a'));
+  const FileDescriptor reader = open_file(get_path(0), O_RDONLY);
+  EXPECT_FALSE(uses_page_cache(reader));
+  write_at(open_file(get_path(1), O_WRONLY), kFileSize, "b");
+  EXPECT_EQ(read_at(reader, kFileSize, 10), "b");
+}
+
+}  // namespace
+}  // namespace capfs
