@@ -28,6 +28,9 @@ struct MountProcessOptions {
   Duration poll_duration = 200us;
   // How long a file must be unchanged before read() may use the kernel's page cache.
   Duration settle_duration = 30s;
+  // Keeps the watchdog in the daemon's cgroup, for a supervisor that allows no process outside.
+  // Off, because a frozen cgroup then leaves old pages in mappings. See journal/watchdog.md.
+  bool should_share_cgroup = false;
 };
 
 // Returns ClientOptions::instance_id for an existing `cache_directory`.

@@ -9,6 +9,7 @@
 #include "base/ids.h"
 #include "base/result.h"
 #include "fuse/device.h"
+#include "fuse/watchdog_cgroup.h"
 
 namespace capfs::fuse {
 
@@ -32,6 +33,9 @@ class Watchdog {
                                                  uint32_t shard_count);
   // Ends the process, so the kernel's caches must be invalid.
   ~Watchdog();
+
+  // See WatchdogCgroups.
+  void leave_daemon_cgroup() { cgroups_.emplace(process_id_); }
 
   // Delivers the requests that the watchdog has received in place of the daemon and has not failed.
   int get_forwarding_socket() const { return forwarding_socket_.get(); }
@@ -57,6 +61,7 @@ class Watchdog {
   pid_t process_id_ = -1;
   FileDescriptor forwarding_socket_;
   std::vector<Slot> free_slots_;
+  std::optional<WatchdogCgroups> cgroups_;
 };
 
 }  // namespace capfs::fuse

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <vector>
+
+namespace capfs::fuse {
+
+// Returns the directories of the calling process's cgroups that can be frozen: that of version 2
+// and that of the version 1 freezer, as far as they are mounted.
+std::vector<std::filesystem::path> find_freezable_cgroups();
+
+// Moves the watchdog to a sibling of each of those cgroups, so that it runs on when the daemon's is
+// frozen or killed, and stays under the limits and the control of the parent. The watchdog remains
+// where the system does not permit that, or where the daemon's cgroup has no visible parent.
+class WatchdogCgroups {
+ public:
+  explicit WatchdogCgroups(pid_t watchdog_id);
+  WatchdogCgroups(const WatchdogCgroups&) = delete;
+  WatchdogCgroups& operator=(const WatchdogCgroups&) = delete;
+  // Removes the cgroups unless they contain a watchdog.
+  ~WatchdogCgroups();
+
+ private:
+  std::vector<std::filesystem::path> directories_;
+};
+
+}  // namespace capfs::fuse
