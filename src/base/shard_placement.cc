@@ -38,9 +38,13 @@ class ShardPlanner {
     }
   }
 
-  // Each step lowers the domain conflicts or the variance of a count, so both loops end.
+  // Each step lowers the domain conflicts or the variance of a count, so the loops end.
   void balance_shards() {
-    while (std::ranges::count_if(shards_, [&](auto& shard) { return move_replica(shard); }) > 0) {
+    // The fullest servers give first, so that few replicas move.
+    for (int min_count = std::ranges::max(replica_counts_); min_count > 0; --min_count) {
+      const auto move_shard = [&](ServerList& shard) { return move_replica(shard, min_count); };
+      while (std::ranges::count_if(shards_, move_shard) > 0) {
+      }
     }
     while (std::ranges::count_if(shards_, [&](auto& shard) { return move_leader(shard); }) > 0) {
     }
@@ -73,9 +77,10 @@ class ShardPlanner {
     return best ? std::optional(std::get<3>(*best)) : std::nullopt;
   }
 
-  bool move_replica(ServerList& shard) {
+  bool move_replica(ServerList& shard, int min_source_count) {
     for (size_t position = shard.size(); position-- > 0;) {
       const uint32_t source = shard[position];
+      if (replica_counts_[source] < min_source_count) continue;
       ServerList others = shard;
       std::erase(others, source);
       const uint32_t destination = select_server(others).value_or(source);

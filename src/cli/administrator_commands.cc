@@ -100,6 +100,8 @@ void add_administrator_commands(Command parent) {
                           kMaxShardCount - 1);
 
   add_topology_commands(parent);
+  add_client_commands(parent);
+  add_backup_commands(parent);
 }
 
 }  // namespace capfs

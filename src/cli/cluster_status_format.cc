@@ -73,6 +73,8 @@ void add_shard_problems(const ClusterConfig& config, const ShardStatus& shard, S
     problems.push_back(fmt::format("Shard {} is changing its membership.", shard_id));
   } else if (!shard.statistics) {
     problems.push_back(fmt::format("The leader of shard {} does not serve requests.", shard_id));
+  } else if (shard.statistics->is_restoring()) {
+    problems.push_back(fmt::format("Shard {} is being restored.", shard_id));
   }
 }
 
@@ -98,6 +100,12 @@ void add_data_problems(const proto::GetDataStatusResponse& data,
     problems.push_back(fmt::format("{} is {}{}.", server.name(), get_state_name(server),
                                    server.is_full() ? ", and its disk is full" : ""));
   }
+}
+
+bool is_collection_paused(const std::vector<ShardStatus>& shards) {
+  return std::ranges::any_of(shards, [](const ShardStatus& shard) {
+    return shard.statistics && shard.statistics->is_collection_paused();
+  });
 }
 
 uint64_t count_incomplete_files(const std::vector<ShardStatus>& shards) {
@@ -208,6 +216,8 @@ std::string ClusterStatus::format_text() const {
   if (problems.empty()) summary = "healthy";
   std::string text = fmt::format("The cluster {} is {}.\n", config.cluster_id, summary);
   for (const std::string& problem : problems) text += fmt::format("  {}\n", problem);
+  if (is_collection_paused(shards))
+    text += "No chunk is deleted until `capfs collection resume`.\n";
   if (const uint64_t file_count = count_incomplete_files(shards); file_count > 0) {
     text += fmt::format(
         "Incomplete files: {}. They lost buffered writes; replace them or run `capfs recover`.\n",
@@ -226,6 +236,7 @@ std::string ClusterStatus::format_json() const {
             {"is_writable", is_writable()},
             {"problems", problems},
             {"incomplete_file_count", count_incomplete_files(shards)},
+            {"is_collection_paused", is_collection_paused(shards)},
             {"shards", Json::array()},
             {"data", data ? convert_data_to_json(*data) : Json()}};
   for (ShardId shard_id = 0; shard_id < shards.size(); ++shard_id) {

@@ -89,7 +89,7 @@ void Command::add_list(const OptionDescription& option, std::vector<std::string>
   application_->add_option(option.name, target, option.help)
       ->required(option.is_required)
       ->delimiter(delimiter)
-      ->allow_extra_args(false)
+      ->allow_extra_args(!option.name.starts_with("-"))
       ->group(group_title_);
 }
 

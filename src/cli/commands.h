@@ -19,6 +19,10 @@ void add_administrator_commands(Command parent);
 void add_topology_commands(Command parent);
 // usage, expire
 void add_tree_commands(Command parent);
+// client list, client evict
+void add_client_commands(Command parent);
+// backup, collection
+void add_backup_commands(Command parent);
 // dev up, dev start, dev down
 void add_dev_commands(Command parent);
 // bench handoff, bench handoff-reader

@@ -114,6 +114,8 @@ Task<> Session::open_session() {
   request.set_client_name(client_name_);
   for (Duration delay = kRetryDelay; !is_closing_;
        delay = std::min(delay * 5 / 4, kMaxOpenRetryDelay)) {
+    request.set_incarnation(incarnation_);
+    request.set_root_incarnation(leader_.get_config().root_incarnation);
     const auto reply = co_await leader_.call<proto::OpenSessionResponse>(
         request,
         {.timeout = std::max(get_call_timeout(), kMinOpenTimeout), .priority = Priority::kHigh});

@@ -105,6 +105,18 @@ class DataServerImplementation final : public DataServer {
       co_return make_error(ErrorCode::kInvalidArgument, "a heartbeat for server={} reached {}",
                            escape_bytes(request.server_name()), name_);
     }
+    if (request.has_restore()) {
+      const auto is_other = [&](uint64_t incarnation) {
+        return incarnation != 0 && incarnation != request.incarnation();
+      };
+      if (is_other(config_.root_incarnation) || is_other(caller_.get_map()->incarnation())) {
+        co_return make_error(ErrorCode::kInvalidArgument,
+                             "the metadata was restored; restart server={}", name_);
+      }
+      CAPFS_CO_RETURN_IF_ERROR(co_await identity_->accept_restore(
+          request.restore().origin_incarnation(), request.restore().time_ns(),
+          request.incarnation(), request.shard_count()));
+    }
     CAPFS_CO_RETURN_IF_ERROR(co_await identity_->bind_shard(kRootShardId, request.incarnation()));
     if (request.map_version() < identity_->get_fence_map_version()) {
       co_return make_error(ErrorCode::kStaleEpoch, "map_version={} is below this disk's fence={}",

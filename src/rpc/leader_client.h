@@ -60,6 +60,7 @@ class LeaderClient {
     for (const Address& address : *addresses_) endpoint_.prepare_connection(address);
   }
 
+  const ClusterConfig& get_config() const { return config_; }
   // Returns the address of the presumed leader.
   const Address& get_address() const { return leader_address_; }
   // False for the errors after which a call moves on, or should be repeated.

@@ -102,6 +102,33 @@ Task<Result<void>> DiskIdentity::bind_shard(ShardId shard_id, uint64_t incarnati
   co_return co_await store_state(std::move(state));
 }
 
+Task<Result<void>> DiskIdentity::accept_restore(uint64_t origin_incarnation,
+                                                int64_t restore_time_ns, uint64_t root_incarnation,
+                                                uint32_t shard_count) {
+  const Semaphore::Permit lock = co_await update_lock_.acquire();
+  if (restore_time_ns <= state_.restore_time_ns()) co_return {};
+  proto::DataDiskIdentity state = state_;
+  if (has_other_root(root_incarnation)) {
+    if (state.origin_incarnation() != origin_incarnation && has_other_root(origin_incarnation))
+      co_return {};
+    // A shard that was added later would assign the IDs of this disk's chunks again.
+    for (const auto& shard : state.shards()) {
+      if (shard.shard_id() < shard_count) continue;
+      co_return make_error(ErrorCode::kInvalidArgument,
+                           "this disk was used by shard_id={}, but the restored cluster has "
+                           "shard_count={}; restore into a cluster with as many shards as before",
+                           shard.shard_id(), shard_count);
+    }
+    spdlog::warn("accepting the restored metadata of incarnation={:x}", root_incarnation);
+    state.clear_shards();
+    state.add_shards()->set_incarnation(root_incarnation);
+    state.clear_fence_map_version();
+  }
+  state.set_origin_incarnation(origin_incarnation);
+  state.set_restore_time_ns(restore_time_ns);
+  co_return co_await store_state(std::move(state));
+}
+
 Task<Result<void>> DiskIdentity::raise_fence(uint64_t map_version) {
   const Semaphore::Permit lock = co_await update_lock_.acquire();
   if (state_.fence_map_version() >= map_version) co_return {};

@@ -23,6 +23,11 @@ class DiskIdentity {
   // Succeeds once the disk is durably bound to `incarnation`. Fails with kInvalidArgument if it is
   // bound to another one.
   Task<Result<void>> bind_shard(ShardId shard_id, uint64_t incarnation);
+  // Releases the bindings and the fence, if the restore is a newer one of this disk's file system.
+  // Fails with kInvalidArgument if the disk has been used by a shard that is not below
+  // `shard_count`.
+  Task<Result<void>> accept_restore(uint64_t origin_incarnation, int64_t restore_time_ns,
+                                    uint64_t root_incarnation, uint32_t shard_count);
   // Succeeds once a fence of at least `map_version` is durable.
   Task<Result<void>> raise_fence(uint64_t map_version);
 
@@ -31,6 +36,10 @@ class DiskIdentity {
       : loop_(loop), disk_(disk), state_(std::move(state)), update_lock_(loop, 1) {}
 
   std::optional<uint64_t> find_incarnation(ShardId shard_id) const;
+  // True if the disk is bound to a root shard other than that of `root_incarnation`.
+  bool has_other_root(uint64_t root_incarnation) const {
+    return find_incarnation(kRootShardId).value_or(root_incarnation) != root_incarnation;
+  }
   // Requires `update_lock_`.
   Task<Result<void>> store_state(proto::DataDiskIdentity state);
 

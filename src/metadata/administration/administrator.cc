@@ -53,7 +53,30 @@ void add_data_progress(const ClusterConfig& config, const proto::GetDataStatusRe
   }
 }
 
+Task<> record_first_error(Task<Result<void>> task, Result<void>* first_error) {
+  Result<void> result = co_await task;
+  if (*first_error) *first_error = std::move(result);
+}
+
 }  // namespace
+
+Task<Result<void>> Administrator::run_concurrently(std::vector<Task<Result<void>>> tasks) {
+  Result<void> first_error;
+  std::vector<Task<>> recorders;
+  recorders.reserve(tasks.size());
+  for (auto& task : tasks) recorders.push_back(record_first_error(std::move(task), &first_error));
+  co_await wait_for_all(loop_, std::move(recorders));
+  co_return first_error;
+}
+
+Task<Result<void>> Administrator::run_on_shards(
+    const std::function<Task<Result<void>>(ShardId)>& make_task,
+    std::optional<uint32_t> shard_count) {
+  std::vector<Task<Result<void>>> tasks;
+  while (tasks.size() < shard_count.value_or(config_.shard_count))
+    tasks.push_back(make_task(tasks.size()));
+  return run_concurrently(std::move(tasks));
+}
 
 Task<bool> Administrator::prepare_retry(ErrorCode code, TimePoint deadline) {
   constexpr std::array kTransientCodes{ErrorCode::kNotLeader, ErrorCode::kUnavailable,

@@ -57,6 +57,11 @@ class Administrator {
     }
   }
 
+  // Both wait for all tasks, and return the first error. The default is every shard.
+  Task<Result<void>> run_concurrently(std::vector<Task<Result<void>>> tasks);
+  Task<Result<void>> run_on_shards(const std::function<Task<Result<void>>(ShardId)>& make_task,
+                                   std::optional<uint32_t> shard_count = std::nullopt);
+
  private:
   static constexpr Duration kCallTimeout = 5s;
 

@@ -4,6 +4,7 @@
 
 #include "metadata/cluster_map/data_status.h"
 #include "metadata/cluster_map/failure_detector.h"
+#include "metadata/cluster_map/map_restore.h"
 
 namespace capfs {
 namespace {
@@ -38,6 +39,10 @@ class ClusterMapService final : public ReplicatedService {
     endpoint.register_call_handler<proto::GetDataStatusRequest, proto::GetDataStatusResponse>(
         {Role::kServer, Role::kAdministrator},
         [this](auto, auto request) { return get_status(std::move(request)); });
+    endpoint
+        .register_call_handler<proto::RestoreClusterMapRequest, proto::RestoreClusterMapResponse>(
+            {Role::kAdministrator},
+            [this](auto, auto request) { return restore_map(std::move(request)); });
     endpoint.register_message_handler<proto::SuspectDataServer>(
         kAllRoles, [this](const RequestContext& request_context, const auto& report) {
           if (detector_) detector_->handle_suspicion(report, request_context.peer.role);
@@ -115,6 +120,21 @@ class ClusterMapService final : public ReplicatedService {
         auto space,
         compute_data_space(detector_->get_responses(), context_.get_config().data_replica_count));
     co_return Reply<proto::GetDataSpaceResponse>{.body = std::move(space)};
+  }
+
+  Task<Result<Reply<proto::RestoreClusterMapResponse>>> restore_map(
+      proto::RestoreClusterMapRequest request) {
+    while (!map_.has_restore()) {
+      CAPFS_CO_RETURN_IF_ERROR(check_leading());
+      if (!is_proposing_ && map_.version() != 0) {
+        CAPFS_CO_ASSIGN_OR_RETURN(const proto::ClusterMap next, plan_restored_map(map_, request));
+        CAPFS_CO_RETURN_IF_ERROR(
+            context_.propose(ServiceId::kClusterMap, next.SerializeAsString()));
+        is_proposing_ = true;
+      }
+      co_await sleep_for(context_.get_loop(), kStatusPollInterval);
+    }
+    co_return Reply<proto::RestoreClusterMapResponse>();
   }
 
   // Polls first, so that a server that has just died or lost its disk never counts as a replica.

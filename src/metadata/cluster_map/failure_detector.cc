@@ -163,6 +163,8 @@ Task<> FailureDetector::send_heartbeat(ServerIndex server_index) {
   request.set_server_name(map_.servers(server_index).name());
   request.set_incarnation(map_.incarnation());
   request.set_map_version(map_.version());
+  if (map_.has_restore()) *request.mutable_restore() = map_.restore();
+  request.set_shard_count(context_.get_config().shard_count);
   const bool sends_map =
       server.response && !server.is_unresponsive && server.response->map_version() < map_.version();
   if (sends_map) *request.mutable_map() = map_;

@@ -70,6 +70,16 @@ void CapabilityTable::set_holder(SessionId session_id, InodeId inode_id,
   if (holders.grants.empty()) holders_by_session_.erase(session_id);
 }
 
+std::map<InodeId, RangeSet> CapabilityTable::merge_intents() const {
+  std::map<InodeId, RangeSet> merged;
+  for (const auto& entry : holders_by_session_) {
+    for (const auto& [inode_id, intent] : get_session_holders(entry.first).intents) {
+      merged[inode_id].add(intent);
+    }
+  }
+  return merged;
+}
+
 const RangeSet* CapabilityTable::find_intent(SessionId session_id, InodeId inode_id) const {
   const auto& intents = get_session_holders(session_id).intents;
   const auto entry = intents.find(inode_id);

@@ -65,6 +65,8 @@ class CapabilityTable {
   // An empty `holder` removes the holder. Without kWrite, the intent is removed too.
   void set_holder(SessionId session_id, InodeId inode_id, const std::optional<Holder>& holder);
 
+  // Returns, by inode, the union of all sessions' intents.
+  std::map<InodeId, RangeSet> merge_intents() const;
   // Returns null if the intent is empty.
   const RangeSet* find_intent(SessionId session_id, InodeId inode_id) const;
   // Requires a holder.

@@ -4,6 +4,8 @@
 
 #include "base/check.h"
 #include "metadata/access/authorizer.h"
+#include "metadata/administration/shard_administration.h"
+#include "metadata/backup/shard_exporter.h"
 #include "metadata/files/queries.h"
 #include "metadata/files/session_leader.h"
 #include "metadata/files/transaction_coordinator.h"
@@ -20,12 +22,13 @@ class FileService : public ReplicatedService {
  public:
   FileService(ReplicaContext& context, const FileLimits& limits)
       : context_(context),
-        state_(context.get_store(), context.get_shard_id(), limits),
+        store_(context.get_store()),
+        state_(store_, context.get_shard_id(), limits),
         metrics_(context.get_metrics(), context.get_shard_id()),
         leader_(context, state_, metrics_),
         participant_(context, state_, leader_),
         authorizer_(context, state_, leader_, participant_) {
-    register_call(kClientRoles, &leader_, &SessionLeader::open_session);
+    register_call(kClientRoles, this, &FileService::serve_open);
     register_call(kClientRoles, &leader_, &SessionLeader::renew_session);
     register_call(kClientRoles, &leader_, &SessionLeader::close_session);
     register_call(kClientRoles, this, &FileService::serve_extents);
@@ -41,6 +44,11 @@ class FileService : public ReplicatedService {
     register_call(kServerRoles, this, &FileService::serve_freeze);
     register_call(kServerRoles, this, &FileService::serve_release);
     register_call(kServerRoles, this, &FileService::serve_attempt);
+    register_call({Role::kAdministrator}, &administration_, &ShardAdministration::list_sessions);
+    register_call({Role::kAdministrator}, &administration_, &ShardAdministration::evict_session);
+    register_call({Role::kAdministrator}, &administration_, &ShardAdministration::administer_shard);
+    register_call({Role::kAdministrator}, &exporter_, &ShardExporter::control_export);
+    register_call({Role::kAdministrator}, &exporter_, &ShardExporter::read_export);
     context.get_endpoint().register_message_handler<proto::SessionRequests>(
         kClientRoles, [this](const RequestContext& sender, proto::SessionRequests message) {
           authorizer_.receive_requests(sender, std::move(message));
@@ -85,9 +93,11 @@ class FileService : public ReplicatedService {
   void start_leading() override {
     leader_.start_term();
     coordinator_.emplace(context_, state_, leader_, participant_);
+    exporter_.start_term(coordinator_->get_decision_gate());
   }
 
   void stop_leading() override {
+    exporter_.end_term();
     coordinator_.reset();
     leader_.end_term();
     participant_.notify_change();
@@ -109,6 +119,25 @@ class FileService : public ReplicatedService {
         roles, [server, serve](RequestContext caller, Request request) {
           return make_reply((server->*serve)(std::move(caller), std::move(request)));
         });
+  }
+
+  Task<Result<proto::OpenSessionResponse>> serve_open(RequestContext caller,
+                                                      proto::OpenSessionRequest request) {
+    CAPFS_CO_RETURN_IF_ERROR(leader_.check_leading());
+    const auto differ = [](uint64_t left, uint64_t right) {
+      return left != 0 && right != 0 && left != right;
+    };
+    if (differ(request.incarnation(), context_.get_incarnation()) ||
+        differ(request.root_incarnation(), context_.get_config().root_incarnation)) {
+      co_return make_error(
+          ErrorCode::kPermissionDenied,
+          "the file system was restored or created again since this mount; mount it again");
+    }
+    if (state_.get_tables().totals.administration().is_restoring()) {
+      co_return make_error(ErrorCode::kBusy, "shard_id={} is being restored",
+                           context_.get_shard_id());
+    }
+    co_return co_await leader_.open_session(std::move(caller), std::move(request));
   }
 
   // The client checks the version of a page, so only a failure needs a confirmed leader.
@@ -201,12 +230,15 @@ class FileService : public ReplicatedService {
   }
 
   ReplicaContext& context_;
+  RetainingStore store_;
   FileState state_;
   FileMetrics metrics_;
   SessionLeader leader_;
   TransactionParticipant participant_;
   Authorizer authorizer_;
   std::optional<TransactionCoordinator> coordinator_;  // While leading.
+  ShardAdministration administration_{context_, state_, leader_};
+  ShardExporter exporter_{context_, state_, store_};
 };
 
 }  // namespace

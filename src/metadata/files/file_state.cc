@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "metadata/administration/shard_administration.h"
 #include "metadata/files/command_executor.h"
 #include "metadata/files/invariants.h"
 #include "protocol/file_time.h"
@@ -60,7 +61,10 @@ Result<CommandEffects> FileState::apply(std::string_view command_bytes, int64_t 
   if (command.has_other_shards()) tables_.totals.set_has_other_shards(true);
   CommandEffects effects;
   CommandExecutor executor(namespace_, tables_, limits_, time, effects);
-  for (const proto::FileCommand::Step& step : command.steps()) executor.execute_step(step);
+  for (const proto::FileCommand::Step& step : command.steps()) {
+    if (step.has_administer()) apply_administration(step.administer(), namespace_, tables_);
+    if (!tables_.totals.administration().is_restoring()) executor.execute_step(step);
+  }
   return effects;
 }
 

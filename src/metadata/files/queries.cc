@@ -78,6 +78,7 @@ Result<proto::FindGarbageChunksResponse> find_garbage_chunks(
   const NamespaceStore& store = state.get_namespace();
   proto::FindGarbageChunksResponse response;
   response.set_garbage_generation(tables.totals.garbage_generation());
+  if (tables.totals.administration().is_collection_paused()) return response;
   for (int index = 0; index < request.chunk_ids_size(); ++index) {
     const proto::ChunkId& id = request.chunk_ids(index);
     if (id.shard_id() != store.get_shard_id()) {
@@ -172,6 +173,8 @@ proto::GetShardStatisticsResponse get_statistics(const FileState& state) {
   statistics.set_allocated_bytes(namespace_totals.allocated_bytes());
   statistics.set_revoke_count(tables.totals.revoke_count());
   statistics.set_write_revoke_count(tables.totals.write_revoke_count());
+  statistics.set_is_collection_paused(tables.totals.administration().is_collection_paused());
+  statistics.set_is_restoring(tables.totals.administration().is_restoring());
   statistics.set_eviction_count(tables.totals.eviction_count());
   return statistics;
 }

@@ -256,6 +256,12 @@ void SessionLeader::receive_requests(const RequestContext& context,
   }
 }
 
+bool SessionLeader::stop_renewals(SessionId session_id) {
+  if (!term_ || !term_->leases.check_renewable(session_id)) return false;
+  term_->leases.stop_renewals(session_id);
+  return true;
+}
+
 Result<void> SessionLeader::queue_step(const proto::FileCommand::Step& step) {
   CAPFS_RETURN_IF_ERROR(check_leading());
   if (term_->proposals.is_full()) {

@@ -33,6 +33,9 @@ class SessionLeader {
                                                           proto::CloseSessionRequest request);
   void receive_requests(const RequestContext& context, proto::SessionRequests message);
 
+  // Lets an open session's lease run out. Returns false if it was not renewable.
+  bool stop_renewals(SessionId session_id);
+
   // Queues a step of a transaction. It is applied unless the term ends first. Fails with kNotLeader
   // or kOverloaded.
   Result<void> queue_step(const proto::FileCommand::Step& step);

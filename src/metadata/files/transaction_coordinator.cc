@@ -114,6 +114,7 @@ Task<std::optional<proto::OperationReply>> TransactionCoordinator::run_attempt(
     TransactionPlan locked_plan =
         co_await read_and_plan(transaction->request(), attempt.reserved_inode_id);
     if (locked_plan.shards.empty()) reply = locked_plan.reply;
+    const Semaphore::Permit permit = co_await decision_gate_.acquire();
     if (has_equal_locks(plan, locked_plan) &&
         co_await decide_transaction(&attempt, std::move(locked_plan))) {
       co_await finish_transaction(transaction->ticket(), {});

@@ -9,6 +9,8 @@
 
 namespace capfs::files {
 
+inline constexpr uint64_t kDecisionGateCapacity = uint64_t{1} << 32;
+
 // For one term of a leader: drives each transaction of the shard to its end, and releases the
 // shard's locks whose attempt has ended. Destroying it cancels its work, which the next leader
 // resumes from the log. The constructor's arguments must outlive it.
@@ -20,6 +22,8 @@ class TransactionCoordinator {
 
   // The caller has just confirmed the leadership.
   bool has_attempt_ended(uint64_t nonce) const;
+  // Each attempt holds one unit from before its decision until it is finished on every shard.
+  Semaphore& get_decision_gate() { return decision_gate_; }
 
  private:
   struct HeldLock {
@@ -64,6 +68,7 @@ class TransactionCoordinator {
   const TransactionTable& table_;
   SessionLeader& leader_;
   TransactionParticipant& participant_;
+  Semaphore decision_gate_{context_.get_loop(), kDecisionGateCapacity};
   std::map<ShardId, LeaderClient> shards_;
   std::set<Ticket> running_transaction_tickets_;
   std::set<uint64_t> running_attempt_nonces_;

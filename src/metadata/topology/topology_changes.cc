@@ -100,9 +100,10 @@ Result<void> check_remaining_space(ClusterConfig& config,
     }
   }
   if (draining_bytes <= available_bytes) return {};
-  return make_error(ErrorCode::kNoSpace,
-                    "the draining data servers store {} bytes, but the others have {} bytes free",
-                    draining_bytes, available_bytes);
+  return make_error(
+      ErrorCode::kNoSpace,
+      "the draining data servers store {} bytes, but the others that are up have {} bytes free",
+      draining_bytes, available_bytes);
 }
 
 Result<void> drain_servers(ClusterConfig& config, const Request::ServerNames& request,

@@ -1,0 +1,288 @@
+#include "metadata/backup/backup.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/text.h"
+
+namespace capfs {
+namespace {
+
+using Control = proto::ControlExportRequest;
+
+constexpr const char* kManifestPath = "manifest";
+constexpr uint32_t kManifestMagic = 0x4d424643;  // "CFBM"
+constexpr uint32_t kPageMagic = 0x50424643;      // "CFBP"
+constexpr uint32_t kBackupFormatVersion = 1;
+constexpr int kMaxAttemptCount = 5;
+constexpr Duration kRetryDelay = 1s;
+// A restore skips the IDs that a shard could have assigned since the backup at this average rate,
+// 250,000 per second. See journal/metadata-backup.md.
+constexpr Duration kTimePerSkippedId = 4us;
+
+std::string get_page_path(ShardId shard_id, uint64_t page_index) {
+  return fmt::format("shard-{}-{}", shard_id, page_index);
+}
+
+template <typename Message>
+Result<Message> read_backup_file(Disk& disk, const std::string& path, uint32_t magic) {
+  CAPFS_ASSIGN_OR_RETURN(const std::string content,
+                         read_checked_file(disk, path, magic, kBackupFormatVersion));
+  Message message;
+  if (message.ParseFromString(content)) return message;
+  return make_error(ErrorCode::kCorrupt, "{}: malformed {}", path, message.GetTypeName());
+}
+
+Result<proto::BackupPage> read_page(Disk& disk, uint64_t backup_id, ShardId shard_id,
+                                    uint64_t page_index) {
+  const std::string path = get_page_path(shard_id, page_index);
+  CAPFS_ASSIGN_OR_RETURN(auto page, read_backup_file<proto::BackupPage>(disk, path, kPageMagic));
+  if (page.backup_id() == backup_id && page.shard_id() == shard_id &&
+      page.page_index() == page_index)
+    return page;
+  return make_error(ErrorCode::kCorrupt,
+                    "{} is page_index={} of shard_id={} of backup_id={:x}, expected backup_id={:x}",
+                    path, page.page_index(), page.shard_id(), page.backup_id(), backup_id);
+}
+
+Task<Result<void>> administer_shard(Administrator* administrator, ShardId shard_id,
+                                    proto::AdministerShardRequest request) {
+  CAPFS_CO_RETURN_IF_ERROR(co_await administrator->call_shard<proto::AdministerShardResponse>(
+      shard_id, std::move(request)));
+  co_return {};
+}
+
+// One attempt to create a backup.
+class BackupWriter {
+ public:
+  BackupWriter(Administrator& administrator, Disk& disk)
+      : administrator_(administrator), disk_(disk) {
+    manifest_.set_cluster_id(administrator.get_config().cluster_id);
+    manifest_.set_backup_id(administrator.get_loop().generate_random() | 1);
+    manifest_.set_wall_time_ns(administrator.get_loop().get_wall_time_ns());
+  }
+
+  Task<Result<proto::BackupManifest>> write_backup() {
+    CAPFS_CO_RETURN_IF_ERROR(co_await administrator_.refresh_topology());
+    while (std::cmp_less(manifest_.shards_size(), administrator_.get_config().shard_count))
+      manifest_.add_shards();
+    const Result<void> result = co_await export_shards();
+    std::ignore = co_await control_shards(Control::END);  // An export also ends by itself.
+    CAPFS_CO_RETURN_IF_ERROR(result);
+    // The map is read last, so it has every copyset that the records name.
+    CAPFS_CO_ASSIGN_OR_RETURN(auto response,
+                              co_await administrator_.call_shard<proto::GetClusterMapResponse>(
+                                  kRootShardId, proto::GetClusterMapRequest()));
+    *manifest_.mutable_map() = std::move(*response.mutable_map());
+    CAPFS_CO_ASSIGN_OR_RETURN(*manifest_.mutable_revocations(),
+                              co_await administrator_.call_shard<proto::Revocations>(
+                                  kRootShardId, proto::GetRevocationsRequest()));
+    CAPFS_CO_RETURN_IF_ERROR(write_checked_file(
+        disk_, kManifestPath, kManifestMagic, kBackupFormatVersion, manifest_.SerializeAsString()));
+    co_return manifest_;
+  }
+
+ private:
+  Task<Result<void>> export_shards() {
+    for (const Control::Step step : {Control::PAUSE, Control::BEGIN, Control::RESUME}) {
+      CAPFS_CO_RETURN_IF_ERROR(co_await control_shards(step));
+    }
+    CAPFS_CO_RETURN_IF_ERROR(co_await administrator_.refresh_topology());
+    if (std::cmp_not_equal(manifest_.shards_size(), administrator_.get_config().shard_count)) {
+      co_return make_error(ErrorCode::kStaleEpoch, "shards were added during the backup");
+    }
+    co_return co_await administrator_.run_on_shards(
+        std::bind_front(&BackupWriter::write_pages, this), manifest_.shards_size());
+  }
+
+  Task<Result<void>> control_shards(Control::Step step) {
+    return administrator_.run_on_shards(std::bind_front(&BackupWriter::control_shard, this, step),
+                                        manifest_.shards_size());
+  }
+
+  Task<Result<void>> control_shard(Control::Step step, ShardId shard_id) {
+    Control request;
+    request.set_backup_id(manifest_.backup_id());
+    request.set_step(step);
+    CAPFS_CO_ASSIGN_OR_RETURN(
+        const auto response,
+        co_await administrator_.call_shard<proto::ControlExportResponse>(shard_id, request));
+    if (response.has_counters()) {
+      *manifest_.mutable_shards(static_cast<int>(shard_id))->mutable_counters() =
+          response.counters();
+    }
+    co_return {};
+  }
+
+  Task<Result<void>> write_pages(ShardId shard_id) {
+    proto::BackupManifest::Shard& shard = *manifest_.mutable_shards(static_cast<int>(shard_id));
+    proto::ReadExportRequest request;
+    request.set_backup_id(manifest_.backup_id());
+    while (!request.cursor().is_at_end()) {
+      CAPFS_CO_ASSIGN_OR_RETURN(
+          auto response,
+          co_await administrator_.call_shard<proto::ReadExportResponse>(shard_id, request));
+      *request.mutable_cursor() = response.cursor();
+      proto::BackupPage page;
+      page.set_backup_id(manifest_.backup_id());
+      page.set_shard_id(shard_id);
+      page.set_page_index(shard.page_count());
+      *page.mutable_records() = std::move(*response.mutable_records());
+      CAPFS_CO_RETURN_IF_ERROR(write_checked_file(disk_, get_page_path(shard_id, page.page_index()),
+                                                  kPageMagic, kBackupFormatVersion,
+                                                  page.SerializeAsString()));
+      shard.set_page_count(shard.page_count() + 1);
+      shard.set_inode_count(shard.inode_count() + page.records().inodes_size());
+    }
+    co_return {};
+  }
+
+  Administrator& administrator_;
+  Disk& disk_;
+  proto::BackupManifest manifest_;
+};
+
+class BackupRestorer {
+ public:
+  BackupRestorer(Administrator& administrator, Disk& disk, const proto::BackupManifest& manifest)
+      : administrator_(administrator),
+        disk_(disk),
+        manifest_(manifest),
+        wall_time_ns_(administrator.get_loop().get_wall_time_ns()) {}
+
+  Task<Result<void>> restore_cluster() {
+    CAPFS_CO_RETURN_IF_ERROR(co_await administrator_.refresh_topology());
+    CAPFS_CO_RETURN_IF_ERROR(check_cluster());
+    // The root shard begins first and finishes last. So a cluster that is in use is refused before
+    // anything changes, and no client mounts a part of the file system.
+    CAPFS_CO_RETURN_IF_ERROR(co_await begin_shard(kRootShardId));
+    CAPFS_CO_RETURN_IF_ERROR(
+        co_await administrator_.run_on_shards(std::bind_front(&BackupRestorer::fill_shard, this)));
+    for (const proto::Revocation& revocation : manifest_.revocations().entries()) {
+      proto::AddRevocationRequest request;
+      *request.mutable_revocation() = revocation;
+      CAPFS_CO_RETURN_IF_ERROR(
+          co_await administrator_.call_shard<proto::AddRevocationResponse>(kRootShardId, request));
+    }
+    proto::RestoreClusterMapRequest request;
+    *request.mutable_map() = manifest_.map();
+    request.set_restore_time_ns(wall_time_ns_);
+    CAPFS_CO_RETURN_IF_ERROR(co_await administrator_.call_shard<proto::RestoreClusterMapResponse>(
+        kRootShardId, std::move(request)));
+    for (ShardId shard_id = administrator_.get_config().shard_count; shard_id-- > 0;) {
+      proto::AdministerShardRequest finish = make_request();
+      finish.mutable_finish_restore();
+      CAPFS_CO_RETURN_IF_ERROR(
+          co_await administer_shard(&administrator_, shard_id, std::move(finish)));
+    }
+    co_return {};
+  }
+
+ private:
+  Result<void> check_cluster() const {
+    const ClusterConfig& config = administrator_.get_config();
+    if (manifest_.cluster_id() != config.cluster_id) {
+      return make_error(ErrorCode::kInvalidArgument, "the backup has cluster_id={}, expected {}",
+                        escape_bytes(manifest_.cluster_id()), config.cluster_id);
+    }
+    if (std::cmp_less(config.shard_count, manifest_.shards_size())) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the backup has {0} shards, but the cluster has {1}; run `capfs set-shards "
+                        "--count {0} --wait`",
+                        manifest_.shards_size(), config.shard_count);
+    }
+    if (wall_time_ns_ <= manifest_.wall_time_ns()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "this machine's clock is behind the time of the backup");
+    }
+    return {};
+  }
+
+  const proto::BackupManifest::Shard& get_shard(ShardId shard_id) const {
+    return std::cmp_less(shard_id, manifest_.shards_size())
+               ? manifest_.shards(static_cast<int>(shard_id))
+               : proto::BackupManifest::Shard::default_instance();
+  }
+
+  proto::AdministerShardRequest make_request() const {
+    proto::AdministerShardRequest request;
+    request.set_backup_id(manifest_.backup_id());
+    return request;
+  }
+
+  Task<Result<void>> begin_shard(ShardId shard_id) {
+    const uint64_t skipped_count =
+        Duration(wall_time_ns_ - manifest_.wall_time_ns()) / kTimePerSkippedId;
+    const proto::ShardCounters& saved = get_shard(shard_id).counters();
+    proto::AdministerShardRequest request = make_request();
+    proto::ShardCounters& counters = *request.mutable_begin_restore();
+    counters.set_last_session_id(saved.last_session_id() + skipped_count);
+    counters.set_last_inode_sequence(saved.last_inode_sequence() + skipped_count);
+    counters.set_last_name_sequence(saved.last_name_sequence() + skipped_count);
+    return administer_shard(&administrator_, shard_id, std::move(request));
+  }
+
+  Task<Result<void>> fill_shard(ShardId shard_id) {
+    const Result<void> result = co_await begin_shard(shard_id);
+    if (has_error(result, ErrorCode::kAlreadyExists)) co_return {};  // By an interrupted restore.
+    CAPFS_CO_RETURN_IF_ERROR(result);
+    for (uint64_t page_index = 0; page_index < get_shard(shard_id).page_count(); ++page_index) {
+      CAPFS_CO_ASSIGN_OR_RETURN(auto page,
+                                read_page(disk_, manifest_.backup_id(), shard_id, page_index));
+      proto::AdministerShardRequest request = make_request();
+      *request.mutable_restore_records() = std::move(*page.mutable_records());
+      CAPFS_CO_RETURN_IF_ERROR(
+          co_await administer_shard(&administrator_, shard_id, std::move(request)));
+    }
+    co_return {};
+  }
+
+  Administrator& administrator_;
+  Disk& disk_;
+  const proto::BackupManifest& manifest_;
+  int64_t wall_time_ns_;
+};
+
+}  // namespace
+
+Task<Result<proto::BackupManifest>> create_backup(Administrator* administrator, Disk* disk) {
+  if (disk->open_file(kManifestPath, OpenMode::kExisting)) {
+    co_return make_error(ErrorCode::kAlreadyExists, "the directory already has a backup");
+  }
+  for (int attempt_count = 1;; ++attempt_count) {
+    Result<proto::BackupManifest> manifest =
+        co_await BackupWriter(*administrator, *disk).write_backup();
+    if (!has_error(manifest, ErrorCode::kStaleEpoch) || attempt_count == kMaxAttemptCount)
+      co_return manifest;
+    spdlog::warn("starting the backup again: {}", manifest.error().message);
+    co_await sleep_for(administrator->get_loop(), kRetryDelay);
+  }
+}
+
+Result<proto::BackupManifest> verify_backup(Disk& disk) {
+  CAPFS_ASSIGN_OR_RETURN(
+      auto manifest, read_backup_file<proto::BackupManifest>(disk, kManifestPath, kManifestMagic));
+  for (int shard_id = 0; shard_id < manifest.shards_size(); ++shard_id) {
+    for (uint64_t page_index = 0; page_index < manifest.shards(shard_id).page_count();
+         ++page_index) {
+      CAPFS_RETURN_IF_ERROR(read_page(disk, manifest.backup_id(), shard_id, page_index));
+    }
+  }
+  return manifest;
+}
+
+Task<Result<proto::BackupManifest>> restore_backup(Administrator* administrator, Disk* disk) {
+  CAPFS_CO_ASSIGN_OR_RETURN(proto::BackupManifest manifest, verify_backup(*disk));
+  CAPFS_CO_RETURN_IF_ERROR(
+      co_await BackupRestorer(*administrator, *disk, manifest).restore_cluster());
+  co_return manifest;
+}
+
+Task<Result<void>> set_collection_paused(Administrator* administrator, bool is_paused) {
+  CAPFS_CO_RETURN_IF_ERROR(co_await administrator->refresh_topology());
+  proto::AdministerShardRequest request;
+  request.set_pause_collection(is_paused);
+  co_return co_await administrator->run_on_shards(
+      [&](ShardId shard_id) { return administer_shard(administrator, shard_id, request); });
+}
+
+}  // namespace capfs

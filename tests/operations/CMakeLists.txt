@@ -1,0 +1,1 @@
+capfs_add_test(operations capfs_sim_cluster)

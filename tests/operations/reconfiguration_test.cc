@@ -1,0 +1,189 @@
+#include "metadata/administration/client_administration.h"
+#include "operations/operations_fixture.h"
+
+namespace capfs::sim {
+namespace {
+
+using ReconfigurationTest = OperationsFixture;
+
+TEST_F(ReconfigurationTest, ShardsAreAddedWithoutRestartsAlthoughALeaderCrashes) {
+  start_administered_cluster({});
+  hand_off_file();
+  ASSERT_OK(set_shard_count(kShardCount));
+  SimulatedHost* leader = cluster->find_leader_host();
+  leader->crash_processes();
+  hand_off_files(10);
+  EXPECT_EQ(used_shard_ids.size(), 1);
+  cluster->start_metadata_server(cluster->get_metadata_host_index(leader->get_name()));
+  finish_changes();
+  hand_off_until([&] { return used_shard_ids.size() == kShardCount; });
+  check_shards();
+  expect_no_lost_session();
+  EXPECT_ERROR(set_shard_count(2), ErrorCode::kNotPermitted);
+}
+
+TEST_F(ReconfigurationTest, EveryMetadataServerIsReplacedUnderLoad) {
+  start_administered_cluster({.shard_count = 3});
+  hand_off_files(5);
+  EXPECT_ERROR(drain_servers({"metadata-0"}), ErrorCode::kNotPermitted);
+  for (int index = 0; index < 3; ++index) add_server(/*is_metadata_server=*/true);
+  EXPECT_ERROR(remove_servers({"metadata-0"}), ErrorCode::kNotPermitted);
+  ASSERT_OK(drain_servers({"metadata-0", "metadata-1", "metadata-2"}));
+  EXPECT_ERROR(remove_servers({"metadata-0"}), ErrorCode::kNotPermitted);
+  hand_off_files(3);
+  cluster->start_metadata_server(4);
+  finish_changes();
+  ASSERT_OK(remove_servers({"metadata-0", "metadata-1"}));
+  get_world().advance_time(1s);
+  for (const char* name : {"metadata-0", "metadata-1"}) {
+    SimulatedHost& host = get_world().get_host(name);
+    EXPECT_EQ(host.get_disk().list_directory("").value(), std::vector<std::string>{"topology"});
+    host.cut_power();
+  }
+
+  // The one listed server that remains has no replica.
+  cluster->start_data_server(0);
+  expect_all_files(cluster->start_client(1));
+  get_world().get_host("metadata-2").cut_power();
+  hand_off_files(5);
+  expect_no_lost_session();
+}
+
+TEST_F(ReconfigurationTest, DeadMetadataServerIsDrained) {
+  start_administered_cluster(
+      {.metadata_server_count = 4, .shard_count = 4, .metadata_replica_count = 3});
+  hand_off_files(10);
+  get_world().get_host("metadata-0").cut_power();
+  ASSERT_OK(drain_servers({"metadata-0"}));
+  finish_changes();
+  ASSERT_OK(remove_servers({"metadata-0"}));
+  get_world().get_host("metadata-1").cut_power();
+  hand_off_files(10);
+  expect_no_lost_session();
+}
+
+TEST_F(ReconfigurationTest, LargeClusterFormsWithBalancedLeaders) {
+  start_administered_cluster(
+      {.metadata_server_count = 20, .data_server_count = 30, .shard_count = 64});
+  hand_off_files(20);
+  get_world().advance_time(8s);
+  std::map<const SimulatedHost*, int> leader_counts;
+  for (ShardId shard_id = 0; shard_id < 64; ++shard_id)
+    ++leader_counts[cluster->find_leader_host(shard_id)];
+  EXPECT_EQ(leader_counts.size(), 20);
+  for (const auto& [host, count] : leader_counts) EXPECT_TRUE(count == 3 || count == 4) << count;
+}
+
+TEST_F(ReconfigurationTest, NewDataServersTakeOverChunksAndRedundancyNeverDrops) {
+  start_administered_cluster({});
+  hand_off_files(200);
+  const auto finish_with_full_redundancy = [&] {
+    hand_off_until([&] {
+      EXPECT_EQ(get_data_status().tolerated_failure_count(), 2);
+      return has_finished_changes();
+    });
+  };
+  EXPECT_ERROR(drain_servers({"data-0"}), ErrorCode::kNotPermitted);
+  for (int index = 0; index < 3; ++index) add_server(/*is_metadata_server=*/false);
+  finish_changes();
+  get_world().advance_time(5s);
+  // An even share is half of the files.
+  for (const proto::GetDataStatusResponse status = get_data_status();
+       const auto& server : status.servers()) {
+    EXPECT_NEAR(server.chunk_count(), files.size() / 2.0, files.size() / 5.0) << server.name();
+  }
+
+  ASSERT_OK(drain_servers({"data-0", "data-1", "data-2"}));
+  EXPECT_ERROR(remove_servers({"data-0"}), ErrorCode::kNotPermitted);
+  finish_with_full_redundancy();
+  ASSERT_OK(remove_servers({"data-0", "data-1", "data-2"}));
+  for (const char* name : {"data-0", "data-1", "data-2"}) get_world().get_host(name).cut_power();
+  EXPECT_TRUE(get_data_status().is_fully_replicated());
+  EXPECT_EQ(get_data_status().servers_size(), 3);
+  for (const char* name : {"data-3", "data-4"}) get_world().get_host(name).cut_power();
+  expect_all_files(get_reader());
+  expect_all_files(cluster->start_client(0));
+}
+
+TEST_F(ReconfigurationTest, DrainWaitsForItsDestinationAndSurvivesTheLossOfItsSource) {
+  start_administered_cluster({.data_server_count = 4});
+  hand_off_files(50);
+  get_world().get_host("data-3").cut_power();
+  ASSERT_OK(drain_servers({"data-0"}));
+  hand_off_files(5);
+  get_world().advance_time(10s);
+  EXPECT_FALSE(has_finished_changes());
+  EXPECT_ERROR(remove_servers({"data-0"}), ErrorCode::kNotPermitted);
+  cluster->start_data_server(3);
+  hand_off_until(
+      [&] { return get_data_status().servers(3).state() == proto::DataServerStatus::STATE_UP; });
+  get_world().get_host("data-0").cut_power();
+  finish_changes();
+  ASSERT_OK(remove_servers({"data-0"}));
+  for (const char* name : {"data-1", "data-2"}) get_world().get_host(name).cut_power();
+  expect_all_files(get_reader());
+}
+
+TEST_F(ReconfigurationTest, RollingRestartWaitsUntilEachStopIsSafe) {
+  start_administered_cluster({.shard_count = 3});
+  const auto is_safe = [&](const std::vector<std::string>& names) {
+    return run(administrator->list_stop_hazards(names)).value().empty();
+  };
+  hand_off_until([&] { return is_safe({"metadata-0", "data-0"}); });
+  EXPECT_FALSE(is_safe({"metadata-0", "metadata-1"}));
+  EXPECT_FALSE(is_safe({"data-0", "data-1"}));
+  EXPECT_ERROR(run(administrator->list_stop_hazards({"other"})), ErrorCode::kNotFound);
+  for (size_t index = 0; index < 3; ++index) {
+    const std::vector names{fmt::format("metadata-{}", index), fmt::format("data-{}", index)};
+    hand_off_until([&] { return is_safe(names); });
+    for (const std::string& name : names) get_world().get_host(name).crash_processes();
+    EXPECT_FALSE(is_safe({fmt::format("metadata-{}", (index + 1) % 3)}));
+    EXPECT_FALSE(is_safe({fmt::format("data-{}", (index + 1) % 3)}));
+    hand_off_files(3);
+    cluster->start_metadata_server(index);
+    cluster->start_data_server(index);
+  }
+  expect_no_lost_session();
+}
+
+using ClientEvictionTest = OperationsFixture;
+
+TEST_F(ClientEvictionTest, CapabilitiesPassOnOnlyAfterTheLeaseHasEnded) {
+  start_administered_cluster({.lease_duration = 4s});
+  save_file(get_writer(), "/file", "saved");
+  const FileHandle handle = open_file(get_writer(), "/file", true);
+  write_range(get_writer(), handle, 0, "dirty");
+  ASSERT_OK(get_reader().run(get_reader().list_directory("/")));
+  ASSERT_EQ(run(list_clients(&*administrator)).value().size(), 2);
+  EXPECT_ERROR(run(evict_client(&*administrator, "other")), ErrorCode::kNotFound);
+
+  const auto eviction = start(evict_client(&*administrator, "client-0"));
+  get_world().advance_time(100ms);
+  const auto truncation = get_reader().start(get_reader().truncate_path("/file", 0));
+  while (!truncation.is_complete()) {
+    get_world().advance_time(1ms);
+    ASSERT_LT(get_world().get_time(), 60s);
+  }
+  EXPECT_TRUE(get_writer().get_client().list_usable_bits().empty());
+  EXPECT_GT(get_writer().get_kernel_cache().shard_invalidation_count, 0);
+  ASSERT_TRUE(get_world().run_until_complete(eviction, 10s));
+  EXPECT_EQ(eviction.get_result().value(), 1);
+  EXPECT_ERROR(sync_file(get_writer(), handle), ErrorCode::kLostWrite);
+  hand_off_file();
+}
+
+TEST_F(ClientEvictionTest, EvictionOutlastsAChangeOfLeader) {
+  start_administered_cluster({.lease_duration = 4s});
+  hand_off_file();
+  const auto eviction = start(evict_client(&*administrator, "client-0"));
+  get_world().advance_time(1s);
+  cluster->find_leader_host()->crash_processes();
+  ASSERT_TRUE(get_world().run_until_complete(eviction, 30s));
+  ASSERT_OK(eviction.get_result());
+  hand_off_file();
+  EXPECT_EQ(get_writer().get_metric("capfs_client_lost_sessions_total"), 1);
+  EXPECT_EQ(get_reader().get_metric("capfs_client_lost_sessions_total"), 0);
+}
+
+}  // namespace
+}  // namespace capfs::sim
