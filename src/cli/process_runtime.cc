@@ -130,6 +130,8 @@ Result<TlsTransport*> ProcessRuntime::add_transport(EventLoop& loop, TlsTranspor
 
 void ProcessRuntime::remove_loop(const NetworkLoop* network_loop) {
   const std::lock_guard lock(mutex_);
+  std::erase_if(transports_,
+                [&](const auto& entry) { return entry.get() == network_loop->transport; });
   std::erase_if(loops_, [&](const auto& entry) { return entry.get() == network_loop; });
 }
 
