@@ -128,7 +128,7 @@ TEST_F(BackupTest, ChunksThatMovedAfterTheBackupAreFound) {
   files = saved_files;
 
   restore_cluster();
-  for (ServerConfig server : config.data_servers) {
+  for (const ServerConfig& server : config.data_servers) {
     Change request;
     *request.mutable_add_server()->mutable_server() = encode_server(server);
     ASSERT_OK(run(administrator->change_topology(request)));
