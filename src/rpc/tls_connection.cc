@@ -9,6 +9,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <deque>
+#include <mutex>
 
 #include "rpc/frame_codec.h"
 #include "rpc/network_threads.h"
@@ -32,6 +33,21 @@ constexpr size_t kMaxHandshakeInputSize = 4 * kKiB;
 constexpr size_t kMaxUnreportedFrameSize = 16 * kKiB;
 // A server that has accepted the connection may have thousands of other handshakes to do first.
 constexpr int kBusyServerTimeoutFactor = 4;
+
+// Waking the connection's thread takes longer than sending a frame of this size.
+constexpr size_t kMaxDirectFrameSize = 80 * kKiB;
+
+// Limits the frames that the calling thread sends itself. A busy event loop leaves the rest to the
+// network threads, which also combine the frames of one connection.
+bool admit_direct_send() {
+  constexpr Duration kInterval = 50us;
+  constexpr int kBurstCount = 4;
+  thread_local std::chrono::steady_clock::time_point refill_time;
+  const auto now = std::chrono::steady_clock::now();
+  if (refill_time >= now + ((kBurstCount - 1) * kInterval)) return false;
+  refill_time = std::max(refill_time, now) + kInterval;
+  return true;
+}
 
 struct SocketOption {
   int level;
@@ -100,9 +116,12 @@ class SocketConnection final : public TlsConnection,
   }
 
   Result<void> send(Frame frame, Priority priority) override {
-    CAPFS_ASSIGN_OR_RETURN(const bool must_wake_writer,
+    const bool is_small = frame.header.size() + frame.payload.size() <= kMaxDirectFrameSize;
+    CAPFS_ASSIGN_OR_RETURN(const bool is_writer_idle,
                            send_queue_.push_frame(std::move(frame), priority));
-    if (must_wake_writer) post_step([this] { return write_batch(); });
+    if (is_writer_idle && !(is_small && admit_direct_send() && try_write_directly())) {
+      post_step([this] { return write_batch(); });
+    }
     return {};
   }
 
@@ -355,8 +374,25 @@ class SocketConnection final : public TlsConnection,
     }
   }
 
+  // Writes on the calling thread. Returns false if write_batch() must follow.
+  bool try_write_directly() {
+    const std::unique_lock lock(output_mutex_, std::try_to_lock);
+    if (!lock || is_closed_ || !unsent_output_.empty()) return false;
+    thread_local std::string output;
+    session_.set_output(&output);
+    const bool is_queue_empty = encrypt_batch();
+    session_.flush();
+    session_.set_output(&network_.output_buffer);
+    // The connection's thread meets an error again, and reports it.
+    unsent_output_.assign(output, send_bytes(output).value_or(0));
+    output.clear();
+    if (!unsent_output_.empty()) post_step([this] { return resume_output(); });
+    return is_queue_empty;
+  }
+
   Result<void> write_batch() {
-    // wait_for_output_space() calls this function again.
+    const std::lock_guard lock(output_mutex_);
+    // resume_output() calls this function again.
     if (!unsent_output_.empty() || !is_established_) return {};
     const bool is_queue_empty = encrypt_batch();
     session_.flush();
@@ -403,16 +439,21 @@ class SocketConnection final : public TlsConnection,
 
   void wait_for_output_space() {
     socket_.async_wait(Socket::wait_write,
-                       make_handler([this](error_code /*error*/) -> Result<void> {
-                         CAPFS_ASSIGN_OR_RETURN(const size_t sent_size, send_bytes(unsent_output_));
-                         unsent_output_.erase(0, sent_size);
-                         if (!unsent_output_.empty()) {
-                           wait_for_output_space();
-                           return {};
-                         }
-                         unsent_output_.shrink_to_fit();
-                         return write_batch();
-                       }));
+                       make_handler([this](error_code /*error*/) { return resume_output(); }));
+  }
+
+  Result<void> resume_output() {
+    {
+      const std::lock_guard lock(output_mutex_);
+      CAPFS_ASSIGN_OR_RETURN(const size_t sent_size, send_bytes(unsent_output_));
+      unsent_output_.erase(0, sent_size);
+      if (!unsent_output_.empty()) {
+        wait_for_output_space();
+        return {};
+      }
+      unsent_output_.shrink_to_fit();
+    }
+    return write_batch();
   }
 
   Result<size_t> send_bytes(std::string_view bytes) {
@@ -434,6 +475,7 @@ class SocketConnection final : public TlsConnection,
   }
 
   void release_resources() {
+    const std::lock_guard lock(output_mutex_);
     is_closed_ = true;
     send_queue_.close();
     handshake_timer_.cancel();
@@ -454,7 +496,9 @@ class SocketConnection final : public TlsConnection,
   std::atomic<bool> is_receiving_ = true;
   std::atomic<size_t> undelivered_bytes_ = 0;
 
-  // Only the network thread uses the members below, or a handshake step in its place.
+  // Only the network thread uses the members below, or a handshake step in its place. After the
+  // handshake, try_write_directly() also uses those for output, under `output_mutex_`.
+  std::mutex output_mutex_;
   Socket socket_;
   asio::steady_timer handshake_timer_;
   std::optional<tcp::resolver> resolver_;
@@ -463,7 +507,7 @@ class SocketConnection final : public TlsConnection,
   TlsSession session_;
   FrameDecoder decoder_;
   Frame unencrypted_;          // The remainder of the frame that is being written.
-  std::string unsent_output_;  // Not empty exactly while wait_for_output_space() is pending.
+  std::string unsent_output_;  // Not empty exactly while resume_output() is pending.
   bool has_started_handshake_ = false;
   int receive_threshold_ = 1;
   bool is_established_ = false;

@@ -99,8 +99,7 @@ void RecordWriter::flush() {
 }
 
 void RecordWriter::write_data_record(std::string_view head, std::string_view tail) {
-  if (std::exchange(is_key_update_requested_, false) ||
-      key_.get_record_count() >= records_per_key_) {
+  if (is_key_update_requested_.exchange(false) || key_.get_record_count() >= records_per_key_) {
     write_record(RecordType::kHandshake, kKeyUpdate, "");
     key_.update_key();
   }

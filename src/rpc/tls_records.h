@@ -4,6 +4,7 @@
 // TLS_AES_128_GCM_SHA256. Unlike OpenSSL's, it encrypts and decrypts between the caller's buffers
 // with no copy. Not thread-safe. Every error is final.
 
+#include <atomic>
 #include <string>
 
 #include "base/result.h"
@@ -48,7 +49,8 @@ class RecordWriter {
   // Packs consecutive calls into full records. flush() encrypts the remainder.
   void encrypt(std::string_view plaintext);
   void flush();
-  // Makes a key update precede the next record.
+  void set_output(std::string* output) { output_ = output; }
+  // Makes a key update precede the next record. Thread-safe.
   void request_key_update() { is_key_update_requested_ = true; }
 
  private:
@@ -58,7 +60,7 @@ class RecordWriter {
   TrafficKey key_;
   std::string* output_;
   uint64_t records_per_key_;
-  bool is_key_update_requested_ = false;
+  std::atomic<bool> is_key_update_requested_ = false;
   std::string partial_record_;
 };
 

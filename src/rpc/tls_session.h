@@ -51,6 +51,8 @@ class TlsSession {
   // Packs consecutive calls into full records. flush() encrypts the remainder.
   void encrypt(std::string_view plaintext) { writer_->encrypt(plaintext); }
   void flush() { writer_->flush(); }
+  // Replaces the constructor's `output`. These three methods may run concurrently with decrypt().
+  void set_output(std::string* output) { writer_->set_output(output); }
 
  private:
   friend Result<SslContextPointer> create_tls_context(const Credentials& credentials);
