@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "client/read/remote_lookup.h"
 #include "client/write/commit.h"
 #include "protocol/entry_name.h"
 #include "protocol/file_time.h"
@@ -116,21 +117,7 @@ Task<Result<EntryResult>> NamespaceOperations::describe_entry(Entry entry, Inode
 
 Task<Result<void>> NamespaceOperations::pin_remote_inode(InodeId inode_id) {
   CAPFS_CO_ASSIGN_OR_RETURN(const InodePointer inode, inodes_.get_inode(inode_id));
-  proto::SessionRequest request = make_get_attributes_request(inode_id);
-  request.mutable_get_attributes()->set_completes_lookup(true);
-  const auto handle_reply = [&inode](const proto::OperationReply&) {
-    // A directory that has never changed is empty.
-    if (has_bits(inode->held_bits, kList) && inode->attributes.data_version() == 0) {
-      inode->directory.is_listing_complete = true;
-    }
-  };
-  while (!inode->can_use(kName)) {
-    const auto reply = co_await inode->session.execute(request, handle_reply);
-    if (has_error(reply, ErrorCode::kSessionFenced)) continue;
-    CAPFS_CO_RETURN_IF_ERROR(reply);
-    if (inode->session.has_lease()) break;
-  }
-  co_return Result<void>();
+  co_return co_await complete_remote_lookup(inode);
 }
 
 Task<Result<EntryResult>> NamespaceOperations::describe_new_entry(Entry entry,

@@ -49,8 +49,7 @@ class NamespaceOperations {
   InodeId find_remote_inode(const Entry& entry) const;
   // Waits for a lease, and describes `inode_id`, which a reply has just placed at `entry`.
   Task<Result<EntryResult>> describe_entry(Entry entry, InodeId inode_id);
-  // Does for the inode what a lookup does for a child on its parent's shard. Fails with
-  // kStaleInode.
+  // See complete_remote_lookup().
   Task<Result<void>> pin_remote_inode(InodeId inode_id);
   // describe_entry() after a create or link.
   Task<Result<EntryResult>> describe_new_entry(Entry entry, proto::OperationReply reply);

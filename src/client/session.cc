@@ -24,6 +24,9 @@ constexpr Duration kMinCallTimeout = 500ms;
 constexpr uint32_t kFailedCallsPerTimeoutStep = 3;
 constexpr uint32_t kMaxTimeoutSteps = 8;
 constexpr Duration kRefusalRetryDelay = 1s;
+// Releases, batched creates and the commits among them wait this long to share a message and a log
+// entry. Any other request sends them at once.
+constexpr Duration kMaxSendDelay = 2ms;
 constexpr int kCloseAttemptsAtShutdown = 3;
 constexpr uint64_t kMaxUnacknowledgedEvents = 256;
 
@@ -319,8 +322,19 @@ void Session::post(proto::SessionRequest request) {
       !request.has_release() && !request.has_lookup()) {
     last_ordered_sequence_ = last_request_sequence_;
   }
+  const bool is_batched_create = request.create().batched_inode_id() != 0;
+  if (is_batched_create) batch_deadline_ = loop_.get_time() + kMaxSendDelay;
+  const bool can_wait = is_batched_create || request.has_release() ||
+                        (request.has_commit() && loop_.get_time() < batch_deadline_);
   unaccepted_requests_.push_back(std::move(request));
-  schedule_send();
+  if (!can_wait) return schedule_send();
+  if (!std::exchange(is_send_delayed_, true)) tasks_.spawn(send_after_delay());
+}
+
+Task<> Session::send_after_delay() {
+  co_await sleep_for(loop_, kMaxSendDelay);
+  is_send_delayed_ = false;
+  send_requests();
 }
 
 bool Session::can_bypass_stream(const proto::SessionRequest& request) const {

@@ -124,6 +124,7 @@ class Session {
   bool can_bypass_stream(const proto::SessionRequest& request) const;
   uint64_t post_unsequenced(proto::SessionRequest request);
   void schedule_send();
+  Task<> send_after_delay();
   void send_requests();
   void drop_accepted_requests(uint64_t accepted_sequence);
   void process_reply(const proto::OperationReply& reply);
@@ -169,6 +170,8 @@ class Session {
   uint64_t last_ordered_sequence_ = 0;
   UnsequencedLookups unsequenced_lookups_;
   bool is_send_scheduled_ = false;
+  bool is_send_delayed_ = false;
+  TimePoint batch_deadline_;
   std::map<uint64_t, PendingReply> pending_replies_;
   Semaphore request_slots_;
   uint64_t processed_event_sequence_ = 0;

@@ -67,6 +67,25 @@ TEST_F(SiblingPrefetchTest, OneOpenPerDirectoryPrefetchesNoFile) {
   EXPECT_EQ(count_prefetched("data"), 0);
 }
 
+TEST_F(SiblingPrefetchTest, DirectoriesOnOtherShardsArePinnedInAdvance) {
+  start_cluster({.shard_count = 3});
+  create_tree(12, 0, 0);
+  SimulatedClient& reader = get_reader();
+  // This opens the session of each shard.
+  for (ShardId shard_id = 1; shard_id < 3; ++shard_id) {
+    EXPECT_ERROR(reader.run(reader.get_client().get_attributes(make_inode_id(shard_id, 1000))),
+                 ErrorCode::kStaleInode);
+  }
+  ASSERT_OK(reader.run(reader.resolve_path("/0")));
+  ASSERT_OK(reader.run(reader.resolve_path("/1")));
+  get_world().advance_time(100ms);
+  const double request_count = count_requests();
+  for (int index = 2; index < 12; ++index) {
+    EXPECT_OK(reader.run(reader.stat_path(fmt::format("/{}", index))));
+  }
+  EXPECT_EQ(count_requests(), request_count);
+}
+
 TEST_F(SiblingPrefetchTest, UnusedGrantsStopThePrefetch) {
   create_tree(60, 100, 0);
   for (size_t index = 0; index < 60; ++index) {

@@ -1,5 +1,6 @@
 #include "client/read/sibling_prefetcher.h"
 
+#include "client/read/remote_lookup.h"
 #include "protocol/limits.h"
 
 namespace capfs {
@@ -37,6 +38,11 @@ Counter& add_hit_counter(Metrics& metrics, const std::string& kind) {
                              {{"kind", kind}});
 }
 
+Task<> fetch_remote_grant(InodePointer inode, [[maybe_unused]] Semaphore::Permit permit) {
+  // A later lookup repeats a request that has failed.
+  std::ignore = co_await complete_remote_lookup(std::move(inode));
+}
+
 }  // namespace
 
 SiblingPrefetcher::SiblingPrefetcher(EventLoop& loop, InodeTable& inodes, FileReader& reader,
@@ -51,6 +57,7 @@ SiblingPrefetcher::SiblingPrefetcher(EventLoop& loop, InodeTable& inodes, FileRe
       used_fetch_count_(add_hit_counter(metrics, "data")),
       grant_budget_(kGrantBudget),
       data_budget_(kDataBudget),
+      remote_grant_slots_(loop, kMaxConcurrentFetches),
       fetch_slots_(loop, kMaxConcurrentFetches) {}
 
 // ---- Capabilities ----
@@ -84,10 +91,19 @@ void SiblingPrefetcher::apply_siblings(CachedInode& parent, const proto::LookupO
     child->is_grant_unused = true;
     grant_budget_.charge_item();
     granted_count_.Increment();
+    if (is_name_id(child->id)) start_remote_grant(entry.inode_id());
   }
   if (!has_bits(parent.held_bits, kList)) return;
   inodes_.extend_listing(parent, lookup.siblings().follow_name() ? lookup.name() : "",
                          reply.siblings(), reply.has_last_sibling());
+}
+
+void SiblingPrefetcher::start_remote_grant(InodeId inode_id) {
+  Result<InodePointer> inode = inodes_.get_inode(inode_id);
+  if (!inode || (*inode)->is_pinned || !(*inode)->session.has_lease()) return;
+  if (Semaphore::Permit permit = remote_grant_slots_.try_acquire()) {
+    tasks_.spawn(fetch_remote_grant(*std::move(inode), std::move(permit)));
+  }
 }
 
 void SiblingPrefetcher::handle_lookup_hit(CachedInode& child) {

@@ -24,6 +24,8 @@ class SiblingPrefetcher {
   void handle_open(const InodePointer& inode);
 
  private:
+  // For a sibling on another shard, usually a directory. The reply had only its entry.
+  void start_remote_grant(InodeId inode_id);
   void prefetch_following_files(const CachedInode& inode, bool was_prefetched);
   // Returns false if `inode` is no small file that can be read at this moment.
   bool start_fetch(const InodePointer& inode);
@@ -41,6 +43,7 @@ class SiblingPrefetcher {
   PrefetchBudget data_budget_;
   // First lookups of an inode since the last first open. Programs such as find open nothing.
   uint32_t unopened_count_ = 0;
+  Semaphore remote_grant_slots_;
   Semaphore fetch_slots_;
   TaskScope tasks_;
 };

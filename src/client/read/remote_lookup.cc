@@ -1,0 +1,24 @@
+#include "client/read/remote_lookup.h"
+
+namespace capfs {
+
+Task<Result<void>> complete_remote_lookup(InodePointer inode) {
+  proto::SessionRequest request;
+  request.mutable_get_attributes()->set_inode_id(inode->id);
+  request.mutable_get_attributes()->set_completes_lookup(true);
+  const auto handle_reply = [&inode](const proto::OperationReply&) {
+    // A directory that has never changed is empty.
+    if (has_bits(inode->held_bits, kList) && inode->attributes.data_version() == 0) {
+      inode->directory.is_listing_complete = true;
+    }
+  };
+  while (!inode->can_use(kName)) {
+    const auto reply = co_await inode->session.execute(request, handle_reply);
+    if (has_error(reply, ErrorCode::kSessionFenced)) continue;
+    CAPFS_CO_RETURN_IF_ERROR(reply);
+    if (inode->session.has_lease()) break;
+  }
+  co_return Result<void>();
+}
+
+}  // namespace capfs
