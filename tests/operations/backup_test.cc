@@ -149,6 +149,10 @@ class BackupConsistencyTest : public BackupTest, public testing::WithParamInterf
 
 TEST_P(BackupConsistencyTest, ConcurrentTransactionsAndLeaderCrashesLeaveOneTree) {
   start_backed_up_cluster(GetParam());
+  // The leaders spread over the servers, and one of them gets each step later than the others.
+  get_world().advance_time(8s);
+  cluster->get_network().set_link_conditions("administrator", "metadata-1",
+                                             LinkConditions{.latency = {5ms, 20ms}});
   constexpr int kMoverCount = 6;
   int move_count = 0;
   for (int index = 0; index < kMoverCount; ++index) {
