@@ -73,7 +73,9 @@ Result<void> run_metadata_server(const ServerOptions& options) {
   ProcessRuntime& runtime = *process.runtime;
   CAPFS_ASSIGN_OR_RETURN(NetworkLoop* const network, runtime.add_loop("supervisor"));
   SystemEventLoop& loop = *network->loop;
-  ThreadedReplicaLauncher launcher(runtime, loop, *process.disk, options.store_options);
+  RocksDbOptions store_options = options.store_options;
+  store_options.store_count = runtime.get_config().shard_count;
+  ThreadedReplicaLauncher launcher(runtime, loop, *process.disk, store_options);
   ReplicaSupervisor supervisor(loop, *network->transport, *process.disk, runtime.get_config(),
                                options.name, launcher);
   const absl::Cleanup loop_stopper = [&] { runtime.stop_loops(); };
@@ -139,7 +141,8 @@ ServerOptions& add_server_options(Command command, Result<void> (*run)(const Ser
 void add_server_commands(Command parent) {
   Command metadata = parent.add_subcommand(
       "metadata-server", "Run the replicas of the shards that are assigned to a server");
-  metadata.add_size({"--store-cache-size", "Limit of the RocksDB cache of all shards"},
+  metadata.add_size({"--store-cache-size",
+                     "Limit of the RocksDB cache of all shards; their memtables get as much again"},
                     add_server_options(metadata, run_metadata_server).store_options.cache_bytes,
                     kMiB);
 

@@ -5,11 +5,12 @@
 namespace capfs {
 namespace {
 
-constexpr size_t kPageSize = 1024;
-constexpr size_t kMaxNewKeyCount = 64 * kPageSize;
+// A page blocks the shard's loop for about a millisecond.
+constexpr size_t kPageSize = 256;
+constexpr size_t kMaxNewKeyCount = 65536;
 // Multiplied by the number of data servers, which keeps the scans of the whole cluster below about
 // 100,000 lookups per second.
-constexpr Duration kPageDelayPerServer = 10ms;
+constexpr Duration kPageDelayPerServer = 2500us;
 
 }  // namespace
 
@@ -47,19 +48,26 @@ void GarbageCollector::record_new_chunk(const ChunkKey& key) {
   }
 }
 
-std::vector<ChunkKey> GarbageCollector::list_shard_keys(ShardId shard_id, ChunkKey& cursor) const {
-  std::vector<ChunkKey> keys;
+bool GarbageCollector::append_keys(ShardId shard_id, const proto::ChunkRange* range,
+                                   ChunkKey& cursor, std::vector<ChunkKey>& keys) const {
   while (keys.size() < kPageSize) {
     const std::optional<ChunkKey> key = context_.store.find_next_key(cursor);
-    if (!key) break;
-    if (key->shard_id == shard_id) {
+    if (!key) return false;
+    ChunkKey begin{key->copyset_id, shard_id};
+    ChunkKey end{key->copyset_id, shard_id + 1};
+    if (range != nullptr) {
+      begin = {key->copyset_id, shard_id, range->session_id(), range->begin_sequence()};
+      end = {key->copyset_id, shard_id, range->session_id(), range->end_sequence()};
+    }
+    if (*key >= begin && *key < end) {
       keys.push_back(*key);
       cursor = key->get_successor();
     } else {
-      cursor = {key->copyset_id + (key->shard_id > shard_id ? 1 : 0), shard_id};
+      cursor = begin;
+      if (*key >= begin) ++cursor.copyset_id;
     }
   }
-  return keys;
+  return true;
 }
 
 Task<> GarbageCollector::run_collection(ShardId shard_id) {
@@ -75,44 +83,75 @@ Task<> GarbageCollector::run_collection(ShardId shard_id) {
 }
 
 Task<Result<void>> GarbageCollector::collect_shard(ShardId shard_id) {
+  CAPFS_CO_RETURN_IF_ERROR(co_await collect_candidates(shard_id));
   ShardProgress& shard = shards_[shard_id];
-  CAPFS_CO_ASSIGN_OR_RETURN(const uint64_t generation, co_await collect_keys(shard_id, {}));
-  std::vector<ChunkKey> new_keys = std::exchange(shard.new_keys, {});
-  const bool has_dropped_new_keys = std::exchange(shard.has_dropped_new_keys, false);
-  // Stays unset if a query below fails.
-  if (std::exchange(shard.scanned_generation, std::nullopt) == generation &&
-      !has_dropped_new_keys) {
-    while (!new_keys.empty()) {
-      const size_t remaining_count = new_keys.size() - std::min(new_keys.size(), kPageSize);
-      CAPFS_CO_RETURN_IF_ERROR(
-          co_await collect_keys(shard_id, {new_keys.begin() + remaining_count, new_keys.end()}));
-      new_keys.resize(remaining_count);
-    }
-  } else {
-    for (ChunkKey cursor;;) {
-      std::vector<ChunkKey> keys = list_shard_keys(shard_id, cursor);
-      if (keys.empty()) break;
-      // A retry, so that one lost message does not restart a long scan.
-      if (!co_await collect_keys(shard_id, keys)) {
-        CAPFS_CO_RETURN_IF_ERROR(co_await collect_keys(shard_id, std::move(keys)));
-      }
-      const Semaphore::Permit lock = co_await pacing_lock_.acquire();
-      co_await sleep_for(context_.loop,
-                         kPageDelayPerServer * context_.caller.get_map()->servers_size());
-    }
+  if (std::exchange(shard.has_dropped_new_keys, false)) shard.scan_cursor.emplace();
+  for (size_t remaining_count = shard.new_keys.size(); remaining_count > 0;) {
+    const auto count = static_cast<ptrdiff_t>(std::min(remaining_count, kPageSize));
+    CAPFS_CO_RETURN_IF_ERROR(co_await collect_keys(
+        shard_id, {shard.new_keys.begin(), shard.new_keys.begin() + count}, *shard.generation));
+    shard.new_keys.erase(shard.new_keys.begin(), shard.new_keys.begin() + count);
+    remaining_count -= count;
   }
-  shard.scanned_generation = generation;
+  co_return co_await continue_scan(shard_id);
+}
+
+Task<Result<void>> GarbageCollector::collect_candidates(ShardId shard_id) {
+  ShardProgress& shard = shards_[shard_id];
+  std::optional<uint64_t> target_generation;
+  do {
+    CAPFS_CO_ASSIGN_OR_RETURN(const auto report,
+                              co_await queries_.find_garbage(shard_id, {}, shard.generation));
+    if (report.candidate_ranges.empty()) {
+      if (shard.generation < report.garbage_generation) {
+        shard.generation = report.garbage_generation;
+        shard.scan_cursor.emplace();
+      }
+      break;
+    }
+    if (!target_generation) target_generation = report.garbage_generation;
+    const uint64_t generation = shard.generation.value_or(0) + report.candidate_ranges.size();
+    std::vector<ChunkKey> keys;
+    for (const proto::ChunkRange& range : report.candidate_ranges) {
+      for (ChunkKey cursor; append_keys(shard_id, &range, cursor, keys);) {
+        CAPFS_CO_RETURN_IF_ERROR(
+            co_await collect_keys(shard_id, std::exchange(keys, {}), generation));
+      }
+    }
+    CAPFS_CO_RETURN_IF_ERROR(co_await collect_keys(shard_id, std::move(keys), generation));
+    shard.generation = generation;
+  } while (shard.generation < target_generation);
   co_return {};
 }
 
-Task<Result<uint64_t>> GarbageCollector::collect_keys(ShardId shard_id,
-                                                      std::vector<ChunkKey> keys) {
+// Returns after a few intervals, before the shard has dropped the candidates that follow.
+Task<Result<void>> GarbageCollector::continue_scan(ShardId shard_id) {
+  ShardProgress& shard = shards_[shard_id];
+  const TimePoint deadline = context_.loop.get_time() + (4 * context_.options.collection_interval);
+  while (shard.scan_cursor && context_.loop.get_time() < deadline) {
+    ChunkKey cursor = *shard.scan_cursor;
+    std::vector<ChunkKey> keys;
+    const bool has_more_keys = append_keys(shard_id, nullptr, cursor, keys);
+    CAPFS_CO_RETURN_IF_ERROR(co_await collect_keys(shard_id, std::move(keys), *shard.generation));
+    shard.scan_cursor = has_more_keys ? std::optional(cursor) : std::nullopt;
+    const Semaphore::Permit lock = co_await pacing_lock_.acquire();
+    co_await sleep_for(context_.loop,
+                       kPageDelayPerServer * context_.caller.get_map()->servers_size());
+  }
+  co_return {};
+}
+
+Task<Result<void>> GarbageCollector::collect_keys(ShardId shard_id, std::vector<ChunkKey> keys,
+                                                  uint64_t min_generation) {
+  if (keys.empty()) co_return {};
   examined_count_.Increment(static_cast<double>(keys.size()));
   CAPFS_CO_ASSIGN_OR_RETURN(const auto report,
                             co_await queries_.find_garbage(shard_id, std::move(keys)));
   for (const ChunkKey& key : report.garbage_keys) context_.store.remove_chunk(key);
   collected_count_.Increment(static_cast<double>(report.garbage_keys.size()));
-  co_return report.garbage_generation;
+  if (report.garbage_generation >= min_generation) co_return {};
+  co_return make_error(ErrorCode::kNotLeader, "shard_id={} has garbage_generation={}, below {}",
+                       shard_id, report.garbage_generation, min_generation);
 }
 
 }  // namespace capfs

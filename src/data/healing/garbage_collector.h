@@ -6,28 +6,35 @@
 
 namespace capfs {
 
-// Deletes the chunks that their shard declares garbage. It examines each new chunk once, and scans
-// a shard's chunks again only after the shard's garbage generation has changed.
+// Deletes the chunks that their shard declares garbage. It examines each new chunk once, and then
+// only when the shard lists it as a candidate. It scans all chunks of a shard after a start, and
+// when it has missed candidates.
 class GarbageCollector {
  public:
   GarbageCollector(ServerContext& context, ShardQueries& queries);
 
  private:
   struct ShardProgress {
-    // The generation before the last complete scan. nullopt forces a scan.
-    std::optional<uint64_t> scanned_generation;
-    std::vector<ChunkKey> new_keys;
+    // The candidates up to this garbage generation are examined, or else the scan will reach them.
+    std::optional<uint64_t> generation;
+    std::optional<ChunkKey> scan_cursor;  // Set during a scan.
+    std::deque<ChunkKey> new_keys;
     bool has_dropped_new_keys = false;
   };
 
   void record_new_chunk(const ChunkKey& key);
-  // Advances `cursor` past the returned keys.
-  std::vector<ChunkKey> list_shard_keys(ShardId shard_id, ChunkKey& cursor) const;
+  // Appends the stored chunks of `range`, or of all sessions if it is null, until `keys` is a full
+  // page. Advances `cursor` past them, and returns false if there are no more.
+  bool append_keys(ShardId shard_id, const proto::ChunkRange* range, ChunkKey& cursor,
+                   std::vector<ChunkKey>& keys) const;
   Task<> start_collections();
   Task<> run_collection(ShardId shard_id);
   Task<Result<void>> collect_shard(ShardId shard_id);
-  // Returns the shard's garbage generation.
-  Task<Result<uint64_t>> collect_keys(ShardId shard_id, std::vector<ChunkKey> keys);
+  Task<Result<void>> collect_candidates(ShardId shard_id);
+  Task<Result<void>> continue_scan(ShardId shard_id);
+  // Fails if the leader is older than `min_generation`, because it may then overlook garbage.
+  Task<Result<void>> collect_keys(ShardId shard_id, std::vector<ChunkKey> keys,
+                                  uint64_t min_generation);
 
   ServerContext& context_;
   ShardQueries& queries_;

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "data/chunk_messages.h"
-#include "protocol/shard.pb.h"
 
 namespace capfs {
 namespace {
@@ -16,16 +15,19 @@ LeaderClient& ShardQueries::get_leader(ShardId shard_id) {
   return leaders_.try_emplace(shard_id, context_.endpoint, context_.config, shard_id).first->second;
 }
 
-Task<Result<ShardQueries::GarbageReport>> ShardQueries::find_garbage(ShardId shard_id,
-                                                                     std::vector<ChunkKey> keys) {
+Task<Result<ShardQueries::GarbageReport>> ShardQueries::find_garbage(
+    ShardId shard_id, std::vector<ChunkKey> keys, std::optional<uint64_t> after_generation) {
   proto::FindGarbageChunksRequest request;
+  if (after_generation) request.set_after_generation(*after_generation);
   append_chunk_ids(keys, *request.mutable_chunk_ids());
   CAPFS_CO_ASSIGN_OR_RETURN(const auto reply,
                             co_await get_leader(shard_id).call<proto::FindGarbageChunksResponse>(
                                 std::move(request), {.timeout = kQueryTimeout}));
   CAPFS_CO_RETURN_IF_ERROR(
       co_await context_.identity.bind_shard(shard_id, reply.body.incarnation()));
-  GarbageReport report{.garbage_generation = reply.body.garbage_generation()};
+  GarbageReport report{.garbage_generation = reply.body.garbage_generation(),
+                       .candidate_ranges = {reply.body.candidate_ranges().begin(),
+                                            reply.body.candidate_ranges().end()}};
   for (const uint32_t index : reply.body.garbage_indices()) {
     if (index >= keys.size()) {
       co_return make_error(ErrorCode::kCorrupt, "garbage_index={} is not below chunk_count={}",

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "data/server_context.h"
+#include "protocol/shard.pb.h"
 #include "rpc/leader_client.h"
 
 namespace capfs {
@@ -13,6 +14,7 @@ class ShardQueries {
   struct GarbageReport {
     std::vector<ChunkKey> garbage_keys;
     uint64_t garbage_generation = 0;
+    std::vector<proto::ChunkRange> candidate_ranges;
   };
   struct LivePage {
     std::vector<ChunkKey> keys;
@@ -23,7 +25,8 @@ class ShardQueries {
 
   // `keys` has at most 4,096 chunks of `shard_id`. Fails if the shard has another incarnation than
   // the one that the disk is bound to.
-  Task<Result<GarbageReport>> find_garbage(ShardId shard_id, std::vector<ChunkKey> keys);
+  Task<Result<GarbageReport>> find_garbage(ShardId shard_id, std::vector<ChunkKey> keys,
+                                           std::optional<uint64_t> after_generation = {});
   // Returns `keys` without the garbage. It keeps those of a shard that does not answer.
   Task<std::vector<ChunkKey>> exclude_garbage(std::vector<ChunkKey> keys);
   // Lists the referenced chunks of the copyset and shard of `after_key` that follow it.

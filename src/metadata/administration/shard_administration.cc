@@ -91,6 +91,8 @@ void apply_administration(const Request& request, NamespaceStore& store, FileTab
   if (request.has_finish_restore()) state.set_is_restoring(false);
   if (request.has_pause_collection()) {
     state.set_is_collection_paused(request.pause_collection());
+    // A generation without a range makes the data servers scan all their chunks.
+    store.get_garbage_log() = {};
     tables.totals.set_garbage_generation(tables.totals.garbage_generation() + 1);
   }
 }

@@ -229,7 +229,7 @@ void CapabilityArbiter::reduce_holder(SessionId session_id, InodeId inode_id,
 
 bool CapabilityArbiter::delete_unpinned_orphan(InodeId inode_id) {
   if (!store_.is_orphan(inode_id) || tables_.capabilities.is_pinned(inode_id)) return false;
-  if (store_.delete_inode(inode_id) > 0) advance_garbage_generation();
+  store_.delete_inode(inode_id);
   return true;
 }
 
@@ -268,11 +268,8 @@ void CapabilityArbiter::remove_session(SessionId session_id) {
     if (has_bits(holder.bits, kCreate)) record_lost_creates(store_, tables_.transactions, inode_id);
     reduce_holder(session_id, inode_id, holder, std::nullopt);
   }
-  advance_garbage_generation();
-}
-
-void CapabilityArbiter::advance_garbage_generation() {
-  tables_.totals.set_garbage_generation(tables_.totals.garbage_generation() + 1);
+  store_.get_garbage_log().add_range(session_id, tables_.sessions.find(session_id)->chunk_watermark,
+                                     UINT64_MAX);
 }
 
 }  // namespace capfs::files

@@ -59,8 +59,6 @@ class CapabilityArbiter {
   void remove_session(SessionId session_id);
   // Deletes the inode if it has neither a link nor a pin, and then returns true.
   bool delete_unpinned_orphan(InodeId inode_id);
-  // Records that a chunk may have become garbage.
-  void advance_garbage_generation();
 
  private:
   void send_revoke(SessionId session_id, InodeId inode_id, CapabilityBits conflicting_bits);

@@ -57,6 +57,8 @@ void CommandExecutor::execute_step(const proto::FileCommand::Step& step) {
   if (step.has_request()) accept_request(step.request());
   if (tables_.totals.has_other_shards()) execute_transaction_step(step);
   run_scheduled_waiters();
+  tables_.totals.set_garbage_generation(tables_.totals.garbage_generation() +
+                                        store_.get_garbage_log().finish_step());
 }
 
 void CommandExecutor::open_session(const SessionIdentity& identity) {
@@ -149,7 +151,7 @@ void CommandExecutor::raise_watermark(Session& session, uint64_t chunk_watermark
   if (chunk_watermark <= session.chunk_watermark) return;
   if (store_.count_live_chunks(session.id, session.chunk_watermark, chunk_watermark) !=
       chunk_watermark - session.chunk_watermark) {
-    arbiter_.advance_garbage_generation();
+    store_.get_garbage_log().add_range(session.id, session.chunk_watermark, chunk_watermark);
   }
   session.chunk_watermark = chunk_watermark;
 }
@@ -165,12 +167,11 @@ Result<void> CommandExecutor::commit(const Session& session, const Request& requ
         "commit rejected: session_id={} has bits={:#x} on inode_id={}, without kWrite", session.id,
         holder.bits, inode_id);
   }
-  CAPFS_ASSIGN_OR_RETURN(const CommitResult result,
+  CAPFS_ASSIGN_OR_RETURN(const proto::Attributes inode,
                          apply_commit(store_, session.id, session.chunk_watermark, operation));
   tables_.capabilities.set_intent(session.id, inode_id, RangeSet(operation.intent()));
-  if (result.dropped_chunk_count > 0) arbiter_.advance_garbage_generation();
   send_reply(session.id, request.sequence(),
-             make_inode_reply(arbiter_.report_inode(session, result.inode, 0)));
+             make_inode_reply(arbiter_.report_inode(session, inode, 0)));
   return {};
 }
 

@@ -132,8 +132,9 @@ Result<proto::FileTime> validate_time(const proto::FileTime& time) {
   return copy_time(time);
 }
 
-Result<CommitResult> apply_commit(NamespaceStore& store, SessionId session_id,
-                                  uint64_t chunk_watermark, const proto::CommitOperation& commit) {
+Result<proto::Attributes> apply_commit(NamespaceStore& store, SessionId session_id,
+                                       uint64_t chunk_watermark,
+                                       const proto::CommitOperation& commit) {
   CAPFS_ASSIGN_OR_RETURN(proto::Attributes inode, store.get_inode(commit.inode_id()));
   CAPFS_ASSIGN_OR_RETURN(const proto::FileTime time, validate_time(commit.modification_time()));
   CAPFS_RETURN_IF_ERROR(validate_commit(commit));
@@ -175,7 +176,7 @@ Result<CommitResult> apply_commit(NamespaceStore& store, SessionId session_id,
   if (commit.has_modification_time()) set_write_time(time, inode);
   add_incomplete_ranges(RangeSet(commit.lost_ranges()), inode);
   store.put_inode(inode);
-  return CommitResult{std::move(inode), change.dropped_chunk_count};
+  return inode;
 }
 
 void add_incomplete_ranges(const RangeSet& ranges, proto::Attributes& inode) {

@@ -10,15 +10,12 @@ namespace capfs::files {
 // Fails with kInvalidArgument unless the nanoseconds are below one second.
 Result<proto::FileTime> validate_time(const proto::FileTime& time);
 
-struct CommitResult {
-  proto::Attributes inode;
-  size_t dropped_chunk_count = 0;
-};
 
 // Validates and applies the untrusted `commit` of a session, except for storing its intent. A
 // failure changes nothing. The caller has checked the capability.
-Result<CommitResult> apply_commit(NamespaceStore& store, SessionId session_id,
-                                  uint64_t chunk_watermark, const proto::CommitOperation& commit);
+Result<proto::Attributes> apply_commit(NamespaceStore& store, SessionId session_id,
+                                       uint64_t chunk_watermark,
+                                       const proto::CommitOperation& commit);
 
 // Keeps at most kMaxIncompleteRanges ranges, by merging.
 void add_incomplete_ranges(const RangeSet& ranges, proto::Attributes& inode);

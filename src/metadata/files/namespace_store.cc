@@ -89,6 +89,7 @@ uint64_t sum_lengths(const proto::ExtentPage& segment) {
 
 void NamespaceStore::restore(const proto::NamespaceTotals& totals) {
   totals_ = totals;
+  garbage_log_ = {};
   orphan_ids_.clear();
   const std::string prefix = make_key(Table::kOrphans, {});
   store_.scan(prefix, make_prefix_end(prefix), [&](std::string_view key, std::string_view) {
@@ -165,7 +166,7 @@ void NamespaceStore::put_inode(const proto::Attributes& inode) {
   }
 }
 
-size_t NamespaceStore::delete_inode(InodeId inode_id) {
+void NamespaceStore::delete_inode(InodeId inode_id) {
   SegmentChange change;
   if (const Result<proto::Attributes> inode = get_inode(inode_id)) {
     if (inode->allocated_bytes() > 0) erase_segments(inode_id, 0, kMaxKeyField, change);
@@ -174,7 +175,6 @@ size_t NamespaceStore::delete_inode(InodeId inode_id) {
   store_.erase(make_key(Table::kInodes, {inode_id}));
   store_.erase(make_key(Table::kOrphans, {inode_id}));
   orphan_ids_.erase(inode_id);
-  return change.dropped_chunk_count;
 }
 
 void NamespaceStore::replace_totals(const proto::Attributes* old_inode,
@@ -278,8 +278,9 @@ void NamespaceStore::put_segment(InodeId inode_id, uint64_t segment_index,
   for (const auto& keys : dropped_keys) {
     store_.erase(keys.first);
     store_.erase(keys.second);
+    const uint64_t sequence = parse_key_field(keys.first, 1);
+    garbage_log_.add_range(parse_key_field(keys.first, 0), sequence, sequence + 1);
   }
-  change.dropped_chunk_count += dropped_keys.size();
 
   const std::string key = make_key(Table::kSegments, {inode_id, segment_index});
   if (!segment.extents().empty()) {

@@ -9,6 +9,7 @@
 #include "base/ids.h"
 #include "base/result.h"
 #include "metadata/files/files.pb.h"
+#include "metadata/files/garbage_log.h"
 #include "metadata/files/namespace_view.h"
 #include "metadata/store/key_value_store.h"
 
@@ -45,8 +46,8 @@ class NamespaceStore final : public NamespaceView {
   // An inode without links is also recorded as an orphan.
   void put_inode(const proto::Attributes& inode);
   bool is_orphan(InodeId inode_id) const { return orphan_ids_.contains(inode_id); }
-  // Deletes an orphan with its extents. Returns the number of chunks that left the index.
-  size_t delete_inode(InodeId inode_id);
+  // Deletes an orphan with its extents.
+  void delete_inode(InodeId inode_id);
   void scan_inodes(const Visitor<const proto::Attributes&>& visitor,
                    InodeId after_inode_id = 0) const;
 
@@ -71,7 +72,6 @@ class NamespaceStore final : public NamespaceView {
   struct SegmentChange {
     uint64_t removed_bytes = 0;
     uint64_t added_bytes = 0;
-    size_t dropped_chunk_count = 0;
   };
   // Both add their effect to `change`. Their time is proportional to the affected extents.
   void put_segment(InodeId inode_id, uint64_t segment_index, const proto::ExtentPage& segment,
@@ -79,6 +79,9 @@ class NamespaceStore final : public NamespaceView {
   void erase_segments(InodeId inode_id, uint64_t begin_index, uint64_t end_index,
                       SegmentChange& change);
 
+  // Has the chunks that left the index. The caller adds those that were never committed.
+  GarbageLog& get_garbage_log() { return garbage_log_; }
+  const GarbageLog& get_garbage_log() const { return garbage_log_; }
   // A chunk is live while a segment references it.
   bool is_chunk_live(const proto::ChunkId& chunk_id) const;
   // Counts the live chunks of a session with a sequence in [begin_sequence, end_sequence).
@@ -99,6 +102,7 @@ class NamespaceStore final : public NamespaceView {
   proto::NamespaceTotals totals_;
   // A copy of the table, which every release of a last pin reads. Each orphan has a holder.
   absl::btree_set<InodeId> orphan_ids_;
+  GarbageLog garbage_log_;
 };
 
 }  // namespace capfs::files

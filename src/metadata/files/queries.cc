@@ -78,6 +78,9 @@ Result<proto::FindGarbageChunksResponse> find_garbage_chunks(
   const NamespaceStore& store = state.get_namespace();
   proto::FindGarbageChunksResponse response;
   response.set_garbage_generation(tables.totals.garbage_generation());
+  if (request.has_after_generation()) {
+    store.get_garbage_log().list_ranges(request.after_generation(), response);
+  }
   if (tables.totals.administration().is_collection_paused()) return response;
   for (int index = 0; index < request.chunk_ids_size(); ++index) {
     const proto::ChunkId& id = request.chunk_ids(index);
