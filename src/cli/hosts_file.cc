@@ -103,7 +103,7 @@ Result<ClusterPlan> read_hosts_file(const std::filesystem::path& path) {
   const TableReader root(table, path.native());
   CAPFS_RETURN_IF_ERROR(
       root.check_keys({"shard_count", "metadata_replica_count", "data_replica_count",
-                       "lease_duration", "hosts", "workers"}));
+                       "lease_duration", "read_capabilities", "hosts", "workers"}));
   CAPFS_ASSIGN_OR_RETURN(const auto metadata_hosts, select_hosts(root, "metadata"));
   CAPFS_ASSIGN_OR_RETURN(const auto data_hosts, select_hosts(root, "data"));
   ClusterPlan plan{.config = make_cluster_config({}, metadata_hosts.size(), data_hosts.size())};

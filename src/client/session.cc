@@ -284,7 +284,8 @@ void Session::abandon(std::string_view reason) {
   stream_address_.reset();
   unaccepted_requests_.clear();
   unsequenced_lookups_.clear();
-  last_request_sequence_ = sent_request_sequence_ = last_ordered_sequence_ = 0;
+  last_request_sequence_ = sent_request_sequence_ = last_ordered_sequence_ =
+      last_release_sequence_ = 0;
   processed_event_sequence_ = acknowledged_event_sequence_ = 0;
   for (const auto& [sequence, pending] : std::exchange(pending_replies_, {})) {
     pending.promise.set_value(make_fenced_error());
@@ -326,6 +327,7 @@ void Session::post(proto::SessionRequest request) {
   if (is_batched_create) batch_deadline_ = loop_.get_time() + kMaxSendDelay;
   const bool can_wait = is_batched_create || request.has_release() ||
                         (request.has_commit() && loop_.get_time() < batch_deadline_);
+  if (request.has_release()) last_release_sequence_ = last_request_sequence_;
   unaccepted_requests_.push_back(std::move(request));
   if (!can_wait) return schedule_send();
   if (!std::exchange(is_send_delayed_, true)) tasks_.spawn(send_after_delay());
@@ -463,7 +465,18 @@ void Session::process_reply(const proto::OperationReply& reply) {
 
 void Session::process_unlogged_reply(const proto::UnloggedReply& unlogged) {
   const auto pending = pending_replies_.find(unlogged.reply().request_sequence());
-  if (pending == pending_replies_.end()) return;
+  if (pending == pending_replies_.end() || (pending->first & kUnsequencedFlag) == 0) return;
+  if (!unlogged.reply().inodes().empty() &&
+      (unlogged.event_sequence() != processed_event_sequence_ ||
+       unlogged.accepted_request_sequence() < last_release_sequence_)) {
+    // A revoke or a release may have overtaken the grant, so the lookup is repeated in the stream.
+    post(unsequenced_lookups_.get_request(pending->first));
+    unsequenced_lookups_.remove_lookup(pending->first);
+    auto node = pending_replies_.extract(pending);
+    node.key() = last_request_sequence_;
+    pending_replies_.insert(std::move(node));
+    return;
+  }
   unsequenced_lookups_.remove_lookup(pending->first);
   // At another position in the stream, the result is valid but must not be cached.
   if (unlogged.event_sequence() != processed_event_sequence_) pending->second.handle_reply = {};

@@ -168,6 +168,7 @@ class Session {
   uint64_t sent_request_sequence_ = 0;
   // The last request that a lookup must not overtake.
   uint64_t last_ordered_sequence_ = 0;
+  uint64_t last_release_sequence_ = 0;
   UnsequencedLookups unsequenced_lookups_;
   bool is_send_scheduled_ = false;
   bool is_send_delayed_ = false;

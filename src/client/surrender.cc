@@ -76,6 +76,8 @@ void CapabilitySurrender::handle_revoke(uint64_t event_sequence, const proto::Re
   Result<InodePointer> inode = inodes_.get_inode(revoke.inode_id());
   if (!inode) return;
   revoke_count_.Increment();
+  // A new leader also pins, and revokes, a file for sessions that only might have held it.
+  (*inode)->is_pinned = true;
   if (has_bits((*inode)->held_bits & ~revoke.retained_bits(), kBuffer)) {
     write_revoke_count_.Increment();
   }

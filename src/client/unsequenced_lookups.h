@@ -15,6 +15,10 @@ class UnsequencedLookups {
   uint64_t add_lookup(proto::SessionRequest request);
   // Returns the event sequence that the lookup acknowledged, or 0 for an unknown ID.
   uint64_t remove_lookup(uint64_t lookup_id);
+  // Requires a known ID.
+  const proto::SessionRequest& get_request(uint64_t lookup_id) const {
+    return lookups_.at(lookup_id).request;
+  }
   void clear() { lookups_.clear(); }
 
   // Both make take_unsent() return lookups again.

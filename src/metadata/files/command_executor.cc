@@ -55,6 +55,7 @@ void CommandExecutor::execute_step(const proto::FileCommand::Step& step) {
   if (step.has_open_session()) open_session(step.open_session());
   if (step.has_end_session()) end_session(step.end_session());
   if (step.has_request()) accept_request(step.request());
+  if (step.has_log_holders()) log_holders(step.log_holders());
   if (tables_.totals.has_other_shards()) execute_transaction_step(step);
   run_scheduled_waiters();
   tables_.totals.set_garbage_generation(tables_.totals.garbage_generation() +
@@ -77,6 +78,7 @@ void CommandExecutor::end_session(const proto::FileCommand::EndSession& end) {
   arbiter_.remove_session(end.session_id());
   send_lock_replies(tables_.locks.remove_session(end.session_id()));
   abort_transactions(end.session_id());
+  tables_.scopes.remove_session(end.session_id());
   tables_.sessions.remove(end.session_id());
   if (end.is_eviction()) tables_.totals.set_eviction_count(tables_.totals.eviction_count() + 1);
   effects_.changed_session_ids.insert(end.session_id());
@@ -129,6 +131,9 @@ Result<void> CommandExecutor::start_operation(const Session& session, const Requ
     if (request.has_answer_glimpse()) answer_glimpse(session, request.answer_glimpse());
     for (const proto::ReleaseOperation::Item& item : request.release().items()) {
       arbiter_.release(session.id, request.acknowledged_event_sequence(), item);
+      if (tables_.totals.has_unlogged_grants() && !item.retains_pin()) {
+        effects_.released_pins.emplace_back(session.id, item.inode_id());
+      }
     }
     return {};
   }
@@ -206,6 +211,9 @@ Result<void> CommandExecutor::run_or_enqueue(Waiter waiter) {
   waiter.claims.clear();
   for (const PlannedInode& inode : plan.inodes) {
     if (!inode.access) continue;
+    if (request_unlogged_holders(inode.attributes, *inode.access)) {
+      return wait_for_unlock(std::move(waiter), inode.attributes.inode_id());
+    }
     const Claim claim{inode.attributes.inode_id(), *inode.access};
     if (const CapabilityBits granted_bits = get_granted_bits(claim.access); granted_bits != 0) {
       // An Acquire of bits that the session retains delays nobody, so it need not queue.
@@ -279,6 +287,7 @@ void CommandExecutor::execute_plan(const Waiter& waiter, const OperationPlan& pl
   if (const auto& lookup = waiter.request.lookup(); lookup.has_siblings() && !plan.error) {
     grant_siblings(store_, tables_, limits_, arbiter_, session, lookup, reply);
   }
+  extend_scopes(waiter, plan);
   send_reply(session.id, waiter.request.sequence(), std::move(reply));
 }
 

@@ -8,6 +8,9 @@ namespace capfs::files {
 // Tests whether the operation of `request` is answered with an OperationReply.
 bool has_reply(const proto::SessionRequest& request);
 
+// Tests whether the leader, or an earlier one, may have granted the file without a log entry.
+bool may_have_unlogged_holders(const FileTables& tables, const proto::Attributes& inode);
+
 // Executes the steps of one command. After each step, no waiting request can run.
 class CommandExecutor {
  public:
@@ -51,6 +54,12 @@ class CommandExecutor {
   void start_create_batch(SessionId session_id, proto::OperationReply& reply);
   Result<void> execute_batched_create(const Session& session, const proto::SessionRequest& request);
   void end_create_batch(const Session& session, const proto::SessionRequest& request);
+
+  // These three are in scope_steps.cc.
+  // Returns true if `access` must wait for a LogHolders step, as it waits for a lock.
+  bool request_unlogged_holders(const proto::Attributes& inode, Access access);
+  void log_holders(const proto::FileCommand::LogHolders& logged);
+  void extend_scopes(const Waiter& waiter, const OperationPlan& plan);
 
   // These are in transaction_steps.cc.
   void execute_transaction_step(const proto::FileCommand::Step& step);

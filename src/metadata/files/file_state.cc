@@ -59,6 +59,7 @@ Result<CommandEffects> FileState::apply(std::string_view command_bytes, int64_t 
   namespace_.initialize(time);
   tables_.directory_changes.advance_clock(wall_time_ns);
   if (command.has_other_shards()) tables_.totals.set_has_other_shards(true);
+  tables_.totals.set_has_unlogged_grants(command.has_unlogged_grants());
   CommandEffects effects;
   CommandExecutor executor(namespace_, tables_, limits_, time, effects);
   for (const proto::FileCommand::Step& step : command.steps()) {
@@ -82,10 +83,12 @@ absl::AnyInvocable<std::string()> FileState::capture() const {
   tables_.transactions.save(state);
   // Concatenated messages parse as their merge.
   return [state = std::move(state), write_sessions = tables_.sessions.capture(),
+          write_scopes = tables_.scopes.capture(),
           write_capabilities = tables_.capabilities.capture()]() mutable {
     std::string bytes = state.SerializeAsString();
     write_sessions(bytes);
     write_capabilities(bytes);
+    write_scopes(bytes);
     return bytes;
   };
 }
@@ -109,6 +112,7 @@ Result<FileState::ParsedState> FileState::parse(std::string_view state_bytes, Sh
   CAPFS_RETURN_IF_ERROR(tables.waiters.load(state));
   tables.directory_changes.load(state);
   tables.mixed_files.load(state);
+  tables.scopes.load(state);
   CAPFS_RETURN_IF_ERROR(tables.locks.load(state, tables.sessions));
   CAPFS_RETURN_IF_ERROR(tables.transactions.load(state, shard_id));
   CAPFS_RETURN_IF_ERROR(check_table_invariants(tables));

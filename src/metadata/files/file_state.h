@@ -10,6 +10,7 @@
 #include "metadata/files/lock_table.h"
 #include "metadata/files/mixed_files.h"
 #include "metadata/files/namespace_store.h"
+#include "metadata/files/scope_table.h"
 #include "metadata/files/session_table.h"
 #include "metadata/files/transaction_table.h"
 #include "metadata/files/wait_queue.h"
@@ -38,6 +39,7 @@ struct FileTables {
   proto::FileServiceTotals totals;
   SessionTable sessions;
   CapabilityTable capabilities;
+  ScopeTable scopes;
   WaitQueue waiters;
   DirectoryChanges directory_changes;
   MixedFiles mixed_files;
@@ -51,6 +53,11 @@ struct CommandEffects {
   std::set<SessionId> changed_session_ids;
   bool has_open_or_end = false;
   bool has_transaction_change = false;
+  // For UnloggedHolders: the files for which a request needs a LogHolders step, those whose step
+  // was applied, and the pins that were released under a scope.
+  std::vector<InodeId> unlogged_inode_ids;
+  std::vector<InodeId> logged_inode_ids;
+  std::vector<std::pair<SessionId, InodeId>> released_pins;
   // The number of times that a waiting request was examined.
   uint64_t waiter_check_count = 0;
 };

@@ -57,7 +57,9 @@ void check_waiter(const FileTables& tables, const Waiter& waiter, Verdict& verdi
               (lock != nullptr && waiter.session_id == 0),
           "has no session");
   if (waiter.claims.front().access == Access::kAwaitUnlock) {
-    require(tables.transactions.is_locked(waiter.claims.front().inode_id), "waits for no lock");
+    require(tables.transactions.is_locked(waiter.claims.front().inode_id) ||
+                tables.scopes.get_last_serial() > 0,
+            "waits for no lock");
     return;
   }
   const CapabilityTable& capabilities = tables.capabilities;

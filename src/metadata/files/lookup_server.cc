@@ -23,6 +23,7 @@ LookupServer::LookupServer(ReplicaContext& context, const FileState& state, File
       state_(state),
       metrics_(metrics),
       handlers_(std::move(handlers)),
+      holders_(state),
       lookups_queued_(context.get_loop()) {
   tasks_.spawn(serve_queued_lookups());
 }
@@ -55,6 +56,7 @@ Task<> LookupServer::serve_queued_lookups() {
 }
 
 void LookupServer::serve_lookup(const Session& session, proto::SessionRequest request) {
+  if (context_.get_config().has_unlogged_grants && grant_unlogged(session, request)) return;
   if (!can_fail_unlogged(session, request)) {
     handlers_.log_lookup(session, std::move(request));
     return;
@@ -73,6 +75,28 @@ void LookupServer::serve_lookup(const Session& session, proto::SessionRequest re
     unconfirmed_replies_.emplace_back(session.id, std::move(unlogged));
     ++unconfirmed_count_;
   }
+}
+
+// Needs no confirmation of the leadership. A successor revokes from every session with a scope, and
+// the client discards a grant that is older than an event that it has processed.
+bool LookupServer::grant_unlogged(const Session& session, const proto::SessionRequest& request) {
+  const proto::LookupOperation& lookup = request.lookup();
+  const LocalView view(state_.get_namespace(), state_.get_tables().transactions);
+  const auto entry = view.find_entry(lookup.parent_id(), lookup.name());
+  if (!entry || lookup.has_siblings()) return false;
+  const Result<proto::Attributes> inode = view.get_inode(entry->inode_id());
+  if (!inode || view.get_frozen_inode_id()) return false;
+  auto report = holders_.grant_file(session.id, lookup.parent_id(), *inode);
+  if (!report) return false;
+  metrics_.count_event(FileMetrics::Event::kUnloggedLookup);
+  proto::UnloggedReply unlogged;
+  unlogged.set_event_sequence(session.events.get_last_sequence());
+  unlogged.set_accepted_request_sequence(session.accepted_request_sequence);
+  unlogged.mutable_reply()->set_request_sequence(request.sequence());
+  unlogged.mutable_reply()->set_inode_id(inode->inode_id());
+  *unlogged.mutable_reply()->add_inodes() = *std::move(report);
+  handlers_.send_reply(session.id, std::move(unlogged));
+  return true;
 }
 
 bool LookupServer::can_fail_unlogged(const Session& session,

@@ -6,7 +6,7 @@
 
 #include "base/async.h"
 #include "metadata/files/file_metrics.h"
-#include "metadata/files/file_state.h"
+#include "metadata/files/unlogged_holders.h"
 #include "metadata/replica/replicated_service.h"
 
 namespace capfs::files {
@@ -27,12 +27,14 @@ class LookupServer {
 
   // Drops `request` if the queue is full. The client resends it.
   void add_lookup(SessionId session_id, proto::SessionRequest request);
+  UnloggedHolders& get_holders() { return holders_; }
 
  private:
   using Reply = std::pair<SessionId, proto::UnloggedReply>;
 
   Task<> serve_queued_lookups();
   void serve_lookup(const Session& session, proto::SessionRequest request);
+  bool grant_unlogged(const Session& session, const proto::SessionRequest& request);
   bool can_fail_unlogged(const Session& session, const proto::SessionRequest& request) const;
   Task<> send_after_confirmation(std::vector<Reply> replies);
 
@@ -40,6 +42,7 @@ class LookupServer {
   const FileState& state_;
   FileMetrics& metrics_;
   Handlers handlers_;
+  UnloggedHolders holders_;
   std::deque<std::pair<SessionId, proto::SessionRequest>> queued_lookups_;
   // Of the current slice.
   std::vector<Reply> unconfirmed_replies_;

@@ -87,10 +87,10 @@ bool CommandExecutor::execute_mixed_access(const Waiter& waiter, proto::Attribut
     proto::CommitOperation commit = make_inline_commit(store_, inode_id, offset, write.data());
     *commit.mutable_modification_time() = time_;
     // Fails if the segment is full. The requester then compacts it under the exclusive bits.
-    Result<CommitResult> result = apply_commit(store_, session.id, session.chunk_watermark, commit);
+    Result<proto::Attributes> result =
+        apply_commit(store_, session.id, session.chunk_watermark, commit);
     if (!result) return false;
-    if (result->dropped_chunk_count > 0) arbiter_.advance_garbage_generation();
-    inode = std::move(result->inode);
+    inode = *std::move(result);
     reply.mutable_mixed_access()->set_write_offset(offset);
     tables_.mixed_files.record_write(inode_id, session.id, tables_.get_time_ns());
   }

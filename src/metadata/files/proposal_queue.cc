@@ -153,11 +153,12 @@ bool ProposalQueue::can_propose_end(size_t end_index) const {
 }
 
 ProposalQueue::Batch ProposalQueue::build_batch(const LeaseTracker& leases,
-                                                bool has_other_shards) const {
+                                                const ClusterConfig& config) const {
   Batch batch;
   proto::FileCommand header;
   header.set_format_version(kFormatVersion);
-  header.set_has_other_shards(has_other_shards);
+  header.set_has_other_shards(config.shard_count > 1);
+  header.set_has_unlogged_grants(config.has_unlogged_grants);
   for (size_t holder_count = 0; holder_count < state_.get_limits().max_ended_holders_per_command &&
                                 can_propose_end(batch.end_count);) {
     const proto::FileCommand::EndSession& end = ends_[batch.end_count++];

@@ -7,6 +7,7 @@
 #include <set>
 #include <string>
 
+#include "base/cluster_config.h"
 #include "metadata/files/file_state.h"
 #include "metadata/files/lease_tracker.h"
 
@@ -49,7 +50,7 @@ class ProposalQueue {
   };
   bool can_build_batch() const { return can_propose_steps() || can_propose_end(0); }
   // Returns the oldest steps, without the requests of sessions that have no valid lease.
-  Batch build_batch(const LeaseTracker& leases, bool has_other_shards) const;
+  Batch build_batch(const LeaseTracker& leases, const ClusterConfig& config) const;
   void record_proposal(const Batch& batch);
   // Call after each applied command.
   void record_application();

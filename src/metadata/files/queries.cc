@@ -13,6 +13,10 @@ constexpr int kMaxListedRecordCount = 1024;
 Result<void> check_pin(const FileState& state, const proto::SessionHandle& session,
                        InodeId inode_id) {
   if (state.get_tables().capabilities.find_holder(session.session_id(), inode_id)) return {};
+  const Result<proto::Attributes> inode = state.get_namespace().get_inode(inode_id);
+  if (inode && state.get_tables().scopes.has_scope(session.session_id(), inode->scope_id())) {
+    return {};
+  }
   return make_error(ErrorCode::kCapabilityNotHeld, "session_id={} has not pinned inode_id={}",
                     session.session_id(), inode_id);
 }

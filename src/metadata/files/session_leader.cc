@@ -46,6 +46,10 @@ void SessionLeader::start_term() {
                      .events = {context_.get_endpoint(), context_.get_shard_id(), sessions_}});
   term_->lookups =
       std::make_unique<LookupServer>(context_, state_, metrics_, make_lookup_handlers());
+  for (const auto& step : term_->lookups->get_holders().log_awaited_holders()) {
+    term_->proposals.add_transaction_step(step);
+    proposals_queued_.notify_all();
+  }
   for (const auto& [session_id, session] : sessions_.get_sessions()) track_session(session);
   term_started_.notify_all();
 }
@@ -94,6 +98,9 @@ void SessionLeader::handle_effects(const CommandEffects& effects) {
   }
   events_scheduled_.notify_all();
   term_->proposals.record_application();
+  for (const auto& step : term_->lookups->get_holders().handle_effects(effects)) {
+    term_->proposals.add_transaction_step(step);
+  }
   if (term_->proposals.can_build_batch()) proposals_queued_.notify_all();
   if (effects.has_open_or_end) sessions_changed_.notify_all();
 }
@@ -307,8 +314,7 @@ Task<> SessionLeader::run_proposals() {
   while (true) {
     while (!term_ || !term_->proposals.can_build_batch()) co_await proposals_queued_.wait();
     const uint64_t initial_term_count = ended_term_count_;
-    ProposalQueue::Batch batch =
-        term_->proposals.build_batch(term_->leases, context_.get_config().shard_count > 1);
+    ProposalQueue::Batch batch = term_->proposals.build_batch(term_->leases, context_.get_config());
     if (!context_.propose(ServiceId::kFiles, std::move(batch.command))) {
       co_await sleep_for(context_.get_loop(), kProposalRetryDelay);
     } else if (ended_term_count_ == initial_term_count) {

@@ -60,8 +60,15 @@ void CommandExecutor::grant_or_enqueue(Lock lock) {
   effects_.has_transaction_change = true;
   const proto::LockSet& lock_set = lock.request().lock_set();
   Waiter waiter{.ticket = lock.ticket(), .session_id = lock.session_id()};
-  if (const std::optional<InodeId> inode_id = tables_.transactions.find_conflict(lock_set)) {
-    waiter.claims = {{*inode_id, Access::kAwaitUnlock}};
+  std::optional<InodeId> awaited_id = tables_.transactions.find_conflict(lock_set);
+  for (const InodeId inode_id : lock_set.inode_ids()) {
+    const Result<proto::Attributes> inode = store_.get_inode(inode_id);
+    if (!awaited_id && inode && request_unlogged_holders(*inode, Access::kChangeLinks)) {
+      awaited_id = inode_id;
+    }
+  }
+  if (awaited_id) {
+    waiter.claims = {{*awaited_id, Access::kAwaitUnlock}};
     tables_.waiters.add(std::move(waiter));
     return;
   }

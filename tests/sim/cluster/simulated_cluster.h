@@ -20,6 +20,7 @@ struct ClusterOptions {
   uint32_t shard_count = 1;
   std::optional<uint32_t> metadata_replica_count;
   Duration lease_duration = 10s;
+  bool has_unlogged_grants = false;
   ClientOptions client_options;
   DataServerOptions data_server_options;
   // The cluster sets config, server_index, shard_id and store_factory.

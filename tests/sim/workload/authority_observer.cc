@@ -5,6 +5,7 @@
 
 #include <boost/endian/conversion.hpp>
 
+#include "metadata/files/command_executor.h"
 #include "metadata/files/invariants.h"
 #include "protocol/extended_attributes.h"
 #include "sim/checker/checker.h"
@@ -96,6 +97,7 @@ void AuthorityObserver::observe_command(const CommittedCommand& command) {
   command_hashes_.emplace(command.index, hash);
   const auto parsed = parse_record<proto::FileCommand>(command.bytes);
   has_other_shards_ = parsed.has_other_shards();
+  has_unlogged_grants_ = parsed.has_unlogged_grants();
   for (const proto::FileCommand::Step& step : parsed.steps())
     apply_step(step, command.wall_time_ns);
   if (command_hashes_.size() % kCommandsPerFullCheck == 0) {
@@ -132,6 +134,7 @@ void AuthorityObserver::apply_step(const proto::FileCommand::Step& step, int64_t
         request.acquire().mixed_write().data();
   }
 
+  if (!step.log_holders().session_ids().empty()) recorder_.count_probe("unlogged holders logged");
   if (step.has_decide() &&
       state_.get_tables().transactions.find_transaction(step.decide().ticket()) != nullptr) {
     record_decision(step.decide().decision());
@@ -139,6 +142,7 @@ void AuthorityObserver::apply_step(const proto::FileCommand::Step& step, int64_t
 
   proto::FileCommand command;
   command.set_has_other_shards(has_other_shards_);
+  command.set_has_unlogged_grants(has_unlogged_grants_);
   command.set_format_version(files::kFormatVersion);
   *command.add_steps() = step;
   const Result<files::CommandEffects> effects =
@@ -242,6 +246,11 @@ CapabilityBits AuthorityObserver::get_held_bits(size_t client_index, InodeId ino
     if (get_session_record(session_id).client_index != client_index) continue;
     if (const auto holder = tables.capabilities.find_holder(session_id, inode_id))
       bits |= holder->bits;
+    const Result<proto::Attributes> inode = state_.get_namespace().get_inode(inode_id);
+    if (inode && files::may_have_unlogged_holders(tables, *inode) &&
+        tables.scopes.has_scope(session_id, inode->scope_id())) {
+      bits |= files::kUnloggedBits;
+    }
   }
   return bits;
 }

@@ -55,6 +55,7 @@ class AuthorityObserver final : private KeyValueStore {
   std::map<std::string, std::string, std::less<>> records_;
   files::FileState state_{*this, shard_id_};
   bool has_other_shards_ = false;
+  bool has_unlogged_grants_ = false;
   std::map<uint64_t, size_t> command_hashes_;
   std::map<InodeId, uint64_t> data_versions_;
   // By session and request sequence.

@@ -19,6 +19,7 @@ ClusterOptions generate_cluster_options(uint64_t seed) {
       .data_server_count = random.generate_between(3, 6),
       .client_count = random.generate_between(2, 5),
       .lease_duration = select_duration({1s, 2s, 2s, 4s, 10s}),
+      .has_unlogged_grants = seed % 4 == 3,
       .client_options = {.memory_cache_bytes = select_bytes({0, 16 * kKiB, 256 * kKiB, 64 * kMiB}),
                          .disk_cache_bytes = select_bytes({0, 256 * kKiB, 4 * kMiB, kGiB}),
                          .dirty_memory_bytes =
