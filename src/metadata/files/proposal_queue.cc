@@ -21,6 +21,9 @@ constexpr size_t kMaxBatchCost = 512;
 constexpr size_t kMaxProposedCost = 4 * kMaxBatchCost;
 // The loop applies this in less than the delay after which a client resends a lookup.
 constexpr size_t kMaxUnsequencedCost = 8192;
+// A shorter delay saves less than its timer costs.
+constexpr Duration kMinBatchingDelay = 50us;
+constexpr Duration kMaxBatchingDelay = 500us;
 // The fixed part of the cost of ending a session.
 constexpr size_t kSessionCostInHolders = 16;
 // The last step may take a batch above kMaxBatchCost.
@@ -177,7 +180,7 @@ ProposalQueue::Batch ProposalQueue::build_batch(const LeaseTracker& leases,
   return batch;
 }
 
-void ProposalQueue::record_proposal(const Batch& batch) {
+void ProposalQueue::record_proposal(const Batch& batch, TimePoint now) {
   for (size_t count = 0; count < batch.step_count; ++count) {
     const Step& step = steps_.front();
     queued_bytes_ -= step.get_charged_bytes();
@@ -187,17 +190,25 @@ void ProposalQueue::record_proposal(const Batch& batch) {
     steps_.pop_front();
   }
   ends_.erase(ends_.begin(), ends_.begin() + static_cast<ptrdiff_t>(batch.end_count));
-  proposed_batches_.push_back({.end_count = batch.end_count, .cost = batch.cost});
+  proposals_.push_back({.end_count = batch.end_count, .cost = batch.cost, .time = now});
   proposed_cost_ += batch.cost;
   proposed_end_count_ += batch.end_count;
 }
 
 // During a term, the applied commands are the proposed ones, in the same order.
-void ProposalQueue::record_application() {
-  if (proposed_batches_.empty()) return;
-  proposed_cost_ -= proposed_batches_.front().cost;
-  proposed_end_count_ -= proposed_batches_.front().end_count;
-  proposed_batches_.pop_front();
+void ProposalQueue::record_application(TimePoint now) {
+  if (proposals_.empty()) return;
+  proposed_cost_ -= proposals_.front().cost;
+  proposed_end_count_ -= proposals_.front().end_count;
+  mean_commit_duration_ += (now - proposals_.front().time - mean_commit_duration_) / 8;
+  proposals_.pop_front();
+}
+
+Duration ProposalQueue::get_batching_delay(TimePoint now) const {
+  if (proposals_.empty() || proposals_.back().cost >= kMaxBatchCost) return {};
+  const Duration delay =
+      proposals_.back().time + std::min(mean_commit_duration_ / 6, kMaxBatchingDelay) - now;
+  return delay < kMinBatchingDelay ? Duration() : delay;
 }
 
 }  // namespace capfs::files

@@ -51,9 +51,12 @@ class ProposalQueue {
   bool can_build_batch() const { return can_propose_steps() || can_propose_end(0); }
   // Returns the oldest steps, without the requests of sessions that have no valid lease.
   Batch build_batch(const LeaseTracker& leases, const ClusterConfig& config) const;
-  void record_proposal(const Batch& batch);
+  void record_proposal(const Batch& batch, TimePoint now);
   // Call after each applied command.
-  void record_application();
+  void record_application(TimePoint now);
+  // Returns how long to wait for more steps. Each command costs every replica messages and a share
+  // of a write, so commands that overlap are spaced by a small part of the time of a commit.
+  Duration get_batching_delay(TimePoint now) const;
 
  private:
   struct Step {
@@ -72,6 +75,12 @@ class ProposalQueue {
     std::set<std::pair<uint64_t, InodeId>> answered_events;
   };
 
+  struct Proposal {
+    size_t end_count = 0;
+    size_t cost = 0;
+    TimePoint time;
+  };
+
   void add_step(SessionId requesting_session_id, const proto::FileCommand& command);
   void add_request_step(SessionId session_id, proto::SessionRequest request);
   void record_answer(SessionId session_id, const proto::SessionRequest& request);
@@ -84,7 +93,8 @@ class ProposalQueue {
   absl::flat_hash_map<SessionId, Stream> streams_;
   size_t queued_bytes_ = 0;
   size_t unsequenced_cost_ = 0;
-  std::deque<Batch> proposed_batches_;  // Without their commands.
+  std::deque<Proposal> proposals_;
+  Duration mean_commit_duration_{};
   size_t proposed_cost_ = 0;
   size_t proposed_end_count_ = 0;
 };

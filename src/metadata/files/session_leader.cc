@@ -97,7 +97,7 @@ void SessionLeader::handle_effects(const CommandEffects& effects) {
     }
   }
   events_scheduled_.notify_all();
-  term_->proposals.record_application();
+  term_->proposals.record_application(context_.get_loop().get_time());
   for (const auto& step : term_->lookups->get_holders().handle_effects(effects)) {
     term_->proposals.add_transaction_step(step);
   }
@@ -313,12 +313,17 @@ void SessionLeader::queue_evictions() {
 Task<> SessionLeader::run_proposals() {
   while (true) {
     while (!term_ || !term_->proposals.can_build_batch()) co_await proposals_queued_.wait();
+    if (const Duration delay = term_->proposals.get_batching_delay(context_.get_loop().get_time());
+        delay > 0s) {
+      co_await sleep_for(context_.get_loop(), delay);
+      continue;
+    }
     const uint64_t initial_term_count = ended_term_count_;
     ProposalQueue::Batch batch = term_->proposals.build_batch(term_->leases, context_.get_config());
     if (!context_.propose(ServiceId::kFiles, std::move(batch.command))) {
       co_await sleep_for(context_.get_loop(), kProposalRetryDelay);
     } else if (ended_term_count_ == initial_term_count) {
-      term_->proposals.record_proposal(batch);
+      term_->proposals.record_proposal(batch, context_.get_loop().get_time());
     }
   }
 }
