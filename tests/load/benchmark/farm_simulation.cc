@@ -18,6 +18,7 @@ struct SimulationOptions {
   uint32_t create_rate = 0;
   Duration duration = 10s;
   bool has_power_loss = false;
+  bool has_unlogged_grants = false;
 };
 
 Result<void> run_simulation(const SimulationOptions& options) {
@@ -33,6 +34,7 @@ Result<void> run_simulation(const SimulationOptions& options) {
                       .data_server_count = 6,
                       .client_count = options.client_count,
                       .shard_count = options.shard_count,
+                      .has_unlogged_grants = options.has_unlogged_grants,
                       .client_options = {.sibling_count = 0}},
                      step);
   farm.get_cluster().get_network().set_default_conditions({.latency = {900us, 1100us}});
@@ -56,6 +58,8 @@ void add_options(Command command) {
   command.add_duration({"--duration", "Of the load"}, options.duration);
   command.add_flag({"--power-loss", "Of a leader, a data server and 5% of the clients"},
                    options.has_power_loss);
+  command.add_flag({"--superset", "As read_capabilities = \"superset\""},
+                   options.has_unlogged_grants);
 }
 
 }  // namespace
