@@ -56,6 +56,7 @@ class FileService : public ReplicatedService {
   }
 
   void apply(const CommittedCommand& command) override {
+    const TimePoint start_time = context_.get_loop().get_time();
     const Result<CommandEffects> effects = state_.apply(command.bytes, command.wall_time_ns);
     if (!effects) {
       // Every replica skips a malformed command, but only this one would skip a newer format.
@@ -68,7 +69,7 @@ class FileService : public ReplicatedService {
     }
     metrics_.count_event(FileMetrics::Event::kWaiterCheck, effects->waiter_check_count);
     metrics_.set_statistics(get_statistics(state_));
-    leader_.handle_effects(*effects);
+    leader_.handle_effects(*effects, context_.get_loop().get_time() - start_time);
     if (effects->has_transaction_change) participant_.notify_change();
   }
 

@@ -17,8 +17,10 @@ constexpr size_t kMaxQueuedStepCount = 262144;
 
 // The unit of cost is the time to apply a lookup, about 20 us.
 constexpr size_t kBytesPerCost = 128;
-constexpr size_t kMaxBatchCost = 512;
-constexpr size_t kMaxProposedCost = 4 * kMaxBatchCost;
+// The limit falls when commands are slower, for instance because RocksDB reads from the disk.
+constexpr size_t kMaxProposedCost = 2048;
+constexpr size_t kMinProposedCost = 16;
+constexpr Duration kMaxApplyDuration = 100ms;
 // The loop applies this in less than the delay after which a client resends a lookup.
 constexpr size_t kMaxUnsequencedCost = 8192;
 // A shorter delay saves less than its timer costs.
@@ -26,8 +28,8 @@ constexpr Duration kMinBatchingDelay = 50us;
 constexpr Duration kMaxBatchingDelay = 500us;
 // The fixed part of the cost of ending a session.
 constexpr size_t kSessionCostInHolders = 16;
-// The last step may take a batch above kMaxBatchCost.
-static_assert((kMaxBatchCost * kBytesPerCost) + (2 * kMaxRequestBytes) <= kMaxCommandBytes);
+// The last step may take a batch above its limit.
+static_assert((kMaxProposedCost * kBytesPerCost) + (2 * kMaxRequestBytes) <= kMaxCommandBytes);
 
 // Keeps the position of an oversized request in its stream, but not its operation.
 proto::FileCommand::Request make_logged_request(SessionId session_id,
@@ -144,8 +146,14 @@ void ProposalQueue::add_step(SessionId requesting_session_id, const proto::FileC
   queued_bytes_ += steps_.back().get_charged_bytes();
 }
 
+size_t ProposalQueue::get_max_proposed_cost() const {
+  if (apply_duration_ <= 0s) return kMaxProposedCost;
+  return std::clamp<size_t>(applied_cost_ * kMaxApplyDuration / apply_duration_, kMinProposedCost,
+                            kMaxProposedCost);
+}
+
 bool ProposalQueue::can_propose_steps() const {
-  return !steps_.empty() && proposed_cost_ < kMaxProposedCost;
+  return !steps_.empty() && proposed_cost_ < get_max_proposed_cost();
 }
 
 // An end follows the requests of its session.
@@ -170,7 +178,8 @@ ProposalQueue::Batch ProposalQueue::build_batch(const LeaseTracker& leases,
         kSessionCostInHolders + state_.get_tables().capabilities.count_holders(end.session_id());
   }
   batch.command = header.SerializeAsString();
-  while (can_propose_steps() && batch.step_count < steps_.size() && batch.cost < kMaxBatchCost) {
+  while (can_propose_steps() && batch.step_count < steps_.size() &&
+         batch.cost < get_max_batch_cost()) {
     const Step& step = steps_[batch.step_count++];
     batch.cost += step.cost;
     if (step.requesting_session_id == 0 || leases.has_valid_lease(step.requesting_session_id)) {
@@ -196,16 +205,24 @@ void ProposalQueue::record_proposal(const Batch& batch, TimePoint now) {
 }
 
 // During a term, the applied commands are the proposed ones, in the same order.
-void ProposalQueue::record_application(TimePoint now) {
+void ProposalQueue::record_application(TimePoint now, Duration apply_duration) {
   if (proposals_.empty()) return;
   proposed_cost_ -= proposals_.front().cost;
   proposed_end_count_ -= proposals_.front().end_count;
+  if (proposals_.front().end_count == 0) {
+    if (applied_cost_ > kMaxProposedCost || apply_duration_ > kMaxApplyDuration) {
+      applied_cost_ /= 2;
+      apply_duration_ /= 2;
+    }
+    applied_cost_ += proposals_.front().cost;
+    apply_duration_ += apply_duration;
+  }
   mean_commit_duration_ += (now - proposals_.front().time - mean_commit_duration_) / 8;
   proposals_.pop_front();
 }
 
 Duration ProposalQueue::get_batching_delay(TimePoint now) const {
-  if (proposals_.empty() || proposals_.back().cost >= kMaxBatchCost) return {};
+  if (proposals_.empty() || proposals_.back().cost >= get_max_batch_cost()) return {};
   const Duration delay =
       proposals_.back().time + std::min(mean_commit_duration_ / 6, kMaxBatchingDelay) - now;
   return delay < kMinBatchingDelay ? Duration() : delay;

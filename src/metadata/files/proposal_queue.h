@@ -53,7 +53,7 @@ class ProposalQueue {
   Batch build_batch(const LeaseTracker& leases, const ClusterConfig& config) const;
   void record_proposal(const Batch& batch, TimePoint now);
   // Call after each applied command.
-  void record_application(TimePoint now);
+  void record_application(TimePoint now, Duration apply_duration);
   // Returns how long to wait for more steps. Each command costs every replica messages and a share
   // of a write, so commands that overlap are spaced by a small part of the time of a commit.
   Duration get_batching_delay(TimePoint now) const;
@@ -84,6 +84,8 @@ class ProposalQueue {
   void add_step(SessionId requesting_session_id, const proto::FileCommand& command);
   void add_request_step(SessionId session_id, proto::SessionRequest request);
   void record_answer(SessionId session_id, const proto::SessionRequest& request);
+  size_t get_max_proposed_cost() const;
+  size_t get_max_batch_cost() const { return get_max_proposed_cost() / 4; }
   bool can_propose_steps() const;
   bool can_propose_end(size_t end_index) const;
 
@@ -95,6 +97,9 @@ class ProposalQueue {
   size_t unsequenced_cost_ = 0;
   std::deque<Proposal> proposals_;
   Duration mean_commit_duration_{};
+  // Sums over the latest commands.
+  size_t applied_cost_ = 0;
+  Duration apply_duration_{};
   size_t proposed_cost_ = 0;
   size_t proposed_end_count_ = 0;
 };

@@ -83,7 +83,7 @@ void SessionLeader::end_term() {
   sessions_changed_.notify_all();
 }
 
-void SessionLeader::handle_effects(const CommandEffects& effects) {
+void SessionLeader::handle_effects(const CommandEffects& effects, Duration apply_duration) {
   if (!term_) return;
   for (const SessionId session_id : effects.changed_session_ids) {
     if (const Session* session = sessions_.find(session_id)) {
@@ -97,7 +97,7 @@ void SessionLeader::handle_effects(const CommandEffects& effects) {
     }
   }
   events_scheduled_.notify_all();
-  term_->proposals.record_application(context_.get_loop().get_time());
+  term_->proposals.record_application(context_.get_loop().get_time(), apply_duration);
   for (const auto& step : term_->lookups->get_holders().handle_effects(effects)) {
     term_->proposals.add_transaction_step(step);
   }

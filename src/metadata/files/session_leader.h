@@ -23,7 +23,7 @@ class SessionLeader {
   void start_term();
   void end_term();
   // Call after each applied command.
-  void handle_effects(const CommandEffects& effects);
+  void handle_effects(const CommandEffects& effects, Duration apply_duration);
 
   Task<Result<proto::OpenSessionResponse>> open_session(RequestContext context,
                                                         proto::OpenSessionRequest request);

@@ -50,7 +50,9 @@ rocksdb::Options make_database_options(const RocksDbOptions& store_options) {
   table_options.block_cache = rocksdb::NewLRUCache(store_options.cache_bytes);
   table_options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(/*bits_per_key=*/10));
   table_options.cache_index_and_filter_blocks = true;
-  table_options.pin_l0_filter_and_index_blocks_in_cache = true;
+  // The filter of a whole table has megabytes, and a read would load it again after each eviction.
+  table_options.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  table_options.partition_filters = true;
 
   rocksdb::Options options;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
