@@ -25,6 +25,7 @@ SESSIONS is per shard. The steps run in order, and the first must be create.
   create=FILES           creates files of 2 MB on average: 64 KiB, and one in 1,000 of 1,846 MiB
   hold=CAPABILITIES      looks up that many files, with their siblings
   depth=COUNT            sets the operations that each session has in progress
+  pause=MILLISECONDS     sets the mean time between two of those operations
   opens=SECONDS          three failed lookups and one lookup, by Zipf's law
   creates=SECONDS        create, commit and release, in all directories
   hot-creates=SECONDS    the same in one directory of each shard
@@ -137,6 +138,8 @@ class Benchmark {
       run_operations(name, &Benchmark::hold_directory, directory_count, 24h);
     } else if (name == "depth") {
       depth_ = value;
+    } else if (name == "pause") {
+      mean_pause_ = std::chrono::milliseconds(value);
     } else if (timed_operations.contains(name)) {
       run_operations(name, timed_operations.at(name), UINT64_MAX, std::chrono::seconds(value));
     } else {
@@ -180,9 +183,13 @@ class Benchmark {
 
   Task<> repeat_operation(Worker* worker, BareSession* client, Operation operation, uint64_t count,
                           TimePoint deadline) {
-    for (TimePoint start_time; (start_time = worker->loop.get_time()) < deadline;) {
+    while (worker->loop.get_time() < deadline) {
       const uint64_t index = shards_[client->shard_id].started_count++;
       if (index >= count) break;
+      if (mean_pause_ > 0s) {
+        co_await sleep_for(worker->loop, Duration(worker->random() % (2 * mean_pause_.count())));
+      }
+      const TimePoint start_time = worker->loop.get_time();
       co_await (this->*operation)(worker, client, index);
       worker->latencies.push_back(worker->loop.get_time() - start_time);
     }
@@ -310,6 +317,7 @@ class Benchmark {
   std::deque<Shard> shards_;
   std::deque<Worker> workers_;
   size_t depth_ = 1;
+  Duration mean_pause_{};
 };
 
 int run_benchmark(const std::vector<std::string>& arguments) {
