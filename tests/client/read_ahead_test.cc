@@ -78,6 +78,19 @@ TEST_F(ReadAheadTest, SparseReadsFetchLessThanTwiceTheirSize) {
   EXPECT_LT(get_fetched_bytes(), 2 * 3 * kFileSize);
 }
 
+TEST_F(ReadAheadTest, OverwrittenSegmentsTakeOneRequestForEachChunk) {
+  const FileHandle writer_handle = open_file(get_writer(), "/image", true);
+  for (uint64_t offset = 100 * kKiB; offset < kImageSize; offset += 128 * kKiB) {
+    image.replace(offset, 4 * kKiB, generate_bytes(4 * kKiB));
+    write_range(get_writer(), writer_handle, offset, image.substr(offset, 4 * kKiB));
+  }
+  ASSERT_OK(sync_file(get_writer(), writer_handle));
+  read_sequentially(0, kImageSize);
+  EXPECT_LT(
+      get_reader().get_metrics().get_value("capfs_chunk_attempts_total", {{"operation", "read"}}),
+      3 * kImageSize / kMiB);
+}
+
 TEST_F(ReadAheadTest, LongStreamReleasesItsMemoryAndIsFetchedOnce) {
   read_sequentially(0, kImageSize);
   EXPECT_LT(get_reader().get_metrics().get_value("capfs_cache_memory_bytes"), 8 * kMiB);

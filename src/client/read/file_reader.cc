@@ -22,6 +22,26 @@ Result<void> check_complete(const CachedInode& inode, uint64_t begin, uint64_t e
   return make_lost_write_error(inode, begin, end);
 }
 
+// Returns one extent for each chunk, which spans all of that chunk's bytes in `extents`. Small
+// overwrites leave many extents of one chunk, and one request is cheaper than the bytes between
+// them. Only the chunk ranges of the result are meaningful.
+std::vector<proto::Extent> merge_chunk_extents(const std::vector<proto::Extent>& extents) {
+  std::vector<proto::Extent> spans;
+  for (const proto::Extent& extent : extents) {
+    if (!extent.has_chunk()) continue;
+    const auto span = std::ranges::find_if(spans, [&](const proto::Extent& other) {
+      return other.chunk().digest() == extent.chunk().digest() &&
+             other.chunk_offset() + other.length() <= extent.chunk_offset();
+    });
+    if (span == spans.end()) {
+      spans.push_back(extent);
+    } else {
+      span->set_length(extent.chunk_offset() + extent.length() - span->chunk_offset());
+    }
+  }
+  return spans;
+}
+
 }  // namespace
 
 FileReader::FileReader(EventLoop& loop, ChunkFetcher& chunks, MetadataFetcher& metadata,
@@ -107,13 +127,13 @@ Task<Result<ByteMap>> FileReader::read_snapshot(FillToken token, uint64_t begin,
 }
 
 Task<Result<void>> FileReader::fetch_extents(FillToken token, std::vector<proto::Extent> extents,
-                                             ByteMap* output) {
+                                             ByteMap* output, FetchPurpose purpose) {
   Result<void> result;
   std::vector<Task<>> fetches;
   fetches.reserve(extents.size());
   for (const proto::Extent& extent : extents) {
     for (proto::Extent& part : chunks_.split_extent(extent)) {
-      fetches.push_back(fetch_extent(token, std::move(part), output, &result));
+      fetches.push_back(fetch_extent(token, std::move(part), purpose, output, &result));
     }
   }
   co_await wait_for_all(loop_, std::move(fetches));
@@ -121,11 +141,10 @@ Task<Result<void>> FileReader::fetch_extents(FillToken token, std::vector<proto:
   co_return result;
 }
 
-Task<> FileReader::fetch_extent(FillToken token, proto::Extent extent, ByteMap* output,
-                                Result<void>* result) {
+Task<> FileReader::fetch_extent(FillToken token, proto::Extent extent, FetchPurpose purpose,
+                                ByteMap* output, Result<void>* result) {
   const uint64_t offset = extent.offset();
-  Result<Buffer> data =
-      co_await chunks_.fetch_extent(std::move(token), std::move(extent), FetchPurpose::kDemand);
+  Result<Buffer> data = co_await chunks_.fetch_extent(std::move(token), std::move(extent), purpose);
   if (data) {
     output->assign(offset, *std::move(data));
   } else {
@@ -177,11 +196,9 @@ Task<> FileReader::prefetch_range(FillToken token, uint64_t begin, uint64_t end,
                                   [[maybe_unused]] Semaphore::Permit permit) {
   const auto extents = co_await metadata_.find_extents(token, begin, end);
   if (!extents) co_return;
-  for (const proto::Extent& extent : *extents) {
-    for (const proto::Extent& part : chunks_.split_extent(extent)) {
-      if (!co_await chunks_.fetch_extent(token, part, FetchPurpose::kReadAhead)) co_return;
-    }
-  }
+  ByteMap unused_bytes;
+  std::ignore = co_await fetch_extents(token, merge_chunk_extents(*extents), &unused_bytes,
+                                       FetchPurpose::kReadAhead);
 }
 
 }  // namespace capfs

@@ -19,14 +19,15 @@ class FileReader {
 
   // Fetches `extents` concurrently into `output`.
   Task<Result<void>> fetch_extents(FillToken token, std::vector<proto::Extent> extents,
-                                   ByteMap* output);
+                                   ByteMap* output, FetchPurpose purpose = FetchPurpose::kDemand);
 
   // Records a read of `file`, and prefetches beyond it if the reads are sequential. A long
   // sequence also releases the memory behind it, so that it reuses a few buffers.
   void read_ahead(const FillToken& token, OpenFile& file, uint64_t offset, uint32_t size);
 
  private:
-  Task<> fetch_extent(FillToken token, proto::Extent extent, ByteMap* output, Result<void>* result);
+  Task<> fetch_extent(FillToken token, proto::Extent extent, FetchPurpose purpose, ByteMap* output,
+                      Result<void>* result);
   Task<Result<ByteMap>> read_snapshot(FillToken token, uint64_t begin, uint64_t end,
                                       ReadState::ActiveRead* active_read);
   Task<> prefetch_range(FillToken token, uint64_t begin, uint64_t end, Semaphore::Permit permit);
