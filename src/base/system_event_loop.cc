@@ -263,9 +263,8 @@ class SystemEventLoop::State {
 };
 
 WorkerPools::WorkerPools(size_t compute_thread_count, size_t disk_thread_count)
-    : compute_pool_("compute", compute_thread_count > 0
-                                   ? compute_thread_count
-                                   : std::max(1U, std::thread::hardware_concurrency())),
+    : compute_pool_("compute",
+                    compute_thread_count > 0 ? compute_thread_count : count_usable_cores()),
       disk_pool_("disk", disk_thread_count) {}
 
 SystemEventLoop::SystemEventLoop(std::shared_ptr<WorkerPools> pools, std::string name)

@@ -1,6 +1,7 @@
 #include "base/thread_pool.h"
 
 #include <pthread.h>
+#include <sched.h>
 
 #include "base/check.h"
 
@@ -9,6 +10,12 @@ namespace capfs {
 void set_thread_name(const std::string& name) {
   constexpr size_t kMaxNameSize = 15;
   pthread_setname_np(pthread_self(), name.substr(0, kMaxNameSize).c_str());
+}
+
+unsigned count_usable_cores() {
+  cpu_set_t cores;
+  // The call fails on a machine with more cores than the set has bits.
+  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
 }
 
 ThreadPool::ThreadPool(std::string name, size_t max_thread_count)

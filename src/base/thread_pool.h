@@ -14,6 +14,9 @@ namespace capfs {
 // Names the calling thread for debuggers and profilers. Linux keeps the first 15 bytes.
 void set_thread_name(const std::string& name);
 
+// Returns the number of cores in the affinity mask, which hardware_concurrency() ignores.
+unsigned count_usable_cores();
+
 // Runs jobs in submission order on threads that start on demand. Thread-safe. The queue is not
 // bounded: each submitter bounds its own outstanding jobs.
 class ThreadPool {

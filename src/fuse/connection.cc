@@ -24,13 +24,7 @@ constexpr size_t kMaxThreadCount = 16;
 // Copying less takes about as long as waking another thread.
 constexpr size_t kMinLargeReplyBytes = 128 * kKiB;
 
-size_t get_core_count() {
-  cpu_set_t cores;
-  // The call fails on a machine with more cores than the set has bits.
-  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
-}
-
-size_t get_thread_count() { return std::clamp<size_t>(get_core_count() / 2, 1, kMaxThreadCount); }
+size_t get_thread_count() { return std::clamp<size_t>(count_usable_cores() / 2, 1, kMaxThreadCount); }
 
 void negotiate_features(void* /*connection*/, fuse_conn_info* features) {
   // Invalidation deadlocks without ASYNC_READ, or if the kernel holds a READ back in its background
@@ -96,7 +90,7 @@ void Connection::start_threads(RequestRouter* router, Watchdog* watchdog, Durati
   kernel_threads_.emplace(RequestThreads::Options{
       .descriptor = get_device(),
       .max_thread_count = get_thread_count(),
-      .poll_duration = get_core_count() >= kMinCoreCountForPolling ? poll_duration : 0s,
+      .poll_duration = count_usable_cores() >= kMinCoreCountForPolling ? poll_duration : 0s,
       .process_message = process,
       .on_closed = on_closed});
   forwarding_threads_.emplace(

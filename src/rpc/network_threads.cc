@@ -20,8 +20,7 @@ void NetworkContext::offload_handshake(Callback job) {
 
 NetworkThreads::NetworkThreads(size_t thread_count)
     : implementation_(std::make_unique<Implementation>(
-          thread_count > 0 ? thread_count
-                           : std::clamp(std::thread::hardware_concurrency(), 1U, 8U))) {}
+          thread_count > 0 ? thread_count : std::min(count_usable_cores(), 8U))) {}
 
 NetworkThreads::~NetworkThreads() = default;
 
