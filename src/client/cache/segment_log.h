@@ -65,8 +65,9 @@ class SegmentLog {
   bool has_pending_writes() const { return pending_write_bytes_ > 0; }
 
  private:
-  // A file system serializes the buffered writes to one file, so large extents go to several.
-  static constexpr size_t kStripeCount = 4;
+  // A file system serializes the buffered writes to one file, so large extents go to the first
+  // of several files that has the fewest writes in progress.
+  static constexpr size_t kStripeCount = 8;
 
   // A segment that takes appends, with its files held open.
   struct Stream {
@@ -88,7 +89,6 @@ class SegmentLog {
   std::list<std::shared_ptr<Segment>> queue_;
   // One for small clean extents, then the stripes for large ones, then the stripes for spills.
   std::array<Stream, 1 + (2 * kStripeCount)> streams_;
-  std::array<size_t, 2> large_write_counts_{};
   uint64_t next_segment_id_ = 0;
   int64_t used_bytes_ = 0;
   int64_t pinned_bytes_ = 0;
