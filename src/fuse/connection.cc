@@ -24,7 +24,9 @@ constexpr size_t kMaxThreadCount = 16;
 // Copying less takes about as long as waking another thread.
 constexpr size_t kMinLargeReplyBytes = 128 * kKiB;
 
-size_t get_thread_count() { return std::clamp<size_t>(count_usable_cores() / 2, 1, kMaxThreadCount); }
+size_t get_thread_count() {
+  return std::clamp<size_t>(count_usable_cores() / 2, 1, kMaxThreadCount);
+}
 
 void negotiate_features(void* /*connection*/, fuse_conn_info* features) {
   // Invalidation deadlocks without ASYNC_READ, or if the kernel holds a READ back in its background

@@ -26,14 +26,13 @@ class OpenSslAesGcm final : public AesGcm {
   }
 
   void encrypt(const Nonce& nonce, std::string_view associated_data,
-               std::span<const std::string_view> parts, char* output) override {
+               std::span<char> message) override {
+    const size_t size = message.size() - kTagSize;
     start_message(nonce, associated_data, /*is_encryption=*/true);
-    for (const std::string_view part : parts) {
-      process_bytes(part, output);
-      output += part.size();
-    }
+    process_bytes({message.data(), size}, message.data());
     check_status(finish_message());
-    check_status(EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_GET_TAG, kTagSize, output));
+    check_status(
+        EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_GET_TAG, kTagSize, &message[size]));
   }
 
   bool decrypt(const Nonce& nonce, std::string_view associated_data, std::string_view input,
@@ -99,17 +98,12 @@ class IntelAesGcm final : public AesGcm {
   ~IntelAesGcm() override { OPENSSL_cleanse(&key_data_, sizeof(key_data_)); }
 
   void encrypt(const Nonce& nonce, std::string_view associated_data,
-               std::span<const std::string_view> parts, char* output) override {
+               std::span<char> message) override {
+    const size_t size = message.size() - kTagSize;
+    auto* bytes = reinterpret_cast<uint8_t*>(message.data());
     gcm_context_data context{};
-    IMB_AES128_GCM_INIT(manager_, &key_data_, &context, nonce.data(), get_bytes(associated_data),
-                        associated_data.size());
-    auto* position = reinterpret_cast<uint8_t*>(output);
-    for (const std::string_view part : parts) {
-      IMB_AES128_GCM_ENC_UPDATE(manager_, &key_data_, &context, position, get_bytes(part),
-                                part.size());
-      position += part.size();
-    }
-    IMB_AES128_GCM_ENC_FINALIZE(manager_, &key_data_, &context, position, kTagSize);
+    IMB_AES128_GCM_ENC(manager_, &key_data_, &context, bytes, bytes, size, nonce.data(),
+                       get_bytes(associated_data), associated_data.size(), bytes + size, kTagSize);
   }
 
   bool decrypt(const Nonce& nonce, std::string_view associated_data, std::string_view input,

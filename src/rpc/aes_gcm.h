@@ -22,9 +22,9 @@ class AesGcm {
   static std::unique_ptr<AesGcm> create_portable(const Key& key);
   virtual ~AesGcm() = default;
 
-  // Stores the ciphertext of the concatenated `parts`, and then the tag, at `output`.
+  // Encrypts `message` in place, except for its last kTagSize bytes, which receive the tag.
   virtual void encrypt(const Nonce& nonce, std::string_view associated_data,
-                       std::span<const std::string_view> parts, char* output) = 0;
+                       std::span<char> message) = 0;
   // `input` is a ciphertext and its tag. Stores the plaintext at `output`, and returns false if it
   // is not authentic; it must then not be used.
   [[nodiscard]] virtual bool decrypt(const Nonce& nonce, std::string_view associated_data,

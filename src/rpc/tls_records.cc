@@ -3,6 +3,7 @@
 #include <openssl/core_names.h>
 #include <openssl/kdf.h>
 
+#include <boost/endian/arithmetic.hpp>
 #include <boost/endian/conversion.hpp>
 
 #include "base/check.h"
@@ -108,16 +109,18 @@ void RecordWriter::write_data_record(std::string_view head, std::string_view tai
 
 void RecordWriter::write_record(RecordType type, std::string_view head, std::string_view tail) {
   const size_t body_size = head.size() + tail.size() + kTrailerSize;
+  const boost::endian::big_uint16_t encoded_size(body_size);
   const size_t offset = output_->size();
-  output_->resize(offset + kHeaderSize + body_size);
+  // For plaintext outside the core's cache, a copy and encryption in place beat one pass.
+  output_->append(kHeaderPrefix)
+      .append(reinterpret_cast<const char*>(&encoded_size), sizeof(encoded_size))
+      .append(head)
+      .append(tail)
+      .append(1, static_cast<char>(type))
+      .append(AesGcm::kTagSize, '\0');
   char* header = &(*output_)[offset];
-  kHeaderPrefix.copy(header, kHeaderPrefix.size());
-  boost::endian::store_big_u16(reinterpret_cast<uint8_t*>(header + kHeaderPrefix.size()),
-                               body_size);
-  const char type_byte = static_cast<char>(type);
   key_.get_cipher().encrypt(key_.take_nonce(), {header, kHeaderSize},
-                            std::array{head, tail, std::string_view(&type_byte, 1)},
-                            header + kHeaderSize);
+                            {header + kHeaderSize, body_size});
 }
 
 Result<size_t> RecordReader::decrypt(std::string_view& input, std::span<char> plaintext) {

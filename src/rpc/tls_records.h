@@ -1,8 +1,8 @@
 #pragma once
 
 // The TLS 1.3 record layer after the handshake (RFC 8446, sections 4.6.3, 5 and 7), for
-// TLS_AES_128_GCM_SHA256. Unlike OpenSSL's, it encrypts and decrypts between the caller's buffers
-// with no copy. Not thread-safe. Every error is final.
+// TLS_AES_128_GCM_SHA256. Unlike OpenSSL's, it can use a faster cipher, and it decrypts directly
+// into the caller's buffer. Not thread-safe. Every error is final.
 
 #include <atomic>
 #include <string>

@@ -177,11 +177,9 @@ TEST(AesGcmTest, BothImplementationsAgreeAndRejectAModifiedTag) {
   const std::array ciphers{AesGcm::create(key), AesGcm::create_portable(key)};
   for (size_t size = 1; size < 20'000; size += 1 + (size / 8)) {
     const std::string plaintext = fmt::format("{:x>{}}", size % 10, size);
-    const std::array parts{std::string_view(plaintext).substr(0, size / 3),
-                           std::string_view(plaintext).substr(size / 3)};
     for (size_t index = 0; index < ciphers.size(); ++index) {
-      std::string ciphertext(size + AesGcm::kTagSize, '\0');
-      ciphers.at(index)->encrypt(nonce, "header", parts, ciphertext.data());
+      std::string ciphertext = plaintext + std::string(AesGcm::kTagSize, '\0');
+      ciphers.at(index)->encrypt(nonce, "header", ciphertext);
       std::string output(size, '\0');
       AesGcm& other = *ciphers.at(1 - index);
       ASSERT_TRUE(other.decrypt(nonce, "header", ciphertext, output.data())) << size;
