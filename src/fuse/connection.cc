@@ -1,7 +1,6 @@
 #include "fuse/connection.h"
 
 #include <fcntl.h>
-#include <sched.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
