@@ -1,0 +1,68 @@
+// Every release's stored data must open whole. create_fixture.sh made the archives.
+
+#include "base/config_file.h"
+#include "cli/cli_test_helpers.h"
+#include "cli/cluster_directory.h"
+
+namespace capfs {
+namespace {
+
+namespace fs = std::filesystem;
+
+class FixtureTest : public DevClusterTest, public testing::WithParamInterface<const char*> {
+ public:
+  void SetUp() override {
+    const fs::path directory = cluster.get_directory();
+    fs::create_directory(directory);
+    const fs::path archive = fmt::format(CAPFS_FORMATS_DIRECTORY "/fixtures/{}.tar.xz", GetParam());
+    ASSERT_OK(run_program({"tar", "--extract", "--file", archive, "--directory", directory})
+                  .check_success());
+    expected_tree = read_text(directory / "expected-tree.txt");
+
+    const Result<ClusterConfig> config = read_cluster_config(cluster.get_cluster_file());
+    ASSERT_OK(config);
+    const fs::path key_directory = cluster.get_temporary_directory() / "keys";
+    ASSERT_OK(create_cluster_directory(key_directory, *config));
+    fs::rename(key_directory / "credentials", directory / "credentials");
+  }
+
+  ProgramResult run_command(std::vector<std::string> arguments) const {
+    arguments.insert(arguments.end(), {"--cluster", cluster.get_cluster_file()});
+    return run_capfs(arguments);
+  }
+
+  std::string describe_tree(size_t client_index) const {
+    return run_program(
+               {CAPFS_FORMATS_DIRECTORY "/describe_tree.sh", cluster.get_mount_path(client_index)})
+        .output;
+  }
+
+  std::string expected_tree;
+};
+
+// The archives name fixed addresses, so the checks of one archive cannot run concurrently.
+TEST_P(FixtureTest, DisksAndBackupOpenWhole) {
+  ASSERT_THAT(expected_tree, testing::HasSubstr("incomplete: Input/output error"));
+  fs::remove_all(cluster.get_state_directory("client-1"));
+  ASSERT_OK(cluster.start());
+  EXPECT_EQ(describe_tree(0), expected_tree);
+  EXPECT_EQ(describe_tree(1), expected_tree);
+  EXPECT_OK(run_command({"fsck"}).check_success());
+  EXPECT_THAT(run_command({"certificate", "list"}).output, testing::HasSubstr("retired"));
+  write_text(cluster.get_mount_path(0) / "new", "content");
+  EXPECT_EQ(read_text(cluster.get_mount_path(1) / "new"), "content");
+  ASSERT_OK(cluster.stop());
+
+  for (const char* name : {"metadata-0", "client-0", "client-1"}) {
+    fs::remove_all(cluster.get_state_directory(name));
+  }
+  ASSERT_OK(cluster.start_process("metadata-0"));
+  ASSERT_OK(run_command({"backup", "restore", cluster.get_directory() / "backup"}).check_success());
+  ASSERT_OK(cluster.start());
+  EXPECT_EQ(describe_tree(0), expected_tree);
+}
+
+INSTANTIATE_TEST_SUITE_P(Releases, FixtureTest, testing::Values("0.1.0"));
+
+}  // namespace
+}  // namespace capfs
