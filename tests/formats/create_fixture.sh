@@ -8,7 +8,7 @@ program=$(realpath "$1")
 output_file=$(realpath "$2")
 script_directory=$(dirname "$(realpath "$0")")
 directory=$(mktemp -d)
-trap '"$program" dev down "$directory" && rm -r "$directory"' EXIT
+trap 'cd / && "$program" dev down "$directory" && rm -r "$directory"' EXIT
 
 write_numbers() { seq "$1" >"$2"; }
 
@@ -35,9 +35,8 @@ done
 mv directory-1/child directory-2/child/moved
 
 # Enough log for a snapshot, so that the files above are in it and those below are in the log.
-touch padding
 until [[ -n $(ls "$directory/state/metadata-0/shard-0/state/snapshots") ]]; do
-  setfattr --name user.padding --value "$(printf '%060000d' 0)" padding
+  dd if=/dev/zero of=padding bs=8K count=8 oflag=sync status=none
 done
 rm padding
 write_numbers 30000 directory-3/after-snapshot
