@@ -99,6 +99,7 @@ void add_administrator_commands(Command parent) {
   override_wait.add_count({"--shard", "Default: every shard"}, override_options.shard_id, 0,
                           kMaxShardCount - 1);
 
+  add_inspection_commands(parent);
   add_topology_commands(parent);
   add_client_commands(parent);
   add_backup_commands(parent);

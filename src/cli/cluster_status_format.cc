@@ -5,6 +5,7 @@
 
 #include "base/text.h"
 #include "cli/cluster_status.h"
+#include "cli/inspection/descriptions.h"
 
 namespace capfs {
 namespace {
@@ -76,11 +77,6 @@ void add_shard_problems(const ClusterConfig& config, const ShardStatus& shard, S
   } else if (shard.statistics->is_restoring()) {
     problems.push_back(fmt::format("Shard {} is being restored.", shard_id));
   }
-}
-
-std::string_view get_state_name(const DataServerStatus& server) {
-  if (server.state() == DataServerStatus::STATE_UP) return "up";
-  return server.state() == DataServerStatus::STATE_RECOVERING ? "recovering" : "down";
 }
 
 void add_data_problems(const proto::GetDataStatusResponse& data,

@@ -19,6 +19,8 @@ void add_administrator_commands(Command parent);
 void add_topology_commands(Command parent);
 // usage, expire
 void add_tree_commands(Command parent);
+// top, inspect
+void add_inspection_commands(Command parent);
 // client list, client evict
 void add_client_commands(Command parent);
 // backup, collection

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "client/file_locks.h"
+#include "client/inode_reporter.h"
 #include "client/mixed_access.h"
 #include "client/namespace_operations.h"
 #include "client/peer/peer_server.h"
@@ -55,6 +56,7 @@ struct Client::Components final : SessionListener {
         cold_open_count(
             metrics.add_counter("capfs_client_cold_opens_total",
                                 "Opens whose lookup or capability needed the authority")) {
+    register_inode_reporter(endpoint, inodes, uploader);
     if (!peers) return;
     revocations.add_endpoint(peers->endpoint);
     peer_server.emplace(loop, peers->endpoint, inodes, metadata, chunks, metrics,

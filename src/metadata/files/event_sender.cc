@@ -37,6 +37,11 @@ bool EventSender::is_attached(SessionId session_id, ConnectionId connection_id) 
   return entry != attachments_.end() && entry->second.connection_id == connection_id;
 }
 
+std::optional<ConnectionId> EventSender::find_connection(SessionId session_id) const {
+  const auto entry = attachments_.find(session_id);
+  return entry == attachments_.end() ? std::nullopt : std::optional(entry->second.connection_id);
+}
+
 void EventSender::detach(SessionId session_id) {
   if (const auto node = attachments_.extract(session_id)) {
     send_renewal_hint(endpoint_, node.mapped().connection_id, shard_id_, session_id);

@@ -23,6 +23,7 @@ class EventSender {
   // Directs the events after `received_event_sequence` to `connection_id`.
   void attach(const Session& session, ConnectionId connection_id, uint64_t received_event_sequence);
   bool is_attached(SessionId session_id, ConnectionId connection_id) const;
+  std::optional<ConnectionId> find_connection(SessionId session_id) const;
   // Forgets a session that has ended, and sends a renewal hint.
   void detach(SessionId session_id);
 

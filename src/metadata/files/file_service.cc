@@ -9,6 +9,7 @@
 #include "metadata/files/queries.h"
 #include "metadata/files/session_leader.h"
 #include "metadata/files/transaction_coordinator.h"
+#include "metadata/inspection/shard_inspector.h"
 
 namespace capfs {
 namespace files {
@@ -49,13 +50,18 @@ class FileService : public ReplicatedService {
     register_call({Role::kAdministrator}, &administration_, &ShardAdministration::administer_shard);
     register_call({Role::kAdministrator}, &exporter_, &ShardExporter::control_export);
     register_call({Role::kAdministrator}, &exporter_, &ShardExporter::read_export);
+    register_call({Role::kAdministrator}, &inspector_, &ShardInspector::sample_activity);
+    register_call({Role::kAdministrator}, &inspector_, &ShardInspector::find_entry);
+    register_call({Role::kAdministrator}, &inspector_, &ShardInspector::inspect_inode);
     context.get_endpoint().register_message_handler<proto::SessionRequests>(
         kClientRoles, [this](const RequestContext& sender, proto::SessionRequests message) {
+          inspector_.count_requests(sender.peer, message);
           authorizer_.receive_requests(sender, std::move(message));
         });
   }
 
   void apply(const CommittedCommand& command) override {
+    inspector_.advance_time(command.wall_time_ns);
     const TimePoint start_time = context_.get_loop().get_time();
     const Result<CommandEffects> effects = state_.apply(command.bytes, command.wall_time_ns);
     if (!effects) {
@@ -240,6 +246,7 @@ class FileService : public ReplicatedService {
   std::optional<TransactionCoordinator> coordinator_;  // While leading.
   ShardAdministration administration_{context_, state_, leader_};
   ShardExporter exporter_{context_, state_, store_};
+  ShardInspector inspector_{context_, state_, leader_};
 };
 
 }  // namespace

@@ -28,7 +28,7 @@ class LeaseTracker {
   void add_session(SessionId session_id);
   void remove_session(SessionId session_id) { leases_.erase(session_id); }
 
-  // The next five require a known session.
+  // The next six require a known session.
 
   // Starts the timer of a revoke or glimpse. That of an older one runs from add_session().
   void start_event_timer(SessionId session_id, uint64_t event_sequence);
@@ -43,6 +43,9 @@ class LeaseTracker {
   }
   // Fails with kBusy after the expiry or stop_renewals().
   Result<void> check_renewable(SessionId session_id) const;
+  Duration get_remaining_lease(SessionId session_id) const {
+    return std::max(leases_.at(session_id).expiry - get_elapsed_time(), Duration(0));
+  }
 
   // False for an unknown session.
   bool has_valid_lease(SessionId session_id) const;

@@ -255,6 +255,24 @@ void LockTable::erase_if_unused(InodeId inode_id) {
   if (file.held.empty() && file.waiting.empty()) files_.erase(inode_id);
 }
 
+std::span<const Record> LockTable::get_held_locks(InodeId inode_id) const {
+  const auto file = files_.find(inode_id);
+  return file == files_.end() ? std::span<const Record>() : file->second.held;
+}
+
+std::vector<const Record*> LockTable::list_waiting_requests() const {
+  std::vector<const Record*> requests;
+  for (const auto& [inode_id, file] : files_) {
+    for (const Record& request : file.waiting) requests.push_back(&request);
+  }
+  return requests;
+}
+
+SessionId LockTable::find_blocking_session(const Record& request) const {
+  const Record* conflict = find_conflict(files_.at(request.inode_id()).held, request);
+  return conflict == nullptr ? 0 : conflict->session_id();
+}
+
 void LockTable::save(proto::SavedFileState& state) const {
   for (const auto& [inode_id, file] : files_) {
     state.mutable_locks()->Add(file.held.begin(), file.held.end());

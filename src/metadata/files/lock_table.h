@@ -2,6 +2,7 @@
 
 #include <map>
 #include <set>
+#include <span>
 #include <vector>
 
 #include "base/ids.h"
@@ -27,6 +28,12 @@ class LockTable {
                   const proto::LockOperation& operation);
   Replies cancel_wait(SessionId session_id, const proto::CancelLockWait& cancellation);
   Replies remove_session(SessionId session_id);
+
+  // The results of these two are valid until the next change.
+  std::span<const proto::SavedLock> get_held_locks(InodeId inode_id) const;
+  std::vector<const proto::SavedLock*> list_waiting_requests() const;
+  // Returns the session of a lock that conflicts with a waiting request.
+  SessionId find_blocking_session(const proto::SavedLock& request) const;
 
   void save(proto::SavedFileState& state) const;
   // Requires an empty table. Fails with kCorrupt.

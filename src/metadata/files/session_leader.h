@@ -36,6 +36,15 @@ class SessionLeader {
   // Lets an open session's lease run out. Returns false if it was not renewable.
   bool stop_renewals(SessionId session_id);
 
+  // The connection of the session's last renewal in this term.
+  std::optional<ConnectionId> find_connection(SessionId session_id) const {
+    return term_ ? term_->events.find_connection(session_id) : std::nullopt;
+  }
+  // Requires an open session.
+  Duration get_remaining_lease(SessionId session_id) const {
+    return term_ ? term_->leases.get_remaining_lease(session_id) : 0s;
+  }
+
   // Queues a step of a transaction. It is applied unless the term ends first. Fails with kNotLeader
   // or kOverloaded.
   Result<void> queue_step(const proto::FileCommand::Step& step);

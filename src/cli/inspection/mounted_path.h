@@ -1,0 +1,20 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "base/ids.h"
+#include "base/result.h"
+
+namespace capfs {
+
+struct MountedPath {
+  InodeId base_id = kRootInodeId;  // The directory that is mounted.
+  std::string path;                // Normalized, below that directory.
+};
+
+// Returns nullopt unless `path` leads to a capfs mount. It looks up no name on that mount, so it
+// takes no capability and does not block if the mount's daemon is stopped.
+Result<std::optional<MountedPath>> find_mounted_path(const std::filesystem::path& path);
+
+}  // namespace capfs
