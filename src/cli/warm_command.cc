@@ -101,7 +101,7 @@ Result<void> run_warm(const std::filesystem::path& path) {
   CAPFS_ASSIGN_OR_RETURN(const double cache_bytes,
                          read_mount_metric(path, "capfs_cache_disk_limit_bytes"));
   std::vector<ListedFile> files;
-  const Result<void> listing = visit_mounted_files(
+  Result<void> listing = visit_mounted_files(
       path, "listed", [&](const std::filesystem::path& file) { return list_file(file, files); });
   WarmTotals totals;
   read_files(files, static_cast<uint64_t>(cache_bytes), totals);

@@ -92,7 +92,7 @@ std::optional<EntryResult> NamespaceOperations::find_cached_entry(const Entry& e
   if (!child || !(*child)->can_use(kName)) return std::nullopt;
   inodes_.record_link_hint(entry.parent->id, entry.name, **child);
   return EntryResult{(*child)->get_attributes(), find_cached_attributes(**child).has_value(),
-                     /*is_cacheable=*/true, position->second};
+                     /*is_cacheable=*/true, position->second, !entry.parent->can_use(kList)};
 }
 
 InodeId NamespaceOperations::find_remote_inode(const Entry& entry) const {

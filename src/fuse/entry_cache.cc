@@ -10,7 +10,9 @@ namespace {
 // Safety does not depend on it. It bounds how long a name leads to a retired node.
 constexpr Duration kEntryTimeout = 60s;
 constexpr size_t kMaxEntryCount = size_t{1} << 19;
-constexpr size_t kMissedNameHashCount = size_t{1} << 15;
+constexpr size_t kSightingCount = size_t{1} << 14;
+// Revoking an entry while both clients change its directory takes a fence.
+constexpr Duration kMinContendedEntryAge = 2s;
 constexpr size_t kMaxUnconfirmedThreads = 64;
 // How long a revoke waits for an expiry before it fences the directory.
 constexpr Duration kExpiryTimeout = 250ms;
@@ -56,7 +58,7 @@ EntryCache::EntryCache(EventLoop& loop, EntryExpirer& expirer, NodeTable& nodes,
       confirmation_timeout_(lease_duration / 5),
       entry_gauge_(metrics.add_gauge("capfs_fuse_entries",
                                      "Directory entries that the kernel may have retained")),
-      missed_name_hashes_(kMissedNameHashCount) {}
+      sightings_(kSightingCount) {}
 
 // ---- Lookups ----
 
@@ -75,8 +77,10 @@ Duration EntryCache::admit_entry(const Request& request, const EntryName& name,
        entry->unconfirmed_thread_ids.size() >= kMaxUnconfirmedThreads)) {
     start_expiry(entry);
   }
+  // A creation could not get ESTALE again if this made its name cached.
+  const bool is_creation_retry = !result.attributes && nodes_.is_retrying(thread_id);
   // The reply to an invisible thread could never be confirmed.
-  if (!is_permitted || !result.is_cacheable || thread_id == 0 ||
+  if (!is_permitted || !result.is_cacheable || thread_id == 0 || is_creation_retry ||
       name.parent->group->running_entry_change_count > 0 ||
       (entry ? entry->running_expiry_count > 0 : !is_worth_caching(name, result)) ||
       loop_.get_time() < name.parent->group->entry_caching_start_time) {
@@ -96,12 +100,17 @@ Duration EntryCache::admit_entry(const Request& request, const EntryName& name,
   return kEntryTimeout;
 }
 
-// Every creation begins with one lookup of an absent name.
 bool EntryCache::is_worth_caching(const EntryName& name, const EntryResult& result) {
   if (entries_.size() >= kMaxEntryCount) return false;
-  if (result.attributes) return true;
-  const size_t hash = std::hash<std::string>()(name.name) ^ name.parent->id;
-  return std::exchange(missed_name_hashes_[hash % kMissedNameHashCount], hash) == hash;
+  if (result.attributes && !result.is_directory_contended) return true;
+  const size_t hash = std::hash<std::string>()(name.name) ^ name.parent->id ^ result.name_id;
+  Sighting& sighting = sightings_[hash % kSightingCount];
+  // Every creation begins with one lookup of an absent name.
+  if (std::exchange(sighting.hash, hash) != hash) {
+    sighting.first_time = loop_.get_time();
+    return false;
+  }
+  return !result.attributes || loop_.get_time() - sighting.first_time >= kMinContendedEntryAge;
 }
 
 void EntryCache::observe_request(const fuse_in_header& header) {

@@ -51,6 +51,10 @@ class EntryCache {
 
  private:
   struct Entry;
+  struct Sighting {
+    size_t hash = 0;
+    TimePoint first_time;
+  };
   using EntryPointer = std::shared_ptr<Entry>;
   // An inode or a name ID, and its bit that covers an entry.
   using Capability = std::pair<InodeId, CapabilityBits>;
@@ -82,8 +86,8 @@ class EntryCache {
   std::set<std::pair<Capability, Entry*>> covered_entries_;
   // By thread ID. The thread may not yet have processed the reply that gave the entry a timeout.
   std::unordered_map<uint32_t, Entry*> unconfirmed_entries_;
-  // Hashes of recently missed names, by their lower bits.
-  std::vector<size_t> missed_name_hashes_;
+  // Entries that were looked up and not cached, by the lower bits of their hash.
+  std::vector<Sighting> sightings_;
   TaskScope tasks_;
 };
 

@@ -87,18 +87,21 @@ Task<> EntryExpirer::run_batch(NodePointer parent, std::vector<Expiry> batch) {
 }
 
 bool EntryExpirer::refuse_lock_holder(Directory& directory, bool should_consider_all) {
-  std::shared_ptr<Waiter> oldest;
+  // A caller that is already retrying would return the error.
+  const auto get_rank = [&](const Waiter& waiter) {
+    const fuse_in_header& header = waiter.request->get_header();
+    return std::pair(nodes_.is_retrying(header.pid), header.unique);
+  };
+  std::shared_ptr<Waiter> suspect;
   for (const std::shared_ptr<Waiter>& waiter : directory.waiters) {
     if (waiter->request->is_answered() || !(waiter->may_hold_lock || should_consider_all)) continue;
-    if (!oldest || waiter->request->get_header().unique < oldest->request->get_header().unique) {
-      oldest = waiter;
-    }
+    if (!suspect || get_rank(*waiter) < get_rank(*suspect)) suspect = waiter;
   }
-  if (!oldest) return false;
+  if (!suspect) return false;
   refusal_counter_.Increment();
-  directory.refused_thread_ids.insert(oldest->request->get_header().pid);
-  nodes_.request_retry(*oldest->request);
-  oldest->resumption.set_value();
+  directory.refused_thread_ids.insert(suspect->request->get_header().pid);
+  nodes_.request_retry(*suspect->request);
+  suspect->resumption.set_value();
   return true;
 }
 

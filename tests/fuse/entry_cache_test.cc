@@ -72,7 +72,6 @@ TEST_F(EntryCacheTest, CachedNamesFollowRemoteChanges) {
 TEST_F(EntryCacheTest, LocallyRenamedEntryFollowsRemoteRemoval) {
   write_file(get_entry_path(1, "source"), "content");
   cache_entry("source");
-  cache_entry("destination");
   std::filesystem::rename(get_entry_path(0, "source"), get_entry_path(0, "destination"));
   std::filesystem::remove(get_entry_path(1, "destination"));
   EXPECT_EQ(get_lookup_errno(get_entry_path(0, "destination")), ENOENT);
@@ -94,6 +93,7 @@ TEST_F(EntryCacheTest, SocketIsBoundToCachedAbsentName) {
 
 TEST_F(EntryCacheTest, ChangeThroughOneNodeOfMovedDirectoryReachesTheOther) {
   write_file(get_entry_path(1, "name"), "content");
+  cache_entry("name");
   const FileDescriptor old_node = open_file(get_path(0, "directory"), O_RDONLY);
   std::filesystem::create_directory(get_path(1, "parent"));
   std::filesystem::rename(get_path(1, "directory"), get_path(1, "parent/directory"));
@@ -175,7 +175,9 @@ TEST_F(LongLeaseEntryTest, FencedDirectoryServesNoRevokedName) {
   Result<Process> third_daemon = spawn_mount(third_mount);
   ASSERT_OK(third_daemon);
   for (const char* name : {"slow", "revoked"}) write_file(third_mount / "directory" / name, "");
-  cache_entry("slow", 1);
+  // Mount 1 has a capability on the file, and none on the directory.
+  std::filesystem::create_hard_link(third_mount / "directory/slow", third_mount / "link");
+  get_status(get_path(1, "link"));
   cache_entry("revoked");
   ASSERT_OK(cluster.pause_process("client-1"));
   std::future<int> removal =
@@ -196,27 +198,35 @@ TEST_F(LongLeaseEntryTest, FencedDirectoryServesNoRevokedName) {
 // A lookup that revalidates an entry holds no lock, so its caller can process the reply after the
 // expiry. An open for writing revalidates each component of its path.
 TEST_F(EntryCacheTest, LateLookupReplyNeverRevivesExpiredEntry) {
-  const auto create_version = [&](uint64_t version) {
-    std::filesystem::create_directory(get_entry_path(1, "next"));
-    write_file(get_entry_path(1, "next/file"), "");
-    std::filesystem::create_symlink(std::to_string(version), get_entry_path(1, "next/version"));
+  // A directory that has just changed gets no entries, so each round has its own.
+  constexpr int kRoundCount = 100;
+  const auto get_round_path = [&](size_t client_index, int round, const char* name) {
+    return get_entry_path(client_index, fmt::format("{}/{}", round, name));
   };
-  uint64_t version = 0;
-  create_version(version);
-  std::filesystem::rename(get_entry_path(1, "next"), get_entry_path(1, "current"));
-  StressThreads threads;
-  for (int index = 0; index < 6; ++index) {
-    threads.add_starved_thread([&] { open_file(get_entry_path(0, "current/file"), O_WRONLY); });
+  for (int round = 0; round < kRoundCount; ++round) {
+    std::filesystem::create_directories(get_round_path(1, round, "old"));
+    std::filesystem::create_symlink("../../../file", get_round_path(1, round, "old/link"));
   }
+  write_file(get_path(1), "");
+  cache_entry(fmt::format("{}/absent", kRoundCount - 1));
+  std::atomic<int> opened_round = -1;
+  StressThreads threads;
+  threads.add_starved_thread([&] {
+    if (opened_round < 0) return std::this_thread::sleep_for(100us);
+    open_file(get_round_path(0, opened_round, "old/link"), O_WRONLY);
+    opened_round = -1;
+  });
+  int round = 0;
   threads.run_steps([&] {
-    create_version(++version);
-    ASSERT_EQ(get_errno(renameat2(AT_FDCWD, get_entry_path(1, "next").c_str(), AT_FDCWD,
-                                  get_entry_path(1, "current").c_str(), RENAME_EXCHANGE)),
-              0);
+    if (round == kRoundCount) return std::this_thread::sleep_for(10ms);
+    ASSERT_EQ(get_lookup_errno(get_round_path(0, round, "old/link")), 0);
+    opened_round = round;
     std::this_thread::sleep_for(1us * generate_random(3000));
-    ASSERT_EQ(std::filesystem::read_symlink(get_entry_path(0, "current/version")),
-              std::to_string(version));
-    std::filesystem::rename(get_entry_path(1, "next"), get_entry_path(1, std::to_string(version)));
+    threads.run_during_starvation([&] {
+      std::filesystem::rename(get_round_path(1, round, "old"), get_round_path(1, round, "new"));
+    });
+    while (opened_round >= 0) std::this_thread::sleep_for(100us);
+    ASSERT_EQ(get_lookup_errno(get_round_path(0, round++, "old")), ENOENT);
   });
 }
 

@@ -101,12 +101,14 @@ TEST_P(SettledWriterTest, ReadsDuringAppendReturnNeitherPaddingNorOldEndOfFile) 
   };
   std::mutex mutex;
   std::shared_ptr<Round> current_round;
+  const auto get_round = [&] {
+    const std::lock_guard lock(mutex);
+    return current_round;
+  };
   StressThreads threads;
   for (int index = 0; index < 4; ++index) {
     threads.add_starved_thread([&] {
-      std::unique_lock lock(mutex);
-      const std::shared_ptr<Round> round = current_round;
-      lock.unlock();
+      const std::shared_ptr<Round> round = get_round();
       if (!round) return;
       const bool is_appended = round->is_appended;
       const ReadOutcome data = read_at(round->reader, kFileSize - 1, kPageSize);
@@ -118,9 +120,10 @@ TEST_P(SettledWriterTest, ReadsDuringAppendReturnNeitherPaddingNorOldEndOfFile) 
     std::filesystem::remove(get_path(1));
     save_file(1, std::string(kFileSize, 'a'));
     const auto round = std::make_shared<Round>(open_settled_file());
-    std::unique_lock lock(mutex);
-    current_round = round;
-    lock.unlock();
+    {
+      const std::lock_guard lock(mutex);
+      current_round = round;
+    }
     std::this_thread::sleep_for(1us * generate_random(2000));
     write_at(open_file(get_path(GetParam()), O_WRONLY), kFileSize, "b");
     round->is_appended = true;
