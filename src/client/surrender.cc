@@ -81,7 +81,11 @@ void CapabilitySurrender::handle_revoke(uint64_t event_sequence, const proto::Re
   if (has_bits((*inode)->held_bits & ~revoke.retained_bits(), kBuffer)) {
     write_revoke_count_.Increment();
   }
-  tasks_.spawn(run_revoke(*std::move(inode), event_sequence, revoke.retained_bits()));
+  tasks_.spawn(run_revoke(*inode, event_sequence, revoke.retained_bits()));
+  if (has_bits(revoke.retained_bits(), kName)) return;
+  for (InodePointer& sibling : removals_.predict_removals(**inode)) {
+    tasks_.spawn(release_bits(std::move(sibling), kAllBits));
+  }
 }
 
 Task<> CapabilitySurrender::run_revoke(InodePointer inode, uint64_t event_sequence,

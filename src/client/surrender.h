@@ -5,6 +5,7 @@
 
 #include "client/inode_table.h"
 #include "client/kernel_cache.h"
+#include "client/removal_predictor.h"
 #include "client/write/flusher.h"
 
 namespace capfs {
@@ -49,6 +50,7 @@ class CapabilitySurrender {
   Counter& lost_file_count_;
   Counter& released_inode_count_;
   std::multimap<InodeId, CachedInode*> revoked_inodes_;
+  RemovalPredictor removals_{loop_, inodes_};
   TaskScope tasks_;
 };
 

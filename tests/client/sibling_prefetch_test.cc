@@ -102,6 +102,30 @@ TEST_F(SiblingPrefetchTest, SequentialReaderFindsTheDataFetched) {
   EXPECT_EQ(get_reader().get_metric("capfs_client_used_siblings_total", {{"kind", "data"}}), 38);
 }
 
+TEST_F(SiblingPrefetchTest, RemovalInNameOrderRevokesFewFilesAndSparesOpenOnes) {
+  create_tree(1, 50, 100);
+  for (size_t index = 0; index < 50; ++index) expect_content(make_path(0, index), 100);
+  const FileHandle handle = open_file(get_reader(), make_path(0, 49), false);
+  for (size_t index = 0; index < 50; ++index) {
+    ASSERT_OK(get_writer().run(get_writer().remove_path(make_path(0, index))));
+  }
+  EXPECT_LT(get_reader().get_metric("capfs_client_revokes_total"), 10);
+  EXPECT_ERROR(read_file(get_reader(), make_path(0, 30)), ErrorCode::kNotFound);
+  EXPECT_TRUE(has_content(get_reader().run(get_reader().read_range(handle, 0, kKiB)),
+                          make_content(make_path(0, 49), 100)));
+}
+
+TEST_F(SiblingPrefetchTest, ScatteredRemovalsReleaseNothing) {
+  create_tree(1, 20, 100);
+  for (size_t index = 0; index < 20; ++index) expect_content(make_path(0, index), 100);
+  for (const size_t index : {2, 9, 5}) {
+    ASSERT_OK(get_writer().run(get_writer().remove_path(make_path(0, index))));
+  }
+  const double request_count = count_requests();
+  for (size_t index = 10; index < 20; ++index) expect_content(make_path(0, index), 100);
+  EXPECT_EQ(count_requests(), request_count);
+}
+
 TEST_F(SiblingPrefetchTest, PrefetchedFilesFollowOtherClientsChanges) {
   create_tree(1, 6, kChunkFileSize);
   const FileHandle dirty_handle = open_file(get_writer(), make_path(0, 2), true);

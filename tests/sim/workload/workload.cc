@@ -68,6 +68,7 @@ Workload::Workload(Random& random, bool has_many_shards)
   add_action(&Workload::make_directory, 2 * name_factor, has_many_shards ? 0 : 0.3);
   add_action(&Workload::fill_new_directory, 3, 0.4);
   add_action(&Workload::read_all_files, 2, 0.4);
+  add_action(&Workload::remove_all_files, 1, 0.5);
   add_action(&Workload::recover_directory, 2, 0.3);
 }
 
@@ -363,6 +364,14 @@ Task<> Workload::read_all_files(Application* application) {
     if (!descriptor) continue;
     co_await calls.read_direct(*descriptor, 0, generate_size());
     co_await calls.close_file(*descriptor);
+  }
+}
+
+Task<> Workload::remove_all_files(Application* application) {
+  const InodeId directory_id = co_await select_directory(application);
+  for (const auto& [name, inode_id] : co_await application->calls.list_directory(directory_id)) {
+    if (name.starts_with("file"))
+      co_await application->calls.remove_entry({directory_id, name}, false);
   }
 }
 

@@ -48,6 +48,7 @@ class Workload {
   Task<> make_directory(Application* application);
   Task<> fill_new_directory(Application* application);
   Task<> read_all_files(Application* application);
+  Task<> remove_all_files(Application* application);
   Task<> recover_directory(Application* application);
 
   Task<InodeId> select_directory(Application* application);
