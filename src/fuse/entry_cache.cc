@@ -169,7 +169,10 @@ EntryCache::ChangeScope EntryCache::begin_change(Request& request,
     entry->must_be_removed |= is_rename && has_unconfirmed_lookup;
     invalidate_at_once(entry);
   }
-  return {this, [this, names](void*) {
+  const uint32_t rmdir_count = header.opcode == FUSE_RMDIR ? 1 : 0;
+  running_rmdir_count_ += rmdir_count;
+  return {this, [this, names, rmdir_count](void*) {
+            running_rmdir_count_ -= rmdir_count;
             for (const EntryName& name : names) {
               --name.parent->group->running_entry_change_count;
               --name.parent->running_request_count;
@@ -197,6 +200,8 @@ Task<> EntryCache::invalidate_inode(InodeId inode_id, CapabilityBits lost_bits) 
   }
   for (const EntryPointer& entry : entries) {
     if (entry->running_expiry_count == 0) start_expiry(entry);
+    // rmdir() also locks the directory that it removes, whose shard may revoke from this client.
+    if (running_rmdir_count_ > 0 && has_bits(lost_bits, kName | kList)) fence_entry(*entry);
   }
   TimePoint deadline = loop_.get_time() + kExpiryTimeout;
   for (const EntryPointer& entry : entries) {

@@ -84,6 +84,7 @@ class EntryCache {
   Gauge& entry_gauge_;
   std::map<std::pair<NodeId, std::string>, EntryPointer> entries_;
   std::set<std::pair<Capability, Entry*>> covered_entries_;
+  uint32_t running_rmdir_count_ = 0;
   // By thread ID. The thread may not yet have processed the reply that gave the entry a timeout.
   std::unordered_map<uint32_t, Entry*> unconfirmed_entries_;
   // Entries that were looked up and not cached, by the lower bits of their hash.
