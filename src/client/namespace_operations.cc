@@ -225,6 +225,7 @@ Task<Result<AttributesResult>> NamespaceOperations::get_attributes(InodeId inode
 Task<Result<DirectoryPage>> NamespaceOperations::read_directory(InodeId inode_id,
                                                                 std::string after_name) {
   CAPFS_CO_ASSIGN_OR_RETURN(const InodePointer directory, inodes_.get_inode(inode_id));
+  prefetcher_.handle_listing(*directory);
   while (true) {
     CAPFS_CO_RETURN_IF_ERROR(co_await directory->session.wait_for_lease());
     if (!directory->is_pinned || (after_name.empty() && !directory->can_use(kList))) {

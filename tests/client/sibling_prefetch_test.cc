@@ -51,6 +51,13 @@ TEST_F(SiblingPrefetchTest, SecondMissGrantsTheDirectoryAndAnswersAbsentNames) {
   EXPECT_EQ(get_reader().get_metric("capfs_client_metadata_queries_total"), 0);
 }
 
+TEST_F(SiblingPrefetchTest, FirstMissAfterListingGrantsTheDirectory) {
+  create_tree(1, 30, 100);
+  ASSERT_OK(get_reader().run(get_reader().list_directory("/0")));
+  for (size_t index = 0; index < 30; ++index) expect_content(make_path(0, index), 100);
+  EXPECT_EQ(count_requests(), 2);
+}
+
 TEST_F(SiblingPrefetchTest, LargeDirectoryIsGrantedInTheOrderOfUse) {
   create_tree(1, 600, 10);
   for (size_t index = 0; index < 600; ++index) expect_content(make_path(0, index), 10);

@@ -19,7 +19,7 @@ constexpr PrefetchBudget::Parameters kDataBudget{.initial_credit = 32,
                                                  .hit_reward = 2,
                                                  .miss_reward = 1.0 / 32};
 
-// Two misses in one directory within this period are a sign of locality.
+// A miss within this period of a listing or another miss in its directory is a sign of locality.
 constexpr Duration kLocalityPeriod = 10s;
 constexpr uint32_t kMaxUnopenedCount = 64;
 constexpr uint64_t kMaxFetchedFileSize = 256 * kKiB;
@@ -61,6 +61,10 @@ SiblingPrefetcher::SiblingPrefetcher(EventLoop& loop, InodeTable& inodes, FileRe
       fetch_slots_(loop, kMaxConcurrentFetches) {}
 
 // ---- Capabilities ----
+
+void SiblingPrefetcher::handle_listing(CachedInode& directory) {
+  directory.directory.locality_deadline = loop_.get_time() + kLocalityPeriod;
+}
 
 void SiblingPrefetcher::request_siblings(CachedInode& parent, proto::LookupOperation& lookup) {
   DirectoryState& directory = parent.directory;

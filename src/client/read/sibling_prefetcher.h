@@ -13,6 +13,8 @@ class SiblingPrefetcher {
   SiblingPrefetcher(EventLoop& loop, InodeTable& inodes, FileReader& reader, Metrics& metrics,
                     const ClientOptions& options);
 
+  // Call when `directory` is listed. Lookups of its entries usually follow.
+  void handle_listing(CachedInode& directory);
   // Call before `lookup` is sent. Sets `lookup.siblings()` if the budget allows it.
   void request_siblings(CachedInode& parent, proto::LookupOperation& lookup);
   // Call while the successful `reply` to `lookup` is processed.
