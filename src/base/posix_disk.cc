@@ -5,17 +5,22 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <sys/sysinfo.h>
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cerrno>
 #include <climits>
+
+#include "base/page_cache_budget.h"
 
 namespace capfs {
 namespace {
 
 constexpr mode_t kFileMode = S_IRUSR | S_IWUSR;
 constexpr mode_t kDirectoryMode = S_IRWXU;
+constexpr uint64_t kPageDropInterval = 4 * kMiB;
 
 // Syncs the parent of each directory that it creates, so that a power loss cannot remove the name.
 Result<void> create_private_directories(const std::filesystem::path& directory) {
@@ -34,8 +39,9 @@ Result<void> create_private_directories(const std::filesystem::path& directory) 
 
 class PosixFile final : public DiskFile {
  public:
-  PosixFile(std::filesystem::path path, FileDescriptor descriptor)
-      : path_(std::move(path)), descriptor_(std::move(descriptor)) {}
+  PosixFile(std::filesystem::path path, FileDescriptor descriptor,
+            std::shared_ptr<PageCacheBudget> budget)
+      : path_(std::move(path)), descriptor_(std::move(descriptor)), budget_(std::move(budget)) {}
 
   Result<Buffer> read(uint64_t offset, size_t size) override {
     Buffer buffer = Buffer::allocate(size);
@@ -64,6 +70,7 @@ class PosixFile final : public DiskFile {
           pwritev(descriptor_.get(), remaining.data(), vector_count, static_cast<off_t>(offset)));
       CAPFS_RETURN_IF_ERROR(check_system_call(count, "write", path_));
       offset += count;
+      if (budget_) charge_page_cache(count);
       for (size_t written_size = count; written_size > 0;) {
         iovec& vector = remaining.front();
         const size_t consumed_size = std::min(written_size, vector.iov_len);
@@ -101,8 +108,19 @@ class PosixFile final : public DiskFile {
   }
 
  private:
+  // POSIX_FADV_DONTNEED starts the write-back of dirty pages, and drops those that are clean.
+  void charge_page_cache(uint64_t size) {
+    if (budget_->admit_write(size, std::chrono::steady_clock::now()) ||
+        (excess_bytes_ += size) < kPageDropInterval)
+      return;
+    excess_bytes_ = 0;
+    posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED);
+  }
+
   std::filesystem::path path_;
   FileDescriptor descriptor_;
+  std::shared_ptr<PageCacheBudget> budget_;
+  std::atomic<uint64_t> excess_bytes_ = 0;
 };
 
 }  // namespace
@@ -118,6 +136,11 @@ Result<std::unique_ptr<PosixDisk>> PosixDisk::open(const std::filesystem::path& 
   }
   CAPFS_RETURN_IF_ERROR(check_system_call(status, "lock", directory));
   return std::unique_ptr<PosixDisk>(new PosixDisk(directory, std::move(descriptor)));
+}
+
+void PosixDisk::limit_page_cache() {
+  page_cache_budget_ =
+      std::make_shared<PageCacheBudget>(get_phys_pages() * sysconf(_SC_PAGESIZE) / 16);
 }
 
 Result<FileDescriptor> PosixDisk::open_path(const std::string& path, int flags) const {
@@ -138,7 +161,7 @@ Result<std::shared_ptr<DiskFile>> PosixDisk::open_file(const std::string& path, 
   if (mode != OpenMode::kExisting) flags |= O_CREAT;
   if (mode == OpenMode::kCreateEmpty) flags |= O_TRUNC;
   CAPFS_ASSIGN_OR_RETURN(FileDescriptor descriptor, open_path(path, flags));
-  return std::make_shared<PosixFile>(directory_ / path, std::move(descriptor));
+  return std::make_shared<PosixFile>(directory_ / path, std::move(descriptor), page_cache_budget_);
 }
 
 Result<void> PosixDisk::create_directory(const std::string& path) {

@@ -8,6 +8,8 @@
 
 namespace capfs {
 
+class PageCacheBudget;
+
 // A Disk on a directory of a local file system. Only the owner can access what it creates.
 class PosixDisk final : public Disk {
  public:
@@ -16,6 +18,9 @@ class PosixDisk final : public Disk {
   static Result<std::unique_ptr<PosixDisk>> open(const std::filesystem::path& directory);
 
   const std::filesystem::path& get_directory() const { return directory_; }
+  // For the files that are opened afterwards: once a burst of writes has exceeded a sixteenth of
+  // the machine's memory, their pages leave the page cache as soon as they are on disk.
+  void limit_page_cache();
 
   Result<std::shared_ptr<DiskFile>> open_file(const std::string& path, OpenMode mode) override;
   Result<void> create_directory(const std::string& path) override;
@@ -35,6 +40,7 @@ class PosixDisk final : public Disk {
 
   std::filesystem::path directory_;
   FileDescriptor descriptor_;
+  std::shared_ptr<PageCacheBudget> page_cache_budget_;
 };
 
 }  // namespace capfs

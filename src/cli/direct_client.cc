@@ -25,6 +25,7 @@ Result<std::unique_ptr<DirectClient>> DirectClient::create(
   auto direct = std::make_unique<DirectClient>();
   direct->kernel_cache_ = std::make_unique<NullKernelCache>();
   CAPFS_ASSIGN_OR_RETURN(direct->disk_, PosixDisk::open(cache_directory));
+  direct->disk_->limit_page_cache();
   CAPFS_ASSIGN_OR_RETURN(options.instance_id, make_instance_id(cache_directory));
   PeerNetwork peer_network;
   if (options.peer_mode != PeerMode::kOff) {
