@@ -53,7 +53,7 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   fuse::EntryCache entries(loop, expirer, nodes, metrics, config.lease_duration);
   fuse::CacheInvalidator invalidator(loop, connection.get_device(), nodes, entries, opener,
                                      watchdog, metrics, config.lease_duration);
-  client_options.peer_mode = get_peer_mode(options.peer_mode_name);
+  client_options.peer_mode = select_peer_mode(config, options.peer_mode_name);
   CAPFS_ASSIGN_OR_RETURN(const PeerNetwork peer_network,
                          create_peer_network(runtime, loop, options.peer_listen_address));
   Client client(loop, *network->transport, *resources.disk, metrics, invalidator, config,
@@ -107,6 +107,7 @@ Result<void> run_mount_process(const MountProcessOptions& options) {
 
   MountResources resources;
   CAPFS_ASSIGN_OR_RETURN(resources.disk, PosixDisk::open(options.cache_directory));
+  resources.disk->limit_page_cache();
   CAPFS_ASSIGN_OR_RETURN(
       resources.connection,
       fuse::Connection::mount(

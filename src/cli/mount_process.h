@@ -22,7 +22,7 @@ struct MountProcessOptions {
   // Makes close() of a writable descriptor wait like fsync().
   bool should_wait_on_close = false;
   // The value of --peers, which replaces `client_options.peer_mode`.
-  std::string peer_mode_name = "on";
+  std::string peer_mode_name = "auto";
   std::optional<Address> peer_listen_address;
   // The longest time for which the mount polls for the next request before it sleeps.
   Duration poll_duration = 200us;

@@ -1,6 +1,5 @@
 #include "cli/peer_network.h"
 
-#include <algorithm>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/udp.hpp>
 
@@ -34,20 +33,27 @@ bool is_wildcard(const std::string& host) {
 
 Result<Address> start_listening(TlsTransport& transport, const ClusterConfig& config,
                                 const std::optional<Address>& listen_address) {
-  std::string host;
-  if (listen_address && !is_wildcard(listen_address->host)) {
-    host = listen_address->host;
-  } else {
-    CAPFS_ASSIGN_OR_RETURN(host, find_local_host(config.metadata_servers));
-  }
-  CAPFS_RETURN_IF_ERROR(transport.listen(listen_address.value_or(Address{host, 0})));
-  return Address{host, transport.get_listen_port()};
+  CAPFS_ASSIGN_OR_RETURN(const Address address, find_own_address(config, listen_address));
+  CAPFS_RETURN_IF_ERROR(transport.listen(listen_address.value_or(address)));
+  return Address{address.host, transport.get_listen_port()};
 }
 
 }  // namespace
 
-PeerMode get_peer_mode(const std::string& name) {
-  return static_cast<PeerMode>(std::ranges::find(kPeerModeNames, name) - kPeerModeNames.begin());
+Result<Address> find_own_address(const ClusterConfig& config,
+                                 const std::optional<Address>& listen_address) {
+  Address address = listen_address.value_or(Address{"0.0.0.0", 0});
+  if (!is_wildcard(address.host)) return address;
+  CAPFS_ASSIGN_OR_RETURN(address.host, find_local_host(config.metadata_servers));
+  return address;
+}
+
+PeerMode select_peer_mode(const ClusterConfig& config, const std::string& name) {
+  if (name == "referrals") return PeerMode::kReferrals;
+  if (name != "auto") return name == "on" ? PeerMode::kTrees : PeerMode::kOff;
+  const Result<std::string> host = find_local_host(config.data_servers);
+  return host && boost::asio::ip::make_address(*host).is_loopback() ? PeerMode::kOff
+                                                                    : PeerMode::kTrees;
 }
 
 Result<PeerNetwork> create_peer_network(ProcessRuntime& runtime, EventLoop& loop,
@@ -56,6 +62,7 @@ Result<PeerNetwork> create_peer_network(ProcessRuntime& runtime, EventLoop& loop
       TlsTransport* const transport,
       runtime.add_transport(loop, {.listener_role = Role::kWorker,
                                    .max_incoming_connection_count = kMaxIncomingConnectionCount,
+                                   .max_partial_frame_bytes = 64 * kMiB,
                                    .max_normal_queue_bytes = kMaxQueueBytes}));
   return PeerNetwork{transport, [transport, &runtime, address = std::move(listen_address)] {
                        return start_listening(*transport, runtime.get_config(), address);

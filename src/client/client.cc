@@ -41,7 +41,7 @@ struct Client::Components final : SessionListener {
         dirty_memory(loop, options.dirty_memory_bytes),
         sessions(loop, endpoint, disk, metrics, config, options, *this),
         inodes(loop, sessions, options),
-        peers(PeerTransfer::create(loop, peer_network, chunk_io->get_caller(), metrics, options)),
+        peers(PeerTransfer::create(loop, peer_network, *chunk_io, metrics, options)),
         chunks(loop, *chunk_io, *cache, peers.get(), metrics),
         metadata(inodes, *cache, metrics),
         reader(loop, chunks, metadata, *cache, options),

@@ -188,6 +188,7 @@ class DataServerImplementation final : public DataServer {
                                                    proto::JoinSwarmRequest request) {
     CAPFS_CO_ASSIGN_OR_RETURN(proto::JoinSwarmResponse plan,
                               tracker_.join_swarm(request, sender.peer.scope.subtree));
+    plan.set_map_version(get_map_version());
     co_return Reply<proto::JoinSwarmResponse>{.body = std::move(plan)};
   }
 

@@ -14,7 +14,8 @@ constexpr Duration kExpiryCheckInterval = 1s;
 // A reading member renews every second. A report removes only a member that has missed a renewal.
 constexpr Duration kRenewalTimeout = 1500ms;
 // The members of a failed tracker's swarm return to their positions within this time.
-constexpr Duration kCompactionDelay = 4s;
+constexpr Duration kCompactionDelay = 3s;
+constexpr double kRateSampleCount = 16;
 constexpr size_t kUpstreamRowCount = 3;
 
 Result<void> validate_request(const proto::JoinSwarmRequest& request) {
@@ -70,6 +71,8 @@ void SwarmTracker::Swarm::append_row(
 proto::JoinSwarmResponse SwarmTracker::Swarm::make_plan(uint32_t position) const {
   proto::JoinSwarmResponse plan;
   plan.set_position(position);
+  plan.set_member_count(members.size());
+  plan.set_mean_bytes_per_second(static_cast<uint64_t>(mean_bytes_per_second));
   const uint32_t row = position / shape.row_size();
   const uint32_t last_row = members.rbegin()->first / shape.row_size();
   append_row(row, *plan.mutable_exchange_rows());
@@ -105,23 +108,38 @@ Result<proto::JoinSwarmResponse> SwarmTracker::join_swarm(const proto::JoinSwarm
   const std::pair key(request.swarm_id(), subtree);
   auto entry = swarms_.find(key);
   const bool is_member = entry != swarms_.end() && entry->second.positions.contains(address);
-  if (request.lifetime_ms() == 0) {
+  if (request.lifetime_ms() == 0 || request.is_passive()) {
     if (is_member) entry->second.remove_member(entry->second.positions.at(address));
     member_count_ -= is_member ? 1 : 0;
-    return proto::JoinSwarmResponse();
+    if (!request.is_passive() || entry == swarms_.end() || entry->second.members.empty())
+      return proto::JoinSwarmResponse();
+    // The later half of the rows has no children, and therefore spare capacity.
+    const Swarm& swarm = entry->second;
+    const uint32_t last_position = swarm.members.rbegin()->first;
+    return swarm.make_plan(
+        swarm.members.lower_bound(last_position - (request.position() % ((last_position / 2) + 1)))
+            ->first);
   }
   if (!is_member) {
     if (member_count_ >= max_member_count_) {
       return make_error(ErrorCode::kOverloaded, "the tracker has member_count={}", member_count_);
     }
     ++member_count_;
-    entry = swarms_.try_emplace(key, request.shape(), now).first;
+    entry = swarms_
+                .try_emplace(key, request.shape(),
+                             request.has_position() ? now + kCompactionDelay : now)
+                .first;
   }
   Swarm& swarm = entry->second;
   remove_failed_members(swarm, request);
   const uint32_t position = assign_position(swarm, request);
   Member& member = swarm.members.at(position);
   member.renewal_time = now;
+  if (request.has_bytes_per_second()) {
+    swarm.mean_bytes_per_second +=
+        (static_cast<double>(request.bytes_per_second()) - swarm.mean_bytes_per_second) /
+        kRateSampleCount;
+  }
   member.expiry_time = now + std::min<Duration>(request.lifetime_ms() * 1ms, kMaxLifetime);
   return swarm.make_plan(position);
 }
@@ -158,8 +176,7 @@ uint32_t SwarmTracker::assign_position(Swarm& swarm, const proto::JoinSwarmReque
   const Address address = decode_peer_address(request.address());
   if (const auto entry = swarm.positions.find(address); entry != swarm.positions.end()) {
     // The last members fill the vacant positions, so that no other member's plan changes.
-    if (entry->second < swarm.members.size() ||
-        loop_.get_time() - swarm.creation_time < kCompactionDelay) {
+    if (entry->second < swarm.members.size() || loop_.get_time() < swarm.compaction_time) {
       return entry->second;
     }
     swarm.remove_member(entry->second);

@@ -37,7 +37,8 @@ class SwarmTracker {
     proto::JoinSwarmResponse make_plan(uint32_t position) const;
 
     proto::SwarmShape shape;
-    TimePoint creation_time;
+    TimePoint compaction_time;
+    double mean_bytes_per_second = 0;
     std::map<uint32_t, Member> members;
     std::map<Address, uint32_t> positions;
   };

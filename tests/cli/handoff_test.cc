@@ -76,6 +76,36 @@ TEST_F(HandoffTest, VerifiesEveryVariantOnDevMounts) {
   }
 }
 
+TEST_F(HandoffTest, RebuildFetchesOnlyTheChangedChunks) {
+  const ProgramResult result =
+      run_program(build_arguments("handoff", {"--json", "--size=25MiB", "--rounds=1",
+                                              "--publish=rebuild", "--link-test=200ms"}));
+  ASSERT_OK(result.check_success());
+  const auto report = nlohmann::json::parse(result.output);
+  EXPECT_GT(report.at("fetched_fraction_max"), 0);
+  EXPECT_LT(report.at("fetched_fraction_max"), 0.5);
+  EXPECT_TRUE(report.at("link_median_bytes_per_second").is_number());
+}
+
+TEST_F(HandoffTest, TemporaryMountsFetchFromTheirPeers) {
+  const auto arguments = build_arguments(
+      "handoff", {"--json", "--size=20MB", "--rounds=2", "--readers=6", "--peers=on"});
+  // Readers that cannot reach the tracker in time use the data servers alone.
+  EXPECT_TRUE(wait_until([&] {
+    const ProgramResult result = run_program(arguments);
+    EXPECT_OK(result.check_success());
+    return !result.check_success() || nlohmann::json::parse(result.output).at("server_share") < 1;
+  }));
+}
+
+TEST_F(HandoffTest, ReadersMountAnImage) {
+  if (geteuid() != 0) GTEST_SKIP() << "loop mounts need root";
+  const ProgramResult result =
+      run_program(build_arguments("handoff", {"--size=32MB", "--rounds=1", "--read=mount"}));
+  EXPECT_OK(result.check_success());
+  EXPECT_TRUE(fs::is_empty(bench_directory));
+}
+
 TEST_F(HandoffTest, AddsTemporaryMounts) { expect_success(run_handoff({"--readers=4"}), 4); }
 
 TEST_F(HandoffTest, CoordinatesReadersThatTheUserStarted) {
@@ -86,6 +116,12 @@ TEST_F(HandoffTest, CoordinatesReadersThatTheUserStarted) {
                  2);
   EXPECT_OK(first_reader.get().check_success());
   EXPECT_OK(second_reader.get().check_success());
+}
+
+TEST_F(HandoffTest, AllowedFailuresKeepTheExitStatus) {
+  auto reader = start_reader(cluster.get_temporary_directory());
+  EXPECT_OK(run_handoff({"--readers=1", "--listen", writer_address, "--allow-failures=2"})
+                .check_success());
 }
 
 TEST_F(HandoffTest, FailedReadIsInfiniteAndFailsTheRun) {

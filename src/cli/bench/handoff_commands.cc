@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "cli/bench/benchmark_mounts.h"
+#include "cli/bench/handoff_image.h"
 #include "cli/bench/handoff_reader.h"
 #include "cli/bench/handoff_writer.h"
 #include "cli/bench/interruption.h"
@@ -98,6 +99,14 @@ Result<void> run_handoff(const HandoffOptions& options) {
   CAPFS_ASSIGN_OR_RETURN(MountPlan plan, plan_mounts(options));
   HandoffWorkload workload = options.workload;
   workload.reader_count = plan.reader_count;
+  workload.should_print_progress = options.listen_address.has_value();
+  if (workload.read_mode == "mount" &&
+      (workload.file_size < kMinImageSize || workload.publish_mode == "rebuild")) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "--read mount requires a --size of at least {} bytes, and excludes --publish rebuild",
+        kMinImageSize);
+  }
 
   // Destroyed in reverse: the readers are dismissed, then killed, then their mounts are stopped.
   TemporaryMounts temporary_mounts;
@@ -146,12 +155,18 @@ void add_workload_options(Command command, HandoffWorkload& workload) {
   command.add_count({"--rounds", "Measured handoffs, each of new data"}, workload.round_count, 1,
                     100'000);
   command.add_choice(
-      {"--publish", "A new path, a rename over the old file, or an overwrite in place"},
-      workload.publish_mode, {"new", "rename", "overwrite"});
+      {"--publish",
+       "A new path, a rename over the old file, an overwrite, or a rename with 4% new chunks"},
+      workload.publish_mode, {"new", "rename", "overwrite", "rebuild"});
   command.add_choice({"--writer", "Whether the writer closes the file before the readers open it"},
                      workload.writer_mode, {"close", "stay-open"});
-  command.add_choice({"--read", "The whole file, or 6% of its 64 KiB blocks at random"},
-                     workload.read_mode, {"whole", "partial"});
+  command.add_choice(
+      {"--read", "The whole file, 6% of its 64 KiB blocks, or 6% of the files of an ext4 image"},
+      workload.read_mode, {"whole", "partial", "mount"});
+  command.add_duration({"--link-test", "First measure the readers' link rate for this long"},
+                       workload.link_test_duration);
+  command.add_count({"--allow-failures", "Failed reads that do not change the exit status"},
+                    workload.allowed_failure_count, 0, 1'000'000);
 }
 
 }  // namespace
@@ -182,6 +197,8 @@ void add_handoff_commands(Command parent) {
                   reader_options.mount_point);
   reader.add_address({"--writer", "The writer's --listen address", /*is_required=*/true},
                      reader_options.writer_address);
+  reader.add_address({"--listen", "For the link test; default: a free port"},
+                     reader_options.listen_address);
   reader.add_duration({"--join-timeout", "For the writer to start"}, reader_options.join_timeout);
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "cli/bench/handoff_link.h"
 #include "cli/bench/interruption.h"
 
 namespace capfs {
@@ -23,19 +24,10 @@ Result<std::unique_ptr<HandoffCoordinator>> HandoffCoordinator::create(const Clu
   CAPFS_ASSIGN_OR_RETURN(std::unique_ptr<RpcCaller> new_caller,
                          RpcCaller::create(access, Role::kWorker));
   auto coordinator = std::make_unique<HandoffCoordinator>(std::move(new_caller), reader_count);
-  RpcCaller& caller = *coordinator->caller_;
-  Result<void> result;
-  caller.get_loop().run_and_wait([&] {
-    caller.get_endpoint()
-        .register_call_handler<proto::PollHandoffRequest, proto::PollHandoffResponse>(
-            {Role::kWorker},
-            [self = coordinator.get()](const RequestContext&, proto::PollHandoffRequest request) {
-              return self->handle_poll(std::move(request));
-            });
-    result = caller.get_endpoint().listen(address);
-    coordinator->address_ = {address.host, caller.get_transport().get_listen_port()};
-  });
-  CAPFS_RETURN_IF_ERROR(result);
+  CAPFS_ASSIGN_OR_RETURN(
+      coordinator->address_,
+      coordinator->caller_->serve_workers<proto::PollHandoffRequest, proto::PollHandoffResponse>(
+          address, std::bind_front(&HandoffCoordinator::handle_poll, coordinator.get())));
   return coordinator;
 }
 
@@ -86,6 +78,7 @@ Task<Result<Reply<proto::PollHandoffResponse>>> HandoffCoordinator::handle_poll(
   Reader& reader = readers_[request.reader_id()];
   reader.name = escape_bytes(request.reader_name().substr(0, kMaxTextLength));
   reader.last_message_time = Clock::now();
+  reader.link_test_address = request.link_test_address();
   reader.has_left |= request.is_leaving();
 
   const bool is_current = request.read_number() == read_.read_number();
@@ -103,8 +96,21 @@ Task<Result<Reply<proto::PollHandoffResponse>>> HandoffCoordinator::handle_poll(
     reply.body.set_is_finished(true);
   } else if (request.read_number() != read_.read_number()) {
     *reply.body.mutable_read() = read_;
+    if (read_.has_link_test()) {
+      add_link_sources(request.reader_id(), *reply.body.mutable_read()->mutable_link_test());
+    }
   }
   co_return reply;
+}
+
+// The readers form a ring, so each is the source of as many connections as it opens.
+void HandoffCoordinator::add_link_sources(uint64_t reader_id, proto::LinkTest& test) const {
+  auto source = readers_.find(reader_id);
+  while (std::cmp_less(test.sources_size(), kLinkTestConnectionCount)) {
+    if (++source == readers_.end()) source = readers_.begin();
+    if (source->first != reader_id || readers_.size() == 1)
+      *test.add_sources() = source->second.link_test_address;
+  }
 }
 
 void HandoffCoordinator::fail_lost_readers(TimePoint deadline) {

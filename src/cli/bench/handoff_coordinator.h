@@ -45,6 +45,7 @@ class HandoffCoordinator {
  private:
   struct Reader {
     std::string name;
+    proto::PeerAddress link_test_address;
     TimePoint last_message_time;
     std::optional<ReadSample> sample;  // Of `read_`.
     std::string loss_cause;            // Not empty once the reader is given up.
@@ -52,6 +53,7 @@ class HandoffCoordinator {
   };
 
   Task<Result<Reply<proto::PollHandoffResponse>>> handle_poll(proto::PollHandoffRequest request);
+  void add_link_sources(uint64_t reader_id, proto::LinkTest& test) const;
   void fail_lost_readers(TimePoint deadline);
   // Returns nullopt if a reader has not reported after a short wait.
   Task<std::optional<std::vector<ReadSample>>> collect_samples(TimePoint deadline);

@@ -6,20 +6,38 @@
 #include <unordered_map>
 
 #include "base/units.h"
+#include "cli/bench/handoff_image.h"
 #include "cli/bench/pattern_file.h"
 
 namespace capfs {
 namespace {
 
 constexpr size_t kRandomBlockSize = 64 * kKiB;
-constexpr uint64_t kPartialReadPercent = 6;
+// One segment in this many is rebuilt.
+constexpr uint64_t kRebuildInterval = 25;
+
+using RangeOperation = Result<void> (PatternFile::*)(uint64_t, uint64_t) const;
+
+// Calls `operation` on the runs of [offset, end) that have one content seed.
+Result<void> visit_range(PatternFile& file, const proto::HandoffRead& read, uint64_t offset,
+                         uint64_t end, RangeOperation operation) {
+  if (read.rebuild_seed() == 0) return (file.*operation)(offset, end - offset);
+  while (offset < end) {
+    const uint64_t segment_index = offset / kMiB;
+    const uint64_t phase =
+        (segment_index + (read.rebuild_seed() % kRebuildInterval)) % kRebuildInterval;
+    const uint64_t run_end =
+        std::min(end, (segment_index + (phase == 0 ? 1 : kRebuildInterval - phase)) * kMiB);
+    file.set_content_seed(phase == 0 ? read.rebuild_seed() : read.content_seed());
+    CAPFS_RETURN_IF_ERROR((file.*operation)(offset, run_end - offset));
+    offset = run_end;
+  }
+  return {};
+}
 
 // A Fisher-Yates shuffle that stops early, and stores only the indices that it has moved.
-Result<void> verify_random_blocks(const std::filesystem::path& path, const proto::HandoffRead& read,
+Result<void> verify_random_blocks(PatternFile& file, const proto::HandoffRead& read,
                                   uint64_t order_seed) {
-  CAPFS_ASSIGN_OR_RETURN(const PatternFile file,
-                         PatternFile::open(path, O_RDONLY, read.content_seed()));
-  CAPFS_RETURN_IF_ERROR(file.verify_size(read.file_size()));
   const uint64_t block_count = divide_rounding_up(read.file_size(), kRandomBlockSize);
   const uint64_t read_count = divide_rounding_up(block_count * kPartialReadPercent, 100);
   std::mt19937_64 random(order_seed);
@@ -31,10 +49,19 @@ Result<void> verify_random_blocks(const std::filesystem::path& path, const proto
     std::swap(get_block_index(position),
               get_block_index(std::uniform_int_distribution(position, block_count - 1)(random)));
     const uint64_t offset = get_block_index(position) * kRandomBlockSize;
-    CAPFS_RETURN_IF_ERROR(
-        file.verify_range(offset, std::min(kRandomBlockSize, read.file_size() - offset)));
+    CAPFS_RETURN_IF_ERROR(visit_range(file, read, offset,
+                                      std::min(offset + kRandomBlockSize, read.file_size()),
+                                      &PatternFile::verify_range));
   }
   return {};
+}
+
+Result<void> verify_content(PatternFile& file, const std::filesystem::path& path,
+                            const proto::HandoffRead& read, uint64_t order_seed) {
+  if (read.is_image()) return verify_image(path, read, order_seed);
+  CAPFS_RETURN_IF_ERROR(file.verify_size(read.file_size()));
+  if (read.is_partial()) return verify_random_blocks(file, read, order_seed);
+  return visit_range(file, read, 0, read.file_size(), &PatternFile::verify_range);
 }
 
 }  // namespace
@@ -53,17 +80,22 @@ std::filesystem::path get_handoff_path(const std::filesystem::path& mount_point,
 Result<FileDescriptor> write_handoff_file(const std::filesystem::path& path,
                                           const proto::HandoffRead& read) {
   CAPFS_ASSIGN_OR_RETURN(PatternFile file,
-                         write_pattern_file(path, read.content_seed(), read.file_size()));
+                         PatternFile::open(path, O_WRONLY | O_CREAT, read.content_seed()));
+  CAPFS_RETURN_IF_ERROR(visit_range(file, read, 0, read.file_size(), &PatternFile::write_range));
   return std::move(file).release_descriptor();
 }
 
 proto::HandoffOutcome verify_handoff_file(const std::filesystem::path& mount_point,
                                           const proto::HandoffRead& read, uint64_t order_seed) {
   const std::filesystem::path path = get_handoff_path(mount_point, read);
-  const Result<void> result =
-      read.is_partial() ? verify_random_blocks(path, read, order_seed)
-                        : verify_pattern_file(path, read.content_seed(), read.file_size());
   proto::HandoffOutcome outcome;
+  const TimePoint start_time = std::chrono::steady_clock::now();
+  Result<PatternFile> file = PatternFile::open(path, O_RDONLY, read.content_seed());
+  outcome.set_open_ms(
+      std::chrono::duration<double, std::milli>(std::chrono::steady_clock::now() - start_time)
+          .count());
+  const Result<void> result =
+      file ? verify_content(*file, path, read, order_seed) : tl::unexpected(file.error());
   if (result) {
     outcome.set_kind(proto::HandoffOutcome::KIND_VERIFIED);
   } else {

@@ -10,6 +10,8 @@
 
 namespace capfs {
 
+inline constexpr uint64_t kPartialReadPercent = 6;
+
 std::filesystem::path get_handoff_directory(const std::filesystem::path& mount_point,
                                             uint64_t run_id);
 std::filesystem::path get_handoff_path(const std::filesystem::path& mount_point,

@@ -5,38 +5,47 @@
 #include "cli/bench/benchmark_mounts.h"
 #include "cli/bench/handoff_coordinator.h"
 #include "cli/bench/handoff_file.h"
+#include "cli/bench/handoff_link.h"
+#include "fuse/control.h"
+#include "protocol/peer_address.h"
 
 namespace capfs {
 namespace {
 
-using Clock = std::chrono::steady_clock;
-
 constexpr Duration kHeartbeatInterval = 1s;
-constexpr Duration kRetryDelay = 100ms;
 
-Result<proto::PollHandoffResponse> poll_writer(RpcCaller& caller, const Address& address,
-                                               const proto::PollHandoffRequest& request,
-                                               Duration timeout) {
-  const TimePoint deadline = Clock::now() + timeout;
-  while (true) {
-    auto response = caller.call<proto::PollHandoffResponse>(address, request);
-    if (!has_error(response, ErrorCode::kUnavailable) &&
-        !has_error(response, ErrorCode::kTimeout)) {
-      return response;
-    }
-    if (Clock::now() >= deadline) {
-      return make_error(ErrorCode::kUnavailable, "the writer at {} does not answer: {}",
-                        address.format(), response.error().message);
-    }
-    std::this_thread::sleep_for(kRetryDelay);
-  }
+// What a mount has fetched. Both are 0 for another file system.
+struct FetchedBytes {
+  uint64_t server_bytes = 0;
+  uint64_t peer_bytes = 0;
+};
+
+FetchedBytes read_fetched_bytes(const std::filesystem::path& mount_point) {
+  const auto read_counter = [&](const char* source) {
+    return static_cast<uint64_t>(
+        read_mount_metric(mount_point, "capfs_client_fetched_bytes_total", {{"source", source}})
+            .value_or(0));
+  };
+  return {read_counter("server"), read_counter("peer")};
+}
+
+proto::HandoffOutcome run_read(const std::filesystem::path& mount_point,
+                               const proto::HandoffRead& read, uint64_t order_seed,
+                               const std::shared_ptr<FetchedBytes>& reported) {
+  proto::HandoffOutcome outcome = verify_handoff_file(mount_point, read, order_seed);
+  if (outcome.kind() != proto::HandoffOutcome::KIND_VERIFIED) return outcome;
+  const FetchedBytes previous = std::exchange(*reported, read_fetched_bytes(mount_point));
+  // A restart of the mount resets the counters.
+  outcome.set_server_bytes(reported->server_bytes -
+                           std::min(reported->server_bytes, previous.server_bytes));
+  outcome.set_peer_bytes(reported->peer_bytes -
+                         std::min(reported->peer_bytes, previous.peer_bytes));
+  return outcome;
 }
 
 // The thread is detached so that the reader can exit while a read is blocked.
-std::future<proto::HandoffOutcome> start_read(const std::filesystem::path& mount_point,
-                                              const proto::HandoffRead& read, uint64_t reader_id) {
-  std::packaged_task task(
-      [=] { return verify_handoff_file(mount_point, read, reader_id + read.read_number()); });
+std::future<proto::HandoffOutcome> start_detached(std::function<proto::HandoffOutcome()> work) {
+  std::packaged_task task(std::move(work));
   std::future<proto::HandoffOutcome> outcome = task.get_future();
   std::thread(std::move(task)).detach();
   return outcome;
@@ -53,17 +62,30 @@ Result<void> run_handoff_reader(const HandoffReaderOptions& options) {
   request.set_format_version(kHandoffFormatVersion);
   request.set_reader_id(caller->get_loop().generate_random());
   request.set_reader_name(get_host_name() + ":" + options.mount_point.native());
+  CAPFS_ASSIGN_OR_RETURN(const Address link_test_address,
+                         serve_link_tests(*caller, options.listen_address));
+  *request.mutable_link_test_address() = encode_peer_address(link_test_address);
+  const auto reported_bytes =
+      std::make_shared<FetchedBytes>(read_fetched_bytes(options.mount_point));
 
   Result<void> result;
   std::future<proto::HandoffOutcome> outcome;
   for (Duration timeout = options.join_timeout;; timeout = kHandoffSilenceTimeout) {
     CAPFS_ASSIGN_OR_RETURN(const proto::PollHandoffResponse response,
-                           poll_writer(*caller, *options.writer_address, request, timeout));
+                           caller->call_until_answered<proto::PollHandoffResponse>(
+                               *options.writer_address, request, timeout));
     if (response.is_finished()) break;
     if (response.has_read() && !outcome.valid()) {
       request.set_read_number(response.read().read_number());
       request.clear_outcome();
-      outcome = start_read(options.mount_point, response.read(), request.reader_id());
+      const proto::HandoffRead& read = response.read();
+      // std::async, because the link test must end before `caller` is destroyed.
+      outcome =
+          read.has_link_test()
+              ? std::async(std::launch::async, run_link_test, std::ref(*caller), read.link_test())
+              : start_detached(std::bind_front(run_read, options.mount_point, read,
+                                               request.reader_id() + read.read_number(),
+                                               reported_bytes));
     }
     if (outcome.valid() && outcome.wait_for(kHeartbeatInterval) == std::future_status::ready) {
       *request.mutable_outcome() = outcome.get();

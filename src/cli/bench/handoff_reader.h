@@ -11,6 +11,7 @@ struct HandoffReaderOptions {
   ClusterAccess access;
   std::filesystem::path mount_point;
   std::optional<Address> writer_address;  // Required.
+  std::optional<Address> listen_address;  // For the link test.
   // For the first contact, so that readers can be started before the writer.
   Duration join_timeout = 10min;
 };

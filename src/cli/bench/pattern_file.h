@@ -21,6 +21,7 @@ class PatternFile {
   Result<void> verify_range(uint64_t offset, uint64_t size) const;
   // Another size is kIoError if the last byte is unreadable, which marks a lost end of file.
   Result<void> verify_size(uint64_t expected_size) const;
+  void set_content_seed(uint64_t content_seed) { pattern_ = ContentPattern(content_seed); }
   Result<void> sync_file() const;
   void drop_cached_pages() const;
   FileDescriptor release_descriptor() && { return std::move(file_); }

@@ -45,6 +45,7 @@ class ClusterChunkIo final : public ChunkIo {
   }
 
   DataServerCaller& get_caller() override { return caller_; }
+  ClusterMapFetcher& get_map_fetcher() override { return map_fetcher_; }
 
  private:
   LeaderClient root_shard_;

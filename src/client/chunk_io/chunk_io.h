@@ -6,6 +6,7 @@
 #include "base/cluster_config.h"
 #include "base/disk.h"
 #include "base/metrics.h"
+#include "client/chunk_io/cluster_map_fetcher.h"
 #include "protocol/chunk.h"
 #include "protocol/types.pb.h"
 #include "rpc/data_plane/data_server_caller.h"
@@ -42,6 +43,7 @@ class ChunkIo {
   virtual Task<Result<DiskSpace>> get_space() = 0;
 
   virtual DataServerCaller& get_caller() = 0;
+  virtual ClusterMapFetcher& get_map_fetcher() = 0;
 };
 
 }  // namespace capfs

@@ -19,6 +19,7 @@ constexpr Duration kWrongReplyExclusion = 10min;
 constexpr Duration kLatencyHalfLife = 2s;
 // An alternative source must be this much faster than the planned one, whose load is balanced.
 constexpr double kAlternativeCostFactor = 2;
+constexpr int kMaxLatencyFactor = 3;
 constexpr size_t kMaxPeerCount = 64;
 
 Counter& add_error_counter(Metrics& metrics, const std::string& cause) {
@@ -51,9 +52,8 @@ Task<std::optional<ChunkSlice>> PeerReader::read_chunk(PeerRoute route, InodeId 
       std::make_shared<Read>(std::move(request), extent->chunk().size(), Condition(loop_));
   TimePoint send_time;
   while (!read->chunk) {
-    const int pending_count = static_cast<int>(read->pending_sources.size());
-    if (pending_count > 0) {
-      if (!hedge_policy_.admit_hedge(send_time, pending_count - 1)) {
+    if (!read->pending_sources.empty()) {
+      if (!admit_hedge(*read, route.sources, send_time)) {
         co_await read->changed.wait_for(kPollInterval);
         continue;
       }
@@ -65,6 +65,18 @@ Task<std::optional<ChunkSlice>> PeerReader::read_chunk(PeerRoute route, InodeId 
     tasks_.spawn(run_request(read, *std::move(source)));
   }
   co_return read->chunk;
+}
+
+bool PeerReader::admit_hedge(const Read& read, const std::vector<Address>& sources,
+                             TimePoint send_time) {
+  // A peer that keeps delivering is busy, and a hedge would only add to the load.
+  const TimePoint delivery_time = peers_.at(read.pending_sources.back()).delivery_time;
+  if (loop_.get_time() - std::max(send_time, delivery_time) < kMinHedgeDelay) return false;
+  // Leaving a peer that another hedge has overtaken for a better one needs no budget.
+  const auto is_failed = std::bind_front(&PeerReader::has_failed, this);
+  return (std::ranges::all_of(read.pending_sources, is_failed) &&
+          !std::ranges::all_of(sources, is_failed)) ||
+         hedge_policy_.admit_hedge(send_time, static_cast<int>(read.pending_sources.size()) - 1);
 }
 
 bool PeerReader::has_failed(const Address& address) const {
@@ -117,11 +129,15 @@ Task<> PeerReader::run_request(std::shared_ptr<Read> read, Address address) {
 
   const auto own_entry = std::ranges::find(read->pending_sources, address);
   if (chunk) {
+    peer.delivery_time = loop_.get_time();
     const Duration latency = loop_.get_time() - start_time;
     peer.latency = ((3 * peer.latency.value_or(latency)) + latency) / 4;
     if (!read->chunk) {
-      mean_latency_ += (latency - mean_latency_) / 16;
-      hedge_policy_.record_latency(latency);
+      // A slow peer's replies must not raise the delay after which it counts as slow.
+      const Duration sample =
+          std::min(latency, (kMaxLatencyFactor * mean_latency_) + kPollInterval);
+      mean_latency_ += (sample - mean_latency_) / 16;
+      hedge_policy_.record_latency(sample);
       for (auto overtaken = read->pending_sources.begin(); overtaken != own_entry; ++overtaken) {
         peers_.at(*overtaken).penalty_end_time = loop_.get_time() + kPenaltyDuration;
       }

@@ -31,6 +31,7 @@ class PeerReader {
     std::multiset<TimePoint> request_times;  // Of the unanswered requests.
     std::optional<Duration> latency;
     TimePoint last_use_time;
+    TimePoint delivery_time;
     // Until then, the peer is tried last, or not at all.
     TimePoint penalty_end_time = TimePoint::min();
     TimePoint exclusion_end_time = TimePoint::min();
@@ -45,6 +46,8 @@ class PeerReader {
     std::optional<ChunkSlice> chunk;
   };
 
+  // `sources` are the untried ones, and `send_time` is that of the latest request.
+  bool admit_hedge(const Read& read, const std::vector<Address>& sources, TimePoint send_time);
   // Removes the best usable source from `sources`, and returns it.
   std::optional<Address> take_source(std::vector<Address>& sources) const;
   Duration estimate_latency(const Peer& peer) const;

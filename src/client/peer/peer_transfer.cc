@@ -5,7 +5,7 @@
 namespace capfs {
 
 std::unique_ptr<PeerTransfer> PeerTransfer::create(EventLoop& loop, const PeerNetwork& network,
-                                                   DataServerCaller& caller, Metrics& metrics,
+                                                   ChunkIo& chunk_io, Metrics& metrics,
                                                    const ClientOptions& options) {
   if (network.transport == nullptr || options.peer_mode == PeerMode::kOff) return nullptr;
   auto peers = std::make_unique<PeerTransfer>(loop, *network.transport, metrics);
@@ -15,7 +15,7 @@ std::unique_ptr<PeerTransfer> PeerTransfer::create(EventLoop& loop, const PeerNe
     return nullptr;
   }
   spdlog::debug("serving peers on address={}", address->format());
-  peers->swarms = std::make_unique<SwarmTable>(loop, caller, peers->reader, *address, options);
+  peers->swarms = std::make_unique<SwarmTable>(loop, chunk_io, peers->reader, *address, options);
   return peers;
 }
 

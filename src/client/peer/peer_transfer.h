@@ -9,7 +9,7 @@ namespace capfs {
 struct PeerTransfer {
   // Returns null if peer transfer is off, or if `network` cannot listen.
   static std::unique_ptr<PeerTransfer> create(EventLoop& loop, const PeerNetwork& network,
-                                              DataServerCaller& caller, Metrics& metrics,
+                                              ChunkIo& chunk_io, Metrics& metrics,
                                               const ClientOptions& options);
   PeerTransfer(EventLoop& loop, Transport& transport, Metrics& metrics)
       : endpoint(loop, transport), reader(loop, endpoint, metrics) {}

@@ -16,6 +16,12 @@ constexpr uint32_t kFanOut = 2;
 // A reader is scanning a file if it has read this fraction of the data before its position.
 constexpr double kMinScannedFraction = 0.25;
 
+// Of the swarm's mean rate.
+constexpr double kPassiveRateFraction = 0.4;
+constexpr double kActiveRateFraction = 0.8;
+constexpr int64_t kMinBusyFetchCount = 12;
+constexpr Duration kMinSampleDuration = 700ms;
+
 constexpr Duration kLongLifetime = 60s;
 // Only a burst of requests for one chunk is worth new connections.
 constexpr Duration kShortLifetime = 2s;
@@ -23,11 +29,18 @@ constexpr Duration kShortLifetime = 2s;
 constexpr Duration kMinRenewalInterval = 25ms;
 constexpr Duration kMaxRenewalInterval = 1s;
 constexpr Duration kIdleTimeout = 1s;
-constexpr Duration kTrackerTimeout = 2s;
-constexpr Duration kTrackerSilenceTimeout = 500ms;
+constexpr Duration kMapTimeout = 200ms;
+constexpr Duration kMapPollInterval = 2ms;
+constexpr Duration kTrackerTimeout = 5s;
+constexpr Duration kTrackerSilenceTimeout = 2s;
 // A new tracker knows all members once each has renewed. Until then, the old plan is better.
 constexpr Duration kTrackerChangeDelay = 2500ms;
 constexpr size_t kMaxFileSwarmCount = 256;
+
+template <typename T>
+Task<> fulfill_promise(Promise<T> promise, Task<T> task) {
+  promise.set_value(co_await task);
+}
 
 // The finalizer of SplitMix64.
 uint64_t mix_bits(uint64_t value) {
@@ -50,10 +63,11 @@ bool is_scanning(const CachedInode& inode, uint64_t offset) {
 
 }  // namespace
 
-SwarmTable::SwarmTable(EventLoop& loop, DataServerCaller& caller, const PeerReader& reader,
+SwarmTable::SwarmTable(EventLoop& loop, ChunkIo& chunk_io, const PeerReader& reader,
                        Address own_address, const ClientOptions& options)
     : loop_(loop),
-      caller_(caller),
+      caller_(chunk_io.get_caller()),
+      map_fetcher_(chunk_io.get_map_fetcher()),
       reader_(reader),
       own_address_(std::move(own_address)),
       options_(options) {}
@@ -71,6 +85,7 @@ Task<SwarmTable::Membership> SwarmTable::find_route(const CachedInode* inode,
   const std::shared_ptr<FileSwarm> swarm = join_file_swarm(*inode);
   if (!swarm) co_return {};
   swarm->last_fetch_time = loop_.get_time();
+  swarm->last_fetch_offset = std::max(swarm->last_fetch_offset, extent->offset());
   swarm->has_reached_end |= extent->offset() >= inode->attributes.size() / 4 * 3;
   while (!swarm->has_asked_tracker) co_await swarm->plan_changed.wait();
   co_return {compute_route(swarm->plan, own_address_, extent->offset() / kSegmentSize,
@@ -81,11 +96,19 @@ Task<SwarmTable::Membership> SwarmTable::find_route(const CachedInode* inode,
 Result<PeerRoute> SwarmTable::find_relay_route(const CachedInode& inode,
                                                const proto::Extent& extent) const {
   const auto entry = file_swarms_.find(compute_swarm_id(inode));
-  if (entry == file_swarms_.end()) {
-    return make_error(ErrorCode::kNotFound, "inode_id={} is not being scanned", inode.id);
+  if (entry == file_swarms_.end() || entry->second->request.is_passive()) {
+    return make_error(ErrorCode::kNotFound, "inode_id={} is not being relayed", inode.id);
   }
   return compute_route(entry->second->plan, own_address_, extent.offset() / kSegmentSize,
                        /*must_relay=*/true);
+}
+
+bool SwarmTable::is_relay(const CachedInode& inode, uint64_t offset) const {
+  const auto entry = file_swarms_.find(compute_swarm_id(inode));
+  return entry != file_swarms_.end() && entry->second->plan.member_count() > 1 &&
+         compute_route(entry->second->plan, own_address_, offset / kSegmentSize,
+                       /*must_relay=*/false)
+                 .rank != kLeafRank;
 }
 
 proto::JoinSwarmRequest SwarmTable::make_request(uint64_t swarm_id, uint32_t row_size,
@@ -105,7 +128,7 @@ Task<PeerRoute> SwarmTable::find_referral(const proto::Extent* extent) {
   const proto::ChunkId& id = extent->chunk().id();
   const uint64_t swarm_id =
       mix_bits(mix_bits(mix_bits(id.shard_id()) + id.session_id()) + id.sequence());
-  const std::optional<ServerIndex> tracker_index = select_tracker(swarm_id);
+  const std::optional<ServerIndex> tracker_index = co_await find_tracker(swarm_id);
   if (!tracker_index) co_return {};
   const auto plan = co_await call_tracker(
       *tracker_index,
@@ -126,6 +149,8 @@ std::shared_ptr<SwarmTable::FileSwarm> SwarmTable::join_file_swarm(const CachedI
       kMaxRowSize);
   auto swarm = std::make_shared<FileSwarm>(make_request(swarm_id, row_size, kLongLifetime),
                                            Condition(loop_));
+  swarm->sample_time = loop_.get_time();
+  swarm->sample_offset = inode.reads.scan_offset;
   file_swarms_.emplace(swarm_id, swarm);
   tasks_.spawn(renew_membership(swarm));
   return swarm;
@@ -138,15 +163,16 @@ Task<> SwarmTable::renew_membership(std::shared_ptr<FileSwarm> swarm) {
   Duration interval = kMinRenewalInterval;
   do {
     const std::optional<ServerIndex> previous_index =
-        std::exchange(tracker_index, select_tracker(request.swarm_id()));
+        std::exchange(tracker_index, co_await find_tracker(request.swarm_id()));
     if (previous_index != tracker_index && request.has_position()) {
       plan_acceptance_time = loop_.get_time() + kTrackerChangeDelay;
     }
     if (tracker_index) {
+      report_rate(*swarm);
       report_failed_members(*swarm);
       auto plan = co_await call_tracker(*tracker_index, request);
       if (plan && loop_.get_time() >= plan_acceptance_time) {
-        request.set_position(plan->position());
+        if (!request.is_passive()) request.set_position(plan->position());
         swarm->plan = *std::move(plan);
       }
     }
@@ -164,6 +190,26 @@ Task<> SwarmTable::renew_membership(std::shared_ptr<FileSwarm> swarm) {
   std::ignore = co_await call_tracker(*tracker_index, request);
 }
 
+// A slow relay would hold up its row and the rows below, so it stops relaying until it keeps pace.
+void SwarmTable::report_rate(FileSwarm& swarm) const {
+  proto::JoinSwarmRequest& request = swarm.request;
+  request.clear_bytes_per_second();
+  const std::chrono::duration<double> elapsed = loop_.get_time() - swarm.sample_time;
+  if (elapsed < kMinSampleDuration || swarm.has_reached_end) return;
+  swarm.sample_time = loop_.get_time();
+  const uint64_t start_offset =
+      std::exchange(swarm.sample_offset, std::max(swarm.sample_offset, swarm.last_fetch_offset));
+  const double rate = static_cast<double>(swarm.sample_offset - start_offset) / elapsed.count();
+  request.set_bytes_per_second(static_cast<uint64_t>(rate));
+  // A member that merely waits for a slow relay has received the other chunks of its window.
+  const bool is_link_busy = swarm.activity.use_count() > kMinBusyFetchCount;
+  const double fraction = request.is_passive() ? kActiveRateFraction : kPassiveRateFraction;
+  const bool was_slow = std::exchange(
+      swarm.is_slow,
+      is_link_busy && rate < fraction * static_cast<double>(swarm.plan.mean_bytes_per_second()));
+  if (swarm.is_slow == was_slow) request.set_is_passive(swarm.is_slow);
+}
+
 void SwarmTable::report_failed_members(FileSwarm& swarm) const {
   swarm.request.clear_failed_members();
   for (const auto* rows : {&swarm.plan.upstream_rows(), &swarm.plan.exchange_rows()}) {
@@ -177,29 +223,46 @@ void SwarmTable::report_failed_members(FileSwarm& swarm) const {
   }
 }
 
-// Rendezvous hashing: all clients agree, and a failure moves only the failed server's swarms.
+// Rendezvous hashing, so a failure moves only the failed server's swarms. Only the map counts: if
+// clients left a tracker that is merely slow, each fragment of the swarm would load the servers.
 std::optional<ServerIndex> SwarmTable::select_tracker(uint64_t swarm_id) const {
   const proto::ClusterMap& map = *caller_.get_map();
   std::optional<std::pair<uint64_t, ServerIndex>> best;
   for (ServerIndex index = 0; std::cmp_less(index, map.servers_size()); ++index) {
     const std::pair candidate(mix_bits(swarm_id + mix_bits(index)), index);
-    if (!map.servers(static_cast<int>(index)).is_up() || (best && candidate < *best)) continue;
-    if (caller_.has_failed(index)) {
-      caller_.probe_server(index);
-    } else {
+    if (map.servers(static_cast<int>(index)).is_up() && (!best || candidate > *best))
       best = candidate;
-    }
   }
   if (!best) return std::nullopt;
   return best->second;
 }
 
+Task<std::optional<ServerIndex>> SwarmTable::find_tracker(uint64_t swarm_id) {
+  for (const TimePoint deadline = loop_.get_time() + kMapTimeout; loop_.get_time() < deadline;) {
+    if (const std::optional<ServerIndex> index = select_tracker(swarm_id)) co_return index;
+    map_fetcher_.request_refresh();
+    co_await sleep_for(loop_, kMapPollInterval);
+  }
+  co_return std::nullopt;
+}
+
 Task<Result<proto::JoinSwarmResponse>> SwarmTable::call_tracker(ServerIndex tracker_index,
                                                                 proto::JoinSwarmRequest request) {
-  CAPFS_CO_ASSIGN_OR_RETURN(auto reply, co_await caller_.call<proto::JoinSwarmResponse>(
-                                            tracker_index, std::move(request), {},
-                                            kTrackerSilenceTimeout, kTrackerTimeout));
-  co_return std::move(reply.body);
+  const Promise<Result<Reply<proto::JoinSwarmResponse>>> promise(loop_);
+  TaskScope scope;
+  scope.spawn(fulfill_promise(
+      promise, caller_.call<proto::JoinSwarmResponse>(tracker_index, std::move(request), {},
+                                                      kTrackerSilenceTimeout, kTrackerTimeout,
+                                                      Priority::kHigh)));
+  while (caller_.get_map()->servers(static_cast<int>(tracker_index)).is_up()) {
+    std::optional reply = co_await promise.wait_for(kDataPollInterval);
+    if (caller_.is_silent(tracker_index)) map_fetcher_.request_refresh();
+    if (!reply) continue;
+    CAPFS_CO_RETURN_IF_ERROR(*reply);
+    map_fetcher_.observe_version(tracker_index, (*reply)->body.map_version());
+    co_return std::move((*reply)->body);
+  }
+  co_return make_error(ErrorCode::kUnavailable, "server_index={} is down", tracker_index);
 }
 
 }  // namespace capfs

@@ -4,9 +4,9 @@
 #include <memory>
 
 #include "client/cached_inode.h"
+#include "client/chunk_io/chunk_io.h"
 #include "client/client_options.h"
 #include "client/peer/peer_reader.h"
-#include "rpc/data_plane/data_server_caller.h"
 
 namespace capfs {
 
@@ -21,14 +21,16 @@ class SwarmTable {
     std::shared_ptr<const void> activity;
   };
 
-  SwarmTable(EventLoop& loop, DataServerCaller& caller, const PeerReader& reader,
-             Address own_address, const ClientOptions& options);
+  SwarmTable(EventLoop& loop, ChunkIo& chunk_io, const PeerReader& reader, Address own_address,
+             const ClientOptions& options);
 
   // Returns the route for the whole chunk of `extent`, in bounded time.
   Task<Membership> find_route(const CachedInode* inode, const proto::Extent* extent);
   // Returns the route for a fetch on behalf of a peer. Fails with kNotFound unless this client is
   // scanning the file and will therefore need the chunk itself.
   Result<PeerRoute> find_relay_route(const CachedInode& inode, const proto::Extent& extent) const;
+  // True if other members are likely to ask this client for the chunk at `offset`.
+  bool is_relay(const CachedInode& inode, uint64_t offset) const;
 
  private:
   struct FileSwarm {
@@ -37,7 +39,12 @@ class SwarmTable {
     proto::JoinSwarmResponse plan;
     bool has_asked_tracker = false;
     bool has_reached_end = false;
+    bool is_slow = false;  // In the last interval. Two in a row change the role.
     TimePoint last_fetch_time;
+    uint64_t last_fetch_offset = 0;
+    // The start of the interval over which the next rate is measured.
+    TimePoint sample_time;
+    uint64_t sample_offset = 0;
     std::shared_ptr<const void> activity = std::make_shared<std::monostate>();
   };
 
@@ -47,13 +54,17 @@ class SwarmTable {
   // Returns null if the table is full.
   std::shared_ptr<FileSwarm> join_file_swarm(const CachedInode& inode);
   Task<> renew_membership(std::shared_ptr<FileSwarm> swarm);
+  void report_rate(FileSwarm& swarm) const;
   void report_failed_members(FileSwarm& swarm) const;
   std::optional<ServerIndex> select_tracker(uint64_t swarm_id) const;
+  // Waits briefly for a map in which a server is up.
+  Task<std::optional<ServerIndex>> find_tracker(uint64_t swarm_id);
   Task<Result<proto::JoinSwarmResponse>> call_tracker(ServerIndex tracker_index,
                                                       proto::JoinSwarmRequest request);
 
   EventLoop& loop_;
   DataServerCaller& caller_;
+  ClusterMapFetcher& map_fetcher_;
   const PeerReader& reader_;
   Address own_address_;
   const ClientOptions& options_;

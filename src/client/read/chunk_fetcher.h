@@ -34,6 +34,10 @@ class ChunkFetcher {
   // below `requester_rank`. Fails with kNotFound otherwise, and like fetch_extent().
   Task<Result<Buffer>> fetch_for_peer(FillToken token, proto::Extent extent,
                                       FetchRank requester_rank);
+  // True if peers are likely to ask for the chunk of `extent`, which should then stay in memory.
+  bool is_relayed(const CachedInode& inode, const proto::Extent& extent) const {
+    return peers_ != nullptr && peers_->swarms->is_relay(inode, extent.offset());
+  }
 
  private:
   struct Transfer {

@@ -28,10 +28,12 @@ class DataServerCaller {
   Result<void> install_map(proto::ClusterMap map);
 
   // Fails with the server's error, with kUnavailable if the connection fails or the server stays
-  // silent for `silence_timeout`, or with kTimeout after `timeout`.
+  // silent for `silence_timeout`, or with kTimeout after `timeout`. A kHigh call, which must be
+  // small, uses the connection of the pings.
   template <typename Response, typename Request>
   Task<Result<Reply<Response>>> call(ServerIndex server_index, Request request, Buffer payload,
-                                     Duration silence_timeout, Duration timeout = 60s) {
+                                     Duration silence_timeout, Duration timeout = 60s,
+                                     Priority priority = Priority::kNormal) {
     Server& server = servers_.at(server_index);
     const uint32_t connection_index = server.connections.select_connection();
     const auto tracked_call = server.connections.track_call(connection_index);
@@ -39,12 +41,15 @@ class DataServerCaller {
     const TimePoint start_time = loop_.get_time();
     const Promise<Result<Reply<Response>>> reply(loop_);
     TaskScope scope;
-    scope.spawn(
-        complete_call(server_index, reply,
-                      endpoint_.call<Response>(get_address(server_index), std::move(request),
-                                               {.timeout = timeout,
-                                                .connection_index = connection_index,
-                                                .payload = std::move(payload)})));
+    scope.spawn(complete_call(
+        server_index, reply,
+        endpoint_.call<Response>(
+            get_address(server_index), std::move(request),
+            {.timeout = timeout,
+             .priority = priority,
+             .connection_index = priority == Priority::kHigh ? ConnectionSelector::kConnectionCount
+                                                             : connection_index,
+             .payload = std::move(payload)})));
     while (true) {
       if (auto result = co_await reply.wait_for(kDataPollInterval)) co_return std::move(*result);
       CAPFS_CO_RETURN_IF_ERROR(check_waiting_call(server_index, start_time, silence_timeout));

@@ -85,7 +85,8 @@ class LoadWorker {
       const std::filesystem::path directory = options.cache_directory / std::to_string(index);
       ClientOptions client_options = options.client_options.client_options;
       client_options.client_name = get_host_name() + ":" + directory.native();
-      client_options.peer_mode = get_peer_mode(options.client_options.peer_mode_name);
+      client_options.peer_mode =
+          select_peer_mode(runtime_->get_config(), options.client_options.peer_mode_name);
       CAPFS_ASSIGN_OR_RETURN(hosted.client,
                              DirectClient::create(*runtime_, *network, directory, client_options));
       hosted.target =

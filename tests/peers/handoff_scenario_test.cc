@@ -1,0 +1,79 @@
+// Times are simulated, in units of the link's time for the file.
+
+#include <gtest/gtest.h>
+
+#include "peers/peer_scenario.h"
+
+namespace capfs::sim {
+namespace {
+
+PeerScenarioResult run_verified(const PeerScenario& scenario) {
+  PeerScenarioResult result = run_peer_scenario(scenario);
+  EXPECT_EQ(result.failed_read_count, 0);
+  return result;
+}
+
+TEST(PeerScenarioTest, SimultaneousReadersRelieveTheDataServers) {
+  const PeerScenarioResult with_peers = run_verified({.data_server_count = 3});
+  const PeerScenarioResult without_peers =
+      run_verified({.peer_mode = PeerMode::kOff, .data_server_count = 3});
+  EXPECT_LT(with_peers.get_server_share(), 0.2);
+  EXPECT_EQ(without_peers.uploaded_bytes, 0);
+  EXPECT_LT(3 * with_peers.relative_times.back(), without_peers.relative_times.back());
+  EXPECT_LT(with_peers.max_uploaded_bytes, 1.6 * PeerScenario().file_size);
+}
+
+TEST(PeerScenarioTest, ReferralsRelieveTheDataServers) {
+  EXPECT_LT(run_verified({.peer_mode = PeerMode::kReferrals}).get_server_share(), 0.2);
+}
+
+TEST(PeerScenarioTest, LateReadersFetchFromThoseThatHaveFinished) {
+  EXPECT_LT(run_verified({.start_spread = 50}).get_server_share(), 0.3);
+}
+
+TEST(PeerScenarioTest, BurstForOneChunkIsServedByPeersOverBoundedConnections) {
+  const PeerScenarioResult result = run_verified({.reader_count = 60, .file_size = kMiB});
+  EXPECT_LT(result.get_server_share(), 0.1);
+  EXPECT_LE(result.max_connection_count, 10);
+}
+
+TEST(PeerScenarioTest, SlowReadersDoNotSetTheRateOfTheOthers) {
+  const PeerScenarioResult result = run_verified({.file_size = 256 * kMiB, .slow_reader_count = 2});
+  // A slow reader takes 10.
+  EXPECT_LT(result.relative_times.back(), 6);
+}
+
+TEST(PeerScenarioTest, PartialReadersDoNotFetchForTheOthers) {
+  const PeerScenario scenario{
+      .reader_count = 12, .file_size = 128 * kMiB, .partial_reader_count = 4};
+  EXPECT_LT(run_verified(scenario).max_partial_reader_bytes, 0.25 * scenario.file_size);
+}
+
+TEST(PeerScenarioTest, PowerLossOfReadersAndTheTrackerCausesNoTimeoutOrStampede) {
+  const PeerScenarioResult result =
+      run_verified({.dying_reader_count = 3, .does_tracker_die = true});
+  EXPECT_GT(result.hedge_count, 0);
+  // A request's timeout is 15 units.
+  EXPECT_LT(result.relative_times.back(), 10);
+  EXPECT_LT(result.get_server_share(), 0.3);
+}
+
+TEST(PeerScenarioTest, WrongBytesFromPeersAreNeverReturned) {
+  for (const PeerMode mode : {PeerMode::kTrees, PeerMode::kReferrals}) {
+    EXPECT_GT(run_verified({.peer_mode = mode, .reader_count = 12, .corrupting_reader_count = 6})
+                  .wrong_reply_count,
+              0);
+  }
+}
+
+TEST(PeerScenarioTest, UploadStaysWithinItsLimit) {
+  const PeerScenario scenario{.reader_count = 8, .upload_bytes_per_second = 10 * kMiB};
+  const PeerScenarioResult result = run_verified(scenario);
+  const double seconds = result.relative_times.back() * static_cast<double>(scenario.file_size) /
+                         static_cast<double>(scenario.link_bytes_per_second);
+  EXPECT_GT(result.max_uploaded_bytes, 0);
+  EXPECT_LT(result.max_uploaded_bytes, (seconds + 0.2) * 10 * kMiB);
+}
+
+}  // namespace
+}  // namespace capfs::sim
