@@ -94,11 +94,14 @@ Task<SwarmTable::Membership> SwarmTable::find_route(const CachedInode* inode,
 }
 
 Result<PeerRoute> SwarmTable::find_relay_route(const CachedInode& inode,
-                                               const proto::Extent& extent) const {
+                                               const proto::Extent& extent) {
   const auto entry = file_swarms_.find(compute_swarm_id(inode));
-  if (entry == file_swarms_.end() || entry->second->request.is_passive()) {
+  // The last condition bounds what a reader wastes if it stops early.
+  if (entry == file_swarms_.end() || entry->second->request.is_passive() ||
+      entry->second->relayed_bytes >= inode.reads.scanned_bytes) {
     return make_error(ErrorCode::kNotFound, "inode_id={} is not being relayed", inode.id);
   }
+  entry->second->relayed_bytes += extent.chunk().size();
   return compute_route(entry->second->plan, own_address_, extent.offset() / kSegmentSize,
                        /*must_relay=*/true);
 }

@@ -28,7 +28,7 @@ class SwarmTable {
   Task<Membership> find_route(const CachedInode* inode, const proto::Extent* extent);
   // Returns the route for a fetch on behalf of a peer. Fails with kNotFound unless this client is
   // scanning the file and will therefore need the chunk itself.
-  Result<PeerRoute> find_relay_route(const CachedInode& inode, const proto::Extent& extent) const;
+  Result<PeerRoute> find_relay_route(const CachedInode& inode, const proto::Extent& extent);
   // True if other members are likely to ask this client for the chunk at `offset`.
   bool is_relay(const CachedInode& inode, uint64_t offset) const;
 
@@ -42,6 +42,7 @@ class SwarmTable {
     bool is_slow = false;  // In the last interval. Two in a row change the role.
     TimePoint last_fetch_time;
     uint64_t last_fetch_offset = 0;
+    uint64_t relayed_bytes = 0;  // Fetched because a peer asked first.
     // The start of the interval over which the next rate is measured.
     TimePoint sample_time;
     uint64_t sample_offset = 0;
