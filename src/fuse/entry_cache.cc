@@ -20,6 +20,8 @@ constexpr Duration kExpiryTimeout = 250ms;
 // change, which is usually one of many.
 constexpr Duration kPauseAfterFence = 10s;
 constexpr Duration kPauseAfterChange = 1s;
+// The lookup of a retry may hold the lock that the expiry needs.
+constexpr Duration kRetryDelayLimit = 20ms;
 constexpr Duration kConfirmationPollInterval = 2ms;
 // Far more than the kernel needs to process a reply.
 constexpr Duration kConfirmingCpuTime = 20ms;
@@ -151,7 +153,8 @@ EntryCache::ChangeScope EntryCache::begin_change(Request& request,
     }
   }
   // A retry looks every name up again. bind() sends MKNOD and does not retry.
-  if (has_cached_name && header.opcode != FUSE_MKNOD && !nodes_.is_retrying(header.pid)) {
+  if (header.opcode != FUSE_MKNOD && !nodes_.is_retrying(header.pid) &&
+      (expire_destination_listing(header.pid, names) || has_cached_name)) {
     nodes_.request_retry(request, /*needs_private_node=*/header.opcode == FUSE_CREATE);
     return nullptr;
   }
@@ -169,16 +172,36 @@ EntryCache::ChangeScope EntryCache::begin_change(Request& request,
     entry->must_be_removed |= is_rename && has_unconfirmed_lookup;
     invalidate_at_once(entry);
   }
-  const uint32_t rmdir_count = header.opcode == FUSE_RMDIR ? 1 : 0;
-  running_rmdir_count_ += rmdir_count;
-  return {this, [this, names, rmdir_count](void*) {
-            running_rmdir_count_ -= rmdir_count;
+  const uint32_t child_lock_count = is_rename || header.opcode == FUSE_RMDIR ? 1 : 0;
+  child_lock_count_ += child_lock_count;
+  return {this, [this, names, child_lock_count](void*) {
+            child_lock_count_ -= child_lock_count;
             for (const EntryName& name : names) {
               --name.parent->group->running_entry_change_count;
               --name.parent->running_request_count;
               expirer_.record_lock_release(*name.parent);
             }
           }};
+}
+
+bool EntryCache::expire_destination_listing(uint32_t thread_id,
+                                            const std::vector<EntryName>& names) {
+  const Capability listing(names.back().parent->inode_id, kList);
+  if (get_shard_id(listing.first) == get_shard_id(names.front().parent->inode_id)) return false;
+  const std::vector<EntryPointer> entries = find_covered_entries(listing, listing);
+  if (entries.empty()) return false;
+  std::erase_if(awaited_expiries_, [](const auto& item) { return item.second.expired(); });
+  for (const EntryPointer& entry : entries) {
+    if (entry->running_expiry_count == 0) start_expiry(entry);
+  }
+  awaited_expiries_[thread_id] = entries.back();
+  return true;
+}
+
+Task<> EntryCache::wait_for_started_expiries(uint32_t thread_id) {
+  const auto item = awaited_expiries_.extract(thread_id);
+  const EntryPointer entry = item ? item.mapped().lock() : nullptr;
+  if (entry && entry->running_expiry_count > 0) co_await entry->changed.wait_for(kRetryDelayLimit);
 }
 
 void EntryCache::invalidate_other_nodes_entries(const EntryName& name) {
@@ -200,8 +223,10 @@ Task<> EntryCache::invalidate_inode(InodeId inode_id, CapabilityBits lost_bits) 
   }
   for (const EntryPointer& entry : entries) {
     if (entry->running_expiry_count == 0) start_expiry(entry);
-    // rmdir() also locks the directory that it removes, whose shard may revoke from this client.
-    if (running_rmdir_count_ > 0 && has_bits(lost_bits, kName | kList)) fence_entry(*entry);
+    // The directory's shard may be revoking for this client's own change, which holds the lock.
+    if (child_lock_count_ > 0 && (has_bits(lost_bits, kName | kList) ||
+                                  entry->name.parent->group->running_entry_change_count > 0))
+      fence_entry(*entry);
   }
   TimePoint deadline = loop_.get_time() + kExpiryTimeout;
   for (const EntryPointer& entry : entries) {

@@ -42,6 +42,9 @@ class EntryCache {
   // answered ESTALE for that purpose, and the kernel will repeat the request.
   ChangeScope begin_change(Request& request, const std::vector<EntryName>& names);
 
+  // Call before a lookup. Briefly delays a retry until the expiries of begin_change() have ended.
+  Task<> wait_for_started_expiries(uint32_t thread_id);
+
   // Resumes when no entry that is cached under `lost_bits` of `inode_id` is usable.
   Task<> invalidate_inode(InodeId inode_id, CapabilityBits lost_bits);
   // The same for all entries that are cached under a capability of the shard, at once.
@@ -68,6 +71,10 @@ class EntryCache {
   std::vector<EntryPointer> find_covered_entries(Capability first, Capability last) const;
   void confirm_lookup(uint32_t thread_id);
 
+  // A rename to another shard revokes this client's kList there, while it holds that directory's
+  // lock. Returns true if it has started to expire the absent names, so that a retry needs no
+  // fence.
+  bool expire_destination_listing(uint32_t thread_id, const std::vector<EntryName>& names);
   // A directory that another client has moved has a node under each parent.
   void invalidate_other_nodes_entries(const EntryName& name);
   void invalidate_at_once(const EntryPointer& entry);
@@ -84,7 +91,10 @@ class EntryCache {
   Gauge& entry_gauge_;
   std::map<std::pair<NodeId, std::string>, EntryPointer> entries_;
   std::set<std::pair<Capability, Entry*>> covered_entries_;
-  uint32_t running_rmdir_count_ = 0;
+  // The running changes that may hold the lock of a directory that they remove or move.
+  uint32_t child_lock_count_ = 0;
+  // By thread ID: the last expiry that its retry should wait for.
+  std::unordered_map<uint32_t, std::weak_ptr<Entry>> awaited_expiries_;
   // By thread ID. The thread may not yet have processed the reply that gave the entry a timeout.
   std::unordered_map<uint32_t, Entry*> unconfirmed_entries_;
   // Entries that were looked up and not cached, by the lower bits of their hash.

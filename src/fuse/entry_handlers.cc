@@ -62,6 +62,7 @@ NodePointer EntryHandlers::look_up_node(const Request& request, const Node& pare
 }
 
 HandlerTask EntryHandlers::look_up(Request* request, NodePointer parent, std::string name) {
+  co_await context_.entries.wait_for_started_expiries(request->get_header().pid);
   CAPFS_CO_ASSIGN_OR_RETURN(const EntryResult result,
                             co_await context_.client.look_up(parent->inode_id, name));
   reply_entry(*request, {std::move(parent), std::move(name)}, result);

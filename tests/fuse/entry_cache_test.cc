@@ -102,6 +102,33 @@ TEST_F(EntryCacheTest, ChangeThroughOneNodeOfMovedDirectoryReachesTheOther) {
   EXPECT_EQ(get_errno(faccessat(old_node.get(), "name", F_OK, 0)), ENOENT);
 }
 
+// The destination's shard revokes the absent names while the rename holds the directory's lock.
+TEST_F(EntryCacheTest, ConcurrentRenamesAcrossShardsExpireAbsentNames) {
+  constexpr int kSourceCount = 12;
+  for (int index = 0; index < kSourceCount; ++index) {
+    std::filesystem::create_directory(get_path(0, std::to_string(index)));
+    write_file(get_path(0, fmt::format("{}/file", index)), "content");
+  }
+  cache_entry("absent");
+  for (int index = 0; index < kSourceCount; ++index) cache_entry(std::to_string(index));
+  std::vector<std::future<int>> renames(kSourceCount);
+  for (int index = 0; index < kSourceCount; ++index) {
+    renames[index] = start_thread([this, index] {
+      return get_errno(rename(get_path(0, fmt::format("{}/file", index)).c_str(),
+                              get_entry_path(0, std::to_string(index)).c_str()));
+    });
+  }
+  for (int index = 0; index < kSourceCount; ++index) {
+    const int error_number = renames[index].get();
+    // A stalled machine can make the expiry miss the retry.
+    ASSERT_THAT(error_number, testing::AnyOf(0, ESTALE));
+    EXPECT_EQ(get_lookup_errno(get_entry_path(0, std::to_string(index))),
+              error_number == 0 ? 0 : ENOENT);
+  }
+  write_file(get_entry_path(1, "absent"), "content");
+  EXPECT_EQ(read_file(get_entry_path(0, "absent")), "content");
+}
+
 // The metadata server can be paused without a lapse of the lease.
 class LongLeaseEntryTest : public EntryCacheTest {
  public:
