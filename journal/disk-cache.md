@@ -95,3 +95,8 @@ errors, a full disk and a stalled disk. Each safeguard was then removed in turn:
 | SHA-256 check | both tests with recomputed CRCs and the every-byte test fail |
 | Pins; waiting for a victim's writes | the test program crashes |
 | Keeping hot entries; the hit filter | the scan test fails |
+
+## Later changes
+
+Blocks are now hashed with BLAKE3, and large extents go to the least busy of eight segments; see [data-pipeline.md](data-pipeline.md). The mount of 1,000,000 entries then
+took 0.66 s from the device and 0.40 s from the page cache, with 119 MiB of heap, at a load average of 85.

@@ -43,3 +43,22 @@ not tried: it needs a kernel module on every worker, and OpenSSL 3.0 offloads on
   parses at first use. The context now parses them before threads share it.
 - OpenSSL 3.0 never updates keys by itself, and a busy connection passes the AES-GCM record limit in minutes. The session
   counts records and updates the key.
+
+## Our own record layer
+
+With [the hash replaced](data-pipeline.md), OpenSSL's cipher was the largest cost in user space. CPU-seconds per GiB for 16 KiB records in the core's cache:
+
+| Library | Cost |
+|---|---|
+| OpenSSL 3.0, which has no VAES code | 0.48 |
+| libgcrypt 1.10 | 0.36 |
+| Intel multi-buffer crypto 1.3, AVX2 without VAES | 0.31 |
+| The same with VAES and AVX-512 | 0.06 |
+
+An OpenSSL provider around that library would keep OpenSSL's record layer, with its copy on each side. It was not built. We take the traffic secrets after the handshake, as
+kernel TLS does, and protect the records ourselves: about 200 lines for one cipher suite, alerts and key updates. The wire format is unchanged, and a test exchanges padded
+records and key updates with OpenSSL. The OpenSSL session is freed after the handshake. The change took a reader from 3.1 to 2.7 CPU-s per GiB and the data servers from 2.0
+to 1.4.
+
+We expected encryption directly from the chunk to beat a copy. For a chunk outside the core's cache it cost 0.22, with software prefetch 0.24 to 0.28, and a copy followed by
+encryption in place 0.12 to 0.18. In the data servers' profile the copy gained less: 0.20 became 0.17.
