@@ -110,9 +110,8 @@ class PosixFile final : public DiskFile {
  private:
   // POSIX_FADV_DONTNEED starts the write-back of dirty pages, and drops those that are clean.
   void charge_page_cache(uint64_t size) {
-    if (budget_->admit_write(size, std::chrono::steady_clock::now()) ||
-        (excess_bytes_ += size) < kPageDropInterval)
-      return;
+    if (budget_->admit_write(size, std::chrono::steady_clock::now())) return;
+    if (excess_bytes_.fetch_add(size) + size < kPageDropInterval) return;
     excess_bytes_ = 0;
     posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED);
   }

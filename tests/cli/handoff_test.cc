@@ -122,6 +122,7 @@ TEST_F(HandoffTest, AllowedFailuresKeepTheExitStatus) {
   auto reader = start_reader(cluster.get_temporary_directory());
   EXPECT_OK(run_handoff({"--readers=1", "--listen", writer_address, "--allow-failures=2"})
                 .check_success());
+  EXPECT_EQ(reader.get().exit_status, kFailureStatus);
 }
 
 TEST_F(HandoffTest, FailedReadIsInfiniteAndFailsTheRun) {

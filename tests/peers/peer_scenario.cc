@@ -111,7 +111,8 @@ class ScenarioRun {
       if (!expected.starts_with(part.get_view())) co_return false;
       expected.remove_prefix(part.size());
     }
-    co_return expected.empty();
+    const bool is_complete = expected.empty();
+    co_return is_complete;
   }
 
   Task<> read_file(Reader* reader) {
