@@ -23,12 +23,16 @@ class ScenarioRun {
   explicit ScenarioRun(const PeerScenario& scenario)
       : scenario_(scenario),
         link_time_(scenario.file_size * std::nano::den / scenario.link_bytes_per_second),
-        // The simulated clients share the buffers of a memory cache, but not those of a disk.
+        // The simulated clients share the buffers that peers send, but not those of a disk or a
+        // server.
         cluster_(
             {.seed = scenario.seed,
              .data_server_count = scenario.data_server_count,
              .client_count = scenario.reader_count + 1,
-             .client_options = {.memory_cache_bytes = (2 * scenario.file_size) + (256 * kMiB),
+             .client_options = {.memory_cache_bytes =
+                                    (128 * kMiB) + (scenario.peer_mode == PeerMode::kOff
+                                                        ? 0
+                                                        : 2 * scenario.file_size),
                                 .disk_cache_bytes = 0,
                                 .peer_mode = scenario.peer_mode,
                                 .peer_upload_bytes_per_second = scenario.upload_bytes_per_second}}),
