@@ -7,8 +7,8 @@ release. `tar` added one round trip each for the times, the owner and the mode.
 
 ## Roofline
 
-A create needs 6.3 FUSE requests (counted), or about 200 µs at 30 µs each: 5,000 files per second. A replicated operation had nine serial
-thread wake-ups, and on a real disk also a sync. So no create that waits for the log can reach that rate. With `fsync`, the create, the
+A create needs 6.3 FUSE requests (counted), or about 200 µs at 30 µs each: 5,000 files per second. By the code, a replicated operation had nine
+serial thread wake-ups, and on a real disk also a sync. So no create that waits for the log can reach that rate. With `fsync`, the create, the
 chunk write and the commit remain in series.
 
 ## What a lost batch leaves behind
@@ -33,7 +33,7 @@ of which 2 and 1 were lost creates. The rest were correct, and none was absent.
 ## What each change gained
 
 `fsbench --workloads=create --file-count=320` on tmpfs, three alternating rounds. The machine was saturated (load average 120 to 160 on 32
-cores), so the rates are several times below those of an idle one, and the context switches are the steadier measure. They cover both
+cores), so the rates vary widely, and the context switches are the steadier measure. They cover both
 workloads and the start of the cluster.
 
 | Cumulative | Creates/s | With `fsync` | Context switches of the metadata servers, thousands |
@@ -50,7 +50,8 @@ the nine wake-ups. It is rate-limited, because a saturated loop should leave sys
 
 - The client took `kCreate` from every report of the directory. A report that crossed the end of the batch gave it a bit that the log no
   longer had, and 127 of 300 simulator seeds failed. Now only the reply that starts a batch sets it.
-- A listing is a query outside the request stream, and could overtake the creates. It now waits for them.
+- The simulator's checker took the log as the truth, in which a batched create comes after its return. It now adds such a create to the
+  history at the return, and requires that it is logged or that its directory becomes incomplete. Without the marker, 7 of 300 seeds fail.
 
 ## Not done
 
