@@ -46,3 +46,12 @@ for 256 chunks, and no server was marked down.
   restart, a read then waited 5 s for a dead replica although the restarted one had the chunk.
 - Writes were first balanced by the calls to each primary, which left one of seven servers with 24
   chunks where 30 were expected. They are now balanced by the writes in progress on every member.
+
+## When an operation gives up
+
+Hashing small chunks on the event loop shifted the simulated timing, and two tests showed that `kUnavailable` came too early. Callers retry after it, so the cost was a delay only.
+
+- Ten refusals by servers that were just joining ended a write shortly before they could accept it. A newer map now allows a further attempt, up to 20.
+- A write waited 1 s for a usable server, and the map with a restarted server had not reached it by then; two heartbeats alone take that long. It now waits 3 s from its last attempt.
+
+With both changes, `ChunkIoTest.MinorityTakesNoWrites` and the two `RebootTest` cases pass on seeds 1 to 100.

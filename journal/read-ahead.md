@@ -33,4 +33,5 @@ An image of files far below 64 KiB cannot meet 15%, because a block is the unit 
 - **The window was not the only waste.** A test of sparse reads at unaligned offsets still fetched more than twice their size. A read whose first block was cached or in
   flight missed as a whole, and fetched all of its blocks again. Reads are now split where the state of their blocks changes.
 - **One segment is not one request.** After 8,192 random 4 KiB writes to a 1 GiB file, a sequential read ran at 551 MB/s, about half the usual rate, because read-ahead
-  fetched the extents of a segment one after the other. It now makes one request for each chunk, all at once.
+  fetched the extents of a segment one after the other. It now makes one request for each chunk, all at once. The read then ran at 673 MB/s, in a run where a file
+  without overwrites gave 710.

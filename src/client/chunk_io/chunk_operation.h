@@ -96,7 +96,10 @@ class ChunkOperation {
 
  private:
   static constexpr size_t kMaxAttemptCount = 10;
-  static constexpr Duration kTargetWaitTimeout = 1s;
+  // Outlasts the return of a restarted server: a heartbeat that fails on the old connection, the
+  // next one, and the fetch of the new map.
+  static constexpr Duration kTargetWaitTimeout = 3s;
+  static constexpr Duration kLateAttemptInterval = 1s;
   static constexpr Duration kPenaltyDuration = 3s;
 
   Result<void> start_attempt_if_needed() {
@@ -109,7 +112,7 @@ class ChunkOperation {
     // operation from ending, so attempts continue beyond the limit at a low rate.
     if (attempt_count_ >= max_attempt_count &&
         (pending.empty() || pending.size() >= kMaxAttemptCount ||
-         context_.loop.get_time() - last_attempt_time_ < kTargetWaitTimeout)) {
+         context_.loop.get_time() - last_attempt_time_ < kLateAttemptInterval)) {
       return {};
     }
     bool is_hedge = false;
