@@ -71,7 +71,7 @@ capfs_add_layer(client capfs_rpc)
 capfs_add_layer(fuse capfs_client PkgConfig::FUSE)
 capfs_add_layer(cli capfs_data capfs_fuse capfs_metadata absl::cleanup absl::strings CLI11::CLI11
                 nlohmann_json::nlohmann_json)
-set_source_files_properties(src/cli/command_line.cc PROPERTIES
+set_source_files_properties(src/cli/command_line.cc src/cli/monitoring/metrics_server.cc PROPERTIES
                             COMPILE_DEFINITIONS CAPFS_VERSION="${PROJECT_VERSION}")
 
 add_executable(capfs src/main.cc)

@@ -16,6 +16,8 @@ install(FILES packaging/systemd/capfs-expire@.service packaging/systemd/capfs-ex
         DESTINATION lib/systemd/system)
 install(FILES packaging/systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME capfs.conf)
 
+install(DIRECTORY packaging/monitoring DESTINATION ${CMAKE_INSTALL_DATADIR}/capfs)
+
 install(FILES packaging/completion.bash RENAME capfs
         DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)
 install(FILES packaging/mount.capfs.8 DESTINATION ${CMAKE_INSTALL_MANDIR}/man8)

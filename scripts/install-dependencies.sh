@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
+# Usage: scripts/install-dependencies.sh [--monitoring-tests]
 # Installs the Debian 12 packages that building, testing and linting need. Does nothing if they are
-# all installed.
+# all installed. The option adds the large packages that only tests/monitoring runs.
 set -euo pipefail
 
 packages=(
@@ -26,6 +27,7 @@ packages=(
   clang-format-19 clang-tidy-19 shellcheck
 )
 if [[ $(uname -m) == x86_64 ]]; then packages+=(libipsec-mb-dev); fi
+if [[ ${1:-} == --monitoring-tests ]]; then packages+=(chromium prometheus); fi
 
 if ! command -v dpkg-query >/dev/null; then
   echo "This script supports Debian only. Install the equivalents of: ${packages[*]}" >&2
@@ -39,15 +41,30 @@ for package in "${packages[@]}"; do
 done
 ((${#missing_packages[@]} > 0)) || exit 0
 
-apt_command=(env DEBIAN_FRONTEND=noninteractive apt-get -q -o DPkg::Lock::Timeout=300)
+root_command=(env DEBIAN_FRONTEND=noninteractive)
 if ((EUID != 0)); then
   if ! command -v sudo >/dev/null; then
     echo "Run as root: apt-get install ${missing_packages[*]}" >&2
     exit 1
   fi
-  apt_command=(sudo "${apt_command[@]}")
+  root_command=(sudo "${root_command[@]}")
 fi
+
+# The package would start a server on every interface, now and at each boot. The mask prevents both
+# under systemd. Under SysV init, the run level prevents the first, and update-rc.d the second.
+installs_prometheus=false
+if [[ " ${missing_packages[*]} " == *" prometheus "* ]]; then
+  installs_prometheus=true
+  root_command+=(RUNLEVEL=1)
+  mask_file=/etc/systemd/system/prometheus.service
+  "${root_command[@]}" mkdir -p "${mask_file%/*}"
+  [[ -e $mask_file ]] || "${root_command[@]}" ln -s /dev/null "$mask_file"
+fi
+apt_command=("${root_command[@]}" apt-get -q -o DPkg::Lock::Timeout=300)
 
 echo "Installing ${missing_packages[*]}"
 "${apt_command[@]}" update
 "${apt_command[@]}" install --yes --no-install-recommends "${missing_packages[@]}"
+if $installs_prometheus && [[ ! -d /run/systemd/system ]]; then
+  "${root_command[@]}" update-rc.d prometheus disable
+fi

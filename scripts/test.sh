@@ -5,6 +5,6 @@ set -euo pipefail
 # shellcheck source=scripts/common.sh
 source "$(dirname "$0")/common.sh"
 
-"$repository_directory/scripts/install-dependencies.sh"
+"$repository_directory/scripts/install-dependencies.sh" --monitoring-tests
 build_targets build "" all
 run_tests build "$@"

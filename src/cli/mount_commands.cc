@@ -2,6 +2,7 @@
 #include "cli/access_calls.h"
 #include "cli/commands.h"
 #include "cli/common_options.h"
+#include "cli/monitoring/metrics_server.h"
 #include "cli/mounted_files.h"
 #include "fuse/control.h"
 
@@ -93,6 +94,7 @@ void add_mount_commands(Command parent) {
                  process_options.is_read_only);
   mount.add_address({"--peer-listen", "For other workers; default: a free port"},
                     process_options.peer_listen_address);
+  add_metrics_option(mount, process_options.metrics_listen_address);
   add_client_options(mount, process_options);
 
   Command recover =

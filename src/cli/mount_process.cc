@@ -9,6 +9,7 @@
 #include "base/posix_disk.h"
 #include "base/text.h"
 #include "base/whole_file.h"
+#include "cli/monitoring/metrics_server.h"
 #include "cli/peer_network.h"
 #include "cli/process_runtime.h"
 #include "fuse/mount_point.h"
@@ -39,6 +40,10 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   CAPFS_ASSIGN_OR_RETURN(client_options.instance_id, make_instance_id(options.cache_directory));
   client_options.sends_link_hints = !options.credentials.identity.scope.subtree.empty();
   ProcessRuntime runtime(config, options.credentials);
+  CAPFS_ASSIGN_OR_RETURN(
+      const auto metrics_server,
+      start_metrics_server(options.metrics_listen_address, runtime,
+                           {"mount", client_options.client_name, options.cache_directory}));
   CAPFS_ASSIGN_OR_RETURN(const NetworkLoop* network, runtime.add_loop("client"));
   SystemEventLoop& loop = *network->loop;
   Metrics& metrics = runtime.get_metrics();
@@ -102,6 +107,8 @@ Result<void> run_mount_process(const MountProcessOptions& options) {
                          claim_cache_directory(options.cache_directory, config));
   CAPFS_ASSIGN_OR_RETURN(const std::filesystem::path mount_point,
                          fuse::prepare_mount_point(options.mount_point));
+  // Before the mount appears, which its caller takes as success.
+  CAPFS_RETURN_IF_ERROR(check_metrics_address(options.metrics_listen_address));
   block_termination_signals();
   std::signal(SIGHUP, [](int) { request_termination(); });
 

@@ -24,6 +24,7 @@ struct MountProcessOptions {
   // The value of --peers, which replaces `client_options.peer_mode`.
   std::string peer_mode_name = "auto";
   std::optional<Address> peer_listen_address;
+  std::optional<Address> metrics_listen_address;
   // The longest time for which the mount polls for the next request before it sleeps.
   Duration poll_duration = 200us;
   // How long a file must be unchanged before read() may use the kernel's page cache.

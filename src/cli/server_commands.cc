@@ -9,6 +9,7 @@
 #include "cli/cluster_directory.h"
 #include "cli/commands.h"
 #include "cli/common_options.h"
+#include "cli/monitoring/metrics_server.h"
 #include "cli/rpc_caller.h"
 #include "cli/threaded_replica_launcher.h"
 #include "data/data_server.h"
@@ -24,6 +25,7 @@ struct ServerOptions {
   std::string name;
   std::filesystem::path state_directory;
   std::optional<int> ready_descriptor;
+  std::optional<Address> metrics_listen_address;
   RocksDbOptions store_options;
   DataServerOptions data_options;
 };
@@ -32,6 +34,7 @@ struct ServerOptions {
 struct ServerProcess {
   std::unique_ptr<PosixDisk> disk;
   std::unique_ptr<ProcessRuntime> runtime;
+  std::unique_ptr<HttpServer> metrics_server;
 };
 
 Result<ServerProcess> open_server_process(const ServerOptions& options,
@@ -52,6 +55,10 @@ Result<ServerProcess> open_server_process(const ServerOptions& options,
   CAPFS_ASSIGN_OR_RETURN(process.runtime,
                          ProcessRuntime::create(options.access, Role::kServer, options.name));
   CAPFS_ASSIGN_OR_RETURN(process.disk, PosixDisk::open(options.state_directory));
+  const char* role = servers == &ClusterConfig::data_servers ? "data" : "metadata";
+  CAPFS_ASSIGN_OR_RETURN(process.metrics_server,
+                         start_metrics_server(options.metrics_listen_address, *process.runtime,
+                                              {role, options.name, options.state_directory}));
   return process;
 }
 
@@ -133,6 +140,7 @@ ServerOptions& add_server_options(Command command, Result<void> (*run)(const Ser
                    options.state_directory);
   command.add_count({"--ready-fd", "A descriptor that receives a newline once the server listens"},
                     options.ready_descriptor, STDERR_FILENO + 1, std::numeric_limits<int>::max());
+  add_metrics_option(command, options.metrics_listen_address);
   return options;
 }
 

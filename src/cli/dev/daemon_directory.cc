@@ -15,6 +15,7 @@
 #include "base/text.h"
 #include "base/whole_file.h"
 #include "cli/cluster_directory.h"
+#include "cli/dev/dev_metrics.h"
 #include "cli/dev/mount_point.h"
 
 namespace capfs {
@@ -159,6 +160,10 @@ Result<std::vector<std::string>> DaemonDirectory::build_arguments(DaemonId id) c
     arguments.emplace_back(id.kind == DaemonKind::kData ? "data-server" : "metadata-server");
     if (id.kind == DaemonKind::kData) options = arguments_.data_server_options;
     options["--ready-fd"] = std::to_string(kExtraDescriptorNumber);
+  }
+  if (!arguments_.metrics_host.empty()) {
+    CAPFS_ASSIGN_OR_RETURN(const Address address, get_metrics_address(arguments_.metrics_host, id));
+    options["--metrics-listen"] = address.format();
   }
   options["--cluster"] = arguments_.cluster_file;
   options["--name"] = id.get_name();

@@ -33,6 +33,8 @@ struct DaemonArguments {
   std::filesystem::path cluster_file;
   OptionValues data_server_options;
   OptionValues client_options;
+  // The host on which the daemons serve their metrics. If it is empty, they serve none.
+  std::string metrics_host;
 };
 
 // Starts and stops the detached daemons of one directory:

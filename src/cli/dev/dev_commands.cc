@@ -7,6 +7,7 @@
 #include "cli/commands.h"
 #include "cli/common_options.h"
 #include "cli/dev/daemon_directory.h"
+#include "cli/dev/dev_metrics.h"
 #include "cli/dev/dev_settings.h"
 #include "cli/dev/loopback_addresses.h"
 
@@ -33,6 +34,7 @@ struct UpOptions {
   std::optional<uint32_t> mount_count;
   std::optional<uint32_t> metadata_server_count;
   std::optional<uint32_t> data_server_count;
+  bool serves_metrics = false;
   ClusterSettings cluster_settings;
   OptionValues given_client_options;
   OptionValues given_data_server_options;
@@ -60,9 +62,11 @@ struct DevCluster {
     return make_daemon_ids(DaemonKind::kClient, settings.mount_count);
   }
   std::filesystem::path get_cluster_file() const { return directory / kClusterFileName; }
+  const std::string& get_host() const { return config.metadata_servers.front().address.host; }
   DaemonDirectory open_daemons() const {
     return DaemonDirectory(
-        directory, {get_cluster_file(), settings.data_server_options, settings.client_options});
+        directory, {get_cluster_file(), settings.data_server_options, settings.client_options,
+                    settings.serves_metrics ? get_host() : ""});
   }
 
   std::filesystem::path directory;
@@ -125,6 +129,7 @@ Result<void> check_fixed_options(const UpOptions& options, const ClusterConfig& 
 
 void update_settings(const UpOptions& options, DevSettings& settings) {
   settings.mount_count = options.mount_count.value_or(settings.mount_count);
+  settings.serves_metrics |= options.serves_metrics;
   for (const auto& [name, value] : options.given_client_options) {
     settings.client_options[name] = value;
   }
@@ -164,6 +169,11 @@ Result<void> run_up(const UpOptions& options) {
   CAPFS_RETURN_IF_ERROR(check_fixed_options(options, cluster.config));
   update_settings(options, cluster.settings);
   CAPFS_RETURN_IF_ERROR(write_dev_settings(cluster.directory, cluster.settings));
+  const std::filesystem::path prometheus_file = cluster.directory / "prometheus.yml";
+  if (cluster.settings.serves_metrics) {
+    CAPFS_RETURN_IF_ERROR(write_prometheus_config(prometheus_file, cluster.get_host(),
+                                                  cluster.list_servers(), cluster.list_clients()));
+  }
 
   DaemonDirectory daemons = cluster.open_daemons();
   Result<void> result = start_servers(cluster, daemons);
@@ -173,6 +183,9 @@ Result<void> run_up(const UpOptions& options) {
   fmt::print("The cluster is running: {}\n", escape_bytes(cluster.get_cluster_file().native()));
   for (const DaemonId id : cluster.list_clients()) {
     fmt::print("Mounted {}\n", escape_bytes(daemons.get_mount_point(id.index).native()));
+  }
+  if (cluster.settings.serves_metrics) {
+    fmt::print("The configuration for Prometheus: {}\n", escape_bytes(prometheus_file.native()));
   }
   return {};
 }
@@ -237,6 +250,8 @@ void add_up_command(Command parent) {
                     0, kMaxMountCount);
   command.add_count({"--metadata-servers", "Default: 3"}, options.metadata_server_count, 1, 100);
   command.add_count({"--data-servers", "Default: 3"}, options.data_server_count, 1, 1024);
+  command.add_flag({"--metrics", "Serve the metrics of each process, and write DIR/prometheus.yml"},
+                   options.serves_metrics);
   add_cluster_settings_options(command, options.cluster_settings, kDefaultShardCount);
   add_client_options(command.add_group("Options of each client", &options.given_client_options),
                      options.client_options);

@@ -14,7 +14,8 @@ constexpr int kFormatVersion = 1;
 
 }  // namespace
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DevSettings, mount_count, client_options, data_server_options)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DevSettings, mount_count, serves_metrics,
+                                                client_options, data_server_options)
 
 bool is_dev_directory(const std::filesystem::path& directory) {
   return is_existing_path(directory / kFileName);

@@ -9,6 +9,7 @@ namespace capfs {
 // What `capfs dev up` remembers beside cluster.toml, in dev.json.
 struct DevSettings {
   uint32_t mount_count = 2;
+  bool serves_metrics = false;
   OptionValues client_options;
   OptionValues data_server_options;
 };

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "metadata/cluster_map/data_metrics.h"
 #include "metadata/cluster_map/data_status.h"
 #include "metadata/cluster_map/failure_detector.h"
 #include "metadata/cluster_map/map_restore.h"
@@ -29,6 +30,7 @@ class ClusterMapService final : public ReplicatedService {
   ClusterMapService(ReplicaContext& context, const ClusterMapOptions& options)
       : context_(context),
         options_(options),
+        data_metrics_(context.get_loop(), context.get_metrics()),
         version_gauge_(context.get_metrics().add_gauge("capfs_cluster_map_version",
                                                        "Version of the applied cluster map")) {
     RpcEndpoint& endpoint = context.get_endpoint();
@@ -72,12 +74,18 @@ class ClusterMapService final : public ReplicatedService {
 
   void start_leading() override {
     is_proposing_ = false;
-    detector_.emplace(context_, options_, map_, [this] { propose_changes(); });
+    detector_.emplace(context_, options_, map_, [this] {
+      data_metrics_.publish_status(map_, *detector_);
+      propose_changes();
+    });
     detector_->handle_map_change();
     propose_changes();
   }
 
-  void stop_leading() override { detector_.reset(); }
+  void stop_leading() override {
+    detector_.reset();
+    data_metrics_.clear_status();
+  }
 
  private:
   Result<proto::ClusterMap> parse_map(std::string_view bytes) const {
@@ -154,6 +162,7 @@ class ClusterMapService final : public ReplicatedService {
 
   ReplicaContext& context_;
   ClusterMapOptions options_;
+  DataMetrics data_metrics_;
   Gauge& version_gauge_;
   proto::ClusterMap map_;
   bool is_proposing_ = false;

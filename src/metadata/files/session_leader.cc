@@ -30,6 +30,7 @@ SessionLeader::SessionLeader(ReplicaContext& context, const FileState& state, Fi
       state_(state),
       sessions_(state.get_tables().sessions),
       metrics_(metrics),
+      revoke_timer_(context, state),
       lease_duration_(context.get_config().lease_duration),
       term_started_(context.get_loop()),
       proposals_queued_(context.get_loop()),
@@ -51,6 +52,7 @@ void SessionLeader::start_term() {
     proposals_queued_.notify_all();
   }
   for (const auto& [session_id, session] : sessions_.get_sessions()) track_session(session);
+  revoke_timer_.start_term();
   term_started_.notify_all();
 }
 
@@ -78,6 +80,7 @@ void SessionLeader::end_term() {
   if (!term_) return;
   for (const auto& entry : sessions_.get_sessions()) term_->events.detach(entry.first);
   term_.reset();
+  revoke_timer_.end_term();
   term_end_time_ = context_.get_loop().get_time();
   ++ended_term_count_;
   sessions_changed_.notify_all();
@@ -94,6 +97,7 @@ void SessionLeader::handle_effects(const CommandEffects& effects, Duration apply
       term_->proposals.remove_session(session_id);
       term_->events.detach(session_id);
       term_->timed_sequences.erase(session_id);
+      revoke_timer_.handle_session_end(session_id);
     }
   }
   events_scheduled_.notify_all();
@@ -113,6 +117,7 @@ void SessionLeader::track_session(const Session& session) {
   while (sequence < events.get_last_sequence()) {
     if (!events.is_reply(++sequence)) {
       term_->leases.start_event_timer(session.id, sequence);
+      revoke_timer_.handle_event(session.id, events.get_event(sequence));
     }
   }
   // The eviction must still wait for the end of the lease that the client has.
@@ -248,6 +253,7 @@ void SessionLeader::receive_requests(const RequestContext& context,
         term_->lookups->add_lookup(session_id, std::move(request));
         continue;
       }
+      revoke_timer_.handle_request(session_id, request);
       const Admission admission = term_->proposals.add_request(**session, std::move(request));
       count_admission(admission);
       should_renew |= admission == Admission::kGap;
@@ -286,6 +292,7 @@ Task<> SessionLeader::run_lease_timer() {
     co_await sleep_for(context_.get_loop(), LeaseTracker::get_tick_interval(lease_duration_));
     if (!term_) continue;
     term_->leases.advance_clock();
+    revoke_timer_.publish_oldest_age();
     queue_evictions();
     term_->events.schedule_retries();
     if (term_->events.has_scheduled_sessions()) events_scheduled_.notify_all();

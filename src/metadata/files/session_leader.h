@@ -9,6 +9,7 @@
 #include "metadata/files/lease_tracker.h"
 #include "metadata/files/lookup_server.h"
 #include "metadata/files/proposal_queue.h"
+#include "metadata/files/revoke_timer.h"
 #include "metadata/replica/replicated_service.h"
 
 namespace capfs::files {
@@ -80,6 +81,7 @@ class SessionLeader {
   const FileState& state_;
   const SessionTable& sessions_;
   FileMetrics& metrics_;
+  RevokeTimer revoke_timer_;
   Duration lease_duration_;
   std::optional<Term> term_;
   TimePoint term_end_time_ = TimePoint::min();
