@@ -76,7 +76,7 @@ groups:
         expr: max by (cluster, shard) (capfs_shard_oldest_revoke_age_seconds) > 60
         labels: {severity: warning}
         annotations:
-          summary: 'A client of shard {{ $labels.shard }} has delayed others for over a minute.'
+          summary: 'A client of shard {{ $labels.shard }} has delayed others for over a minute. Run `capfs top`.'
 
       - alert: CapfsClientEvicted
         expr: |

@@ -100,6 +100,7 @@ void add_administrator_commands(Command parent) {
                           kMaxShardCount - 1);
 
   add_inspection_commands(parent);
+  add_status_page_command(parent);
   add_topology_commands(parent);
   add_client_commands(parent);
   add_backup_commands(parent);

@@ -25,6 +25,8 @@ void add_inspection_commands(Command parent);
 void add_client_commands(Command parent);
 // backup, collection
 void add_backup_commands(Command parent);
+// status-page
+void add_status_page_command(Command parent);
 // dev up, dev start, dev down
 void add_dev_commands(Command parent);
 // bench handoff, bench handoff-reader

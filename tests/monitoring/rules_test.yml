@@ -141,7 +141,7 @@ tests:
         exp_alerts:
           - exp_labels: {cluster: c, shard: '0', severity: warning}
             exp_annotations:
-              summary: 'A client of shard 0 has delayed others for over a minute.'
+              summary: 'A client of shard 0 has delayed others for over a minute. Run `capfs top`.'
 
   - interval: 1m
     input_series:

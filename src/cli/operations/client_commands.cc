@@ -1,11 +1,9 @@
 // The commands that list and evict clients; see docs/operations.md.
 
-#include <nlohmann/json.hpp>
-
 #include "base/text.h"
 #include "cli/commands.h"
 #include "cli/operations/administrator_session.h"
-#include "metadata/administration/client_administration.h"
+#include "cli/operations/client_list.h"
 
 namespace capfs {
 namespace {
@@ -19,19 +17,13 @@ Result<void> run_list(const ClientCommandOptions& options) {
   CAPFS_ASSIGN_OR_RETURN(const auto session, AdministratorSession::open(options));
   CAPFS_ASSIGN_OR_RETURN(const auto clients,
                          session->run(list_clients(&session->get_administrator())));
-  auto json = nlohmann::ordered_json::array();
   std::string text = fmt::format("{:<32} {:<16} {:>8} {:>12}\n", "CLIENT", "CERTIFICATE",
                                  "SESSIONS", "CAPABILITIES");
   for (const ClientSessions& client : clients) {
-    const std::string name = escape_bytes(client.client_name);
-    json.push_back({{"name", name},
-                    {"certificate_name", client.certificate_name},
-                    {"session_count", client.sessions.size()},
-                    {"holder_count", client.holder_count}});
-    text += fmt::format("{:<32} {:<16} {:>8} {:>12}\n", name, client.certificate_name,
-                        client.sessions.size(), client.holder_count);
+    text += fmt::format("{:<32} {:<16} {:>8} {:>12}\n", escape_bytes(client.client_name),
+                        client.certificate_name, client.sessions.size(), client.holder_count);
   }
-  fmt::print("{}", options.is_json ? json.dump(2) + "\n" : text);
+  fmt::print("{}", options.is_json ? convert_clients_to_json(clients).dump(2) + "\n" : text);
   return {};
 }
 
