@@ -82,7 +82,8 @@ TEST_F(StatusPageTest, BrowserShowsHostileNamesAsText) {
 
 TEST_F(StatusPageTest, BrowserShowsFailures) {
   ASSERT_OK(cluster.kill_process("data-0"));
-  wait_for_page(AllOf(HasSubstr("degraded, but accepts writes"), HasSubstr("<li>data-0 is down")));
+  wait_for_page(AllOf(HasSubstr("degraded, but accepts writes"),
+                      HasSubstr(R"(>data-0</td><td class="bad">down<)")));
 
   for (const char* name : {"metadata-0", "metadata-1", "metadata-2"}) {
     ASSERT_OK(cluster.kill_process(name));
