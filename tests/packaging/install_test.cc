@@ -64,6 +64,12 @@ TEST_F(InstallTest, ManualAndCompletionKnowTheCommands) {
   EXPECT_EQ(complete_words("bench handoff --publish r"), "rename");
 }
 
+TEST_F(InstallTest, MonitoringFilesAreInstalled) {
+  for (const char* name : {"prometheus.yml", "capfs.rules.yml", "grafana-dashboard.json"}) {
+    EXPECT_TRUE(fs::exists(prefix / "share/capfs/monitoring" / name)) << name;
+  }
+}
+
 TEST_F(InstallTest, MountHelperMountsAndItsUnmountCommits) {
   if (geteuid() != 0) GTEST_SKIP() << "mount(8) needs root";
   ASSERT_OK(cluster.start({"--mounts=1"}));
