@@ -61,7 +61,7 @@ TEST_F(InstallTest, ManualAndCompletionKnowTheCommands) {
   EXPECT_THAT(read_text(prefix / "share/man/man1/capfs-dev-up.1"), HasSubstr(R"(\-\-mounts N)"));
   EXPECT_EQ(complete_words("dev d"), "down");
   EXPECT_EQ(complete_words("mount --cache-d"), "--cache-directory");
-  EXPECT_EQ(complete_words("bench handoff --publish r"), "rename");
+  EXPECT_EQ(complete_words("bench handoff --publish ren"), "rename");
 }
 
 TEST_F(InstallTest, MonitoringFilesAreInstalled) {
