@@ -83,6 +83,10 @@ The handoff took 2.3, 2.8 and 4.4 s and 38 to 45 CPU-seconds at a load average o
 | FUSE copies | 1.6 |
 | CRC32C, reads from tmpfs, the rest | 2.7 |
 
+With the cores oversubscribed, the lower CPU time hardly shows in the elapsed time. In two alternating rounds the handoff went from 7.6 and 4.7 s (63 and 70 CPU-s) to 4.6 and
+5.2 s (45 and 51), and the cold read from 560 to 640 MB/s. In nine such cold reads the client's threads ran for 1.6 to 2.1 s and waited in run queues for 1.7 to 4.3 s; turning
+off peers or polling made no difference above the noise. None of this was measured on an idle machine.
+
 On ext4 with a disk that wrote 1.0 GB/s, the handoff took 3.7 s against a roofline of 4.3 s (three copies and one read at that rate; the read comes from the page cache). A write with
 `fsync` ran at 446, 535 and 573 MB/s. Directly after a handoff it ran at 188 to 361 MB/s, while the same disk discarded the removed file and held 9 GiB of dirty cache pages.
 
