@@ -235,9 +235,12 @@ TEST(SlowClusterTest, RequestsAvoidOneSlowDisk) {
   }
 }
 
-TEST(RebootTest, WriteContinuesAfterALostAttemptAndManyRefusals) {
+void expect_write_after_lost_attempt(uint64_t seed, uint32_t min_copyset_count) {
+  SCOPED_TRACE(fmt::format("seed={} min_copyset_count={}", seed, min_copyset_count));
   DataCluster cluster(
-      {.data_server_count = 6, .map_options = {.replacement_delay = 10s, .min_copyset_count = 1}});
+      {.seed = seed,
+       .data_server_count = 6,
+       .map_options = {.replacement_delay = 10s, .min_copyset_count = min_copyset_count}});
   // Opens every connection, so that the next request is lost on one.
   cluster.write_chunks(100, 1000);
   for (size_t index = 0; index < 6; ++index) cluster.get_host(index).cut_power();
@@ -250,6 +253,14 @@ TEST(RebootTest, WriteContinuesAfterALostAttemptAndManyRefusals) {
   cluster.get_metadata_host(0).resume_processes();
   ASSERT_TRUE(cluster.get_world().run_until_complete(write, 10s));
   EXPECT_OK(write.get_result());
+}
+
+// In about one seed of ten, the last permitted attempt is refused just before the new map arrives.
+TEST(RebootTest, WriteContinuesAfterALostAttemptAndManyRefusals) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    expect_write_after_lost_attempt(seed, /*min_copyset_count=*/1);
+    expect_write_after_lost_attempt(seed, ClusterMapOptions().min_copyset_count);
+  }
 }
 
 TEST(RebootTest, WriteContinuesAfterALostAttemptAndRefusalsByEveryPrimary) {
