@@ -228,7 +228,8 @@ Task<Result<DirectoryPage>> NamespaceOperations::read_directory(InodeId inode_id
   prefetcher_.handle_listing(*directory);
   while (true) {
     CAPFS_CO_RETURN_IF_ERROR(co_await directory->session.wait_for_lease());
-    if (!directory->is_pinned || (after_name.empty() && !directory->can_use(kList))) {
+    // The query needs a pin. Only a bit proves one, because a revoke may have crossed its release.
+    if (directory->held_bits == 0 || (after_name.empty() && !directory->can_use(kList))) {
       const auto reply = co_await directory->session.execute(make_get_attributes_request(inode_id));
       if (has_error(reply, ErrorCode::kSessionFenced)) continue;
       CAPFS_CO_RETURN_IF_ERROR(reply);

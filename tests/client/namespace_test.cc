@@ -114,5 +114,33 @@ TEST_F(NamespaceTest, ListingOfSeveralPagesAndBoundedInodeTable) {
   EXPECT_TRUE(has_content(read_file(get_writer(), "/00000"), "00000"));
 }
 
+TEST_F(NamespaceTest, ListingContinuesAfterARevokeHasCrossedTheRelease) {
+  start_cluster({.client_options = {.max_cached_inodes = 1}});
+  SimulatedClient& reader = get_reader();
+  ASSERT_OK(get_writer().run(get_writer().create_path("/directory", S_IFDIR | 0755)));
+  save_file(get_writer(), "/directory/a", "");
+  get_world().advance_time(2s);
+  const InodeId directory_id = reader.run(reader.resolve_path("/directory")).value();
+  ASSERT_OK(reader.run(reader.get_client().read_directory(directory_id, "")));
+  ASSERT_OK(reader.run(reader.get_client().get_attributes(kRootInodeId)));
+
+  for (const std::string& host : cluster->list_metadata_hosts()) {
+    cluster->get_network().hold_frames("client-1", host);
+  }
+  get_world().advance_time(600ms);
+  ASSERT_GE(reader.get_metric("capfs_client_released_inodes_total"), 1);
+  const auto create = get_writer().start(get_writer().create_path("/directory/b", S_IFREG | 0644));
+  get_world().advance_time(100ms);
+  ASSERT_EQ(reader.get_metric("capfs_client_revokes_total"), 1);
+  for (const std::string& host : cluster->list_metadata_hosts()) {
+    cluster->get_network().release_frames("client-1", host);
+  }
+  ASSERT_TRUE(get_world().run_until_complete(create, 10s));
+  const auto page = reader.start(reader.get_client().read_directory(directory_id, "a"));
+  ASSERT_TRUE(get_world().run_until_complete(page, 10s));
+  ASSERT_OK(page.get_result());
+  EXPECT_EQ(page.get_result()->entries.size(), 1);
+}
+
 }  // namespace
 }  // namespace capfs::sim
