@@ -3,6 +3,7 @@
 #include "files/counting_store.h"
 #include "metadata/backup/retaining_store.h"
 #include "operations/operations_fixture.h"
+#include "protocol/entry_name.h"
 
 namespace capfs::sim {
 namespace {
@@ -83,6 +84,37 @@ TEST_F(BackupTest, RestoredFilesReadCorrectlyOrFail) {
   EXPECT_EQ(count_chunks(), 3 * 20);
   EXPECT_TRUE(get_data_status().is_fully_replicated());
   hand_off_files(5);
+  expect_no_fault();
+}
+
+TEST_F(BackupTest, DirectoryWithUnloggedCreatesIsRestoredAsIncomplete) {
+  start_backed_up_cluster();
+  SimulatedClient& writer = get_writer();
+  add_directory("/output", /*shard_id=*/1);
+  for (int index = 0; writer.get_metric("capfs_client_batched_creates_total") == 0; ++index) {
+    ASSERT_LT(index, 100);
+    ASSERT_OK(writer.run(writer.create_path(fmt::format("/output/{}", index), S_IFREG | 0644)));
+  }
+  for (const std::string& host : cluster->list_metadata_hosts()) {
+    cluster->get_network().hold_frames("client-0", host);
+  }
+  ASSERT_OK(writer.run(writer.create_path("/output/lost", S_IFREG | 0644)));
+  ASSERT_OK(run(create_backup(&*administrator, get_backup_disk())));
+  writer.get_host().crash_processes();
+  for (const std::string& host : cluster->list_metadata_hosts()) {
+    cluster->get_network().release_frames("client-0", host);
+  }
+  restore_cluster();
+
+  SimulatedClient& reader = get_reader();
+  EXPECT_OK(reader.run(reader.resolve_path("/output/0")));
+  EXPECT_ERROR(read_file(reader, "/output/lost"), ErrorCode::kLostWrite);
+  EXPECT_ERROR(read_file(reader, "/1/absent"), ErrorCode::kNotFound);
+  const auto marker_id =
+      reader.run(reader.resolve_path(fmt::format("/output/{}", kLostCreatesName)));
+  ASSERT_OK(marker_id);
+  EXPECT_EQ(reader.run(reader.get_client().recover(*marker_id)), true);
+  EXPECT_ERROR(read_file(reader, "/output/lost"), ErrorCode::kNotFound);
   expect_no_fault();
 }
 

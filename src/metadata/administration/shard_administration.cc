@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "metadata/files/create_batches.h"
 #include "protocol/limits.h"
 
 namespace capfs::files {
@@ -88,6 +89,9 @@ void apply_administration(const Request& request, NamespaceStore& store, FileTab
     raise_counters(request.begin_restore(), store, tables);
   }
   put_records(request.restore_records(), store);
+  for (const InodeId directory_id : request.restore_records().batch_directory_ids()) {
+    record_lost_creates(store, tables.transactions, directory_id);
+  }
   if (request.has_finish_restore()) state.set_is_restoring(false);
   if (request.has_pause_collection()) {
     state.set_is_collection_paused(request.pause_collection());

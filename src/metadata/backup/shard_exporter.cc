@@ -23,16 +23,18 @@ constexpr size_t kInodeBatchSize = 64;
 class PageBuilder {
  public:
   PageBuilder(const NamespaceStore& store, const std::map<InodeId, RangeSet>& intents,
-              proto::ReadExportResponse& page)
+              const std::set<InodeId>& batch_directory_ids, proto::ReadExportResponse& page)
       : store_(store),
         intents_(intents),
+        batch_directory_ids_(batch_directory_ids),
         records_(*page.mutable_records()),
         cursor_(*page.mutable_cursor()) {}
 
   void fill_page() {
     if (cursor_.has_next_segment_index()) add_segments();
     while (has_room() && !cursor_.is_in_entries()) add_inodes();
-    if (has_room()) add_entries();
+    if (has_room() && !cursor_.is_past_entries()) add_entries();
+    if (has_room()) add_batch_directories();
   }
 
  private:
@@ -95,11 +97,23 @@ class PageBuilder {
                               cursor_.set_name(entry.name());
                               return count_record(record);
                             });
+    if (!has_room()) return;
+    cursor_.set_is_past_entries(true);
+    cursor_.clear_inode_id();
+  }
+
+  void add_batch_directories() {
+    for (auto next = batch_directory_ids_.upper_bound(cursor_.inode_id());
+         next != batch_directory_ids_.end() && has_room(); ++next, ++record_count_) {
+      records_.add_batch_directory_ids(*next);
+      cursor_.set_inode_id(*next);
+    }
     cursor_.set_is_at_end(has_room());
   }
 
   const NamespaceStore& store_;
   const std::map<InodeId, RangeSet>& intents_;
+  const std::set<InodeId>& batch_directory_ids_;
   proto::BackupRecords& records_;
   proto::ExportCursor& cursor_;
   size_t byte_count_ = 0;
@@ -181,6 +195,7 @@ void ShardExporter::begin_export(Export& current) {
   counters.set_last_inode_sequence(state_.get_namespace().get_totals().last_inode_sequence());
   counters.set_last_name_sequence(state_.get_namespace().get_totals().last_name_sequence());
   current.intents = tables.capabilities.merge_intents();
+  current.batch_directory_ids = tables.capabilities.list_batch_directories();
 }
 
 Task<Result<proto::ControlExportResponse>> ShardExporter::control_export(RequestContext /*caller*/,
@@ -226,7 +241,7 @@ Task<Result<proto::ReadExportResponse>> ShardExporter::read_export(
   proto::ReadExportResponse page;
   *page.mutable_cursor() = request.cursor();
   const NamespaceStore store(*view, context_.get_shard_id());
-  PageBuilder(store, current->intents, page).fill_page();
+  PageBuilder(store, current->intents, current->batch_directory_ids, page).fill_page();
   co_return page;
 }
 

@@ -32,6 +32,7 @@ class ShardExporter {
     bool has_resumed = false;
     std::optional<proto::ShardCounters> counters;  // Set by BEGIN.
     std::map<InodeId, RangeSet> intents;
+    std::set<InodeId> batch_directory_ids;
   };
 
   Task<Result<void>> pause_decisions(uint64_t backup_id);

@@ -80,6 +80,16 @@ std::map<InodeId, RangeSet> CapabilityTable::merge_intents() const {
   return merged;
 }
 
+std::set<InodeId> CapabilityTable::list_batch_directories() const {
+  std::set<InodeId> directory_ids;
+  for (const auto& [inode_id, group_and_session_id] : writer_index_) {
+    if (has_bits(static_cast<Group>(group_and_session_id >> kCounterBitCount), kCreate)) {
+      directory_ids.insert(inode_id);
+    }
+  }
+  return directory_ids;
+}
+
 const RangeSet* CapabilityTable::find_intent(SessionId session_id, InodeId inode_id) const {
   const auto& intents = get_session_holders(session_id).intents;
   const auto entry = intents.find(inode_id);

@@ -67,6 +67,8 @@ class CapabilityTable {
 
   // Returns, by inode, the union of all sessions' intents.
   std::map<InodeId, RangeSet> merge_intents() const;
+  // Returns the directories on which a session has kCreate.
+  std::set<InodeId> list_batch_directories() const;
   // Returns null if the intent is empty.
   const RangeSet* find_intent(SessionId session_id, InodeId inode_id) const;
   // Requires a holder.

@@ -12,8 +12,8 @@ namespace capfs::files {
 std::optional<InodeId> find_foreign_batch(const CapabilityTable& capabilities, SessionId session_id,
                                           const proto::SessionRequest& request);
 
-// Makes the directory incomplete, and adds the entry kLostCreatesName. Call when a session ends
-// with kCreate, so that no other session caches the directory.
+// Makes the directory incomplete, and adds the entry kLostCreatesName. No session may cache the
+// directory: call it when a session ends with kCreate, or during a restore.
 void record_lost_creates(NamespaceStore& store, const TransactionTable& transactions,
                          InodeId directory_id);
 
