@@ -239,6 +239,9 @@ Task<Result<bool>> Client::recover(InodeId inode_id) {
   // The kernel may still have pages with writes that this client has lost.
   co_await components_->surrender.release_bits(inode, kExclusiveBits);
   CAPFS_CO_RETURN_IF_ERROR(co_await components_->names.recover(inode));
+  // The kernel took no part in the removal of a marker, and may have its entry.
+  if (inode->attributes.link_count() == 0)
+    co_await components_->surrender.release_bits(inode, kName);
   co_return true;
 }
 

@@ -100,6 +100,16 @@ TEST_F(CreateBatchTest, LostCreateFailsLookupsUntilItsMarkerIsRecovered) {
   EXPECT_OK(reader.run(reader.rename_path("/output", "/published")));
 }
 
+// The kernel takes no part in that removal, and keeps the entry for as long as kName is held.
+TEST_F(CreateBatchTest, RecoveryGivesUpTheNameOfTheRemovedMarker) {
+  SimulatedClient& reader = get_reader();
+  lose_create();
+  const InodeId marker_id = reader.run(reader.resolve_path(marker_path)).value();
+  EXPECT_EQ(reader.run(reader.get_client().recover(marker_id)), true);
+  EXPECT_THAT(reader.get_client().list_usable_bits(),
+              testing::Not(Contains(testing::Key(marker_id))));
+}
+
 TEST_F(CreateBatchTest, DirectoryWithLostCreateCanBeRemoved) {
   SimulatedClient& reader = get_reader();
   lose_create();
