@@ -153,16 +153,20 @@ Task<Result<EntryResult>> NamespaceOperations::look_up(InodeId parent_id, std::s
     lookup.set_name(entry.name);
     lookup.set_has_list_bit(entry.parent->can_use(kList));
     prefetcher_.request_siblings(*entry.parent, lookup);
+    // A deposed leader may lack this client's own change, of which no revoke tells.
+    const bool must_be_logged = entry.parent->directory.changing_names.contains(entry.name);
     ++entry.parent->directory.running_lookup_count;
     const auto reply = co_await entry.parent->session.execute(
-        request, [this, &entry, &lookup](const proto::OperationReply& answer) {
+        request,
+        [this, &entry, &lookup](const proto::OperationReply& answer) {
           if (answer.error_code() == 0) {
             record_entry(*entry.parent, entry, answer, answer.inode_id());
             prefetcher_.apply_siblings(*entry.parent, lookup, answer);
           } else if (answer.error_code() == static_cast<uint32_t>(ErrorCode::kNotFound)) {
             inodes_.record_entry(*entry.parent, entry.name, 0);
           }
-        });
+        },
+        must_be_logged);
     --entry.parent->directory.running_lookup_count;
     if (has_error(reply, ErrorCode::kSessionFenced)) continue;
     if (!has_error(reply, ErrorCode::kNotFound)) CAPFS_CO_RETURN_IF_ERROR(reply);

@@ -360,13 +360,14 @@ void Session::schedule_send() {
 }
 
 Task<Result<proto::OperationReply>> Session::submit(proto::SessionRequest request,
-                                                    ReplyHandler handle_reply) {
+                                                    ReplyHandler handle_reply,
+                                                    bool must_be_logged) {
   const Promise<Result<proto::OperationReply>> promise(loop_);
   if (is_open_) {
     request_count_.Increment();
     listener_.add_link_hints(request);
     uint64_t sequence = last_request_sequence_ + 1;
-    if (can_bypass_stream(request)) {
+    if (!must_be_logged && can_bypass_stream(request)) {
       sequence = post_unsequenced(std::move(request));
     } else {
       post(std::move(request));
@@ -380,11 +381,12 @@ Task<Result<proto::OperationReply>> Session::submit(proto::SessionRequest reques
 }
 
 Task<Result<proto::OperationReply>> Session::execute(proto::SessionRequest request,
-                                                     ReplyHandler handle_reply) {
+                                                     ReplyHandler handle_reply,
+                                                     bool must_be_logged) {
   const auto permit = co_await request_slots_.acquire();
   while (true) {
     CAPFS_CO_RETURN_IF_ERROR(co_await wait_for_lease());
-    Result<proto::OperationReply> reply = co_await submit(request, handle_reply);
+    Result<proto::OperationReply> reply = co_await submit(request, handle_reply, must_be_logged);
     if (!has_error(reply, ErrorCode::kOverloaded)) co_return reply;
     co_await sleep_for(loop_, kRetryDelay);
   }

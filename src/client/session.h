@@ -61,14 +61,16 @@ class Session {
   uint64_t get_incarnation() const { return incarnation_; }
 
   // Appends `request` to the stream at once. A lookup bypasses the stream unless it could overtake
-  // an operation. The task returns the reply, the reply's error, or
+  // an operation or `must_be_logged`. The task returns the reply, the reply's error, or
   // kSessionFenced if the session ends first, in which case the outcome is unknown.
   Task<Result<proto::OperationReply>> submit(proto::SessionRequest request,
-                                             ReplyHandler handle_reply = {});
+                                             ReplyHandler handle_reply = {},
+                                             bool must_be_logged = false);
   // Like submit(), but first waits for a lease and for a bound on the outstanding requests, and
   // retries while the shard is overloaded.
   Task<Result<proto::OperationReply>> execute(proto::SessionRequest request,
-                                              ReplyHandler handle_reply = {});
+                                              ReplyHandler handle_reply = {},
+                                              bool must_be_logged = false);
   // Appends a request that has no reply. Has no effect between sessions.
   void post(proto::SessionRequest request);
 

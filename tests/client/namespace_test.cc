@@ -142,5 +142,35 @@ TEST_F(NamespaceTest, ListingContinuesAfterARevokeHasCrossedTheRelease) {
   EXPECT_EQ(page.get_result()->entries.size(), 1);
 }
 
+TEST_F(NamespaceTest, DeposedLeaderDoesNotHideACreateThatAnotherClientHasSeen) {
+  SimulatedClient& writer = get_writer();
+  SimulatedClient& reader = get_reader();
+  EXPECT_ERROR(read_file(writer, "/absent"), ErrorCode::kNotFound);
+  EXPECT_ERROR(read_file(reader, "/absent"), ErrorCode::kNotFound);
+  // The create is accepted, and waits for the reader's acknowledgement.
+  reader.get_process().pause();
+  const auto create = writer.start(writer.create_path("/new", S_IFIFO | 0644));
+  get_world().advance_time(100ms);
+  SimulatedHost& old_leader = *cluster->find_leader_host();
+  old_leader.pause_processes();
+  std::vector<std::string> other_hosts = cluster->list_metadata_hosts();
+  std::erase(other_hosts, old_leader.get_name());
+  other_hosts.emplace_back("client-1");
+  cluster->get_network().partition_hosts({old_leader.get_name(), "client-0"}, other_hosts);
+  writer.get_process().pause();
+  reader.get_process().resume();
+  get_world().advance_time(3s);
+  ASSERT_OK(reader.run(reader.resolve_path("/new")));
+
+  writer.get_process().resume();
+  const auto lookup = writer.start(writer.resolve_path("/new"));
+  get_world().advance_time(5ms);
+  old_leader.resume_processes();
+  get_world().advance_time(100ms);
+  cluster->get_network().heal_partitions();
+  ASSERT_TRUE(get_world().run_until_complete(lookup, 10s));
+  EXPECT_OK(lookup.get_result());
+}
+
 }  // namespace
 }  // namespace capfs::sim
