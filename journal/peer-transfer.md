@@ -66,7 +66,8 @@ needs an aligned cache format. With the disk cache off, the read of 1 GB by 8 re
 - **A lagging member refuses requests**, so that it can catch up. It moved the load to members that then lagged too: simultaneous went
   from 1.18 to 1.53, and slow from 2.25 to 2.94.
 - **Giving up the position on the rate alone.** With eager hedging, the victims of a slow relay also gave up theirs, and the swarm
-  collapsed (6.8, and 14% from the servers). A member now also needs more than 12 fetches in flight.
+  collapsed (6.8, and 14% from the servers). A member now also needs more than 12 fetches in flight. With a threshold of 20 and the same eager
+  hedging, the servers stayed below 4%, but one of three seeds still had a p99 of 7.9.
 - **A 64 MiB window, or rows of 16.** Simultaneous: 1.27 and 1.23 against 1.22. Both were worse with slow or dying readers. On real machines
   the larger window changed nothing (57.8 s against 59.5 s for 2 GB).
 - **Leaving a tracker that seems silent.** During the first handshakes, the data servers answered late. Clients may then choose different
@@ -135,4 +136,5 @@ With 8 readers and 9 idle data servers, peers cost 3.5 s, because a reader's cor
 | Idle cluster | 5.5, 25.4 | 1.9, 16.5 |
 | During final run 1 | 6.1, 34.6 | 2.1, 23.3 |
 
-Its files were at most 4 KiB, and so did not involve the data servers.
+The second load covered the flush of that run and, by the schedule, only the first seconds of its read. Its files were at most 4 KiB,
+and so did not involve the data servers.
