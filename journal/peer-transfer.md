@@ -39,6 +39,7 @@ readers as a multiple of the link's time, and in brackets the data servers' shar
 | 1 MiB | 16.4 (a referral) | 16.4 | 180 |
 | 16 MiB | 3.52 | 4.01 | 126 |
 | 256 MiB | 1.98 | 2.38 | |
+| 1 GiB | 1.41 (0.5%; up to 202 connections of a reader) | | |
 
 Readers arrive at each chunk in the same order. Under referrals, the same half of them is therefore an inner node for every chunk, and
 uploads two copies, which doubles the time. Real machines agreed: 500 MB to 86 readers took 24.5 s with referrals, of which 4.6 s were the
