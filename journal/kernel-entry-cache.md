@@ -1,30 +1,80 @@
-# The kernel caches no directory entries
+# The kernel caches directory entries behind their directory's attributes
 
 ## Problem
 
-Invalidating a directory entry takes the parent's lock in the kernel. A local create or rename holds that lock while it waits for
-the server, which may be waiting for this client's acknowledgement.
+With an entry timeout of 0, every path component costs a LOOKUP, and a GETATTR for the permission check. An `open` six components deep
+took 14 round trips, 12 of them for the path. The first design accepted that, for three reasons:
+
+- Invalidating an entry takes the directory's lock in the kernel. A local create or rename holds that lock while it waits for the server,
+  which may be waiting for this client's acknowledgement.
+- Invalidation by name and the mount-wide epoch both detach the mounts below a directory and make `getcwd` fail, and each lapsed lease would do
+  that to every directory.
+- A cached entry outlives the client's own unanswered `unlink`, after which another client can create the name again without a revoke.
 
 ## Options
 
-1. Entry timeout 0. Every path component costs a LOOKUP, and a GETATTR for the permission check. Nothing needs invalidating.
-2. Long timeouts, with invalidation by name, and the mount-wide epoch notification when that blocks. Both detach mounts below the
-   directory and make `getcwd` fail until the next lookup, and each lapsed lease would do that to every directory. A cached entry
-   also outlives the client's own unanswered `unlink`, after which another client can create the name again without a revoke.
-3. Short timeouts that a revoke waits out. The timeout starts when the requester processes the reply, so no wait is long enough.
+| Option | Outcome |
+|---|---|
+| Entry timeout 0 | The first design |
+| Short timeouts that a revoke waits out | The timeout starts when the caller processes the reply, so no wait is long enough |
+| Invalidation by name, and the epoch when that blocks | Not built. The epoch detaches mounts in every namespace, and a blocked lock is ordinary |
+| Answering `ESTALE` for the stale entry's inode | Not built. `fstat` of an open, removed file sends the same request and must succeed |
+| Expiry by name, and a fence when that blocks | Built |
 
-Only option 1 was built. One Python thread, a cached 4 KiB file, three runs each, on a 32-core virtual machine with a load
-average of 79 from other jobs:
+The observation behind the last one: with `default_permissions` a path walk checks a directory's attributes before it uses any of its entries, and
+invalidating attributes never blocks. So the attributes, which already end with the lease, guard the entries. A lapsed lease and the watchdog need no new code,
+and an unanswered GETATTR stops every path walk at that directory without its lock. `docs/kernel-interface.md` lists the races.
 
-| Calls per second | File in the root | Three directories deep |
-|---|---|---|
-| `stat` | 14,225; 6,248; 8,082 | 6,668; 5,907; 6,061 |
-| `open`, `read`, `close` | 8,504; 10,701; 12,701 | 3,088; 3,544; 5,572 |
-| `open` for writing, `close` | 5,124; 1,761; 2,110 | 1,281; 1,001; 1,548 |
+Expiry (`FUSE_EXPIRE_ONLY`) keeps mounts, but the late reply to a revalidation undoes it. The daemon cannot tell a revalidation from a first lookup, so
+it needs proof that each caller has processed its reply. The caller's next request is that proof, and almost always follows at once. The exception is the
+lookup of a mount point, the one entry that must not be removed, so `/proc` supplies the rest. The state `S` alone is no proof: a thread that is preempted inside
+`prepare_to_wait_event` shows it too. `wchan` is set only off the run queue.
 
-An open for writing walks the path twice, because it moves to a private node.
+## What it gains
 
-## Choice
+The same request thread on both sides, a 32 KiB file six components deep, on a 32-core virtual machine at a load average of 60 to 75. The runs were
+not alternated.
 
-Option 1. The farm needs 20 opens per second per worker. A build that calls `stat` on many deep paths will notice the cost, and
-option 2 for directories alone is the next thing to measure.
+| Calls per second | Timeout 0 | Cached entries |
+|---|---:|---:|
+| `open`, `read`, `close`, 1 thread | 1,355 to 5,248 | 10,060 to 10,354 |
+| The same, 4 threads | 2,953 to 3,952 | 17,899 to 20,803 |
+| `stat` | not measured | 302,000 to 390,000 |
+| `stat` of an absent name | not measured | 363,000 to 400,000 |
+
+## Wrong guesses
+
+**"A fence is rare."** The first version cached every name at once. With 3 mounts of 4 threads that created, moved and removed the same 14 directories, 15 s had 53
+fences, and 13 of 10,556 calls failed with `ESTALE`: the caller that had to release the lock had already used the kernel's one retry. A name in a directory
+without `kList` is now cached only after it has lasted 2 s, and callers that are not retrying are refused first. Then there were 10 fences and 1 failure in 6,314 calls,
+at twice the load. Letting a retrying caller pass the fence would remove the rest, because its walk revalidates every entry. But the daemon does not see the end of
+every retry, so a later call of that thread could use a stale name. We kept the error.
+
+**"Only another client revokes."** In a change across shards, the other shard revokes from the requester, whose own call holds the lock. Each such `rmdir` and
+rename waited 250 ms if an absent name was cached there, and `rm -r` of 2,000 files took 31 s. Fencing at once removes the wait, but the next rename then takes the lock
+and has to be refused. So the rename first gets `ESTALE`, and the absent names expire before its retry. With 8 concurrent renames into a directory with 200 cached
+absent names, the median fell from 437 ms to 27 ms and the refusals from 73 to 0.
+
+## Not built
+
+- **Attributes in the LOOKUP reply** would save one of the four round trips of a cold open. The kernel creates the inode after the reply, so an invalidation
+  can miss it, also the watchdog's. Attributes end with the lease anyway, so a file that is used again pays that GETATTR every 7 s.
+- **READDIRPLUS** has the same problem. Without attribute timeouts it saves only the LOOKUP, and it discards the attributes that the kernel has. A cold listing
+  also has no capabilities on its files, which come with the first lookup. A cold `find -size` of 400 files sends 421 LOOKUPs and 422 GETATTRs, and a repeated one none
+  for the files.
+- **The kernel's listing cache** keeps a late reply after an invalidation. A listing costs three round trips.
+
+## Do the tests detect the races?
+
+| Removed | Result |
+|---|---|
+| The fence | `FencedDirectoryServes…` and `NameIsNotServedDuring…` failed |
+| The refusal of the lock's holder | `RevokesCompleteWhile…` hung |
+| The retry of a change to a cached name | `NameIsNotServedDuring…` and `LocallyRenamedEntry…` failed |
+| The wait for the caller's confirmation | `LateLookupReply…` failed in 2 of 4 runs |
+| The confirmation through `/proc` | `SurvivesRelease…` failed |
+| Expiry, in favor of removal | `SurvivesRelease…` and `SurvivesEviction…` failed |
+| The fence at the end of a session | `SurvivesEviction…` failed |
+| The fence of a moved directory's other node | `ChangeThroughOneNode…` failed |
+
+Three of these tests first passed without their safeguard, because the name under test was not cached or another revoke expired it.

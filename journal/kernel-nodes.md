@@ -51,3 +51,9 @@ Each safeguard was removed in turn. Runs take 3 s, on a shared 32-core virtual m
 
 Two races that we expected did not appear: old bytes while `MADV_PAGEOUT` reclaims a mapped page (1,796 versions), and zeros from
 `sendfile` during appends through the same descriptor (3,806 appends). Nothing prevents the second, so it stays in the documented limits.
+
+## SQLite in WAL mode
+
+Its processes map one `-shm` file and extend it. Each writable descriptor has its own node, so one process's extension retires the other's node, whose mapping gets
+`SIGBUS`. Sharing one node among a machine's writers would fix that. But the two races that a node has with its own extensions, zeros from `sendfile` and an old size
+from `fstat`, would then reach every local process instead of one descriptor. Not built.

@@ -33,3 +33,17 @@ deadline, at 80% of the lease, and the end of the lease. The history checker fou
 read as the older bytes with no error. The watchdog now sets a shared flag before it fails a page's write-back, and the daemon ends its
 sessions when it sees the flag, before any read and before any intent is dropped. That also loses the client's other buffered writes,
 with errors; marking only the affected files would need the client to commit lost ranges for them.
+
+## The cgroup
+
+Freezing the daemon's cgroup also froze the watchdog, and a mapping kept its old page: `FrozenCgroupLeavesNoOldPageInMapping` fails with either cgroup
+version if the watchdog stays.
+
+| Destination | Outcome |
+|---|---|
+| The root cgroup | Not built. It also survives a frozen parent, but escapes every limit and every supervisor |
+| The parent | Not built. Version 2 refuses processes in a cgroup whose children have controllers |
+| A sibling, `capfs-watchdogs` | Built. The parent's limits apply, and killing the parent ends both processes |
+
+Only the hierarchies that can freeze are changed. The watchdog exits by itself after the daemon, so a supervisor that kills the daemon's cgroup ends everything, a
+moment later. It cannot remove the cgroup that it runs in, so all mounts share one name, and a killed daemon leaves at most one empty directory.
