@@ -20,8 +20,6 @@ constexpr uint32_t kExpireOnlyFlag = 1U << 3;
 // A thread that polls or copies in parallel must leave a core to the caller of the request.
 constexpr size_t kMinCoreCountForPolling = 4;
 constexpr size_t kMaxThreadCount = 16;
-// Copying less takes about as long as waking another thread.
-constexpr size_t kMinLargeReplyBytes = 128 * kKiB;
 
 size_t get_thread_count() {
   return std::clamp<size_t>(count_usable_cores() / 2, 1, kMaxThreadCount);
@@ -131,7 +129,7 @@ ssize_t Connection::write_reply(int device, iovec* parts, int part_count, void* 
 }
 
 void Connection::run_reply(size_t size, Callback reply) {
-  const bool is_large = size >= kMinLargeReplyBytes;
+  const bool is_large = size >= kMinLargeTransferBytes;
   if (RequestThreads::defer_reply(reply, is_large)) return;
   if (is_large) return reply_pool_->submit(std::move(reply));
   reply();

@@ -65,6 +65,11 @@ void fail_request(int device, const fuse_in_header& header, int error_number) {
   send_message(device, header.unique, -error_number);
 }
 
+uint32_t get_transfer_size(std::string_view message) {
+  if (get_header(message).opcode == FUSE_READ) return get_arguments<fuse_read_in>(message).size;
+  return get_header(message).opcode == FUSE_WRITE ? get_arguments<fuse_write_in>(message).size : 0;
+}
+
 bool is_page_read(std::string_view message) {
   return get_header(message).opcode == FUSE_READ &&
          get_arguments<fuse_read_in>(message).lock_owner == 0;

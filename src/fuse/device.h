@@ -18,6 +18,8 @@ namespace capfs::fuse {
 using NodeId = uint64_t;
 
 inline constexpr size_t kMaxTransferBytes = kMiB;
+// Copying less takes about as long as waking another thread.
+inline constexpr size_t kMinLargeTransferBytes = 128 * kKiB;
 inline constexpr size_t kMaxMessageBytes = kMaxTransferBytes + (4 * kKiB);
 
 // The pages that overlap the bytes [begin, end). The default is the whole file.
@@ -58,6 +60,8 @@ const Arguments& get_arguments(std::string_view message) {
   return *reinterpret_cast<const Arguments*>(message.data() + sizeof(fuse_in_header));
 }
 
+// Returns 0 unless `message` is a READ or a WRITE.
+uint32_t get_transfer_size(std::string_view message);
 bool is_page_read(std::string_view message);
 bool is_page_write_back(std::string_view message);
 

@@ -19,9 +19,9 @@ constexpr int kStopSignal = SIGUSR2;
 constexpr size_t kMinAdoptedBytes = kMaxTransferBytes / 8 * 7;
 // A burst of requests survives two long waits, such as those for a server.
 constexpr uint32_t kMaxBurstScore = 4;
-// A thread adds another when it has been busy for this long and other callers are still waiting.
+// A thread adds another when it has been busy for this long and large transfers are waiting.
 constexpr Duration kMaxBacklogDuration = 50us;
-// It ends, unless it is the last, when it has seen no waiting caller for this long.
+// It ends, unless it is the last, when it has seen no waiting transfer for this long.
 constexpr Duration kMaxSpareDuration = 2ms;
 
 }  // namespace
@@ -135,9 +135,9 @@ void RequestThreads::sleep_until_readable() {
 void RequestThreads::observe_backlog(ThreadState& state, bool was_queued) {
   const Clock::time_point now = Clock::now();
   if (!was_queued) state.busy_start_time = now;
-  // No caller waits for a request without one, such as RELEASE.
+  // Small requests gain nothing from more threads, and cost three times the CPU time.
+  if (get_transfer_size(state.message) < kMinLargeTransferBytes) return;
   const uint32_t caller_id = get_header(state.message).pid;
-  if (caller_id == 0) return;
   // A caller that shares this core has always queued its next request. Read-ahead is concurrent.
   const bool is_concurrent =
       std::exchange(state.last_caller_id, caller_id) != caller_id || is_page_read(state.message);

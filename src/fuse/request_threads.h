@@ -17,9 +17,9 @@ namespace capfs::fuse {
 // The threads that read one queue of requests. A request thread never waits for anything but the
 // next request, so the daemon sees a READ for every locked page.
 //
-// One caller is fastest with one thread, whose caches stay warm. More threads start while several
-// callers wait, and end when the queue is empty. Only the last one sleeps. See
-// journal/fuse-round-trips.md.
+// Small requests and one caller are fastest with one thread, whose caches stay warm. More threads
+// start while several large transfers wait, and end when the queue is empty. Only the last one
+// sleeps. See journal/fuse-round-trips.md.
 class RequestThreads {
  public:
   struct Options {
