@@ -11,6 +11,7 @@ namespace {
 struct StatusOptions {
   ClusterAccess access;
   bool is_json = false;
+  bool is_verbose = false;
   Duration timeout = kStatusTimeout;
 };
 
@@ -18,7 +19,7 @@ Result<void> run_status(const StatusOptions& options) {
   CAPFS_ASSIGN_OR_RETURN(const std::unique_ptr<RpcCaller> caller,
                          RpcCaller::create(options.access, Role::kAdministrator));
   const ClusterStatus status = query_cluster_status(*caller, options.timeout);
-  fmt::print("{}", options.is_json ? status.format_json() : status.format_text());
+  fmt::print("{}", options.is_json ? status.format_json() : status.format_text(options.is_verbose));
   if (status.list_problems().empty()) return {};
   return make_error(ErrorCode::kUnavailable, "the cluster is not healthy");
 }
@@ -81,6 +82,8 @@ void add_administrator_commands(Command parent) {
   StatusOptions& status_options = status.set_action(run_status);
   add_cluster_options(status, status_options.access);
   status.add_flag({"--json", "Print a JSON object"}, status_options.is_json);
+  status.add_flag({"--verbose", "Also list every replica and data server"},
+                  status_options.is_verbose);
   status.add_duration({"--timeout", "Timeout of each request"}, status_options.timeout);
 
   Command fsck =

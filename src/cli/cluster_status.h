@@ -24,7 +24,8 @@ struct ClusterStatus {
   // shard has a leader and caught-up replicas, and all data is fully replicated.
   std::vector<std::string> list_problems() const;
 
-  std::string format_text() const;
+  // Without `is_verbose`, the length does not grow with the number of shards and servers.
+  std::string format_text(bool is_verbose = false) const;
   std::string format_json() const;
 
   ClusterConfig config;

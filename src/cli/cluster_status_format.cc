@@ -13,6 +13,9 @@ namespace {
 using Json = nlohmann::ordered_json;
 using DataServerStatus = proto::DataServerStatus;
 
+constexpr size_t kMaxListedServerCount = 8;
+constexpr size_t kMaxPrintedProblemCount = 20;
+
 struct ReplicaSummary {
   std::string state;
   std::string problem;  // Follows the server's name. Empty for a healthy replica.
@@ -59,24 +62,79 @@ ReplicaSummary summarize_replica(const ClusterConfig& config, const ShardStatus&
   return {"catching-up", "is catching up with the leader"};
 }
 
-void add_shard_problems(const ClusterConfig& config, const ShardStatus& shard, ShardId shard_id,
+// Returns "Shard 3" or "Shards 0-5".
+std::string format_shard_subject(const std::vector<ShardId>& shard_ids) {
+  return "S" + format_shard_ids(shard_ids).substr(1);
+}
+
+// The shards that have the same problem share one sentence.
+void add_shard_problems(const ClusterConfig& config, const std::vector<ShardStatus>& shards,
                         std::vector<std::string>& problems) {
-  const size_t initial_count = problems.size();
-  if (!shard.leader_index) problems.push_back(fmt::format("Shard {} has no leader.", shard_id));
-  for (const auto& [index, replica] : shard.replicas) {
-    const std::string problem = summarize_replica(config, shard, index).problem;
-    if (problem.empty()) continue;
-    problems.push_back(
-        fmt::format("Shard {}: {} {}.", shard_id, config.metadata_servers[index].name, problem));
+  struct ReplicaProblem {
+    std::string text;  // Of the first shard.
+    std::vector<ShardId> shard_ids;
+  };
+  std::vector<ShardId> leaderless_ids;
+  std::map<std::pair<uint32_t, std::string>, ReplicaProblem> replica_problems;
+  std::map<std::string_view, std::vector<ShardId>> other_problems;
+  for (ShardId shard_id = 0; shard_id < shards.size(); ++shard_id) {
+    const ShardStatus& shard = shards[shard_id];
+    bool has_problem = !shard.leader_index;
+    if (has_problem) leaderless_ids.push_back(shard_id);
+    for (const auto& [index, replica] : shard.replicas) {
+      const auto [state, text] = summarize_replica(config, shard, index);
+      if (text.empty()) continue;
+      has_problem = true;
+      replica_problems.try_emplace({index, state}, ReplicaProblem{.text = text})
+          .first->second.shard_ids.push_back(shard_id);
+    }
+    if (shard.leader_index && !shard.statistics) {
+      other_problems["the leader does not serve requests"].push_back(shard_id);
+    } else if (!has_problem && !shard.get_leader().is_fully_replicated()) {
+      other_problems["the membership is changing"].push_back(shard_id);
+    } else if (shard.statistics && shard.statistics->is_restoring()) {
+      other_problems["a restore is in progress"].push_back(shard_id);
+    }
   }
-  if (problems.size() > initial_count) return;
-  if (!shard.get_leader().is_fully_replicated()) {
-    problems.push_back(fmt::format("Shard {} is changing its membership.", shard_id));
-  } else if (!shard.statistics) {
-    problems.push_back(fmt::format("The leader of shard {} does not serve requests.", shard_id));
-  } else if (shard.statistics->is_restoring()) {
-    problems.push_back(fmt::format("Shard {} is being restored.", shard_id));
+  if (!leaderless_ids.empty()) {
+    problems.push_back(fmt::format("{} {} no leader.", format_shard_subject(leaderless_ids),
+                                   leaderless_ids.size() == 1 ? "has" : "have"));
   }
+  for (const auto& [key, problem] : replica_problems) {
+    problems.push_back(fmt::format("{}: {} {}.", format_shard_subject(problem.shard_ids),
+                                   config.metadata_servers[key.first].name, problem.text));
+  }
+  for (const auto& [text, shard_ids] : other_problems) {
+    problems.push_back(fmt::format("{}: {}.", format_shard_subject(shard_ids), text));
+  }
+}
+
+// Returns the names of the servers in each state. "full" is a state of its own.
+std::map<std::string_view, std::vector<std::string>> group_data_servers(
+    const proto::GetDataStatusResponse& data) {
+  std::map<std::string_view, std::vector<std::string>> names;
+  for (const DataServerStatus& server : data.servers()) {
+    const bool is_full = server.is_full() && server.state() == DataServerStatus::STATE_UP;
+    names[is_full ? "full" : get_state_name(server)].push_back(server.name());
+  }
+  return names;
+}
+
+// Returns a sentence for each state other than "up".
+std::vector<std::string> describe_impaired_servers(const proto::GetDataStatusResponse& data) {
+  std::vector<std::string> sentences;
+  for (auto& [state, names] : group_data_servers(data)) {
+    if (state == "up") continue;
+    const size_t server_count = names.size();
+    names.resize(std::min(server_count, kMaxListedServerCount));
+    sentences.push_back(fmt::format("{} {} {}.", format_list(names, server_count),
+                                    server_count == 1 ? "is" : "are", state));
+  }
+  return sentences;
+}
+
+bool is_data_healthy(const proto::GetDataStatusResponse& data) {
+  return data.is_writable() && data.is_fully_replicated();
 }
 
 void add_data_problems(const proto::GetDataStatusResponse& data,
@@ -90,11 +148,8 @@ void add_data_problems(const proto::GetDataStatusResponse& data,
         fmt::format("The data is not fully replicated: {} of {} copysets are degraded.",
                     data.degraded_copyset_count(), data.copyset_count()));
   }
-  if (data.is_writable() && data.is_fully_replicated()) return;
-  for (const DataServerStatus& server : data.servers()) {
-    if (server.state() == DataServerStatus::STATE_UP && !server.is_full()) continue;
-    problems.push_back(fmt::format("{} is {}{}.", server.name(), get_state_name(server),
-                                   server.is_full() ? ", and its disk is full" : ""));
+  if (!is_data_healthy(data)) {
+    std::ranges::move(describe_impaired_servers(data), std::back_inserter(problems));
   }
 }
 
@@ -104,12 +159,93 @@ bool is_collection_paused(const std::vector<ShardStatus>& shards) {
   });
 }
 
-uint64_t count_incomplete_files(const std::vector<ShardStatus>& shards) {
-  uint64_t file_count = 0;
-  for (const ShardStatus& shard : shards) {
-    if (shard.statistics) file_count += shard.statistics->incomplete_file_count();
+struct MetadataSummary {
+  std::vector<ShardId> unanswered_shard_ids;
+  // The next four are sums over the other shards.
+  uint64_t inode_count = 0;
+  uint64_t allocated_bytes = 0;
+  uint64_t waiting_request_count = 0;
+  uint64_t incomplete_file_count = 0;
+  // Of the weakest shard. Unset if one is unavailable.
+  std::optional<size_t> tolerated_failure_count = SIZE_MAX;
+};
+
+MetadataSummary summarize_metadata(const std::vector<ShardStatus>& shards) {
+  MetadataSummary summary;
+  for (ShardId shard_id = 0; shard_id < shards.size(); ++shard_id) {
+    const ShardStatus& shard = shards[shard_id];
+    summary.tolerated_failure_count =
+        std::min(summary.tolerated_failure_count, shard.count_spare_voters());
+    if (!shard.statistics) {
+      summary.unanswered_shard_ids.push_back(shard_id);
+      continue;
+    }
+    summary.inode_count += shard.statistics->inode_count();
+    summary.allocated_bytes += shard.statistics->allocated_bytes();
+    summary.waiting_request_count += shard.statistics->waiting_request_count();
+    summary.incomplete_file_count += shard.statistics->incomplete_file_count();
   }
-  return file_count;
+  return summary;
+}
+
+std::string format_metadata_summary(const ClusterStatus& status, const MetadataSummary& summary) {
+  std::set<uint32_t> server_indices;
+  for (const ShardStatus& shard : status.shards) {
+    for (const auto& [index, replica] : shard.replicas) server_indices.insert(index);
+  }
+  std::string text =
+      fmt::format("\nMetadata: {} on {}.\n", format_count(status.shards.size(), "shard"),
+                  format_count(server_indices.size(), "server"));
+  if (!summary.tolerated_failure_count) {
+    text += "  A shard is unavailable: it has no leader with a majority of up-to-date replicas.\n";
+  } else if (*summary.tolerated_failure_count == 0) {
+    text += "  One more server failure can make a shard unavailable.\n";
+  } else {
+    text += fmt::format("  Every shard stays available through {}.\n",
+                        format_count(*summary.tolerated_failure_count, "more server failure"));
+  }
+  if (summary.unanswered_shard_ids.size() == status.shards.size()) return text;
+  if (!summary.unanswered_shard_ids.empty()) {
+    text += fmt::format("  Without {}, which did not answer:",
+                        format_shard_ids(summary.unanswered_shard_ids));
+  }
+  return text + fmt::format("{}{} with {}; {}{}.\n",
+                            summary.unanswered_shard_ids.empty() ? "  " : " ",
+                            format_count(summary.inode_count, "inode"),
+                            format_bytes(summary.allocated_bytes),
+                            format_count(summary.waiting_request_count, "waiting request"),
+                            summary.waiting_request_count == 0 ? "" : " (see `capfs top`)");
+}
+
+std::string format_data_summary(const ClusterConfig& config,
+                                const proto::GetDataStatusResponse& data) {
+  std::string text = fmt::format("\nData: {} of each chunk, on {}.\n",
+                                 format_count(config.data_replica_count, "replica"),
+                                 format_count(data.servers_size(), "server"));
+  if (data.lost_chunk_count() > 0) {
+    text += "  Some chunks have no intact replica; see `capfs fsck`.\n";
+  } else if (data.tolerated_failure_count() == 0) {
+    text += "  The loss of one more disk can lose data.\n";
+  } else {
+    text += fmt::format("  Every chunk survives the loss of {}.\n",
+                        format_count(data.tolerated_failure_count(), "more disk"));
+  }
+  uint64_t stored_bytes = 0;
+  uint64_t available_bytes = 0;
+  bool is_partial = false;
+  for (const DataServerStatus& server : data.servers()) {
+    stored_bytes += server.stored_bytes();
+    available_bytes += server.available_bytes();
+    is_partial |= server.state() == DataServerStatus::STATE_DOWN;
+  }
+  text += fmt::format("  The servers{} store {} and have {} free.\n", is_partial ? " that run" : "",
+                      format_bytes(stored_bytes), format_bytes(available_bytes));
+  // Otherwise these are among the problems.
+  if (is_data_healthy(data)) {
+    for (const std::string& sentence : describe_impaired_servers(data))
+      text += "  " + sentence + "\n";
+  }
+  return text;
 }
 
 std::string format_shard_text(const ClusterConfig& config, const ShardStatus& shard,
@@ -128,10 +264,8 @@ std::string format_shard_text(const ClusterConfig& config, const ShardStatus& sh
   return text + "\n";
 }
 
-std::string format_data_text(const ClusterConfig& config,
-                             const proto::GetDataStatusResponse& data) {
-  std::string text = fmt::format("\nData: {} copies of each chunk; disk losses tolerated now: {}\n",
-                                 config.data_replica_count, data.tolerated_failure_count());
+std::string format_data_text(const proto::GetDataStatusResponse& data) {
+  std::string text = "\nData servers\n";
   for (const DataServerStatus& server : data.servers()) {
     text += fmt::format("  {:<12} {:<12} {} chunks, {} stored, {} free{}\n", server.name(),
                         get_state_name(server), server.chunk_count(),
@@ -195,9 +329,7 @@ Json convert_data_to_json(const proto::GetDataStatusResponse& data) {
 
 std::vector<std::string> ClusterStatus::list_problems() const {
   std::vector<std::string> problems;
-  for (ShardId shard_id = 0; shard_id < shards.size(); ++shard_id) {
-    add_shard_problems(config, shards[shard_id], shard_id, problems);
-  }
+  add_shard_problems(config, shards, problems);
   if (data) {
     add_data_problems(*data, problems);
   } else {
@@ -206,33 +338,54 @@ std::vector<std::string> ClusterStatus::list_problems() const {
   return problems;
 }
 
-std::string ClusterStatus::format_text() const {
+std::string ClusterStatus::format_text(bool is_verbose) const {
   const std::vector<std::string> problems = list_problems();
   std::string_view summary = is_writable() ? "degraded, but accepts writes" : "not writable";
   if (problems.empty()) summary = "healthy";
   std::string text = fmt::format("The cluster {} is {}.\n", config.cluster_id, summary);
-  for (const std::string& problem : problems) text += fmt::format("  {}\n", problem);
+  for (size_t index = 0; index < problems.size(); ++index) {
+    if (index == kMaxPrintedProblemCount && !is_verbose) {
+      text += fmt::format("  And {} more; see --verbose.\n", problems.size() - index);
+      break;
+    }
+    text += fmt::format("  {}\n", problems[index]);
+  }
   if (is_collection_paused(shards))
     text += "No chunk is deleted until `capfs collection resume`.\n";
-  if (const uint64_t file_count = count_incomplete_files(shards); file_count > 0) {
+  const MetadataSummary metadata = summarize_metadata(shards);
+  if (metadata.incomplete_file_count > 0) {
     text += fmt::format(
-        "Incomplete files: {}. They lost buffered writes; replace them or run `capfs recover`.\n",
-        file_count);
+        "Incomplete files: {}{}. They lost buffered writes; replace them or run `capfs recover`.\n",
+        metadata.unanswered_shard_ids.empty() ? "" : "at least ", metadata.incomplete_file_count);
   }
+  text += format_metadata_summary(*this, metadata);
+  if (data) text += format_data_summary(config, *data);
+  if (!is_verbose) return text;
   for (ShardId shard_id = 0; shard_id < shards.size(); ++shard_id) {
     text += format_shard_text(config, shards[shard_id], shard_id);
   }
-  return data ? text + format_data_text(config, *data) : text;
+  return data ? text + format_data_text(*data) : text;
 }
 
 std::string ClusterStatus::format_json() const {
   const std::vector<std::string> problems = list_problems();
+  const MetadataSummary metadata = summarize_metadata(shards);
+  const auto convert_total = [&](uint64_t sum) {
+    return metadata.unanswered_shard_ids.empty() ? Json(sum) : Json();
+  };
   Json json{{"cluster_id", config.cluster_id},
             {"is_healthy", problems.empty()},
             {"is_writable", is_writable()},
             {"problems", problems},
-            {"incomplete_file_count", count_incomplete_files(shards)},
+            {"unanswered_shard_ids", metadata.unanswered_shard_ids},
+            {"incomplete_file_count", convert_total(metadata.incomplete_file_count)},
             {"is_collection_paused", is_collection_paused(shards)},
+            {"metadata",
+             {{"is_available", metadata.tolerated_failure_count.has_value()},
+              {"tolerated_failure_count", metadata.tolerated_failure_count.value_or(0)},
+              {"inode_count", convert_total(metadata.inode_count)},
+              {"allocated_bytes", convert_total(metadata.allocated_bytes)},
+              {"waiting_request_count", convert_total(metadata.waiting_request_count)}}},
             {"shards", Json::array()},
             {"data", data ? convert_data_to_json(*data) : Json()}};
   for (ShardId shard_id = 0; shard_id < shards.size(); ++shard_id) {

@@ -63,7 +63,7 @@ TEST_F(AdministrationTest, StatusWaitsForRunningElection) {
 TEST_F(AdministrationTest, StatusReportsStoppedCluster) {
   ASSERT_OK(cluster.start({"--mounts=0"}));
   ASSERT_OK(cluster.stop());
-  EXPECT_TRUE(wait_for_status_text("Shard 0 has no leader."));
+  EXPECT_TRUE(wait_for_status_text("Shards 0-2 have no leader."));
   EXPECT_TRUE(cluster.get_status().at("data").is_null());
 }
 

@@ -14,25 +14,6 @@ namespace {
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kSurveyTimeout = 2s;
 
-// The leader's view lags by an election timeout, so each voter must also have answered itself.
-bool keeps_majority(const ShardSurvey& survey, const std::set<uint32_t>& stopping_indices) {
-  if (!survey.leader_index) return false;
-  size_t voter_count = 0;
-  size_t remaining_count = 0;
-  for (const proto::ReplicaMemberStatus& member : survey.get_leader().members()) {
-    if (!member.is_voter()) continue;
-    ++voter_count;
-    const auto entry = survey.replicas.find(member.server_index());
-    if (member.is_caught_up() && !stopping_indices.contains(member.server_index()) &&
-        entry != survey.replicas.end() && entry->second &&
-        entry->second->replica_id() == member.replica_id() &&
-        !entry->second->is_waiting_after_restart()) {
-      ++remaining_count;
-    }
-  }
-  return 2 * remaining_count > voter_count;
-}
-
 void add_data_progress(const ClusterConfig& config, const proto::GetDataStatusResponse& data,
                        ChangeProgress& progress) {
   progress.moving_copyset_count = data.moving_copyset_count();
@@ -157,7 +138,7 @@ Task<Result<std::vector<std::string>>> Administrator::list_stop_hazards(
     const ShardPlacement& placement = config.shard_placements[shard_id];
     if (std::ranges::any_of(metadata_indices,
                             [&](uint32_t index) { return placement.is_host(index); }) &&
-        !keeps_majority(surveys[shard_id], metadata_indices)) {
+        !surveys[shard_id].count_spare_voters(metadata_indices)) {
       hazards.push_back(
           fmt::format("Shard {} would have no majority of up-to-date replicas.", shard_id));
     }

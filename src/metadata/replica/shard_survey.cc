@@ -30,6 +30,28 @@ Task<> store_survey(Task<ShardSurvey> task, ShardSurvey* survey) { *survey = co_
 
 }  // namespace
 
+// The leader's view lags by an election timeout, so each voter must also have answered itself.
+std::optional<size_t> ShardSurvey::count_spare_voters(
+    const std::set<uint32_t>& stopping_indices) const {
+  if (!leader_index) return std::nullopt;
+  size_t voter_count = 0;
+  size_t remaining_count = 0;
+  for (const proto::ReplicaMemberStatus& member : get_leader().members()) {
+    if (!member.is_voter()) continue;
+    ++voter_count;
+    const auto entry = replicas.find(member.server_index());
+    if (member.is_caught_up() && !stopping_indices.contains(member.server_index()) &&
+        entry != replicas.end() && entry->second &&
+        entry->second->replica_id() == member.replica_id() &&
+        !entry->second->is_waiting_after_restart()) {
+      ++remaining_count;
+    }
+  }
+  const size_t majority_count = (voter_count / 2) + 1;
+  if (remaining_count < majority_count) return std::nullopt;
+  return remaining_count - majority_count;
+}
+
 Task<ShardSurvey> survey_shard(EventLoop* loop, RpcEndpoint* endpoint, const ClusterConfig* config,
                                ShardId shard_id, Duration timeout) {
   const ShardPlacement placement = get_shard_placement(*config, shard_id);

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/cluster_config.h"
@@ -16,6 +17,9 @@ struct ShardSurvey {
   const proto::GetReplicaStatusResponse& get_leader() const {
     return *replicas.at(leader_index.value());
   }
+  // Returns how many more up-to-date voters may fail, after those on `stopping_indices`, with a
+  // majority left. Returns nullopt if there is no leader or no such majority.
+  std::optional<size_t> count_spare_voters(const std::set<uint32_t>& stopping_indices = {}) const;
 
   // By server index.
   std::map<uint32_t, Result<proto::GetReplicaStatusResponse>> replicas;
