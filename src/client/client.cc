@@ -391,6 +391,8 @@ void Client::close(FileHandle handle) {
   components_->writer.schedule_write_back(inode, /*is_urgent=*/true);
 }
 
+Cache& Client::get_cache() { return *components_->cache; }
+
 Task<Result<DiskSpace>> Client::get_space() {
   constexpr Duration kRetryDelay = 100ms;
   while (true) {

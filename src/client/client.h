@@ -10,6 +10,7 @@
 #include "base/disk.h"
 #include "base/event_loop.h"
 #include "base/metrics.h"
+#include "client/cache/cache.h"
 #include "client/client_options.h"
 #include "client/kernel_cache.h"
 #include "client/peer/peer_network.h"
@@ -175,6 +176,7 @@ class Client {
   bool has_locks(InodeId inode_id) const;
 
   Task<Result<DiskSpace>> get_space();
+  Cache& get_cache();
   // The bits that operations may rely on at this moment, by ascending inode.
   std::vector<std::pair<InodeId, CapabilityBits>> list_usable_bits() const;
 

@@ -29,6 +29,12 @@ Result<int> send_command(const std::filesystem::path& path, int access_mode, uns
   return make_system_error(errno, "ioctl on " + name);
 }
 
+Result<CachePassResult> send_cache_command(const std::filesystem::path& path, unsigned command) {
+  CachePassResult result;
+  CAPFS_RETURN_IF_ERROR(send_command(path, O_RDONLY, command, &result));
+  return result;
+}
+
 }  // namespace
 
 Result<std::string> read_mount_metrics(const std::filesystem::path& path) {
@@ -67,6 +73,14 @@ Result<bool> recover_file(const std::filesystem::path& path) {
 Result<void> flush_file(const std::filesystem::path& path) {
   CAPFS_RETURN_IF_ERROR(send_command(path, O_RDONLY, fuse::kFlushCommand, nullptr));
   return {};
+}
+
+Result<CachePassResult> verify_mount_cache(const std::filesystem::path& path) {
+  return send_cache_command(path, fuse::kVerifyCacheCommand);
+}
+
+Result<CachePassResult> clear_mount_cache(const std::filesystem::path& path) {
+  return send_cache_command(path, fuse::kClearCacheCommand);
 }
 
 }  // namespace capfs

@@ -9,6 +9,7 @@
 
 #include "base/metrics.h"
 #include "base/result.h"
+#include "client/cache/cache.h"
 
 namespace capfs {
 
@@ -26,5 +27,10 @@ Result<bool> recover_file(const std::filesystem::path& path);
 // Commits the writes that any client has buffered for the regular file `path`. Fails if the file is
 // incomplete.
 Result<void> flush_file(const std::filesystem::path& path);
+
+// Run Cache::verify_entries() and Cache::clear_entries(). The caller must be root or the user of
+// the mount's daemon.
+Result<CachePassResult> verify_mount_cache(const std::filesystem::path& path);
+Result<CachePassResult> clear_mount_cache(const std::filesystem::path& path);
 
 }  // namespace capfs

@@ -1,5 +1,7 @@
 #include "fuse/control_handlers.h"
 
+#include <unistd.h>
+
 #include <cstring>
 #include <sstream>
 
@@ -30,6 +32,9 @@ HandlerTask ControlHandlers::run_command(Request* request, NodePointer node, Fil
     co_return exchange_message<MetricValueMessage>(
         *request, input, std::bind_front(&ControlHandlers::read_metric_value, this));
   }
+  if (command == kVerifyCacheCommand || command == kClearCacheCommand) {
+    co_return co_await run_cache_pass(request, command == kClearCacheCommand);
+  }
   if (command == kFlushCommand && node->is_regular_file()) {
     // fsync() would write this node's own dirty pages back first.
     if (node->is_writable) co_await context_.invalidator.invalidate_pages(node);
@@ -46,6 +51,21 @@ HandlerTask ControlHandlers::run_command(Request* request, NodePointer node, Fil
                               co_await context_.client.recover(node->inode_id));
     request->reply(fuse_reply_ioctl, was_incomplete ? 1 : 0, nullptr, 0);
   }
+  co_return {};
+}
+
+HandlerTask ControlHandlers::run_cache_pass(Request* request, bool should_clear) const {
+  if (const uint32_t uid = request->get_header().uid; uid != 0 && uid != geteuid()) {
+    co_return make_error(ErrorCode::kNotPermitted, "uid={} does not own the mount", uid);
+  }
+  Cache& cache = context_.client.get_cache();
+  CachePassResult result;
+  if (should_clear) {
+    CAPFS_CO_ASSIGN_OR_RETURN(result, co_await cache.clear_entries());
+  } else {
+    result = co_await cache.verify_entries();
+  }
+  request->reply(fuse_reply_ioctl, 0, &result, sizeof(result));
   co_return {};
 }
 

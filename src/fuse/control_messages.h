@@ -8,6 +8,8 @@
 #include <array>
 #include <cstdint>
 
+#include "client/cache/cache.h"
+
 namespace capfs::fuse {
 
 // One part of the metrics text.
@@ -32,5 +34,8 @@ inline constexpr unsigned kReadMetricValueCommand = _IOWR(kControlType, 2, Metri
 inline constexpr unsigned kRecoverCommand = _IO(kControlType, 3);
 // As fsync(), which could not tell a capfs mount from another file system.
 inline constexpr unsigned kFlushCommand = _IO(kControlType, 4);
+// These two require root or the daemon's user.
+inline constexpr unsigned kVerifyCacheCommand = _IOR(kControlType, 16, CachePassResult);
+inline constexpr unsigned kClearCacheCommand = _IOR(kControlType, 17, CachePassResult);
 
 }  // namespace capfs::fuse

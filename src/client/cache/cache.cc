@@ -136,6 +136,16 @@ class TieredCache final : public Cache {
     }
   }
 
+  Task<CachePassResult> verify_entries() override { return disk_.verify_entries(); }
+
+  Task<Result<CachePassResult>> clear_entries() override {
+    co_await flush();
+    Result<CachePassResult> result = co_await disk_.clear_entries();
+    recent_runs_.evict_down_to(0);
+    enforce_memory_limit();
+    co_return result;
+  }
+
  private:
   BlockMask get_stored_mask(const EntryKey& key) const {
     return queued_runs_.get_block_mask(key) | disk_.get_block_mask(key);

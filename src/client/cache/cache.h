@@ -19,6 +19,13 @@ struct CacheOptions {
   uint64_t spill_bytes = 8 * kGiB;
 };
 
+// What a pass over the disk cache has read or removed.
+struct CachePassResult {
+  uint64_t entry_count = 0;
+  uint64_t byte_count = 0;
+  uint64_t damaged_entry_count = 0;
+};
+
 // A dirty chunk on the cache disk, which is never evicted. Destroying the handle turns the chunk
 // into an ordinary cache entry. Handles are destroyed before the cache.
 class SpilledChunk {
@@ -63,6 +70,12 @@ class Cache {
 
   // Resumes when the background writes so far, index included, have been written (not synced).
   virtual Task<> flush() = 0;
+
+  // Reads every disk entry, checks it against its digest, and drops the damaged ones.
+  virtual Task<CachePassResult> verify_entries() = 0;
+  // Empties both tiers, except for the disk segments that hold a spilled chunk or are being
+  // written.
+  virtual Task<Result<CachePassResult>> clear_entries() = 0;
 };
 
 }  // namespace capfs

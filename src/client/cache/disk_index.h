@@ -34,6 +34,8 @@ struct Entry {
 
 // An append-only pair of files, and the unit of eviction.
 struct Segment : std::enable_shared_from_this<Segment> {
+  bool is_removable() const { return pin_count == 0 && pending_write_count == 0; }
+
   uint64_t segment_id = 0;
   uint64_t byte_count = 0;  // Allocated in both files, whether or not the write succeeded.
   uint32_t next_file_offset = 0;

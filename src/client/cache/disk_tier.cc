@@ -295,6 +295,10 @@ Task<Result<void>> DiskTier::evict_segment(std::shared_ptr<Segment> segment) {
   for (Entry& entry : segment->entries) {
     if (is_hot(entry)) co_await relocate_entry(&entry);
   }
+  co_return co_await remove_segment(std::move(segment));
+}
+
+Task<Result<void>> DiskTier::remove_segment(std::shared_ptr<Segment> segment) {
   // The entries stay linked until the files are gone, so a read-only disk keeps serving them.
   segment->is_being_removed = true;
   const Result<void> removal =

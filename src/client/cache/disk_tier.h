@@ -28,8 +28,10 @@ class DiskTier {
   // stops. For a record, `slice` has the blocks [0, 1) and no block hashes.
   Task<Result<void>> write_slice(EntryKind kind, ChunkSlice slice);
 
-  // See Cache::spill_chunk().
+  // See Cache for these three. clear_entries() must not be cancelled before the loop stops.
   Task<Result<std::unique_ptr<SpilledChunk>>> spill_chunk(ChunkSlice chunk);
+  Task<CachePassResult> verify_entries();
+  Task<Result<CachePassResult>> clear_entries();
 
  private:
   class Pin;
@@ -57,6 +59,8 @@ class DiskTier {
   void start_eviction();
   Task<> run_eviction();
   Task<Result<void>> evict_segment(std::shared_ptr<Segment> segment);
+  // Requires a sealed segment, and `is_evicting_`.
+  Task<Result<void>> remove_segment(std::shared_ptr<Segment> segment);
   Task<> relocate_entry(Entry* entry);
 
   void log_error(std::string_view operation, const Error& error);

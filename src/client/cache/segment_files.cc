@@ -7,12 +7,11 @@
 namespace capfs::cache {
 namespace {
 
-constexpr const char* kDirectory = "cache";
 // Above every size that the cache writes, and low enough that sums cannot overflow.
 constexpr uint64_t kMaxFileSize = 4 * kGiB;
 
 std::string make_path(std::string_view name, std::string_view suffix = "") {
-  return fmt::format("{}/{}{}", kDirectory, name, suffix);
+  return fmt::format("{}/{}{}", kSegmentDirectory, name, suffix);
 }
 
 // `data` starts with the first block of `blocks`.
@@ -33,8 +32,8 @@ Result<void> verify_digest(const EntryKey& key, const ChunkSlice& slice) {
 }  // namespace
 
 Result<std::vector<uint64_t>> list_segments(Disk& disk, const Sha256& binding) {
-  CAPFS_RETURN_IF_ERROR(disk.create_directory(kDirectory));
-  CAPFS_ASSIGN_OR_RETURN(const auto file_names, disk.list_directory(kDirectory));
+  CAPFS_RETURN_IF_ERROR(disk.create_directory(kSegmentDirectory));
+  CAPFS_ASSIGN_OR_RETURN(const auto file_names, disk.list_directory(kSegmentDirectory));
   std::vector<uint64_t> segment_ids;
   size_t foreign_file_count = 0;
   for (const std::string& file_name : file_names) {
@@ -63,7 +62,7 @@ Result<DiskFile*> SegmentFiles::open_file(std::string_view suffix, OpenMode mode
   auto opened_file = disk_.open_file(path, mode);
   if (has_error(opened_file, ErrorCode::kNotFound) && mode != OpenMode::kExisting) {
     // Somebody removed the directory to free space.
-    CAPFS_RETURN_IF_ERROR(disk_.create_directory(kDirectory));
+    CAPFS_RETURN_IF_ERROR(disk_.create_directory(kSegmentDirectory));
     opened_file = disk_.open_file(path, mode);
   }
   CAPFS_ASSIGN_OR_RETURN(file, std::move(opened_file));

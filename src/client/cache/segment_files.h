@@ -8,6 +8,8 @@
 
 namespace capfs::cache {
 
+inline constexpr const char* kSegmentDirectory = "cache";
+
 // Creates the cache's directory, removes the segments that have another binding, and returns the
 // IDs of the others in ascending order. Blocks.
 Result<std::vector<uint64_t>> list_segments(Disk& disk, const Sha256& binding);

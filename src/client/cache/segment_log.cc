@@ -173,9 +173,7 @@ void SegmentLog::unpin_segment(Segment& segment) {
 }
 
 std::shared_ptr<Segment> SegmentLog::find_victim() const {
-  const auto victim = std::ranges::find_if(queue_, [](const std::shared_ptr<Segment>& segment) {
-    return segment->pin_count == 0 && segment->pending_write_count == 0;
-  });
+  const auto victim = std::ranges::find_if(queue_, &Segment::is_removable);
   return victim == queue_.end() ? nullptr : *victim;
 }
 

@@ -48,6 +48,9 @@ class SegmentLog {
   void pin_segment(Segment& segment);
   void unpin_segment(Segment& segment);
 
+  std::vector<std::shared_ptr<Segment>> get_segments() const {
+    return {queue_.begin(), queue_.end()};
+  }
   // Returns the first segment that is neither pinned nor being written, or null.
   std::shared_ptr<Segment> find_victim() const;
   void move_to_back(Segment& segment) {
