@@ -4,6 +4,7 @@
 #include <sstream>
 
 #include "base/config_table.h"
+#include "base/text.h"
 #include "base/whole_file.h"
 
 namespace capfs {
@@ -84,12 +85,12 @@ std::string format_cluster_config(const ClusterConfig& config) {
 
 Result<ClusterConfig> read_cluster_config(const std::filesystem::path& path) {
   CAPFS_ASSIGN_OR_RETURN(const std::string text, read_whole_file(path));
-  return parse_cluster_config(text, path.native());
+  return parse_cluster_config(text, escape_bytes(path.native()));
 }
 
 Result<void> write_cluster_config(const std::filesystem::path& path, const ClusterConfig& config) {
   const std::string text = format_cluster_config(config);
-  CAPFS_RETURN_IF_ERROR(parse_cluster_config(text, path.native()));
+  CAPFS_RETURN_IF_ERROR(parse_cluster_config(text, escape_bytes(path.native())));
   return write_whole_file(path, text, kConfigFileMode);
 }
 

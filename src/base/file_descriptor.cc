@@ -4,13 +4,16 @@
 
 #include <cerrno>
 
+#include "base/text.h"
+
 namespace capfs {
 
 Result<void> check_system_call(int64_t status, std::string_view operation,
                                const std::filesystem::path& path) {
   if (status >= 0) return {};
   const int error_number = errno;
-  return make_system_error(error_number, fmt::format("{} {}", operation, path.native()));
+  return make_system_error(error_number,
+                           fmt::format("{} {}", operation, escape_bytes(path.native())));
 }
 
 Result<void> sync_directory_path(const std::filesystem::path& directory) {

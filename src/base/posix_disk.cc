@@ -14,6 +14,7 @@
 #include <climits>
 
 #include "base/page_cache_budget.h"
+#include "base/text.h"
 
 namespace capfs {
 namespace {
@@ -131,7 +132,7 @@ Result<std::unique_ptr<PosixDisk>> PosixDisk::open(const std::filesystem::path& 
   const int status = flock(descriptor.get(), LOCK_EX | LOCK_NB);
   if (status != 0 && errno == EWOULDBLOCK) {
     return make_error(ErrorCode::kBusy, "state directory {} is locked by another capfs process",
-                      directory.native());
+                      escape_bytes(directory.native()));
   }
   CAPFS_RETURN_IF_ERROR(check_system_call(status, "lock", directory));
   return std::unique_ptr<PosixDisk>(new PosixDisk(directory, std::move(descriptor)));

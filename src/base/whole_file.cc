@@ -10,6 +10,7 @@
 #include <cstdlib>
 
 #include "base/file_descriptor.h"
+#include "base/text.h"
 
 namespace capfs {
 
@@ -25,7 +26,7 @@ Result<std::string> read_whole_file(const std::filesystem::path& path, size_t ma
     content.append(block.data(), count);
   }
   return make_error(ErrorCode::kFileTooLarge, "{} is larger than the limit of {} bytes",
-                    path.native(), max_size);
+                    escape_bytes(path.native()), max_size);
 }
 
 Result<void> write_whole_file(const std::filesystem::path& path, std::string_view content,

@@ -100,8 +100,8 @@ Result<std::unique_ptr<ProcessRuntime>> ProcessRuntime::create(
   if (credentials.identity.role != role) {
     return make_error(ErrorCode::kPermissionDenied,
                       "the credentials in {} have the role {}, but this command needs the role {}",
-                      credentials_file.string(), get_role_name(credentials.identity.role),
-                      get_role_name(role));
+                      escape_bytes(credentials_file.native()),
+                      get_role_name(credentials.identity.role), get_role_name(role));
   }
   return std::make_unique<ProcessRuntime>(std::move(config), std::move(credentials));
 }

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "base/text.h"
 #include "protocol/limits.h"
 
 namespace capfs {
@@ -18,7 +19,8 @@ Task<Result<InodeId>> PathClient::resolve_path(std::string path) {
   CAPFS_CO_ASSIGN_OR_RETURN(const auto entry, co_await resolve_parent(path));
   CAPFS_CO_ASSIGN_OR_RETURN(const EntryResult found,
                             co_await client_.look_up(entry.first, entry.second));
-  if (!found.attributes) co_return make_error(ErrorCode::kNotFound, "path={} is absent", path);
+  if (!found.attributes)
+    co_return make_error(ErrorCode::kNotFound, "path={} is absent", escape_bytes(path));
   co_return found.attributes->inode_id();
 }
 

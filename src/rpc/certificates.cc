@@ -132,7 +132,9 @@ Result<Value> read_pem_file(const std::filesystem::path& path,
                             Result<Value> (*parse)(std::string_view)) {
   CAPFS_ASSIGN_OR_RETURN(const std::string pem, read_whole_file(path));
   Result<Value> value = parse(pem);
-  if (!value) return make_error(value.error().code, "{}: {}", path.native(), value.error().message);
+  if (!value)
+    return make_error(value.error().code, "{}: {}", escape_bytes(path.native()),
+                      value.error().message);
   if (struct stat status{}; stat(path.c_str(), &status) == 0 && (status.st_mode & S_IROTH) != 0) {
     spdlog::warn("every user can read the private key in {}; run chmod 600 on it",
                  escape_bytes(path.native()));

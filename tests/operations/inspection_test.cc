@@ -113,11 +113,12 @@ TEST_F(InspectionTest, ReportsPausedWriterAndThenItsIncompleteRange) {
 
 TEST_F(InspectionTest, NamesTheFileOfAWaitingRemoval) {
   save_file(get_writer(), "/3/file", "content");
+  save_file(get_reader(), "/3/other", "revokes the writer's listing");
   get_writer().get_process().pause();
   const auto removal = get_reader().start(get_reader().remove_path("/3/file"));
   const ClusterActivity activity = sample_activity();
   ASSERT_EQ(activity.contended_files.size(), 1);
-  EXPECT_THAT(activity.contended_files[0].path, testing::AnyOf("/3", "/3/file"));
+  EXPECT_EQ(activity.contended_files[0].path, "/3/file");
 }
 
 TEST_F(InspectionTest, LockWaitKeepsItsDurationAcrossFailover) {

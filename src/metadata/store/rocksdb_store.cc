@@ -13,6 +13,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/text.h"
 #include "metadata/store/empty_range_cache.h"
 #include "metadata/store/record_cache.h"
 #include "metadata/store/store_factories.h"
@@ -42,7 +43,8 @@ Result<void> convert_status(const rocksdb::Status& status, std::string_view oper
   ErrorCode code = ErrorCode::kIoError;
   if (status.IsCorruption()) code = ErrorCode::kCorrupt;
   if (status.IsNoSpace()) code = ErrorCode::kNoSpace;
-  return make_error(code, "RocksDB {} in {}: {}", operation, path.native(), status.ToString());
+  return make_error(code, "RocksDB {} in {}: {}", operation, escape_bytes(path.native()),
+                    escape_bytes(status.ToString()));
 }
 
 rocksdb::Options make_database_options(const RocksDbOptions& store_options) {
@@ -112,7 +114,8 @@ class Database {
       if (!error) entry.increment(error);
     }
     if (!error) return {};
-    return make_system_error(error.value(), fmt::format("restore checkpoint {}", source.native()));
+    return make_system_error(error.value(),
+                             fmt::format("restore checkpoint {}", escape_bytes(source.native())));
   }
 
   Result<void> open(const rocksdb::Options& options) {
@@ -180,7 +183,7 @@ class Database {
   Result<void> check_checkpoint_sequence(uint64_t sequence) {
     if (const uint64_t error_count = get_property(rocksdb::DB::Properties::kBackgroundErrors)) {
       return make_error(ErrorCode::kIoError, "RocksDB in {}: background_error_count={}",
-                        directory_.native(), error_count);
+                        escape_bytes(directory_.native()), error_count);
     }
     const std::scoped_lock lock(write_mutex_);
     const uint64_t write_count = handle_->GetLatestSequenceNumber() - sequence;
