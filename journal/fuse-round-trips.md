@@ -30,8 +30,8 @@ Sixteen threads slept in `read()`, and the kernel wakes the one that has slept l
 | 1 MiB reads per second, 1 caller | 949; 841 | 1,576; 1,350 |
 | The same, 4 callers, with a pool for the replies | 3,404; 3,654 | 3,211; 3,400 |
 
-With four callers, waking them was 48% of that one thread's time. Wrong guess: that more threads would spread this cost. The commit "Start more request threads
-while several callers wait" does so for every backlog. Three alternating rounds of `open`, `read` and `close`, in thousands per second:
+With four callers, waking them was 48% of that one thread's time. Wrong guess: that more threads would spread this cost. Commit 542c64d
+starts them for every backlog. Three alternating rounds of `open`, `read` and `close`, in thousands per second:
 
 | | 1 caller | 4 callers | CPU time with 4, µs | 16 callers |
 |---|---|---|---|---|
@@ -40,11 +40,12 @@ while several callers wait" does so for every backlog. Three alternating rounds 
 | Threads on demand | 14.1 to 18.6 | 8.7 to 12.2 | 72 to 124 | 11.5 to 17.2 |
 | Threads on demand, polling | 8.5 to 20.4 | 16.5 to 21.3 | 106 to 158 | 21.0 to 22.3 |
 
-The threads end and start again constantly, and each start is another wake-up. They now start only for a backlog of transfers of at least 128 KiB.
+The threads end and start again constantly, and each start is another wake-up. They now start only for a backlog of transfers of at least 128 KiB. With idle cores
+the result may differ: four callers saturate the one thread, and 37% of its time in the 20,000-file benchmark still goes into waking them.
 
 ## Polling
 
-Polling gave four callers 13% more operations at the same CPU time per operation. It gave one caller nothing on this busy machine, and sometimes cost a third, because it
+Polling gave four callers 14% more operations at the same CPU time per operation. It gave one caller nothing on this busy machine, and once cost 40%, probably because it
 keeps the caller off the daemon's core. For one reader of 768 MiB from the disk cache it gave 1.8 to 3.0 GB/s against 1.7 to 2.1. It stays on, with limits: only after waits
 that it would have covered, never with fewer than four cores, and `--poll-duration 0s` turns it off. An idle mount used 0.23% of a core, with its lease renewals.
 
@@ -65,7 +66,7 @@ one means "written once". The minimum of 128 KiB keeps `tail -f` working on a sh
 | The same with 4096 | 1.0 | 4.0 | 6.9 |
 
 A larger `read_ahead_kb` gains nothing, so the mount leaves it alone. The second read sends no request, but the kernel moves each 4 KiB page to its active list, which was 40% of the reader's time.
-ext4 has large folios, and FUSE does not. So the goal of 80% of ext4 is reached from the third read on, not in the second.
+ext4 has large folios, and FUSE does not. So the second read misses the goal of 80% of ext4, and the third reached it in one of these three rows.
 
 ## Common tools
 
