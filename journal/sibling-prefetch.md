@@ -40,6 +40,18 @@ So the data prefetch switches itself off under Zipf access. With a reader in nam
 fetched 2,393 files, of which 1,894 were used. In the simulated tests, one open in each of 20 directories prefetches no file, and 600
 files in one directory take at most 7 requests.
 
+## Rates
+
+No run had an idle machine: other jobs saturated its 32 cores, and a replicated round trip took milliseconds. Cold reads per second:
+
+| | Load average | 8 mounts | 4 threads |
+|---|---|---|---|
+| Before, also without the kernel's entry cache | 38 | 1,806 | 1,119 |
+| After | 82; 139; 31; 49 | 2,621; 2,419; 2,263; 2,332 | 3,348; 3,853; 3,376; 2,206 |
+
+That is far from the target. The 8-mount pass ends after 6 s and under a tenth of its reads, so it measures only the start, where nearly
+every read is the first or second in its directory and has no hit to gain. The profile of the servers was flat, with thread switches first.
+
 ## What it costs others
 
 A prefetched file has a holder, so its removal needs a revoke, and waits a lease if that holder is dead. Files above 1 MiB and directories
