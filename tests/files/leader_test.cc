@@ -447,8 +447,10 @@ TEST_F(LeaderTest, FloodOfLookupsIsDroppedAndLeasesContinue) {
   }
   world.advance_time(2 * kLease);
   EXPECT_OK(reader.renew());
+  const uint64_t other_lookup = writer.send_unsequenced(make_lookup(kRootInodeId, "file"));
+  world.advance_time(1s);
   leader->holds_commits = false;
-  EXPECT_EQ(writer.execute(make_get_attributes(file_id)).error_code(), 0);
+  EXPECT_EQ(writer.wait_for_reply(other_lookup).inode_id(), file_id);
   EXPECT_LT(count_logged_requests(), kLookupCount * 3 / 4);
 }
 

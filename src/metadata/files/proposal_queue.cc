@@ -67,7 +67,10 @@ ProposalQueue::Admission ProposalQueue::add_request(const Session& session,
 
 ProposalQueue::Admission ProposalQueue::add_unsequenced_lookup(SessionId session_id,
                                                                proto::SessionRequest request) {
-  if (unsequenced_cost_ >= kMaxUnsequencedCost) return Admission::kQueueFull;
+  // Without the exception, sessions that wait to resend would starve behind those that are served.
+  if (unsequenced_cost_ >= kMaxUnsequencedCost && streams_[session_id].queued_bytes > 0) {
+    return Admission::kQueueFull;
+  }
   add_request_step(session_id, std::move(request));
   steps_.back().is_unsequenced = true;
   unsequenced_cost_ += steps_.back().cost;
