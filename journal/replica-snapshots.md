@@ -28,10 +28,10 @@ because nothing documents that the event precedes the flush.
 Table files never change, so a snapshot reuses their checksums from the previous manifest and reads
 only new files. A start reads all of them.
 
-## Not solved
+## The services' state
 
-`ReplicatedService::save_state()` runs on the loop, and takes time proportional to the capability
-table. It has not been measured with millions of capabilities.
+At first `ReplicatedService::save_state()` ran on the loop, in time proportional to the capability
+table. [shard-scale.md](shard-scale.md) has the copy-on-write table that replaced it.
 
 ## Checks of the tests
 

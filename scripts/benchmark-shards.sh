@@ -9,7 +9,7 @@ DIRECTORY must not exist, and is removed afterwards.
   scaling DIRECTORY [SHARDS...]          One server with one core per shard. Default: 1 2 4 8
   capacity DIRECTORY [FILES [SHARDS]]    One server. Default: 20000000 files on 16 shards
   failover DIRECTORY [FILES]             One shard on three servers. Default: 1250000 files
-The last two also hold 1.5 capabilities per file. The extents name chunks that do not exist.
+capacity holds 1.5 capabilities per file, and failover 1875000. The extents name no real chunks.
 USAGE
   exit 2
 fi
@@ -103,7 +103,7 @@ measure_capacity() {
 measure_failover() {
   local leader_index
   create_cluster 1 3
-  start_benchmark 2 3000 create="$1" hold=$(($1 * 3 / 2)) pause=1000 opens=5 opens=3600
+  start_benchmark 2 3000 create="$1" hold=1875000 pause=1000 opens=5 opens=3600
   wait_for_step create
   wait_for_step hold
   leader_index=$(grep -H 'shard 0: leading' "$directory"/log/metadata-*.log | sort -t: -k2 |

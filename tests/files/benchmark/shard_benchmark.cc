@@ -167,9 +167,11 @@ class Benchmark {
     for (Shard& shard : shards_) shard.started_count = 0;
     const TimePoint start_time = workers_.front().loop.get_time();
     std::vector<std::jthread> threads;
+    threads.reserve(workers_.size());
     for (Worker& worker : workers_) {
       threads.emplace_back([&] {
         std::vector<Task<>> tasks;
+        tasks.reserve(worker.sessions.size() * depth_);
         for (size_t index = 0; index < worker.sessions.size() * depth_; ++index) {
           tasks.push_back(repeat_operation(&worker, &worker.sessions[index / depth_], operation,
                                            count_per_shard, start_time + duration));
