@@ -74,11 +74,20 @@ class OpenSslAesGcm final : public AesGcm {
 
 #ifdef __x86_64__
 
-// Returns null if the processor lacks the AES instructions. All threads share the manager, because
+// Version 1.3 of the library selects its code by CPUID alone. It would execute an illegal
+// instruction where the kernel has disabled AVX, as with `noxsave` or `gather_data_sampling=force`.
+bool can_run_library() {
+  const auto has_features = [](uint64_t mask) { return (imb_get_feature_flags() & mask) == mask; };
+  return has_features(IMB_CPUFLAGS_SSE) &&
+         (!has_features(IMB_FEATURE_AVX) || __builtin_cpu_supports("avx")) &&
+         (!has_features(IMB_FEATURE_AVX512F) || __builtin_cpu_supports("avx512f"));
+}
+
+// Returns null if the library cannot run on this machine. All threads share the manager, because
 // the GCM calls only read its function pointers.
 const IMB_MGR* get_library_manager() {
   static const IMB_MGR* const kManager = []() -> IMB_MGR* {
-    if ((imb_get_feature_flags() & IMB_CPUFLAGS_SSE) != IMB_CPUFLAGS_SSE) return nullptr;
+    if (!can_run_library()) return nullptr;
     IMB_MGR* manager = alloc_mb_mgr(/*flags=*/0);
     CAPFS_CHECK(manager != nullptr, "alloc_mb_mgr returned null");
     init_mb_mgr_auto(manager, /*arch=*/nullptr);
