@@ -62,3 +62,17 @@ to 1.4.
 
 We expected encryption directly from the chunk to beat a copy. For a chunk outside the core's cache it cost 0.22, with software prefetch 0.24 to 0.28, and a copy followed by
 encryption in place 0.12 to 0.18. In the data servers' profile the copy gained less: 0.20 became 0.17.
+
+## The record layer against RFC 8446
+
+A comparison with sections 4.6.3, 5, 6 and 7 found no fault in the keys, nonces, sequence numbers, padding or size limits. The tag is compared in constant time, and
+a record's bytes count for a frame only after that. It found these faults, each now with a test:
+
+| Fault | Effect |
+|---|---|
+| The Intel library 1.3 selects its code by CPUID and never reads XCR0 | `SIGILL` at the first connection where the kernel has disabled AVX. Reproduced with `qemu-x86_64 -cpu Haswell,-xsave`. Such a machine now uses OpenSSL's cipher |
+| No `close_notify` and no error alert was sent | The sender of a corrupted record saw only a closed connection |
+| OpenSSL agreed to `max_fragment_length`, and our writer ignored it | A client that asked for it received records above its limit. capfs does not ask |
+| A key update that spans records was refused | None between capfs processes |
+
+The plaintext of a record that fails authentication stayed in the unfinished frame, which is never delivered. It is now erased as well.

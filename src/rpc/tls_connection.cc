@@ -474,8 +474,18 @@ class SocketConnection final : public TlsConnection,
         is_established_);
   }
 
+  // Does not wait for space in the socket: the peer also detects a truncated frame without the
+  // alert.
+  void send_closing_alert() {
+    if (!is_established_ || !unsent_output_.empty()) return;
+    session_.write_closing_alert();
+    std::ignore = send_bytes(network_.output_buffer);
+    network_.output_buffer.clear();
+  }
+
   void release_resources() {
     const std::lock_guard lock(output_mutex_);
+    send_closing_alert();
     is_closed_ = true;
     send_queue_.close();
     handshake_timer_.cancel();

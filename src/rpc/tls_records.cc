@@ -20,6 +20,7 @@ constexpr std::string_view kHeaderPrefix = "\x17\x03\x03";
 constexpr size_t kHeaderSize = SSL3_RT_HEADER_LENGTH;
 // The inner type and the tag.
 constexpr size_t kTrailerSize = 1 + AesGcm::kTagSize;
+constexpr std::string_view kKeyUpdateHeader = "\x18\x00\x00\x01"sv;
 constexpr std::string_view kKeyUpdate = "\x18\x00\x00\x01\x00"sv;
 constexpr std::string_view kKeyUpdateWithRequest = "\x18\x00\x00\x01\x01"sv;
 
@@ -42,19 +43,6 @@ void expand_secret(const TrafficSecret& secret, std::string_view label, std::spa
       OSSL_PARAM_construct_end()};
   const int status = EVP_KDF_derive(context.get(), output.data(), output.size(), parameters.data());
   CAPFS_CHECK(status == 1, "cannot derive label={}: {}", label, take_openssl_error());
-}
-
-// Returns the size of the record that starts with `bytes`, or of a header if `bytes` has less.
-Result<size_t> parse_record_size(std::string_view bytes) {
-  if (bytes.size() < kHeaderSize) return kHeaderSize;
-  const size_t body_size =
-      boost::endian::load_big_u16(reinterpret_cast<const uint8_t*>(&bytes[kHeaderPrefix.size()]));
-  if (!bytes.starts_with(kHeaderPrefix) || body_size < kTrailerSize ||
-      body_size > kMaxContentSize + kTrailerSize) {
-    return make_error(ErrorCode::kUnavailable, "invalid TLS record header: type={} body_size={}",
-                      static_cast<uint8_t>(bytes.front()), body_size);
-  }
-  return kHeaderSize + body_size;
 }
 
 void release_storage(std::string& text) { std::string().swap(text); }
@@ -85,8 +73,8 @@ AesGcm::Nonce TrafficKey::take_nonce() {
 }
 
 void RecordWriter::encrypt(std::string_view plaintext) {
-  while (partial_record_.size() + plaintext.size() >= kMaxContentSize) {
-    const std::string_view tail = plaintext.substr(0, kMaxContentSize - partial_record_.size());
+  while (partial_record_.size() + plaintext.size() >= max_content_size_) {
+    const std::string_view tail = plaintext.substr(0, max_content_size_ - partial_record_.size());
     write_data_record(partial_record_, tail);
     partial_record_.clear();
     plaintext.remove_prefix(tail.size());
@@ -97,6 +85,13 @@ void RecordWriter::encrypt(std::string_view plaintext) {
 void RecordWriter::flush() {
   if (!partial_record_.empty()) write_data_record(partial_record_, "");
   release_storage(partial_record_);
+}
+
+void RecordWriter::write_alert(AlertType type) {
+  const std::array<char, 2> content{
+      static_cast<char>(type == AlertType::kCloseNotify ? SSL3_AL_WARNING : SSL3_AL_FATAL),
+      static_cast<char>(type)};
+  write_record(RecordType::kAlert, {content.data(), content.size()}, "");
 }
 
 void RecordWriter::write_data_record(std::string_view head, std::string_view tail) {
@@ -146,6 +141,25 @@ Result<size_t> RecordReader::decrypt(std::string_view& input, std::span<char> pl
   return size;
 }
 
+tl::unexpected<Error> RecordReader::reject_record(AlertType alert, std::string message) {
+  closing_alert_ = alert;
+  return tl::unexpected(Error{ErrorCode::kUnavailable, std::move(message)});
+}
+
+Result<size_t> RecordReader::parse_record_size(std::string_view bytes) {
+  if (bytes.size() < kHeaderSize) return kHeaderSize;
+  const size_t body_size =
+      boost::endian::load_big_u16(reinterpret_cast<const uint8_t*>(&bytes[kHeaderPrefix.size()]));
+  const auto reject_header = [&](AlertType alert) {
+    return reject_record(alert, fmt::format("invalid TLS record header: type={} body_size={}",
+                                            static_cast<uint8_t>(bytes.front()), body_size));
+  };
+  if (!bytes.starts_with(kHeaderPrefix)) return reject_header(AlertType::kUnexpectedMessage);
+  if (body_size < kTrailerSize) return reject_header(AlertType::kBadRecordMac);
+  if (body_size > kMaxContentSize + kTrailerSize) return reject_header(AlertType::kRecordOverflow);
+  return kHeaderSize + body_size;
+}
+
 Result<std::string_view> RecordReader::take_record(std::string_view& input) {
   while (true) {
     const std::string_view bytes = partial_record_.empty() ? input : partial_record_;
@@ -164,40 +178,65 @@ Result<std::string_view> RecordReader::take_record(std::string_view& input) {
 
 Result<size_t> RecordReader::decrypt_record(std::string_view record, char* output) {
   const std::string_view body = record.substr(kHeaderSize);
-  if (!key_.get_cipher().decrypt(key_.take_nonce(), record.substr(0, kHeaderSize), body, output)) {
-    return make_error(ErrorCode::kUnavailable, "a TLS record of size={} is not authentic",
-                      record.size());
-  }
   const std::string_view inner(output, body.size() - AesGcm::kTagSize);
+  if (!key_.get_cipher().decrypt(key_.take_nonce(), record.substr(0, kHeaderSize), body, output)) {
+    // `output` may be the caller's buffer, which must not keep unauthenticated plaintext.
+    OPENSSL_cleanse(output, inner.size());
+    return reject_record(AlertType::kBadRecordMac,
+                         fmt::format("a TLS record of size={} is not authentic", record.size()));
+  }
   // Padding of zeros may follow the type.
   const size_t content_size = inner.find_last_not_of('\0');
   if (content_size == std::string_view::npos) {
-    return make_error(ErrorCode::kUnavailable, "a TLS record of size={} has no content type",
-                      record.size());
+    return reject_record(AlertType::kUnexpectedMessage,
+                         fmt::format("a TLS record of size={} has no content type", record.size()));
   }
   const auto type = static_cast<RecordType>(inner[content_size]);
-  if (type == RecordType::kApplicationData) return content_size;
-  CAPFS_RETURN_IF_ERROR(handle_control_record(type, inner.substr(0, content_size)));
-  return 0;
+  const std::string_view content = inner.substr(0, content_size);
+  if (type == RecordType::kHandshake && !content.empty()) {
+    CAPFS_RETURN_IF_ERROR(handle_key_update(content));
+    return 0;
+  }
+  if (partial_key_update_.empty()) {
+    if (type == RecordType::kApplicationData) return content_size;
+    if (type == RecordType::kAlert && !content.empty()) return handle_alert(content);
+  }
+  return reject_record(AlertType::kUnexpectedMessage,
+                       fmt::format("unexpected TLS record: type={} content_size={}",
+                                   static_cast<int>(type), content_size));
 }
 
-Result<void> RecordReader::handle_control_record(RecordType type, std::string_view content) {
-  if (type == RecordType::kHandshake &&
-      (content == kKeyUpdate || content == kKeyUpdateWithRequest)) {
+Result<void> RecordReader::handle_key_update(std::string_view fragment) {
+  const std::string message = std::exchange(partial_key_update_, {}).append(fragment);
+  if (message == kKeyUpdate || message == kKeyUpdateWithRequest) {
     key_.update_key();
-    if (content == kKeyUpdateWithRequest) writer_.request_key_update();
+    if (message == kKeyUpdateWithRequest) writer_.request_key_update();
     return {};
   }
-  if (type != RecordType::kAlert || content.size() != 2) {
-    return make_error(ErrorCode::kUnavailable, "unexpected TLS record: type={} content_size={}",
-                      static_cast<int>(type), content.size());
+  if (kKeyUpdate.starts_with(message)) {
+    partial_key_update_ = message;
+    return {};
   }
-  const auto description = static_cast<uint8_t>(content.back());
-  if (description == SSL_AD_CLOSE_NOTIFY) {
+  const bool has_invalid_request =
+      message.size() == kKeyUpdate.size() && message.starts_with(kKeyUpdateHeader);
+  return reject_record(
+      has_invalid_request ? AlertType::kIllegalParameter : AlertType::kUnexpectedMessage,
+      fmt::format("unexpected TLS handshake message: type={} size={}",
+                  static_cast<uint8_t>(message.front()), message.size()));
+}
+
+tl::unexpected<Error> RecordReader::handle_alert(std::string_view content) {
+  if (content.size() != 2) {
+    return reject_record(AlertType::kDecodeError,
+                         fmt::format("a TLS alert has size={}, expected 2", content.size()));
+  }
+  const auto type = static_cast<AlertType>(content.back());
+  if (type == AlertType::kCloseNotify) {
     return make_error(ErrorCode::kUnavailable, "closed by the peer");
   }
+  closing_alert_.reset();
   return make_error(ErrorCode::kUnavailable, "TLS alert from the peer: {}",
-                    SSL_alert_desc_string_long(description));
+                    SSL_alert_desc_string_long(static_cast<int>(type)));
 }
 
 }  // namespace capfs

@@ -25,6 +25,14 @@ int select_protocol(SSL* /*ssl*/, const unsigned char** selected, unsigned char*
   return status == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_ALERT_FATAL;
 }
 
+// OpenSSL agrees to a client's max_fragment_length extension (RFC 6066) without asking.
+size_t get_max_content_size(const SSL& ssl) {
+  const uint8_t code = SSL_SESSION_get_max_fragment_length(SSL_get_session(&ssl));
+  const bool is_limited =
+      code >= TLSEXT_max_fragment_length_512 && code <= TLSEXT_max_fragment_length_4096;
+  return is_limited ? size_t{256} << code : SSL3_RT_MAX_PLAIN_LENGTH;
+}
+
 }  // namespace
 
 Result<SslContextPointer> create_tls_context(const Credentials& credentials) {
@@ -122,6 +130,10 @@ Result<bool> TlsSession::continue_handshake(std::string* output) {
   return true;
 }
 
+void TlsSession::write_closing_alert() {
+  if (const auto alert = reader_->get_closing_alert()) writer_->write_alert(*alert);
+}
+
 void TlsSession::record_secret(const SSL* ssl, const char* line) {
   auto* session = static_cast<TlsSession*>(SSL_get_app_data(ssl));
   const std::string_view text = line;
@@ -143,7 +155,7 @@ void TlsSession::start_record_layer() {
   CAPFS_CHECK(client_secret_ && server_secret_, "the handshake revealed no traffic secrets");
   const bool is_server = SSL_is_server(ssl_.get()) == 1;
   writer_ = std::make_unique<RecordWriter>(is_server ? *server_secret_ : *client_secret_, output_,
-                                           records_per_key_);
+                                           records_per_key_, get_max_content_size(*ssl_));
   reader_ = std::make_unique<RecordReader>(is_server ? *client_secret_ : *server_secret_, *writer_);
   OPENSSL_cleanse(client_secret_->data(), client_secret_->size());
   OPENSSL_cleanse(server_secret_->data(), server_secret_->size());

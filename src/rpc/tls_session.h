@@ -54,6 +54,9 @@ class TlsSession {
   // Replaces the constructor's `output`. These three methods may run concurrently with decrypt().
   void set_output(std::string* output) { writer_->set_output(output); }
 
+  // Appends the last record: close_notify, or the alert for the error of decrypt().
+  void write_closing_alert();
+
  private:
   friend Result<SslContextPointer> create_tls_context(const Credentials& credentials);
 

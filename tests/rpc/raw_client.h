@@ -55,6 +55,9 @@ class RawTlsClient {
     char byte = 0;
     return SSL_read(ssl_.get(), &byte, 1) <= 0;
   }
+  bool has_received_close_notification() const {
+    return (SSL_get_shutdown(ssl_.get()) & SSL_RECEIVED_SHUTDOWN) != 0;
+  }
 
  private:
   FileDescriptor socket_;

@@ -1,5 +1,7 @@
 #include "rpc/tls_session.h"
 
+#include <openssl/err.h>
+
 #include "rpc/tls_process.h"
 #include "support/result_assertions.h"
 
@@ -120,6 +122,7 @@ TEST_F(TlsSessionTest, InputMayEndAtAnyByte) {
 class TlsInteroperabilityTest : public TlsSessionTest {
  protected:
   void SetUp() override {
+    configure_peer();
     SSL_set_bio(peer.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
     SSL_set_connect_state(peer.get());
     do {
@@ -127,6 +130,8 @@ class TlsInteroperabilityTest : public TlsSessionTest {
       exchange_output();
     } while (!server.session.continue_handshake().value());
   }
+
+  virtual void configure_peer() {}
 
   void exchange_output() {
     BIO_write(SSL_get_rbio(peer.get()), server.output.data(),
@@ -169,6 +174,39 @@ TEST_F(TlsInteroperabilityTest, CloseNotificationEndsTheStream) {
   exchange_output();
   std::array<char, 100> block{};
   EXPECT_EQ(server.session.decrypt(block).error().message, "closed by the peer");
+}
+
+TEST_F(TlsInteroperabilityTest, OpenSslReceivesCloseNotification) {
+  server.session.write_closing_alert();
+  exchange_output();
+  EXPECT_EQ(read_from_peer(), "");
+  EXPECT_EQ(SSL_get_error(peer.get(), 0), SSL_ERROR_ZERO_RETURN);
+}
+
+TEST_F(TlsInteroperabilityTest, OpenSslReceivesTheAlertForAModifiedRecord) {
+  ASSERT_EQ(SSL_write(peer.get(), "text", 4), 4);
+  exchange_output();
+  server.input.back() ^= 1;
+  std::array<char, 100> block{};
+  ASSERT_FALSE(server.session.decrypt(block));
+  server.session.write_closing_alert();
+  exchange_output();
+  EXPECT_EQ(read_from_peer(), "");
+  EXPECT_EQ(ERR_GET_REASON(ERR_get_error()), SSL_R_SSLV3_ALERT_BAD_RECORD_MAC);
+}
+
+class TlsFragmentLengthTest : public TlsInteroperabilityTest {
+  void configure_peer() override {
+    SSL_set_tlsext_max_fragment_length(peer.get(), TLSEXT_max_fragment_length_512);
+  }
+};
+
+TEST_F(TlsFragmentLengthTest, RecordsRespectTheNegotiatedLimit) {
+  const std::string expected(5000, 'x');
+  server.session.encrypt(expected);
+  server.session.flush();
+  exchange_output();
+  EXPECT_EQ(read_from_peer(), expected);
 }
 
 TEST(AesGcmTest, BothImplementationsAgreeAndRejectAModifiedTag) {

@@ -340,6 +340,16 @@ TEST_F(TlsTransportTest, NoFrameIsDeliveredAfterClose) {
   EXPECT_EQ(server->wait_for_frames(0).size(), 1);
 }
 
+TEST_F(TlsTransportTest, CloseSendsCloseNotification) {
+  server->process.loop.run_and_wait([&] {
+    server->frame_action = [&](ConnectionId id) { server->process.transport->close(id); };
+  });
+  RawTlsClient raw_client(address, worker_credentials);
+  raw_client.write_bytes(kEncodedFrame);
+  EXPECT_TRUE(raw_client.is_disconnected());
+  EXPECT_TRUE(raw_client.has_received_close_notification());
+}
+
 TEST_F(TlsTransportTest, HandlerMayDestroyTheTransport) {
   server->process.loop.run_and_wait([&] {
     server->frame_action = [&](ConnectionId /*id*/) { server->process.transport.reset(); };
