@@ -34,6 +34,11 @@ which also failed without `--reconfigure`. A later commit passed all of seeds 1 
   then took one from another. Taking from the fullest servers first keeps it within 4 of the minimum.
 - The simulator missed a crash that the first real drain hit: the process destroyed a moved replica's event
   loop, but not its TLS transport. Process wiring is outside the simulation.
+- Seed 740448 of `--shards 3 --reconfigure`, the only one of 1,000, stalled for good. The root shard's
+  leadership moved to a new server 120 ms after that server was added, between two polls of the old
+  servers' supervisors. They asked only the replicas and supervisors that they knew, so neither they nor
+  any client ever learned the leader's address, although the replicas in their own processes had applied
+  the topology. A follower now gives a supervisor a newer version, unconfirmed.
 
 ## Measurements
 

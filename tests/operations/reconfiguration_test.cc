@@ -1,5 +1,6 @@
 #include "metadata/administration/client_administration.h"
 #include "operations/operations_fixture.h"
+#include "rpc/envelope.h"
 
 namespace capfs::sim {
 namespace {
@@ -46,6 +47,35 @@ TEST_F(ReconfigurationTest, EveryMetadataServerIsReplacedUnderLoad) {
   expect_all_files(cluster->start_client(1));
   get_world().get_host("metadata-2").cut_power();
   hand_off_files(5);
+  expect_no_lost_session();
+}
+
+TEST_F(ReconfigurationTest, RootShardMovesBeforeTheOldServersHavePolledTheTopology) {
+  start_administered_cluster({});
+  hand_off_file();
+  const std::vector<std::string> old_hosts = cluster->list_metadata_hosts();
+  const auto is_poll = [](const Frame& frame) {
+    const Result<Envelope> envelope = parse_envelope(frame.header.get_view());
+    return envelope && envelope->kind == EnvelopeKind::kRequest &&
+           envelope->method_id == compute_method_id(proto::GetTopologyRequest().GetTypeName());
+  };
+  for (const std::string& source : old_hosts) {
+    for (const std::string& target : old_hosts)
+      cluster->get_network().hold_frames(source, target, is_poll);
+  }
+  for (int index = 0; index < 3; ++index) add_server(/*is_metadata_server=*/true);
+  ASSERT_OK(drain_servers(old_hosts));
+  ASSERT_TRUE(get_world().run_until([&] {
+    const SimulatedHost* leader = cluster->find_leader_host();
+    return leader != nullptr && std::ranges::count(old_hosts, leader->get_name()) == 0;
+  }));
+  for (const std::string& source : old_hosts) {
+    for (const std::string& target : old_hosts)
+      cluster->get_network().release_frames(source, target);
+  }
+  const auto save = get_writer().start(get_writer().save_file("/later", "later"));
+  ASSERT_TRUE(get_world().run_until_complete(save, 10s));
+  finish_changes();
   expect_no_lost_session();
 }
 

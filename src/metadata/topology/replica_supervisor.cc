@@ -157,15 +157,20 @@ Task<Result<void>> ReplicaSupervisor::delete_unassigned_replicas() {
 
 Task<bool> ReplicaSupervisor::confirm_topology() {
   proto::GetTopologyRequest request;
-  request.set_known_version(config_.topology_version);
-  const auto reply = co_await root_shard_.call_hedged<proto::GetTopologyResponse>(
-      &loop_, request, {.timeout = kPollTimeout, .priority = Priority::kHigh});
-  if (!reply) co_return false;
-  if (reply->body.has_topology()) {
-    if (const auto result = install_topology(reply->body.topology(), config_); !result) {
-      spdlog::error("{}", result.error().message);
-      co_await sleep_for(loop_, kMaxWaitDuration);  // Limits the rate of that message.
-      co_return false;
+  request.set_accepts_follower(true);
+  // A follower's reply raises the version, so the loop ends.
+  for (bool is_confirmed = false; !is_confirmed;) {
+    request.set_known_version(config_.topology_version);
+    const auto reply = co_await root_shard_.call_hedged<proto::GetTopologyResponse>(
+        &loop_, request, {.timeout = kPollTimeout, .priority = Priority::kHigh});
+    if (!reply) co_return false;
+    is_confirmed = reply->body.is_current();
+    if (reply->body.has_topology()) {
+      if (const auto result = install_topology(reply->body.topology(), config_); !result) {
+        spdlog::error("{}", result.error().message);
+        co_await sleep_for(loop_, kMaxWaitDuration);  // Limits the rate of that message.
+        co_return false;
+      }
     }
   }
   confirmed_version_ = config_.topology_version;

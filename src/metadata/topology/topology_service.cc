@@ -102,9 +102,14 @@ class TopologyService final : public ReplicatedService {
   }
 
   Task<Result<Reply<proto::GetTopologyResponse>>> get_topology(proto::GetTopologyRequest request) {
-    CAPFS_CO_RETURN_IF_ERROR(co_await confirm_topology());
+    const Result<void> confirmation = co_await confirm_topology();
+    // The leader may be on a server that the caller's version does not list.
+    if (!request.accepts_follower() ||
+        context_.get_config().topology_version <= request.known_version()) {
+      CAPFS_CO_RETURN_IF_ERROR(confirmation);
+    }
     co_return Reply<proto::GetTopologyResponse>{
-        .body = make_topology_response(context_.get_config(), request, /*is_current=*/true)};
+        .body = make_topology_response(context_.get_config(), request, confirmation.has_value())};
   }
 
   Task<Result<Reply<proto::ChangeTopologyResponse>>> change_topology(
