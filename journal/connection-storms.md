@@ -13,7 +13,7 @@ whose first call had no answer after 500 ms tried the next replica, and after 3.
 1. Handshakes run on their own threads, with a niceness of 10. A server's handshake timer stands still while the handshake waits for such a thread.
 2. Once the TCP connection exists, a client waits 20 s for the handshake, and does not replace a connection that has never answered before that.
 3. A client waits 1.5 s for a session before it tries another replica, and backs off between rounds.
-4. A client connects to the followers at a random time within a minute. Otherwise a new leader would start with 3,000 handshakes.
+4. A client connects to the followers at a random time, within a minute for 3,000 clients. Otherwise a new leader would start with 3,000 handshakes.
 
 They were measured together, once each, while other jobs kept the load average between 120 and 240. Clients and servers share the machine.
 

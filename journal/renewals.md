@@ -37,4 +37,21 @@ The first three rows come from the schedule alone, and the last from the held re
 ## Cost
 
 A lease is up to 2 s old instead of 0.5 s. So a client serves from its cache through an outage of at least 5 s instead of 6.5 s, and a dead holder is
-evicted up to 1.5 s sooner. A leader whose loop hangs while its server's other shards work is noticed by an idle holder after up to 2 s.
+evicted up to 1.5 s sooner.
+
+## On separate machines, the silence rule was still too much
+
+Option 3 saves little when each server leads one shard, and that is the layout on machines whose network takes about 35,000 packets per second. With
+3,000 clients, four shards on four 4-core servers and 4,000 opens per second, the opens had a median of 22.3 ms at a round trip of 2 ms.
+
+4. **A new leader announces itself.** Clients already keep [connections to the followers](connection-storms.md), so a new leader sends `should_renew`
+   on all of them. An idle client then renews only every 2 s, and the shared record of each server's silence is gone. This is option 2 with its
+   objection removed, and it replaced option 3, which is in the commit "Renew less often, and hold renewals during an election".
+
+| `capfs bench opens --clients 3000 --rate 4000`, one run each | Option 3 | Option 4 |
+|---|---:|---:|
+| Open: median; p99, ms | 22.3; 126 | 16.5; 128 |
+| Failed lookup: median; p99, ms | 7.6; 60 | 5.4; 64 |
+
+The medians fell by a quarter and the tails did not move; see [the farm on 100 machines](farm-load.md). A client connects to the followers within 20 ms
+times the shard's session count. Until then, an idle holder finds a new leader after up to 2 s if the old one went silent.

@@ -158,6 +158,8 @@ struct Client::Components final : SessionListener {
   FileLocks locks{loop};
   std::map<FileHandle, std::shared_ptr<OpenFile>> open_files;
   FileHandle last_handle = 0;
+  // New directories go to the shards in rotation, which balances them better than chance.
+  uint64_t next_directory_index = loop.generate_random();
   TaskScope topology_task;
 };
 
@@ -213,7 +215,7 @@ Task<Result<EntryResult>> Client::create(proto::CreateOperation operation) {
   CAPFS_CO_RETURN_IF_ERROR(components_->writer.check_accepting_writes());
   const uint32_t shard_count = components_->config.get_placement_shard_count();
   if (S_ISDIR(operation.mode()) && !operation.has_shard_id() && shard_count > 1) {
-    operation.set_shard_id(static_cast<ShardId>(components_->loop.generate_random() % shard_count));
+    operation.set_shard_id(static_cast<ShardId>(components_->next_directory_index++ % shard_count));
   }
   co_return co_await components_->names.create(std::move(operation));
 }

@@ -19,7 +19,12 @@ constexpr int kWatchdogPercent = 80;
 constexpr Duration kMaxOpenRetryDelay = 1s;
 // Each timeout costs another replica a handshake, which all clients may need at the same time.
 constexpr Duration kMinOpenTimeout = 1500ms;
-constexpr Duration kMaxConnectionCheckInterval = 60s;
+// Renewals also detect a dead leader and a lost message, so one follows an unanswered request. An
+// idle client learns of a new leader from that leader. See journal/renewals.md.
+constexpr int kRenewalsPerLease = 5;
+constexpr Duration kMaxAnswerDelay = 500ms;
+// The clients of a shard make about one handshake with each follower in this time.
+constexpr Duration kFollowerConnectionInterval = 20ms;
 constexpr Duration kMinCallTimeout = 500ms;
 constexpr uint32_t kFailedCallsPerTimeoutStep = 3;
 constexpr uint32_t kMaxTimeoutSteps = 8;
@@ -34,8 +39,7 @@ constexpr uint64_t kMaxUnacknowledgedEvents = 256;
 
 Session::Session(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics,
                  const ClusterConfig& config, ShardId shard_id, std::string client_name,
-                 SessionListener& listener, ServerContacts& server_contacts,
-                 proto::SessionHandle previous_handle)
+                 SessionListener& listener, proto::SessionHandle previous_handle)
     : loop_(loop),
       endpoint_(endpoint),
       shard_id_(shard_id),
@@ -52,7 +56,6 @@ Session::Session(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics,
       handle_(std::move(previous_handle)),
       lease_duration_(config.lease_duration),
       last_watch_time_(loop.get_time()),
-      renewal_schedule_(server_contacts, shard_id),
       state_changed_(loop),
       renewal_requested_(loop),
       invalidation_lock_(loop, 1),
@@ -60,7 +63,6 @@ Session::Session(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics,
       held_sequences_(std::make_shared<std::multiset<uint64_t>>()) {
   tasks_.spawn(watch_lease());
   tasks_.spawn(run_sessions());
-  tasks_.spawn(connect_to_followers());
 }
 
 bool Session::is_transient(const Error& error) {
@@ -169,7 +171,7 @@ Task<> Session::renew_lease() {
   }
   is_renewal_requested_ = false;
   const TimePoint send_time = loop_.get_time();
-  renewal_schedule_.record_renewal_start(send_time);
+  unanswered_request_time_.reset();
   const uint64_t sent_sequence = sent_request_sequence_;
   // A new leader evicts the session one lease after its election, so each replica is asked about
   // twice per lease, however many others are silent.
@@ -197,7 +199,7 @@ Task<> Session::renew_lease() {
   if (stream_address_ != leader_.get_address()) unsequenced_lookups_.mark_all_unsent();
   unsequenced_lookups_.mark_overdue_unsent(loop_.get_time());
   stream_address_ = leader_.get_address();
-  renewal_schedule_.record_renewal_reply(*stream_address_, loop_.get_time());
+  connect_to_followers(reply->body.session_count());
   // An acknowledgement costs a log step, and the next request carries one anyway.
   if ((processed_event_sequence_ != acknowledged_event_sequence_ &&
        loop_.get_time() >= acknowledgement_time_ + lease_duration_) ||
@@ -216,32 +218,42 @@ Task<> Session::renew_lease() {
     serve_deadline_ = serve_deadline;
     if (!std::exchange(is_serving_, true)) state_changed_.notify_all();
   }
-  co_await wait_until_renewal_is_due();
+  co_await wait_until_renewal_is_due(send_time);
 }
 
-Task<> Session::wait_until_renewal_is_due() {
+Task<> Session::wait_until_renewal_is_due(TimePoint last_send_time) {
   const TimePoint retry_time = loop_.get_time() + kRetryDelay;
+  const Duration answer_delay = std::min(lease_duration_ / 10, kMaxAnswerDelay);
   while (is_open_ && !is_renewal_requested_) {
-    std::optional<TimePoint> submit_time;
+    const TimePoint now = loop_.get_time();
+    // A request may also be made during the wait.
+    TimePoint request_time = unanswered_request_time_.value_or(now);
     for (const uint64_t first_sequence : {uint64_t{0}, kUnsequencedFlag}) {
       const auto oldest = pending_replies_.lower_bound(first_sequence);
       if (oldest == pending_replies_.end()) continue;
-      submit_time = std::min(submit_time.value_or(TimePoint::max()), oldest->second.submit_time);
+      request_time = std::min(request_time, oldest->second.submit_time);
     }
     const TimePoint due_time =
-        has_lease() ? renewal_schedule_.get_due_time(lease_duration_, submit_time) : retry_time;
-    if (loop_.get_time() >= due_time) break;
-    co_await renewal_requested_.wait_for(due_time - loop_.get_time());
+        has_lease() ? std::min(last_send_time + (lease_duration_ / kRenewalsPerLease),
+                               std::max(request_time, last_send_time) + answer_delay)
+                    : retry_time;
+    if (now >= due_time) break;
+    co_await renewal_requested_.wait_for(due_time - now);
   }
 }
 
-// Otherwise a new leader would begin with a handshake for every client. The delay spreads those.
-Task<> Session::connect_to_followers() {
-  while (!is_closing_) {
-    if (has_lease()) leader_.prepare_connections();
-    co_await sleep_for(loop_,
-                       Duration(loop_.generate_random() % kMaxConnectionCheckInterval.count()));
-  }
+// A new leader announces itself on these connections, and needs no handshakes before it serves.
+void Session::connect_to_followers(uint32_t session_count) {
+  const TimePoint now = loop_.get_time();
+  const Duration period = session_count * kFollowerConnectionInterval;
+  const auto draw_time = [&] {
+    return now + Duration(loop_.generate_random() % (period.count() + 1));
+  };
+  // In a small cluster, that is before the next renewal.
+  if (!follower_connection_time_) follower_connection_time_ = draw_time();
+  if (*follower_connection_time_ > now + (lease_duration_ / kRenewalsPerLease)) return;
+  leader_.prepare_connections();
+  follower_connection_time_ = draw_time();
 }
 
 Task<> Session::watch_lease() {
@@ -311,7 +323,7 @@ void Session::handle_disconnect(const Address& address) {
 void Session::post(proto::SessionRequest request) {
   if (!is_open_) return;
   if (request.operation_case() != proto::SessionRequest::OPERATION_NOT_SET) {
-    renewal_schedule_.record_request(loop_.get_time());
+    if (!unanswered_request_time_) unanswered_request_time_ = loop_.get_time();
   }
   acknowledged_event_sequence_ = processed_event_sequence_;
   acknowledgement_time_ = loop_.get_time();
@@ -345,7 +357,7 @@ bool Session::can_bypass_stream(const proto::SessionRequest& request) const {
 }
 
 uint64_t Session::post_unsequenced(proto::SessionRequest request) {
-  renewal_schedule_.record_request(loop_.get_time());
+  if (!unanswered_request_time_) unanswered_request_time_ = loop_.get_time();
   request.set_acknowledged_event_sequence(processed_event_sequence_);
   schedule_send();
   return unsequenced_lookups_.add_lookup(std::move(request));
@@ -424,8 +436,9 @@ void Session::drop_accepted_requests(uint64_t accepted_sequence) {
 // ---- Event stream ----
 
 void Session::handle_events(const proto::SessionEvents& events) {
+  if (events.session_id() == 0 && events.should_renew()) return request_renewal();
   if (!is_open_ || events.session_id() != handle_.session_id()) return;
-  renewal_schedule_.record_events(loop_.get_time());
+  unanswered_request_time_.reset();
   if (events.should_renew()) request_renewal();
   drop_accepted_requests(events.accepted_request_sequence());
   for (const proto::SessionEvent& event : events.events()) {

@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "base/metrics.h"
-#include "client/renewal_schedule.h"
 #include "client/unsequenced_lookups.h"
 #include "protocol/session.pb.h"
 #include "rpc/leader_client.h"
@@ -49,7 +48,7 @@ class Session {
   // empty.
   Session(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics, const ClusterConfig& config,
           ShardId shard_id, std::string client_name, SessionListener& listener,
-          ServerContacts& server_contacts, proto::SessionHandle previous_handle);
+          proto::SessionHandle previous_handle);
 
   // True if capabilities may be used at this moment.
   bool has_lease() const;
@@ -117,8 +116,8 @@ class Session {
   Task<> open_session();
   Task<> close_session();
   Task<> renew_lease();
-  Task<> wait_until_renewal_is_due();
-  Task<> connect_to_followers();
+  Task<> wait_until_renewal_is_due(TimePoint last_send_time);
+  void connect_to_followers(uint32_t session_count);
   Task<> watch_lease();
   Task<> stop_serving();
   void request_renewal();
@@ -156,7 +155,9 @@ class Session {
   bool is_serving_ = false;
   TimePoint serve_deadline_;
   TimePoint last_watch_time_;
-  RenewalSchedule renewal_schedule_;
+  // Of the first request with an operation since the last renewal or event.
+  std::optional<TimePoint> unanswered_request_time_;
+  std::optional<TimePoint> follower_connection_time_;
   bool is_renewal_requested_ = false;
   uint32_t failed_call_count_ = 0;
   Condition state_changed_;

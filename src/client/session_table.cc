@@ -55,7 +55,7 @@ Session& SessionTable::get_session(ShardId shard_id) {
   if (!session) {
     while (std::cmp_less_equal(record_.sessions_size(), shard_id)) record_.add_sessions();
     session = std::make_unique<Session>(loop_, endpoint_, metrics_, config_, shard_id,
-                                        options_.client_name, listener_, server_contacts_,
+                                        options_.client_name, listener_,
                                         record_.sessions(static_cast<int>(shard_id)));
   }
   return *session;

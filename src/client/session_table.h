@@ -39,7 +39,6 @@ class SessionTable {
   SessionListener& listener_;
   proto::SessionFile record_;
   Semaphore record_lock_;
-  ServerContacts server_contacts_;
   std::map<ShardId, std::unique_ptr<Session>> sessions_;
   TaskScope tasks_;
 };

@@ -154,6 +154,16 @@ void RpcEndpoint::prepare_connection(const Address& address) {
   send_control_frame(open_connection(address, 0)->id, EnvelopeKind::kPing);
 }
 
+std::vector<ConnectionId> RpcEndpoint::list_client_connections() const {
+  std::vector<ConnectionId> connection_ids;
+  for (const auto& [connection_id, connection] : connections_) {
+    if (connection->peer && connection->peer->role != Role::kServer) {
+      connection_ids.push_back(connection_id);
+    }
+  }
+  return connection_ids;
+}
+
 void RpcEndpoint::add_disconnect_handler(std::function<void(const Address& address)> handler) {
   disconnect_handlers_.push_back(std::move(handler));
 }

@@ -113,6 +113,9 @@ class RpcEndpoint : private TransportHandler {
   // Connects to `address` unless a connection exists, so that a later call needs no handshake.
   void prepare_connection(const Address& address);
 
+  // Returns the connections that have delivered a frame from a worker or an administrator.
+  std::vector<ConnectionId> list_client_connections() const;
+
   // `handler` runs when a connection to `address`, opened by this endpoint, has failed.
   void add_disconnect_handler(std::function<void(const Address& address)> handler);
 

@@ -54,6 +54,10 @@ void SessionLeader::start_term() {
   for (const auto& [session_id, session] : sessions_.get_sessions()) track_session(session);
   revoke_timer_.start_term();
   term_started_.notify_all();
+  RpcEndpoint& endpoint = context_.get_endpoint();
+  for (const ConnectionId connection_id : endpoint.list_client_connections()) {
+    send_renewal_hint(endpoint, connection_id, context_.get_shard_id(), /*session_id=*/0);
+  }
 }
 
 LookupServer::Handlers SessionLeader::make_lookup_handlers() {
@@ -203,6 +207,7 @@ Task<Result<proto::RenewSessionResponse>> SessionLeader::renew_session(
   if (!renewal) metrics_.count_event(FileMetrics::Event::kRefusedRenewal);
   CAPFS_CO_RETURN_IF_ERROR(renewal);
   proto::RenewSessionResponse response;
+  response.set_session_count(sessions_.get_sessions().size());
   response.set_lease_duration_ns(lease_duration_.count());
   response.set_received_request_sequence(term_->proposals.get_received_sequence(*session));
   co_return response;

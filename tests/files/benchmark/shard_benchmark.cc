@@ -44,11 +44,10 @@ std::string make_file_name(uint64_t index) { return fmt::format("object-{:02}.o"
 // A session that caches nothing, and so acknowledges each revoke at once.
 class BareSession final : private SessionListener {
  public:
-  BareSession(EventLoop& loop, RpcEndpoint& endpoint, ProcessRuntime& runtime, ShardId shard_id,
-              ServerContacts& contacts)
+  BareSession(EventLoop& loop, RpcEndpoint& endpoint, ProcessRuntime& runtime, ShardId shard_id)
       : shard_id(shard_id),
         session(loop, endpoint, runtime.get_metrics(), runtime.get_config(), shard_id, "benchmark",
-                *this, contacts, {}) {}
+                *this, {}) {}
 
   Task<proto::OperationReply> execute(Request request) {
     Result<proto::OperationReply> reply = co_await session.execute(std::move(request));
@@ -85,7 +84,6 @@ struct Worker {
 
   SystemEventLoop& loop;
   RpcEndpoint endpoint;
-  ServerContacts contacts;
   std::deque<BareSession> sessions;
   std::map<std::pair<ShardId, SessionId>, Session*> sessions_by_id;
   std::mt19937_64 random{std::random_device()()};
@@ -112,8 +110,7 @@ class Benchmark {
     for (size_t index = 0; index < session_count; ++index) {
       Worker& worker = workers_[index % thread_count];
       for (ShardId shard_id = 0; shard_id < shards_.size(); ++shard_id) {
-        worker.sessions.emplace_back(worker.loop, worker.endpoint, runtime, shard_id,
-                                     worker.contacts);
+        worker.sessions.emplace_back(worker.loop, worker.endpoint, runtime, shard_id);
       }
     }
     runtime.start_loops();
