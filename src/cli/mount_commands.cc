@@ -5,6 +5,7 @@
 #include "cli/monitoring/metrics_server.h"
 #include "cli/mounted_files.h"
 #include "fuse/control.h"
+#include "protocol/client_name.h"
 
 namespace capfs {
 namespace {
@@ -28,6 +29,7 @@ Result<InodeId> find_mount_root(const MountOptions& options, const AccessScope& 
 
 Result<void> run_mount(const MountOptions& options) {
   MountProcessOptions process_options = options.process_options;
+  CAPFS_RETURN_IF_ERROR(check_client_name(process_options.client_options.client_name));
   process_options.cluster_file = options.access.cluster_file;
   {
     CAPFS_ASSIGN_OR_RETURN(const std::unique_ptr<ProcessRuntime> runtime,

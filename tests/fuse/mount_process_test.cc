@@ -53,6 +53,17 @@ TEST_F(MountProcessTest, NamesTheCauseOfFailedMount) {
   EXPECT_THAT(get_mount_error(cluster.get_state_directory("data-0")), HasSubstr("is in use"));
 }
 
+TEST_F(MountProcessTest, RefusesClientNameAboveTheLimit) {
+  const auto make_prefix = [](size_t name_length) -> std::vector<std::string> {
+    return {"sh", "-c", R"(exec "$@" --name "$0")", std::string(name_length, 'n')};
+  };
+  std::filesystem::create_directory(mount_point);
+  EXPECT_THAT(get_mount_error(mount_point, make_prefix(256)),
+              HasSubstr("the client name has 256 bytes; the limit is 255"));
+  ASSERT_NO_FATAL_FAILURE(start_mount(make_prefix(255)));
+  write_file(mount_point / "file", "content");
+}
+
 TEST_F(MountProcessTest, NamesMissingDeviceInMountNamespace) {
   if (geteuid() != 0) GTEST_SKIP() << "requires root";
   EXPECT_THAT(get_mount_error(mount_point, {"unshare", "--mount", "sh", "-c",
