@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "rpc/leader_client.h"
+#include "rpc/leader_retry.h"
 
 namespace capfs {
 namespace {
@@ -12,17 +12,11 @@ constexpr Duration kRetryDelay = 50ms;
 
 template <typename Response, typename Request>
 Task<Result<Response>> call_root_shard(RpcCaller* caller, Request request, Duration timeout) {
-  EventLoop& loop = caller->get_loop();
-  const TimePoint deadline = loop.get_time() + timeout;
   LeaderClient root_shard(caller->get_endpoint(), caller->get_config(), kRootShardId);
-  while (true) {
-    auto reply = co_await root_shard.call<Response>(request, {.timeout = kCallTimeout});
-    if (reply) co_return std::move(reply->body);
-    if (LeaderClient::is_from_leader(reply.error()) || loop.get_time() >= deadline) {
-      co_return tl::unexpected(std::move(reply.error()));
-    }
-    co_await sleep_for(loop, kRetryDelay);
-  }
+  const LeaderRetryPolicy policy{
+      .timeout = timeout, .call_timeout = kCallTimeout, .retry_delay = kRetryDelay};
+  co_return co_await call_leader_with_retries<Response>(&caller->get_loop(), &root_shard,
+                                                        std::move(request), policy);
 }
 
 class EnforcementPoll {

@@ -11,6 +11,7 @@
 namespace capfs {
 namespace {
 
+constexpr Duration kCallTimeout = 5s;
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kSurveyTimeout = 2s;
 
@@ -59,15 +60,20 @@ Task<Result<void>> Administrator::run_on_shards(
   return run_concurrently(std::move(tasks));
 }
 
-Task<bool> Administrator::prepare_retry(ErrorCode code, TimePoint deadline) {
-  constexpr std::array kTransientCodes{ErrorCode::kNotLeader, ErrorCode::kUnavailable,
-                                       ErrorCode::kTimeout, ErrorCode::kOverloaded,
-                                       ErrorCode::kBusy};
-  if (std::ranges::count(kTransientCodes, code) == 0 || loop_.get_time() >= deadline)
-    co_return false;
-  co_await sleep_for(loop_, kRetryDelay);
+LeaderRetryPolicy Administrator::make_retry_policy() {
+  const auto is_transient = [](const Error& error) {
+    return !LeaderClient::is_from_leader(error) || error.code == ErrorCode::kBusy;
+  };
+  return {.timeout = timeout_,
+          .call_timeout = kCallTimeout,
+          .retry_delay = kRetryDelay,
+          .is_hedged = true,
+          .is_transient = is_transient,
+          .prepare_retry = [this] { return try_fetch_topology(); }};
+}
+
+Task<> Administrator::try_fetch_topology() {
   std::ignore = co_await fetch_topology(&loop_, &endpoint_, &config_, kSurveyTimeout);
-  co_return true;
 }
 
 Task<Result<void>> Administrator::refresh_topology() {

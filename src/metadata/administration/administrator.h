@@ -3,7 +3,7 @@
 #include "base/cluster_config.h"
 #include "protocol/cluster.pb.h"
 #include "protocol/topology.pb.h"
-#include "rpc/leader_client.h"
+#include "rpc/leader_retry.h"
 
 namespace capfs {
 
@@ -47,14 +47,8 @@ class Administrator {
   Task<Result<Response>> call_shard(ShardId shard_id, Request request) {
     LeaderClient& leader =
         leaders_.try_emplace(shard_id, endpoint_, config_, shard_id).first->second;
-    for (const TimePoint deadline = loop_.get_time() + timeout_;;) {
-      auto reply =
-          co_await leader.call_hedged<Response>(&loop_, request, {.timeout = kCallTimeout});
-      if (reply) co_return std::move(reply->body);
-      if (!co_await prepare_retry(reply.error().code, deadline)) {
-        co_return tl::unexpected(std::move(reply.error()));
-      }
-    }
+    return call_leader_with_retries<Response>(&loop_, &leader, std::move(request),
+                                              make_retry_policy());
   }
 
   // Both wait for all tasks, and return the first error. The default is every shard.
@@ -63,10 +57,8 @@ class Administrator {
                                    std::optional<uint32_t> shard_count = std::nullopt);
 
  private:
-  static constexpr Duration kCallTimeout = 5s;
-
-  // Returns false if the error is final or `deadline` has passed.
-  Task<bool> prepare_retry(ErrorCode code, TimePoint deadline);
+  LeaderRetryPolicy make_retry_policy();
+  Task<> try_fetch_topology();
 
   EventLoop& loop_;
   RpcEndpoint& endpoint_;

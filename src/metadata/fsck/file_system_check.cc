@@ -8,7 +8,7 @@
 #include "protocol/shard.pb.h"
 #include "protocol/tree_checker.h"
 #include "rpc/data_plane/cluster_map.h"
-#include "rpc/leader_client.h"
+#include "rpc/leader_retry.h"
 
 namespace capfs {
 namespace {
@@ -67,16 +67,15 @@ class FileSystemCheck {
  private:
   template <typename Response, typename Request>
   Task<Result<Response>> call_shard(ShardId shard_id, Request request) {
-    const TimePoint deadline = loop_.get_time() + timeout_;
-    while (true) {
-      auto reply = co_await shards_[shard_id].call<Response>(request, {.timeout = kCallTimeout});
-      if (reply) co_return std::move(reply->body);
-      if (loop_.get_time() >= deadline) {
-        co_return make_error(reply.error().code, "cannot check shard_id={}: {}", shard_id,
-                             reply.error().message);
-      }
-      co_await sleep_for(loop_, kRetryDelay);
-    }
+    const LeaderRetryPolicy policy{.timeout = timeout_,
+                                   .call_timeout = kCallTimeout,
+                                   .retry_delay = kRetryDelay,
+                                   .is_transient = [](const Error&) { return true; }};
+    Result<Response> response = co_await call_leader_with_retries<Response>(
+        &loop_, &shards_[shard_id], std::move(request), policy);
+    if (response) co_return response;
+    co_return make_error(response.error().code, "cannot check shard_id={}: {}", shard_id,
+                         response.error().message);
   }
 
   Task<Result<TreeScan>> scan_tree() {
