@@ -4,12 +4,9 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
+#include "cli/bench/report_units.h"
+
 namespace capfs {
-namespace {
-
-double convert_to_ms(Duration duration) { return static_cast<double>(duration / 1us) / 1000; }
-
-}  // namespace
 
 double compute_percentile(std::vector<double> values, uint32_t percent) {
   if (values.empty()) return NAN;

@@ -1,13 +1,12 @@
 #include "cli/bench/load/load_report.h"
 
 #include "cli/bench/load/load_result.h"
+#include "cli/bench/report_units.h"
 
 namespace capfs {
 namespace {
 
 using Json = nlohmann::ordered_json;
-
-double convert_to_ms(Duration duration) { return static_cast<double>(duration / 1us) / 1000; }
 
 double find_value(const google::protobuf::Map<std::string, double>& values,
                   const std::string& name) {
