@@ -6,6 +6,7 @@
 #include <random>
 
 #include "fuse/mount_fixture.h"
+#include "support/content_assertions.h"
 
 namespace capfs {
 
@@ -16,15 +17,10 @@ inline std::string generate_content(size_t size) {
   return {reinterpret_cast<const char*>(words.data()), size};
 }
 
-// Compares without printing megabytes.
 inline testing::AssertionResult has_content(const ReadOutcome& actual,
                                             const std::string& expected) {
   if (!actual) return testing::AssertionFailure() << "errno=" << actual.error();
-  if (*actual == expected) return testing::AssertionSuccess();
-  return testing::AssertionFailure()
-         << "size " << actual->size() << ", expected " << expected.size()
-         << "; first difference at "
-         << std::ranges::mismatch(*actual, expected).in1 - actual->begin();
+  return has_same_bytes(*actual, expected);
 }
 
 // Creates a mount point, and detaches whatever is mounted there when it is destroyed.
@@ -44,14 +40,9 @@ class ScopedMountPoint {
 };
 
 // Three metadata servers, three data servers and real mounts. Mount 0 writes.
-class AcceptanceTest : public DevClusterTest {
+class AcceptanceTest : public MountedClusterTest {
  public:
   void SetUp() override { ASSERT_OK(cluster.start(get_cluster_options())); }
-  virtual std::vector<std::string> get_cluster_options() const { return {}; }
-
-  std::string get_path(size_t client_index, const std::string& name = "file") const {
-    return cluster.get_mount_path(client_index) / name;
-  }
 
   void save_file(const std::string& name, const std::string& content) const {
     const FileDescriptor file = open_file(get_path(0, name), O_WRONLY | O_CREAT | O_TRUNC);

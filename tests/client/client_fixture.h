@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "sim/cluster/simulated_cluster.h"
+#include "support/content_assertions.h"
 #include "support/result_assertions.h"
 
 namespace capfs::sim {
@@ -75,15 +76,9 @@ class ClientFixture : public testing::Test {
   std::optional<SimulatedCluster> cluster;
 };
 
-// Compares without printing megabytes.
 inline testing::AssertionResult has_content(const Result<std::string>& actual,
                                             const std::string& expected) {
-  if (!actual) return is_ok(actual);
-  if (*actual == expected) return testing::AssertionSuccess();
-  return testing::AssertionFailure()
-         << "size " << actual->size() << ", expected " << expected.size()
-         << "; first difference at "
-         << std::ranges::mismatch(*actual, expected).in1 - actual->begin();
+  return actual ? has_same_bytes(*actual, expected) : is_ok(actual);
 }
 
 }  // namespace capfs::sim

@@ -68,15 +68,21 @@ class Mapping {
   char* address_;
 };
 
-// A small cluster with two mounts.
-class MountTest : public DevClusterTest {
+// A cluster with mounts, which the SetUp() of a subclass starts with get_cluster_options().
+class MountedClusterTest : public DevClusterTest {
  public:
-  void SetUp() override;
   virtual std::vector<std::string> get_cluster_options() const { return {}; }
 
   std::string get_path(size_t client_index, const std::string& name = "file") const {
     return cluster.get_mount_path(client_index) / name;
   }
+};
+
+// A small cluster with two mounts.
+class MountTest : public MountedClusterTest {
+ public:
+  void SetUp() override;
+
   // Returns the watchdog of mount 0.
   Result<Process> find_watchdog() const;
   // Starts `capfs mount` on `mount_point` through `prefix`, a command that runs its arguments.
