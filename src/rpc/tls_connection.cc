@@ -1,6 +1,5 @@
 #include "rpc/tls_connection.h"
 
-#include <netinet/tcp.h>
 #include <sys/socket.h>
 
 #include <atomic>
@@ -14,6 +13,7 @@
 #include "rpc/frame_codec.h"
 #include "rpc/network_threads.h"
 #include "rpc/send_queue.h"
+#include "rpc/tcp_socket.h"
 #include "rpc/tls_session.h"
 
 namespace capfs {
@@ -47,34 +47,6 @@ bool admit_direct_send() {
   if (refill_time >= now + ((kBurstCount - 1) * kInterval)) return false;
   refill_time = std::max(refill_time, now) + kInterval;
   return true;
-}
-
-struct SocketOption {
-  int level;
-  int name;
-  int value;
-};
-
-constexpr auto kSocketOptions = std::to_array<SocketOption>({
-    {IPPROTO_TCP, TCP_NODELAY, 1},
-    // Keeps waiting frames in the send queue, where a kHigh frame can overtake them.
-    {IPPROTO_TCP, TCP_NOTSENT_LOWAT, 2 * kBatchSize},
-    // The ephemeral port of a connection may be the port of a server that is about to restart.
-    {SOL_SOCKET, SO_REUSEADDR, 1},
-    {SOL_SOCKET, SO_KEEPALIVE, 1},
-    {IPPROTO_TCP, TCP_KEEPIDLE, 10s / 1s},
-    {IPPROTO_TCP, TCP_KEEPINTVL, 3s / 1s},
-    // Also ends a connection whose retransmission backoff would outlast a healed partition.
-    {IPPROTO_TCP, TCP_USER_TIMEOUT, 20s / 1ms},
-});
-
-Result<void> configure_socket(int descriptor) {
-  for (const SocketOption& option : kSocketOptions) {
-    if (setsockopt(descriptor, option.level, option.name, &option.value, sizeof(int)) != 0) {
-      return make_system_error(errno, "setsockopt");
-    }
-  }
-  return {};
 }
 
 class SocketConnection final : public TlsConnection,
@@ -213,9 +185,7 @@ class SocketConnection final : public TlsConnection,
   }
 
   Result<void> finish_connecting() {
-    int error_number = 0;
-    socklen_t size = sizeof(error_number);
-    getsockopt(socket_.native_handle(), SOL_SOCKET, SO_ERROR, &error_number, &size);
+    const int error_number = take_socket_error(socket_.native_handle());
     if (error_number != 0) return connect_next_endpoint(error_number);
     start_handshake_timer(kBusyServerTimeoutFactor * options_.handshake_timeout);
     start_handshake_step({});
@@ -223,7 +193,8 @@ class SocketConnection final : public TlsConnection,
   }
 
   Result<void> assign_socket(FileDescriptor socket) {
-    CAPFS_RETURN_IF_ERROR(configure_socket(socket.get()));
+    // The limit keeps waiting frames in the send queue, where a kHigh frame can overtake them.
+    CAPFS_RETURN_IF_ERROR(configure_socket(socket.get(), /*max_unsent_bytes=*/2 * kBatchSize));
     error_code error;
     std::ignore = socket_.close(error);
     if (socket_.assign(socket.get(), error)) return make_system_error(error.value(), "epoll_ctl");
@@ -305,7 +276,7 @@ class SocketConnection final : public TlsConnection,
         std::clamp(missing_size, kMaxBufferedBytes + 1, kMaxBufferedBytes + kBatchSize) -
         kMaxBufferedBytes);
     if (std::exchange(receive_threshold_, threshold) == threshold) return;
-    setsockopt(socket_.native_handle(), SOL_SOCKET, SO_RCVLOWAT, &threshold, sizeof(threshold));
+    set_receive_threshold(socket_.native_handle(), threshold);
   }
 
   bool may_read() const {
@@ -319,10 +290,7 @@ class SocketConnection final : public TlsConnection,
   TimePoint get_step_deadline() {
     if (side_ == TlsSide::kClient || std::exchange(has_started_handshake_, true))
       return TimePoint::max();
-    tcp_info info{};
-    socklen_t size = sizeof(info);
-    getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
-    return std::chrono::steady_clock::now() - (info.tcpi_last_data_recv * 1ms) +
+    return std::chrono::steady_clock::now() - get_time_since_last_input(socket_.native_handle()) +
            options_.handshake_timeout;
   }
 
@@ -384,7 +352,7 @@ class SocketConnection final : public TlsConnection,
     session_.flush();
     session_.set_output(&network_.output_buffer);
     // The connection's thread meets an error again, and reports it.
-    unsent_output_.assign(output, send_bytes(output).value_or(0));
+    unsent_output_.assign(output, send_bytes(socket_.native_handle(), output).value_or(0));
     output.clear();
     if (!unsent_output_.empty()) post_step([this] { return resume_output(); });
     return is_queue_empty;
@@ -427,7 +395,7 @@ class SocketConnection final : public TlsConnection,
     std::string& output = network_.output_buffer;
     if (output.empty()) return {};
     if (unsent_output_.empty()) {
-      CAPFS_ASSIGN_OR_RETURN(const size_t sent_size, send_bytes(output));
+      CAPFS_ASSIGN_OR_RETURN(const size_t sent_size, send_bytes(socket_.native_handle(), output));
       unsent_output_.assign(output, sent_size);
       if (!unsent_output_.empty()) wait_for_output_space();
     } else {
@@ -445,7 +413,8 @@ class SocketConnection final : public TlsConnection,
   Result<void> resume_output() {
     {
       const std::lock_guard lock(output_mutex_);
-      CAPFS_ASSIGN_OR_RETURN(const size_t sent_size, send_bytes(unsent_output_));
+      CAPFS_ASSIGN_OR_RETURN(const size_t sent_size,
+                             send_bytes(socket_.native_handle(), unsent_output_));
       unsent_output_.erase(0, sent_size);
       if (!unsent_output_.empty()) {
         wait_for_output_space();
@@ -454,13 +423,6 @@ class SocketConnection final : public TlsConnection,
       unsent_output_.shrink_to_fit();
     }
     return write_batch();
-  }
-
-  Result<size_t> send_bytes(std::string_view bytes) {
-    const ssize_t size = ::send(socket_.native_handle(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
-    if (size >= 0) return static_cast<size_t>(size);
-    if (errno == EAGAIN || errno == EINTR) return 0;
-    return make_system_error(errno, "send");
   }
 
   void fail(const Error& error) {
@@ -479,7 +441,7 @@ class SocketConnection final : public TlsConnection,
   void send_closing_alert() {
     if (!is_established_ || !unsent_output_.empty()) return;
     session_.write_closing_alert();
-    std::ignore = send_bytes(network_.output_buffer);
+    std::ignore = send_bytes(socket_.native_handle(), network_.output_buffer);
     network_.output_buffer.clear();
   }
 

@@ -1,0 +1,68 @@
+#include "rpc/tcp_socket.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <array>
+
+namespace capfs {
+namespace {
+
+struct SocketOption {
+  int level;
+  int name;
+  int value;
+};
+
+constexpr auto kSocketOptions = std::to_array<SocketOption>({
+    {IPPROTO_TCP, TCP_NODELAY, 1},
+    // The ephemeral port of a connection may be the port of a server that is about to restart.
+    {SOL_SOCKET, SO_REUSEADDR, 1},
+    {SOL_SOCKET, SO_KEEPALIVE, 1},
+    {IPPROTO_TCP, TCP_KEEPIDLE, 10s / 1s},
+    {IPPROTO_TCP, TCP_KEEPINTVL, 3s / 1s},
+    // Also ends a connection whose retransmission backoff would outlast a healed partition.
+    {IPPROTO_TCP, TCP_USER_TIMEOUT, 20s / 1ms},
+});
+
+Result<void> set_socket_option(int descriptor, const SocketOption& option) {
+  if (setsockopt(descriptor, option.level, option.name, &option.value, sizeof(int)) == 0) return {};
+  return make_system_error(errno, "setsockopt");
+}
+
+}  // namespace
+
+Result<void> configure_socket(int descriptor, int max_unsent_bytes) {
+  for (const SocketOption& option : kSocketOptions) {
+    CAPFS_RETURN_IF_ERROR(set_socket_option(descriptor, option));
+  }
+  return set_socket_option(descriptor, {IPPROTO_TCP, TCP_NOTSENT_LOWAT, max_unsent_bytes});
+}
+
+void set_receive_threshold(int descriptor, int byte_count) {
+  std::ignore = set_socket_option(descriptor, {SOL_SOCKET, SO_RCVLOWAT, byte_count});
+}
+
+int take_socket_error(int descriptor) {
+  int error_number = 0;
+  socklen_t size = sizeof(error_number);
+  getsockopt(descriptor, SOL_SOCKET, SO_ERROR, &error_number, &size);
+  return error_number;
+}
+
+Duration get_time_since_last_input(int descriptor) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info.tcpi_last_data_recv * 1ms;
+}
+
+Result<size_t> send_bytes(int descriptor, std::string_view bytes) {
+  const ssize_t size = ::send(descriptor, bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  if (size >= 0) return static_cast<size_t>(size);
+  if (errno == EAGAIN || errno == EINTR) return 0;
+  return make_system_error(errno, "send");
+}
+
+}  // namespace capfs
