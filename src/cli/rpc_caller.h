@@ -27,9 +27,8 @@ class RpcCaller {
   Result<void> refresh_config();
 
   SystemEventLoop& get_loop() { return loop_; }
-  // These two are for use on get_loop() only.
+  // For use on get_loop() only.
   RpcEndpoint& get_endpoint() { return endpoint_; }
-  const TlsTransport& get_transport() const { return transport_; }
 
   template <typename Response, typename Request>
   Result<Response> call(const Address& address, Request request, CallOptions options = {}) {

@@ -76,9 +76,6 @@ class SimulatedNetwork {
   void block_link(const std::string& source, const std::string& destination) {
     get_link(source, destination).is_blocked = true;
   }
-  void unblock_link(const std::string& source, const std::string& destination) {
-    get_link(source, destination).is_blocked = false;
-  }
   // Blocks both directions between each host of `left` and each host of `right`.
   void partition_hosts(const std::vector<std::string>& left, const std::vector<std::string>& right);
   // Blocks both directions between `host` and every other host that exists now.
