@@ -5,11 +5,11 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "protocol/client_name.h"
 
 namespace capfs::files {
 namespace {
 
-constexpr size_t kMaxClientNameLength = 255;
 constexpr Duration kProposalRetryDelay = 2ms;
 // Below the shortest timeout of a renewal.
 constexpr Duration kElectionWait = 400ms;
@@ -154,10 +154,7 @@ Result<const Session*> SessionLeader::authenticate(const PeerIdentity& peer,
 Task<Result<proto::OpenSessionResponse>> SessionLeader::open_session(
     RequestContext context, proto::OpenSessionRequest request) {
   CAPFS_CO_RETURN_IF_ERROR(check_leading());
-  if (request.client_name().size() > kMaxClientNameLength) {
-    co_return make_error(ErrorCode::kInvalidArgument, "client_name has length={}, above {}",
-                         request.client_name().size(), kMaxClientNameLength);
-  }
+  CAPFS_CO_RETURN_IF_ERROR(check_client_name(request.client_name()));
   SessionIdentity identity;
   identity.set_key(request.key());
   identity.set_peer_name(context.peer.name);
