@@ -81,17 +81,18 @@ TEST_F(InstallTest, MountHelperMountsAndItsUnmountCommits) {
          fmt::format("rw,_netdev,cluster={},cache-directory={}/cache,{}",
                      cluster.get_cluster_file().native(), directory.get_path().native(), options)});
   };
+  const std::string name = directory.get_path().filename();
+  const std::string name_suffix = name.substr(name.rfind('-'));
   const absl::Cleanup remove_helper_files = [&] {
-    const std::string name = directory.get_path().filename();
     run_program({"sh", "-c",
                  R"(rm -f /run/capfs/*"$0"-mount-point.* /var/log/capfs/*"$0"-mount-point.*)",
-                 name.substr(name.rfind('-'))});
+                 name_suffix});
   };
   constexpr int kMountFailureStatus = 32;
   EXPECT_TRUE(has_failed_with(run_helper("cache-sise=1GB"), kMountFailureStatus, "cache-sise"));
 
   ASSERT_OK(run_helper("write-back-delay=1h").check_success());
-  EXPECT_TRUE(has_failed_with(run_helper(""), kMountFailureStatus, "still running"));
+  EXPECT_TRUE(has_failed_with(run_helper(""), kMountFailureStatus, "already mounted"));
   write_text(mount_point / "file", "content");
   ASSERT_OK(run_program({prefix / "sbin/umount.fuse.capfs", mount_point}).check_success());
   EXPECT_EQ(read_text(cluster.get_mount_path(0) / "file"), "content");
@@ -100,6 +101,19 @@ TEST_F(InstallTest, MountHelperMountsAndItsUnmountCommits) {
   ASSERT_OK(run_helper("ro").check_success());
   EXPECT_EQ(read_text(mount_point / "file"), "content");
   EXPECT_FALSE(std::ofstream(mount_point / "other"));
+
+  // The daemon owns the helper's lock file, which is unlocked once its watchdog has also exited.
+  const auto kill_daemon = [&] {
+    return run_program({"sh", "-ec", R"sh(lock_file=$(echo /run/capfs/*"$0"-mount-point.lock)
+        kill -KILL "$(lslocks -nro PID,PATH | awk -v path="$lock_file" '$2 == path {print $1}')"
+        flock --shared "$lock_file" true)sh",
+                        name_suffix})
+        .check_success();
+  };
+  ASSERT_OK(kill_daemon());
+  EXPECT_OK(run_helper("").check_success());
+  EXPECT_EQ(read_text(mount_point / "file"), "content");
+  EXPECT_OK(kill_daemon());
   EXPECT_OK(run_program({prefix / "sbin/umount.fuse.capfs", mount_point}).check_success());
 }
 
