@@ -29,3 +29,12 @@ They were measured together, once each, while other jobs kept the load average b
 - **Session resumption.** A ticket contains the client's certificate, which the server parses again, and the record layer expects no tickets.
 - **One connection per server for all its shards.** It divides the handshakes and descriptors by the shards per server, but every frame would then
   pass from a shared connection to its shard's loop, and one shard's backpressure would stop the others.
+
+## The fix caused a 23 s stall
+
+On [100 machines](farm-load.md), a metadata server returned after a power loss and got a leadership back 6 s later. The shard then had no working leader
+for 23 s. All 3,000 clients connected to the new leader at once. Its heartbeats used existing connections and kept it in office, but its appends needed
+new ones, and each step of those handshakes waited in the same queue as the clients'. This cause is inferred from the logs and the code.
+
+5. Outgoing handshakes have their own threads.
+6. A leadership returns to its preferred server only after the time in which the clients connect to a follower.

@@ -23,8 +23,6 @@ constexpr Duration kMinOpenTimeout = 1500ms;
 // idle client learns of a new leader from that leader. See journal/renewals.md.
 constexpr int kRenewalsPerLease = 5;
 constexpr Duration kMaxAnswerDelay = 500ms;
-// The clients of a shard make about one handshake with each follower in this time.
-constexpr Duration kFollowerConnectionInterval = 20ms;
 constexpr Duration kMinCallTimeout = 500ms;
 constexpr uint32_t kFailedCallsPerTimeoutStep = 3;
 constexpr uint32_t kMaxTimeoutSteps = 8;

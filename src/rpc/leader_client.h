@@ -8,6 +8,9 @@
 
 namespace capfs {
 
+// The clients of a shard make about one handshake with each follower in this time.
+inline constexpr Duration kFollowerConnectionInterval = 20ms;
+
 // Sends calls to the leader of one metadata shard. Owned by the endpoint's event loop, and must
 // outlive its calls.
 class LeaderClient {

@@ -10,12 +10,13 @@
 
 namespace capfs {
 
-void NetworkContext::offload_handshake(Callback job) {
+void NetworkContext::offload_handshake(bool is_incoming, Callback job) {
   constexpr int kHandshakeNiceness = 10;
-  handshake_pool->submit([job = std::move(job)]() mutable {
-    setpriority(PRIO_PROCESS, gettid(), kHandshakeNiceness);
-    job();
-  });
+  (is_incoming ? incoming_handshake_pool : outgoing_handshake_pool)
+      ->submit([job = std::move(job)]() mutable {
+        setpriority(PRIO_PROCESS, gettid(), kHandshakeNiceness);
+        job();
+      });
 }
 
 NetworkThreads::NetworkThreads(size_t thread_count)
@@ -41,7 +42,8 @@ NetworkContext& NetworkThreads::Implementation::select_context() {
   const std::lock_guard lock(mutex_);
   if (workers_.size() < thread_count_) {
     const auto context = std::make_shared<NetworkContext>();
-    context->handshake_pool = &handshake_pool_;
+    context->incoming_handshake_pool = &incoming_handshake_pool_;
+    context->outgoing_handshake_pool = &outgoing_handshake_pool_;
     workers_.push_back({context, std::thread([context] {
                           set_thread_name("network");
                           SystemEventLoop::adopt_compute_work_on_this_thread();

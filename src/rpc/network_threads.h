@@ -19,9 +19,11 @@ namespace capfs {
 struct NetworkContext {
   // Runs `job` on a thread of lower priority, so that a burst of handshakes does not delay the
   // established connections. See journal/connection-storms.md.
-  void offload_handshake(Callback job);
+  // Outgoing handshakes have their own threads: a new leader's must not queue behind its clients'.
+  void offload_handshake(bool is_incoming, Callback job);
 
-  ThreadPool* handshake_pool = nullptr;
+  ThreadPool* incoming_handshake_pool = nullptr;
+  ThreadPool* outgoing_handshake_pool = nullptr;
   std::string input_buffer;
   std::string output_buffer;
   boost::asio::io_context io_context{/*concurrency_hint=*/1};
@@ -30,7 +32,9 @@ struct NetworkContext {
 class NetworkThreads::Implementation {
  public:
   explicit Implementation(size_t thread_count)
-      : thread_count_(thread_count), handshake_pool_("handshake", thread_count) {}
+      : thread_count_(thread_count),
+        incoming_handshake_pool_("accept", thread_count),
+        outgoing_handshake_pool_("connect", thread_count) {}
   Implementation(const Implementation&) = delete;
   Implementation& operator=(const Implementation&) = delete;
   ~Implementation();
@@ -48,7 +52,9 @@ class NetworkThreads::Implementation {
   std::mutex mutex_;
   std::vector<Worker> workers_;
   size_t selection_count_ = 0;
-  ThreadPool handshake_pool_;  // Its jobs use the contexts.
+  // Their jobs use the contexts.
+  ThreadPool incoming_handshake_pool_;
+  ThreadPool outgoing_handshake_pool_;
 };
 
 }  // namespace capfs

@@ -207,27 +207,28 @@ class SocketConnection final : public TlsConnection,
     const Duration remaining_time = handshake_timer_.expiry() - std::chrono::steady_clock::now();
     handshake_timer_.cancel();
     handshake_input_ = input;
-    network_.offload_handshake([this, self = shared_from_this(), remaining_time,
-                                deadline = get_step_deadline()]() mutable {
-      std::string output;
-      session_.set_input(handshake_input_);
-      Result<bool> is_complete = false;
-      if (std::chrono::steady_clock::now() > deadline) {
-        is_complete =
-            make_error(ErrorCode::kOverloaded, "the handshake did not start within timeout={}ms",
-                       options_.handshake_timeout / 1ms);
-      } else if (!is_closed_) {
-        is_complete = session_.continue_handshake(&output);
-      }
-      // The network thread must drop the last reference.
-      auto handler = make_handler(
-          [this, remaining_time, output = std::move(output), is_complete = std::move(is_complete)] {
+    network_.offload_handshake(
+        side_ == TlsSide::kServer, [this, self = shared_from_this(), remaining_time,
+                                    deadline = get_step_deadline()]() mutable {
+          std::string output;
+          session_.set_input(handshake_input_);
+          Result<bool> is_complete = false;
+          if (std::chrono::steady_clock::now() > deadline) {
+            is_complete = make_error(ErrorCode::kOverloaded,
+                                     "the handshake did not start within timeout={}ms",
+                                     options_.handshake_timeout / 1ms);
+          } else if (!is_closed_) {
+            is_complete = session_.continue_handshake(&output);
+          }
+          // The network thread must drop the last reference.
+          auto handler = make_handler([this, remaining_time, output = std::move(output),
+                                       is_complete = std::move(is_complete)] {
             start_handshake_timer(remaining_time);
             return finish_handshake_step(output, is_complete);
           });
-      self.reset();
-      asio::post(network_.io_context, std::move(handler));
-    });
+          self.reset();
+          asio::post(network_.io_context, std::move(handler));
+        });
   }
 
   // `output` is the handshake, or the alert that tells the peer why it was refused.

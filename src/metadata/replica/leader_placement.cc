@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "rpc/leader_client.h"
+
 namespace capfs {
 namespace {
 
@@ -28,6 +30,11 @@ Task<> balance_leadership(ReplicaComponents components, NodeDriver* driver) {
     });
     healthy_check_count = preferred == status.followers.end() ? 0 : healthy_check_count + 1;
     if (healthy_check_count < kHealthyChecksBeforeTransfer) continue;
+    // A restarted server would otherwise begin its term with a handshake for every client.
+    if (healthy_check_count * kCheckInterval <
+        std::ssize(components.endpoint.list_client_connections()) * kFollowerConnectionInterval) {
+      continue;
+    }
     healthy_check_count = 0;
     if (driver->modify_node().transfer_leadership(preferred->member.replica_id)) {
       spdlog::info("shard {}: transferring the leadership to the preferred server_index={}",
