@@ -18,6 +18,10 @@ A client does not know in advance that a lookup will fail, so one message must s
 No leader lease is needed: the client's `kList` already excludes a change, so a deposed leader's answer is right. Without that bit the leader
 confirms its leadership, which costs a round trip but no write. [The protocol](../docs/protocol/lookups.md) has the rules.
 
+That argument missed the client's own changes, which revoke nothing from it. A create that was accepted and then waited could run on a new
+leader and be seen by another client, while the deposed leader still answered its creator with `ENOENT`. A review found it, not the simulator.
+The lookup of a name with an unanswered change now goes through the stream.
+
 ## The superset
 
 Both designs are in the code, behind `read_capabilities`. The difficulty is that the state machine must be deterministic, while the exact holders are
