@@ -7,6 +7,7 @@
 
 #include "metadata/files/command_executor.h"
 #include "metadata/files/invariants.h"
+#include "protocol/entry_name.h"
 #include "protocol/extended_attributes.h"
 #include "sim/checker/checker.h"
 
@@ -116,9 +117,8 @@ void AuthorityObserver::apply_step(const proto::FileCommand::Step& step, int64_t
   const bool is_open = session != nullptr;
   const proto::SessionRequest& request = step.request().request();
   if (is_open && step.has_request()) get_session_record(session_id).has_requests = true;
-  std::vector<InodeId> incomplete_ids;
   if (is_open && step.has_end_session()) {
-    incomplete_ids = undo_unlogged_changes(session_id);
+    expected_incomplete_ids_ = undo_unlogged_changes(session_id);
     record_session_end(session_id);
   }
   if (is_open && request.sequence() == session->accepted_request_sequence + 1 &&
@@ -158,7 +158,7 @@ void AuthorityObserver::apply_step(const proto::FileCommand::Step& step, int64_t
   record_mixed_writes();
   recorder_.report_violation(files::check_table_invariants(state_.get_tables()));
   check_unlogged_changes();
-  for (const InodeId inode_id : incomplete_ids) {
+  for (const InodeId inode_id : std::exchange(expected_incomplete_ids_, {})) {
     if (history.get_inode(inode_id).state.get_latest().is_incomplete()) continue;
     recorder_.report_violation(
         make_error(ErrorCode::kCorrupt, "inode_id={} has lost a change but is complete", inode_id));
@@ -328,6 +328,16 @@ void AuthorityObserver::record_inode(const proto::Attributes& attributes) {
   inode.state.set_value(history.advance_tick(), state);
 }
 
+void AuthorityObserver::record_entry(const EntryName& entry, InodeId inode_id) {
+  History& history = recorder_.get_history();
+  history.set_entry(entry, inode_id);
+  // A waiting request may remove or replace the marker in the step that has added it.
+  if (entry.name == kLostCreatesName &&
+      history.get_inode(entry.parent_id).state.get_latest().is_incomplete()) {
+    std::erase(expected_incomplete_ids_, entry.parent_id);
+  }
+}
+
 std::optional<std::string> AuthorityObserver::get(std::string_view key) {
   const auto position = records_.find(key);
   return position == records_.end() ? std::nullopt : std::optional(position->second);
@@ -336,14 +346,13 @@ std::optional<std::string> AuthorityObserver::get(std::string_view key) {
 void AuthorityObserver::put(std::string_view key, std::string_view value) {
   records_.insert_or_assign(std::string(key), value);
   if (key.front() == kEntryTable)
-    recorder_.get_history().set_entry(parse_entry_key(key),
-                                      parse_record<proto::DirectoryEntry>(value).inode_id());
+    record_entry(parse_entry_key(key), parse_record<proto::DirectoryEntry>(value).inode_id());
   if (key.front() == kInodeTable) record_inode(parse_record<proto::Attributes>(value));
 }
 
 void AuthorityObserver::erase(std::string_view key) {
   records_.erase(std::string(key));
-  if (key.front() == kEntryTable) recorder_.get_history().set_entry(parse_entry_key(key), 0);
+  if (key.front() == kEntryTable) record_entry(parse_entry_key(key), 0);
 }
 
 void AuthorityObserver::scan(std::string_view begin, std::string_view end, const Visitor& visitor) {

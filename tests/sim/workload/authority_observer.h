@@ -48,6 +48,7 @@ class AuthorityObserver final : private KeyValueStore {
   // Requires that the client of each unlogged change has the bit that covers it.
   void check_unlogged_changes();
   void record_inode(const proto::Attributes& attributes);
+  void record_entry(const EntryName& entry, InodeId inode_id);
 
   Recorder& recorder_;
   ShardId shard_id_;
@@ -58,6 +59,8 @@ class AuthorityObserver final : private KeyValueStore {
   bool has_unlogged_grants_ = false;
   std::map<uint64_t, size_t> command_hashes_;
   std::map<InodeId, uint64_t> data_versions_;
+  // The inodes that lose a change in the current step.
+  std::vector<InodeId> expected_incomplete_ids_;
   // By session and request sequence.
   std::map<std::pair<SessionId, uint64_t>, std::string> unanswered_mixed_writes_;
 };
