@@ -5,8 +5,8 @@
 #include <future>
 #include <random>
 
-#include "fuse/mount_fixture.h"
 #include "support/content_assertions.h"
+#include "support/mount_fixture.h"
 
 namespace capfs {
 

@@ -1,7 +1,7 @@
 // What a descriptor, a mapping or a path shows after a change through another descriptor. The
 // parameter is the writer's mount; the reader uses mount 0.
 
-#include "fuse/mount_fixture.h"
+#include "support/mount_fixture.h"
 
 namespace capfs {
 namespace {

@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "fuse/device.h"
-#include "fuse/mount_fixture.h"
+#include "support/mount_fixture.h"
 
 namespace capfs {
 namespace {

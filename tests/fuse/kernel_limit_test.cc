@@ -5,8 +5,8 @@
 #include <linux/aio_abi.h>
 #include <sys/syscall.h>
 
-#include "fuse/mount_fixture.h"
 #include "fuse/stress_threads.h"
+#include "support/mount_fixture.h"
 
 namespace capfs {
 namespace {

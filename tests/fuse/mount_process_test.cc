@@ -5,7 +5,7 @@
 #include <csignal>
 
 #include "fuse/control.h"
-#include "fuse/mount_fixture.h"
+#include "support/mount_fixture.h"
 
 namespace capfs {
 namespace {

@@ -8,7 +8,7 @@
 #include <set>
 
 #include "fuse/control.h"
-#include "fuse/mount_fixture.h"
+#include "support/mount_fixture.h"
 
 namespace capfs {
 namespace {

@@ -3,8 +3,8 @@
 #include <csignal>
 #include <future>
 
-#include "fuse/mount_fixture.h"
 #include "fuse/stress_threads.h"
+#include "support/mount_fixture.h"
 
 namespace capfs {
 namespace {

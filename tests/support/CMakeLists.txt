@@ -1,4 +1,4 @@
-add_library(capfs_test_support STATIC dev_cluster.cc run_program.cc)
+add_library(capfs_test_support STATIC dev_cluster.cc mount_fixture.cc run_program.cc)
 target_include_directories(capfs_test_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(capfs_test_support PUBLIC capfs_cli GTest::gmock)
 target_compile_definitions(capfs_test_support PRIVATE

@@ -1,4 +1,4 @@
-#include "fuse/mount_fixture.h"
+#include "support/mount_fixture.h"
 
 #include <sys/fsuid.h>
 #include <sys/sendfile.h>
