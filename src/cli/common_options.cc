@@ -8,8 +8,8 @@
 namespace capfs {
 
 void add_cluster_options(Command command, ClusterAccess& access) {
-  command.add_path({"--cluster", "The cluster's cluster.toml", /*is_required=*/true},
-                   access.cluster_file);
+  access.cluster_file = "/etc/capfs/cluster.toml";
+  command.add_path({"--cluster", "The cluster's cluster.toml"}, access.cluster_file);
   command.add_path({"--credentials", "Default: the matching file in credentials/ beside --cluster"},
                    access.credentials_file);
 }

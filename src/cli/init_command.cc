@@ -51,7 +51,10 @@ void print_instructions(const InitOptions& options, const ClusterPlan& plan) {
   fmt::print(
       "Created the cluster {} in {}.\n"
       "Keep authority.pem on this machine. Copy the files that are named below to /etc/capfs on\n"
-      "each machine, with their relative paths, and run the command there.\n",
+      "each machine, with their relative paths, and run the command there. With the package, give\n"
+      "each server's credentials to the user capfs and run `systemctl enable --now "
+      "capfs-ROLE@NAME`\n"
+      "instead; /usr/share/doc/capfs/docs/deployment.md has the steps.\n",
       config.cluster_id, escape_bytes(options.directory.native()));
   const auto print_command = [](const std::string& machine, const std::string& name,
                                 std::string_view command, std::string_view arguments) {
@@ -67,12 +70,12 @@ void print_instructions(const InitOptions& options, const ClusterPlan& plan) {
     }
   }
   print_command("Each worker", kWorkerName, "mount",
-                " --cache-directory /var/cache/capfs /mnt/capfs");
+                " --cache-directory /var/cache/capfs/mnt-capfs /mnt/capfs");
   for (const PeerIdentity& worker : plan.workers) {
-    print_command(fmt::format("Workers of {}, {}", worker.name, worker.scope.format()), worker.name,
-                  "mount",
-                  fmt::format(" --credentials {} --cache-directory /var/cache/capfs /mnt/capfs",
-                              get_credentials_path("/etc/capfs/", worker.name).string()));
+    print_command(
+        fmt::format("Workers of {}, {}", worker.name, worker.scope.format()), worker.name, "mount",
+        fmt::format(" --credentials {} --cache-directory /var/cache/capfs/mnt-capfs /mnt/capfs",
+                    get_credentials_path("/etc/capfs/", worker.name).string()));
   }
   print_command("An administrator's machine", kAdministratorName, "status", "");
 }

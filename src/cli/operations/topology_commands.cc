@@ -107,7 +107,9 @@ Result<void> issue_server_certificate(const TopologyOptions& options) {
                kAuthorityFileName);
   }
   fmt::print(
-      "Copy cluster.toml and credentials/{0}.pem to the machine, and run:\n"
+      "Copy cluster.toml and credentials/{0}.pem to the machine, for the user capfs, and run:\n"
+      "  systemctl enable --now capfs-{1}@{0}\n"
+      "or, without systemd:\n"
       "  capfs {1}-server --cluster FILE --name {0} --state-directory DIR\n",
       options.name, options.role);
   return {};
@@ -205,10 +207,13 @@ Result<void> list_servers(const TopologyOptions& options) {
             {{"shard_count", shard_count}, {"preferred_leader_count", leader_count}},
             fmt::format("{} shards, preferred leader of {}", shard_count, leader_count));
   }
-  for (const proto::DataServerStatus& status : data.servers()) {
-    const auto server = std::ranges::find(config.data_servers, status.name(), &ServerConfig::name);
-    if (server == config.data_servers.end()) continue;
-    add_row(*server, "data", status.is_drained(),
+  for (const ServerConfig& server : config.data_servers) {
+    const auto entry =
+        std::ranges::find(data.servers(), server.name, &proto::DataServerStatus::name);
+    // The root shard may not have heard of a new server.
+    const proto::DataServerStatus status =
+        entry == data.servers().end() ? proto::DataServerStatus() : *entry;
+    add_row(server, "data", status.is_drained(),
             {{"copyset_count", status.copyset_count()}, {"stored_bytes", status.stored_bytes()}},
             fmt::format("{} copysets, {}", status.copyset_count(),
                         format_bytes(status.stored_bytes())));
