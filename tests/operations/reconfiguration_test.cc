@@ -154,6 +154,17 @@ TEST_F(ReconfigurationTest, DrainWaitsForItsDestinationAndSurvivesTheLossOfItsSo
   expect_all_files(get_reader());
 }
 
+TEST_F(ReconfigurationTest, LeavingVoterCountsUntilItIsReplaced) {
+  start_administered_cluster({.shard_count = 3});
+  add_server(/*is_metadata_server=*/true);
+  get_world().get_host("metadata-3").crash_processes();
+  ASSERT_GT(run(administrator->get_progress()).value().moving_shard_count, 0);
+  get_world().advance_time(10s);
+  for (const char* name : {"metadata-0", "metadata-1", "metadata-2"}) {
+    EXPECT_EQ(run(administrator->list_stop_hazards({name})), std::vector<std::string>());
+  }
+}
+
 TEST_F(ReconfigurationTest, RollingRestartWaitsUntilEachStopIsSafe) {
   start_administered_cluster({.shard_count = 3});
   const auto is_safe = [&](const std::vector<std::string>& names) {

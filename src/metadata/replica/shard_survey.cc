@@ -1,5 +1,7 @@
 #include "metadata/replica/shard_survey.h"
 
+#include <algorithm>
+
 #include "base/shard_placement.h"
 
 namespace capfs {
@@ -64,7 +66,12 @@ Task<ShardSurvey> survey_shard(EventLoop* loop, RpcEndpoint* endpoint, const Clu
   co_await wait_for_all(*loop, std::move(queries));
   find_leader(survey);
   for (const uint32_t index : placement.leaving_server_indices) {
-    if (index != survey.leader_index) survey.replicas.erase(index);
+    const auto is_voter = [index](const proto::ReplicaMemberStatus& member) {
+      return member.server_index() == index && member.is_voter();
+    };
+    if (!survey.leader_index || std::ranges::none_of(survey.get_leader().members(), is_voter)) {
+      survey.replicas.erase(index);
+    }
   }
   co_return survey;
 }
