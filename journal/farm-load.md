@@ -1,0 +1,52 @@
+# The farm's load, from the simulator to 100 machines
+
+The goal is 3,000 clients on 1,000 machines: 60,000 cold opens per second at a p99 of 5 round trips, and 25 GB/s. That run has not been made. This
+entry follows the bottleneck through the cheaper steps.
+
+## The benchmark
+
+- The load is open-loop. A closed loop sends less during a stall, which hides it.
+- The clients count their own cold opens, because the benchmark cannot see from outside whether an open through a mount needed the authority.
+- Artifact reads are paced block by block. Whole files at full speed would put the 4 GB reads at the start of a two-minute run, and nothing after them.
+- One generator runs on a mount, on a bare client and in the simulator.
+
+## Steps
+
+| Step | Result | Bottleneck |
+|---|---|---|
+| `farm_simulation --clients 10000 --shards 4 --rate 10000 --duration 16s --power-loss` | No error and no lost session; the longest open took 755 ms. It needs 10 GB and 12 minutes | Renewals: 128,000 frames per second for 40,000 requests. See [renewals](renewals.md) |
+| 3,000 clients on one machine | 60 s to open their sessions, with 5,864 evictions | TLS handshakes. See [connection storms](connection-storms.md) |
+| 3,000 clients on 86 machines, 4 shards on four servers | The queues grew from 7,500 opens per second; leases lapsed from 11,250, but no session was lost | Packets; below |
+| The same with a power loss, and the server's return | A 23 s stall of one shard, 88 ms after the fix | [Handshakes again](connection-storms.md#the-fix-caused-a-23-s-stall) |
+
+[Performance](../docs/performance.md#farm-load) has the last figures. Beside the first power loss, `capfs check` ran on 12 mounts, four of which lost power:
+38,631 checked operations, no violation, and a clean `fsck`.
+
+## Packets limit the test machines
+
+One metadata server, with 12,600 connections from 3,000 clients. Ranges over the four servers:
+
+| Cold opens per second in the cluster | Packets per second | The tunnel's thread, % of a core | capfs, % of a core |
+|---|---|---|---|
+| 0 | 12,000-18,000 | 30-40 | 27-76 |
+| 2,000 | 23,000-30,000 | 45-56 | 64-87 |
+| 4,000 | 22,000-34,000 | 47-57 | 77-91 |
+| 6,000 | 29,000-37,000 | 54-60 | 87-95 |
+
+A failed lookup is one round trip and has a median of 3.1 ms at the lowest rate. An open adds a commit, and takes 9.8 ms. The idle cost is a third or more
+of the packets at every rate, and adding shards does not divide it. Renewals explain about 5,000 of those packets, and TCP keepalives, every 10 s on every
+connection, up to 5,000 more; these two are computed, not measured.
+
+## What to try before 1,000 machines
+
+1. Count the idle packets by kind, and lengthen the keepalive interval of the connections to followers and for the topology.
+2. `read_capabilities = "superset"`, which removes the commit from an open. On one machine its p99 was 2.4-4.0 ms against 9-28 ms; see
+   [read capabilities](read-capabilities.md) for its cost after a failover.
+3. A restart of all clients took 31 to 36 s until the last had its directories, against a target of 30 s, with 35 clients on each core. The bytes fetched
+   again were not measured.
+
+## Wrong guesses
+
+- Directories went to random shards, and 32 of them gave one shard twice the files of another. A client now uses the shards in rotation. The runs above
+  still used the uneven set.
+- We expected the shard's loop to saturate first, as it does on one machine. It used a quarter of a core.
