@@ -156,12 +156,15 @@ TEST_F(ReconfigurationTest, DrainWaitsForItsDestinationAndSurvivesTheLossOfItsSo
 
 TEST_F(ReconfigurationTest, LeavingVoterCountsUntilItIsReplaced) {
   start_administered_cluster({.shard_count = 3});
+  ASSERT_TRUE(get_world().run_until([&] {
+    return cluster->find_leader_host(1) != nullptr && cluster->find_leader_host(2) != nullptr;
+  }));
   add_server(/*is_metadata_server=*/true);
   get_world().get_host("metadata-3").crash_processes();
   ASSERT_GT(run(administrator->get_progress()).value().moving_shard_count, 0);
   get_world().advance_time(10s);
   for (const char* name : {"metadata-0", "metadata-1", "metadata-2"}) {
-    EXPECT_EQ(run(administrator->list_stop_hazards({name})), std::vector<std::string>());
+    EXPECT_EQ(run(administrator->list_stop_hazards({name})).value(), std::vector<std::string>());
   }
 }
 

@@ -10,7 +10,6 @@ namespace capfs::files {
 // Fails with kInvalidArgument unless the nanoseconds are below one second.
 Result<proto::FileTime> validate_time(const proto::FileTime& time);
 
-
 // Validates and applies the untrusted `commit` of a session, except for storing its intent. A
 // failure changes nothing. The caller has checked the capability.
 Result<proto::Attributes> apply_commit(NamespaceStore& store, SessionId session_id,
