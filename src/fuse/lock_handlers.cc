@@ -19,12 +19,13 @@ Lock convert_record_lock(const struct flock& lock, uint64_t owner) {
   return converted;
 }
 
-Lock convert_flock(int operation, FileHandle handle) {
+Lock convert_flock(int operation, FileHandle handle, pid_t thread_id) {
   Lock converted;
   if ((operation & LOCK_SH) != 0) converted.set_type(Lock::SHARED);
   if ((operation & LOCK_EX) != 0) converted.set_type(Lock::EXCLUSIVE);
   converted.set_is_flock(true);
   converted.set_owner(handle);
+  converted.set_process_id(thread_id);
   converted.set_end(kUnboundedEnd);
   return converted;
 }

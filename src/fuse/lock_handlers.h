@@ -9,7 +9,7 @@ namespace capfs::fuse {
 // Both convert the arguments of a libfuse callback.
 proto::FileLock convert_record_lock(const struct flock& lock, uint64_t owner);
 // The owner is the handle, because the kernel may reuse its own value before RELEASE arrives.
-proto::FileLock convert_flock(int operation, FileHandle handle);
+proto::FileLock convert_flock(int operation, FileHandle handle, pid_t thread_id);
 
 // flock() and fcntl() locks on regular files. The kernel keeps none of them.
 class LockHandlers {

@@ -226,7 +226,8 @@ struct RequestRouter::Callbacks {
     };
     operations.flock = [](fuse_req_t handle, fuse_ino_t, fuse_file_info* file, int operation) {
       submit(handle, kOnFatalSignal, &LockHandlers::set_lock, file->fh,
-             convert_flock(operation, file->fh), (operation & LOCK_NB) == 0);
+             convert_flock(operation, file->fh, fuse_req_ctx(handle)->pid),
+             (operation & LOCK_NB) == 0);
     };
   }
 

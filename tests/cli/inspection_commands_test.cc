@@ -103,6 +103,7 @@ TEST_F(InspectionCommandsTest, NamesStayTextInReportsAndLogs) {
 
   const std::string reason = fmt::format("for {} to unlock", kEscapedName);
   EXPECT_TRUE(wait_for_output({"inspect", mount_point / file}, reason));
+  EXPECT_TRUE(wait_for_output({"inspect", "/" / file}, fmt::format("Process {} of", getpid())));
   EXPECT_TRUE(wait_for_output({"top", "--interval=100ms"}, escaped_path + ": 1 waiting request"));
   EXPECT_EQ(read_json({"top", "--interval=100ms"}).at("waits").at(0).at("reason"), reason);
   const nlohmann::json report = read_json({"inspect", "/" / file});

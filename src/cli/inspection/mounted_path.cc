@@ -20,7 +20,11 @@ Result<InodeId> get_mounted_inode_id(const fs::path& mount_point) {
   struct statx status{};
   for (const int flags : {AT_STATX_DONT_SYNC, AT_STATX_FORCE_SYNC}) {
     if (statx(AT_FDCWD, mount_point.c_str(), flags, STATX_MODE | STATX_INO, &status) != 0) {
-      return make_system_error(errno, fmt::format("\"{}\"", escape_bytes(mount_point.native())));
+      return make_system_error(
+          errno,
+          fmt::format(
+              "cannot use the mount \"{}\" (a path from the root of the file system needs none)",
+              escape_bytes(mount_point.native())));
     }
     // Until a mount is first used, the kernel has a placeholder without permission bits.
     if ((status.stx_mode & ACCESSPERMS) != 0) break;
