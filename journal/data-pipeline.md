@@ -99,3 +99,11 @@ With a full disk cache of 256 MiB, a cold read ran at 920 MB/s against 1,095 wit
 - **Mapping files instead of `pread`:** mapping and checksumming cost 0.24 on tmpfs and 0.16 on ext4, no less than the copy, and a disk error becomes a signal.
 - **`O_DIRECT` in the data servers** saves CPU, but the first reader would then wait for the device (2.5 GB/s). It was measured only in the small program.
 - **A warm read at page-cache speed** needs a page-cache descriptor, which only a settled file gets. The same loop read a local tmpfs file at 4.6 GB/s.
+
+## On an idle machine
+
+The low elapsed times above were blamed on other jobs, and that guess was mostly wrong. With the machine to itself, `5f5c12c` took 2.63, 3.23 and 3.31 s and 50 to
+58 CPU-seconds for the handoff, and `beb1ca9` 6.23, 3.71 and 4.04 s and 68 to 126. The median gain is a factor of 1.2 in both.
+
+On ext4, a write with `fsync` directly after the handoff and the storm ran at 95, 72 and 104 MB/s, on a disk that wrote 1.5 to 1.8 GB/s. CephFS reached 364.
+The dirty pages of the nine disk caches are the suspect; no run has isolated them. [Performance](../docs/performance.md#one-machine) has the tables.
