@@ -102,7 +102,7 @@ With a full disk cache of 256 MiB, a cold read ran at 920 MB/s against 1,095 wit
 
 ## On an idle machine
 
-The low elapsed times above were blamed on other jobs, and that guess was mostly wrong. With the machine to itself, `5f5c12c` took 2.63, 3.23 and 3.31 s and 50 to
+An idle machine did not shorten the handoff. With the machine to itself, `5f5c12c` took 2.63, 3.23 and 3.31 s and 50 to
 58 CPU-seconds for the handoff, and `beb1ca9` 6.23, 3.71 and 4.04 s and 68 to 126. The median gain is a factor of 1.2 in both.
 
 On ext4, a write with `fsync` directly after the handoff and the storm ran at 95, 72 and 104 MB/s, on a disk that wrote 1.5 to 1.8 GB/s. CephFS reached 364.
