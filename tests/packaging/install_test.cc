@@ -102,12 +102,16 @@ TEST_F(InstallTest, MountHelperMountsAndItsUnmountCommits) {
   EXPECT_EQ(read_text(mount_point / "file"), "content");
   EXPECT_FALSE(std::ofstream(mount_point / "other"));
 
-  // The daemon owns the helper's lock file, which is unlocked once its watchdog has also exited.
+  // Only the daemon and its watchdog run the installed program. The lock ends when both have
+  // exited.
   const auto kill_daemon = [&] {
-    return run_program({"sh", "-ec", R"sh(lock_file=$(echo /run/capfs/*"$0"-mount-point.lock)
-        kill -KILL "$(lslocks -nro PID,PATH | awk -v path="$lock_file" '$2 == path {print $1}')"
-        flock --shared "$lock_file" true)sh",
-                        name_suffix})
+    return run_program({"sh", "-ec", R"sh(for process in /proc/[0-9]*; do
+          if [ "$process/exe" -ef "$1" ] && grep -qx capfs "$process/comm"; then
+            kill -KILL "${process#/proc/}"
+          fi
+        done
+        flock --shared /run/capfs/*"$0"-mount-point.lock true)sh",
+                        name_suffix, prefix / "bin/capfs"})
         .check_success();
   };
   ASSERT_OK(kill_daemon());
