@@ -78,3 +78,12 @@ absent names, the median fell from 437 ms to 27 ms and the refusals from 73 to 0
 | The fence of a moved directory's other node | `ChangeThroughOneNode…` failed |
 
 Three of these tests first passed without their safeguard, because the name under test was not cached or another revoke expired it.
+
+## Open: `ESTALE` on one mount
+
+`KernelRaceTest.LosingCreationRaceOpensTheExistingFile/Local` has three threads of one mount create and remove one name. With 48 copies running at once on
+32 cores, 11 of 74 runs had an `open(O_CREAT)` fail with `ESTALE`. In the three failures that were traced, `EntryExpirer::refuse_lock_holder()` refused
+the GETATTR of a caller that was already retrying, and the kernel retries only once.
+
+Answering that caller instead looks safe, because a retry looks every name up again. But `is_retrying()` may still be true after the retry has ended, and
+such a caller could then use a stale entry. That change was not made.
