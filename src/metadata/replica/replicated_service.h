@@ -37,8 +37,23 @@ class ReplicaContext {
   // Makes get_config() return `topology`, if it is newer. For the service that replicates it.
   virtual void install_topology(const proto::ClusterTopology& /*topology*/) {}
   virtual ShardId get_shard_id() const = 0;
-  // The same object for the replica's lifetime. Only the file service uses it.
+  // The same object for the replica's lifetime. Only the file service uses it, and only in apply(),
+  // load_state(), start_leading() and the `work` of run_with_store().
   virtual KeyValueStore& get_store() = 0;
+  // Runs `work`, which may read the store, between two commands; at once if the store is idle.
+  // While an access waits for the disk, the loop runs other callbacks, but no other user of the
+  // store and no stop_leading(). Fails with kNotLeader if a storage error has stopped the replica.
+  virtual Task<Result<void>> run_with_store(Callback work) {
+    work();
+    co_return {};
+  }
+  // Like run_with_store(), for a `query` that returns a Result.
+  template <typename Query>
+  Task<std::invoke_result_t<Query&>> query_store(Query query) {
+    std::optional<std::invoke_result_t<Query&>> result;
+    CAPFS_CO_RETURN_IF_ERROR(co_await run_with_store([&] { result.emplace(query()); }));
+    co_return std::move(result).value();
+  }
   // A random number chosen when the shard was created. Valid in apply() and while leading.
   virtual uint64_t get_incarnation() const = 0;
 
@@ -52,6 +67,9 @@ class ReplicaContext {
   // applied everything that was committed by then. Fails with kNotLeader if stop_leading() comes
   // before the caller resumes.
   virtual Task<Result<void>> confirm_leadership() = 0;
+  // Like confirm_leadership(), but does not wait for the store: commands of the current term may
+  // be committed and not yet applied.
+  virtual Task<Result<void>> confirm_quorum() { return confirm_leadership(); }
 };
 
 using StateWriter = absl::AnyInvocable<std::string()>;
