@@ -71,11 +71,14 @@ capfs_add_layer(client capfs_rpc)
 capfs_add_layer(fuse capfs_client PkgConfig::FUSE)
 capfs_add_layer(cli capfs_data capfs_fuse capfs_metadata absl::cleanup absl::strings CLI11::CLI11
                 nlohmann_json::nlohmann_json)
+capfs_add_layer(dev capfs_cli)
+capfs_add_layer(check capfs_cli)
+capfs_add_layer(bench capfs_dev)
 set_source_files_properties(src/cli/command_line.cc src/cli/monitoring/metrics_server.cc PROPERTIES
                             COMPILE_DEFINITIONS CAPFS_VERSION="${PROJECT_VERSION}")
 
 add_executable(capfs src/main.cc)
-target_link_libraries(capfs PRIVATE capfs_cli)
+target_link_libraries(capfs PRIVATE capfs_bench capfs_check)
 # glibc maps and unmaps chunk-sized buffers. The sanitizers replace the allocator themselves.
 if(NOT CAPFS_SANITIZERS)
   pkg_check_modules(JEMALLOC REQUIRED IMPORTED_TARGET jemalloc)

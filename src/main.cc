@@ -1,8 +1,9 @@
-#include "cli/bench/fault_commands.h"
-#include "cli/bench/load/load_commands.h"
+#include "bench/commands.h"
+#include "check/check_commands.h"
 #include "cli/certificate_commands.h"
 #include "cli/commands.h"
 #include "cli/process_runtime.h"
+#include "dev/dev_commands.h"
 
 // jemalloc's settings, which MALLOC_CONF overrides. Buffers pass between threads, so each further
 // arena retains free ones of its own. The background thread returns them in an idle process too.

@@ -29,11 +29,5 @@ void add_client_commands(Command parent);
 void add_backup_commands(Command parent);
 // status-page
 void add_status_page_command(Command parent);
-// dev up, dev start, dev down
-void add_dev_commands(Command parent);
-// bench handoff, bench handoff-reader
-void add_handoff_commands(Command parent);
-// check run, check record, check worker, check verify, check print
-void add_check_commands(Command parent);
 
 }  // namespace capfs

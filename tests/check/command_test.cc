@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "base/config_file.h"
-#include "cli/check/connection.h"
+#include "check/connection.h"
 #include "support/dev_cluster.h"
 #include "support/temporary_directory.h"
 

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "base/whole_file.h"
-#include "cli/check/history.h"
+#include "check/history.h"
 #include "support/result_assertions.h"
 #include "support/temporary_directory.h"
 

@@ -4,9 +4,9 @@
 
 #include <gtest/gtest.h>
 
-#include "cli/check/history.h"
-#include "cli/check/names.h"
-#include "cli/check/report.h"
+#include "check/history.h"
+#include "check/names.h"
+#include "check/report.h"
 #include "support/result_assertions.h"
 
 namespace capfs::check {

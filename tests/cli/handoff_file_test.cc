@@ -1,10 +1,10 @@
-#include "cli/bench/handoff_file.h"
+#include "bench/handoff_file.h"
 
 #include <cmath>
 #include <numeric>
 
-#include "cli/bench/content_pattern.h"
-#include "cli/bench/handoff_report.h"
+#include "bench/content_pattern.h"
+#include "bench/handoff_report.h"
 #include "cli/cli_test_helpers.h"
 
 namespace capfs {

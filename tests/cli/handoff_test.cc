@@ -2,9 +2,9 @@
 #include <future>
 
 #include "base/config_file.h"
-#include "cli/bench/handoff_coordinator.h"
+#include "bench/handoff_coordinator.h"
 #include "cli/cli_test_helpers.h"
-#include "cli/dev/loopback_addresses.h"
+#include "dev/loopback_addresses.h"
 
 namespace capfs {
 namespace {

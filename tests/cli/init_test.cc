@@ -4,7 +4,7 @@
 
 #include "base/config_file.h"
 #include "cli/cli_test_helpers.h"
-#include "cli/dev/loopback_addresses.h"
+#include "dev/loopback_addresses.h"
 #include "rpc/certificates.h"
 
 namespace capfs {

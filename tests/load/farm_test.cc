@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "cli/bench/load/load_result.h"
+#include "bench/load/load_result.h"
 #include "load/simulated_farm.h"
 #include "support/result_assertions.h"
 

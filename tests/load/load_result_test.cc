@@ -1,10 +1,10 @@
-#include "cli/bench/load/load_result.h"
+#include "bench/load/load_result.h"
 
 #include <gtest/gtest.h>
 
 #include <set>
 
-#include "cli/bench/load/popularity.h"
+#include "bench/load/popularity.h"
 
 namespace capfs {
 namespace {

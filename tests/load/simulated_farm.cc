@@ -1,6 +1,6 @@
 #include "load/simulated_farm.h"
 
-#include "cli/bench/load/load_result.h"
+#include "bench/load/load_result.h"
 
 namespace capfs::sim {
 

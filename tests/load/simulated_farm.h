@@ -3,7 +3,7 @@
 #include <memory>
 #include <vector>
 
-#include "cli/bench/load/load_client.h"
+#include "bench/load/load_client.h"
 #include "sim/cluster/simulated_cluster.h"
 
 namespace capfs::sim {

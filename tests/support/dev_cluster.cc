@@ -8,7 +8,7 @@
 
 #include "base/check.h"
 #include "base/whole_file.h"
-#include "cli/dev/daemon_directory.h"
+#include "dev/daemon_directory.h"
 #include "fuse/control.h"
 
 namespace capfs {

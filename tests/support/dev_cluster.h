@@ -17,7 +17,7 @@
 #include <vector>
 
 #include "base/metrics.h"
-#include "cli/dev/process.h"
+#include "dev/process.h"
 #include "support/result_assertions.h"
 #include "support/run_program.h"
 

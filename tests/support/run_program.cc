@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "base/whole_file.h"
-#include "cli/dev/process.h"
+#include "dev/process.h"
 
 namespace capfs {
 namespace {

@@ -11,7 +11,7 @@
 #include <random>
 
 #include "base/check.h"
-#include "cli/bench/load/popularity.h"
+#include "bench/load/popularity.h"
 #include "cli/process_runtime.h"
 #include "client/session.h"
 #include "files/requests.h"

@@ -3,8 +3,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cli/bench/load/load_report.h"
-#include "cli/bench/load/load_result.h"
+#include "bench/load/load_report.h"
+#include "bench/load/load_result.h"
 #include "cli/command_line.h"
 #include "load/simulated_farm.h"
 

@@ -1,0 +1,134 @@
+#include "bench/handoff_report.h"
+
+#include <algorithm>
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+#include "bench/report_units.h"
+
+namespace capfs {
+
+double compute_percentile(std::vector<double> values, uint32_t percent) {
+  if (values.empty()) return NAN;
+  std::ranges::sort(values);
+  return values[std::max<size_t>(divide_rounding_up(values.size() * percent, 100), 1) - 1];
+}
+
+void HandoffReport::add_outcomes(const std::vector<ReadSample>& samples) {
+  for (const ReadSample& sample : samples) {
+    if (sample.outcome.kind() == proto::HandoffOutcome::KIND_VERIFIED) continue;
+    const bool is_wrong = sample.outcome.kind() == proto::HandoffOutcome::KIND_WRONG;
+    if (++(is_wrong ? wrong_count_ : error_count_) > 1) continue;
+    (is_wrong ? first_wrong_message_ : first_error_message_) =
+        sample.reader_name + ": " + sample.outcome.message();
+  }
+}
+
+void HandoffReport::add_times(const std::vector<ReadSample>& samples, TimePoint last_write_time,
+                              Duration writer_duration, double dirty_bytes) {
+  writer_times_ms_.push_back(convert_to_ms(writer_duration));
+  dirty_byte_counts_.push_back(dirty_bytes);
+  const auto file_size = static_cast<double>(workload_.file_size);
+  for (const ReadSample& sample : samples) {
+    if (sample.outcome.kind() != proto::HandoffOutcome::KIND_VERIFIED) {
+      handoff_times_ms_.push_back(INFINITY);
+      continue;
+    }
+    const double time_ms = convert_to_ms(sample.end_time - last_write_time);
+    handoff_times_ms_.push_back(time_ms);
+    verified_times_ms_.push_back(time_ms);
+    open_times_ms_.push_back(sample.outcome.open_ms());
+    seconds_per_byte_.push_back(time_ms / 1000 / (dirty_bytes + file_size));
+    const auto server_bytes = static_cast<double>(sample.outcome.server_bytes());
+    const auto peer_bytes = static_cast<double>(sample.outcome.peer_bytes());
+    fetched_fractions_.push_back((server_bytes + peer_bytes) / file_size);
+    server_bytes_ += server_bytes;
+    peer_bytes_ += peer_bytes;
+  }
+}
+
+void HandoffReport::add_link_rates(const std::vector<ReadSample>& samples) {
+  for (const ReadSample& sample : samples) {
+    if (sample.outcome.kind() != proto::HandoffOutcome::KIND_VERIFIED) continue;
+    link_rates_.push_back(sample.outcome.link_bytes_per_second());
+  }
+}
+
+double HandoffReport::compute_link_time_ratio() const {
+  return compute_percentile(seconds_per_byte_, 99) * compute_percentile(link_rates_, 50);
+}
+
+Result<void> HandoffReport::check_outcomes() const {
+  if (wrong_count_ > 0) {
+    return make_error(ErrorCode::kCorrupt, "reads with WRONG DATA: {}. The first: {}", wrong_count_,
+                      first_wrong_message_);
+  }
+  if (error_count_ <= workload_.allowed_failure_count) return {};
+  return make_error(ErrorCode::kIoError, "failed reads: {}. The first: {}", error_count_,
+                    first_error_message_);
+}
+
+std::string HandoffReport::format_text() const {
+  std::string text = fmt::format(
+      "Handoff: size {:g} MB, readers {}, rounds {}, publish {}, writer {}, read {}\n"
+      "  Last write() to last verified byte: p99 {:.1f} ms, median {:.1f} ms, maximum {:.1f} ms\n"
+      "  Writer's own time: median {:.1f} ms, maximum {:.1f} ms\n"
+      "  Reads: {} verified, {} wrong, {} failed\n",
+      static_cast<double>(workload_.file_size) / 1e6, workload_.reader_count, workload_.round_count,
+      workload_.publish_mode, workload_.writer_mode, workload_.read_mode,
+      compute_percentile(handoff_times_ms_, 99), compute_percentile(handoff_times_ms_, 50),
+      compute_percentile(handoff_times_ms_, 100), compute_percentile(writer_times_ms_, 50),
+      compute_percentile(writer_times_ms_, 100), verified_times_ms_.size(), wrong_count_,
+      error_count_);
+  if (error_count_ > 0) {
+    text += fmt::format("  Verified reads alone: p99 {:.1f} ms\n",
+                        compute_percentile(verified_times_ms_, 99));
+  }
+  if (server_bytes_ + peer_bytes_ > 0) {
+    text += fmt::format(
+        "  Fetched by a reader: median {:.1f}% of the size, maximum {:.1f}%; from data servers "
+        "{:.1f}%\n"
+        "  Dirty at the last write(): median {:.1f} MB; a reader's open(): median {:.1f} ms\n",
+        100 * compute_percentile(fetched_fractions_, 50),
+        100 * compute_percentile(fetched_fractions_, 100), 100 * compute_server_share(),
+        compute_percentile(dirty_byte_counts_, 50) / 1e6, compute_percentile(open_times_ms_, 50));
+  }
+  if (!link_rates_.empty()) {
+    text += fmt::format(
+        "  Link rate: median {:.1f} MB/s, minimum {:.1f} MB/s; p99 is {:.2f} times (dirty + size) "
+        "/ median\n",
+        compute_percentile(link_rates_, 50) / 1e6, compute_percentile(link_rates_, 0) / 1e6,
+        compute_link_time_ratio());
+  }
+  return text;
+}
+
+std::string HandoffReport::format_json() const {
+  const nlohmann::ordered_json json{
+      {"size_bytes", workload_.file_size},
+      {"reader_count", workload_.reader_count},
+      {"round_count", workload_.round_count},
+      {"publish", workload_.publish_mode},
+      {"writer", workload_.writer_mode},
+      {"read", workload_.read_mode},
+      {"p99_ms", compute_percentile(handoff_times_ms_, 99)},
+      {"median_ms", compute_percentile(handoff_times_ms_, 50)},
+      {"max_ms", compute_percentile(handoff_times_ms_, 100)},
+      {"writer_median_ms", compute_percentile(writer_times_ms_, 50)},
+      {"writer_max_ms", compute_percentile(writer_times_ms_, 100)},
+      {"verified_p99_ms", compute_percentile(verified_times_ms_, 99)},
+      {"open_median_ms", compute_percentile(open_times_ms_, 50)},
+      {"dirty_bytes", compute_percentile(dirty_byte_counts_, 50)},
+      {"link_median_bytes_per_second", compute_percentile(link_rates_, 50)},
+      {"link_min_bytes_per_second", compute_percentile(link_rates_, 0)},
+      {"link_time_ratio", compute_link_time_ratio()},
+      {"server_share", compute_server_share()},
+      {"fetched_fraction_median", compute_percentile(fetched_fractions_, 50)},
+      {"fetched_fraction_max", compute_percentile(fetched_fractions_, 100)},
+      {"read_count", handoff_times_ms_.size()},
+      {"wrong_count", wrong_count_},
+      {"error_count", error_count_}};
+  return json.dump(2) + "\n";
+}
+
+}  // namespace capfs

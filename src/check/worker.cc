@@ -1,0 +1,89 @@
+#include "check/worker.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
+
+#include <random>
+#include <thread>
+
+#include "base/text.h"
+#include "check/workload.h"
+
+namespace capfs::check {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration kTickInterval = 50ms;
+constexpr Duration kMinPauseDuration = 1s;
+constexpr Duration kResumeDuration = 1s;
+constexpr Duration kThreadExitTimeout = 3s;
+constexpr size_t kMaxThreadsPerName = 2;
+
+}  // namespace
+
+Result<FileDescriptor> open_workload_directory(const std::filesystem::path& path,
+                                               const WorkerOptions& options) {
+  FileDescriptor directory(::open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  CAPFS_RETURN_IF_ERROR(check_system_call(directory.get(), "open", path));
+  if (options.allows_any_file_system) return directory;
+  struct statfs file_system = {};
+  CAPFS_RETURN_IF_ERROR(
+      check_system_call(::fstatfs(directory.get(), &file_system), "statfs", path));
+  if (file_system.f_type == FUSE_SUPER_MAGIC) return directory;
+  return make_error(ErrorCode::kUnavailable,
+                    "{} is not on a FUSE mount; see --allow-any-file-system",
+                    escape_bytes(path.native()));
+}
+
+Worker::Worker(WorkerOptions options)
+    : options_(std::move(options)),
+      incarnation_(std::random_device()()),
+      tick_time_(Clock::now()) {}
+
+void Worker::stop(Result<void> result) {
+  if (!is_stopped_.exchange(true)) result_.set_value(std::move(result));
+}
+
+Result<void> Worker::run_threads() {
+  running_thread_count_ = options_.thread_count;
+  for (uint32_t index = 0; index < options_.thread_count; ++index) {
+    std::thread([worker = shared_from_this(), index] {
+      run_workload(*worker, index);
+      --worker->running_thread_count_;
+    }).detach();
+  }
+  std::future<Result<void>> result = result_.get_future();
+  while (result.wait_for(kTickInterval) != std::future_status::ready) {
+    const TimePoint now = Clock::now();
+    if (now - tick_time_.load() > kMinPauseDuration) resume_time_ = now;
+    tick_time_ = now;
+  }
+  const TimePoint deadline = Clock::now() + kThreadExitTimeout;
+  while (running_thread_count_ > 0 && Clock::now() < deadline)
+    std::this_thread::sleep_for(kTickInterval);
+  return result.get();
+}
+
+bool Worker::is_resuming(TimePoint open_time) const {
+  const TimePoint now = Clock::now();
+  // The caller may run before the thread that detects the pause.
+  if (now - tick_time_.load() > kMinPauseDuration) return true;
+  const TimePoint resume_time = resume_time_;
+  return open_time < resume_time && now - resume_time < kResumeDuration;
+}
+
+bool Worker::try_acquire_name(uint64_t name) {
+  const std::scoped_lock lock(mutex_);
+  if (acquired_names_.count(name) >= kMaxThreadsPerName) return false;
+  acquired_names_.insert(name);
+  return true;
+}
+
+void Worker::release_name(uint64_t name) {
+  const std::scoped_lock lock(mutex_);
+  acquired_names_.erase(acquired_names_.find(name));
+}
+
+}  // namespace capfs::check
