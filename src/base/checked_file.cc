@@ -1,4 +1,4 @@
-// write_checked_file() and read_checked_file() of base/disk.h.
+// The checked files of base/disk.h.
 
 #include <array>
 #include <boost/endian/arithmetic.hpp>
@@ -81,6 +81,13 @@ Result<std::string> read_checked_file(Disk& disk, const std::string& path, uint3
                       path, header.format_version.value(), format_version);
   }
   return std::string(content.get_view());
+}
+
+Result<std::string> recover_checked_file(Disk& disk, const std::string& path, uint32_t magic,
+                                         uint32_t format_version) {
+  CAPFS_ASSIGN_OR_RETURN(std::string content, read_checked_file(disk, path, magic, format_version));
+  CAPFS_RETURN_IF_ERROR(disk.sync_directory(std::filesystem::path(path).parent_path()));
+  return content;
 }
 
 }  // namespace capfs

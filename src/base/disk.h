@@ -67,4 +67,9 @@ Result<void> write_checked_file(Disk& disk, const std::string& path, uint32_t ma
 Result<std::string> read_checked_file(Disk& disk, const std::string& path, uint32_t magic,
                                       uint32_t format_version);
 
+// Like read_checked_file(), but what it returns survives a power loss, even if write_checked_file()
+// failed or was interrupted after its rename.
+Result<std::string> recover_checked_file(Disk& disk, const std::string& path, uint32_t magic,
+                                         uint32_t format_version);
+
 }  // namespace capfs

@@ -61,5 +61,16 @@ TEST_F(CheckedFileTest, PowerLossLeavesTheOldOrTheNewContent) {
   }
 }
 
+TEST_F(CheckedFileTest, RecoveredContentSurvivesPowerLoss) {
+  ASSERT_OK(write_content("old"));
+  // The fifth operation is the sync of the directory.
+  disk.set_operation_trigger(4, [this] { disk.set_online(false); });
+  ASSERT_FALSE(write_content("new"));
+  disk.set_online(true);
+  EXPECT_EQ(recover_checked_file(disk, "state", kMagic, 1).value(), "new");
+  disk.apply_power_loss(sim::PowerLossMode::kDropUnsynced);
+  EXPECT_EQ(read_content().value(), "new");
+}
+
 }  // namespace
 }  // namespace capfs

@@ -223,6 +223,46 @@ TEST(ChunkStoreTest, FailedSyncIsNeverAcknowledged) {
   EXPECT_OK(disk.read_chunk(1, 100));
 }
 
+TEST(ChunkStoreTest, ChunkThatIsRecoveredAfterAFailedSyncSurvivesPowerLoss) {
+  size_t recovery_count = 0;
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    SCOPED_TRACE(seed);
+    SimulatedStore disk(seed);
+    disk.put_chunks(1, 8000);
+    disk.host.get_disk().set_conditions({.sync_error_rate = 1});
+    disk.host.crash_at_disk_operation(seed % 8);
+    const auto put = disk.start_put(1, 8000);
+    disk.world.advance_time(10s);
+    // In every other group of seeds, the sync of the first recovery fails too.
+    if (seed / 8 % 2 == 0) EXPECT_FALSE(recover_segment(disk.host.get_disk(), 1));
+    disk.host.get_disk().set_conditions({});
+    disk.restart_process();
+    const bool is_recovered = disk.store->has_chunk(SimulatedStore::make_key(1));
+    disk.host.cut_power(sim::PowerLossMode::kDropUnsynced);
+    disk.restart_process();
+    EXPECT_OK(disk.read_chunk(0, 8000));
+    if (is_recovered) EXPECT_OK(disk.read_chunk(1, 8000));
+    recovery_count += is_recovered ? 1 : 0;
+  }
+  EXPECT_GT(recovery_count, 20);
+}
+
+TEST(DiskIdentityTest, ReadErrorIsNotReportedAsDamage) {
+  SimulatedStore disk;
+  const auto open = [&] {
+    return DiskIdentity::open(disk.process->get_loop(), disk.host.get_disk(), "a", "data-0");
+  };
+  const uint64_t disk_id = open().value()->get_disk_id();
+  disk.host.get_disk().set_conditions({.read_error_rate = 0.3});
+  for (int count = 0; count < 100; ++count) {
+    if (const auto identity = open()) {
+      EXPECT_EQ((*identity)->get_disk_id(), disk_id);
+    } else {
+      EXPECT_ERROR(identity, ErrorCode::kIoError);
+    }
+  }
+}
+
 TEST(DiskIdentityTest, DiskKeepsItsOwnerAndIncarnation) {
   SimulatedStore disk;
   const auto open = [&](const char* cluster_id, const char* server_name) {

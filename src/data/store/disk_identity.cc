@@ -24,13 +24,15 @@ Result<void> write_copies(Disk& disk, const proto::DataDiskIdentity& state) {
   return {};
 }
 
-// Returns the copies that exist and are intact.
+// Returns the copies that exist and are intact. Fails if an I/O error may hide the only one.
 Result<std::vector<proto::DataDiskIdentity>> read_copies(Disk& disk) {
   std::vector<proto::DataDiskIdentity> copies;
+  std::optional<Error> io_error;
   for (const char* path : kIdentityPaths) {
     const Result<std::string> content =
-        read_checked_file(disk, path, kIdentityMagic, kIdentityFormatVersion);
+        recover_checked_file(disk, path, kIdentityMagic, kIdentityFormatVersion);
     if (has_error(content, ErrorCode::kNotSupported)) return tl::unexpected(content.error());
+    if (has_error(content, ErrorCode::kIoError)) io_error = content.error();
     proto::DataDiskIdentity copy;
     if (content && copy.ParseFromString(*content)) {
       copies.push_back(std::move(copy));
@@ -38,6 +40,7 @@ Result<std::vector<proto::DataDiskIdentity>> read_copies(Disk& disk) {
       spdlog::warn("{} is unusable: {}", path, content ? "parse error" : content.error().message);
     }
   }
+  if (copies.empty() && io_error) return tl::unexpected(*io_error);
   return copies;
 }
 

@@ -25,6 +25,23 @@ Result<void> fill_slots(DiskFile& file, std::span<const uint32_t> slot_indices, 
   return {};
 }
 
+Result<void> write_record(DiskFile& file, const SlotEntry& entry, const ChunkSlice& chunk) {
+  const std::string metadata = encode_record_metadata(entry.key, chunk);
+  return file.write(entry.location.offset,
+                    std::array{std::string_view(metadata), chunk.data.get_view()});
+}
+
+// Returns false if the record is damaged. After a failed sync the kernel marks the pages clean, so
+// a record can be readable although no later sync would store it. Writing it again makes it dirty.
+Result<bool> rewrite_intact_record(Disk& disk, DiskFile& file, const SlotEntry& entry) {
+  const Result<ChunkSlice> chunk = read_whole_record(disk, entry);
+  if (has_error(chunk, ErrorCode::kCorrupt)) return false;
+  CAPFS_RETURN_IF_ERROR(chunk);
+  CAPFS_RETURN_IF_ERROR(write_record(file, entry, *chunk));
+  CAPFS_RETURN_IF_ERROR(write_slots(file, entry.location.slot_index, encode_slot(entry)));
+  return true;
+}
+
 struct FileRange {
   uint64_t begin;
   uint64_t end;
@@ -91,9 +108,7 @@ Result<void> append_records(Disk& disk, std::span<const NewRecord> records, bool
   CAPFS_ASSIGN_OR_RETURN(const auto file, open_segment(disk, first.segment_id));
   std::string slots;
   for (const auto& [entry, chunk] : records) {
-    const std::string metadata = encode_record_metadata(entry.key, chunk);
-    CAPFS_RETURN_IF_ERROR(file->write(
-        entry.location.offset, std::array{std::string_view(metadata), chunk.data.get_view()}));
+    CAPFS_RETURN_IF_ERROR(write_record(*file, entry, chunk));
     slots += encode_slot(entry);
   }
   CAPFS_RETURN_IF_ERROR(write_slots(*file, first.slot_index, slots));
@@ -156,9 +171,7 @@ Result<std::vector<SlotEntry>> recover_segment(Disk& disk, SegmentId segment_id)
     bool is_valid = entry && entry->location.offset >= minimum_offset &&
                     entry->location.get_end_offset() < file_size + kRecordAlignment;
     if (is_valid && index >= synced_count) {
-      const Result<ChunkSlice> chunk = read_whole_record(disk, *entry);
-      if (!chunk && chunk.error().code != ErrorCode::kCorrupt) return tl::unexpected(chunk.error());
-      is_valid = chunk.has_value();
+      CAPFS_ASSIGN_OR_RETURN(is_valid, rewrite_intact_record(disk, *file, *entry));
     }
     if (is_valid) {
       entries.push_back(*entry);
@@ -170,7 +183,6 @@ Result<std::vector<SlotEntry>> recover_segment(Disk& disk, SegmentId segment_id)
     return entries;
   }
 
-  // After a crash of the process alone, the verified records may be in the page cache only.
   CAPFS_RETURN_IF_ERROR(file->sync());
   Result<void> cleanup =
       free_slots(*file, invalid_slot_indices, find_unused_ranges(entries, file_size));

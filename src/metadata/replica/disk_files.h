@@ -25,11 +25,11 @@ Result<void> remove_tree(Disk& disk, const std::string& path);
 Result<void> create_durable_directory(Disk& disk, const std::string& parent,
                                       const std::string& name);
 
-// Reads a checked file that holds one protobuf message. Fails as read_checked_file() does.
+// Reads a checked file that holds one protobuf message. Behaves as recover_checked_file() does.
 template <typename Message>
 Result<Message> read_message_file(Disk& disk, const std::string& path, uint32_t magic) {
   CAPFS_ASSIGN_OR_RETURN(const std::string content,
-                         read_checked_file(disk, path, magic, kReplicaFormatVersion));
+                         recover_checked_file(disk, path, magic, kReplicaFormatVersion));
   Message message;
   if (!message.ParseFromString(content)) {
     return make_error(ErrorCode::kCorrupt, "{}: malformed {}", path, message.GetTypeName());

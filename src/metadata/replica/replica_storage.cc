@@ -92,8 +92,7 @@ Result<void> ReplicaStorage::check_identity(const proto::ReplicaIdentity& identi
   if (identity.cluster_id() == options_.config.cluster_id &&
       identity.shard_id() == options_.shard_id &&
       identity.server_index() == options_.server_index) {
-    // After a crash of the process, the file may be visible although its name is not durable.
-    return disk_.sync_directory(directory_);
+    return {};
   }
   return make_error(ErrorCode::kInvalidArgument,
                     "{} belongs to cluster_id={} shard_id={} server_index={}, but this replica has "

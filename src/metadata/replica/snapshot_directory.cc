@@ -69,12 +69,6 @@ Result<std::shared_ptr<DiskFile>> open_verified_file(Disk& disk, const std::stri
   return file;
 }
 
-Result<void> write_file_range(Disk& disk, const std::string& path, OpenMode mode, uint64_t offset,
-                              std::string_view data) {
-  CAPFS_ASSIGN_OR_RETURN(const auto file, disk.open_file(path, mode));
-  return file->write(offset, std::array{data});
-}
-
 // Also syncs `directory`, and with it the names of the other files.
 Result<void> write_manifest(Disk& disk, const std::string& directory,
                             const raft::SnapshotManifest& manifest) {
@@ -87,7 +81,10 @@ Result<void> write_content(Disk& disk, const std::string& directory, SnapshotCon
   for (auto& [service_id, write_state] : content.state_writers) {
     const std::string path =
         fmt::format("{}/{}{}", directory, kServiceFilePrefix, static_cast<int>(service_id));
-    CAPFS_RETURN_IF_ERROR(write_file_range(disk, path, OpenMode::kCreateEmpty, 0, write_state()));
+    CAPFS_ASSIGN_OR_RETURN(const auto file, disk.open_file(path, OpenMode::kCreateEmpty));
+    CAPFS_RETURN_IF_ERROR(file->write(0, std::array<std::string_view, 1>{write_state()}));
+    // Only a descriptor that was open during a write-back is certain to report its error.
+    CAPFS_RETURN_IF_ERROR(file->sync());
   }
   CAPFS_ASSIGN_OR_RETURN(const auto names, disk.list_directory(directory));
   for (const std::string& name : names) {
@@ -198,8 +195,9 @@ Result<void> SnapshotDirectory::begin_reception(const raft::SnapshotManifest& ma
 }
 
 Result<void> SnapshotDirectory::write_chunk(const raft::SnapshotStep& step) const {
-  return write_file_range(*disk_, join_path(get_reception_path(), step.file_name),
-                          OpenMode::kExisting, step.file_offset, step.data.get_view());
+  const std::string path = join_path(get_reception_path(), step.file_name);
+  CAPFS_ASSIGN_OR_RETURN(const auto file, disk_->open_file(path, OpenMode::kExisting));
+  return file->write(step.file_offset, std::array{step.data.get_view()});
 }
 
 Result<void> SnapshotDirectory::finish_reception(const raft::SnapshotManifest& manifest) const {
