@@ -1,35 +1,44 @@
 #include "fuse/request.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/syscall.h>
 
+#include <algorithm>
+#include <array>
 #include <csignal>
 #include <fstream>
 
 #include "base/async.h"
+#include "base/file_descriptor.h"
 
 namespace capfs::fuse {
 namespace {
 
 constexpr Duration kPollInterval = 100ms;
-// Few programs expect EINTR from a file operation, so a short wait ignores signals that are
-// handled.
-constexpr uint64_t kMinPollsBeforeInterruption = 5;
+// The signal of a caller outside the daemon's PID namespace cannot be read. It counts as fatal
+// after this time, which is longer than the election of a new leader.
+constexpr Duration kUnknownSignalTimeout = 3s;
 
 constexpr uint64_t make_signal_mask(int signal_number) {
   return uint64_t{1} << (signal_number - 1);
 }
 
-// Neither is set for a thread that is only being stopped, traced or frozen.
-struct PendingSignals {
-  bool has_fatal_signal = false;
-  bool has_handled_signal = false;
-};
+// The identifiers differ if /proc belongs to an ancestor of the daemon's PID namespace.
+uint32_t convert_to_procfs_id(uint32_t thread_id) {
+  constexpr int kThreadFlag = O_EXCL;  // PIDFD_THREAD, which Debian 12's headers lack.
+  const FileDescriptor thread(static_cast<int>(syscall(SYS_pidfd_open, thread_id, kThreadFlag)));
+  std::ifstream fields(fmt::format("/proc/self/fdinfo/{}", thread.get()));
+  for (std::string word; fields >> word;) {
+    if (word == "Pid:") fields >> thread_id;
+  }
+  return thread_id;
+}
 
-// Reads `status`, because `stat` takes a lock that a thread in execve() holds.
-PendingSignals read_pending_signals(uint32_t thread_id) {
-  // The signal of an invisible thread may be fatal.
-  if (thread_id == 0) return {.has_handled_signal = true};
-  std::ifstream status(fmt::format("/proc/{}/status", thread_id));
+// False for a thread that is only being stopped, traced or frozen. Reads `status`, because `stat`
+// takes a lock that a thread in execve() holds.
+bool has_fatal_signal(uint32_t thread_id) {
+  std::ifstream status(fmt::format("/proc/{}/status", convert_to_procfs_id(thread_id)));
   uint64_t pending_mask = 0;
   uint64_t handled_mask = 0;
   uint64_t survivable_mask = make_signal_mask(SIGCHLD) | make_signal_mask(SIGCONT) |
@@ -48,8 +57,16 @@ PendingSignals read_pending_signals(uint32_t thread_id) {
       handled_mask = parse_mask();
     }
   }
-  return {.has_fatal_signal = (pending_mask & ~survivable_mask & ~handled_mask) != 0,
-          .has_handled_signal = (pending_mask & handled_mask) != 0};
+  return (pending_mask & ~survivable_mask & ~handled_mask) != 0;
+}
+
+// Many runtimes repeat a call after EINTR, so a request that may still take effect gets EIO.
+int get_interruption_errno(uint32_t opcode) {
+  constexpr std::array kRepeatableOpcodes{FUSE_LOOKUP,  FUSE_GETATTR,  FUSE_READLINK,  FUSE_STATFS,
+                                          FUSE_OPEN,    FUSE_READ,     FUSE_LSEEK,     FUSE_READDIR,
+                                          FUSE_GETLK,   FUSE_GETXATTR, FUSE_LISTXATTR, FUSE_FSYNC,
+                                          FUSE_FSYNCDIR};
+  return std::ranges::count(kRepeatableOpcodes, opcode) > 0 ? EINTR : EIO;
 }
 
 }  // namespace
@@ -67,7 +84,7 @@ InterruptMonitor::Registration::Registration(InterruptMonitor& monitor, Request&
                                              Interruption interruption)
     : monitor_(monitor), entry_id_(monitor.next_entry_id_++) {
   if (interruption == Interruption::kNever) return;
-  monitor.entries_.emplace(entry_id_, Entry{&request, interruption});
+  monitor.entries_.emplace(entry_id_, Entry{&request});
   if (!std::exchange(monitor.is_polling_, true)) monitor.tasks_.spawn(monitor.poll_requests());
 }
 
@@ -77,6 +94,13 @@ Task<> InterruptMonitor::poll_requests() {
     for (auto& [entry_id, entry] : entries_) {
       Request& request = *entry.request;
       if (request.is_answered() || ++entry.poll_count == 1) continue;
+      if (request.get_header().pid == 0) {
+        if (request.is_interrupted()) entry.interrupted_duration += kPollInterval;
+        if (entry.interrupted_duration >= kUnknownSignalTimeout) {
+          request.reply_status(get_interruption_errno(request.get_header().opcode));
+        }
+        continue;
+      }
       // A killed process sends FLUSH while it exits, and no interrupt follows.
       if ((request.is_interrupted() || request.get_header().opcode == FUSE_FLUSH) &&
           !std::exchange(entry.is_checking_caller, true)) {
@@ -88,16 +112,12 @@ Task<> InterruptMonitor::poll_requests() {
 }
 
 Task<> InterruptMonitor::check_caller(uint64_t entry_id, uint32_t thread_id) {
-  const PendingSignals signals = co_await run_offloaded(
-      loop_, WorkKind::kCompute, [thread_id] { return read_pending_signals(thread_id); });
+  const bool is_killed = co_await run_offloaded(
+      loop_, WorkKind::kCompute, [thread_id] { return has_fatal_signal(thread_id); });
   const auto entry = entries_.find(entry_id);
   if (entry == entries_.end()) co_return;
   entry->second.is_checking_caller = false;
-  const bool accepts_handled_signal = entry->second.interruption == Interruption::kOnAnySignal &&
-                                      entry->second.poll_count >= kMinPollsBeforeInterruption;
-  if (signals.has_fatal_signal || (signals.has_handled_signal && accepts_handled_signal)) {
-    entry->second.request->reply_status(EINTR);
-  }
+  if (is_killed) entry->second.request->reply_status(EINTR);
 }
 
 }  // namespace capfs::fuse

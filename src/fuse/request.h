@@ -11,13 +11,9 @@
 
 namespace capfs::fuse {
 
-// When a waiting request is answered with EINTR. Its operation then finishes unobserved.
-enum class Interruption : uint8_t {
-  kNever,
-  // For an operation with an effect, which a caller that survives would repeat.
-  kOnFatalSignal,
-  kOnAnySignal,
-};
+// When a waiting request ends early. Its operation then finishes unobserved. A handled signal ends
+// none, because the kernel does not restart a call after a FUSE reply, even with SA_RESTART.
+enum class Interruption : uint8_t { kNever, kOnFatalSignal };
 
 // One kernel request. Only the first reply has an effect.
 class Request {
@@ -69,8 +65,8 @@ class InterruptMonitor {
  private:
   struct Entry {
     Request* request;
-    Interruption interruption;
     uint64_t poll_count = 0;
+    Duration interrupted_duration{0};
     bool is_checking_caller = false;
   };
 

@@ -81,10 +81,9 @@ struct RequestRouter::Callbacks {
                            .offset = static_cast<uint64_t>(offset),
                            .size = static_cast<uint32_t>(size),
                            .is_uncached = file->lock_owner != 0};
-    // A failed page READ would be SIGBUS.
     if (file->lock_owner == 0)
       return submit(handle, kOnFatalSignal, &DataHandlers::read_pages, read);
-    submit(handle, kOnAnySignal, &DataHandlers::read_direct, read);
+    submit(handle, kOnFatalSignal, &DataHandlers::read_direct, read);
   }
 
   static void write_file(fuse_req_t handle, fuse_ino_t, const char* data, size_t size, off_t offset,
@@ -106,7 +105,7 @@ struct RequestRouter::Callbacks {
 
   static void add_entry_operations(fuse_lowlevel_ops& operations) {
     operations.lookup = [](fuse_req_t handle, fuse_ino_t, const char* name) {
-      submit(handle, kOnAnySignal, &EntryHandlers::look_up, name);
+      submit(handle, kOnFatalSignal, &EntryHandlers::look_up, name);
     };
     operations.forget = [](fuse_req_t handle, fuse_ino_t node_id, uint64_t lookup_count) {
       fuse_forget_data item{node_id, lookup_count};
@@ -142,7 +141,7 @@ struct RequestRouter::Callbacks {
 
   static void add_attribute_operations(fuse_lowlevel_ops& operations) {
     operations.getattr = [](fuse_req_t handle, fuse_ino_t, fuse_file_info* file) {
-      submit(handle, kOnAnySignal, &AttributeHandlers::get_attributes, file != nullptr);
+      submit(handle, kOnFatalSignal, &AttributeHandlers::get_attributes, file != nullptr);
     };
     operations.setattr = [](fuse_req_t handle, fuse_ino_t, struct stat* values, int fields,
                             fuse_file_info* file) {
@@ -150,10 +149,10 @@ struct RequestRouter::Callbacks {
              file == nullptr ? 0 : file->fh);
     };
     operations.readlink = [](fuse_req_t handle, fuse_ino_t) {
-      submit(handle, kOnAnySignal, &AttributeHandlers::read_link);
+      submit(handle, kOnFatalSignal, &AttributeHandlers::read_link);
     };
     operations.statfs = [](fuse_req_t handle, fuse_ino_t) {
-      submit(handle, kOnAnySignal, &AttributeHandlers::get_space);
+      submit(handle, kOnFatalSignal, &AttributeHandlers::get_space);
     };
     operations.ioctl = [](fuse_req_t handle, fuse_ino_t, unsigned command, void*,
                           fuse_file_info* file, unsigned, const void* input, size_t input_size,
@@ -184,7 +183,7 @@ struct RequestRouter::Callbacks {
 
   static void add_file_operations(fuse_lowlevel_ops& operations) {
     operations.open = [](fuse_req_t handle, fuse_ino_t, fuse_file_info* file) {
-      submit(handle, kOnAnySignal, &HandleHandlers::open_file, file->flags);
+      submit(handle, kOnFatalSignal, &HandleHandlers::open_file, file->flags);
     };
     operations.create = [](fuse_req_t handle, fuse_ino_t, const char* name, mode_t mode,
                            fuse_file_info* file) {
@@ -210,13 +209,13 @@ struct RequestRouter::Callbacks {
     };
     operations.lseek = [](fuse_req_t handle, fuse_ino_t, off_t offset, int whence,
                           fuse_file_info* file) {
-      submit(handle, kOnAnySignal, &DataHandlers::seek_file, file->fh, offset, whence);
+      submit(handle, kOnFatalSignal, &DataHandlers::seek_file, file->fh, offset, whence);
     };
   }
 
   static void add_lock_operations(fuse_lowlevel_ops& operations) {
     operations.getlk = [](fuse_req_t handle, fuse_ino_t, fuse_file_info* file, struct flock* lock) {
-      submit(handle, kOnAnySignal, &LockHandlers::test_lock, file->fh,
+      submit(handle, kOnFatalSignal, &LockHandlers::test_lock, file->fh,
              convert_record_lock(*lock, file->lock_owner));
     };
     operations.setlk = [](fuse_req_t handle, fuse_ino_t, fuse_file_info* file, struct flock* lock,
@@ -237,7 +236,7 @@ struct RequestRouter::Callbacks {
       submit(handle, kOnFatalSignal, &Handlers::get_value, name, size);
     };
     operations.listxattr = [](fuse_req_t handle, fuse_ino_t, size_t size) {
-      submit(handle, kOnAnySignal, &Handlers::list_names, size);
+      submit(handle, kOnFatalSignal, &Handlers::list_names, size);
     };
     operations.setxattr = [](fuse_req_t handle, fuse_ino_t, const char* name, const char* value,
                              size_t size, int flags) {

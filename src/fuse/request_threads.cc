@@ -51,15 +51,17 @@ RequestThreads::RequestThreads(Options options)
 RequestThreads::~RequestThreads() {
   is_stopping_ = true;
   // A signal that arrives just before poll() is lost, so it is repeated.
-  for (std::unique_lock lock(mutex_); thread_count_ > 0; lock.lock()) {
-    if (sleeping_thread_) pthread_kill(*sleeping_thread_, kStopSignal);
-    lock.unlock();
-    std::this_thread::sleep_for(200us);
-  }
+  while (wake_threads()) std::this_thread::sleep_for(200us);
+}
+
+bool RequestThreads::wake_threads() {
+  const MutexLock lock(mutex_);
+  if (sleeping_thread_) pthread_kill(*sleeping_thread_, kStopSignal);
+  return thread_count_ > 0;
 }
 
 void RequestThreads::add_thread() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (thread_count_ == options_.max_thread_count) return;
   ++thread_count_;
   pool_.submit([this] { run_thread(); });
@@ -110,26 +112,28 @@ bool RequestThreads::receive_message(ThreadState& state) {
     if (leave_unless_last()) return false;
     sleep_until_readable();
   }
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   --thread_count_;
   return false;
 }
 
 bool RequestThreads::leave_unless_last() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (thread_count_ == 1) return false;
   --thread_count_;
   return true;
 }
 
 void RequestThreads::sleep_until_readable() {
-  std::unique_lock lock(mutex_);
-  sleeping_thread_ = pthread_self();
-  lock.unlock();
+  set_sleeping_thread(pthread_self());
   pollfd queue{.fd = options_.descriptor, .events = POLLIN};
   poll(&queue, 1, /*timeout=*/-1);
-  lock.lock();
-  sleeping_thread_.reset();
+  set_sleeping_thread(std::nullopt);
+}
+
+void RequestThreads::set_sleeping_thread(std::optional<pthread_t> thread) {
+  const MutexLock lock(mutex_);
+  sleeping_thread_ = thread;
 }
 
 void RequestThreads::observe_backlog(ThreadState& state, bool was_queued) {

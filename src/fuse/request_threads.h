@@ -5,11 +5,11 @@
 #include <atomic>
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string_view>
 
 #include "base/buffer.h"
+#include "base/mutex.h"
 #include "base/thread_pool.h"
 
 namespace capfs::fuse {
@@ -54,15 +54,18 @@ class RequestThreads {
   // Returns true, and no longer counts the thread, if another one remains.
   bool leave_unless_last();
   void sleep_until_readable();
+  void set_sleeping_thread(std::optional<pthread_t> thread);
+  // Returns false if no thread remains.
+  bool wake_threads();
   void observe_backlog(ThreadState& state, bool was_queued);
 
   static thread_local ThreadState* current_state;
 
   const Options options_;
   std::atomic<bool> is_stopping_ = false;
-  std::mutex mutex_;
-  size_t thread_count_ = 0;                   // Guarded by `mutex_`.
-  std::optional<pthread_t> sleeping_thread_;  // Guarded by `mutex_`.
+  Mutex mutex_;
+  size_t thread_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::optional<pthread_t> sleeping_thread_ ABSL_GUARDED_BY(mutex_);
   ThreadPool pool_;
 };
 

@@ -1,5 +1,6 @@
 // Signals to callers that wait for a stopped metadata server.
 
+#include <absl/cleanup/cleanup.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -48,7 +49,7 @@ class InterruptTest : public MountTest {
   FileDescriptor remote_writer;
 };
 
-TEST_F(InterruptTest, SignalInterruptsLookupGetattrOpenAndRead) {
+TEST_F(InterruptTest, HandledSignalDoesNotInterruptLookupGetattrOpenAndRead) {
   struct stat status{};
   char byte = 0;
   std::vector<std::future<int>> calls;
@@ -56,8 +57,14 @@ TEST_F(InterruptTest, SignalInterruptsLookupGetattrOpenAndRead) {
   calls.push_back(call_with_signals([&] { return fstat(file.get(), &status); }));
   calls.push_back(call_with_signals([&] { return open_file(get_path(0), O_RDONLY).get(); }));
   calls.push_back(call_with_signals([&] { return pread(file.get(), &byte, 1, 0); }));
-  for (std::future<int>& call : calls) EXPECT_EQ(call.get(), EINTR);
+  std::this_thread::sleep_for(1500ms);
+  for (std::future<int>& call : calls) EXPECT_EQ(call.wait_for(0s), std::future_status::timeout);
   ASSERT_OK(cluster.resume_process("metadata-0"));
+  for (size_t index = 0; index < calls.size(); ++index) {
+    EXPECT_EQ(calls[index].get(), index == 0 ? ENOENT : 0) << "index=" << index;
+  }
+  EXPECT_EQ(status.st_size, 2);
+  EXPECT_EQ(byte, '1');
   EXPECT_EQ(read_file(get_path(0)), "12");
 }
 
@@ -97,6 +104,28 @@ TEST_F(InterruptTest, KilledProcessLeavesWriteFsyncAndClose) {
     EXPECT_TRUE(child->wait_for_exit(20s));
     EXPECT_EQ(child->get_exit_status(), 128 + signal_number);
   }
+}
+
+// The daemon cannot tell this handled signal from a fatal one.
+TEST_F(InterruptTest, SignalEndsCallFromOutsideTheDaemonsPidNamespace) {
+  if (geteuid() != 0) GTEST_SKIP() << "requires root";
+  ASSERT_OK(cluster.resume_process("metadata-0"));
+  const std::filesystem::path mount_point = cluster.get_temporary_directory() / "mount";
+  const Result<Process> daemon =
+      spawn_mount(mount_point, {"unshare", "--pid", "--fork", "--kill-child"});
+  ASSERT_OK(daemon);
+  const absl::Cleanup kill_daemon = [&] { daemon->send_signal(SIGKILL); };
+  const FileDescriptor root = open_file(mount_point, O_RDONLY);
+  get_status(root);
+  ASSERT_OK(cluster.pause_process("metadata-0"));
+  auto lookup = call_with_signals([&] { return faccessat(root.get(), "file", F_OK, 0); });
+  auto change = call_with_signals([&] { return fchmod(root.get(), 0755); });
+  for (const std::future<int>* call : {&lookup, &change}) {
+    EXPECT_EQ(call->wait_for(20s), std::future_status::ready);
+  }
+  ASSERT_OK(cluster.resume_process("metadata-0"));
+  EXPECT_EQ(lookup.get(), EINTR);
+  EXPECT_EQ(change.get(), EIO);
 }
 
 }  // namespace
