@@ -44,6 +44,7 @@ pkg_check_modules(ISAL REQUIRED IMPORTED_TARGET libisal)
 pkg_check_modules(PROMETHEUS REQUIRED IMPORTED_TARGET prometheus-cpp-core)
 pkg_check_modules(ROCKSDB REQUIRED IMPORTED_TARGET rocksdb)
 pkg_check_modules(TOML REQUIRED IMPORTED_TARGET tomlplusplus)
+pkg_check_modules(XXHASH REQUIRED IMPORTED_TARGET libxxhash)
 
 # Debian 12 has the C implementation of BLAKE3 only as a part of LLVM. The archive contributes just
 # those objects.
@@ -73,7 +74,7 @@ capfs_add_layer(cli capfs_data capfs_fuse capfs_metadata absl::cleanup absl::str
                 nlohmann_json::nlohmann_json)
 capfs_add_layer(dev capfs_cli)
 capfs_add_layer(check capfs_cli)
-capfs_add_layer(bench capfs_dev)
+capfs_add_layer(bench capfs_dev PkgConfig::XXHASH)
 set_source_files_properties(src/cli/command_line.cc src/cli/monitoring/metrics_server.cc PROPERTIES
                             COMPILE_DEFINITIONS CAPFS_VERSION="${PROJECT_VERSION}")
 

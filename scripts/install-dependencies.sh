@@ -10,7 +10,7 @@ packages=(
   # Libraries
   libabsl-dev libboost1.81-dev libcli11-dev libexpected-dev libfmt-dev libfuse3-dev libisal-dev
   libjemalloc-dev libprotobuf-dev librocksdb-dev libspdlog-dev libssl-dev libtomlplusplus-dev
-  llvm-19-dev nlohmann-json3-dev prometheus-cpp-dev
+  libxxhash-dev llvm-19-dev nlohmann-json3-dev prometheus-cpp-dev
   # Mounting
   fuse3 mount util-linux
   # Tests. Spin compiles its verifiers with gcc.

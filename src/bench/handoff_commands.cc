@@ -1,8 +1,3 @@
-#include <absl/cleanup/cleanup.h>
-
-#include <csignal>
-#include <thread>
-
 #include "bench/benchmark_mounts.h"
 #include "bench/commands.h"
 #include "bench/handoff_image.h"
@@ -15,7 +10,6 @@
 namespace capfs {
 namespace {
 
-using Clock = std::chrono::steady_clock;
 using PathList = std::vector<std::filesystem::path>;
 
 constexpr uint32_t kDefaultReaderCount = 2;
@@ -61,35 +55,21 @@ Result<MountPlan> plan_mounts(const HandoffOptions& options) {
   return plan;
 }
 
-// Local readers are processes that join like those of other machines.
-Result<Process> spawn_reader(const ClusterAccess& access, const std::filesystem::path& mount_point,
-                             const Address& writer_address, const std::filesystem::path& log_file) {
-  CAPFS_ASSIGN_OR_RETURN(const std::string program, get_program_path());
-  OptionValues options{{"--cluster", access.cluster_file},
-                       {"--mount", mount_point},
-                       {"--writer", writer_address.format()},
-                       {"--join-timeout", format_duration(kHandoffSilenceTimeout)}};
-  if (!access.credentials_file.empty()) options["--credentials"] = access.credentials_file;
-  std::vector<std::string> arguments = format_arguments(options);
-  arguments.insert(arguments.begin(), {program, "bench", "handoff-reader"});
-  return Process::spawn({.arguments = std::move(arguments), .output_file = log_file});
-}
-
-Result<void> wait_for_readers(HandoffCoordinator& coordinator, size_t reader_count,
-                              Duration timeout, const std::vector<Process>& local_readers,
-                              const std::filesystem::path& log_file) {
-  const TimePoint deadline = Clock::now() + timeout;
-  while (coordinator.count_joined_readers() < reader_count) {
-    CAPFS_RETURN_IF_ERROR(check_interruption());
-    if (!std::ranges::all_of(local_readers, &Process::is_running)) {
-      return make_error(ErrorCode::kUnavailable, "a local reader exited:{}",
-                        read_log_tail(log_file));
-    }
-    if (Clock::now() >= deadline) {
-      return make_error(ErrorCode::kTimeout, "only {} of {} readers joined within --timeout {}",
-                        coordinator.count_joined_readers(), reader_count, format_duration(timeout));
-    }
-    std::this_thread::sleep_for(10ms);
+Result<void> check_workload(const HandoffWorkload& workload) {
+  if (workload.read_mode == "mount" &&
+      (workload.file_size < kMinImageSize || workload.publish_mode == "rebuild")) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "--read mount requires a --size of at least {} bytes, and excludes --publish rebuild",
+        kMinImageSize);
+  }
+  if (workload.new_file.empty() && !workload.old_file.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "--old-file requires --new-file");
+  }
+  if (!workload.new_file.empty() &&
+      (workload.read_mode != "whole" || workload.publish_mode == "rebuild")) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--new-file requires --read whole, and excludes --publish rebuild");
   }
   return {};
 }
@@ -100,25 +80,14 @@ Result<void> run_handoff(const HandoffOptions& options) {
   HandoffWorkload workload = options.workload;
   workload.reader_count = plan.reader_count;
   workload.should_print_progress = options.listen_address.has_value();
-  if (workload.read_mode == "mount" &&
-      (workload.file_size < kMinImageSize || workload.publish_mode == "rebuild")) {
-    return make_error(
-        ErrorCode::kInvalidArgument,
-        "--read mount requires a --size of at least {} bytes, and excludes --publish rebuild",
-        kMinImageSize);
-  }
+  CAPFS_RETURN_IF_ERROR(check_workload(workload));
 
-  // Destroyed in reverse: the readers are dismissed, then killed, then their mounts are stopped.
+  // Destroyed in reverse: the readers are dismissed, then they exit, then their mounts are stopped.
   TemporaryMounts temporary_mounts;
-  std::vector<Process> local_readers;
-  const absl::Cleanup reader_killer = [&] {
-    for (const Process& reader : local_readers) reader.send_signal(SIGKILL);
-  };
-  CAPFS_ASSIGN_OR_RETURN(
-      const std::unique_ptr<HandoffCoordinator> coordinator,
-      HandoffCoordinator::create(options.access,
-                                 options.listen_address.value_or(Address{"127.0.0.1", 0}),
-                                 plan.reader_count));
+  LocalWorkers local_readers("handoff-reader", options.access, kHandoffProtocol.silence_timeout);
+  CAPFS_ASSIGN_OR_RETURN(const std::unique_ptr<Coordinator> coordinator,
+                         Coordinator::create(options.access, options.listen_address,
+                                             kHandoffProtocol, plan.reader_count));
 
   OptionValues client_options = options.given_client_options;
   if (!options.access.credentials_file.empty()) {
@@ -130,18 +99,16 @@ Result<void> run_handoff(const HandoffOptions& options) {
                                     plan.local_mount_count - plan.mount_points.size()));
   std::ranges::copy(added_mount_points, std::back_inserter(plan.mount_points));
 
-  const std::filesystem::path log_file = temporary_mounts.get_directory() / "readers.log";
   for (const std::filesystem::path& mount_point : std::span(plan.mount_points).subspan(1)) {
-    CAPFS_ASSIGN_OR_RETURN(Process reader, spawn_reader(options.access, mount_point,
-                                                        coordinator->get_address(), log_file));
-    local_readers.push_back(std::move(reader));
+    CAPFS_RETURN_IF_ERROR(local_readers.start_worker(
+        {{"--mount", mount_point}, {"--writer", coordinator->get_address().format()}}));
   }
   if (options.listen_address) {
     fmt::print(stderr, "Waiting on {} for `capfs bench handoff-reader` processes: {}\n",
-               coordinator->get_address().format(), plan.reader_count - local_readers.size());
+               coordinator->get_address().format(),
+               plan.reader_count + 1 - plan.mount_points.size());
   }
-  CAPFS_RETURN_IF_ERROR(
-      wait_for_readers(*coordinator, plan.reader_count, options.timeout, local_readers, log_file));
+  CAPFS_RETURN_IF_ERROR(coordinator->wait_for_clients(local_readers, options.timeout));
 
   CAPFS_ASSIGN_OR_RETURN(
       const HandoffReport report,
@@ -163,6 +130,11 @@ void add_workload_options(Command command, HandoffWorkload& workload) {
   command.add_choice(
       {"--read", "The whole file, 6% of its 64 KiB blocks, or 6% of the files of an ext4 image"},
       workload.read_mode, {"whole", "partial", "mount"});
+  command.add_path({"--new-file", "Hand off a copy of this file, in one round"}, workload.new_file);
+  command.add_path({"--old-file", "First hand off a copy of this file, unmeasured"},
+                   workload.old_file);
+  command.add_duration({"--start-spread", "Each reader starts after a random delay of up to this"},
+                       workload.start_spread);
   command.add_duration({"--link-test", "First measure the readers' link rate for this long"},
                        workload.link_test_duration);
   command.add_count({"--allow-failures", "Failed reads that do not change the exit status"},

@@ -8,6 +8,7 @@
 #include "base/units.h"
 #include "bench/handoff_image.h"
 #include "bench/pattern_file.h"
+#include "bench/source_file.h"
 
 namespace capfs {
 namespace {
@@ -56,10 +57,19 @@ Result<void> verify_random_blocks(PatternFile& file, const proto::HandoffRead& r
   return {};
 }
 
+Result<void> verify_hash(const FileDescriptor& file, const proto::HandoffRead& read) {
+  CAPFS_ASSIGN_OR_RETURN(const ContentSummary summary, summarize_content(file));
+  if (summary.size == read.file_size() && summary.hash == read.content_hash()) return {};
+  return make_error(ErrorCode::kCorrupt,
+                    "read {} bytes with the hash {:016x}, expected {} with {:016x}", summary.size,
+                    summary.hash, read.file_size(), read.content_hash());
+}
+
 Result<void> verify_content(PatternFile& file, const std::filesystem::path& path,
                             const proto::HandoffRead& read, uint64_t order_seed) {
   if (read.is_image()) return verify_image(path, read, order_seed);
   CAPFS_RETURN_IF_ERROR(file.verify_size(read.file_size()));
+  if (read.has_content_hash()) return verify_hash(std::move(file).release_descriptor(), read);
   if (read.is_partial()) return verify_random_blocks(file, read, order_seed);
   return visit_range(file, read, 0, read.file_size(), &PatternFile::verify_range);
 }

@@ -1,7 +1,6 @@
 #include "bench/handoff_image.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <fcntl.h>
 #include <sys/mount.h>
 
 #include <algorithm>
@@ -10,8 +9,8 @@
 
 #include "base/text.h"
 #include "bench/handoff_file.h"
-#include "bench/interruption.h"
 #include "bench/pattern_file.h"
+#include "bench/source_file.h"
 #include "cli/cluster_directory.h"
 #include "cli/process_runtime.h"
 #include "dev/process.h"
@@ -74,23 +73,7 @@ Result<FileDescriptor> build_image(const proto::HandoffRead& read) {
       run_tool({"mkfs.ext4", "-q", "-b4096", "-i131072", "-O^has_journal", "-d", directory / "tree",
                 image_path, fmt::format("{}k", read.file_size() / kKiB)},
                directory));
-  FileDescriptor image(::open(image_path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!image.is_open()) return make_system_error(errno, "open the image");
-  return image;
-}
-
-Result<FileDescriptor> copy_image(const FileDescriptor& image, const fs::path& path) {
-  FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0644));
-  if (!file.is_open()) return make_system_error(errno, "open " + escape_bytes(path.native()));
-  std::vector<char> buffer(kMiB);
-  for (off_t offset = 0;;) {
-    CAPFS_RETURN_IF_ERROR(check_interruption());
-    ssize_t size = ::pread(image.get(), buffer.data(), buffer.size(), offset);
-    if (size == 0) return file;
-    if (size > 0) size = ::pwrite(file.get(), buffer.data(), size, offset);
-    if (size < 0) return make_system_error(errno, fmt::format("copy at offset {}", offset));
-    offset += size;
-  }
+  return open_source_file(image_path);
 }
 
 Result<void> verify_image(const fs::path& path, const proto::HandoffRead& read,

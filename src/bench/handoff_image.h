@@ -16,9 +16,6 @@ inline constexpr uint64_t kMinImageSize = 16'000'000;
 // Builds the image below TMPDIR with mkfs.ext4, and returns it open and unlinked.
 Result<FileDescriptor> build_image(const proto::HandoffRead& read);
 
-// Writes `image` to `path` in 1 MiB calls, and returns the open file.
-Result<FileDescriptor> copy_image(const FileDescriptor& image, const std::filesystem::path& path);
-
 // Mounts `path` through a loop device, which needs root, compares the files that `order_seed`
 // selects, and unmounts it. A wrong byte is kCorrupt.
 Result<void> verify_image(const std::filesystem::path& path, const proto::HandoffRead& read,

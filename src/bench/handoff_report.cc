@@ -24,26 +24,37 @@ void HandoffReport::add_outcomes(const std::vector<ReadSample>& samples) {
   }
 }
 
-void HandoffReport::add_times(const std::vector<ReadSample>& samples, TimePoint last_write_time,
-                              Duration writer_duration, double dirty_bytes) {
-  writer_times_ms_.push_back(convert_to_ms(writer_duration));
-  dirty_byte_counts_.push_back(dirty_bytes);
-  const auto file_size = static_cast<double>(workload_.file_size);
+void HandoffReport::add_times(const std::vector<ReadSample>& samples, const WriterSample& writer) {
+  workload_.file_size = writer.file_size;
+  const auto file_size = static_cast<double>(writer.file_size);
+  const auto nonzero_bytes = static_cast<double>(std::max<uint64_t>(writer.nonzero_bytes, 1));
+  writer_times_ms_.push_back(convert_to_ms(writer.end_time - writer.start_time));
+  dirty_byte_counts_.push_back(writer.dirty_bytes);
+  sent_fractions_.push_back(writer.sent_bytes / nonzero_bytes);
+  std::vector<double> times_ms;
   for (const ReadSample& sample : samples) {
     if (sample.outcome.kind() != proto::HandoffOutcome::KIND_VERIFIED) {
-      handoff_times_ms_.push_back(INFINITY);
+      times_ms.push_back(INFINITY);
       continue;
     }
-    const double time_ms = convert_to_ms(sample.end_time - last_write_time);
-    handoff_times_ms_.push_back(time_ms);
+    const double time_ms =
+        convert_to_ms(sample.end_time - writer.last_write_time) - sample.outcome.start_delay_ms();
+    times_ms.push_back(time_ms);
     verified_times_ms_.push_back(time_ms);
     open_times_ms_.push_back(sample.outcome.open_ms());
-    seconds_per_byte_.push_back(time_ms / 1000 / (dirty_bytes + file_size));
+    seconds_per_byte_.push_back(time_ms / 1000 / (writer.dirty_bytes + file_size));
     const auto server_bytes = static_cast<double>(sample.outcome.server_bytes());
     const auto peer_bytes = static_cast<double>(sample.outcome.peer_bytes());
     fetched_fractions_.push_back((server_bytes + peer_bytes) / file_size);
     server_bytes_ += server_bytes;
     peer_bytes_ += peer_bytes;
+    received_fractions_.push_back(static_cast<double>(sample.outcome.received_bytes()) /
+                                  nonzero_bytes);
+  }
+  round_p99_times_ms_.push_back(compute_percentile(times_ms, 99));
+  for (const double time_ms : times_ms) {
+    handoff_times_ms_.push_back(time_ms);
+    total_times_ms_.push_back(time_ms + convert_to_ms(writer.last_write_time - writer.start_time));
   }
 }
 
@@ -72,14 +83,15 @@ std::string HandoffReport::format_text() const {
   std::string text = fmt::format(
       "Handoff: size {:g} MB, readers {}, rounds {}, publish {}, writer {}, read {}\n"
       "  Last write() to last verified byte: p99 {:.1f} ms, median {:.1f} ms, maximum {:.1f} ms\n"
+      "  First write() to last verified byte: p99 {:.1f} ms\n"
       "  Writer's own time: median {:.1f} ms, maximum {:.1f} ms\n"
       "  Reads: {} verified, {} wrong, {} failed\n",
-      static_cast<double>(workload_.file_size) / 1e6, workload_.reader_count, workload_.round_count,
-      workload_.publish_mode, workload_.writer_mode, workload_.read_mode,
+      static_cast<double>(workload_.file_size) / 1e6, workload_.reader_count,
+      writer_times_ms_.size(), workload_.publish_mode, workload_.writer_mode, workload_.read_mode,
       compute_percentile(handoff_times_ms_, 99), compute_percentile(handoff_times_ms_, 50),
-      compute_percentile(handoff_times_ms_, 100), compute_percentile(writer_times_ms_, 50),
-      compute_percentile(writer_times_ms_, 100), verified_times_ms_.size(), wrong_count_,
-      error_count_);
+      compute_percentile(handoff_times_ms_, 100), compute_percentile(total_times_ms_, 99),
+      compute_percentile(writer_times_ms_, 50), compute_percentile(writer_times_ms_, 100),
+      verified_times_ms_.size(), wrong_count_, error_count_);
   if (error_count_ > 0) {
     text += fmt::format("  Verified reads alone: p99 {:.1f} ms\n",
                         compute_percentile(verified_times_ms_, 99));
@@ -92,6 +104,12 @@ std::string HandoffReport::format_text() const {
         100 * compute_percentile(fetched_fractions_, 50),
         100 * compute_percentile(fetched_fractions_, 100), 100 * compute_server_share(),
         compute_percentile(dirty_byte_counts_, 50) / 1e6, compute_percentile(open_times_ms_, 50));
+  }
+  if (!workload_.new_file.empty()) {
+    text += fmt::format(
+        "  Of the nonzero bytes: the writer sent {:.1f}%, a reader received at most {:.1f}%\n",
+        100 * compute_percentile(sent_fractions_, 100),
+        100 * compute_percentile(received_fractions_, 100));
   }
   if (!link_rates_.empty()) {
     text += fmt::format(
@@ -107,13 +125,15 @@ std::string HandoffReport::format_json() const {
   const nlohmann::ordered_json json{
       {"size_bytes", workload_.file_size},
       {"reader_count", workload_.reader_count},
-      {"round_count", workload_.round_count},
+      {"round_count", writer_times_ms_.size()},
       {"publish", workload_.publish_mode},
       {"writer", workload_.writer_mode},
       {"read", workload_.read_mode},
       {"p99_ms", compute_percentile(handoff_times_ms_, 99)},
       {"median_ms", compute_percentile(handoff_times_ms_, 50)},
       {"max_ms", compute_percentile(handoff_times_ms_, 100)},
+      {"round_p99_ms", round_p99_times_ms_},
+      {"total_p99_ms", compute_percentile(total_times_ms_, 99)},
       {"writer_median_ms", compute_percentile(writer_times_ms_, 50)},
       {"writer_max_ms", compute_percentile(writer_times_ms_, 100)},
       {"verified_p99_ms", compute_percentile(verified_times_ms_, 99)},
@@ -125,6 +145,9 @@ std::string HandoffReport::format_json() const {
       {"server_share", compute_server_share()},
       {"fetched_fraction_median", compute_percentile(fetched_fractions_, 50)},
       {"fetched_fraction_max", compute_percentile(fetched_fractions_, 100)},
+      {"received_fraction_median", compute_percentile(received_fractions_, 50)},
+      {"received_fraction_max", compute_percentile(received_fractions_, 100)},
+      {"sent_fraction_max", compute_percentile(sent_fractions_, 100)},
       {"read_count", handoff_times_ms_.size()},
       {"wrong_count", wrong_count_},
       {"error_count", error_count_}};

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "bench/handoff_coordinator.h"
+#include "bench/handoff_steps.h"
 
 namespace capfs {
 
@@ -15,9 +15,23 @@ struct HandoffWorkload {
   std::string publish_mode = "new";
   std::string writer_mode = "close";
   std::string read_mode = "whole";
+  std::filesystem::path old_file;
+  std::filesystem::path new_file;
+  Duration start_spread{};
   Duration link_test_duration{};
   uint32_t allowed_failure_count = 0;
   bool should_print_progress = false;
+};
+
+// The writer's part of one round.
+struct WriterSample {
+  TimePoint start_time;  // Before open().
+  TimePoint last_write_time;
+  TimePoint end_time;  // After close() and rename().
+  uint64_t file_size = 0;
+  uint64_t nonzero_bytes = 0;
+  double dirty_bytes = 0;
+  double sent_bytes = 0;
 };
 
 // Returns the smallest of `values` that at least `percent` of them do not exceed, or NaN if there
@@ -31,8 +45,7 @@ class HandoffReport {
   // Counts the failed and wrong reads, of the warm-up too.
   void add_outcomes(const std::vector<ReadSample>& samples);
   // A read that was not verified takes infinitely long.
-  void add_times(const std::vector<ReadSample>& samples, TimePoint last_write_time,
-                 Duration writer_duration, double dirty_bytes = 0);
+  void add_times(const std::vector<ReadSample>& samples, const WriterSample& writer);
   void add_link_rates(const std::vector<ReadSample>& samples);
 
   // Fails after a wrong read, or after more failed reads than the workload allows.
@@ -49,14 +62,18 @@ class HandoffReport {
   HandoffWorkload workload_;
   std::vector<double> link_rates_;
   std::vector<double> dirty_byte_counts_;
-  // These four have one element for each verified read.
+  std::vector<double> sent_fractions_;
+  std::vector<double> round_p99_times_ms_;
+  // These five have one element for each verified read.
   std::vector<double> verified_times_ms_;
   std::vector<double> open_times_ms_;
   std::vector<double> seconds_per_byte_;
   std::vector<double> fetched_fractions_;
+  std::vector<double> received_fractions_;
   double server_bytes_ = 0;
   double peer_bytes_ = 0;
   std::vector<double> handoff_times_ms_;
+  std::vector<double> total_times_ms_;
   std::vector<double> writer_times_ms_;
   size_t wrong_count_ = 0;
   size_t error_count_ = 0;

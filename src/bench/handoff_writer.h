@@ -10,6 +10,6 @@ namespace capfs {
 // must have joined `coordinator`. Fails if the writer's own I/O fails.
 Result<HandoffReport> run_handoff_writer(const HandoffWorkload& workload,
                                          const std::filesystem::path& mount_point,
-                                         HandoffCoordinator& coordinator, Duration read_timeout);
+                                         Coordinator& coordinator, Duration read_timeout);
 
 }  // namespace capfs

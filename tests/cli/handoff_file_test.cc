@@ -5,6 +5,7 @@
 
 #include "bench/content_pattern.h"
 #include "bench/handoff_report.h"
+#include "bench/source_file.h"
 #include "cli/cli_test_helpers.h"
 
 namespace capfs {
@@ -66,6 +67,14 @@ TEST_F(HandoffFileTest, WrongLastByteIsWrong) {
   EXPECT_THAT(verify_file().message(), HasSubstr(std::to_string(read.file_size() - 1)));
 }
 
+TEST_F(HandoffFileTest, WrongByteInCopyOfSourceFileIsWrong) {
+  read.set_content_hash(summarize_content(open_source_file(path).value())->hash);
+  read.set_content_seed(1);
+  EXPECT_EQ(verify_file().kind(), Outcome::KIND_VERIFIED);
+  damage_byte(kMiB);
+  EXPECT_EQ(verify_file().kind(), Outcome::KIND_WRONG);
+}
+
 TEST_F(HandoffFileTest, WrongSizeIsWrongAndMissingFileFails) {
   for (const uint64_t size : {read.file_size() + 1, read.file_size() - 1}) {
     std::filesystem::resize_file(path, size);
@@ -95,13 +104,27 @@ TEST(HandoffReportTest, PercentileIsNearestRank) {
   EXPECT_TRUE(std::isnan(compute_percentile({}, 99)));
 }
 
+TEST(HandoffReportTest, TimesExcludeTheStartDelayAndTheTotalIncludesTheWrite) {
+  ReadSample sample{.end_time = TimePoint(100ms)};
+  sample.outcome.set_kind(Outcome::KIND_VERIFIED);
+  sample.outcome.set_start_delay_ms(30);
+  HandoffReport report({});
+  report.add_times({sample}, {.start_time = TimePoint(5ms), .last_write_time = TimePoint(20ms)});
+  report.add_times({sample}, {.start_time = TimePoint(50ms), .last_write_time = TimePoint(60ms)});
+  const auto json = nlohmann::json::parse(report.format_json());
+  EXPECT_EQ(json.at("round_p99_ms"), nlohmann::json::array({50, 10}));
+  EXPECT_EQ(json.at("total_p99_ms"), 65);
+}
+
 TEST(HandoffReportTest, FailedReadIsInfiniteAndWrongReadTakesPrecedence) {
   std::vector<ReadSample> samples(3, {.reader_name = "reader", .end_time = TimePoint(15ms)});
   samples[0].outcome.set_kind(Outcome::KIND_VERIFIED);
   samples[1].outcome.set_kind(Outcome::KIND_VERIFIED);
   HandoffReport report({});
   report.add_outcomes(samples);
-  report.add_times(samples, TimePoint(10ms), 7ms);
+  report.add_times(samples, {.start_time = TimePoint(4ms),
+                             .last_write_time = TimePoint(10ms),
+                             .end_time = TimePoint(11ms)});
   const auto json = nlohmann::json::parse(report.format_json());
   EXPECT_EQ(json.at("median_ms"), 5);
   EXPECT_EQ(json.at("writer_max_ms"), 7);

@@ -2,7 +2,8 @@
 #include <future>
 
 #include "base/config_file.h"
-#include "bench/handoff_coordinator.h"
+#include "bench/handoff_steps.h"
+#include "bench/pattern_file.h"
 #include "cli/cli_test_helpers.h"
 #include "dev/loopback_addresses.h"
 
@@ -76,6 +77,30 @@ TEST_F(HandoffTest, VerifiesEveryVariantOnDevMounts) {
   }
 }
 
+TEST_F(HandoffTest, HandsOffCopiesOfGivenFiles) {
+  const fs::path old_file = cluster.get_temporary_directory() / "old";
+  const fs::path new_file = cluster.get_temporary_directory() / "new";
+  uint64_t content_seed = 0;
+  for (const char* publish_mode : {"new", "rename", "overwrite"}) {
+    SCOPED_TRACE(publish_mode);
+    ASSERT_OK(save_pattern_file(old_file, ++content_seed, 3'000'000));
+    ASSERT_OK(save_pattern_file(new_file, ++content_seed, 2'000'001));
+    const ProgramResult result =
+        run_handoff({"--publish", publish_mode, "--old-file", old_file, "--new-file", new_file});
+    ASSERT_OK(result.check_success());
+    const auto report = nlohmann::json::parse(result.output);
+    EXPECT_EQ(report.at("size_bytes"), 2'000'001);
+    EXPECT_EQ(report.at("read_count"), 2);
+    EXPECT_GE(report.at("received_fraction_median"), 1);
+    EXPECT_GE(report.at("sent_fraction_max"), 1);
+    expect_no_leftovers();
+  }
+  EXPECT_TRUE(has_failed_with(run_handoff({"--old-file", old_file}), kFailureStatus,
+                              "--old-file requires --new-file"));
+  EXPECT_TRUE(has_failed_with(run_handoff({"--new-file", bench_directory / "absent"}),
+                              kFailureStatus, "No such file"));
+}
+
 TEST_F(HandoffTest, RebuildFetchesOnlyTheChangedChunks) {
   const ProgramResult result =
       run_program(build_arguments("handoff", {"--json", "--size=25MiB", "--rounds=1",
@@ -142,29 +167,33 @@ class HandoffProtocolTest : public HandoffTest {
       return run_handoff({"--readers=1", "--listen", writer_address, "--timeout", timeout});
     });
     caller = RpcCaller::create({cluster.get_cluster_file()}, Role::kWorker, Role::kWorker).value();
-    request.set_format_version(kHandoffFormatVersion);
-    request.set_reader_name("test");
-    ASSERT_TRUE(wait_until([&] { return poll_writer().value_or(Response()).has_read(); }));
-    request.set_read_number(1);
+    request.set_format(std::string(kHandoffProtocol.format));
+    request.mutable_worker()->set_name("test");
+    request.mutable_worker()->set_client_count(1);
+    ASSERT_TRUE(wait_until([&] { return poll_writer().value_or(Response()).has_step(); }));
+    request.set_step_number(1);
   }
 
-  using Response = proto::PollHandoffResponse;
+  using Response = proto::PollCoordinatorResponse;
   Result<Response> poll_writer() const {
     return caller->call<Response>(parse_address(writer_address).value(), request);
   }
 
   std::future<ProgramResult> writer;
   std::unique_ptr<RpcCaller> caller;
-  proto::PollHandoffRequest request;
+  proto::PollCoordinatorRequest request;
 };
 
 TEST_F(HandoffProtocolTest, WrongByteFailsTheRun) {
   start_writer("5m");
-  request.mutable_outcome()->set_kind(proto::HandoffOutcome::KIND_WRONG);
-  request.mutable_outcome()->set_message("wrong\xff");
-  ASSERT_TRUE(wait_until([&] { return poll_writer().value().has_read(); }));
-  request.set_read_number(2);
-  request.mutable_outcome()->set_kind(proto::HandoffOutcome::KIND_VERIFIED);
+  proto::HandoffOutcome outcome;
+  outcome.set_kind(proto::HandoffOutcome::KIND_WRONG);
+  outcome.set_message("wrong\xff");
+  request.set_result(outcome.SerializeAsString());
+  ASSERT_TRUE(wait_until([&] { return poll_writer().value().has_step(); }));
+  request.set_step_number(2);
+  outcome.set_kind(proto::HandoffOutcome::KIND_VERIFIED);
+  request.set_result(outcome.SerializeAsString());
   ASSERT_OK(poll_writer());
   const ProgramResult result = writer.get();
   EXPECT_TRUE(
@@ -174,9 +203,9 @@ TEST_F(HandoffProtocolTest, WrongByteFailsTheRun) {
 
 TEST_F(HandoffProtocolTest, SilentReaderFailsItsRemainingReads) {
   start_writer("5m");
-  request.set_reader_id(1);
+  request.mutable_worker()->set_id(1);
   EXPECT_ERROR(poll_writer(), ErrorCode::kBusy);
-  request.set_format_version(kHandoffFormatVersion + 1);
+  request.set_format("handoff/0");
   EXPECT_ERROR(poll_writer(), ErrorCode::kNotSupported);
   EXPECT_TRUE(
       has_failed_with(writer.get(), kFailureStatus,

@@ -1,14 +1,12 @@
-#include <csignal>
 #include <random>
-#include <thread>
 
 #include "bench/benchmark_mounts.h"
 #include "bench/commands.h"
 #include "bench/interruption.h"
 #include "bench/load/data_set.h"
-#include "bench/load/load_coordinator.h"
 #include "bench/load/load_report.h"
 #include "bench/load/load_result.h"
+#include "bench/load/load_steps.h"
 #include "bench/load/load_worker.h"
 #include "cli/common_options.h"
 
@@ -54,64 +52,27 @@ struct LoadOptions {
   MountProcessOptions client_options;  // Only validates the given options.
 };
 
-// Worker processes on this machine, which join like those of other machines.
-class LocalWorkers {
- public:
-  ~LocalWorkers() {
-    const TimePoint deadline = Clock::now() + (check_interruption() ? kLoadSilenceTimeout : 1s);
-    for (const Process& process : processes_) {
-      if (!process.wait_for_exit(deadline - Clock::now())) process.send_signal(SIGKILL);
-    }
-    std::error_code ignored_error;
-    if (!directory_.empty()) std::filesystem::remove_all(directory_, ignored_error);
+Result<void> start_workers(const LoadOptions& options, const Address& coordinator_address,
+                           LocalWorkers& workers) {
+  const auto start_worker = [&](OptionValues values) {
+    values.insert(options.given_client_options.begin(), options.given_client_options.end());
+    if (options.is_cold) values.try_emplace("--max-prefetched-entries", "0");
+    values["--coordinator"] = coordinator_address.format();
+    return workers.start_worker(std::move(values));
+  };
+  for (const std::string& mount_point : options.mount_points) {
+    CAPFS_RETURN_IF_ERROR(start_worker({{"--mount", mount_point}}));
   }
-
-  Result<void> start_workers(const LoadOptions& options, const Address& coordinator_address) {
-    CAPFS_ASSIGN_OR_RETURN(directory_, create_temporary_directory());
-    OptionValues common = options.given_client_options;
-    if (options.is_cold) common.try_emplace("--max-prefetched-entries", "0");
-    common["--cluster"] = options.access.cluster_file;
-    common["--coordinator"] = coordinator_address.format();
-    common["--join-timeout"] = format_duration(kLoadSilenceTimeout);
-    if (!options.access.credentials_file.empty()) {
-      common["--credentials"] = options.access.credentials_file;
-    }
-    for (const std::string& mount_point : options.mount_points) {
-      CAPFS_RETURN_IF_ERROR(start_worker(common, {{"--mount", mount_point}}));
-    }
-    if (options.listen_address) return {};
-    for (uint32_t index = options.mount_points.size(); index < options.client_count;
-         index += kClientsPerProcess) {
-      const uint32_t client_count = std::min(kClientsPerProcess, options.client_count - index);
-      CAPFS_RETURN_IF_ERROR(
-          start_worker(common, {{"--cache-directory", directory_ / std::to_string(index)},
-                                {"--clients", std::to_string(client_count)}}));
-    }
-    return {};
+  if (options.listen_address) return {};
+  CAPFS_ASSIGN_OR_RETURN(const std::filesystem::path directory, workers.ensure_directory());
+  for (uint32_t index = options.mount_points.size(); index < options.client_count;
+       index += kClientsPerProcess) {
+    const uint32_t client_count = std::min(kClientsPerProcess, options.client_count - index);
+    CAPFS_RETURN_IF_ERROR(start_worker({{"--cache-directory", directory / std::to_string(index)},
+                                        {"--clients", std::to_string(client_count)}}));
   }
-
-  Result<void> check_running() const {
-    if (std::ranges::all_of(processes_, &Process::is_running)) return {};
-    return make_error(ErrorCode::kUnavailable, "a local worker exited:{}",
-                      read_log_tail(directory_ / "workers.log"));
-  }
-
- private:
-  Result<void> start_worker(OptionValues common_options, OptionValues options) {
-    options.merge(common_options);
-    CAPFS_ASSIGN_OR_RETURN(const std::string program, get_program_path());
-    std::vector<std::string> arguments = format_arguments(options);
-    arguments.insert(arguments.begin(), {program, "bench", "worker"});
-    CAPFS_ASSIGN_OR_RETURN(Process process,
-                           Process::spawn({.arguments = std::move(arguments),
-                                           .output_file = directory_ / "workers.log"}));
-    processes_.push_back(std::move(process));
-    return {};
-  }
-
-  std::filesystem::path directory_;
-  std::vector<Process> processes_;
-};
+  return {};
+}
 
 Result<void> check_options(const LoadOptions& options) {
   if (options.mount_points.size() > options.client_count) {
@@ -157,25 +118,9 @@ proto::LoadStep plan_load(const LoadOptions& options) {
   return step;
 }
 
-Result<void> wait_for_clients(const LoadOptions& options, LoadCoordinator& coordinator,
-                              const LocalWorkers& local_workers) {
-  const TimePoint deadline = Clock::now() + options.timeout;
-  while (coordinator.count_joined_clients() < options.client_count) {
-    CAPFS_RETURN_IF_ERROR(check_interruption());
-    CAPFS_RETURN_IF_ERROR(local_workers.check_running());
-    if (Clock::now() >= deadline) {
-      return make_error(ErrorCode::kTimeout, "only {} of {} clients joined within --timeout {}",
-                        coordinator.count_joined_clients(), options.client_count,
-                        format_duration(options.timeout));
-    }
-    std::this_thread::sleep_for(10ms);
-  }
-  return {};
-}
-
 class LoadBenchmark {
  public:
-  LoadBenchmark(const LoadOptions& options, LoadCoordinator& coordinator)
+  LoadBenchmark(const LoadOptions& options, Coordinator& coordinator)
       : options_(options), coordinator_(coordinator), step_(plan_load(options)) {}
 
   Result<void> run_steps() {
@@ -226,7 +171,7 @@ class LoadBenchmark {
     fmt::print(stderr, "{:7.1f} s  {}\n",
                std::chrono::duration<double>(Clock::now() - start_time_).count(), description);
     step_.set_kind(kind);
-    return coordinator_.run_step(step_, options_.timeout + options_.duration);
+    return run_load_step(coordinator_, step_, options_.timeout + options_.duration);
   }
 
   Result<proto::LoadResult> run_checked_step(StepKind kind, std::string_view description) {
@@ -245,7 +190,7 @@ class LoadBenchmark {
   }
 
   const LoadOptions& options_;
-  LoadCoordinator& coordinator_;
+  Coordinator& coordinator_;
   proto::LoadStep step_;
   const TimePoint start_time_ = Clock::now();
 };
@@ -253,18 +198,17 @@ class LoadBenchmark {
 Result<void> run_load_benchmark(const LoadOptions& options) {
   catch_interruption();
   CAPFS_RETURN_IF_ERROR(check_options(options));
-  // Destroyed after the coordinator has dismissed them.
-  LocalWorkers local_workers;
-  CAPFS_ASSIGN_OR_RETURN(const std::unique_ptr<LoadCoordinator> coordinator,
-                         LoadCoordinator::create(options.access, options.listen_address.value_or(
-                                                                     Address{"127.0.0.1", 0})));
-  CAPFS_RETURN_IF_ERROR(local_workers.start_workers(options, coordinator->get_address()));
+  LocalWorkers local_workers("worker", options.access, kLoadProtocol.silence_timeout);
+  CAPFS_ASSIGN_OR_RETURN(const std::unique_ptr<Coordinator> coordinator,
+                         Coordinator::create(options.access, options.listen_address, kLoadProtocol,
+                                             options.client_count));
+  CAPFS_RETURN_IF_ERROR(start_workers(options, coordinator->get_address(), local_workers));
   if (options.listen_address) {
     fmt::print(stderr, "Waiting on {} for {} clients of `capfs bench worker`\n",
                coordinator->get_address().format(),
                options.client_count - options.mount_points.size());
   }
-  CAPFS_RETURN_IF_ERROR(wait_for_clients(options, *coordinator, local_workers));
+  CAPFS_RETURN_IF_ERROR(coordinator->wait_for_clients(local_workers, options.timeout));
   return LoadBenchmark(options, *coordinator).run_steps();
 }
 

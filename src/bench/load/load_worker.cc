@@ -5,8 +5,9 @@
 
 #include "bench/benchmark_mounts.h"
 #include "bench/load/load_client.h"
-#include "bench/load/load_coordinator.h"
 #include "bench/load/load_result.h"
+#include "bench/load/load_steps.h"
+#include "bench/step_runner.h"
 #include "cli/direct_client.h"
 #include "cli/peer_network.h"
 
@@ -26,10 +27,11 @@ struct HostedClient {
   TaskScope tasks;
 };
 
-class LoadWorker {
+class LoadWorker final : public StepRunner {
  public:
-  explicit LoadWorker(std::unique_ptr<ProcessRuntime> runtime) : runtime_(std::move(runtime)) {}
-  ~LoadWorker() { runtime_->stop_loops(); }
+  LoadWorker(std::unique_ptr<ProcessRuntime> runtime, TimePoint start_time)
+      : runtime_(std::move(runtime)), start_time_(start_time) {}
+  ~LoadWorker() override { runtime_->stop_loops(); }
 
   Result<void> start_clients(const LoadWorkerOptions& options) {
     for (uint32_t index = 0; index < options.client_count; ++index) {
@@ -39,22 +41,23 @@ class LoadWorker {
     return {};
   }
 
-  void start_step(const proto::PollLoadResponse& response) {
-    uint32_t client_index = response.first_client_index();
+  Result<void> start_step(const std::string& serialized_step) override {
+    CAPFS_ASSIGN_OR_RETURN(const auto step,
+                           parse_benchmark_message<proto::LoadStep>(serialized_step));
+    uint32_t client_index = step.first_client_index();
     for (HostedClient& hosted : clients_) {
-      results_.push_back(start_task(*hosted.loop, hosted.tasks,
-                                    hosted.load->run_step(response.step(), client_index++)));
+      results_.push_back(
+          start_task(*hosted.loop, hosted.tasks, hosted.load->run_step(step, client_index++)));
     }
+    return {};
   }
 
-  bool is_running_step() const { return !results_.empty(); }
-
-  // Returns nullopt if `timeout` expires first.
-  std::optional<proto::LoadResult> wait_for_result(Duration timeout) {
+  std::optional<std::string> wait_for_result(Duration timeout) override {
     if (!wait_for_futures(results_, timeout)) return std::nullopt;
     proto::LoadResult result;
     for (auto& future : std::exchange(results_, {})) merge_results(result, future.get());
-    return result;
+    result.set_max_uptime_ns(Duration(Clock::now() - start_time_).count());
+    return result.SerializeAsString();
   }
 
   // Other clients then need not wait for the leases.
@@ -99,6 +102,7 @@ class LoadWorker {
   }
 
   std::unique_ptr<ProcessRuntime> runtime_;
+  const TimePoint start_time_;
   std::deque<HostedClient> clients_;
   std::vector<std::future<proto::LoadResult>> results_;
 };
@@ -113,31 +117,6 @@ Result<void> check_options(const LoadWorkerOptions& options) {
                     options.client_count);
 }
 
-Result<void> run_steps(const LoadWorkerOptions& options, RpcCaller& caller, LoadWorker& worker,
-                       TimePoint start_time) {
-  proto::PollLoadRequest request;
-  request.set_format_version(kLoadFormatVersion);
-  request.set_worker_name(get_host_name() + ":" + options.mount_point.native() +
-                          options.cache_directory.native());
-  request.set_client_count(options.client_count);
-  for (Duration timeout = options.join_timeout;; timeout = kLoadSilenceTimeout) {
-    CAPFS_ASSIGN_OR_RETURN(const auto response, caller.call_until_answered<proto::PollLoadResponse>(
-                                                    *options.coordinator_address, request, timeout,
-                                                    {.timeout = 2 * kLoadPollInterval}));
-    if (response.is_finished()) return {};
-    request.clear_result();
-    if (response.step_number() != request.step_number()) {
-      request.set_step_number(response.step_number());
-      worker.start_step(response);
-    }
-    if (!worker.is_running_step()) continue;
-    if (std::optional<proto::LoadResult> result = worker.wait_for_result(kLoadPollInterval)) {
-      result->set_max_uptime_ns(Duration(Clock::now() - start_time).count());
-      *request.mutable_result() = *std::move(result);
-    }
-  }
-}
-
 }  // namespace
 
 Result<void> run_load_worker(const LoadWorkerOptions& options) {
@@ -148,9 +127,14 @@ Result<void> run_load_worker(const LoadWorkerOptions& options) {
       RpcCaller::create(options.access, Role::kWorker, /*listener_role=*/Role::kWorker));
   CAPFS_ASSIGN_OR_RETURN(std::unique_ptr<ProcessRuntime> runtime,
                          ProcessRuntime::create(options.access, Role::kWorker, kWorkerName));
-  LoadWorker worker(std::move(runtime));
+  LoadWorker worker(std::move(runtime), start_time);
   CAPFS_RETURN_IF_ERROR(worker.start_clients(options));
-  Result<void> result = run_steps(options, *caller, worker, start_time);
+  proto::BenchmarkWorker identity;
+  identity.set_name(get_host_name() + ":" + options.mount_point.native() +
+                    options.cache_directory.native());
+  identity.set_client_count(options.client_count);
+  Result<void> result = run_coordinated_steps(*caller, *options.coordinator_address, kLoadProtocol,
+                                              std::move(identity), options.join_timeout, worker);
   worker.close_sessions();
   return result;
 }
