@@ -49,6 +49,27 @@ HostInterface* SimulatedNetwork::find_interface(const std::string& host, uint64_
   return entry == interfaces_.end() ? nullptr : &entry->second;
 }
 
+HostProcessor* SimulatedNetwork::find_processor(const std::string& host) {
+  const auto entry = processors_.find(host);
+  return entry == processors_.end() ? nullptr : &entry->second;
+}
+
+size_t SimulatedNetwork::count_connections(const std::string& host,
+                                           const std::string& remote_host) const {
+  size_t connection_count = 0;
+  for (const SimulatedTransport* transport : transports_) {
+    if (transport->get_host() == host)
+      connection_count += transport->count_connections(remote_host);
+  }
+  return connection_count;
+}
+
+void SimulatedNetwork::set_host_powered(const std::string& host, bool is_powered) {
+  is_powered_by_host_[host] = is_powered;
+  HostProcessor* processor = find_processor(host);
+  if (processor != nullptr && !is_powered) processor->discard_work();
+}
+
 bool SimulatedNetwork::is_host_powered(const std::string& host) const {
   const auto entry = is_powered_by_host_.find(host);
   return entry != is_powered_by_host_.end() && entry->second;

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "rpc/transport.h"
-#include "sim/world/scheduler.h"
+#include "sim/world/processor.h"
 
 namespace capfs::sim {
 
@@ -29,6 +29,8 @@ using FrameFilter = std::function<bool(const Frame&)>;
 
 // One direction between two hosts. Its connections share its bandwidth.
 struct Link {
+  uint64_t count_packets() const { return sent_frame_count + acknowledgement_count; }
+
   std::optional<LinkConditions> conditions;
   bool is_blocked = false;
   // The probability that a payload has a wrong byte or is cut short, as from a faulty sender.
@@ -38,6 +40,8 @@ struct Link {
   Duration busy_until{};
   uint64_t sent_frame_count = 0;
   uint64_t sent_bytes = 0;
+  // Those without a frame. Counted only if one of the hosts has a HostProcessor.
+  uint64_t acknowledgement_count = 0;
 };
 
 // A host's rate in each direction, which all its links share.
@@ -68,6 +72,14 @@ class SimulatedNetwork {
   void set_host_rate(const std::string& host, uint64_t bytes_per_second) {
     interfaces_[host].bytes_per_second = bytes_per_second;
   }
+  // Gives `host` a finite capacity. Call it once. By default, network work takes no time.
+  HostProcessor& set_host_costs(const std::string& host, const HostCosts& costs) {
+    return processors_.try_emplace(host, scheduler_, costs).first->second;
+  }
+  // Returns null before set_host_costs().
+  HostProcessor* find_processor(const std::string& host);
+  // Counts the open connections that all processes of `host` have with `remote_host`.
+  size_t count_connections(const std::string& host, const std::string& remote_host) const;
   // Bounds the send queue of each connection and priority. An empty queue accepts any frame.
   void set_queue_capacity(uint64_t byte_count) { queue_capacity_bytes_ = byte_count; }
 
@@ -97,9 +109,7 @@ class SimulatedNetwork {
     return links_[{source, destination}];
   }
   // A host without power answers nothing, not even with a refusal.
-  void set_host_powered(const std::string& host, bool is_powered) {
-    is_powered_by_host_[host] = is_powered;
-  }
+  void set_host_powered(const std::string& host, bool is_powered);
 
  private:
   friend class SimulatedTransport;
@@ -119,6 +129,7 @@ class SimulatedNetwork {
   uint64_t queue_capacity_bytes_ = 64 * kMiB;
   std::map<std::pair<std::string, std::string>, Link> links_;
   std::map<std::string, HostInterface> interfaces_;
+  std::map<std::string, HostProcessor> processors_;
   std::map<std::string, bool> is_powered_by_host_;
   std::map<Address, SimulatedTransport*> listeners_;
   std::vector<SimulatedTransport*> transports_;

@@ -3,6 +3,8 @@
 #include <array>
 #include <deque>
 
+#include "rpc/tls_transport.h"
+
 namespace capfs::sim {
 namespace {
 
@@ -11,6 +13,11 @@ constexpr uint64_t kWindowBytes = 4 * kMiB;
 constexpr uint64_t kFrameOverheadBytes = 64;
 constexpr Duration kConnectRetryInterval = 250ms;
 constexpr int kMaxConnectAttemptCount = 12;
+constexpr int kHandshakeStepCount = 4;
+constexpr uint64_t kPacketsPerHandshakeStep = 5;
+constexpr Duration kAcknowledgementDelay = 40ms;
+constexpr TlsTransportOptions kListenerLimits;
+constexpr Duration kConnectedHandshakeTimeout = 4 * kListenerLimits.handshake_timeout;
 
 uint64_t get_wire_size(const Frame& frame) {
   return kFrameOverheadBytes + frame.header.size() + frame.payload.size();
@@ -62,6 +69,7 @@ struct SimulatedTransport::Socket {
   bool is_receiving = true;
   bool is_drain_scheduled = false;
   bool is_waiting_for_window = false;
+  TimerId acknowledgement_timer = 0;
   std::array<FrameQueue, 2> send_queues;
   FrameQueue receive_queue;
   uint64_t unread_bytes = 0;
@@ -135,12 +143,53 @@ void SimulatedTransport::attempt_handshake(const SocketPointer& socket, const Ad
     schedule_failure(socket, 0ns, "the peer does not have the expected role");
     return;
   }
+  if (HostProcessor* processor = network_.find_processor(address.host)) {
+    if (processor->get_queued_step_count() >= kListenerLimits.max_pending_connection_count) {
+      schedule_failure(socket, processor->process_packets(kPacketsPerHandshakeStep) - get_time(),
+                       "the listener is at its limit of pending connections");
+      return;
+    }
+    loop_.schedule_event(kConnectedHandshakeTimeout, [socket] {
+      if (socket->peer_identity == nullptr) schedule_failure(socket, 0ns, "handshake timed out");
+    });
+  }
   const SocketPointer peer = server.add_socket(host_);
   peer->peer = socket;
-  peer->peer_identity = &identity_;
   socket->peer = peer;
-  socket->peer_identity = &server.identity_;
-  drain_queues(socket);
+  run_handshake_steps(socket, peer, 0);
+}
+
+void SimulatedTransport::run_handshake_steps(const SocketPointer& socket, const SocketPointer& peer,
+                                             int step_index) {
+  if (step_index == kHandshakeStepCount) {
+    peer->peer_identity = &socket->transport->identity_;
+    socket->peer_identity = &peer->transport->identity_;
+    socket->transport->drain_queues(socket);
+    return;
+  }
+  const SocketPointer& side = step_index % 2 == 0 ? socket : peer;
+  if (!side->is_open) return;
+  SimulatedTransport* transport = side->transport;
+  HostProcessor* processor = transport->network_.find_processor(transport->host_);
+  if (processor == nullptr) {
+    run_handshake_steps(socket, peer, step_index + 1);
+    return;
+  }
+  const auto finish_step = [socket, peer, step_index](bool is_executed) {
+    if (is_executed) {
+      socket->transport->loop_.schedule_event(
+          socket->transport->network_.generate_latency(*socket->outbound_link),
+          std::bind_front(&run_handshake_steps, socket, peer, step_index + 1));
+    } else {
+      peer->transport->close(peer->connection_id);
+    }
+  };
+  const Duration input_time = processor->process_packets(kPacketsPerHandshakeStep);
+  const Duration start_deadline =
+      step_index == 1 ? input_time + kListenerLimits.handshake_timeout : Duration::max();
+  transport->loop_.schedule_event(input_time - transport->get_time(), [=] {
+    processor->queue_handshake_step(start_deadline, finish_step);
+  });
 }
 
 Result<void> SimulatedTransport::send(ConnectionId connection_id, Frame frame, Priority priority) {
@@ -198,13 +247,19 @@ void SimulatedTransport::transmit_frame(const SocketPointer& socket, Frame frame
         std::max(interface->send_end_time, get_time()) + interface->get_transfer_time(wire_size);
     socket->busy_until = std::max(socket->busy_until, interface->send_end_time);
   }
+  Duration departure_time = socket->busy_until;
+  if (HostProcessor* processor = network_.find_processor(host_)) {
+    departure_time =
+        std::max(departure_time, processor->process_frame(wire_size, /*is_received=*/false));
+  }
+  loop_.cancel_timer(std::exchange(socket->acknowledgement_timer, 0));
   if (link.is_blocked || random.generate_bool(conditions.loss_rate)) return;
   if (link.payload_corruption_rate > 0 && !frame.payload.empty() &&
       random.generate_bool(link.payload_corruption_rate)) {
     frame.payload = corrupt_payload(frame.payload, random);
   }
 
-  Duration arrival_time = socket->busy_until + network_.generate_latency(link);
+  Duration arrival_time = departure_time + network_.generate_latency(link);
   const SocketPointer peer = socket->get_open_peer();
   if (!peer) {
     if (!socket->inbound_link->is_blocked && network_.is_host_powered(socket->remote_host)) {
@@ -239,13 +294,34 @@ void SimulatedTransport::schedule_arrival(const SocketPointer& socket, Duration 
     SimulatedTransport& transport = *socket->transport;
     const uint64_t wire_size = get_wire_size(frame);
     const Duration now = transport.get_time();
+    std::optional<Duration> delivery_time;
     if (HostInterface* interface = transport.network_.find_interface(transport.host_, wire_size)) {
-      interface->receive_end_time =
+      delivery_time = interface->receive_end_time =
           std::max(now, interface->receive_end_time + interface->get_transfer_time(wire_size));
-      transport.loop_.schedule_event(interface->receive_end_time - now,
+    }
+    if (HostProcessor* processor = transport.network_.find_processor(transport.host_)) {
+      delivery_time = std::max(delivery_time.value_or(now),
+                               processor->process_frame(wire_size, /*is_received=*/true));
+    }
+    transport.schedule_acknowledgement(socket);
+    if (delivery_time) {
+      transport.loop_.schedule_event(*delivery_time - now,
                                      std::bind_front(&receive_frame, socket, std::move(frame)));
     } else {
       receive_frame(socket, std::move(frame));
+    }
+  });
+}
+
+void SimulatedTransport::schedule_acknowledgement(const SocketPointer& socket) {
+  const std::array processors{network_.find_processor(host_),
+                              network_.find_processor(socket->remote_host)};
+  if (socket->acknowledgement_timer != 0 || std::ranges::count(processors, nullptr) == 2) return;
+  socket->acknowledgement_timer = loop_.schedule_event(kAcknowledgementDelay, [socket, processors] {
+    socket->acknowledgement_timer = 0;
+    ++socket->outbound_link->acknowledgement_count;
+    for (HostProcessor* processor : processors) {
+      if (processor != nullptr) processor->process_packets(1);
     }
   });
 }
@@ -300,6 +376,11 @@ void SimulatedTransport::close(ConnectionId connection_id) {
                    std::max(network_.generate_latency(*socket.outbound_link),
                             peer->last_arrival_time - get_time()),
                    "connection closed by peer");
+}
+
+size_t SimulatedTransport::count_connections(const std::string& remote_host) const {
+  return std::ranges::count_if(
+      sockets_, [&](const auto& entry) { return entry.second->remote_host == remote_host; });
 }
 
 void SimulatedTransport::reset_connections(const std::string& remote_host) {

@@ -20,6 +20,7 @@ class SimulatedTransport final : public Transport {
 
   const std::string& get_host() const { return host_; }
   size_t get_connection_count() const { return sockets_.size(); }
+  size_t count_connections(const std::string& remote_host) const;
   void reset_connections(const std::string& remote_host);
   // Stops listening and closes every connection. The peers are notified if the host has power.
   void shut_down();
@@ -31,11 +32,17 @@ class SimulatedTransport final : public Transport {
 
   SocketPointer add_socket(const std::string& remote_host);
   void attempt_handshake(const SocketPointer& socket, const Address& address, int attempt_count);
+  // Runs the steps from `step_index` that cost processor time, alternately on the connecting
+  // `socket` and on the accepted `peer`, and then establishes the connection.
+  static void run_handshake_steps(const SocketPointer& socket, const SocketPointer& peer,
+                                  int step_index);
   // Sends queued frames as far as bandwidth and the peer's window allow.
   void drain_queues(const SocketPointer& socket);
   void transmit_frame(const SocketPointer& socket, Frame frame);
   // Schedules a delivery on the loop of `socket`. The frame occupies the window until then.
   static void schedule_arrival(const SocketPointer& socket, Duration delay, Frame frame);
+  // Charges both hosts a packet, unless a frame in the other direction carries the acknowledgement.
+  void schedule_acknowledgement(const SocketPointer& socket);
   static void receive_frame(const SocketPointer& socket, Frame frame);
   void deliver_frames(const SocketPointer& socket);
   // Closes `socket` after `delay` and tells the handler. `reason` has static storage.

@@ -181,5 +181,40 @@ TEST(SimulatedWorldTest, SeedDeterminesTheTrace) {
   EXPECT_NE(run_seed(1).second, run_seed(2).second);
 }
 
+TEST(NetworkTest, HostCostsLimitTheMessageRate) {
+  ConnectedPair pair;
+  pair.network.set_host_costs("server", {.packet_time = 4ms, .message_time = 6ms});
+  pair.send_range(0, 300);
+  EXPECT_EQ(pair.server_events.values.size(), 99);
+  pair.world.advance_time(3s);
+  EXPECT_EQ(pair.server_events.values.size(), 300);
+  EXPECT_TRUE(std::ranges::is_sorted(pair.server_events.values));
+}
+
+TEST(NetworkTest, RequestAndReplyCostThreePackets) {
+  ConnectedPair pair;
+  const HostProcessor& processor = pair.network.set_host_costs("server", {});
+  ASSERT_OK(pair.send_value(1));
+  pair.world.advance_time(1ms);
+  ASSERT_OK(pair.server.get_transport().send(pair.server_events.last_connection_id, make_frame(2),
+                                             Priority::kNormal));
+  pair.world.advance_time(1s);
+  EXPECT_EQ(processor.get_packet_count(), 3);
+}
+
+TEST(NetworkTest, HandshakesQueueWithoutBlockingAnEstablishedConnection) {
+  ConnectedPair pair;
+  const HostProcessor& processor = pair.network.set_host_costs("server", {.handshake_time = 100ms});
+  for (int index = 0; index < 8; ++index) pair.client.get_transport().connect({"server", 1});
+  pair.world.advance_time(100ms);
+  ASSERT_OK(pair.send_value(1));
+  pair.world.advance_time(60ms);
+  EXPECT_THAT(pair.server_events.values, ElementsAre(1));
+  EXPECT_LE(processor.get_handshake_count(), 2);
+  pair.world.advance_time(2s);
+  EXPECT_EQ(processor.get_handshake_count(), 8);
+  EXPECT_EQ(pair.network.count_connections("server", "client"), 9);
+}
+
 }  // namespace
 }  // namespace capfs::sim
