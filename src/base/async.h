@@ -122,6 +122,11 @@ class Semaphore {
   Task<Permit> acquire(uint64_t count = 1);
   // Returns null if acquire() would wait.
   Permit try_acquire(uint64_t count = 1);
+  // Existing permits stay valid.
+  void set_capacity(uint64_t capacity) {
+    capacity_ = capacity;
+    release(0);
+  }
   uint64_t get_used_count() const { return used_count_; }
   size_t get_waiter_count() const { return waiters_.size(); }
 

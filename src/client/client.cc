@@ -114,6 +114,10 @@ struct Client::Components final : SessionListener {
   void handle_lease_extension(ShardId shard_id, TimePoint deadline) override {
     kernel_cache.set_lease_deadline(shard_id, deadline);
   }
+  void request_topology() override {
+    if (topology_task.get_task_count() > 0) return;
+    topology_task.spawn(refresh_topology(&loop, &endpoint, &config));
+  }
   Task<> invalidate_shard(ShardId shard_id) override {
     return kernel_cache.invalidate_shard(shard_id);
   }
@@ -170,8 +174,7 @@ Client::Client(EventLoop& loop, Transport& transport, Disk& disk, Metrics& metri
                                                std::move(config), std::move(options),
                                                peer_network)) {
   loop.post([components = components_.get()] {
-    components->topology_task.spawn(
-        follow_topology(&components->loop, &components->endpoint, &components->config));
+    components->request_topology();
     components->sessions.start_sessions();
     components->surrender.start_releasing_inodes();
   });

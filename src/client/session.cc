@@ -16,16 +16,12 @@ namespace {
 constexpr int kServePercent = 70;
 constexpr int kWatchdogPercent = 80;
 
-constexpr Duration kMaxOpenRetryDelay = 1s;
-// Each timeout costs another replica a handshake, which all clients may need at the same time.
+constexpr Duration kMinRetryDelay = 50ms;
+constexpr Duration kMaxRetryDelay = 1s;
+// Each timeout may cost another server a handshake, which all clients may need at the same time.
 constexpr Duration kMinOpenTimeout = 1500ms;
-// Renewals also detect a dead leader and a lost message, so one follows an unanswered request. An
-// idle client learns of a new leader from that leader. See journal/renewals.md.
-constexpr int kRenewalsPerLease = 5;
-constexpr Duration kMaxAnswerDelay = 500ms;
-constexpr Duration kMinCallTimeout = 500ms;
-constexpr uint32_t kFailedCallsPerTimeoutStep = 3;
-constexpr uint32_t kMaxTimeoutSteps = 8;
+constexpr Duration kMinCloseTimeout = 500ms;
+constexpr Duration kOpenFailureLogInterval = 10s;
 constexpr Duration kRefusalRetryDelay = 1s;
 constexpr int kCloseAttemptsAtShutdown = 3;
 
@@ -33,7 +29,8 @@ constexpr int kCloseAttemptsAtShutdown = 3;
 
 Session::Session(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics,
                  const ClusterConfig& config, ShardId shard_id, std::string client_name,
-                 SessionListener& listener, proto::SessionHandle previous_handle)
+                 SessionListener& listener, RenewalSchedule& renewal_schedule,
+                 proto::SessionHandle previous_handle)
     : loop_(loop),
       endpoint_(endpoint),
       shard_id_(shard_id),
@@ -47,12 +44,20 @@ Session::Session(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics,
                                              "Leases that expired before a renewal")),
       request_count_(metrics.add_counter("capfs_client_metadata_requests_total",
                                          "Session requests that have a reply")),
+      attachment_count_(metrics.add_counter(
+          "capfs_client_attachments_total",
+          "Starts of a session's streams: at first, and after a new leader, connection or loss")),
       handle_(std::move(previous_handle)),
       lease_duration_(config.lease_duration),
       last_watch_time_(loop.get_time()),
       state_changed_(loop),
-      renewal_requested_(loop),
       invalidation_lock_(loop, 1),
+      renewals_(loop, endpoint, metrics, config, shard_id, renewal_schedule,
+                {.make_request = std::bind_front(&Session::make_renewal, this),
+                 .handle_answer = std::bind_front(&Session::handle_renewal, this),
+                 .handle_missing_leader = [this] { listener_.request_topology(); }}),
+      attachment_ended_(loop),
+      credits_(loop, 1),
       request_slots_(loop, kMaxWaitingRequests),
       held_sequences_(std::make_shared<std::multiset<uint64_t>>()) {
   tasks_.spawn(watch_lease());
@@ -72,9 +77,8 @@ tl::unexpected<Error> Session::make_fenced_error() const {
   return make_error(ErrorCode::kSessionFenced, "the session with shard_id={} has ended", shard_id_);
 }
 
-Duration Session::get_call_timeout() const {
-  return kMinCallTimeout *
-         std::min(1 + (failed_call_count_ / kFailedCallsPerTimeoutStep), kMaxTimeoutSteps);
+Backoff Session::make_backoff() const {
+  return {loop_, kMinRetryDelay, std::min(lease_duration_ / 10, kMaxRetryDelay)};
 }
 
 bool Session::was_paused() const { return loop_.get_time() - last_watch_time_ > lease_duration_; }
@@ -98,7 +102,7 @@ Task<> Session::run_sessions() {
   co_await close_session();
   while (!is_closing_) {
     co_await open_session();
-    while (is_open_) co_await renew_lease();
+    if (is_open_) co_await renewals_.run_renewals(leader_.get_address());
     // Closing releases the capabilities, so the kernel's caches must be invalid first.
     co_await stop_serving();
     co_await close_session();
@@ -111,13 +115,14 @@ Task<> Session::open_session() {
   proto::OpenSessionRequest request;
   request.set_key(loop_.generate_random());
   request.set_client_name(client_name_);
-  for (Duration delay = kRetryDelay; !is_closing_;
-       delay = std::min(delay * 5 / 4, kMaxOpenRetryDelay)) {
+  Backoff backoff = make_backoff();
+  Duration timeout = kMinOpenTimeout;
+  TimePoint log_time = loop_.get_time() + kOpenFailureLogInterval;
+  while (!is_closing_) {
     request.set_incarnation(incarnation_);
     request.set_root_incarnation(leader_.get_config().root_incarnation);
     const auto reply = co_await leader_.call<proto::OpenSessionResponse>(
-        request,
-        {.timeout = std::max(get_call_timeout(), kMinOpenTimeout), .priority = Priority::kHigh});
+        request, {.timeout = timeout, .priority = Priority::kHigh});
     if (reply) {
       handle_.set_session_id(reply->body.session_id());
       handle_.set_key(request.key());
@@ -131,121 +136,93 @@ Task<> Session::open_session() {
       if (!std::exchange(refusal_, reply.error())) spdlog::error("{}", reply.error().message);
       state_changed_.notify_all();
       co_await state_changed_.wait_for(kRefusalRetryDelay);
-    } else if (++failed_call_count_ % 100 == 20) {
+    } else if (loop_.get_time() >= log_time) {
+      log_time = loop_.get_time() + (10 * kOpenFailureLogInterval);
       spdlog::warn("cannot open a session with shard_id={}: {}", shard_id_, reply.error().format());
     }
-    co_await sleep_for(loop_, delay);
+    if (has_error(reply, ErrorCode::kTimeout)) timeout = std::min(2 * timeout, kMaxCallTimeout);
+    listener_.request_topology();
+    co_await state_changed_.wait_for(backoff.take_delay());
   }
 }
 
 Task<> Session::close_session() {
   proto::CloseSessionRequest request;
   *request.mutable_session() = handle_;
+  Backoff backoff = make_backoff();
+  Duration timeout = kMinCloseTimeout;
   for (int attempt_count = 1; handle_.session_id() != 0; ++attempt_count) {
     const auto reply = co_await leader_.call<proto::CloseSessionResponse>(
-        request, {.timeout = get_call_timeout(), .priority = Priority::kHigh});
+        request,
+        {.timeout = is_closing_ ? kMinCloseTimeout : timeout, .priority = Priority::kHigh});
     // A session that cannot be closed ends with its lease.
     if (reply || has_error(reply, ErrorCode::kSessionFenced) || !is_transient(reply.error()) ||
         (is_closing_ && attempt_count >= kCloseAttemptsAtShutdown)) {
       handle_.Clear();
     } else {
-      ++failed_call_count_;
-      co_await sleep_for(loop_, kRetryDelay);
+      if (has_error(reply, ErrorCode::kTimeout)) timeout = std::min(2 * timeout, kMaxCallTimeout);
+      listener_.request_topology();
+      co_await state_changed_.wait_for(backoff.take_delay());
     }
   }
 }
 
-Task<> Session::renew_lease() {
-  if (was_paused()) co_return abandon("the process was paused for longer than the lease");
+proto::RenewSessionRequest Session::make_renewal() {
+  if (was_paused()) abandon("the process was paused for longer than the lease");
   proto::RenewSessionRequest request;
   *request.mutable_session() = handle_;
   request.set_received_event_sequence(processed_event_sequence_);
   for (const InodeId inode_id : listener_.find_progressing_revokes(shard_id_)) {
     request.add_progressing_inode_ids(inode_id);
   }
-  is_renewal_requested_ = false;
-  const TimePoint send_time = loop_.get_time();
-  unanswered_request_time_.reset();
-  const uint64_t sent_sequence = sent_request_sequence_;
-  // A new leader evicts the session one lease after its election, so each replica is asked about
-  // twice per lease, however many others are silent.
-  const Duration timeout =
-      std::min(get_call_timeout(), std::max(lease_duration_ / 2, kMinCallTimeout));
-  const auto reply = co_await leader_.call_hedged<proto::RenewSessionResponse>(
-      &loop_, std::move(request), {.timeout = timeout, .priority = Priority::kHigh});
-  // While the lease lasts, a renewed certificate can still replace a revoked one without a loss.
-  if (has_error(reply, ErrorCode::kSessionFenced) ||
-      (has_error(reply, ErrorCode::kPermissionDenied) && !has_lease())) {
-    co_return abandon(reply.error().message);
-  }
-  if (!reply) {
-    ++failed_call_count_;
-    co_return co_await sleep_for(loop_, kRetryDelay);
-  }
-  if (loop_.get_time() - send_time < kMinCallTimeout) failed_call_count_ = 0;
-  if (!is_open_) co_return;
-
-  // The streams do not need a lease, and an invalidation may be waiting for them.
-  const uint64_t received_sequence = reply->body.received_request_sequence();
-  if (stream_address_ != leader_.get_address() || received_sequence < sent_sequence) {
-    sent_request_sequence_ = std::min(received_sequence, last_request_sequence_);
-  }
-  if (stream_address_ != leader_.get_address()) unsequenced_lookups_.mark_all_unsent();
-  unsequenced_lookups_.mark_overdue_unsent(loop_.get_time());
-  stream_address_ = leader_.get_address();
-  connect_to_followers(reply->body.session_count());
-  // An acknowledgement costs a log step, and the next request carries one anyway.
-  if ((processed_event_sequence_ != acknowledged_event_sequence_ &&
-       loop_.get_time() >= acknowledgement_time_ + lease_duration_) ||
-      get_chunk_watermark() != posted_watermark_) {
-    post({});
-  }
-  send_requests();
-
-  // A lapsed lease resumes only after watch_lease() has finished the invalidation.
-  lease_duration_ = Duration(reply->body.lease_duration_ns());
-  const TimePoint serve_deadline = send_time + (lease_duration_ * kServePercent / 100);
-  const bool is_invalidated = !is_serving_ && invalidation_lock_.get_used_count() == 0;
-  if (is_open_ && (has_lease() || is_invalidated) && loop_.get_time() < serve_deadline) {
-    listener_.handle_lease_extension(shard_id_,
-                                     send_time + (lease_duration_ * kWatchdogPercent / 100));
-    serve_deadline_ = serve_deadline;
-    if (!std::exchange(is_serving_, true)) state_changed_.notify_all();
-  }
-  co_await wait_until_renewal_is_due(send_time);
+  request.set_attachment_epoch(attachment_.get_epoch());
+  return request;
 }
 
-Task<> Session::wait_until_renewal_is_due(TimePoint last_send_time) {
-  const TimePoint retry_time = loop_.get_time() + kRetryDelay;
-  const Duration answer_delay = std::min(lease_duration_ / 10, kMaxAnswerDelay);
-  while (is_open_ && !is_renewal_requested_) {
-    const TimePoint now = loop_.get_time();
-    // A request may also be made during the wait.
-    TimePoint request_time = unanswered_request_time_.value_or(now);
-    for (const uint64_t first_sequence : {uint64_t{0}, kUnsequencedFlag}) {
-      const auto oldest = pending_replies_.lower_bound(first_sequence);
-      if (oldest == pending_replies_.end()) continue;
-      request_time = std::min(request_time, oldest->second.submit_time);
-    }
-    const TimePoint due_time =
-        has_lease() ? std::min(last_send_time + (lease_duration_ / kRenewalsPerLease),
-                               std::max(request_time, last_send_time) + answer_delay)
-                    : retry_time;
-    if (now >= due_time) break;
-    co_await renewal_requested_.wait_for(due_time - now);
+void Session::handle_renewal(const Address& leader_address, TimePoint send_time,
+                             const Result<proto::RenewSessionResponse>& response) {
+  // While the lease lasts, a renewed certificate can still replace a revoked one without a loss.
+  if (has_error(response, ErrorCode::kSessionFenced) ||
+      (has_error(response, ErrorCode::kPermissionDenied) && !has_lease())) {
+    return abandon(response.error().message);
   }
+  if (response) {
+    leader_.record_leader_reply(leader_address);
+    if (response->topology_version() > leader_.get_config().topology_version) {
+      listener_.request_topology();
+    }
+    connect_to_followers(response->session_count());
+    // The streams do not need a lease, and an invalidation may be waiting for them.
+    update_streams(leader_address, send_time, *response);
+    lease_duration_ = Duration(response->lease_duration_ns());
+    extend_lease(send_time);
+  } else {
+    // A refusal does not show whether events were lost.
+    attachment_.advance_epoch();
+  }
+  if (!response || !has_lease()) return renewals_.schedule_retry();
+  renewals_.reset_retries();
+}
+
+void Session::extend_lease(TimePoint send_time) {
+  const TimePoint serve_deadline = send_time + (lease_duration_ * kServePercent / 100);
+  // A lapsed lease resumes only after watch_lease() has finished the invalidation.
+  const bool is_invalidated = !is_serving_ && invalidation_lock_.get_used_count() == 0;
+  if (!is_open_ || !(has_lease() || is_invalidated) || loop_.get_time() >= serve_deadline) return;
+  listener_.handle_lease_extension(shard_id_,
+                                   send_time + (lease_duration_ * kWatchdogPercent / 100));
+  serve_deadline_ = serve_deadline;
+  if (!std::exchange(is_serving_, true)) state_changed_.notify_all();
 }
 
 // A new leader announces itself on these connections, and needs no handshakes before it serves.
 void Session::connect_to_followers(uint32_t session_count) {
   const TimePoint now = loop_.get_time();
   const Duration period = session_count * kFollowerConnectionInterval;
-  const auto draw_time = [&] {
-    return now + Duration(loop_.generate_random() % (period.count() + 1));
-  };
+  const auto draw_time = [&] { return now + generate_jitter(loop_, period); };
   // In a small cluster, that is before the next renewal.
   if (!follower_connection_time_) follower_connection_time_ = draw_time();
-  if (*follower_connection_time_ > now + (lease_duration_ / kRenewalsPerLease)) return;
+  if (*follower_connection_time_ > now + RenewalSchedule::get_interval(lease_duration_)) return;
   leader_.prepare_connections();
   follower_connection_time_ = draw_time();
 }
@@ -273,12 +250,6 @@ Task<> Session::stop_serving() {
   if (was_serving) co_await listener_.invalidate_shard(shard_id_);
 }
 
-void Session::request_renewal() {
-  unsequenced_lookups_.mark_all_unsent();
-  is_renewal_requested_ = true;
-  renewal_requested_.notify_all();
-}
-
 void Session::abandon(std::string_view reason) {
   if (!std::exchange(is_open_, false)) return;
   if (!is_closing_) {
@@ -298,7 +269,8 @@ void Session::abandon(std::string_view reason) {
   }
   listener_.handle_session_end(shard_id_);
   state_changed_.notify_all();
-  request_renewal();
+  attachment_ended_.notify_all();
+  renewals_.stop_renewals();
 }
 
 Task<> Session::close() {
@@ -306,10 +278,6 @@ Task<> Session::close() {
   abandon("shutdown");
   state_changed_.notify_all();
   while (!is_closed_) co_await state_changed_.wait();
-}
-
-void Session::handle_disconnect(const Address& address) {
-  if (stream_address_ == address) request_renewal();
 }
 
 // ---- Chunk identifiers ----

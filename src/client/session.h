@@ -9,6 +9,8 @@
 #include <vector>
 
 #include "base/metrics.h"
+#include "client/renewal_sender.h"
+#include "client/stream_attachment.h"
 #include "client/unsequenced_lookups.h"
 #include "protocol/session.pb.h"
 #include "rpc/leader_client.h"
@@ -33,6 +35,8 @@ class SessionListener {
   // As KernelCache::set_lease_deadline() and KernelCache::invalidate_shard().
   virtual void handle_lease_extension(ShardId shard_id, TimePoint deadline) = 0;
   virtual Task<> invalidate_shard(ShardId shard_id) = 0;
+  // A leader has a newer topology, or no leader answers.
+  virtual void request_topology() = 0;
 };
 
 // The client's connection to one shard: the request and event streams of session.proto, and the
@@ -48,7 +52,7 @@ class Session {
   // empty.
   Session(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics, const ClusterConfig& config,
           ShardId shard_id, std::string client_name, SessionListener& listener,
-          proto::SessionHandle previous_handle);
+          RenewalSchedule& renewal_schedule, proto::SessionHandle previous_handle);
 
   // True if capabilities may be used at this moment.
   bool has_lease() const;
@@ -64,24 +68,32 @@ class Session {
   // kSessionFenced if the session ends first, in which case the outcome is unknown.
   Task<Result<proto::OperationReply>> submit(proto::SessionRequest request,
                                              ReplyHandler handle_reply = {},
-                                             bool must_be_logged = false);
-  // Like submit(), but first waits for a lease and for a bound on the outstanding requests, and
-  // retries while the shard is overloaded.
+                                             bool must_be_logged = false) {
+    return submit_with_credit(std::move(request), std::move(handle_reply), must_be_logged, {});
+  }
+  // Like submit(), but first waits for a credit and a lease, and retries after kOverloaded.
   Task<Result<proto::OperationReply>> execute(proto::SessionRequest request,
                                               ReplyHandler handle_reply = {},
                                               bool must_be_logged = false);
   // Appends a request that has no reply. Has no effect between sessions.
-  void post(proto::SessionRequest request);
+  void post(proto::SessionRequest request) { append_request(std::move(request), {}); }
 
   // Sends an unlogged query until a leader answers. Fails with kSessionFenced if the session ends.
   template <typename Response, typename Request>
   Task<Result<Response>> query(Request request) {
+    Backoff backoff = make_backoff();
+    Duration timeout = 4 * renewals_.get_answer_timeout();
     for (const uint64_t generation = generation_; is_open_ && generation == generation_;) {
       *request.mutable_session() = handle_;
-      auto reply = co_await leader_.call<Response>(request, {.timeout = get_call_timeout()});
-      if (reply) co_return std::move(reply->body);
-      if (!is_transient(reply.error())) co_return tl::unexpected(reply.error());
-      co_await sleep_for(loop_, kRetryDelay);
+      const Promise<std::optional<Result<Reply<Response>>>> outcome(loop_);
+      TaskScope attempt;
+      attempt.spawn(call_leader<Response>(request, timeout, &backoff, outcome));
+      attempt.spawn(end_with_attachment(outcome));
+      auto reply = co_await outcome.wait();
+      if (!reply) continue;
+      if (*reply) co_return std::move((*reply)->body);
+      if (!is_transient(reply->error())) co_return tl::unexpected(reply->error());
+      if (has_error(*reply, ErrorCode::kTimeout)) timeout = std::min(2 * timeout, kMaxCallTimeout);
     }
     co_return make_fenced_error();
   }
@@ -95,7 +107,7 @@ class Session {
   Task<> close();
 
   void handle_events(const proto::SessionEvents& events);
-  void handle_disconnect(const Address& address);
+  void handle_disconnect(const Address& address) { renewals_.handle_disconnect(address); }
 
  private:
   struct PendingReply {
@@ -104,29 +116,61 @@ class Session {
     Promise<Result<proto::OperationReply>> promise;
   };
 
-  static constexpr Duration kRetryDelay = 50ms;
+  struct UnacceptedRequest {
+    uint64_t get_sequence() const { return request.sequence(); }
+
+    proto::SessionRequest request;
+    Semaphore::Permit credit;
+  };
+
+  static constexpr Duration kMaxCallTimeout = 8s;
+
+  // A transient error is reported after the delay of the retry.
+  template <typename Response, typename Request, typename Outcome>
+  Task<> call_leader(Request request, Duration timeout, Backoff* backoff,
+                     Promise<Outcome> outcome) {
+    auto reply = co_await leader_.call<Response>(std::move(request), {.timeout = timeout});
+    if (!reply && is_transient(reply.error())) co_await sleep_for(loop_, backoff->take_delay());
+    outcome.set_value(std::move(reply));
+  }
+  template <typename Outcome>
+  Task<> end_with_attachment(Promise<Outcome> outcome) {
+    co_await attachment_ended_.wait();
+    outcome.set_value(std::nullopt);
+  }
 
   static bool is_transient(const Error& error);
   tl::unexpected<Error> make_fenced_error() const;
-  Duration get_call_timeout() const;
+  Backoff make_backoff() const;
   uint64_t get_chunk_watermark() const;
   bool was_paused() const;
 
   Task<> run_sessions();
   Task<> open_session();
   Task<> close_session();
-  Task<> renew_lease();
-  Task<> wait_until_renewal_is_due(TimePoint last_send_time);
+  proto::RenewSessionRequest make_renewal();
+  void handle_renewal(const Address& leader_address, TimePoint send_time,
+                      const Result<proto::RenewSessionResponse>& response);
+  void extend_lease(TimePoint send_time);
   void connect_to_followers(uint32_t session_count);
   Task<> watch_lease();
   Task<> stop_serving();
-  void request_renewal();
 
   bool can_bypass_stream(const proto::SessionRequest& request) const;
-  uint64_t post_unsequenced(proto::SessionRequest request);
-  void schedule_send();
-  Task<> send_after_delay();
+  Task<Result<proto::OperationReply>> submit_with_credit(proto::SessionRequest request,
+                                                         ReplyHandler handle_reply,
+                                                         bool must_be_logged,
+                                                         Semaphore::Permit credit);
+  void append_request(proto::SessionRequest request, Semaphore::Permit credit);
+  void update_streams(const Address& leader_address, TimePoint renewal_send_time,
+                      const proto::RenewSessionResponse& response);
+  void set_credits(const proto::SessionCredits& credits);
+  Duration get_pacing_delay() const;
+  void schedule_send(Duration delay);
+  Task<> send_at(TimePoint send_time);
   void send_requests();
+  proto::SessionRequests make_message() const;
+  bool send_message(const proto::SessionRequests& message);
   void drop_accepted_requests(uint64_t accepted_sequence);
   void process_reply(const proto::OperationReply& reply);
   void process_unlogged_reply(const proto::UnloggedReply& unlogged);
@@ -140,6 +184,7 @@ class Session {
   Counter& lost_session_count_;
   Counter& lease_lapse_count_;
   Counter& request_count_;
+  Counter& attachment_count_;
 
   // The open session or, between sessions, the one that remains to be closed (session_id 0: none).
   proto::SessionHandle handle_;
@@ -155,18 +200,20 @@ class Session {
   bool is_serving_ = false;
   TimePoint serve_deadline_;
   TimePoint last_watch_time_;
-  // Of the first request with an operation since the last renewal or event.
-  std::optional<TimePoint> unanswered_request_time_;
   std::optional<TimePoint> follower_connection_time_;
-  bool is_renewal_requested_ = false;
-  uint32_t failed_call_count_ = 0;
   Condition state_changed_;
-  Condition renewal_requested_;
   Semaphore invalidation_lock_;
+  RenewalSender renewals_;
 
   // The leader that confirmed the last renewal.
   std::optional<Address> stream_address_;
-  std::deque<proto::SessionRequest> unaccepted_requests_;
+  StreamAttachment attachment_;
+  Condition attachment_ended_;
+  // A request keeps its credit until the shard has accepted or answered it.
+  Semaphore credits_;
+  Duration send_interval_{};
+  TimePoint last_send_time_;
+  std::deque<UnacceptedRequest> unaccepted_requests_;
   uint64_t last_request_sequence_ = 0;
   uint64_t sent_request_sequence_ = 0;
   // The last request that a lookup must not overtake.
@@ -174,7 +221,7 @@ class Session {
   uint64_t last_release_sequence_ = 0;
   UnsequencedLookups unsequenced_lookups_;
   bool is_send_scheduled_ = false;
-  bool is_send_delayed_ = false;
+  TimePoint delayed_send_time_ = TimePoint::max();
   TimePoint batch_deadline_;
   std::map<uint64_t, PendingReply> pending_replies_;
   Semaphore request_slots_;

@@ -17,11 +17,8 @@ constexpr uint64_t kMaxUnacknowledgedEvents = 256;
 
 // ---- Request stream ----
 
-void Session::post(proto::SessionRequest request) {
+void Session::append_request(proto::SessionRequest request, Semaphore::Permit credit) {
   if (!is_open_) return;
-  if (request.operation_case() != proto::SessionRequest::OPERATION_NOT_SET) {
-    if (!unanswered_request_time_) unanswered_request_time_ = loop_.get_time();
-  }
   acknowledged_event_sequence_ = processed_event_sequence_;
   acknowledgement_time_ = loop_.get_time();
   posted_watermark_ = get_chunk_watermark();
@@ -37,30 +34,38 @@ void Session::post(proto::SessionRequest request) {
   const bool can_wait = is_batched_create || request.has_release() ||
                         (request.has_commit() && loop_.get_time() < batch_deadline_);
   if (request.has_release()) last_release_sequence_ = last_request_sequence_;
-  unaccepted_requests_.push_back(std::move(request));
-  if (!can_wait) return schedule_send();
-  if (!std::exchange(is_send_delayed_, true)) tasks_.spawn(send_after_delay());
-}
-
-Task<> Session::send_after_delay() {
-  co_await sleep_for(loop_, kMaxSendDelay);
-  is_send_delayed_ = false;
-  send_requests();
+  const Duration batching_delay = can_wait ? kMaxSendDelay : 0s;
+  schedule_send(credit ? get_pacing_delay() : batching_delay);
+  unaccepted_requests_.push_back({std::move(request), std::move(credit)});
 }
 
 bool Session::can_bypass_stream(const proto::SessionRequest& request) const {
-  return request.has_lookup() && (unaccepted_requests_.empty() ||
-                                  unaccepted_requests_.front().sequence() > last_ordered_sequence_);
+  return request.has_lookup() &&
+         (unaccepted_requests_.empty() ||
+          unaccepted_requests_.front().get_sequence() > last_ordered_sequence_);
 }
 
-uint64_t Session::post_unsequenced(proto::SessionRequest request) {
-  if (!unanswered_request_time_) unanswered_request_time_ = loop_.get_time();
-  request.set_acknowledged_event_sequence(processed_event_sequence_);
-  schedule_send();
-  return unsequenced_lookups_.add_lookup(std::move(request));
+void Session::set_credits(const proto::SessionCredits& credits) {
+  credits_.set_capacity(credits.window_size());
+  send_interval_ = credits.send_interval_ms() * 1ms;
 }
 
-void Session::schedule_send() {
+Duration Session::get_pacing_delay() const {
+  return send_interval_ > 0s ? last_send_time_ + send_interval_ - loop_.get_time() : 0s;
+}
+
+Task<> Session::send_at(TimePoint send_time) {
+  co_await sleep_for(loop_, send_time - loop_.get_time());
+  if (delayed_send_time_ == send_time) send_requests();
+}
+
+void Session::schedule_send(Duration delay) {
+  if (delay > 0s) {
+    const TimePoint send_time = loop_.get_time() + delay;
+    if (send_time >= delayed_send_time_ - kMaxSendDelay) return;
+    delayed_send_time_ = send_time;
+    return tasks_.spawn(send_at(send_time));
+  }
   if (std::exchange(is_send_scheduled_, true)) return;
   loop_.post([this] {
     is_send_scheduled_ = false;
@@ -68,18 +73,21 @@ void Session::schedule_send() {
   });
 }
 
-Task<Result<proto::OperationReply>> Session::submit(proto::SessionRequest request,
-                                                    ReplyHandler handle_reply,
-                                                    bool must_be_logged) {
+Task<Result<proto::OperationReply>> Session::submit_with_credit(proto::SessionRequest request,
+                                                                ReplyHandler handle_reply,
+                                                                bool must_be_logged,
+                                                                Semaphore::Permit credit) {
   const Promise<Result<proto::OperationReply>> promise(loop_);
   if (is_open_) {
     request_count_.Increment();
     listener_.add_link_hints(request);
     uint64_t sequence = last_request_sequence_ + 1;
     if (!must_be_logged && can_bypass_stream(request)) {
-      sequence = post_unsequenced(std::move(request));
+      request.set_acknowledged_event_sequence(processed_event_sequence_);
+      schedule_send(credit ? get_pacing_delay() : 0s);
+      sequence = unsequenced_lookups_.add_lookup(std::move(request), std::move(credit));
     } else {
-      post(std::move(request));
+      append_request(std::move(request), std::move(credit));
     }
     pending_replies_.emplace(sequence,
                              PendingReply{loop_.get_time(), std::move(handle_reply), promise});
@@ -93,39 +101,90 @@ Task<Result<proto::OperationReply>> Session::execute(proto::SessionRequest reque
                                                      ReplyHandler handle_reply,
                                                      bool must_be_logged) {
   const auto permit = co_await request_slots_.acquire();
-  while (true) {
+  for (Backoff backoff = make_backoff();;) {
+    Semaphore::Permit credit = co_await credits_.acquire();
     CAPFS_CO_RETURN_IF_ERROR(co_await wait_for_lease());
-    Result<proto::OperationReply> reply = co_await submit(request, handle_reply, must_be_logged);
+    Result<proto::OperationReply> reply =
+        co_await submit_with_credit(request, handle_reply, must_be_logged, std::move(credit));
     if (!has_error(reply, ErrorCode::kOverloaded)) co_return reply;
-    co_await sleep_for(loop_, kRetryDelay);
+    co_await sleep_for(loop_, backoff.take_delay());
   }
 }
 
+void Session::update_streams(const Address& leader_address, TimePoint renewal_send_time,
+                             const proto::RenewSessionResponse& response) {
+  if (attachment_.adopt_attachment(response.attachment_id())) {
+    attachment_count_.Increment();
+    sent_request_sequence_ = std::min(response.received_request_sequence(), last_request_sequence_);
+    unsequenced_lookups_.mark_all_unsent();
+    if (stream_address_) attachment_ended_.notify_all();
+  }
+  stream_address_ = leader_address;
+  if (attachment_.detect_loss(response.attachment_id(), response.sent_message_count())) {
+    renewals_.request_renewal();
+  }
+  // The renewal may have overtaken the missing message. An empty one cannot, so it shows a loss.
+  if (response.received_message_count() < attachment_.get_sent_message_count() &&
+      last_send_time_ <= renewal_send_time) {
+    send_message(make_message());
+  }
+
+  set_credits(response.credits());
+  drop_accepted_requests(response.accepted_request_sequence());
+  // Lookups that wait for other clients must not keep their credits.
+  if (!response.has_queued_requests()) {
+    unsequenced_lookups_.release_credits(response.received_message_count());
+  }
+  // An acknowledgement costs a log step, and the next request carries one anyway.
+  if ((processed_event_sequence_ != acknowledged_event_sequence_ &&
+       loop_.get_time() >= acknowledgement_time_ + lease_duration_) ||
+      get_chunk_watermark() != posted_watermark_) {
+    post({});
+  }
+  if (delayed_send_time_ == TimePoint::max()) send_requests();
+}
+
+proto::SessionRequests Session::make_message() const {
+  proto::SessionRequests message;
+  *message.mutable_session() = handle_;
+  attachment_.set_next_position(message);
+  message.set_has_backlog(credits_.get_waiter_count() > 0);
+  return message;
+}
+
+bool Session::send_message(const proto::SessionRequests& message) {
+  if (!stream_address_ || !endpoint_.send(*stream_address_, message)) return false;
+  attachment_.count_sent_message();
+  last_send_time_ = loop_.get_time();
+  renewals_.expect_events();
+  return true;
+}
+
 void Session::send_requests() {
+  delayed_send_time_ = TimePoint::max();
   if (was_paused()) abandon("the process was paused for longer than the lease");
   if (!stream_address_) return;
-  if (proto::SessionRequests lookups; unsequenced_lookups_.take_unsent(loop_.get_time(), lookups)) {
-    *lookups.mutable_session() = handle_;
-    endpoint_.send(*stream_address_, lookups);
+  if (proto::SessionRequests lookups = make_message();
+      unsequenced_lookups_.take_unsent(lookups) && !send_message(lookups)) {
+    unsequenced_lookups_.mark_all_unsent();
   }
   auto next = std::ranges::upper_bound(unaccepted_requests_, sent_request_sequence_, {},
-                                       &proto::SessionRequest::sequence);
+                                       &UnacceptedRequest::get_sequence);
   while (next != unaccepted_requests_.end()) {
-    proto::SessionRequests batch;
-    *batch.mutable_session() = handle_;
+    proto::SessionRequests batch = make_message();
     for (size_t byte_count = 0; next != unaccepted_requests_.end() && byte_count < kMaxRequestBytes;
          ++next) {
-      byte_count += next->ByteSizeLong();
-      *batch.add_requests() = *next;
+      byte_count += next->request.ByteSizeLong();
+      *batch.add_requests() = next->request;
     }
-    if (!endpoint_.send(*stream_address_, batch)) return;
-    sent_request_sequence_ = std::prev(next)->sequence();
+    if (!send_message(batch)) return;
+    sent_request_sequence_ = std::prev(next)->get_sequence();
   }
 }
 
 void Session::drop_accepted_requests(uint64_t accepted_sequence) {
   while (!unaccepted_requests_.empty() &&
-         unaccepted_requests_.front().sequence() <= accepted_sequence) {
+         unaccepted_requests_.front().get_sequence() <= accepted_sequence) {
     unaccepted_requests_.pop_front();
   }
 }
@@ -133,15 +192,23 @@ void Session::drop_accepted_requests(uint64_t accepted_sequence) {
 // ---- Event stream ----
 
 void Session::handle_events(const proto::SessionEvents& events) {
-  if (events.session_id() == 0 && events.should_renew()) return request_renewal();
+  if (events.session_id() == 0 && events.should_renew()) {
+    // A new leader also ends the delay before the next attempt to open or close a session.
+    return is_open_ ? renewals_.request_search() : state_changed_.notify_all();
+  }
   if (!is_open_ || events.session_id() != handle_.session_id()) return;
-  unanswered_request_time_.reset();
-  if (events.should_renew()) request_renewal();
+  if (events.should_renew()) return renewals_.request_renewal();
+  renewals_.record_events();
+  attachment_.count_received_message(events);
+  if (attachment_.detect_loss(events.attachment_id(), events.message_number())) {
+    renewals_.request_renewal();
+  }
+  set_credits(events.credits());
   drop_accepted_requests(events.accepted_request_sequence());
   for (const proto::SessionEvent& event : events.events()) {
     if (event.sequence() <= processed_event_sequence_) continue;
-    // A renewal makes the leader resend what is missing.
-    if (!is_open_ || event.sequence() != processed_event_sequence_ + 1) return request_renewal();
+    // A gap follows a lost message, so the next attachment fills it.
+    if (!is_open_ || event.sequence() != processed_event_sequence_ + 1) return;
     ++processed_event_sequence_;
     if (event.has_reply()) process_reply(event.reply());
     if (event.has_revoke()) listener_.handle_revoke(event.sequence(), event.revoke());

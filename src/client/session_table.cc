@@ -23,7 +23,7 @@ SessionTable::SessionTable(EventLoop& loop, RpcEndpoint& endpoint, Disk& disk, M
       config_(config),
       options_(options),
       listener_(listener),
-      record_lock_(loop, 1) {
+      renewal_schedule_(loop) {
   const auto content = read_checked_file(disk, kRecordPath, kRecordMagic, kRecordFormatVersion);
   if (!content || !record_.ParseFromString(*content) || options.instance_id.empty() ||
       record_.instance_id() != options.instance_id || record_.cluster_id() != config.cluster_id) {
@@ -55,7 +55,7 @@ Session& SessionTable::get_session(ShardId shard_id) {
   if (!session) {
     while (std::cmp_less_equal(record_.sessions_size(), shard_id)) record_.add_sessions();
     session = std::make_unique<Session>(loop_, endpoint_, metrics_, config_, shard_id,
-                                        options_.client_name, listener_,
+                                        options_.client_name, listener_, renewal_schedule_,
                                         record_.sessions(static_cast<int>(shard_id)));
   }
   return *session;
@@ -63,16 +63,19 @@ Session& SessionTable::get_session(ShardId shard_id) {
 
 void SessionTable::record_session(ShardId shard_id, const proto::SessionHandle& handle) {
   *record_.mutable_sessions(static_cast<int>(shard_id)) = handle;
-  tasks_.spawn(write_record());
+  is_record_stale_ = true;
+  if (tasks_.get_task_count() == 0) tasks_.spawn(write_record());
 }
 
 Task<> SessionTable::write_record() {
-  const auto permit = co_await record_lock_.acquire();
-  const Result<void> result = co_await run_offloaded(
-      loop_, WorkKind::kDisk, [disk = &disk_, content = record_.SerializeAsString()] {
-        return write_checked_file(*disk, kRecordPath, kRecordMagic, kRecordFormatVersion, content);
-      });
-  if (!result) spdlog::warn("cannot record the open sessions: {}", result.error().format());
+  while (std::exchange(is_record_stale_, false)) {
+    const Result<void> result = co_await run_offloaded(
+        loop_, WorkKind::kDisk, [disk = &disk_, content = record_.SerializeAsString()] {
+          return write_checked_file(*disk, kRecordPath, kRecordMagic, kRecordFormatVersion,
+                                    content);
+        });
+    if (!result) spdlog::warn("cannot record the open sessions: {}", result.error().format());
+  }
 }
 
 void SessionTable::abandon_sessions(std::string_view reason) {

@@ -38,7 +38,8 @@ class SessionTable {
   const ClientOptions& options_;
   SessionListener& listener_;
   proto::SessionFile record_;
-  Semaphore record_lock_;
+  bool is_record_stale_ = false;
+  RenewalSchedule renewal_schedule_;
   std::map<ShardId, std::unique_ptr<Session>> sessions_;
   TaskScope tasks_;
 };

@@ -2,17 +2,17 @@
 
 #include <map>
 
-#include "base/units.h"
+#include "base/async.h"
 #include "protocol/session.pb.h"
 
 namespace capfs {
 
-// The lookups of one session that are outside the request stream and have no reply yet. The shard
-// may drop them, so each is resent at growing intervals. The caller bounds their number.
+// The lookups of one session that are outside the request stream and have no reply yet. The caller
+// bounds their number.
 class UnsequencedLookups {
  public:
-  // Assigns the request's ID and returns it.
-  uint64_t add_lookup(proto::SessionRequest request);
+  // Assigns the request's ID and returns it. `credit` may be null.
+  uint64_t add_lookup(proto::SessionRequest request, Semaphore::Permit credit);
   // Returns the event sequence that the lookup acknowledged, or 0 for an unknown ID.
   uint64_t remove_lookup(uint64_t lookup_id);
   // Requires a known ID.
@@ -21,23 +21,24 @@ class UnsequencedLookups {
   }
   void clear() { lookups_.clear(); }
 
-  // Both make take_unsent() return lookups again.
+  // Makes take_unsent() return every lookup again.
   void mark_all_unsent();
-  void mark_overdue_unsent(TimePoint now);
-  // Appends the unsent lookups to `batch`. Returns false if there is none.
-  bool take_unsent(TimePoint now, proto::SessionRequests& batch);
+  // Appends the unsent lookups to `batch`, which has its message number. Returns false if there is
+  // none.
+  bool take_unsent(proto::SessionRequests& batch);
+  // Releases the credits of the lookups in the messages up to `message_number`.
+  void release_credits(uint64_t message_number);
 
  private:
   struct Lookup {
     proto::SessionRequest request;
-    TimePoint resend_time;
-    Duration resend_delay{};
-    bool is_sent = false;
+    Semaphore::Permit credit;
+    uint64_t message_number = 0;
   };
 
   std::map<uint64_t, Lookup> lookups_;
   uint64_t last_lookup_index_ = 0;
-  // No lookup with a lower ID is unsent.
+  // The lookups with a lower ID are sent.
   uint64_t first_unsent_id_ = 0;
 };
 

@@ -9,7 +9,7 @@
 namespace capfs {
 
 // The clients of a shard make about one handshake with each follower in this time.
-inline constexpr Duration kFollowerConnectionInterval = 20ms;
+inline constexpr Duration kFollowerConnectionInterval = 5ms;
 
 // Sends calls to the leader of one metadata shard. Owned by the endpoint's event loop, and must
 // outlive its calls.
@@ -66,6 +66,8 @@ class LeaderClient {
   const ClusterConfig& get_config() const { return config_; }
   // Returns the address of the presumed leader.
   const Address& get_address() const { return leader_address_; }
+  // Makes `address` the presumed leader.
+  void record_leader_reply(const Address& address);
   // False for the errors after which a call moves on, or should be repeated.
   static bool is_from_leader(const Error& error);
 
@@ -100,7 +102,6 @@ class LeaderClient {
 
   // Afterwards `addresses_` contains `leader_address_`.
   Result<void> update_addresses();
-  void record_leader_reply(const Address& address);
   Task<Result<Buffer>> call_untyped(const google::protobuf::MessageLite* request,
                                     google::protobuf::MessageLite* response, CallOptions options);
 

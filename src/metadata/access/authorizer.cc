@@ -77,6 +77,9 @@ Task<> Authorizer::authorize_message(const RequestContext* sender, proto::Sessio
   const SessionId session_id = message.session().session_id();
   google::protobuf::RepeatedPtrField<proto::SessionRequest> requests;
   requests.Swap(message.mutable_requests());
+  // The message counts as received only with its last part.
+  const uint64_t message_number = message.message_number();
+  message.clear_message_number();
   for (proto::SessionRequest& request : requests) {
     const auto may_depend_on_predecessor = [&] {
       return !request.has_lookup() && has_unapplied_predecessor(session_id, request.sequence());
@@ -104,6 +107,7 @@ Task<> Authorizer::authorize_message(const RequestContext* sender, proto::Sessio
     }
     *message.add_requests() = std::move(request);
   }
+  message.set_message_number(message_number);
   leader_.receive_requests(*sender, std::move(message));
 }
 

@@ -24,12 +24,43 @@ void send_renewal_hint(RpcEndpoint& endpoint, ConnectionId connection_id, ShardI
 }
 
 void EventSender::attach(const Session& session, ConnectionId connection_id,
-                         uint64_t received_event_sequence) {
-  const uint64_t last_sequence = session.events.get_last_sequence();
+                         const proto::RenewSessionRequest& request) {
   Attachment& attachment = attachments_[session.id];
-  attachment.connection_id = connection_id;
-  attachment.sent_sequence = std::min(received_event_sequence, last_sequence);
-  if (received_event_sequence < last_sequence) schedule(session.id);
+  if (attachment.connection_id == connection_id && !attachment.has_loss &&
+      request.attachment_epoch() != 0 && request.attachment_epoch() <= attachment.client_epoch) {
+    return;
+  }
+  const uint64_t last_sequence = session.events.get_last_sequence();
+  attachment = {.id = next_attachment_id_++,
+                .client_epoch = request.attachment_epoch(),
+                .connection_id = connection_id,
+                .sent_sequence = std::min(request.received_event_sequence(), last_sequence)};
+  if (attachment.sent_sequence < last_sequence) schedule(session.id);
+}
+
+void EventSender::describe_attachment(SessionId session_id,
+                                      proto::RenewSessionResponse& response) const {
+  const Attachment& attachment = attachments_.at(session_id);
+  response.set_attachment_id(attachment.id);
+  response.set_sent_message_count(attachment.sent_message_count);
+  response.set_received_message_count(attachment.received_message_count);
+}
+
+EventSender::MessageOrder EventSender::count_received_message(
+    const proto::SessionRequests& message) {
+  const auto entry = attachments_.find(message.session().session_id());
+  if (entry == attachments_.end() || entry->second.id != message.attachment_id()) {
+    return MessageOrder::kOtherAttachment;
+  }
+  uint64_t& message_count = entry->second.received_message_count;
+  const bool has_gap = message.message_number() > message_count + 1;
+  message_count = std::max(message_count, message.message_number());
+  return has_gap ? MessageOrder::kAfterGap : MessageOrder::kInOrder;
+}
+
+void EventSender::record_loss(SessionId session_id) {
+  const auto entry = attachments_.find(session_id);
+  if (entry != attachments_.end()) entry->second.has_loss = true;
 }
 
 bool EventSender::is_attached(SessionId session_id, ConnectionId connection_id) const {
@@ -55,21 +86,30 @@ void EventSender::add_unlogged_reply(SessionId session_id, proto::UnloggedReply 
   schedule(session_id);
 }
 
-void EventSender::flush() {
+void EventSender::flush(const CreditPolicy& credits) {
   for (const SessionId session_id : std::exchange(scheduled_ids_, {})) {
     const auto entry = attachments_.find(session_id);
-    if (entry != attachments_.end() && !send_events(*sessions_.find(session_id), entry->second)) {
+    if (entry == attachments_.end()) continue;
+    Attachment& attachment = entry->second;
+    const bool has_unlogged_replies = !attachment.unlogged_replies.empty();
+    if (!send_events(*sessions_.find(session_id), attachment,
+                     credits.get_credits(session_id, sessions_.get_sessions().size()))) {
+      attachment.has_loss |= has_unlogged_replies;
       failed_ids_.insert(session_id);
     }
   }
 }
 
-bool EventSender::send_events(const Session& session, Attachment& attachment) {
+bool EventSender::send_events(const Session& session, Attachment& attachment,
+                              const proto::SessionCredits& credits) {
   const EventStream& events = session.events;
   uint64_t sequence = std::max(attachment.sent_sequence, events.get_acknowledged_sequence());
   std::vector<proto::UnloggedReply> replies = std::exchange(attachment.unlogged_replies, {});
   do {
     proto::SessionEvents message = make_message(shard_id_, session.id);
+    message.set_attachment_id(attachment.id);
+    message.set_message_number(attachment.sent_message_count + 1);
+    *message.mutable_credits() = credits;
     message.set_accepted_request_sequence(session.accepted_request_sequence);
     for (size_t size = 0; sequence < events.get_last_sequence() && size < kMaxRequestBytes;) {
       *message.add_events() = events.get_event(++sequence);
@@ -83,6 +123,7 @@ bool EventSender::send_events(const Session& session, Attachment& attachment) {
       return false;
     }
     attachment.sent_sequence = sequence;
+    ++attachment.sent_message_count;
   } while (sequence < events.get_last_sequence());
   return true;
 }

@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "metadata/files/credit_policy.h"
 #include "metadata/files/session_table.h"
 #include "rpc/endpoint.h"
 
@@ -14,14 +15,28 @@ namespace capfs::files {
 void send_renewal_hint(RpcEndpoint& endpoint, ConnectionId connection_id, ShardId shard_id,
                        SessionId session_id);
 
-// Sends each session's events to the connection of its last renewal, during one term.
+// Holds the sessions' attachments during one term, and sends each session's events to the
+// connection of its last renewal. See RenewSessionRequest.
 class EventSender {
  public:
-  EventSender(RpcEndpoint& endpoint, ShardId shard_id, const SessionTable& sessions)
-      : endpoint_(endpoint), shard_id_(shard_id), sessions_(sessions) {}
+  // `first_attachment_id` is random, so that no other term has the same IDs.
+  EventSender(RpcEndpoint& endpoint, ShardId shard_id, const SessionTable& sessions,
+              uint64_t first_attachment_id)
+      : endpoint_(endpoint),
+        shard_id_(shard_id),
+        sessions_(sessions),
+        next_attachment_id_(first_attachment_id) {}
 
-  // Directs the events after `received_event_sequence` to `connection_id`.
-  void attach(const Session& session, ConnectionId connection_id, uint64_t received_event_sequence);
+  // Keeps the session's attachment if it is intact. Otherwise starts one and resends the events.
+  void attach(const Session& session, ConnectionId connection_id,
+              const proto::RenewSessionRequest& request);
+  void describe_attachment(SessionId session_id, proto::RenewSessionResponse& response) const;
+
+  enum class MessageOrder : uint8_t { kInOrder, kAfterGap, kOtherAttachment };
+  MessageOrder count_received_message(const proto::SessionRequests& message);
+  // Makes the next renewal start a new attachment, because something was lost or dropped.
+  void record_loss(SessionId session_id);
+
   bool is_attached(SessionId session_id, ConnectionId connection_id) const;
   std::optional<ConnectionId> find_connection(SessionId session_id) const;
   // Forgets a session that has ended, and sends a renewal hint.
@@ -34,20 +49,27 @@ class EventSender {
   // Schedules the sessions whose connection refused a message.
   void schedule_retries() { scheduled_ids_.merge(std::exchange(failed_ids_, {})); }
   bool has_scheduled_sessions() const { return !scheduled_ids_.empty(); }
-  void flush();
+  void flush(const CreditPolicy& credits);
 
  private:
   struct Attachment {
+    uint64_t id = 0;
+    uint64_t client_epoch = 0;
     ConnectionId connection_id = 0;
     uint64_t sent_sequence = 0;
+    uint64_t sent_message_count = 0;
+    uint64_t received_message_count = 0;
+    bool has_loss = false;
     std::vector<proto::UnloggedReply> unlogged_replies;
   };
 
-  bool send_events(const Session& session, Attachment& attachment);
+  bool send_events(const Session& session, Attachment& attachment,
+                   const proto::SessionCredits& credits);
 
   RpcEndpoint& endpoint_;
   ShardId shard_id_;
   const SessionTable& sessions_;
+  uint64_t next_attachment_id_;
   absl::flat_hash_map<SessionId, Attachment> attachments_;
   std::set<SessionId> scheduled_ids_;
   std::set<SessionId> failed_ids_;

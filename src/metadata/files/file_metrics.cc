@@ -46,6 +46,9 @@ constexpr std::array kStatisticCounters{
 
 FileMetrics::FileMetrics(Metrics& metrics, ShardId shard_id) {
   const Metrics::Labels labels{{"shard", std::to_string(shard_id)}};
+  overload_gauge_ =
+      &metrics.add_gauge("capfs_shard_overloaded",
+                         "1 while the leader withholds credits or renewals are late", labels);
   for (const Series& series : kEventCounters) {
     event_counters_.push_back(&metrics.add_counter(series.name, series.help, labels));
   }

@@ -24,8 +24,10 @@ class FileMetrics {
   void count_event(Event event, uint64_t event_count = 1);
   // Every replica exports the shard's statistics as far as it has applied the log.
   void set_statistics(const proto::GetShardStatisticsResponse& statistics);
+  void set_overloaded(bool is_overloaded) { overload_gauge_->Set(is_overloaded ? 1 : 0); }
 
  private:
+  Gauge* overload_gauge_ = nullptr;
   std::vector<Counter*> event_counters_;
   std::vector<Gauge*> statistic_gauges_;
   std::vector<Counter*> statistic_counters_;

@@ -233,7 +233,9 @@ class FileService : public ReplicatedService {
   Task<Result<proto::GetShardStatisticsResponse>> serve_statistics(
       RequestContext /*caller*/, proto::GetShardStatisticsRequest /*request*/) {
     CAPFS_CO_RETURN_IF_ERROR(leader_.check_leading());
-    co_return get_statistics(state_);
+    proto::GetShardStatisticsResponse statistics = get_statistics(state_);
+    statistics.set_is_overloaded(leader_.is_overloaded());
+    co_return statistics;
   }
 
   ReplicaContext& context_;

@@ -5,20 +5,66 @@
 #include <set>
 
 namespace capfs::files {
+namespace {
+
+// A session that is silent for this many leases is evicted however late the others' renewals are.
+constexpr int kMaxSilentLeaseCount = 3;
+// Fewer late or silent sessions more probably show a fault of those clients.
+constexpr size_t kMinLateSessionCount = 4;
+constexpr size_t kMinLateSessionPercent = 10;
+constexpr size_t kMinSilentSessionCount = 16;
+
+}  // namespace
+
+Duration LeaseTracker::get_clock_step() const {
+  return std::min(loop_.get_time() - advance_time_, 4 * get_tick_interval(lease_duration_));
+}
 
 Duration LeaseTracker::get_elapsed_time() const {
-  const Duration max_step = 4 * get_tick_interval(lease_duration_);
-  return elapsed_time_ + std::min(loop_.get_time() - advance_time_, max_step);
+  return are_renewals_late_ ? elapsed_time_ : elapsed_time_ + get_clock_step();
 }
 
 void LeaseTracker::advance_clock() {
   elapsed_time_ = get_elapsed_time();
+  running_time_ += get_clock_step();
   advance_time_ = loop_.get_time();
+  are_renewals_late_ = detect_late_renewals();
+}
+
+bool LeaseTracker::detect_late_renewals() const {
+  size_t recent_count = 0;
+  size_t late_count = 0;
+  for (const auto& [session_id, lease] : leases_) {
+    if (running_time_ - lease.renewal_time > lease_duration_ / 2) continue;
+    ++recent_count;
+    if (lease.was_renewal_late) ++late_count;
+  }
+  if (recent_count == 0) return leases_.size() >= kMinSilentSessionCount;
+  return late_count >= std::max(kMinLateSessionCount, recent_count * kMinLateSessionPercent / 100);
+}
+
+proto::LeaderTime LeaseTracker::get_leader_time() const {
+  proto::LeaderTime time;
+  time.set_term_id(term_id_);
+  time.set_time_ns((loop_.get_time() - term_start_time_).count());
+  return time;
+}
+
+// Returns the delay of `request` plus that of the response before it, or 0 if it is unknown.
+Duration LeaseTracker::measure_delay(const proto::RenewSessionRequest& request) const {
+  const proto::LeaderTime& send_time = request.earliest_send_time();
+  const uint64_t now_ns = get_leader_time().time_ns();
+  if (send_time.term_id() != term_id_ || send_time.time_ns() >= now_ns) return 0s;
+  return Duration(now_ns - send_time.time_ns());
 }
 
 void LeaseTracker::add_session(SessionId session_id) {
+  if (leases_.contains(session_id)) return;
   const Duration now = get_elapsed_time();
-  leases_.try_emplace(session_id, Lease{.start = now, .expiry = now + lease_duration_});
+  leases_[session_id] = {.start = now,
+                         .expiry = now + lease_duration_,
+                         .renewal_time = running_time_,
+                         .request_deadline = loop_.get_time() + lease_duration_};
 }
 
 void LeaseTracker::start_event_timer(SessionId session_id, uint64_t event_sequence) {
@@ -48,26 +94,41 @@ Result<void> LeaseTracker::renew(const proto::RenewSessionRequest& request,
                       "for lease_duration={}ms",
                       session_id, *stuck_inode_id, lease_duration_ / 1ms);
   }
+  const Duration delay = measure_delay(request);
+  lease.request_deadline =
+      std::max(lease.request_deadline, loop_.get_time() - delay + lease_duration_);
   lease.expiry = get_elapsed_time() + lease_duration_;
+  lease.renewal_time = running_time_;
+  lease.was_renewal_late = delay > lease_duration_ / 10;
   return {};
 }
 
 Result<void> LeaseTracker::check_renewable(SessionId session_id) const {
-  if (has_valid_lease(session_id) && leases_.at(session_id).is_renewable) return {};
+  const auto entry = leases_.find(session_id);
+  if (entry != leases_.end() && entry->second.is_renewable &&
+      !has_expired(entry->second, get_elapsed_time())) {
+    return {};
+  }
   return make_error(ErrorCode::kBusy, "session_id={} has an expired lease or is about to end",
                     session_id);
 }
 
-bool LeaseTracker::has_valid_lease(SessionId session_id) const {
+bool LeaseTracker::has_expired(const Lease& lease, Duration elapsed_time) const {
+  return elapsed_time >= lease.expiry ||
+         running_time_ - lease.renewal_time >= kMaxSilentLeaseCount * lease_duration_;
+}
+
+// Real time is the fastest of the clocks, so the deadline never follows the expiry.
+bool LeaseTracker::may_propose_requests(SessionId session_id) const {
   const auto entry = leases_.find(session_id);
-  return entry != leases_.end() && get_elapsed_time() < entry->second.expiry;
+  return entry != leases_.end() && loop_.get_time() < entry->second.request_deadline;
 }
 
 std::vector<SessionId> LeaseTracker::list_evictable_sessions() const {
   const Duration now = get_elapsed_time();
   std::vector<SessionId> session_ids;
   for (const auto& [session_id, lease] : leases_) {
-    if (now >= lease.expiry && !lease.is_eviction_queued) session_ids.push_back(session_id);
+    if (has_expired(lease, now) && !lease.is_eviction_queued) session_ids.push_back(session_id);
   }
   return session_ids;
 }

@@ -12,17 +12,22 @@ namespace capfs::files {
 
 // The lease timers of one term of leadership. An expired lease is never renewed.
 //
-// The timers use a clock that stops when advance_clock() is overdue, so the time for which the
-// leader was paused or stalled counts against no client. That only lengthens leases at the
-// authority, which is safe.
+// Leases expire by a clock that stops while the leader is paused or stalled, and while the renewals
+// of many clients are late. That only lengthens leases at the authority, which is safe. But a
+// session's requests are proposed only within one lease of real time after its last renewal.
 class LeaseTracker {
  public:
   LeaseTracker(EventLoop& loop, Duration lease_duration)
-      : loop_(loop), lease_duration_(lease_duration), advance_time_(loop.get_time()) {}
+      : loop_(loop),
+        lease_duration_(lease_duration),
+        term_id_(loop.generate_random()),
+        term_start_time_(loop.get_time()) {}
 
   static Duration get_tick_interval(Duration lease_duration) { return lease_duration / 40; }
   // Call once per tick interval.
   void advance_clock();
+  bool are_renewals_late() const { return are_renewals_late_; }
+  proto::LeaderTime get_leader_time() const;
 
   // Starts a full lease, unless the session is already known.
   void add_session(SessionId session_id);
@@ -47,8 +52,8 @@ class LeaseTracker {
     return std::max(leases_.at(session_id).expiry - get_elapsed_time(), Duration(0));
   }
 
-  // False for an unknown session.
-  bool has_valid_lease(SessionId session_id) const;
+  // False for an unknown session. Only renew() makes it true again.
+  bool may_propose_requests(SessionId session_id) const;
   // Returns the sessions with an expired lease and no queued eviction.
   std::vector<SessionId> list_evictable_sessions() const;
 
@@ -56,18 +61,32 @@ class LeaseTracker {
   struct Lease {
     Duration start{};
     Duration expiry{};
+    // Of the last renewal's receipt, by `running_time_`.
+    Duration renewal_time{};
+    bool was_renewal_late = false;
+    TimePoint request_deadline;
     bool is_renewable = true;
     bool is_eviction_queued = false;
     // When each revoke or glimpse was sent or last reported as progressing, by event sequence.
     std::map<uint64_t, Duration> progress_times;
   };
 
+  Duration get_clock_step() const;
   Duration get_elapsed_time() const;
+  Duration measure_delay(const proto::RenewSessionRequest& request) const;
+  bool detect_late_renewals() const;
+  bool has_expired(const Lease& lease, Duration elapsed_time) const;
 
   EventLoop& loop_;
   Duration lease_duration_;
-  TimePoint advance_time_;
-  Duration elapsed_time_{};  // As of `advance_time_`.
+  uint64_t term_id_;
+  TimePoint term_start_time_;
+  TimePoint advance_time_ = term_start_time_;
+  // Both are as of `advance_time_` and omit the leader's pauses. The second, by which leases
+  // expire, also omits the time in which renewals were late.
+  Duration running_time_{};
+  Duration elapsed_time_{};
+  bool are_renewals_late_ = false;
   std::map<SessionId, Lease> leases_;
 };
 

@@ -6,9 +6,9 @@
 namespace capfs::files {
 namespace {
 
-// Queued lookups and unconfirmed replies. The loop serves this many in well under the delay after
-// which a client resends.
-constexpr size_t kMaxPendingCount = 16384;
+// Queued lookups and unconfirmed replies. Clients that respect their credits stay below it.
+constexpr size_t kMaxPendingCount = 131072;
+constexpr size_t kLongQueueCount = 8192;
 constexpr size_t kSliceLookupCount = 128;
 // Above the size of a lookup of the longest name.
 constexpr size_t kMaxLookupBytes = kKiB;
@@ -28,30 +28,37 @@ LookupServer::LookupServer(ReplicaContext& context, const FileState& state, File
   tasks_.spawn(serve_queued_lookups());
 }
 
-void LookupServer::add_lookup(SessionId session_id, proto::SessionRequest request) {
+bool LookupServer::add_lookup(SessionId session_id, proto::SessionRequest request) {
   if (queued_lookups_.size() + unconfirmed_count_ >= kMaxPendingCount ||
       request.ByteSizeLong() > kMaxLookupBytes) {
     metrics_.count_event(FileMetrics::Event::kDroppedRequest);
-    return;
+    return false;
   }
   queued_lookups_.emplace_back(session_id, std::move(request));
   lookups_queued_.notify_all();
+  return true;
 }
+
+bool LookupServer::has_long_queue() const { return queued_lookups_.size() > kLongQueueCount; }
 
 Task<> LookupServer::serve_queued_lookups() {
   while (true) {
     co_await (queued_lookups_.empty() ? lookups_queued_.wait()
                                       : yield_to_loop(context_.get_loop()));
-    for (size_t count = 0; count < kSliceLookupCount && !queued_lookups_.empty(); ++count) {
-      auto& [session_id, request] = queued_lookups_.front();
-      if (const Session* session = state_.get_tables().sessions.find(session_id)) {
-        serve_lookup(*session, std::move(request));
-      }
-      queued_lookups_.pop_front();
-    }
+    if (!co_await context_.run_with_store([this] { serve_slice(); })) co_return;
     if (!unconfirmed_replies_.empty()) {
       tasks_.spawn(send_after_confirmation(std::exchange(unconfirmed_replies_, {})));
     }
+  }
+}
+
+void LookupServer::serve_slice() {
+  for (size_t count = 0; count < kSliceLookupCount && !queued_lookups_.empty(); ++count) {
+    auto& [session_id, request] = queued_lookups_.front();
+    if (const Session* session = state_.get_tables().sessions.find(session_id)) {
+      serve_lookup(*session, std::move(request));
+    }
+    queued_lookups_.pop_front();
   }
 }
 

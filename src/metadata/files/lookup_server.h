@@ -25,14 +25,16 @@ class LookupServer {
   LookupServer(ReplicaContext& context, const FileState& state, FileMetrics& metrics,
                Handlers handlers);
 
-  // Drops `request` if the queue is full. The client resends it.
-  void add_lookup(SessionId session_id, proto::SessionRequest request);
+  // Returns false, and drops `request`, if the queue is full or `request` is too large.
+  bool add_lookup(SessionId session_id, proto::SessionRequest request);
+  bool has_long_queue() const;
   UnloggedHolders& get_holders() { return holders_; }
 
  private:
   using Reply = std::pair<SessionId, proto::UnloggedReply>;
 
   Task<> serve_queued_lookups();
+  void serve_slice();
   void serve_lookup(const Session& session, proto::SessionRequest request);
   bool grant_unlogged(const Session& session, const proto::SessionRequest& request);
   bool can_fail_unlogged(const Session& session, const proto::SessionRequest& request) const;

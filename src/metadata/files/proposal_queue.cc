@@ -21,8 +21,8 @@ constexpr size_t kBytesPerCost = 128;
 constexpr size_t kMaxProposedCost = 2048;
 constexpr size_t kMinProposedCost = 16;
 constexpr Duration kMaxApplyDuration = 100ms;
-// The loop applies this in less than the delay after which a client resends a lookup.
-constexpr size_t kMaxUnsequencedCost = 8192;
+// The largest window, and its repetition in a new attachment.
+constexpr size_t kMaxSessionUnsequencedCount = 2 * kMaxWaitingRequests;
 // A shorter delay saves less than its timer costs.
 constexpr Duration kMinBatchingDelay = 50us;
 constexpr Duration kMaxBatchingDelay = 500us;
@@ -67,13 +67,11 @@ ProposalQueue::Admission ProposalQueue::add_request(const Session& session,
 
 ProposalQueue::Admission ProposalQueue::add_unsequenced_lookup(SessionId session_id,
                                                                proto::SessionRequest request) {
-  // Without the exception, sessions that wait to resend would starve behind those that are served.
-  if (unsequenced_cost_ >= kMaxUnsequencedCost && streams_[session_id].queued_bytes > 0) {
-    return Admission::kQueueFull;
-  }
+  size_t& lookup_count = streams_[session_id].unsequenced_count;
+  if (is_full() || lookup_count >= kMaxSessionUnsequencedCount) return Admission::kQueueFull;
+  ++lookup_count;
   add_request_step(session_id, std::move(request));
   steps_.back().is_unsequenced = true;
-  unsequenced_cost_ += steps_.back().cost;
   return Admission::kQueued;
 }
 
@@ -116,6 +114,34 @@ uint64_t ProposalQueue::get_received_sequence(const Session& session) const {
                   entry == streams_.end() ? 0 : entry->second.received_sequence);
 }
 
+bool ProposalQueue::has_queued_requests(SessionId session_id) const {
+  const auto stream = streams_.find(session_id);
+  return stream != streams_.end() && stream->second.queued_bytes > 0;
+}
+
+void ProposalQueue::release_held_requests(SessionId session_id) {
+  std::vector<Step> steps = std::exchange(streams_[session_id].held_steps, {});
+  for (const Step& step : steps) queued_cost_ += step.cost;
+  steps_.insert(steps_.begin(), std::move_iterator(steps.begin()), std::move_iterator(steps.end()));
+}
+
+void ProposalQueue::drop_held_requests(SessionId session_id) {
+  for (const Step& step : std::exchange(streams_[session_id].held_steps, {})) uncharge_step(step);
+}
+
+void ProposalQueue::uncharge_step(const Step& step) {
+  queued_bytes_ -= step.get_charged_bytes();
+  const auto stream = streams_.find(step.requesting_session_id);
+  if (stream == streams_.end()) return;
+  stream->second.queued_bytes -= step.get_charged_bytes();
+  if (step.is_unsequenced) --stream->second.unsequenced_count;
+}
+
+void ProposalQueue::remove_session(SessionId session_id) {
+  drop_held_requests(session_id);
+  streams_.erase(session_id);
+}
+
 void ProposalQueue::add_open_session(const SessionIdentity& identity) {
   proto::FileCommand command;
   *command.add_steps()->mutable_open_session() = identity;
@@ -124,6 +150,7 @@ void ProposalQueue::add_open_session(const SessionIdentity& identity) {
 
 void ProposalQueue::add_end_session(SessionId session_id, bool is_eviction) {
   if (std::exchange(streams_[session_id].is_ending, true)) return;
+  drop_held_requests(session_id);
   proto::FileCommand::EndSession& end = ends_.emplace_back();
   end.set_session_id(session_id);
   end.set_is_eviction(is_eviction);
@@ -147,6 +174,7 @@ void ProposalQueue::add_step(SessionId requesting_session_id, const proto::FileC
                     .cost = 1 + (bytes.size() / kBytesPerCost) + (sibling_count / 2),
                     .bytes = std::move(bytes)});
   queued_bytes_ += steps_.back().get_charged_bytes();
+  queued_cost_ += steps_.back().cost;
 }
 
 size_t ProposalQueue::get_max_proposed_cost() const {
@@ -161,9 +189,8 @@ bool ProposalQueue::can_propose_steps() const {
 
 // An end follows the requests of its session.
 bool ProposalQueue::can_propose_end(size_t end_index) const {
-  if (proposed_end_count_ > 0 || end_index >= ends_.size()) return false;
-  const auto stream = streams_.find(ends_[end_index].session_id());
-  return stream == streams_.end() || stream->second.queued_bytes == 0;
+  return proposed_end_count_ == 0 && end_index < ends_.size() &&
+         !has_queued_requests(ends_[end_index].session_id());
 }
 
 ProposalQueue::Batch ProposalQueue::build_batch(const LeaseTracker& leases,
@@ -185,20 +212,28 @@ ProposalQueue::Batch ProposalQueue::build_batch(const LeaseTracker& leases,
          batch.cost < get_max_batch_cost()) {
     const Step& step = steps_[batch.step_count++];
     batch.cost += step.cost;
-    if (step.requesting_session_id == 0 || leases.has_valid_lease(step.requesting_session_id)) {
+    if (step.requesting_session_id == 0 ||
+        leases.may_propose_requests(step.requesting_session_id)) {
       batch.command += step.bytes;
+    } else {
+      batch.held_step_indices.insert(batch.step_count - 1);
     }
   }
   return batch;
 }
 
 void ProposalQueue::record_proposal(const Batch& batch, TimePoint now) {
-  for (size_t count = 0; count < batch.step_count; ++count) {
-    const Step& step = steps_.front();
-    queued_bytes_ -= step.get_charged_bytes();
-    if (step.is_unsequenced) unsequenced_cost_ -= step.cost;
-    const auto stream = streams_.find(step.requesting_session_id);
-    if (stream != streams_.end()) stream->second.queued_bytes -= step.get_charged_bytes();
+  for (size_t index = 0; index < batch.step_count; ++index) {
+    Step& step = steps_.front();
+    queued_cost_ -= step.cost;
+    const auto stream = batch.held_step_indices.contains(index)
+                            ? streams_.find(step.requesting_session_id)
+                            : streams_.end();
+    if (stream == streams_.end() || stream->second.is_ending) {
+      uncharge_step(step);
+    } else {
+      stream->second.held_steps.push_back(std::move(step));
+    }
     steps_.pop_front();
   }
   ends_.erase(ends_.begin(), ends_.begin() + static_cast<ptrdiff_t>(batch.end_count));

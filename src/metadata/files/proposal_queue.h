@@ -33,7 +33,10 @@ class ProposalQueue {
   // Returns the session's outstanding revokes and glimpses, by event sequence, without those whose
   // answer has arrived and waits for the log.
   std::map<uint64_t, InodeId> list_unanswered_events(SessionId session_id);
-  void remove_session(SessionId session_id) { streams_.erase(session_id); }
+  bool has_queued_requests(SessionId session_id) const;
+  // Queues again the requests that waited for a renewal. Call as soon as they may be proposed.
+  void release_held_requests(SessionId session_id);
+  void remove_session(SessionId session_id);
 
   // Has no effect if the end of that session is already queued or proposed.
   void add_end_session(SessionId session_id, bool is_eviction);
@@ -41,15 +44,18 @@ class ProposalQueue {
   void add_open_session(const SessionIdentity& identity);
   void add_transaction_step(const proto::FileCommand::Step& step);
   bool is_full() const;
+  // True if more is queued than keeps the replicas busy.
+  bool is_long() const { return queued_cost_ > 2 * get_max_proposed_cost(); }
 
   struct Batch {
     std::string command;  // A FileCommand, at most kMaxCommandBytes long.
     size_t step_count = 0;
+    std::set<size_t> held_step_indices;
     size_t end_count = 0;
     size_t cost = 0;  // Of the steps, in lookups.
   };
   bool can_build_batch() const { return can_propose_steps() || can_propose_end(0); }
-  // Returns the oldest steps, without the requests of sessions that have no valid lease.
+  // Returns the oldest steps, without the requests that must be held until a renewal.
   Batch build_batch(const LeaseTracker& leases, const ClusterConfig& config) const;
   void record_proposal(const Batch& batch, TimePoint now);
   // Call after each applied command.
@@ -71,6 +77,8 @@ class ProposalQueue {
   struct Stream {
     uint64_t received_sequence = 0;
     size_t queued_bytes = 0;
+    size_t unsequenced_count = 0;
+    std::vector<Step> held_steps;
     bool is_ending = false;
     std::set<std::pair<uint64_t, InodeId>> answered_events;
   };
@@ -83,6 +91,8 @@ class ProposalQueue {
 
   void add_step(SessionId requesting_session_id, const proto::FileCommand& command);
   void add_request_step(SessionId session_id, proto::SessionRequest request);
+  void uncharge_step(const Step& step);
+  void drop_held_requests(SessionId session_id);
   void record_answer(SessionId session_id, const proto::SessionRequest& request);
   size_t get_max_proposed_cost() const;
   size_t get_max_batch_cost() const { return get_max_proposed_cost() / 4; }
@@ -94,7 +104,7 @@ class ProposalQueue {
   std::deque<proto::FileCommand::EndSession> ends_;
   absl::flat_hash_map<SessionId, Stream> streams_;
   size_t queued_bytes_ = 0;
-  size_t unsequenced_cost_ = 0;
+  size_t queued_cost_ = 0;  // Of `steps_`.
   std::deque<Proposal> proposals_;
   Duration mean_commit_duration_{};
   // Sums over the latest commands.

@@ -44,15 +44,17 @@ SessionLeader::SessionLeader(ReplicaContext& context, const FileState& state, Fi
 void SessionLeader::start_term() {
   term_.emplace(Term{.leases = {context_.get_loop(), lease_duration_},
                      .proposals = ProposalQueue(state_),
-                     .events = {context_.get_endpoint(), context_.get_shard_id(), sessions_}});
+                     .events = {context_.get_endpoint(), context_.get_shard_id(), sessions_,
+                                context_.get_loop().generate_random()},
+                     .credits = CreditPolicy(context_.get_loop())});
   term_->lookups =
       std::make_unique<LookupServer>(context_, state_, metrics_, make_lookup_handlers());
+  for (const auto& [session_id, session] : sessions_.get_sessions()) track_session(session);
+  revoke_timer_.start_term();
   for (const auto& step : term_->lookups->get_holders().log_awaited_holders()) {
     term_->proposals.add_transaction_step(step);
     proposals_queued_.notify_all();
   }
-  for (const auto& [session_id, session] : sessions_.get_sessions()) track_session(session);
-  revoke_timer_.start_term();
   term_started_.notify_all();
   RpcEndpoint& endpoint = context_.get_endpoint();
   for (const ConnectionId connection_id : endpoint.list_client_connections()) {
@@ -63,8 +65,12 @@ void SessionLeader::start_term() {
 LookupServer::Handlers SessionLeader::make_lookup_handlers() {
   return {.log_lookup =
               [this](const Session& session, proto::SessionRequest request) {
-                count_admission(
-                    term_->proposals.add_unsequenced_lookup(session.id, std::move(request)));
+                const ProposalQueue::Admission admission =
+                    term_->proposals.add_unsequenced_lookup(session.id, std::move(request));
+                count_admission(admission);
+                if (admission != ProposalQueue::Admission::kQueued) {
+                  term_->events.record_loss(session.id);
+                }
                 proposals_queued_.notify_all();
               },
           .send_reply =
@@ -84,18 +90,18 @@ void SessionLeader::end_term() {
   if (!term_) return;
   for (const auto& entry : sessions_.get_sessions()) term_->events.detach(entry.first);
   term_.reset();
+  metrics_.set_overloaded(false);
   revoke_timer_.end_term();
   term_end_time_ = context_.get_loop().get_time();
   ++ended_term_count_;
   sessions_changed_.notify_all();
 }
 
-void SessionLeader::handle_effects(const CommandEffects& effects, Duration apply_duration) {
+void SessionLeader::track_sessions(const CommandEffects& effects) {
   if (!term_) return;
   for (const SessionId session_id : effects.changed_session_ids) {
     if (const Session* session = sessions_.find(session_id)) {
       track_session(*session);
-      term_->events.schedule(session_id);
     } else {
       term_->leases.remove_session(session_id);
       term_->proposals.remove_session(session_id);
@@ -104,6 +110,12 @@ void SessionLeader::handle_effects(const CommandEffects& effects, Duration apply
       revoke_timer_.handle_session_end(session_id);
     }
   }
+}
+
+void SessionLeader::handle_effects(const CommandEffects& effects, Duration apply_duration) {
+  if (!term_) return;
+  track_sessions(effects);
+  for (const SessionId session_id : effects.changed_session_ids) term_->events.schedule(session_id);
   events_scheduled_.notify_all();
   term_->proposals.record_application(context_.get_loop().get_time(), apply_duration);
   for (const auto& step : term_->lookups->get_holders().handle_effects(effects)) {
@@ -194,20 +206,46 @@ Task<Result<proto::RenewSessionResponse>> SessionLeader::renew_session(
       make_error(ErrorCode::kBusy, "session_id={} was opened during its renewal", session_id);
   // The lease is extended at the receipt, so that a slow confirmation does not shorten it.
   if (const Result<const Session*> session = authenticate(context.peer, request.session())) {
-    term_->events.attach(**session, context.connection_id, request.received_event_sequence());
-    events_scheduled_.notify_all();
+    term_->events.attach(**session, context.connection_id, request);
     renewal = term_->leases.renew(request, term_->proposals.list_unanswered_events(session_id));
+    if (term_->leases.may_propose_requests(session_id)) {
+      term_->proposals.release_held_requests(session_id);
+    }
+    wake_senders();
   }
-  CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
+  const TimePoint receipt_time = context_.get_loop().get_time();
+  CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_quorum());
   CAPFS_CO_ASSIGN_OR_RETURN(const Session* session, authenticate(context.peer, request.session()));
   if (renewal) renewal = term_->leases.check_renewable(session_id);
   if (!renewal) metrics_.count_event(FileMetrics::Event::kRefusedRenewal);
   CAPFS_CO_RETURN_IF_ERROR(renewal);
+  term_->credits.record_confirmation(context_.get_loop().get_time() - receipt_time);
+  update_credits();
+  co_return make_renewal_response(*session);
+}
+
+proto::RenewSessionResponse SessionLeader::make_renewal_response(const Session& session) const {
+  const size_t session_count = sessions_.get_sessions().size();
   proto::RenewSessionResponse response;
-  response.set_session_count(sessions_.get_sessions().size());
+  response.set_session_count(session_count);
+  response.set_topology_version(context_.get_config().topology_version);
   response.set_lease_duration_ns(lease_duration_.count());
-  response.set_received_request_sequence(term_->proposals.get_received_sequence(*session));
-  co_return response;
+  response.set_accepted_request_sequence(session.accepted_request_sequence);
+  response.set_received_request_sequence(term_->proposals.get_received_sequence(session));
+  response.set_has_queued_requests(term_->proposals.has_queued_requests(session.id));
+  *response.mutable_credits() = term_->credits.get_credits(session.id, session_count);
+  *response.mutable_reply_time() = term_->leases.get_leader_time();
+  term_->events.describe_attachment(session.id, response);
+  return response;
+}
+
+void SessionLeader::update_credits() {
+  term_->credits.update_credits(term_->proposals.is_long() || term_->lookups->has_long_queue());
+}
+
+void SessionLeader::wake_senders() {
+  if (term_->proposals.can_build_batch()) proposals_queued_.notify_all();
+  if (term_->events.has_scheduled_sessions()) events_scheduled_.notify_all();
 }
 
 Task<Result<proto::CloseSessionResponse>> SessionLeader::close_session(
@@ -245,30 +283,45 @@ Task<Result<void>> SessionLeader::wait_for_sessions(std::function<bool()> is_don
 
 void SessionLeader::receive_requests(const RequestContext& context,
                                      proto::SessionRequests message) {
-  using Admission = ProposalQueue::Admission;
   const SessionId session_id = message.session().session_id();
   const Result<const Session*> session = authenticate(context.peer, message.session());
   bool should_renew = !session || !term_->events.is_attached(session_id, context.connection_id);
   if (session && term_->leases.check_renewable(session_id)) {
-    for (proto::SessionRequest& request : *message.mutable_requests()) {
-      if (is_unsequenced_lookup(request)) {
-        term_->lookups->add_lookup(session_id, std::move(request));
-        continue;
-      }
-      revoke_timer_.handle_request(session_id, request);
-      const Admission admission = term_->proposals.add_request(**session, std::move(request));
-      count_admission(admission);
-      should_renew |= admission == Admission::kGap;
-      // The client has missed the accepted sequence.
-      if (admission == Admission::kDuplicate) term_->events.schedule(session_id);
-    }
-    if (term_->proposals.can_build_batch()) proposals_queued_.notify_all();
-    if (term_->events.has_scheduled_sessions()) events_scheduled_.notify_all();
+    should_renew |= !queue_requests(**session, std::move(message));
+    update_credits();
+    wake_senders();
   }
   if (should_renew) {
     send_renewal_hint(context_.get_endpoint(), context.connection_id, context_.get_shard_id(),
                       session_id);
   }
+}
+
+bool SessionLeader::queue_requests(const Session& session, proto::SessionRequests message) {
+  using Admission = ProposalQueue::Admission;
+  using MessageOrder = EventSender::MessageOrder;
+  term_->credits.record_demand(session.id, message.has_backlog());
+  const MessageOrder order = term_->events.count_received_message(message);
+  bool has_gap = order == MessageOrder::kAfterGap;
+  bool has_drop = false;
+  for (proto::SessionRequest& request : *message.mutable_requests()) {
+    if (is_unsequenced_lookup(request)) {
+      has_drop |= !term_->lookups->add_lookup(session.id, std::move(request));
+      continue;
+    }
+    revoke_timer_.handle_request(session.id, request);
+    const Admission admission = term_->proposals.add_request(session, std::move(request));
+    count_admission(admission);
+    has_gap |= admission == Admission::kGap;
+    has_drop |= admission == Admission::kQueueFull;
+    // The client has missed the accepted sequence.
+    if (admission == Admission::kDuplicate) term_->events.schedule(session.id);
+  }
+  // The client resends in any case when it learns of the current attachment.
+  if ((has_gap || has_drop) && order != MessageOrder::kOtherAttachment) {
+    term_->events.record_loss(session.id);
+  }
+  return !has_gap;
 }
 
 bool SessionLeader::stop_renewals(SessionId session_id) {
@@ -294,6 +347,8 @@ Task<> SessionLeader::run_lease_timer() {
     co_await sleep_for(context_.get_loop(), LeaseTracker::get_tick_interval(lease_duration_));
     if (!term_) continue;
     term_->leases.advance_clock();
+    update_credits();
+    metrics_.set_overloaded(is_overloaded());
     revoke_timer_.publish_oldest_age();
     queue_evictions();
     term_->events.schedule_retries();
@@ -340,7 +395,7 @@ Task<> SessionLeader::run_proposals() {
 Task<> SessionLeader::run_event_delivery() {
   while (true) {
     co_await events_scheduled_.wait();
-    if (term_) term_->events.flush();
+    if (term_) term_->events.flush(term_->credits);
   }
 }
 

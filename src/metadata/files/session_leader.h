@@ -23,6 +23,8 @@ class SessionLeader {
 
   void start_term();
   void end_term();
+  // Starts the timers of new sessions and events, and forgets the ended sessions. Idempotent.
+  void track_sessions(const CommandEffects& effects);
   // Call after each applied command.
   void handle_effects(const CommandEffects& effects, Duration apply_duration);
 
@@ -50,6 +52,10 @@ class SessionLeader {
   // or kOverloaded.
   Result<void> queue_step(const proto::FileCommand::Step& step);
 
+  bool is_overloaded() const {
+    return term_ && (term_->credits.is_withholding_credits() || term_->leases.are_renewals_late());
+  }
+
   Result<void> check_leading() const;
   // Fails with kNotLeader or kSessionFenced. An old leader does not know the newest sessions, so
   // report kSessionFenced only after confirming the leadership.
@@ -61,6 +67,7 @@ class SessionLeader {
     LeaseTracker leases;
     ProposalQueue proposals;
     EventSender events;
+    CreditPolicy credits;
     // The last event of each session for which a timer was considered.
     absl::flat_hash_map<SessionId, uint64_t> timed_sequences;
     std::unique_ptr<LookupServer> lookups;
@@ -72,6 +79,11 @@ class SessionLeader {
   void queue_evictions();
   LookupServer::Handlers make_lookup_handlers();
   void count_admission(ProposalQueue::Admission admission);
+  void update_credits();
+  void wake_senders();
+  // Returns false if the client should renew, because something before `message` is missing.
+  bool queue_requests(const Session& session, proto::SessionRequests message);
+  proto::RenewSessionResponse make_renewal_response(const Session& session) const;
   void track_session(const Session& session);
   // Waits until `is_done`, which is tested after each applied opening or end of a session. Fails
   // with kNotLeader or kTimeout.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/backoff.h"
 #include "base/text.h"
 
 namespace capfs {
@@ -74,6 +75,28 @@ Task<Result<bool>> poll_server(RpcEndpoint* endpoint, ClusterConfig* config, Add
 Task<> report_poll(Task<Result<bool>> poll, size_t* remaining_count, Promise<> completion) {
   const Result<bool> is_current = co_await poll;
   if (--*remaining_count == 0 || is_current.value_or(false)) completion.set_value();
+}
+
+Task<> poll_servers(EventLoop* loop, RpcEndpoint* endpoint, ClusterConfig* config,
+                    bool is_continuous) {
+  // A client must learn of a shard's new leader well within its lease.
+  const Duration poll_duration = std::min(config->lease_duration / 5, kMaxPollDuration);
+  // The callers that poll continuously are the few servers, which should not wait long at a start.
+  Backoff backoff(*loop, kRetryDelay, is_continuous ? kRetryDelay : poll_duration / 4);
+  for (uint64_t index = loop->generate_random();; ++index) {
+    const ServerConfig server = config->metadata_servers[index % config->metadata_servers.size()];
+    if (server.is_removed()) continue;
+    Result<bool> is_current = true;
+    while (is_current.value_or(false)) {
+      is_current =
+          co_await poll_server(endpoint, config, server.address, poll_duration, kReplyTimeout);
+      if (is_current.value_or(false) && !is_continuous) co_return;
+    }
+    const bool is_incompatible = has_error(is_current, ErrorCode::kInvalidArgument) ||
+                                 has_error(is_current, ErrorCode::kNotSupported);
+    if (is_incompatible) spdlog::error("server={}: {}", server.name, is_current.error().message);
+    co_await sleep_for(*loop, is_incompatible ? kErrorLogInterval : backoff.take_delay());
+  }
 }
 
 }  // namespace
@@ -172,21 +195,11 @@ Task<Result<void>> fetch_topology(EventLoop* loop, RpcEndpoint* endpoint, Cluste
 }
 
 Task<> follow_topology(EventLoop* loop, RpcEndpoint* endpoint, ClusterConfig* config) {
-  // A client must learn of a shard's new leader well within its lease.
-  const Duration poll_duration = std::min(config->lease_duration / 5, kMaxPollDuration);
-  for (uint64_t index = loop->generate_random();; ++index) {
-    const ServerConfig server = config->metadata_servers[index % config->metadata_servers.size()];
-    if (server.is_removed()) continue;
-    Result<bool> is_current = true;
-    while (is_current.value_or(false)) {
-      is_current =
-          co_await poll_server(endpoint, config, server.address, poll_duration, kReplyTimeout);
-    }
-    const bool is_incompatible = has_error(is_current, ErrorCode::kInvalidArgument) ||
-                                 has_error(is_current, ErrorCode::kNotSupported);
-    if (is_incompatible) spdlog::error("server={}: {}", server.name, is_current.error().message);
-    co_await sleep_for(*loop, is_incompatible ? kErrorLogInterval : kRetryDelay);
-  }
+  return poll_servers(loop, endpoint, config, /*is_continuous=*/true);
+}
+
+Task<> refresh_topology(EventLoop* loop, RpcEndpoint* endpoint, ClusterConfig* config) {
+  return poll_servers(loop, endpoint, config, /*is_continuous=*/false);
 }
 
 }  // namespace capfs

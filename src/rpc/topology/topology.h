@@ -31,4 +31,7 @@ Task<Result<void>> fetch_topology(EventLoop* loop, RpcEndpoint* endpoint, Cluste
 // Code on the same loop must not hold a reference into the lists of `config` across a suspension.
 Task<> follow_topology(EventLoop* loop, RpcEndpoint* endpoint, ClusterConfig* config);
 
+// Like follow_topology(), but returns after the first current answer.
+Task<> refresh_topology(EventLoop* loop, RpcEndpoint* endpoint, ClusterConfig* config);
+
 }  // namespace capfs

@@ -46,8 +46,9 @@ class BareSession final : private SessionListener {
  public:
   BareSession(EventLoop& loop, RpcEndpoint& endpoint, ProcessRuntime& runtime, ShardId shard_id)
       : shard_id(shard_id),
+        renewal_schedule(loop),
         session(loop, endpoint, runtime.get_metrics(), runtime.get_config(), shard_id, "benchmark",
-                *this, {}) {}
+                *this, renewal_schedule, {}) {}
 
   Task<proto::OperationReply> execute(Request request) {
     Result<proto::OperationReply> reply = co_await session.execute(std::move(request));
@@ -57,6 +58,7 @@ class BareSession final : private SessionListener {
 
   const ShardId shard_id;
   SessionId session_id = 0;
+  RenewalSchedule renewal_schedule;
   Session session;
 
  private:
@@ -75,6 +77,7 @@ class BareSession final : private SessionListener {
   void add_link_hints(Request&) override {}
   void handle_session_end(ShardId) override {}
   void handle_lease_extension(ShardId, TimePoint) override {}
+  void request_topology() override {}
   Task<> invalidate_shard(ShardId) override { co_return; }
 };
 

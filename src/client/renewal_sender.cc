@@ -1,0 +1,176 @@
+#include "client/renewal_sender.h"
+
+#include <algorithm>
+
+#include "base/shard_placement.h"
+#include "rpc/leader_client.h"
+
+namespace capfs {
+namespace {
+
+constexpr Duration kMinRetryDelay = 50ms;
+constexpr Duration kMaxRetryDelay = 1s;
+constexpr Duration kDefaultAnswerTimeout = 500ms;
+// Above the time for which a replica holds a renewal during an election.
+constexpr Duration kMinCallTimeout = 500ms;
+
+}  // namespace
+
+RenewalSender::RenewalSender(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics,
+                             const ClusterConfig& config, ShardId shard_id,
+                             RenewalSchedule& schedule, Handlers handlers)
+    : loop_(loop),
+      endpoint_(endpoint),
+      config_(config),
+      shard_id_(shard_id),
+      schedule_(schedule),
+      handlers_(std::move(handlers)),
+      call_count_(metrics.add_counter("capfs_client_renewals_total",
+                                      "Renewals sent, one for each shard and replica asked")),
+      lease_duration_(config.lease_duration),
+      retry_backoff_(loop, kMinRetryDelay, std::min(lease_duration_ / 10, kMaxRetryDelay)),
+      schedule_changed_(loop) {}
+
+Task<> RenewalSender::run_renewals(Address leader_address) {
+  leader_address_ = std::move(leader_address);
+  is_leader_lost_ = false;
+  answered_round_number_ = last_round_number_;
+  last_response_.reset();
+  early_time_ = loop_.get_time();
+  TimePoint regular_time = TimePoint::max();
+  for (is_running_ = true; is_running_;) {
+    const TimePoint now = loop_.get_time();
+    const bool is_unanswered = answered_round_number_ < last_round_number_;
+    const bool is_silent = is_unanswered && now >= silence_start_time_ + get_answer_timeout();
+    // The leader may have reported a shorter lease.
+    regular_time = std::min(regular_time, schedule_.get_next_time(lease_duration_));
+    if (now >= early_time_) {
+      send_round(Priority::kHigh, is_silent);
+    } else if (now >= regular_time) {
+      regular_time = TimePoint::max();
+      send_round(Priority::kHigh, is_silent);
+    } else if (now >= leader_probe_time_) {
+      leader_probe_time_ = TimePoint::max();
+      if (schedule_.try_spend_probe(lease_duration_)) send_round(Priority::kHigh, is_silent);
+    } else if (now >= request_probe_time_) {
+      request_probe_time_ = TimePoint::max();
+      if (!is_unanswered && schedule_.try_spend_probe(lease_duration_)) early_time_ = now;
+    } else {
+      wakeup_time_ = std::min({early_time_, regular_time, leader_probe_time_, request_probe_time_});
+      co_await schedule_changed_.wait_for(wakeup_time_ - now);
+    }
+  }
+  calls_.cancel_all();
+}
+
+void RenewalSender::stop_renewals() {
+  is_running_ = false;
+  schedule_changed_.notify_all();
+}
+
+void RenewalSender::request_renewal() {
+  is_renewal_requested_ = true;
+  if (answered_round_number_ == last_round_number_) schedule_early_renewal(0s);
+}
+
+void RenewalSender::request_search() {
+  is_search_requested_ = true;
+  schedule_early_renewal(0s);
+}
+
+void RenewalSender::schedule_retry() { schedule_early_renewal(retry_backoff_.take_delay()); }
+
+void RenewalSender::handle_disconnect(const Address& address) {
+  if (address == leader_address_ && !std::exchange(is_leader_lost_, true)) request_search();
+}
+
+void RenewalSender::schedule_early_renewal(Duration delay) {
+  early_time_ = std::min(early_time_, loop_.get_time() + delay);
+  schedule_changed_.notify_all();
+}
+
+void RenewalSender::expect_events() {
+  // A queue at the leader explains a delay.
+  if (last_response_ && last_response_->has_queued_requests()) return;
+  request_probe_time_ = std::min(request_probe_time_, loop_.get_time() + get_answer_timeout());
+  if (request_probe_time_ < wakeup_time_) schedule_changed_.notify_all();
+}
+
+Duration RenewalSender::get_answer_timeout() const {
+  return std::clamp(2 * round_trip_time_, std::min(lease_duration_ / 10, kDefaultAnswerTimeout),
+                    lease_duration_ / 4);
+}
+
+void RenewalSender::send_round(Priority priority, bool asks_all_replicas) {
+  proto::RenewSessionRequest request = handlers_.make_request();
+  if (!is_running_) return;
+  const TimePoint now = loop_.get_time();
+  if (last_response_) {
+    proto::LeaderTime& time = *request.mutable_earliest_send_time() = last_response_->reply_time();
+    time.set_time_ns(time.time_ns() + (now - response_time_).count());
+  }
+  std::vector<Address> addresses{leader_address_};
+  if (asks_all_replicas) handlers_.handle_missing_leader();
+  if (std::exchange(is_search_requested_, false) || asks_all_replicas || is_leader_lost_) {
+    for (Address& address : list_replica_addresses(config_, shard_id_)) {
+      if (address != leader_address_) addresses.push_back(std::move(address));
+    }
+  }
+  if (answered_round_number_ == last_round_number_) silence_start_time_ = now;
+  // Each probe doubles the length of the silence.
+  leader_probe_time_ = now + std::max(get_answer_timeout(), now - silence_start_time_);
+  early_time_ = request_probe_time_ = TimePoint::max();
+  is_renewal_requested_ = false;
+  running_call_count_ = addresses.size();
+  const Round round{++last_round_number_, now};
+  for (Address& address : addresses) {
+    calls_.spawn(call_replica(std::move(address), request, priority, round));
+  }
+}
+
+Task<> RenewalSender::call_replica(Address address, proto::RenewSessionRequest request,
+                                   Priority priority, Round round) {
+  // A late answer still extends the lease, and the next renewal does not wait for the timeout.
+  auto reply = co_await endpoint_.call<proto::RenewSessionResponse>(
+      address, std::move(request),
+      {.timeout = std::max(lease_duration_ / 2, kMinCallTimeout), .priority = priority});
+  if (!is_running_ || round.number < answered_round_number_) co_return;
+  if (reply) {
+    record_answer(address, round, std::move(reply->body));
+  } else if (LeaderClient::is_from_leader(reply.error())) {
+    record_answer(address, round, tl::unexpected(reply.error()));
+  } else if (round.number > answered_round_number_) {
+    record_failure(address, round);
+  }
+}
+
+void RenewalSender::record_answer(const Address& address, Round round,
+                                  const Result<proto::RenewSessionResponse>& answer) {
+  const TimePoint now = loop_.get_time();
+  if (answer) {
+    if (last_response_ && last_response_->attachment_id() == answer->attachment_id()) {
+      round_trip_time_ = now - round.send_time;
+    } else {
+      schedule_.refund_probe(lease_duration_);
+    }
+    last_response_ = *answer;
+    response_time_ = now;
+    lease_duration_ = Duration(answer->lease_duration_ns());
+  }
+  leader_address_ = address;
+  is_leader_lost_ = false;
+  answered_round_number_ = round.number;
+  silence_start_time_ = now;
+  if (round.number == last_round_number_) leader_probe_time_ = TimePoint::max();
+  if (is_renewal_requested_) request_renewal();
+  handlers_.handle_answer(address, round.send_time, answer);
+}
+
+void RenewalSender::record_failure(const Address& address, Round round) {
+  handle_disconnect(address);
+  if (round.number != last_round_number_ || --running_call_count_ > 0) return;
+  if (!is_search_requested_) handlers_.handle_missing_leader();
+  schedule_retry();
+}
+
+}  // namespace capfs

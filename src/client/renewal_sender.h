@@ -1,0 +1,101 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "base/backoff.h"
+#include "base/metrics.h"
+#include "client/renewal_schedule.h"
+#include "protocol/session.pb.h"
+#include "rpc/endpoint.h"
+
+namespace capfs {
+
+// Decides when one session renews, and finds the shard's leader. It sends regular renewals to the
+// leader, early ones on request, and probes when an answer is overdue. It asks the other replicas
+// only if the leader has failed or is silent. See journal/renewals.md.
+class RenewalSender {
+ public:
+  struct Handlers {
+    std::function<proto::RenewSessionRequest()> make_request;
+    // Receives a leader's answers, except those that a later one has overtaken.
+    std::function<void(const Address& leader_address, TimePoint send_time,
+                       const Result<proto::RenewSessionResponse>&)>
+        handle_answer;
+    // The known replicas may be outdated.
+    std::function<void()> handle_missing_leader;
+  };
+
+  // The referenced objects must outlive it.
+  RenewalSender(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics,
+                const ClusterConfig& config, ShardId shard_id, RenewalSchedule& schedule,
+                Handlers handlers);
+
+  // Renews at once, and then until stop_renewals().
+  Task<> run_renewals(Address leader_address);
+  void stop_renewals();
+
+  // Renews at once or, if a renewal is unanswered, after its answer.
+  void request_renewal();
+  // Asks every replica at once.
+  void request_search();
+  // Renews after a delay that grows until reset_retries().
+  void schedule_retry();
+  void reset_retries() { retry_backoff_.reset_delay(); }
+  void handle_disconnect(const Address& address);
+
+  // A probe follows a message of requests unless the leader sends something soon.
+  void expect_events();
+  void record_events() { request_probe_time_ = TimePoint::max(); }
+  // Returns how long an answer may take before it counts as overdue.
+  Duration get_answer_timeout() const;
+
+ private:
+  // The calls that were started together.
+  struct Round {
+    uint64_t number = 0;
+    TimePoint send_time;
+  };
+
+  void send_round(Priority priority, bool asks_all_replicas);
+  Task<> call_replica(Address address, proto::RenewSessionRequest request, Priority priority,
+                      Round round);
+  void record_answer(const Address& address, Round round,
+                     const Result<proto::RenewSessionResponse>& answer);
+  void record_failure(const Address& address, Round round);
+  void schedule_early_renewal(Duration delay);
+
+  EventLoop& loop_;
+  RpcEndpoint& endpoint_;
+  const ClusterConfig& config_;
+  const ShardId shard_id_;
+  RenewalSchedule& schedule_;
+  Handlers handlers_;
+  Counter& call_count_;
+  Duration lease_duration_;
+  Backoff retry_backoff_;
+
+  bool is_running_ = false;
+  Address leader_address_;
+  bool is_leader_lost_ = false;
+  bool is_search_requested_ = false;
+  bool is_renewal_requested_ = false;
+
+  // TimePoint::max() stands for none.
+  TimePoint early_time_ = TimePoint::max();
+  TimePoint request_probe_time_ = TimePoint::max();
+  TimePoint leader_probe_time_ = TimePoint::max();
+  TimePoint wakeup_time_;
+  Condition schedule_changed_;
+
+  uint64_t last_round_number_ = 0;
+  uint64_t answered_round_number_ = 0;
+  size_t running_call_count_ = 0;  // Of the last round.
+  TimePoint silence_start_time_;   // Valid while a round is unanswered.
+  Duration round_trip_time_{};
+  std::optional<proto::RenewSessionResponse> last_response_;
+  TimePoint response_time_;
+  TaskScope calls_;
+};
+
+}  // namespace capfs

@@ -1,0 +1,70 @@
+#include "metadata/files/credit_policy.h"
+
+#include <algorithm>
+
+#include "protocol/limits.h"
+
+namespace capfs::files {
+namespace {
+
+constexpr Duration kUpdateInterval = 100ms;
+// Enough updates to restore every initial value.
+constexpr Duration kMaxUpdateLag = 10s;
+constexpr uint64_t kUpdatesPerDemandPeriod = 10;
+constexpr size_t kMinPoolSize = 256;
+constexpr size_t kMinWindowSize = 2;
+
+// Fewer sessions cannot fill a queue with packets.
+constexpr size_t kMinPacedSessionCount = 32;
+constexpr Duration kToleratedQueueingDelay = 25ms;
+constexpr int kSendIntervalGain = 4;
+constexpr Duration kMaxSendIntervalPerSession = 2ms;
+constexpr Duration kMaxSendInterval = 1s;
+
+}  // namespace
+
+void CreditPolicy::record_demand(SessionId session_id, bool has_backlog) {
+  active_sessions_.add_session(session_id);
+  if (has_backlog) backlogged_sessions_.add_session(session_id);
+}
+
+void CreditPolicy::record_confirmation(Duration duration) {
+  min_confirmation_duration_ = std::min(min_confirmation_duration_, duration);
+  queueing_delay_ = std::clamp(duration - min_confirmation_duration_, queueing_delay_,
+                               kToleratedQueueingDelay + (kMaxSendInterval / kSendIntervalGain));
+}
+
+void CreditPolicy::update_credits(bool has_long_queue) {
+  const TimePoint now = loop_.get_time();
+  for (update_time_ = std::max(update_time_, now - kMaxUpdateLag);
+       update_time_ + kUpdateInterval <= now; update_time_ += kUpdateInterval) {
+    // The queue was not observed during the intervals without a call.
+    const bool is_latest = update_time_ + (2 * kUpdateInterval) > now;
+    pool_size_ = std::clamp(has_long_queue && is_latest ? pool_size_ * 4 / 5 : pool_size_ * 9 / 8,
+                            kMinPoolSize, kMaxPoolSize);
+    queueing_delay_ = queueing_delay_ * 7 / 8;
+    if (++update_count_ % kUpdatesPerDemandPeriod != 0) continue;
+    active_sessions_.start_period();
+    backlogged_sessions_.start_period();
+  }
+  const size_t active_count = active_sessions_.estimate_count();
+  const Duration max_interval =
+      active_count < kMinPacedSessionCount
+          ? 0s
+          : std::min<Duration>(active_count * kMaxSendIntervalPerSession, kMaxSendInterval);
+  send_interval_ = std::clamp<Duration>(
+      kSendIntervalGain * (queueing_delay_ - kToleratedQueueingDelay), 0s, max_interval);
+}
+
+proto::SessionCredits CreditPolicy::get_credits(SessionId session_id, size_t session_count) const {
+  const size_t share_count = backlogged_sessions_.has_session(session_id)
+                                 ? backlogged_sessions_.estimate_count()
+                                 : session_count;
+  proto::SessionCredits credits;
+  credits.set_window_size(std::clamp(pool_size_ / std::max<size_t>(share_count, 1), kMinWindowSize,
+                                     kMaxWaitingRequests));
+  credits.set_send_interval_ms(send_interval_ / 1ms);
+  return credits;
+}
+
+}  // namespace capfs::files
