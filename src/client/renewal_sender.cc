@@ -122,6 +122,7 @@ void RenewalSender::send_round(Priority priority, bool asks_all_replicas) {
   early_time_ = request_probe_time_ = TimePoint::max();
   is_renewal_requested_ = false;
   running_call_count_ = addresses.size();
+  call_count_.Increment(static_cast<double>(addresses.size()));
   const Round round{++last_round_number_, now};
   for (Address& address : addresses) {
     calls_.spawn(call_replica(std::move(address), request, priority, round));

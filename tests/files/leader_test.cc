@@ -283,6 +283,64 @@ TEST_F(LeaderTest, PausedLeaderEvictsOnlyDeadClients) {
   EXPECT_EQ(get_statistics().eviction_count(), 1);
 }
 
+// The renewals of four further clients are late, and the writer has just renewed for the last time.
+class LateRenewalTest : public LeaderTest {
+ protected:
+  void SetUp() override {
+    LeaderTest::SetUp();
+    for (int index = 0; index < 4; ++index) {
+      SimulatedClient& client = add_client(fmt::format("late-{}", index));
+      ASSERT_OK(client.open_session());
+      client.renewal_delay = 2s;
+    }
+    world.advance_time(kLease);
+    writer.is_renewing = false;
+    ASSERT_OK(writer.renew());
+  }
+};
+
+TEST_F(LateRenewalTest, SessionSurvivesAndItsRequestsWaitForItsRenewal) {
+  world.advance_time(kLease);
+  writer.submit(make_truncate(file_id, 6));
+  const uint64_t commit = writer.submit(make_truncate(file_id, 7));
+  world.advance_time(kLease);
+  EXPECT_EQ(count_logged_requests(), 1);
+  EXPECT_EQ(leader->get_metrics().get_value("capfs_shard_overloaded"), 1);
+  ASSERT_OK(writer.renew());
+  EXPECT_EQ(find_subject(writer.wait_for_reply(commit)).attributes().size(), 7);
+  EXPECT_EQ(get_statistics().eviction_count(), 0);
+}
+
+TEST_F(LateRenewalTest, SilentSessionCommitsNothingAndIsEvictedAfterThreeLeases) {
+  world.advance_time(kLease);
+  writer.submit(make_truncate(file_id, 7));
+  // A renewal from before the pause does not admit the commit.
+  writer.renewal_delay = kLease;
+  ASSERT_OK(writer.renew());
+  world.advance_time((3 * kLease) - 1s);
+  EXPECT_EQ(get_statistics().eviction_count(), 0);
+  world.advance_time(2s);
+  EXPECT_EQ(get_statistics().eviction_count(), 1);
+  EXPECT_EQ(count_logged_requests(), 1);
+}
+
+TEST_F(LateRenewalTest, LeasesRunAgainOnceRenewalsArePrompt) {
+  for (SimulatedClient& client : other_clients) client.renewal_delay = 0s;
+  world.advance_time(kLease + 2s);
+  EXPECT_EQ(get_statistics().eviction_count(), 1);
+}
+
+TEST_F(LeaderTest, LeaderThatHearsNoneOfManyClientsEvictsNone) {
+  for (int index = 0; index < 16; ++index) {
+    ASSERT_OK(add_client(fmt::format("client-{}", index)).open_session());
+  }
+  world.get_network().isolate_host("replica-0");
+  world.advance_time(2 * kLease);
+  world.get_network().heal_partitions();
+  world.advance_time(2 * kLease);
+  EXPECT_EQ(get_statistics().eviction_count(), 0);
+}
+
 TEST_F(LeaderTest, NewLeaderRestartsLeasesAndResendsRevokes) {
   writer.is_renewing = false;
   world.get_network().block_link("replica-0", "writer");

@@ -90,6 +90,10 @@ proto::RenewSessionRequest SimulatedClient::make_renewal() const {
   *request.mutable_session() = handle;
   request.set_received_event_sequence(events.size());
   for (const InodeId inode_id : progressing_inode_ids) request.add_progressing_inode_ids(inode_id);
+  const Duration send_time =
+      Duration(leader_time_.time_ns()) + world_.get_time() - response_time_ - renewal_delay;
+  request.mutable_earliest_send_time()->set_term_id(leader_time_.term_id());
+  request.mutable_earliest_send_time()->set_time_ns(std::max(send_time, Duration()).count());
   return request;
 }
 
@@ -100,6 +104,8 @@ Task<> SimulatedClient::run_renewals() {
     const auto reply = co_await endpoint_.call<proto::RenewSessionResponse>(
         leader_address, make_renewal(), {.timeout = 500ms, .priority = Priority::kHigh});
     if (!reply) continue;
+    leader_time_ = reply->body.reply_time();
+    response_time_ = world_.get_time();
     std::vector<uint64_t> sequences(requests_.size() - reply->body.received_request_sequence());
     std::iota(sequences.begin(), sequences.end(), reply->body.received_request_sequence() + 1);
     if (!sequences.empty()) send_requests(sequences);

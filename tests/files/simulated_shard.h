@@ -96,6 +96,8 @@ class SimulatedClient {
   Address leader_address;
   proto::SessionHandle handle;
   bool is_renewing = true;
+  // Makes each renewal appear to have been sent this long ago.
+  Duration renewal_delay{};
   bool acknowledges_events = true;
   bool acknowledges_revokes = false;
   std::vector<InodeId> progressing_inode_ids;
@@ -110,6 +112,8 @@ class SimulatedClient {
   sim::World& world_;
   RpcEndpoint endpoint_;
   std::vector<Request> requests_;
+  proto::LeaderTime leader_time_;
+  Duration response_time_{};
   uint64_t unsequenced_count_ = 0;
   std::map<uint64_t, proto::OperationReply> replies_;
 };
