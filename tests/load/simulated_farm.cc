@@ -15,10 +15,20 @@ SimulatedFarm::SimulatedFarm(ClusterOptions options, proto::LoadStep step)
   }
 }
 
-Result<void> SimulatedFarm::prepare_files() {
+void SimulatedFarm::set_server_costs(const HostCosts& costs) {
+  for (const std::string& server : cluster_.list_metadata_hosts()) {
+    processors_.push_back(&cluster_.get_network().set_host_costs(server, costs));
+  }
+}
+
+Result<proto::LoadResult> SimulatedFarm::prepare_files() {
   CAPFS_RETURN_IF_ERROR(check_load_result(run_step(proto::LoadStep::KIND_CREATE_DIRECTORIES)));
   CAPFS_RETURN_IF_ERROR(check_load_result(run_step(proto::LoadStep::KIND_CREATE_FILES)));
-  return check_load_result(run_step(proto::LoadStep::KIND_CACHE_DIRECTORIES));
+  const Duration start_time = cluster_.get_world().get_time();
+  proto::LoadResult result = run_step(proto::LoadStep::KIND_CACHE_DIRECTORIES);
+  CAPFS_RETURN_IF_ERROR(check_load_result(result));
+  result.set_max_uptime_ns((cluster_.get_world().get_time() - start_time).count());
+  return result;
 }
 
 proto::LoadResult SimulatedFarm::run_step(proto::LoadStep::Kind kind) {

@@ -11,7 +11,11 @@ constexpr uint64_t kConcurrentActionCount = 16;
 }  // namespace
 
 Task<proto::LoadResult> LoadClient::run_step(proto::LoadStep step, uint32_t client_index) {
-  if (!state_) state_.emplace(step, client_index);
+  if (!state_) {
+    proto::LoadResult earlier_counts;
+    co_await collect_client_counters(&target_, &state_.emplace(step, client_index),
+                                     &earlier_counts);
+  }
   const DataSet& data_set = state_->data_set;
   const uint32_t directory_count = step.data_set().directory_count();
   const uint32_t client_count = step.client_count();
@@ -39,6 +43,7 @@ Task<proto::LoadResult> LoadClient::run_step(proto::LoadStep step, uint32_t clie
       co_await run_for_indices(0, paths.size(), 1, [&](uint32_t index) {
         return target_.look_up_path(paths[(index + client_index) % paths.size()]);
       });
+      co_await collect_client_counters(&target_, &*state_, &result_);
       break;
     case proto::LoadStep::KIND_RUN:
       result_ = co_await run_load(&loop_, &target_, &*state_, step);

@@ -6,6 +6,7 @@
 #include "bench/load/data_set.h"
 #include "bench/load/load_report.h"
 #include "bench/load/load_result.h"
+#include "bench/load/load_run.h"
 #include "bench/load/load_steps.h"
 #include "bench/load/load_worker.h"
 #include "cli/common_options.h"
@@ -35,6 +36,9 @@ struct LoadOptions {
   uint32_t open_rate = 1000;
   uint32_t run_count = 1;
   uint32_t open_rate_step = 0;
+  uint32_t max_concurrency = 0;
+  uint32_t burst_rate = 0;
+  Duration burst_duration = 60s;
   uint32_t create_rate = 0;
   uint64_t read_rate = 0;
   uint64_t write_rate = 0;
@@ -91,20 +95,25 @@ Result<void> check_options(const LoadOptions& options) {
 }
 
 // Enough for every open of a client to be its first of that file.
-uint32_t compute_file_count(const LoadOptions& options) {
+uint32_t compute_file_count(const LoadOptions& options, const proto::LoadStep& step) {
+  const double mean_rate =
+      options.open_rate + (0.5 * options.open_rate_step * (options.run_count - 1));
+  const double opens_per_run = (Duration(step.duration_ns()) / 1.0s * mean_rate) +
+                               (options.burst_duration / 1.0s * options.burst_rate);
   const double open_count =
-      std::chrono::duration<double>(options.duration).count() * options.run_count *
-      (options.open_rate + (0.5 * options.open_rate_step * (options.run_count - 1))) /
-      std::max(options.client_count - 1, 1U);
+      opens_per_run * options.run_count / std::max(options.client_count - 1, 1U);
   return std::min<double>((1.25 * open_count) + (4.0 * options.directory_count), kMaxFileCount);
 }
 
 proto::LoadStep plan_load(const LoadOptions& options) {
   proto::LoadStep step;
+  step.set_duration_ns(options.duration.count());
+  if (options.burst_rate > 0) add_burst(step, options.burst_rate, options.burst_duration);
+  step.set_max_concurrency(options.max_concurrency);
   proto::LoadDataSet& data_set = *step.mutable_data_set();
   data_set.set_seed(options.seed.value_or(std::random_device()()));
   data_set.set_directory_count(options.directory_count);
-  data_set.set_file_count(options.file_count.value_or(compute_file_count(options)));
+  data_set.set_file_count(options.file_count.value_or(compute_file_count(options, step)));
   data_set.set_max_file_bytes(options.max_file_bytes);
   data_set.set_artifact_count(options.artifact_count);
   data_set.set_max_artifact_bytes(options.max_artifact_bytes);
@@ -113,7 +122,6 @@ proto::LoadStep plan_load(const LoadOptions& options) {
   rates.set_create_count(options.create_rate);
   rates.set_read_bytes(options.read_rate);
   rates.set_written_bytes(options.write_rate);
-  step.set_duration_ns(options.duration.count());
   step.set_is_cold(options.is_cold);
   return step;
 }
@@ -131,12 +139,13 @@ class LoadBenchmark {
           run_checked_step(proto::LoadStep::KIND_CREATE_FILES, "Creating the files"));
     }
     CAPFS_ASSIGN_OR_RETURN(
-        const proto::LoadResult preparation,
+        proto::LoadResult preparation,
         run_checked_step(proto::LoadStep::KIND_CACHE_DIRECTORIES, "Looking up the directories"));
     for (uint32_t index = 0; index < options_.run_count; ++index) {
       step_.mutable_rates()->set_open_count(options_.open_rate +
                                             (1.0 * index * options_.open_rate_step));
       CAPFS_RETURN_IF_ERROR(measure_load(preparation));
+      preparation.clear_totals();
     }
     if (options_.should_keep_files) return {};
     CAPFS_RETURN_IF_ERROR(
@@ -156,6 +165,7 @@ class LoadBenchmark {
         run_step(proto::LoadStep::KIND_VERIFY_NEW_FILES, "Verifying the new files"));
     verification.clear_client_count();
     merge_results(result, verification);
+    add_session_failures(result, preparation);
 
     nlohmann::ordered_json report = describe_load(step_, client_count, result);
     report["seed"] = step_.data_set().seed();
@@ -171,7 +181,7 @@ class LoadBenchmark {
     fmt::print(stderr, "{:7.1f} s  {}\n",
                std::chrono::duration<double>(Clock::now() - start_time_).count(), description);
     step_.set_kind(kind);
-    return run_load_step(coordinator_, step_, options_.timeout + options_.duration);
+    return run_load_step(coordinator_, step_, options_.timeout + Duration(step_.duration_ns()));
   }
 
   Result<proto::LoadResult> run_checked_step(StepKind kind, std::string_view description) {
@@ -223,6 +233,12 @@ void add_common_options(Command command, LoadOptions& options) {
   command.add_count({"--runs", "Each has its own report"}, options.run_count, 1, 1000);
   command.add_count({"--rate-step", "Added to --rate for each further run"}, options.open_rate_step,
                     0, kMaxRate);
+  command.add_count({"--concurrency",
+                     "A client skips an operation while this many are running. 0 means no limit"},
+                    options.max_concurrency, 0, 65536);
+  command.add_count({"--burst-rate", "Opens per second of a burst between two periods at --rate"},
+                    options.burst_rate, 0, kMaxRate);
+  command.add_duration({"--burst-duration", "With --burst-rate"}, options.burst_duration);
   command.add_list({"--mount", "Repeatable: a mount that is one of the clients"},
                    options.mount_points, '\0');
   command.add_address({"--listen", "Wait here for the clients that have no --mount"},

@@ -35,6 +35,10 @@ void record_latency(proto::LatencyHistogram& histogram, Duration latency) {
   ++(*histogram.mutable_counts())[get_bucket_index(std::max(latency, Duration()).count())];
 }
 
+void merge_histograms(proto::LatencyHistogram& total, const proto::LatencyHistogram& part) {
+  add_values(*total.mutable_counts(), part.counts());
+}
+
 uint64_t count_samples(const proto::LatencyHistogram& histogram) {
   uint64_t sample_count = 0;
   for (const auto& [bucket_index, count] : histogram.counts()) sample_count += count;
@@ -67,7 +71,7 @@ proto::LoadResult::Interval& get_interval(proto::LoadResult& result, int index) 
 
 void merge_results(proto::LoadResult& total, const proto::LoadResult& part) {
   for (const auto& [operation, histogram] : part.latencies()) {
-    add_values(*(*total.mutable_latencies())[operation].mutable_counts(), histogram.counts());
+    merge_histograms((*total.mutable_latencies())[operation], histogram);
   }
   add_values(*total.mutable_totals(), part.totals());
   add_values(*total.mutable_rates(), part.rates());
@@ -77,6 +81,7 @@ void merge_results(proto::LoadResult& total, const proto::LoadResult& part) {
     interval.set_open_count(interval.open_count() + added.open_count());
     interval.set_read_bytes(interval.read_bytes() + added.read_bytes());
     interval.set_max_latency_ns(std::max(interval.max_latency_ns(), added.max_latency_ns()));
+    merge_histograms(*interval.mutable_open_latencies(), added.open_latencies());
   }
   if (total.first_failure().empty() || (total.wrong_count() == 0 && part.wrong_count() > 0)) {
     total.set_first_failure(part.first_failure().substr(0, kMaxFailureLength));
@@ -85,6 +90,12 @@ void merge_results(proto::LoadResult& total, const proto::LoadResult& part) {
   total.set_error_count(total.error_count() + part.error_count());
   total.set_client_count(total.client_count() + part.client_count());
   total.set_max_uptime_ns(std::max(total.max_uptime_ns(), part.max_uptime_ns()));
+}
+
+void add_session_failures(proto::LoadResult& total, const proto::LoadResult& part) {
+  for (const char* name : {"lease_lapses", "lost_sessions"}) {
+    if (part.totals().contains(name)) (*total.mutable_totals())[name] += part.totals().at(name);
+  }
 }
 
 Result<void> check_load_result(const proto::LoadResult& result) {

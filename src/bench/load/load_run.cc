@@ -8,7 +8,7 @@
 namespace capfs {
 namespace {
 
-// An operation that would exceed this fails.
+// Without LoadStep::max_concurrency, an operation that would exceed this fails.
 constexpr uint64_t kMaxRunningOperations = 65536;
 constexpr size_t kRetainedFileCount = 8;
 
@@ -39,27 +39,30 @@ class LoadRun {
         state_(state),
         data_set_(state.data_set),
         step_(std::move(step)),
-        slots_(loop, kMaxRunningOperations) {}
+        slot_count_(step_.max_concurrency() > 0 ? step_.max_concurrency() : kMaxRunningOperations),
+        slots_(loop, slot_count_) {}
 
   Task<proto::LoadResult> run_streams() {
     ++state_.run_count;
-    co_await add_client_counters(-1);
     start_time_ = loop_.get_time();
     end_time_ = start_time_ + Duration(step_.duration_ns());
     const proto::LoadRates& rates = step_.rates();
+    const double burst_rate = step_.burst().open_count();
     std::vector<Task<>> streams;
-    streams.push_back(run_arrivals(rates.open_count(), &LoadRun::open_small_file));
+    streams.push_back(run_arrivals(rates.open_count(), burst_rate, &LoadRun::open_small_file));
+    streams.push_back(run_arrivals(kFailedLookupsPerOpen * rates.open_count(),
+                                   kFailedLookupsPerOpen * burst_rate,
+                                   &LoadRun::look_up_absent_name));
     streams.push_back(
-        run_arrivals(kFailedLookupsPerOpen * rates.open_count(), &LoadRun::look_up_absent_name));
-    streams.push_back(run_arrivals(rates.create_count(), &LoadRun::replace_shared_file));
+        run_arrivals(rates.create_count(), rates.create_count(), &LoadRun::replace_shared_file));
     streams.push_back(run_transfers(rates.read_bytes(), &LoadRun::read_artifact));
     streams.push_back(run_transfers(rates.written_bytes(), &LoadRun::write_artifact));
     streams.push_back(sleep_for(loop_, end_time_ - start_time_));
     co_await wait_for_all(loop_, std::move(streams));
-    co_await slots_.acquire(kMaxRunningOperations);
+    co_await slots_.acquire(slot_count_);
 
     const std::chrono::duration<double> duration = loop_.get_time() - start_time_;
-    co_await add_client_counters(1);
+    co_await collect_client_counters(&target_, &state_, &result_);
     for (const auto& [name, total] : result_.totals()) {
       (*result_.mutable_rates())[name] = total / duration.count();
     }
@@ -81,15 +84,6 @@ class LoadRun {
     return {std::mt19937_64(seeds), total_rate / step_.client_count(), start_time_};
   }
 
-  Task<> add_client_counters(double factor) {
-    for (const ClientCounter& counter : list_client_counters()) {
-      const Result<double> value =
-          co_await target_.read_metric(counter.metric_name, counter.labels);
-      if (!value) record_failure(result_, value.error());
-      add_total(counter.total_name, factor * value.value_or(0));
-    }
-  }
-
   // Returns false at the end of the step.
   Task<bool> wait_until_due(const Stream* stream) {
     if (stream->due_time >= end_time_) co_return false;
@@ -98,18 +92,30 @@ class LoadRun {
     co_return true;
   }
 
-  // A Poisson process.
-  Task<> run_arrivals(double total_rate, Operation operation) {
+  Task<> run_arrivals(double total_rate, double total_burst_rate, Operation operation) {
     Stream stream = create_stream(total_rate);
-    while (stream.rate > 0) {
-      stream.due_time += convert_seconds(std::exponential_distribution(stream.rate)(stream.random));
-      if (!co_await wait_until_due(&stream)) break;
+    for (const auto& [rate, end_ns] : {std::pair(total_rate, step_.burst().start_ns()),
+                                       std::pair(total_burst_rate, step_.burst().end_ns()),
+                                       std::pair(total_rate, step_.duration_ns())}) {
+      stream.rate = rate / step_.client_count();
+      co_await run_poisson_process(&stream, start_time_ + Duration(end_ns), operation);
+    }
+  }
+
+  Task<> run_poisson_process(Stream* stream, TimePoint end_time, Operation operation) {
+    while (stream->rate > 0 && stream->due_time < end_time) {
+      stream->due_time +=
+          convert_seconds(std::exponential_distribution(stream->rate)(stream->random));
+      if (stream->due_time >= end_time || !co_await wait_until_due(stream)) break;
       if (Semaphore::Permit permit = slots_.try_acquire()) {
-        operations_.spawn(run_operation(&stream, operation, std::move(permit)));
+        operations_.spawn(run_operation(stream, operation, std::move(permit)));
+      } else if (step_.max_concurrency() > 0) {
+        add_total("skipped_operations", 1);
       } else {
         record_failure(result_, {ErrorCode::kOverloaded, "too many operations are running"});
       }
     }
+    stream->due_time = end_time;
   }
 
   Task<> run_operation(Stream* stream, Operation operation, Semaphore::Permit /*permit*/) {
@@ -145,6 +151,10 @@ class LoadRun {
                               co_await target_.open_file(file.path, /*is_writable=*/false));
     proto::LoadResult::Interval& interval = record_lookup("open", due_time);
     interval.set_open_count(interval.open_count() + 1);
+    if (step_.has_burst()) {
+      record_latency(*get_interval_at(due_time).mutable_open_latencies(),
+                     loop_.get_time() - due_time);
+    }
     CAPFS_CO_RETURN_IF_ERROR(co_await verify_open_file(&target_, handle, file));
     add_total("read_bytes", file.size);
     co_return Result<void>();
@@ -225,9 +235,10 @@ class LoadRun {
     (*result_.mutable_totals())[name] += value;
   }
 
-  proto::LoadResult::Interval& get_current_interval() {
-    return get_interval(result_, static_cast<int>((loop_.get_time() - start_time_) / 1s));
+  proto::LoadResult::Interval& get_interval_at(TimePoint time) {
+    return get_interval(result_, static_cast<int>((time - start_time_) / 1s));
   }
+  proto::LoadResult::Interval& get_current_interval() { return get_interval_at(loop_.get_time()); }
 
   Duration record_completion(const std::string& operation, TimePoint due_time) {
     const Duration latency = std::max(loop_.get_time() - due_time, Duration());
@@ -253,11 +264,20 @@ class LoadRun {
   uint32_t stream_count_ = 0;
   std::deque<LoadFile> published_files_;
   proto::LoadResult result_;
+  const uint64_t slot_count_;
   Semaphore slots_;
   TaskScope operations_;
 };
 
 }  // namespace
+
+void add_burst(proto::LoadStep& step, double open_rate, Duration burst_duration) {
+  proto::LoadBurst& burst = *step.mutable_burst();
+  burst.set_open_count(open_rate);
+  burst.set_start_ns(step.duration_ns());
+  burst.set_end_ns(burst.start_ns() + burst_duration.count());
+  step.set_duration_ns(burst.end_ns() + step.duration_ns());
+}
 
 LoadClientState::LoadClientState(const proto::LoadStep& step, uint32_t index)
     : data_set(step.data_set()),
@@ -277,6 +297,16 @@ LoadClientState::LoadClientState(const proto::LoadStep& step, uint32_t index)
   for (uint32_t artifact_index = client_count - 1 - index;
        artifact_index < description.artifact_count(); artifact_index += client_count) {
     unread_artifacts.exclude_index(artifact_index);
+  }
+}
+
+Task<> collect_client_counters(LoadTarget* target, LoadClientState* state,
+                               proto::LoadResult* result) {
+  for (const ClientCounter& counter : list_client_counters()) {
+    const Result<double> value = co_await target->read_metric(counter.metric_name, counter.labels);
+    if (!value) co_return record_failure(*result, value.error());
+    (*result->mutable_totals())[counter.total_name] +=
+        *value - std::exchange(state->counter_values[counter.total_name], *value);
   }
 }
 

@@ -9,6 +9,10 @@ namespace capfs {
 
 inline constexpr int kFailedLookupsPerOpen = 3;
 
+// Extends `step` by a burst of `open_rate` for `burst_duration`, and then by its own duration
+// again.
+void add_burst(proto::LoadStep& step, double open_rate, Duration burst_duration);
+
 // What one client remembers from step to step.
 struct LoadClientState {
   LoadClientState(const proto::LoadStep& step, uint32_t index);
@@ -19,7 +23,13 @@ struct LoadClientState {
   // Without those that the client has created, unless it is the only client.
   DistinctIndexSource unread_files;
   DistinctIndexSource unread_artifacts;
+  // The client's counters when they were last read, by their names in LoadResult::totals.
+  std::map<std::string, double> counter_values;
 };
+
+// Adds to `result` what the client has counted since the previous call with `state`.
+Task<> collect_client_counters(LoadTarget* target, LoadClientState* state,
+                               proto::LoadResult* result);
 
 // Runs one client's share of a KIND_RUN step. The load is open-loop: each operation has a scheduled
 // start, which does not depend on the others, and its latency counts from then. The reads depend on

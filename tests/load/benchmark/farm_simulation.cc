@@ -1,5 +1,5 @@
-// Runs the open load of a farm in virtual time, where processors are infinitely fast. It shows what
-// grows with the client count: messages, waits for round trips, and the stall after a failure.
+// Runs the open load of a farm in virtual time. It shows what grows with the client count:
+// messages, waits for round trips, the stall after a failure and, with --cost-factor, overload.
 
 #include <spdlog/spdlog.h>
 
@@ -16,10 +16,30 @@ struct SimulationOptions {
   uint32_t shard_count = 8;
   uint32_t open_rate = 20'000;
   uint32_t create_rate = 0;
+  uint32_t server_count = 5;
+  uint32_t cost_factor = 0;
+  uint32_t max_concurrency = 0;
+  uint32_t burst_rate = 0;
+  Duration burst_duration = 60s;
   Duration duration = 10s;
   bool has_power_loss = false;
   bool has_unlogged_grants = false;
 };
+
+void print_server_totals(SimulatedFarm& farm) {
+  uint64_t packet_count = 0;
+  uint64_t handshake_count = 0;
+  uint64_t expired_count = 0;
+  for (const HostProcessor* processor : farm.get_processors()) {
+    packet_count += processor->get_packet_count();
+    handshake_count += processor->get_handshake_count();
+    expired_count += processor->get_expired_step_count();
+  }
+  fmt::print("  Metadata servers so far: {} packets, {} handshakes and {} expired, {} evictions\n",
+             packet_count, handshake_count, expired_count,
+             farm.get_cluster().sum_metadata_metric("capfs_shard_evictions_total"));
+  std::fflush(stdout);
+}
 
 Result<void> run_simulation(const SimulationOptions& options) {
   proto::LoadStep step;
@@ -30,7 +50,9 @@ Result<void> run_simulation(const SimulationOptions& options) {
   step.mutable_rates()->set_create_count(options.create_rate);
   step.set_duration_ns(options.duration.count());
   step.set_is_cold(true);
-  SimulatedFarm farm({.metadata_server_count = 5,
+  step.set_max_concurrency(options.max_concurrency);
+  if (options.burst_rate > 0) add_burst(step, options.burst_rate, options.burst_duration);
+  SimulatedFarm farm({.metadata_server_count = options.server_count,
                       .data_server_count = 6,
                       .client_count = options.client_count,
                       .shard_count = options.shard_count,
@@ -38,14 +60,21 @@ Result<void> run_simulation(const SimulationOptions& options) {
                       .client_options = {.sibling_count = 0}},
                      step);
   farm.get_cluster().get_network().set_default_conditions({.latency = {900us, 1100us}});
-  CAPFS_RETURN_IF_ERROR(farm.prepare_files());
+  if (options.cost_factor > 0) farm.set_server_costs(HostCosts().scale_by(options.cost_factor));
+  CAPFS_ASSIGN_OR_RETURN(const proto::LoadResult preparation, farm.prepare_files());
+  fmt::print("All clients were ready after {:.1f} s\n",
+             Duration(preparation.max_uptime_ns()) / 1.0s);
+  print_server_totals(farm);
 
   if (options.has_power_loss) farm.schedule_power_loss(options.duration / 4);
   const uint64_t initial_frame_count = farm.count_metadata_frames();
-  const proto::LoadResult result = farm.run_step(proto::LoadStep::KIND_RUN);
-  fmt::print("{}  Frames per second to the metadata servers: {}\n",
-             format_load_text(describe_load(farm.get_step(), options.client_count, result)),
-             (farm.count_metadata_frames() - initial_frame_count) * 1s / options.duration);
+  proto::LoadResult result = farm.run_step(proto::LoadStep::KIND_RUN);
+  add_session_failures(result, preparation);
+  fmt::print(
+      "{}  Frames per second to the metadata servers: {}\n",
+      format_load_text(describe_load(farm.get_step(), options.client_count, result)),
+      (farm.count_metadata_frames() - initial_frame_count) * 1s / Duration(step.duration_ns()));
+  print_server_totals(farm);
   return check_load_result(result);
 }
 
@@ -55,6 +84,13 @@ void add_options(Command command) {
   command.add_count({"--shards", "Shards"}, options.shard_count, 1, 64);
   command.add_count({"--rate", "Cold opens per second"}, options.open_rate, 0, 1'000'000);
   command.add_count({"--create-rate", "Creates per second"}, options.create_rate, 0, 1'000'000);
+  command.add_count({"--servers", "Metadata servers"}, options.server_count, 3, 64);
+  command.add_count({"--cost-factor", "Multiplies the metadata servers' default HostCosts"},
+                    options.cost_factor, 0, 1000);
+  command.add_count({"--concurrency", "Running operations per client"}, options.max_concurrency, 0,
+                    65536);
+  command.add_count({"--burst-rate", "Cold opens per second"}, options.burst_rate, 0, 1'000'000);
+  command.add_duration({"--burst-duration", "With --burst-rate"}, options.burst_duration);
   command.add_duration({"--duration", "Of the load"}, options.duration);
   command.add_flag({"--power-loss", "Of a leader, a data server and 5% of the clients"},
                    options.has_power_loss);
