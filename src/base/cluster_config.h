@@ -14,10 +14,16 @@
 
 namespace capfs {
 
+// Selects one of the endpoints that share a port; see rpc/channel_router.h.
+using ChannelId = uint16_t;
+
 struct Address {
   std::string host;
   uint16_t port = 0;
+  ChannelId channel = 0;
 
+  Address get_socket_address() const { return {host, port}; }
+  // Omits the channel.
   std::string format() const {
     return host.find(':') == std::string::npos ? fmt::format("{}:{}", host, port)
                                                : fmt::format("[{}]:{}", host, port);
@@ -27,14 +33,6 @@ struct Address {
 
 inline constexpr uint32_t kMaxShardCount = 1024;
 inline constexpr uint32_t kMaxReplicaCount = 9;
-
-// A metadata server listens on consecutive ports: its own, then one for each shard.
-constexpr uint32_t count_metadata_ports(uint32_t shard_count) { return shard_count + 1; }
-// Metadata servers on one host get this many ports by default, so that shards can be added.
-constexpr uint32_t count_reserved_metadata_ports(uint32_t shard_count) {
-  constexpr uint32_t kPortBlockSize = 100;
-  return ((count_metadata_ports(shard_count) / kPortBlockSize) + 1) * kPortBlockSize;
-}
 
 // The values are part of the wire and disk formats. A removed server keeps its index.
 enum class ServerState : uint8_t { kActive = 0, kDraining = 1, kRemoved = 2 };
@@ -73,9 +71,10 @@ struct ShardPlacement {
 // The settings that every process of a cluster shares: those of cluster.toml, until
 // install_topology() replaces the servers and shards with those of the running cluster.
 struct ClusterConfig {
+  // Channel 0 belongs to the server itself.
   Address get_replica_address(size_t server_index, ShardId shard_id) const {
     const Address& base = metadata_servers.at(server_index).address;
-    return {base.host, static_cast<uint16_t>(base.port + 1 + shard_id)};
+    return {base.host, base.port, static_cast<ChannelId>(1 + shard_id)};
   }
   uint32_t get_placement_shard_count() const { return placement_shard_count.value_or(shard_count); }
   // Requires a topology.

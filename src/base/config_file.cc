@@ -33,10 +33,8 @@ Result<ClusterConfig> read_root_table(const TableReader& root) {
   CAPFS_RETURN_IF_ERROR(read_cluster_settings(root, config));
 
   ServerListReader servers;
-  CAPFS_ASSIGN_OR_RETURN(
-      config.metadata_servers,
-      servers.read_servers(root, "metadata_servers", count_metadata_ports(config.shard_count)));
-  CAPFS_ASSIGN_OR_RETURN(config.data_servers, servers.read_servers(root, "data_servers", 1));
+  CAPFS_ASSIGN_OR_RETURN(config.metadata_servers, servers.read_servers(root, "metadata_servers"));
+  CAPFS_ASSIGN_OR_RETURN(config.data_servers, servers.read_servers(root, "data_servers"));
   if (config.metadata_servers.empty()) {
     return root.make_key_error("metadata_servers", "at least one server is required");
   }

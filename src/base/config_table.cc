@@ -100,8 +100,7 @@ Result<void> check_replica_counts(const TableReader& root, const ClusterConfig& 
 }
 
 Result<std::vector<ServerConfig>> ServerListReader::read_servers(const TableReader& root,
-                                                                 std::string_view key,
-                                                                 uint32_t port_count) {
+                                                                 std::string_view key) {
   CAPFS_ASSIGN_OR_RETURN(const std::vector<TableReader> tables, root.read_tables(key));
   std::vector<ServerConfig> servers;
   for (const TableReader& table : tables) {
@@ -110,13 +109,12 @@ Result<std::vector<ServerConfig>> ServerListReader::read_servers(const TableRead
     CAPFS_ASSIGN_OR_RETURN(server.name, table.read_string("name", parse_identifier));
     CAPFS_ASSIGN_OR_RETURN(server.address, table.read_string("address", parse_address));
     server.failure_domain = server.name;
-    CAPFS_RETURN_IF_ERROR(add_server(table, server, port_count));
+    CAPFS_RETURN_IF_ERROR(add_server(table, server));
   }
   return servers;
 }
 
-Result<void> ServerListReader::add_server(const TableReader& table, ServerConfig& server,
-                                          uint32_t port_count) {
+Result<void> ServerListReader::add_server(const TableReader& table, ServerConfig& server) {
   if (table.has_key("failure_domain")) {
     CAPFS_ASSIGN_OR_RETURN(server.failure_domain,
                            table.read_string("failure_domain", parse_failure_domain));
@@ -124,28 +122,13 @@ Result<void> ServerListReader::add_server(const TableReader& table, ServerConfig
   if (!names_.insert(server.name).second) {
     return table.make_key_error("name", fmt::format("{} is used twice", server.name));
   }
-  return reserve_ports(table, server, port_count);
-}
-
-Result<void> ServerListReader::reserve_ports(const TableReader& table, const ServerConfig& server,
-                                             uint32_t port_count) {
-  const auto& [host, first_port] = server.address;
-  const uint32_t last_port = first_port + port_count - 1;
-  if (first_port == 0 || last_port > std::numeric_limits<uint16_t>::max()) {
-    return table.make_key_error(
-        "address", fmt::format("ports {} to {} are not within 1 to 65535", first_port, last_port));
+  if (server.address.port == 0) {
+    return table.make_key_error("address", "port 0 is not within 1 to 65535");
   }
-  const auto next = port_ranges_.lower_bound(server.address);
-  if (next != port_ranges_.end() && next->first.host == host &&
-      next->second.first_port <= last_port) {
-    return table.make_key_error(
-        "address", fmt::format("{} overlaps ports {} to {} of {} (a metadata server uses one "
-                               "port, and one more for each shard)",
-                               server.address.format(), next->second.first_port, next->first.port,
-                               next->second.server_name));
-  }
-  port_ranges_[{host, static_cast<uint16_t>(last_port)}] = {first_port, server.name};
-  return {};
+  const auto [entry, is_new] = names_by_address_.emplace(server.address, server.name);
+  if (is_new) return {};
+  return table.make_key_error("address", fmt::format("{} is also the address of {}",
+                                                     server.address.format(), entry->second));
 }
 
 }  // namespace capfs

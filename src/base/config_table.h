@@ -107,25 +107,16 @@ Result<std::string> parse_identifier(std::string_view text);
 Result<void> read_cluster_settings(const TableReader& root, ClusterConfig& config);
 Result<void> check_replica_counts(const TableReader& root, const ClusterConfig& config);
 
-// Rejects a name or a port that two servers share. Each listens on `port_count` consecutive ports.
+// Rejects a name or a port that two servers share.
 class ServerListReader {
  public:
-  Result<std::vector<ServerConfig>> read_servers(const TableReader& root, std::string_view key,
-                                                 uint32_t port_count);
+  Result<std::vector<ServerConfig>> read_servers(const TableReader& root, std::string_view key);
   // `server` has its name and address. Reads its failure domain, if `table` has one.
-  Result<void> add_server(const TableReader& table, ServerConfig& server, uint32_t port_count);
+  Result<void> add_server(const TableReader& table, ServerConfig& server);
 
  private:
-  struct PortRange {
-    uint16_t first_port;
-    std::string server_name;
-  };
-
-  Result<void> reserve_ports(const TableReader& table, const ServerConfig& server,
-                             uint32_t port_count);
-
   std::set<std::string> names_;
-  std::map<Address, PortRange> port_ranges_;  // The key has the last port of the range.
+  std::map<Address, std::string> names_by_address_;
 };
 
 }  // namespace capfs

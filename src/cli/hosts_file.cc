@@ -48,7 +48,6 @@ Result<std::vector<TableReader>> select_hosts(const TableReader& root, std::stri
 struct ServerKind {
   std::string_view port_key;
   DefaultPorts default_ports;
-  uint32_t port_count;
 };
 
 Result<void> read_servers(const std::vector<TableReader>& hosts, ServerKind kind,
@@ -64,7 +63,7 @@ Result<void> read_servers(const std::vector<TableReader>& hosts, ServerKind kind
             ? host.read_positive_integer(kind.port_key, kMaxPort)
             : std::min(kind.default_ports.allocate_port(server.address.host), kMaxPort));
     server.failure_domain = server.address.host;
-    CAPFS_RETURN_IF_ERROR(reader.add_server(host, server, kind.port_count));
+    CAPFS_RETURN_IF_ERROR(reader.add_server(host, server));
   }
   return {};
 }
@@ -110,12 +109,10 @@ Result<ClusterPlan> read_hosts_file(const std::filesystem::path& path) {
   ClusterConfig& config = plan.config;
   CAPFS_RETURN_IF_ERROR(read_cluster_settings(root, config));
   ServerListReader reader;
-  CAPFS_RETURN_IF_ERROR(
-      read_servers(metadata_hosts,
-                   {"metadata_port", DefaultPorts::for_metadata_servers(config.shard_count),
-                    count_metadata_ports(config.shard_count)},
-                   reader, config.metadata_servers));
-  CAPFS_RETURN_IF_ERROR(read_servers(data_hosts, {"data_port", DefaultPorts::for_data_servers(), 1},
+  CAPFS_RETURN_IF_ERROR(read_servers(metadata_hosts,
+                                     {"metadata_port", DefaultPorts::for_metadata_servers()},
+                                     reader, config.metadata_servers));
+  CAPFS_RETURN_IF_ERROR(read_servers(data_hosts, {"data_port", DefaultPorts::for_data_servers()},
                                      reader, config.data_servers));
   CAPFS_RETURN_IF_ERROR(check_replica_counts(root, config));
   if (const size_t count = count_failure_domains(config.data_servers);

@@ -12,24 +12,22 @@
 
 namespace capfs {
 
-// Gives the servers of one kind that share a host consecutive ranges of ports.
+// Gives the servers of one kind that share a host different ports.
 class DefaultPorts {
  public:
-  static DefaultPorts for_metadata_servers(uint32_t shard_count) {
-    return {7100, count_reserved_metadata_ports(shard_count)};
-  }
+  static DefaultPorts for_metadata_servers() { return {7100, 100}; }
   static DefaultPorts for_data_servers() { return {7000, 1}; }
 
   uint32_t allocate_port(const std::string& host) {
-    return first_port_ + (port_count_ * server_counts_[host]++);
+    return first_port_ + (port_stride_ * server_counts_[host]++);
   }
 
  private:
-  DefaultPorts(uint32_t first_port, uint32_t port_count)
-      : first_port_(first_port), port_count_(port_count) {}
+  DefaultPorts(uint32_t first_port, uint32_t port_stride)
+      : first_port_(first_port), port_stride_(port_stride) {}
 
   uint32_t first_port_;
-  uint32_t port_count_;
+  uint32_t port_stride_;
   std::map<std::string, uint32_t> server_counts_;
 };
 

@@ -95,8 +95,7 @@ Result<ClusterPlan> make_plan(const InitOptions& options) {
   }
   ClusterConfig config = make_cluster_config(options.settings, options.metadata_hosts.size(),
                                              options.data_hosts.size());
-  CAPFS_RETURN_IF_ERROR(assign_hosts(options.metadata_hosts,
-                                     DefaultPorts::for_metadata_servers(config.shard_count),
+  CAPFS_RETURN_IF_ERROR(assign_hosts(options.metadata_hosts, DefaultPorts::for_metadata_servers(),
                                      config.metadata_servers));
   CAPFS_RETURN_IF_ERROR(
       assign_hosts(options.data_hosts, DefaultPorts::for_data_servers(), config.data_servers));

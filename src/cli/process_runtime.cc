@@ -128,10 +128,13 @@ Result<TlsTransport*> ProcessRuntime::add_transport(EventLoop& loop, TlsTranspor
   return transports_.emplace_back(std::move(transport)).get();
 }
 
-void ProcessRuntime::remove_loop(const NetworkLoop* network_loop) {
+void ProcessRuntime::remove_transport(const Transport* transport) {
   const std::lock_guard lock(mutex_);
-  std::erase_if(transports_,
-                [&](const auto& entry) { return entry.get() == network_loop->transport; });
+  std::erase_if(transports_, [&](const auto& entry) { return entry.get() == transport; });
+}
+
+void ProcessRuntime::remove_loop(const NetworkLoop* network_loop) {
+  remove_transport(network_loop->transport);
   std::erase_if(loops_, [&](const auto& entry) { return entry.get() == network_loop; });
 }
 

@@ -83,8 +83,10 @@ class ProcessRuntime {
   // Adds a loop that is not running yet, and that lives until remove_loop(). `name` is the name
   // of its thread.
   Result<NetworkLoop*> add_loop(const std::string& name, TlsTransportOptions options = {});
-  // Adds a further transport for one of those loops. It lives as long as the runtime.
+  // Adds a further transport for one of those loops. It lives until remove_transport().
   Result<TlsTransport*> add_transport(EventLoop& loop, TlsTransportOptions options);
+  // Requires that its loop has stopped.
+  void remove_transport(const Transport* transport);
   // Destroys a loop that has stopped, and its transport.
   void remove_loop(const NetworkLoop* network_loop);
   // Starts the loops that exist now. Call at most once. Until stop_loops(), a renewal of the

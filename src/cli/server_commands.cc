@@ -82,9 +82,14 @@ Result<void> run_metadata_server(const ServerOptions& options) {
   SystemEventLoop& loop = *network->loop;
   RocksDbOptions store_options = options.store_options;
   store_options.store_count = runtime.get_config().shard_count;
-  ThreadedReplicaLauncher launcher(runtime, loop, *process.disk, store_options);
-  ReplicaSupervisor supervisor(loop, *network->transport, *process.disk, runtime.get_config(),
-                               options.name, launcher);
+  CAPFS_ASSIGN_OR_RETURN(Transport* const listener,
+                         runtime.add_transport(loop, {.has_concurrent_handler = true}));
+  ChannelRouter router(*listener);
+  const absl::Cleanup listener_remover = [&] { runtime.remove_transport(listener); };
+  const std::unique_ptr<Transport> transport = router.create_transport(loop, *network->transport);
+  ThreadedReplicaLauncher launcher(runtime, loop, router, *process.disk, store_options);
+  ReplicaSupervisor supervisor(loop, *transport, *process.disk, runtime.get_config(), options.name,
+                               launcher);
   const absl::Cleanup loop_stopper = [&] { runtime.stop_loops(); };
   runtime.start_loops();
   CAPFS_RETURN_IF_ERROR(run_task_and_wait(loop, supervisor.start()));

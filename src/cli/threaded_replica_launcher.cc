@@ -13,10 +13,12 @@ Task<> start_and_report(Replica* replica, EventLoop* caller_loop, Promise<Result
 }  // namespace
 
 ThreadedReplicaLauncher::ThreadedReplicaLauncher(ProcessRuntime& runtime,
-                                                 EventLoop& supervisor_loop, PosixDisk& disk,
+                                                 EventLoop& supervisor_loop, ChannelRouter& router,
+                                                 PosixDisk& disk,
                                                  const RocksDbOptions& store_options)
     : runtime_(runtime),
       supervisor_loop_(supervisor_loop),
+      router_(router),
       disk_(disk),
       store_factory_(create_rocksdb_store_factory(disk.get_directory(), store_options)) {}
 
@@ -26,8 +28,9 @@ Task<Result<void>> ThreadedReplicaLauncher::start_replica(ClusterConfig config,
                             runtime_.add_loop(fmt::format("shard-{}", shard_id)));
   HostedReplica& hosted = replicas_[shard_id];
   hosted.network = network;
+  hosted.transport = router_.create_transport(*network->loop, *network->transport);
   hosted.replica = create_metadata_replica({.loop = *network->loop,
-                                            .transport = *network->transport,
+                                            .transport = *hosted.transport,
                                             .disk = disk_,
                                             .metrics = runtime_.get_metrics()},
                                            {.config = std::move(config),

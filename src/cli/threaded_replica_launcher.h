@@ -6,6 +6,7 @@
 #include "cli/process_runtime.h"
 #include "metadata/metadata_server.h"
 #include "metadata/topology/replica_supervisor.h"
+#include "rpc/channel_router.h"
 
 namespace capfs {
 
@@ -13,7 +14,8 @@ namespace capfs {
 // user of the runtime until it has stopped. Stop all loops before destroying the launcher.
 class ThreadedReplicaLauncher final : public ReplicaLauncher {
  public:
-  ThreadedReplicaLauncher(ProcessRuntime& runtime, EventLoop& supervisor_loop, PosixDisk& disk,
+  ThreadedReplicaLauncher(ProcessRuntime& runtime, EventLoop& supervisor_loop,
+                          ChannelRouter& router, PosixDisk& disk,
                           const RocksDbOptions& store_options);
 
   Task<Result<void>> start_replica(ClusterConfig config, uint32_t server_index,
@@ -28,12 +30,14 @@ class ThreadedReplicaLauncher final : public ReplicaLauncher {
  private:
   struct HostedReplica {
     NetworkLoop* network = nullptr;
+    std::unique_ptr<Transport> transport;
     std::unique_ptr<Replica> replica;
     TaskScope start_task;
   };
 
   ProcessRuntime& runtime_;
   EventLoop& supervisor_loop_;
+  ChannelRouter& router_;
   PosixDisk& disk_;
   StoreFactory store_factory_;
   std::map<ShardId, HostedReplica> replicas_;

@@ -42,7 +42,7 @@ void register_inode_reporter(RpcEndpoint& endpoint, const InodeTable& inodes,
           if (const InodePointer inode = inodes.find_inode(inode_id))
             describe_inode(*inode, report);
         }
-        endpoint.send(sender.connection_id, answer);
+        endpoint.send(sender, answer);
       });
 }
 

@@ -30,9 +30,7 @@ Result<void> check_ports(const std::string& host, uint32_t first_port, uint32_t 
 }  // namespace
 
 Result<void> assign_loopback_addresses(ClusterConfig& config) {
-  const uint32_t metadata_port_count = count_reserved_metadata_ports(config.shard_count);
-  const size_t port_count =
-      (config.metadata_servers.size() * metadata_port_count) + config.data_servers.size();
+  const size_t port_count = config.metadata_servers.size() + config.data_servers.size();
   if (port_count > kEndPort - kFirstPort) {
     return make_error(ErrorCode::kInvalidArgument, "the servers need {} ports, but the limit is {}",
                       port_count, kEndPort - kFirstPort);
@@ -49,12 +47,8 @@ Result<void> assign_loopback_addresses(ClusterConfig& config) {
     if (result) break;
     if (attempt_count == kMaxAttemptCount) return result;
   }
-  for (ServerConfig& server : config.metadata_servers) {
-    server.address = {host, static_cast<uint16_t>(port)};
-    port += metadata_port_count;
-  }
-  for (ServerConfig& server : config.data_servers) {
-    server.address = {host, static_cast<uint16_t>(port++)};
+  for (auto* servers : {&config.metadata_servers, &config.data_servers}) {
+    for (ServerConfig& server : *servers) server.address = {host, static_cast<uint16_t>(port++)};
   }
   return {};
 }

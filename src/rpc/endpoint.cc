@@ -7,6 +7,7 @@
 #include <array>
 #include <deque>
 #include <optional>
+#include <set>
 
 #include "base/check.h"
 
@@ -15,7 +16,6 @@ namespace {
 
 // Charged for each request in addition to its bytes, so that empty requests are bounded too.
 constexpr size_t kRequestOverheadBytes = 512;
-constexpr size_t kMaxErrorMessageSize = 4 * kKiB;
 constexpr Duration kProbeTimeout = 3s;
 // Before its first frame, a connection may be waiting for its handshake at a busy server.
 constexpr Duration kFirstProbeTimeout = 20s;
@@ -23,13 +23,6 @@ constexpr Duration kMinReplyRetryDelay = 1ms;
 constexpr Duration kMaxReplyRetryDelay = 32ms;
 constexpr Duration kReplyStallTimeout = 60s;
 constexpr Duration kRefusedConnectionLifetime = 1s;
-
-Frame make_error_reply(Envelope envelope, const Error& error) {
-  envelope.kind = EnvelopeKind::kErrorReply;
-  envelope.error_code = error.code;
-  const std::string_view message = std::string_view(error.message).substr(0, kMaxErrorMessageSize);
-  return {.header = write_envelope(envelope, serialize_text_body(message))};
-}
 
 Frame make_request(Envelope envelope, const google::protobuf::MessageLite& body,
                    CallOptions& options) {
@@ -52,7 +45,7 @@ struct RpcEndpoint::IncomingCall {
 
 // Shared with suspended calls and handlers, which may outlive the connection.
 struct RpcEndpoint::Connection {
-  // The serving state for one priority.
+  // The serving state for one value of get_queue_index().
   struct CallQueue {
     std::deque<IncomingCall> queued_calls;
     std::deque<Frame> unsent_replies;
@@ -60,13 +53,18 @@ struct RpcEndpoint::Connection {
     bool is_starting_calls = false;
   };
 
-  CallQueue& get_queue(Priority priority) { return queues.at(static_cast<size_t>(priority)); }
+  struct PendingCall {
+    ChannelId channel;
+    Promise<Result<Frame>> reply;  // The envelope is removed from its header.
+  };
+
+  CallQueue& get_queue(Priority priority) { return queues.at(get_queue_index(priority)); }
 
   void mark_closed(const Error& error) {
     is_closed = true;
     for (CallQueue& queue : queues) queue.queued_calls.clear();
-    for (const auto& [call_id, reply] : pending_calls) {
-      reply.set_value(make_error(ErrorCode::kUnavailable, "{}", error.message));
+    for (const auto& [call_id, call] : pending_calls) {
+      call.reply.set_value(make_error(ErrorCode::kUnavailable, "{}", error.message));
     }
   }
 
@@ -74,9 +72,9 @@ struct RpcEndpoint::Connection {
   std::optional<std::pair<Address, uint32_t>> outgoing_key;
   std::optional<PeerIdentity> peer;  // Set by the first frame, like `refusal`.
   std::optional<Error> refusal;
-  // The value is the reply, with the envelope removed from its header.
-  std::map<uint64_t, Promise<Result<Frame>>> pending_calls;
-  std::array<CallQueue, 2> queues;
+  std::set<ChannelId> used_channels;  // Of an outgoing connection.
+  std::map<uint64_t, PendingCall> pending_calls;
+  std::array<CallQueue, kQueueCount> queues;
   size_t request_bytes = 0;
   uint64_t received_frame_count = 0;
   bool is_receiving = true;
@@ -93,12 +91,15 @@ RpcEndpoint::~RpcEndpoint() {
   handler_tasks_.cancel_all();
   background_tasks_.cancel_all();
   for (const auto& [connection_id, connection] : connections_) {
-    transport_.close(connection_id);
+    transport_.release(connection_id);
     connection->mark_closed({ErrorCode::kUnavailable, "the endpoint was destroyed"});
   }
 }
 
-Result<void> RpcEndpoint::listen(const Address& address) { return transport_.listen(address); }
+Result<void> RpcEndpoint::listen(const Address& address) {
+  listen_channel_ = address.channel;
+  return transport_.listen(address);
+}
 
 Task<Result<Buffer>> RpcEndpoint::call_untyped(Address address,
                                                const google::protobuf::MessageLite* request,
@@ -108,18 +109,19 @@ Task<Result<Buffer>> RpcEndpoint::call_untyped(Address address,
   const uint64_t call_id = next_call_id_++;
   CAPFS_CO_RETURN_IF_ERROR(transport_.send(
       connection->id,
-      make_request({.kind = EnvelopeKind::kRequest, .call_id = call_id}, *request, options),
+      make_request({.kind = EnvelopeKind::kRequest, .channel = address.channel, .call_id = call_id},
+                   *request, options),
       options.priority));
 
   const Promise<Result<Frame>> promise(loop_);
-  connection->pending_calls.emplace(call_id, promise);
+  connection->pending_calls.emplace(call_id, Connection::PendingCall{address.channel, promise});
   const absl::Cleanup unregister_call = [&] { connection->pending_calls.erase(call_id); };
   const uint64_t initial_frame_count = connection->received_frame_count;
   std::optional<Result<Frame>> reply = co_await promise.wait_for(options.timeout);
   if (!reply) {
     if (connection->received_frame_count == initial_frame_count && !connection->is_probing &&
         !connection->is_closed) {
-      background_tasks_.spawn(probe_connection(connection));
+      background_tasks_.spawn(probe_connection(connection, address.channel));
     }
     co_return make_error(ErrorCode::kTimeout, "no reply to {} from {} within timeout={}ms",
                          request->GetTypeName(), address.format(), options.timeout / 1ms);
@@ -132,26 +134,43 @@ Task<Result<Buffer>> RpcEndpoint::call_untyped(Address address,
 bool RpcEndpoint::send(const Address& address, const google::protobuf::MessageLite& message,
                        CallOptions options) {
   const ConnectionId connection_id = open_connection(address, options.connection_index)->id;
-  return send(connection_id, message, std::move(options));
+  return send_message(connection_id, address.channel, message, std::move(options));
 }
 
 bool RpcEndpoint::send(ConnectionId connection_id, const google::protobuf::MessageLite& message,
                        CallOptions options) {
-  Frame frame = make_request({.kind = EnvelopeKind::kMessage}, message, options);
+  return send_message(connection_id, listen_channel_, message, std::move(options));
+}
+
+bool RpcEndpoint::send(const RequestContext& context,
+                       const google::protobuf::MessageLite& message) {
+  return send_message(context.connection_id, context.channel, message, {});
+}
+
+bool RpcEndpoint::send_message(ConnectionId connection_id, ChannelId channel,
+                               const google::protobuf::MessageLite& message, CallOptions options) {
+  Frame frame =
+      make_request({.kind = EnvelopeKind::kMessage, .channel = channel}, message, options);
   return transport_.send(connection_id, std::move(frame), options.priority).has_value();
 }
 
 void RpcEndpoint::disconnect(const Address& address) {
+  const Address socket_address = address.get_socket_address();
   while (true) {
-    const auto entry = outgoing_connections_.lower_bound({address, 0});
-    if (entry == outgoing_connections_.end() || entry->first.first != address) return;
+    const auto entry = outgoing_connections_.lower_bound({socket_address, 0});
+    if (entry == outgoing_connections_.end() || entry->first.first != socket_address) return;
     abort_connection(entry->second->id, {ErrorCode::kUnavailable, "the caller has disconnected"});
   }
 }
 
 void RpcEndpoint::prepare_connection(const Address& address) {
-  if (outgoing_connections_.contains({address, 0})) return;
-  send_control_frame(open_connection(address, 0)->id, EnvelopeKind::kPing);
+  const auto entry = outgoing_connections_.find({address.get_socket_address(), 0});
+  if (entry != outgoing_connections_.end() &&
+      entry->second->used_channels.contains(address.channel)) {
+    return;
+  }
+  send_control_frame(open_connection(address, 0)->id, EnvelopeKind::kPing,
+                     {.priority = Priority::kDeferred, .channel = address.channel});
 }
 
 std::vector<ConnectionId> RpcEndpoint::list_client_connections() const {
@@ -230,33 +249,38 @@ void RpcEndpoint::handle_frame(ConnectionId connection_id, const PeerIdentity& p
 
   switch (envelope->kind) {
     case EnvelopeKind::kRequest: {
-      IncomingCall call{
-          *envelope, std::move(body), {connection_id, peer, std::move(frame.payload)}};
+      IncomingCall call{*envelope,
+                        std::move(body),
+                        {connection_id, peer, std::move(frame.payload), envelope->channel}};
       connection->request_bytes += call.get_charged_bytes();
       connection->get_queue(envelope->priority).queued_calls.push_back(std::move(call));
       start_queued_calls(connection, envelope->priority);
       return;
     }
     case EnvelopeKind::kMessage:
-      deliver_message(
-          {*envelope, std::move(body), {connection_id, peer, std::move(frame.payload)}});
+      deliver_message({*envelope,
+                       std::move(body),
+                       {connection_id, peer, std::move(frame.payload), envelope->channel}});
       return;
     case EnvelopeKind::kReply:
     case EnvelopeKind::kErrorReply: {
       const auto pending_call = connection->pending_calls.find(envelope->call_id);
       if (pending_call == connection->pending_calls.end()) return;
       if (envelope->kind == EnvelopeKind::kReply) {
-        pending_call->second.set_value(Frame{std::move(body), std::move(frame.payload)});
+        pending_call->second.reply.set_value(Frame{std::move(body), std::move(frame.payload)});
       } else {
-        pending_call->second.set_value(make_error(envelope->error_code, "{}",
-                                                  body.get_view().substr(0, kMaxErrorMessageSize)));
+        pending_call->second.reply.set_value(make_error(
+            envelope->error_code, "{}", body.get_view().substr(0, kMaxErrorMessageSize)));
       }
       return;
     }
     case EnvelopeKind::kPing:
-      send_control_frame(connection_id, EnvelopeKind::kPong);
+      send_control_frame(connection_id, EnvelopeKind::kPong, *envelope);
       return;
     case EnvelopeKind::kPong:
+      return;
+    case EnvelopeKind::kChannelClosed:
+      close_channel(*connection, envelope->channel);
       return;
   }
 }
@@ -268,7 +292,25 @@ void RpcEndpoint::handle_close(ConnectionId connection_id, const Error& error) {
   connection.mark_closed(error);
   if (!connection.outgoing_key) return;
   outgoing_connections_.erase(*connection.outgoing_key);
-  for (const auto& handler : disconnect_handlers_) handler(connection.outgoing_key->first);
+  for (const ChannelId channel : connection.used_channels) {
+    report_disconnect(connection.outgoing_key->first, channel);
+  }
+}
+
+void RpcEndpoint::close_channel(Connection& connection, ChannelId channel) {
+  if (!connection.outgoing_key || connection.used_channels.erase(channel) == 0) return;
+  const Address& address = connection.outgoing_key->first;
+  for (const auto& [call_id, call] : connection.pending_calls) {
+    if (call.channel != channel) continue;
+    call.reply.set_value(make_error(ErrorCode::kUnavailable, "nothing listens on channel={} of {}",
+                                    channel, address.format()));
+  }
+  report_disconnect(address, channel);
+}
+
+void RpcEndpoint::report_disconnect(Address address, ChannelId channel) {
+  address.channel = channel;
+  for (const auto& handler : disconnect_handlers_) handler(address);
 }
 
 void RpcEndpoint::add_method(std::string type_name, Method method) {
@@ -297,11 +339,13 @@ Result<std::shared_ptr<const RpcEndpoint::Method>> RpcEndpoint::find_method(
 
 RpcEndpoint::ConnectionPointer RpcEndpoint::open_connection(const Address& address,
                                                             uint32_t connection_index) {
-  const auto [entry, is_new] = outgoing_connections_.try_emplace({address, connection_index});
+  const auto [entry, is_new] =
+      outgoing_connections_.try_emplace({address.get_socket_address(), connection_index});
   if (is_new) {
-    entry->second = add_connection(transport_.connect(address));
+    entry->second = add_connection(transport_.connect(entry->first.first));
     entry->second->outgoing_key = entry->first;
   }
+  entry->second->used_channels.insert(address.channel);
   return entry->second;
 }
 
@@ -320,10 +364,11 @@ void RpcEndpoint::abort_connection(ConnectionId connection_id, const Error& erro
 }
 
 // A timeout alone does not show a dead connection, because a handler may block for long.
-Task<> RpcEndpoint::probe_connection(ConnectionPointer connection) {
+Task<> RpcEndpoint::probe_connection(ConnectionPointer connection, ChannelId channel) {
   connection->is_probing = true;
   const uint64_t initial_frame_count = connection->received_frame_count;
-  send_control_frame(connection->id, EnvelopeKind::kPing);
+  send_control_frame(connection->id, EnvelopeKind::kPing,
+                     {.priority = Priority::kHigh, .channel = channel});
   const Duration timeout = initial_frame_count == 0 ? kFirstProbeTimeout : kProbeTimeout;
   co_await sleep_for(loop_, timeout);
   connection->is_probing = false;
@@ -333,11 +378,10 @@ Task<> RpcEndpoint::probe_connection(ConnectionPointer connection) {
                     fmt::format("no reply to a ping within timeout={}ms", timeout / 1ms)});
 }
 
-void RpcEndpoint::send_control_frame(ConnectionId connection_id, EnvelopeKind kind) {
-  const Envelope envelope{.kind = kind, .priority = Priority::kHigh};
+void RpcEndpoint::send_control_frame(ConnectionId connection_id, EnvelopeKind kind,
+                                     const Envelope& envelope) {
   std::ignore =
-      transport_.send(connection_id, {.header = write_envelope(envelope, serialize_text_body(""))},
-                      Priority::kHigh);
+      transport_.send(connection_id, make_control_frame(kind, envelope), envelope.priority);
 }
 
 void RpcEndpoint::deliver_message(const IncomingCall& message) const {

@@ -25,12 +25,13 @@ struct RequestContext {
   ConnectionId connection_id = 0;
   PeerIdentity peer;
   Buffer payload;
+  ChannelId channel = 0;
 };
 
 struct CallOptions {
   Duration timeout = 5s;  // Ignored by one-way messages.
   Priority priority = Priority::kNormal;
-  // Selects one of several parallel connections to the same address.
+  // Selects one of several parallel connections to the same host and port.
   uint32_t connection_index = 0;
   Buffer payload;
 };
@@ -47,9 +48,10 @@ struct RpcLimits {
 };
 
 // Typed calls and one-way messages over a Transport. The protobuf type of a request selects its
-// handler. Connections to an address are opened on demand and reopened after a failure, and one
-// that stays silent while calls time out is replaced. Nothing is retried, and a handler may see a
-// request twice. Owned by one event loop. `transport` must outlive the endpoint.
+// handler. Connections are opened on demand and reopened after a failure, and one that stays silent
+// while calls time out is replaced. All channels of a port share a connection. Nothing is retried,
+// and a handler may see a request twice. Owned by one event loop. `transport` must outlive the
+// endpoint.
 class RpcEndpoint : private TransportHandler {
  public:
   RpcEndpoint(EventLoop& loop, Transport& transport, RpcLimits limits = {});
@@ -69,12 +71,14 @@ class RpcEndpoint : private TransportHandler {
     co_return reply;
   }
 
-  // Sends a one-way message, on a connection to `address` or on an existing one. Returns false if
+  // Sends a one-way message, on a connection to `address` or on an incoming one. Returns false if
   // it was dropped at once; it may be lost in any case.
   bool send(const Address& address, const google::protobuf::MessageLite& message,
             CallOptions options = {});
   bool send(ConnectionId connection_id, const google::protobuf::MessageLite& message,
             CallOptions options = {});
+  // Sends a one-way message to the sender of the request of `context`.
+  bool send(const RequestContext& context, const google::protobuf::MessageLite& message);
 
   // Serves calls from peers that have one of `roles`; others get kPermissionDenied. Handlers start
   // in arrival order and run concurrently, up to a bound on the requests and bytes per connection.
@@ -110,13 +114,15 @@ class RpcEndpoint : private TransportHandler {
   // Closes the connections that this endpoint has opened to `address`, as if they had failed.
   void disconnect(const Address& address);
 
-  // Connects to `address` unless a connection exists, so that a later call needs no handshake.
+  // Connects to `address` unless a connection exists, so that a later call needs no handshake and
+  // the endpoint there lists this client.
   void prepare_connection(const Address& address);
 
   // Returns the connections that have delivered a frame from a worker or an administrator.
   std::vector<ConnectionId> list_client_connections() const;
 
-  // `handler` runs when a connection to `address`, opened by this endpoint, has failed.
+  // `handler` runs when a connection to `address`, opened by this endpoint, has failed, once for
+  // each channel that was used on it, and when nothing listens on such a channel.
   void add_disconnect_handler(std::function<void(const Address& address)> handler);
 
   // Closes the connections whose peer fails `filter`. A later connection of such a peer gets the
@@ -167,8 +173,12 @@ class RpcEndpoint : private TransportHandler {
   bool admit_frame(Connection& connection, const PeerIdentity& peer, const Envelope& envelope);
   Task<> close_refused_connection(ConnectionId connection_id, Error refusal);
   void abort_connection(ConnectionId connection_id, const Error& error);
-  Task<> probe_connection(ConnectionPointer connection);
-  void send_control_frame(ConnectionId connection_id, EnvelopeKind kind);
+  void close_channel(Connection& connection, ChannelId channel);
+  void report_disconnect(Address address, ChannelId channel);
+  Task<> probe_connection(ConnectionPointer connection, ChannelId channel);
+  bool send_message(ConnectionId connection_id, ChannelId channel,
+                    const google::protobuf::MessageLite& message, CallOptions options);
+  void send_control_frame(ConnectionId connection_id, EnvelopeKind kind, const Envelope& envelope);
   void deliver_message(const IncomingCall& message) const;
   void start_queued_calls(const ConnectionPointer& connection, Priority priority);
   Task<> serve_call(ConnectionPointer connection, IncomingCall call);
@@ -179,6 +189,7 @@ class RpcEndpoint : private TransportHandler {
   EventLoop& loop_;
   Transport& transport_;
   RpcLimits limits_;
+  ChannelId listen_channel_ = 0;
   uint64_t next_call_id_ = 1;
   std::map<uint32_t, std::shared_ptr<const Method>> methods_;
   std::map<ConnectionId, ConnectionPointer> connections_;

@@ -13,7 +13,7 @@ struct WireEnvelope {
   uint8_t kind;
   uint8_t priority;
   uint8_t error_code;
-  uint8_t reserved;
+  boost::endian::little_uint16_t channel;
   boost::endian::little_uint32_t method_id;
   boost::endian::little_uint64_t call_id;
 };
@@ -40,11 +40,23 @@ Buffer write_envelope(const Envelope& envelope, Buffer header) {
   const WireEnvelope wire{.kind = static_cast<uint8_t>(envelope.kind),
                           .priority = static_cast<uint8_t>(envelope.priority),
                           .error_code = static_cast<uint8_t>(envelope.error_code),
-                          .reserved = 0,
+                          .channel = envelope.channel,
                           .method_id = envelope.method_id,
                           .call_id = envelope.call_id};
   std::memcpy(header.get_mutable_data(), &wire, sizeof(wire));
   return header;
+}
+
+Frame make_error_reply(Envelope envelope, const Error& error) {
+  envelope.kind = EnvelopeKind::kErrorReply;
+  envelope.error_code = error.code;
+  const std::string_view message = std::string_view(error.message).substr(0, kMaxErrorMessageSize);
+  return {.header = write_envelope(envelope, serialize_text_body(message))};
+}
+
+Frame make_control_frame(EnvelopeKind kind, Envelope envelope) {
+  envelope.kind = kind;
+  return {.header = write_envelope(envelope, serialize_text_body(""))};
 }
 
 Result<Envelope> parse_envelope(std::string_view header) {
@@ -57,14 +69,15 @@ Result<Envelope> parse_envelope(std::string_view header) {
   const Envelope envelope{.kind = static_cast<EnvelopeKind>(wire.kind),
                           .priority = static_cast<Priority>(wire.priority),
                           .error_code = static_cast<ErrorCode>(wire.error_code),
+                          .channel = wire.channel,
                           .method_id = wire.method_id,
                           .call_id = wire.call_id};
-  if (envelope.kind < EnvelopeKind::kRequest || envelope.kind > EnvelopeKind::kPong ||
-      envelope.priority > Priority::kHigh || wire.reserved != 0 ||
+  if (envelope.kind < EnvelopeKind::kRequest || envelope.kind > EnvelopeKind::kChannelClosed ||
+      envelope.priority > Priority::kDeferred ||
       (wire.error_code != 0) != (envelope.kind == EnvelopeKind::kErrorReply)) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "invalid envelope: kind={} priority={} error_code={} reserved={}", wire.kind,
-                      wire.priority, wire.error_code, wire.reserved);
+                      "invalid envelope: kind={} priority={} error_code={}", wire.kind,
+                      wire.priority, wire.error_code);
   }
   return envelope;
 }

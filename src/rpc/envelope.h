@@ -12,7 +12,8 @@
 
 namespace capfs {
 
-inline constexpr size_t kEnvelopeSize = 16;
+inline constexpr size_t kEnvelopeSize = 17;
+inline constexpr size_t kMaxErrorMessageSize = 4 * kKiB;
 
 // The values are part of the wire format.
 enum class EnvelopeKind : uint8_t {
@@ -22,12 +23,14 @@ enum class EnvelopeKind : uint8_t {
   kMessage = 4,
   kPing = 5,
   kPong = 6,
+  kChannelClosed = 7,  // Nothing listens on the channel any more.
 };
 
 struct Envelope {
   EnvelopeKind kind = EnvelopeKind::kMessage;
   Priority priority = Priority::kNormal;
   ErrorCode error_code{};  // Nonzero exactly in a kErrorReply.
+  ChannelId channel = 0;   // Of the listening side, in both directions.
   uint32_t method_id = 0;
   uint64_t call_id = 0;
 };
@@ -41,6 +44,10 @@ Buffer serialize_text_body(std::string_view body);
 
 // Stores `envelope` at the start of `header`, which has at least kEnvelopeSize bytes.
 Buffer write_envelope(const Envelope& envelope, Buffer header);
+
+// Both keep the other fields of `envelope`.
+Frame make_error_reply(Envelope envelope, const Error& error);
+Frame make_control_frame(EnvelopeKind kind, Envelope envelope);
 
 // Both fail with kInvalidArgument on malformed input.
 Result<Envelope> parse_envelope(std::string_view header);

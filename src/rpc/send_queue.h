@@ -15,8 +15,16 @@ class SendQueue {
   SendQueue(size_t max_normal_bytes, size_t max_high_bytes)
       : queues_{{{.max_bytes = max_normal_bytes}, {.max_bytes = max_high_bytes}}} {}
 
-  // Fails like Transport::send(). Returns true if the caller must wake the writer.
-  Result<bool> push_frame(Frame frame, Priority priority);
+  enum class WriterAction : uint8_t {
+    kNone,
+    kWake,
+    kStartDeferral,  // Call end_deferral() after kMaxDeferral.
+  };
+
+  // Fails like Transport::send(). Returns what the caller must do.
+  Result<WriterAction> push_frame(Frame frame, Priority priority);
+  // Returns true if the caller must wake the writer.
+  bool end_deferral();
   // Returns kHigh frames first. After nullopt, the writer is idle until it is woken.
   std::optional<Frame> pop_frame();
   // Drops the queued frames and refuses further ones.
@@ -30,7 +38,8 @@ class SendQueue {
   };
 
   std::mutex mutex_;
-  std::array<Queue, 2> queues_;  // Indexed by Priority.
+  std::array<Queue, kQueueCount> queues_;
+  bool is_deferring_ = false;
   bool is_writer_idle_ = false;
   bool is_closed_ = false;
 };

@@ -62,6 +62,7 @@ class SocketConnection final : public TlsConnection,
         send_queue_(options_.max_normal_queue_bytes, options_.max_high_queue_bytes),
         socket_(network_.io_context),
         handshake_timer_(network_.io_context),
+        deferral_timer_(network_.io_context),
         session_(parameters.tls_context, side, &network_.output_buffer) {}
 
   void start_connecting() {
@@ -89,9 +90,12 @@ class SocketConnection final : public TlsConnection,
 
   Result<void> send(Frame frame, Priority priority) override {
     const bool is_small = frame.header.size() + frame.payload.size() <= kMaxDirectFrameSize;
-    CAPFS_ASSIGN_OR_RETURN(const bool is_writer_idle,
+    CAPFS_ASSIGN_OR_RETURN(const SendQueue::WriterAction action,
                            send_queue_.push_frame(std::move(frame), priority));
-    if (is_writer_idle && !(is_small && admit_direct_send() && try_write_directly())) {
+    if (action == SendQueue::WriterAction::kStartDeferral) {
+      post_step([this] { return start_deferral_timer(); });
+    } else if (action == SendQueue::WriterAction::kWake &&
+               !(is_small && admit_direct_send() && try_write_directly())) {
       post_step([this] { return write_batch(); });
     }
     return {};
@@ -149,6 +153,14 @@ class SocketConnection final : public TlsConnection,
       return make_error(ErrorCode::kUnavailable, "no handshake within timeout={}ms",
                         options_.handshake_timeout / 1ms);
     }));
+  }
+
+  Result<void> start_deferral_timer() {
+    deferral_timer_.expires_after(kMaxDeferral);
+    deferral_timer_.async_wait(make_handler([this](error_code /*error*/) {
+      return send_queue_.end_deferral() ? write_batch() : Result<void>();
+    }));
+    return {};
   }
 
   void resolve_host() {
@@ -474,6 +486,7 @@ class SocketConnection final : public TlsConnection,
   std::mutex output_mutex_;
   Socket socket_;
   asio::steady_timer handshake_timer_;
+  asio::steady_timer deferral_timer_;
   std::optional<tcp::resolver> resolver_;
   std::deque<tcp::endpoint> endpoints_;  // Not tried yet.
   std::string handshake_input_;

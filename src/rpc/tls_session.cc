@@ -168,6 +168,15 @@ Result<void> TlsSession::check_needs_input(int status) const {
   if (error == SSL_ERROR_ZERO_RETURN) {
     return make_error(ErrorCode::kUnavailable, "closed by the peer");
   }
+  if (const int reason = ERR_GET_REASON(ERR_peek_error());
+      reason == SSL_R_NO_APPLICATION_PROTOCOL ||
+      reason == SSL_AD_REASON_OFFSET + SSL_AD_NO_APPLICATION_PROTOCOL) {
+    ERR_clear_error();
+    return make_error(ErrorCode::kNotSupported,
+                      "the peer does not support the wire protocol {}; all servers, mounts and "
+                      "commands of a cluster must have the same release of capfs",
+                      kProtocolName);
+  }
   const long verify_result = SSL_get_verify_result(ssl_.get());
   if (verify_result == X509_V_OK) return make_openssl_error("TLS handshake");
   ERR_clear_error();

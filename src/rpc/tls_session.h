@@ -12,7 +12,7 @@
 namespace capfs {
 
 // The application protocol (ALPN) that both sides must name in the handshake.
-inline constexpr std::string_view kProtocolName = "capfs/1";
+inline constexpr std::string_view kProtocolName = "capfs/2";
 
 // Returns a context for both sides: TLS 1.3 only, and a peer certificate that the authority of
 // `credentials` issued.

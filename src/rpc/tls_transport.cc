@@ -221,7 +221,11 @@ class ConnectionTable final : public TlsConnectionObserver,
     ++dispatch_count_;
     lock.unlock();
     dispatching_table = this;
-    loop_.dispatch(std::move(callback));
+    if (options_.has_concurrent_handler) {
+      callback();
+    } else {
+      loop_.dispatch(std::move(callback));
+    }
     dispatching_table = nullptr;
     lock.lock();
     --dispatch_count_;
@@ -261,7 +265,7 @@ class ConnectionTable final : public TlsConnectionObserver,
   NetworkThreads& threads_;
   const TlsTransportOptions options_;
 
-  TransportHandler* handler_ = nullptr;  // Only the event loop uses it.
+  TransportHandler* handler_ = nullptr;
   Metrics unexported_metrics_;
   TransportMetrics metrics_;
 
@@ -319,6 +323,10 @@ class SocketTransport final : public TlsTransport {
     CAPFS_RETURN_IF_ERROR(connection->send(std::move(frame), priority));
     table_->get_metrics().sent_bytes.Increment(static_cast<double>(size));
     return {};
+  }
+
+  bool is_open(ConnectionId connection_id) override {
+    return table_->find_connection(connection_id) != nullptr;
   }
 
   void set_receiving(ConnectionId connection_id, bool is_enabled) override {

@@ -29,6 +29,9 @@ class NetworkThreads {
 struct TlsTransportOptions {
   // The role that connect() requires of the peer.
   Role listener_role = Role::kServer;
+  // The handler is thread-safe and gets its events on the network threads, concurrently for
+  // different connections. Every method but listen() may then be called on any thread.
+  bool has_concurrent_handler = false;
   // Covers name resolution, the TCP connection and the TLS handshake.
   Duration handshake_timeout = 5s;
   // At either limit, or near the process's limit of descriptors, a new connection displaces one of

@@ -30,8 +30,17 @@ struct PeerIdentity {
   int64_t expiry_time_ns = 0;  // Since 1970. 0 if the peer has no certificate, as in a simulation.
 };
 
-// A kHigh frame overtakes the queued kNormal frames of its connection.
-enum class Priority : uint8_t { kNormal, kHigh };
+// A kHigh frame overtakes the queued kNormal frames of its connection. A kDeferred frame is a kHigh
+// one that waits for up to kMaxDeferral, to share a packet with later frames of the connection.
+enum class Priority : uint8_t { kNormal, kHigh, kDeferred };
+
+// Below the 40 ms after which TCP would acknowledge a request in a packet of its own.
+inline constexpr Duration kMaxDeferral = 20ms;
+
+inline constexpr size_t kQueueCount = 2;
+constexpr size_t get_queue_index(Priority priority) {
+  return priority == Priority::kNormal ? 0 : 1;
+}
 
 struct Frame {
   Buffer header;   // A serialized control message.
@@ -70,11 +79,14 @@ class Transport {
   // Queues `frame`. Fails with kUnavailable if the connection is closed, kOverloaded if the queue
   // for `priority` is full, and kInvalidArgument if the frame exceeds a size limit.
   virtual Result<void> send(ConnectionId connection_id, Frame frame, Priority priority) = 0;
+  virtual bool is_open(ConnectionId connection_id) = 0;
   // Stops or resumes reading from the connection, which makes the sender's queue fill. A bounded
   // number of frames that were already read may still be delivered.
   virtual void set_receiving(ConnectionId connection_id, bool is_enabled) = 0;
   // Drops queued frames. The handler receives no further event for the connection.
   virtual void close(ConnectionId connection_id) = 0;
+  // Replaces close() when the handler is being destroyed. A shared connection stays open.
+  virtual void release(ConnectionId connection_id) { close(connection_id); }
 };
 
 }  // namespace capfs

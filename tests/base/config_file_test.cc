@@ -40,7 +40,7 @@ TEST(ConfigFileTest, ReadsWhatItWrote) {
   ASSERT_OK(write_cluster_config(path, parse_cluster_config(kSample, "sample").value()));
   ClusterConfig config = read_cluster_config(path).value();
   EXPECT_EQ(config.lease_duration, 1500ms);
-  EXPECT_EQ(config.get_replica_address(0, 3), (Address{"host-a", 7004}));
+  EXPECT_EQ(config.get_replica_address(0, 3), (Address{"host-a", 7000, 4}));
   EXPECT_EQ(config.data_servers.at(0).address, (Address{"::1", 7002}));
   EXPECT_EQ(format_cluster_config(config), kSample);
 
@@ -81,10 +81,10 @@ TEST(ConfigFileTest, ErrorNamesFileLineAndCause) {
            {"1500ms", "2h", "5: lease_duration: 2h is not between 100ms and 1h"},
            {"[[metadata_servers]]", "[metadata_servers]", "7: metadata_servers: expected one [["},
            {"metadata_servers", "data_servers", "1: metadata_servers: at least one server"},
-           {"host-a:7000", "host-a:65533", "9: address: ports 65533 to 65537 are not within"},
+           {"host-a:7000", "host-a:0", "9: address: port 0 is not within"},
            {"name = \"data-0\"", "", "12: name: required key is missing"},
            {"\"data-0\"", "\"metadata-0\"", "13: name: metadata-0 is used twice"},
-           {"[::1]", "host-a", "14: address: host-a:7002 overlaps ports 7000 to 7004"},
+           {"[::1]:7002", "host-a:7000", "14: address: host-a:7000 is also the address of"},
            {"failure_domain = \"rack 2\"", "rack = 2", "15: rack: unknown key"}}) {
     const auto config =
         parse_cluster_config(edit_sample(test_case.old_text, test_case.new_text), "cluster.toml");

@@ -131,7 +131,7 @@ TEST_F(InitTest, NeverOverwritesKeys) {
 
 TEST_F(InitTest, InvalidClusterCreatesNothing) {
   EXPECT_TRUE(has_failed_with(run_init("a", "a,a,b"), kFailureStatus, "failure domains"));
-  EXPECT_TRUE(has_failed_with(run_init("a:7000", "a"), kFailureStatus, "overlaps"));
+  EXPECT_TRUE(has_failed_with(run_init("a:7000", "a"), kFailureStatus, "also the address"));
   EXPECT_TRUE(has_failed_with(run_init("a:port", "a"), kFailureStatus, "a:port"));
   EXPECT_TRUE(has_failed_with(run_init("a", "a", "--lease=1ms"), kFailureStatus, "1ms"));
   EXPECT_FALSE(fs::exists(directory));

@@ -55,7 +55,7 @@ class InvalidConnectionTest : public DevClusterTest,
 };
 
 TEST_P(InvalidConnectionTest, BadCertificatesAndMessagesAreRefused) {
-  constexpr std::string_view kPing = "\x10\0\0\0\0\0\0\0\5\1\0\0\0\0\0\0\0\0\0\0\0\0\0\0"sv;
+  constexpr std::string_view kPing = "\x11\0\0\0\0\0\0\0\5\1\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0"sv;
   const auto is_refused = [&](const Credentials& presented, std::string_view bytes,
                               const std::function<void(SSL*)>& configure = nullptr) {
     RawTlsClient client(address, presented, configure);

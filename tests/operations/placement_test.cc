@@ -92,9 +92,9 @@ TEST(TopologyChangeTest, RefusalsNameTheCause) {
   data.mutable_servers(0)->set_stored_bytes(1);
   EXPECT_THAT(get_refusal(request), testing::HasSubstr("0 bytes free"));
 
-  ServerConfig server{"data-9", {"metadata-0", 7002}, "rack"};
+  ServerConfig server{"data-9", {"metadata-0", 7000}, "rack"};
   *request.mutable_add_server()->mutable_server() = encode_server(server);
-  EXPECT_THAT(get_refusal(request), testing::HasSubstr("overlaps ports"));
+  EXPECT_THAT(get_refusal(request), testing::HasSubstr("also the address of metadata-0"));
   server.name = "metadata-1";
   *request.mutable_add_server()->mutable_server() = encode_server(server);
   EXPECT_THAT(get_refusal(request), testing::HasSubstr("belongs to the server at"));

@@ -2,6 +2,7 @@
 
 #include <google/protobuf/wrappers.pb.h>
 
+#include "rpc/channel_router.h"
 #include "rpc/endpoint.h"
 #include "sim/world/world.h"
 
@@ -18,10 +19,15 @@ inline Number make_number(uint64_t value) {
 // A simulated process that answers each Number with the same value and payload.
 class EchoNode {
  public:
-  EchoNode(sim::World& world, const std::string& host_name, Role role, RpcLimits limits = {})
-      : address{host_name, 7000},
+  EchoNode(sim::World& world, const std::string& host_name, Role role, RpcLimits limits = {},
+           ChannelRouter* router = nullptr, ChannelId channel = 0)
+      : address{host_name, 7000, channel},
         process(world.get_host(host_name).start_process(role)),
-        endpoint(process.get_loop(), process.get_transport(), limits) {
+        channel_transport(router != nullptr ? router->create_transport(process.get_loop(),
+                                                                       process.get_transport())
+                                            : nullptr),
+        endpoint(process.get_loop(),
+                 channel_transport ? *channel_transport : process.get_transport(), limits) {
     endpoint.register_call_handler<Number, Number>(
         {Role::kServer, Role::kWorker}, [this](RequestContext context, Number request) {
           return serve_call(std::move(context), request.value());
@@ -34,6 +40,7 @@ class EchoNode {
 
   const Address address;
   sim::SimulatedProcess& process;
+  std::unique_ptr<Transport> channel_transport;
   RpcEndpoint endpoint;
   std::vector<uint64_t> received_values;
   // The keys of `delays` are request values.

@@ -16,9 +16,11 @@ class LeaderClientTest : public testing::Test {
  protected:
   LeaderClientTest() {
     for (const char* name : {"a", "b", "c"}) {
-      Address address = replicas.emplace_back(world, name, Role::kServer).address;
-      --address.port;  // The root shard has the server's second port.
-      config.metadata_servers.push_back({.address = address});
+      config.metadata_servers.push_back(
+          {.address =
+               replicas
+                   .emplace_back(world, name, Role::kServer, RpcLimits(), nullptr, 1 + kRootShardId)
+                   .address.get_socket_address()});
     }
     leader_client.emplace(client.endpoint, config, kRootShardId);
   }

@@ -201,7 +201,7 @@ TEST_F(TlsTransportTest, ServerRequiresCertificateTlsVersionAndProtocol) {
         SSL_set_max_proto_version(ssl, TLS1_2_VERSION);
       },
       [](SSL* ssl) {
-        SSL_set_alpn_protos(ssl, reinterpret_cast<const unsigned char*>("\7capfs/2"), 8);
+        SSL_set_alpn_protos(ssl, reinterpret_cast<const unsigned char*>("\7capfs/1"), 8);
       },
       [](SSL* ssl) { SSL_set_alpn_protos(ssl, nullptr, 0); }};
   for (const auto& defect : defects) {

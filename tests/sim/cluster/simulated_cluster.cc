@@ -7,6 +7,7 @@
 #include "metadata/store/store_factories.h"
 #include "metadata/topology/replica_supervisor.h"
 #include "metadata/topology/topology_service.h"
+#include "rpc/channel_router.h"
 
 namespace capfs::sim {
 namespace {
@@ -77,15 +78,19 @@ class SimulatedCluster::MetadataServer final : public ReplicaLauncher {
 
   MetadataServer(const ClusterOptions& options, SimulatedHost& host)
       : options_(options), host_(host) {}
+  MetadataServer(const MetadataServer&) = delete;
+  MetadataServer& operator=(const MetadataServer&) = delete;
+  ~MetadataServer() override { destroy_servers(); }
 
   void start_supervisor(const ClusterConfig& config) {
     host_.crash_processes();
-    supervisor.server.reset();
-    for (auto& [shard_id, entry] : replicas) entry.server.reset();
+    destroy_servers();
+    router_ = std::make_unique<ChannelRouter>(host_.start_process().get_transport());
     supervisor.process = &host_.start_process();
-    supervisor.server = std::make_unique<ReplicaSupervisor>(
-        supervisor.process->get_loop(), supervisor.process->get_transport(), host_.get_disk(),
-        config, host_.get_name(), *this);
+    supervisor_transport_ = create_transport(*supervisor.process);
+    supervisor.server =
+        std::make_unique<ReplicaSupervisor>(supervisor.process->get_loop(), *supervisor_transport_,
+                                            host_.get_disk(), config, host_.get_name(), *this);
     supervisor.process->spawn_task(run_supervisor_start(supervisor.server.get(), &host_));
   }
 
@@ -93,13 +98,14 @@ class SimulatedCluster::MetadataServer final : public ReplicaLauncher {
                                    ShardId shard_id) override {
     ReplicaProcess& entry = replicas[shard_id];
     entry.process = &host_.start_process();
+    replica_transports_[shard_id] = create_transport(*entry.process);
     entry.file_state = nullptr;
     ReplicaOptions replica_options = options_.replica_options;
     replica_options.config = std::move(config);
     replica_options.server_index = server_index;
     replica_options.shard_id = shard_id;
     replica_options.store_factory = create_memory_store_factory();
-    entry.server = Replica::create({entry.process->get_loop(), entry.process->get_transport(),
+    entry.server = Replica::create({entry.process->get_loop(), *replica_transports_[shard_id],
                                     host_.get_disk(), entry.metrics},
                                    std::move(replica_options), make_factories(entry, shard_id));
     EventLoop& loop = supervisor.process->get_loop();
@@ -121,6 +127,7 @@ class SimulatedCluster::MetadataServer final : public ReplicaLauncher {
   void stop_replica(ShardId shard_id) override {
     replicas.at(shard_id).process->crash();
     replicas.at(shard_id).server.reset();
+    replica_transports_.erase(shard_id);
   }
 
   const ReplicaProcess* find_running_replica(ShardId shard_id) const {
@@ -133,6 +140,17 @@ class SimulatedCluster::MetadataServer final : public ReplicaLauncher {
   std::map<ShardId, ReplicaProcess> replicas;
 
  private:
+  void destroy_servers() {
+    supervisor.server.reset();
+    for (auto& [shard_id, entry] : replicas) entry.server.reset();
+    replica_transports_.clear();
+    supervisor_transport_.reset();
+  }
+
+  std::unique_ptr<Transport> create_transport(SimulatedProcess& process) {
+    return router_->create_transport(process.get_loop(), process.get_transport());
+  }
+
   std::vector<ServiceFactory> make_factories(ReplicaProcess& entry, ShardId shard_id) {
     const auto create_files = [this, &entry, shard_id](ReplicaContext& context) {
       std::unique_ptr<ReplicatedService> service = create_file_service(context);
@@ -157,6 +175,9 @@ class SimulatedCluster::MetadataServer final : public ReplicaLauncher {
 
   const ClusterOptions& options_;
   SimulatedHost& host_;
+  std::unique_ptr<ChannelRouter> router_;  // Its process stands for the network threads.
+  std::unique_ptr<Transport> supervisor_transport_;
+  std::map<ShardId, std::unique_ptr<Transport>> replica_transports_;
 };
 
 SimulatedCluster::SimulatedCluster(ClusterOptions options)

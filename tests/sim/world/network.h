@@ -29,7 +29,9 @@ using FrameFilter = std::function<bool(const Frame&)>;
 
 // One direction between two hosts. Its connections share its bandwidth.
 struct Link {
-  uint64_t count_packets() const { return sent_frame_count + acknowledgement_count; }
+  uint64_t count_packets() const {
+    return sent_frame_count - coalesced_frame_count + acknowledgement_count;
+  }
 
   std::optional<LinkConditions> conditions;
   bool is_blocked = false;
@@ -39,6 +41,7 @@ struct Link {
   std::vector<Callback> held_deliveries;
   Duration busy_until{};
   uint64_t sent_frame_count = 0;
+  uint64_t coalesced_frame_count = 0;  // Those in the packet of an earlier frame.
   uint64_t sent_bytes = 0;
   // Those without a frame. Counted only if one of the hosts has a HostProcessor.
   uint64_t acknowledgement_count = 0;

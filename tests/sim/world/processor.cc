@@ -3,8 +3,6 @@
 namespace capfs::sim {
 namespace {
 
-// With segmentation offload.
-constexpr uint64_t kMaxPacketBytes = 64 * kKiB;
 // Under contention, a handshake step waits at most this many times its own duration.
 constexpr int kMaxPreemptionFactor = 9;
 
@@ -20,9 +18,9 @@ Duration HostProcessor::process_packets(uint64_t packet_count) {
   return add_work(packet_count * costs_.packet_time);
 }
 
-Duration HostProcessor::process_frame(uint64_t wire_size, bool is_received) {
+Duration HostProcessor::process_frame(uint64_t packet_count, bool is_received) {
   if (is_received) add_work(costs_.message_time);
-  return process_packets((wire_size + kMaxPacketBytes - 1) / kMaxPacketBytes);
+  return process_packets(packet_count);
 }
 
 void HostProcessor::queue_handshake_step(Duration start_deadline, StepCallback callback) {

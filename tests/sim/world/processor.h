@@ -33,7 +33,7 @@ class HostProcessor {
 
   // Both queue the work, and return the true time of its completion.
   Duration process_packets(uint64_t packet_count);
-  Duration process_frame(uint64_t wire_size, bool is_received);
+  Duration process_frame(uint64_t packet_count, bool is_received);
   // Queues half of one side of a handshake.
   void queue_handshake_step(Duration start_deadline, StepCallback callback);
   // Drops the queued packets and fails the queued steps, as a power loss does.

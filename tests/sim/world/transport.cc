@@ -11,6 +11,8 @@ namespace {
 // The bytes that may be in flight or unread on one connection.
 constexpr uint64_t kWindowBytes = 4 * kMiB;
 constexpr uint64_t kFrameOverheadBytes = 64;
+// With segmentation offload.
+constexpr uint64_t kMaxPacketBytes = 64 * kKiB;
 constexpr Duration kConnectRetryInterval = 250ms;
 constexpr int kMaxConnectAttemptCount = 12;
 constexpr int kHandshakeStepCount = 4;
@@ -51,7 +53,17 @@ struct FrameQueue {
 
 struct SimulatedTransport::Socket {
   FrameQueue& get_send_queue(Priority priority) {
-    return send_queues.at(static_cast<size_t>(priority));
+    return send_queues.at(get_queue_index(priority));
+  }
+  // Returns the number of packets that the frame adds to the current batch.
+  uint64_t add_to_batch(uint64_t wire_size) {
+    const auto count_packets = [&] {
+      return (batch_bytes + kMaxPacketBytes - 1) / kMaxPacketBytes;
+    };
+    if (!has_deferred_frame) batch_bytes = 0;
+    const uint64_t initial_count = count_packets();
+    batch_bytes += wire_size;
+    return count_packets() - initial_count;
   }
   SocketPointer get_open_peer() const {
     SocketPointer socket = peer.lock();
@@ -68,11 +80,15 @@ struct SimulatedTransport::Socket {
   bool is_open = true;
   bool is_receiving = true;
   bool is_drain_scheduled = false;
+  bool is_deferring = false;
   bool is_waiting_for_window = false;
   TimerId acknowledgement_timer = 0;
   std::array<FrameQueue, 2> send_queues;
   FrameQueue receive_queue;
   uint64_t unread_bytes = 0;
+  // Both since the queues were empty. Only a batch with a deferred frame shares packets.
+  uint64_t batch_bytes = 0;
+  bool has_deferred_frame = false;
   Duration busy_until{};
   // Of the last in-order frame towards this socket.
   Duration last_arrival_time{};
@@ -94,7 +110,7 @@ Result<void> SimulatedTransport::listen(const Address& address) {
                       "cannot listen on address={}: the process is on host={}, is_stopped={}",
                       address.format(), host_, loop_.is_stopped());
   }
-  if (!network_.listeners_.emplace(address, this).second) {
+  if (!network_.listeners_.emplace(address.get_socket_address(), this).second) {
     return make_error(ErrorCode::kAlreadyExists, "address={} is in use", address.format());
   }
   return {};
@@ -133,7 +149,7 @@ void SimulatedTransport::attempt_handshake(const SocketPointer& socket, const Ad
     });
     return;
   }
-  const auto listener = network_.listeners_.find(address);
+  const auto listener = network_.listeners_.find(address.get_socket_address());
   if (listener == network_.listeners_.end()) {
     schedule_failure(socket, 0ns, "connection refused");
     return;
@@ -209,8 +225,21 @@ Result<void> SimulatedTransport::send(ConnectionId connection_id, Frame frame, P
                       queue.byte_count);
   }
   queue.push_frame(std::move(frame));
-  drain_queues(entry->second);
+  if (priority == Priority::kDeferred) {
+    defer_drain(entry->second);
+  } else {
+    drain_queues(entry->second);
+  }
   return {};
+}
+
+void SimulatedTransport::defer_drain(const SocketPointer& socket) {
+  socket->has_deferred_frame = true;
+  if (std::exchange(socket->is_deferring, true)) return;
+  loop_.schedule_event(kMaxDeferral, [this, socket] {
+    socket->is_deferring = false;
+    drain_queues(socket);
+  });
 }
 
 void SimulatedTransport::drain_queues(const SocketPointer& socket) {
@@ -218,7 +247,11 @@ void SimulatedTransport::drain_queues(const SocketPointer& socket) {
   while (true) {
     FrameQueue* queue = &socket->get_send_queue(Priority::kHigh);
     if (queue->frames.empty()) queue = &socket->get_send_queue(Priority::kNormal);
-    if (queue->frames.empty()) return;
+    if (queue->frames.empty()) {
+      socket->batch_bytes = 0;
+      socket->has_deferred_frame = false;
+      return;
+    }
     if (socket->busy_until > get_time()) break;
     const SocketPointer peer = socket->get_open_peer();
     socket->is_waiting_for_window = peer && peer->unread_bytes >= kWindowBytes;
@@ -237,7 +270,9 @@ void SimulatedTransport::transmit_frame(const SocketPointer& socket, Frame frame
   const LinkConditions& conditions = network_.get_conditions(link);
   Random& random = network_.scheduler_.get_random();
   const uint64_t wire_size = get_wire_size(frame);
+  const uint64_t packet_count = socket->add_to_batch(wire_size);
   ++link.sent_frame_count;
+  if (packet_count == 0) ++link.coalesced_frame_count;
   link.sent_bytes += wire_size;
   link.busy_until = std::max(link.busy_until, get_time()) +
                     Duration(wire_size * std::nano::den / conditions.bytes_per_second);
@@ -250,7 +285,7 @@ void SimulatedTransport::transmit_frame(const SocketPointer& socket, Frame frame
   Duration departure_time = socket->busy_until;
   if (HostProcessor* processor = network_.find_processor(host_)) {
     departure_time =
-        std::max(departure_time, processor->process_frame(wire_size, /*is_received=*/false));
+        std::max(departure_time, processor->process_frame(packet_count, /*is_received=*/false));
   }
   loop_.cancel_timer(std::exchange(socket->acknowledgement_timer, 0));
   if (link.is_blocked || random.generate_bool(conditions.loss_rate)) return;
@@ -284,13 +319,14 @@ void SimulatedTransport::transmit_frame(const SocketPointer& socket, Frame frame
   if (random.generate_bool(conditions.duplication_rate)) {
     schedule_arrival(peer, delay + random.generate_duration(conditions.reordering_delay), frame);
   }
-  schedule_arrival(peer, delay, std::move(frame));
+  schedule_arrival(peer, delay, std::move(frame), packet_count);
 }
 
-void SimulatedTransport::schedule_arrival(const SocketPointer& socket, Duration delay,
-                                          Frame frame) {
+void SimulatedTransport::schedule_arrival(const SocketPointer& socket, Duration delay, Frame frame,
+                                          uint64_t packet_count) {
   socket->unread_bytes += get_wire_size(frame);
-  socket->transport->loop_.schedule_event(delay, [socket, frame = std::move(frame)]() mutable {
+  socket->transport->loop_.schedule_event(delay, [socket, packet_count,
+                                                  frame = std::move(frame)]() mutable {
     SimulatedTransport& transport = *socket->transport;
     const uint64_t wire_size = get_wire_size(frame);
     const Duration now = transport.get_time();
@@ -301,7 +337,7 @@ void SimulatedTransport::schedule_arrival(const SocketPointer& socket, Duration 
     }
     if (HostProcessor* processor = transport.network_.find_processor(transport.host_)) {
       delivery_time = std::max(delivery_time.value_or(now),
-                               processor->process_frame(wire_size, /*is_received=*/true));
+                               processor->process_frame(packet_count, /*is_received=*/true));
     }
     transport.schedule_acknowledgement(socket);
     if (delivery_time) {

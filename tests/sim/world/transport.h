@@ -15,6 +15,7 @@ class SimulatedTransport final : public Transport {
   Result<void> listen(const Address& address) override;
   ConnectionId connect(const Address& address) override;
   Result<void> send(ConnectionId connection_id, Frame frame, Priority priority) override;
+  bool is_open(ConnectionId connection_id) override { return sockets_.contains(connection_id); }
   void set_receiving(ConnectionId connection_id, bool is_enabled) override;
   void close(ConnectionId connection_id) override;
 
@@ -38,9 +39,11 @@ class SimulatedTransport final : public Transport {
                                   int step_index);
   // Sends queued frames as far as bandwidth and the peer's window allow.
   void drain_queues(const SocketPointer& socket);
+  void defer_drain(const SocketPointer& socket);
   void transmit_frame(const SocketPointer& socket, Frame frame);
   // Schedules a delivery on the loop of `socket`. The frame occupies the window until then.
-  static void schedule_arrival(const SocketPointer& socket, Duration delay, Frame frame);
+  static void schedule_arrival(const SocketPointer& socket, Duration delay, Frame frame,
+                               uint64_t packet_count = 1);
   // Charges both hosts a packet, unless a frame in the other direction carries the acknowledgement.
   void schedule_acknowledgement(const SocketPointer& socket);
   static void receive_frame(const SocketPointer& socket, Frame frame);
