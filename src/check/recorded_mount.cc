@@ -284,12 +284,12 @@ int RecordedMount::stat_file(OpenFile& file) {
 
 int RecordedMount::recover_file(const OpenFile& file) {
   return run_operation(make_invocation(Invocation::RECOVER, file), [&](Completion& completion) {
-    const Result<bool> was_incomplete = capfs::recover_file(get_descriptor_path(file));
-    if (!was_incomplete) {
-      errno = convert_to_errno(was_incomplete.error().code);
+    const Result<RecoveryResult> recovery = capfs::recover_file(get_descriptor_path(file));
+    if (!recovery) {
+      errno = convert_to_errno(recovery.error().code);
       return -1;
     }
-    completion.set_was_incomplete(*was_incomplete);
+    completion.set_was_incomplete(!recovery->lost_ranges.empty());
     return 0;
   });
 }

@@ -1,3 +1,5 @@
+#include <fmt/ranges.h>
+
 #include "base/text.h"
 #include "cli/access_calls.h"
 #include "cli/commands.h"
@@ -6,6 +8,7 @@
 #include "cli/mounted_files.h"
 #include "fuse/control.h"
 #include "protocol/client_name.h"
+#include "protocol/entry_name.h"
 
 namespace capfs {
 namespace {
@@ -48,6 +51,19 @@ struct RecoverOptions {
   bool is_recursive = false;
 };
 
+std::string describe_loss(const std::filesystem::path& path, const RecoveryResult& result) {
+  if (path.filename() == kLostCreatesName) return "its directory may have lost new files";
+  if (result.is_removed) return "none of its data was saved";
+  std::vector<std::string> ranges;
+  for (const proto::ByteRange& range : result.lost_ranges.serialize()) {
+    ranges.push_back(range.end() == kUnboundedEnd
+                         ? fmt::format("{} and later", range.begin())
+                         : fmt::format("{} to {}", range.begin(), range.end() - 1));
+  }
+  return fmt::format("kept {} bytes, and may have lost writes at offsets {}", result.saved_size,
+                     fmt::join(ranges, ", "));
+}
+
 Result<void> run_recover(const RecoverOptions& options) {
   std::error_code ignored_error;  // recover_file() reports it.
   if (!options.is_recursive && std::filesystem::is_directory(options.path, ignored_error)) {
@@ -57,9 +73,11 @@ Result<void> run_recover(const RecoverOptions& options) {
   size_t recovered_count = 0;
   CAPFS_RETURN_IF_ERROR(visit_mounted_files(
       options.path, "recovered", [&](const std::filesystem::path& path) -> Result<void> {
-        CAPFS_ASSIGN_OR_RETURN(const bool was_incomplete, recover_file(path));
-        if (!was_incomplete) return {};
-        fmt::print("Recovered {}\n", escape_bytes(path.native()));
+        CAPFS_ASSIGN_OR_RETURN(const RecoveryResult result,
+                               recover_file(path, /*may_remove=*/true));
+        if (result.lost_ranges.empty()) return {};
+        fmt::print("{} {}: {}\n", result.is_removed ? "Removed" : "Recovered",
+                   escape_bytes(path.native()), describe_loss(path, result));
         ++recovered_count;
         return {};
       }));

@@ -6,13 +6,20 @@
 namespace capfs {
 namespace {
 
-// Returns the number of errors, which it prints.
-size_t visit_tree(const std::filesystem::path& path, bool is_directory,
+// Returns the number of errors, which it prints. A path that `is_listed` may have been removed or
+// replaced.
+size_t visit_tree(const std::filesystem::path& path, bool is_directory, bool is_listed,
                   const FileVisitor& visit_file) {
+  const auto has_vanished = [is_listed](int error_number) {
+    return is_listed &&
+           (error_number == ENOENT || error_number == ESTALE || error_number == ENOTDIR ||
+            error_number == convert_to_errno(ErrorCode::kBusy));
+  };
   if (!is_directory) {
     const Result<void> result = visit_file(path);
-    if (!result) fmt::print(stderr, "capfs: {}\n", result.error().message);
-    return result ? 0 : 1;
+    if (result || has_vanished(convert_to_errno(result.error().code))) return 0;
+    fmt::print(stderr, "capfs: {}\n", result.error().message);
+    return 1;
   }
   size_t error_count = 0;
   std::error_code error;
@@ -22,10 +29,10 @@ size_t visit_tree(const std::filesystem::path& path, bool is_directory,
     if (entry->is_symlink(ignored_error)) continue;
     const bool is_subdirectory = entry->is_directory(ignored_error);
     if (is_subdirectory || entry->is_regular_file(ignored_error)) {
-      error_count += visit_tree(entry->path(), is_subdirectory, visit_file);
+      error_count += visit_tree(entry->path(), is_subdirectory, /*is_listed=*/true, visit_file);
     }
   }
-  if (!error) return error_count;
+  if (!error || has_vanished(error.value())) return error_count;
   fmt::print(stderr, "capfs: list {}: {}\n", escape_bytes(path.native()), error.message());
   return error_count + 1;
 }
@@ -38,7 +45,7 @@ Result<void> visit_mounted_files(const std::filesystem::path& path, std::string_
   const bool is_directory = std::filesystem::is_directory(path, ignored_error);
   // Refuses a directory of another file system once, and not each file in it.
   if (is_directory) CAPFS_RETURN_IF_ERROR(read_mount_metrics(path));
-  const size_t error_count = visit_tree(path, is_directory, visit_file);
+  const size_t error_count = visit_tree(path, is_directory, /*is_listed=*/false, visit_file);
   if (error_count == 0) return {};
   return make_error(ErrorCode::kIoError, "paths that could not be {}: {}", participle, error_count);
 }

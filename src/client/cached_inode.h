@@ -29,8 +29,11 @@ struct DirectoryState {
   // Names that an unanswered request of this client may have changed. No revoke tells of a later
   // change to them, so they are not served from the cache.
   std::multiset<std::string> changing_names;
-  // Without kList, the times in the attributes may be served until then.
-  TimePoint times_deadline;
+  // Until then the shard is unlikely to grant kList, so the times come from unlogged queries.
+  TimePoint contention_deadline;
+  bool has_running_attributes_query = false;
+  // The result of the next such query, for the callers that arrived during the running one.
+  std::shared_ptr<std::optional<Result<proto::Attributes>>> next_queried_attributes;
 
   uint32_t running_lookup_count = 0;
 
@@ -129,8 +132,8 @@ struct CachedInode {
   }
   // The kernel writes no dirty page back during a truncation, so an invalidation may wait for one.
   bool can_truncate() const {
-    return can_use(kExclusiveBits) ||
-           (is_invalidating_kernel && has_bits(held_bits, kExclusiveBits) && session.has_lease());
+    return can_use(kExclusiveBits) || ((is_invalidating_kernel || is_waiting_for_space) &&
+                                       has_bits(held_bits, kExclusiveBits) && session.has_lease());
   }
   bool is_directory() const { return S_ISDIR(attributes.mode()); }
   // Makes every FillToken stale if `lost_bits` includes one that issues tokens.
@@ -156,6 +159,8 @@ struct CachedInode {
   // Bits that are being given up. Only write-back may use them.
   CapabilityBits suspended_bits = 0;
   bool is_invalidating_kernel = false;
+  // The suspended bits cannot be given up until the data servers have space for the writes.
+  bool is_waiting_for_space = false;
   bool is_pinned = false;
   bool is_acquiring = false;
   bool is_mixed = false;  // From the last report.
@@ -176,6 +181,7 @@ struct CachedInode {
 
   // A lookup has waited for the authority since the last open.
   bool has_cold_lookup = false;
+  uint32_t handle_count = 0;
   uint32_t writable_handle_count = 0;
   // It had a writable handle and has none now, so no further write is expected.
   bool is_writer_closed = false;

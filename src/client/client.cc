@@ -10,6 +10,8 @@
 #include "client/read/hole_finder.h"
 #include "client/write/commit.h"
 #include "client/write/file_writer.h"
+#include "client/write/loss_recovery.h"
+#include "client/write/rename_publisher.h"
 #include "rpc/revocation_follower.h"
 #include "rpc/topology/topology.h"
 
@@ -52,7 +54,9 @@ struct Client::Components final : SessionListener {
         mixed(reader, surrender, metrics),
         writer(loop, flusher, uploader, surrender, mixed, dirty_memory, options),
         batcher(loop, inodes, metrics, options),
-        names(loop, inodes, metadata, prefetcher, batcher, flusher, kernel_cache, metrics),
+        names(loop, inodes, metadata, prefetcher, batcher, kernel_cache, metrics),
+        recovery(inodes, names, surrender),
+        publisher(inodes, names, batcher, writer, flusher, surrender, recovery, options),
         cold_open_count(
             metrics.add_counter("capfs_client_cold_opens_total",
                                 "Opens whose lookup or capability needed the authority")) {
@@ -158,6 +162,8 @@ struct Client::Components final : SessionListener {
   FileWriter writer;
   CreateBatcher batcher;
   NamespaceOperations names;
+  LossRecovery recovery;
+  RenamePublisher publisher;
   Counter& cold_open_count;
   FileLocks locks{loop};
   std::map<FileHandle, std::shared_ptr<OpenFile>> open_files;
@@ -202,8 +208,9 @@ Task<Result<EntryResult>> Client::look_up(InodeId parent_id, std::string name) {
   return components_->names.look_up(parent_id, std::move(name));
 }
 
-Task<Result<AttributesResult>> Client::get_attributes(InodeId inode_id) {
-  return components_->names.get_attributes(inode_id);
+Task<Result<AttributesResult>> Client::get_attributes(InodeId inode_id,
+                                                      bool needs_directory_times) {
+  return components_->names.get_attributes(inode_id, needs_directory_times);
 }
 
 Task<Result<AttributesResult>> Client::set_attributes(proto::SetAttributesOperation operation) {
@@ -220,34 +227,25 @@ Task<Result<EntryResult>> Client::create(proto::CreateOperation operation) {
   if (S_ISDIR(operation.mode()) && !operation.has_shard_id() && shard_count > 1) {
     operation.set_shard_id(static_cast<ShardId>(components_->next_directory_index++ % shard_count));
   }
-  co_return co_await components_->names.create(std::move(operation));
+  co_return co_await components_->recovery.add_entry(
+      operation.parent_id(), [&] { return components_->names.create(operation); });
 }
 
 Task<Result<EntryResult>> Client::link(proto::LinkOperation operation) {
-  return components_->names.link(std::move(operation));
+  co_return co_await components_->recovery.add_entry(
+      operation.parent_id(), [&] { return components_->names.link(operation); });
 }
 
 Task<Result<void>> Client::remove(proto::RemoveOperation operation) {
-  return components_->names.remove(std::move(operation));
+  return components_->recovery.remove_entry(std::move(operation));
 }
 
 Task<Result<void>> Client::rename(proto::RenameOperation operation) {
-  return components_->names.rename(std::move(operation));
+  return components_->publisher.rename(std::move(operation));
 }
 
-Task<Result<bool>> Client::recover(InodeId inode_id) {
-  CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult current, co_await get_attributes(inode_id));
-  if (current.attributes.incomplete_ranges().empty() || !S_ISREG(current.attributes.mode())) {
-    co_return false;
-  }
-  CAPFS_CO_ASSIGN_OR_RETURN(const InodePointer inode, components_->inodes.get_inode(inode_id));
-  // The kernel may still have pages with writes that this client has lost.
-  co_await components_->surrender.release_bits(inode, kExclusiveBits);
-  CAPFS_CO_RETURN_IF_ERROR(co_await components_->names.recover(inode));
-  // The kernel took no part in the removal of a marker, and may have its entry.
-  if (inode->attributes.link_count() == 0)
-    co_await components_->surrender.release_bits(inode, kName);
-  co_return true;
+Task<Result<RecoveryResult>> Client::recover(RecoveryRequest request) {
+  return components_->recovery.recover_file(std::move(request));
 }
 
 Task<Result<OpenResult>> Client::open(InodeId inode_id, bool is_writable) {
@@ -261,6 +259,7 @@ Task<Result<OpenResult>> Client::open(InodeId inode_id, bool is_writable) {
       co_await components_->mixed.get_committed_attributes(inode, &protection));
   if (!mixed_attributes)
     CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(inode, kSharedBits, &protection));
+  ++inode->handle_count;
   if (is_writable) {
     ++inode->writable_handle_count;
     inode->is_writer_closed = false;
@@ -367,7 +366,7 @@ Task<Result<void>> Client::sync(FileHandle handle) {
   }
   // A crash after this must not make the file's directory incomplete.
   Task<> batch_ends = components_->batcher.end_batches(get_shard_id(inode->id));
-  CAPFS_CO_RETURN_IF_ERROR(co_await components_->flusher.flush(inode, NoSpacePolicy::kFail));
+  CAPFS_CO_RETURN_IF_ERROR(co_await components_->flusher.flush(inode));
   Result<void> result = file->check_for_lost_writes();
   if (result) result = check_complete(inode->attributes);
   co_await batch_ends;
@@ -380,6 +379,22 @@ Task<Result<void>> Client::sync_directory(InodeId inode_id) {
   co_return check_complete(current.attributes);
 }
 
+Task<Result<void>> Client::sync_all() {
+  co_await components_->batcher.end_batches();
+  CAPFS_CO_RETURN_IF_ERROR(
+      co_await components_->flusher.flush_files(components_->writer.list_written_files()));
+  if (!components_->inodes.take_unreported_loss()) co_return Result<void>();
+  co_return make_error(ErrorCode::kLostWrite, "buffered writes were lost since the previous sync");
+}
+
+std::vector<InodeId> Client::list_mapped_inodes() const {
+  std::vector<InodeId> inode_ids;
+  for (const InodePointer& inode : components_->writer.list_mapped_files()) {
+    inode_ids.push_back(inode->id);
+  }
+  return inode_ids;
+}
+
 Result<void> Client::check_handle(FileHandle handle) const {
   CAPFS_ASSIGN_OR_RETURN(const auto file, components_->get_file(handle));
   return file->check_for_lost_writes();
@@ -387,13 +402,13 @@ Result<void> Client::check_handle(FileHandle handle) const {
 
 void Client::close(FileHandle handle) {
   const auto node = components_->open_files.extract(handle);
-  if (node) components_->locks.handle_close(*node.mapped());
-  if (!node || !node.mapped()->is_writable) return;
+  if (!node) return;
+  components_->locks.handle_close(*node.mapped());
   const InodePointer& inode = node.mapped()->inode;
+  --inode->handle_count;
+  if (!node.mapped()->is_writable) return;
   inode->is_writer_closed = --inode->writable_handle_count == 0;
-  if (!inode->is_writer_closed || !has_bits(inode->held_bits, kWrite)) return;
-  inode->writes.mapped_ranges = {};
-  components_->writer.schedule_write_back(inode, /*is_urgent=*/true);
+  if (inode->is_writer_closed) components_->writer.handle_last_writer_close(inode);
 }
 
 Cache& Client::get_cache() { return *components_->cache; }

@@ -14,6 +14,7 @@
 #include "client/client_options.h"
 #include "client/kernel_cache.h"
 #include "client/peer/peer_network.h"
+#include "protocol/range_set.h"
 #include "protocol/session.pb.h"
 #include "rpc/transport.h"
 
@@ -102,6 +103,19 @@ struct LockRequest {
   std::function<bool()> is_interrupted;
 };
 
+struct RecoveryRequest {
+  InodeId inode_id = 0;
+  // If set, this entry of the file is removed if the file has no saved data.
+  InodeId parent_id = 0;
+  std::string name;
+};
+
+struct RecoveryResult {
+  RangeSet lost_ranges;  // Empty if the file was complete.
+  uint64_t saved_size = 0;
+  bool is_removed = false;
+};
+
 struct DirectoryPage {
   std::vector<proto::DirectoryEntry> entries;  // In byte order, without "." and "..".
   bool is_last_page = false;
@@ -131,7 +145,10 @@ class Client {
 
   Task<Result<EntryResult>> look_up(InodeId parent_id, std::string name);
   // Also returns the target of a symbolic link. Never forces another client to flush.
-  Task<Result<AttributesResult>> get_attributes(InodeId inode_id);
+  // The times of a directory that other clients are changing cost a round trip. Without
+  // `needs_directory_times` they may be old, and the result then has no cache timeout.
+  Task<Result<AttributesResult>> get_attributes(InodeId inode_id,
+                                                bool needs_directory_times = true);
   Task<Result<AttributesResult>> set_attributes(proto::SetAttributesOperation operation);
   // Returns the entries after `after_name`, which is empty for the first page.
   Task<Result<DirectoryPage>> read_directory(InodeId inode_id, std::string after_name);
@@ -139,7 +156,7 @@ class Client {
   Task<Result<EntryResult>> create(proto::CreateOperation operation);
   Task<Result<EntryResult>> link(proto::LinkOperation operation);
   Task<Result<void>> remove(proto::RemoveOperation operation);
-  // Commits the source's buffered writes first.
+  // First commits the source's buffered writes or, for a directory, this client's writes below it.
   Task<Result<void>> rename(proto::RenameOperation operation);
 
   // Opens a regular file. Waits for another client's buffered writes to be committed.
@@ -158,14 +175,20 @@ class Client {
   Task<Result<void>> sync(FileHandle handle);
   // Returns once all earlier creates in the directory are logged. Fails if it is incomplete.
   Task<Result<void>> sync_directory(InodeId inode_id);
+  // Commits every buffered write and batched create, without a call of the KernelCache. Fails with
+  // kNoSpace, or with kLostWrite if any was lost since the previous call.
+  Task<Result<void>> sync_all();
+  // The files whose pages a writable mapping may have changed.
+  std::vector<InodeId> list_mapped_inodes() const;
   // Fails with kLostWrite, for good, once writes were lost while this writable handle was open.
   Result<void> check_handle(FileHandle handle) const;
   // After the last writable handle, starts the write-back and does not wait for it. Operations
   // that are still running on the handle complete normally.
   void close(FileHandle handle);
-  // Accepts the last committed version of an incomplete file. Returns true if it was incomplete.
-  // Removes the file if it is the marker of a directory's lost creates.
-  Task<Result<bool>> recover(InodeId inode_id);
+  // Accepts the last committed version of an incomplete file, or removes its name. Always removes
+  // the marker of a directory's lost creates. Fails with kBusy if the file changes before a
+  // removal.
+  Task<Result<RecoveryResult>> recover(RecoveryRequest request);
 
   // An owner's locks end when every handle through which it has locked is closed. If they end with
   // the session, those handles fail with kLostLock for good, except for unlocking.

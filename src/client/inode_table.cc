@@ -12,6 +12,7 @@ constexpr uint64_t kBytesPerName = 192;
 
 constexpr size_t kMaxAbsentNames = 8192;
 constexpr size_t kMaxCachedListingEntries = 65536;
+constexpr size_t kMaxLostInodeCount = 65536;
 // A pin outlives the last use by this much, so that the open that follows a lookup finds the inode
 // even if another client has replaced it in between.
 constexpr Duration kPinGracePeriod = 2s;
@@ -21,7 +22,7 @@ void drop_listing(DirectoryState& directory) {
   directory.listing.clear();
   directory.is_listing_complete = false;
   directory.is_private = false;
-  directory.times_deadline = {};
+  directory.contention_deadline = {};
 }
 
 }  // namespace
@@ -100,7 +101,7 @@ void InodeTable::apply_report(const proto::InodeReport& report, TimePoint submit
   // The CreateBatcher adds kCreate, because a report may cross the end of its batch.
   inode.held_bits |= report.bits() & ~kCreate;
   inode.is_pinned = true;
-  inode.directory.times_deadline = submit_time + kContendedDirectoryPeriod;
+  inode.directory.contention_deadline = submit_time + kContendedDirectoryPeriod;
   if (report.has_first_page() && has_bits(report.bits(), kSharedBits)) {
     install_page(inode, 0, report.first_page());
   }
@@ -217,6 +218,13 @@ void InodeTable::install_page(CachedInode& inode, uint64_t page_index,
                               const proto::ExtentPage& page) {
   if (!inode.reads.loaded_pages.insert(page_index).second) return;
   for (const proto::Extent& extent : page.extents()) install_extent(inode, extent);
+}
+
+void InodeTable::record_loss(CachedInode& inode) {
+  ++inode.loss_count;
+  has_unreported_loss_ = true;
+  if (lost_inode_ids_.size() == kMaxLostInodeCount) lost_inode_ids_.erase(lost_inode_ids_.begin());
+  lost_inode_ids_.insert(inode.id);
 }
 
 void InodeTable::drop_extents(CachedInode& inode) {

@@ -52,6 +52,14 @@ class InodeTable {
                       const google::protobuf::RepeatedPtrField<proto::DirectoryEntry>& entries,
                       bool has_last_entry);
 
+  // Call when this client may have lost writes to a file, or creates in a directory.
+  void record_loss(CachedInode& inode);
+  void forget_loss(InodeId inode_id) { lost_inode_ids_.erase(inode_id); }
+  // Returns true once after any number of calls of record_loss().
+  bool take_unreported_loss() { return std::exchange(has_unreported_loss_, false); }
+  // The IDs outlive the release of their inodes.
+  const std::set<InodeId>& get_lost_inode_ids() const { return lost_inode_ids_; }
+
   // Makes the inode a candidate for release once it is removed or has no bits.
   void mark_for_release(InodeId inode_id) { marked_inode_ids_.insert(inode_id); }
   // Returns up to `max_count` unused inodes that are marked, or least recently used beyond the
@@ -70,6 +78,8 @@ class InodeTable {
   std::map<InodeId, InodePointer> inodes_;
   std::list<InodeId> recency_;  // The least recently used first.
   std::set<InodeId> marked_inode_ids_;
+  std::set<InodeId> lost_inode_ids_;
+  bool has_unreported_loss_ = false;
   uint64_t memory_bytes_ = 0;
 };
 

@@ -67,8 +67,6 @@ void NamespaceOperations::record_entry(const CachedInode& coordinator, const Ent
     return;
   }
   // The parent's shard has revoked what covered the entry, and may since have granted it again.
-  // Only the times of a contended directory are cached without a capability.
-  entry.parent->directory.times_deadline = {};
   kernel_cache_.invalidate_attributes(entry.parent->id);
 }
 
@@ -91,8 +89,10 @@ std::optional<EntryResult> NamespaceOperations::find_cached_entry(const Entry& e
   }
   if (!child || !(*child)->can_use(kName)) return std::nullopt;
   inodes_.record_link_hint(entry.parent->id, entry.name, **child);
+  // The kernel takes no part in most removals of the marker of lost creates.
   return EntryResult{(*child)->get_attributes(), find_cached_attributes(**child).has_value(),
-                     /*is_cacheable=*/true, position->second, !entry.parent->can_use(kList)};
+                     /*is_cacheable=*/entry.name != kLostCreatesName, position->second,
+                     !entry.parent->can_use(kList)};
 }
 
 InodeId NamespaceOperations::find_remote_inode(const Entry& entry) const {
@@ -169,7 +169,10 @@ Task<Result<EntryResult>> NamespaceOperations::look_up(InodeId parent_id, std::s
         must_be_logged);
     --entry.parent->directory.running_lookup_count;
     if (has_error(reply, ErrorCode::kSessionFenced)) continue;
-    if (!has_error(reply, ErrorCode::kNotFound)) CAPFS_CO_RETURN_IF_ERROR(reply);
+    // An error for each absent name of an incomplete directory would also fail `rm -f` and creates.
+    if (!has_error(reply, ErrorCode::kNotFound) && !has_error(reply, ErrorCode::kLostWrite)) {
+      CAPFS_CO_RETURN_IF_ERROR(reply);
+    }
     if (reply && find_reported_name(*reply, reply->inode_id()) != nullptr) {
       const Result<void> pinning = co_await pin_remote_inode(reply->inode_id());
       // The entry has changed meanwhile, unless it names the deleted inode again.
@@ -189,17 +192,12 @@ Task<Result<EntryResult>> NamespaceOperations::look_up(InodeId parent_id, std::s
 
 std::optional<AttributesResult> NamespaceOperations::find_cached_attributes(
     const CachedInode& inode) const {
-  if (!inode.can_use(kCache)) return std::nullopt;
-  Duration timeout = inode.session.get_remaining_lease();
-  if (inode.is_directory() && !inode.can_use(kList)) {
-    timeout = std::min(timeout, inode.directory.times_deadline - loop_.get_time());
-    // Times that are being revoked must not be served, nor outlive the revoke in the kernel.
-    if (timeout <= 0s || has_bits(inode.suspended_bits, kList)) return std::nullopt;
-  }
-  return AttributesResult{inode.get_attributes(), timeout};
+  if (!inode.can_use(inode.is_directory() ? kCache | kList : kCache)) return std::nullopt;
+  return AttributesResult{inode.get_attributes(), inode.session.get_remaining_lease()};
 }
 
-Task<Result<AttributesResult>> NamespaceOperations::get_attributes(InodeId inode_id) {
+Task<Result<AttributesResult>> NamespaceOperations::get_attributes(InodeId inode_id,
+                                                                   bool needs_directory_times) {
   CAPFS_CO_ASSIGN_OR_RETURN(const InodePointer inode, inodes_.get_inode(inode_id));
   // The kernel holds a directory's lock while it asks, and an invalidation may need that lock.
   const auto must_wait = [&inode] {
@@ -211,9 +209,24 @@ Task<Result<AttributesResult>> NamespaceOperations::get_attributes(InodeId inode
       CAPFS_CO_RETURN_IF_ERROR(co_await inode->session.wait_for_lease());
       continue;
     }
+    // The kernel is already invalidated, and `rm` of the file that fills the servers needs this.
+    if (inode->is_waiting_for_space && has_bits(inode->held_bits, kCache))
+      co_return AttributesResult{inode->get_attributes()};
     if (must_wait()) {
       co_await inode->changed.wait();
       continue;
+    }
+    // Only a directory without kList has kCache here.
+    if (inode->can_use(kCache) && !needs_directory_times) {
+      co_return AttributesResult{inode->get_attributes()};
+    }
+    if (inode->can_use(kCache) && loop_.get_time() < inode->directory.contention_deadline) {
+      // The query is not part of the request stream.
+      co_await wait_for_batched_creates(inode);
+      const auto attributes = co_await metadata_.read_directory_attributes(inode);
+      if (has_error(attributes, ErrorCode::kSessionFenced) || !inode->can_use(kCache)) continue;
+      CAPFS_CO_RETURN_IF_ERROR(attributes);
+      co_return AttributesResult{*attributes};
     }
     const auto reply = co_await inode->session.execute(make_get_attributes_request(inode_id));
     if (has_error(reply, ErrorCode::kSessionFenced)) continue;
@@ -353,29 +366,12 @@ Task<Result<void>> NamespaceOperations::remove(proto::RemoveOperation operation)
   co_return Result<void>();
 }
 
-Task<Result<void>> NamespaceOperations::flush_entry(Entry entry) {
-  CAPFS_CO_ASSIGN_OR_RETURN(const EntryResult found,
-                            co_await look_up(entry.parent->id, entry.name));
-  const InodePointer inode =
-      found.attributes ? inodes_.find_inode(found.attributes->inode_id()) : nullptr;
-  if (!inode) co_return Result<void>();
-  const uint64_t loss_count = inode->loss_count;
-  CAPFS_CO_RETURN_IF_ERROR(co_await flusher_.flush(inode, NoSpacePolicy::kFail));
-  co_return inode->check_loss_count(loss_count);
-}
-
 Task<Result<void>> NamespaceOperations::rename(proto::RenameOperation operation) {
   CAPFS_CO_ASSIGN_OR_RETURN(const Entry source,
                             get_entry(operation.source_parent_id(), operation.source_name()));
   CAPFS_CO_ASSIGN_OR_RETURN(const Entry destination, get_entry(operation.destination_parent_id(),
                                                                operation.destination_name()));
   const bool is_exchange = operation.mode() == proto::RenameOperation::EXCHANGE;
-  // A published directory must not become incomplete.
-  const auto suspension = batcher_.suspend_batches();
-  co_await batcher_.end_batches();
-  CAPFS_CO_RETURN_IF_ERROR(co_await flush_entry(source));
-  if (is_exchange) CAPFS_CO_RETURN_IF_ERROR(co_await flush_entry(destination));
-
   proto::SessionRequest request;
   *request.mutable_rename() = std::move(operation);
   const auto handle_success = [&](const proto::OperationReply& answer) {
@@ -389,21 +385,11 @@ Task<Result<void>> NamespaceOperations::rename(proto::RenameOperation operation)
   co_return Result<void>();
 }
 
-Task<Result<void>> NamespaceOperations::recover(InodePointer inode) {
+Task<Result<void>> NamespaceOperations::clear_incomplete_ranges(InodePointer inode) {
   proto::SessionRequest request;
   request.mutable_recover()->set_inode_id(inode->id);
   CAPFS_CO_RETURN_IF_ERROR(co_await execute_change(inode, std::move(request), {}));
-  // Among regular files, only the marker of lost creates has a parent.
-  if (inode->attributes.parent_id() == 0) co_return Result<void>();
-  proto::RemoveOperation removal;
-  removal.set_parent_id(inode->attributes.parent_id());
-  removal.set_name(std::string(kLostCreatesName));
-  const Result<EntryResult> marker = co_await look_up(removal.parent_id(), removal.name());
-  if (!marker || !marker->attributes || marker->attributes->inode_id() != inode->id) {
-    co_return Result<void>();
-  }
-  const Result<void> result = co_await remove(std::move(removal));
-  co_return has_error(result, ErrorCode::kNotFound) ? Result<void>() : result;
+  co_return Result<void>();
 }
 
 }  // namespace capfs

@@ -5,7 +5,6 @@
 #include "client/read/metadata_fetcher.h"
 #include "client/read/sibling_prefetcher.h"
 #include "client/write/create_batcher.h"
-#include "client/write/flusher.h"
 
 namespace capfs {
 
@@ -14,28 +13,29 @@ namespace capfs {
 class NamespaceOperations {
  public:
   NamespaceOperations(EventLoop& loop, InodeTable& inodes, MetadataFetcher& metadata,
-                      SiblingPrefetcher& prefetcher, CreateBatcher& batcher, Flusher& flusher,
+                      SiblingPrefetcher& prefetcher, CreateBatcher& batcher,
                       KernelCache& kernel_cache, Metrics& metrics)
       : loop_(loop),
         inodes_(inodes),
         metadata_(metadata),
         prefetcher_(prefetcher),
         batcher_(batcher),
-        flusher_(flusher),
         kernel_cache_(kernel_cache),
         cold_failed_lookup_count_(
             metrics.add_counter("capfs_client_cold_failed_lookups_total",
                                 "Lookups of an absent name that needed the authority")) {}
 
   Task<Result<EntryResult>> look_up(InodeId parent_id, std::string name);
-  Task<Result<AttributesResult>> get_attributes(InodeId inode_id);
+  Task<Result<AttributesResult>> get_attributes(InodeId inode_id,
+                                                bool needs_directory_times = true);
   Task<Result<AttributesResult>> set_attributes(proto::SetAttributesOperation operation);
   Task<Result<DirectoryPage>> read_directory(InodeId inode_id, std::string after_name);
   Task<Result<EntryResult>> create(proto::CreateOperation operation);
   Task<Result<EntryResult>> link(proto::LinkOperation operation);
   Task<Result<void>> remove(proto::RemoveOperation operation);
+  // The caller saves the source first; see RenamePublisher.
   Task<Result<void>> rename(proto::RenameOperation operation);
-  Task<Result<void>> recover(InodePointer inode);
+  Task<Result<void>> clear_incomplete_ranges(InodePointer inode);
 
  private:
   struct Entry {
@@ -62,14 +62,12 @@ class NamespaceOperations {
                                                      proto::SessionRequest request,
                                                      std::vector<Entry> changed_entries,
                                                      Session::ReplyHandler handle_success = {});
-  Task<Result<void>> flush_entry(Entry entry);
 
   EventLoop& loop_;
   InodeTable& inodes_;
   MetadataFetcher& metadata_;
   SiblingPrefetcher& prefetcher_;
   CreateBatcher& batcher_;
-  Flusher& flusher_;
   KernelCache& kernel_cache_;
   Counter& cold_failed_lookup_count_;
 };

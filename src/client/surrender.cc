@@ -9,6 +9,9 @@ namespace {
 
 constexpr Duration kMaxProtectionDelay = 1s;
 constexpr Duration kReleaseInterval = 500ms;
+constexpr Duration kSpacePollInterval = 100ms;
+// Requests of other clients fail after they have waited at most this long for full data servers.
+constexpr Duration kNoSpaceReportInterval = 5s;
 constexpr size_t kReleaseBatchSize = 1024;
 static_assert(kReleaseBatchSize <= kMaxReleaseItems);
 
@@ -60,16 +63,36 @@ Task<bool> CapabilitySurrender::surrender_bits(InodePointer inode, CapabilityBit
   if (has_bits(inode->held_bits & surrendered_bits, kWrite) &&
       generation == inode->session.get_generation()) {
     inode->writes.mapped_ranges = {};
-    // The first flush also waits for a commit in progress.
-    while (co_await flusher_.flush(inode, NoSpacePolicy::kLoseWrites) &&
-           inode->writes.has_intent()) {
-    }
+    co_await commit_all_writes(inode);
   }
   inode->suspended_bits = 0;
   inode->changed.notify_all();
   if (generation != inode->session.get_generation()) co_return false;
   inodes_.drop_bits(*inode, surrendered_bits);
   co_return true;
+}
+
+Task<> CapabilitySurrender::commit_all_writes(InodePointer inode) {
+  const uint64_t generation = inode->session.get_generation();
+  TimePoint report_time;
+  // The first flush also waits for a commit in progress.
+  do {
+    if (!has_error(co_await flusher_.flush(inode), ErrorCode::kNoSpace)) continue;
+    if (!std::exchange(inode->is_waiting_for_space, true)) {
+      spdlog::warn("the buffered writes of inode_id={} wait for space on the data servers",
+                   inode->id);
+      inode->changed.notify_all();
+      report_time = loop_.get_time() + kNoSpaceReportInterval;
+    } else if (loop_.get_time() >= report_time && revoked_inodes_.contains(inode->id)) {
+      proto::SessionRequest request;
+      request.mutable_report_no_space()->set_inode_id(inode->id);
+      inode->session.post(std::move(request));
+      report_time = loop_.get_time() + kNoSpaceReportInterval;
+    }
+    co_await sleep_for(loop_, kSpacePollInterval);
+  } while (generation == inode->session.get_generation() &&
+           (inode->writes.has_intent() || inode->writes.has_unanswered_truncation));
+  inode->is_waiting_for_space = false;
 }
 
 void CapabilitySurrender::handle_revoke(uint64_t event_sequence, const proto::Revoke& revoke) {
@@ -109,7 +132,8 @@ std::vector<InodeId> CapabilitySurrender::find_progressing_revokes(ShardId shard
   for (const auto& [inode_id, inode] : revoked_inodes_) {
     if (get_shard_id(inode_id) != shard_id) continue;
     const bool is_flushing = inode->flush_lock.get_used_count() > 0 && !uploader_.is_stalled();
-    if (std::exchange(inode->writes.has_recent_writeback, false) || is_flushing) {
+    if (std::exchange(inode->writes.has_recent_writeback, false) || is_flushing ||
+        inode->is_waiting_for_space) {
       inode_ids.push_back(inode_id);
     }
   }
@@ -122,7 +146,7 @@ void CapabilitySurrender::handle_session_end(ShardId shard_id) {
     if (inode->writes.has_intent() || inode->unanswered_commit_count > 0) {
       spdlog::error("inode_id={} has lost its buffered writes: dirty_bytes={}", inode->id,
                     inode->writes.dirty_data.get_byte_count());
-      ++inode->loss_count;
+      inodes_.record_loss(*inode);
       lost_file_count_.Increment();
     }
     inode->is_pinned = false;

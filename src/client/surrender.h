@@ -34,6 +34,8 @@ class CapabilitySurrender {
   // Returns false if the session ended meanwhile. The caller tells the authority before it
   // suspends.
   Task<bool> surrender_bits(InodePointer inode, CapabilityBits retained_bits);
+  // Resumes when the inode has no write intent, or its session has ended.
+  Task<> commit_all_writes(InodePointer inode);
   Task<> run_revoke(InodePointer inode, uint64_t event_sequence, CapabilityBits retained_bits);
   Task<> release_inodes_periodically();
   Task<> surrender_all_bits(InodePointer inode);

@@ -1,8 +1,10 @@
 #include "fuse/control.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <algorithm>
+#include <span>
 
 #include "base/file_descriptor.h"
 #include "base/text.h"
@@ -64,10 +66,25 @@ Result<double> read_mount_metric(const std::filesystem::path& path, const std::s
   return message.value;
 }
 
-Result<bool> recover_file(const std::filesystem::path& path) {
-  CAPFS_ASSIGN_OR_RETURN(const int result,
-                         send_command(path, O_WRONLY, fuse::kRecoverCommand, nullptr));
-  return result != 0;
+Result<RecoveryResult> recover_file(const std::filesystem::path& path, bool may_remove) {
+  fuse::RecoverMessage message{};
+  if (may_remove) {
+    std::error_code error;
+    const std::filesystem::path target = std::filesystem::canonical(path, error);
+    struct stat parent{};
+    if (error || stat(target.parent_path().c_str(), &parent) != 0) {
+      return make_system_error(error ? error.value() : errno,
+                               fmt::format("cannot resolve \"{}\"", escape_bytes(path.native())));
+    }
+    message.parent_id = parent.st_ino;
+    target.filename().native().copy(message.name.data(), kMaxNameLength);
+  }
+  CAPFS_RETURN_IF_ERROR(send_command(path, O_WRONLY, fuse::kRecoverCommand, &message));
+  RecoveryResult result{.saved_size = message.saved_size, .is_removed = message.is_removed != 0};
+  for (const auto& [begin, end] : std::span(message.lost_ranges).first(message.lost_range_count)) {
+    result.lost_ranges.add(begin, end);
+  }
+  return result;
 }
 
 Result<void> flush_file(const std::filesystem::path& path) {

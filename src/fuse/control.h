@@ -9,7 +9,7 @@
 
 #include "base/metrics.h"
 #include "base/result.h"
-#include "client/cache/cache.h"
+#include "client/client.h"
 
 namespace capfs {
 
@@ -21,8 +21,8 @@ Result<double> read_mount_metric(const std::filesystem::path& path, const std::s
                                  const Metrics::Labels& labels = {});
 
 // Accepts the last committed version of the regular file `path`, which the caller must be permitted
-// to write. Returns true if the file was incomplete.
-Result<bool> recover_file(const std::filesystem::path& path);
+// to write. With `may_remove`, removes the file instead if it has no saved data.
+Result<RecoveryResult> recover_file(const std::filesystem::path& path, bool may_remove = false);
 
 // Commits the writes that any client has buffered for the regular file `path`. Fails if the file is
 // incomplete.

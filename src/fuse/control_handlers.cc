@@ -10,11 +10,17 @@ namespace {
 
 constexpr size_t kMaxSnapshotCount = 64;
 
+template <typename Message>
+Message parse_message(const std::string& input) {
+  Message message{};
+  std::memcpy(&message, input.data(), std::min(input.size(), sizeof(message)));
+  return message;
+}
+
 // Replies with `input` as `update` has changed it.
 template <typename Message, typename Update>
 Result<void> exchange_message(Request& request, const std::string& input, Update update) {
-  Message message{};
-  std::memcpy(&message, input.data(), std::min(input.size(), sizeof(message)));
+  auto message = parse_message<Message>(input);
   CAPFS_RETURN_IF_ERROR(update(message));
   request.reply(fuse_reply_ioctl, 0, &message, sizeof(message));
   return {};
@@ -47,10 +53,25 @@ HandlerTask ControlHandlers::run_command(Request* request, NodePointer node, Fil
   } else if (!node->is_regular_file() || !handles_.is_writable(handle)) {
     request->reply_status(EBADF);
   } else {
-    CAPFS_CO_ASSIGN_OR_RETURN(const bool was_incomplete,
-                              co_await context_.client.recover(node->inode_id));
-    request->reply(fuse_reply_ioctl, was_incomplete ? 1 : 0, nullptr, 0);
+    co_return co_await recover_file(request, node->inode_id, std::move(input));
   }
+  co_return {};
+}
+
+HandlerTask ControlHandlers::recover_file(Request* request, InodeId inode_id,
+                                          std::string input) const {
+  auto message = parse_message<RecoverMessage>(input);
+  message.name.back() = '\0';
+  CAPFS_CO_ASSIGN_OR_RETURN(const RecoveryResult result,
+                            co_await context_.client.recover(
+                                RecoveryRequest(inode_id, message.parent_id, message.name.data())));
+  message.saved_size = result.saved_size;
+  message.is_removed = result.is_removed ? 1 : 0;
+  message.lost_range_count = 0;
+  for (const proto::ByteRange& range : result.lost_ranges.serialize()) {
+    message.lost_ranges.at(message.lost_range_count++) = {range.begin(), range.end()};
+  }
+  request->reply(fuse_reply_ioctl, 0, &message, sizeof(message));
   co_return {};
 }
 

@@ -18,6 +18,7 @@ class ControlHandlers {
                           std::string input);
 
  private:
+  HandlerTask recover_file(Request* request, InodeId inode_id, std::string input) const;
   HandlerTask run_cache_pass(Request* request, bool should_clear) const;
   Result<void> read_metrics_text(MetricsTextMessage& message);
   Result<void> read_metric_value(MetricValueMessage& message) const;

@@ -9,6 +9,7 @@
 #include <cstdint>
 
 #include "client/cache/cache.h"
+#include "protocol/limits.h"
 
 namespace capfs::fuse {
 
@@ -27,11 +28,21 @@ struct MetricValueMessage {
   std::array<char, 1012> query;
 };
 
+// A RecoveryRequest for the descriptor's file, and its RecoveryResult.
+struct RecoverMessage {
+  uint64_t parent_id;                         // In.
+  std::array<char, kMaxNameLength + 1> name;  // In, with a null byte at its end.
+  uint64_t saved_size;
+  uint32_t is_removed;
+  uint32_t lost_range_count;
+  std::array<std::array<uint64_t, 2>, kMaxIncompleteRanges> lost_ranges;
+};
+
 inline constexpr unsigned kControlType = 0xC9;
 inline constexpr unsigned kReadMetricsTextCommand = _IOWR(kControlType, 1, MetricsTextMessage);
 inline constexpr unsigned kReadMetricValueCommand = _IOWR(kControlType, 2, MetricValueMessage);
-// Requires a writable descriptor. Returns 1 if the file was incomplete.
-inline constexpr unsigned kRecoverCommand = _IO(kControlType, 3);
+// Requires a writable descriptor.
+inline constexpr unsigned kRecoverCommand = _IOWR(kControlType, 3, RecoverMessage);
 // As fsync(), which could not tell a capfs mount from another file system.
 inline constexpr unsigned kFlushCommand = _IO(kControlType, 4);
 // These two require root or the daemon's user.

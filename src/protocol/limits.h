@@ -43,10 +43,14 @@ inline constexpr size_t kMaxDirectoryPageEntries = 1024;
 inline constexpr size_t kMaxSiblingCount = 256;
 inline constexpr uint64_t kMaxSiblingFileSize = kSegmentSize;
 
-// How long a directory counts as contended after a change, and the most that its times may lag.
+// How long a directory counts as contended after a change.
 inline constexpr Duration kContendedDirectoryPeriod = 1s;
 // The period grows to this while several sessions keep changing the directory.
 inline constexpr Duration kMaxContendedDirectoryPeriod = 30s;
+
+// The modification time of a recovered file, so that build tools rebuild it. Some of them take 0
+// for a missing file.
+inline constexpr int64_t kRecoveredFileSeconds = 1;
 
 // Larger reads and writes of a file in the mixed state take a capability.
 inline constexpr size_t kMaxMixedReadBytes = kSegmentSize;

@@ -49,6 +49,7 @@ std::optional<RequestAccess> get_request_access(const proto::SessionRequest& req
     case Request::kAcknowledgeRevoke:
     case Request::kAnswerGlimpse:
     case Request::kRelease:
+    case Request::kReportNoSpace:
     case Request::kCancelLockWait:
     case Request::kEndCreateBatch:
       return RequestAccess();

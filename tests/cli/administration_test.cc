@@ -118,16 +118,21 @@ TEST_F(AdministrationTest, RecoverAcceptsLastCommittedVersion) {
     ASSERT_OK(run_program({"sync", writer_directory / name}).check_success());
     open_files.back() << " and lost" << std::flush;
   }
+  open_files.emplace_back(writer_directory / "unsaved") << "lost" << std::flush;
   ASSERT_OK(cluster.kill_process("client-0"));
-  ASSERT_TRUE(wait_until([&] { return cluster.get_status().at("incomplete_file_count") == 2; }));
-  EXPECT_THAT(run_status().output, HasSubstr("Incomplete files: 2."));
+  ASSERT_TRUE(wait_until([&] { return cluster.get_status().at("incomplete_file_count") == 3; }));
+  EXPECT_THAT(run_status().output, HasSubstr("Incomplete files: 3."));
   EXPECT_TRUE(has_failed_with(run_program({"cat", directory / "first"}), 1, "Input/output error"));
 
   EXPECT_TRUE(has_failed_with(run_capfs({"recover", directory}), kFailureStatus, "--recursive"));
+  EXPECT_EQ(run_capfs({"recover", directory / "unsaved"}).output,
+            "Removed " + (directory / "unsaved").native() + ": none of its data was saved\n");
+  EXPECT_FALSE(fs::exists(directory / "unsaved"));
+  const std::string loss = ": kept 5 bytes, and may have lost writes at offsets 5 and later\n";
   EXPECT_EQ(run_capfs({"recover", directory / "first"}).output,
-            "Recovered " + (directory / "first").native() + "\n");
+            "Recovered " + (directory / "first").native() + loss);
   EXPECT_EQ(run_capfs({"recover", "--recursive", directory}).output,
-            "Recovered " + directory.native() + "/child/second\\xff\n");
+            "Recovered " + directory.native() + "/child/second\\xff" + loss);
   EXPECT_EQ(run_capfs({"recover", "--recursive", directory}).output,
             "No incomplete file was found.\n");
   EXPECT_EQ(read_text(directory / "first"), "saved");

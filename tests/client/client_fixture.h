@@ -67,6 +67,11 @@ class ClientFixture : public testing::Test {
       cluster->get_network().release_frames(server, client.get_host().get_name());
     }
   }
+  void set_data_disk_conditions(const DiskConditions& conditions) {
+    for (const std::string& server : cluster->list_data_hosts()) {
+      get_world().get_host(server).get_disk().set_conditions(conditions);
+    }
+  }
   void crash_data_servers() {
     for (const std::string& server : cluster->list_data_hosts()) {
       get_world().get_host(server).crash_processes();

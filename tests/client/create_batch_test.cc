@@ -44,7 +44,8 @@ class CreateBatchTest : public ClientFixture {
   }
   void expect_complete_directory(const std::string& path) {
     get_writer().get_host().crash_processes();
-    EXPECT_ERROR(read_file(get_reader(), path + "/absent"), ErrorCode::kNotFound);
+    EXPECT_ERROR(read_file(get_reader(), fmt::format("{}/{}", path, kLostCreatesName)),
+                 ErrorCode::kNotFound);
   }
   double count_batched_creates() {
     return get_writer().get_metric("capfs_client_batched_creates_total");
@@ -80,34 +81,61 @@ TEST_F(CreateBatchTest, ExistingNameIsNotCreatedAgain) {
   EXPECT_EQ(get_writer().get_metric("capfs_client_lost_sessions_total"), 0);
 }
 
-TEST_F(CreateBatchTest, LostCreateFailsLookupsUntilItsMarkerIsRecovered) {
+TEST_F(CreateBatchTest, LostCreateFailsCopiesAndRenamesUntilItsMarkerIsRecovered) {
   SimulatedClient& reader = get_reader();
   lose_create();
-  EXPECT_ERROR(read_file(reader, "/output/lost"), ErrorCode::kLostWrite);
-  EXPECT_ERROR(reader.run(reader.create_path("/output/lost", S_IFREG | 0644)),
-               ErrorCode::kLostWrite);
+  EXPECT_ERROR(read_file(reader, "/output/lost"), ErrorCode::kNotFound);
   EXPECT_ERROR(reader.run(reader.rename_path("/output", "/published")), ErrorCode::kLostWrite);
   EXPECT_TRUE(has_content(read_file(reader, "/output/first"), "/output/first"));
   // A copy of the directory fails at the marker.
   EXPECT_THAT(reader.run(reader.list_directory("/output")).value(), Contains(kLostCreatesName));
   EXPECT_ERROR(read_file(reader, marker_path), ErrorCode::kLostWrite);
-  EXPECT_ERROR(read_file(reader, "/output/lost"), ErrorCode::kLostWrite);
 
   const InodeId marker_id = reader.run(reader.resolve_path(marker_path)).value();
-  EXPECT_EQ(reader.run(reader.get_client().recover(marker_id)), true);
+  EXPECT_TRUE(reader.run(reader.get_client().recover({.inode_id = marker_id})).value().is_removed);
   EXPECT_ERROR(read_file(reader, marker_path), ErrorCode::kNotFound);
-  EXPECT_ERROR(read_file(reader, "/output/lost"), ErrorCode::kNotFound);
   EXPECT_OK(reader.run(reader.rename_path("/output", "/published")));
 }
 
-// The kernel takes no part in that removal, and keeps the entry for as long as kName is held.
-TEST_F(CreateBatchTest, RecoveryGivesUpTheNameOfTheRemovedMarker) {
+// The kernel takes no part in the removal that precedes a create.
+TEST_F(CreateBatchTest, KernelMayNotCacheTheMarker) {
   SimulatedClient& reader = get_reader();
   lose_create();
-  const InodeId marker_id = reader.run(reader.resolve_path(marker_path)).value();
-  EXPECT_EQ(reader.run(reader.get_client().recover(marker_id)), true);
-  EXPECT_THAT(reader.get_client().list_usable_bits(),
-              testing::Not(Contains(testing::Key(marker_id))));
+  const InodeId directory_id = reader.run(reader.resolve_path("/output")).value();
+  const auto marker =
+      reader.run(reader.get_client().look_up(directory_id, std::string(kLostCreatesName)));
+  EXPECT_TRUE(marker.value().attributes);
+  EXPECT_FALSE(marker->is_cacheable);
+}
+
+TEST_F(CreateBatchTest, ParallelJobRunsAgainInDirectoryWithLostCreate) {
+  SimulatedClient& reader = get_reader();
+  lose_create();
+  const auto other_save = reader.start(reader.save_file("/output/other", "other"));
+  save_file(reader, "/output/lost", "again");
+  ASSERT_TRUE(get_world().run_until_complete(other_save));
+  EXPECT_OK(other_save.get_result());
+  ASSERT_OK(reader.run(reader.rename_path("/output", "/published")));
+  EXPECT_THAT(reader.run(reader.list_directory("/published")).value(),
+              testing::ElementsAre("first", "lost", "other", "second"));
+}
+
+TEST_F(CreateBatchTest, FileIsRenamedIntoDirectoryWithLostCreate) {
+  lose_create();
+  save_file(get_reader(), "/temporary", "again");
+  EXPECT_OK(get_reader().run(get_reader().rename_path("/temporary", "/output/lost")));
+  EXPECT_ERROR(read_file(get_reader(), marker_path), ErrorCode::kNotFound);
+}
+
+TEST_F(CreateBatchTest, MarkerAloneDoesNotPreventRemovalOfItsDirectory) {
+  SimulatedClient& reader = get_reader();
+  lose_create();
+  ASSERT_OK(reader.run(reader.remove_path("/output/first")));
+  EXPECT_ERROR(reader.run(reader.remove_path("/output", /*is_directory=*/true)),
+               ErrorCode::kDirectoryNotEmpty);
+  EXPECT_ERROR(read_file(reader, marker_path), ErrorCode::kLostWrite);
+  ASSERT_OK(reader.run(reader.remove_path("/output/second")));
+  EXPECT_OK(reader.run(reader.remove_path("/output", /*is_directory=*/true)));
 }
 
 TEST_F(CreateBatchTest, DirectoryWithLostCreateCanBeRemoved) {
@@ -128,7 +156,25 @@ TEST_F(CreateBatchTest, CreatorLearnsOfItsLostCreate) {
   release_requests();
   EXPECT_ERROR(writer.run(writer.get_client().sync_directory(directory_id)), ErrorCode::kLostWrite);
   EXPECT_ERROR(sync_file(writer, handle), ErrorCode::kLostWrite);
-  EXPECT_ERROR(read_file(writer, "/output/lost"), ErrorCode::kLostWrite);
+  // The same job must not continue, but one that follows a removal of its outputs may.
+  EXPECT_ERROR(writer.run(writer.save_file("/output/next", "")), ErrorCode::kLostWrite);
+  EXPECT_ERROR(read_file(writer, marker_path), ErrorCode::kLostWrite);
+  ASSERT_OK(get_reader().run(get_reader().remove_path("/output/first")));
+  save_file(writer, "/output/first", "again");
+}
+
+TEST_F(CreateBatchTest, RenameFailsAboveDirectoryWithLostCreate) {
+  SimulatedClient& writer = get_writer();
+  for (const char* path : {"/staging", "/staging/nested"}) {
+    ASSERT_OK(writer.run(writer.create_path(path, S_IFDIR | 0755)));
+  }
+  write_file("/staging/nested/first");
+  get_world().advance_time(100ms);
+  hold_requests();
+  write_file("/staging/nested/lost");
+  get_world().advance_time(2 * cluster->get_config().lease_duration);
+  release_requests();
+  EXPECT_ERROR(writer.run(writer.rename_path("/staging", "/published")), ErrorCode::kLostWrite);
 }
 
 TEST_F(CreateBatchTest, BatchEndsWhenIdle) {

@@ -20,7 +20,7 @@ TEST_F(EvictionTest, SizeOfFileWithLostTailCoversFailingByte) {
   EXPECT_EQ(attributes.size(), 6);
   EXPECT_ERROR(reader.run(reader.read_range(open_file(reader, "/log", false), 0, 6)),
                ErrorCode::kLostWrite);
-  ASSERT_OK(reader.run(reader.get_client().recover(attributes.inode_id())));
+  ASSERT_OK(reader.run(reader.get_client().recover({.inode_id = attributes.inode_id()})));
   EXPECT_EQ(reader.run(reader.stat_path("/log"))->size(), 5);
 }
 
@@ -35,8 +35,8 @@ TEST_F(EvictionTest, OnlyLostRangeFailsAndRecoverRestoresSyncedVersion) {
   EXPECT_ERROR(reader.run(reader.read_range(handle, 1003, 1)), ErrorCode::kLostWrite);
   EXPECT_TRUE(has_content(reader.run(reader.read_range(handle, 0, 1000)), data.substr(0, 1000)));
   EXPECT_ERROR(sync_file(reader, handle), ErrorCode::kLostWrite);
-  EXPECT_EQ(reader.run(reader.get_client().recover(*reader.run(reader.resolve_path("/file")))),
-            true);
+  EXPECT_OK(reader.run(
+      reader.get_client().recover({.inode_id = *reader.run(reader.resolve_path("/file"))})));
   EXPECT_TRUE(has_content(read_file(reader, "/file"), data));
 }
 

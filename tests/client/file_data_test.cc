@@ -88,12 +88,16 @@ TEST_F(FileDataTest, DamagedSpillIsLostWrite) {
   release_chunks(writer);
   EXPECT_ERROR(sync_file(writer, handle), ErrorCode::kLostWrite);
   EXPECT_ERROR(read_file(get_reader(), "/image"), ErrorCode::kLostWrite);
+
+  // The revoke has left the writer kCache, and its kernel the pages with the lost writes.
+  const InodeId inode_id = *writer.run(writer.resolve_path("/image"));
+  writer.get_kernel_cache().invalidations.clear();
+  ASSERT_OK(writer.run(writer.get_client().recover({.inode_id = inode_id})));
+  EXPECT_EQ(writer.get_kernel_cache().invalidations, std::vector{std::pair(inode_id, kSharedBits)});
 }
 
 TEST_F(FileDataTest, FullServersGiveNoSpaceUntilFileIsRemoved) {
-  for (const std::string& host : cluster->list_data_hosts()) {
-    get_world().get_host(host).get_disk().set_conditions({.capacity_bytes = 24 * kMiB});
-  }
+  set_data_disk_conditions({.capacity_bytes = 24 * kMiB});
   const std::string kept_data = generate_bytes(kMiB);
   save_file(get_writer(), "/kept", kept_data);
   EXPECT_ERROR(get_writer().run(get_writer().save_file("/large", generate_bytes(32 * kMiB))),

@@ -1,5 +1,3 @@
-#include <gmock/gmock.h>
-
 #include "client/client_fixture.h"
 
 namespace capfs::sim {
@@ -18,21 +16,24 @@ TEST_F(LostWriteTest, MappedStoreSurvivesAnEarlierLossOfItsHandle) {
   EXPECT_TRUE(has_content(read_file(get_reader(), "/file"), "store"));
 }
 
-TEST_F(LostWriteTest, RecoverInvalidatesPagesThatWereLostToFullServers) {
-  save_file(get_writer(), "/file", "saved");
-  for (const std::string& host : cluster->list_data_hosts()) {
-    get_world().get_host(host).get_disk().set_conditions({.capacity_bytes = 0});
-  }
-  write_range(get_writer(), open_file(get_writer(), "/file", true), 0, generate_bytes(100 * kKiB));
-  EXPECT_ERROR(read_file(get_reader(), "/file"), ErrorCode::kLostWrite);
+TEST_F(LostWriteTest, SyncOfAllFilesReportsALossOnceAndSavesLaterWrites) {
+  Client& client = get_writer().get_client();
+  client.close(lose_write_during_pause());
+  EXPECT_ERROR(get_writer().run(client.sync_all()), ErrorCode::kLostWrite);
+  write_range(get_writer(), open_file(get_writer(), "/next", true), 0, "saved");
+  EXPECT_OK(get_writer().run(client.sync_all()));
+  get_writer().get_host().cut_power();
+  EXPECT_TRUE(has_content(read_file(get_reader(), "/next"), "saved"));
+}
 
-  // The revoke has left the writer kCache, and its kernel the pages.
-  const InodeId inode_id = *get_writer().run(get_writer().resolve_path("/file"));
-  auto& invalidations = get_writer().get_kernel_cache().invalidations;
-  invalidations.clear();
-  EXPECT_EQ(get_writer().run(get_writer().get_client().recover(inode_id)), true);
-  EXPECT_THAT(invalidations, testing::ElementsAre(std::pair(inode_id, kSharedBits)));
-  EXPECT_TRUE(has_content(read_file(get_writer(), "/file"), "saved"));
+TEST_F(LostWriteTest, LostOverwriteChangesTheModificationTime) {
+  save_file(get_writer(), "/file", "first");
+  const proto::Attributes before = get_reader().run(get_reader().stat_path("/file")).value();
+  write_range(get_writer(), open_file(get_writer(), "/file", true), 0, "later");
+  get_writer().get_host().cut_power();
+  const proto::Attributes after = get_reader().run(get_reader().stat_path("/file")).value();
+  EXPECT_EQ(after.size(), before.size());
+  EXPECT_GT(after.modification_time().seconds(), before.modification_time().seconds());
 }
 
 TEST_F(LostWriteTest, StatDuringATruncationDoesNotHideALostEndOfFile) {

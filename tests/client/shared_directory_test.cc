@@ -3,6 +3,8 @@
 
 #include <sys/stat.h>
 
+#include <list>
+
 #include "client/client_fixture.h"
 
 namespace capfs::sim {
@@ -76,6 +78,41 @@ TEST_F(SharedDirectoryTest, DeadClientsDelayNoCreateOf200Clients) {
   start_clients(200);
   run_creates(50ms);
   EXPECT_LT(longest_time, 1s);
+}
+
+TEST_F(SharedDirectoryTest, TimesFollowEachCreateWithoutRevokesOrLogEntries) {
+  start_clients(2);
+  SimulatedClient& reader = get_reader();
+  const auto count_costs = [&] {
+    return std::pair(reader.get_metric("capfs_client_revokes_total"),
+                     reader.get_metric("capfs_client_metadata_requests_total"));
+  };
+  std::optional<std::pair<double, double>> first_costs;
+  for (int index = 0; index < 10; ++index) {
+    const std::string path = make_path();
+    ASSERT_OK(get_writer().run(get_writer().create_path(path, S_IFDIR | 0755)));
+    EXPECT_EQ(
+        reader.run(reader.stat_path("/shared"))->modification_time().SerializeAsString(),
+        get_writer().run(get_writer().stat_path(path))->modification_time().SerializeAsString());
+    if (!first_costs) first_costs = count_costs();
+  }
+  EXPECT_EQ(count_costs(), first_costs);
+}
+
+TEST_F(SharedDirectoryTest, ConcurrentStatsShareQueriesUntilTheContentionEnds) {
+  start_clients(2);
+  SimulatedClient& reader = get_reader();
+  const auto count_queries_of_stats = [&] {
+    EXPECT_OK(reader.run(reader.stat_path("/shared")));
+    const double earlier_count = reader.get_metric("capfs_client_metadata_queries_total");
+    std::list<PendingTask<Result<proto::Attributes>>> stats;
+    while (stats.size() < 20) stats.push_back(reader.start(reader.stat_path("/shared")));
+    get_world().advance_time(2s);
+    return reader.get_metric("capfs_client_metadata_queries_total") - earlier_count;
+  };
+  ASSERT_OK(get_writer().run(get_writer().create_path(make_path(), S_IFDIR | 0755)));
+  EXPECT_EQ(count_queries_of_stats(), 2);
+  EXPECT_EQ(count_queries_of_stats(), 0);
 }
 
 // Between two creates, a contended period of fixed length would end.

@@ -77,7 +77,7 @@ TEST_F(SparseFileTest, AllocatedSizeSurvivesTheLossOfALongerWrite) {
   ASSERT_OK(get_writer().run(get_writer().get_client().allocate({.handle = handle, .size = 100})));
   get_writer().get_host().cut_power();
   const InodeId inode_id = get_reader().run(get_reader().resolve_path("/file")).value();
-  ASSERT_OK(get_reader().run(get_reader().get_client().recover(inode_id)));
+  ASSERT_OK(get_reader().run(get_reader().get_client().recover({.inode_id = inode_id})));
   EXPECT_TRUE(has_content(read_file(get_reader(), "/file"), std::string(100, '\0')));
 }
 

@@ -201,7 +201,7 @@ TEST_F(PosixTest, AnswersControlRequests) {
   EXPECT_THAT(read_mount_metrics(get_path(0)).value(), testing::HasSubstr("capfs_fuse_nodes "));
   EXPECT_GT(read_mount_metric(get_path(0, "."), "capfs_fuse_requests_total").value(), 0);
   EXPECT_EQ(read_mount_metric(get_path(0), "capfs_fuse_requests_total", {{"a", "b"}}).value(), 0);
-  EXPECT_FALSE(recover_file(get_path(0)).value());
+  EXPECT_TRUE(recover_file(get_path(0)).value().lost_ranges.empty());
   EXPECT_ERROR(read_mount_metrics(cluster.get_cluster_file()), ErrorCode::kInvalidArgument);
 }
 

@@ -108,13 +108,13 @@ TEST_F(BackupTest, DirectoryWithUnloggedCreatesIsRestoredAsIncomplete) {
 
   SimulatedClient& reader = get_reader();
   EXPECT_OK(reader.run(reader.resolve_path("/output/0")));
-  EXPECT_ERROR(read_file(reader, "/output/lost"), ErrorCode::kLostWrite);
-  EXPECT_ERROR(read_file(reader, "/1/absent"), ErrorCode::kNotFound);
-  const auto marker_id =
-      reader.run(reader.resolve_path(fmt::format("/output/{}", kLostCreatesName)));
+  const std::string marker_path = fmt::format("/output/{}", kLostCreatesName);
+  EXPECT_ERROR(read_file(reader, marker_path), ErrorCode::kLostWrite);
+  EXPECT_ERROR(read_file(reader, fmt::format("/1/{}", kLostCreatesName)), ErrorCode::kNotFound);
+  const auto marker_id = reader.run(reader.resolve_path(marker_path));
   ASSERT_OK(marker_id);
-  EXPECT_EQ(reader.run(reader.get_client().recover(*marker_id)), true);
-  EXPECT_ERROR(read_file(reader, "/output/lost"), ErrorCode::kNotFound);
+  EXPECT_OK(reader.run(reader.get_client().recover({.inode_id = *marker_id})));
+  EXPECT_ERROR(read_file(reader, marker_path), ErrorCode::kNotFound);
   expect_no_fault();
 }
 

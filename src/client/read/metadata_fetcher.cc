@@ -23,8 +23,9 @@ MetadataFetcher::MetadataFetcher(InodeTable& inodes, Cache& cache, Metrics& metr
     : inodes_(inodes),
       cache_(cache),
       discarded_fill_count_(add_discarded_fill_counter(metrics)),
-      query_count_(metrics.add_counter("capfs_client_metadata_queries_total",
-                                       "Pages of extent maps and listings read from a shard")) {}
+      query_count_(metrics.add_counter(
+          "capfs_client_metadata_queries_total",
+          "Pages of extent maps and listings, and directory times, read from a shard")) {}
 
 template <typename Response, typename Request>
 Task<Result<Response>> MetadataFetcher::fetch_page(CachedInode* inode,
@@ -108,6 +109,31 @@ Task<Result<uint64_t>> MetadataFetcher::find_next_segment(FillToken token, uint6
     if (is_current(token, response->data_version())) co_return response->next_segment_offset();
     co_await inode.changed.wait_for(kVersionRetryDelay);
   }
+}
+
+Task<Result<proto::Attributes>> MetadataFetcher::read_directory_attributes(InodePointer directory) {
+  DirectoryState& state = directory->directory;
+  if (!state.next_queried_attributes) {
+    state.next_queried_attributes = std::make_shared<std::optional<Result<proto::Attributes>>>();
+  }
+  const auto result = state.next_queried_attributes;
+  // The running query may have been answered before this call.
+  while (state.has_running_attributes_query && !*result) co_await directory->changed.wait();
+  if (*result) co_return **result;
+
+  state.next_queried_attributes.reset();
+  state.has_running_attributes_query = true;
+  query_count_.Increment();
+  proto::ReadDirectoryRequest request;
+  request.set_inode_id(directory->id);
+  request.set_reads_attributes(true);
+  const auto response =
+      co_await directory->session.query<proto::ReadDirectoryResponse>(std::move(request));
+  *result = response ? Result<proto::Attributes>(response->attributes())
+                     : tl::unexpected(response.error());
+  state.has_running_attributes_query = false;
+  directory->changed.notify_all();
+  co_return **result;
 }
 
 Task<Result<proto::ReadDirectoryResponse>> MetadataFetcher::read_directory_page(

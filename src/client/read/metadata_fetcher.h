@@ -31,6 +31,10 @@ class MetadataFetcher {
                                                                  std::optional<FillToken> token,
                                                                  std::string after_name);
 
+  // Returns attributes that were current during the call, without a log entry. Concurrent callers
+  // share a query. Requires a pin.
+  Task<Result<proto::Attributes>> read_directory_attributes(InodePointer directory);
+
  private:
   Task<Result<void>> load_extent_page(FillToken token, uint64_t page_index);
   // `record_name` distinguishes the pages of one version. Without a token no cache is used.

@@ -160,8 +160,9 @@ std::shared_ptr<void> CreateBatcher::suspend_batches() { return suspension_; }
 
 void CreateBatcher::handle_session_end(ShardId shard_id) {
   reserved_inode_ids_.erase(shard_id);
-  std::erase_if(batches_, [shard_id](const auto& entry) {
+  std::erase_if(batches_, [this, shard_id](const auto& entry) {
     if (get_shard_id(entry.first) != shard_id) return false;
+    inodes_.record_loss(*entry.second->directory);
     DirectoryState& directory = entry.second->directory->directory;
     directory.answered_create_count = directory.batched_create_count;
     return true;

@@ -1,5 +1,7 @@
 #include "client/write/file_writer.h"
 
+#include <ranges>
+
 #include "client/write/commit.h"
 #include "protocol/extended_attributes.h"
 #include "protocol/file_time.h"
@@ -40,6 +42,9 @@ Task<Result<WriteResult>> FileWriter::write(std::shared_ptr<OpenFile> file, Writ
   while (true) {
     CAPFS_CO_RETURN_IF_ERROR(check_accepting_writes());
     CAPFS_CO_RETURN_IF_ERROR(file->check_for_lost_writes());
+    if (has_bits(inode->held_bits, kBuffer) && uploader_.is_out_of_space()) {
+      co_return make_error(ErrorCode::kNoSpace, "the data servers have no space");
+    }
     if (!inode->can_use(kExclusiveBits)) {
       const bool is_small =
           size > 0 && size <= std::min(options_.mixed_write_bytes, kMaxMixedWriteBytes);
@@ -60,9 +65,6 @@ Task<Result<WriteResult>> FileWriter::write(std::shared_ptr<OpenFile> file, Writ
     if (find_extended_attribute(inode->attributes, kFileCapabilitiesName) != nullptr) {
       CAPFS_CO_RETURN_IF_ERROR(co_await remove_file_capabilities(inode));
       continue;
-    }
-    if (uploader_.is_out_of_space()) {
-      co_return make_error(ErrorCode::kNoSpace, "the data servers have no space");
     }
     relieve_memory_pressure(size + kBytesPerWrite);
     if (!memory_.has_room(size + kBytesPerWrite)) {
@@ -113,6 +115,7 @@ Task<Result<void>> FileWriter::prepare_mapped_writes(InodePointer inode, uint64_
     if (begin >= mapped_end) co_return Result<void>();
     if (is_covered_by_intent(*inode, begin, mapped_end)) {
       inode->writes.mapped_ranges.add(begin, mapped_end);
+      if (inode->writable_handle_count > 0) mapped_files_.emplace(inode->id, inode);
       co_return Result<void>();
     }
     schedule_write_back(inode, /*is_urgent=*/false);
@@ -196,6 +199,26 @@ void FileWriter::schedule_write_back(const InodePointer& inode, bool is_urgent) 
   if (written_files_.try_emplace(inode->id, inode).second) tasks_.spawn(run_write_back(inode));
 }
 
+std::vector<InodePointer> FileWriter::list_written_files() const {
+  const auto files = std::views::values(written_files_);
+  return {files.begin(), files.end()};
+}
+
+std::vector<InodePointer> FileWriter::list_mapped_files() const {
+  std::vector<InodePointer> files;
+  for (const auto& [inode_id, file] : mapped_files_) {
+    if (!file->writes.mapped_ranges.empty()) files.push_back(file);
+  }
+  return files;
+}
+
+void FileWriter::handle_last_writer_close(const InodePointer& inode) {
+  mapped_files_.erase(inode->id);
+  if (!has_bits(inode->held_bits, kWrite)) return;
+  inode->writes.mapped_ranges = {};
+  schedule_write_back(inode, /*is_urgent=*/true);
+}
+
 Task<> FileWriter::run_write_back(InodePointer inode) {
   co_await yield_to_loop(loop_);
   while (has_bits(inode->held_bits, kWrite)) {
@@ -203,11 +226,7 @@ Task<> FileWriter::run_write_back(InodePointer inode) {
       co_await inode->write_back_requested.wait_for(options_.write_back_delay);
     }
     inode->is_write_back_urgent = false;
-    // Nobody can open a removed file again, so its writes must not keep the servers full.
-    const bool is_unreachable =
-        inode->attributes.link_count() == 0 && inode->writable_handle_count == 0;
-    const Result<void> result = co_await flusher_.flush(
-        inode, is_unreachable ? NoSpacePolicy::kLoseWrites : NoSpacePolicy::kFail);
+    const Result<void> result = co_await flusher_.flush(inode);
     if (!result || !inode->writes.dirty_data.empty()) continue;
     if (inode->writable_handle_count == 0) {
       co_await surrender_.release_bits(inode, kWriteBits);

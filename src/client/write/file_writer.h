@@ -35,6 +35,10 @@ class FileWriter {
   // Call when the inode gains kWrite. Commits its writes after the write-back delay, or at once if
   // `is_urgent`, and gives up the write bits once it is clean and has no writable handle.
   void schedule_write_back(const InodePointer& inode, bool is_urgent);
+  void handle_last_writer_close(const InodePointer& inode);
+  // Together, these two include every file with a write intent.
+  std::vector<InodePointer> list_mapped_files() const;
+  std::vector<InodePointer> list_written_files() const;
   // Later writes fail, except page write-back.
   void stop_accepting_writes() { is_accepting_writes_ = false; }
   Result<void> check_accepting_writes() const;
@@ -55,6 +59,8 @@ class FileWriter {
   const ClientOptions& options_;
   // The files that have a running write-back task.
   std::map<InodeId, InodePointer> written_files_;
+  // The files that are open for writing and have had mapped ranges.
+  std::map<InodeId, InodePointer> mapped_files_;
   TimePoint next_relief_time_;
   bool is_accepting_writes_ = true;
   TaskScope tasks_;

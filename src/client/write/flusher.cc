@@ -37,6 +37,11 @@ void add_affected_range(uint64_t begin, uint64_t end, uint64_t committed_size, R
   ranges.add(affected_begin, affected_end);
 }
 
+Task<> record_lack_of_space(Task<Result<void>> flush, Result<void>* result) {
+  Result<void> flush_result = co_await flush;
+  if (has_error(flush_result, ErrorCode::kNoSpace)) *result = std::move(flush_result);
+}
+
 }  // namespace
 
 Flusher::Flusher(EventLoop& loop, InodeTable& inodes, ChunkUploader& uploader, FileReader& reader,
@@ -67,8 +72,8 @@ void Flusher::seal_segment(CachedInode& inode, uint64_t segment_index, uint64_t 
   if (!chunk->is_inline) uploader_.start_upload(inode.session, std::move(chunk));
 }
 
-Task<Result<void>> Flusher::flush(InodePointer inode, NoSpacePolicy policy) {
-  const Flush flush{inode, policy, inode->session.get_generation()};
+Task<Result<void>> Flusher::flush(InodePointer inode) {
+  const Flush flush{inode, inode->session.get_generation()};
   if (!has_bits(inode->held_bits, kWrite)) co_return Result<void>();
   const auto lock = co_await inode->flush_lock.acquire();
   CAPFS_CO_RETURN_IF_ERROR(flush.check_session());
@@ -107,6 +112,16 @@ Task<Result<void>> Flusher::flush(InodePointer inode, NoSpacePolicy policy) {
   co_return Result<void>();
 }
 
+Task<Result<void>> Flusher::flush_files(std::vector<InodePointer> files) {
+  Result<void> result;
+  std::vector<Task<>> flushes;
+  flushes.reserve(files.size());
+  for (InodePointer& file : files)
+    flushes.push_back(record_lack_of_space(flush(std::move(file)), &result));
+  co_await wait_for_all(loop_, std::move(flushes));
+  co_return result;
+}
+
 Task<> Flusher::prepare_segment(const Flush* flush, SegmentCommit* segment) {
   segment->result = co_await build_extents(flush, segment);
 }
@@ -116,7 +131,8 @@ Task<Result<void>> Flusher::wait_for_chunk(const Flush* flush, DirtyChunk* chunk
     CAPFS_CO_RETURN_IF_ERROR(flush->check_session());
     if (!uploader_.is_out_of_space()) {
       co_await uploader_.wait_for_progress();
-    } else if (flush->policy == NoSpacePolicy::kLoseWrites) {
+    } else if (flush->inode->attributes.link_count() == 0 && flush->inode->handle_count == 0) {
+      // Nobody can open a removed file again, so its writes must not keep the servers full.
       chunk->is_lost = true;
     } else {
       co_return make_error(ErrorCode::kNoSpace, "the data servers have no space for inode_id={}",
@@ -232,7 +248,7 @@ void Flusher::apply_commit(CachedInode& inode, std::span<const SegmentCommit> se
       if (!removed_chunks.insert(piece.value.chunk.get()).second) continue;
       inode.writes.dirty_data.remove_chunk(segment.segment_index, piece.value.chunk.get());
     }
-    if (!segment.lost_ranges.empty()) ++inode.loss_count;
+    if (!segment.lost_ranges.empty()) inodes_.record_loss(inode);
   }
   inode.writes.forget_sent_modification_time();
 }
@@ -261,7 +277,7 @@ Task<Result<void>> Flusher::truncate(InodePointer inode, uint64_t size) {
 
 Task<Result<void>> Flusher::punch_hole(InodePointer inode, uint64_t begin, uint64_t end,
                                        uint64_t minimum_size) {
-  const Flush flush{inode, NoSpacePolicy::kFail, inode->session.get_generation()};
+  const Flush flush{inode, inode->session.get_generation()};
   const auto lock = co_await inode->flush_lock.acquire();
   end = std::min(end, inode->get_size());
   begin = std::min(begin, end);

@@ -8,12 +8,6 @@
 
 namespace capfs {
 
-// What a flush does with chunks for which the data servers have no space.
-enum class NoSpacePolicy : uint8_t {
-  kFail,        // They stay buffered, and the flush fails with kNoSpace.
-  kLoseWrites,  // Their ranges become incomplete.
-};
-
 // Turns a file's buffered writes into commits. A flush of up to several gigabytes is one atomic
 // commit.
 class Flusher {
@@ -29,7 +23,10 @@ class Flusher {
   // Commits the writes that have returned, and reduces the intent to the later ones. It works
   // while the bits are suspended, and waits for unreachable servers. Writes that it has to report
   // as lost increase CachedInode::loss_count. Fails with kLostWrite if the session ends.
-  Task<Result<void>> flush(InodePointer inode, NoSpacePolicy policy);
+  // Fails with kNoSpace, and keeps the writes buffered, if the data servers are full.
+  Task<Result<void>> flush(InodePointer inode);
+  // Flushes the files concurrently. Fails only with kNoSpace; the InodeTable records the losses.
+  Task<Result<void>> flush_files(std::vector<InodePointer> files);
 
   // Commits a new size and discards the buffered writes beyond it. Fails with kCapabilityNotHeld,
   // without any effect, unless CachedInode::can_truncate() holds when its turn comes.
@@ -55,7 +52,6 @@ class Flusher {
     Result<void> check_session() const;
 
     InodePointer inode;
-    NoSpacePolicy policy;
     uint64_t session_generation;
   };
 

@@ -6,6 +6,7 @@
 
 #include "metadata/files/create_batches.h"
 #include "metadata/files/file_content.h"
+#include "protocol/file_time.h"
 #include "protocol/limits.h"
 
 namespace capfs::files {
@@ -255,12 +256,14 @@ std::vector<Waiter> CapabilityArbiter::accept_glimpse_answer(SessionId session_i
   return served_waiters;
 }
 
-void CapabilityArbiter::remove_session(SessionId session_id) {
+void CapabilityArbiter::remove_session(SessionId session_id, const proto::FileTime* loss_time) {
   for (const Ticket ticket : tables_.waiters.list_tickets(session_id)) remove_waiter(ticket);
   for (const InodeId inode_id : tables_.capabilities.list_inodes(session_id)) {
     if (const RangeSet* intent = tables_.capabilities.find_intent(session_id, inode_id)) {
       if (Result<proto::Attributes> inode = store_.get_inode(inode_id)) {
         add_incomplete_ranges(*intent, *inode);
+        // A program that compares times must not take its copy of the file for current.
+        if (loss_time != nullptr) set_write_time(*loss_time, *inode);
         store_.put_inode(*inode);
       }
     }

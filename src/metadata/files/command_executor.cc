@@ -48,7 +48,8 @@ void add_uncommitted_writes(const proto::GlimpseAnswer& answer, proto::Attribute
 bool has_reply(const Request& request) {
   return request.operation_case() != Request::OPERATION_NOT_SET &&
          !request.has_acknowledge_revoke() && !request.has_answer_glimpse() &&
-         !request.has_release() && !request.has_cancel_lock_wait();
+         !request.has_release() && !request.has_cancel_lock_wait() &&
+         !request.has_report_no_space();
 }
 
 void CommandExecutor::execute_step(const proto::FileCommand::Step& step) {
@@ -75,7 +76,7 @@ void CommandExecutor::open_session(const SessionIdentity& identity) {
 
 void CommandExecutor::end_session(const proto::FileCommand::EndSession& end) {
   if (tables_.sessions.find(end.session_id()) == nullptr) return;
-  arbiter_.remove_session(end.session_id());
+  arbiter_.remove_session(end.session_id(), sets_loss_times_ ? &time_ : nullptr);
   send_lock_replies(tables_.locks.remove_session(end.session_id()));
   abort_transactions(end.session_id());
   tables_.scopes.remove_session(end.session_id());
@@ -129,6 +130,7 @@ Result<void> CommandExecutor::start_operation(const Session& session, const Requ
       arbiter_.acknowledge_revoke(session.id, request.acknowledge_revoke());
     }
     if (request.has_answer_glimpse()) answer_glimpse(session, request.answer_glimpse());
+    if (request.has_report_no_space()) fail_waiters(session.id, request.report_no_space());
     for (const proto::ReleaseOperation::Item& item : request.release().items()) {
       arbiter_.release(session.id, request.acknowledged_event_sequence(), item);
       if (tables_.totals.has_unlogged_grants() && !item.retains_pin()) {
@@ -191,6 +193,27 @@ void CommandExecutor::answer_glimpse(const Session& session, const proto::Glimps
   }
 }
 
+void CommandExecutor::fail_waiters(SessionId holder_id, const proto::NoSpaceReport& report) {
+  const auto holder = tables_.capabilities.find_holder(holder_id, report.inode_id());
+  if (!holder || !holder->revoke || !has_bits(holder->bits, kWrite)) return;
+  const Error error{ErrorCode::kNoSpace,
+                    fmt::format("the data servers have no space for the buffered writes of "
+                                "session_id={} to inode_id={}",
+                                holder_id, report.inode_id())};
+  for (const Access access :
+       {Access::kReadData, Access::kWriteData, Access::kChangeAttributes, Access::kChangeLinks}) {
+    const std::set<Ticket> tickets = tables_.waiters.get_tickets({report.inode_id(), access});
+    for (const Ticket ticket : tickets) {
+      if (tables_.waiters.get_waiters().at(ticket).session_id == holder_id ||
+          tables_.transactions.find_lock(ticket) != nullptr) {
+        continue;
+      }
+      const Waiter waiter = arbiter_.remove_waiter(ticket);
+      send_error(waiter.session_id, waiter.request.sequence(), error);
+    }
+  }
+}
+
 Result<void> CommandExecutor::run_or_enqueue(Waiter waiter) {
   if (const auto directory_id =
           find_foreign_batch(tables_.capabilities, waiter.session_id, waiter.request)) {
@@ -206,7 +229,12 @@ Result<void> CommandExecutor::run_or_enqueue(Waiter waiter) {
     CAPFS_RETURN_IF_ERROR(check_waiting_size(waiter.request));
     return begin_transaction(std::move(waiter));
   }
-  CAPFS_ASSIGN_OR_RETURN(const OperationPlan plan, std::move(local_plan));
+  CAPFS_ASSIGN_OR_RETURN(OperationPlan plan, std::move(local_plan));
+  if (sets_loss_times_ && waiter.request.has_recover() && plan.inodes.front().is_modified) {
+    proto::FileTime& time = *plan.inodes.front().attributes.mutable_modification_time();
+    time.set_seconds(kRecoveredFileSeconds);
+    time.clear_nanoseconds();
+  }
   CAPFS_RETURN_IF_ERROR(check_pin_limit(waiter.session_id, plan));
   waiter.claims.clear();
   for (const PlannedInode& inode : plan.inodes) {

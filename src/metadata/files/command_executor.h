@@ -15,11 +15,12 @@ bool may_have_unlogged_holders(const FileTables& tables, const proto::Attributes
 class CommandExecutor {
  public:
   CommandExecutor(NamespaceStore& store, FileTables& tables, const FileLimits& limits,
-                  const proto::FileTime& time, CommandEffects& effects)
+                  const proto::FileTime& time, uint32_t format_version, CommandEffects& effects)
       : store_(store),
         tables_(tables),
         limits_(limits),
         time_(time),
+        sets_loss_times_(format_version > kOldestFormatVersion),
         effects_(effects),
         arbiter_(store, tables, effects) {}
 
@@ -36,6 +37,7 @@ class CommandExecutor {
 
   Result<void> commit(const Session& session, const proto::SessionRequest& request);
   void answer_glimpse(const Session& session, const proto::GlimpseAnswer& answer);
+  void fail_waiters(SessionId holder_id, const proto::NoSpaceReport& report);
   // Validates the request of `waiter`, which is not queued, and then executes or queues it.
   Result<void> run_or_enqueue(Waiter waiter);
   Result<void> enqueue_waiter(Waiter waiter);
@@ -87,6 +89,7 @@ class CommandExecutor {
   FileTables& tables_;
   const FileLimits& limits_;
   const proto::FileTime& time_;
+  const bool sets_loss_times_;
   CommandEffects& effects_;
   CapabilityArbiter arbiter_;
 };

@@ -43,9 +43,11 @@ Result<Message> parse_versioned(std::string_view bytes) {
     return make_error(ErrorCode::kCorrupt, "{} of size={} does not parse or has no format_version",
                       message.GetTypeName(), bytes.size());
   }
-  if (message.format_version() != kFormatVersion) {
-    return make_error(ErrorCode::kNotSupported, "{} has format_version={}, expected {}",
-                      message.GetTypeName(), message.format_version(), kFormatVersion);
+  if (message.format_version() < kOldestFormatVersion ||
+      message.format_version() > kFormatVersion) {
+    return make_error(ErrorCode::kNotSupported, "{} has format_version={}, expected {} to {}",
+                      message.GetTypeName(), message.format_version(), kOldestFormatVersion,
+                      kFormatVersion);
   }
   return message;
 }
@@ -61,7 +63,7 @@ Result<CommandEffects> FileState::apply(std::string_view command_bytes, int64_t 
   if (command.has_other_shards()) tables_.totals.set_has_other_shards(true);
   tables_.totals.set_has_unlogged_grants(command.has_unlogged_grants());
   CommandEffects effects;
-  CommandExecutor executor(namespace_, tables_, limits_, time, effects);
+  CommandExecutor executor(namespace_, tables_, limits_, time, command.format_version(), effects);
   for (const proto::FileCommand::Step& step : command.steps()) {
     if (step.has_administer()) apply_administration(step.administer(), namespace_, tables_);
     if (!tables_.totals.administration().is_restoring()) executor.execute_step(step);

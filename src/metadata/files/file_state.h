@@ -18,7 +18,9 @@
 namespace capfs::files {
 
 // Covers commands, the saved state and the records in the store.
-inline constexpr uint32_t kFormatVersion = 2;
+inline constexpr uint32_t kFormatVersion = 3;
+// Still readable. In its commands, neither a loss nor a recovery sets a file's modification time.
+inline constexpr uint32_t kOldestFormatVersion = 2;
 
 // All replicas of a shard must use the same values, because some decide the result of commands.
 struct FileLimits {

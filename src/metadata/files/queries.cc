@@ -68,7 +68,11 @@ Result<proto::ReadDirectoryResponse> read_directory(const FileState& state,
                          get_directory(state.get_namespace(), request.inode_id()));
   proto::ReadDirectoryResponse response;
   response.set_data_version(directory.data_version());
-  add_directory_page(state, directory.inode_id(), request.after_name(), response);
+  if (request.reads_attributes()) {
+    *response.mutable_attributes() = directory;
+  } else {
+    add_directory_page(state, directory.inode_id(), request.after_name(), response);
+  }
   return response;
 }
 

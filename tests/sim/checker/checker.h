@@ -14,9 +14,10 @@ namespace capfs::sim {
 // applied belongs to one call.
 Result<void> check_file_contents(const History& history);
 
-// Each name, listing, mode, link count and extended attribute was current in the log at some time
-// during its operation. Each change of a name in the log belongs to one operation, and each
-// successful operation has one.
+// Each name, listing, mode, link count, extended attribute and directory time was current in the
+// log at some time during its operation. Each change of a name in the log belongs to one operation,
+// and each successful operation has one. A rename returns only after the earlier writes of its
+// client to the source, at any depth, are committed.
 Result<void> check_namespace(const History& history);
 
 // No two conflicting locks are held at one time, each refusal has a conflicting lock, and a

@@ -40,9 +40,17 @@ bool has_requested_intent(const History& history, const SessionRecord& session, 
   });
 }
 
+bool was_removed(const History& history, InodeId inode_id, Tick tick) {
+  return inode_id != 0 &&
+         history.get_inode(inode_id).state.has_value_during(
+             tick, tick, [](const InodeState& state) { return state.link_count == 0; });
+}
+
 // True if a fault before `end` lets a client lose writes although its session continues.
-bool has_write_back_fault(const History& history, size_t client_index, Tick end) {
-  return history.has_fault(FaultEffect::kNoSpace, client_index, 0, end) ||
+// Full data servers cost only the writes to a removed file.
+bool has_write_back_fault(const History& history, size_t client_index, InodeId inode_id, Tick end) {
+  return (was_removed(history, inode_id, end) &&
+          history.has_fault(FaultEffect::kNoSpace, client_index, 0, end)) ||
          history.has_fault(FaultEffect::kDamagedSpill, client_index, 0, end);
 }
 
@@ -51,9 +59,11 @@ bool has_incomplete_operand(const History& history, const Operation& operation) 
   using enum OperationKind;
   const bool is_move = operation.kind == kRename || operation.kind == kExchange;
   std::set<InodeId> inode_ids{operation.inode_id};
-  if (is_move) inode_ids = history.find_children(operation.entry, operation);
+  if (is_move)
+    inode_ids = history.find_descendants(operation.entry, operation.start, operation.end);
   if (operation.kind == kExchange)
-    inode_ids.merge(history.find_children(operation.destination, operation));
+    inode_ids.merge(
+        history.find_descendants(operation.destination, operation.start, operation.end));
   const auto is_affected = [&](const InodeState& state) {
     if (is_move || operation.kind == kSync) return state.is_incomplete();
     return (operation.kind == kRead || operation.kind == kMapPage) &&
@@ -78,7 +88,7 @@ bool has_incomplete_parent(const History& history, const Operation& operation) {
 
 bool is_lost_write_explained(const History& history, const Operation& operation) {
   if (has_incomplete_operand(history, operation) || has_incomplete_parent(history, operation) ||
-      has_write_back_fault(history, operation.client_index, operation.end)) {
+      has_write_back_fault(history, operation.client_index, operation.inode_id, operation.end)) {
     return true;
   }
   // A writable handle fails for good. A read does not depend on what its handle has lost.
@@ -104,13 +114,18 @@ bool is_stale_inode_explained(const History& history, const Operation& operation
       !has_lost_session(history, operation.client_index, operation.open_start, operation.end)) {
     return false;
   }
-  const auto was_removed = [&](InodeId inode_id) {
-    return inode_id != 0 && history.get_inode(inode_id).state.has_value_during(
-                                operation.end, operation.end,
-                                [](const InodeState& state) { return state.link_count == 0; });
-  };
-  return was_removed(operation.inode_id) || was_removed(operation.entry.parent_id) ||
-         was_removed(operation.destination.parent_id);
+  return std::ranges::any_of(
+      std::array{operation.inode_id, operation.entry.parent_id, operation.destination.parent_id},
+      [&](InodeId inode_id) { return was_removed(history, inode_id, operation.end); });
+}
+
+bool has_concurrent_change(const History& history, const Operation& operation) {
+  return history.find_children(operation.entry, operation) != std::set{operation.inode_id} ||
+         std::ranges::any_of(history.operations, [&](const Operation& other) {
+           return &other != &operation && other.start < operation.end &&
+                  operation.start < history.get_effect_deadline(other) &&
+                  (other.inode_id == operation.inode_id || other.entry.parent_id != 0);
+         });
 }
 
 bool is_error_explained(const History& history, const Operation& operation) {
@@ -123,6 +138,8 @@ bool is_error_explained(const History& history, const Operation& operation) {
       return true;  // See check_namespace().
     case ErrorCode::kWouldBlock:
       return operation.kind == OperationKind::kLock;  // See check_locks().
+    case ErrorCode::kBusy:
+      return operation.kind == OperationKind::kRecover && has_concurrent_change(history, operation);
     case ErrorCode::kLostLock:
       return is_lost_lock_explained(history, operation);
     case ErrorCode::kStaleInode:
@@ -151,7 +168,7 @@ Result<void> check_losses(const History& history, InodeId inode_id, const InodeR
                                [&](const SessionRecord& session) {
                                  return has_requested_intent(history, session, inode_id);
                                })
-            : has_write_back_fault(history, loss.client_index, loss.tick);
+            : has_write_back_fault(history, loss.client_index, inode_id, loss.tick);
     if (is_explained) continue;
     return make_error(ErrorCode::kCorrupt,
                       "nothing explains that client={} lost writes to inode_id={} at tick={}",

@@ -20,6 +20,11 @@ InodeId find_child(const Listing& listing, const std::string& name) {
   return position == listing.end() ? 0 : position->second;
 }
 
+Duration get_modification_time(const proto::Attributes& attributes) {
+  const proto::FileTime& time = attributes.modification_time();
+  return std::chrono::seconds(time.seconds()) + Duration(time.nanoseconds());
+}
+
 bool Operation::has_unknown_outcome() const {
   if (is_interrupted) return true;
   if (!error) return false;
@@ -83,6 +88,22 @@ std::set<InodeId> History::find_children(const EntryName& entry, const Operation
         return false;
       });
   return children;
+}
+
+std::set<InodeId> History::find_descendants(const EntryName& entry, Tick start, Tick end) const {
+  std::set<InodeId> inode_ids = find_children(entry, {.start = start, .end = end});
+  inode_ids.erase(0);
+  for (std::vector unvisited(inode_ids.begin(), inode_ids.end()); !unvisited.empty();) {
+    const InodeRecord& inode = get_inode(unvisited.back());
+    unvisited.pop_back();
+    inode.listing.has_value_during(start, end, [&](const Listing& listing) {
+      for (const auto& [name, child_id] : listing) {
+        if (inode_ids.insert(child_id).second) unvisited.push_back(child_id);
+      }
+      return false;
+    });
+  }
+  return inode_ids;
 }
 
 Tick History::find_earliest_view(const Operation& observer) const {

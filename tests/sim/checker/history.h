@@ -32,6 +32,8 @@ using Listing = std::map<std::string, InodeId>;
 // Returns 0 for an absent name.
 InodeId find_child(const Listing& listing, const std::string& name);
 
+Duration get_modification_time(const proto::Attributes& attributes);
+
 struct InodeState {
   bool is_incomplete() const { return !incomplete_ranges.empty(); }
   bool operator==(const InodeState&) const = default;
@@ -101,6 +103,8 @@ struct Operation {
   InodeId inode_id = 0;
   // When the open that returned the operation's handle began, or 0 without a handle.
   Tick open_start = 0;
+  // For a rename: when the client's process began.
+  Tick process_start = 0;
   EntryName entry;
   EntryName destination;
   // For an append, the result.
@@ -110,6 +114,8 @@ struct Operation {
   Buffer data;
   // The result of a stat, or the argument of kChangeMode or kChangeAttribute.
   InodeState state;
+  Duration modification_time{};   // The result of a stat.
+  bool has_removed_file = false;  // The result of kRecover.
   Listing listing;
   proto::FileLock lock;
 };
@@ -162,6 +168,8 @@ struct InodeRecord {
 
   Timeline<InodeState> state;
   Timeline<Listing> listing;
+  Timeline<Duration> directory_modification_time;
+  Timeline<bool> has_write_intent;
   std::vector<Loss> losses;
   std::vector<MixedWrite> mixed_writes;
   // When the incomplete ranges were cleared without a truncation.
@@ -195,6 +203,8 @@ struct History {
   bool has_fault(FaultEffect effect, size_t client_index, Tick start, Tick end) const;
   // Returns the inodes that `entry` named during `operation`, with 0 for an absent name.
   std::set<InodeId> find_children(const EntryName& entry, const Operation& operation) const;
+  // The same without 0, and with every inode below those.
+  std::set<InodeId> find_descendants(const EntryName& entry, Tick start, Tick end) const;
   // The first tick whose state `observer` may show: a client need not show one of its own changes
   // before that returns or, if its outcome is unknown, its session ends.
   Tick find_earliest_view(const Operation& observer) const;

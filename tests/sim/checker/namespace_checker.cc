@@ -20,6 +20,40 @@ bool may_have_been_no_op(const History& history, const Operation& rename) {
   });
 }
 
+// Checks the files that only the client of `rename` has changed, and none during the rename.
+Result<void> check_source_is_saved(const History& history, const Operation& rename,
+                                   const EntryName& source) {
+  using enum OperationKind;
+  const std::set<InodeId> inode_ids = history.find_descendants(source, rename.start, rename.start);
+  const std::set<InodeId> moved_ids = history.find_descendants(
+      source == rename.entry ? rename.destination : rename.entry, rename.end, rename.end);
+  std::map<InodeId, Tick> last_write_ticks;
+  for (const Operation& other : history.operations) {
+    if (other.start > rename.end || &other == &rename) continue;
+    // Another move may explain why a file is below the destination.
+    if ((other.destination.parent_id != 0 || other.kind == kLink) &&
+        history.get_effect_deadline(other) > rename.start)
+      return {};
+    const bool may_add_intent = other.is_write() || other.kind == kCreate || other.kind == kMapPage;
+    if (!may_add_intent || !inode_ids.contains(other.inode_id) ||
+        !moved_ids.contains(other.inode_id))
+      continue;
+    const bool is_own = other.client_index == rename.client_index && other.has_succeeded();
+    Tick& tick = last_write_ticks[other.inode_id];
+    tick = std::max(tick, is_own ? other.end : kNever);
+  }
+  for (const auto& [inode_id, tick] : last_write_ticks) {
+    // A new process knows nothing of the writes of its predecessor.
+    if (tick > rename.start || tick < rename.process_start) continue;
+    if (!history.get_inode(inode_id).has_write_intent.has_value_during(tick, rename.end,
+                                                                       std::logical_not())) {
+      return make_violation(fmt::format("inode_id={} was published with buffered writes", inode_id),
+                            rename);
+    }
+  }
+  return {};
+}
+
 Result<void> check_result(const History& history, const Operation& operation) {
   const InodeRecord& inode = history.get_inode(operation.inode_id);
   const auto had_value = [&](const auto& timeline, auto predicate) {
@@ -34,16 +68,16 @@ Result<void> check_result(const History& history, const Operation& operation) {
   };
   switch (operation.kind) {
     case OperationKind::kLookUp:
-      if (operation.inode_id == 0 && !was_complete(operation.entry.parent_id)) {
-        return make_violation("a name that may have been lost is reported as absent", operation);
-      }
-      [[fallthrough]];
     case OperationKind::kCreate:
     case OperationKind::kLink:
       if (history.find_children(operation.entry, operation).contains(operation.inode_id)) break;
       return make_violation("stale name", operation);
     case OperationKind::kRename:
     case OperationKind::kExchange:
+      CAPFS_RETURN_IF_ERROR(check_source_is_saved(history, operation, operation.entry));
+      if (operation.kind == OperationKind::kExchange) {
+        CAPFS_RETURN_IF_ERROR(check_source_is_saved(history, operation, operation.destination));
+      }
       if (may_have_been_no_op(history, operation) ||
           std::ranges::any_of(history.find_children(operation.entry, operation), was_complete)) {
         break;
@@ -56,6 +90,11 @@ Result<void> check_result(const History& history, const Operation& operation) {
       }
       return make_violation("stale listing", operation);
     case OperationKind::kStat:
+      if (S_ISDIR(operation.state.mode) &&
+          !had_value(inode.directory_modification_time,
+                     [&](Duration time) { return time == operation.modification_time; })) {
+        return make_violation("stale directory time", operation);
+      }
       if (had_value(inode.state, [&](const InodeState& state) {
             return state.mode == operation.state.mode &&
                    state.link_count == operation.state.link_count &&
@@ -153,13 +192,15 @@ using NameChangeTable = std::map<std::pair<EntryName, bool /*is_binding*/>, Name
 
 void add_claims(const History& history, const Operation& operation, NameChangeTable& table) {
   if (!operation.has_succeeded() && !operation.has_unknown_outcome()) return;
+  const bool is_recovery = operation.kind == OperationKind::kRecover;
+  if (is_recovery && operation.has_succeeded() && !operation.has_removed_file) return;
   Claim claim{&operation, history.get_effect_deadline(operation), operation.has_succeeded()};
   if (operation.destination.parent_id != 0) {
     if (claim.is_mandatory && may_have_been_no_op(history, operation)) claim.is_mandatory = false;
     table[{operation.destination, true}].claims.push_back(claim);
   }
-  const bool is_removal =
-      operation.kind == OperationKind::kRemove || operation.kind == OperationKind::kRename;
+  const bool is_removal = is_recovery || operation.kind == OperationKind::kRemove ||
+                          operation.kind == OperationKind::kRename;
   table[{operation.entry, !is_removal}].claims.push_back(claim);
 }
 
@@ -216,6 +257,30 @@ Result<void> check_name_changes(const EntryName& entry, NameChanges name_changes
   return {};
 }
 
+// The marker of lost creates stays until it or its directory is removed, or a name is added there.
+Result<void> check_marker_removals(const History& history, const EntryName& marker,
+                                   const NameChanges& removals) {
+  using enum OperationKind;
+  for (const Tick tick : removals.change_ticks) {
+    if (std::ranges::any_of(history.operations, [&](const Operation& operation) {
+          if (operation.start > tick || history.get_effect_deadline(operation) < tick) return false;
+          const OperationKind kind = operation.kind;
+          if (kind == kCreate || kind == kLink)
+            return operation.entry.parent_id == marker.parent_id;
+          if (kind == kRecover)
+            return history.find_children(marker, operation).contains(operation.inode_id);
+          if (kind != kRemove) return operation.destination.parent_id == marker.parent_id;
+          return operation.entry == marker ||
+                 history.find_children(operation.entry, operation).contains(marker.parent_id);
+        })) {
+      continue;
+    }
+    return make_error(ErrorCode::kCorrupt, "directory_id={} hides its lost creates from tick={}",
+                      marker.parent_id, tick);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<void> check_namespace(const History& history) {
@@ -231,8 +296,12 @@ Result<void> check_namespace(const History& history) {
   }
   for (const auto& [inode_id, inode] : history.inodes) add_changes(inode_id, inode.listing, table);
   for (auto& [key, name_changes] : table) {
-    // The end of a session adds this name, and a recovery removes it.
-    if (key.first.name == kLostCreatesName) continue;
+    // The end of a session adds this name.
+    if (key.first.name == kLostCreatesName) {
+      if (!key.second)
+        CAPFS_RETURN_IF_ERROR(check_marker_removals(history, key.first, name_changes));
+      continue;
+    }
     std::erase_if(name_changes.change_ticks,
                   [&](Tick tick) { return history.lost_create_ticks.contains(tick); });
     CAPFS_RETURN_IF_ERROR(check_name_changes(key.first, std::move(name_changes)));

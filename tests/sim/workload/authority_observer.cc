@@ -155,6 +155,11 @@ void AuthorityObserver::apply_step(const proto::FileCommand::Step& step, int64_t
         make_inode_id(shard_id_, state_.get_tables().totals.last_session_id()),
         std::stoul(name.substr(name.find('-') + 1)), history.advance_tick());
   }
+  if (const InodeId inode_id = request.commit().inode_id(); inode_id != 0 && is_open) {
+    history.inodes[inode_id].has_write_intent.set_value(
+        history.advance_tick(),
+        state_.get_tables().capabilities.find_intent(session_id, inode_id) != nullptr);
+  }
   record_mixed_writes();
   recorder_.report_violation(files::check_table_invariants(state_.get_tables()));
   check_unlogged_changes();
@@ -229,6 +234,7 @@ void AuthorityObserver::record_session_end(SessionId session_id) {
     if (capabilities.find_intent(session_id, inode_id) == nullptr) continue;
     recorder_.count_probe("write intents at the end of a session");
     history.inodes[inode_id].losses.push_back({history.advance_tick(), session.client_index});
+    history.inodes[inode_id].has_write_intent.set_value(history.last_tick, false);
   }
   session.end = history.advance_tick();
 }
@@ -318,6 +324,17 @@ void AuthorityObserver::record_inode(const proto::Attributes& attributes) {
       previous_version == attributes.data_version()) {
     recorder_.count_probe("recovered files");
     inode.recoveries.push_back(history.advance_tick());
+  }
+  if (S_ISREG(attributes.mode()) && inode.state.get_latest().mode == 0) {
+    inode.has_write_intent.set_value(history.advance_tick(), true);
+  }
+  // A batched create has set a later time when it returned.
+  if (S_ISDIR(attributes.mode()) &&
+      std::ranges::none_of(history.unlogged_creates, [&](const auto& item) {
+        return item.second->entry.parent_id == attributes.inode_id();
+      })) {
+    inode.directory_modification_time.set_value(history.advance_tick(),
+                                                get_modification_time(attributes));
   }
   InodeState state = make_inode_state(attributes);
   history.unlogged_creates.erase(attributes.inode_id());

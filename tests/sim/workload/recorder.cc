@@ -31,13 +31,16 @@ void Recorder::add_observation(const Operation& operation, Operation observation
   history_.operations.push_back(std::move(observation));
 }
 
-void Recorder::record_create(const Operation& operation, uint32_t mode) {
+void Recorder::record_create(const Operation& operation, const proto::Attributes& inode) {
   Timeline<InodeState>& timeline = history_.inodes[operation.inode_id].state;
   if (timeline.get_latest().mode != 0) return;
   count_probe("batched creates");
   history_.unlogged_creates[operation.inode_id] = &operation;
-  timeline.set_value(history_.advance_tick(), {.mode = mode, .link_count = 1});
+  timeline.set_value(history_.advance_tick(), {.mode = inode.mode(), .link_count = 1});
   history_.set_entry(operation.entry, operation.inode_id);
+  history_.inodes[operation.inode_id].has_write_intent.set_value(history_.last_tick, true);
+  history_.inodes[operation.entry.parent_id].directory_modification_time.set_value(
+      history_.last_tick, get_modification_time(inode));
 }
 
 void Recorder::record_mode_change(const Operation& operation) {

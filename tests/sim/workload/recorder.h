@@ -31,7 +31,7 @@ class Recorder {
   void add_observation(const Operation& operation, Operation observation);
   // Both take a running operation that has succeeded. If the log does not have its change yet, they
   // add it to the timelines, and the AuthorityObserver verifies that it is logged or visibly lost.
-  void record_create(const Operation& operation, uint32_t mode);
+  void record_create(const Operation& operation, const proto::Attributes& inode);
   void record_mode_change(const Operation& operation);
   // Call when the process of a client has ended.
   void interrupt_operations(size_t client_index);

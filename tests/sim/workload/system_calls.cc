@@ -29,10 +29,12 @@ Task<InodeId> SystemCalls::look_up(EntryName entry) {
   if (result && result->attributes) operation.inode_id = result->attributes->inode_id();
   if (result) kernel_.insert_entry(entry, *result);
   if (result && result->has_current_attributes) {
-    recorder_.add_observation(operation, {.kind = kStat,
-                                          .inode_id = operation.inode_id,
-                                          .size = result->attributes->size(),
-                                          .state = make_inode_state(*result->attributes)});
+    recorder_.add_observation(operation,
+                              {.kind = kStat,
+                               .inode_id = operation.inode_id,
+                               .size = result->attributes->size(),
+                               .state = make_inode_state(*result->attributes),
+                               .modification_time = get_modification_time(*result->attributes)});
   }
   recorder_.finish_operation(operation, result);
   co_return operation.inode_id;
@@ -65,6 +67,7 @@ Task<std::optional<proto::Attributes>> SystemCalls::stat_inode(InodeId inode_id)
   if (result) {
     operation.size = result->attributes.size();
     operation.state = make_inode_state(result->attributes);
+    operation.modification_time = get_modification_time(result->attributes);
   }
   if (!recorder_.finish_operation(operation, result)) co_return std::nullopt;
   co_return result->attributes;
@@ -111,7 +114,7 @@ Task<InodeId> SystemCalls::create_inode(EntryName entry, uint32_t mode) {
   const Result<EntryResult> result = co_await run_name_change(&operation, client_.create(request));
   if (result) operation.inode_id = result->attributes->inode_id();
   if (result) kernel_.insert_entry(entry, *result);
-  if (result) recorder_.record_create(operation, mode);
+  if (result) recorder_.record_create(operation, *result->attributes);
   recorder_.finish_operation(operation, result);
   co_return operation.inode_id;
 }
@@ -138,8 +141,10 @@ Task<> SystemCalls::remove_entry(EntryName entry, bool is_directory) {
 }
 
 Task<> SystemCalls::rename_entry(EntryName source, EntryName destination, bool is_exchange) {
-  Operation& operation = start_operation(
-      {.kind = is_exchange ? kExchange : kRename, .entry = source, .destination = destination});
+  Operation& operation = start_operation({.kind = is_exchange ? kExchange : kRename,
+                                          .process_start = process_start_,
+                                          .entry = source,
+                                          .destination = destination});
   proto::RenameOperation request;
   request.set_source_parent_id(source.parent_id);
   request.set_source_name(source.name);
@@ -150,9 +155,13 @@ Task<> SystemCalls::rename_entry(EntryName source, EntryName destination, bool i
                              co_await run_name_change(&operation, client_.rename(request)));
 }
 
-Task<> SystemCalls::recover_file(InodeId inode_id) {
-  Operation& operation = start_operation({.kind = kRecover, .inode_id = inode_id});
-  recorder_.finish_operation(operation, co_await client_.recover(inode_id));
+Task<> SystemCalls::recover_file(InodeId inode_id, EntryName entry) {
+  Operation& operation = start_operation({.kind = kRecover, .inode_id = inode_id, .entry = entry});
+  const Result<RecoveryResult> result = co_await run_name_change(
+      &operation, client_.recover({inode_id, entry.parent_id, entry.name}));
+  operation.has_removed_file = result && result->is_removed;
+  if (operation.has_removed_file) recorder_.count_probe("files removed by recover");
+  recorder_.finish_operation(operation, result);
 }
 
 // ---- File data ----

@@ -30,7 +30,8 @@ class SystemCalls {
   Task<> link_inode(InodeId inode_id, EntryName entry);
   Task<> remove_entry(EntryName entry, bool is_directory);
   Task<> rename_entry(EntryName source, EntryName destination, bool is_exchange);
-  Task<> recover_file(InodeId inode_id);
+  // With an `entry`, removes a file that has no saved data.
+  Task<> recover_file(InodeId inode_id, EntryName entry = {});
 
   Task<std::optional<Descriptor>> open_file(InodeId inode_id, bool is_writable);
   Task<> close_file(Descriptor descriptor);
@@ -70,6 +71,7 @@ class SystemCalls {
   KernelModel& kernel_;
   const size_t client_index_;
   Recorder& recorder_;
+  const Tick process_start_ = recorder_.get_history().last_tick;
 };
 
 }  // namespace capfs::sim

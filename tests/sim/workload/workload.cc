@@ -273,6 +273,12 @@ Task<> Workload::close_file(Application* application) {
 }
 
 Task<> Workload::recover_file(Application* application) {
+  if (random_.generate_bool(0.3)) {
+    const EntryName entry = co_await select_entry(application, false);
+    const InodeId inode_id = co_await application->calls.look_up(entry);
+    if (inode_id != 0) co_await application->calls.recover_file(inode_id, entry);
+    co_return;
+  }
   const InodeId inode_id = co_await select_file(application);
   if (inode_id != 0) co_await application->calls.recover_file(inode_id);
 }
@@ -351,6 +357,9 @@ Task<> Workload::fill_new_directory(Application* application) {
       co_await sleep_for(calls.get_loop(), random_.generate_duration(idle_time_));
     }
   }
+  if (random_.generate_bool(0.5)) {
+    co_await calls.rename_entry(entry, {entry.parent_id, entry.name + "-published"}, false);
+  }
 }
 
 Task<> Workload::read_all_files(Application* application) {
@@ -379,7 +388,7 @@ Task<> Workload::recover_directory(Application* application) {
   const EntryName entry{co_await select_directory(application), std::string(kLostCreatesName)};
   if (random_.generate_bool(0.5)) co_return co_await application->calls.remove_entry(entry, false);
   const InodeId inode_id = co_await application->calls.look_up(entry);
-  if (inode_id != 0) co_await application->calls.recover_file(inode_id);
+  if (inode_id != 0) co_await application->calls.recover_file(inode_id, entry);
 }
 
 }  // namespace capfs::sim

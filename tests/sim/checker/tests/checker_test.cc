@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 
+#include "protocol/entry_name.h"
 #include "support/result_assertions.h"
 
 namespace capfs::sim {
@@ -240,6 +241,53 @@ TEST_F(CheckerTest, RequiresThatTheRenameOfAnIncompleteFileFails) {
   EXPECT_OK(check_history(history));
   add_operation(rename, [&] { set_listing({{"final", kFileId}}); });
   expect_violation("an incomplete file was renamed");
+}
+
+TEST_F(CheckerTest, RejectsARenameThatLeavesWritesBuffered) {
+  Timeline<bool>& has_intent = history.inodes[kFileId].has_write_intent;
+  const EntryName final_entry{kRootInodeId, "final"};
+  has_intent.set_value(history.advance_tick(), true);
+  add_write(kNewBytes);
+  add_operation({.kind = kRename, .entry = entry, .destination = final_entry}, [&] {
+    has_intent.set_value(history.advance_tick(), false);
+    set_listing({{final_entry.name, kFileId}});
+  });
+  EXPECT_OK(check_history(history));
+  has_intent.set_value(history.advance_tick(), true);
+  add_write(kOldBytes);
+  add_operation({.kind = kRename, .entry = final_entry, .destination = entry},
+                [&] { set_listing({{entry.name, kFileId}}); });
+  expect_violation("was published with buffered writes");
+}
+
+TEST_F(CheckerTest, RejectsALossOnFullServersUnlessTheFileIsRemoved) {
+  history.faults.push_back({FaultEffect::kNoSpace, std::nullopt, history.advance_tick()});
+  InodeRecord& file = history.inodes[kFileId];
+  file.losses = {{history.advance_tick(), kWriter, /*is_session_end=*/false}};
+  expect_violation("nothing explains that client=0 lost writes");
+  file.state.set_value(history.advance_tick(), {.mode = kFileMode});
+  file.losses.front().tick = history.advance_tick();
+  EXPECT_OK(check_history(history));
+}
+
+TEST_F(CheckerTest, RejectsAStaleDirectoryTime) {
+  history.inodes[kRootInodeId].directory_modification_time.set_value(history.advance_tick(), 2s);
+  Operation& stat = add_operation({.kind = kStat,
+                                   .client_index = kReader,
+                                   .inode_id = kRootInodeId,
+                                   .state = {.mode = S_IFDIR, .link_count = 1},
+                                   .modification_time = 2s});
+  EXPECT_OK(check_history(history));
+  stat.modification_time = 1s;
+  expect_violation("stale directory time");
+}
+
+TEST_F(CheckerTest, RejectsAMarkerOfLostCreatesThatVanishes) {
+  const EntryName marker{kRootInodeId, std::string(kLostCreatesName)};
+  history.set_entry(marker, kFileId + 1);
+  EXPECT_OK(check_history(history));
+  history.set_entry(marker, 0);
+  expect_violation("hides its lost creates");
 }
 
 TEST_F(CheckerTest, RejectsAStaleName) {

@@ -40,6 +40,7 @@ TEST_F(SimulationTest, SeedsReachTheRareEvents) {
                                        "errors: lost write",
                                        "errors: no space",
                                        "evictions",
+                                       "files removed by recover",
                                        "holes skipped by a seek",
                                        "losses reported in a commit",
                                        "mapped pages refused",

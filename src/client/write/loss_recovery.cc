@@ -1,0 +1,95 @@
+#include "client/write/loss_recovery.h"
+
+#include "protocol/entry_name.h"
+
+namespace capfs {
+namespace {
+
+// A linker sets the size before it writes, so the size alone is no saved data.
+bool has_saved_data(const proto::Attributes& file) {
+  return file.allocated_bytes() > 0 ||
+         !RangeSet(file.incomplete_ranges()).contains(0, std::max<uint64_t>(file.size(), 1));
+}
+
+proto::RemoveOperation make_removal(InodeId parent_id, std::string_view name) {
+  proto::RemoveOperation removal;
+  removal.set_parent_id(parent_id);
+  removal.set_name(std::string(name));
+  return removal;
+}
+
+}  // namespace
+
+Task<Result<RecoveryResult>> LossRecovery::recover_file(RecoveryRequest request) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult current,
+                            co_await names_.get_attributes(request.inode_id));
+  if (current.attributes.incomplete_ranges().empty() || !S_ISREG(current.attributes.mode())) {
+    co_return RecoveryResult();
+  }
+  CAPFS_CO_ASSIGN_OR_RETURN(const InodePointer inode, inodes_.get_inode(request.inode_id));
+  // The kernel may still have pages with writes that this client has lost.
+  co_await surrender_.release_bits(inode, kExclusiveBits);
+  OperationProtection protection;
+  CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(inode, kSharedBits, &protection));
+  protection.reset();
+  const proto::Attributes file = inode->attributes;
+  RecoveryResult result{.lost_ranges = RangeSet(file.incomplete_ranges()),
+                        .saved_size = file.size()};
+  if (result.lost_ranges.empty()) co_return result;
+
+  // Among regular files, only the marker of lost creates has a parent.
+  if (file.parent_id() != 0 && request.parent_id == 0) {
+    request.parent_id = file.parent_id();
+    request.name = kLostCreatesName;
+  }
+  result.is_removed =
+      request.parent_id != 0 && !has_saved_data(file) && !inode->writes.has_intent();
+  CAPFS_CO_RETURN_IF_ERROR(
+      co_await (result.is_removed ? remove_unchanged_file(request.parent_id, request.name, file)
+                                  : names_.clear_incomplete_ranges(inode)));
+  co_return result;
+}
+
+Task<Result<void>> LossRecovery::remove_unchanged_file(InodeId parent_id, std::string name,
+                                                       proto::Attributes file) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const EntryResult entry, co_await names_.look_up(parent_id, name));
+  const InodePointer name_holder =
+      inodes_.find_inode(entry.name_id != 0 ? entry.name_id : file.inode_id());
+  proto::RemoveOperation removal = make_removal(parent_id, name);
+  *removal.mutable_unchanged_inode() = std::move(file);
+  CAPFS_CO_RETURN_IF_ERROR(co_await names_.remove(std::move(removal)));
+  // The kernel took no part in the removal, and may have the entry.
+  if (name_holder) co_await surrender_.release_bits(name_holder, kName);
+  co_return Result<void>();
+}
+
+Task<bool> LossRecovery::is_unchanged_since_own_loss(InodeId directory_id) {
+  if (!inodes_.get_lost_inode_ids().contains(directory_id)) co_return false;
+  const auto marker = co_await names_.look_up(directory_id, std::string(kLostCreatesName));
+  const auto directory = co_await names_.get_attributes(directory_id);
+  if (!marker || !directory) co_return true;
+  // The marker has the modification time that its directory had at the loss.
+  co_return marker->attributes && marker->attributes->modification_time().SerializeAsString() ==
+                                      directory->attributes.modification_time().SerializeAsString();
+}
+
+Task<Result<void>> LossRecovery::remove_marker(InodeId directory_id) {
+  const Result<void> result = co_await names_.remove(make_removal(directory_id, kLostCreatesName));
+  co_return has_error(result, ErrorCode::kNotFound) ? Result<void>() : result;
+}
+
+Task<Result<void>> LossRecovery::remove_entry(proto::RemoveOperation operation) {
+  const Result<void> result = co_await names_.remove(operation);
+  if (!has_error(result, ErrorCode::kDirectoryNotEmpty)) co_return result;
+
+  const auto entry = co_await names_.look_up(operation.parent_id(), operation.name());
+  if (!entry || !entry->attributes || entry->attributes->incomplete_ranges().empty())
+    co_return result;
+  const InodeId directory_id = entry->attributes->inode_id();
+  const auto page = co_await names_.read_directory(directory_id, "");
+  if (!page || page->entries.size() > 1) co_return result;
+  CAPFS_CO_RETURN_IF_ERROR(co_await remove_marker(directory_id));
+  co_return co_await names_.remove(std::move(operation));
+}
+
+}  // namespace capfs

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "client/namespace_operations.h"
+#include "client/write/file_writer.h"
+#include "client/write/loss_recovery.h"
+
+namespace capfs {
+
+// Makes a rename publish only durable data: it first commits this client's buffered writes and
+// batched creates in the source, at any depth. See journal/durable-renames.md.
+class RenamePublisher {
+ public:
+  RenamePublisher(InodeTable& inodes, NamespaceOperations& names, CreateBatcher& batcher,
+                  const FileWriter& writer, Flusher& flusher, CapabilitySurrender& surrender,
+                  LossRecovery& recovery, const ClientOptions& options)
+      : inodes_(inodes),
+        names_(names),
+        batcher_(batcher),
+        writer_(writer),
+        flusher_(flusher),
+        surrender_(surrender),
+        recovery_(recovery),
+        options_(options) {}
+
+  // Fails without an effect with kNoSpace, or with kLostWrite if such a write or create is lost.
+  Task<Result<void>> rename(proto::RenameOperation operation);
+
+ private:
+  Task<Result<void>> save_entry(InodeId parent_id, std::string name);
+  Task<Result<void>> save_directory(InodeId directory_id);
+  Task<Result<void>> save_file(InodePointer file);
+  Task<> save_mapped_pages(InodePointer file);
+  // Returns false only if the held capabilities prove that no name of `file` is in that tree.
+  bool may_be_below(const CachedInode& file, InodeId directory_id) const;
+  // Fails if the tree has an inode that is incomplete after a loss of this client.
+  Task<Result<void>> check_losses(InodeId directory_id);
+  // Forgets the loss and returns false if the inode was since removed, recovered or rewritten.
+  Task<Result<bool>> confirm_loss(InodeId inode_id);
+
+  InodeTable& inodes_;
+  NamespaceOperations& names_;
+  CreateBatcher& batcher_;
+  const FileWriter& writer_;
+  Flusher& flusher_;
+  CapabilitySurrender& surrender_;
+  LossRecovery& recovery_;
+  const ClientOptions& options_;
+};
+
+}  // namespace capfs

@@ -1,0 +1,87 @@
+// Revokes while the data servers have no space for the buffered writes.
+
+#include "client/client_fixture.h"
+
+namespace capfs::sim {
+namespace {
+
+class FullServersTest : public ClientFixture {
+ protected:
+  void SetUp() override {
+    ClientFixture::SetUp();
+    save_file(get_writer(), "/file", "saved");
+    set_data_disk_conditions({.capacity_bytes = 0});
+    data = generate_bytes(100 * kKiB);
+    handle = open_file(get_writer(), "/file", true);
+    write_range(get_writer(), handle, 0, data);
+  }
+
+  void expect_data_after_space_returns() {
+    set_data_disk_conditions({});
+    get_world().advance_time(15s);
+    EXPECT_OK(sync_file(get_writer(), handle));
+    EXPECT_TRUE(has_content(read_file(get_reader(), "/file"), data));
+  }
+
+  std::string data;
+  FileHandle handle = 0;
+};
+
+TEST_F(FullServersTest, ReaderWaitsForShortLackOfSpace) {
+  const auto read = get_reader().start(get_reader().read_file("/file"));
+  EXPECT_FALSE(get_world().run_until_complete(read, 1s));
+  set_data_disk_conditions({});
+  ASSERT_TRUE(get_world().run_until_complete(read));
+  EXPECT_TRUE(has_content(read.get_result(), data));
+}
+
+TEST_F(FullServersTest, OtherClientsFailAndWriterKeepsItsDataForManyLeases) {
+  SimulatedClient& reader = get_reader();
+  EXPECT_ERROR(read_file(reader, "/file"), ErrorCode::kNoSpace);
+  EXPECT_ERROR(reader.run(reader.truncate_path("/file", 0)), ErrorCode::kNoSpace);
+  cluster->find_leader_host()->crash_processes();
+  EXPECT_ERROR(reader.run(reader.rename_path("/file", "/other")), ErrorCode::kNoSpace);
+  EXPECT_ERROR(reader.run(reader.remove_path("/file")), ErrorCode::kNoSpace);
+  EXPECT_ERROR(get_writer().run(get_writer().write_range(handle, 0, "more")), ErrorCode::kNoSpace);
+  get_world().advance_time(5 * cluster->get_config().lease_duration);
+  expect_data_after_space_returns();
+}
+
+TEST_F(FullServersTest, WriterRemovesFileDuringRevoke) {
+  SimulatedClient& writer = get_writer();
+  writer.get_client().close(handle);
+  const auto truncation = get_reader().start(get_reader().truncate_path("/file", 1));
+  get_world().advance_time(1s);
+  EXPECT_EQ(writer.run(writer.stat_path("/file")).value().size(), data.size());
+  EXPECT_OK(writer.run(writer.remove_path("/file")));
+  EXPECT_TRUE(get_world().run_until_complete(writer.start(writer.get_client().shut_down()), 10s));
+}
+
+TEST_F(FullServersTest, WriterTruncatesFileDuringRevoke) {
+  const auto read = get_reader().start(get_reader().read_file("/file"));
+  get_world().advance_time(1s);
+  EXPECT_OK(get_writer().run(get_writer().truncate_path("/file", 0)));
+  ASSERT_TRUE(get_world().run_until_complete(read));
+  EXPECT_TRUE(has_content(read.get_result(), ""));
+}
+
+TEST_F(FullServersTest, RemovedFileKeepsItsDataWhileItIsOpenForReading) {
+  SimulatedClient& writer = get_writer();
+  const FileHandle read_handle = open_file(writer, "/file", false);
+  writer.get_client().close(handle);
+  ASSERT_OK(writer.run(writer.remove_path("/file")));
+  get_world().advance_time(30s);
+  EXPECT_TRUE(has_content(writer.run(writer.read_range(read_handle, 0, data.size())), data));
+}
+
+TEST_F(FullServersTest, ShutdownWaitsForSpace) {
+  const auto shutdown = get_writer().start(get_writer().get_client().shut_down());
+  EXPECT_FALSE(get_world().run_until_complete(shutdown, 30s));
+  set_data_disk_conditions({});
+  ASSERT_TRUE(get_world().run_until_complete(shutdown));
+  EXPECT_OK(shutdown.get_result());
+  EXPECT_TRUE(has_content(read_file(get_reader(), "/file"), data));
+}
+
+}  // namespace
+}  // namespace capfs::sim
