@@ -48,7 +48,7 @@ Task<> RenewalSender::run_renewals(Address leader_address) {
       send_round(Priority::kHigh, is_silent);
     } else if (now >= regular_time) {
       regular_time = TimePoint::max();
-      send_round(Priority::kHigh, is_silent);
+      send_round(Priority::kDeferred, is_silent);
     } else if (now >= leader_probe_time_) {
       leader_probe_time_ = TimePoint::max();
       if (schedule_.try_spend_probe(lease_duration_)) send_round(Priority::kHigh, is_silent);
