@@ -127,6 +127,6 @@ removing 2 of 100 files examines their 6 copies and no other.
 
 ## Not solved
 
-- RocksDB reads run on the loop. A namespace that exceeds the page cache makes the whole shard wait for the disk.
+- A namespace that exceeds the page cache makes the shard's operations wait for the disk, one read at a time. Raft and leases [no longer do](store-off-the-loop.md).
 - Deleting a file, and ending one session, are single steps, whose time grows with the extents or the holders.
 - No test has a saved state above 2 GiB, which would need over 300 million holders on one shard.

@@ -102,7 +102,9 @@ void Node::step_down() {
   election_.reset();
 }
 
-bool Node::is_disk_stalled() const { return write_ticks_ > state_.options.max_write_ticks; }
+bool Node::is_disk_stalled() const {
+  return is_state_machine_stalled_ || write_ticks_ > state_.options.max_write_ticks;
+}
 
 bool Node::can_campaign() const {
   return restart_rule_.get_state() == RestartState::kComplete && !is_disk_stalled() &&

@@ -85,6 +85,9 @@ class Node {
   // may be lost.
   void override_restart_wait() { restart_rule_.override_wait(); }
 
+  // While true, the node does not campaign, and as a leader it steps down at the next tick.
+  void set_state_machine_stalled(bool is_stalled) { is_state_machine_stalled_ = is_stalled; }
+
   bool is_leader() const { return leader_.has_value(); }
   // True on a leader once committed_entries has included an entry of its own term.
   bool is_leader_ready() const { return leader_ && leader_->is_ready(); }
@@ -115,6 +118,7 @@ class Node {
   std::optional<Leader> leader_;
   // The age of the outstanding log write.
   uint64_t write_ticks_ = 0;
+  bool is_state_machine_stalled_ = false;
 };
 
 }  // namespace capfs::raft

@@ -1,4 +1,5 @@
 #include "files/test_shard.h"
+#include "metadata/files/collection_queries.h"
 #include "protocol/limits.h"
 #include "sim/world/random.h"
 
@@ -22,7 +23,10 @@ class ContentTest : public FileStateTest {
   bool is_garbage(const proto::ChunkId& chunk_id) {
     proto::FindGarbageChunksRequest request;
     *request.add_chunk_ids() = chunk_id;
-    return !find_garbage_chunks(shard.get_state(), request).value().garbage_indices().empty();
+    const auto candidates = find_garbage_candidates(shard.get_state(), request).value();
+    return !exclude_live_chunks(shard.get_state().get_namespace(), request, candidates)
+                .garbage_indices()
+                .empty();
   }
 
   // Tests whether `request` advances the garbage generation.
@@ -255,10 +259,10 @@ TEST_F(ContentTest, ChunkIsGarbageOnlyWhenUnreferencedAndUncommittable) {
 TEST_F(ContentTest, GarbageQueryRefusesForeignAndExcessChunks) {
   proto::FindGarbageChunksRequest request;
   request.add_chunk_ids()->set_shard_id(1);
-  EXPECT_ERROR(find_garbage_chunks(shard.get_state(), request), ErrorCode::kInvalidArgument);
+  EXPECT_ERROR(find_garbage_candidates(shard.get_state(), request), ErrorCode::kInvalidArgument);
   request.Clear();
   while (request.chunk_ids_size() <= 4096) request.add_chunk_ids();
-  EXPECT_ERROR(find_garbage_chunks(shard.get_state(), request), ErrorCode::kInvalidArgument);
+  EXPECT_ERROR(find_garbage_candidates(shard.get_state(), request), ErrorCode::kInvalidArgument);
 }
 
 TEST_F(ContentTest, LiveChunksOfACopysetArePaged) {
@@ -271,12 +275,12 @@ TEST_F(ContentTest, LiveChunksOfACopysetArePaged) {
 
   proto::ListLiveChunksRequest request;
   request.set_copyset_id(1);
-  const auto first_page = list_live_chunks(shard.get_state(), request);
+  const auto first_page = list_live_chunks(shard.get_state().get_namespace(), request);
   ASSERT_EQ(first_page.chunk_ids_size(), 4096);
   EXPECT_FALSE(first_page.is_last_page());
   EXPECT_EQ(first_page.chunk_ids(0).sequence(), 1);
   *request.mutable_after_id() = first_page.chunk_ids(4095);
-  const auto last_page = list_live_chunks(shard.get_state(), request);
+  const auto last_page = list_live_chunks(shard.get_state().get_namespace(), request);
   ASSERT_EQ(last_page.chunk_ids_size(), 3);
   EXPECT_TRUE(last_page.is_last_page());
   EXPECT_EQ(last_page.chunk_ids(0).sequence(), 4097);

@@ -36,11 +36,12 @@ void write_bytes(Disk& disk, const std::string& path, uint64_t offset, std::stri
 std::string create_state(Disk& disk, const std::string& checkpoint_suffix) {
   ReplicaStorage storage(disk, make_options());
   const OpenedReplica opened = storage.open({.new_replica_id = kReplicaId}).value();
-  opened.state.store->put("key", "value");
+  check_success(opened.state.store->write("key", "value", IoMode::kBlocking));
   SnapshotContent content;
   content.state_writers[ServiceId::kFiles] = [] { return std::string("state"); };
   content.write_checkpoint = [&](const std::string& directory) {
-    Result<void> result = opened.state.store->begin_checkpoint()(directory);
+    Result<void> result =
+        opened.state.store->begin_checkpoint(IoMode::kBlocking).value()(directory);
     write_bytes(disk, directory + "/entries", /*offset=*/16, checkpoint_suffix);
     return result;
   };
@@ -68,7 +69,7 @@ void open_damaged_state(Disk& disk, FuzzedDataProvider& input) {
 
   OpenedReplica opened = open_state(disk).value();
   if (opened.replica_id == kReplicaId) {
-    CAPFS_CHECK(opened.state.store->get("key") == "value" &&
+    CAPFS_CHECK(opened.state.store->get("key", IoMode::kBlocking).value() == "value" &&
                     opened.state.service_states[ServiceId::kFiles] == "state",
                 "undetected damage in {} at offset={}", path, offset);
   } else {

@@ -1,1 +1,1 @@
-capfs_add_test(replica capfs_metadata capfs_sim_world)
+capfs_add_test(replica capfs_sim_store)

@@ -89,11 +89,14 @@ class FaultRun {
       case 2:
         return host.crash_at_disk_operation(random_.generate_below(60));
       case 3:
-        return host.get_disk().set_conditions(
-            {.read_error_rate = 0.02, .write_error_rate = 0.02, .sync_error_rate = 0.02});
+        return host.get_disk().set_conditions({.read_error_rate = 0.02,
+                                               .write_error_rate = 0.02,
+                                               .sync_error_rate = 0.02,
+                                               .store_miss_rate = 0.3});
       case 4:
         return host.get_disk().set_conditions(
-            {.capacity_bytes = host.get_disk().get_used_bytes() + random_.generate_below(8192)});
+            {.capacity_bytes = host.get_disk().get_used_bytes() + random_.generate_below(8192),
+             .store_miss_rate = 0.3});
       case 5:
         for (uint32_t other = 0; other < group_.get_server_count(); ++other) {
           group_.get_host(other).cut_power();
@@ -121,7 +124,8 @@ class FaultRun {
       case 4:
         return host.pause_processes();
       case 5:
-        return host.get_disk().set_conditions({.operation_delay = {1ms, 20ms}});
+        return host.get_disk().set_conditions(
+            {.operation_delay = {1ms, 20ms}, .store_miss_rate = 0.3});
       default:
         old_images_[index] = host.get_disk().copy_image();
     }

@@ -106,7 +106,7 @@ TEST(ReplicationTest, IsolatedLeaderConfirmsNoReadAndAcknowledgesNothing) {
   ASSERT_TRUE(group.commit_commands(1));
   world.get_network().heal_partitions();
   group.expect_full_recovery();
-  EXPECT_FALSE(service.get_context().get_store().get("isolated"));
+  EXPECT_FALSE(group.has_applied_command(leader, "isolated"));
 }
 
 TEST(ReplicationTest, FailedSyncsAcknowledgeNothingAndHealWithoutARestart) {
@@ -139,6 +139,33 @@ TEST(ReplicationTest, FullDisksLoseNothing) {
     group.get_host(index).cut_power();
     group.get_disk(index).set_conditions({});
   }
+  group.expect_full_recovery();
+}
+
+TEST(ReplicationTest, ReplicaThatStartsOnAFailingDiskRetries) {
+  TestGroup group;
+  group.start_and_wait_for_leader();
+  ASSERT_TRUE(group.commit_commands(30));
+  group.get_disk(0).set_conditions({.write_error_rate = 1});
+  ASSERT_OK(group.start_server(0));
+  EXPECT_EQ(group.get_status(0).role(), proto::REPLICA_ROLE_FAILED);
+  ASSERT_TRUE(group.commit_commands(30));
+  group.get_disk(0).set_conditions({});
+  group.expect_full_recovery();
+}
+
+TEST(ReplicationTest, FollowerWithAStalledStoreBoundsItsUnappliedEntries) {
+  TestGroup group({.snapshot_threshold_bytes = kMiB});
+  for (uint32_t index = 0; index < 3; ++index) {
+    group.get_options(index).raft_options.max_uncommitted_bytes = 4 * kKiB;
+  }
+  const uint32_t follower = (group.start_and_wait_for_leader() + 1) % 3;
+  group.get_disk(follower).set_conditions({.store_miss_rate = 1, .store_miss_delay = 20s});
+  ASSERT_TRUE(group.commit_commands(500, /*timeout=*/10s));
+  const proto::GetReplicaStatusResponse status = group.get_status(follower);
+  EXPECT_GT(status.commit_index(), status.applied_index());
+  EXPECT_LT(status.commit_index(), status.applied_index() + 100);
+  group.get_disk(follower).set_conditions({});
   group.expect_full_recovery();
 }
 

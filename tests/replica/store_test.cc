@@ -1,35 +1,11 @@
-#include <gtest/gtest.h>
 #include <rocksdb/perf_context.h>
 
-#include <map>
-
-#include "base/posix_disk.h"
 #include "metadata/store/empty_range_cache.h"
 #include "metadata/store/record_cache.h"
-#include "metadata/store/store_factories.h"
-#include "sim/world/random.h"
-#include "support/result_assertions.h"
-#include "support/temporary_directory.h"
+#include "replica/store_fixture.h"
 
 namespace capfs {
 namespace {
-
-using Entries = std::map<std::string, std::string>;
-
-Entries scan_entries(KeyValueStore& store, std::string_view begin, std::string_view end,
-                     size_t max_count = SIZE_MAX) {
-  Entries entries;
-  store.scan(begin, end, [&](std::string_view key, std::string_view value) {
-    EXPECT_TRUE(entries.empty() || entries.rbegin()->first < key);
-    entries.emplace(key, value);
-    return entries.size() < max_count;
-  });
-  return entries;
-}
-
-Entries read_all_entries(KeyValueStore& store) { return scan_entries(store, "", "\xff\xff\xff"); }
-
-std::string format_key(uint64_t number) { return fmt::format("key-{:08}", number); }
 
 TEST(RecordCacheTest, HitIsAlwaysTheLastVersion) {
   sim::Random random(1);
@@ -49,26 +25,12 @@ TEST(RecordCacheTest, HitIsAlwaysTheLastVersion) {
   EXPECT_GT(hit_count, 1000);
 }
 
-class StoreFixture : public testing::Test {
- protected:
-  Result<std::unique_ptr<CheckpointStore>> open_store(std::optional<std::string> checkpoint = {}) {
-    return factory(*disk, {fmt::format("store-{}", store_count++), std::move(checkpoint)});
-  }
-
-  TemporaryDirectory directory;
-  std::unique_ptr<PosixDisk> disk = PosixDisk::open(directory.get_path()).value();
-  StoreFactory factory = create_rocksdb_store_factory(directory.get_path());
-  int store_count = 0;
-};
-
 class StoreTest : public StoreFixture, public testing::WithParamInterface<std::string> {
  protected:
   void SetUp() override {
     if (GetParam() == "Memory") factory = create_memory_store_factory();
-    store = open_store().value();
+    ASSERT_OK(open_store());
   }
-
-  std::unique_ptr<CheckpointStore> store;
 };
 INSTANTIATE_TEST_SUITE_P(Stores, StoreTest, testing::Values("Memory", "RocksDb"),
                          [](const auto& instance) { return instance.param; });
@@ -76,12 +38,12 @@ INSTANTIATE_TEST_SUITE_P(Stores, StoreTest, testing::Values("Memory", "RocksDb")
 TEST_P(StoreTest, KeysAreArbitraryBytesInUnsignedOrder) {
   using namespace std::string_literals;
   const Entries expected{{"", "a"}, {"\0"s, ""}, {"\x7f", "\0"s}, {"\x80", "d"}, {"\xff\0"s, "e"}};
-  for (const auto& [key, value] : expected) store->put(key, value);
-  EXPECT_EQ(read_all_entries(*store), expected);
-  EXPECT_EQ(store->get("\0"s), "");
-  EXPECT_EQ(store->get("missing"), std::nullopt);
-  EXPECT_EQ(scan_entries(*store, "\x7f", "\x80"), (Entries{{"\x7f", "\0"s}}));
-  EXPECT_EQ(scan_entries(*store, "\x80", "\x7f"), Entries());
+  for (const auto& [key, value] : expected) store.put(key, value);
+  EXPECT_EQ(read_all_entries(store), expected);
+  EXPECT_EQ(store.get("\0"s), "");
+  EXPECT_EQ(store.get("missing"), std::nullopt);
+  EXPECT_EQ(scan_entries(store, "\x7f", "\x80"), (Entries{{"\x7f", "\0"s}}));
+  EXPECT_EQ(scan_entries(store, "\x80", "\x7f"), Entries());
 }
 
 TEST_P(StoreTest, RandomOperationsMatchAnOrderedMap) {
@@ -93,54 +55,54 @@ TEST_P(StoreTest, RandomOperationsMatchAnOrderedMap) {
     const std::string end = format_key(number + random.generate_below(300));
     const uint64_t operation = random.generate_below(100);
     if (operation < 40) {
-      store->put(key, model[key] = random.generate_bytes(random.generate_below(50)));
+      store.put(key, model[key] = random.generate_bytes(random.generate_below(50)));
     } else if (operation < 41) {
       for (uint64_t offset = 0; offset < 100; ++offset) {
-        store->erase(format_key(number + offset));
+        store.erase(format_key(number + offset));
         model.erase(format_key(number + offset));
       }
     } else if (operation < 60) {
-      ASSERT_EQ(store->get(key), model.contains(key) ? std::optional(model[key]) : std::nullopt);
+      ASSERT_EQ(store.get(key), model.contains(key) ? std::optional(model[key]) : std::nullopt);
     } else {
-      ASSERT_EQ(scan_entries(*store, key, end),
+      ASSERT_EQ(scan_entries(store, key, end),
                 Entries(model.lower_bound(key), model.lower_bound(end)));
     }
     if (step % 2500 != 0) continue;
     const std::string checkpoint = fmt::format("checkpoint-{}", step);
-    ASSERT_OK(store->begin_checkpoint()(checkpoint));
-    if (step % 5000 == 0) store = open_store(checkpoint).value();
+    ASSERT_OK(store.begin_checkpoint()(checkpoint));
+    if (step % 5000 == 0) ASSERT_OK(open_store(checkpoint));
   }
-  EXPECT_EQ(read_all_entries(*store), model);
+  EXPECT_EQ(read_all_entries(store), model);
 }
 
 TEST_P(StoreTest, CheckpointExcludesLaterWritesAndOutlivesItsStore) {
-  store->put("changed", "old");
-  store->put("erased", "old");
-  CheckpointStore::CheckpointWriter write_checkpoint = store->begin_checkpoint();
-  store->put("changed", "new");
-  store->put("added", "new");
-  store->erase("erased");
-  store.reset();
+  store.put("changed", "old");
+  store.put("erased", "old");
+  CheckpointStore::CheckpointWriter write_checkpoint = store.begin_checkpoint();
+  store.put("changed", "new");
+  store.put("added", "new");
+  store.erase("erased");
+  close_store();
   ASSERT_OK(write_checkpoint("checkpoint"));
 
   for (int count = 0; count < 2; ++count) {
-    store = open_store("checkpoint").value();
-    EXPECT_EQ(read_all_entries(*store), (Entries{{"changed", "old"}, {"erased", "old"}}));
-    store->put("changed", "after the restore");
+    ASSERT_OK(open_store("checkpoint"));
+    EXPECT_EQ(read_all_entries(store), (Entries{{"changed", "old"}, {"erased", "old"}}));
+    store.put("changed", "after the restore");
   }
 }
 
 TEST_P(StoreTest, EmptyCheckpointCanBeRestored) {
-  ASSERT_OK(store->begin_checkpoint()("checkpoint"));
-  store = open_store("checkpoint").value();
-  EXPECT_EQ(read_all_entries(*store), Entries());
-  store.reset();
+  ASSERT_OK(store.begin_checkpoint()("checkpoint"));
+  ASSERT_OK(open_store("checkpoint"));
+  EXPECT_EQ(read_all_entries(store), Entries());
+  close_store();
   EXPECT_EQ(*disk->list_directory(""), std::vector<std::string>{"checkpoint"});
 }
 
 TEST_P(StoreTest, TruncatedCheckpointIsCorrupt) {
-  store->put("key", "value");
-  ASSERT_OK(store->begin_checkpoint()("checkpoint"));
+  store.put("key", "value");
+  ASSERT_OK(store.begin_checkpoint()("checkpoint"));
   const std::vector<std::string> names = disk->list_directory("checkpoint").value();
   for (const std::string& name : names) {
     ASSERT_OK(disk->open_file("checkpoint/" + name, OpenMode::kExisting).value()->truncate(3));
@@ -152,26 +114,27 @@ using RocksDbStoreTest = StoreFixture;
 
 TEST_F(RocksDbStoreTest, CheckpointFailsIfALaterMemtableMayHaveBeenFlushed) {
   factory = create_rocksdb_store_factory(directory.get_path(), {.cache_bytes = 256 * kKiB});
-  const auto store = open_store().value();
-  store->put("key", "value");
-  CheckpointStore::CheckpointWriter write_checkpoint = store->begin_checkpoint();
+  ASSERT_OK(open_store());
+  store.put("key", "value");
+  CheckpointStore::CheckpointWriter write_checkpoint = store.begin_checkpoint();
   for (uint64_t number = 0; number < 200; ++number) {
-    store->put(format_key(number), std::string(kKiB, 'x'));
+    store.put(format_key(number), std::string(kKiB, 'x'));
   }
   EXPECT_ERROR(write_checkpoint("inexact"), ErrorCode::kBusy);
-  ASSERT_OK(store->begin_checkpoint()("exact"));
-  EXPECT_EQ(read_all_entries(*open_store("exact").value()).size(), 201);
+  ASSERT_OK(store.begin_checkpoint()("exact"));
+  ASSERT_OK(open_store("exact"));
+  EXPECT_EQ(read_all_entries(store).size(), 201);
 }
 
 TEST_F(RocksDbStoreTest, ScansPassEachTombstoneAConstantNumberOfTimes) {
   constexpr uint64_t kKeyCount = 10'000;
-  const auto store = open_store().value();
-  for (uint64_t number = 0; number < kKeyCount; ++number) store->put(format_key(number), "");
+  ASSERT_OK(open_store());
+  for (uint64_t number = 0; number < kKeyCount; ++number) store.put(format_key(number), "");
   rocksdb::get_perf_context()->Reset();
   for (uint64_t number = 0; number < kKeyCount; ++number) {
-    ASSERT_EQ(scan_entries(*store, "a", "b"), Entries());
-    ASSERT_EQ(scan_entries(*store, "key-", "key.", 1), (Entries{{format_key(number), ""}}));
-    store->erase(format_key(number));
+    ASSERT_EQ(scan_entries(store, "a", "b"), Entries());
+    ASSERT_EQ(scan_entries(store, "key-", "key.", 1), (Entries{{format_key(number), ""}}));
+    store.erase(format_key(number));
   }
   const uint64_t tombstone_count = rocksdb::get_perf_context()->internal_delete_skipped_count;
   EXPECT_GE(tombstone_count, kKeyCount / 2);

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "metadata/store/store_factories.h"
+#include "sim/store/simulated_store.h"
 
 namespace capfs {
 namespace {
@@ -30,7 +31,7 @@ TestGroup::TestGroup(const TestGroupOptions& options)
   for (uint32_t index = 0; index < options.server_count; ++index) {
     servers_[index].options = {.config = config,
                                .server_index = index,
-                               .store_factory = create_memory_store_factory(),
+                               .store_factory = create_simulated_store_factory(get_disk(index)),
                                .snapshot_threshold_bytes = options.snapshot_threshold_bytes,
                                .log_segment_bytes = kKiB,
                                .raft_options = {.max_batch_bytes = kKiB,
@@ -153,6 +154,14 @@ bool TestGroup::commit_commands(size_t count, Duration timeout) {
   return count == 0;
 }
 
+bool TestGroup::has_applied_command(uint32_t index, const std::string& command) {
+  ReplicaContext& context = get_service(index).get_context();
+  bool is_stored = false;
+  const auto read_record = [&] { is_stored = context.get_store().get(command).has_value(); };
+  EXPECT_OK(world_.run_task(get_process(index), context.run_with_store(read_record)));
+  return is_stored;
+}
+
 void TestGroup::expect_full_recovery() {
   start_stopped_servers();
   const bool is_recovered = commit_commands(1) && wait_until_replicated();
@@ -164,7 +173,7 @@ void TestGroup::expect_full_recovery() {
         status.is_waiting_after_restart(), status.members_size(), status.failure_message());
     if (!is_recovered) continue;
     for (const std::string& command : history_.acknowledged_commands) {
-      ASSERT_TRUE(get_service(index).get_context().get_store().get(command))
+      ASSERT_TRUE(has_applied_command(index, command))
           << "server_index=" << index << " lost " << command;
     }
   }

@@ -60,6 +60,7 @@ class TestGroup {
   // Proposes commands one at a time, again after a change of leader, until `count` are
   // acknowledged.
   [[nodiscard]] bool commit_commands(size_t count, Duration timeout = 30s);
+  bool has_applied_command(uint32_t index, const std::string& command);
   // Starts the stopped servers, and expects that every store gets every acknowledged command.
   void expect_full_recovery();
 

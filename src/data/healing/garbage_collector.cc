@@ -5,7 +5,7 @@
 namespace capfs {
 namespace {
 
-// A page blocks the shard's loop for about a millisecond.
+// A page takes a worker thread of the shard about a millisecond.
 constexpr size_t kPageSize = 256;
 constexpr size_t kMaxNewKeyCount = 65536;
 // Multiplied by the number of data servers, which keeps the scans of the whole cluster below about

@@ -233,16 +233,21 @@ Task<Result<proto::ReadExportResponse>> ShardExporter::read_export(
     co_return make_error(ErrorCode::kNotLeader, "this replica does not lead shard_id={}",
                          context_.get_shard_id());
   }
-  CAPFS_CO_ASSIGN_OR_RETURN(Export* const current, get_export(request.backup_id()));
+  co_return co_await context_.query_store([&] { return read_page(request); });
+}
+
+Result<proto::ReadExportResponse> ShardExporter::read_page(
+    const proto::ReadExportRequest& request) {
+  CAPFS_ASSIGN_OR_RETURN(Export* const current, get_export(request.backup_id()));
   KeyValueStore* const view = store_.find_view();
   if (view == nullptr || !current->has_resumed)
-    co_return make_interruption_error(context_.get_shard_id());
+    return make_interruption_error(context_.get_shard_id());
   current->deadline = context_.get_loop().get_time() + kIdleTimeout;
   proto::ReadExportResponse page;
   *page.mutable_cursor() = request.cursor();
   const NamespaceStore store(*view, context_.get_shard_id());
   PageBuilder(store, current->intents, current->batch_directory_ids, page).fill_page();
-  co_return page;
+  return page;
 }
 
 }  // namespace capfs::files

@@ -38,6 +38,7 @@ class ShardExporter {
   Task<Result<void>> pause_decisions(uint64_t backup_id);
   Task<> hold_decision_gate();
   Task<> expire_exports();
+  Result<proto::ReadExportResponse> read_page(const proto::ReadExportRequest& request);
   void begin_export(Export& current);
   void end_export();
   Result<Export*> get_export(uint64_t backup_id);

@@ -6,6 +6,7 @@
 #include "metadata/access/authorizer.h"
 #include "metadata/administration/shard_administration.h"
 #include "metadata/backup/shard_exporter.h"
+#include "metadata/files/collection_queries.h"
 #include "metadata/files/queries.h"
 #include "metadata/files/session_leader.h"
 #include "metadata/files/transaction_coordinator.h"
@@ -63,21 +64,24 @@ class FileService : public ReplicatedService {
   void apply(const CommittedCommand& command) override {
     inspector_.advance_time(command.wall_time_ns);
     const TimePoint start_time = context_.get_loop().get_time();
-    const Result<CommandEffects> effects = state_.apply(command.bytes, command.wall_time_ns);
-    if (!effects) {
+    effects_ = {};
+    const Result<void> result = state_.apply(command.bytes, command.wall_time_ns, effects_);
+    if (!result) {
       // Every replica skips a malformed command, but only this one would skip a newer format.
-      CAPFS_CHECK(effects.error().code == ErrorCode::kCorrupt,
+      CAPFS_CHECK(result.error().code == ErrorCode::kCorrupt,
                   "upgrade this server: it cannot apply index={}: {}", command.index,
-                  effects.error().message);
+                  result.error().message);
       spdlog::error("shard {}: skipped index={}: {}", context_.get_shard_id(), command.index,
-                    effects.error().message);
+                    result.error().message);
       return;
     }
-    metrics_.count_event(FileMetrics::Event::kWaiterCheck, effects->waiter_check_count);
+    metrics_.count_event(FileMetrics::Event::kWaiterCheck, effects_.waiter_check_count);
     metrics_.set_statistics(get_statistics(state_));
-    leader_.handle_effects(*effects, context_.get_loop().get_time() - start_time);
-    if (effects->has_transaction_change) participant_.notify_change();
+    leader_.handle_effects(effects_, context_.get_loop().get_time() - start_time);
+    if (effects_.has_transaction_change) participant_.notify_change();
   }
+
+  void handle_interrupted_command() override { leader_.track_sessions(effects_); }
 
   std::string save_state() const override { return state_.save(); }
 
@@ -150,12 +154,14 @@ class FileService : public ReplicatedService {
   // The client checks the version of a page, so only a failure needs a confirmed leader.
   Task<Result<proto::ReadExtentsResponse>> serve_extents(RequestContext caller,
                                                          proto::ReadExtentsRequest request) {
-    if (leader_.authenticate(caller.peer, request.session())) {
-      if (auto response = read_extents(state_, request)) co_return response;
-    }
+    const auto read_page = [&]() -> Result<proto::ReadExtentsResponse> {
+      CAPFS_RETURN_IF_ERROR(leader_.authenticate(caller.peer, request.session()));
+      return read_extents(state_, request);
+    };
+    CAPFS_CO_RETURN_IF_ERROR(leader_.check_leading());
+    if (auto response = co_await context_.query_store(read_page)) co_return response;
     CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
-    CAPFS_CO_RETURN_IF_ERROR(leader_.authenticate(caller.peer, request.session()));
-    co_return read_extents(state_, request);
+    co_return co_await context_.query_store(read_page);
   }
 
   Task<Result<proto::ReadDirectoryResponse>> serve_directory(RequestContext caller,
@@ -164,7 +170,7 @@ class FileService : public ReplicatedService {
     CAPFS_CO_RETURN_IF_ERROR(co_await authorizer_.check_directory(caller.peer, request.inode_id()));
     CAPFS_CO_RETURN_IF_ERROR(co_await participant_.wait_for_frozen_entries(request.inode_id()));
     CAPFS_CO_RETURN_IF_ERROR(leader_.authenticate(caller.peer, request.session()));
-    co_return read_directory(state_, request);
+    co_return co_await context_.query_store([&] { return read_directory(state_, request); });
   }
 
   Task<Result<proto::ReadRecordResponse>> serve_record(RequestContext /*caller*/,
@@ -196,11 +202,35 @@ class FileService : public ReplicatedService {
     co_return response;
   }
 
+  // `query` takes the namespace, and owns what else it uses.
+  template <typename Response, typename Query>
+  Task<Result<Response>> query_namespace_snapshot(Query query) {
+    const auto response = std::make_shared<Response>();
+    CAPFS_CO_RETURN_IF_ERROR(co_await context_.query_snapshot(
+        [response, query = std::move(query), shard_id = context_.get_shard_id()](
+            KeyValueStore& snapshot) { *response = query(NamespaceStore(snapshot, shard_id)); }));
+    co_return std::move(*response);
+  }
+
   // Garbage stays garbage, so the answer of an old leader is safe.
   Task<Result<proto::FindGarbageChunksResponse>> serve_garbage_chunks(
       RequestContext /*caller*/, proto::FindGarbageChunksRequest request) {
     CAPFS_CO_RETURN_IF_ERROR(leader_.check_leading());
-    CAPFS_CO_ASSIGN_OR_RETURN(auto response, find_garbage_chunks(state_, request));
+    CAPFS_CO_ASSIGN_OR_RETURN(auto response, co_await context_.query_store([&] {
+      return find_garbage_candidates(state_, request);
+    }));
+    if (!response.garbage_indices().empty()) {
+      auto query = [request = std::move(request), response](const NamespaceStore& store) {
+        return exclude_live_chunks(store, request, response);
+      };
+      CAPFS_CO_ASSIGN_OR_RETURN(
+          response,
+          co_await query_namespace_snapshot<proto::FindGarbageChunksResponse>(std::move(query)));
+    }
+    // A backup that began before the snapshot may need a chunk that the snapshot lacks.
+    if (state_.get_tables().totals.administration().is_collection_paused()) {
+      response.clear_garbage_indices();
+    }
     response.set_incarnation(context_.get_incarnation());
     co_return response;
   }
@@ -208,26 +238,29 @@ class FileService : public ReplicatedService {
   Task<Result<proto::ListLiveChunksResponse>> serve_live_chunks(
       RequestContext /*caller*/, proto::ListLiveChunksRequest request) {
     CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
-    co_return list_live_chunks(state_, request);
+    co_return co_await query_namespace_snapshot<proto::ListLiveChunksResponse>(
+        [request](const NamespaceStore& store) { return list_live_chunks(store, request); });
   }
 
   Task<Result<proto::ListRecordsResponse>> serve_record_list(RequestContext /*caller*/,
                                                              proto::ListRecordsRequest request) {
     CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
     CAPFS_CO_RETURN_IF_ERROR(co_await participant_.wait_for_frozen_locks());
-    co_return list_records(state_, request);
+    co_return co_await context_.query_store(
+        [&]() -> Result<proto::ListRecordsResponse> { return list_records(state_, request); });
   }
 
   Task<Result<proto::ScanDirectoryResponse>> serve_directory_scan(
       RequestContext /*caller*/, proto::ScanDirectoryRequest request) {
     CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
-    co_return scan_directory(state_, request);
+    co_return co_await context_.query_store(
+        [&]() -> Result<proto::ScanDirectoryResponse> { return scan_directory(state_, request); });
   }
 
   Task<Result<proto::ReadInodesResponse>> serve_inodes(RequestContext /*caller*/,
                                                        proto::ReadInodesRequest request) {
     CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
-    co_return read_inodes(state_, request);
+    co_return co_await context_.query_store([&] { return read_inodes(state_, request); });
   }
 
   Task<Result<proto::GetShardStatisticsResponse>> serve_statistics(
@@ -241,6 +274,7 @@ class FileService : public ReplicatedService {
   ReplicaContext& context_;
   RetainingStore store_;
   FileState state_;
+  CommandEffects effects_;  // Of the current command, so far.
   FileMetrics metrics_;
   SessionLeader leader_;
   TransactionParticipant participant_;

@@ -55,6 +55,13 @@ Result<Message> parse_versioned(std::string_view bytes) {
 }  // namespace
 
 Result<CommandEffects> FileState::apply(std::string_view command_bytes, int64_t wall_time_ns) {
+  CommandEffects effects;
+  CAPFS_RETURN_IF_ERROR(apply(command_bytes, wall_time_ns, effects));
+  return effects;
+}
+
+Result<void> FileState::apply(std::string_view command_bytes, int64_t wall_time_ns,
+                              CommandEffects& effects) {
   CAPFS_ASSIGN_OR_RETURN(const auto command, parse_versioned<proto::FileCommand>(command_bytes));
   // No system clock is before 1970, and make_file_time() overflows for the lowest values.
   const proto::FileTime time = make_file_time(std::max<int64_t>(wall_time_ns, 0));
@@ -62,13 +69,12 @@ Result<CommandEffects> FileState::apply(std::string_view command_bytes, int64_t 
   tables_.directory_changes.advance_clock(wall_time_ns);
   if (command.has_other_shards()) tables_.totals.set_has_other_shards(true);
   tables_.totals.set_has_unlogged_grants(command.has_unlogged_grants());
-  CommandEffects effects;
   CommandExecutor executor(namespace_, tables_, limits_, time, command.format_version(), effects);
   for (const proto::FileCommand::Step& step : command.steps()) {
     if (step.has_administer()) apply_administration(step.administer(), namespace_, tables_);
     if (!tables_.totals.administration().is_restoring()) executor.execute_step(step);
   }
-  return effects;
+  return {};
 }
 
 std::string FileState::save() const { return capture()(); }

@@ -74,6 +74,8 @@ class FileState {
   // Applies a serialized FileCommand. Fails, without any effect, with kCorrupt if it does not
   // parse, or with kNotSupported if it has a newer format.
   Result<CommandEffects> apply(std::string_view command_bytes, int64_t wall_time_ns);
+  // The same, for a caller that reads `effects`, which must be empty, while the store waits.
+  Result<void> apply(std::string_view command_bytes, int64_t wall_time_ns, CommandEffects& effects);
 
   // Equal states give equal bytes.
   std::string save() const;

@@ -7,7 +7,6 @@
 namespace capfs::files {
 namespace {
 
-constexpr int kMaxChunkIdCount = 4096;
 constexpr int kMaxListedRecordCount = 1024;
 
 Result<void> check_pin(const FileState& state, const proto::SessionHandle& session,
@@ -73,51 +72,6 @@ Result<proto::ReadDirectoryResponse> read_directory(const FileState& state,
   } else {
     add_directory_page(state, directory.inode_id(), request.after_name(), response);
   }
-  return response;
-}
-
-Result<proto::FindGarbageChunksResponse> find_garbage_chunks(
-    const FileState& state, const proto::FindGarbageChunksRequest& request) {
-  if (request.chunk_ids_size() > kMaxChunkIdCount) {
-    return make_error(ErrorCode::kInvalidArgument, "chunk_ids has size={}, above the limit of {}",
-                      request.chunk_ids_size(), kMaxChunkIdCount);
-  }
-  const FileTables& tables = state.get_tables();
-  const NamespaceStore& store = state.get_namespace();
-  proto::FindGarbageChunksResponse response;
-  response.set_garbage_generation(tables.totals.garbage_generation());
-  if (request.has_after_generation()) {
-    store.get_garbage_log().list_ranges(request.after_generation(), response);
-  }
-  if (tables.totals.administration().is_collection_paused()) return response;
-  for (int index = 0; index < request.chunk_ids_size(); ++index) {
-    const proto::ChunkId& id = request.chunk_ids(index);
-    if (id.shard_id() != store.get_shard_id()) {
-      return make_error(ErrorCode::kInvalidArgument, "chunk_ids[{}] has shard_id={}, expected {}",
-                        index, id.shard_id(), store.get_shard_id());
-    }
-    const Session* session = tables.sessions.find(id.session_id());
-    // A higher ID may belong to a session that a newer leader has opened.
-    const bool can_be_committed = session != nullptr
-                                      ? id.sequence() >= session->chunk_watermark
-                                      : id.session_id() > tables.totals.last_session_id();
-    if (!can_be_committed && !store.is_chunk_live(id)) response.add_garbage_indices(index);
-  }
-  return response;
-}
-
-proto::ListLiveChunksResponse list_live_chunks(const FileState& state,
-                                               const proto::ListLiveChunksRequest& request) {
-  proto::ListLiveChunksResponse response;
-  response.set_is_last_page(true);
-  state.get_namespace().scan_copyset_chunks(
-      request.copyset_id(),
-      request.has_after_id() ? std::optional(request.after_id()) : std::nullopt,
-      [&](const proto::ChunkId& chunk_id) {
-        response.set_is_last_page(response.chunk_ids_size() < kMaxChunkIdCount);
-        if (response.is_last_page()) *response.add_chunk_ids() = chunk_id;
-        return response.is_last_page();
-      });
   return response;
 }
 

@@ -14,11 +14,6 @@ Result<proto::ReadExtentsResponse> read_extents(const FileState& state,
 Result<proto::ReadDirectoryResponse> read_directory(const FileState& state,
                                                     const proto::ReadDirectoryRequest& request);
 
-// Leaves the incarnation unset. Fails with kInvalidArgument for too many chunks or another shard's.
-Result<proto::FindGarbageChunksResponse> find_garbage_chunks(
-    const FileState& state, const proto::FindGarbageChunksRequest& request);
-proto::ListLiveChunksResponse list_live_chunks(const FileState& state,
-                                               const proto::ListLiveChunksRequest& request);
 proto::ListRecordsResponse list_records(const FileState& state,
                                         const proto::ListRecordsRequest& request);
 proto::ScanDirectoryResponse scan_directory(const FileState& state,

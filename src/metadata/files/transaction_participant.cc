@@ -24,7 +24,13 @@ Task<Result<void>> TransactionParticipant::wait_until(std::function<bool()> is_d
   const TimePoint deadline = context_.get_loop().get_time() + kMaxWaitDuration;
   while (true) {
     CAPFS_CO_RETURN_IF_ERROR(leader_.check_leading());
-    if (is_done()) co_return Result<void>();
+    const auto test_condition = [&]() -> Result<bool> {
+      CAPFS_RETURN_IF_ERROR(leader_.check_leading());
+      return is_done();
+    };
+    CAPFS_CO_ASSIGN_OR_RETURN(const bool has_finished,
+                              co_await context_.query_store(test_condition));
+    if (has_finished) co_return Result<void>();
     const Duration timeout = deadline - context_.get_loop().get_time();
     if (timeout <= 0s) {
       co_return make_error(ErrorCode::kBusy, "shard_id={} waited for a transaction for {}ms",

@@ -88,7 +88,8 @@ Task<Result<proto::SampleActivityResponse>> ShardInspector::sample_activity(
   auto naming_session_ids = sample->summarize(tables_.sessions, request.row_count(), response);
   samples_.erase(sample);
   CAPFS_CO_RETURN_IF_ERROR(leader_.check_leading());
-  add_contended_files(request.row_count(), response, naming_session_ids);
+  CAPFS_CO_RETURN_IF_ERROR(co_await context_.run_with_store(
+      [&] { add_contended_files(request.row_count(), response, naming_session_ids); }));
 
   // No record leads from a file to its entries, but the clients that use it have cached one.
   InodesBySession inode_ids;
@@ -162,9 +163,11 @@ Task<Result<proto::FindEntryResponse>> ShardInspector::find_entry(RequestContext
                                                                   proto::FindEntryRequest request) {
   CAPFS_CO_RETURN_IF_ERROR(leader_.check_leading());
   proto::FindEntryResponse response;
-  if (auto entry = state_.get_namespace().find_entry(request.parent_id(), request.name())) {
-    *response.mutable_entry() = *std::move(entry);
-  }
+  CAPFS_CO_RETURN_IF_ERROR(co_await context_.run_with_store([&] {
+    if (auto entry = state_.get_namespace().find_entry(request.parent_id(), request.name())) {
+      *response.mutable_entry() = *std::move(entry);
+    }
+  }));
   co_return response;
 }
 
@@ -174,12 +177,16 @@ Task<Result<proto::InspectInodeResponse>> ShardInspector::inspect_inode(
   CAPFS_CO_RETURN_IF_ERROR(check_row_count(request.row_count()));
   const InodeId inode_id = request.inode_id();
   proto::InspectInodeResponse response;
-  CAPFS_CO_ASSIGN_OR_RETURN(*response.mutable_attributes(),
-                            state_.get_namespace().get_inode(inode_id));
-  response.set_is_mixed(tables_.is_mixed(inode_id));
-  add_holders(request.row_count(), response);
-  add_waiters_and_locks(request.row_count(), response);
-  co_await add_layout(&response);
+  CAPFS_CO_RETURN_IF_ERROR(co_await context_.query_store([&]() -> Result<void> {
+    CAPFS_RETURN_IF_ERROR(leader_.check_leading());
+    CAPFS_ASSIGN_OR_RETURN(*response.mutable_attributes(),
+                           state_.get_namespace().get_inode(inode_id));
+    response.set_is_mixed(tables_.is_mixed(inode_id));
+    add_holders(request.row_count(), response);
+    add_waiters_and_locks(request.row_count(), response);
+    return {};
+  }));
+  CAPFS_CO_RETURN_IF_ERROR(co_await add_layout(&response));
 
   InodesBySession inode_ids;
   for (const auto& holder : response.holders()) {
@@ -230,28 +237,30 @@ void ShardInspector::add_waiters_and_locks(size_t row_count,
   }
 }
 
-Task<> ShardInspector::add_layout(proto::InspectInodeResponse* response) {
+Task<Result<void>> ShardInspector::add_layout(proto::InspectInodeResponse* response) {
   uint64_t next_index = 0;
   for (size_t slice_index = 0; slice_index < kMaxSliceCount; ++slice_index) {
     size_t segment_count = 0;
-    state_.get_namespace().scan_segments(
-        response->attributes().inode_id(), next_index, kMaxFileSize / kSegmentSize,
-        [&](uint64_t segment_index, const proto::ExtentPage& segment) {
-          for (const proto::Extent& extent : segment.extents()) {
-            if (extent.has_chunk()) {
-              (*response->mutable_bytes_by_copyset())[extent.chunk().copyset_id()] +=
-                  extent.length();
-            } else {
-              response->set_inline_bytes(response->inline_bytes() + extent.length());
-            }
-          }
-          next_index = segment_index + 1;
-          return ++segment_count < kSliceSegmentCount;
-        });
-    if (segment_count < kSliceSegmentCount) co_return;
+    const auto add_segment = [&](uint64_t segment_index, const proto::ExtentPage& segment) {
+      for (const proto::Extent& extent : segment.extents()) {
+        if (extent.has_chunk()) {
+          (*response->mutable_bytes_by_copyset())[extent.chunk().copyset_id()] += extent.length();
+        } else {
+          response->set_inline_bytes(response->inline_bytes() + extent.length());
+        }
+      }
+      next_index = segment_index + 1;
+      return ++segment_count < kSliceSegmentCount;
+    };
+    CAPFS_CO_RETURN_IF_ERROR(co_await context_.run_with_store([&] {
+      state_.get_namespace().scan_segments(response->attributes().inode_id(), next_index,
+                                           kMaxFileSize / kSegmentSize, add_segment);
+    }));
+    if (segment_count < kSliceSegmentCount) co_return {};
     co_await yield_to_loop(context_.get_loop());
   }
   response->set_is_layout_partial(true);
+  co_return {};
 }
 
 }  // namespace capfs::files

@@ -37,7 +37,7 @@ class ShardInspector {
                            std::map<InodeId, SessionId>& naming_session_ids) const;
   void add_holders(size_t row_count, proto::InspectInodeResponse& response) const;
   void add_waiters_and_locks(size_t row_count, proto::InspectInodeResponse& response) const;
-  Task<> add_layout(proto::InspectInodeResponse* response);
+  Task<Result<void>> add_layout(proto::InspectInodeResponse* response);
 
   ReplicaContext& context_;
   const FileState& state_;

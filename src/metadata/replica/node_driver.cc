@@ -13,12 +13,17 @@ namespace {
 constexpr uint32_t kControlConnectionIndex = 1;
 constexpr uint32_t kBulkConnectionIndex = 2;
 constexpr Duration kRefusalLogInterval = 10s;
+// When one store access has waited this long, a leader steps down, and another replica does not
+// campaign.
+constexpr Duration kLeaderStoreTimeout = 30s;
+constexpr Duration kFollowerStoreTimeout = 400ms;
 
 }  // namespace
 
 NodeDriver::NodeDriver(const ReplicaComponents& components, uint64_t incarnation,
                        std::unique_ptr<raft::Node> node, std::shared_ptr<raft::LogStore> log_store)
     : components_(components),
+      executor_(components.state_machine.get_executor()),
       incarnation_(incarnation),
       node_(std::move(node)),
       log_store_(std::move(log_store)),
@@ -32,18 +37,21 @@ Task<Error> NodeDriver::run() {
   TaskScope tick_task;
   tick_task.spawn(run_ticks());
   while (!failure_) {
-    if (Result<void> result = execute_output(node_->take_output()); !result) {
-      handle_failure(std::move(result.error()));
-    } else if (node_->has_output()) {
+    execute_output(node_->take_output());
+    if (failure_) break;
+    if (node_->has_output()) {
       co_await yield_to_loop(components_.loop);
     } else {
       co_await wakeup_.wait();
     }
   }
   tick_task.cancel_all();
-  while (log_tasks_.get_task_count() > 0 || !snapshots_.is_idle()) {
+  while (storage_tasks_.get_task_count() > 0 || !snapshots_.is_idle()) {
     co_await sleep_for(components_.loop, raft::kTickInterval);
   }
+  // A snapshot that was being installed has opened a new store.
+  executor_.fail_jobs(*failure_);
+  co_await executor_.close_store();
   co_return *failure_;
 }
 
@@ -69,7 +77,17 @@ Result<void> NodeDriver::propose(Buffer command) {
 }
 
 Task<Result<void>> NodeDriver::confirm_leadership() {
-  return wait_for_read(leadership_, modify_node().request_read());
+  return wait_for_read(leadership_, modify_node().request_read(), &executor_);
+}
+
+Task<Result<void>> NodeDriver::confirm_quorum() {
+  return wait_for_read(leadership_, modify_node().request_read(), /*executor=*/nullptr);
+}
+
+raft::Status NodeDriver::get_status() const {
+  raft::Status status = node_->get_status();
+  if (unapplied_bytes_ > 0) status.applied_index = applied_index_;
+  return status;
 }
 
 bool NodeDriver::start_leadership_transfer() {
@@ -89,18 +107,25 @@ raft::Node& NodeDriver::modify_node() {
 }
 
 Task<Result<void>> NodeDriver::wait_for_read(std::shared_ptr<Leadership> leadership,
-                                             Result<raft::ReadId> read_id) {
+                                             Result<raft::ReadId> read_id,
+                                             StoreExecutor* executor) {
   CAPFS_CO_RETURN_IF_ERROR(read_id);
   while (!leadership->has_ended && leadership->confirmed_read_id < *read_id) {
     co_await leadership->change.wait();
   }
-  if (!leadership->has_ended) co_return {};
+  // The node has handed out every entry that was committed when the read began.
+  const bool is_applied =
+      leadership->has_ended || executor == nullptr || co_await executor->run_job([] {});
+  if (is_applied && !leadership->has_ended) co_return {};
   co_return make_error(ErrorCode::kNotLeader, "the leadership of term={} ended", leadership->term);
 }
 
 Task<> NodeDriver::run_ticks() {
   while (true) {
     co_await sleep_for(components_.loop, raft::kTickInterval);
+    if (const auto& failure = executor_.get_failure()) handle_failure(*failure);
+    node_->set_state_machine_stalled(executor_.get_wait_duration() >
+                                     (is_leading() ? kLeaderStoreTimeout : kFollowerStoreTimeout));
     modify_node().tick();
     end_lost_leadership();
     components_.metrics.term.Set(static_cast<double>(node_->get_term()));
@@ -121,18 +146,52 @@ Task<> NodeDriver::write_log(raft::LogWrite log_write) {
   modify_node().complete_log_write();
 }
 
-Result<void> NodeDriver::execute_output(raft::Output output) {
+Task<> NodeDriver::run_job(Callback job) {
+  Result<void> result = co_await executor_.run_job(std::move(job));
+  if (!result) handle_failure(std::move(result.error()));
+}
+
+Task<> NodeDriver::apply_entries(std::vector<raft::Entry> entries) {
+  uint64_t byte_count = 0;
+  for (const raft::Entry& entry : entries) byte_count += sizeof(entry) + entry.data.size();
+  if (unapplied_bytes_ == 0) applied_index_ = entries.front().index - 1;
+  unapplied_bytes_ += byte_count;
+  co_await run_job([&] {
+    for (const raft::Entry& entry : entries) {
+      if (entry.type == raft::EntryType::kCommand) {
+        if (Result<void> result = components_.state_machine.apply(entry); !result) {
+          executor_.fail_jobs(std::move(result.error()));
+          return;
+        }
+        components_.metrics.applied_commands.Increment();
+      }
+      applied_index_ = entry.index;
+      components_.metrics.applied_index.Set(static_cast<double>(entry.index));
+    }
+  });
+  unapplied_bytes_ -= byte_count;
+}
+
+Task<> NodeDriver::start_services(std::shared_ptr<Leadership> leadership) {
+  co_await run_job([&] {
+    if (leadership->has_ended) return;
+    spdlog::info("shard {}: leading term={}", components_.options.shard_id, leadership->term);
+    leadership->has_started = true;
+    components_.metrics.is_leading.Set(1);
+    components_.state_machine.start_leading();
+  });
+}
+
+void NodeDriver::execute_output(raft::Output output) {
   end_lost_leadership();
-  if (output.log_write) log_tasks_.spawn(write_log(std::move(*output.log_write)));
+  if (output.log_write) storage_tasks_.spawn(write_log(std::move(*output.log_write)));
   for (const proto::RaftMessage& message : output.messages) send_message(message);
   for (raft::SnapshotRead& read : output.snapshot_reads) snapshots_.start_read(std::move(read));
 
-  for (const raft::Entry& entry : output.committed_entries) {
-    components_.metrics.applied_index.Set(static_cast<double>(entry.index));
-    if (entry.type != raft::EntryType::kCommand) continue;
-    CAPFS_RETURN_IF_ERROR(components_.state_machine.apply(entry));
-    components_.metrics.applied_commands.Increment();
+  if (!output.committed_entries.empty()) {
+    storage_tasks_.spawn(apply_entries(std::move(output.committed_entries)));
   }
+  if (failure_) return;
   if (leadership_ && output.confirmed_read_id > leadership_->confirmed_read_id) {
     leadership_->confirmed_read_id = output.confirmed_read_id;
     leadership_->change.notify_all();
@@ -140,7 +199,6 @@ Result<void> NodeDriver::execute_output(raft::Output output) {
   begin_won_leadership();
   snapshots_.maintain_snapshots();
   if (output.snapshot_step) snapshots_.start_step(std::move(*output.snapshot_step));
-  return {};
 }
 
 void NodeDriver::send_message(const proto::RaftMessage& message) {
@@ -178,6 +236,11 @@ Result<void> NodeDriver::deliver_message(const proto::ReplicationMessage& messag
       !raft_message.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
     return make_error(ErrorCode::kCorrupt, "the payload of size={} is damaged", payload.size());
   }
+  // Bounds the log of a follower whose store is slow. The leader sends the entries again.
+  if (raft_message.has_append_request() &&
+      unapplied_bytes_ > components_.options.raft_options.max_uncommitted_bytes) {
+    return {};
+  }
   return modify_node().receive(raft_message);
 }
 
@@ -185,25 +248,25 @@ void NodeDriver::end_lost_leadership() {
   if (!leadership_ || (!failure_ && node_->is_leader() && node_->get_term() == leadership_->term)) {
     return;
   }
-  spdlog::info("shard {}: stopped leading term={}", components_.options.shard_id,
-               leadership_->term);
-  leadership_->has_ended = true;
-  leadership_->change.notify_all();
-  leadership_.reset();
+  const std::shared_ptr<Leadership> leadership = std::exchange(leadership_, nullptr);
+  leadership->has_ended = true;
+  leadership->change.notify_all();
+  if (!leadership->has_started) return;
+  spdlog::info("shard {}: stopped leading term={}", components_.options.shard_id, leadership->term);
   components_.metrics.is_leading.Set(0);
-  components_.state_machine.stop_leading();
+  storage_tasks_.spawn(
+      executor_.run_after_jobs([this] { components_.state_machine.stop_leading(); }));
 }
 
 void NodeDriver::begin_won_leadership() {
   if (leadership_ || !node_->is_leader_ready()) return;
-  spdlog::info("shard {}: leading term={}", components_.options.shard_id, node_->get_term());
   leadership_ = std::make_shared<Leadership>(node_->get_term(), Condition(components_.loop));
-  components_.metrics.is_leading.Set(1);
-  components_.state_machine.start_leading();
+  storage_tasks_.spawn(start_services(leadership_));
 }
 
 void NodeDriver::handle_failure(Error error) {
   if (!failure_) failure_ = std::move(error);
+  executor_.fail_jobs(*failure_);
   end_lost_leadership();
   wakeup_.notify_all();
 }

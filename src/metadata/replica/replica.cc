@@ -25,6 +25,10 @@ Task<T> make_ready_task(T value) {
   co_return value;
 }
 
+bool is_transient_storage_error(const Error& error) {
+  return error.code == ErrorCode::kNoSpace || error.code == ErrorCode::kIoError;
+}
+
 class ReplicaHost final : public Replica, private ReplicaContext {
  public:
   ReplicaHost(const ReplicaEnvironment& environment, ReplicaOptions options,
@@ -54,7 +58,11 @@ class ReplicaHost final : public Replica, private ReplicaContext {
                            options_.server_index, options_.shard_id, config.metadata_servers.size(),
                            config.shard_count);
     }
-    CAPFS_CO_ASSIGN_OR_RETURN(OpenedReplica opened, co_await open_state());
+    state_machine_.create_services();
+    Result<OpenedReplica> opened = co_await open_state();
+    if (!opened && !is_transient_storage_error(opened.error())) {
+      co_return tl::unexpected(std::move(opened.error()));
+    }
     register_handlers();
     CAPFS_CO_RETURN_IF_ERROR(
         endpoint_.listen(config.get_replica_address(options_.server_index, options_.shard_id)));
@@ -82,8 +90,7 @@ class ReplicaHost final : public Replica, private ReplicaContext {
   proto::GetReplicaStatusResponse get_status() const override {
     proto::GetReplicaStatusResponse status;
     if (driver_) {
-      status = encode_node_status(driver_->get_node().get_status(), is_leading(),
-                                  options_.get_placement());
+      status = encode_node_status(driver_->get_status(), is_leading(), options_.get_placement());
     } else if (failure_) {
       status.set_role(proto::REPLICA_ROLE_FAILED);
       status.set_failure_message(escape_bytes(failure_->message));
@@ -102,7 +109,7 @@ class ReplicaHost final : public Replica, private ReplicaContext {
   Metrics& get_metrics() override { return process_metrics_; }
   const ClusterConfig& get_config() const override { return options_.config; }
   ShardId get_shard_id() const override { return options_.shard_id; }
-  KeyValueStore& get_store() override { return state_machine_; }
+  KeyValueStore& get_store() override { return state_machine_.get_executor(); }
   uint64_t get_incarnation() const override { return identity_.group().incarnation(); }
   bool is_leading() const override { return driver_ && driver_->is_leading(); }
 
@@ -114,6 +121,23 @@ class ReplicaHost final : public Replica, private ReplicaContext {
   Task<Result<void>> confirm_leadership() override {
     if (!is_leading()) return make_ready_task<Result<void>>(make_not_leader_error());
     return driver_->confirm_leadership();
+  }
+
+  Task<Result<void>> confirm_quorum() override {
+    if (!is_leading()) return make_ready_task<Result<void>>(make_not_leader_error());
+    return driver_->confirm_quorum();
+  }
+
+  Task<Result<void>> run_with_store(Callback work) override {
+    if (co_await state_machine_.get_executor().run_job(std::move(work))) co_return {};
+    co_return make_not_leader_error();
+  }
+
+  Task<Result<void>> query_snapshot(SnapshotQuery query) override {
+    Result<void> result = co_await state_machine_.get_executor().query_snapshot(std::move(query));
+    if (result || has_error(result, ErrorCode::kOverloaded)) co_return result;
+    spdlog::warn("shard {}: a query failed: {}", options_.shard_id, result.error().message);
+    co_return make_not_leader_error();
   }
 
   tl::unexpected<Error> make_not_leader_error() const {

@@ -24,7 +24,8 @@ class Replica {
   // Restores the state and listens on ClusterConfig::get_replica_address(). Does not wait for other
   // servers. Call once; after a failure, destroy the replica. Fails, and deletes nothing, with
   // kInvalidArgument for the state of another cluster, shard or server, with kNotSupported for
-  // another format version, and with kCorrupt for damage that no other server could replace.
+  // another format version, and with kCorrupt for damage that no other server could replace. A
+  // full disk or an I/O error is no failure: the replica then starts in the failed state.
   virtual Task<Result<void>> start() = 0;
 
   // Before a planned shutdown: if this replica leads, waits up to 1 s for another to take over.

@@ -54,10 +54,16 @@ class ReplicaContext {
     CAPFS_CO_RETURN_IF_ERROR(co_await run_with_store([&] { result.emplace(query()); }));
     co_return std::move(result).value();
   }
+  // For reads of many records, which then delay no command. Also fails with kOverloaded.
+  virtual Task<Result<void>> query_snapshot(SnapshotQuery query) {
+    query(get_store());
+    co_return {};
+  }
   // A random number chosen when the shard was created. Valid in apply() and while leading.
   virtual uint64_t get_incarnation() const = 0;
 
-  // True between start_leading() and stop_leading().
+  // True from start_leading() until the leadership ends. stop_leading() follows at once, unless
+  // the store is busy.
   virtual bool is_leading() const = 0;
   // Appends `command` to the log. It is applied in a later callback, in proposal order, unless
   // stop_leading() comes first; it may then still be applied. Fails, without any effect, with
@@ -65,7 +71,7 @@ class ReplicaContext {
   virtual Result<void> propose(ServiceId service_id, std::string command) = 0;
   // Succeeds once this replica has confirmed that it was the leader after the call began, and has
   // applied everything that was committed by then. Fails with kNotLeader if stop_leading() comes
-  // before the caller resumes.
+  // before the caller resumes. The caller resumes between two commands.
   virtual Task<Result<void>> confirm_leadership() = 0;
   // Like confirm_leadership(), but does not wait for the store: commands of the current term may
   // be committed and not yet applied.
@@ -82,6 +88,9 @@ class ReplicatedService {
 
   // The new state depends only on the old state and `command`.
   virtual void apply(const CommittedCommand& command) = 0;
+  // Called inside apply() when a store access must wait or has failed. Other callbacks of the loop
+  // then see a partly applied command. Must not use the store.
+  virtual void handle_interrupted_command() {}
   // Returns the replicated state that is not in the store.
   virtual std::string save_state() const = 0;
   // Replaces that state, at start-up or with a received snapshot. Never called while leading.

@@ -47,12 +47,7 @@ void SnapshotManager::start_step(raft::SnapshotStep step) {
 
 Task<> SnapshotManager::create_snapshot() {
   is_creating_ = true;
-  Result<raft::SnapshotManifest> manifest = co_await run_offloaded(
-      components_.loop, WorkKind::kDisk,
-      [directory = directory_,
-       content = components_.state_machine.capture_snapshot(node_.begin_snapshot())]() mutable {
-        return directory.write_snapshot(std::move(content));
-      });
+  Result<raft::SnapshotManifest> manifest = co_await write_snapshot(node_.begin_snapshot());
   if (!manifest) {
     report_error("create", manifest.error());
     next_creation_time_ = components_.loop.get_time() + kRetryDelay;
@@ -62,6 +57,19 @@ Task<> SnapshotManager::create_snapshot() {
   }
   is_creating_ = false;
   handlers_.handle_progress();
+}
+
+Task<Result<raft::SnapshotManifest>> SnapshotManager::write_snapshot(
+    raft::SnapshotManifest manifest) {
+  StateMachine& state_machine = components_.state_machine;
+  SnapshotContent content;
+  CAPFS_CO_RETURN_IF_ERROR(co_await state_machine.get_executor().run_job(
+      [&] { content = state_machine.capture_snapshot(std::move(manifest)); }));
+  co_return co_await run_offloaded(
+      components_.loop, WorkKind::kDisk,
+      [directory = directory_, content = std::move(content)]() mutable {
+        return directory.write_snapshot(std::move(content));
+      });
 }
 
 Task<Result<void>> SnapshotManager::publish_created_snapshot(raft::SnapshotManifest manifest) {

@@ -24,7 +24,7 @@ class SnapshotManager {
   SnapshotManager(const ReplicaComponents& components, raft::Node& node, Handlers handlers);
 
   // Starts a snapshot if one is due, and removes those that are no longer used. Requires that every
-  // entry that the node has handed out was applied.
+  // entry that the node has handed out is in an earlier job of the executor.
   void maintain_snapshots();
   void start_read(raft::SnapshotRead read);
   void start_step(raft::SnapshotStep step);
@@ -35,6 +35,7 @@ class SnapshotManager {
   Task<> remove_snapshot(raft::LogIndex index);
   Task<> read_chunk(raft::SnapshotRead read);
   Task<> execute_step(raft::SnapshotStep step);
+  Task<Result<raft::SnapshotManifest>> write_snapshot(raft::SnapshotManifest manifest);
   Task<Result<void>> publish_created_snapshot(raft::SnapshotManifest manifest);
   Task<Result<void>> install_received_snapshot(raft::SnapshotManifest manifest);
   void report_error(std::string_view operation, const Error& error) const;

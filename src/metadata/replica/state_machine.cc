@@ -1,5 +1,7 @@
 #include "metadata/replica/state_machine.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <boost/endian/arithmetic.hpp>
 #include <cstring>
@@ -25,13 +27,22 @@ Buffer encode_command(ServiceId service_id, int64_t wall_time_ns, std::string_vi
   return data;
 }
 
-Task<Result<void>> StateMachine::restore(RestoredState state) {
-  if (services_.empty()) {
-    for (const ServiceFactory& factory : service_factories_) {
-      services_.emplace(factory.service_id, factory.create_service(context_));
-      initial_states_[factory.service_id] = services_[factory.service_id]->save_state();
-    }
+StateMachine::StateMachine(ReplicaContext& context, std::vector<ServiceFactory> service_factories)
+    : context_(context),
+      service_factories_(std::move(service_factories)),
+      executor_(context.get_loop(), context.get_metrics(),
+                {{"shard", std::to_string(context.get_shard_id())}}, [this] {
+                  if (applying_service_ != nullptr) applying_service_->handle_interrupted_command();
+                }) {}
+
+void StateMachine::create_services() {
+  for (const ServiceFactory& factory : service_factories_) {
+    services_.emplace(factory.service_id, factory.create_service(context_));
+    initial_states_[factory.service_id] = services_[factory.service_id]->save_state();
   }
+}
+
+Task<Result<void>> StateMachine::restore(RestoredState state) {
   ServiceStates states = state.manifest ? std::move(state.service_states) : initial_states_;
   raft::SnapshotManifest manifest = state.manifest.value_or(raft::SnapshotManifest());
   if (!std::ranges::equal(states, services_, [](const auto& saved, const auto& service) {
@@ -50,20 +61,18 @@ Task<Result<void>> StateMachine::restore(RestoredState state) {
         return results;
       });
 
-  std::swap(store_, state.store);
-  newest_snapshot_ = std::move(manifest);
   Result<void> result;
-  for (StateInstaller& install : installers) {
-    if (result) result = install();
-  }
+  const Result<void> job = co_await executor_.replace_store(std::move(state.store), [&] {
+    newest_snapshot_ = std::move(manifest);
+    for (StateInstaller& install : installers) {
+      if (result) result = install();
+    }
+  });
   // Destroying the previous state may block.
   context_.get_loop().offload(
-      WorkKind::kDisk,
-      [store = std::move(state.store), installers = std::move(installers)]() mutable {
-        store.reset();
-        installers.clear();
-      },
+      WorkKind::kDisk, [installers = std::move(installers)]() mutable { installers.clear(); },
       [] {});
+  CAPFS_CO_RETURN_IF_ERROR(job);
   co_return result;
 }
 
@@ -75,6 +84,8 @@ Result<void> StateMachine::apply(const raft::Entry& entry) {
     return make_error(ErrorCode::kNotSupported, "log_index={} size={} has unknown service_id={}",
                       entry.index, entry.data.size(), static_cast<int>(header.service_id));
   }
+  applying_service_ = service->second.get();
+  const absl::Cleanup end_application = [this] { applying_service_ = nullptr; };
   service->second->apply({.index = entry.index,
                           .wall_time_ns = header.wall_time_ns,
                           .bytes = entry.data.get_view().substr(sizeof(header))});
@@ -86,9 +97,10 @@ SnapshotContent StateMachine::capture_snapshot(raft::SnapshotManifest manifest) 
   for (const auto& [service_id, service] : services_) {
     content.state_writers[service_id] = service->capture_state();
   }
-  content.write_checkpoint = store_->begin_checkpoint();
+  content.write_checkpoint = executor_.begin_checkpoint();
   for (const proto::RaftSnapshotFile& file : newest_snapshot_.files()) {
-    if (store_->is_immutable_file(file.name())) content.unchanged_files.emplace(file.name(), file);
+    if (executor_.is_immutable_file(file.name()))
+      content.unchanged_files.emplace(file.name(), file);
   }
   return content;
 }

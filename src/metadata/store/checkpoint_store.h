@@ -12,16 +12,41 @@
 
 namespace capfs {
 
-// A KeyValueStore that can copy its content to files. Its destructor may block.
-class CheckpointStore : public KeyValueStore {
+// With kNonBlocking, a call that would wait for the disk fails with kWouldBlock instead.
+enum class IoMode : uint8_t { kNonBlocking, kBlocking };
+
+inline tl::unexpected<Error> make_would_block_error() {
+  return make_error(ErrorCode::kWouldBlock, "the store would block");
+}
+
+// Ordered records. Calls may come from any thread but not concurrently. The destructor may block.
+class StoreReader {
+ public:
+  virtual ~StoreReader() = default;
+
+  virtual Result<std::optional<std::string>> get(std::string_view key, IoMode mode) = 0;
+  // Visits the keys in [begin, end) in byte order. A failure may follow some of the visits.
+  virtual Result<void> scan(std::string_view begin, std::string_view end, IoMode mode,
+                            const KeyValueStore::Visitor& visitor) = 0;
+};
+
+// The records behind a KeyValueStore, which it can copy to files. After an error other than
+// kWouldBlock, replace it with one that is opened from a checkpoint.
+class CheckpointStore : public StoreReader {
  public:
   // Creates `directory`, a path on the store's Disk that must not exist, with the files of one
   // checkpoint. They need not be synced. Blocks, may run on any thread and may outlive the store.
   // After a failure, remove the directory and begin another checkpoint.
   using CheckpointWriter = absl::AnyInvocable<Result<void>(const std::string& directory)>;
 
-  // Captures the current content without waiting for the disk.
-  virtual CheckpointWriter begin_checkpoint() = 0;
+  // Erases `key` if `value` is unset. Even with kBlocking, a long write stall ends a call with
+  // kWouldBlock, and then the caller repeats it.
+  virtual Result<void> write(std::string_view key, std::optional<std::string_view> value,
+                             IoMode mode) = 0;
+  // Both capture the current content. A snapshot may be used concurrently with the store, and may
+  // outlive it.
+  virtual std::unique_ptr<StoreReader> create_snapshot() = 0;
+  virtual Result<CheckpointWriter> begin_checkpoint(IoMode mode) = 0;
   // True if a file of this name has the same content in every checkpoint of this store, and in the
   // checkpoint from which it was opened. Thread-safe.
   virtual bool is_immutable_file(std::string_view name) const = 0;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/any_invocable.h>
+
 #include <functional>
 #include <optional>
 #include <string>
@@ -8,8 +10,8 @@
 namespace capfs {
 
 // The ordered store of one replica, used on its event loop. Writes are visible at once, and become
-// durable only with the replica's next snapshot: the log restores the rest. A storage error stops
-// the process, because a replica cannot skip a command.
+// durable only with the replica's next snapshot: the log restores the rest. An access that fails
+// does not return, because a replica cannot skip a command; see StoreExecutor.
 class KeyValueStore {
  public:
   // Returns false to stop the scan. Must not write to the store.
@@ -23,5 +25,8 @@ class KeyValueStore {
   // Visits the keys in [begin, end) in byte order.
   virtual void scan(std::string_view begin, std::string_view end, const Visitor& visitor) = 0;
 };
+
+// Reads a snapshot of a store on a worker thread. It owns what else it uses.
+using SnapshotQuery = absl::AnyInvocable<void(KeyValueStore& snapshot)>;
 
 }  // namespace capfs

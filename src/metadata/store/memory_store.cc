@@ -3,6 +3,7 @@
 #include <cstring>
 #include <map>
 
+#include "base/copy_on_write.h"
 #include "metadata/store/store_factories.h"
 
 namespace capfs {
@@ -45,34 +46,64 @@ Result<EntryMap> read_checkpoint(Disk& disk, const std::string& directory) {
   return entries;
 }
 
-class MemoryStore final : public CheckpointStore {
+class MemorySnapshot final : public StoreReader {
  public:
-  MemoryStore(Disk& disk, EntryMap entries) : disk_(disk), entries_(std::move(entries)) {}
+  explicit MemorySnapshot(const EntryMap& entries) : entries_(entries) {}
+  explicit MemorySnapshot(std::shared_ptr<const EntryMap> entries)
+      : owned_entries_(std::move(entries)), entries_(*owned_entries_) {}
 
-  std::optional<std::string> get(std::string_view key) override {
+  Result<std::optional<std::string>> get(std::string_view key, IoMode /*mode*/) override {
     const auto entry = entries_.find(key);
     if (entry == entries_.end()) return std::nullopt;
     return entry->second;
   }
 
-  void put(std::string_view key, std::string_view value) override {
-    entries_.insert_or_assign(std::string(key), std::string(value));
-  }
-
-  void erase(std::string_view key) override {
-    if (const auto entry = entries_.find(key); entry != entries_.end()) entries_.erase(entry);
-  }
-
-  void scan(std::string_view begin, std::string_view end, const Visitor& visitor) override {
+  Result<void> scan(std::string_view begin, std::string_view end, IoMode /*mode*/,
+                    const KeyValueStore::Visitor& visitor) override {
     for (auto entry = entries_.lower_bound(begin); entry != entries_.end() && entry->first < end;
          ++entry) {
-      if (!visitor(entry->first, entry->second)) return;
+      if (!visitor(entry->first, entry->second)) break;
     }
+    return {};
   }
 
-  CheckpointWriter begin_checkpoint() override {
+ private:
+  std::shared_ptr<const EntryMap> owned_entries_;
+  const EntryMap& entries_;
+};
+
+class MemoryStore final : public CheckpointStore {
+ public:
+  MemoryStore(Disk& disk, EntryMap entries) : disk_(disk) {
+    entries_.modify() = std::move(entries);
+  }
+
+  Result<std::optional<std::string>> get(std::string_view key, IoMode mode) override {
+    return MemorySnapshot(entries_.get()).get(key, mode);
+  }
+
+  Result<void> scan(std::string_view begin, std::string_view end, IoMode mode,
+                    const KeyValueStore::Visitor& visitor) override {
+    return MemorySnapshot(entries_.get()).scan(begin, end, mode, visitor);
+  }
+
+  Result<void> write(std::string_view key, std::optional<std::string_view> value,
+                     IoMode /*mode*/) override {
+    if (value) {
+      entries_.modify().insert_or_assign(std::string(key), std::string(*value));
+    } else {
+      entries_.modify().erase(std::string(key));
+    }
+    return {};
+  }
+
+  std::unique_ptr<StoreReader> create_snapshot() override {
+    return std::make_unique<MemorySnapshot>(entries_.share());
+  }
+
+  Result<CheckpointWriter> begin_checkpoint(IoMode /*mode*/) override {
     std::string content;
-    for (const auto& [key, value] : entries_) {
+    for (const auto& [key, value] : entries_.get()) {
       append_field(content, key);
       append_field(content, value);
     }
@@ -89,7 +120,7 @@ class MemoryStore final : public CheckpointStore {
 
  private:
   Disk& disk_;
-  EntryMap entries_;
+  CopyOnWrite<EntryMap> entries_;
 };
 
 }  // namespace

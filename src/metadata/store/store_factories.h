@@ -5,6 +5,10 @@
 #include "base/units.h"
 #include "metadata/store/checkpoint_store.h"
 
+namespace rocksdb {
+class Env;
+}
+
 namespace capfs {
 
 // The stores of one factory use at most twice `cache_bytes`, whatever their number and content.
@@ -14,6 +18,8 @@ struct RocksDbOptions {
   uint64_t cache_bytes = 512 * kMiB;
   // The most stores that are in use at once.
   uint32_t store_count = 1;
+  // For fault injection. Its file system must come from create_table_file_system().
+  std::shared_ptr<rocksdb::Env> environment;
 };
 
 // The stores of a real process. The Disk passed to the factory must be a PosixDisk on

@@ -10,8 +10,10 @@
 
 #include "base/check.h"
 #include "base/posix_disk.h"
+#include "base/system_event_loop.h"
 #include "files/requests.h"
 #include "metadata/files/file_state.h"
+#include "metadata/store/store_executor.h"
 #include "metadata/store/store_factories.h"
 
 namespace capfs::files {
@@ -158,6 +160,11 @@ void measure_state(KeyValueStore& store, uint64_t file_count, uint64_t session_c
   driver.finish_phase("evicted holder", holder_count);
 }
 
+Task<> install_store(StoreExecutor* executor, std::unique_ptr<CheckpointStore> store) {
+  const Result<void> result = co_await executor->replace_store(std::move(store), [] {});
+  CAPFS_CHECK(result, "{}", result.error().message);
+}
+
 int run_benchmark(const std::vector<std::string>& arguments) {
   if (arguments.size() != 4 || std::filesystem::exists(arguments[0])) {
     fmt::print(stderr,
@@ -166,9 +173,15 @@ int run_benchmark(const std::vector<std::string>& arguments) {
     return 2;
   }
   const auto disk = PosixDisk::open(arguments[0]).value();
-  measure_state(
-      *create_rocksdb_store_factory(arguments[0])(*disk, {.working_directory = "store"}).value(),
-      std::stoul(arguments[1]), std::stoul(arguments[2]), std::stoul(arguments[3]));
+  SystemEventLoop loop;
+  Metrics metrics;
+  StoreExecutor store(loop, metrics, {}, [] {});
+  // An idle executor does not suspend.
+  TaskScope().spawn(install_store(
+      &store,
+      create_rocksdb_store_factory(arguments[0])(*disk, {.working_directory = "store"}).value()));
+  measure_state(store, std::stoul(arguments[1]), std::stoul(arguments[2]),
+                std::stoul(arguments[3]));
   std::filesystem::remove_all(arguments[0]);
   return 0;
 }

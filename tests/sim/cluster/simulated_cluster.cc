@@ -4,10 +4,10 @@
 
 #include "metadata/access/revocation_service.h"
 #include "metadata/files/file_service.h"
-#include "metadata/store/store_factories.h"
 #include "metadata/topology/replica_supervisor.h"
 #include "metadata/topology/topology_service.h"
 #include "rpc/channel_router.h"
+#include "sim/store/simulated_store.h"
 
 namespace capfs::sim {
 namespace {
@@ -53,6 +53,7 @@ class ObservedService final : public ReplicatedService {
     observe_command_(command);
     service_->apply(command);
   }
+  void handle_interrupted_command() override { service_->handle_interrupted_command(); }
   std::string save_state() const override { return service_->save_state(); }
   Result<void> load_state(std::string_view state) override { return service_->load_state(state); }
   StateWriter capture_state() const override { return service_->capture_state(); }
@@ -104,7 +105,7 @@ class SimulatedCluster::MetadataServer final : public ReplicaLauncher {
     replica_options.config = std::move(config);
     replica_options.server_index = server_index;
     replica_options.shard_id = shard_id;
-    replica_options.store_factory = create_memory_store_factory();
+    replica_options.store_factory = create_simulated_store_factory(host_.get_disk());
     entry.server = Replica::create({entry.process->get_loop(), *replica_transports_[shard_id],
                                     host_.get_disk(), entry.metrics},
                                    std::move(replica_options), make_factories(entry, shard_id));

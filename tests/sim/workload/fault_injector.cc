@@ -402,13 +402,16 @@ Callback FaultInjector::fail_disk(Host& host) {
   host.simulated->get_disk().set_conditions(
       {.read_error_rate = host.may_lose_disk ? select_rate() : 0,
        .write_error_rate = select_rate(),
-       .sync_error_rate = select_rate()});
+       .sync_error_rate = select_rate(),
+       .store_miss_rate = select_rate()});
   return [&host] { host.simulated->get_disk().set_conditions({}); };
 }
 
 Callback FaultInjector::slow_disk(Host& host) {
   host.simulated->get_disk().set_conditions(
-      {.operation_delay = {0ms, select_one<Duration>(random_, {5ms, 100ms})}});
+      {.operation_delay = {0ms, select_one<Duration>(random_, {5ms, 100ms})},
+       .store_miss_rate = select_one(random_, {0.0, 0.05, 0.5}),
+       .store_miss_delay = select_one<Duration>(random_, {0s, 0s, 0s, kMaxStoreMissDelay})});
   return [&host] { host.simulated->get_disk().set_conditions({}); };
 }
 
@@ -433,7 +436,8 @@ Callback FaultInjector::fill_disks(Host& host) {
       continue;
     SimulatedDisk* disk = disks.emplace_back(&other.simulated->get_disk());
     disk->set_conditions(
-        {.capacity_bytes = disk->get_used_bytes() + random_.generate_below(16 * kKiB)});
+        {.capacity_bytes = disk->get_used_bytes() + random_.generate_below(16 * kKiB),
+         .store_miss_rate = select_one(random_, {0.0, 0.3})});
   }
   if (disks.empty()) return nullptr;
   return [disks] {

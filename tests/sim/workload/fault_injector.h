@@ -6,6 +6,8 @@
 
 namespace capfs::sim {
 
+inline constexpr Duration kMaxStoreMissDelay = 3s;
+
 // Injects random, overlapping faults, each of which ends after a random time. It loses disk content
 // only within what the design tolerates: on one data server, and on a minority of the metadata
 // servers. It records which failures each fault may cause.

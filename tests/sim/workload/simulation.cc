@@ -29,7 +29,8 @@ constexpr uint64_t kOperationsAfterFaults = 50;
 
 constexpr std::array kProbedMetadataMetrics{
     "capfs_replica_created_snapshots_total", "capfs_replica_failures_total",
-    "capfs_replica_installed_snapshots_total", "capfs_shard_refused_renewals_total"};
+    "capfs_replica_installed_snapshots_total", "capfs_replica_store_waits_total",
+    "capfs_shard_refused_renewals_total"};
 constexpr std::array kProbedDataMetrics{
     "capfs_data_collected_chunks_total", "capfs_data_damaged_chunks_total",
     "capfs_data_degraded_writes_total", "capfs_data_repaired_chunks_total"};
@@ -264,6 +265,11 @@ class Simulation {
     CAPFS_RETURN_IF_ERROR(wait_until("the data servers store exactly the live chunks", [&] {
       return cluster_.sum_data_metric("capfs_data_stored_bytes") == live_bytes;
     }));
+    // The comparison below reads the stores outside a job, so they must be idle.
+    advance_time(kMaxStoreMissDelay + 1s);
+    if (cluster_.sum_metadata_metric("capfs_replica_blocking_store_accesses_total") > 0) {
+      return make_error(ErrorCode::kCorrupt, "a replica accessed its store outside a job");
+    }
     Result<void> comparison;
     std::ignore = wait_until("the replicas are identical", [&] {
       comparison = {};

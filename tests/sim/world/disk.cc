@@ -233,6 +233,18 @@ bool SimulatedDisk::has_space(uint64_t byte_count) const {
          byte_count == 0 || get_used_bytes() + byte_count <= conditions_.capacity_bytes;
 }
 
+bool SimulatedDisk::generate_store_miss() {
+  return conditions_.store_miss_rate > 0 && random_.generate_bool(conditions_.store_miss_rate);
+}
+
+Result<void> SimulatedDisk::serve_store_miss(StoreAccess access) {
+  constexpr std::string_view kPath = "store";
+  accumulated_delay_ += conditions_.store_miss_delay;
+  if (access == StoreAccess::kRead) return begin_operation(kPath, conditions_.read_error_rate);
+  if (!has_space(4 * kKiB)) return make_disk_error(ENOSPC, kPath);
+  return begin_operation(kPath, conditions_.write_error_rate);
+}
+
 void SimulatedDisk::flip_node_bit(FileNode& node, uint64_t offset) {
   Buffer byte = node.content.read(offset, 1);
   CAPFS_CHECK(byte.size() == 1, "offset={} file_size={}", offset, node.content.get_size());

@@ -15,7 +15,12 @@ struct DiskConditions {
   uint64_t capacity_bytes = 1024 * kGiB;
   // Each operation delays the completion of the offloaded work that makes it.
   DurationRange operation_delay;
+  // The probability that an access of a metadata store needs the disk, and its additional delay.
+  double store_miss_rate = 0;
+  Duration store_miss_delay{};
 };
+
+enum class StoreAccess : uint8_t { kRead, kWrite };
 
 struct DiskStatistics {
   uint64_t operation_count = 0;
@@ -43,6 +48,10 @@ class SimulatedDisk final : public Disk {
   void set_conditions(const DiskConditions& conditions) { conditions_ = conditions; }
   const DiskStatistics& get_statistics() const { return statistics_; }
   uint64_t get_used_bytes() const;
+
+  // For simulated metadata stores, whose records are not in files.
+  bool generate_store_miss();
+  Result<void> serve_store_miss(StoreAccess access);
 
   // Inverts one bit, durably. Requires an existing file and `offset` below its size.
   void flip_bit(const std::string& path, uint64_t offset);

@@ -1,0 +1,2 @@
+add_library(capfs_sim_store STATIC simulated_store.cc)
+target_link_libraries(capfs_sim_store PUBLIC capfs_metadata capfs_sim_world)
