@@ -84,7 +84,11 @@ TEST_F(FileDataTest, DamagedSpillIsLostWrite) {
   hold_chunks(writer);
   write_range(writer, handle, 0, generate_bytes(44 * kMiB));
   get_world().advance_time(100ms);
-  for (int count = 0; count < 5; ++count) writer.get_host().get_disk().flip_random_bit();
+  SimulatedDisk& disk = writer.get_host().get_disk();
+  const std::vector<std::string> names = disk.list_directory("cache").value();
+  for (const std::string& name : names) {
+    if (name.ends_with(".data")) ASSERT_TRUE(disk.flip_random_bit("cache/" + name));
+  }
   release_chunks(writer);
   EXPECT_ERROR(sync_file(writer, handle), ErrorCode::kLostWrite);
   EXPECT_ERROR(read_file(get_reader(), "/image"), ErrorCode::kLostWrite);
