@@ -47,3 +47,38 @@ version if the watchdog stays.
 
 Only the hierarchies that can freeze are changed. The watchdog exits by itself after the daemon, so a supervisor that kills the daemon's cgroup ends everything, a
 moment later. It cannot remove the cgroup that it runs in, so all mounts share one name, and a killed daemon leaves at most one empty directory.
+
+## An aborted connection
+
+After `umount -f` of a busy mount, the daemon closed its sessions as after any unmount, and `read()` returned overwritten bytes from the page cache. The kernel refuses
+every notification once the connection is aborted (`fuse_dev_do_write`), and the daemon took that for a node that no longer exists.
+
+- `read()`, `stat` and path walks stop when the cached attributes expire. So after an abort no invalidation completes before the last lease deadline, and the client
+  keeps its capabilities until then. Shorter attribute timeouts would only have shortened the fault.
+- A successor ends the old sessions at once, which has the same effect if the daemon and the watchdog were killed together. The lock file now records whether the caches were invalidated.
+- Dirty mapped pages are lost. The client commits its buffered writes, and then abandons its sessions if it has such pages.
+- Mappings and `splice` check no attributes. No file can be opened after an abort, so the existing descriptors and mappings are all their users. The daemon, the watchdog or the
+  successor finds them in `/proc`, and evicts the pages with `process_madvise(MADV_PAGEOUT)` and with `POSIX_FADV_DONTNEED` on a descriptor from `pidfd_getfd`.
+  `madvise_cold_or_pageout_pte_range` skips a page that is mapped more than once, and `MADV_PAGEOUT` refuses a locked mapping.
+
+One more way worked with a test daemon: `mmap` of a `direct_io` descriptor invalidates all pages of its node without a request, also after an abort, and the other mapping got `SIGBUS`.
+The daemon would have to open and hold such a descriptor for every node before it answers the node's first page read. That is not built.
+
+## Without any running process
+
+If the daemon and the watchdog are frozen or killed together, only the kernel could stop a reader. We tried its two mechanisms with a test daemon and one cached page:
+
+| Mechanism | Daemon | Mapping | `sendfile` |
+|---|---|---|---|
+| A permanent `FAN_ACCESS_PERM` mark | Stopped | Cached byte | Blocks |
+| The same | Killed | Cached byte | Cached byte |
+| `FUSE_REQUEST_TIMEOUT` of 1 s, which aborted the connection after 30 s | Stopped | Cached byte | Cached byte |
+
+`fanotify_release` allows every event when the group's last descriptor is closed, and an abort only ends requests. A load from a mapped page runs no kernel code at all, and `fuse_file_mmap`
+sends no request, so a daemon can neither refuse a private mapping nor learn which process to bind to its own life. Only failing every page read would close this, and with it `exec`.
+
+## Suspend
+
+Attribute timeouts are in jiffies (`fuse_time_to_jiffies`), which do not count a suspend, and the kernel thaws all user processes in one pass (`thaw_processes`). So no process
+is certain to run before a reader. The watchdog slept for up to 100 ms on the monotonic clock; it now has a timer on `CLOCK_BOOTTIME`, which expires on the resume. That leaves the race itself, so
+under systemd the mount helper also inhibits the suspend. Neither was tested with a real suspend.

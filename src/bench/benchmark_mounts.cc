@@ -30,7 +30,7 @@ std::vector<std::filesystem::path> find_dev_mounts(const std::filesystem::path& 
   const DaemonDirectory daemons(directory);
   for (const DaemonId id : daemons.list_daemons()) {
     if (id.kind == DaemonKind::kClient && daemons.find_process(id) &&
-        has_capfs_mount(daemons.get_mount_point(id.index))) {
+        fuse::has_capfs_mount(daemons.get_mount_point(id.index))) {
       mount_points.push_back(daemons.get_mount_point(id.index));
     }
   }

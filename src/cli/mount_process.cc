@@ -12,6 +12,7 @@
 #include "cli/monitoring/metrics_server.h"
 #include "cli/peer_network.h"
 #include "cli/process_runtime.h"
+#include "fuse/abort_barrier.h"
 #include "fuse/mount_point.h"
 #include "fuse/request_router.h"
 
@@ -19,13 +20,13 @@ namespace capfs {
 namespace {
 
 // Returns the lock that excludes the previous mount with `cache_directory` and its watchdog.
-Result<FileDescriptor> claim_cache_directory(const std::filesystem::path& cache_directory,
-                                             const ClusterConfig& config) {
+Result<fuse::MountLock> claim_cache_directory(const std::filesystem::path& cache_directory,
+                                              const ClusterConfig& config) {
   // This creates the directory. It is busy while a killed daemon waits for its watchdog.
   const auto disk = PosixDisk::open(cache_directory);
   if (!disk && disk.error().code != ErrorCode::kBusy) return tl::unexpected(disk.error());
-  return fuse::lock_out_watchdogs(cache_directory,
-                                  std::max<Duration>(config.lease_duration / 5, 2s));
+  CAPFS_ASSIGN_OR_RETURN(std::string instance_id, make_instance_id(cache_directory));
+  return fuse::MountLock::acquire(cache_directory, std::move(instance_id), config.lease_duration);
 }
 
 struct MountResources {
@@ -61,8 +62,10 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   client_options.peer_mode = select_peer_mode(config, options.peer_mode_name);
   CAPFS_ASSIGN_OR_RETURN(const PeerNetwork peer_network,
                          create_peer_network(runtime, loop, options.peer_listen_address));
-  Client client(loop, *network->transport, *resources.disk, metrics, invalidator, config,
+  fuse::AbortBarrier abort_barrier(loop, connection, invalidator);
+  Client client(loop, *network->transport, *resources.disk, metrics, abort_barrier, config,
                 std::move(client_options), peer_network);
+  abort_barrier.set_client(&client);
   invalidator.set_page_loss_handler(
       [&client] { client.abandon_sessions("the watchdog has discarded dirty mapped pages"); });
   fuse::RequestRouter router({loop, client, connection, nodes, invalidator, entries, expirer,
@@ -77,6 +80,7 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   Result<void> result = run_task_and_wait(loop, client.shut_down());
   // From now on the request threads fail every request, so that no invalidation stays blocked.
   runtime.stop_loops();
+  abort_barrier.cancel_tasks();
   router.fail_waiting_requests();
   invalidator.wait_for_blocking_calls();
   expirer.wait_for_blocking_calls();
@@ -103,7 +107,7 @@ Result<std::string> make_instance_id(const std::filesystem::path& cache_director
 
 Result<void> run_mount_process(const MountProcessOptions& options) {
   CAPFS_ASSIGN_OR_RETURN(const ClusterConfig config, read_cluster_config(options.cluster_file));
-  CAPFS_ASSIGN_OR_RETURN(FileDescriptor lock,
+  CAPFS_ASSIGN_OR_RETURN(fuse::MountLock lock,
                          claim_cache_directory(options.cache_directory, config));
   CAPFS_ASSIGN_OR_RETURN(const std::filesystem::path mount_point,
                          fuse::prepare_mount_point(options.mount_point));
@@ -118,11 +122,15 @@ Result<void> run_mount_process(const MountProcessOptions& options) {
   CAPFS_ASSIGN_OR_RETURN(
       resources.connection,
       fuse::Connection::mount(
-          mount_point, fuse::RequestRouter::get_operations(),
-          options.is_read_only || options.credentials.identity.scope.is_read_only));
+          {.mount_point = mount_point,
+           .is_read_only = options.is_read_only || options.credentials.identity.scope.is_read_only,
+           .allows_ineffective_syncfs = options.allows_ineffective_syncfs},
+          fuse::RequestRouter::get_operations()));
   CAPFS_ASSIGN_OR_RETURN(
       resources.watchdog,
-      fuse::Watchdog::start(resources.connection->get_device(), std::move(lock), kMaxShardCount));
+      fuse::Watchdog::start(resources.connection->get_device(),
+                            resources.connection->get_mount().get_device_number(), std::move(lock),
+                            kMaxShardCount));
   if (!options.should_share_cgroup) resources.watchdog->leave_daemon_cgroup();
   return serve_mount(options, config, resources);
 }

@@ -19,6 +19,9 @@ struct MountProcessOptions {
   ClientOptions client_options;
   // Also true if the certificate is read-only.
   bool is_read_only = false;
+  // Mounts even if the kernel cannot forward syncfs(), which then succeeds and saves nothing. For
+  // unprivileged users and kernels before 6.18. See journal/mount-life-cycle.md.
+  bool allows_ineffective_syncfs = false;
   // Makes close() of a writable descriptor wait like fsync().
   bool should_wait_on_close = false;
   // The value of --peers, which replaces `client_options.peer_mode`.
@@ -42,7 +45,7 @@ Result<std::string> make_instance_id(const std::filesystem::path& cache_director
 //
 // Call it before the process starts any thread: it forks the watchdog, a process named
 // "capfs-watchdog" that exits with the mount, and it installs its own signal handling. The mount
-// appears in /proc/self/mountinfo, with the type "fuse.capfs", before the servers have answered.
+// appears in /proc/self/mountinfo, with the source "capfs", before the servers have answered.
 Result<void> run_mount_process(const MountProcessOptions& options);
 
 }  // namespace capfs

@@ -155,6 +155,8 @@ Result<std::vector<std::string>> DaemonDirectory::build_arguments(DaemonId id) c
   std::vector<std::string> arguments{program};
   if (is_client) {
     arguments.insert(arguments.end(), {"mount", get_mount_point(id.index)});
+    // A development cluster also runs without root. The client then logs a warning.
+    arguments.emplace_back("--allow-ineffective-syncfs");
     options = arguments_.client_options;
   } else {
     arguments.emplace_back(id.kind == DaemonKind::kData ? "data-server" : "metadata-server");
@@ -185,8 +187,10 @@ Result<void> DaemonDirectory::spawn_unless_running(DaemonId id) {
   Pipe ready_pipe;
   if (id.kind == DaemonKind::kClient) {
     // From here on, a mount in this directory is that of the new client.
-    CAPFS_RETURN_IF_ERROR(detach_capfs_mounts(get_mount_point(id.index), /*should_abort=*/false));
-    CAPFS_RETURN_IF_ERROR(ensure_directory(get_mount_point(id.index)));
+    CAPFS_RETURN_IF_ERROR(detach_capfs_mounts(get_mount_point(id.index), /*is_final=*/false));
+    if (!fuse::has_guard_mount(get_mount_point(id.index))) {
+      CAPFS_RETURN_IF_ERROR(ensure_directory(get_mount_point(id.index)));
+    }
   } else {
     CAPFS_ASSIGN_OR_RETURN(ready_pipe, create_pipe());
   }
@@ -218,7 +222,7 @@ Result<void> DaemonDirectory::check_exit(DaemonId id) {
 
 Result<void> DaemonDirectory::check_started(const std::vector<DaemonId>& ids) {
   for (const DaemonId id : ids) {
-    if (id.kind == DaemonKind::kClient && !has_capfs_mount(get_mount_point(id.index))) {
+    if (id.kind == DaemonKind::kClient && !fuse::has_capfs_mount(get_mount_point(id.index))) {
       return make_error(ErrorCode::kUnavailable, "{} has not mounted", id.get_name());
     }
     const auto entry = started_daemons_.find(id);
@@ -303,8 +307,7 @@ Result<void> DaemonDirectory::remove_daemons(const std::vector<DaemonId>& ids,
   // Before the wait: a killed client does not exit while a thread waits for its own mount.
   for (const DaemonId id : ids) {
     if (id.kind != DaemonKind::kClient) continue;
-    Result<void> detach_result =
-        detach_capfs_mounts(get_mount_point(id.index), /*should_abort=*/true);
+    Result<void> detach_result = detach_capfs_mounts(get_mount_point(id.index), /*is_final=*/true);
     if (result) result = std::move(detach_result);
   }
   wait_for_exits(processes, kExitTimeout);

@@ -5,13 +5,7 @@
 #include <sys/stat.h>
 #include <sys/statfs.h>
 
-#include "fuse/mount_point.h"
-
 namespace capfs {
-
-bool has_capfs_mount(const std::filesystem::path& directory) {
-  return fuse::find_mount_type(directory) == fuse::kMountType;
-}
 
 Result<Process> start_mount_probe(const std::filesystem::path& directory) {
   // A thread would not do: a request that the daemon has read cannot be interrupted, and would keep
@@ -29,13 +23,15 @@ Result<Process> start_mount_probe(const std::filesystem::path& directory) {
   ::_exit(is_working ? 0 : 1);
 }
 
-Result<void> detach_capfs_mounts(const std::filesystem::path& directory, bool should_abort) {
-  while (has_capfs_mount(directory)) {
-    Result<void> result = fuse::detach_mount(directory, should_abort);
+Result<void> detach_capfs_mounts(const std::filesystem::path& directory, bool is_final) {
+  for (FileDescriptor root = fuse::open_mount_point(directory); fuse::has_capfs_mount(directory);
+       root = fuse::open_mount_point(directory)) {
+    Result<void> result = fuse::detach_mount(root, directory, /*should_abort=*/is_final);
     // An exiting daemon may have removed it first.
-    if (!result && has_capfs_mount(directory)) return result;
+    if (!result && fuse::has_capfs_mount(directory)) return result;
   }
-  return {};
+  if (!is_final || !fuse::has_guard_mount(directory)) return {};
+  return fuse::detach_mount(fuse::open_mount_point(directory), directory);
 }
 
 }  // namespace capfs

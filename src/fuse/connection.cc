@@ -5,18 +5,13 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <limits>
 
-#include "base/text.h"
+#include "fuse/kernel_features.h"
 
 namespace capfs::fuse {
 namespace {
 
-// FUSE_DIRECT_IO_ALLOW_MMAP in `flags2`, which libfuse 3.14 cannot request.
-constexpr uint32_t kAllowSharedMappingFlag = 1U << 4;
-// FUSE_HAS_EXPIRE_ONLY in `flags2`.
-constexpr uint32_t kExpireOnlyFlag = 1U << 3;
 // A thread that polls or copies in parallel must leave a core to the caller of the request.
 constexpr size_t kMinCoreCountForPolling = 4;
 constexpr size_t kMaxThreadCount = 16;
@@ -40,35 +35,26 @@ void negotiate_features(void* /*connection*/, fuse_conn_info* features) {
 
 }  // namespace
 
-Result<std::unique_ptr<Connection>> Connection::mount(const std::filesystem::path& mount_point,
-                                                      const fuse_lowlevel_ops& operations,
-                                                      bool is_read_only) {
-  std::unique_ptr<Connection> connection(new Connection(mount_point));
-  std::string options = "-ofsname=capfs,subtype=capfs,default_permissions,noatime";
-  if (geteuid() == 0) options += ",allow_other";
-  if (is_read_only) options += ",ro";
-  std::string program_name = "capfs";
-  std::array<char*, 2> argument_values{program_name.data(), options.data()};
-  fuse_args arguments = FUSE_ARGS_INIT(argument_values.size(), argument_values.data());
+Result<std::unique_ptr<Connection>> Connection::mount(const KernelMount::Options& options,
+                                                      const fuse_lowlevel_ops& operations) {
+  CAPFS_ASSIGN_OR_RETURN(std::unique_ptr<KernelMount> mount, KernelMount::create(options));
+  std::unique_ptr<Connection> connection(new Connection(std::move(mount)));
   fuse_lowlevel_ops all_operations = operations;
   all_operations.init = negotiate_features;
-  connection->session_ =
-      fuse_session_new(&arguments, &all_operations, sizeof(all_operations), connection.get());
-  fuse_opt_free_args(&arguments);
+  connection->session_ = create_libfuse_session(all_operations, connection.get());
 
   const fuse_custom_io hooks{.writev = write_reply,
                              .read = [](int device, void* buffer, size_t size, void*) {
                                return read(device, buffer, size);
                              }};
   if (connection->session_ == nullptr ||
-      fuse_session_mount(connection->session_, mount_point.c_str()) != 0 ||
-      fuse_session_custom_io(connection->session_, &hooks, connection->get_device()) != 0 ||
+      fuse_session_custom_io(connection->session_, &hooks, connection->mount_->release_device()) !=
+          0 ||
       fcntl(connection->get_device(), F_SETFL, O_NONBLOCK) != 0) {
-    return make_error(ErrorCode::kIoError,
-                      "cannot mount on \"{}\": the message of libfuse above names the cause; "
-                      "mounting requires CAP_SYS_ADMIN or fusermount3",
-                      escape_bytes(mount_point.native()));
+    return make_error(ErrorCode::kIoError, "cannot create the libfuse session");
   }
+  connection->process_message(connection->mount_->get_init_request());
+  connection->is_initialized_ = true;
   connection->reply_pool_ = std::make_unique<ThreadPool>("fuse-reply", get_thread_count());
   return connection;
 }
@@ -76,9 +62,7 @@ Result<std::unique_ptr<Connection>> Connection::mount(const std::filesystem::pat
 Connection::~Connection() {
   stop_threads();
   reply_pool_.reset();
-  if (session_ == nullptr) return;
-  fuse_session_unmount(session_);
-  fuse_session_destroy(session_);
+  if (session_ != nullptr) fuse_session_destroy(session_);
 }
 
 void Connection::start_threads(RequestRouter* router, Watchdog* watchdog, Duration poll_duration,
@@ -112,18 +96,23 @@ void Connection::process_message(std::string_view message) {
     if (is_page_write_back(message)) watchdog_->record_discarded_pages();
     return fail_request(get_device(), get_header(message), EIO);
   }
+  if (get_header(message).opcode == FUSE_DESTROY) has_received_destroy_ = true;
+  // libfuse 3.14 lacks SYNCFS. The callback for STATFS finds the opcode in the current message.
+  fuse_in_header header = get_header(message);
+  if (header.opcode == FUSE_SYNCFS) {
+    header.opcode = FUSE_STATFS;
+    header.len = sizeof(header);
+    message = {reinterpret_cast<const char*>(&header), sizeof(header)};
+  }
   const fuse_buf buffer{.size = message.size(), .mem = const_cast<char*>(message.data())};
   fuse_session_process_buf(session_, &buffer);
 }
 
 ssize_t Connection::write_reply(int device, iovec* parts, int part_count, void* connection) {
-  const std::string_view message = RequestThreads::get_current_message();
-  if (!message.empty() && get_header(message).opcode == FUSE_INIT && part_count == 2 &&
+  if (!static_cast<Connection*>(connection)->is_initialized_ && part_count == 2 &&
       parts[1].iov_len == sizeof(fuse_init_out)) {
-    static_cast<fuse_init_out*>(parts[1].iov_base)->flags2 |= kAllowSharedMappingFlag;
-    const auto& offer = get_arguments<fuse_init_in>(message);
-    static_cast<Connection*>(connection)->can_expire_entries_ =
-        (offer.flags & FUSE_INIT_EXT) != 0 && (offer.flags2 & kExpireOnlyFlag) != 0;
+    // libfuse 3.14 cannot request it.
+    static_cast<fuse_init_out*>(parts[1].iov_base)->flags2 |= kDirectIoAllowMmapFlag >> 32;
   }
   return writev(device, parts, part_count);
 }

@@ -10,6 +10,7 @@
 #include "base/result.h"
 #include "base/thread_pool.h"
 #include "fuse/device.h"
+#include "fuse/kernel_mount.h"
 #include "fuse/libfuse.h"
 #include "fuse/request_threads.h"
 #include "fuse/watchdog.h"
@@ -22,14 +23,16 @@ class RequestRouter;
 class Connection {
  public:
   // Mounts, and starts no thread. The kernel queues requests until start_threads().
-  static Result<std::unique_ptr<Connection>> mount(const std::filesystem::path& mount_point,
-                                                   const fuse_lowlevel_ops& operations,
-                                                   bool is_read_only);
+  static Result<std::unique_ptr<Connection>> mount(const KernelMount::Options& options,
+                                                   const fuse_lowlevel_ops& operations);
   // Stops the threads and unmounts. Every request must have been answered.
   ~Connection();
 
   int get_device() const { return fuse_session_fd(session_); }
-  const std::filesystem::path& get_mount_point() const { return mount_point_; }
+  const std::filesystem::path& get_mount_point() const { return mount_->get_mount_point(); }
+  const KernelMount& get_mount() const { return *mount_; }
+  // True once the kernel is known to have dropped all caches of the mount. Not so after an abort.
+  bool is_unmounted() const { return has_received_destroy_ || mount_->is_superblock_destroyed(); }
 
   // Receives from the kernel, with polling for up to `poll_duration`, and the requests that
   // `watchdog` forwards. `on_closed` runs, on any thread and maybe repeatedly, when the kernel or
@@ -37,8 +40,8 @@ class Connection {
   void start_threads(RequestRouter* router, Watchdog* watchdog, Duration poll_duration,
                      const std::function<void()>& on_closed);
   void stop_threads();
-  // False before Linux 6.5, which cannot invalidate an entry without detaching the mounts below it.
-  bool can_expire_entries() const { return can_expire_entries_; }
+  // check_kernel_features() requires it.
+  bool can_expire_entries() const { return is_initialized_; }
   bool has_lost_watchdog() const { return has_lost_watchdog_; }
 
   // Runs `reply`, which copies `size` bytes and wakes the caller, outside the event loop if that is
@@ -49,17 +52,18 @@ class Connection {
   static RequestRouter& get_router(fuse_req_t handle);
 
  private:
-  explicit Connection(std::filesystem::path mount_point) : mount_point_(std::move(mount_point)) {}
+  explicit Connection(std::unique_ptr<KernelMount> mount) : mount_(std::move(mount)) {}
 
   static ssize_t write_reply(int device, iovec* parts, int part_count, void* connection);
   void process_message(std::string_view message);
 
-  const std::filesystem::path mount_point_;
+  const std::unique_ptr<KernelMount> mount_;
   fuse_session* session_ = nullptr;
   RequestRouter* router_ = nullptr;
   Watchdog* watchdog_ = nullptr;
   std::atomic<bool> has_lost_watchdog_ = false;
-  std::atomic<bool> can_expire_entries_ = false;
+  std::atomic<bool> has_received_destroy_ = false;
+  bool is_initialized_ = false;
   std::optional<RequestThreads> kernel_threads_;
   std::optional<RequestThreads> forwarding_threads_;
   std::unique_ptr<ThreadPool> reply_pool_;

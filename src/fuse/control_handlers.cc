@@ -75,6 +75,16 @@ HandlerTask ControlHandlers::recover_file(Request* request, InodeId inode_id,
   co_return {};
 }
 
+HandlerTask ControlHandlers::sync_file_system(Request* /*request*/, NodePointer /*node*/) {
+  // The kernel only starts the write-back of dirty mapped pages.
+  for (const InodeId inode_id : context_.client.list_mapped_inodes()) {
+    for (const NodePointer& node : context_.nodes.get_inode_nodes(inode_id)) {
+      if (node->is_writable) co_await context_.invalidator.invalidate_pages(node);
+    }
+  }
+  co_return co_await context_.client.sync_all();
+}
+
 HandlerTask ControlHandlers::run_cache_pass(Request* request, bool should_clear) const {
   if (const uint32_t uid = request->get_header().uid; uid != 0 && uid != geteuid()) {
     co_return make_error(ErrorCode::kNotPermitted, "uid={} does not own the mount", uid);

@@ -16,6 +16,8 @@ class ControlHandlers {
 
   HandlerTask run_command(Request* request, NodePointer node, FileHandle handle, unsigned command,
                           std::string input);
+  // Answers syncfs() and sync().
+  HandlerTask sync_file_system(Request* request, NodePointer node);
 
  private:
   HandlerTask recover_file(Request* request, InodeId inode_id, std::string input) const;

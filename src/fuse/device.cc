@@ -1,5 +1,6 @@
 #include "fuse/device.h"
 
+#include <poll.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -51,6 +52,13 @@ bool invalidate_node_entry(int device, NodeId parent_id, std::string_view name,
   std::string body(reinterpret_cast<const char*>(&arguments), sizeof(arguments));
   body.append(name).push_back('\0');
   return send_message(device, 0, FUSE_NOTIFY_INVAL_ENTRY, {body.data(), body.size()});
+}
+
+bool is_connected(int device) {
+  pollfd state{.fd = device};
+  while (poll(&state, 1, /*timeout=*/0) < 0 && errno == EINTR) {
+  }
+  return (state.revents & POLLERR) == 0;
 }
 
 bool resend_requests(int device) { return send_message(device, 0, kResendNotification); }

@@ -44,8 +44,11 @@ bool invalidate_node_pages(int device, NodeId node_id, PageRange range);
 // and detaches the mounts below it. Blocks on the directory's lock.
 bool invalidate_node_entry(int device, NodeId parent_id, std::string_view name, bool should_remove);
 
+// False once the connection has been aborted or the file system unmounted.
+bool is_connected(int device);
+
 // Queues all received and unanswered requests again, marked as resent. A reply to the original
-// then fails. Requires Linux 6.9.
+// then fails.
 bool resend_requests(int device);
 bool is_resent(const fuse_in_header& header);
 // Has no effect on a request that takes no reply.

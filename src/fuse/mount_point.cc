@@ -21,17 +21,17 @@
 namespace capfs::fuse {
 namespace {
 
+constexpr const char* kGuardName = "unmounted-capfs";
 constexpr Duration kProbeTimeout = 2s;
 constexpr Duration kProbePollInterval = 5ms;
 
 // Unlike realpath(), sends no request to a file system that is mounted on `path`.
 Result<std::filesystem::path> resolve_directory(const std::filesystem::path& path) {
   const std::string description = fmt::format("mount point \"{}\"", escape_bytes(path.native()));
-  const FileDescriptor directory(open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  const FileDescriptor directory = open_mount_point(path);
   if (!directory.is_open()) return make_system_error(errno, description);
   std::error_code error;
-  auto resolved_path =
-      std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", directory.get()), error);
+  auto resolved_path = std::filesystem::read_symlink(get_descriptor_path(directory), error);
   if (error) return make_system_error(error.value(), "cannot resolve " + description);
   return resolved_path;
 }
@@ -58,8 +58,6 @@ bool is_daemon_dead(const std::filesystem::path& path) {
   return false;
 }
 
-}  // namespace
-
 std::optional<std::string> find_mount_type(const std::filesystem::path& path) {
   std::optional<std::string> type;
   const std::unique_ptr<FILE, decltype(&endmntent)> table(setmntent("/proc/self/mounts", "re"),
@@ -70,9 +68,38 @@ std::optional<std::string> find_mount_type(const std::filesystem::path& path) {
   return type;
 }
 
-Result<void> detach_mount(const std::filesystem::path& path, bool should_abort) {
-  if (umount2(path.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW | (should_abort ? MNT_FORCE : 0)) == 0)
+}  // namespace
+
+bool has_capfs_mount(const std::filesystem::path& path) {
+  const std::optional<std::string> type = find_mount_type(path);
+  return type == "fuseblk.capfs" || type == "fuse.capfs";
+}
+
+bool has_guard_mount(const std::filesystem::path& path) {
+  return find_mount_type(path) == fmt::format("fuse.{}", kGuardName);
+}
+
+Result<DetachedMount> create_guard_mount() {
+  CAPFS_ASSIGN_OR_RETURN(DetachedMount guard,
+                         create_fuse_mount(kGuardName, /*is_read_only=*/false));
+  guard.device = {};
+  return guard;
+}
+
+FileDescriptor open_mount_point(const std::filesystem::path& path) {
+  return FileDescriptor(open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+}
+
+std::string get_descriptor_path(const FileDescriptor& descriptor) {
+  return fmt::format("/proc/self/fd/{}", descriptor.get());
+}
+
+Result<void> detach_mount(const FileDescriptor& root, const std::filesystem::path& path,
+                          bool should_abort) {
+  if (umount2(get_descriptor_path(root).c_str(), MNT_DETACH | (should_abort ? MNT_FORCE : 0)) ==
+      0) {
     return {};
+  }
   const int error_number = errno;
   const std::array<const char*, 5> arguments{"fusermount3", "-uz", "--", path.c_str(), nullptr};
   pid_t child = 0;
@@ -94,16 +121,19 @@ Result<std::filesystem::path> prepare_mount_point(const std::filesystem::path& p
                              "--device /dev/fuse)");
   }
   CAPFS_ASSIGN_OR_RETURN(std::filesystem::path mount_point, resolve_directory(path));
-  while (const std::optional<std::string> type = find_mount_type(mount_point)) {
-    if (*type != kMountType || !is_daemon_dead(mount_point)) {
-      return make_error(ErrorCode::kBusy,
-                        "mount point \"{}\" is busy: a file system of type {} is mounted on it",
-                        escape_bytes(mount_point.native()), escape_bytes(*type));
-    }
+  while (true) {
+    const FileDescriptor root = open_mount_point(mount_point);
+    if (!has_capfs_mount(mount_point) || !is_daemon_dead(get_descriptor_path(root))) break;
     spdlog::info("removing the dead capfs mount \"{}\"", escape_bytes(mount_point.native()));
-    CAPFS_RETURN_IF_ERROR(detach_mount(mount_point));
+    const Result<void> result = detach_mount(root, mount_point);
+    // Its exiting daemon may have removed it first.
+    if (!result && has_capfs_mount(mount_point)) return tl::unexpected(result.error());
   }
-  return mount_point;
+  const std::optional<std::string> type = find_mount_type(mount_point);
+  if (!type || has_guard_mount(mount_point)) return mount_point;
+  return make_error(ErrorCode::kBusy,
+                    "mount point \"{}\" is busy: a file system of type {} is mounted on it",
+                    escape_bytes(mount_point.native()), escape_bytes(*type));
 }
 
 }  // namespace capfs::fuse

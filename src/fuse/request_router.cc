@@ -152,6 +152,9 @@ struct RequestRouter::Callbacks {
       submit(handle, kOnFatalSignal, &AttributeHandlers::read_link);
     };
     operations.statfs = [](fuse_req_t handle, fuse_ino_t) {
+      if (get_header(RequestThreads::get_current_message()).opcode == FUSE_SYNCFS) {
+        return submit(handle, kOnFatalSignal, &ControlHandlers::sync_file_system);
+      }
       submit(handle, kOnFatalSignal, &AttributeHandlers::get_space);
     };
     operations.ioctl = [](fuse_req_t handle, fuse_ino_t, unsigned command, void*,

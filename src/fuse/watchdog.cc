@@ -1,39 +1,19 @@
 #include "fuse/watchdog.h"
 
-#include <fcntl.h>
-#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 
 #include <csignal>
-#include <thread>
 
-#include "base/text.h"
 #include "fuse/watchdog_process.h"
 
 namespace capfs::fuse {
 
-Result<FileDescriptor> lock_out_watchdogs(const std::filesystem::path& cache_directory,
-                                          Duration timeout) {
-  constexpr Duration kPollInterval = 10ms;
-  const std::filesystem::path path = cache_directory / "watchdog.lock";
-  FileDescriptor lock(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
-  if (!lock.is_open()) {
-    return make_system_error(errno, fmt::format("cannot open \"{}\"", escape_bytes(path.native())));
-  }
-  for (Duration elapsed{0}; elapsed < timeout; elapsed += kPollInterval) {
-    if (flock(lock.get(), LOCK_EX | LOCK_NB) == 0) return lock;
-    std::this_thread::sleep_for(kPollInterval);
-  }
-  return make_error(ErrorCode::kBusy,
-                    "cache directory \"{}\" is in use by another mount or its watchdog",
-                    escape_bytes(cache_directory.native()));
-}
-
-Result<std::unique_ptr<Watchdog>> Watchdog::start(int device, FileDescriptor lock,
+Result<std::unique_ptr<Watchdog>> Watchdog::start(int device, dev_t device_number, MountLock lock,
                                                   uint32_t shard_count) {
-  std::unique_ptr<Watchdog> watchdog(new Watchdog());
+  CAPFS_RETURN_IF_ERROR(lock.record_mount(device_number));
+  std::unique_ptr<Watchdog> watchdog(new Watchdog(std::move(lock)));
   void* memory = mmap(nullptr, sizeof(WatchdogState), PROT_READ | PROT_WRITE,
                       MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   if (memory == MAP_FAILED) return make_system_error(errno, "cannot map the watchdog's state");
@@ -57,8 +37,9 @@ Result<std::unique_ptr<Watchdog>> Watchdog::start(int device, FileDescriptor loc
     run_watchdog_process({.state = watchdog->state_,
                           .daemon_id = daemon_id,
                           .device = device,
+                          .device_number = device_number,
                           .forwarding_socket = child_socket.get(),
-                          .lock = lock.get()});
+                          .lock = &watchdog->lock_});
   }
   return watchdog;
 }
@@ -68,6 +49,7 @@ Watchdog::~Watchdog() {
     kill(process_id_, SIGKILL);
     waitpid(process_id_, nullptr, 0);
   }
+  lock_.record_invalidation();
   if (state_ != nullptr) munmap(state_, sizeof(WatchdogState));
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <filesystem>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -9,17 +8,12 @@
 #include "base/ids.h"
 #include "base/result.h"
 #include "fuse/device.h"
+#include "fuse/mount_lock.h"
 #include "fuse/watchdog_cgroup.h"
 
 namespace capfs::fuse {
 
 struct WatchdogState;
-
-// Waits until the watchdog of the previous mount with `cache_directory` has invalidated the
-// kernel's caches and exited. Returns the lock, for Watchdog::start(). Fails with kBusy after
-// `timeout`.
-Result<FileDescriptor> lock_out_watchdogs(const std::filesystem::path& cache_directory,
-                                          Duration timeout);
 
 // The daemon's side of a child process that invalidates the kernel's caches when a lease deadline
 // passes or the daemon dies. Mappings and splice() would otherwise keep serving cached pages. Not
@@ -29,7 +23,7 @@ class Watchdog {
   using Slot = uint32_t;
 
   // Forks. The process must have one thread, which must live as long as the mount.
-  static Result<std::unique_ptr<Watchdog>> start(int device, FileDescriptor lock,
+  static Result<std::unique_ptr<Watchdog>> start(int device, dev_t device_number, MountLock lock,
                                                  uint32_t shard_count);
   // Ends the process, so the kernel's caches must be invalid.
   ~Watchdog();
@@ -55,8 +49,9 @@ class Watchdog {
   bool take_discarded_pages();
 
  private:
-  Watchdog() = default;
+  explicit Watchdog(MountLock lock) : lock_(std::move(lock)) {}
 
+  const MountLock lock_;
   WatchdogState* state_ = nullptr;  // Shared memory.
   pid_t process_id_ = -1;
   FileDescriptor forwarding_socket_;

@@ -3,7 +3,9 @@
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
+#include <sys/signalfd.h>
 #include <sys/socket.h>
+#include <sys/timerfd.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -13,6 +15,7 @@
 
 #include "base/buffer.h"
 #include "base/thread_pool.h"
+#include "fuse/page_eviction.h"
 
 namespace capfs::fuse {
 namespace {
@@ -31,6 +34,13 @@ TimePoint read_boot_time() {
   timespec time{};
   clock_gettime(CLOCK_BOOTTIME, &time);
   return TimePoint(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+}
+
+FileDescriptor open_signal_descriptor(int signal_number) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, signal_number);
+  return FileDescriptor(signalfd(-1, &signals, SFD_CLOEXEC));
 }
 
 void close_other_descriptors(std::vector<int> kept_descriptors) {
@@ -67,6 +77,7 @@ class WatchdogProcess {
     // The daemon's remaining threads may wait for requests, and may still send replies.
     while (getppid() == resources_.daemon_id) receive_request();
     invalidate_nodes();
+    if (is_connected(resources_.device)) resources_.lock->record_invalidation();
   }
 
  private:
@@ -93,12 +104,14 @@ class WatchdogProcess {
   }
 
   bool wait_for_daemon_death(Duration timeout) {
-    sigset_t signals;
-    sigemptyset(&signals);
-    sigaddset(&signals, kDaemonDeathSignal);
-    const timespec relative_timeout{.tv_nsec = timeout.count()};
-    is_daemon_dead_ = is_daemon_dead_ || getppid() != resources_.daemon_id ||
-                      sigtimedwait(&signals, nullptr, &relative_timeout) > 0;
+    if (is_daemon_dead_ || getppid() != resources_.daemon_id) return true;
+    // Unlike the timeout of poll(), the timer counts a suspend, and so expires on the resume.
+    const itimerspec expiry{.it_value = {.tv_nsec = timeout.count()}};
+    timerfd_settime(timer_.get(), 0, &expiry, nullptr);
+    std::array<pollfd, 2> events{
+        {{.fd = death_signal_.get(), .events = POLLIN}, {.fd = timer_.get(), .events = POLLIN}}};
+    ppoll(events.data(), events.size(), &expiry.it_value, nullptr);
+    is_daemon_dead_ = events[0].revents != 0;
     return is_daemon_dead_;
   }
 
@@ -121,6 +134,7 @@ class WatchdogProcess {
     const TimePoint blocked_time = read_boot_time() + kBlockedInvalidationDelay;
     while (running_count > 0 && read_boot_time() < blocked_time) std::this_thread::sleep_for(1ms);
     while (running_count > 0) receive_request();
+    if (!is_connected(resources_.device)) evict_cached_pages(resources_.device_number);
   }
 
   void receive_request() {
@@ -151,6 +165,8 @@ class WatchdogProcess {
   }
 
   const WatchdogResources resources_;
+  const FileDescriptor death_signal_ = open_signal_descriptor(kDaemonDeathSignal);
+  const FileDescriptor timer_{timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC)};
   std::vector<TimePoint> handled_deadlines_;
   Buffer buffer_ = Buffer::allocate(kMaxMessageBytes);
   TimePoint next_resend_time_;
@@ -167,8 +183,8 @@ void run_watchdog_process(const WatchdogResources& resources) {
   sigprocmask(SIG_SETMASK, &signals, nullptr);
   prctl(PR_SET_PDEATHSIG, kDaemonDeathSignal);
   set_thread_name("capfs-watchdog");
-  close_other_descriptors(
-      {STDERR_FILENO, resources.device, resources.forwarding_socket, resources.lock});
+  close_other_descriptors({STDERR_FILENO, resources.device, resources.forwarding_socket,
+                           resources.lock->get_descriptor()});
   WatchdogProcess(resources).run();
   _exit(0);
 }

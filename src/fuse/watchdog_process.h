@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "fuse/device.h"
+#include "fuse/mount_lock.h"
 
 namespace capfs::fuse {
 
@@ -27,8 +28,9 @@ struct WatchdogResources {
   WatchdogState* state;
   pid_t daemon_id;
   int device;
+  dev_t device_number;
   int forwarding_socket;
-  int lock;  // Held until the process exits.
+  const MountLock* lock;  // Held until the process exits.
 };
 
 // The main function of the forked watchdog.

@@ -38,10 +38,11 @@ inline std::string read_text(const std::filesystem::path& path) {
 }
 
 // Counts the mounts on `directory` and below it.
-inline size_t count_mounts(const std::filesystem::path& directory) {
+inline size_t count_mounts(const std::filesystem::path& directory, bool includes_guards = false) {
   std::ifstream table("/proc/self/mounts");
   size_t mount_count = 0;
   for (std::string line; std::getline(table, line);) {
+    if (!includes_guards && line.starts_with("unmounted-capfs ")) continue;
     if (line.find(" " + directory.native()) != std::string::npos) ++mount_count;
   }
   return mount_count;
@@ -63,7 +64,7 @@ inline size_t count_processes(const std::filesystem::path& directory) {
 }
 
 inline void expect_nothing_running(const std::filesystem::path& directory) {
-  EXPECT_EQ(count_mounts(directory), 0);
+  EXPECT_EQ(count_mounts(directory, /*includes_guards=*/true), 0);
   EXPECT_TRUE(wait_until([&] { return count_processes(directory) == 0; }));
 }
 

@@ -83,10 +83,10 @@ TEST_F(InspectionCommandsTest, NamesStayTextInReportsAndLogs) {
                       kRawName, "--cache-directory", cluster.get_temporary_directory() / kRawName});
   });
   const absl::Cleanup unmount = [&] {
-    EXPECT_OK(fuse::detach_mount(mount_point));
+    EXPECT_OK(fuse::detach_mount(fuse::open_mount_point(mount_point), mount_point));
     expect_printable(mount.get().error_output);
   };
-  ASSERT_TRUE(wait_until([&] { return fuse::find_mount_type(mount_point).has_value(); }));
+  ASSERT_TRUE(wait_until([&] { return fuse::has_capfs_mount(mount_point); }));
 
   const fs::path file = fs::path(kRawName) / kRawName;
   const std::string escaped_path = fmt::format("/{0}/{0}", kEscapedName);

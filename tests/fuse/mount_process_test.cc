@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "fuse/control.h"
+#include "fuse/mount_point.h"
 #include "support/mount_fixture.h"
 
 namespace capfs {
@@ -27,7 +28,7 @@ class MountProcessTest : public MountTest {
     process->send_signal(SIGTERM);
     EXPECT_TRUE(process->wait_for_exit(60s));
     EXPECT_EQ(process->get_exit_status(), 0);
-    EXPECT_TRUE(std::filesystem::is_empty(mount_point));
+    EXPECT_FALSE(fuse::has_capfs_mount(mount_point));
   }
 
   std::string get_mount_error(const std::filesystem::path& path,

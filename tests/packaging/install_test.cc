@@ -84,6 +84,8 @@ TEST_F(InstallTest, MountHelperMountsAndItsUnmountCommits) {
   const std::string name = directory.get_path().filename();
   const std::string name_suffix = name.substr(name.rfind('-'));
   const absl::Cleanup remove_helper_files = [&] {
+    EXPECT_OK(run_program({"umount", mount_point}).check_success());
+    run_program({"chattr", "-i", mount_point});
     run_program({"sh", "-c",
                  R"(rm -f /run/capfs/*"$0"-mount-point.* /var/log/capfs/*"$0"-mount-point.*)",
                  name_suffix});
@@ -94,7 +96,7 @@ TEST_F(InstallTest, MountHelperMountsAndItsUnmountCommits) {
   ASSERT_OK(run_helper("write-back-delay=1h").check_success());
   EXPECT_TRUE(has_failed_with(run_helper(""), kMountFailureStatus, "already mounted"));
   write_text(mount_point / "file", "content");
-  ASSERT_OK(run_program({prefix / "sbin/umount.fuse.capfs", mount_point}).check_success());
+  ASSERT_OK(run_program({prefix / "sbin/umount.fuseblk.capfs", mount_point}).check_success());
   EXPECT_EQ(read_text(cluster.get_mount_path(0) / "file"), "content");
 
   // The cache directory is free at once.
@@ -118,7 +120,7 @@ TEST_F(InstallTest, MountHelperMountsAndItsUnmountCommits) {
   EXPECT_OK(run_helper("").check_success());
   EXPECT_EQ(read_text(mount_point / "file"), "content");
   EXPECT_OK(kill_daemon());
-  EXPECT_OK(run_program({prefix / "sbin/umount.fuse.capfs", mount_point}).check_success());
+  EXPECT_OK(run_program({prefix / "sbin/umount.fuseblk.capfs", mount_point}).check_success());
 }
 
 }  // namespace

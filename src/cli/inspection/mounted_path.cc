@@ -47,7 +47,7 @@ Result<std::optional<MountedPath>> find_mounted_path(const fs::path& path) {
   for (int link_count = 0; !names.empty() && link_count < kMaxSymbolicLinkCount;) {
     prefix /= names.front();
     names.pop_front();
-    if (fuse::find_mount_type(prefix) == fuse::kMountType) {
+    if (fuse::has_capfs_mount(prefix)) {
       MountedPath mounted;
       CAPFS_ASSIGN_OR_RETURN(mounted.base_id, get_mounted_inode_id(prefix));
       CAPFS_ASSIGN_OR_RETURN(mounted.path, normalize_path(join_names("/", names).native()));

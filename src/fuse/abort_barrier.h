@@ -1,0 +1,45 @@
+#pragma once
+
+#include "base/async.h"
+#include "client/client.h"
+#include "client/kernel_cache.h"
+#include "fuse/connection.h"
+
+namespace capfs::fuse {
+
+// Keeps the contract of `inner` after the connection was aborted, as by `umount -f`. The kernel
+// then refuses invalidations, but serves what it has cached until the attributes expire. So no
+// invalidation completes before that, and the client keeps its capabilities. Owned by the loop.
+class AbortBarrier final : public KernelCache {
+ public:
+  AbortBarrier(EventLoop& loop, const Connection& connection, KernelCache& inner)
+      : loop_(loop), connection_(connection), inner_(inner) {}
+
+  // Call it before the loop starts.
+  void set_client(Client* client) { client_ = client; }
+  // Call it after the loop has stopped, and before the client is destroyed.
+  void cancel_tasks() { tasks_.cancel_all(); }
+
+  Task<> invalidate_inode(InodeId inode_id, CapabilityBits lost_bits) override;
+  Task<> invalidate_shard(ShardId shard_id) override;
+  void invalidate_entries(ShardId shard_id) override { inner_.invalidate_entries(shard_id); }
+  void invalidate_attributes(InodeId inode_id) override { inner_.invalidate_attributes(inode_id); }
+  void set_lease_deadline(ShardId shard_id, TimePoint deadline) override;
+
+ private:
+  Task<> wait_if_aborted();
+  Task<> expire_caches();
+  Task<> commit_buffered_writes();
+
+  EventLoop& loop_;
+  const Connection& connection_;
+  KernelCache& inner_;
+  Client* client_ = nullptr;
+  TimePoint latest_deadline_;
+  bool has_started_expiry_ = false;
+  bool has_finished_expiry_ = false;
+  Condition expiry_finished_{loop_};
+  TaskScope tasks_;
+};
+
+}  // namespace capfs::fuse

@@ -1,0 +1,48 @@
+#include "fuse/kernel_features.h"
+
+#include <fmt/ranges.h>
+
+#include <array>
+#include <vector>
+
+namespace capfs::fuse {
+namespace {
+
+struct Feature {
+  uint64_t flag;
+  std::string_view name;
+};
+
+constexpr auto kRequiredFeatures = std::to_array<Feature>({
+    {FUSE_ASYNC_READ, "FUSE_ASYNC_READ"},
+    {FUSE_POSIX_LOCKS, "FUSE_POSIX_LOCKS"},
+    {FUSE_FLOCK_LOCKS, "FUSE_FLOCK_LOCKS"},
+    {FUSE_AUTO_INVAL_DATA, "FUSE_AUTO_INVAL_DATA"},
+    {FUSE_PARALLEL_DIROPS, "FUSE_PARALLEL_DIROPS"},
+    {uint64_t{1} << 35, "FUSE_HAS_EXPIRE_ONLY"},
+    {kDirectIoAllowMmapFlag, "FUSE_DIRECT_IO_ALLOW_MMAP"},
+    {kHasResendFlag, "FUSE_HAS_RESEND"},
+});
+
+}  // namespace
+
+Result<void> check_kernel_features(const fuse_init_in& offer) {
+  uint64_t flags = offer.flags;
+  if ((flags & FUSE_INIT_EXT) != 0) flags |= uint64_t{offer.flags2} << 32;
+  std::vector<std::string_view> missing_names;
+  for (const Feature& feature : kRequiredFeatures) {
+    if ((flags & feature.flag) == 0) missing_names.push_back(feature.name);
+  }
+  if (missing_names.empty()) return {};
+  return make_error(ErrorCode::kNotSupported,
+                    "the kernel (FUSE protocol {}.{}) lacks {}, so its caches could serve old "
+                    "data; a mount requires Linux 6.9 or later",
+                    offer.major, offer.minor, fmt::join(missing_names, ", "));
+}
+
+bool can_forward_syncfs(const fuse_init_in& offer) {
+  constexpr uint32_t kMinMinorVersion = 45;  // Linux 6.18. The feature has no flag.
+  return offer.minor >= kMinMinorVersion;
+}
+
+}  // namespace capfs::fuse

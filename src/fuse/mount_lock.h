@@ -1,0 +1,36 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <string>
+
+#include "base/file_descriptor.h"
+#include "base/units.h"
+
+namespace capfs::fuse {
+
+// A lock in the cache directory that a daemon shares with its watchdog. A new daemon ends its
+// predecessor's sessions at once, so the kernel must no longer serve what it cached under them.
+// The file begins with "INSTANCE_ID DEVICE_NUMBER" while those caches may be valid.
+class MountLock {
+ public:
+  // Waits until the previous holders have exited, or fails with kBusy after about `lease_duration`.
+  // If they have not invalidated the kernel's caches, it also waits until these have expired.
+  static Result<MountLock> acquire(const std::filesystem::path& cache_directory,
+                                   std::string instance_id, Duration lease_duration);
+
+  int get_descriptor() const { return file_.get(); }
+  // Call before the first reply that the kernel may cache.
+  Result<void> record_mount(dev_t device_number) const;
+  void record_invalidation() const;
+
+ private:
+  MountLock() = default;
+
+  std::filesystem::path path_;
+  std::string instance_id_;
+  FileDescriptor file_;
+};
+
+}  // namespace capfs::fuse

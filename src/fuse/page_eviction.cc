@@ -1,0 +1,88 @@
+#include "fuse/page_eviction.h"
+
+#include <absl/strings/numbers.h>
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/sysmacros.h>
+
+#include <fstream>
+#include <sstream>
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "base/units.h"
+
+namespace capfs::fuse {
+namespace {
+
+std::vector<int> list_numeric_names(const std::filesystem::path& directory) {
+  std::vector<int> numbers;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
+       entry.increment(error)) {
+    if (int number = 0; absl::SimpleAtoi(entry->path().filename().native(), &number)) {
+      numbers.push_back(number);
+    }
+  }
+  return numbers;
+}
+
+// MADV_PAGEOUT skips the pages in another core's LRU batch. POSIX_FADV_DONTNEED drains all batches
+// when it cannot evict a page, such as the mapped header of this program.
+void drain_lru_batches() {
+  const FileDescriptor program(open("/proc/self/exe", O_RDONLY | O_CLOEXEC));
+  posix_fadvise(program.get(), 0, 2 * kMiB, POSIX_FADV_DONTNEED);
+}
+
+void evict_mapped_pages(pid_t process_id, const FileDescriptor& process, dev_t device_number) {
+  const std::string expected_device =
+      fmt::format("{:02x}:{:02x}", major(device_number), minor(device_number));
+  std::ifstream mappings(fmt::format("/proc/{}/maps", process_id));
+  for (std::string line; std::getline(mappings, line);) {
+    uint64_t begin = 0;
+    uint64_t end = 0;
+    char separator = 0;
+    std::string skipped_field;
+    std::string device;
+    std::istringstream(line) >> std::hex >> begin >> separator >> end >> skipped_field >>
+        skipped_field >> device;
+    if (device != expected_device) continue;
+    // One call covers less than 2 GiB.
+    for (; begin < end; begin += kGiB) {
+      const std::array<uint64_t, 2> range{begin, std::min<uint64_t>(end - begin, kGiB)};
+      syscall(SYS_process_madvise, process.get(), range.data(), 1, MADV_PAGEOUT, 0);
+    }
+  }
+}
+
+void evict_open_files(pid_t process_id, const FileDescriptor& process, dev_t device_number) {
+  const auto is_on_device = [&](int directory, const std::string& path) {
+    struct statx status{};
+    return statx(directory, path.c_str(), AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &status) == 0 &&
+           makedev(status.stx_dev_major, status.stx_dev_minor) == device_number;
+  };
+  for (const int number : list_numeric_names(fmt::format("/proc/{}/fd", process_id))) {
+    if (!is_on_device(AT_FDCWD, fmt::format("/proc/{}/fd/{}", process_id, number))) continue;
+    const FileDescriptor file(static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), number, 0)));
+    if (is_on_device(file.get(), "")) posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+  }
+}
+
+}  // namespace
+
+void evict_cached_pages(dev_t device_number) {
+  std::error_code error;
+  // The identifiers in the /proc of another PID namespace would name the wrong processes.
+  if (std::filesystem::read_symlink("/proc/self", error) != std::to_string(getpid())) return;
+  drain_lru_batches();
+  for (const pid_t process_id : list_numeric_names("/proc")) {
+    const FileDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, process_id, 0)));
+    if (!process.is_open()) continue;
+    evict_mapped_pages(process_id, process, device_number);
+    evict_open_files(process_id, process, device_number);
+  }
+}
+
+}  // namespace capfs::fuse

@@ -1,0 +1,191 @@
+// What jobs observe when a mount ends, is aborted or is replaced, and what syncfs() saves before.
+
+#include <gmock/gmock.h>
+#include <sys/mount.h>
+
+#include <csignal>
+
+#include "fuse/mount_point.h"
+#include "fuse/stress_threads.h"
+#include "support/mount_fixture.h"
+
+namespace capfs {
+namespace {
+
+class MountLifeCycleTest : public MountTest {
+ public:
+  std::vector<std::string> get_cluster_options() const override {
+    return {"--lease=4s", "--write-back-delay=1h", "--settle-duration=0s"};
+  }
+
+  void SetUp() override {
+    if (geteuid() != 0) GTEST_SKIP() << "requires root";
+    MountTest::SetUp();
+  }
+
+  void wait_for_daemon_exit() {
+    ASSERT_TRUE(wait_until([&] { return !cluster.get_process_id("client-0"); }));
+  }
+
+  void unmount_client(int flags) { ASSERT_EQ(get_errno(umount2(mount_point.c_str(), flags)), 0); }
+
+  void kill_daemon_and_watchdog() {
+    const Result<Process> watchdog = find_watchdog();
+    ASSERT_OK(watchdog);
+    ASSERT_OK(cluster.pause_process("client-0"));
+    watchdog->send_signal(SIGKILL);
+    ASSERT_OK(cluster.kill_process("client-0"));
+  }
+
+  // Checks reads of pages that mount 0 cached before `abort_connection`.
+  void expect_no_old_bytes(const std::function<void()>& abort_connection) {
+    for (const char* name : {"file", "locked"})
+      write_file(get_path(1, name), std::string(kMiB, 'o'));
+    const FileDescriptor file = open_file(get_path(0), O_RDONLY);
+    const Mapping mapping(file, 1);
+    // The kernel cannot evict this page, so only the expiry of the attributes stops read().
+    const FileDescriptor locked_file = open_file(get_path(0, "locked"), O_RDONLY);
+    const Mapping locked_mapping(locked_file, 1);
+    ASSERT_EQ(get_errno(mlock(locked_mapping.get_address(), 1)), 0);
+    ASSERT_EQ(mapping.load(0, 1), "o");
+    ASSERT_EQ(send_file_at(file, kMiB - 1, 1), "o");
+    for (int index = 0; index < 2; ++index) ASSERT_EQ(read_at(locked_file, 0, 1), "o");
+
+    ASSERT_NO_FATAL_FAILURE(abort_connection());
+    for (const char* name : {"file", "locked"}) {
+      write_at(open_file(get_path(1, name), O_WRONLY), 0, std::string(kMiB, 'n'));
+    }
+    EXPECT_EQ(read_at(locked_file, 0, 1), tl::unexpected(ENOTCONN));
+    EXPECT_FALSE(send_file_at(file, kMiB - 1, 1));
+    EXPECT_EQ(mapping.load(0, 1), tl::unexpected(EFAULT));
+  }
+
+  const std::filesystem::path mount_point = cluster.get_mount_path(0);
+};
+
+TEST_F(MountLifeCycleTest, JobNeverReachesTheDirectoryBelowTheMount) {
+  ASSERT_EQ(get_errno(mkdir(get_path(1, "directory").c_str(), 0755)), 0);
+  StressThreads threads;
+  threads.add_thread([&] {
+    ASSERT_NE(get_errno(access(get_path(0, "directory").c_str(), F_OK)), ENOENT);
+    ASSERT_NE(get_errno(mkdir(get_path(0, "directory").c_str(), 0755)), 0);
+    std::this_thread::sleep_for(100us);
+  });
+  const std::vector<std::function<void()>> faults{
+      [&] { ASSERT_OK(cluster.terminate_process("client-0")); },
+      [&] { ASSERT_OK(cluster.kill_process("client-0")); },
+      [&] { find_watchdog().value().send_signal(SIGKILL); },
+      [&] { kill_daemon_and_watchdog(); },
+      [&] { unmount_client(MNT_DETACH); },
+  };
+  for (const auto& inject_fault : faults) {
+    inject_fault();
+    ASSERT_NO_FATAL_FAILURE(wait_for_daemon_exit());
+    // A request that is queued when the watchdog exits gets ECONNABORTED.
+    EXPECT_THAT(get_errno(open_file(get_path(0), O_WRONLY | O_CREAT).get()),
+                testing::AnyOf(ENOTCONN, ECONNABORTED));
+    ASSERT_OK(cluster.start_process("client-0"));
+  }
+}
+
+TEST_F(MountLifeCycleTest, OneMoreUnmountRemovesTheGuardAfterRestarts) {
+  ASSERT_OK(cluster.restart_process("client-0"));
+  ASSERT_OK(cluster.terminate_process("client-0"));
+  unmount_client(0);
+  EXPECT_EQ(get_errno(rmdir(mount_point.c_str())), 0);
+}
+
+TEST_F(MountLifeCycleTest, DetachedDaemonLeavesItsSuccessorMounted) {
+  write_file(get_path(1), "content");
+  const FileDescriptor old_root = open_file(mount_point, O_RDONLY);
+  unmount_client(MNT_DETACH);
+  const Result<Process> successor = spawn_mount(mount_point);
+  ASSERT_OK(successor);
+  EXPECT_OK(cluster.terminate_process("client-0"));
+  EXPECT_EQ(read_file(get_path(0)), "content");
+  successor->send_signal(SIGTERM);
+  EXPECT_TRUE(successor->wait_for_exit(60s));
+}
+
+TEST_F(MountLifeCycleTest, ForcedUnmountServesNoOldBytes) {
+  expect_no_old_bytes([&] { unmount_client(MNT_FORCE | MNT_DETACH); });
+}
+
+TEST_F(MountLifeCycleTest, ForcedUnmountOfStoppedDaemonServesNoOldBytes) {
+  expect_no_old_bytes([&] {
+    ASSERT_OK(cluster.pause_process("client-0"));
+    unmount_client(MNT_FORCE | MNT_DETACH);
+  });
+}
+
+TEST_F(MountLifeCycleTest, RestartAfterDeathOfDaemonAndWatchdogServesNoOldBytes) {
+  expect_no_old_bytes([&] {
+    kill_daemon_and_watchdog();
+    ASSERT_OK(cluster.start_process("client-0"));
+  });
+}
+
+TEST_F(MountLifeCycleTest, ForcedUnmountSavesBufferedWritesAndReportsLostStores) {
+  write_file(get_path(1, "mapped"), "old");
+  const Mapping mapping(open_file(get_path(0, "mapped"), O_RDWR), 3, PROT_READ | PROT_WRITE);
+  const FileDescriptor file = open_file(get_path(0), O_WRONLY | O_CREAT);
+  write_at(file, 0, "content");
+  ASSERT_TRUE(mapping.store(0, "new"));
+  unmount_client(MNT_FORCE | MNT_DETACH);
+  EXPECT_EQ(read_file(get_path(1, "mapped")), tl::unexpected(EIO));
+  EXPECT_EQ(read_file(get_path(1)), "content");
+}
+
+TEST_F(MountLifeCycleTest, SyncfsSavesOpenFilesNewFilesAndStores) {
+  constexpr int kFileCount = 100;
+  write_file(get_path(1, "mapped"), "old");
+  const Mapping mapping(open_file(get_path(0, "mapped"), O_RDWR), 3, PROT_READ | PROT_WRITE);
+  std::vector<FileDescriptor> files;
+  for (int index = 0; index < kFileCount; ++index) {
+    files.push_back(open_file(get_path(0, std::to_string(index)), O_WRONLY | O_CREAT));
+    write_at(files.back(), 0, "content");
+  }
+  ASSERT_TRUE(mapping.store(0, "new"));
+  ASSERT_EQ(get_errno(syncfs(files[0].get())), 0);
+  ASSERT_OK(cluster.restart_process("client-0"));
+  for (int index = 0; index < kFileCount; ++index) {
+    ASSERT_EQ(read_file(get_path(1, std::to_string(index))), "content") << "index=" << index;
+  }
+  // A later store to the mapping could have been lost.
+  ASSERT_OK(run_capfs({"recover", get_path(1, "mapped")}).check_success());
+  EXPECT_EQ(read_file(get_path(1, "mapped")), "new");
+}
+
+TEST_F(MountLifeCycleTest, SyncfsReportsLostWrite) {
+  const FileDescriptor file = open_file(get_path(0), O_WRONLY | O_CREAT);
+  write_at(file, 0, "content");
+  ASSERT_OK(cluster.pause_process("client-0"));
+  EXPECT_EQ(read_file(get_path(1)), tl::unexpected(EIO));
+  ASSERT_OK(cluster.resume_process("client-0"));
+  EXPECT_EQ(get_errno(syncfs(open_file(mount_point, O_RDONLY).get())), EIO);
+}
+
+TEST_F(MountLifeCycleTest, WritableMountWithoutSyncfsRequiresTheOption) {
+  const std::filesystem::path path = cluster.get_temporary_directory() / "mount";
+  // The daemon cannot create the node of its loop device.
+  const auto start_mount = [&](const std::string& option) {
+    return spawn_mount(
+        path, {"setpriv", "--bounding-set=-mknod", "sh", "-c", R"(exec "$0" "$@" )" + option});
+  };
+  const Result<Process> refused = start_mount("");
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().message, testing::HasSubstr("without FUSE_SYNCFS"));
+  write_file(get_path(1), "content");
+  for (const char* option : {"--read-only", "--allow-ineffective-syncfs"}) {
+    Result<Process> daemon = start_mount(option);
+    ASSERT_OK(daemon);
+    EXPECT_EQ(read_file(path / "file"), "content");
+    EXPECT_EQ(get_errno(umount2(path.c_str(), MNT_DETACH)), 0);
+    ASSERT_TRUE(daemon->wait_for_exit(60s));
+    EXPECT_EQ(daemon->get_exit_status(), 0);
+    EXPECT_TRUE(fuse::has_guard_mount(path));
+  }
+}
+
+}  // namespace
+}  // namespace capfs
