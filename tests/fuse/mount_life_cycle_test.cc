@@ -187,5 +187,32 @@ TEST_F(MountLifeCycleTest, WritableMountWithoutSyncfsRequiresTheOption) {
   }
 }
 
+TEST_F(MountLifeCycleTest, UnprivilegedMountLeavesItsDirectoryInaccessible) {
+  write_file(get_path(1), "content");
+  // The private /dev has the usual mode of /dev/fuse.
+  constexpr const char* kSetupScript = R"(cd "$0"
+    mkdir -p user/mount
+    cp "$1" user/capfs
+    find cluster -mindepth 1 -maxdepth 1 ! -name mnt ! -name state -exec cp -r {} user ';'
+    chown -R "$2" user
+    mount -t tmpfs none /dev
+    mknod -m 666 /dev/null c 1 3
+    mknod -m 666 /dev/fuse c 10 229
+    cd user
+    exec setpriv --reuid "$2" --regid "$2" --clear-groups sh -ec "$3")";
+  constexpr const char* kUserScript = R"(for signal in TERM KILL TERM; do
+      ./capfs mount mount --cluster cluster.toml --cache-directory cache --allow-ineffective-syncfs &
+      until cat mount/file 2>/dev/null; do kill -0 $!; sleep 0.05; done
+      kill -$signal $!
+      wait $! || true
+      if touch mount/local || ls mount; then exit 1; fi
+    done)";
+  const ProgramResult result =
+      run_program({"unshare", "--mount", "sh", "-ec", kSetupScript,
+                   cluster.get_temporary_directory(), get_capfs_path(), "65534", kUserScript});
+  EXPECT_OK(result.check_success());
+  EXPECT_EQ(result.output, "contentcontentcontent");
+}
+
 }  // namespace
 }  // namespace capfs
