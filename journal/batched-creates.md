@@ -22,7 +22,8 @@ The shard cannot know the names that a dead client had not sent.
 | The directory fails absent names and the end of its listing | Never silent, but `rm -r` and every tool that lists fail, also for the saved files |
 | The directory fails absent names, and has an unreadable marker file | Chosen. A copy fails at the marker, and `rm -r` works |
 
-Only the last was built. It still blocks new files in that directory until somebody removes the marker, which would be an outage for a
+Only the last was built; [recovery and retries](recovery-and-retries.md) later made absent names `ENOENT` again and kept the marker.
+It blocked new files in that directory until somebody removed the marker, which would be an outage for a
 directory that the farm shares. So the client batches only in a directory that it has just made, in a burst, and stops at `fsync` and
 `rename`. That gives up batching for the create-and-`fsync` workload on purpose: a program that syncs each file expects a usable
 directory after a crash.

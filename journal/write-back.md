@@ -47,7 +47,17 @@ the reply arrives, which orders concurrent writes before it.
 |---|---|
 | Drop the writes at the first `ENOSPC` | Makes an existing file incomplete because of a transient condition |
 | Keep them until there is space | A revoke never ends, so another client cannot even remove the file |
-| Keep them and fail `write()` and `fsync()`; report them as lost only for a revoke or a removed file | Chosen |
+| Keep them and fail `write()` and `fsync()`; report them as lost only for a revoke or a removed file | Released in 0.1.0, and wrong: with one of three servers full for 3 s, a `cat` on another machine destroyed a live writer's data |
+| Keep them, and let the holder refuse the revoke | Frees the waiters, but adds a transition that returns bits to the capability protocol and its model |
+| Keep them and the revoke, and tell the shard to fail the waiters | Chosen. No bit changes, so the safety argument is untouched |
+
+Waiting alone is not enough. A cleanup job would block at the first such file and never free the space, and the writer's own `rm` would queue
+behind a waiting reader. So waiters fail after at most 5 s, and while the writer waits it still answers `stat` and accepts a truncation.
+The simulator had accepted any loss after a full disk, which hid this fault. It now accepts that only for a removed file.
+
+A live client still reports a loss in three cases: its only copy on the cache disk is damaged; a segment must be compacted and every replica of
+one of its old chunks is gone; or the servers are full and the file is removed and closed on that client. Without the last, `rm` of the file that
+fills the cluster would free nothing. A reader that has the removed file open on another client then gets `EIO`.
 
 ## Findings of the history checker
 

@@ -216,11 +216,9 @@ Task<Result<AttributesResult>> NamespaceOperations::get_attributes(InodeId inode
       co_await inode->changed.wait();
       continue;
     }
-    // Only a directory without kList has kCache here.
-    if (inode->can_use(kCache) && !needs_directory_times) {
-      co_return AttributesResult{inode->get_attributes()};
-    }
+    // Only a directory without kList has kCache here. After the deadline, it asks for that bit.
     if (inode->can_use(kCache) && loop_.get_time() < inode->directory.contention_deadline) {
+      if (!needs_directory_times) co_return AttributesResult{inode->get_attributes()};
       // The query is not part of the request stream.
       co_await wait_for_batched_creates(inode);
       const auto attributes = co_await metadata_.read_directory_attributes(inode);

@@ -23,8 +23,9 @@ void reply_bytes(Request& request, const std::string& bytes, size_t buffer_size)
 HandlerTask ExtendedAttributeHandlers::get_value(Request* request, NodePointer node,
                                                  std::string name, size_t buffer_size) {
   CAPFS_CO_RETURN_IF_ERROR(validate_extended_attribute_name(name));
-  CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult result,
-                            co_await context_.client.get_attributes(node->inode_id));
+  CAPFS_CO_ASSIGN_OR_RETURN(
+      const AttributesResult result,
+      co_await context_.client.get_attributes(node->inode_id, /*needs_directory_times=*/false));
   if (const auto* attribute = find_extended_attribute(result.attributes, name)) {
     reply_bytes(*request, attribute->value(), buffer_size);
   } else {
@@ -35,8 +36,9 @@ HandlerTask ExtendedAttributeHandlers::get_value(Request* request, NodePointer n
 
 HandlerTask ExtendedAttributeHandlers::list_names(Request* request, NodePointer node,
                                                   size_t buffer_size) {
-  CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult result,
-                            co_await context_.client.get_attributes(node->inode_id));
+  CAPFS_CO_ASSIGN_OR_RETURN(
+      const AttributesResult result,
+      co_await context_.client.get_attributes(node->inode_id, /*needs_directory_times=*/false));
   std::string names;
   for (const proto::ExtendedAttribute& attribute : result.attributes.extended_attributes()) {
     if (request->get_header().uid == 0 || !attribute.name().starts_with("trusted.")) {

@@ -210,6 +210,18 @@ TEST_F(ContentTest, OnlyTruncationAndRecoveryClearIncompleteRanges) {
   EXPECT_TRUE(second.take_revokes().empty());
 }
 
+// A replica that replays the log of an earlier release must reach the state that the others have.
+TEST_F(ContentTest, EvictionInOldestFormatKeepsTheTimes) {
+  const proto::Attributes before = shard.get_inode(file_id).value();
+  proto::FileCommand::Step step;
+  step.mutable_end_session()->set_session_id(first.get_id());
+  shard.step_wall_clock(1h);
+  shard.apply_step(step, kOldestFormatVersion);
+  EXPECT_EQ(get_incomplete_ranges(), (Ranges{{0, kUnboundedEnd}}));
+  EXPECT_EQ(shard.get_inode(file_id)->modification_time().seconds(),
+            before.modification_time().seconds());
+}
+
 TEST_F(ContentTest, MergedIncompleteRangesStillCoverEveryLostByte) {
   constexpr uint64_t kLostRangeCount = 2 * kMaxIncompleteRanges;
   for (uint64_t index = 0; index < kLostRangeCount; ++index) {

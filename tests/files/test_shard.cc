@@ -99,9 +99,9 @@ proto::InodeReport find_subject(const proto::OperationReply& reply) {
   return {};
 }
 
-void TestShard::apply_step(const proto::FileCommand::Step& step) {
+void TestShard::apply_step(const proto::FileCommand::Step& step, uint32_t format_version) {
   proto::FileCommand command;
-  command.set_format_version(kFormatVersion);
+  command.set_format_version(format_version);
   *command.add_steps() = step;
   const std::string bytes = command.SerializeAsString();
   if (checks_each_command_) ASSERT_OK(reloaded_state_.load(reloaded_state_.save()));

@@ -73,7 +73,7 @@ class TestShard {
   // For large tests: checks only at the destruction, and does not reload the second replica.
   void defer_checks() { checks_each_command_ = false; }
 
-  void apply_step(const proto::FileCommand::Step& step);
+  void apply_step(const proto::FileCommand::Step& step, uint32_t format_version = kFormatVersion);
   TestSession& open_session();
   void evict(const TestSession& session);
   void step_wall_clock(Duration step) { wall_time_ns_ += step.count(); }

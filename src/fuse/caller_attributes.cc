@@ -1,0 +1,58 @@
+#include "fuse/caller_attributes.h"
+
+#include <sys/stat.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "base/async.h"
+
+namespace capfs::fuse {
+namespace {
+
+// NSpid has one ID for each PID namespace from that of /proc to that of this process.
+bool has_own_proc_file_system() {
+  std::ifstream status("/proc/self/status");
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with("NSpid:")) return std::ranges::count(line, '\t') == 1;
+  }
+  return false;
+}
+
+// The result is empty while the thread runs, and without CAP_SYS_ADMIN.
+std::string read_kernel_stack(std::string_view thread_name) {
+  std::ostringstream text;
+  text << std::ifstream(fmt::format("/proc/{}/stack", thread_name)).rdbuf();
+  return std::move(text).str();
+}
+
+bool can_read_kernel_stacks() {
+  static const bool kCanRead =
+      has_own_proc_file_system() && !read_kernel_stack("thread-self").empty();
+  return kCanRead;
+}
+
+}  // namespace
+
+bool is_permission_check(std::string_view kernel_stack) {
+  // A line is "[<0>] function+offset/size", and the next one has the caller.
+  const size_t line_end = kernel_stack.find('\n', kernel_stack.find("] fuse_do_getattr"));
+  const size_t caller = kernel_stack.find("] ", line_end);
+  return caller != std::string_view::npos && kernel_stack.substr(caller).starts_with("] fuse_perm");
+}
+
+Task<Result<AttributesResult>> get_caller_attributes(EventLoop* loop, Client* client,
+                                                     InodeId inode_id, uint32_t thread_id) {
+  if (thread_id == 0 || !can_read_kernel_stacks())
+    co_return co_await client->get_attributes(inode_id);
+  Result<AttributesResult> result =
+      co_await client->get_attributes(inode_id, /*needs_directory_times=*/false);
+  if (!result || result->cache_timeout > 0s || !S_ISDIR(result->attributes.mode()))
+    co_return result;
+  const bool needs_times = co_await run_offloaded(*loop, WorkKind::kCompute, [thread_id] {
+    return !is_permission_check(read_kernel_stack(std::to_string(thread_id)));
+  });
+  co_return co_await client->get_attributes(inode_id, needs_times);
+}
+
+}  // namespace capfs::fuse

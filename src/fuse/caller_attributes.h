@@ -1,0 +1,22 @@
+#pragma once
+
+// The kernel has one timeout for all attributes of a directory, so it can cache none while other
+// clients change the entries. Each path walk then sends a GETATTR that is identical to that of
+// stat(), but needs no times. See journal/directory-times.md.
+
+#include <string_view>
+
+#include "client/client.h"
+
+namespace capfs::fuse {
+
+// `kernel_stack` is the content of /proc/TID/stack. Returns true only if it shows that the thread
+// waits for the GETATTR of a permission check.
+bool is_permission_check(std::string_view kernel_stack);
+
+// Client::get_attributes() for the unanswered GETATTR of `thread_id`. It saves the round trip for a
+// directory's times if the daemon may read that thread's stack, and finds a permission check.
+Task<Result<AttributesResult>> get_caller_attributes(EventLoop* loop, Client* client,
+                                                     InodeId inode_id, uint32_t thread_id);
+
+}  // namespace capfs::fuse
