@@ -67,6 +67,8 @@ class StatusQuery {
     auto statistics =
         co_await call_replica<proto::GetShardStatisticsResponse, proto::GetShardStatisticsRequest>(
             shard_id, *shard.leader_index);
+    shard.is_leader_silent =
+        has_error(statistics, ErrorCode::kTimeout) || has_error(statistics, ErrorCode::kOverloaded);
     if (statistics) shard.statistics = std::move(*statistics);
     if (shard_id != kRootShardId) co_return;
     auto data = co_await call_replica<proto::GetDataStatusResponse, proto::GetDataStatusRequest>(

@@ -15,6 +15,7 @@ namespace capfs {
 struct ShardStatus : ShardSurvey {
   // Unset if no leader answered.
   std::optional<proto::GetShardStatisticsResponse> statistics;
+  bool is_leader_silent = false;  // The request for `statistics` got no answer.
 };
 
 struct ClusterStatus {

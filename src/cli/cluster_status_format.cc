@@ -39,6 +39,10 @@ std::string describe_restart_wait(const ClusterConfig& config, uint32_t server_i
 ReplicaSummary summarize_replica(const ClusterConfig& config, const ShardStatus& shard,
                                  uint32_t server_index) {
   const auto& replica = shard.replicas.at(server_index);
+  if (has_error(replica, ErrorCode::kTimeout)) {
+    return {"silent", "did not answer; it is overloaded, paused, disconnected or powered off"};
+  }
+  if (has_error(replica, ErrorCode::kOverloaded)) return {"overloaded", "is overloaded"};
   if (!replica) return {"unreachable", "is unreachable: " + replica.error().message};
   if (replica->role() == proto::REPLICA_ROLE_FAILED) {
     return {"failed", "has a storage error: " + replica->failure_message()};
@@ -62,6 +66,32 @@ ReplicaSummary summarize_replica(const ClusterConfig& config, const ShardStatus&
   return {"catching-up", "is catching up with the leader"};
 }
 
+// True if a replica that may be running has not reported its state.
+bool has_silent_replica(const ShardStatus& shard) {
+  return std::ranges::any_of(shard.replicas, [](const auto& entry) {
+    return has_error(entry.second, ErrorCode::kTimeout) ||
+           has_error(entry.second, ErrorCode::kOverloaded);
+  });
+}
+
+bool is_leader_unknown(const ShardStatus& shard) {
+  return !shard.leader_index && has_silent_replica(shard);
+}
+
+bool is_shard_unavailable(const ShardStatus& shard) {
+  return !shard.count_spare_voters() && !has_silent_replica(shard);
+}
+
+// True if only missing answers keep the cluster from counting as writable.
+bool is_writability_unknown(const ClusterStatus& status) {
+  const auto is_silent = [](const ShardStatus& shard) {
+    return is_leader_unknown(shard) || shard.is_leader_silent;
+  };
+  return !status.is_writable() && (!status.data || status.data->is_writable()) &&
+         std::ranges::none_of(status.shards, is_shard_unavailable) &&
+         std::ranges::any_of(status.shards, is_silent);
+}
+
 // Returns "Shard 3" or "Shards 0-5".
 std::string format_shard_subject(const std::vector<ShardId>& shard_ids) {
   return "S" + format_shard_ids(shard_ids).substr(1);
@@ -80,7 +110,11 @@ void add_shard_problems(const ClusterConfig& config, const std::vector<ShardStat
   for (ShardId shard_id = 0; shard_id < shards.size(); ++shard_id) {
     const ShardStatus& shard = shards[shard_id];
     bool has_problem = !shard.leader_index;
-    if (has_problem) leaderless_ids.push_back(shard_id);
+    if (is_leader_unknown(shard)) {
+      other_problems["the leader is unknown, because a server did not answer"].push_back(shard_id);
+    } else if (has_problem) {
+      leaderless_ids.push_back(shard_id);
+    }
     for (const auto& [index, replica] : shard.replicas) {
       const auto [state, text] = summarize_replica(config, shard, index);
       if (text.empty()) continue;
@@ -88,7 +122,9 @@ void add_shard_problems(const ClusterConfig& config, const std::vector<ShardStat
       replica_problems.try_emplace({index, state}, ReplicaProblem{.text = text})
           .first->second.shard_ids.push_back(shard_id);
     }
-    if (shard.leader_index && !shard.statistics) {
+    if (shard.is_leader_silent) {
+      other_problems["the leader did not answer"].push_back(shard_id);
+    } else if (shard.leader_index && !shard.statistics) {
       other_problems["the leader does not serve requests"].push_back(shard_id);
     } else if (!has_problem && !shard.get_leader().is_fully_replicated()) {
       other_problems["the membership is changing"].push_back(shard_id);
@@ -161,7 +197,8 @@ bool is_collection_paused(const std::vector<ShardStatus>& shards) {
 
 struct MetadataSummary {
   std::vector<ShardId> unanswered_shard_ids;
-  // The next four are sums over the other shards.
+  std::vector<ShardId> overloaded_shard_ids;
+  // The next four are sums over the shards that answered.
   uint64_t inode_count = 0;
   uint64_t allocated_bytes = 0;
   uint64_t waiting_request_count = 0;
@@ -180,6 +217,7 @@ MetadataSummary summarize_metadata(const std::vector<ShardStatus>& shards) {
       summary.unanswered_shard_ids.push_back(shard_id);
       continue;
     }
+    if (shard.statistics->is_overloaded()) summary.overloaded_shard_ids.push_back(shard_id);
     summary.inode_count += shard.statistics->inode_count();
     summary.allocated_bytes += shard.statistics->allocated_bytes();
     summary.waiting_request_count += shard.statistics->waiting_request_count();
@@ -196,8 +234,10 @@ std::string format_metadata_summary(const ClusterStatus& status, const MetadataS
   std::string text =
       fmt::format("\nMetadata: {} on {}.\n", format_count(status.shards.size(), "shard"),
                   format_count(server_indices.size(), "server"));
-  if (!summary.tolerated_failure_count) {
+  if (std::ranges::any_of(status.shards, is_shard_unavailable)) {
     text += "  A shard is unavailable: it has no leader with a majority of up-to-date replicas.\n";
+  } else if (!summary.tolerated_failure_count) {
+    text += "  A shard may be unavailable: too few of its servers answered.\n";
   } else if (*summary.tolerated_failure_count == 0) {
     text += "  One more server failure can make a shard unavailable.\n";
   } else {
@@ -292,7 +332,8 @@ Json convert_shard_to_json(const ClusterConfig& config, const ShardStatus& shard
     }
   }
   if (const auto& statistics = shard.statistics) {
-    json.update({{"session_count", statistics->session_count()},
+    json.update({{"is_overloaded", statistics->is_overloaded()},
+                 {"session_count", statistics->session_count()},
                  {"holder_count", statistics->holder_count()},
                  {"waiting_request_count", statistics->waiting_request_count()},
                  {"inode_count", statistics->inode_count()},
@@ -341,6 +382,9 @@ std::vector<std::string> ClusterStatus::list_problems() const {
 std::string ClusterStatus::format_text(bool is_verbose) const {
   const std::vector<std::string> problems = list_problems();
   std::string_view summary = is_writable() ? "degraded, but accepts writes" : "not writable";
+  if (is_writability_unknown(*this))
+    summary = "in an unknown state, because servers did not answer";
+  const MetadataSummary metadata = summarize_metadata(shards);
   if (problems.empty()) summary = "healthy";
   std::string text = fmt::format("The cluster {} is {}.\n", config.cluster_id, summary);
   for (size_t index = 0; index < problems.size(); ++index) {
@@ -352,7 +396,10 @@ std::string ClusterStatus::format_text(bool is_verbose) const {
   }
   if (is_collection_paused(shards))
     text += "No chunk is deleted until `capfs collection resume`.\n";
-  const MetadataSummary metadata = summarize_metadata(shards);
+  if (const auto& shard_ids = metadata.overloaded_shard_ids; !shard_ids.empty()) {
+    text += fmt::format("{} {} overloaded, so requests wait; see `capfs top`.\n",
+                        format_shard_subject(shard_ids), shard_ids.size() == 1 ? "is" : "are");
+  }
   if (metadata.incomplete_file_count > 0) {
     text += fmt::format(
         "Incomplete files: {}{}. They lost buffered writes; replace them or run `capfs recover`.\n",

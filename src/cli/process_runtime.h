@@ -79,6 +79,8 @@ class ProcessRuntime {
     return credentials_;
   }
   Metrics& get_metrics() { return metrics_; }
+  // Blocks as NetworkThreads::resolve_hosts() does.
+  void resolve_metadata_hosts() { network_threads_->resolve_hosts(config_.metadata_servers); }
 
   // Adds a loop that is not running yet, and that lives until remove_loop(). `name` is the name
   // of its thread.

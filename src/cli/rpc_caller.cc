@@ -24,6 +24,7 @@ RpcCaller::RpcCaller(std::unique_ptr<ProcessRuntime> runtime, NetworkLoop& netwo
       loop_(*network.loop),
       transport_(*network.transport),
       endpoint_(loop_, transport_) {
+  runtime_->resolve_metadata_hosts();
   runtime_->start_loops();
 }
 

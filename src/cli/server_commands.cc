@@ -91,6 +91,7 @@ Result<void> run_metadata_server(const ServerOptions& options) {
   ReplicaSupervisor supervisor(loop, *transport, *process.disk, runtime.get_config(), options.name,
                                launcher);
   const absl::Cleanup loop_stopper = [&] { runtime.stop_loops(); };
+  runtime.resolve_metadata_hosts();
   runtime.start_loops();
   CAPFS_RETURN_IF_ERROR(run_task_and_wait(loop, supervisor.start()));
   serve_until_termination(options, supervisor.get_address());

@@ -23,13 +23,15 @@ void ConnectionPool::remove_connection(const std::string& host, ConnectionId con
   --size_;
 }
 
+size_t ConnectionPool::count_connections(const std::string& host) const {
+  const auto entry = connections_.find(host);
+  return entry == connections_.end() ? 0 : entry->second.size();
+}
+
 std::optional<ConnectionId> ConnectionPool::select_displaced(const std::string& new_host) const {
   if (hosts_by_count_.empty()) return std::nullopt;
   const auto& [largest_count, largest_host] = *hosts_by_count_.rbegin();
-  const auto entry = connections_.find(new_host);
-  if (largest_count < (entry == connections_.end() ? 0 : entry->second.size()) + 2) {
-    return std::nullopt;
-  }
+  if (largest_count < count_connections(new_host) + 2) return std::nullopt;
   return *connections_.at(largest_host).rbegin();
 }
 

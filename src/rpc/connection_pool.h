@@ -17,6 +17,7 @@ class ConnectionPool {
   // Has no effect if the connection is not in the pool.
   void remove_connection(const std::string& host, ConnectionId connection_id);
   size_t size() const { return size_; }
+  size_t count_connections(const std::string& host) const;
 
   // Returns the newest connection of the host that has the most, if that host would still have no
   // fewer than `new_host` after an exchange.

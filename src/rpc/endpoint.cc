@@ -10,12 +10,17 @@
 #include <set>
 
 #include "base/check.h"
+#include "rpc/frame_codec.h"
+#include "rpc/memory_budget.h"
 
 namespace capfs {
 namespace {
 
 // Charged for each request in addition to its bytes, so that empty requests are bounded too.
 constexpr size_t kRequestOverheadBytes = 512;
+// A larger reply is discarded if it must wait while its host's memory budget is exhausted.
+constexpr size_t kMaxUnchargedReplyBytes = kKiB;
+constexpr Duration kBackoffFailureDelay = 1ms;
 constexpr Duration kProbeTimeout = 3s;
 // Before its first frame, a connection may be waiting for its handshake at a busy server.
 constexpr Duration kFirstProbeTimeout = 20s;
@@ -41,6 +46,7 @@ struct RpcEndpoint::IncomingCall {
   Envelope envelope;
   Buffer body;
   RequestContext context;
+  std::shared_ptr<const MemoryCharge> charge{};
 };
 
 // Shared with suspended calls and handlers, which may outlive the connection.
@@ -69,6 +75,7 @@ struct RpcEndpoint::Connection {
   }
 
   ConnectionId id = 0;
+  TimePoint connect_time;
   std::optional<std::pair<Address, uint32_t>> outgoing_key;
   std::optional<PeerIdentity> peer;  // Set by the first frame, like `refusal`.
   std::optional<Error> refusal;
@@ -105,7 +112,11 @@ Task<Result<Buffer>> RpcEndpoint::call_untyped(Address address,
                                                const google::protobuf::MessageLite* request,
                                                google::protobuf::MessageLite* response,
                                                CallOptions options) {
-  const ConnectionPointer connection = open_connection(address, options.connection_index);
+  const Result<ConnectionPointer> opened = open_connection(address, options.connection_index);
+  // Like a refused connection, the failure takes time, so that no retry loop spins.
+  if (!opened) co_await sleep_for(loop_, kBackoffFailureDelay);
+  CAPFS_CO_RETURN_IF_ERROR(opened);
+  const ConnectionPointer& connection = *opened;
   const uint64_t call_id = next_call_id_++;
   CAPFS_CO_RETURN_IF_ERROR(transport_.send(
       connection->id,
@@ -133,8 +144,9 @@ Task<Result<Buffer>> RpcEndpoint::call_untyped(Address address,
 
 bool RpcEndpoint::send(const Address& address, const google::protobuf::MessageLite& message,
                        CallOptions options) {
-  const ConnectionId connection_id = open_connection(address, options.connection_index)->id;
-  return send_message(connection_id, address.channel, message, std::move(options));
+  const auto connection = open_connection(address, options.connection_index);
+  return connection &&
+         send_message((*connection)->id, address.channel, message, std::move(options));
 }
 
 bool RpcEndpoint::send(ConnectionId connection_id, const google::protobuf::MessageLite& message,
@@ -169,7 +181,9 @@ void RpcEndpoint::prepare_connection(const Address& address) {
       entry->second->used_channels.contains(address.channel)) {
     return;
   }
-  send_control_frame(open_connection(address, 0)->id, EnvelopeKind::kPing,
+  const auto connection = open_connection(address, 0);
+  if (!connection) return;
+  send_control_frame((*connection)->id, EnvelopeKind::kPing,
                      {.priority = Priority::kDeferred, .channel = address.channel});
 }
 
@@ -244,14 +258,17 @@ void RpcEndpoint::handle_frame(ConnectionId connection_id, const PeerIdentity& p
   }
   const ConnectionPointer connection = add_connection(connection_id);
   if (!admit_frame(*connection, peer, *envelope)) return;
-  ++connection->received_frame_count;
+  if (connection->received_frame_count++ == 0 && connection->outgoing_key) {
+    reconnect_backoff_.record_success(connection->outgoing_key->first);
+  }
   Buffer body = frame.header.slice(kEnvelopeSize, frame.header.size() - kEnvelopeSize);
 
   switch (envelope->kind) {
     case EnvelopeKind::kRequest: {
       IncomingCall call{*envelope,
                         std::move(body),
-                        {connection_id, peer, std::move(frame.payload), envelope->channel}};
+                        {connection_id, peer, std::move(frame.payload), envelope->channel},
+                        std::move(frame.charge)};
       connection->request_bytes += call.get_charged_bytes();
       connection->get_queue(envelope->priority).queued_calls.push_back(std::move(call));
       start_queued_calls(connection, envelope->priority);
@@ -292,6 +309,10 @@ void RpcEndpoint::handle_close(ConnectionId connection_id, const Error& error) {
   connection.mark_closed(error);
   if (!connection.outgoing_key) return;
   outgoing_connections_.erase(*connection.outgoing_key);
+  if (connection.received_frame_count == 0) {
+    reconnect_backoff_.record_failure(connection.outgoing_key->first, connection.connect_time,
+                                      error);
+  }
   for (const ChannelId channel : connection.used_channels) {
     report_disconnect(connection.outgoing_key->first, channel);
   }
@@ -337,13 +358,15 @@ Result<std::shared_ptr<const RpcEndpoint::Method>> RpcEndpoint::find_method(
   return entry->second;
 }
 
-RpcEndpoint::ConnectionPointer RpcEndpoint::open_connection(const Address& address,
-                                                            uint32_t connection_index) {
-  const auto [entry, is_new] =
-      outgoing_connections_.try_emplace({address.get_socket_address(), connection_index});
-  if (is_new) {
-    entry->second = add_connection(transport_.connect(entry->first.first));
-    entry->second->outgoing_key = entry->first;
+Result<RpcEndpoint::ConnectionPointer> RpcEndpoint::open_connection(const Address& address,
+                                                                    uint32_t connection_index) {
+  const std::pair key(address.get_socket_address(), connection_index);
+  auto entry = outgoing_connections_.find(key);
+  if (entry == outgoing_connections_.end()) {
+    CAPFS_RETURN_IF_ERROR(reconnect_backoff_.check_attempt(key.first));
+    entry = outgoing_connections_.emplace(key, add_connection(transport_.connect(key.first))).first;
+    entry->second->outgoing_key = key;
+    entry->second->connect_time = loop_.get_time();
   }
   entry->second->used_channels.insert(address.channel);
   return entry->second;
@@ -412,7 +435,7 @@ void RpcEndpoint::start_queued_calls(const ConnectionPointer& connection, Priori
 Task<> RpcEndpoint::serve_call(ConnectionPointer connection, IncomingCall call) {
   const size_t charged_bytes = call.get_charged_bytes();
   const auto method = find_method(call.envelope, call.context.peer);
-  send_reply(connection, call.envelope,
+  send_reply(connection, call,
              method
                  ? co_await (*method)->call_handler(std::move(call.context), std::move(call.body))
                  : tl::unexpected(method.error()));
@@ -421,26 +444,37 @@ Task<> RpcEndpoint::serve_call(ConnectionPointer connection, IncomingCall call) 
   start_queued_calls(connection, call.envelope.priority);
 }
 
-void RpcEndpoint::send_reply(const ConnectionPointer& connection, Envelope envelope,
+void RpcEndpoint::send_reply(const ConnectionPointer& connection, const IncomingCall& call,
                              Result<Frame> reply) {
   if (connection->is_closed) return;
   if (reply) {
     const Result<void> size_check = check_frame_size(reply->header.size(), reply->payload.size());
     if (!size_check) reply = tl::unexpected(size_check.error());
   }
+  Envelope envelope = call.envelope;
   envelope.kind = EnvelopeKind::kReply;
   Frame frame =
       reply ? Frame{write_envelope(envelope, std::move(reply->header)), std::move(reply->payload)}
             : make_error_reply(envelope, reply.error());
 
   std::deque<Frame>& unsent_replies = connection->get_queue(envelope.priority).unsent_replies;
-  if (!unsent_replies.empty()) {
-    unsent_replies.push_back(std::move(frame));
-  } else if (has_error(transport_.send(connection->id, frame, envelope.priority),
-                       ErrorCode::kOverloaded)) {
-    unsent_replies.push_back(std::move(frame));
-    background_tasks_.spawn(retry_replies(connection, envelope.priority));
+  const bool is_first = unsent_replies.empty();
+  if (is_first && !has_error(transport_.send(connection->id, frame, envelope.priority),
+                             ErrorCode::kOverloaded)) {
+    return;
   }
+  if (const size_t size = get_frame_footprint(frame);
+      call.charge && size > kMaxUnchargedReplyBytes) {
+    if (call.charge->get_account()->can_charge(size)) {
+      frame.charge = std::make_shared<MemoryCharge>(call.charge->get_account(), size);
+    } else {
+      frame = make_error_reply(
+          envelope, {ErrorCode::kOverloaded, "the caller's host has too many unread replies"});
+    }
+  }
+  if (!frame.charge) frame.charge = call.charge;
+  unsent_replies.push_back(std::move(frame));
+  if (is_first) background_tasks_.spawn(retry_replies(connection, envelope.priority));
 }
 
 // Polls, because a full send queue holds more bytes than a link sends in kMinReplyRetryDelay.

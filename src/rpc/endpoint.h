@@ -11,6 +11,7 @@
 
 #include "base/async.h"
 #include "rpc/envelope.h"
+#include "rpc/reconnect_backoff.h"
 #include "rpc/transport.h"
 
 namespace capfs {
@@ -168,7 +169,7 @@ class RpcEndpoint : private TransportHandler {
   void add_method(std::string type_name, Method method);
   Result<std::shared_ptr<const Method>> find_method(const Envelope& envelope,
                                                     const PeerIdentity& peer) const;
-  ConnectionPointer open_connection(const Address& address, uint32_t connection_index);
+  Result<ConnectionPointer> open_connection(const Address& address, uint32_t connection_index);
   ConnectionPointer add_connection(ConnectionId connection_id);
   bool admit_frame(Connection& connection, const PeerIdentity& peer, const Envelope& envelope);
   Task<> close_refused_connection(ConnectionId connection_id, Error refusal);
@@ -182,13 +183,15 @@ class RpcEndpoint : private TransportHandler {
   void deliver_message(const IncomingCall& message) const;
   void start_queued_calls(const ConnectionPointer& connection, Priority priority);
   Task<> serve_call(ConnectionPointer connection, IncomingCall call);
-  void send_reply(const ConnectionPointer& connection, Envelope envelope, Result<Frame> reply);
+  void send_reply(const ConnectionPointer& connection, const IncomingCall& call,
+                  Result<Frame> reply);
   Task<> retry_replies(ConnectionPointer connection, Priority priority);
   void update_receiving(Connection& connection);
 
   EventLoop& loop_;
   Transport& transport_;
   RpcLimits limits_;
+  ReconnectBackoff reconnect_backoff_{loop_};
   ChannelId listen_channel_ = 0;
   uint64_t next_call_id_ = 1;
   std::map<uint32_t, std::shared_ptr<const Method>> methods_;

@@ -14,7 +14,7 @@
 #include <thread>
 
 #include "base/config_file.h"
-#include "rpc/network_threads.h"
+#include "base/thread_pool.h"
 #include "rpc/tcp_listener.h"
 
 namespace capfs {
@@ -160,17 +160,17 @@ class HttpServer::Implementation {
   explicit Implementation(Site site) : site_(std::move(site)) {}
   Implementation(const Implementation&) = delete;
   Implementation& operator=(const Implementation&) = delete;
-  ~Implementation() { network_.io_context.stop(); }
+  ~Implementation() { context_.stop(); }
 
   // Returns the bound port.
   Result<uint16_t> start_listening(const Address& address) {
     CAPFS_ASSIGN_OR_RETURN(
-        listener_, TcpListener::open(network_, address, [this](FileDescriptor socket, const auto&) {
+        listener_, TcpListener::open(context_, address, [this](FileDescriptor socket, const auto&) {
           add_connection(std::move(socket));
         }));
     thread_ = std::jthread([this] {
       set_thread_name("http");
-      network_.io_context.run();
+      context_.run();
     });
     return listener_->get_port();
   }
@@ -182,14 +182,13 @@ class HttpServer::Implementation {
       connections_.front().lock()->close_socket();
       connections_.pop_front();
     }
-    const auto connection =
-        std::make_shared<Connection>(site_, network_.io_context, std::move(socket));
+    const auto connection = std::make_shared<Connection>(site_, context_, std::move(socket));
     connections_.push_back(connection);
     connection->read_request();
   }
 
   Site site_;
-  NetworkContext network_;
+  asio::io_context context_{/*concurrency_hint=*/1};
   std::deque<std::weak_ptr<Connection>> connections_;  // Oldest first.
   std::unique_ptr<TcpListener> listener_;
   std::jthread thread_;

@@ -1,27 +1,40 @@
 #include "rpc/network_threads.h"
 
-#include <sys/resource.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <boost/asio/executor_work_guard.hpp>
+#include <future>
 
 #include "base/system_event_loop.h"
 
 namespace capfs {
+namespace {
 
-void NetworkContext::offload_handshake(bool is_incoming, Callback job) {
-  constexpr int kHandshakeNiceness = 10;
-  (is_incoming ? incoming_handshake_pool : outgoing_handshake_pool)
-      ->submit([job = std::move(job)]() mutable {
-        setpriority(PRIO_PROCESS, gettid(), kHandshakeNiceness);
-        job();
-      });
-}
+constexpr int kWorkerHandshakeNiceness = 10;
+constexpr size_t kReservedThreadCount = 2;
+
+}  // namespace
+
+HandshakeQueues::HandshakeQueues(size_t thread_count)
+    : queues_{{{"connect", thread_count, kWorkerHandshakeNiceness},
+               {"accept", thread_count, kWorkerHandshakeNiceness},
+               {"connect-server", kReservedThreadCount, 0},
+               {"accept-server", kReservedThreadCount, 0}}} {}
 
 NetworkThreads::NetworkThreads(size_t thread_count)
     : implementation_(std::make_unique<Implementation>(
           thread_count > 0 ? thread_count : std::min(count_usable_cores(), 8U))) {}
+
+void NetworkThreads::resolve_hosts(const std::vector<ServerConfig>& servers) {
+  std::vector<std::future<void>> lookups;
+  for (const ServerConfig& server : servers) {
+    std::promise<void> promise;
+    lookups.push_back(promise.get_future());
+    implementation_->get_resolver().resolve_host(
+        server.address.host,
+        [promise = std::move(promise)](const ResolvedHost&) mutable { promise.set_value(); });
+  }
+  for (const std::future<void>& lookup : lookups) lookup.wait();
+}
 
 NetworkThreads::~NetworkThreads() = default;
 
@@ -41,9 +54,7 @@ NetworkThreads::Implementation::~Implementation() {
 NetworkContext& NetworkThreads::Implementation::select_context() {
   const std::lock_guard lock(mutex_);
   if (workers_.size() < thread_count_) {
-    const auto context = std::make_shared<NetworkContext>();
-    context->incoming_handshake_pool = &incoming_handshake_pool_;
-    context->outgoing_handshake_pool = &outgoing_handshake_pool_;
+    const auto context = std::make_shared<NetworkContext>(handshake_queues_, resolver_);
     workers_.push_back({context, std::thread([context] {
                           set_thread_name("network");
                           SystemEventLoop::adopt_compute_work_on_this_thread();

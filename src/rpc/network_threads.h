@@ -2,6 +2,7 @@
 
 // The inside of NetworkThreads. Private to the rpc layer, because it includes Asio.
 
+#include <array>
 #include <boost/asio/io_context.hpp>
 #include <memory>
 #include <mutex>
@@ -9,38 +10,47 @@
 #include <thread>
 #include <vector>
 
-#include "base/thread_pool.h"
+#include "rpc/handshake_queue.h"
+#include "rpc/host_resolver.h"
 #include "rpc/tls_transport.h"
 
 namespace capfs {
 
+// Workers' handshakes run on threads of lower priority, so that a burst of them does not delay the
+// established connections. Those of servers and administrators have reserved threads.
+class HandshakeQueues {
+ public:
+  explicit HandshakeQueues(size_t thread_count);
+
+  HandshakeQueue& select_queue(bool is_incoming, bool is_reserved) {
+    return queues_.at((is_reserved ? 2 : 0) + (is_incoming ? 1 : 0));
+  }
+
+ private:
+  std::array<HandshakeQueue, 4> queues_;
+};
+
 // What the connections of one thread share. A handler leaves nothing in the buffers, so an idle
 // connection needs none of its own.
 struct NetworkContext {
-  // Runs `job` on a thread of lower priority, so that a burst of handshakes does not delay the
-  // established connections. See journal/connection-storms.md.
-  // Outgoing handshakes have their own threads: a new leader's must not queue behind its clients'.
-  void offload_handshake(bool is_incoming, Callback job);
-
-  ThreadPool* incoming_handshake_pool = nullptr;
-  ThreadPool* outgoing_handshake_pool = nullptr;
-  std::string input_buffer;
-  std::string output_buffer;
+  HandshakeQueues& handshake_queues;
+  HostResolver& resolver;
+  std::string input_buffer{};
+  std::string output_buffer{};
   boost::asio::io_context io_context{/*concurrency_hint=*/1};
 };
 
 class NetworkThreads::Implementation {
  public:
   explicit Implementation(size_t thread_count)
-      : thread_count_(thread_count),
-        incoming_handshake_pool_("accept", thread_count),
-        outgoing_handshake_pool_("connect", thread_count) {}
+      : thread_count_(thread_count), handshake_queues_(thread_count) {}
   Implementation(const Implementation&) = delete;
   Implementation& operator=(const Implementation&) = delete;
   ~Implementation();
 
   // Returns the contexts in rotation. Thread-safe.
   NetworkContext& select_context();
+  HostResolver& get_resolver() { return resolver_; }
 
  private:
   struct Worker {
@@ -53,8 +63,8 @@ class NetworkThreads::Implementation {
   std::vector<Worker> workers_;
   size_t selection_count_ = 0;
   // Their jobs use the contexts.
-  ThreadPool incoming_handshake_pool_;
-  ThreadPool outgoing_handshake_pool_;
+  HandshakeQueues handshake_queues_;
+  HostResolver resolver_;
 };
 
 }  // namespace capfs

@@ -3,12 +3,11 @@
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
+#include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
-
-#include "rpc/network_threads.h"
 
 namespace capfs {
 namespace {
@@ -82,21 +81,20 @@ class TcpListener::Acceptor : public std::enable_shared_from_this<Acceptor> {
   AcceptHandler handler_;
 };
 
-Result<std::unique_ptr<TcpListener>> TcpListener::open(NetworkContext& network,
+Result<std::unique_ptr<TcpListener>> TcpListener::open(asio::io_context& context,
                                                        const Address& address,
                                                        AcceptHandler handler) {
   const std::string operation = "listen on " + address.format();
   error_code error;
-  const auto results = tcp::resolver(network.io_context)
-                           .resolve(address.host, std::to_string(address.port),
-                                    tcp::resolver::numeric_service | tcp::resolver::passive, error);
+  const auto results = tcp::resolver(context).resolve(
+      address.host, std::to_string(address.port),
+      tcp::resolver::numeric_service | tcp::resolver::passive, error);
   Result<FileDescriptor> socket =
       make_error(ErrorCode::kInvalidArgument, "{}: {}", operation, error.message());
   for (tcp::endpoint endpoint : results) {
     socket = open_listening_socket(endpoint, operation);
     if (!socket) continue;
-    auto acceptor =
-        std::make_shared<Acceptor>(network.io_context, std::move(*socket), std::move(handler));
+    auto acceptor = std::make_shared<Acceptor>(context, std::move(*socket), std::move(handler));
     acceptor->start();
     return std::unique_ptr<TcpListener>(new TcpListener(std::move(acceptor), endpoint.port()));
   }

@@ -6,19 +6,21 @@
 #include "base/cluster_config.h"
 #include "base/file_descriptor.h"
 
+namespace boost::asio {
+class io_context;
+}
+
 namespace capfs {
 
-struct NetworkContext;
-
-// Accepts TCP connections on the thread of a NetworkContext, which must outlive it.
+// Accepts TCP connections on the thread of an io_context, which must outlive it.
 class TcpListener {
  public:
   // Receives a non-blocking socket. May still be called shortly after the listener is destroyed.
   using AcceptHandler = std::function<void(FileDescriptor socket, const Address& peer_address)>;
 
   // Binds to the first usable address of `address.host`. Blocks while it resolves that name.
-  static Result<std::unique_ptr<TcpListener>> open(NetworkContext& network, const Address& address,
-                                                   AcceptHandler handler);
+  static Result<std::unique_ptr<TcpListener>> open(boost::asio::io_context& context,
+                                                   const Address& address, AcceptHandler handler);
   TcpListener(const TcpListener&) = delete;
   TcpListener& operator=(const TcpListener&) = delete;
   // The port is free when it returns.

@@ -19,6 +19,9 @@ constexpr auto kSocketOptions = std::to_array<SocketOption>({
     {IPPROTO_TCP, TCP_NODELAY, 1},
     // The ephemeral port of a connection may be the port of a server that is about to restart.
     {SOL_SOCKET, SO_REUSEADDR, 1},
+    // Keeps waiting frames in the send queue, where a kHigh frame can overtake them.
+    {IPPROTO_TCP, TCP_NOTSENT_LOWAT, 512 * kKiB},
+    // Only after silence, so never on a connection that carries renewals.
     {SOL_SOCKET, SO_KEEPALIVE, 1},
     {IPPROTO_TCP, TCP_KEEPIDLE, 10s / 1s},
     {IPPROTO_TCP, TCP_KEEPINTVL, 3s / 1s},
@@ -33,11 +36,11 @@ Result<void> set_socket_option(int descriptor, const SocketOption& option) {
 
 }  // namespace
 
-Result<void> configure_socket(int descriptor, int max_unsent_bytes) {
+Result<void> configure_socket(int descriptor) {
   for (const SocketOption& option : kSocketOptions) {
     CAPFS_RETURN_IF_ERROR(set_socket_option(descriptor, option));
   }
-  return set_socket_option(descriptor, {IPPROTO_TCP, TCP_NOTSENT_LOWAT, max_unsent_bytes});
+  return {};
 }
 
 void set_receive_threshold(int descriptor, int byte_count) {
@@ -51,11 +54,12 @@ int take_socket_error(int descriptor) {
   return error_number;
 }
 
-Duration get_time_since_last_input(int descriptor) {
-  tcp_info info{};
-  socklen_t size = sizeof(info);
-  getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return info.tcpi_last_data_recv * 1ms;
+Result<std::string_view> receive_bytes(int descriptor, std::span<char> buffer) {
+  const ssize_t size = recv(descriptor, buffer.data(), buffer.size(), 0);
+  if (size > 0) return std::string_view(buffer.data(), size);
+  if (size == 0) return make_error(ErrorCode::kUnavailable, "closed by the peer");
+  if (errno == EAGAIN || errno == EINTR) return std::string_view();
+  return make_system_error(errno, "receive");
 }
 
 Result<size_t> send_bytes(int descriptor, std::string_view bytes) {

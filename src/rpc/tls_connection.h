@@ -4,12 +4,20 @@
 #include <vector>
 
 #include "base/file_descriptor.h"
+#include "rpc/memory_budget.h"
 #include "rpc/openssl.h"
 #include "rpc/tls_transport.h"
 
 namespace capfs {
 
 struct NetworkContext;
+
+struct HostMemoryBudgets {
+  explicit HostMemoryBudgets(size_t max_bytes) : received{max_bytes}, sent{max_bytes} {}
+
+  HostMemoryBudget received;
+  HostMemoryBudget sent;
+};
 
 // Receives the events of connections, on their network threads.
 class TlsConnectionObserver {
@@ -30,16 +38,18 @@ class TlsConnection {
   struct Parameters {
     ConnectionId connection_id;
     NetworkContext& network;
-    SSL_CTX& tls_context;
+    std::shared_ptr<SSL_CTX> tls_context;
+    Role own_role;
     const TlsTransportOptions& options;
     std::shared_ptr<TlsConnectionObserver> observer;
   };
 
   static std::shared_ptr<TlsConnection> connect(const Parameters& parameters,
                                                 const Address& address);
-  // `socket` is non-blocking and connected to `peer_address`.
+  // `socket` is non-blocking and connected to `peer_address`, whose host has `budgets`.
   static std::shared_ptr<TlsConnection> accept(const Parameters& parameters, FileDescriptor socket,
-                                               const Address& peer_address);
+                                               const Address& peer_address,
+                                               std::shared_ptr<HostMemoryBudgets> budgets);
 
   virtual ~TlsConnection() = default;
 

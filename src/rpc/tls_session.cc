@@ -4,6 +4,7 @@
 #include <openssl/x509v3.h>
 
 #include "base/check.h"
+#include "rpc/tls_library.h"
 
 namespace capfs {
 namespace {
@@ -42,11 +43,13 @@ Result<SslContextPointer> create_tls_context(const Credentials& credentials) {
   CAPFS_ASSIGN_OR_RETURN(const auto key, parse_private_key(credentials.private_key));
   // OpenSSL parses extensions at their first use. Do it before the network threads share them.
   X509_check_purpose(authority.get(), /*id=*/-1, /*ca=*/0);
-  SslContextPointer pointer(SSL_CTX_new(TLS_method()));
+  SslContextPointer pointer(SSL_CTX_new_ex(get_tls_library(), nullptr, TLS_method()));
   SSL_CTX* context = pointer.get();
   const bool is_configured =
       context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
       SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 &&
+      SSL_CTX_set1_groups_list(context, "X25519") == 1 &&
+      SSL_CTX_set1_sigalgs_list(context, "ECDSA+SHA256") == 1 &&
       X509_STORE_add_cert(SSL_CTX_get_cert_store(context), authority.get()) == 1 &&
       SSL_CTX_use_certificate(context, certificate.get()) == 1 &&
       SSL_CTX_use_PrivateKey(context, key.get()) == 1 && SSL_CTX_check_private_key(context) == 1 &&
@@ -77,6 +80,14 @@ TlsSession::TlsSession(SSL_CTX& context, TlsSide side, std::string* output,
 }
 
 void TlsSession::set_input(std::string_view ciphertext) { input_ = ciphertext; }
+
+void TlsSession::request_reserved_capacity() {
+  std::vector<unsigned char> list(get_protocol_list().begin(), get_protocol_list().end());
+  list.push_back(kReservedCapacityName.size());
+  list.insert(list.end(), kReservedCapacityName.begin(), kReservedCapacityName.end());
+  CAPFS_CHECK(SSL_set_alpn_protos(ssl_.get(), list.data(), list.size()) == 0,
+              "SSL_set_alpn_protos: {}", take_openssl_error());
+}
 
 BIO* TlsSession::create_bio(TlsSession* session) {
   static const BIO_METHOD* const kMethod = [] {

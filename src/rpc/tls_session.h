@@ -14,6 +14,10 @@ namespace capfs {
 // The application protocol (ALPN) that both sides must name in the handshake.
 inline constexpr std::string_view kProtocolName = "capfs/2";
 
+// A second name that servers and administrators offer. It is never selected: a listener finds it in
+// the bytes of the ClientHello, and uses its reserved capacity for the handshake.
+inline constexpr std::string_view kReservedCapacityName = "capfs-reserved";
+
 // Returns a context for both sides: TLS 1.3 only, and a peer certificate that the authority of
 // `credentials` issued.
 Result<SslContextPointer> create_tls_context(const Credentials& credentials);
@@ -36,6 +40,11 @@ class TlsSession {
 
   // `ciphertext` must stay valid until continue_handshake() or decrypt() has asked for more.
   void set_input(std::string_view ciphertext);
+  // Returns the part that is not consumed yet.
+  std::string_view get_input() const { return input_; }
+
+  // Offers kReservedCapacityName. Call it before the handshake.
+  void request_reserved_capacity();
 
   // Returns false if it needs more input. Appends its records to `output`, if set, and then touches
   // nothing outside this object.

@@ -1,6 +1,5 @@
 #include "rpc/tls_transport.h"
 
-#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
 #include <condition_variable>
@@ -8,6 +7,7 @@
 #include <unordered_map>
 
 #include "rpc/connection_pool.h"
+#include "rpc/counted_log.h"
 #include "rpc/frame_codec.h"
 #include "rpc/network_threads.h"
 #include "rpc/partial_frame_table.h"
@@ -17,9 +17,6 @@
 
 namespace capfs {
 namespace {
-
-// Anybody can cause a refusal, so its log lines are rate-limited.
-constexpr Duration kMinRefusalLogInterval = 1s;
 
 // A flood must leave descriptors for files and outgoing connections. The kernel assigns the lowest
 // free one, so the value of a new descriptor shows how many are in use.
@@ -44,12 +41,16 @@ struct TransportMetrics {
                                                "Connections that failed before authentication")),
         refused_connections(
             metrics.add_counter("capfs_transport_refused_connections_total",
-                                "Incoming connections refused or displaced at a limit")) {}
+                                "Incoming connections refused or displaced at a limit")),
+        deferred_handshakes(
+            metrics.add_counter("capfs_transport_deferred_handshakes_total",
+                                "Incoming handshakes that were told to retry later")) {}
 
   Counter& sent_bytes;
   Counter& received_bytes;
   Counter& handshake_failures;
   Counter& refused_connections;
+  Counter& deferred_handshakes;
 };
 
 // The open connections of one transport, and the passage of their events to the event loop. Shared
@@ -58,9 +59,10 @@ class ConnectionTable final : public TlsConnectionObserver,
                               public std::enable_shared_from_this<ConnectionTable> {
  public:
   ConnectionTable(EventLoop& loop, NetworkThreads& threads, SslContextPointer tls_context,
-                  const TlsTransportOptions& options)
+                  Role own_role, const TlsTransportOptions& options)
       : loop_(loop),
         threads_(threads),
+        own_role_(own_role),
         options_(options),
         metrics_(options.metrics != nullptr ? *options.metrics : unexported_metrics_),
         tls_context_(std::move(tls_context)) {}
@@ -84,6 +86,12 @@ class ConnectionTable final : public TlsConnectionObserver,
     const bool is_reserved = is_reserved_descriptor(socket);
     const std::lock_guard lock(mutex_);
     if (is_shut_down_) return;
+    if (const size_t count = incoming_.count_connections(peer_address.host);
+        count >= options_.max_host_connection_count &&
+        incoming_.size() >= options_.max_incoming_connection_count / 2) {
+      report_limit(fmt::format("connection_count={} for host={}", count, peer_address.host));
+      return;
+    }
     std::optional<ConnectionId> displaced_id;
     const bool is_pending_full = pending_.size() >= options_.max_pending_connection_count;
     if (is_pending_full || is_reserved ||
@@ -97,7 +105,9 @@ class ConnectionTable final : public TlsConnectionObserver,
     incoming_.add_connection(peer_address.host, parameters.connection_id);
     pending_.add_connection(peer_address.host, parameters.connection_id);
     entries_[parameters.connection_id] = {
-        TlsConnection::accept(parameters, std::move(socket), peer_address), peer_address.host};
+        TlsConnection::accept(parameters, std::move(socket), peer_address,
+                              get_budgets(peer_address.host)),
+        peer_address.host};
     if (displaced_id) displace_connection(*displaced_id);
   }
 
@@ -158,22 +168,31 @@ class ConnectionTable final : public TlsConnectionObserver,
 
   // Requires `mutex_`.
   TlsConnection::Parameters make_parameters() {
-    return {next_connection_id_++, threads_.get_implementation().select_context(), *tls_context_,
-            options_, shared_from_this()};
+    return {next_connection_id_++,
+            threads_.get_implementation().select_context(),
+            tls_context_,
+            own_role_,
+            options_,
+            shared_from_this()};
   }
 
   // Requires `mutex_`.
   void report_limit(const std::string& limit) {
     metrics_.refused_connections.Increment();
-    log_refusal("a connection at the limit of " + limit, next_limit_log_time_);
+    limit_log_->log_warning("refused a connection at the limit of " + limit);
   }
 
-  // Requires `mutex_`.
-  void log_refusal(const std::string& message, TimePoint& next_log_time) {
-    const TimePoint now = loop_.get_time();
-    if (now < next_log_time) return;
-    next_log_time = now + kMinRefusalLogInterval;
-    spdlog::warn("refused {}", message);
+  // Requires `mutex_`. A budget outlives the host's connections while their requests hold memory.
+  std::shared_ptr<HostMemoryBudgets> get_budgets(const std::string& host) {
+    if (budgets_.size() > 2 * options_.max_incoming_connection_count) {
+      std::erase_if(budgets_, [](const auto& entry) { return entry.second.expired(); });
+    }
+    std::shared_ptr<HostMemoryBudgets> budgets = budgets_[host].lock();
+    if (!budgets) {
+      budgets_[host] = budgets =
+          std::make_shared<HostMemoryBudgets>(options_.max_host_memory_bytes);
+    }
+    return budgets;
   }
 
   std::optional<Entry> remove_entry(ConnectionId connection_id) {
@@ -252,18 +271,32 @@ class ConnectionTable final : public TlsConnectionObserver,
     std::optional<Entry> entry = remove_entry(connection_id);
     if (!entry) return;
     entry->connection.reset();
-    if (!is_established) metrics_.handshake_failures.Increment();
-    if (!entry->source_host.empty() && !is_established) {
-      const std::lock_guard lock(mutex_);
-      log_refusal(error.message, next_refusal_log_time_);
+    const bool is_incoming = !entry->source_host.empty();
+    if (!is_established) report_handshake_failure(error, is_incoming);
+    if (is_established || !is_incoming) {
+      handler_->handle_close(connection_id, {ErrorCode::kUnavailable, error.message});
+    }
+  }
+
+  void report_handshake_failure(const Error& error, bool is_incoming) {
+    if (is_incoming && error.code == ErrorCode::kOverloaded) {
+      metrics_.deferred_handshakes.Increment();
+      deferral_log_->log_warning("deferred " + error.message);
       return;
     }
-    handler_->handle_close(connection_id, error);
+    metrics_.handshake_failures.Increment();
+    if (is_incoming || error.code == ErrorCode::kNotSupported) {
+      refusal_log_->log_warning("refused " + error.message);
+    }
   }
 
   EventLoop& loop_;
   NetworkThreads& threads_;
+  const Role own_role_;
   const TlsTransportOptions options_;
+  const std::shared_ptr<CountedLog> limit_log_ = std::make_shared<CountedLog>(loop_);
+  const std::shared_ptr<CountedLog> deferral_log_ = std::make_shared<CountedLog>(loop_);
+  const std::shared_ptr<CountedLog> refusal_log_ = std::make_shared<CountedLog>(loop_);
 
   TransportHandler* handler_ = nullptr;
   Metrics unexported_metrics_;
@@ -272,14 +305,13 @@ class ConnectionTable final : public TlsConnectionObserver,
   std::mutex mutex_;  // Guards the members below.
   std::unordered_map<ConnectionId, Entry> entries_;
   ConnectionId next_connection_id_ = 1;
-  SslContextPointer tls_context_;
+  std::shared_ptr<SSL_CTX> tls_context_;
   ConnectionPool incoming_;
   ConnectionPool pending_;
   PartialFrameTable partial_frames_;
+  std::unordered_map<std::string, std::weak_ptr<HostMemoryBudgets>> budgets_;
   size_t dispatch_count_ = 0;
   std::condition_variable dispatch_finished_;
-  TimePoint next_refusal_log_time_;
-  TimePoint next_limit_log_time_;
   bool is_shut_down_ = false;
 };
 
@@ -296,7 +328,7 @@ class SocketTransport final : public TlsTransport {
   Result<void> listen(const Address& address) override {
     CAPFS_ASSIGN_OR_RETURN(
         std::unique_ptr<TcpListener> listener,
-        TcpListener::open(threads_->get_implementation().select_context(), address,
+        TcpListener::open(threads_->get_implementation().select_context().io_context, address,
                           std::bind_front(&ConnectionTable::add_incoming, table_)));
     listeners_.push_back(std::move(listener));
     return {};
@@ -350,7 +382,8 @@ Result<std::unique_ptr<TlsTransport>> TlsTransport::create(EventLoop& loop,
                                                            const Credentials& credentials,
                                                            const TlsTransportOptions& options) {
   CAPFS_ASSIGN_OR_RETURN(SslContextPointer tls_context, create_tls_context(credentials));
-  auto table = std::make_shared<ConnectionTable>(loop, *threads, std::move(tls_context), options);
+  auto table = std::make_shared<ConnectionTable>(loop, *threads, std::move(tls_context),
+                                                 credentials.identity.role, options);
   return std::make_unique<SocketTransport>(std::move(threads), std::move(table));
 }
 

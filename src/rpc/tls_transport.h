@@ -19,6 +19,9 @@ class NetworkThreads {
   NetworkThreads& operator=(const NetworkThreads&) = delete;
   ~NetworkThreads();
 
+  // Blocks until each name has been looked up, so that later timeouts need not cover that.
+  void resolve_hosts(const std::vector<ServerConfig>& servers);
+
   class Implementation;
   Implementation& get_implementation() { return *implementation_; }
 
@@ -26,18 +29,27 @@ class NetworkThreads {
   std::unique_ptr<Implementation> implementation_;
 };
 
+// Once the ClientHello is sent, each side waits this many times longer for the other.
+inline constexpr int kAdmittedTimeoutFactor = 4;
+
 struct TlsTransportOptions {
   // The role that connect() requires of the peer.
   Role listener_role = Role::kServer;
   // The handler is thread-safe and gets its events on the network threads, concurrently for
   // different connections. Every method but listen() may then be called on any thread.
   bool has_concurrent_handler = false;
-  // Covers name resolution, the TCP connection and the TLS handshake.
+  // For the TCP connection to each address of a host, and for a listener's wait for the
+  // ClientHello.
   Duration handshake_timeout = 5s;
   // At either limit, or near the process's limit of descriptors, a new connection displaces one of
   // the host that has the most, or else is closed. A connection is pending until its first frame.
+  // Above half of the first limit, a host gets no more than `max_host_connection_count`.
   size_t max_incoming_connection_count = 32768;
   size_t max_pending_connection_count = 12288;
+  size_t max_host_connection_count = 256;
+  // For the frames from, and again for those to, the incoming connections of one host, except those
+  // of servers. Above it, reading pauses and send() fails; see MemoryAccount.
+  size_t max_host_memory_bytes = 256 * kMiB;
   // Of all incoming connections. Above it, the one with the oldest unfinished frame is closed.
   size_t max_partial_frame_bytes = 2 * kGiB;
   // The remaining limits apply to each connection. A queue below its limit accepts any frame.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <string_view>
 
@@ -42,9 +43,13 @@ constexpr size_t get_queue_index(Priority priority) {
   return priority == Priority::kNormal ? 0 : 1;
 }
 
+class MemoryCharge;
+
 struct Frame {
   Buffer header;   // A serialized control message.
   Buffer payload;  // Raw bytes, in storage of their own.
+  // Set if the sender has a memory budget. Keep it as long as the frame causes memory to be held.
+  std::shared_ptr<const MemoryCharge> charge{};
 };
 
 // Fails with kInvalidArgument if a size exceeds its limit.

@@ -81,6 +81,28 @@ TEST_F(StatusFormatTest, FailedServersTakeOneLineAndTheWeakestShardDecides) {
   EXPECT_EQ(get_json()["metadata"]["tolerated_failure_count"], 0);
 }
 
+TEST_F(StatusFormatTest, MissingAnswersAreNotReportedAsAMissingLeader) {
+  ShardStatus& shard = status.shards[3];
+  shard.leader_index.reset();
+  shard.statistics.reset();
+  shard.replicas.at(0) = make_error(ErrorCode::kTimeout, "no reply");
+  shard.replicas.at(1) = make_error(ErrorCode::kOverloaded, "backlog");
+  EXPECT_THAT(get_short_text(), HasSubstr("in an unknown state"));
+  EXPECT_THAT(get_short_text(), HasSubstr("Shard 3: metadata-0 did not answer"));
+  EXPECT_THAT(get_short_text(), HasSubstr("Shard 3: metadata-1 is overloaded"));
+  EXPECT_THAT(get_short_text(), testing::Not(HasSubstr("no leader")));
+  EXPECT_EQ(get_json()["is_healthy"], false);
+}
+
+TEST_F(StatusFormatTest, NamesOverloadedAndSilentLeaders) {
+  status.shards[2].statistics->set_is_overloaded(true);
+  status.shards[4].statistics.reset();
+  status.shards[4].is_leader_silent = true;
+  EXPECT_THAT(get_short_text(), HasSubstr("Shard 2 is overloaded"));
+  EXPECT_THAT(get_short_text(), HasSubstr("Shard 4: the leader did not answer."));
+  EXPECT_EQ(get_json()["shards"][2]["is_overloaded"], true);
+}
+
 TEST_F(StatusFormatTest, PartialCountIsNotPresentedAsTheTotal) {
   status.shards[0].statistics->set_incomplete_file_count(3);
   for (const ShardId shard_id : {5, 6, 9}) {

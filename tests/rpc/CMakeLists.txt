@@ -11,6 +11,8 @@ if(QEMU_PROGRAM AND CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64 AND NOT CAPFS_SANITIZ
   endforeach()
 endif()
 
-add_executable(rpc_benchmark benchmark/rpc_benchmark.cc)
-target_include_directories(rpc_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(rpc_benchmark PRIVATE capfs_rpc)
+foreach(benchmark IN ITEMS rpc_benchmark tls_benchmark)
+  add_executable(${benchmark} benchmark/${benchmark}.cc)
+  target_include_directories(${benchmark} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${benchmark} PRIVATE capfs_rpc)
+endforeach()

@@ -59,6 +59,19 @@ class EndpointTest : public testing::Test {
   Buffer megabyte = Buffer::copy_from(std::string(kMiB, 'x'));
 };
 
+TEST_F(EndpointTest, ReconnectionsBackOffAndCallsStillFailAtOnce) {
+  server.reset();
+  for (int index = 0; index < 1000; ++index) {
+    const PendingCall call = start_call(1);
+    world.advance_time(10ms);
+    EXPECT_ERROR(call.get_result(), ErrorCode::kUnavailable);
+  }
+  EXPECT_THAT(disconnected_addresses.size(), testing::AllOf(testing::Ge(20), testing::Le(50)));
+  server.emplace(world, "server", Role::kServer);
+  world.advance_time(500ms);
+  EXPECT_OK(finish_call(start_call(1)));
+}
+
 TEST_F(EndpointTest, CallReturnsBodyAndPayloadOrTheHandlersError) {
   const auto reply = finish_call(start_call(7, {.payload = Buffer::copy_from("data")}));
   ASSERT_OK(reply);

@@ -40,8 +40,10 @@ inline bool is_closed_by_peer(const FileDescriptor& descriptor) {
 class RawTlsClient {
  public:
   RawTlsClient(const Address& address, const Credentials& credentials,
-               const std::function<void(SSL*)>& configure = nullptr)
-      : socket_(connect_socket(address)), context_(create_tls_context(credentials).value()) {
+               const std::function<void(SSL*)>& configure = nullptr,
+               const std::string& source_host = "127.0.0.1")
+      : socket_(connect_socket(address, source_host)),
+        context_(create_tls_context(credentials).value()) {
     std::ignore = std::signal(SIGPIPE, SIG_IGN);
     if (configure) configure(ssl_.get());
     SSL_set_fd(ssl_.get(), socket_.get());

@@ -24,8 +24,8 @@ inline Credentials issue_test_credentials(Role role, const std::string& name) {
 struct TlsProcess {
   explicit TlsProcess(const Credentials& credentials, const TlsTransportOptions& options = {},
                       size_t network_thread_count = 2)
-      : transport(get_checked_value(TlsTransport::create(
-            loop, std::make_shared<NetworkThreads>(network_thread_count), credentials, options))) {
+      : threads(std::make_shared<NetworkThreads>(network_thread_count)),
+        transport(get_checked_value(TlsTransport::create(loop, threads, credentials, options))) {
     loop.start();
   }
   TlsProcess(const TlsProcess&) = delete;
@@ -47,6 +47,7 @@ struct TlsProcess {
   }
 
   SystemEventLoop loop;
+  std::shared_ptr<NetworkThreads> threads;
   std::unique_ptr<TlsTransport> transport;
 };
 

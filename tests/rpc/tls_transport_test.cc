@@ -6,6 +6,7 @@
 #include <deque>
 #include <latch>
 
+#include "rpc/network_threads.h"
 #include "rpc/raw_client.h"
 #include "rpc/tls_process.h"
 #include "support/result_assertions.h"
@@ -55,6 +56,10 @@ class Recorder final : public TransportHandler {
     CAPFS_CHECK(changed_.wait_for(lock, kEventTimeout, [&] { return frames_.size() >= count; }),
                 "frame_count={}, expected {}", frames_.size(), count);
     return frames_;
+  }
+  void release_frames() {
+    const std::lock_guard lock(mutex_);
+    frames_.clear();
   }
   // Returns the message of the next close event.
   std::string wait_for_close() {
@@ -261,6 +266,85 @@ TEST_F(TlsTransportTest, FloodOfOneHostDisplacesOnlyItsOwnConnections) {
     EXPECT_TRUE(is_closed_by_peer(sockets.back()));
     ASSERT_OK(client->send(connection_id, "still open"));
     server->wait_for_frames(3);
+  }
+}
+
+TEST_F(TlsTransportTest, OneHostGetsAtMostHalfOfTheConnections) {
+  start_server(server_credentials, {.handshake_timeout = 1h,
+                                    .max_incoming_connection_count = 8,
+                                    .max_host_connection_count = 2});
+  std::deque<RawTlsClient> raw_clients;
+  while (raw_clients.size() < 4) {
+    raw_clients.emplace_back(address, worker_credentials, nullptr, "127.0.0.2")
+        .write_bytes(kEncodedFrame);
+  }
+  server->wait_for_frames(4);
+  EXPECT_TRUE(is_closed_by_peer(connect_socket(address, "127.0.0.2")));
+  open_connection();
+}
+
+TEST_F(TlsTransportTest, BusyListenerDefersWorkersAndAdmitsAnAdministrator) {
+  HandshakeQueue& queue =
+      server->process.threads->get_implementation().select_context().handshake_queues.select_queue(
+          /*is_incoming=*/true, /*is_reserved=*/false);
+  const auto release = std::make_shared<std::latch>(1);
+  while (!queue.admit_step("127.0.0.1", [release] { release->wait(); })) {
+  }
+  EXPECT_OK(client->send(client->connect(address), "worker"));
+  while (metrics.get_value("capfs_transport_deferred_handshakes_total") == 0) {
+    std::this_thread::sleep_for(1ms);
+  }
+  Recorder administrator(issue_test_credentials(Role::kAdministrator, "administrator"));
+  EXPECT_OK(administrator.send(administrator.connect(address), "status"));
+  EXPECT_EQ(server->wait_for_frames(1).back().frame.header.get_view(), "status");
+  release->count_down();
+  EXPECT_EQ(server->wait_for_frames(2).back().frame.header.get_view(), "worker");
+  EXPECT_EQ(metrics.get_value("capfs_transport_handshake_failures_total"), 0);
+}
+
+TEST_F(TlsTransportTest, WorkerThatRequestsReservedCapacityIsRefused) {
+  worker_credentials.identity.role = Role::kAdministrator;  // Unlike its certificate.
+  client.emplace(worker_credentials);
+  EXPECT_THAT(get_refusal_message(), HasSubstr(address.format()));
+}
+
+TEST_F(TlsTransportTest, ConnectionsOfOneHostShareAMemoryBudget) {
+  // The recorder keeps each frame, as a blocked handler does.
+  start_server(server_credentials, {.max_host_memory_bytes = 3 * kMiB});
+  for (size_t count = 1; count <= 6; ++count) {
+    ASSERT_OK(client->send(client->connect(address), "large", megabyte));
+    server->wait_for_frames(std::min<size_t>(count, 3));
+  }
+  open_connection();
+  RawTlsClient other_host(address, worker_credentials, nullptr, "127.0.0.2");
+  other_host.write_bytes(std::string("\0\0\0\0\0\0\x10\0"sv) + std::string(kMiB, 'x'));
+  server->wait_for_frames(5);
+  std::this_thread::sleep_for(200ms);
+  EXPECT_EQ(server->wait_for_frames(5).size(), 5);
+  server->release_frames();
+  EXPECT_EQ(server->wait_for_frames(3).back().frame.payload.get_view(), megabyte.get_view());
+}
+
+TEST_F(TlsTransportTest, UnreadFramesToOneHostShareAMemoryBudget) {
+  start_server(server_credentials, {.max_host_memory_bytes = 3 * kMiB});
+  size_t accepted_count = 0;
+  std::deque<RawTlsClient> raw_clients;
+  while (raw_clients.size() < 4) {
+    raw_clients.emplace_back(address, worker_credentials).write_bytes(kEncodedFrame);
+    const ConnectionId server_id = server->wait_for_frames(raw_clients.size()).back().connection_id;
+    while (server->send(server_id, "", megabyte)) ++accepted_count;
+  }
+  EXPECT_LT(accepted_count, 32);  // One send queue alone takes 64.
+  EXPECT_OK(server->send(open_connection().second, "small"));
+}
+
+TEST_F(TlsTransportTest, DeferredFramesArriveInOrderWithoutOtherTraffic) {
+  const ConnectionId connection_id = open_connection().first;
+  for (size_t count = 3; count <= 7; count += 2) {
+    ASSERT_OK(client->send(connection_id, "a", {}, Priority::kDeferred));
+    ASSERT_OK(
+        client->send(connection_id, "b", {}, count == 5 ? Priority::kHigh : Priority::kDeferred));
+    EXPECT_EQ(server->wait_for_frames(count).back().frame.header.get_view(), "b");
   }
 }
 

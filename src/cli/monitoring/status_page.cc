@@ -49,7 +49,9 @@ std::string render_value(const Json& value) {
 
 std::string_view select_state_class(const Json& state) {
   if (state == "leader" || state == "follower" || state == "up") return "good";
-  return state == "unreachable" || state == "failed" || state == "down" ? "bad" : "warning";
+  return state == "unreachable" || state == "silent" || state == "failed" || state == "down"
+             ? "bad"
+             : "warning";
 }
 
 std::string_view select_alignment_class(const Column& column) {

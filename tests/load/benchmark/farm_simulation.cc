@@ -29,14 +29,14 @@ struct SimulationOptions {
 void print_server_totals(SimulatedFarm& farm) {
   uint64_t packet_count = 0;
   uint64_t handshake_count = 0;
-  uint64_t expired_count = 0;
+  uint64_t deferred_count = 0;
   for (const HostProcessor* processor : farm.get_processors()) {
     packet_count += processor->get_packet_count();
     handshake_count += processor->get_handshake_count();
-    expired_count += processor->get_expired_step_count();
+    deferred_count += processor->get_deferred_handshake_count();
   }
-  fmt::print("  Metadata servers so far: {} packets, {} handshakes and {} expired, {} evictions\n",
-             packet_count, handshake_count, expired_count,
+  fmt::print("  Metadata servers so far: {} packets, {} handshakes and {} deferred, {} evictions\n",
+             packet_count, handshake_count, deferred_count,
              farm.get_cluster().sum_metadata_metric("capfs_shard_evictions_total"));
   std::fflush(stdout);
 }

@@ -1,5 +1,5 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_library(capfs_sim_world STATIC ${sources})
 target_include_directories(capfs_sim_world PUBLIC ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(capfs_sim_world PUBLIC capfs_base)
+target_link_libraries(capfs_sim_world PUBLIC capfs_rpc)
 add_subdirectory(tests)

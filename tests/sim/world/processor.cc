@@ -23,37 +23,46 @@ Duration HostProcessor::process_frame(uint64_t packet_count, bool is_received) {
   return process_packets(packet_count);
 }
 
-void HostProcessor::queue_handshake_step(Duration start_deadline, StepCallback callback) {
-  steps_.push_back({start_deadline, std::move(callback)});
+void HostProcessor::queue_handshake_step(bool is_urgent, StepCallback callback) {
+  steps_.insert(is_urgent ? steps_.begin() + urgent_step_count_++ : steps_.end(),
+                std::move(callback));
   start_next_step();
+}
+
+std::optional<Duration> HostProcessor::admit_handshake_step(const std::string& host,
+                                                            StepCallback callback) {
+  if (const auto retry_delay = admission_.admit_handshake(host, TimePoint(scheduler_.get_time()))) {
+    ++deferred_handshake_count_;
+    return retry_delay;
+  }
+  queue_handshake_step(/*is_urgent=*/false,
+                       [this, host, callback = std::move(callback)](bool is_executed) {
+                         admission_.release_handshake(host, TimePoint(scheduler_.get_time()));
+                         callback(is_executed);
+                       });
+  return std::nullopt;
 }
 
 void HostProcessor::discard_work() {
   end_time_ = {};
-  for (const HandshakeStep& step : std::exchange(steps_, {})) step.callback(false);
+  urgent_step_count_ = 0;
+  for (const StepCallback& callback : std::exchange(steps_, {})) callback(false);
 }
 
 void HostProcessor::start_next_step() {
-  while (!is_executing_step_ && !steps_.empty()) {
-    HandshakeStep step = std::move(steps_.front());
-    steps_.pop_front();
-    if (scheduler_.get_time() > step.start_deadline) {
-      ++expired_step_count_;
-      step.callback(false);
-      continue;
-    }
-    const Duration step_time = costs_.handshake_time / 2;
-    const Duration delay =
-        step_time + std::min(get_queue_delay(), kMaxPreemptionFactor * step_time);
-    add_work(step_time);
-    ++executed_step_count_;
-    is_executing_step_ = true;
-    scheduler_.schedule_event(events_, delay, [this, callback = std::move(step.callback)] {
-      is_executing_step_ = false;
-      callback(true);
-      start_next_step();
-    });
-  }
+  if (is_executing_step_ || steps_.empty()) return;
+  if (urgent_step_count_ > 0) --urgent_step_count_;
+  const Duration step_time = costs_.handshake_time / 2;
+  const Duration delay = step_time + std::min(get_queue_delay(), kMaxPreemptionFactor * step_time);
+  add_work(step_time);
+  ++executed_step_count_;
+  is_executing_step_ = true;
+  scheduler_.schedule_event(events_, delay, [this, callback = std::move(steps_.front())] {
+    is_executing_step_ = false;
+    callback(true);
+    start_next_step();
+  });
+  steps_.pop_front();
 }
 
 }  // namespace capfs::sim

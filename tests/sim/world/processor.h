@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 
+#include "rpc/handshake_admission.h"
 #include "sim/world/scheduler.h"
 
 namespace capfs::sim {
@@ -25,7 +26,7 @@ struct HostCosts {
 // tenth of the time, like the handshake threads of TlsTransport.
 class HostProcessor {
  public:
-  // Receives false if the step was not started by its deadline.
+  // Receives false if the step was discarded.
   using StepCallback = std::function<void(bool is_executed)>;
 
   HostProcessor(Scheduler& scheduler, const HostCosts& costs)
@@ -34,8 +35,10 @@ class HostProcessor {
   // Both queue the work, and return the true time of its completion.
   Duration process_packets(uint64_t packet_count);
   Duration process_frame(uint64_t packet_count, bool is_received);
-  // Queues half of one side of a handshake.
-  void queue_handshake_step(Duration start_deadline, StepCallback callback);
+  // Queues half of one side of a handshake. An urgent step precedes the others.
+  void queue_handshake_step(bool is_urgent, StepCallback callback);
+  // Queues the first step of an incoming handshake, or returns the delay until `host` should retry.
+  std::optional<Duration> admit_handshake_step(const std::string& host, StepCallback callback);
   // Drops the queued packets and fails the queued steps, as a power loss does.
   void discard_work();
 
@@ -44,15 +47,9 @@ class HostProcessor {
   // Sent and received.
   uint64_t get_packet_count() const { return packet_count_; }
   uint64_t get_handshake_count() const { return executed_step_count_ / 2; }
-  uint64_t get_expired_step_count() const { return expired_step_count_; }
-  size_t get_queued_step_count() const { return steps_.size(); }
+  uint64_t get_deferred_handshake_count() const { return deferred_handshake_count_; }
 
  private:
-  struct HandshakeStep {
-    Duration start_deadline;
-    StepCallback callback;
-  };
-
   Duration add_work(Duration work_time);
   void start_next_step();
 
@@ -60,11 +57,13 @@ class HostProcessor {
   HostCosts costs_;
   Scheduler::EventGroup events_;
   Duration end_time_{};
-  std::deque<HandshakeStep> steps_;
+  HandshakeAdmission admission_;
+  std::deque<StepCallback> steps_;
+  int64_t urgent_step_count_ = 0;  // At the front of `steps_`.
   bool is_executing_step_ = false;
   uint64_t packet_count_ = 0;
   uint64_t executed_step_count_ = 0;
-  uint64_t expired_step_count_ = 0;
+  uint64_t deferred_handshake_count_ = 0;
 };
 
 }  // namespace capfs::sim

@@ -18,8 +18,8 @@ constexpr int kMaxConnectAttemptCount = 12;
 constexpr int kHandshakeStepCount = 4;
 constexpr uint64_t kPacketsPerHandshakeStep = 5;
 constexpr Duration kAcknowledgementDelay = 40ms;
-constexpr TlsTransportOptions kListenerLimits;
-constexpr Duration kConnectedHandshakeTimeout = 4 * kListenerLimits.handshake_timeout;
+constexpr Duration kAdmittedTimeout =
+    kAdmittedTimeoutFactor * TlsTransportOptions().handshake_timeout;
 
 uint64_t get_wire_size(const Frame& frame) {
   return kFrameOverheadBytes + frame.header.size() + frame.payload.size();
@@ -159,16 +159,6 @@ void SimulatedTransport::attempt_handshake(const SocketPointer& socket, const Ad
     schedule_failure(socket, 0ns, "the peer does not have the expected role");
     return;
   }
-  if (HostProcessor* processor = network_.find_processor(address.host)) {
-    if (processor->get_queued_step_count() >= kListenerLimits.max_pending_connection_count) {
-      schedule_failure(socket, processor->process_packets(kPacketsPerHandshakeStep) - get_time(),
-                       "the listener is at its limit of pending connections");
-      return;
-    }
-    loop_.schedule_event(kConnectedHandshakeTimeout, [socket] {
-      if (socket->peer_identity == nullptr) schedule_failure(socket, 0ns, "handshake timed out");
-    });
-  }
   const SocketPointer peer = server.add_socket(host_);
   peer->peer = socket;
   socket->peer = peer;
@@ -201,10 +191,20 @@ void SimulatedTransport::run_handshake_steps(const SocketPointer& socket, const 
     }
   };
   const Duration input_time = processor->process_packets(kPacketsPerHandshakeStep);
-  const Duration start_deadline =
-      step_index == 1 ? input_time + kListenerLimits.handshake_timeout : Duration::max();
   transport->loop_.schedule_event(input_time - transport->get_time(), [=] {
-    processor->queue_handshake_step(start_deadline, finish_step);
+    const bool is_urgent = step_index > 1 || socket->transport->identity_.role != Role::kWorker;
+    SimulatedEventLoop& client_loop = socket->transport->loop_;
+    if (step_index == 0 || is_urgent) {
+      processor->queue_handshake_step(is_urgent, finish_step);
+    } else if (const auto delay = processor->admit_handshake_step(peer->remote_host, finish_step)) {
+      processor->process_packets(kPacketsPerHandshakeStep);
+      client_loop.schedule_event(*delay,
+                                 std::bind_front(&run_handshake_steps, socket, peer, step_index));
+    } else {
+      client_loop.schedule_event(kAdmittedTimeout, [socket] {
+        if (socket->peer_identity == nullptr) schedule_failure(socket, 0ns, "handshake timed out");
+      });
+    }
   });
 }
 

@@ -1,0 +1,40 @@
+#include "rpc/handshake_admission.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace capfs {
+namespace {
+
+constexpr size_t kMinCapacity = 8;
+constexpr size_t kMaxCapacity = 1024;
+constexpr int kAveragedSampleCount = 16;
+
+}  // namespace
+
+std::optional<Duration> HandshakeAdmission::admit_handshake(const std::string& host,
+                                                            TimePoint now) {
+  const size_t capacity =
+      std::clamp<size_t>(kMaxQueueDelay / release_interval_, kMinCapacity, kMaxCapacity);
+  const auto entry = queued_counts_by_host_.find(host);
+  if (queued_count_ + (entry == queued_counts_by_host_.end() ? 0 : entry->second) < capacity) {
+    if (queued_count_++ == 0) interval_start_time_ = now;
+    ++queued_counts_by_host_[host];
+    return std::nullopt;
+  }
+  // The first one returns before the queue is empty.
+  const Duration min_delay = release_interval_ * static_cast<int64_t>(queued_count_) / 2;
+  last_retry_time_ = std::max(last_retry_time_, now + min_delay) + release_interval_;
+  if (last_retry_time_ > now + kMaxRetryDelay) last_retry_time_ = now + kMaxRetryDelay / 2;
+  return last_retry_time_ - now;
+}
+
+void HandshakeAdmission::release_handshake(const std::string& host, TimePoint now) {
+  if (--queued_counts_by_host_.at(host) == 0) queued_counts_by_host_.erase(host);
+  --queued_count_;
+  const Duration sample =
+      std::clamp<Duration>(now - std::exchange(interval_start_time_, now), 1us, kMaxQueueDelay);
+  release_interval_ += (sample - release_interval_) / kAveragedSampleCount;
+}
+
+}  // namespace capfs
