@@ -77,6 +77,8 @@ void DataCluster::restart_metadata_server(size_t server_index) {
   MetadataInstance& instance = metadata_servers_.at(server_index);
   host.crash_processes();
   instance.replicas.clear();
+  instance.transports.clear();
+  ChannelRouter& router = instance.router.emplace(host.start_process().get_transport());
   for (ShardId shard_id = 0; shard_id < config_.shard_count; ++shard_id) {
     std::vector<ServiceFactory> factories{{ServiceId::kFiles, [this](ReplicaContext& context) {
                                              return create_reference_service(context, references_);
@@ -87,14 +89,16 @@ void DataCluster::restart_metadata_server(size_t server_index) {
                            }});
     }
     sim::SimulatedProcess& process = host.start_process();
-    instance.replicas.push_back(Replica::create(
-        {process.get_loop(), process.get_transport(), host.get_disk(), instance.metrics},
-        {.config = config_,
-         .server_index = static_cast<uint32_t>(server_index),
-         .shard_id = shard_id,
-         .store_factory = create_memory_store_factory(),
-         .snapshot_threshold_bytes = 4 * kKiB},
-        std::move(factories)));
+    Transport& transport = *instance.transports.emplace_back(
+        router.create_transport(process.get_loop(), process.get_transport()));
+    instance.replicas.push_back(
+        Replica::create({process.get_loop(), transport, host.get_disk(), instance.metrics},
+                        {.config = config_,
+                         .server_index = static_cast<uint32_t>(server_index),
+                         .shard_id = shard_id,
+                         .store_factory = create_memory_store_factory(),
+                         .snapshot_threshold_bytes = 4 * kKiB},
+                        std::move(factories)));
     process.spawn_task(start_replica(instance.replicas.back().get()));
   }
 }

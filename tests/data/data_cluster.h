@@ -8,6 +8,7 @@
 #include "metadata/cluster_map/cluster_map_service.h"
 #include "metadata/replica/replica.h"
 #include "protocol/cluster.pb.h"
+#include "rpc/channel_router.h"
 #include "rpc/leader_client.h"
 #include "sim/world/world.h"
 #include "support/result_assertions.h"
@@ -100,6 +101,8 @@ class DataCluster {
   };
   struct MetadataInstance {
     Metrics metrics;
+    std::optional<ChannelRouter> router;
+    std::vector<std::unique_ptr<Transport>> transports;
     std::vector<std::unique_ptr<Replica>> replicas;
   };
 
