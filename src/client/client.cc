@@ -118,10 +118,7 @@ struct Client::Components final : SessionListener {
   void handle_lease_extension(ShardId shard_id, TimePoint deadline) override {
     kernel_cache.set_lease_deadline(shard_id, deadline);
   }
-  void request_topology() override {
-    if (topology_task.get_task_count() > 0) return;
-    topology_task.spawn(refresh_topology(&loop, &endpoint, &config));
-  }
+  void request_topology() override { topology.request_refresh(); }
   Task<> invalidate_shard(ShardId shard_id) override {
     return kernel_cache.invalidate_shard(shard_id);
   }
@@ -170,7 +167,7 @@ struct Client::Components final : SessionListener {
   FileHandle last_handle = 0;
   // New directories go to the shards in rotation, which balances them better than chance.
   uint64_t next_directory_index = loop.generate_random();
-  TaskScope topology_task;
+  TopologyRefresher topology{loop, endpoint, config};
 };
 
 Client::Client(EventLoop& loop, Transport& transport, Disk& disk, Metrics& metrics,

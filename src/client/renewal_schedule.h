@@ -22,19 +22,18 @@ class RenewalSchedule {
     return now + interval - ((now.time_since_epoch() + phase) % interval);
   }
 
-  // Returns false if the budget is used up. It grows by one probe per interval.
+  // Returns false if the budget is used up. It grows by one probe per lease.
   bool try_spend_probe(Duration lease_duration) {
-    const Duration interval = get_interval(lease_duration);
-    const TimePoint refill_time = std::max(refill_time_, loop_.get_time()) + interval;
-    if (refill_time > loop_.get_time() + (kMaxProbeCount * interval)) return false;
+    const TimePoint refill_time = std::max(refill_time_, loop_.get_time()) + lease_duration;
+    if (refill_time > loop_.get_time() + (kMaxProbeCount * lease_duration)) return false;
     refill_time_ = refill_time;
     return true;
   }
   // For a probe that has found a loss or a new leader.
-  void refund_probe(Duration lease_duration) { refill_time_ -= get_interval(lease_duration); }
+  void refund_probe(Duration lease_duration) { refill_time_ -= lease_duration; }
 
  private:
-  static constexpr int kMaxProbeCount = 6;
+  static constexpr int kMaxProbeCount = 2;
 
   EventLoop& loop_;
   uint64_t random_phase_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/shard_placement.h"
+#include "protocol/renewal.h"
 #include "rpc/leader_client.h"
 
 namespace capfs {
@@ -11,8 +12,7 @@ namespace {
 constexpr Duration kMinRetryDelay = 50ms;
 constexpr Duration kMaxRetryDelay = 1s;
 constexpr Duration kDefaultAnswerTimeout = 500ms;
-// Above the time for which a replica holds a renewal during an election.
-constexpr Duration kMinCallTimeout = 500ms;
+constexpr Duration kMinCallTimeout = kRenewalHoldDuration + 100ms;
 
 }  // namespace
 
@@ -51,10 +51,10 @@ Task<> RenewalSender::run_renewals(Address leader_address) {
       send_round(Priority::kDeferred, is_silent);
     } else if (now >= leader_probe_time_) {
       leader_probe_time_ = TimePoint::max();
-      if (schedule_.try_spend_probe(lease_duration_)) send_round(Priority::kHigh, is_silent);
+      if (admit_probe()) send_round(Priority::kHigh, is_silent);
     } else if (now >= request_probe_time_) {
       request_probe_time_ = TimePoint::max();
-      if (!is_unanswered && schedule_.try_spend_probe(lease_duration_)) early_time_ = now;
+      if (!is_unanswered && admit_probe()) early_time_ = now;
     } else {
       wakeup_time_ = std::min({early_time_, regular_time, leader_probe_time_, request_probe_time_});
       co_await schedule_changed_.wait_for(wakeup_time_ - now);
@@ -73,6 +73,12 @@ void RenewalSender::request_renewal() {
   if (answered_round_number_ == last_round_number_) schedule_early_renewal(0s);
 }
 
+void RenewalSender::handle_new_leader() {
+  // The new leader holds a renewal of a recent search, and is about to answer it.
+  if (is_leader_lost_ && loop_.get_time() < search_time_ + kRenewalHoldDuration) return;
+  request_search();
+}
+
 void RenewalSender::request_search() {
   is_search_requested_ = true;
   schedule_early_renewal(0s);
@@ -89,9 +95,14 @@ void RenewalSender::schedule_early_renewal(Duration delay) {
   schedule_changed_.notify_all();
 }
 
+bool RenewalSender::admit_probe() {
+  const bool is_delay_explained =
+      last_response_ &&
+      (last_response_->has_queued_requests() || last_response_->credits().send_interval_ms() > 0);
+  return !is_delay_explained && schedule_.try_spend_probe(lease_duration_);
+}
+
 void RenewalSender::expect_events() {
-  // A queue at the leader explains a delay.
-  if (last_response_ && last_response_->has_queued_requests()) return;
   request_probe_time_ = std::min(request_probe_time_, loop_.get_time() + get_answer_timeout());
   if (request_probe_time_ < wakeup_time_) schedule_changed_.notify_all();
 }
@@ -101,17 +112,19 @@ Duration RenewalSender::get_answer_timeout() const {
                     lease_duration_ / 4);
 }
 
-void RenewalSender::send_round(Priority priority, bool asks_all_replicas) {
+void RenewalSender::send_round(Priority priority, bool is_leader_silent) {
   proto::RenewSessionRequest request = handlers_.make_request();
   if (!is_running_) return;
   const TimePoint now = loop_.get_time();
+  request.set_accepts_earlier_confirmation(priority == Priority::kDeferred);
   if (last_response_) {
     proto::LeaderTime& time = *request.mutable_earliest_send_time() = last_response_->reply_time();
     time.set_time_ns(time.time_ns() + (now - response_time_).count());
   }
   std::vector<Address> addresses{leader_address_};
-  if (asks_all_replicas) handlers_.handle_missing_leader();
-  if (std::exchange(is_search_requested_, false) || asks_all_replicas || is_leader_lost_) {
+  if (is_leader_silent && priority == Priority::kDeferred) handlers_.handle_missing_leader();
+  if (std::exchange(is_search_requested_, false) || is_leader_silent || is_leader_lost_) {
+    search_time_ = now;
     for (Address& address : list_replica_addresses(config_, shard_id_)) {
       if (address != leader_address_) addresses.push_back(std::move(address));
     }

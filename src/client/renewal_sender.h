@@ -37,8 +37,8 @@ class RenewalSender {
 
   // Renews at once or, if a renewal is unanswered, after its answer.
   void request_renewal();
-  // Asks every replica at once.
-  void request_search();
+  // A replica has announced that it leads.
+  void handle_new_leader();
   // Renews after a delay that grows until reset_retries().
   void schedule_retry();
   void reset_retries() { retry_backoff_.reset_delay(); }
@@ -57,7 +57,9 @@ class RenewalSender {
     TimePoint send_time;
   };
 
-  void send_round(Priority priority, bool asks_all_replicas);
+  bool admit_probe();
+  void request_search();
+  void send_round(Priority priority, bool is_leader_silent);
   Task<> call_replica(Address address, proto::RenewSessionRequest request, Priority priority,
                       Round round);
   void record_answer(const Address& address, Round round,
@@ -92,6 +94,7 @@ class RenewalSender {
   uint64_t answered_round_number_ = 0;
   size_t running_call_count_ = 0;  // Of the last round.
   TimePoint silence_start_time_;   // Valid while a round is unanswered.
+  TimePoint search_time_;
   Duration round_trip_time_{};
   std::optional<proto::RenewSessionResponse> last_response_;
   TimePoint response_time_;

@@ -195,7 +195,7 @@ void Session::handle_renewal(const Address& leader_address, TimePoint send_time,
     // The streams do not need a lease, and an invalidation may be waiting for them.
     update_streams(leader_address, send_time, *response);
     lease_duration_ = Duration(response->lease_duration_ns());
-    extend_lease(send_time);
+    extend_lease(send_time - Duration(response->confirmation_age_ns()));
   } else {
     // A refusal does not show whether events were lost.
     attachment_.advance_epoch();
@@ -204,13 +204,14 @@ void Session::handle_renewal(const Address& leader_address, TimePoint send_time,
   renewals_.reset_retries();
 }
 
-void Session::extend_lease(TimePoint send_time) {
-  const TimePoint serve_deadline = send_time + (lease_duration_ * kServePercent / 100);
+void Session::extend_lease(TimePoint start_time) {
+  const TimePoint serve_deadline = start_time + (lease_duration_ * kServePercent / 100);
   // A lapsed lease resumes only after watch_lease() has finished the invalidation.
   const bool is_invalidated = !is_serving_ && invalidation_lock_.get_used_count() == 0;
-  if (!is_open_ || !(has_lease() || is_invalidated) || loop_.get_time() >= serve_deadline) return;
+  if (!is_open_ || !(has_lease() || is_invalidated)) return;
+  if (serve_deadline <= (has_lease() ? serve_deadline_ : loop_.get_time())) return;
   listener_.handle_lease_extension(shard_id_,
-                                   send_time + (lease_duration_ * kWatchdogPercent / 100));
+                                   start_time + (lease_duration_ * kWatchdogPercent / 100));
   serve_deadline_ = serve_deadline;
   if (!std::exchange(is_serving_, true)) state_changed_.notify_all();
 }

@@ -151,7 +151,7 @@ class Session {
   proto::RenewSessionRequest make_renewal();
   void handle_renewal(const Address& leader_address, TimePoint send_time,
                       const Result<proto::RenewSessionResponse>& response);
-  void extend_lease(TimePoint send_time);
+  void extend_lease(TimePoint start_time);
   void connect_to_followers(uint32_t session_count);
   Task<> watch_lease();
   Task<> stop_serving();

@@ -194,7 +194,7 @@ void Session::drop_accepted_requests(uint64_t accepted_sequence) {
 void Session::handle_events(const proto::SessionEvents& events) {
   if (events.session_id() == 0 && events.should_renew()) {
     // A new leader also ends the delay before the next attempt to open or close a session.
-    return is_open_ ? renewals_.request_search() : state_changed_.notify_all();
+    return is_open_ ? renewals_.handle_new_leader() : state_changed_.notify_all();
   }
   if (!is_open_ || events.session_id() != handle_.session_id()) return;
   if (events.should_renew()) return renewals_.request_renewal();

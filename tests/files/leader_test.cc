@@ -143,6 +143,20 @@ TEST_F(LeaderTest, UnconfirmedLeaderNeitherRenewsNorFencesNorLists) {
   EXPECT_ERROR(page.get_result(), ErrorCode::kNotLeader);
 }
 
+TEST_F(LeaderTest, EarlierConfirmationServesOnlyBrieflyAndShortensTheLease) {
+  writer.is_renewing = reader.is_renewing = false;
+  ASSERT_OK(writer.renew());
+  leader->holds_confirmations = true;
+  world.advance_time(100ms);
+  proto::RenewSessionRequest request = writer.make_renewal();
+  request.set_accepts_earlier_confirmation(true);
+  const auto response = writer.call<proto::RenewSessionResponse>(request);
+  ASSERT_OK(response);
+  EXPECT_GE(Duration(response->confirmation_age_ns()), 100ms);
+  world.advance_time(150ms);
+  EXPECT_ERROR(writer.call<proto::RenewSessionResponse>(request), ErrorCode::kTimeout);
+}
+
 TEST_F(LeaderTest, OpenFailsWhenTheTermEnds) {
   leader->holds_commits = true;
   const auto open = reader.start_call<proto::OpenSessionResponse>(proto::OpenSessionRequest());

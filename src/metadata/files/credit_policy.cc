@@ -18,8 +18,7 @@ constexpr size_t kMinWindowSize = 2;
 constexpr size_t kMinPacedSessionCount = 32;
 constexpr Duration kToleratedQueueingDelay = 25ms;
 constexpr int kSendIntervalGain = 4;
-constexpr Duration kMaxSendIntervalPerSession = 2ms;
-constexpr Duration kMaxSendInterval = 1s;
+constexpr Duration kMaxSendInterval = 2s;
 
 }  // namespace
 
@@ -47,13 +46,10 @@ void CreditPolicy::update_credits(bool has_long_queue) {
     active_sessions_.start_period();
     backlogged_sessions_.start_period();
   }
-  const size_t active_count = active_sessions_.estimate_count();
-  const Duration max_interval =
-      active_count < kMinPacedSessionCount
+  send_interval_ =
+      active_sessions_.estimate_count() < kMinPacedSessionCount
           ? 0s
-          : std::min<Duration>(active_count * kMaxSendIntervalPerSession, kMaxSendInterval);
-  send_interval_ = std::clamp<Duration>(
-      kSendIntervalGain * (queueing_delay_ - kToleratedQueueingDelay), 0s, max_interval);
+          : std::max<Duration>(kSendIntervalGain * (queueing_delay_ - kToleratedQueueingDelay), 0s);
 }
 
 proto::SessionCredits CreditPolicy::get_credits(SessionId session_id, size_t session_count) const {

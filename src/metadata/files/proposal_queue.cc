@@ -26,6 +26,9 @@ constexpr size_t kMaxSessionUnsequencedCount = 2 * kMaxWaitingRequests;
 // A shorter delay saves less than its timer costs.
 constexpr Duration kMinBatchingDelay = 50us;
 constexpr Duration kMaxBatchingDelay = 500us;
+// A longer commit has waited in a queue, which further Raft messages would lengthen.
+constexpr Duration kCongestedCommitDuration = 20ms;
+constexpr Duration kMaxCongestionDelay = 50ms;
 // The fixed part of the cost of ending a session.
 constexpr size_t kSessionCostInHolders = 16;
 // The last step may take a batch above its limit.
@@ -261,8 +264,10 @@ void ProposalQueue::record_application(TimePoint now, Duration apply_duration) {
 
 Duration ProposalQueue::get_batching_delay(TimePoint now) const {
   if (proposals_.empty() || proposals_.back().cost >= get_max_batch_cost()) return {};
-  const Duration delay =
-      proposals_.back().time + std::min(mean_commit_duration_ / 6, kMaxBatchingDelay) - now;
+  const Duration congestion_delay = std::clamp<Duration>(
+      (mean_commit_duration_ - kCongestedCommitDuration) / 2, 0s, kMaxCongestionDelay);
+  const Duration delay = proposals_.back().time + congestion_delay +
+                         std::min(mean_commit_duration_ / 6, kMaxBatchingDelay) - now;
   return delay < kMinBatchingDelay ? Duration() : delay;
 }
 

@@ -6,13 +6,12 @@
 
 #include "base/text.h"
 #include "protocol/client_name.h"
+#include "protocol/renewal.h"
 
 namespace capfs::files {
 namespace {
 
 constexpr Duration kProposalRetryDelay = 2ms;
-// Below the shortest timeout of a renewal.
-constexpr Duration kElectionWait = 400ms;
 constexpr Duration kSessionChangeTimeout = 30s;
 
 // Above this, the client has ignored kOverloaded or acknowledges no events. The limit leaves room
@@ -198,7 +197,7 @@ Task<Result<proto::RenewSessionResponse>> SessionLeader::renew_session(
   // The client has lost its leader and asks every replica. Waiting for the election spares it the
   // polling. But the last leader is asked first, and must not delay the search.
   if (!term_ && context_.get_loop().get_time() >= term_end_time_ + lease_duration_) {
-    co_await term_started_.wait_for(kElectionWait);
+    co_await term_started_.wait_for(kRenewalHoldDuration);
   }
   CAPFS_CO_RETURN_IF_ERROR(check_leading());
   const SessionId session_id = request.session().session_id();
@@ -213,15 +212,38 @@ Task<Result<proto::RenewSessionResponse>> SessionLeader::renew_session(
     }
     wake_senders();
   }
-  const TimePoint receipt_time = context_.get_loop().get_time();
-  CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_quorum());
+  const std::optional<Duration> confirmation_age =
+      renewal && request.accepts_earlier_confirmation() ? reuse_confirmation() : std::nullopt;
+  if (!confirmation_age) CAPFS_CO_RETURN_IF_ERROR(co_await confirm_term());
   CAPFS_CO_ASSIGN_OR_RETURN(const Session* session, authenticate(context.peer, request.session()));
   if (renewal) renewal = term_->leases.check_renewable(session_id);
   if (!renewal) metrics_.count_event(FileMetrics::Event::kRefusedRenewal);
   CAPFS_CO_RETURN_IF_ERROR(renewal);
-  term_->credits.record_confirmation(context_.get_loop().get_time() - receipt_time);
   update_credits();
-  co_return make_renewal_response(*session);
+  proto::RenewSessionResponse response = make_renewal_response(*session);
+  response.set_confirmation_age_ns(confirmation_age.value_or(0s).count());
+  co_return response;
+}
+
+Task<Result<void>> SessionLeader::confirm_term() {
+  const TimePoint start_time = term_->confirmation_start_time = context_.get_loop().get_time();
+  CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_quorum());
+  CAPFS_CO_RETURN_IF_ERROR(check_leading());
+  term_->confirmed_time = std::max(term_->confirmed_time, start_time);
+  term_->credits.record_confirmation(context_.get_loop().get_time() - start_time);
+  co_return Result<void>();
+}
+
+Task<> SessionLeader::refresh_confirmation() { std::ignore = co_await confirm_term(); }
+
+// A successor is elected after `confirmed_time` and starts full leases, so a lease that is counted
+// from then ends earlier. See journal/renewals.md.
+std::optional<Duration> SessionLeader::reuse_confirmation() {
+  const TimePoint now = context_.get_loop().get_time();
+  const Duration max_age = LeaseTracker::get_tick_interval(lease_duration_);
+  if (now > term_->confirmed_time + max_age) return std::nullopt;
+  if (now > term_->confirmation_start_time + (max_age / 2)) tasks_.spawn(refresh_confirmation());
+  return now - term_->confirmed_time;
 }
 
 proto::RenewSessionResponse SessionLeader::make_renewal_response(const Session& session) const {

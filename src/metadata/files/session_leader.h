@@ -68,6 +68,9 @@ class SessionLeader {
     ProposalQueue proposals;
     EventSender events;
     CreditPolicy credits;
+    // When the latest successful confirmation of the leadership began, and the latest of all.
+    TimePoint confirmed_time = TimePoint::min();
+    TimePoint confirmation_start_time;
     // The last event of each session for which a timer was considered.
     absl::flat_hash_map<SessionId, uint64_t> timed_sequences;
     std::unique_ptr<LookupServer> lookups;
@@ -79,6 +82,10 @@ class SessionLeader {
   void queue_evictions();
   LookupServer::Handlers make_lookup_handlers();
   void count_admission(ProposalQueue::Admission admission);
+  Task<Result<void>> confirm_term();
+  Task<> refresh_confirmation();
+  // Returns the age of a recent confirmation, if there is one.
+  std::optional<Duration> reuse_confirmation();
   void update_credits();
   void wake_senders();
   // Returns false if the client should renew, because something before `message` is missing.

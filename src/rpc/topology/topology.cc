@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/backoff.h"
 #include "base/text.h"
 
 namespace capfs {
@@ -77,25 +76,28 @@ Task<> report_poll(Task<Result<bool>> poll, size_t* remaining_count, Promise<> c
   if (--*remaining_count == 0 || is_current.value_or(false)) completion.set_value();
 }
 
-Task<> poll_servers(EventLoop* loop, RpcEndpoint* endpoint, ClusterConfig* config,
-                    bool is_continuous) {
-  // A client must learn of a shard's new leader well within its lease.
-  const Duration poll_duration = std::min(config->lease_duration / 5, kMaxPollDuration);
-  // The callers that poll continuously are the few servers, which should not wait long at a start.
-  Backoff backoff(*loop, kRetryDelay, is_continuous ? kRetryDelay : poll_duration / 4);
-  for (uint64_t index = loop->generate_random();; ++index) {
-    const ServerConfig server = config->metadata_servers[index % config->metadata_servers.size()];
-    if (server.is_removed()) continue;
-    Result<bool> is_current = true;
-    while (is_current.value_or(false)) {
-      is_current =
-          co_await poll_server(endpoint, config, server.address, poll_duration, kReplyTimeout);
-      if (is_current.value_or(false) && !is_continuous) co_return;
-    }
-    const bool is_incompatible = has_error(is_current, ErrorCode::kInvalidArgument) ||
-                                 has_error(is_current, ErrorCode::kNotSupported);
-    if (is_incompatible) spdlog::error("server={}: {}", server.name, is_current.error().message);
-    co_await sleep_for(*loop, is_incompatible ? kErrorLogInterval : backoff.take_delay());
+// A client must learn of a shard's new leader well within its lease.
+Duration get_poll_duration(const ClusterConfig& config) {
+  return std::min(config.lease_duration / 5, kMaxPollDuration);
+}
+
+// Returns true if `server` has answered with a current topology.
+Task<bool> wait_for_change(EventLoop* loop, RpcEndpoint* endpoint, ClusterConfig* config,
+                           ServerConfig server) {
+  const Result<bool> is_current = co_await poll_server(endpoint, config, server.address,
+                                                       get_poll_duration(*config), kReplyTimeout);
+  if (has_error(is_current, ErrorCode::kInvalidArgument) ||
+      has_error(is_current, ErrorCode::kNotSupported)) {
+    spdlog::error("server={}: {}", server.name, is_current.error().message);
+    co_await sleep_for(*loop, kErrorLogInterval);
+  }
+  co_return is_current.value_or(false);
+}
+
+ServerConfig select_next_server(const ClusterConfig& config, uint64_t& index) {
+  while (true) {
+    const ServerConfig& server = config.metadata_servers[index++ % config.metadata_servers.size()];
+    if (!server.is_removed()) return server;
   }
 }
 
@@ -195,11 +197,31 @@ Task<Result<void>> fetch_topology(EventLoop* loop, RpcEndpoint* endpoint, Cluste
 }
 
 Task<> follow_topology(EventLoop* loop, RpcEndpoint* endpoint, ClusterConfig* config) {
-  return poll_servers(loop, endpoint, config, /*is_continuous=*/true);
+  for (uint64_t index = loop->generate_random();;) {
+    const ServerConfig server = select_next_server(*config, index);
+    while (co_await wait_for_change(loop, endpoint, config, server)) {
+    }
+    co_await sleep_for(*loop, kRetryDelay);
+  }
 }
 
-Task<> refresh_topology(EventLoop* loop, RpcEndpoint* endpoint, ClusterConfig* config) {
-  return poll_servers(loop, endpoint, config, /*is_continuous=*/false);
+TopologyRefresher::TopologyRefresher(EventLoop& loop, RpcEndpoint& endpoint, ClusterConfig& config)
+    : loop_(loop),
+      endpoint_(endpoint),
+      config_(config),
+      server_index_(loop.generate_random()),
+      backoff_(loop, kRetryDelay, get_poll_duration(config)) {}
+
+void TopologyRefresher::request_refresh() {
+  if (tasks_.get_task_count() == 0) tasks_.spawn(poll_next_server());
+}
+
+Task<> TopologyRefresher::poll_next_server() {
+  const uint64_t initial_version = config_.topology_version;
+  const bool is_current = co_await wait_for_change(&loop_, &endpoint_, &config_,
+                                                   select_next_server(config_, server_index_));
+  if (is_current || config_.topology_version != initial_version) co_return backoff_.reset_delay();
+  co_await sleep_for(loop_, backoff_.take_delay());
 }
 
 }  // namespace capfs

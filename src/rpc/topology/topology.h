@@ -3,6 +3,7 @@
 // The topology: the part of ClusterConfig that the root shard replicates, and that replaces the
 // server lists and the shard count of cluster.toml in every process.
 
+#include "base/backoff.h"
 #include "base/cluster_config.h"
 #include "protocol/topology.pb.h"
 #include "rpc/endpoint.h"
@@ -31,7 +32,25 @@ Task<Result<void>> fetch_topology(EventLoop* loop, RpcEndpoint* endpoint, Cluste
 // Code on the same loop must not hold a reference into the lists of `config` across a suspension.
 Task<> follow_topology(EventLoop* loop, RpcEndpoint* endpoint, ClusterConfig* config);
 
-// Like follow_topology(), but returns after the first current answer.
-Task<> refresh_topology(EventLoop* loop, RpcEndpoint* endpoint, ClusterConfig* config);
+// Updates `config` on demand, for a client, which learns of new versions from its renewals. The
+// constructor's arguments must outlive it.
+class TopologyRefresher {
+ public:
+  TopologyRefresher(EventLoop& loop, RpcEndpoint& endpoint, ClusterConfig& config);
+
+  // Polls one server, unless a poll or the backoff after it is in progress. The caller repeats the
+  // request while it needs a newer topology.
+  void request_refresh();
+
+ private:
+  Task<> poll_next_server();
+
+  EventLoop& loop_;
+  RpcEndpoint& endpoint_;
+  ClusterConfig& config_;
+  uint64_t server_index_;
+  Backoff backoff_;
+  TaskScope tasks_;
+};
 
 }  // namespace capfs
