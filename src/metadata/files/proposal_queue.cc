@@ -239,6 +239,7 @@ void ProposalQueue::record_proposal(const Batch& batch, TimePoint now) {
     }
     steps_.pop_front();
   }
+  if (batch.has_empty_command()) return;
   ends_.erase(ends_.begin(), ends_.begin() + static_cast<ptrdiff_t>(batch.end_count));
   proposals_.push_back({.end_count = batch.end_count, .cost = batch.cost, .time = now});
   proposed_cost_ += batch.cost;

@@ -48,6 +48,10 @@ class ProposalQueue {
   bool is_long() const { return queued_cost_ > 2 * get_max_proposed_cost(); }
 
   struct Batch {
+    bool has_empty_command() const {
+      return end_count == 0 && held_step_indices.size() == step_count;
+    }
+
     std::string command;  // A FileCommand, at most kMaxCommandBytes long.
     size_t step_count = 0;
     std::set<size_t> held_step_indices;
@@ -57,6 +61,7 @@ class ProposalQueue {
   bool can_build_batch() const { return can_propose_steps() || can_propose_end(0); }
   // Returns the oldest steps, without the requests that must be held until a renewal.
   Batch build_batch(const LeaseTracker& leases, const ClusterConfig& config) const;
+  // Also for a batch with an empty command, which the caller does not propose.
   void record_proposal(const Batch& batch, TimePoint now);
   // Call after each applied command.
   void record_application(TimePoint now, Duration apply_duration);

@@ -406,7 +406,8 @@ Task<> SessionLeader::run_proposals() {
     }
     const uint64_t initial_term_count = ended_term_count_;
     ProposalQueue::Batch batch = term_->proposals.build_batch(term_->leases, context_.get_config());
-    if (!context_.propose(ServiceId::kFiles, std::move(batch.command))) {
+    if (!batch.has_empty_command() &&
+        !context_.propose(ServiceId::kFiles, std::move(batch.command))) {
       co_await sleep_for(context_.get_loop(), kProposalRetryDelay);
     } else if (ended_term_count_ == initial_term_count) {
       term_->proposals.record_proposal(batch, context_.get_loop().get_time());
