@@ -81,6 +81,7 @@ class FilteredProvider {
 }  // namespace
 
 OSSL_LIB_CTX* get_tls_library() {
+  if (OPENSSL_version_major() != 3 || OPENSSL_version_minor() != 0) return nullptr;
   static OSSL_LIB_CTX* const kLibrary = [] {
     FilteredProvider::get_instance();  // Outside the locks that OpenSSL holds for a provider's
                                        // start.
