@@ -101,6 +101,8 @@ void AuthorityObserver::observe_command(const CommittedCommand& command) {
   has_unlogged_grants_ = parsed.has_unlogged_grants();
   for (const proto::FileCommand::Step& step : parsed.steps())
     apply_step(step, command.wall_time_ns);
+  // A command without steps still advances the clock of the state.
+  if (parsed.steps().empty()) apply_step({}, command.wall_time_ns);
   if (command_hashes_.size() % kCommandsPerFullCheck == 0) {
     recorder_.report_violation(files::check_invariants(state_));
   }
