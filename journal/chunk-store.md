@@ -42,6 +42,15 @@ of the random fault test, at that commit, combined a transient I/O error at star
 the only other copy of a degraded write: the chunk stayed lost although it was intact on disk. Such a
 segment is now retried. When it loads, the server changes its boot ID, so its peers list it again.
 
+**Trusting a second sync.** Recovery read the records after the last known sync, and synced them. But when a
+write-back fails, Linux marks the pages clean and keeps them readable, so a server that died at that moment counted
+a chunk that was only in its page cache. The simulated disk already behaved in this way; no test had combined a
+failed sync with a crash. Recovery now writes those records and their slots again, as the Raft log does with its last record.
+That is at most about 24 MiB for each open segment. Dropping the pages and reading the device was rejected, because
+`POSIX_FADV_DONTNEED` is advice and reports nothing. Without the rewrite, 31 of the 200 seeds of
+`ChunkThatIsRecoveredAfterAFailedSyncSurvivesPowerLoss` fail. A review of the other stores found the same fault for a name:
+the topology file was used although its rename might not be durable. `recover_checked_file()` syncs the directory.
+
 **A crash test that could not see an ordering bug.** Removing the sync between the tombstones and the
 hole punching failed no test. The test deleted only from open segments, whose records recovery verifies
 anyway. Sealing the segment in half of its cases did not expose the bug either. A separate test now

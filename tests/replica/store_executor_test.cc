@@ -103,6 +103,15 @@ TEST_F(StoreExecutorTest, SlowQueryDelaysNoJobAndSeesNoLaterWrite) {
   EXPECT_ERROR(world.run_task(process, store.query_snapshot(read_key)), ErrorCode::kIoError);
 }
 
+TEST_F(StoreExecutorTest, QueriesThatQueuedBehindASlowOneAreRefused) {
+  simulated_disk.set_conditions({.store_miss_delay = 3s});
+  const auto read_key = [](KeyValueStore& snapshot) { snapshot.get("key"); };
+  const auto slow_query = process.start_task(store.query_snapshot(read_key));
+  EXPECT_ERROR(world.run_task(process, store.query_snapshot(read_key)), ErrorCode::kOverloaded);
+  EXPECT_OK(slow_query.get_result());
+  EXPECT_OK(world.run_task(process, store.query_snapshot(read_key)));
+}
+
 // A real loop resumes the job on whichever worker has finished its access.
 TEST_F(StoreExecutorTest, JobMovesBetweenThreads) {
   simulated_disk.set_conditions({.store_miss_rate = 1});

@@ -114,8 +114,8 @@ Task<Result<void>> NodeDriver::wait_for_read(std::shared_ptr<Leadership> leaders
     co_await leadership->change.wait();
   }
   // The node has handed out every entry that was committed when the read began.
-  const bool is_applied =
-      leadership->has_ended || executor == nullptr || co_await executor->run_job([] {});
+  const bool is_applied = leadership->has_ended || executor == nullptr || executor->is_idle() ||
+                          co_await executor->run_job([] {});
   if (is_applied && !leadership->has_ended) co_return {};
   co_return make_error(ErrorCode::kNotLeader, "the leadership of term={} ended", leadership->term);
 }

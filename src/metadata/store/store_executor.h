@@ -34,6 +34,7 @@ class StoreExecutor final : public KeyValueStore {
   void fail_jobs(Error error);
   // After a failure, frees the memory and the files of the store.
   Task<> close_store();
+  bool is_idle() const { return !failure_ && job_lock_.get_used_count() == 0; }
   const std::optional<Error>& get_failure() const { return failure_; }
   // The time for which the current access has waited for the disk.
   Duration get_wait_duration() const;
