@@ -1,8 +1,10 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <map>
 #include <memory>
 #include <optional>
+#include <unordered_map>
 
 #include "base/event_loop.h"
 #include "base/mutex.h"
@@ -35,7 +37,7 @@ class ChannelRouter final : private TransportHandler {
  private:
   class ChannelTransport;
   struct Stream;
-  using StreamMap = std::map<ChannelId, std::shared_ptr<Stream>>;
+  using StreamMap = boost::container::flat_map<ChannelId, std::shared_ptr<Stream>>;
 
   void handle_frame(ConnectionId connection_id, const PeerIdentity& peer, Frame frame) override;
   void handle_close(ConnectionId connection_id, const Error& error) override;
@@ -53,7 +55,7 @@ class ChannelRouter final : private TransportHandler {
   Mutex mutex_;
   std::optional<Address> listen_address_ ABSL_GUARDED_BY(mutex_);
   std::map<ChannelId, ChannelTransport*> channels_ ABSL_GUARDED_BY(mutex_);
-  std::map<ConnectionId, StreamMap> connections_ ABSL_GUARDED_BY(mutex_);
+  std::unordered_map<ConnectionId, StreamMap> connections_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace capfs
