@@ -4,6 +4,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <deque>
 #include <map>
+#include <optional>
 #include <thread>
 
 #include "base/mutex.h"
