@@ -60,7 +60,7 @@ capfs_add_layer(base absl::any_invocable Boost::headers OpenSSL::Crypto PkgConfi
                 Threads::Threads)
 target_include_directories(capfs_base SYSTEM PRIVATE ${BLAKE3_INCLUDE_DIRECTORY})
 target_link_libraries(capfs_base PRIVATE ${BLAKE3_LIBRARY})
-capfs_add_layer(protocol capfs_base)
+capfs_add_layer(protocol capfs_base PkgConfig::XXHASH)
 capfs_add_layer(rpc capfs_protocol absl::strings OpenSSL::SSL)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   find_library(IPSEC_MB_LIBRARY IPSec_MB REQUIRED)
@@ -76,7 +76,7 @@ capfs_add_layer(cli capfs_data capfs_fuse capfs_metadata absl::cleanup absl::str
                 nlohmann_json::nlohmann_json)
 capfs_add_layer(dev capfs_cli)
 capfs_add_layer(check capfs_cli)
-capfs_add_layer(bench capfs_dev PkgConfig::XXHASH)
+capfs_add_layer(bench capfs_dev)
 set_source_files_properties(src/cli/command_line.cc src/cli/monitoring/metrics_server.cc PROPERTIES
                             COMPILE_DEFINITIONS CAPFS_VERSION="${PROJECT_VERSION}")
 

@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "client/directory_filter.h"
 #include "client/session.h"
 #include "client/write/dirty_data.h"
 #include "protocol/capabilities.h"
@@ -22,10 +23,12 @@ struct DirectoryState {
   // The inode of each entry or, if that is on another shard, the entry's name ID. An entry is valid
   // while that ID has kName.
   std::map<std::string, InodeId> present_names;
-  // Valid under kList: names known to be absent, and the listing from the first name on.
+  // Valid under kList: names known to be absent, the listing from the first name on, and the
+  // filter.
   std::set<std::string> absent_names;
   std::map<std::string, proto::DirectoryEntry> listing;
   bool is_listing_complete = false;
+  std::unique_ptr<DirectoryFilter> filter;  // Null before the first failed lookup.
   // Names that an unanswered request of this client may have changed. No revoke tells of a later
   // change to them, so they are not served from the cache.
   std::multiset<std::string> changing_names;

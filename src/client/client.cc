@@ -54,7 +54,8 @@ struct Client::Components final : SessionListener {
         mixed(reader, surrender, metrics),
         writer(loop, flusher, uploader, surrender, mixed, dirty_memory, options),
         batcher(loop, inodes, metrics, options),
-        names(loop, inodes, metadata, prefetcher, batcher, kernel_cache, metrics),
+        filters(inodes, metrics, options),
+        names(loop, inodes, metadata, filters, prefetcher, batcher, kernel_cache, metrics),
         recovery(inodes, names, surrender),
         publisher(inodes, names, batcher, writer, flusher, surrender, recovery, options),
         cold_open_count(
@@ -158,6 +159,7 @@ struct Client::Components final : SessionListener {
   MixedAccess mixed;
   FileWriter writer;
   CreateBatcher batcher;
+  NameFilterFetcher filters;
   NamespaceOperations names;
   LossRecovery recovery;
   RenamePublisher publisher;

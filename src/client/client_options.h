@@ -43,6 +43,9 @@ struct ClientOptions {
   // The most entries whose capabilities one lookup prefetches. 0 also disables their data's
   // prefetch.
   uint32_t sibling_count = 128;
+  // A directory's name filter is fetched once it has at most this size for each failed lookup there
+  // that needed the authority. 0 disables name filters.
+  uint32_t name_filter_bytes_per_miss = 16 * kKiB;
   // Writes of up to this size per segment are stored in the metadata.
   uint32_t inline_data_bytes = 8 * kKiB;
   // Writes of up to this size may put a contended file into the mixed state. At most

@@ -114,7 +114,10 @@ void InodeTable::drop_bits(CachedInode& inode, CapabilityBits bits) {
   inode.invalidate_fills(bits);
   if ((bits & kSharedBits) != 0) drop_extents(inode);
   if ((bits & kWriteBits) != 0) inode.writes = {};
-  if (has_bits(bits, kList)) drop_listing(inode.directory);
+  if (has_bits(bits, kList)) {
+    drop_listing(inode.directory);
+    inode.directory.filter.reset();
+  }
   if (has_bits(bits, kName)) {
     for (const auto& [parent_id, name] : std::exchange(inode.cached_links, {})) {
       const InodePointer parent = find_inode(parent_id);
@@ -147,6 +150,7 @@ void InodeTable::record_entry(CachedInode& parent, const std::string& name, Inod
     child->cached_links.emplace(parent.id, name);
   }
   if (!has_bits(parent.held_bits, kList)) return;
+  if (directory.filter && child_id != 0) directory.filter->add_name(name);
 
   const bool is_in_listed_range =
       directory.is_listing_complete ||
@@ -236,7 +240,9 @@ void InodeTable::drop_extents(CachedInode& inode) {
 
 void InodeTable::update_memory_use(CachedInode& inode) {
   const size_t name_count = inode.directory.absent_names.size() + inode.directory.listing.size();
-  const uint64_t byte_count = inode.reads.extent_bytes + (name_count * kBytesPerName);
+  const size_t filter_bytes = inode.directory.filter ? inode.directory.filter->get_byte_count() : 0;
+  const uint64_t byte_count =
+      inode.reads.extent_bytes + (name_count * kBytesPerName) + filter_bytes;
   memory_bytes_ += byte_count - std::exchange(inode.accounted_bytes, byte_count);
 }
 
@@ -267,9 +273,11 @@ std::vector<InodePointer> InodeTable::select_for_release(size_t max_count) {
       --remaining_count;
       remaining_bytes -= inode->accounted_bytes;
     } else if (exceeds_memory) {
-      remaining_bytes -= inode->reads.extent_bytes;
+      remaining_bytes -= inode->accounted_bytes;
       drop_extents(*inode);
+      if (inode->directory.filter) inode->directory.filter->drop_filter();
       update_memory_use(*inode);
+      remaining_bytes += inode->accounted_bytes;
     }
   }
   return selected;

@@ -60,17 +60,18 @@ class InodeTable {
   // The IDs outlive the release of their inodes.
   const std::set<InodeId>& get_lost_inode_ids() const { return lost_inode_ids_; }
 
+  // Call after changing what `inode` caches.
+  void update_memory_use(CachedInode& inode);
   // Makes the inode a candidate for release once it is removed or has no bits.
   void mark_for_release(InodeId inode_id) { marked_inode_ids_.insert(inode_id); }
   // Returns up to `max_count` unused inodes that are marked, or least recently used beyond the
-  // bounds. Drops the extent maps of used ones beyond the memory bound.
+  // bounds. Drops the extent maps and name filters of used ones beyond the memory bound.
   std::vector<InodePointer> select_for_release(size_t max_count);
   // Forgets an inode that has no bits, no pin and no user.
   void erase_inode(const CachedInode& inode);
 
  private:
   void drop_extents(CachedInode& inode);
-  void update_memory_use(CachedInode& inode);
 
   EventLoop& loop_;
   SessionTable& sessions_;

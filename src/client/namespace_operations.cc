@@ -13,6 +13,7 @@ namespace {
 
 bool is_known_absent(const DirectoryState& directory, const std::string& name) {
   if (directory.absent_names.contains(name)) return true;
+  if (directory.filter && directory.filter->is_known_absent(name)) return true;
   const auto position = directory.listing.lower_bound(name);
   return position == directory.listing.end() ? directory.is_listing_complete
                                              : position->first != name;
@@ -183,6 +184,7 @@ Task<Result<EntryResult>> NamespaceOperations::look_up(InodeId parent_id, std::s
     }
     if (!reply) {
       cold_failed_lookup_count_.Increment();
+      co_await filters_.handle_miss(entry.parent);
     } else if (const InodePointer child = inodes_.find_inode(reply->inode_id())) {
       child->has_cold_lookup = true;
     }

@@ -3,6 +3,7 @@
 #include "client/client.h"
 #include "client/inode_table.h"
 #include "client/read/metadata_fetcher.h"
+#include "client/read/name_filter_fetcher.h"
 #include "client/read/sibling_prefetcher.h"
 #include "client/write/create_batcher.h"
 
@@ -13,11 +14,12 @@ namespace capfs {
 class NamespaceOperations {
  public:
   NamespaceOperations(EventLoop& loop, InodeTable& inodes, MetadataFetcher& metadata,
-                      SiblingPrefetcher& prefetcher, CreateBatcher& batcher,
-                      KernelCache& kernel_cache, Metrics& metrics)
+                      NameFilterFetcher& filters, SiblingPrefetcher& prefetcher,
+                      CreateBatcher& batcher, KernelCache& kernel_cache, Metrics& metrics)
       : loop_(loop),
         inodes_(inodes),
         metadata_(metadata),
+        filters_(filters),
         prefetcher_(prefetcher),
         batcher_(batcher),
         kernel_cache_(kernel_cache),
@@ -66,6 +68,7 @@ class NamespaceOperations {
   EventLoop& loop_;
   InodeTable& inodes_;
   MetadataFetcher& metadata_;
+  NameFilterFetcher& filters_;
   SiblingPrefetcher& prefetcher_;
   CreateBatcher& batcher_;
   KernelCache& kernel_cache_;

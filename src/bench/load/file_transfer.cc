@@ -68,4 +68,10 @@ Task<Result<uint64_t>> save_file(LoadTarget* target, LoadFile file, BlockHandler
   co_return size;
 }
 
+Task<Result<void>> verify_absence(LoadTarget* target, std::string path) {
+  const Result<void> outcome = co_await target->look_up_path(path);
+  if (outcome) co_return make_error(ErrorCode::kCorrupt, "{} exists", path);
+  co_return has_error(outcome, ErrorCode::kNotFound) ? Result<void>() : outcome;
+}
+
 }  // namespace capfs

@@ -20,4 +20,7 @@ Task<Result<void>> verify_file(LoadTarget* target, LoadFile file, BlockHandler h
 // Creates, writes, syncs and closes `file`. Returns the size that it has reached.
 Task<Result<uint64_t>> save_file(LoadTarget* target, LoadFile file, BlockHandler handle_block = {});
 
+// Fails with kCorrupt if `path` exists.
+Task<Result<void>> verify_absence(LoadTarget* target, std::string path);
+
 }  // namespace capfs

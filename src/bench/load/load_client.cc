@@ -45,6 +45,13 @@ Task<proto::LoadResult> LoadClient::run_step(proto::LoadStep step, uint32_t clie
       });
       co_await collect_client_counters(&target_, &*state_, &result_);
       break;
+    case proto::LoadStep::KIND_CACHE_NAME_FILTERS:
+      co_await run_for_indices(0, directory_count, 1, [&](uint32_t index) {
+        return verify_absence(&target_,
+                              data_set.get_directory_path(index + client_index) + "/absent");
+      });
+      co_await collect_client_counters(&target_, &*state_, &result_);
+      break;
     case proto::LoadStep::KIND_RUN:
       result_ = co_await run_load(&loop_, &target_, &*state_, step);
       break;

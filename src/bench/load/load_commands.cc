@@ -141,6 +141,10 @@ class LoadBenchmark {
     CAPFS_ASSIGN_OR_RETURN(
         proto::LoadResult preparation,
         run_checked_step(proto::LoadStep::KIND_CACHE_DIRECTORIES, "Looking up the directories"));
+    CAPFS_ASSIGN_OR_RETURN(
+        const proto::LoadResult filter_step,
+        run_checked_step(proto::LoadStep::KIND_CACHE_NAME_FILTERS, "Fetching their name filters"));
+    add_session_failures(preparation, filter_step);
     for (uint32_t index = 0; index < options_.run_count; ++index) {
       step_.mutable_rates()->set_open_count(options_.open_rate +
                                             (1.0 * index * options_.open_rate_step));

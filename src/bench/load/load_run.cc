@@ -172,9 +172,7 @@ class LoadRun {
                   "{}.{}",
                   data_set_.get_small_file(draw_popular_index(stream->random, file_count)).path,
                   number % kFailedLookupsPerOpen);
-    const Result<void> outcome = co_await target_.look_up_path(path);
-    if (outcome) co_return make_error(ErrorCode::kCorrupt, "{} exists", path);
-    if (!has_error(outcome, ErrorCode::kNotFound)) co_return outcome;
+    CAPFS_CO_RETURN_IF_ERROR(co_await verify_absence(&target_, path));
     record_lookup("failed_lookup", due_time);
     co_return Result<void>();
   }

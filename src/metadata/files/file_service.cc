@@ -7,6 +7,7 @@
 #include "metadata/administration/shard_administration.h"
 #include "metadata/backup/shard_exporter.h"
 #include "metadata/files/collection_queries.h"
+#include "metadata/files/name_filter_server.h"
 #include "metadata/files/queries.h"
 #include "metadata/files/session_leader.h"
 #include "metadata/files/transaction_coordinator.h"
@@ -35,6 +36,7 @@ class FileService : public ReplicatedService {
     register_call(kClientRoles, &leader_, &SessionLeader::close_session);
     register_call(kClientRoles, this, &FileService::serve_extents);
     register_call(kClientRoles, this, &FileService::serve_directory);
+    register_call(kClientRoles, this, &FileService::serve_name_filter);
     register_call(kOperatorRoles, this, &FileService::serve_garbage_chunks);
     register_call(kOperatorRoles, this, &FileService::serve_live_chunks);
     register_call(kOperatorRoles, this, &FileService::serve_record_list);
@@ -173,6 +175,14 @@ class FileService : public ReplicatedService {
     co_return co_await context_.query_store([&] { return read_directory(state_, request); });
   }
 
+  Task<Result<proto::ReadNameFilterResponse>> serve_name_filter(
+      RequestContext caller, proto::ReadNameFilterRequest request) {
+    CAPFS_CO_RETURN_IF_ERROR(leader_.check_leading());
+    CAPFS_CO_RETURN_IF_ERROR(co_await authorizer_.check_directory(caller.peer, request.inode_id()));
+    CAPFS_CO_RETURN_IF_ERROR(leader_.authenticate(caller.peer, request.session()));
+    co_return co_await name_filters_.read_filter(std::move(request));
+  }
+
   Task<Result<proto::ReadRecordResponse>> serve_record(RequestContext /*caller*/,
                                                        proto::ReadRecordRequest request) {
     CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
@@ -280,6 +290,7 @@ class FileService : public ReplicatedService {
   TransactionParticipant participant_;
   Authorizer authorizer_;
   std::optional<TransactionCoordinator> coordinator_;  // While leading.
+  NameFilterServer name_filters_{context_, state_};
   ShardAdministration administration_{context_, state_, leader_};
   ShardExporter exporter_{context_, state_, store_};
   ShardInspector inspector_{context_, state_, leader_};

@@ -22,6 +22,7 @@ struct SimulationOptions {
   uint32_t burst_rate = 0;
   Duration burst_duration = 60s;
   Duration duration = 10s;
+  uint32_t filter_bytes_per_miss = ClientOptions().name_filter_bytes_per_miss;
   bool has_power_loss = false;
   bool has_unlogged_grants = false;
 };
@@ -52,24 +53,29 @@ Result<void> run_simulation(const SimulationOptions& options) {
   step.set_is_cold(true);
   step.set_max_concurrency(options.max_concurrency);
   if (options.burst_rate > 0) add_burst(step, options.burst_rate, options.burst_duration);
-  SimulatedFarm farm({.metadata_server_count = options.server_count,
-                      .data_server_count = 6,
-                      .client_count = options.client_count,
-                      .shard_count = options.shard_count,
-                      .has_unlogged_grants = options.has_unlogged_grants,
-                      .client_options = {.sibling_count = 0}},
-                     step);
+  SimulatedFarm farm(
+      {.metadata_server_count = options.server_count,
+       .data_server_count = 6,
+       .client_count = options.client_count,
+       .shard_count = options.shard_count,
+       .has_unlogged_grants = options.has_unlogged_grants,
+       .client_options = {.sibling_count = 0,
+                          .name_filter_bytes_per_miss = options.filter_bytes_per_miss}},
+      step);
   farm.get_cluster().get_network().set_default_conditions({.latency = {900us, 1100us}});
   if (options.cost_factor > 0) farm.set_server_costs(HostCosts().scale_by(options.cost_factor));
   CAPFS_ASSIGN_OR_RETURN(const proto::LoadResult preparation, farm.prepare_files());
   fmt::print("All clients were ready after {:.1f} s\n",
              Duration(preparation.max_uptime_ns()) / 1.0s);
+  const proto::LoadResult filter_step = farm.run_step(proto::LoadStep::KIND_CACHE_NAME_FILTERS);
+  CAPFS_RETURN_IF_ERROR(check_load_result(filter_step));
   print_server_totals(farm);
 
   if (options.has_power_loss) farm.schedule_power_loss(options.duration / 4);
   const uint64_t initial_frame_count = farm.count_metadata_frames();
   proto::LoadResult result = farm.run_step(proto::LoadStep::KIND_RUN);
   add_session_failures(result, preparation);
+  add_session_failures(result, filter_step);
   fmt::print(
       "{}  Frames per second to the metadata servers: {}\n",
       format_load_text(describe_load(farm.get_step(), options.client_count, result)),
@@ -91,6 +97,8 @@ void add_options(Command command) {
                     65536);
   command.add_count({"--burst-rate", "Cold opens per second"}, options.burst_rate, 0, 1'000'000);
   command.add_duration({"--burst-duration", "With --burst-rate"}, options.burst_duration);
+  command.add_count({"--filter-bytes", "As ClientOptions::name_filter_bytes_per_miss"},
+                    options.filter_bytes_per_miss, 0, kMiB);
   command.add_duration({"--duration", "Of the load"}, options.duration);
   command.add_flag({"--power-loss", "Of a leader, a data server and 5% of the clients"},
                    options.has_power_loss);

@@ -30,6 +30,7 @@ ClusterOptions generate_cluster_options(uint64_t seed) {
                          .create_batch_timeout = select_duration({0ms, 100ms, 1s, 1s}),
                          .read_ahead_bytes = select_bytes({0, 128 * kKiB, 32 * kMiB}),
                          .sibling_count = select_one<uint32_t>(random, {0, 2, 128, 128}),
+                         .name_filter_bytes_per_miss = seed % 5 == 4 ? 0U : 1024U,
                          .inline_data_bytes = select_one<uint32_t>(random, {0, 0, 512, 8 * kKiB}),
                          .mixed_write_bytes = select_bytes({0, 4 * kKiB}),
                          .min_hold_time = select_duration({0ms, 0ms, 0ms, 10ms}),

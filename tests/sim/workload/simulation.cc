@@ -28,9 +28,9 @@ constexpr Duration kPollInterval = 100ms;
 constexpr uint64_t kOperationsAfterFaults = 50;
 
 constexpr std::array kProbedMetadataMetrics{
-    "capfs_replica_created_snapshots_total", "capfs_replica_failures_total",
-    "capfs_replica_installed_snapshots_total", "capfs_replica_store_waits_total",
-    "capfs_shard_refused_renewals_total"};
+    "capfs_shard_name_filter_builds_total", "capfs_replica_created_snapshots_total",
+    "capfs_replica_failures_total",         "capfs_replica_installed_snapshots_total",
+    "capfs_replica_store_waits_total",      "capfs_shard_refused_renewals_total"};
 constexpr std::array kProbedDataMetrics{
     "capfs_data_collected_chunks_total", "capfs_data_damaged_chunks_total",
     "capfs_data_degraded_writes_total", "capfs_data_repaired_chunks_total"};

@@ -1,0 +1,64 @@
+#include "client/read/name_filter_fetcher.h"
+
+#include "protocol/name_filter.pb.h"
+
+namespace capfs {
+namespace {
+
+// A fetch takes no credit of its session.
+constexpr size_t kMaxConcurrentFetches = 32;
+// A loop of lookups would otherwise send hundreds while the shard scans a large directory.
+constexpr uint64_t kMissCountBeforeWait = 8;
+constexpr Duration kFetchWaitTimeout = 500ms;
+constexpr uint64_t kTooLargeRetryFactor = 8;
+constexpr uint64_t kRefusalRetryFactor = 2;
+
+}  // namespace
+
+NameFilterFetcher::NameFilterFetcher(InodeTable& inodes, Metrics& metrics,
+                                     const ClientOptions& options)
+    : inodes_(inodes),
+      options_(options),
+      query_count_(metrics.add_counter("capfs_client_name_filter_queries_total",
+                                       "Requests for the name filter of a directory")),
+      discarded_fill_count_(add_discarded_fill_counter(metrics)) {}
+
+Task<> NameFilterFetcher::handle_miss(InodePointer directory) {
+  if (options_.name_filter_bytes_per_miss == 0 || !directory->can_use(kList)) co_return;
+  std::unique_ptr<DirectoryFilter>& filter = directory->directory.filter;
+  if (!filter) filter = std::make_unique<DirectoryFilter>();
+  filter->record_miss();
+  if (filter->is_fetch_due() && fetches_.get_task_count() < kMaxConcurrentFetches) {
+    fetches_.spawn(fetch_filter(FillToken::issue(directory, kList).value()));
+  } else if (filter->count_misses_during_fetch() == kMissCountBeforeWait) {
+    co_await directory->changed.wait_for(kFetchWaitTimeout);
+  }
+}
+
+Task<> NameFilterFetcher::fetch_filter(FillToken token) {
+  CachedInode& directory = token.get_inode();
+  DirectoryFilter& filter = *directory.directory.filter;  // Lives until `token` is stale.
+  proto::ReadNameFilterRequest request;
+  request.set_inode_id(directory.id);
+  request.set_min_data_version(directory.attributes.data_version());
+  request.set_max_bytes(filter.get_miss_count() * options_.name_filter_bytes_per_miss);
+  filter.begin_fetch();
+  query_count_.Increment();
+  // After an error, lookups still go to the shard, and report it.
+  proto::ReadNameFilterResponse response =
+      (co_await directory.session.query<proto::ReadNameFilterResponse>(request))
+          .value_or(proto::ReadNameFilterResponse());
+  directory.changed.notify_all();
+  if (token.is_stale()) {
+    discarded_fill_count_.Increment();
+    co_return;
+  }
+  uint64_t retry_factor = kRefusalRetryFactor;
+  if (response.is_too_large()) {
+    retry_factor = request.max_bytes() < NameFilter::kMaxBytes ? kTooLargeRetryFactor : 0;
+  }
+  filter.complete_fetch(std::move(*response.mutable_filter()), retry_factor);
+  inodes_.update_memory_use(directory);
+}
+
+}  // namespace capfs
