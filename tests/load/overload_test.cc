@@ -1,7 +1,6 @@
 // Metadata servers of a finite capacity. They are kCostFactor times slower than the default, so
 // that kClientCount clients load them as 3,000 would.
 
-#include <absl/cleanup/cleanup.h>
 #include <gtest/gtest.h>
 
 #include "bench/load/load_report.h"
@@ -122,18 +121,49 @@ TEST_P(OverloadTest, ThreeTimesThePeakRateKeepsThroughputAndSessions) {
   EXPECT_EQ(count_evictions(), 0);
 }
 
+// A further client has a buffered write to "/file".
+class OverloadedWriterTest : public OverloadTest {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(OverloadTest::SetUp());
+    peak_rate = measure_peak_rate();
+    ASSERT_OK(writer.run(writer.save_file("/file", "first")));
+    handle = writer.run(writer.open_path("/file", /*is_writable=*/true)).value();
+    ASSERT_OK(writer.run(writer.write_range(handle, 0, "stale")));
+  }
+  void TearDown() override { writer.get_process().crash(); }
+
+  World& world = cluster.get_world();
+  SimulatedClient writer{world,
+                         world.get_host("writer"),
+                         cluster.get_config(),
+                         {.client_name = "writer", .instance_id = "writer"},
+                         nullptr};
+  double peak_rate = 0;
+  FileHandle handle = 0;
+};
+
+TEST_P(OverloadedWriterTest, DeadHolderDelaysAReaderByAtMostALeaseAndASecond) {
+  constexpr Duration kDeathDelay = 4s;
+  const Duration max_delay = cluster.get_config().lease_duration + 1s;
+  SimulatedClient& reader = cluster.get_client(0);
+  std::vector<PendingTask<Result<proto::Attributes>>> requests;
+  world.schedule_callback(kDeathDelay, [&] {
+    writer.get_host().cut_power();
+    requests.push_back(reader.start(reader.stat_path("/file")));
+  });
+  std::vector<bool> completions;
+  for (const Duration delay : {max_delay / 2, max_delay}) {
+    world.schedule_callback(kDeathDelay + delay,
+                            [&] { completions.push_back(requests.at(0).is_complete()); });
+  }
+  EXPECT_GT(run_opens(3 * peak_rate, kDeathDelay + max_delay + 1s).at("skipped_count"), 0);
+  EXPECT_EQ(completions, std::vector({false, true}));
+}
+
 // A paused client ends its session itself when it resumes. So the commit is sent before the pause,
 // and the network delivers it after the lease: only the server can refuse it.
-TEST_P(OverloadTest, CommitOfAWriterThatIsPausedPastItsLeaseIsRefused) {
-  const double peak_rate = measure_peak_rate();
-  World& world = cluster.get_world();
-  SimulatedClient writer(world, world.get_host("writer"), cluster.get_config(),
-                         {.client_name = "writer", .instance_id = "writer"}, nullptr);
-  const absl::Cleanup crash_writer = [&] { writer.get_process().crash(); };
-  ASSERT_OK(writer.run(writer.save_file("/file", "first")));
-  const FileHandle handle = writer.run(writer.open_path("/file", /*is_writable=*/true)).value();
-  ASSERT_OK(writer.run(writer.write_range(handle, 0, "stale")));
-
+TEST_P(OverloadedWriterTest, CommitOfAWriterThatIsPausedPastItsLeaseIsRefused) {
   const std::vector<std::string> servers = cluster.list_metadata_hosts();
   for (const std::string& server : servers) cluster.get_network().hold_frames("writer", server);
   const auto sync = writer.start(writer.get_client().sync(handle));
@@ -158,6 +188,7 @@ TEST_P(OverloadTest, CommitOfAWriterThatIsPausedPastItsLeaseIsRefused) {
   EXPECT_ERROR(reader.run(reader.read_file("/file")), ErrorCode::kLostWrite);
 }
 
+INSTANTIATE_TEST_SUITE_P(Seeds, OverloadedWriterTest, testing::Values(1, 2));
 INSTANTIATE_TEST_SUITE_P(Seeds, OverloadTest, testing::Values(1, 2));
 
 }  // namespace
