@@ -127,11 +127,4 @@ const Operation* FileModel::find_recovery(Time begin, Time end) const {
   return nullptr;
 }
 
-bool FileModel::has_extension(uint64_t size, Time begin, Time end) const {
-  const auto last = std::ranges::upper_bound(changes_, end, {}, &Operation::start_time);
-  return std::any_of(std::reverse_iterator(last), changes_.rend(), [&](const Operation* change) {
-    return get_end_offset(*change) > size && index_.get_applied_time(*change) > begin;
-  });
-}
-
 }  // namespace capfs::check

@@ -45,8 +45,6 @@ class FileModel {
 
   // Returns a recovery that may have had an effect between the two times, or null.
   const Operation* find_recovery(Time begin, Time end) const;
-  // Returns true if a change between the two times may have extended the file past `size`.
-  bool has_extension(uint64_t size, Time begin, Time end) const;
 
  private:
   Explanation explain_candidate(const Operation& observer, const Candidate& candidate) const;

@@ -98,24 +98,11 @@ class FileVerifier {
     }
   }
 
-  // Returns the case in which the kernel gave this stale result without a request, if any.
-  std::optional<ExceptionKind> find_kernel_exception(const Operation& read, Aspect aspect,
-                                                     const Assignment& observation) const {
-    if (read.kind == Invocation::READ || observation.value == kCorruptBytes) return std::nullopt;
-    const uint64_t offset = observation.range.begin;
-    const Time open_time = history_.get_operation(read.descriptor).start_time;
-    if (aspect == Aspect::kExistence && observation.value == 0 && offset >= read.size &&
-        model_.has_extension(offset, open_time, read.end_time)) {
-      return ExceptionKind::kSendfileEndOfFile;
-    }
-    if (read.follows_pause) return ExceptionKind::kPageCacheAfterPause;
-    return std::nullopt;
-  }
-
   void report_stale_read(const Operation& read, Aspect aspect, const Assignment& observation,
                          const Evaluation& evaluation) {
-    if (const auto exception = find_kernel_exception(read, aspect, observation)) {
-      ++findings_.exception_counts[*exception];
+    // The kernel gave this result without a request.
+    if (read.kind != Invocation::READ && observation.value != kCorruptBytes && read.follows_pause) {
+      ++findings_.exception_counts[ExceptionKind::kPageCacheAfterPause];
     } else {
       report_violation(read, aspect, observation, evaluation);
     }

@@ -10,10 +10,9 @@ constexpr Time kMinStallDuration = kSecond / 2;
 // The time that a worker may need to notice that its mount was restarted.
 constexpr Time kFaultDetectionDelay = 5 * kSecond;
 
-// SIGBUS and ESTALE also follow an ordinary size change by another client.
+// SIGBUS also follows a truncation by another client.
 bool is_fault_symptom(const Operation& operation) {
-  return !operation.has_result() && operation.error_number != EFAULT &&
-         operation.error_number != ESTALE;
+  return !operation.has_result() && operation.error_number != EFAULT;
 }
 
 }  // namespace

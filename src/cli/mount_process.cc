@@ -35,6 +35,18 @@ struct MountResources {
   std::unique_ptr<PosixDisk> disk;
 };
 
+// Returns null if the process lacks the privilege and `options` accept that.
+Result<std::unique_ptr<fuse::ReadGate>> create_read_gate(const MountProcessOptions& options) {
+  Result<std::unique_ptr<fuse::ReadGate>> gate = fuse::ReadGate::create();
+  if (gate) return gate;
+  if (options.allows_stale_end_of_file) return nullptr;
+  return make_error(ErrorCode::kNotPermitted,
+                    "{}; without CAP_SYS_ADMIN and fanotify permission events, sendfile, splice "
+                    "and asynchronous reads can miss another client's append: mount as root, or "
+                    "accept that with --allow-stale-end-of-file",
+                    gate.error().message);
+}
+
 Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig& config,
                          const MountResources& resources) {
   ClientOptions client_options = options.client_options;
@@ -57,8 +69,12 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   fuse::NodeOpener opener(connection.get_device(), connection.get_mount_point(), nodes);
   fuse::EntryExpirer expirer(loop, connection.get_device(), nodes, metrics);
   fuse::EntryCache entries(loop, expirer, nodes, metrics, config.lease_duration);
-  fuse::CacheInvalidator invalidator(loop, connection.get_device(), nodes, entries, opener,
-                                     watchdog, metrics, config.lease_duration);
+  CAPFS_ASSIGN_OR_RETURN(const std::unique_ptr<fuse::ReadGate> gate, create_read_gate(options));
+  fuse::SystemNodeKernel kernel(loop, connection.get_device(), opener, gate.get(), metrics,
+                                fuse::CacheInvalidator::get_call_timeout(config.lease_duration));
+  fuse::CacheInvalidator invalidator(loop, kernel, nodes, entries, watchdog, metrics,
+                                     config.lease_duration);
+  fuse::SizeSynchronizer& sizes = invalidator.get_sizes();
   client_options.peer_mode = select_peer_mode(config, options.peer_mode_name);
   CAPFS_ASSIGN_OR_RETURN(const PeerNetwork peer_network,
                          create_peer_network(runtime, loop, options.peer_listen_address));
@@ -68,10 +84,17 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   abort_barrier.set_client(&client);
   invalidator.set_page_loss_handler(
       [&client] { client.abandon_sessions("the watchdog has discarded dirty mapped pages"); });
-  fuse::RequestRouter router({loop, client, connection, nodes, invalidator, entries, expirer,
-                              metrics, options.should_wait_on_close, options.settle_duration},
-                             opener);
+  sizes.set_capabilities({std::bind_front(&Client::get_cached_size, &client),
+                          std::bind_front(&Client::hold_capability, &client),
+                          std::bind_front(&Client::is_mixed, &client)});
+  fuse::RequestRouter router(
+      {loop, client, connection, nodes, invalidator, kernel, invalidator.get_pages(), sizes,
+       entries, expirer, metrics, options.should_wait_on_close, options.settle_duration},
+      opener);
   runtime.start_loops();
+  if (gate) {
+    gate->start_thread(&loop, &opener, std::bind_front(&fuse::RequestRouter::admit_read, &router));
+  }
   connection.start_threads(&router, &watchdog, options.poll_duration, request_termination);
   spdlog::info("mounted on \"{}\"", escape_bytes(connection.get_mount_point().native()));
 
@@ -82,7 +105,9 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   runtime.stop_loops();
   abort_barrier.cancel_tasks();
   router.fail_waiting_requests();
-  invalidator.wait_for_blocking_calls();
+  sizes.cancel_tasks();
+  if (gate) gate->stop_thread();
+  kernel.wait_for_blocking_calls();
   expirer.wait_for_blocking_calls();
   connection.stop_threads();
   if (result && connection.has_lost_watchdog()) {
@@ -113,6 +138,7 @@ Result<void> run_mount_process(const MountProcessOptions& options) {
                          fuse::prepare_mount_point(options.mount_point));
   // Before the mount appears, which its caller takes as success.
   CAPFS_RETURN_IF_ERROR(check_metrics_address(options.metrics_listen_address));
+  CAPFS_RETURN_IF_ERROR(create_read_gate(options));
   block_termination_signals();
   std::signal(SIGHUP, [](int) { request_termination(); });
 

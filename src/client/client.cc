@@ -337,6 +337,24 @@ Task<Result<std::optional<uint64_t>>> Client::seek(FileHandle handle, uint64_t o
   }
 }
 
+std::optional<uint64_t> Client::get_cached_size(InodeId inode_id, CapabilityBits bits) const {
+  const InodePointer inode = components_->inodes.find_inode(inode_id);
+  if (!inode || !inode->can_use(bits)) return std::nullopt;
+  return inode->get_reported_size();
+}
+
+Task<Result<std::shared_ptr<void>>> Client::hold_capability(InodeId inode_id, CapabilityBits bits) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const InodePointer inode, components_->inodes.get_inode(inode_id));
+  OperationProtection protection;
+  CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(inode, bits, &protection));
+  co_return protect_operation(inode);
+}
+
+bool Client::is_mixed(InodeId inode_id) const {
+  const InodePointer inode = components_->inodes.find_inode(inode_id);
+  return inode && inode->is_mixed;
+}
+
 Task<Result<void>> Client::set_lock(LockRequest request) {
   CAPFS_CO_ASSIGN_OR_RETURN(auto file, components_->get_file(request.handle));
   co_return co_await components_->locks.set_lock(std::move(file), std::move(request));

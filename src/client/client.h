@@ -74,6 +74,10 @@ struct WriteRequest {
   // Accepted during a revoke or a lapsed lease. Never extends the file, and never waits for a
   // capability: it fails with kLostWrite if the session has lost kBuffer.
   bool is_page_writeback = false;
+  // Takes the capability even in the mixed state.
+  bool needs_exclusive_access = false;
+  // The write fails with kBusy unless the file has this size. Implies `needs_exclusive_access`.
+  std::optional<uint64_t> required_file_size = std::nullopt;
 };
 
 struct WriteResult {
@@ -88,9 +92,6 @@ struct AllocateRequest {
   uint64_t size = 0;
   bool should_punch_hole = false;
   bool should_keep_size = false;
-  // If set, it receives an object that delays revokes of the file, each for at most a second.
-  // Destroy that object before the client.
-  std::shared_ptr<void>* revoke_delay = nullptr;
 };
 
 enum class SeekTarget : uint8_t { kData, kHole };
@@ -171,6 +172,13 @@ class Client {
   // As lseek(), in blocks of 4 KiB, with nullopt for ENXIO. Buffered writes and the pages of
   // writable mappings are data. An incomplete file has no holes.
   Task<Result<std::optional<uint64_t>>> seek(FileHandle handle, uint64_t offset, SeekTarget target);
+  // Returns the size of a file if operations can use `bits` at this moment.
+  std::optional<uint64_t> get_cached_size(InodeId inode_id, CapabilityBits bits) const;
+  // Waits for kSharedBits or kExclusiveBits. The result delays revokes of the file, each for at
+  // most a second. Destroy it before the client.
+  Task<Result<std::shared_ptr<void>>> hold_capability(InodeId inode_id, CapabilityBits bits);
+  // True if the file was in the mixed state at the last report.
+  bool is_mixed(InodeId inode_id) const;
   // Returns once all earlier writes to the file are committed.
   Task<Result<void>> sync(FileHandle handle);
   // Returns once all earlier creates in the directory are logged. Fails if it is incomplete.

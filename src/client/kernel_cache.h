@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "base/ids.h"
 #include "base/task.h"
 #include "base/units.h"
@@ -12,6 +14,14 @@ namespace capfs {
 class KernelCache {
  public:
   virtual ~KernelCache() = default;
+
+  // Precedes invalidate_inode(), while operations can still use `lost_bits`, so that a system call
+  // with several requests can finish. Must resume within a second. The client destroys the result
+  // once it has suspended the bits.
+  virtual Task<std::shared_ptr<void>> prepare_revoke(InodeId /*inode_id*/,
+                                                     CapabilityBits /*lost_bits*/) {
+    co_return nullptr;
+  }
 
   // Resumes when nothing that was cached under `lost_bits` can be served any more:
   //   kCache: the inode's pages and attributes.   kName: the entries that name the inode.

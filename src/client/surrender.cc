@@ -47,6 +47,8 @@ Task<bool> CapabilitySurrender::surrender_bits(InodePointer inode, CapabilityBit
   // Lets the operations that the latest grant has woken take their protection.
   co_await yield_to_loop(loop_);
   const TimePoint deadline = loop_.get_time() + kMaxProtectionDelay;
+  std::shared_ptr<void> preparation =
+      co_await kernel_cache_.prepare_revoke(inode->id, inode->held_bits & ~retained_bits);
   while (inode->protected_operation_count > 0 && loop_.get_time() < deadline) {
     co_await inode->changed.wait_for(deadline - loop_.get_time());
   }
@@ -56,6 +58,7 @@ Task<bool> CapabilitySurrender::surrender_bits(InodePointer inode, CapabilityBit
   const CapabilityBits surrendered_bits = kAllBits & ~retained_bits;
   const CapabilityBits lost_bits = inode->held_bits & surrendered_bits;
   inode->suspended_bits = surrendered_bits;
+  preparation.reset();
   inode->invalidate_fills(surrendered_bits);
   inode->is_invalidating_kernel = true;
   if (lost_bits != 0) co_await kernel_cache_.invalidate_inode(inode->id, lost_bits);

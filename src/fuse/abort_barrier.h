@@ -20,6 +20,9 @@ class AbortBarrier final : public KernelCache {
   // Call it after the loop has stopped, and before the client is destroyed.
   void cancel_tasks() { tasks_.cancel_all(); }
 
+  Task<std::shared_ptr<void>> prepare_revoke(InodeId inode_id, CapabilityBits lost_bits) override {
+    return inner_.prepare_revoke(inode_id, lost_bits);
+  }
   Task<> invalidate_inode(InodeId inode_id, CapabilityBits lost_bits) override;
   Task<> invalidate_shard(ShardId shard_id) override;
   void invalidate_entries(ShardId shard_id) override { inner_.invalidate_entries(shard_id); }

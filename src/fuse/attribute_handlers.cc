@@ -1,7 +1,10 @@
 #include "fuse/attribute_handlers.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <sys/syscall.h>
 
+#include "fuse/caller_attributes.h"
+#include "fuse/process_inspection.h"
 #include "protocol/file_time.h"
 #include "protocol/limits.h"
 
@@ -36,48 +39,52 @@ proto::SetAttributesOperation make_operation(InodeId inode_id, const struct stat
   return operation;
 }
 
-// The kernel must keep the size that it has for such a node.
-bool has_frozen_size(const Node& node) { return node.is_retired && node.has_served_pages; }
+bool is_in_seek(uint32_t thread_id) {
+  const std::optional<SystemCall> call = read_system_call(thread_id, /*timeout=*/1s);
+  return call && call->number == SYS_lseek;
+}
 
 }  // namespace
 
-void AttributeHandlers::observe_reported_size(const Request& request, Node& node,
-                                              uint64_t file_size) const {
-  if (node.was_born_private && !node.was_opened) {
-    // One thread uses the node, and it applies this reply before it opens the node.
-    context_.nodes.end_retry(request.get_header().pid);
-    node.size = file_size;
+HandlerTask AttributeHandlers::synchronize_size(uint32_t thread_id, NodePointer node,
+                                                bool has_handle, AttributesResult* file) {
+  const uint64_t file_size = file->attributes.size();
+  if (!context_.sizes.needs_synchronization(*node, file_size)) co_return {};
+  // SEEK_END holds the inode lock, so the daemon could not take that to see the call's return.
+  if (has_handle && node->size_state.answered_call &&
+      co_await run_offloaded(context_.loop, WorkKind::kDisk,
+                             std::bind_front(is_in_seek, thread_id))) {
+    context_.sizes.observe_request(*node, thread_id, /*holds_inode_lock=*/true);
   }
-  context_.nodes.observe_size(node, file_size);
+  const Result<RevokeDelay> result =
+      co_await context_.sizes.synchronize_size(node, file_size, /*is_exact=*/has_handle);
+  if (has_handle) CAPFS_CO_RETURN_IF_ERROR(result);
+  file->cache_timeout = 0s;
+  if (context_.client.get_cached_size(node->inode_id, kCache) == node->size_state.size) {
+    CAPFS_CO_ASSIGN_OR_RETURN(*file, co_await context_.client.get_attributes(node->inode_id));
+  }
+  co_return {};
 }
 
 HandlerTask AttributeHandlers::get_attributes(Request* request, NodePointer node, bool has_handle) {
   const CacheableRequestScope scope(context_.nodes, *node);
-  CAPFS_CO_ASSIGN_OR_RETURN(AttributesResult result,
-                            co_await context_.client.get_attributes(node->inode_id));
+  CAPFS_CO_ASSIGN_OR_RETURN(
+      AttributesResult result,
+      co_await get_caller_attributes(&context_.loop, &context_.client, node->inode_id,
+                                     request->get_header().pid));
   while (context_.expirer.is_fenced(*node) && !request->is_answered()) {
     co_await context_.expirer.wait_for_fence(request, node);
     CAPFS_CO_ASSIGN_OR_RETURN(result, co_await context_.client.get_attributes(node->inode_id));
   }
   if (request->is_answered()) co_return {};
-  observe_reported_size(*request, *node, result.attributes.size());
-  const Permissions permissions = get_permissions(result.attributes);
-  const bool has_new_permissions = permissions != node->permissions;
-  if (has_frozen_size(*node) && (has_handle || has_new_permissions)) {
-    context_.nodes.request_retry(*request);
-    co_return {};
-  }
-  // SEEK_END uses the kernel's size even if the kernel discards this reply.
-  if (has_handle && node->is_retired && !co_await context_.invalidator.refresh_size(node->id)) {
-    co_return make_error(ErrorCode::kStaleInode, "cannot refresh the size of node_id={}", node->id);
-  }
-  node->permissions = permissions;
-
-  // stat() returns the attributes of a reply that the kernel discards. A writer's node gets its
-  // size from its own writes: a reply that overtook one of them would truncate valid pages.
-  const bool is_written_through_node = node->was_opened && !node->is_shared() && !node->is_retired;
-  if (has_frozen_size(*node) || (is_written_through_node && !has_new_permissions)) {
-    invalidate_node_attributes(context_.connection.get_device(), node->id);
+  node->set_permissions(get_permissions(result.attributes));
+  if (node->is_regular_file()) {
+    CAPFS_CO_RETURN_IF_ERROR(
+        co_await synchronize_size(request->get_header().pid, node, has_handle, &result));
+    // stat() returns the attributes of a reply that the kernel discards.
+    if (!SizeSynchronizer::has_size(*node, result.attributes.size())) {
+      context_.kernel.invalidate_attributes(node->id);
+    }
   }
   const bool is_cacheable =
       node->is_shared() && node->watchdog_slot && node->group->running_setattr_count == 0;
@@ -90,23 +97,29 @@ HandlerTask AttributeHandlers::get_attributes(Request* request, NodePointer node
 
 HandlerTask AttributeHandlers::set_attributes(Request* request, NodePointer node,
                                               struct stat values, int fields, FileHandle handle) {
-  const bool is_truncation = (fields & FUSE_SET_ATTR_SIZE) != 0;
-  if (is_truncation && !node->was_born_private && !node->is_writable) {
-    if (!context_.nodes.is_repeated_on_same_node(*request)) {
-      context_.nodes.request_retry(*request);
-      co_return {};
-    }
-    NodeTable::make_private(*node);
+  const uint32_t thread_id = request->get_header().pid;
+  // After a failed asynchronous write, the kernel truncates the file to its cached size. That would
+  // destroy what other clients have appended.
+  if (std::exchange(node->failed_writer_id, std::nullopt) == thread_id &&
+      node->size_state.may_have_loaded(values.st_size)) {
+    fields &= ~FUSE_SET_ATTR_SIZE;
   }
+  const bool is_truncation = (fields & FUSE_SET_ATTR_SIZE) != 0;
   // A truncation sets the modification time by itself.
   if (is_truncation && (fields & FUSE_SET_ATTR_MTIME_NOW) != 0) fields &= ~FUSE_SET_ATTR_MTIME;
+  // So does the write-back of earlier stores to a mapping.
+  if (!is_truncation && (fields & FUSE_SET_ATTR_MTIME) != 0 && node->is_writable()) {
+    co_await context_.pages.invalidate_pages(node);
+  }
 
   // Another client can see the change before this operation resumes.
   context_.invalidator.invalidate_attributes(node->inode_id);
   ++node->group->running_setattr_count;
+  ++node->running_change_count;
   if (is_truncation) node->pending_truncation = request;
   const absl::Cleanup cleanup = [&] {
     --node->group->running_setattr_count;
+    --node->running_change_count;
     if (node->pending_truncation == request) node->pending_truncation = nullptr;
   };
   AttributesResult result;
@@ -116,37 +129,27 @@ HandlerTask AttributeHandlers::set_attributes(Request* request, NodePointer node
     CAPFS_CO_ASSIGN_OR_RETURN(result, co_await context_.client.set_attributes(
                                           make_operation(node->inode_id, values, fields, now)));
   }
+  std::optional<uint64_t> truncated_size;
+  RevokeDelay delay;
   if (is_truncation) {
-    CAPFS_CO_ASSIGN_OR_RETURN(result,
-                              co_await truncate_file(request, node, values.st_size, handle));
-  } else {
-    observe_reported_size(*request, *node, result.attributes.size());
+    // This takes no access lock: its holder may be waiting for the node's dirty pages.
+    truncated_size = values.st_size;
+    delay = co_await context_.sizes.prepare_truncation(node);
+    CAPFS_CO_ASSIGN_OR_RETURN(
+        result, co_await context_.client.truncate(node->inode_id, values.st_size, handle));
   }
 
-  node->permissions = get_permissions(result.attributes);
-  struct stat status = convert_to_stat(result.attributes);
-  if (node->is_regular_file() && (!node->is_retired || node->has_served_pages)) {
-    status.st_size = static_cast<off_t>(node->size);
+  const auto send_reply = [&](uint64_t size) {
+    node->permissions = get_permissions(result.attributes);
+    result.attributes.set_size(size);
+    const struct stat status = convert_to_stat(result.attributes);
+    return request->reply(fuse_reply_attr, &status, 0.0);
+  };
+  if (node->is_regular_file()) {
+    co_return co_await context_.sizes.answer_setattr(node, thread_id, truncated_size, send_reply);
   }
-  if (!request->reply(fuse_reply_attr, &status, 0.0) && is_truncation) {
-    // The kernel has applied neither the size nor the truncation of its pages.
-    context_.nodes.retire_node(*node);
-    co_await context_.invalidator.invalidate_pages(node);
-  }
+  send_reply(result.attributes.size());
   co_return {};
-}
-
-// Takes no access lock: its holder may be waiting for this node's dirty pages.
-Task<Result<AttributesResult>> AttributeHandlers::truncate_file(Request* request, NodePointer node,
-                                                                uint64_t size, FileHandle handle) {
-  context_.nodes.end_retry(request->get_header().pid);
-  ++node->running_change_count;
-  Result<AttributesResult> result = co_await context_.client.truncate(node->inode_id, size, handle);
-  --node->running_change_count;
-  if (!result) co_return result;
-  node->size = size;
-  co_await context_.invalidator.invalidate_sibling_pages(node, /*only_writable_nodes=*/false);
-  co_return result;
 }
 
 HandlerTask AttributeHandlers::read_link(Request* request, NodePointer node) {

@@ -18,9 +18,9 @@ class AttributeHandlers {
   HandlerTask get_space(Request* request, NodePointer node);
 
  private:
-  void observe_reported_size(const Request& request, Node& node, uint64_t file_size) const;
-  Task<Result<AttributesResult>> truncate_file(Request* request, NodePointer node, uint64_t size,
-                                               FileHandle handle);
+  // Makes the kernel's size at least that of `file`, and keeps `file` valid for a reply.
+  HandlerTask synchronize_size(uint32_t thread_id, NodePointer node, bool has_handle,
+                               AttributesResult* file);
 
   const MountContext context_;
 };

@@ -43,7 +43,7 @@ HandlerTask ControlHandlers::run_command(Request* request, NodePointer node, Fil
   }
   if (command == kFlushCommand && node->is_regular_file()) {
     // fsync() would write this node's own dirty pages back first.
-    if (node->is_writable) co_await context_.invalidator.invalidate_pages(node);
+    if (node->is_writable()) co_await context_.pages.invalidate_pages(node);
     CAPFS_CO_RETURN_IF_ERROR(co_await handles_.sync_file(request, node, handle));
     request->reply(fuse_reply_ioctl, 0, nullptr, 0);
     co_return {};
@@ -79,7 +79,7 @@ HandlerTask ControlHandlers::sync_file_system(Request* /*request*/, NodePointer 
   // The kernel only starts the write-back of dirty mapped pages.
   for (const InodeId inode_id : context_.client.list_mapped_inodes()) {
     for (const NodePointer& node : context_.nodes.get_inode_nodes(inode_id)) {
-      if (node->is_writable) co_await context_.invalidator.invalidate_pages(node);
+      if (node->is_writable()) co_await context_.pages.invalidate_pages(node);
     }
   }
   co_return co_await context_.client.sync_all();

@@ -6,51 +6,12 @@
 #include <algorithm>
 #include <climits>
 
+#include "fuse/write_placement.h"
+
 namespace capfs::fuse {
-
-// A punched range that the kernel may not yet have zeroed in the node's cached pages. It does so
-// after the reply, and waits for locked pages, so a page READ of the range cannot be deferred until
-// then. Invariant: no page READ of the node is answered with other bytes than zeros in the range.
-//
-// The guard keeps that from failing a READ: for a bounded time it delays revokes and the other
-// nodes of the file.
-struct PendingHole {
-  PendingHole(EventLoop& loop, uint64_t offset, uint64_t size)
-      : begin(offset), end(offset + size), guard_ended(loop) {}
-
-  bool overlaps(uint64_t offset, uint64_t size) const {
-    return offset < end && begin < offset + size;
-  }
-
-  // `parts` are the file's bytes from `offset` on.
-  bool overlaps_nonzero_bytes(uint64_t offset, const std::vector<Buffer>& parts) const {
-    for (const Buffer& part : parts) {
-      const auto get_position = [&](uint64_t file_offset) {
-        return part.data() + (std::clamp(file_offset, offset, offset + part.size()) - offset);
-      };
-      if (std::any_of(get_position(begin), get_position(end), std::identity())) return true;
-      offset += part.size();
-    }
-    return false;
-  }
-
-  void end_guard() {
-    is_guarded = false;
-    revoke_delay.reset();
-    guard_ended.notify_all();
-  }
-
-  uint64_t begin;
-  uint64_t end;
-  bool is_guarded = true;
-  std::shared_ptr<void> revoke_delay;
-  Condition guard_ended;
-};
-
 namespace {
 
 constexpr uint64_t kAccessLockCapacity = uint64_t{1} << 32;
-constexpr Duration kTruncationPollInterval = 1ms;
 
 void send_data(Request& request, const std::vector<Buffer>& parts) {
   // The reply's header takes one element of the vector.
@@ -62,34 +23,12 @@ void send_data(Request& request, const std::vector<Buffer>& parts) {
   request.reply(fuse_reply_iov, vector.data(), static_cast<int>(vector.size()));
 }
 
-// Call when the node's inode lock has changed its holder since the hole was punched.
-void clear_pending_hole(Node& node) {
-  if (const auto hole = std::exchange(node.pending_hole, nullptr)) hole->end_guard();
-}
-
-std::shared_ptr<PendingHole> find_guarded_sibling_hole(const Node& node) {
-  for (const Node* sibling : node.group->nodes) {
-    const std::shared_ptr<PendingHole>& hole = sibling->pending_hole;
-    if (sibling != &node && hole && hole->is_guarded) return hole;
-  }
-  return nullptr;
-}
-
 }  // namespace
 
 Task<Semaphore::Permit> lock_access(EventLoop* loop, NodePointer node, bool is_exclusive) {
-  NodeGroup* group = node->group;
-  if (!group->access_lock) {
-    group->access_lock = std::make_unique<Semaphore>(*loop, kAccessLockCapacity);
-  }
-  while (true) {
-    Semaphore::Permit permit =
-        co_await group->access_lock->acquire(is_exclusive ? kAccessLockCapacity : 1);
-    const std::shared_ptr<PendingHole> hole = find_guarded_sibling_hole(*node);
-    if (!hole) co_return permit;
-    permit.reset();
-    co_await hole->guard_ended.wait();
-  }
+  if (!node->access_lock)
+    node->access_lock = std::make_unique<Semaphore>(*loop, kAccessLockCapacity);
+  co_return co_await node->access_lock->acquire(is_exclusive ? kAccessLockCapacity : 1);
 }
 
 void DataHandlers::reply_data(Request& request, std::vector<Buffer> parts) const {
@@ -102,92 +41,137 @@ void DataHandlers::reply_data(Request& request, std::vector<Buffer> parts) const
 }
 
 HandlerTask DataHandlers::read_direct(Request* request, NodePointer node, ReadRequest read) {
-  if (const auto hole = find_guarded_sibling_hole(*node)) co_await hole->guard_ended.wait();
-  // The kernel has written this node's own dirty pages back.
-  co_await context_.invalidator.invalidate_sibling_pages(node, /*only_writable_nodes=*/true);
+  context_.sizes.observe_request(*node, request->get_header().pid, /*holds_inode_lock=*/false);
+  if (co_await repeated_reads_.is_repetition(read, request->get_header().pid)) {
+    request->reply_status(EIO);
+    co_return {};
+  }
   CAPFS_CO_ASSIGN_OR_RETURN(ReadResult result, co_await context_.client.read(read));
+  repeated_reads_.record_reply(read, result.file_size);
+  // The caller may go on to map the bytes that it has read. This read does not depend on i_size.
+  if (result.file_size > node->size_state.size || context_.sizes.can_open_gate(*node)) {
+    std::ignore =
+        co_await context_.sizes.synchronize_size(node, result.file_size, /*is_exact=*/false);
+  }
   reply_data(*request, std::move(result.parts));
   co_return {};
 }
 
+Task<Result<void>> DataHandlers::admit_read(InodeId inode_id) {
+  const NodePointer node = context_.nodes.find_file_node(inode_id);
+  if (!node) co_return {};
+  CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult file,
+                            co_await context_.client.get_attributes(inode_id));
+  CAPFS_CO_RETURN_IF_ERROR(
+      co_await context_.sizes.synchronize_size(node, file.attributes.size(), /*is_exact=*/false));
+  co_return {};
+}
+
 HandlerTask DataHandlers::read_pages(Request* request, NodePointer node, ReadRequest read) {
-  const uint64_t unique = request->get_header().unique;
-  const PageRange range = make_page_range(read.offset, read.size);
-  context_.invalidator.defer_read(*node, unique, range);
-  const absl::Cleanup cleanup = [&] { node->deferred_reads.erase(unique); };
   const CacheableRequestScope scope(context_.nodes, *node);
   if (!node->watchdog_slot) {
     co_return make_error(ErrorCode::kOverloaded, "the watchdog's table has no slot for node_id={}",
                          node->id);
   }
+  const uint64_t unique = request->get_header().unique;
+  const PageRange range = make_page_range(read.offset, read.size);
+  context_.pages.defer_read(*node, unique,
+                            {range, std::bind_front(&Request::reply_status, request)});
+  const absl::Cleanup cleanup = [&] { node->pages.deferred_reads.erase(unique); };
+  context_.sizes.answer_reads_past_end(*node);
+  if (request->is_answered()) co_return {};
 
   Semaphore::Permit permit;
-  while (!node->is_retired && !request->is_answered()) {
-    if (!permit || read.needs_exclusive_access != node->is_writable) {
-      permit.reset();
-      read.needs_exclusive_access = node->is_writable;
-      permit = co_await lock_access(&context_.loop, node, read.needs_exclusive_access);
-      continue;
+  RevokeDelay delay;
+  while (!request->is_answered()) {
+    if (!permit) {
+      delay.reset();
+      permit = co_await lock_access(&context_.loop, node, /*is_exclusive=*/false);
     }
-    co_await context_.invalidator.invalidate_sibling_pages(node, !node->is_writable);
-    co_await context_.invalidator.wait_for_page_admission(node);
+    co_await context_.pages.wait_for_page_admission(node);
+    read.needs_exclusive_access = node->is_writable();
+    const CapabilityBits bits = read.needs_exclusive_access ? kExclusiveBits : kSharedBits;
+    if (!context_.client.get_cached_size(node->inode_id, bits)) delay.reset();
     CAPFS_CO_ASSIGN_OR_RETURN(ReadResult result, co_await context_.client.read(read));
     // The result is valid only now, so each wait is followed by another read.
-    if (node->running_change_count > 0) {
-      co_await sleep_for(context_.loop, kTruncationPollInterval);
-      continue;
-    }
-    context_.nodes.observe_size(*node, result.file_size);
-    if (node->invalidation || node->is_retired || request->is_answered()) continue;
-    if (node->pending_hole &&
-        node->pending_hole->overlaps_nonzero_bytes(read.offset, result.parts)) {
+    if (request->is_answered() || read.needs_exclusive_access != node->is_writable()) continue;
+    // The kernel accepts no smaller size while an fallocate() waits for the lock.
+    if (node->running_change_count > 0 && (result.file_size < node->size_state.size ||
+                                           node->size_state.relation == SizeRelation::kUnknown)) {
       permit.reset();
-      if (!co_await wait_for_hole_zeroing(node)) context_.nodes.retire_node(*node);
-      continue;
     }
-    node->has_served_pages = true;
+    CAPFS_CO_ASSIGN_OR_RETURN(const bool is_admitted,
+                              co_await context_.sizes.admit_page_reply(
+                                  node, unique, range, &result.parts, result.file_size, &delay));
+    if (!is_admitted) continue;
     // The allocated blocks include the pages of writable mappings.
     if (read.needs_exclusive_access) context_.invalidator.invalidate_attributes(node->inode_id);
-    context_.invalidator.record_page_reply(*node, unique, range);
     reply_data(*request, std::move(result.parts));
   }
-  request->reply_status(ESTALE);
   co_return {};
 }
 
 HandlerTask DataHandlers::write_direct(Request* request, NodePointer node, WriteRequest write,
                                        WriteOptions options) {
-  const size_t size = write.data.size();
-  const FileHandle handle = write.handle;
-  clear_pending_hole(*node);
+  const uint32_t thread_id = request->get_header().pid;
+  auto& call = node->size_state.answered_call;
+  if (call && call->thread_id == thread_id && call->write_end_offset == write.offset) {
+    call->is_suspended = true;
+  } else {
+    context_.sizes.observe_request(*node, thread_id, /*holds_inode_lock=*/true);
+  }
+  ++node->running_change_count;
+  const absl::Cleanup cleanup = [&] { --node->running_change_count; };
+  node->failed_writer_id = thread_id;
   if (options.should_clear_privileges) {
     CAPFS_CO_RETURN_IF_ERROR(co_await clear_privileges(node->inode_id));
   }
-  CAPFS_CO_RETURN_IF_ERROR(co_await write_exclusively(request, node, std::move(write)));
+  const uint64_t offset = write.offset;
   const Result<void> result =
-      options.should_sync ? co_await context_.client.sync(handle) : Result<void>();
-  // Without the reply the kernel does not raise its size.
-  if (!result || !request->reply(fuse_reply_write, size)) context_.nodes.retire_node(*node);
-  co_return result;
+      co_await write_exclusively(request, node, std::move(write), options.should_sync);
+  if (has_error(result, ErrorCode::kBusy)) {
+    // With the current size, the position of the caller's next attempt is not ambiguous.
+    std::ignore = co_await context_.sizes.synchronize_size(node, offset, /*is_exact=*/true);
+  }
+  if (result || !call || !call->is_suspended) co_return result;
+  // The kernel raises its size to the end of the earlier requests, if it was one call.
+  CAPFS_CO_RETURN_IF_ERROR(co_await context_.sizes.answer_write(
+      node, {.thread_id = thread_id}, offset,
+      [&] { return request->reply(fuse_reply_err, convert_to_errno(result.error().code)); }));
+  if (call) call->final_relation = node->size_state.relation;
+  co_return {};
 }
 
-Task<Result<void>> DataHandlers::write_exclusively(Request* request, NodePointer node,
-                                                   WriteRequest write) {
-  const uint64_t end_offset = write.offset + write.data.size();
-  const Semaphore::Permit permit =
-      co_await lock_access(&context_.loop, node, /*is_exclusive=*/true);
-  if (request->is_answered()) co_return make_error(ErrorCode::kBusy, "the write was interrupted");
-  co_await context_.invalidator.invalidate_sibling_pages(node, /*only_writable_nodes=*/false);
-  // The kernel invalidates the range too, but a fault may have filled and dirtied it since.
-  co_await context_.invalidator.invalidate_pages(node,
-                                                 make_page_range(write.offset, write.data.size()));
-  ++node->running_change_count;
-  const Result<WriteResult> result = co_await context_.client.write(std::move(write));
-  --node->running_change_count;
-  if (!result) co_return tl::unexpected(result.error());
-  node->size = std::max(node->size, end_offset);
-  context_.nodes.observe_size(*node, result->file_size);
+HandlerTask DataHandlers::write_exclusively(Request* request, NodePointer node, WriteRequest write,
+                                            bool should_sync) {
+  const size_t size = write.data.size();
+  const uint64_t end_offset = write.offset + size;
+  const FileHandle handle = write.handle;
+  AnsweredCall call{.thread_id = request->get_header().pid, .write_end_offset = end_offset};
+  Semaphore::Permit permit = co_await lock_access(&context_.loop, node, /*is_exclusive=*/true);
+  if (request->is_answered()) co_return {};
+  // The kernel invalidates the range too, but a fault may have filled and dirtied it since. Without
+  // readers, one invalidation serves all later writes.
+  co_await context_.pages.invalidate_pages(
+      node, node->handles.readable_count > 0 ? make_page_range(write.offset, size) : PageRange{});
+  CAPFS_CO_RETURN_IF_ERROR(co_await context_.sizes.prepare_growth(node, end_offset));
+  CAPFS_CO_ASSIGN_OR_RETURN(
+      const PlacedWrite placed,
+      co_await place_write(&context_, node, call.thread_id, std::move(write)));
   context_.invalidator.invalidate_attributes(node->inode_id);
+  const uint64_t file_size = placed.result.file_size;
+  if (should_sync || file_size > std::max(node->size_state.size, end_offset)) {
+    std::ignore = co_await context_.sizes.synchronize_size(node, file_size, /*is_exact=*/false);
+  }
+  if (should_sync) {
+    permit.reset();
+    CAPFS_CO_RETURN_IF_ERROR(co_await context_.client.sync(handle));
+  }
+  if (placed.may_continue) call.append_end_offset = placed.result.offset + size;
+  CAPFS_CO_RETURN_IF_ERROR(co_await context_.sizes.answer_write(
+      node, call, end_offset, [&] { return request->reply(fuse_reply_write, size); }));
+  node->failed_writer_id.reset();
+  if (file_size < end_offset) context_.sizes.start_synchronization(node, file_size);
   co_return {};
 }
 
@@ -207,24 +191,17 @@ Task<Result<void>> DataHandlers::clear_privileges(InodeId inode_id) {
 HandlerTask DataHandlers::write_pages(Request* request, NodePointer node, WriteRequest write) {
   const uint64_t offset = write.offset;
   const size_t size = write.data.size();
-  const bool overlaps_hole = node->pending_hole && node->pending_hole->overlaps(offset, size);
+  const auto& call = node->size_state.answered_call;
+  const bool may_be_zeroed = call && call->zeroed_bytes.overlaps({offset, offset + size});
   CAPFS_CO_RETURN_IF_ERROR(co_await context_.client.write(std::move(write)));
   context_.invalidator.invalidate_attributes(node->inode_id);
   request->reply(fuse_reply_write, size);
-  if (overlaps_hole) {
+  if (may_be_zeroed) {
     // The pages are clean now, so the kernel's zeroing would not reach the file.
-    co_await wait_for_hole_zeroing(node);
-    co_await context_.invalidator.invalidate_pages(node, make_page_range(offset, size));
+    co_await context_.sizes.lock_inode(node).wait();
+    co_await context_.pages.invalidate_pages(node, make_page_range(offset, size));
   }
   co_return {};
-}
-
-Task<bool> DataHandlers::wait_for_hole_zeroing(NodePointer node) {
-  const std::shared_ptr<PendingHole> hole = node->pending_hole;
-  if (!hole) co_return true;
-  const bool has_acquired_lock = co_await context_.invalidator.wait_for_inode_lock(node->id);
-  if (has_acquired_lock && node->pending_hole == hole) clear_pending_hole(*node);
-  co_return node->pending_hole != hole;
 }
 
 HandlerTask DataHandlers::allocate_range(Request* request, NodePointer node, FileHandle handle,
@@ -233,40 +210,29 @@ HandlerTask DataHandlers::allocate_range(Request* request, NodePointer node, Fil
   if ((mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) != 0) {
     co_return make_error(ErrorCode::kNotSupported, "fallocate mode={:#x} is unknown", mode);
   }
-  if (node->pending_hole) {
-    clear_pending_hole(*node);
-    // Those who waited for the guard go first.
-    co_await yield_to_loop(context_.loop);
-  }
-  const auto hole = std::make_shared<PendingHole>(context_.loop, offset, size);
-  const absl::Cleanup cleanup = [&] { hole->end_guard(); };
+  ++node->running_change_count;
+  const absl::Cleanup cleanup = [&] { --node->running_change_count; };
   const AllocateRequest allocation{.handle = handle,
                                    .offset = static_cast<uint64_t>(offset),
                                    .size = static_cast<uint64_t>(size),
                                    .should_punch_hole = (mode & kZeroingModes) != 0,
-                                   .should_keep_size = (mode & FALLOC_FL_KEEP_SIZE) != 0,
-                                   .revoke_delay = &hole->revoke_delay};
-  Semaphore::Permit permit = co_await lock_access(&context_.loop, node, /*is_exclusive=*/true);
+                                   .should_keep_size = (mode & FALLOC_FL_KEEP_SIZE) != 0};
+  const uint64_t range_end = allocation.offset + allocation.size;
+  const uint64_t end_offset = allocation.should_keep_size ? 0 : range_end;
+  const Semaphore::Permit permit =
+      co_await lock_access(&context_.loop, node, /*is_exclusive=*/true);
   if (request->is_answered()) co_return {};
-  co_await context_.invalidator.invalidate_sibling_pages(node, /*only_writable_nodes=*/false);
-  if (allocation.should_punch_hole) co_await context_.invalidator.invalidate_pages(node);
-  ++node->running_change_count;
-  const Result<uint64_t> file_size = co_await context_.client.allocate(allocation);
-  --node->running_change_count;
-  CAPFS_CO_RETURN_IF_ERROR(file_size);
-  if (!allocation.should_keep_size) {
-    node->size = std::max(node->size, allocation.offset + allocation.size);
+  if (allocation.should_punch_hole) co_await context_.pages.invalidate_pages(node);
+  CAPFS_CO_RETURN_IF_ERROR(co_await context_.sizes.prepare_growth(node, end_offset));
+  const uint64_t old_size = node->size_state.size;
+  CAPFS_CO_RETURN_IF_ERROR(co_await context_.client.allocate(allocation));
+  AnsweredCall call{.thread_id = request->get_header().pid};
+  if (end_offset > old_size) call.zeroed_bytes = {old_size, range_end};
+  if (allocation.should_punch_hole) {
+    call.zeroed_bytes = {std::min(old_size, allocation.offset), range_end};
   }
-  context_.nodes.observe_size(*node, *file_size);
-  // Without the reply the kernel does not raise its size.
-  if (!request->reply(fuse_reply_err, 0)) {
-    context_.nodes.retire_node(*node);
-  } else if (allocation.should_punch_hole) {
-    node->pending_hole = hole;
-    permit.reset();
-    co_await wait_for_hole_zeroing(node);
-  }
-  co_return {};
+  co_return co_await context_.sizes.answer_write(node, call, end_offset,
+                                                 [&] { return request->reply(fuse_reply_err, 0); });
 }
 
 HandlerTask DataHandlers::seek_file(Request* request, NodePointer /*node*/, FileHandle handle,

@@ -1,12 +1,12 @@
 #pragma once
 
 #include "fuse/mount_context.h"
+#include "fuse/repeated_read_detector.h"
 
 namespace capfs::fuse {
 
-// Exclusive for a write, and for a page READ on a writable node. Shared for other page READs. A
-// holder may wait for the client and for invalidations, and neither of those takes the lock.
-// Also waits while another node of the file guards a PendingHole.
+// Exclusive for a write, and shared for a page READ. A holder may wait for the client and for
+// invalidations, and neither of those takes the lock.
 Task<Semaphore::Permit> lock_access(EventLoop* loop, NodePointer node, bool is_exclusive);
 
 struct WriteOptions {
@@ -14,16 +14,17 @@ struct WriteOptions {
   bool should_clear_privileges = false;
 };
 
-// READ and WRITE. Among the nodes of a file, either one writable node has pages or any number of
-// read-only nodes have, and a write invalidates them first.
+// READ and WRITE. A write bypasses the page cache, and first invalidates the pages that it changes.
 class DataHandlers {
  public:
   explicit DataHandlers(const MountContext& context) : context_(context) {}
 
   // For read() and its relatives. The kernel keeps nothing.
   HandlerTask read_direct(Request* request, NodePointer node, ReadRequest read);
-  // For mappings, splice() and the descriptors of settled files.
+  // For mappings, splice() and descriptors without direct_io.
   HandlerTask read_pages(Request* request, NodePointer node, ReadRequest read);
+  // See ReadGate::Admission.
+  Task<Result<void>> admit_read(InodeId inode_id);
   HandlerTask write_direct(Request* request, NodePointer node, WriteRequest write,
                            WriteOptions options);
   // For dirty mapped pages. An invalidation waits for it, so it waits for no lock.
@@ -36,12 +37,12 @@ class DataHandlers {
 
  private:
   Task<Result<void>> clear_privileges(InodeId inode_id);
-  Task<Result<void>> write_exclusively(Request* request, NodePointer node, WriteRequest write);
-  // Returns false if the kernel may still zero the hole that is pending at the call.
-  Task<bool> wait_for_hole_zeroing(NodePointer node);
+  HandlerTask write_exclusively(Request* request, NodePointer node, WriteRequest write,
+                                bool should_sync);
   void reply_data(Request& request, std::vector<Buffer> parts) const;
 
   const MountContext context_;
+  RepeatedReadDetector repeated_reads_{context_.loop};
 };
 
 }  // namespace capfs::fuse

@@ -15,10 +15,11 @@ constexpr int32_t kResendNotification = 7;
 constexpr uint64_t kResentBit = uint64_t{1} << 63;
 
 // A notification has `unique` 0 and its type in `code`.
-bool send_message(int device, uint64_t unique, int32_t code, iovec body = {}) {
-  fuse_out_header header{
-      .len = static_cast<uint32_t>(sizeof(header) + body.iov_len), .error = code, .unique = unique};
-  const std::array<iovec, 2> parts{{{&header, sizeof(header)}, body}};
+bool send_message(int device, uint64_t unique, int32_t code, iovec body = {}, iovec data = {}) {
+  fuse_out_header header{.len = static_cast<uint32_t>(sizeof(header) + body.iov_len + data.iov_len),
+                         .error = code,
+                         .unique = unique};
+  const std::array<iovec, 3> parts{{{&header, sizeof(header)}, body, data}};
   return writev(device, parts.data(), parts.size()) >= 0;
 }
 
@@ -42,6 +43,13 @@ bool invalidate_node_pages(int device, NodeId node_id, PageRange range) {
   return send_invalidation(device, {.ino = node_id,
                                     .off = static_cast<int64_t>(range.begin),
                                     .len = static_cast<int64_t>(length)});
+}
+
+// The kernel raises the size before it copies the byte, which fails.
+bool raise_node_size(int device, NodeId node_id, uint64_t size) {
+  fuse_notify_store_out body{.nodeid = node_id, .offset = size - 1, .size = 1};
+  return send_message(device, 0, FUSE_NOTIFY_STORE, {&body, sizeof(body)}, {nullptr, 1}) ||
+         errno == EFAULT;
 }
 
 bool invalidate_node_entry(int device, NodeId parent_id, std::string_view name,

@@ -155,7 +155,7 @@ EntryCache::ChangeScope EntryCache::begin_change(Request& request,
   // A retry looks every name up again. bind() sends MKNOD and does not retry.
   if (header.opcode != FUSE_MKNOD && !nodes_.is_retrying(header.pid) &&
       (expire_destination_listing(header.pid, names) || has_cached_name)) {
-    nodes_.request_retry(request, /*needs_private_node=*/header.opcode == FUSE_CREATE);
+    nodes_.request_retry(request);
     return nullptr;
   }
   // A creation may still turn into an open.

@@ -19,9 +19,11 @@ Result<proto::RenameOperation::Mode> convert_rename_flags(unsigned flags) {
 
 }  // namespace
 
-fuse_entry_param make_entry(const Node& node, const proto::Attributes& attributes) {
+fuse_entry_param make_entry(SizeSynchronizer& sizes, Node& node,
+                            const proto::Attributes& attributes) {
   fuse_entry_param entry{.ino = node.id, .attr = convert_to_stat(attributes)};
-  if (node.is_regular_file()) entry.attr.st_size = static_cast<off_t>(node.size);
+  if (node.is_regular_file())
+    entry.attr.st_size = static_cast<off_t>(sizes.prepare_entry_reply(node));
   return entry;
 }
 
@@ -39,11 +41,11 @@ proto::CreateOperation make_create_operation(const Request& request, const Node&
 void EntryHandlers::reply_entry(Request& request, const EntryName& name,
                                 const EntryResult& result) {
   if (request.is_answered()) return;
-  const NodePointer node =
-      result.attributes ? look_up_node(request, *name.parent, result) : nullptr;
+  const NodePointer node = result.attributes ? look_up_node(*name.parent, result) : nullptr;
   if (!node && request.get_header().opcode != FUSE_LOOKUP) return request.reply_status(ENOENT);
   // Node 0 means that the name is absent.
-  fuse_entry_param entry = node ? make_entry(*node, *result.attributes) : fuse_entry_param{};
+  fuse_entry_param entry =
+      node ? make_entry(context_.sizes, *node, *result.attributes) : fuse_entry_param{};
   const bool is_permitted =
       context_.connection.can_expire_entries() && (!node || node->is_shared());
   entry.entry_timeout =
@@ -51,12 +53,10 @@ void EntryHandlers::reply_entry(Request& request, const EntryName& name,
   if (!request.reply(fuse_reply_entry, &entry) && node) forget_node(node->id, 1);
 }
 
-NodePointer EntryHandlers::look_up_node(const Request& request, const Node& parent,
-                                        const EntryResult& result) {
+NodePointer EntryHandlers::look_up_node(const Node& parent, const EntryResult& result) {
   const bool is_directory = S_ISDIR(result.attributes->mode());
   if (is_directory) directory_parents_.select_node(result.attributes->inode_id(), parent.id);
-  NodePointer node = context_.nodes.look_up_node(*result.attributes, result.has_current_attributes,
-                                                 request.get_header().pid);
+  NodePointer node = context_.nodes.look_up_node(*result.attributes);
   if (is_directory) directory_parents_.set_parent(node->id, parent.id);
   return node;
 }
@@ -148,7 +148,7 @@ void EntryHandlers::forget_node(NodeId node_id, uint64_t lookup_count) {
   if (!node) return;
   context_.nodes.forget_node(*node, lookup_count);
   if (node->lookup_count > 0) return;
-  context_.invalidator.drop_page_accounting(*node);
+  context_.pages.forget_node(*node);
   context_.entries.forget_directory(*node);
   directory_parents_.forget_node(node_id);
 }

@@ -9,7 +9,8 @@ namespace capfs::fuse {
 
 // Returns an entry without timeouts. Its attributes could not be invalidated, because the requester
 // creates the inode only after the reply.
-fuse_entry_param make_entry(const Node& node, const proto::Attributes& attributes);
+fuse_entry_param make_entry(SizeSynchronizer& sizes, Node& node,
+                            const proto::Attributes& attributes);
 
 proto::CreateOperation make_create_operation(const Request& request, const Node& parent,
                                              std::string name, mode_t mode);
@@ -31,7 +32,7 @@ class EntryHandlers {
 
  private:
   void reply_entry(Request& request, const EntryName& name, const EntryResult& result);
-  NodePointer look_up_node(const Request& request, const Node& parent, const EntryResult& result);
+  NodePointer look_up_node(const Node& parent, const EntryResult& result);
 
   const MountContext context_;
   DirectoryParents directory_parents_{context_.nodes};

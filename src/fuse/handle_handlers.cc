@@ -5,13 +5,14 @@
 #include "fuse/data_handlers.h"
 #include "fuse/entry_handlers.h"
 #include "fuse/lock_handlers.h"
+#include "fuse/process_inspection.h"
 #include "protocol/file_time.h"
 
 namespace capfs::fuse {
 namespace {
 
 // A smaller file saves few requests, and is more likely to be a log that somebody follows.
-constexpr uint64_t kMinSettledFileSize = 128 * kKiB;
+constexpr uint64_t kMinCachedFileSize = 128 * kKiB;
 
 bool has_write_access(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
 
@@ -34,24 +35,11 @@ bool is_open_permitted(const fuse_in_header& caller, const proto::Attributes& fi
 }  // namespace
 
 HandlerTask HandleHandlers::open_file(Request* request, NodePointer node, int flags) {
-  const bool can_retry =
-      !node->was_born_private && !context_.nodes.is_repeated_on_same_node(*request);
-  if (can_retry && (has_write_access(flags) || !node->is_shared())) {
-    context_.nodes.request_retry(*request);
-    co_return {};
-  }
-  context_.nodes.end_retry(request->get_header().pid);
-  if (has_write_access(flags)) NodeTable::make_private(*node);
-  if ((flags & O_ACCMODE) == O_RDWR) co_await make_writable(node);
-
   CAPFS_CO_ASSIGN_OR_RETURN(const OpenResult result,
                             co_await context_.client.open(node->inode_id, has_write_access(flags)));
-  fuse_file_info file = register_handle(*node, result.handle, flags);
-  context_.nodes.observe_size(*node, result.attributes.size());
-  if (node->is_shared() && (flags & O_DIRECT) == 0 && is_settled(result.attributes)) {
-    file.direct_io = 0;
-  }
-  if (can_retry && node->is_retired) context_.nodes.request_retry(*request);
+  CAPFS_CO_ASSIGN_OR_RETURN(const fuse_file_info file,
+                            co_await register_handle(&request->get_header(), node, &result, flags));
+  co_await context_.sizes.update_gate(node);
   context_.connection.run_reply(/*size=*/0, [this, request = std::move(*request), file,
                                              node_id = node->id]() mutable {
     if (request.reply(fuse_reply_open, &file)) return;
@@ -60,31 +48,60 @@ HandlerTask HandleHandlers::open_file(Request* request, NodePointer node, int fl
   co_return {};
 }
 
-bool HandleHandlers::is_settled(const proto::Attributes& file) const {
+// A file that is likely to change is read directly, because its pages would need a capability.
+bool HandleHandlers::should_use_page_cache(const Node& node, const proto::Attributes& file,
+                                           int flags) const {
   const int64_t settled_time_ns =
       context_.loop.get_wall_time_ns() - context_.settle_duration.count();
-  return file.finished_write_count() <= 1 && file.incomplete_ranges().empty() &&
-         file.size() >= kMinSettledFileSize && context_.invalidator.can_retain_file(file.size()) &&
-         is_earlier(file.change_time(), make_file_time(settled_time_ns));
+  const bool is_settled = context_.settle_duration == 0s ||
+                          is_earlier(file.change_time(), make_file_time(settled_time_ns));
+  return is_settled && (flags & O_DIRECT) == 0 &&
+         node.handles.total_count == node.handles.readable_count && !node.is_writable() &&
+         node.handles.hidden_reader_count == 0 && file.finished_write_count() <= 1 &&
+         file.incomplete_ranges().empty() && file.size() >= kMinCachedFileSize &&
+         context_.pages.can_retain_file(file.size());
 }
 
-// Pages that were read without exclusive access must not become dirty.
-Task<> HandleHandlers::make_writable(NodePointer node) {
-  Semaphore::Permit permit;
-  if (node->was_opened) {
-    permit = co_await lock_access(&context_.loop, node, /*is_exclusive=*/true);
-    co_await context_.invalidator.invalidate_pages(node);
+Task<Result<fuse_file_info>> HandleHandlers::register_handle(const fuse_in_header* caller,
+                                                             NodePointer node,
+                                                             const OpenResult* file, int flags) {
+  if (context_.sizes.needs_synchronization(*node, file->attributes.size())) {
+    const Result<RevokeDelay> result =
+        co_await context_.sizes.synchronize_size(node, file->attributes.size(), /*is_exact=*/false);
+    if (!result) context_.client.close(file->handle);
+    CAPFS_CO_RETURN_IF_ERROR(result);
   }
-  node->is_writable = true;
+  // Pages that were read without exclusive access must not become dirty.
+  if ((flags & O_ACCMODE) == O_RDWR && !node->is_writable() && node->has_pages()) {
+    const Semaphore::Permit permit =
+        co_await lock_access(&context_.loop, node, /*is_exclusive=*/true);
+    co_await context_.pages.invalidate_pages(node);
+  }
+  const HandleState& handle =
+      handles_[file->handle] = {flags, !can_inspect_thread(caller->pid, caller->uid)};
+  count_handle(*node, handle, 1);
+  // FLUSH adds a request to every close. Without it, RELEASE ends the descriptor's locks.
+  const bool needs_flush = has_write_access(flags) || context_.client.has_locks(node->inode_id);
+  co_return fuse_file_info{.direct_io = !should_use_page_cache(*node, file->attributes, flags),
+                           .keep_cache = 1,
+                           .noflush = !needs_flush,
+                           .fh = file->handle};
 }
 
-fuse_file_info HandleHandlers::register_handle(Node& node, FileHandle handle, int flags) {
-  node.was_opened = true;
-  ++node.open_count;
-  if (has_write_access(flags)) writable_handles_.insert(handle);
-  // FLUSH adds a request to every close. Without it, RELEASE ends the descriptor's locks.
-  const bool needs_flush = has_write_access(flags) || context_.client.has_locks(node.inode_id);
-  return {.direct_io = 1, .keep_cache = 1, .noflush = !needs_flush, .fh = handle};
+void HandleHandlers::count_handle(Node& node, const HandleState& handle, int increment) {
+  const int access_mode = handle.flags & O_ACCMODE;
+  HandleCounts& counts = node.handles;
+  counts.total_count += increment;
+  if (access_mode != O_WRONLY) counts.readable_count += increment;
+  if (access_mode != O_WRONLY && handle.is_opener_hidden) counts.hidden_reader_count += increment;
+  if (access_mode == O_RDWR) counts.read_write_count += increment;
+  if (access_mode != O_RDONLY && (handle.flags & O_APPEND) != 0) counts.append_count += increment;
+  context_.nodes.update_watchdog(node);
+}
+
+bool HandleHandlers::is_writable(FileHandle handle) const {
+  const auto entry = handles_.find(handle);
+  return entry != handles_.end() && has_write_access(entry->second.flags);
 }
 
 HandlerTask HandleHandlers::create_file(Request* request, NodePointer parent, std::string name,
@@ -100,15 +117,26 @@ HandlerTask HandleHandlers::create_file(Request* request, NodePointer parent, st
   }
   context_.nodes.end_retry(request->get_header().pid);
   if (!result) co_return tl::unexpected(result.error());
+  co_return co_await reply_creation(request, &*result, flags);
+}
 
-  const NodePointer node = context_.nodes.add_private_node(result->attributes);
-  node->is_writable = (flags & O_ACCMODE) == O_RDWR;
-  const fuse_entry_param entry = make_entry(*node, result->attributes);
-  const fuse_file_info file = register_handle(*node, result->handle, flags);
-  if (!request->reply(fuse_reply_create, &entry, &file)) {
-    release_file(node->id, result->handle);
-    context_.nodes.forget_node(*node, 1);
+HandlerTask HandleHandlers::reply_creation(Request* request, const OpenResult* result, int flags) {
+  const NodePointer node = context_.nodes.look_up_node(result->attributes);
+  const Result<fuse_file_info> file =
+      co_await register_handle(&request->get_header(), node, result, flags);
+  // The descriptor keeps the inode in the kernel, so a new node's size needs no record.
+  const fuse_entry_param entry =
+      node->lookup_count == 1 && SizeSynchronizer::has_size(*node, result->attributes.size())
+          ? fuse_entry_param{.ino = node->id, .attr = convert_to_stat(result->attributes)}
+          : make_entry(context_.sizes, *node, result->attributes);
+  if (file && request->reply(fuse_reply_create, &entry, &*file)) {
+    co_await context_.sizes.update_gate(node);
+    co_return {};
   }
+  if (file) release_file(node->id, result->handle);
+  context_.nodes.forget_node(*node, 1);
+  if (node->lookup_count == 0) context_.pages.forget_node(*node);
+  CAPFS_CO_RETURN_IF_ERROR(file);
   co_return {};
 }
 
@@ -142,7 +170,7 @@ Task<Result<OpenResult>> HandleHandlers::open_existing(InodeId inode_id, int fla
   if ((flags & O_TRUNC) != 0) {
     CAPFS_CO_RETURN_IF_ERROR(co_await context_.client.truncate(inode_id, 0));
     for (const NodePointer& node : context_.nodes.get_inode_nodes(inode_id)) {
-      co_await context_.invalidator.invalidate_pages(node);
+      co_await context_.pages.invalidate_pages(node);
     }
   }
   co_return co_await context_.client.open(inode_id, has_write_access(flags));
@@ -159,15 +187,18 @@ HandlerTask HandleHandlers::flush_file(Request* request, NodePointer node, FileH
   co_return context_.client.check_handle(handle);
 }
 
-HandlerTask HandleHandlers::sync_file(Request* /*request*/, NodePointer node, FileHandle handle) {
-  co_await context_.invalidator.invalidate_sibling_pages(node, /*only_writable_nodes=*/true);
+HandlerTask HandleHandlers::sync_file(Request* /*request*/, NodePointer /*node*/,
+                                      FileHandle handle) {
   co_return co_await context_.client.sync(handle);
 }
 
 void HandleHandlers::release_file(NodeId node_id, FileHandle handle) {
-  if (handle == kInternalHandle) return;
-  if (const NodePointer node = context_.nodes.find_node(node_id)) --node->open_count;
-  writable_handles_.erase(handle);
+  const auto entry = handles_.extract(handle);
+  if (!entry) return;
+  if (const NodePointer node = context_.nodes.find_node(node_id)) {
+    count_handle(*node, entry.mapped(), -1);
+    context_.sizes.observe_release(node);
+  }
   context_.invalidator.report_page_loss();
   context_.client.close(handle);
 }

@@ -1,15 +1,14 @@
 #pragma once
 
 #include <string>
-#include <unordered_set>
+#include <unordered_map>
 
 #include "fuse/mount_context.h"
 
 namespace capfs::fuse {
 
 // The life cycle of a descriptor of a regular file. The kernel's handle is the client's. Only a
-// read-only descriptor of a settled file has no direct_io. A writable one has a private node, so
-// that its size changes cannot race with the pages of another descriptor.
+// read-only descriptor can be without direct_io.
 class HandleHandlers {
  public:
   explicit HandleHandlers(const MountContext& context) : context_(context) {}
@@ -25,19 +24,26 @@ class HandleHandlers {
   // The kernel may already have forgotten the node.
   void release_file(NodeId node_id, FileHandle handle);
 
-  bool is_writable(FileHandle handle) const { return writable_handles_.contains(handle); }
+  bool is_writable(FileHandle handle) const;
 
  private:
+  struct HandleState {
+    int flags = 0;
+    bool is_opener_hidden = false;
+  };
+
   Task<Result<OpenResult>> create_and_open(Request* request, proto::CreateOperation operation,
                                            int flags);
   Task<Result<OpenResult>> open_existing(InodeId inode_id, int flags);
-  // True if `file` is unlikely to change its size, which would fail a read through the page cache.
-  bool is_settled(const proto::Attributes& file) const;
-  Task<> make_writable(NodePointer node);
-  fuse_file_info register_handle(Node& node, FileHandle handle, int flags);
+  HandlerTask reply_creation(Request* request, const OpenResult* result, int flags);
+  // Prepares the kernel's inode for a new descriptor. Closes the handle if it fails.
+  Task<Result<fuse_file_info>> register_handle(const fuse_in_header* caller, NodePointer node,
+                                               const OpenResult* file, int flags);
+  bool should_use_page_cache(const Node& node, const proto::Attributes& file, int flags) const;
+  void count_handle(Node& node, const HandleState& handle, int increment);
 
   const MountContext context_;
-  std::unordered_set<FileHandle> writable_handles_;
+  std::unordered_map<FileHandle, HandleState> handles_;
 };
 
 }  // namespace capfs::fuse

@@ -4,6 +4,7 @@
 #include "fuse/cache_invalidator.h"
 #include "fuse/connection.h"
 #include "fuse/node_table.h"
+#include "fuse/system_node_kernel.h"
 
 namespace capfs::fuse {
 
@@ -16,6 +17,9 @@ struct MountContext {
   Connection& connection;
   NodeTable& nodes;
   CacheInvalidator& invalidator;
+  SystemNodeKernel& kernel;
+  PageCache& pages;
+  SizeSynchronizer& sizes;
   EntryCache& entries;
   EntryExpirer& expirer;
   Metrics& metrics;

@@ -11,7 +11,7 @@ namespace {
 // FILEID_INO64_GEN: the high and the low word of the node id, then the generation.
 constexpr int kFileHandleType = 0x81;
 
-FileDescriptor open_by_node_id(int mount_descriptor, NodeId node_id) {
+FileDescriptor open_by_node_id(int mount_descriptor, NodeId node_id, int flags) {
   const std::array<uint32_t, 3> words{static_cast<uint32_t>(node_id >> 32),
                                       static_cast<uint32_t>(node_id), 0};
   alignas(file_handle) std::array<char, sizeof(file_handle) + sizeof(words)> storage{};
@@ -19,40 +19,52 @@ FileDescriptor open_by_node_id(int mount_descriptor, NodeId node_id) {
   handle->handle_bytes = sizeof(words);
   handle->handle_type = kFileHandleType;
   std::memcpy(storage.data() + sizeof(file_handle), words.data(), sizeof(words));
-  return FileDescriptor(open_by_handle_at(mount_descriptor, handle, O_RDONLY | O_CLOEXEC));
+  return FileDescriptor(open_by_handle_at(mount_descriptor, handle, flags | O_CLOEXEC));
 }
 
 }  // namespace
 
-FileDescriptor NodeOpener::open_node(NodeId node_id) {
-  const auto thread_id = static_cast<uint32_t>(gettid());
-  std::unique_lock lock(mutex_);
-  targets_[thread_id] = {.node_id = node_id};
-  lock.unlock();
-  FileDescriptor descriptor = open_target(thread_id, node_id);
-  lock.lock();
-  targets_.erase(thread_id);
-  return descriptor;
+NodeOpener::ThreadScope::ThreadScope(NodeOpener& opener, NodeId node_id, uint32_t hooked_opcode,
+                                     RequestHook hook)
+    : opener_(opener), node_id_(node_id), thread_id_(gettid()) {
+  const MutexLock lock(opener_.mutex_);
+  opener_.targets_[thread_id_] = {node_id, hooked_opcode, std::move(hook)};
 }
 
-FileDescriptor NodeOpener::open_target(uint32_t thread_id, NodeId node_id) {
+NodeOpener::ThreadScope::~ThreadScope() {
+  const MutexLock lock(opener_.mutex_);
+  opener_.targets_.erase(thread_id_);
+}
+
+Result<FileDescriptor> NodeOpener::ThreadScope::open_node(int flags) const {
   // A descriptor that stayed open would make the mount busy.
-  const FileDescriptor root(open(mount_point_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  {
-    const std::lock_guard lock(mutex_);
-    if (!root.is_open() || !targets_.at(thread_id).has_reached_mount) return {};
+  const FileDescriptor root(open(opener_.mount_point_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (const MutexLock lock(opener_.mutex_);
+      !root.is_open() || !opener_.targets_.at(thread_id_).has_reached_mount) {
+    return make_error(ErrorCode::kIoError, "the mount point no longer leads to node_id={}",
+                      node_id_);
   }
-  FileDescriptor descriptor = open_by_node_id(root.get(), node_id);
-  if (descriptor.is_open() || errno != EPERM) return descriptor;
-  // Without CAP_DAC_READ_SEARCH. This waits for a change to the root directory that is in progress.
-  const std::string name = fmt::format(".capfs-node-{}", node_id);
-  return FileDescriptor(openat(root.get(), name.c_str(), O_RDONLY | O_CLOEXEC));
+  FileDescriptor file = open_by_node_id(root.get(), node_id_, flags);
+  if (!file.is_open() && errno == EPERM) {
+    // Without CAP_DAC_READ_SEARCH. This waits for a running change to the root directory.
+    const std::string name =
+        node_id_ == FUSE_ROOT_ID ? "." : fmt::format(".capfs-node-{}", node_id_);
+    file = FileDescriptor(openat(root.get(), name.c_str(), flags | O_CLOEXEC));
+  }
+  if (file.is_open()) return file;
+  const int error_number = errno;
+  return make_system_error(error_number, fmt::format("cannot open node_id={}", node_id_));
 }
 
 bool NodeOpener::answer_own_request(Request& request, const Node& node) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto target = targets_.find(request.get_header().pid);
   if (target == targets_.end()) return false;
+  if (target->second.hook && target->second.node_id == node.id &&
+      target->second.hooked_opcode == request.get_header().opcode) {
+    std::exchange(target->second.hook, nullptr)(request);
+    return true;
+  }
   switch (request.get_header().opcode) {
     case FUSE_LOOKUP:
       answer_lookup(request, target->second.node_id);
@@ -85,11 +97,9 @@ struct stat NodeOpener::make_discarded_status(const Node& node) const {
   invalidate_node_attributes(device_, node.id);
   struct stat status{};
   status.st_ino = node.inode_id;
-  status.st_mode = node.permissions.mode;
-  status.st_uid = node.permissions.uid;
-  status.st_gid = node.permissions.gid;
+  apply_permissions(node.permissions, status);
   status.st_nlink = 1;
-  status.st_size = static_cast<off_t>(node.size);
+  status.st_size = static_cast<off_t>(node.size_state.size);
   return status;
 }
 

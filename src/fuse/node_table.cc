@@ -36,11 +36,15 @@ Permissions get_permissions(const proto::Attributes& attributes) {
   return {attributes.mode(), attributes.uid(), attributes.gid()};
 }
 
+void apply_permissions(const Permissions& permissions, struct stat& status) {
+  status.st_mode = permissions.mode;
+  status.st_uid = permissions.uid;
+  status.st_gid = permissions.gid;
+}
+
 NodeTable::NodeTable(Watchdog& watchdog, Metrics& metrics, InodeId root_inode_id)
     : watchdog_(watchdog),
       node_gauge_(metrics.add_gauge("capfs_fuse_nodes", "Kernel inodes of the mount")),
-      retirement_counter_(metrics.add_counter("capfs_fuse_retired_nodes_total",
-                                              "Kernel inodes retired by a size change")),
       retry_counter_(metrics.add_counter("capfs_fuse_path_retries_total",
                                          "Path operations that the kernel was told to repeat")) {
   proto::Attributes root;
@@ -53,6 +57,12 @@ NodeTable::NodeTable(Watchdog& watchdog, Metrics& metrics, InodeId root_inode_id
 NodePointer NodeTable::find_node(NodeId node_id) const {
   const auto entry = nodes_.find(node_id);
   return entry == nodes_.end() ? nullptr : entry->second;
+}
+
+NodePointer NodeTable::find_file_node(InodeId inode_id) const {
+  const auto group = groups_.find(inode_id);
+  Node* node = group == groups_.end() ? nullptr : group->second.shared_node;
+  return node != nullptr && node->is_regular_file() ? node->shared_from_this() : nullptr;
 }
 
 std::vector<NodePointer> NodeTable::get_inode_nodes(InodeId inode_id) const {
@@ -72,29 +82,16 @@ std::vector<NodePointer> NodeTable::get_watched_shard_nodes(ShardId shard_id) co
   return nodes;
 }
 
-NodePointer NodeTable::look_up_node(const proto::Attributes& attributes,
-                                    bool are_attributes_current, uint32_t thread_id) {
-  if (S_ISREG(attributes.mode()) && needs_private_node(thread_id))
-    return add_private_node(attributes);
+NodePointer NodeTable::look_up_node(const proto::Attributes& attributes) {
   if (const auto group = groups_.find(attributes.inode_id()); group != groups_.end()) {
-    Node* const& shared_node = group->second.shared_node;
-    if (shared_node != nullptr && are_attributes_current) {
-      observe_size(*shared_node, attributes.size());
-    }
-    if (shared_node != nullptr) {
+    if (Node* shared_node = group->second.shared_node) {
       ++shared_node->lookup_count;
-      shared_node->permissions = get_permissions(attributes);
+      shared_node->set_permissions(get_permissions(attributes));
       return shared_node->shared_from_this();
     }
   }
   NodePointer node = add_node(next_node_id_++, attributes);
   node->group->shared_node = node.get();
-  return node;
-}
-
-NodePointer NodeTable::add_private_node(const proto::Attributes& attributes) {
-  NodePointer node = add_node(next_node_id_++, attributes);
-  node->was_born_private = true;
   return node;
 }
 
@@ -106,7 +103,7 @@ NodePointer NodeTable::add_node(NodeId node_id, const proto::Attributes& attribu
   node->group->nodes.push_back(node.get());
   node->lookup_count = 1;
   node->permissions = get_permissions(attributes);
-  node->size = attributes.size();
+  node->size_state.size = attributes.size();
   nodes_.emplace(node_id, node);
   node_gauge_.Increment();
   return node;
@@ -129,30 +126,18 @@ void NodeTable::forget_node(Node& node, uint64_t lookup_count) {
   nodes_.erase(NodeId{node.id});
 }
 
-void NodeTable::observe_size(Node& node, uint64_t file_size) {
-  if (node.is_regular_file() && node.running_change_count == 0 && file_size != node.size) {
-    retire_node(node);
-  }
-}
-
-void NodeTable::retire_node(Node& node) {
-  if (!std::exchange(node.is_retired, true)) retirement_counter_.Increment();
-  make_private(node);
-}
-
 void NodeTable::make_private(Node& node) {
   if (node.is_shared()) node.group->shared_node = nullptr;
 }
 
-void NodeTable::request_retry(Request& request, bool needs_private_node) {
+void NodeTable::request_retry(Request& request) {
   if (request.is_answered()) return;
   if (retrying_threads_.size() >= kMaxRetryingThreads) {
     std::erase_if(retrying_threads_, [&](const auto& entry) {
       return entry.second.sequence + (kMaxRetryingThreads / 2) < retry_count_;
     });
   }
-  retrying_threads_[request.get_header().pid] = {++retry_count_, request.get_header().nodeid,
-                                                 needs_private_node};
+  retrying_threads_[request.get_header().pid] = {++retry_count_};
   retry_counter_.Increment();
   request.reply_status(ESTALE);
 }
@@ -161,21 +146,10 @@ bool NodeTable::is_retrying(uint32_t thread_id) const {
   return thread_id == 0 || retrying_threads_.contains(thread_id);
 }
 
-bool NodeTable::needs_private_node(uint32_t thread_id) const {
-  const auto retry = retrying_threads_.find(thread_id);
-  return thread_id == 0 || (retry != retrying_threads_.end() && retry->second.needs_private_node);
-}
-
-bool NodeTable::is_repeated_on_same_node(const Request& request) const {
-  const auto retry = retrying_threads_.find(request.get_header().pid);
-  return retry != retrying_threads_.end() &&
-         retry->second.refusing_node_id == request.get_header().nodeid;
-}
-
 void NodeTable::update_watchdog(Node& node) {
-  const bool needs_slot =
-      node.lookup_count > 0 &&
-      (node.has_cached_attributes || node.has_pages() || node.cacheable_request_count > 0);
+  const bool needs_slot = node.lookup_count > 0 &&
+                          (node.has_cached_attributes || node.has_pages() ||
+                           node.cacheable_request_count > 0 || node.handles.readable_count > 0);
   if (needs_slot == node.watchdog_slot.has_value()) return;
   const std::pair key(get_shard_id(node.inode_id), node.id);
   if (needs_slot) {

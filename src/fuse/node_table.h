@@ -12,6 +12,7 @@
 #include "base/ids.h"
 #include "base/metrics.h"
 #include "fuse/device.h"
+#include "fuse/node_state.h"
 #include "fuse/request.h"
 #include "fuse/watchdog.h"
 #include "protocol/types.pb.h"
@@ -19,11 +20,10 @@
 namespace capfs::fuse {
 
 struct Node;
-struct PageInvalidation;
-struct PendingHole;
 using NodePointer = std::shared_ptr<Node>;
 
-// The nodes of one inode. It exists as long as one of them does.
+// The nodes of one inode. It exists as long as one of them does. Only a directory has several
+// that the kernel knows.
 struct NodeGroup {
   std::vector<Node*> nodes;
   // The node that lookups return. All others are private.
@@ -33,65 +33,48 @@ struct NodeGroup {
   // The kernel retains no new entry of a directory while this is not 0, or before that time.
   uint32_t running_entry_change_count = 0;
   TimePoint entry_caching_start_time;
-  // Orders the writes and page READs of different nodes. Created at its first use.
-  std::unique_ptr<Semaphore> access_lock;
 };
 
-struct Permissions {
-  bool operator==(const Permissions&) const = default;
-
-  uint32_t mode = 0;
-  uint32_t uid = 0;
-  uint32_t gid = 0;
-};
-
-// One kernel inode. A regular file has several, which the daemon treats as separate clients.
-//
-// Invariant: a node either answers page READs or learns of size changes that were made through
-// other nodes, never both.
+// One kernel inode.
 struct Node : std::enable_shared_from_this<Node> {
   bool is_regular_file() const { return S_ISREG(permissions.mode); }
   bool is_shared() const { return group->shared_node == this; }
-  bool has_pages() const { return page_bytes > 0; }
+  bool has_pages() const { return !pages.ranges.empty(); }
+  // A descriptor could map it shared and writable, so its pages may be dirty.
+  bool is_writable() const { return handles.read_write_count > 0; }
+  void set_permissions(const Permissions& new_permissions) {
+    has_unconfirmed_permissions |= std::exchange(permissions, new_permissions) != new_permissions;
+  }
 
   NodeId id = 0;
   InodeId inode_id = 0;
   NodeGroup* group = nullptr;
   uint64_t lookup_count = 0;  // 0 once the kernel has forgotten the node.
-  uint32_t open_count = 0;
 
-  // What the kernel was last told. `size` stops changing when the node is retired.
+  // What the kernel was last told.
   Permissions permissions;
-  uint64_t size = 0;
-
-  // Created for one thread, so no other path walk can reach it.
-  bool was_born_private = false;
-  bool was_opened = false;
-  // A descriptor could map it shared and writable, so its pages may be dirty.
-  bool is_writable = false;
-  // Its size differs from the file's, for good. It fails page READs and serves the rest.
-  bool is_retired = false;
-  bool has_served_pages = false;
-  // A write or a truncation through this node is inside the client.
+  // The kernel may have discarded that reply.
+  bool has_unconfirmed_permissions = false;
+  // The unanswered writes, allocations and SETATTR requests. Their caller holds the inode lock.
   uint32_t running_change_count = 0;
   // The requests other than GETATTR, any of which may hold the kernel's lock of a directory.
   uint32_t running_request_count = 0;
 
   bool has_cached_attributes = false;
-  // An upper bound of what the kernel caches.
-  uint64_t page_bytes = 0;
-  // Orders the nodes by their last page reply.
-  uint64_t last_page_sequence = 0;
   // Requests whose reply the kernel may cache.
   uint32_t cacheable_request_count = 0;
   std::optional<Watchdog::Slot> watchdog_slot;
 
-  // Page READs that are received and not answered, by their `unique`. Their pages are locked.
-  std::map<uint64_t, PageRange> deferred_reads;
-  std::shared_ptr<PageInvalidation> invalidation;
+  // The rest is for regular files.
+  HandleCounts handles;
+  PageState pages;
+  SizeState size_state;
+  // Orders the writes and the page READs. Created at its first use.
+  std::unique_ptr<Semaphore> access_lock;
   // While the kernel waits for this request, it writes no dirty page of the node back.
   Request* pending_truncation = nullptr;
-  std::shared_ptr<PendingHole> pending_hole;
+  // The thread of the last WRITE, if that has failed.
+  std::optional<uint32_t> failed_writer_id;
 };
 
 inline double convert_to_seconds(Duration timeout) {
@@ -99,6 +82,7 @@ inline double convert_to_seconds(Duration timeout) {
 }
 struct stat convert_to_stat(const proto::Attributes& attributes);
 Permissions get_permissions(const proto::Attributes& attributes);
+void apply_permissions(const Permissions& permissions, struct stat& status);
 
 // The nodes of a mount. Owned by the event loop, and must outlive every NodePointer.
 class NodeTable {
@@ -108,29 +92,21 @@ class NodeTable {
 
   // Returns null if the kernel has forgotten the node.
   NodePointer find_node(NodeId node_id) const;
+  // Returns null unless the inode is a regular file that the kernel knows.
+  NodePointer find_file_node(InodeId inode_id) const;
   std::vector<NodePointer> get_inode_nodes(InodeId inode_id) const;
-  // Returns the nodes for which the kernel may cache something.
+  // Returns the nodes for which the kernel may cache something, such as the end of file.
   std::vector<NodePointer> get_watched_shard_nodes(ShardId shard_id) const;
 
-  // Each counts one lookup. The first returns a private node to a thread that is retrying.
-  NodePointer look_up_node(const proto::Attributes& attributes, bool are_attributes_current,
-                           uint32_t thread_id);
-  NodePointer add_private_node(const proto::Attributes& attributes);
+  // Counts one lookup.
+  NodePointer look_up_node(const proto::Attributes& attributes);
   void forget_node(Node& node, uint64_t lookup_count);
-
-  // Call with each current `file_size`, before a reply that depends on it. Retires the node if
-  // its size differs.
-  void observe_size(Node& node, uint64_t file_size);
-  void retire_node(Node& node);
   static void make_private(Node& node);
 
   // Answers ESTALE, so that the kernel repeats the path walk and looks every name up again.
-  void request_retry(Request& request, bool needs_private_node = true);
+  void request_retry(Request& request);
   // Also true for an invisible thread, whose retry could not be recognized.
   bool is_retrying(uint32_t thread_id) const;
-  // True if `request` has reached the node that has refused its thread before. That path leads
-  // through /proc/self/fd or a bind mount, and another retry would not help.
-  bool is_repeated_on_same_node(const Request& request) const;
   void end_retry(uint32_t thread_id) { retrying_threads_.erase(thread_id); }
 
   // Call after a change to what the kernel caches, or may soon cache, for `node`.
@@ -139,17 +115,13 @@ class NodeTable {
  private:
   struct Retry {
     uint64_t sequence;  // Orders the entries by age.
-    NodeId refusing_node_id;
-    bool needs_private_node;
   };
 
-  bool needs_private_node(uint32_t thread_id) const;
   NodePointer add_node(NodeId node_id, const proto::Attributes& attributes);
   void destroy_node(Node* node);
 
   Watchdog& watchdog_;
   Gauge& node_gauge_;
-  Counter& retirement_counter_;
   Counter& retry_counter_;
   NodeId next_node_id_ = FUSE_ROOT_ID + 1;
   // A retry that ends in an error leaves its entry.

@@ -9,6 +9,17 @@ namespace capfs::fuse {
 
 using enum Interruption;
 
+namespace {
+
+void observe_caller(SizeSynchronizer& sizes, Node& node, const fuse_in_header& header) {
+  // These can be a part of the answered call, so their handlers decide.
+  if (header.opcode == FUSE_READ || header.opcode == FUSE_WRITE) return;
+  constexpr std::array kLockedOpcodes{FUSE_SETATTR, FUSE_FSYNC, FUSE_FALLOCATE, FUSE_LSEEK};
+  sizes.observe_request(node, header.pid, std::ranges::count(kLockedOpcodes, header.opcode) > 0);
+}
+
+}  // namespace
+
 RequestRouter::RequestRouter(const MountContext& context, NodeOpener& opener)
     : context_(context),
       opener_(opener),
@@ -33,6 +44,11 @@ Task<> RequestRouter::run_handler(Request request, Interruption interruption,
   const NodePointer node = context_.nodes.find_node(request.get_header().nodeid);
   if (!node) co_return request.reply_status(ESTALE);
   if (opener_.answer_own_request(request, *node)) co_return;
+  if (request.get_header().opcode == FUSE_LOOKUP) {
+    const Result<void> enabling = co_await context_.kernel.enable_read_gate();
+    if (!enabling) co_return request.reply_error(enabling.error());
+  }
+  observe_caller(context_.sizes, *node, request.get_header());
   const InterruptMonitor::Registration registration(interrupt_monitor_, request, interruption);
   const uint32_t lock_count = request.get_header().opcode == FUSE_GETATTR ? 0 : 1;
   node->running_request_count += lock_count;

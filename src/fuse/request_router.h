@@ -21,6 +21,9 @@ class RequestRouter {
 
   static fuse_lowlevel_ops get_operations();
 
+  // See ReadGate::Admission.
+  Task<Result<void>> admit_read(InodeId inode_id) { return data_.admit_read(inode_id); }
+
   // Call after the loop has stopped. Later requests fail on their request thread.
   void fail_waiting_requests() { tasks_.cancel_all(); }
 

@@ -145,9 +145,8 @@ TEST_F(ClusterCheckTest, PassesWithoutFaultsOrErrors) {
   EXPECT_EQ(report["exceptions"]["size_after_lost_write"], 0);
   for (const auto& [kind, counts] : report["operations"].items()) {
     for (const auto& [outcome, count] : counts.items()) {
-      // These fail after another client changes the size; see docs/kernel-interface.md.
+      // The workload truncates mapped files.
       if (kind == "mmap" && outcome == "SIGBUS") continue;
-      if (kind == "sendfile" && outcome == "ESTALE") continue;
       EXPECT_THAT(outcome, AnyOf("ok", "ENOENT", "EEXIST", "unreported")) << kind;
     }
   }

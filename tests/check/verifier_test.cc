@@ -352,18 +352,11 @@ TEST_F(VerifierTest, FindsReusedInode) {
   EXPECT_THAT(list_violations(), ElementsAre("reused_inode"));
 }
 
-TEST_F(VerifierTest, ExceptsOnlySendfileAtCachedSizeOfEarlierDescriptor) {
+TEST_F(VerifierTest, FindsOldEndOfFileFromSendfileOnEarlierDescriptor) {
   write_range(writer, 64, 64);
-  Completion result = make_read_result({{synced_write, 64}}, /*is_end_of_file=*/true);
-  result.set_size(64);
-  complete_read(Invocation::SENDFILE, reader, result);
-  EXPECT_THAT(list_violations(), IsEmpty());
-  complete_read(Invocation::SENDFILE, resolve_name(reading_worker, Invocation::OPEN, kName, kInode),
-                result);
-  result.set_size(128);
-  complete_read(Invocation::SENDFILE, reader, result);
-  EXPECT_THAT(list_violations(), ElementsAre("short_file", "short_file"));
-  EXPECT_THAT(list_findings("exceptions"), ElementsAre("sendfile_end_of_file"));
+  complete_read(Invocation::SENDFILE, reader,
+                make_read_result({{synced_write, 64}}, /*is_end_of_file=*/true));
+  EXPECT_THAT(list_violations(), ElementsAre("short_file"));
 }
 
 TEST_F(VerifierTest, ExceptsOnlyPageCacheReadAfterPause) {

@@ -45,19 +45,17 @@ TEST_P(CoherenceTest, DescriptorWithoutPagesFollowsSizeChanges) {
   EXPECT_EQ(lseek(reader.get(), 0, SEEK_END), 2);
 }
 
-TEST_P(CoherenceTest, SizeChangeFailsOnlyPageAccessOfMappedDescriptor) {
+TEST_P(CoherenceTest, MappedDescriptorFollowsSizeChanges) {
   const auto [writer, reader] = open_both("1234", O_RDWR);
   const Mapping mapping(reader, 4);
   EXPECT_EQ(mapping.load(0, 4), "1234");
   write_at(writer, 4, "5678");
-  EXPECT_EQ(get_status(reader).st_size, 8);
-  // A larger size in the kernel would expose the padding of a page that a reader still holds.
-  struct statx cached{};
-  ASSERT_EQ(statx(reader.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &cached), 0);
-  EXPECT_EQ(cached.stx_size, 4U);
-  EXPECT_EQ(mapping.load(0, 4), tl::unexpected(EFAULT));
-  EXPECT_EQ(send_file_at(reader, 0, 100), tl::unexpected(ESTALE));
-  EXPECT_EQ(get_errno(lseek(reader.get(), 0, SEEK_END)), ESTALE);
+  EXPECT_EQ(mapping.load(0, 8), "12345678");
+  EXPECT_EQ(send_file_at(reader, 0, 100), "12345678");
+  ASSERT_EQ(get_errno(ftruncate(writer.get(), 2)), 0);
+  EXPECT_EQ(send_file_at(reader, 0, 100), "12");
+  write_at(writer, 2, "345678");
+  EXPECT_EQ(lseek(reader.get(), 0, SEEK_END), 8);
   EXPECT_EQ(get_errno(fchmod(reader.get(), 0600)), 0);
   write_at(reader, 8, "9");
   EXPECT_EQ(read_at(reader, 0, 100), "123456789");
@@ -132,6 +130,32 @@ TEST_P(CoherenceTest, MappingFollowsItsOwnDescriptorsSizeChanges) {
   ASSERT_EQ(get_errno(ftruncate(writer.get(), kPageSize + 1)), 0);
   ASSERT_TRUE(mapping.store(kPageSize, "z"));
   EXPECT_EQ(read_at(reader, 0, 2 * kPageSize), "a23" + std::string(kPageSize - 3, '\0') + "z");
+}
+
+TEST_P(CoherenceTest, ModificationTimeThatIsSetAfterAStorePersists) {
+  const auto [writer, reader] = open_both("old");
+  const Mapping mapping(writer, 3, PROT_READ | PROT_WRITE);
+  ASSERT_TRUE(mapping.store(0, "new"));
+  const std::array<timespec, 2> times{{{.tv_sec = 5}, {.tv_sec = 5}}};
+  ASSERT_EQ(get_errno(utimensat(AT_FDCWD, get_writer_path().c_str(), times.data(), 0)), 0);
+  EXPECT_EQ(read_at(reader, 0, 100), "new");
+  EXPECT_EQ(get_status(reader).st_mtim.tv_sec, 5);
+}
+
+// Bind mounts, overlayfs and futexes in shared mappings need this.
+TEST_P(CoherenceTest, NameKeepsItsKernelInodeAcrossChanges) {
+  write_file(get_path(0), "1");
+  const FileDescriptor reader = open_file(get_path(0), O_RDONLY);
+  const std::string link = fmt::format("/proc/self/fd/{}", reader.get());
+  for (const char* content : {"longer", "2"}) {
+    EXPECT_TRUE(send_file_at(reader, 0, 100));
+    write_file(get_writer_path(), content);
+    EXPECT_EQ(read_file(get_path(0)), content);
+    EXPECT_EQ(std::filesystem::read_symlink(link), std::filesystem::canonical(get_path(0)));
+    EXPECT_EQ(send_file_at(open_file(link, O_RDONLY), 0, 100), content);
+  }
+  write_file(link, "through the link");
+  EXPECT_EQ(read_file(get_writer_path()), "through the link");
 }
 
 INSTANTIATE_TEST_SUITE_P(Writer, CoherenceTest, testing::Values(0, 1),

@@ -80,15 +80,14 @@ class KernelRaceTest : public MountTest, public testing::WithParamInterface<size
     };
   }
 
-  // Loads the end of the file from a new mapping, until its node is retired.
+  // Loads the end of the file from a new mapping, during the next few appends.
   void check_mapped_tail() {
     const uint64_t size = written_size;
     const Mapping mapping(open_file(get_path(0), O_RDONLY), size);
     for (int attempt = 0; attempt < 10000; ++attempt) {
-      const ReadOutcome data = mapping.load(size - 1, 1);
-      if (!data) return;
-      ASSERT_EQ(data, "x");
+      ASSERT_EQ(mapping.load(size - 1, 1), "x");
       ++page_read_count;
+      if (written_size > size + 100) break;
     }
   }
 
@@ -151,10 +150,11 @@ TEST_P(KernelRaceTest, HeldPageNeverShowsItsPaddingAfterAppend) {
     lock.unlock();
     for (int attempt = 0; attempt < 50; ++attempt) {
       const ReadOutcome data = send_file_at(*reader, offset, kPageSize);
-      if (!data) return;
+      ASSERT_TRUE(data) << "errno=" << data.error();
       ASSERT_TRUE(data->starts_with('x'));
       ASSERT_EQ(data->find('\0'), std::string::npos);
       ++page_read_count;
+      if (data->size() > 1) break;
     }
   };
   StressThreads threads;
@@ -204,7 +204,7 @@ TEST_P(KernelRaceTest, ShortReadNeverCachesZerosAfterTruncation) {
   for (size_t index = 0; index < kStarvedThreadCount; ++index) {
     threads.add_starved_thread([&] {
       const ReadOutcome data = send_file_at(open_file(get_path(0), O_RDONLY), 0, 4 * kPageSize);
-      ASSERT_TRUE(data || data.error() == ESTALE) << "errno=" << data.error();
+      ASSERT_TRUE(data) << "errno=" << data.error();
       ASSERT_EQ(data.value_or("").find('\0'), std::string::npos);
     });
   }
@@ -220,8 +220,6 @@ TEST_P(KernelRaceTest, PathOperationsSucceedWithCurrentSizeDuringAppends) {
   append_record();
   const std::string path = get_path(0);
   const FileDescriptor early_reader = open_file(path, O_RDONLY);
-  // This retires the descriptor's node, so it does not get the pages of the sendfile() below.
-  append_record();
   StressThreads threads;
   const auto add_size_check = [&](const char* call, const std::function<uint64_t()>& get_size) {
     threads.add_starved_thread([this, call, get_size] {

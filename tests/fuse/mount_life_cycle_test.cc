@@ -201,7 +201,8 @@ TEST_F(MountLifeCycleTest, UnprivilegedMountLeavesItsDirectoryInaccessible) {
     cd user
     exec setpriv --reuid "$2" --regid "$2" --clear-groups sh -ec "$3")";
   constexpr const char* kUserScript = R"(for signal in TERM KILL TERM; do
-      ./capfs mount mount --cluster cluster.toml --cache-directory cache --allow-ineffective-syncfs &
+      ./capfs mount mount --cluster cluster.toml --cache-directory cache \
+        --allow-ineffective-syncfs --allow-stale-end-of-file &
       until cat mount/file 2>/dev/null; do kill -0 $!; sleep 0.05; done
       kill -$signal $!
       wait $! || true

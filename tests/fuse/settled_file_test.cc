@@ -13,8 +13,6 @@ constexpr size_t kFileSize = (256 * kKiB) + 100;
 
 class SettledFileTest : public MountTest {
  public:
-  std::vector<std::string> get_cluster_options() const override { return {"--settle-duration=0s"}; }
-
   // Waits for the commit, after which any descriptor is that of a settled file.
   void save_file(size_t client_index, const std::string& content,
                  const std::string& name = "file") {
@@ -46,7 +44,7 @@ class SettledFileTest : public MountTest {
 
 class SettledWriterTest : public SettledFileTest, public testing::WithParamInterface<size_t> {};
 
-TEST_P(SettledWriterTest, DescriptorFollowsOverwritesAndFailsAfterSizeChange) {
+TEST_P(SettledWriterTest, DescriptorFollowsOverwritesAndSizeChanges) {
   save_file(1, std::string(kFileSize, 'a'));
   const FileDescriptor reader = open_settled_file();
   const FileDescriptor writer = open_file(get_path(GetParam()), O_WRONLY);
@@ -54,17 +52,19 @@ TEST_P(SettledWriterTest, DescriptorFollowsOverwritesAndFailsAfterSizeChange) {
   EXPECT_EQ(read_at(reader, 0, 2), "ba");
   EXPECT_EQ(read_at(reader, kFileSize, 1), "");
   write_at(writer, kFileSize, "c");
-  EXPECT_EQ(read_at(reader, kFileSize, 1), tl::unexpected(ESTALE));
-  EXPECT_EQ(read_at(reader, 0, 1), tl::unexpected(ESTALE));
+  EXPECT_EQ(read_at(reader, kFileSize, 1), "c");
+  EXPECT_EQ(read_at(reader, 0, 1), "b");
   EXPECT_EQ(get_status(reader).st_size, kFileSize + 1);
   EXPECT_EQ(read_at(open_file(get_path(0), O_RDONLY), kFileSize - 1, 10), "ac");
+  ASSERT_EQ(get_errno(ftruncate(writer.get(), 2)), 0);
+  EXPECT_EQ(read_at(reader, 0, kFileSize), "ba");
 }
 
 TEST_P(SettledWriterTest, DescriptorThatHasReadNothingNeverReportsOldEndOfFile) {
   save_file(1, std::string(kFileSize, 'a'));
   const FileDescriptor reader = open_file(get_path(0), O_RDONLY);
   write_at(open_file(get_path(GetParam()), O_WRONLY), kFileSize, "b");
-  EXPECT_EQ(read_at(reader, kFileSize, 1), tl::unexpected(ESTALE));
+  EXPECT_EQ(read_at(reader, kFileSize, 1), "b");
 }
 
 TEST_P(SettledWriterTest, ReadsDuringOverwritesReturnNoOldBytes) {
@@ -94,43 +94,6 @@ TEST_P(SettledWriterTest, ReadsDuringOverwritesReturnNoOldBytes) {
   });
 }
 
-TEST_P(SettledWriterTest, ReadsDuringAppendReturnNeitherPaddingNorOldEndOfFile) {
-  struct Round {
-    FileDescriptor reader;
-    std::atomic<bool> is_appended = false;
-  };
-  std::mutex mutex;
-  std::shared_ptr<Round> current_round;
-  const auto get_round = [&] {
-    const std::lock_guard lock(mutex);
-    return current_round;
-  };
-  StressThreads threads;
-  for (int index = 0; index < 4; ++index) {
-    threads.add_starved_thread([&] {
-      const std::shared_ptr<Round> round = get_round();
-      if (!round) return;
-      const bool is_appended = round->is_appended;
-      const ReadOutcome data = read_at(round->reader, kFileSize - 1, kPageSize);
-      if (data == tl::unexpected(ESTALE)) return;
-      ASSERT_TRUE(data == "ab" || (data == "a" && !is_appended)) << testing::PrintToString(data);
-    });
-  }
-  threads.run_steps([&] {
-    std::filesystem::remove(get_path(1));
-    save_file(1, std::string(kFileSize, 'a'));
-    const auto round = std::make_shared<Round>(open_settled_file());
-    {
-      const std::lock_guard lock(mutex);
-      current_round = round;
-    }
-    std::this_thread::sleep_for(1us * generate_random(2000));
-    write_at(open_file(get_path(GetParam()), O_WRONLY), kFileSize, "b");
-    round->is_appended = true;
-    std::this_thread::sleep_for(2ms);
-  });
-}
-
 INSTANTIATE_TEST_SUITE_P(Writer, SettledWriterTest, testing::Values(0, 1),
                          [](const auto& test) { return test.param == 0 ? "Local" : "Remote"; });
 
@@ -149,9 +112,7 @@ TEST_F(SettledFileTest, SmallAndRewrittenFilesKeepFollowingAppends) {
 
 class ShortLeaseSettledTest : public SettledFileTest {
  public:
-  std::vector<std::string> get_cluster_options() const override {
-    return {"--settle-duration=0s", "--lease=3s"};
-  }
+  std::vector<std::string> get_cluster_options() const override { return {"--lease=3s"}; }
 };
 
 TEST_F(ShortLeaseSettledTest, StoppedDaemonAndWatchdogServeNoOldRead) {

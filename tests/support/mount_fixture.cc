@@ -2,6 +2,7 @@
 
 #include <sys/fsuid.h>
 #include <sys/sendfile.h>
+#include <sys/syscall.h>
 
 #include <atomic>
 #include <csetjmp>
@@ -105,6 +106,17 @@ ReadOutcome send_file_at(const FileDescriptor& file, uint64_t offset, size_t siz
   std::string data(sent_size, '\0');
   const ssize_t read_size = read(pipe.read_end.get(), data.data(), data.size());
   return make_outcome(std::move(data), read_size);
+}
+
+int64_t run_aio_request(iocb request) {
+  iocb* request_pointer = &request;
+  aio_context_t context = 0;
+  io_event completion{};
+  EXPECT_EQ(syscall(SYS_io_setup, 1, &context), 0);
+  EXPECT_EQ(syscall(SYS_io_submit, context, 1, &request_pointer), 1);
+  EXPECT_EQ(syscall(SYS_io_getevents, context, 1, 1, &completion, nullptr), 1);
+  syscall(SYS_io_destroy, context);
+  return completion.res;
 }
 
 void run_as_other_user(const std::function<void()>& action) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <fcntl.h>
+#include <linux/aio_abi.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 
@@ -45,6 +46,8 @@ ReadOutcome read_at(const FileDescriptor& file, uint64_t offset, size_t size);
 ReadOutcome read_file(const std::string& path);
 // Reads through the page cache. `size` is at most 64 KiB.
 ReadOutcome send_file_at(const FileDescriptor& file, uint64_t offset, size_t size);
+// Returns the result of the request, or the negative errno.
+int64_t run_aio_request(iocb request);
 
 // Runs `action` on a thread with kOtherUserId as its file system user and group, and so without
 // the privileges of root.

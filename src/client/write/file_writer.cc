@@ -48,13 +48,18 @@ Task<Result<WriteResult>> FileWriter::write(std::shared_ptr<OpenFile> file, Writ
     if (!inode->can_use(kExclusiveBits)) {
       const bool is_small =
           size > 0 && size <= std::min(options_.mixed_write_bytes, kMaxMixedWriteBytes);
-      if (is_small && inode->is_mixed) {
+      if (is_small && inode->is_mixed && !request.needs_exclusive_access &&
+          !request.required_file_size) {
         CAPFS_CO_ASSIGN_OR_RETURN(const auto result,
                                   co_await mixed_.write(file, request, &protection));
         if (result) co_return *result;
       }
       CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(inode, kExclusiveBits, &protection, is_small));
       continue;
+    }
+    if (request.required_file_size.value_or(inode->get_size()) != inode->get_size()) {
+      co_return make_error(ErrorCode::kBusy, "inode_id={} has size={}, not required_file_size={}",
+                           inode->id, inode->get_size(), request.required_file_size.value_or(0));
     }
     const uint64_t offset = request.is_append ? inode->get_size() : request.offset;
     if (size == 0) co_return WriteResult{offset, inode->get_reported_size()};
@@ -187,7 +192,6 @@ Task<Result<void>> FileWriter::allocate(std::shared_ptr<OpenFile> file, Allocate
                                      request.should_keep_size ? 0 : end);
   } while (has_error(result, ErrorCode::kCapabilityNotHeld) ||
            has_error(result, ErrorCode::kStaleFill));
-  if (request.revoke_delay != nullptr) *request.revoke_delay = std::move(protection);
   co_return result;
 }
 

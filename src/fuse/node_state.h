@@ -1,0 +1,110 @@
+#pragma once
+
+// What the daemon knows about the kernel's inode of a regular file.
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "base/async.h"
+#include "fuse/device.h"
+
+namespace capfs::fuse {
+
+struct PageInvalidation;
+
+struct Permissions {
+  bool operator==(const Permissions&) const = default;
+
+  uint32_t mode = 0;
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+};
+
+// A page READ that is received and not answered. Its pages are locked and hold no data.
+struct DeferredRead {
+  PageRange range;
+  // Answers with an errno or, for 0, with no bytes.
+  std::function<void(int error_number)> reply_status;
+};
+
+// Maintained by the PageCache.
+struct PageState {
+  // The pages that the kernel may have.
+  RangeSet ranges;
+  // An upper bound of their bytes, and what they count against the page budget.
+  uint64_t answered_bytes = 0;
+  uint64_t accounted_bytes = 0;
+  // Orders the nodes by their last page reply.
+  uint64_t last_reply_sequence = 0;
+  std::map<uint64_t, DeferredRead> deferred_reads;  // By the request's `unique`.
+  std::shared_ptr<PageInvalidation> invalidation;
+};
+
+// The open descriptors of applications, and how many of them have each property.
+struct HandleCounts {
+  int total_count = 0;
+  int readable_count = 0;
+  // Readable, and opened by a process that the daemon cannot inspect through /proc.
+  int hidden_reader_count = 0;
+  // O_RDWR, so a mapping can make pages dirty.
+  int read_write_count = 0;
+  int append_count = 0;
+};
+
+// How the kernel's i_size relates to SizeState::size.
+enum class SizeRelation : uint8_t { kEqual, kAtMost, kUnknown };
+
+// A system call whose request is answered, and which may still hold the inode lock.
+struct AnsweredCall {
+  uint32_t thread_id = 0;
+  // The relation once the call has returned.
+  SizeRelation final_relation = SizeRelation::kEqual;
+  // SETATTR assigns i_size. The other calls only raise it.
+  bool assigns_size = false;
+  // The bytes that the call may still zero in cached pages.
+  PageRange zeroed_bytes{0, 0};
+  // The offset at which the next request of a large write would start. The kernel raises i_size
+  // only after the last one.
+  std::optional<uint64_t> write_end_offset;
+  // For an append that may continue, where its bytes end in the file.
+  std::optional<uint64_t> append_end_offset;
+  // A WRITE at `write_end_offset` has arrived, so the call has returned or waits for that reply.
+  bool is_suspended = false;
+};
+
+// Maintained by the SizeSynchronizer.
+struct SizeState {
+  // True if the holder of the inode lock may have found `value` in i_size.
+  bool may_have_loaded(uint64_t value) const {
+    return value == size || recent_sizes.overlaps({value, value + 1});
+  }
+
+  // i_size, once the kernel has applied every reply and notification.
+  uint64_t size = 0;
+  SizeRelation relation = SizeRelation::kEqual;
+  std::optional<AnsweredCall> answered_call;
+  uint32_t lock_request_count = 0;  // The daemon's waiting requests for the inode lock.
+  // Other values of i_size that a write may have loaded whose request has not arrived yet.
+  PageRange recent_sizes{0, 0};
+  // A late entry reply with another size can create the inode again after its eviction.
+  std::optional<uint64_t> first_entry_size;
+  bool has_other_entry_size = false;
+
+  // From this offset on, a cached page or one that a reader holds may have zero padding.
+  uint64_t padding_offset = kUnboundedEnd;
+  uint64_t padded_reply_count = 0;
+  // While the daemon's calls that lower the size run, the kernel may zero pages from this offset.
+  uint64_t truncation_offset = kUnboundedEnd;
+  uint32_t truncation_count = 0;
+
+  bool is_gate_closed = false;
+  // The revokes since the last write after which the daemon has fetched the size for an appender.
+  uint32_t follow_count = 0;
+  // Each is created at its first use.
+  std::unique_ptr<Semaphore> size_lock;
+  std::unique_ptr<Semaphore> gate_lock;
+};
+
+}  // namespace capfs::fuse

@@ -1,0 +1,172 @@
+#include "fuse/page_cache.h"
+
+#include <algorithm>
+
+namespace capfs::fuse {
+
+// The invalidation calls for one node that are still awaited.
+struct PageInvalidation {
+  explicit PageInvalidation(EventLoop& loop) : completion(loop) {}
+
+  void complete_if_idle() const {
+    if (calls.empty()) completion.set_value();
+  }
+
+  std::map<uint64_t, PageRange> calls;
+  uint64_t next_call_id = 0;
+  // Pages past the end of file that were answered meanwhile.
+  RangeSet answered_ranges;
+  Promise<> completion;
+};
+
+namespace {
+
+// The fixed cost of invalidating a node, in the unit of the page budget.
+constexpr uint64_t kNodeCostBytes = 256 * kKiB;
+constexpr size_t kMaxRangesPerNode = 256;
+constexpr size_t kMaxConcurrentInvalidations = 16;
+constexpr Duration kDirtyPagePollInterval = 5ms;
+
+Task<> signal_completion(Task<> task, Promise<> completion) {
+  co_await task;
+  completion.set_value();
+}
+
+}  // namespace
+
+PageCache::PageCache(EventLoop& loop, NodeKernel& kernel, Metrics& metrics, Options options)
+    : loop_(loop),
+      kernel_(kernel),
+      options_(std::move(options)),
+      page_gauge_(metrics.add_gauge("capfs_fuse_page_bytes",
+                                    "Upper bound of the kernel's page cache for the mount")),
+      invalidation_counter_(metrics.add_counter("capfs_fuse_page_invalidations_total",
+                                                "Page invalidations of one kernel inode")),
+      split_counter_(metrics.add_counter("capfs_fuse_invalidation_splits_total",
+                                         "Invalidation calls restarted around a deferred READ")),
+      invalidation_ended_(loop),
+      invalidation_slots_(loop, kMaxConcurrentInvalidations) {}
+
+Task<> PageCache::invalidate_pages(NodePointer node, PageRange range) {
+  PageState& pages = node->pages;
+  const auto has_pages = [&] { return pages.ranges.overlaps(range.begin, range.end); };
+  while (pages.invalidation && has_pages()) co_await invalidation_ended_.wait();
+  if (!has_pages()) co_return;
+  const auto invalidation = std::make_shared<PageInvalidation>(loop_);
+  pages.invalidation = invalidation;
+  invalidation_counter_.Increment();
+  const Semaphore::Permit slot = co_await invalidation_slots_.acquire();
+
+  if (node->is_writable()) {
+    // wait_for_unmapping() requires that no dirty page remains.
+    range = {};
+    co_await kernel_.start_write_back(node->id);
+  }
+  start_calls(*node, range);
+  invalidation->complete_if_idle();
+  co_await invalidation->completion.wait();
+  // A mapping keeps its descriptor open.
+  if (node->handles.readable_count > 0) co_await kernel_.wait_for_unmapping(node->id);
+
+  pages.ranges.remove(range.begin, range.end);
+  if (node->lookup_count > 0) pages.ranges.add(invalidation->answered_ranges);
+  update_accounting(*node);
+  options_.on_pages_removed(*node);
+  pages.invalidation = nullptr;
+  invalidation_ended_.notify_all();
+}
+
+Task<> PageCache::wait_unless_blocked(NodePointer node, Task<> task) {
+  const Promise<> completion(loop_);
+  tasks_.spawn(signal_completion(std::move(task), completion));
+  while (!co_await completion.wait_for(kDirtyPagePollInterval)) {
+    if (node->pending_truncation != nullptr && node->is_writable() && node->pages.invalidation &&
+        co_await kernel_.has_dirty_pages(node->id)) {
+      break;
+    }
+  }
+}
+
+void PageCache::start_calls(Node& node, PageRange range) {
+  RangeSet unlocked_ranges;
+  unlocked_ranges.add(range.begin, range.end);
+  for (const auto& [unique, read] : node.pages.deferred_reads) {
+    unlocked_ranges.remove(read.range.begin, read.range.end);
+  }
+  const std::shared_ptr<PageInvalidation>& invalidation = node.pages.invalidation;
+  for (const proto::ByteRange& bytes : unlocked_ranges.serialize()) {
+    const PageRange part{bytes.begin(), bytes.end()};
+    const uint64_t call_id = invalidation->next_call_id++;
+    invalidation->calls.emplace(call_id, part);
+    kernel_.invalidate_pages(node.id, part, [this, call_id, invalidation] {
+      if (invalidation->calls.erase(call_id) == 0) --abandoned_call_count_;
+      invalidation->complete_if_idle();
+    });
+  }
+}
+
+void PageCache::defer_read(Node& node, uint64_t unique, const DeferredRead& read) {
+  const std::shared_ptr<PageInvalidation>& invalidation = node.pages.invalidation;
+  std::map<uint64_t, PageRange> blocked_calls;
+  if (invalidation) {
+    std::ranges::copy_if(invalidation->calls, std::inserter(blocked_calls, blocked_calls.end()),
+                         [&](const auto& call) { return call.second.overlaps(read.range); });
+  }
+  if (abandoned_call_count_ + blocked_calls.size() > options_.max_abandoned_call_count) {
+    return read.reply_status(EIO);
+  }
+  node.pages.deferred_reads.emplace(unique, read);
+  if (blocked_calls.empty()) return;
+  abandoned_call_count_ += blocked_calls.size();
+  split_counter_.Increment(static_cast<double>(blocked_calls.size()));
+  for (const auto& [call_id, range] : blocked_calls) {
+    invalidation->calls.erase(call_id);
+    start_calls(node, range);
+  }
+  invalidation->complete_if_idle();
+}
+
+Task<> PageCache::wait_for_page_admission(NodePointer node) {
+  while (node->pages.invalidation || total_page_bytes_ >= options_.budget_bytes) {
+    if (node->pages.invalidation) {
+      co_await invalidation_ended_.wait();
+    } else {
+      co_await invalidate_pages(nodes_with_pages_.begin()->second);
+    }
+  }
+}
+
+void PageCache::record_page_reply(Node& node, uint64_t unique, PageRange range) {
+  PageState& pages = node.pages;
+  // An earlier READ of these pages has been failed by the watchdog or by an interrupt.
+  std::erase_if(pages.deferred_reads, [&](const auto& read) {
+    return read.first <= unique && read.second.range.overlaps(range);
+  });
+  if (node.lookup_count == 0) return;
+  if (pages.invalidation) pages.invalidation->answered_ranges.add(range.begin, range.end);
+  pages.ranges.add(range.begin, range.end);
+  if (pages.ranges.get_range_count() > kMaxRangesPerNode) {
+    pages.ranges.coarsen(kMaxRangesPerNode / 2);
+  }
+  pages.answered_bytes += range.end - range.begin;
+  const uint64_t old_sequence = std::exchange(pages.last_reply_sequence, ++page_reply_count_);
+  nodes_with_pages_.emplace(pages.last_reply_sequence, node.shared_from_this());
+  nodes_with_pages_.erase(old_sequence);
+  update_accounting(node);
+}
+
+void PageCache::forget_node(Node& node) {
+  node.pages.ranges = {};
+  update_accounting(node);
+}
+
+void PageCache::update_accounting(Node& node) {
+  PageState& pages = node.pages;
+  pages.answered_bytes = std::min(pages.answered_bytes, pages.ranges.get_byte_count());
+  const uint64_t byte_count = node.has_pages() ? kNodeCostBytes + pages.answered_bytes : 0;
+  total_page_bytes_ += byte_count - std::exchange(pages.accounted_bytes, byte_count);
+  page_gauge_.Set(static_cast<double>(total_page_bytes_));
+  if (byte_count == 0) nodes_with_pages_.erase(uint64_t{pages.last_reply_sequence});
+}
+
+}  // namespace capfs::fuse

@@ -1,0 +1,106 @@
+#include "fuse/read_gate.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/eventfd.h>
+#include <sys/fanotify.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+
+#include "base/thread_pool.h"
+#include "fuse/process_inspection.h"
+
+namespace capfs::fuse {
+namespace {
+
+int mark_object(const FileDescriptor& group, unsigned flags, int descriptor) {
+  // fanotify_mark() takes no O_PATH descriptor.
+  const std::string path = fmt::format("/proc/self/fd/{}", descriptor);
+  return fanotify_mark(group.get(), flags, FAN_ACCESS_PERM, AT_FDCWD, path.c_str());
+}
+
+// These calls send READ or GETATTR by themselves.
+bool is_in_plain_read(uint32_t thread_id) {
+  constexpr std::array kNumbers{SYS_read, SYS_pread64, SYS_readv, SYS_preadv, SYS_preadv2};
+  const std::optional<SystemCall> call = read_system_call(thread_id, /*timeout=*/200us);
+  return call && std::ranges::count(kNumbers, call->number) > 0;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<ReadGate>> ReadGate::create() {
+  std::unique_ptr<ReadGate> gate(new ReadGate());
+  // Each event blocks a thread, which bounds the queue, and each mark belongs to an open file.
+  constexpr unsigned kFlags = FAN_CLASS_CONTENT | FAN_CLOEXEC | FAN_NONBLOCK | FAN_REPORT_TID |
+                              FAN_UNLIMITED_QUEUE | FAN_UNLIMITED_MARKS;
+  for (FileDescriptor* group : {&gate->event_group_, &gate->enabling_group_}) {
+    *group = FileDescriptor(fanotify_init(kFlags, O_RDONLY | O_LARGEFILE | O_CLOEXEC));
+    if (!group->is_open()) return make_system_error(errno, "fanotify_init");
+  }
+  gate->stop_event_ = FileDescriptor(eventfd(0, EFD_CLOEXEC));
+  if (!gate->stop_event_.is_open()) return make_system_error(errno, "eventfd");
+  return gate;
+}
+
+int ReadGate::enable_events(int root_descriptor) const {
+  constexpr unsigned kFlags = FAN_MARK_ADD | FAN_MARK_FILESYSTEM;
+  constexpr unsigned kIgnoringFlags = kFlags | FAN_MARK_IGNORED_MASK | FAN_MARK_IGNORED_SURV_MODIFY;
+  if (mark_object(enabling_group_, kIgnoringFlags, root_descriptor) != 0) return -1;
+  return mark_object(enabling_group_, kFlags, root_descriptor);
+}
+
+int ReadGate::set_closed(int node_descriptor, bool is_closed) const {
+  return mark_object(event_group_, is_closed ? FAN_MARK_ADD : FAN_MARK_REMOVE, node_descriptor);
+}
+
+void ReadGate::start_thread(EventLoop* loop, NodeOpener* opener, Admission admission) {
+  admission_ = std::move(admission);
+  thread_ = std::thread(&ReadGate::receive_events, this, loop, opener);
+}
+
+void ReadGate::stop_thread() {
+  if (!thread_.joinable()) return;
+  eventfd_write(stop_event_.get(), 1);
+  thread_.join();
+  tasks_.cancel_all();
+}
+
+void ReadGate::receive_events(EventLoop* loop, NodeOpener* opener) {
+  set_thread_name("fuse-read-gate");
+  // The kernel opens the file for each event.
+  const NodeOpener::ThreadScope scope(*opener, /*node_id=*/0);
+  std::array<pollfd, 2> sources{
+      {{.fd = stop_event_.get(), .events = POLLIN}, {.fd = event_group_.get(), .events = POLLIN}}};
+  while (poll(sources.data(), sources.size(), /*timeout=*/-1) < 0 || sources[0].revents == 0) {
+    fanotify_event_metadata event{};
+    if (read(event_group_.get(), &event, sizeof(event)) != sizeof(event)) continue;
+    FileDescriptor file(event.fd);
+    struct statx status{};
+    const bool has_status =
+        statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status) == 0;
+    // Only the number is needed for the answer, and the open file would keep the mount busy.
+    dup3(stop_event_.get(), file.get(), O_CLOEXEC);
+    if (!has_status || is_in_plain_read(event.pid)) {
+      answer_event(std::move(file), /*is_allowed=*/has_status);
+    } else {
+      // post(), because a callback on this thread would delay the next events.
+      loop->post([this, file = std::move(file), inode_id = status.stx_ino]() mutable {
+        tasks_.spawn(admit_read(std::move(file), inode_id));
+      });
+    }
+  }
+}
+
+Task<> ReadGate::admit_read(FileDescriptor file, InodeId inode_id) {
+  const Result<void> result = co_await admission_(inode_id);
+  answer_event(std::move(file), result.has_value());
+}
+
+void ReadGate::answer_event(FileDescriptor file, bool is_allowed) const {
+  const fanotify_response response{.fd = file.get(),
+                                   .response = is_allowed ? uint32_t{FAN_ALLOW} : FAN_DENY};
+  std::ignore = write(event_group_.get(), &response, sizeof(response));
+}
+
+}  // namespace capfs::fuse

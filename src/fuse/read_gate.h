@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+#include <thread>
+
+#include "base/event_loop.h"
+#include "fuse/node_opener.h"
+
+namespace capfs::fuse {
+
+// splice(), sendfile(), AIO and io_uring report the end of file from i_size, without a request.
+// While the gate of a node is closed, a fanotify permission event makes each of them wait for the
+// daemon first.
+class ReadGate {
+ public:
+  // Runs on the event loop, and returns once i_size covers the file. An error fails the read.
+  using Admission = std::function<Task<Result<void>>(InodeId)>;
+
+  // Fails without CAP_SYS_ADMIN.
+  static Result<std::unique_ptr<ReadGate>> create();
+  ~ReadGate() { stop_thread(); }
+
+  // These two are thread-safe, need a ThreadScope, and return -1 and set errno on failure.
+  //
+  // Call once for the mount, before a file is opened: open() selects the events of a descriptor.
+  int enable_events(int root_descriptor) const;
+  int set_closed(int node_descriptor, bool is_closed) const;
+
+  void start_thread(EventLoop* loop, NodeOpener* opener, Admission admission);
+  // Call after the loop has stopped, while requests are still answered.
+  void stop_thread();
+
+ private:
+  ReadGate() = default;
+
+  void receive_events(EventLoop* loop, NodeOpener* opener);
+  Task<> admit_read(FileDescriptor file, InodeId inode_id);
+  void answer_event(FileDescriptor file, bool is_allowed) const;
+
+  FileDescriptor event_group_;
+  // Requests and ignores the event for the whole file system.
+  FileDescriptor enabling_group_;
+  FileDescriptor stop_event_;
+  Admission admission_;
+  std::thread thread_;
+  TaskScope tasks_;
+};
+
+}  // namespace capfs::fuse

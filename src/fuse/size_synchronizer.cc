@@ -1,0 +1,461 @@
+#include "fuse/size_synchronizer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace capfs::fuse {
+namespace {
+
+using enum SizeRelation;
+
+constexpr Duration kPollInterval = 1ms;
+// Each time that an idle appender follows the size, the other client must flush.
+constexpr uint32_t kMaxFollowCount = 4;
+
+// True if an evicted inode may have been created again with the size of an earlier entry reply.
+bool may_have_entry_size(const Node& node) {
+  const SizeState& state = node.size_state;
+  return node.handles.total_count == 0 &&
+         (state.has_other_entry_size || state.first_entry_size.value_or(state.size) != state.size);
+}
+
+// A truncation or an allocation would discard a store that follows the sight of its size.
+bool may_discard_stores(const Node& node) {
+  const auto& call = node.size_state.answered_call;
+  return node.is_writable() && call && call->zeroed_bytes.end > 0;
+}
+
+void add_recent_size(SizeState& state, uint64_t size) {
+  PageRange& sizes = state.recent_sizes;
+  sizes = {sizes.end == 0 ? size : std::min(sizes.begin, size), std::max(sizes.end, size + 1)};
+}
+
+// `parts` are the file's bytes from `offset` on.
+bool has_nonzero_bytes(PageRange range, uint64_t offset, const std::vector<Buffer>& parts) {
+  for (const Buffer& part : parts) {
+    const auto get_position = [&](uint64_t file_offset) {
+      return part.data() + (std::clamp(file_offset, offset, offset + part.size()) - offset);
+    };
+    if (std::any_of(get_position(range.begin), get_position(range.end), std::identity())) {
+      return true;
+    }
+    offset += part.size();
+  }
+  return false;
+}
+
+tl::unexpected<Error> make_timeout_error(const Node& node, std::string_view operation) {
+  return make_error(ErrorCode::kIoError, "{} of inode_id={} has waited too long for a system call",
+                    operation, node.inode_id);
+}
+
+template <typename Value>
+Task<> discard_result(Task<Value> task) {
+  std::ignore = co_await task;
+}
+
+Task<> store_delay(Task<Result<RevokeDelay>> task, std::shared_ptr<RevokeDelay> delay) {
+  *delay = (co_await task).value_or(nullptr);
+}
+
+Task<> release_after(EventLoop* loop, Duration delay, InodeLock* lock) {
+  co_await sleep_for(*loop, delay);
+  lock->reset();
+}
+
+}  // namespace
+
+SizeSynchronizer::SizeSynchronizer(EventLoop& loop, NodeKernel& kernel, PageCache& pages,
+                                   Metrics& metrics, Duration timeout)
+    : loop_(loop),
+      kernel_(kernel),
+      pages_(pages),
+      timeout_(timeout),
+      resize_counter_(metrics.add_counter("capfs_fuse_size_updates_total",
+                                          "Changes of a kernel inode's size by the daemon")),
+      barrier_counter_(metrics.add_counter("capfs_fuse_reader_barriers_total",
+                                           "Waits for the readers of a file's old last page")),
+      call_ended_(loop) {}
+
+Task<Semaphore::Permit> SizeSynchronizer::acquire_lock(std::unique_ptr<Semaphore>& lock) {
+  if (!lock) lock = std::make_unique<Semaphore>(loop_, 1);
+  return lock->acquire();
+}
+
+bool SizeSynchronizer::needs_synchronization(const Node& node, uint64_t file_size) const {
+  return !has_size(node, file_size) || node.has_unconfirmed_permissions ||
+         may_have_entry_size(node) || may_discard_stores(node) || can_open_gate(node);
+}
+
+Task<Result<RevokeDelay>> SizeSynchronizer::synchronize_size(NodePointer node, uint64_t file_size,
+                                                             bool is_exact) {
+  const SizeState& state = node->size_state;
+  RevokeDelay delay;
+  for (Duration waited_time{0}; waited_time < timeout_;) {
+    // Results without a capability can arrive out of order, so they never lower the size.
+    const std::optional<uint64_t> cached_size = get_cached_size(*node, kSharedBits);
+    const bool is_shrinking = cached_size.value_or(file_size) < state.size;
+    if (is_shrinking && node->pending_truncation != nullptr) {
+      // The kernel accepts no attributes until that is answered.
+      delay.reset();
+      co_await poll_running_calls(node);
+      continue;
+    }
+    if (cached_size || (is_exact && is_shrinking)) {
+      const CapabilityBits bits =
+          is_shrinking && node->is_writable() ? kExclusiveBits : kSharedBits;
+      if (!get_cached_size(*node, bits)) delay.reset();
+      CAPFS_CO_ASSIGN_OR_RETURN(delay,
+                                co_await capabilities_.hold_capability(node->inode_id, bits));
+      file_size = get_cached_size(*node).value_or(file_size);
+    }
+    CAPFS_CO_ASSIGN_OR_RETURN(const bool is_finished,
+                              co_await try_synchronization(node, file_size, delay));
+    if (is_finished && (is_exact ? state.size == file_size || get_cached_size(*node)
+                                 : !may_discard_stores(*node))) {
+      co_await update_gate(node);
+      co_return delay;
+    }
+    waited_time += co_await poll_running_calls(node);
+  }
+  co_return make_timeout_error(*node, "the size update");
+}
+
+void SizeSynchronizer::start_synchronization(NodePointer node, uint64_t file_size) {
+  tasks_.spawn(discard_result(synchronize_size(std::move(node), file_size, /*is_exact=*/true)));
+}
+
+Task<Result<bool>> SizeSynchronizer::try_synchronization(NodePointer node, uint64_t file_size,
+                                                         RevokeDelay delay) {
+  SizeState& state = node->size_state;
+  const Semaphore::Permit permit = co_await acquire_lock(state.size_lock);
+  Result<KernelAttributes> current = KernelAttributes{state.size, node->permissions};
+  // The call may return, and change i_size, after the observation.
+  const bool had_answered_call = state.answered_call.has_value();
+  if (state.relation != kEqual || may_have_entry_size(*node) || node->has_unconfirmed_permissions) {
+    current = co_await kernel_.get_attributes(node->id);
+  }
+  const uint64_t size = get_cached_size(*node).value_or(std::max(state.size, file_size));
+  const KernelAttributes target{size, node->permissions};
+  if (has_error(current, ErrorCode::kStaleInode)) {
+    state.size = size;
+    state.answered_call.reset();
+    set_relation(*node, kUnknown);
+    co_return true;
+  }
+  CAPFS_CO_RETURN_IF_ERROR(current);
+  if (*current != target || state.size != size) {
+    // The answered call could undo the change.
+    const auto& call = state.answered_call;
+    if (call ? call->assigns_size || (size < state.size && !call->is_suspended) : had_answered_call)
+      co_return false;
+    const bool is_growing = current->size < size;
+    if (is_growing) CAPFS_CO_RETURN_IF_ERROR(co_await remove_padding(node, size));
+    resize_counter_.Increment();
+    for (const uint64_t old_size : {current->size, state.size}) add_recent_size(state, old_size);
+    state.size = size;
+    state.relation = current->size <= size ? kAtMost : kUnknown;
+    if (state.answered_call) state.answered_call->final_relation = state.relation;
+    co_await (is_growing ? kernel_.raise_size(node->id, size)
+                         : install_attributes(node, target, std::move(delay)));
+    current = co_await kernel_.get_attributes(node->id);
+    if (!current || *current != target) co_return false;
+  }
+  node->has_unconfirmed_permissions = target.permissions != node->permissions;
+  if (state.answered_call) state.answered_call->final_relation = kEqual;
+  set_relation(*node, kEqual);
+  co_return true;
+}
+
+// The kernel's truncation waits for the deferred READs, so `delay` keeps their capability usable.
+Task<> SizeSynchronizer::install_attributes(NodePointer node, KernelAttributes attributes,
+                                            RevokeDelay delay) {
+  SizeState& state = node->size_state;
+  ++state.truncation_count;
+  state.truncation_offset = std::min(state.truncation_offset, attributes.size);
+  const Promise<> completion(loop_);
+  tasks_.spawn(wait_for_truncation(node, completion, std::move(delay)));
+  co_await kernel_.install_attributes(node->id, attributes,
+                                      [completion] { completion.set_value(); });
+}
+
+Task<> SizeSynchronizer::wait_for_truncation(NodePointer node, Promise<> completion,
+                                             RevokeDelay /*delay*/) {
+  co_await completion.wait();
+  SizeState& state = node->size_state;
+  if (--state.truncation_count == 0) state.truncation_offset = kUnboundedEnd;
+  call_ended_.notify_all();
+}
+
+Task<Result<void>> SizeSynchronizer::remove_padding(NodePointer node, uint64_t new_size) {
+  SizeState& state = node->size_state;
+  while (state.padding_offset < new_size) {
+    const uint64_t reply_count = state.padded_reply_count;
+    co_await pages_.wait_unless_blocked(
+        node, pages_.invalidate_pages(node, {make_page_range(state.padding_offset, 0).begin}));
+    // RELEASE arrives some time after close() has returned.
+    for (Duration waited_time{0}; node->handles.hidden_reader_count > 0;
+         waited_time += kPollInterval) {
+      if (waited_time >= timeout_) {
+        co_return make_error(ErrorCode::kIoError,
+                             "inode_id={} cannot grow to size={} while a reader has it open that "
+                             "the daemon cannot see in /proc: run the daemon in the reader's PID "
+                             "namespace, with CAP_SYS_PTRACE",
+                             node->inode_id, new_size);
+      }
+      co_await sleep_for(loop_, kPollInterval);
+    }
+    if (node->handles.readable_count > 0) {
+      barrier_counter_.Increment();
+      co_await kernel_.wait_for_readers(node->inode_id);
+    }
+    if (reply_count == state.padded_reply_count) {
+      const bool has_kept_page = node->pages.ranges.overlaps(new_size, kUnboundedEnd);
+      state.padding_offset = has_kept_page ? new_size : kUnboundedEnd;
+    }
+  }
+  co_return {};
+}
+
+void SizeSynchronizer::set_relation(Node& node, SizeRelation relation) {
+  node.size_state.relation = relation;
+  answer_reads_past_end(node);
+}
+
+bool SizeSynchronizer::needs_closed_gate(const Node& node) const {
+  if (node.handles.readable_count == 0) return false;
+  const SizeState& state = node.size_state;
+  const SizeRelation relation =
+      state.answered_call ? state.answered_call->final_relation : state.relation;
+  return relation != kEqual || get_cached_size(node).value_or(kUnboundedEnd) > state.size;
+}
+
+Task<> SizeSynchronizer::update_gate(NodePointer node) {
+  SizeState& state = node->size_state;
+  if (!state.gate_lock && !needs_closed_gate(*node)) co_return;
+  const Semaphore::Permit permit = co_await acquire_lock(state.gate_lock);
+  while (state.is_gate_closed != needs_closed_gate(*node)) {
+    const Result<void> result = co_await kernel_.set_read_gate(node->id, !state.is_gate_closed);
+    if (result || state.is_gate_closed) {
+      state.is_gate_closed = !state.is_gate_closed;
+    } else if (result.error().code == ErrorCode::kStaleInode && node->lookup_count > 0) {
+      // The caller of CREATE has not created the inode yet.
+      co_await sleep_for(loop_, kPollInterval);
+    } else {
+      spdlog::warn("cannot close the read gate of inode_id={}: {}", node->inode_id,
+                   result.error().format());
+      break;
+    }
+  }
+}
+
+uint64_t SizeSynchronizer::prepare_entry_reply(Node& node) {
+  SizeState& state = node.size_state;
+  if (state.relation != kEqual || may_have_entry_size(node)) kernel_.invalidate_attributes(node.id);
+  if (!state.first_entry_size) state.first_entry_size = state.size;
+  state.has_other_entry_size |= state.first_entry_size != state.size;
+  return state.size;
+}
+
+// A reader can sleep on such a page while it holds the last page, and so escape the barrier.
+void SizeSynchronizer::answer_reads_past_end(Node& node) {
+  if (node.size_state.relation == kUnknown) return;
+  std::map<uint64_t, DeferredRead> reads;
+  std::ranges::copy_if(
+      node.pages.deferred_reads, std::inserter(reads, reads.end()),
+      [&](const auto& read) { return read.second.range.begin >= node.size_state.size; });
+  for (const auto& [unique, read] : reads) {
+    record_page_reply(node, unique, read.range);
+    read.reply_status(0);
+  }
+}
+
+void SizeSynchronizer::record_page_reply(Node& node, uint64_t unique, PageRange range) {
+  pages_.record_page_reply(node, unique, range);
+  SizeState& state = node.size_state;
+  if (range.end <= state.size) return;
+  state.padding_offset = std::min(state.padding_offset, std::max(range.begin, state.size));
+  ++state.padded_reply_count;
+}
+
+Task<Result<bool>> SizeSynchronizer::admit_page_reply(NodePointer node, uint64_t unique,
+                                                      PageRange range,
+                                                      const std::vector<Buffer>* parts,
+                                                      uint64_t file_size, RevokeDelay* delay) {
+  const SizeState& state = node->size_state;
+  if (node->pages.invalidation) co_return false;
+  if (!has_size(*node, file_size)) {
+    delay->reset();
+    CAPFS_CO_ASSIGN_OR_RETURN(*delay,
+                              co_await synchronize_size(node, file_size, /*is_exact=*/true));
+    co_return false;
+  }
+  const auto may_be_zeroed = [&] {
+    return state.truncation_offset < std::min(range.end, file_size) ||
+           (state.answered_call &&
+            has_nonzero_bytes(state.answered_call->zeroed_bytes, range.begin, *parts));
+  };
+  if (!may_be_zeroed()) {
+    record_page_reply(*node, unique, range);
+    co_return true;
+  }
+  // The call may be waiting for this READ's pages, and then only a failure lets it continue.
+  for (Duration waited_time{0}; waited_time < timeout_;) {
+    waited_time += co_await poll_running_calls(node);
+    if (!may_be_zeroed()) co_return false;
+  }
+  co_return make_timeout_error(*node, "a page read");
+}
+
+void SizeSynchronizer::observe_request(Node& node, uint32_t thread_id, bool holds_inode_lock) {
+  const auto& call = node.size_state.answered_call;
+  if (call && (holds_inode_lock || (thread_id != 0 && thread_id == call->thread_id))) {
+    end_answered_call(node);
+  }
+}
+
+void SizeSynchronizer::observe_release(const NodePointer& node) {
+  const auto& call = node->size_state.answered_call;
+  // Only SETATTR works without a descriptor.
+  if (node->handles.total_count == 0 && call && !call->assigns_size) end_answered_call(*node);
+  if (can_open_gate(*node)) tasks_.spawn(update_gate(node));
+}
+
+void SizeSynchronizer::end_answered_call(Node& node) {
+  const auto call = std::exchange(node.size_state.answered_call, std::nullopt);
+  if (!call) return;
+  set_relation(node, call->final_relation);
+  call_ended_.notify_all();
+}
+
+Promise<InodeLock> SizeSynchronizer::lock_inode(const NodePointer& node) {
+  const Promise<InodeLock> promise(loop_);
+  ++node->size_state.lock_request_count;
+  kernel_.lock_inode(node->id, [this, weak_node = std::weak_ptr(node), promise](InodeLock lock) {
+    if (const NodePointer locked_node = weak_node.lock()) {
+      --locked_node->size_state.lock_request_count;
+      if (lock) end_answered_call(*locked_node);
+    }
+    promise.set_value(std::move(lock));
+  });
+  return promise;
+}
+
+void SizeSynchronizer::probe_answered_call(const NodePointer& node) {
+  if (node->size_state.answered_call && node->size_state.lock_request_count == 0) lock_inode(node);
+}
+
+Task<Duration> SizeSynchronizer::poll_running_calls(NodePointer node) {
+  probe_answered_call(node);
+  const TimePoint start_time = loop_.get_time();
+  co_await call_ended_.wait_for(kPollInterval);
+  co_return std::min(loop_.get_time() - start_time, kPollInterval);
+}
+
+Task<Result<void>> SizeSynchronizer::prepare_growth(NodePointer node, uint64_t end_offset) {
+  if (end_offset <= node->size_state.padding_offset) co_return {};
+  const Semaphore::Permit permit = co_await acquire_lock(node->size_state.size_lock);
+  co_return co_await remove_padding(node, end_offset);
+}
+
+Task<Result<void>> SizeSynchronizer::answer_write(NodePointer node, AnsweredCall call,
+                                                  uint64_t end_offset,
+                                                  std::function<bool()> send_reply) {
+  SizeState& state = node->size_state;
+  const Semaphore::Permit permit = co_await acquire_lock(state.size_lock);
+  CAPFS_CO_RETURN_IF_ERROR(co_await remove_padding(node, end_offset));
+  if (!send_reply()) {
+    start_synchronization(node, end_offset);
+    co_return {};
+  }
+  call.final_relation = state.answered_call ? state.answered_call->final_relation : state.relation;
+  state.answered_call = call;
+  state.follow_count = 0;
+  // The next write loads i_size after this one has returned.
+  if (call.final_relation == kEqual) state.recent_sizes = {0, 0};
+  if (end_offset > state.size) {
+    state.size = end_offset;
+    if (state.relation == kEqual) state.relation = kAtMost;
+  }
+  co_return {};
+}
+
+Task<RevokeDelay> SizeSynchronizer::prepare_truncation(NodePointer node) {
+  const auto delay = std::make_shared<RevokeDelay>();
+  co_await pages_.wait_unless_blocked(
+      node, store_delay(capabilities_.hold_capability(node->inode_id, kExclusiveBits), delay));
+  co_return delay;
+}
+
+Task<Result<void>> SizeSynchronizer::answer_setattr(NodePointer node, uint32_t thread_id,
+                                                    std::optional<uint64_t> truncated_size,
+                                                    std::function<bool(uint64_t)> send_reply) {
+  SizeState& state = node->size_state;
+  const Semaphore::Permit permit = co_await acquire_lock(state.size_lock);
+  const uint64_t size =
+      truncated_size ? get_cached_size(*node).value_or(*truncated_size) : state.size;
+  if (truncated_size && !has_size(*node, size)) {
+    // The kernel would zero the new last page in place, while a reader copies it.
+    co_await pages_.wait_unless_blocked(
+        node, pages_.invalidate_pages(node, {make_page_range(size, 0).begin}));
+    if (node->pages.ranges.overlaps(size, kUnboundedEnd)) {
+      state.padding_offset = std::min(state.padding_offset, size);
+    }
+  }
+  CAPFS_CO_RETURN_IF_ERROR(co_await remove_padding(node, size));
+  if (!send_reply(size)) {
+    if (truncated_size) start_synchronization(node, size);
+    co_return {};
+  }
+  state.answered_call = {.thread_id = thread_id, .assigns_size = true};
+  if (!has_size(*node, size)) {
+    state.answered_call->zeroed_bytes = {std::min(state.size, size)};
+    state.relation = state.relation != kUnknown && state.size <= size ? kAtMost : kUnknown;
+    state.size = size;
+  }
+  // No revoke will wait for this call.
+  if (node->handles.total_count > 0 && !get_cached_size(*node)) probe_answered_call(node);
+  co_return {};
+}
+
+Task<std::shared_ptr<void>> SizeSynchronizer::prepare_revoke(NodePointer node,
+                                                             CapabilityBits lost_bits) {
+  SizeState& state = node->size_state;
+  const bool should_follow = has_bits(lost_bits, kCache) && node->handles.append_count > 0 &&
+                             state.follow_count < kMaxFollowCount &&
+                             !capabilities_.is_mixed(node->inode_id);
+  const auto is_holder_waiting_for_revoke = [&] {
+    return node->running_change_count > 0 && !get_cached_size(*node, kExclusiveBits);
+  };
+  const bool has_unfinished_call =
+      node->handles.total_count > 0 && (state.answered_call || node->running_change_count > 0);
+  if ((lost_bits & (kCache | kBuffer)) == 0 || (!should_follow && !has_unfinished_call) ||
+      is_holder_waiting_for_revoke()) {
+    co_return nullptr;
+  }
+  const Promise<InodeLock> promise = lock_inode(node);
+  const TimePoint deadline = loop_.get_time() + timeout_;
+  std::optional<InodeLock> lock;
+  while (!lock && loop_.get_time() < deadline && !is_holder_waiting_for_revoke()) {
+    lock = co_await promise.wait_for(kPollInterval);
+  }
+  if (!lock || !*lock || !should_follow) co_return lock.value_or(nullptr);
+  ++state.follow_count;
+  const Promise<> suspension(loop_);
+  tasks_.spawn(follow_size(node, *std::move(lock), suspension));
+  co_return std::shared_ptr<void>(nullptr, [suspension](void*) { suspension.set_value(); });
+}
+
+// An append takes its offset, and the descriptor's new position, from i_size without a request. So
+// the inode lock holds appends back until i_size includes the change that caused the revoke.
+Task<> SizeSynchronizer::follow_size(NodePointer node, InodeLock lock, Promise<> suspension) {
+  TaskScope scope;
+  scope.spawn(release_after(&loop_, timeout_, &lock));
+  co_await suspension.wait();
+  const Result<RevokeDelay> delay =
+      co_await capabilities_.hold_capability(node->inode_id, kSharedBits);
+  if (delay) std::ignore = co_await synchronize_size(node, 0, /*is_exact=*/true);
+}
+
+}  // namespace capfs::fuse

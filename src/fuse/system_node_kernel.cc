@@ -1,0 +1,246 @@
+#include "fuse/system_node_kernel.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <linux/capability.h>
+#include <sys/mman.h>
+
+#include "fuse/process_inspection.h"
+
+namespace capfs::fuse {
+namespace {
+
+constexpr size_t kMaxAwaitedInvalidationThreads = 64;
+constexpr size_t kMaxShortCallThreads = 32;
+constexpr size_t kMaxLongCallThreads = 256;
+constexpr Duration kPollInterval = 200us;
+constexpr Duration kRetryDelay = 10ms;
+
+int get_status(int descriptor, int sync_flag, struct statx& status) {
+  return statx(descriptor, "", AT_EMPTY_PATH | sync_flag, STATX_BASIC_STATS, &status);
+}
+
+// A stat() that has found the cached attributes valid may copy them after this reply.
+struct stat make_status(const struct statx& cached, const KernelAttributes& attributes) {
+  struct stat status{};
+  apply_permissions(attributes.permissions, status);
+  status.st_size = static_cast<off_t>(attributes.size);
+  status.st_ino = cached.stx_ino;
+  status.st_nlink = cached.stx_nlink;
+  status.st_blksize = cached.stx_blksize;
+  status.st_blocks = static_cast<blkcnt_t>(cached.stx_blocks);
+  status.st_atim = {cached.stx_atime.tv_sec, cached.stx_atime.tv_nsec};
+  status.st_mtim = {cached.stx_mtime.tv_sec, cached.stx_mtime.tv_nsec};
+  status.st_ctim = {cached.stx_ctime.tv_sec, cached.stx_ctime.tv_nsec};
+  return status;
+}
+
+// The kernel's cached attributes, passed from a pool thread to the event loop.
+class CachedStatus {
+ public:
+  int read_status(int descriptor) {
+    const MutexLock lock(mutex_);
+    return get_status(descriptor, AT_STATX_DONT_SYNC, status_);
+  }
+  struct statx copy_status() {
+    const MutexLock lock(mutex_);
+    return status_;
+  }
+
+ private:
+  Mutex mutex_;
+  struct statx status_ ABSL_GUARDED_BY(mutex_) {};
+};
+
+int64_t count_dirty_pages(int descriptor) {
+  // cachestat() and its structures, which Debian 12's headers lack.
+  constexpr long kCacheStatisticsCall = 451;
+  std::array<uint64_t, 2> whole_file{};
+  struct {
+    uint64_t cached_count, dirty_count, write_back_count, evicted_count, recently_evicted_count;
+  } pages{};
+  if (syscall(kCacheStatisticsCall, descriptor, whole_file.data(), &pages, 0) != 0) return -1;
+  return static_cast<int64_t>(pages.dirty_count + pages.write_back_count);
+}
+
+// A thread that unmaps a page holds i_mmap_rwsem for reading, and mmap() takes it for writing.
+int64_t map_and_unmap(int descriptor) {
+  void* address = mmap(nullptr, 1, PROT_READ, MAP_PRIVATE, descriptor, 0);
+  return address == MAP_FAILED ? -1 : munmap(address, 1);
+}
+
+}  // namespace
+
+SystemNodeKernel::SystemNodeKernel(EventLoop& loop, int device, NodeOpener& opener,
+                                   const ReadGate* gate, Metrics& metrics, Duration timeout)
+    : loop_(loop),
+      device_(device),
+      opener_(opener),
+      gate_(gate),
+      timeout_(timeout),
+      missed_barrier_counter_(metrics.add_counter(
+          "capfs_fuse_missed_barriers_total", "Mapping barriers that were replaced by a delay")),
+      invalidation_pool_(std::in_place, "fuse-invalidate",
+                         kMaxAbandonedCallCount + kMaxAwaitedInvalidationThreads),
+      short_call_pool_(std::in_place, "fuse-node", kMaxShortCallThreads),
+      long_call_pool_(std::in_place, "fuse-node-wait", kMaxLongCallThreads) {}
+
+void SystemNodeKernel::wait_for_blocking_calls() {
+  is_stopping_ = true;
+  invalidation_pool_.reset();
+  short_call_pool_.reset();
+  long_call_pool_.reset();
+}
+
+template <typename Work>
+Promise<std::invoke_result_t<Work&>> SystemNodeKernel::submit_work(ThreadPool& pool, Work work) {
+  const Promise<std::invoke_result_t<Work&>> promise(loop_);
+  pool.submit([this, promise, work = std::move(work)]() mutable {
+    loop_.dispatch([promise, value = work()] { promise.set_value(value); });
+  });
+  return promise;
+}
+
+Promise<Result<uint64_t>> SystemNodeKernel::submit_call(ThreadPool& pool, NodeCall call) {
+  return submit_work(pool, [this, call = std::move(call)]() mutable -> Result<uint64_t> {
+    const absl::Cleanup cleanup = [&] {
+      if (call.on_return) loop_.post(std::move(call.on_return));
+    };
+    const NodeOpener::ThreadScope scope(opener_, call.node_id, call.hooked_opcode,
+                                        std::move(call.hook));
+    CAPFS_ASSIGN_OR_RETURN(const FileDescriptor file, scope.open_node(call.open_flags));
+    const int64_t result = call.action(file.get());
+    if (result >= 0) return result;
+    const int error_number = errno;
+    return make_system_error(error_number, fmt::format("a call on node_id={}", call.node_id));
+  });
+}
+
+Task<Result<uint64_t>> SystemNodeKernel::run_short_call(NodeId node_id, int open_flags,
+                                                        NodeAction action) {
+  // The watchdog fails the requests of a daemon that it has found stopped.
+  constexpr int kMaxAttemptCount = 6;
+  for (int attempt_count = 1;; ++attempt_count) {
+    const auto promise = submit_call(*short_call_pool_, {node_id, open_flags, action});
+    std::optional<Result<uint64_t>> result = co_await promise.wait_for(timeout_);
+    // Only the lookup that replaces open_by_handle_at() can wait for the caller's revoke.
+    if (!result && has_process_capability(CAP_DAC_READ_SEARCH)) result = co_await promise.wait();
+    if (!result)
+      co_return make_error(ErrorCode::kIoError, "cannot open node_id={} in time", node_id);
+    if (*result || has_error(*result, ErrorCode::kStaleInode) ||
+        attempt_count == kMaxAttemptCount) {
+      co_return *std::move(result);
+    }
+    co_await sleep_for(loop_, kRetryDelay);
+  }
+}
+
+void SystemNodeKernel::invalidate_attributes(NodeId node_id) {
+  invalidate_node_attributes(device_, node_id);
+}
+
+void SystemNodeKernel::invalidate_pages(NodeId node_id, PageRange range, Callback on_return) {
+  invalidation_pool_->submit([this, node_id, range, on_return = std::move(on_return)]() mutable {
+    invalidate_node_pages(device_, node_id, range);
+    loop_.dispatch(std::move(on_return));
+  });
+}
+
+Task<> SystemNodeKernel::start_write_back(NodeId node_id) {
+  const auto action = [](int descriptor) {
+    return sync_file_range(descriptor, 0, 0, SYNC_FILE_RANGE_WRITE);
+  };
+  co_await submit_call(*long_call_pool_, {node_id, O_RDONLY, action}).wait_for(timeout_);
+}
+
+Task<bool> SystemNodeKernel::has_dirty_pages(NodeId node_id) {
+  co_return (co_await run_short_call(node_id, O_RDONLY, count_dirty_pages)).value_or(1) > 0;
+}
+
+Task<> SystemNodeKernel::wait_for_unmapping(NodeId node_id) {
+  const Result<uint64_t> result = co_await run_short_call(node_id, O_RDONLY, map_and_unmap);
+  if (!result && result.error().code != ErrorCode::kStaleInode) missed_barrier_counter_.Increment();
+}
+
+Task<> SystemNodeKernel::wait_for_readers(InodeId inode_id) {
+  co_await submit_work(*long_call_pool_, [this, inode_id] {
+    wait_for_page_readers(inode_id, is_stopping_);
+    return std::monostate();
+  }).wait();
+}
+
+Task<Result<KernelAttributes>> SystemNodeKernel::get_attributes(NodeId node_id) {
+  const auto cached = std::make_shared<CachedStatus>();
+  CAPFS_CO_RETURN_IF_ERROR(co_await run_short_call(
+      node_id, O_PATH, std::bind_front(&CachedStatus::read_status, cached)));
+  const struct statx status = cached->copy_status();
+  co_return KernelAttributes{status.stx_size, {status.stx_mode, status.stx_uid, status.stx_gid}};
+}
+
+Task<> SystemNodeKernel::raise_size(NodeId node_id, uint64_t size) {
+  const auto thread_id = std::make_shared<std::atomic<uint32_t>>(0);
+  const Promise<bool> completion = submit_work(*long_call_pool_, [this, node_id, size, thread_id] {
+    *thread_id = get_own_procfs_thread_id();
+    return raise_node_size(device_, node_id, size);
+  });
+  // A write may raise the size too, so the notification must also have reached its locked page.
+  while (!co_await completion.wait_for(kPollInterval)) {
+    if (*thread_id == 0 || !is_thread_asleep(*thread_id)) continue;
+    const Result<KernelAttributes> current = co_await get_attributes(node_id);
+    if (!current || current->size >= size) break;
+  }
+}
+
+Task<> SystemNodeKernel::install_attributes(NodeId node_id, KernelAttributes attributes,
+                                            Callback on_return) {
+  const auto cached = std::make_shared<CachedStatus>();
+  const auto fetch_attributes = [cached](int descriptor) {
+    struct statx fetched{};
+    return cached->read_status(descriptor) == 0
+               ? get_status(descriptor, AT_STATX_FORCE_SYNC, fetched)
+               : -1;
+  };
+  const auto reply_attributes = [cached, attributes](Request& request) {
+    const struct stat status = make_status(cached->copy_status(), attributes);
+    request.reply(fuse_reply_attr, &status, 0.0);
+  };
+  const auto completion = submit_call(
+      *long_call_pool_,
+      {node_id, O_PATH, fetch_attributes, FUSE_GETATTR, reply_attributes, std::move(on_return)});
+  while (!co_await completion.wait_for(kPollInterval)) {
+    if ((co_await get_attributes(node_id)).value_or(attributes) == attributes) break;
+  }
+}
+
+// The kernel sends LSEEK under the inode lock.
+void SystemNodeKernel::lock_inode(NodeId node_id, absl::AnyInvocable<void(InodeLock)> on_locked) {
+  const auto deliver_lock =
+      [callback = std::make_shared<decltype(on_locked)>(std::move(on_locked))](InodeLock lock) {
+        if (*callback) std::exchange(*callback, nullptr)(std::move(lock));
+      };
+  submit_call(*long_call_pool_,
+              {node_id, O_RDONLY, [](int descriptor) { return lseek(descriptor, 0, SEEK_DATA); },
+               FUSE_LSEEK,
+               [deliver_lock](Request& request) {
+                 deliver_lock(std::make_shared<Request>(std::move(request)));
+               },
+               [deliver_lock] { deliver_lock(nullptr); }});
+}
+
+Task<Result<void>> SystemNodeKernel::enable_read_gate() {
+  if (gate_ == nullptr || is_gate_enabled_) co_return {};
+  CAPFS_CO_RETURN_IF_ERROR(co_await run_short_call(
+      FUSE_ROOT_ID, O_PATH, [this](int descriptor) { return gate_->enable_events(descriptor); }));
+  is_gate_enabled_ = true;
+  co_return {};
+}
+
+Task<Result<void>> SystemNodeKernel::set_read_gate(NodeId node_id, bool is_closed) {
+  if (gate_ == nullptr) co_return {};
+  CAPFS_CO_RETURN_IF_ERROR(co_await run_short_call(
+      node_id, O_PATH,
+      [this, is_closed](int descriptor) { return gate_->set_closed(descriptor, is_closed); }));
+  co_return {};
+}
+
+}  // namespace capfs::fuse

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <atomic>
+
+#include "base/async.h"
+#include "base/thread_pool.h"
+#include "fuse/node_kernel.h"
+#include "fuse/node_opener.h"
+#include "fuse/read_gate.h"
+
+namespace capfs::fuse {
+
+// Implements NodeKernel with notifications, and with system calls on the daemon's own mount.
+class SystemNodeKernel final : public NodeKernel {
+ public:
+  // For PageCache::Options.
+  static constexpr size_t kMaxAbandonedCallCount = 1024;
+
+  // Without `gate`, set_read_gate() has no effect.
+  SystemNodeKernel(EventLoop& loop, int device, NodeOpener& opener, const ReadGate* gate,
+                   Metrics& metrics, Duration timeout);
+
+  void invalidate_attributes(NodeId node_id) override;
+  void invalidate_pages(NodeId node_id, PageRange range, Callback on_return) override;
+  Task<> start_write_back(NodeId node_id) override;
+  Task<bool> has_dirty_pages(NodeId node_id) override;
+  Task<> wait_for_unmapping(NodeId node_id) override;
+  Task<> wait_for_readers(InodeId inode_id) override;
+  Task<Result<KernelAttributes>> get_attributes(NodeId node_id) override;
+  Task<> raise_size(NodeId node_id, uint64_t size) override;
+  Task<> install_attributes(NodeId node_id, KernelAttributes attributes,
+                            Callback on_return) override;
+  void lock_inode(NodeId node_id, absl::AnyInvocable<void(InodeLock)> on_locked) override;
+  Task<Result<void>> set_read_gate(NodeId node_id, bool is_closed) override;
+
+  // Call for each LOOKUP, which precedes any open(). Only the first calls wait; see
+  // ReadGate::enable_events().
+  Task<Result<void>> enable_read_gate();
+
+  // Blocks until the threads have left the kernel. Call it after the loop has stopped, while
+  // requests are still answered.
+  void wait_for_blocking_calls();
+
+ private:
+  // Returns a negative value and sets errno, or returns its result.
+  using NodeAction = std::function<int64_t(int descriptor)>;
+  struct NodeCall {
+    NodeId node_id = 0;
+    int open_flags = 0;
+    NodeAction action;
+    // See NodeOpener::ThreadScope.
+    uint32_t hooked_opcode = 0;
+    NodeOpener::RequestHook hook = nullptr;
+    Callback on_return = nullptr;
+  };
+
+  template <typename Work>
+  Promise<std::invoke_result_t<Work&>> submit_work(ThreadPool& pool, Work work);
+  Promise<Result<uint64_t>> submit_call(ThreadPool& pool, NodeCall call);
+  // Runs a call that waits for no application, and repeats it after a transient failure.
+  Task<Result<uint64_t>> run_short_call(NodeId node_id, int open_flags, NodeAction action);
+
+  EventLoop& loop_;
+  const int device_;
+  NodeOpener& opener_;
+  const ReadGate* const gate_;
+  const Duration timeout_;
+  Counter& missed_barrier_counter_;
+  bool is_gate_enabled_ = false;
+  std::atomic<bool> is_stopping_ = false;
+  // A revoke needs the first two pools, so calls that can wait for that revoke use the third.
+  std::optional<ThreadPool> invalidation_pool_;
+  std::optional<ThreadPool> short_call_pool_;
+  std::optional<ThreadPool> long_call_pool_;
+};
+
+}  // namespace capfs::fuse

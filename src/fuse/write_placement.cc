@@ -1,0 +1,93 @@
+#include "fuse/write_placement.h"
+
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include "fuse/process_inspection.h"
+
+namespace capfs::fuse {
+namespace {
+
+constexpr uint64_t kNoAppendFlag = 0x20;  // RWF_NOAPPEND, which Debian 12's headers lack.
+// A full request has 256 pages, each with at least one byte.
+constexpr uint64_t kMinSplitBytes = 256;
+// Each vector can touch two more pages than its size needs.
+constexpr uint64_t kMaxUnsplitVectorCount = 64;
+constexpr uint64_t kMaxUnsplitVectorBytes = kMaxTransferBytes / 4;
+
+struct WriteCall {
+  bool is_append = false;
+  // The call may have more requests than this one.
+  bool may_be_split = true;
+  // This request has all of its bytes.
+  bool is_whole = false;
+};
+
+// Returns nullopt if the flags are not in the caller's registers.
+std::optional<WriteCall> inspect_write_call(uint32_t thread_id, bool has_append_flag,
+                                            uint64_t size) {
+  const std::optional<SystemCall> call = read_system_call(thread_id, /*timeout=*/5s);
+  if (!call) return std::nullopt;
+  const uint64_t count = call->arguments[2];
+  const bool may_split_vectors = count > kMaxUnsplitVectorCount || size > kMaxUnsplitVectorBytes;
+  switch (call->number) {
+    case SYS_write:
+    case SYS_pwrite64:
+      return WriteCall{has_append_flag, count != size, count == size};
+    case SYS_writev:
+    case SYS_pwritev:
+      return WriteCall{has_append_flag, may_split_vectors};
+    case SYS_pwritev2: {
+      const uint64_t flags = call->arguments[5];
+      return WriteCall{
+          (flags & RWF_APPEND) != 0 || (has_append_flag && (flags & kNoAppendFlag) == 0),
+          may_split_vectors};
+    }
+    case SYS_io_submit:
+    case SYS_io_uring_enter:
+      return std::nullopt;
+    default:
+      return WriteCall{has_append_flag};
+  }
+}
+
+Task<Result<PlacedWrite>> write_data(Client* client, WriteRequest write, bool may_continue) {
+  // SizeSynchronizer::prepare_revoke() then keeps the capability for the other requests.
+  write.needs_exclusive_access = may_continue;
+  CAPFS_CO_ASSIGN_OR_RETURN(const WriteResult result, co_await client->write(std::move(write)));
+  co_return PlacedWrite{result, may_continue};
+}
+
+}  // namespace
+
+Task<Result<PlacedWrite>> place_write(const MountContext* context, NodePointer node,
+                                      uint32_t thread_id, WriteRequest write) {
+  const SizeState& state = node->size_state;
+  std::optional<uint64_t> continued_offset;
+  if (const auto& call = state.answered_call; call && call->is_suspended) {
+    continued_offset = call->append_end_offset;
+  }
+  const bool may_be_append = state.may_have_loaded(write.offset) || continued_offset;
+  if (!may_be_append && !write.is_append) {
+    co_return co_await write_data(&context->client, std::move(write), /*may_continue=*/false);
+  }
+
+  // At the current end of the file, every kind of write has the same effect.
+  const bool may_be_full = write.data.size() >= kMinSplitBytes;
+  if (context->client.get_cached_size(node->inode_id, kExclusiveBits) == write.offset) {
+    write.required_file_size = write.offset;
+    Result<PlacedWrite> result = co_await write_data(&context->client, write, may_be_full);
+    if (!has_error(result, ErrorCode::kBusy)) co_return result;
+    write.required_file_size.reset();
+  }
+  const std::optional<WriteCall> call = co_await run_offloaded(
+      context->loop, WorkKind::kDisk,
+      std::bind_front(inspect_write_call, thread_id, write.is_append, write.data.size()));
+  if (!call && !write.is_append) write.required_file_size = write.offset;
+  write.is_append = call ? call->is_append : write.is_append && may_be_append;
+  if (write.is_append && !(call && call->is_whole)) write.required_file_size = continued_offset;
+  const bool may_continue = write.is_append && may_be_full && (!call || call->may_be_split);
+  co_return co_await write_data(&context->client, std::move(write), may_continue);
+}
+
+}  // namespace capfs::fuse

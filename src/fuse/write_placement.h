@@ -1,0 +1,23 @@
+#pragma once
+
+// The kernel turns an append into a write at its cached size, and sends the descriptor's flags but
+// not those of pwritev2(). It also splits a large write into several requests. This finds out where
+// the application has asked to write.
+
+#include "fuse/mount_context.h"
+
+namespace capfs::fuse {
+
+struct PlacedWrite {
+  WriteResult result;
+  // It may be a part of an append that continues with the next request.
+  bool may_continue = false;
+};
+
+// Writes the data of a WRITE request from `thread_id`. `write` has the request's offset, and
+// `is_append` if the descriptor has O_APPEND. Fails with kBusy, and writes nothing, if the position
+// is ambiguous or the earlier part of an append is no longer the end of the file.
+Task<Result<PlacedWrite>> place_write(const MountContext* context, NodePointer node,
+                                      uint32_t thread_id, WriteRequest write);
+
+}  // namespace capfs::fuse

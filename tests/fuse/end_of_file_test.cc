@@ -1,0 +1,160 @@
+// The calls that take the end of file from the kernel's size, without a request. The parameter is
+// the writer's mount; the reader uses mount 0.
+
+#include <linux/aio_abi.h>
+#include <linux/io_uring.h>
+#include <sys/syscall.h>
+
+#include "fuse/stress_threads.h"
+#include "support/mount_fixture.h"
+
+namespace capfs {
+namespace {
+
+class EndOfFileTest : public MountTest, public testing::WithParamInterface<size_t> {};
+
+ReadOutcome convert_completion(int64_t result, const std::string& data) {
+  if (result < 0) return tl::unexpected(static_cast<int>(-result));
+  return data.substr(0, result);
+}
+
+ReadOutcome read_with_aio(const FileDescriptor& file, uint64_t offset, size_t size) {
+  std::string data(size, '\0');
+  iocb request{.aio_lio_opcode = IOCB_CMD_PREAD,
+               .aio_fildes = static_cast<uint32_t>(file.get()),
+               .aio_buf = reinterpret_cast<uintptr_t>(data.data()),
+               .aio_nbytes = size,
+               .aio_offset = static_cast<int64_t>(offset)};
+  return convert_completion(run_aio_request(request), data);
+}
+
+ReadOutcome read_with_io_uring(const FileDescriptor& file, uint64_t offset, size_t size) {
+  io_uring_params layout{};
+  const FileDescriptor ring(static_cast<int>(syscall(SYS_io_uring_setup, 1, &layout)));
+  // Container runtimes disable it.
+  if (!ring.is_open()) return read_with_aio(file, offset, size);
+  const auto map_region = [&](off_t region) {
+    return std::shared_ptr<char>(static_cast<char*>(mmap(nullptr, kPageSize, PROT_READ | PROT_WRITE,
+                                                         MAP_SHARED, ring.get(), region)),
+                                 [](char* address) { munmap(address, kPageSize); });
+  };
+  const auto queues = map_region(IORING_OFF_SQ_RING);
+  const auto requests = map_region(IORING_OFF_SQES);
+  std::string data(size, '\0');
+  auto& request = *reinterpret_cast<io_uring_sqe*>(requests.get());
+  request.opcode = IORING_OP_READ;
+  request.fd = file.get();
+  request.off = offset;
+  request.addr = reinterpret_cast<uintptr_t>(data.data());
+  request.len = size;
+  *reinterpret_cast<uint32_t*>(queues.get() + layout.sq_off.tail) = 1;
+  EXPECT_EQ(syscall(SYS_io_uring_enter, ring.get(), 1, 1, IORING_ENTER_GETEVENTS, nullptr, 0), 1);
+  return convert_completion(reinterpret_cast<io_uring_cqe*>(queues.get() + layout.cq_off.cqes)->res,
+                            data);
+}
+
+TEST_P(EndOfFileTest, EveryReadFromTheOldEndOfFileSeesAnAppend) {
+  // The second size makes a read-only descriptor use the page cache.
+  for (const size_t initial_size : {size_t{4}, size_t{kMiB + 4}}) {
+    for (const int flags : {O_RDONLY, O_RDONLY | O_DIRECT, O_RDWR}) {
+      const std::string name = fmt::format("size-{}-flags-{}", initial_size, flags);
+      write_file(get_path(GetParam(), name), std::string(initial_size, 'x'));
+      const FileDescriptor reader = open_file(get_path(0, name), flags);
+      const FileDescriptor writer = open_file(get_path(GetParam(), name), O_WRONLY);
+      uint64_t size = initial_size;
+      for (const auto read_file_at : {send_file_at, read_with_aio, read_with_io_uring, read_at}) {
+        EXPECT_EQ(read_file_at(reader, size - 1, 100), "x") << name;
+        write_at(writer, size, "1234567x");
+        EXPECT_EQ(read_file_at(reader, size + 4, 100), "567x") << name;
+        size += 8;
+      }
+    }
+  }
+}
+
+TEST_P(EndOfFileTest, FstatSeesReturnedWritesDuringFtruncate) {
+  const FileDescriptor file = open_file(get_path(0), O_RDWR | O_CREAT);
+  const FileDescriptor writer = open_file(get_path(GetParam()), O_WRONLY);
+  // Each truncation is longer than the writes that can precede it.
+  std::atomic<off_t> truncated_size = 0;
+  std::atomic<off_t> written_size = 0;
+  StressThreads threads;
+  threads.add_thread([&] {
+    const off_t size = truncated_size + 50;
+    write_at(writer, size - 1, "x");
+    written_size = size;
+  });
+  for (const FileDescriptor* observer : {&file, &writer}) {
+    threads.add_thread([&, observer] {
+      const off_t min_size = std::max<off_t>(truncated_size, written_size);
+      ASSERT_GE(get_status(*observer).st_size, min_size);
+    });
+  }
+  threads.run_steps([&] {
+    ASSERT_EQ(get_errno(ftruncate(file.get(), truncated_size + 100)), 0);
+    truncated_size += 100;
+  });
+}
+
+// One file with an appender and with readers that are preempted inside the kernel.
+class GrowingFile {
+ public:
+  GrowingFile(const std::string& writer_path, const std::string& reader_path,
+              std::atomic<uint64_t>& append_count) {
+    write_file(writer_path, std::string(size_, 'x'));
+    reader_ = open_file(reader_path, O_RDONLY);
+    writer_ = open_file(writer_path, O_RDWR);
+    mapping_.emplace(reader_, kGiB);
+    threads_.add_starved_thread([this] { check_tail(read_at, reader_); });
+    threads_.add_starved_thread([this] { check_tail(send_file_at, reader_); });
+    if (writer_path == reader_path) {
+      threads_.add_starved_thread([this] { check_tail(send_file_at, writer_); });
+    }
+    threads_.add_thread([this] {
+      ASSERT_EQ(mapping_.value().load(get_status(reader_).st_size - 1, 1), "x");
+      std::this_thread::sleep_for(1us * generate_random(2000));
+    });
+    threads_.add_thread([this, &append_count] {
+      const size_t size = 1 + generate_random(40);
+      write_at(writer_, size_, std::string(size, 'x'));
+      size_ += size;
+      ++append_count;
+      // The readers get the new last page before the next append.
+      check_tail(send_file_at, reader_);
+      std::this_thread::sleep_for(1us * generate_random(2000));
+    });
+  }
+
+ private:
+  void check_tail(decltype(read_at) read_file_at, const FileDescriptor& file) const {
+    const ReadOutcome data = read_file_at(file, size_ - 1, 64);
+    ASSERT_TRUE(data) << "errno=" << data.error();
+    ASSERT_FALSE(data->empty()) << "false end of file";
+    ASSERT_EQ(data->find_first_not_of('x'), std::string::npos) << "zeros";
+  }
+
+  std::atomic<uint64_t> size_ = kMiB + 1;
+  FileDescriptor reader_;
+  FileDescriptor writer_;
+  std::optional<Mapping> mapping_;
+  StressThreads threads_;
+};
+
+TEST_P(EndOfFileTest, PreemptedReadersSeeNeitherPaddingNorOldEndOfFile) {
+  const char* count_text = std::getenv("CAPFS_SIZE_CHANGE_COUNT");
+  const uint64_t required_count = count_text == nullptr ? 500 : std::stoull(count_text);
+  const int file_count = count_text == nullptr ? 2 : 6;
+  std::atomic<uint64_t> append_count = 0;
+  std::list<GrowingFile> files;
+  for (int index = 0; index < file_count; ++index) {
+    const std::string name = std::to_string(index);
+    files.emplace_back(get_path(GetParam(), name), get_path(0, name), append_count);
+  }
+  while (!HasFailure() && append_count < required_count) std::this_thread::sleep_for(10ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(Writer, EndOfFileTest, testing::Values(0, 1),
+                         [](const auto& test) { return test.param == 0 ? "Local" : "Remote"; });
+
+}  // namespace
+}  // namespace capfs
