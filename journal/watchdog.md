@@ -48,6 +48,16 @@ version if the watchdog stays.
 Only the hierarchies that can freeze are changed. The watchdog exits by itself after the daemon, so a supervisor that kills the daemon's cgroup ends everything, a
 moment later. It cannot remove the cgroup that it runs in, so all mounts share one name, and a killed daemon leaves at most one empty directory.
 
+## The old end of file
+
+`sendfile` and asynchronous reads compare their offset with the kernel's size, and invalidation does not change that. The daemon makes them wait with a fanotify mark on each node, which a
+stopped or dead daemon cannot add. They then reported the end of a file that had grown.
+
+- **Stopped.** The watchdog adds one mark for the whole file system to the daemon's group, and removes it when no deadline is expired. The daemon answers the events when it continues. A group of
+  the watchdog's own could only allow or deny them. Adding a mark needs read permission, and so a GETATTR for the root, which the watchdog answers itself.
+- **Ended.** A mark ends with its group, so a process would have to stay until the last descriptor is closed. Instead the size of every node is raised to 2^60, once its pages are gone and no
+  reader can hold one. Each read then needs a request, which fails.
+
 ## An aborted connection
 
 After `umount -f` of a busy mount, the daemon closed its sessions as after any unmount, and `read()` returned overwritten bytes from the page cache. The kernel refuses

@@ -30,6 +30,7 @@ Result<fuse::MountLock> claim_cache_directory(const std::filesystem::path& cache
 }
 
 struct MountResources {
+  std::unique_ptr<fuse::ReadGate> gate;
   std::unique_ptr<fuse::Connection> connection;
   std::unique_ptr<fuse::Watchdog> watchdog;
   std::unique_ptr<PosixDisk> disk;
@@ -69,7 +70,7 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   fuse::NodeOpener opener(connection.get_device(), connection.get_mount_point(), nodes);
   fuse::EntryExpirer expirer(loop, connection.get_device(), nodes, metrics);
   fuse::EntryCache entries(loop, expirer, nodes, metrics, config.lease_duration);
-  CAPFS_ASSIGN_OR_RETURN(const std::unique_ptr<fuse::ReadGate> gate, create_read_gate(options));
+  const std::unique_ptr<fuse::ReadGate>& gate = resources.gate;
   fuse::SystemNodeKernel kernel(loop, connection.get_device(), opener, gate.get(), metrics,
                                 fuse::CacheInvalidator::get_call_timeout(config.lease_duration));
   fuse::CacheInvalidator invalidator(loop, kernel, nodes, entries, watchdog, metrics,
@@ -143,6 +144,7 @@ Result<void> run_mount_process(const MountProcessOptions& options) {
   std::signal(SIGHUP, [](int) { request_termination(); });
 
   MountResources resources;
+  CAPFS_ASSIGN_OR_RETURN(resources.gate, create_read_gate(options));
   CAPFS_ASSIGN_OR_RETURN(resources.disk, PosixDisk::open(options.cache_directory));
   resources.disk->limit_page_cache();
   CAPFS_ASSIGN_OR_RETURN(
@@ -154,9 +156,8 @@ Result<void> run_mount_process(const MountProcessOptions& options) {
           fuse::RequestRouter::get_operations()));
   CAPFS_ASSIGN_OR_RETURN(
       resources.watchdog,
-      fuse::Watchdog::start(resources.connection->get_device(),
-                            resources.connection->get_mount().get_device_number(), std::move(lock),
-                            kMaxShardCount));
+      fuse::Watchdog::start(resources.connection->get_device(), resources.connection->get_mount(),
+                            resources.gate.get(), std::move(lock), kMaxShardCount));
   if (!options.should_share_cgroup) resources.watchdog->leave_daemon_cgroup();
   return serve_mount(options, config, resources);
 }

@@ -1,6 +1,7 @@
 #include "fuse/device.h"
 
 #include <poll.h>
+#include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -79,6 +80,12 @@ void fail_request(int device, const fuse_in_header& header, int error_number) {
     return;
   }
   send_message(device, header.unique, -error_number);
+}
+
+void send_discarded_attributes(int device, const fuse_in_header& header) {
+  invalidate_node_attributes(device, header.nodeid);
+  fuse_attr_out body{.attr = {.mode = S_IFDIR}};
+  send_message(device, header.unique, 0, {&body, sizeof(body)});
 }
 
 uint32_t get_transfer_size(std::string_view message) {

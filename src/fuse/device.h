@@ -56,6 +56,8 @@ bool resend_requests(int device);
 bool is_resent(const fuse_in_header& header);
 // Has no effect on a request that takes no reply.
 void fail_request(int device, const fuse_in_header& header, int error_number);
+// Answers the GETATTR of a directory with attributes that the kernel discards.
+void send_discarded_attributes(int device, const fuse_in_header& header);
 
 // `message` is a whole request, aligned as by malloc().
 inline const fuse_in_header& get_header(std::string_view message) {

@@ -36,7 +36,8 @@ class KernelMount {
   const std::filesystem::path& get_mount_point() const { return options_.mount_point; }
   // The `st_dev` of the files.
   dev_t get_device_number() const { return device_number_; }
-  // Whether the mount point still leads to this mount.
+  // Returns no descriptor unless the mount point leads to this mount.
+  FileDescriptor open_root() const;
   bool is_attached() const { return open_root().is_open(); }
   // True if the kernel is known to have destroyed the superblock, and so all of its caches. Always
   // false for a mount on a block device, which gets FUSE_DESTROY instead.
@@ -50,8 +51,6 @@ class KernelMount {
   // Returns can_forward_syncfs().
   Result<bool> receive_init_request(const FileDescriptor& device);
   Result<void> record_identity(const FileDescriptor& root);
-  // Returns no descriptor unless the mount point leads to this mount.
-  FileDescriptor open_root() const;
 
   const Options options_;
   FileDescriptor device_;

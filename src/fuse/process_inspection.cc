@@ -5,8 +5,10 @@
 #include <linux/capability.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/sysmacros.h>
 
 #include <algorithm>
+#include <functional>
 #include <memory>
 #include <sstream>
 #include <thread>
@@ -45,7 +47,9 @@ std::optional<std::vector<uint32_t>> list_numbers(const std::string& path) {
   return numbers;
 }
 
-bool may_read_file(uint32_t process_id, InodeId inode_id) {
+using FileFilter = std::function<bool(const struct statx&)>;
+
+bool may_read_file(uint32_t process_id, const FileFilter& is_selected) {
   const auto descriptors = list_numbers(fmt::format("/proc/{}/fd", process_id));
   if (!descriptors) return false;
   // A thread of the kernel, such as that of a loop device, needs no descriptor.
@@ -54,10 +58,7 @@ bool may_read_file(uint32_t process_id, InodeId inode_id) {
     const std::string path = fmt::format("/proc/{}/fd/{}", process_id, descriptor);
     struct statx status{};
     if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) != 0) return false;
-    // overlayfs reports another device, and may change the high bits of the inode number.
-    if (S_ISREG(status.stx_mode)) {
-      return static_cast<uint32_t>(status.stx_ino) == static_cast<uint32_t>(inode_id);
-    }
+    if (S_ISREG(status.stx_mode)) return is_selected(status);
     std::error_code error;
     return (status.stx_mode & S_IFMT) == 0 &&
            std::filesystem::read_symlink(path, error) == "anon_inode:[io_uring]";
@@ -88,6 +89,24 @@ class RunnableThread {
   Duration cpu_time_;
   int interval_count_ = 0;
 };
+
+void wait_for_readers(const FileFilter& is_selected, const std::atomic<bool>& is_cancelled) {
+  const std::vector<uint32_t> no_numbers;
+  std::vector<RunnableThread> threads;
+  for (const uint32_t process_id : list_numbers("/proc").value_or(no_numbers)) {
+    if (std::cmp_equal(process_id, getpid()) || !may_read_file(process_id, is_selected)) continue;
+    for (const uint32_t thread_id :
+         list_numbers(fmt::format("/proc/{}/task", process_id)).value_or(no_numbers)) {
+      if (!is_thread_asleep(thread_id)) threads.emplace_back(thread_id);
+    }
+  }
+  for (Duration interval = kPollInterval; !is_cancelled;
+       interval = std::min(interval * 3 / 2, kMaxPollInterval)) {
+    std::erase_if(threads, [](RunnableThread& thread) { return thread.has_progressed(); });
+    if (threads.empty()) return;
+    std::this_thread::sleep_for(interval);
+  }
+}
 
 }  // namespace
 
@@ -145,21 +164,20 @@ bool is_thread_asleep(uint32_t thread_id) {
 }
 
 void wait_for_page_readers(InodeId inode_id, const std::atomic<bool>& is_cancelled) {
-  const std::vector<uint32_t> no_numbers;
-  std::vector<RunnableThread> threads;
-  for (const uint32_t process_id : list_numbers("/proc").value_or(no_numbers)) {
-    if (std::cmp_equal(process_id, getpid()) || !may_read_file(process_id, inode_id)) continue;
-    for (const uint32_t thread_id :
-         list_numbers(fmt::format("/proc/{}/task", process_id)).value_or(no_numbers)) {
-      if (!is_thread_asleep(thread_id)) threads.emplace_back(thread_id);
-    }
-  }
-  for (Duration interval = kPollInterval; !is_cancelled;
-       interval = std::min(interval * 3 / 2, kMaxPollInterval)) {
-    std::erase_if(threads, [](RunnableThread& thread) { return thread.has_progressed(); });
-    if (threads.empty()) return;
-    std::this_thread::sleep_for(interval);
-  }
+  // overlayfs reports another device, and may change the high bits of the inode number.
+  const auto has_inode_number = [inode_id](const struct statx& file) {
+    return static_cast<uint32_t>(file.stx_ino) == static_cast<uint32_t>(inode_id);
+  };
+  wait_for_readers(has_inode_number, is_cancelled);
+}
+
+void wait_for_all_page_readers(dev_t device_number) {
+  // The devices of overlayfs have the major number 0.
+  const auto may_be_on_device = [device_number](const struct statx& file) {
+    return file.stx_dev_major == 0 ||
+           makedev(file.stx_dev_major, file.stx_dev_minor) == device_number;
+  };
+  wait_for_readers(may_be_on_device, /*is_cancelled=*/false);
 }
 
 }  // namespace capfs::fuse

@@ -3,6 +3,8 @@
 // What the daemon reads from /proc about the users of its mount, because FUSE does not tell. Each
 // function may block.
 
+#include <sys/types.h>
+
 #include <array>
 #include <atomic>
 #include <cstdint>
@@ -38,5 +40,7 @@ bool is_thread_asleep(uint32_t thread_id);
 // thread of each process that has the file open has slept, exited, or run far longer than the
 // steps take. It also returns once `is_cancelled`.
 void wait_for_page_readers(InodeId inode_id, const std::atomic<bool>& is_cancelled);
+// The same for all files of a file system.
+void wait_for_all_page_readers(dev_t device_number);
 
 }  // namespace capfs::fuse

@@ -54,6 +54,14 @@ int ReadGate::set_closed(int node_descriptor, bool is_closed) const {
   return mark_object(event_group_, is_closed ? FAN_MARK_ADD : FAN_MARK_REMOVE, node_descriptor);
 }
 
+int ReadGate::close_all_nodes(int root_descriptor) const {
+  return mark_object(event_group_, FAN_MARK_ADD | FAN_MARK_FILESYSTEM, root_descriptor);
+}
+
+void ReadGate::reopen_all_nodes() const {
+  fanotify_mark(event_group_.get(), FAN_MARK_FLUSH | FAN_MARK_FILESYSTEM, 0, AT_FDCWD, nullptr);
+}
+
 void ReadGate::start_thread(EventLoop* loop, NodeOpener* opener, Admission admission) {
   admission_ = std::move(admission);
   thread_ = std::thread(&ReadGate::receive_events, this, loop, opener);

@@ -26,6 +26,12 @@ class ReadGate {
   int enable_events(int root_descriptor) const;
   int set_closed(int node_descriptor, bool is_closed) const;
 
+  // For the watchdog, which shares get_descriptor(). They act on all nodes, and independently of
+  // set_closed(). Closing sends a GETATTR if the root's attributes have expired.
+  int get_descriptor() const { return event_group_.get(); }
+  int close_all_nodes(int root_descriptor) const;
+  void reopen_all_nodes() const;
+
   void start_thread(EventLoop* loop, NodeOpener* opener, Admission admission);
   // Call after the loop has stopped, while requests are still answered.
   void stop_thread();

@@ -10,10 +10,12 @@
 
 namespace capfs::fuse {
 
-Result<std::unique_ptr<Watchdog>> Watchdog::start(int device, dev_t device_number, MountLock lock,
+Result<std::unique_ptr<Watchdog>> Watchdog::start(int device, const KernelMount& mount,
+                                                  const ReadGate* gate, MountLock lock,
                                                   uint32_t shard_count) {
-  CAPFS_RETURN_IF_ERROR(lock.record_mount(device_number));
-  std::unique_ptr<Watchdog> watchdog(new Watchdog(std::move(lock)));
+  CAPFS_RETURN_IF_ERROR(lock.record_mount(mount.get_device_number()));
+  std::unique_ptr<Watchdog> watchdog(
+      new Watchdog(device, mount.get_device_number(), std::move(lock)));
   void* memory = mmap(nullptr, sizeof(WatchdogState), PROT_READ | PROT_WRITE,
                       MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   if (memory == MAP_FAILED) return make_system_error(errno, "cannot map the watchdog's state");
@@ -37,7 +39,8 @@ Result<std::unique_ptr<Watchdog>> Watchdog::start(int device, dev_t device_numbe
     run_watchdog_process({.state = watchdog->state_,
                           .daemon_id = daemon_id,
                           .device = device,
-                          .device_number = device_number,
+                          .mount = &mount,
+                          .gate = gate,
                           .forwarding_socket = child_socket.get(),
                           .lock = &watchdog->lock_});
   }
@@ -46,6 +49,7 @@ Result<std::unique_ptr<Watchdog>> Watchdog::start(int device, dev_t device_numbe
 
 Watchdog::~Watchdog() {
   if (process_id_ > 0) {
+    invalidate_file_sizes(device_, device_number_, *state_);
     kill(process_id_, SIGKILL);
     waitpid(process_id_, nullptr, 0);
   }

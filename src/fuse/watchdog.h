@@ -13,6 +13,8 @@
 
 namespace capfs::fuse {
 
+class KernelMount;
+class ReadGate;
 struct WatchdogState;
 
 // The daemon's side of a child process that invalidates the kernel's caches when a lease deadline
@@ -23,7 +25,8 @@ class Watchdog {
   using Slot = uint32_t;
 
   // Forks. The process must have one thread, which must live as long as the mount.
-  static Result<std::unique_ptr<Watchdog>> start(int device, dev_t device_number, MountLock lock,
+  static Result<std::unique_ptr<Watchdog>> start(int device, const KernelMount& mount,
+                                                 const ReadGate* gate, MountLock lock,
                                                  uint32_t shard_count);
   // Ends the process, so the kernel's caches must be invalid.
   ~Watchdog();
@@ -49,8 +52,11 @@ class Watchdog {
   bool take_discarded_pages();
 
  private:
-  explicit Watchdog(MountLock lock) : lock_(std::move(lock)) {}
+  Watchdog(int device, dev_t device_number, MountLock lock)
+      : device_(device), device_number_(device_number), lock_(std::move(lock)) {}
 
+  const int device_;
+  const dev_t device_number_;
   const MountLock lock_;
   WatchdogState* state_ = nullptr;  // Shared memory.
   pid_t process_id_ = -1;

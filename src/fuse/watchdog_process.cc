@@ -16,6 +16,8 @@
 #include "base/buffer.h"
 #include "base/thread_pool.h"
 #include "fuse/page_eviction.h"
+#include "fuse/process_inspection.h"
+#include "fuse/read_gate.h"
 
 namespace capfs::fuse {
 namespace {
@@ -26,6 +28,7 @@ constexpr int kDaemonDeathSignal = SIGUSR1;
 constexpr Duration kMaxSleepDuration = 100ms;
 // How long an invalidation may take before the watchdog assumes that a request blocks it.
 constexpr Duration kBlockedInvalidationDelay = 20ms;
+constexpr Duration kBlockedGateDelay = 500ms;
 constexpr Duration kResendInterval = 200ms;
 constexpr Duration kReceiveTimeout = 2ms;
 constexpr size_t kInvalidationThreadCount = 8;
@@ -67,16 +70,20 @@ class WatchdogProcess {
 
   void run() {
     while (!wait_for_daemon_death(get_sleep_duration())) {
+      reopen_gate_unless_expired();
       if (!take_expired_deadlines()) continue;
       spdlog::warn(
           "the mount daemon has missed a lease deadline: invalidating the kernel's caches");
       invalidate_nodes();
+      close_gate();
     }
     spdlog::warn("the mount daemon has died: invalidating the kernel's caches");
     invalidate_nodes();
     // The daemon's remaining threads may wait for requests, and may still send replies.
     while (getppid() == resources_.daemon_id) receive_request();
     invalidate_nodes();
+    invalidate_file_sizes(resources_.device, resources_.mount->get_device_number(),
+                          *resources_.state);
     if (is_connected(resources_.device)) resources_.lock->record_invalidation();
   }
 
@@ -134,24 +141,54 @@ class WatchdogProcess {
     const TimePoint blocked_time = read_boot_time() + kBlockedInvalidationDelay;
     while (running_count > 0 && read_boot_time() < blocked_time) std::this_thread::sleep_for(1ms);
     while (running_count > 0) receive_request();
-    if (!is_connected(resources_.device)) evict_cached_pages(resources_.device_number);
+    if (!is_connected(resources_.device)) evict_cached_pages(resources_.mount->get_device_number());
   }
 
-  void receive_request() {
-    if (read_boot_time() >= next_resend_time_) {
+  // The daemon cannot close the gates of its nodes, so their readers wait until it continues.
+  void close_gate() {
+    if (resources_.gate == nullptr || std::exchange(is_gate_closed_, true)) return;
+    std::atomic<bool> is_running = true;
+    const std::jthread thread([&] {
+      gate_thread_id_ = gettid();
+      if (resources_.gate->close_all_nodes(resources_.mount->open_root().get()) != 0) {
+        spdlog::warn("cannot close the read gate: the mount point does not lead to the mount");
+      }
+      is_running = false;
+    });
+    const TimePoint blocked_time = read_boot_time() + kBlockedGateDelay;
+    while (is_running) receive_request(/*is_blocked=*/read_boot_time() >= blocked_time);
+    gate_thread_id_ = -1;
+  }
+
+  // The daemon removes an expired deadline after it has closed the gates of the shard's nodes.
+  void reopen_gate_unless_expired() {
+    if (!is_gate_closed_) return;
+    const TimePoint now = read_boot_time();
+    for (size_t index = 0; index < handled_deadlines_.size(); ++index) {
+      if (resources_.state->deadlines[index].load() <= now) return;
+    }
+    resources_.gate->reopen_all_nodes();
+    is_gate_closed_ = false;
+  }
+
+  // Unless `is_blocked`, it leaves the daemon's requests alone, and forwards all that it can.
+  void receive_request(bool is_blocked = true) {
+    if (is_blocked && read_boot_time() >= next_resend_time_) {
       resend_requests(resources_.device);
       next_resend_time_ = read_boot_time() + kResendInterval;
     }
     const std::string_view message = read_message();
     if (message.empty()) return;
     const fuse_in_header& header = get_header(message);
-    if (is_page_write_back(message)) resources_.state->has_discarded_pages = true;
-    if (wait_for_daemon_death(0s)) {
-      fail_request(resources_.device, header, ENOTCONN);
-    } else if (is_resent(header) || can_block_invalidation(message) ||
-               send(resources_.forwarding_socket, message.data(), message.size(),
-                    MSG_DONTWAIT | MSG_NOSIGNAL) < 0) {
-      fail_request(resources_.device, header, EIO);
+    if (std::cmp_equal(header.pid, gate_thread_id_.load()) && header.opcode == FUSE_GETATTR) {
+      return send_discarded_attributes(resources_.device, header);
+    }
+    const bool is_dead = wait_for_daemon_death(0s);
+    if (is_dead || is_resent(header) || (is_blocked && can_block_invalidation(message)) ||
+        send(resources_.forwarding_socket, message.data(), message.size(),
+             MSG_DONTWAIT | MSG_NOSIGNAL) < 0) {
+      if (is_page_write_back(message)) resources_.state->has_discarded_pages = true;
+      fail_request(resources_.device, header, is_dead ? ENOTCONN : EIO);
     }
   }
 
@@ -171,9 +208,22 @@ class WatchdogProcess {
   Buffer buffer_ = Buffer::allocate(kMaxMessageBytes);
   TimePoint next_resend_time_;
   bool is_daemon_dead_ = false;
+  bool is_gate_closed_ = false;
+  std::atomic<pid_t> gate_thread_id_ = -1;
 };
 
 }  // namespace
+
+void invalidate_file_sizes(int device, dev_t device_number, const WatchdogState& state) {
+  constexpr uint64_t kUnreachableSize = uint64_t{1} << 60;
+  std::vector<NodeId> node_ids(state.node_ids.begin(),
+                               state.node_ids.begin() + state.used_slot_count);
+  std::erase_if(node_ids, [](NodeId node_id) { return node_id == 0 || node_id == FUSE_ROOT_ID; });
+  if (node_ids.empty() || !is_connected(device)) return;
+  // A reader that still holds a last page would copy its padding.
+  wait_for_all_page_readers(device_number);
+  for (const NodeId node_id : node_ids) raise_node_size(device, node_id, kUnreachableSize);
+}
 
 void run_watchdog_process(const WatchdogResources& resources) {
   // A signal for the daemon's process group or terminal must not stop or end this process.
@@ -184,7 +234,8 @@ void run_watchdog_process(const WatchdogResources& resources) {
   prctl(PR_SET_PDEATHSIG, kDaemonDeathSignal);
   set_thread_name("capfs-watchdog");
   close_other_descriptors({STDERR_FILENO, resources.device, resources.forwarding_socket,
-                           resources.lock->get_descriptor()});
+                           resources.lock->get_descriptor(),
+                           resources.gate == nullptr ? -1 : resources.gate->get_descriptor()});
   WatchdogProcess(resources).run();
   _exit(0);
 }

@@ -7,9 +7,12 @@
 
 #include "base/ids.h"
 #include "fuse/device.h"
+#include "fuse/kernel_mount.h"
 #include "fuse/mount_lock.h"
 
 namespace capfs::fuse {
+
+class ReadGate;
 
 // Shared by the daemon and the watchdog. It has no lock, because the daemon may be
 // stopped at any instruction.
@@ -28,10 +31,15 @@ struct WatchdogResources {
   WatchdogState* state;
   pid_t daemon_id;
   int device;
-  dev_t device_number;
+  const KernelMount* mount;
+  const ReadGate* gate;  // May be null.
   int forwarding_socket;
   const MountLock* lock;  // Held until the process exits.
 };
+
+// Makes splice() and asynchronous reads fail after the connection has ended, instead of reporting
+// an old end of file. The nodes must have no pages, and no request may be answered any more.
+void invalidate_file_sizes(int device, dev_t device_number, const WatchdogState& state);
 
 // The main function of the forked watchdog.
 [[noreturn]] void run_watchdog_process(const WatchdogResources& resources);

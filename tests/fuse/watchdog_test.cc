@@ -51,6 +51,35 @@ TEST_F(WatchdogTest, StoppedDaemonServesNoOldPageAndWorksAgainAfterItContinues) 
   EXPECT_EQ(read_file(get_path(1, "other")), "content");
 }
 
+TEST_F(WatchdogTest, StoppedDaemonReportsNoOldEndOfFile) {
+  for (const size_t old_size : {kFileSize, kFileSize + 3}) {
+    ASSERT_EQ(send_file_at(reader, old_size, 3), "");
+    ASSERT_OK(cluster.pause_process("client-0"));
+    write_at(open_file(get_path(1), O_WRONLY), old_size, "new");
+    auto sent = std::async([&] { return send_file_at(reader, old_size, 3); });
+    EXPECT_EQ(sent.wait_for(200ms), std::future_status::timeout);
+    ASSERT_OK(cluster.resume_process("client-0"));
+    EXPECT_EQ(sent.get(), "new");
+  }
+  // The watchdog's mark on the file system would slow down every read.
+  const std::string directory = fmt::format("/proc/{}/fdinfo", find_watchdog().value().get_id());
+  EXPECT_TRUE(wait_until(
+      [&] { return run_program({"grep", "-r", "fanotify sdev:", directory}).exit_status == 1; }));
+}
+
+TEST_F(WatchdogTest, EndedDaemonReportsNoOldEndOfFile) {
+  size_t old_size = kFileSize;
+  for (const auto end_process : {&DevCluster::kill_process, &DevCluster::terminate_process}) {
+    const FileDescriptor file = open_file(get_path(0), O_RDONLY);
+    ASSERT_EQ(send_file_at(file, old_size, 3), "");
+    ASSERT_OK((cluster.*end_process)("client-0"));
+    ASSERT_OK(cluster.start_process("client-0"));
+    write_at(open_file(get_path(1), O_WRONLY), old_size, "new");
+    EXPECT_FALSE(send_file_at(file, old_size, 3)) << "old_size=" << old_size;
+    old_size += 3;
+  }
+}
+
 TEST_F(WatchdogTest, ReadsThatTheStoppedDaemonHasReceivedDoNotBlockTheInvalidation) {
   // The invalidation reaches the locked first page before the cached last page.
   write_file(get_path(1, "cold"), std::string(kFileSize, 'c'));
