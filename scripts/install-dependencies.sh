@@ -17,7 +17,7 @@ packages=(
   # Tests. Spin compiles its verifiers with gcc.
   e2fsprogs erofs-utils gcc libclang-rt-19-dev libgmock-dev libgtest-dev llvm-19 spin squashfs-tools
   # The programs that tests/tools runs on mounts
-  attr ccache fio git libc6-dev make rsync sqlite3
+  attr ccache fio git libc6-dev lmdb-utils make rsync sqlite3
   # scripts/check-safeguards.sh
   patch
   # scripts/package.sh

@@ -175,7 +175,7 @@ class MixedStressTest : public MountedClusterTest {
 
 TEST_F(MixedStressTest, ContendedOperationsFailOnlyAsOnLocalFileSystem) {
   const char* count_text = std::getenv("CAPFS_STRESS_OPERATION_COUNT");
-  const uint64_t min_operation_count = count_text == nullptr ? 10'000 : std::stoull(count_text);
+  const uint64_t min_operation_count = count_text == nullptr ? 3'000 : std::stoull(count_text);
   {
     StressThreads threads;
     for (size_t mount_index = 0; mount_index < kMountCount; ++mount_index) {

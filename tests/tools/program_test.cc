@@ -131,6 +131,64 @@ TEST_F(ProgramTest, SqliteSerializesWritersOnTwoMounts) {
   )script");
 }
 
+TEST_F(ProgramTest, SqliteWriteAheadLogServesSeveralProcessesOfOneMount) {
+  run_script(R"script(
+      sqlite3 "$FIRST/database" 'PRAGMA journal_mode=wal; CREATE TABLE rows(number, padding)'
+      for index in $(seq 100); do
+        echo 'BEGIN IMMEDIATE; INSERT INTO rows SELECT count(*), randomblob(3000) FROM rows; COMMIT;'
+      done >statements
+      seq 3 | xargs -P3 -I{} sqlite3 -bail -cmd '.timeout 200000' "$FIRST/database" '.read statements'
+      test "$(sqlite3 "$SECOND/database" 'PRAGMA integrity_check')" = ok
+      test "$(sqlite3 "$SECOND/database" 'SELECT count(DISTINCT number) FROM rows')" = 300
+  )script");
+}
+
+TEST_F(ProgramTest, LmdbSerializesWritersOfOneMount) {
+  run_script(R"script(
+      mkdir "$FIRST/database"
+      seq 2 | mdb_load -T "$FIRST/database"
+      for writer in 1 2 3; do seq -f "$writer-%g" 4000 >"records-$writer"; done
+      seq 3 | xargs -P3 -I{} timeout 200 mdb_load -T -f records-{} "$FIRST/database"
+      mdb_stat "$SECOND/database" | grep 'Entries: 6001$'
+  )script");
+}
+
+TEST_F(ProgramTest, CopyOfGrowingLogIsAPrefixWithAllEarlierAppends) {
+  run_script(R"script(
+      seq 100000 >"$FIRST/log"
+      for index in $(seq 200); do echo "$index"; sleep 0.005; done >>"$FIRST/log" &
+      for index in $(seq 30); do
+        min_size=$(stat -c %s "$FIRST/log")
+        cp "$SECOND/log" copy
+        test "$(stat -c %s copy)" -ge "$min_size"
+        cmp -n "$(stat -c %s copy)" copy "$FIRST/log"
+      done
+      wait $!
+  )script");
+}
+
+TEST_F(ProgramTest, BindMountsInAContainerFollowChanges) {
+  if (geteuid() != 0) GTEST_SKIP() << "bind mounts need root";
+  run_script(R"script(
+      export FIRST SECOND
+      mkdir "$FIRST/job" volume
+      echo old | tee "$FIRST/job/file" "$FIRST/job/covered" single
+      echo local >cover
+      unshare --mount --pid --fork sh -exc '
+        mount --bind "$SECOND/job" volume
+        mount --bind "$SECOND/job/file" single
+        mount --bind cover volume/covered
+        for content in "a longer line" short; do
+          echo "$content" | tee "$FIRST/job/file" "$FIRST/job/covered"
+          test "$(cat single)" = "$content"
+          test "$(cat volume/file)" = "$content"
+          test "$(cat volume/covered)" = local
+        done
+        echo appended >>single'
+      test "$(xargs <"$FIRST/job/file")" = 'short appended'
+  )script");
+}
+
 TEST_F(ProgramTest, TailFollowsALogOfAnotherMount) {
   run_script(R"script(
       : >"$FIRST/log"
