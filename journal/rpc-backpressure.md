@@ -31,3 +31,23 @@ a ping instead, and closes the connection only if that also gets no answer.
 
 A `Semaphore` waiter that was cancelled at the head of the queue blocked the smaller waiters behind it until the next release,
 which may never come while a permit is held for long. Its destruction now admits them.
+
+## A budget for each host
+
+Those limits were per connection, and one worker could open 32,768. Each could also hold 1,024 finished replies of 1 MiB that its peer never read.
+
+| Key of a shared limit | Judgement |
+|---|---|
+| The certificate | All workers may share one |
+| The session | A worker can open many, and reads need none |
+| The process as a whole | One worker would pause everybody |
+| **The source address** | Chosen |
+
+3,000 clients on loopback, or behind NAT, are one address too. So the limits slow a host and do not disconnect it:
+
+- The limit of 256 connections applies only once the server is half full. A fixed limit would have needed an exception for loopback and an option for NAT.
+- At its memory budget, a host's connections stop reading. Each keeps 16 KiB, so renewals pass.
+
+Two simpler designs failed on paper. Pausing wherever the budget runs out deadlocks, once unfinished frames hold all of it. Always finishing the current frame bounds nothing,
+because its last TLS record can start the next frame. A frame is therefore charged in full between its prefix and its allocation, and then always read to its end.
+The two directions have separate budgets, because queued requests would otherwise block the replies that release them.

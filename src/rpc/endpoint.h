@@ -49,10 +49,10 @@ struct RpcLimits {
 };
 
 // Typed calls and one-way messages over a Transport. The protobuf type of a request selects its
-// handler. Connections are opened on demand and reopened after a failure, and one that stays silent
-// while calls time out is replaced. All channels of a port share a connection. Nothing is retried,
-// and a handler may see a request twice. Owned by one event loop. `transport` must outlive the
-// endpoint.
+// handler. Connections are opened on demand and reopened with backoff after a failure, and one that
+// stays silent while calls time out is replaced. All channels of a port share a connection. Nothing
+// is retried, and a handler may see a request twice. Owned by one event loop. `transport` must
+// outlive the endpoint.
 class RpcEndpoint : private TransportHandler {
  public:
   RpcEndpoint(EventLoop& loop, Transport& transport, RpcLimits limits = {});

@@ -1,14 +1,11 @@
 #pragma once
 
+#include <boost/asio/ts/netfwd.hpp>
 #include <functional>
 #include <memory>
 
 #include "base/cluster_config.h"
 #include "base/file_descriptor.h"
-
-namespace boost::asio {
-class io_context;
-}
 
 namespace capfs {
 

@@ -24,7 +24,7 @@ class ReplicaLauncher {
 };
 
 // The part of a metadata server that belongs to no shard. It follows the topology, stores it,
-// serves it on the server's first port, and starts and deletes the replicas that it assigns to the
+// serves it on the server's channel 0, and starts and deletes the replicas that it assigns to the
 // server. The constructor's references must outlive it. Stop the loop before destroying it.
 class ReplicaSupervisor {
  public:
