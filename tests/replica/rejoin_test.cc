@@ -18,6 +18,8 @@ class RejoinTest : public testing::Test {
     group.start_and_wait_for_leader();
     ASSERT_TRUE(group.commit_commands(100));
     leader = group.start_and_wait_for_leader();
+    // Lets each replica finish its newest snapshot and remove the previous one.
+    group.get_world().advance_time(1s);
     victim = (leader + 1) % 3;
     other = (leader + 2) % 3;
     initial_replica_id = group.get_status(victim).replica_id();
@@ -27,7 +29,9 @@ class RejoinTest : public testing::Test {
 
   std::string get_snapshot_file(std::string_view name) {
     const std::string directory = "shard-0/state/snapshots";
-    return fmt::format("{}/{}/{}", directory, get_disk().list_directory(directory)->front(), name);
+    const std::vector<std::string> names = get_disk().list_directory(directory).value();
+    EXPECT_EQ(names.size(), 1);
+    return fmt::format("{}/{}/{}", directory, names.at(0), name);
   }
 
   void expect_new_identity() {

@@ -72,7 +72,7 @@ void Fiber::run_functions(context::detail::transfer_t transfer) {
 
 void Fiber::switch_context() {
   is_running_ = !is_running_;
-  const context::detail::fcontext_t registers = other_.registers;
+  auto* const registers = other_.registers;
   void* fake_stack = nullptr;
 #if __has_feature(address_sanitizer)
   __sanitizer_start_switch_fiber(&fake_stack, other_.stack_bottom, other_.stack_size);
