@@ -112,6 +112,20 @@ TEST_F(StoreExecutorTest, QueriesThatQueuedBehindASlowOneAreRefused) {
   EXPECT_OK(world.run_task(process, store.query_snapshot(read_key)));
 }
 
+// A replica that has failed opens an older checkpoint, in which a live chunk would be garbage.
+TEST_F(StoreExecutorTest, QueuedQueryFailsIfTheStoreIsReplaced) {
+  simulated_disk.set_conditions({.store_miss_delay = 800ms});
+  const auto read_key = [](KeyValueStore& snapshot) { EXPECT_EQ(snapshot.get("key"), "first"); };
+  const auto slow_query = process.start_task(store.query_snapshot(read_key));
+  const auto queued_query = process.start_task(store.query_snapshot(read_key));
+  world.advance_time(100ms);
+  store.fail_jobs({ErrorCode::kIoError, "injected"});
+  world.advance_time(500ms);
+  ASSERT_OK(open_store());
+  ASSERT_TRUE(world.run_until_complete(queued_query));
+  EXPECT_ERROR(queued_query.get_result(), ErrorCode::kUnavailable);
+}
+
 // A real loop resumes the job on whichever worker has finished its access.
 TEST_F(StoreExecutorTest, JobMovesBetweenThreads) {
   simulated_disk.set_conditions({.store_miss_rate = 1});

@@ -117,12 +117,14 @@ Task<Result<void>> StoreExecutor::replace_store(std::unique_ptr<CheckpointStore>
   loop_.offload(
       WorkKind::kDisk,
       [previous = std::exchange(store_, std::move(store))]() mutable { previous.reset(); }, [] {});
+  ++store_generation_;
   failure_.reset();
   co_return co_await run_on_fiber(std::move(job));
 }
 
 Task<Result<void>> StoreExecutor::query_snapshot(SnapshotQuery query) {
   const TimePoint deadline = loop_.get_time() + kMaxQueryQueueDuration;
+  const uint64_t generation = store_generation_;
   const Semaphore::Permit lock = query_lock_.get_waiter_count() < kMaxQueuedQueryCount
                                      ? co_await query_lock_.acquire()
                                      : Semaphore::Permit();
@@ -131,7 +133,13 @@ Task<Result<void>> StoreExecutor::query_snapshot(SnapshotQuery query) {
                          query_lock_.get_waiter_count());
   }
   std::unique_ptr<StoreReader> snapshot;
-  CAPFS_CO_RETURN_IF_ERROR(co_await run_job([&] { snapshot = store_->create_snapshot(); }));
+  CAPFS_CO_RETURN_IF_ERROR(co_await run_job([&] {
+    if (generation == store_generation_) snapshot = store_->create_snapshot();
+  }));
+  if (!snapshot) {
+    co_return make_error(ErrorCode::kUnavailable, "the store of generation={} was replaced",
+                         generation);
+  }
   co_return co_await run_offloaded(
       loop_, WorkKind::kDisk, [snapshot = std::move(snapshot), query = std::move(query)]() mutable {
         return SnapshotView(std::move(snapshot)).run_query(query);

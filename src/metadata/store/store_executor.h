@@ -28,6 +28,7 @@ class StoreExecutor final : public KeyValueStore {
   Task<Result<void>> replace_store(std::unique_ptr<CheckpointStore> store, Callback job);
   // Runs `query` on a worker thread, concurrently with jobs, on the content between two of them.
   // Fails with kOverloaded if earlier queries take too long. A read error fails only this query.
+  // Fails with kUnavailable if the store is replaced first, because the new one may be older.
   Task<Result<void>> query_snapshot(SnapshotQuery query);
 
   // Has the effect of a storage error.
@@ -64,6 +65,7 @@ class StoreExecutor final : public KeyValueStore {
   Counter& blocking_access_count_;
   // Shared with the worker, which outlives a job that is cancelled.
   std::shared_ptr<CheckpointStore> store_;
+  uint64_t store_generation_ = 0;
   std::optional<Error> failure_;
   Semaphore job_lock_;
   // With one query at a time, a stalled store occupies at most two threads of the shared pool.
