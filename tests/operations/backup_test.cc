@@ -113,7 +113,7 @@ TEST_F(BackupTest, DirectoryWithUnloggedCreatesIsRestoredAsIncomplete) {
   EXPECT_ERROR(read_file(reader, fmt::format("/1/{}", kLostCreatesName)), ErrorCode::kNotFound);
   const auto marker_id = reader.run(reader.resolve_path(marker_path));
   ASSERT_OK(marker_id);
-  EXPECT_OK(reader.run(reader.get_client().recover({.inode_id = *marker_id})));
+  EXPECT_TRUE(reader.run(reader.get_client().recover({.inode_id = *marker_id})).value().is_removed);
   EXPECT_ERROR(read_file(reader, marker_path), ErrorCode::kNotFound);
   expect_no_fault();
 }
@@ -168,6 +168,30 @@ TEST_F(BackupTest, ChunksThatMovedAfterTheBackupAreFound) {
   get_world().advance_time(60s);
   EXPECT_TRUE(get_data_status().is_fully_replicated());
   expect_all_files(get_reader());
+}
+
+TEST_F(BackupTest, ExportDoesNotExpireWhileItsPageWaitsForTheStore) {
+  using Control = proto::ControlExportRequest;
+  start_administered_cluster({});
+  save_file(get_writer(), "/earlier", "content");
+  for (const Control::Step step : {Control::PAUSE, Control::BEGIN, Control::RESUME}) {
+    Control request;
+    request.set_step(step);
+    ASSERT_OK(run(administrator->call_shard<proto::ControlExportResponse>(kRootShardId, request)));
+  }
+  save_file(get_writer(), "/later", "content");
+
+  SimulatedHost* const leader = cluster->find_leader_host();
+  leader->get_disk().set_conditions({.store_miss_rate = 1, .store_miss_delay = 40s});
+  const auto page = start(get_endpoint().call<proto::ReadExportResponse>(
+      cluster->get_config().get_replica_address(
+          cluster->get_metadata_host_index(leader->get_name()), kRootShardId),
+      proto::ReadExportRequest(), {.timeout = 50s}));
+  get_world().advance_time(1s);
+  leader->get_disk().set_conditions({});
+  ASSERT_TRUE(get_world().run_until_complete(page));
+  ASSERT_OK(page.get_result());
+  EXPECT_EQ(page.get_result()->body.records().inodes_size(), 2);
 }
 
 Task<> move_file_forever(SimulatedClient* client, std::string name, int* move_count) {

@@ -34,6 +34,8 @@ class OperationsFixture : public ShardedFixture {
     ASSERT_OK(run(administrator->refresh_topology()));
   }
 
+  RpcEndpoint& get_endpoint() { return endpoint_.value(); }
+
   template <typename T>
   T run(Task<T> task) {
     return get_world().run_task(*process_, std::move(task));

@@ -149,7 +149,11 @@ void ShardExporter::end_export() {
 Task<> ShardExporter::expire_exports() {
   while (true) {
     co_await sleep_for(context_.get_loop(), kExpiryInterval);
-    if (export_ && context_.get_loop().get_time() >= export_->deadline) end_export();
+    if (!export_) continue;
+    // A job that waits for the disk may be using the export and its view.
+    std::ignore = co_await context_.run_with_store([this] {
+      if (export_ && context_.get_loop().get_time() >= export_->deadline) end_export();
+    });
   }
 }
 
