@@ -16,13 +16,14 @@ The shard cannot know the lost names, so every absent name failed with `EIO`. Th
 | `EIO` only for an `open` without `O_CREAT` | Fails a compiler's search of its include path |
 | Absent names appear as incomplete files | Fails `mkdir` and `O_EXCL`, and shows `make` files that never existed |
 | `write()` waits for its create | Loses no name with data, but restores the round trip that [batching](batched-creates.md) removed |
-| `ENOENT`, and the marker stays until a name is added | Chosen |
+| `ENOENT`, and the marker stays until a name is added | Built first. Another client's `open` with `O_CREAT` gave the lost file as empty, and any unrelated create let the directory be published without it |
+| `ENOENT`, and the marker stays until an entry is removed and then a name is added | Chosen |
 
 A read of a lost file still fails, and the state equals the one after `recover`. A copy or rename of the directory fails at the marker. The price is that a
 probe for a single lost name, such as `test -f`, says that it is absent.
 
-Removing the marker at the first unlink would fail `rm -r`, which has already listed it. A new name is the better sign of a retry, because the directory was private to
-the dead job. The exception is a client that survived its eviction: its `tar` would continue and hide the loss. It gets `EIO` until something was removed there.
+Removing the marker at the first unlink would fail `rm -r`, which has already listed it. So a removal followed by a new name indicates a retry.
+A directory with only the marker has nothing to remove and counts as cleaned, except for a client that survived its eviction: its `tar` would continue and hide the loss.
 All of this is in the client, so a log of 0.1.0 replays with the same results.
 
 ## recover

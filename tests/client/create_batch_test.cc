@@ -108,20 +108,44 @@ TEST_F(CreateBatchTest, KernelMayNotCacheTheMarker) {
   EXPECT_FALSE(marker->is_cacheable);
 }
 
+// An open with O_CREAT would otherwise read the lost file as empty.
+TEST_F(CreateBatchTest, NoClientAddsANameUntilAnOutputIsRemoved) {
+  SimulatedClient& reader = get_reader();
+  lose_create();
+  save_file(reader, "/temporary", "other");
+  EXPECT_ERROR(reader.run(reader.open_path("/output/lost", /*is_writable=*/true)),
+               ErrorCode::kLostWrite);
+  EXPECT_ERROR(reader.run(reader.rename_path("/temporary", "/output/other")),
+               ErrorCode::kLostWrite);
+  EXPECT_ERROR(read_file(reader, marker_path), ErrorCode::kLostWrite);
+  EXPECT_ERROR(reader.run(reader.rename_path("/output", "/published")), ErrorCode::kLostWrite);
+}
+
+TEST_F(CreateBatchTest, JobRunsAgainInDirectoryWithOnlyTheMarker) {
+  for (const char* path : {"/output/first", "/output/second"}) {
+    ASSERT_OK(get_writer().run(get_writer().remove_path(path)));
+  }
+  lose_create();
+  EXPECT_ERROR(read_file(get_reader(), marker_path), ErrorCode::kLostWrite);
+  save_file(get_reader(), "/output/lost", "again");
+}
+
 TEST_F(CreateBatchTest, ParallelJobRunsAgainInDirectoryWithLostCreate) {
   SimulatedClient& reader = get_reader();
   lose_create();
+  ASSERT_OK(reader.run(reader.remove_path("/output/first")));
   const auto other_save = reader.start(reader.save_file("/output/other", "other"));
   save_file(reader, "/output/lost", "again");
   ASSERT_TRUE(get_world().run_until_complete(other_save));
   EXPECT_OK(other_save.get_result());
   ASSERT_OK(reader.run(reader.rename_path("/output", "/published")));
   EXPECT_THAT(reader.run(reader.list_directory("/published")).value(),
-              testing::ElementsAre("first", "lost", "other", "second"));
+              testing::ElementsAre("lost", "other", "second"));
 }
 
 TEST_F(CreateBatchTest, FileIsRenamedIntoDirectoryWithLostCreate) {
   lose_create();
+  ASSERT_OK(get_reader().run(get_reader().remove_path("/output/first")));
   save_file(get_reader(), "/temporary", "again");
   EXPECT_OK(get_reader().run(get_reader().rename_path("/temporary", "/output/lost")));
   EXPECT_ERROR(read_file(get_reader(), marker_path), ErrorCode::kNotFound);

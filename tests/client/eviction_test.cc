@@ -35,8 +35,9 @@ TEST_F(EvictionTest, OnlyLostRangeFailsAndRecoverRestoresSyncedVersion) {
   EXPECT_ERROR(reader.run(reader.read_range(handle, 1003, 1)), ErrorCode::kLostWrite);
   EXPECT_TRUE(has_content(reader.run(reader.read_range(handle, 0, 1000)), data.substr(0, 1000)));
   EXPECT_ERROR(sync_file(reader, handle), ErrorCode::kLostWrite);
-  EXPECT_OK(reader.run(
-      reader.get_client().recover({.inode_id = *reader.run(reader.resolve_path("/file"))})));
+  const InodeId inode_id = reader.run(reader.resolve_path("/file")).value();
+  EXPECT_FALSE(
+      reader.run(reader.get_client().recover({.inode_id = inode_id})).value().lost_ranges.empty());
   EXPECT_TRUE(has_content(read_file(reader, "/file"), data));
 }
 

@@ -98,6 +98,7 @@ TEST_F(FileDataTest, DamagedSpillIsLostWrite) {
   writer.get_kernel_cache().invalidations.clear();
   ASSERT_OK(writer.run(writer.get_client().recover({.inode_id = inode_id})));
   EXPECT_EQ(writer.get_kernel_cache().invalidations, std::vector{std::pair(inode_id, kSharedBits)});
+  EXPECT_OK(read_file(writer, "/image"));
 }
 
 TEST_F(FileDataTest, FullServersGiveNoSpaceUntilFileIsRemoved) {

@@ -63,14 +63,24 @@ Task<Result<void>> LossRecovery::remove_unchanged_file(InodeId parent_id, std::s
   co_return Result<void>();
 }
 
-Task<bool> LossRecovery::is_unchanged_since_own_loss(InodeId directory_id) {
-  if (!inodes_.get_lost_inode_ids().contains(directory_id)) co_return false;
+Task<bool> LossRecovery::is_directory_cleaned(InodeId directory_id) {
+  // A client that lost the creates itself may still run the same job.
+  if (!inodes_.get_lost_inode_ids().contains(directory_id) &&
+      co_await has_only_marker(directory_id)) {
+    co_return true;
+  }
   const auto marker = co_await names_.look_up(directory_id, std::string(kLostCreatesName));
   const auto directory = co_await names_.get_attributes(directory_id);
-  if (!marker || !directory) co_return true;
+  if (!marker || !directory) co_return false;
   // The marker has the modification time that its directory had at the loss.
-  co_return marker->attributes && marker->attributes->modification_time().SerializeAsString() ==
-                                      directory->attributes.modification_time().SerializeAsString();
+  co_return !marker->attributes ||
+      marker->attributes->modification_time().SerializeAsString() !=
+          directory->attributes.modification_time().SerializeAsString();
+}
+
+Task<bool> LossRecovery::has_only_marker(InodeId directory_id) {
+  const auto page = co_await names_.read_directory(directory_id, "");
+  co_return page.has_value() && page->entries.size() <= 1;
 }
 
 Task<Result<void>> LossRecovery::remove_marker(InodeId directory_id) {
@@ -86,8 +96,7 @@ Task<Result<void>> LossRecovery::remove_entry(proto::RemoveOperation operation) 
   if (!entry || !entry->attributes || entry->attributes->incomplete_ranges().empty())
     co_return result;
   const InodeId directory_id = entry->attributes->inode_id();
-  const auto page = co_await names_.read_directory(directory_id, "");
-  if (!page || page->entries.size() > 1) co_return result;
+  if (!co_await has_only_marker(directory_id)) co_return result;
   CAPFS_CO_RETURN_IF_ERROR(co_await remove_marker(directory_id));
   co_return co_await names_.remove(std::move(operation));
 }

@@ -15,13 +15,12 @@ class LossRecovery {
   Task<Result<RecoveryResult>> recover_file(RecoveryRequest request);
 
   // Runs `add_name`, which returns the task that adds an entry to `parent_id`. If that directory is
-  // incomplete, a job is being repeated there, so this removes the marker and runs it again. A
-  // client that lost the creates itself may still run the same job, so it waits for a removal.
+  // incomplete but was cleaned, a job is being repeated there, so this removes the marker and runs
+  // the task again.
   template <typename AddName>
   std::invoke_result_t<AddName> add_entry(InodeId parent_id, AddName add_name) {
     auto result = co_await add_name();
-    if (has_error(result, ErrorCode::kLostWrite) &&
-        !co_await is_unchanged_since_own_loss(parent_id)) {
+    if (has_error(result, ErrorCode::kLostWrite) && co_await is_directory_cleaned(parent_id)) {
       CAPFS_CO_RETURN_IF_ERROR(co_await remove_marker(parent_id));
       result = co_await add_name();
     }
@@ -32,7 +31,9 @@ class LossRecovery {
   Task<Result<void>> remove_entry(proto::RemoveOperation operation);
 
  private:
-  Task<bool> is_unchanged_since_own_loss(InodeId directory_id);
+  // True if an entry was removed since the loss, or none is left to remove.
+  Task<bool> is_directory_cleaned(InodeId directory_id);
+  Task<bool> has_only_marker(InodeId directory_id);
   // Succeeds if there is none.
   Task<Result<void>> remove_marker(InodeId directory_id);
   // Fails with kBusy or kNotFound unless the entry names `file`, and that has not changed.

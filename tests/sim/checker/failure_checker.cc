@@ -122,7 +122,8 @@ bool is_stale_inode_explained(const History& history, const Operation& operation
 bool has_concurrent_change(const History& history, const Operation& operation) {
   return history.find_children(operation.entry, operation) != std::set{operation.inode_id} ||
          std::ranges::any_of(history.operations, [&](const Operation& other) {
-           return &other != &operation && other.start < operation.end &&
+           return &other != &operation && other.kind != OperationKind::kLookUp &&
+                  other.kind != OperationKind::kStat && other.start < operation.end &&
                   operation.start < history.get_effect_deadline(other) &&
                   (other.inode_id == operation.inode_id || other.entry.parent_id != 0);
          });

@@ -257,19 +257,30 @@ Result<void> check_name_changes(const EntryName& entry, NameChanges name_changes
   return {};
 }
 
-// The marker of lost creates stays until it or its directory is removed, or a name is added there.
+// True if the marker was the only entry before `removal_tick`, or an entry had changed after it.
+bool was_directory_cleaned(const History& history, const EntryName& marker, Tick removal_tick) {
+  const auto& changes = history.get_inode(marker.parent_id).listing.get_changes();
+  const auto removal = std::ranges::find(changes, removal_tick, &Timeline<Listing>::Change::tick);
+  return std::prev(removal)->value.size() == 1 ||
+         std::prev(removal, 2)->value.contains(marker.name);
+}
+
+// The marker of lost creates stays until it or its directory is removed, or a name is added to the
+// cleaned directory.
 Result<void> check_marker_removals(const History& history, const EntryName& marker,
                                    const NameChanges& removals) {
   using enum OperationKind;
   for (const Tick tick : removals.change_ticks) {
+    const bool is_cleaned = was_directory_cleaned(history, marker, tick);
     if (std::ranges::any_of(history.operations, [&](const Operation& operation) {
           if (operation.start > tick || history.get_effect_deadline(operation) < tick) return false;
           const OperationKind kind = operation.kind;
           if (kind == kCreate || kind == kLink)
-            return operation.entry.parent_id == marker.parent_id;
+            return is_cleaned && operation.entry.parent_id == marker.parent_id;
           if (kind == kRecover)
             return history.find_children(marker, operation).contains(operation.inode_id);
-          if (kind != kRemove) return operation.destination.parent_id == marker.parent_id;
+          if (kind != kRemove)
+            return is_cleaned && operation.destination.parent_id == marker.parent_id;
           return operation.entry == marker ||
                  history.find_children(operation.entry, operation).contains(marker.parent_id);
         })) {

@@ -290,6 +290,17 @@ TEST_F(CheckerTest, RejectsAMarkerOfLostCreatesThatVanishes) {
   expect_violation("hides its lost creates");
 }
 
+TEST_F(CheckerTest, RejectsACreateThatRemovesTheMarkerOfAnUnchangedDirectory) {
+  const EntryName marker{kRootInodeId, std::string(kLostCreatesName)};
+  const EntryName other_entry{kRootInodeId, "other"};
+  history.set_entry(marker, kFileId + 1);
+  add_operation({.kind = kCreate, .inode_id = kFileId + 2, .entry = other_entry}, [&] {
+    history.set_entry(marker, 0);
+    history.set_entry(other_entry, kFileId + 2);
+  });
+  expect_violation("hides its lost creates");
+}
+
 TEST_F(CheckerTest, RejectsAStaleName) {
   add_operation({.kind = kRemove, .entry = entry}, [&] { set_listing({}); });
   add_operation({.kind = kLookUp, .client_index = kReader, .inode_id = kFileId, .entry = entry});
