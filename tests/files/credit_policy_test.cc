@@ -14,7 +14,7 @@ class CreditPolicyTest : public testing::Test {
  protected:
   struct Load {
     size_t backlogged_count = 0;
-    bool has_long_queue = false;
+    Duration queue_wait{};
     Duration confirmation_duration = 2ms;
   };
 
@@ -26,7 +26,7 @@ class CreditPolicyTest : public testing::Test {
         policy.record_demand(session_id, /*has_backlog=*/true);
       }
       policy.record_confirmation(load.confirmation_duration);
-      policy.update_credits(load.has_long_queue);
+      policy.update_credits(load.queue_wait);
     }
     return policy.get_credits(1, kSessionCount);
   }
@@ -43,8 +43,7 @@ TEST_F(CreditPolicyTest, OnlyASessionWithABacklogGetsALargeWindow) {
 }
 
 TEST_F(CreditPolicyTest, LongQueueShrinksTheWindowsUntilItEnds) {
-  EXPECT_EQ(
-      apply_load(5s, {.backlogged_count = kSessionCount, .has_long_queue = true}).window_size(), 2);
+  EXPECT_EQ(apply_load(5s, {.backlogged_count = kSessionCount, .queue_wait = 1s}).window_size(), 2);
   EXPECT_TRUE(policy.is_withholding_credits());
   EXPECT_EQ(apply_load(5s, {}).window_size(), 10);
   EXPECT_FALSE(policy.is_withholding_credits());

@@ -11,6 +11,8 @@ constexpr Duration kUpdateInterval = 100ms;
 // Enough updates to restore every initial value.
 constexpr Duration kMaxUpdateLag = 10s;
 constexpr uint64_t kUpdatesPerDemandPeriod = 10;
+// Small windows mean one message per request, so pacing comes first.
+constexpr Duration kMaxQueueWait = 300ms;
 constexpr size_t kMinPoolSize = 256;
 constexpr size_t kMinWindowSize = 2;
 
@@ -18,7 +20,9 @@ constexpr size_t kMinWindowSize = 2;
 constexpr size_t kMinPacedSessionCount = 32;
 constexpr Duration kToleratedQueueingDelay = 25ms;
 constexpr int kSendIntervalGain = 4;
-constexpr Duration kMaxSendInterval = 2s;
+constexpr Duration kMaxQueueingDelay = kToleratedQueueingDelay + 500ms;
+constexpr int kRiseDivisor = 4;
+constexpr int kFallDivisor = 8;
 
 }  // namespace
 
@@ -29,11 +33,12 @@ void CreditPolicy::record_demand(SessionId session_id, bool has_backlog) {
 
 void CreditPolicy::record_confirmation(Duration duration) {
   min_confirmation_duration_ = std::min(min_confirmation_duration_, duration);
-  queueing_delay_ = std::clamp(duration - min_confirmation_duration_, queueing_delay_,
-                               kToleratedQueueingDelay + (kMaxSendInterval / kSendIntervalGain));
+  recent_delay_ = std::max(recent_delay_, duration - min_confirmation_duration_);
 }
 
-void CreditPolicy::update_credits(bool has_long_queue) {
+void CreditPolicy::update_credits(Duration queue_wait) {
+  const bool has_long_queue = queue_wait > kMaxQueueWait;
+  recent_delay_ = std::max(recent_delay_, queue_wait);
   const TimePoint now = loop_.get_time();
   for (update_time_ = std::max(update_time_, now - kMaxUpdateLag);
        update_time_ + kUpdateInterval <= now; update_time_ += kUpdateInterval) {
@@ -41,7 +46,9 @@ void CreditPolicy::update_credits(bool has_long_queue) {
     const bool is_latest = update_time_ + (2 * kUpdateInterval) > now;
     pool_size_ = std::clamp(has_long_queue && is_latest ? pool_size_ * 4 / 5 : pool_size_ * 9 / 8,
                             kMinPoolSize, kMaxPoolSize);
-    queueing_delay_ = queueing_delay_ * 7 / 8;
+    const Duration change =
+        std::min(std::exchange(recent_delay_, {}), kMaxQueueingDelay) - queueing_delay_;
+    queueing_delay_ += change / (change > 0s ? kRiseDivisor : kFallDivisor);
     if (++update_count_ % kUpdatesPerDemandPeriod != 0) continue;
     active_sessions_.start_period();
     backlogged_sessions_.start_period();

@@ -22,8 +22,9 @@ class CreditPolicy {
   void record_demand(SessionId session_id, bool has_backlog);
   // `duration` is that of one confirmation of the leadership.
   void record_confirmation(Duration duration);
-  // Call before get_credits(). `has_long_queue` describes the proposal queue.
-  void update_credits(bool has_long_queue);
+  // Call before get_credits(). `queue_wait` is the time that a request spends in the leader's
+  // queues.
+  void update_credits(Duration queue_wait);
 
   proto::SessionCredits get_credits(SessionId session_id, size_t session_count) const;
   bool is_withholding_credits() const { return pool_size_ < kMaxPoolSize || send_interval_ > 0s; }
@@ -51,6 +52,8 @@ class CreditPolicy {
   // Divided once among all sessions, and once more among those with a backlog.
   size_t pool_size_ = kMaxPoolSize;
   Duration min_confirmation_duration_ = Duration::max();
+  // The longest since the last update, and the moving average of those maxima.
+  Duration recent_delay_{};
   Duration queueing_delay_{};
   Duration send_interval_{};
 };

@@ -8,7 +8,7 @@ namespace {
 
 // Queued lookups and unconfirmed replies. Clients that respect their credits stay below it.
 constexpr size_t kMaxPendingCount = 131072;
-constexpr size_t kLongQueueCount = 8192;
+constexpr Duration kTypicalLookupDuration = 20us;
 constexpr size_t kSliceLookupCount = 128;
 // Above the size of a lookup of the longest name.
 constexpr size_t kMaxLookupBytes = kKiB;
@@ -39,7 +39,9 @@ bool LookupServer::add_lookup(SessionId session_id, proto::SessionRequest reques
   return true;
 }
 
-bool LookupServer::has_long_queue() const { return queued_lookups_.size() > kLongQueueCount; }
+Duration LookupServer::estimate_wait() const {
+  return queued_lookups_.size() * kTypicalLookupDuration;
+}
 
 Task<> LookupServer::serve_queued_lookups() {
   while (true) {

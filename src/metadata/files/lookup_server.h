@@ -27,7 +27,8 @@ class LookupServer {
 
   // Returns false, and drops `request`, if the queue is full or `request` is too large.
   bool add_lookup(SessionId session_id, proto::SessionRequest request);
-  bool has_long_queue() const;
+  // Returns how long a lookup that is added now waits for its examination.
+  Duration estimate_wait() const;
   UnloggedHolders& get_holders() { return holders_; }
 
  private:

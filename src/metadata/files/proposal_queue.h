@@ -44,8 +44,10 @@ class ProposalQueue {
   void add_open_session(const SessionIdentity& identity);
   void add_transaction_step(const proto::FileCommand::Step& step);
   bool is_full() const;
-  // True if more is queued than keeps the replicas busy.
-  bool is_long() const { return queued_cost_ > 2 * get_max_proposed_cost(); }
+  // Returns how long a step that is queued now waits for its proposal.
+  Duration estimate_wait() const {
+    return mean_commit_duration_ * queued_cost_ / get_max_proposed_cost();
+  }
 
   struct Batch {
     bool has_empty_command() const {

@@ -262,7 +262,7 @@ proto::RenewSessionResponse SessionLeader::make_renewal_response(const Session& 
 }
 
 void SessionLeader::update_credits() {
-  term_->credits.update_credits(term_->proposals.is_long() || term_->lookups->has_long_queue());
+  term_->credits.update_credits(term_->proposals.estimate_wait() + term_->lookups->estimate_wait());
 }
 
 void SessionLeader::wake_senders() {
