@@ -67,9 +67,12 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   fuse::Watchdog& watchdog = *resources.watchdog;
 
   fuse::NodeTable nodes(watchdog, metrics, client_options.root_inode_id);
-  fuse::NodeOpener opener(connection.get_device(), connection.get_mount_point(), nodes);
-  fuse::EntryExpirer expirer(loop, connection.get_device(), nodes, metrics);
-  fuse::EntryCache entries(loop, expirer, nodes, metrics, config.lease_duration);
+  fuse::MountClone clone(connection.get_device(), connection.get_mount_point());
+  fuse::NodeOpener opener(connection.get_device(), connection.get_mount_point(), clone, nodes);
+  fuse::SystemDentryKernel dentries(loop, connection.get_device(), clone, nodes, opener);
+  fuse::EntryCache entries(loop, dentries, metrics, fuse::SystemDentryKernel::get_pin_limit());
+  fuse::PendingUnlinks unlinks(dentries);
+  fuse::DirectoryLocations locations(loop, dentries, nodes, entries, metrics);
   const std::unique_ptr<fuse::ReadGate>& gate = resources.gate;
   fuse::SystemNodeKernel kernel(loop, connection.get_device(), opener, gate.get(), metrics,
                                 fuse::CacheInvalidator::get_call_timeout(config.lease_duration));
@@ -88,15 +91,21 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   sizes.set_capabilities({std::bind_front(&Client::get_cached_size, &client),
                           std::bind_front(&Client::hold_capability, &client),
                           std::bind_front(&Client::is_mixed, &client)});
+  fuse::DirectoryFollower follower(loop, client, dentries, nodes, locations);
+  invalidator.set_name_revoke_handler(
+      std::bind_front(&fuse::DirectoryFollower::observe_name_revoke, &follower));
   fuse::RequestRouter router(
       {loop, client, connection, nodes, invalidator, kernel, invalidator.get_pages(), sizes,
-       entries, expirer, metrics, options.should_wait_on_close, options.settle_duration},
+       dentries, entries, unlinks, locations, follower, metrics, options.should_wait_on_close,
+       options.settle_duration},
       opener);
   runtime.start_loops();
   if (gate) {
     gate->start_thread(&loop, &opener, std::bind_front(&fuse::RequestRouter::admit_read, &router));
   }
   connection.start_threads(&router, &watchdog, options.poll_duration, request_termination);
+  clone.start_thread(
+      [&] { loop.post([&] { entries.stop_caching([&] { clone.request_close(); }); }); });
   spdlog::info("mounted on \"{}\"", escape_bytes(connection.get_mount_point().native()));
 
   wait_for_termination();
@@ -109,7 +118,8 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   sizes.cancel_tasks();
   if (gate) gate->stop_thread();
   kernel.wait_for_blocking_calls();
-  expirer.wait_for_blocking_calls();
+  dentries.stop_threads();
+  clone.stop_thread();
   connection.stop_threads();
   if (result && connection.has_lost_watchdog()) {
     return make_error(ErrorCode::kIoError, "unmounted because the watchdog process has died");

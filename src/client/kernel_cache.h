@@ -41,6 +41,10 @@ class KernelCache {
   // usable again. Must not block.
   virtual void invalidate_entries(ShardId /*shard_id*/) {}
 
+  // The client has acknowledged a revoke of kName, so a name of the inode is about to change. Must
+  // not block.
+  virtual void observe_name_revoke(InodeId /*inode_id*/) {}
+
   // An operation of this client, other than a write, has changed the inode's attributes. Called
   // before that operation completes. Must not block.
   virtual void invalidate_attributes(InodeId inode_id) = 0;

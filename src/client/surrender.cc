@@ -126,6 +126,7 @@ Task<> CapabilitySurrender::run_revoke(InodePointer inode, uint64_t event_sequen
     request.mutable_acknowledge_revoke()->set_inode_id(inode->id);
     request.mutable_acknowledge_revoke()->set_revoke_event_sequence(event_sequence);
     inode->session.post(std::move(request));
+    if (!has_bits(retained_bits, kName)) kernel_cache_.observe_name_revoke(inode->id);
   }
   revoked_inodes_.erase(position);
 }

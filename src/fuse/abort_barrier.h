@@ -26,6 +26,7 @@ class AbortBarrier final : public KernelCache {
   Task<> invalidate_inode(InodeId inode_id, CapabilityBits lost_bits) override;
   Task<> invalidate_shard(ShardId shard_id) override;
   void invalidate_entries(ShardId shard_id) override { inner_.invalidate_entries(shard_id); }
+  void observe_name_revoke(InodeId inode_id) override { inner_.observe_name_revoke(inode_id); }
   void invalidate_attributes(InodeId inode_id) override { inner_.invalidate_attributes(inode_id); }
   void set_lease_deadline(ShardId shard_id, TimePoint deadline) override;
 

@@ -44,6 +44,16 @@ bool is_in_seek(uint32_t thread_id) {
   return call && call->number == SYS_lseek;
 }
 
+// Only a regular file is kept while it is open. A removed working directory is not.
+proto::Attributes describe_removed_inode(const Node& node) {
+  proto::Attributes attributes;
+  attributes.set_inode_id(node.inode_id);
+  attributes.set_mode(node.permissions.mode);
+  attributes.set_uid(node.permissions.uid);
+  attributes.set_gid(node.permissions.gid);
+  return attributes;
+}
+
 }  // namespace
 
 HandlerTask AttributeHandlers::synchronize_size(uint32_t thread_id, NodePointer node,
@@ -66,18 +76,40 @@ HandlerTask AttributeHandlers::synchronize_size(uint32_t thread_id, NodePointer 
   co_return {};
 }
 
+// A permission check uses the inode's values even if the kernel discards the reply, which each walk
+// of the daemon can cause.
+Task<> AttributeHandlers::install_permissions(NodePointer node) {
+  while (true) {
+    const Result<KernelAttributes> current = co_await context_.kernel.get_attributes(node->id);
+    if (!current || current->permissions == node->permissions) break;
+    co_await context_.kernel.install_attributes(node->id, {current->size, node->permissions},
+                                                [] {});
+  }
+  node->has_unconfirmed_permissions = false;
+}
+
 HandlerTask AttributeHandlers::get_attributes(Request* request, NodePointer node, bool has_handle) {
   const CacheableRequestScope scope(context_.nodes, *node);
-  CAPFS_CO_ASSIGN_OR_RETURN(
-      AttributesResult result,
-      co_await get_caller_attributes(&context_.loop, &context_.client, node->inode_id,
-                                     request->get_header().pid));
-  while (context_.expirer.is_fenced(*node) && !request->is_answered()) {
-    co_await context_.expirer.wait_for_fence(request, node);
-    CAPFS_CO_ASSIGN_OR_RETURN(result, co_await context_.client.get_attributes(node->inode_id));
+  Result<AttributesResult> fetched = co_await get_caller_attributes(
+      &context_.loop, &context_.client, node->inode_id, request->get_header().pid);
+  if (fetched && context_.follower.has_old_parent(*node, fetched->attributes)) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await context_.follower.update_parent(request, node));
+    fetched->cache_timeout = 0s;
+  }
+  if (has_error(fetched, ErrorCode::kStaleInode) && !node->is_regular_file()) {
+    fetched = AttributesResult{describe_removed_inode(*node)};
+  }
+  CAPFS_CO_ASSIGN_OR_RETURN(AttributesResult result, std::move(fetched));
+  node->set_permissions(get_permissions(result.attributes));
+  if (node->has_unconfirmed_permissions && !node->is_regular_file()) {
+    co_await install_permissions(node);
+    result.cache_timeout = 0s;
+  }
+  while (context_.entries.is_fenced(node->id) && !request->is_answered()) {
+    co_await context_.entries.wait_for_fence(node->id);
+    result.cache_timeout = 0s;
   }
   if (request->is_answered()) co_return {};
-  node->set_permissions(get_permissions(result.attributes));
   if (node->is_regular_file()) {
     CAPFS_CO_RETURN_IF_ERROR(
         co_await synchronize_size(request->get_header().pid, node, has_handle, &result));
@@ -86,8 +118,12 @@ HandlerTask AttributeHandlers::get_attributes(Request* request, NodePointer node
       context_.kernel.invalidate_attributes(node->id);
     }
   }
-  const bool is_cacheable =
-      node->is_shared() && node->watchdog_slot && node->group->running_setattr_count == 0;
+  if (result.attributes.link_count() > 0 && context_.unlinks.check_node(node->id)) {
+    context_.kernel.invalidate_attributes(node->id);
+  }
+  const bool is_cacheable = node->is_shared() && node->watchdog_slot &&
+                            node->group->running_setattr_count == 0 &&
+                            context_.entries.can_cache_attributes(node->id);
   const Duration timeout = is_cacheable ? result.cache_timeout : 0s;
   if (timeout > 0s) node->has_cached_attributes = true;
   const struct stat status = convert_to_stat(result.attributes);

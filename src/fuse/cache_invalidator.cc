@@ -41,7 +41,7 @@ Task<std::shared_ptr<void>> CacheInvalidator::prepare_revoke(InodeId inode_id,
 
 Task<> CacheInvalidator::invalidate_inode(InodeId inode_id, CapabilityBits lost_bits) {
   co_await revoke_nodes(nodes_.get_inode_nodes(inode_id), lost_bits);
-  co_await entries_.invalidate_inode(inode_id, lost_bits);
+  if (has_bits(lost_bits, kName)) co_await entries_.invalidate_inode(inode_id);
 }
 
 Task<> CacheInvalidator::invalidate_shard(ShardId shard_id) {

@@ -28,9 +28,14 @@ class CacheInvalidator final : public KernelCache {
   Task<> invalidate_inode(InodeId inode_id, CapabilityBits lost_bits) override;
   Task<> invalidate_shard(ShardId shard_id) override;
   void invalidate_entries(ShardId shard_id) override { entries_.invalidate_shard(shard_id); }
+  void observe_name_revoke(InodeId inode_id) override { name_revoke_handler_(inode_id); }
   void invalidate_attributes(InodeId inode_id) override;
   void set_lease_deadline(ShardId shard_id, TimePoint deadline) override;
 
+  // Set it before the loop starts.
+  void set_name_revoke_handler(std::function<void(InodeId)> handler) {
+    name_revoke_handler_ = std::move(handler);
+  }
   // `handler` must turn the write intents into incomplete ranges. Set it before the loop starts.
   void set_page_loss_handler(std::function<void()> handler) {
     page_loss_handler_ = std::move(handler);
@@ -50,6 +55,7 @@ class CacheInvalidator final : public KernelCache {
   NodeTable& nodes_;
   EntryCache& entries_;
   Watchdog& watchdog_;
+  std::function<void(InodeId)> name_revoke_handler_;
   std::function<void()> page_loss_handler_;
   PageCache pages_;
   SizeSynchronizer sizes_;

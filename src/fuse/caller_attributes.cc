@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "base/async.h"
+#include "fuse/process_inspection.h"
 
 namespace capfs::fuse {
 namespace {
@@ -26,6 +27,14 @@ std::string read_kernel_stack(std::string_view thread_name) {
   return std::move(text).str();
 }
 
+// Returns nullopt until the thread has gone to sleep.
+std::optional<std::string> read_sleeping_stack(uint32_t thread_id) {
+  const bool is_asleep = is_thread_asleep(thread_id);
+  std::string stack = read_kernel_stack(std::to_string(thread_id));
+  if (is_asleep || stack.find("] fuse_do_getattr") != std::string::npos) return stack;
+  return std::nullopt;
+}
+
 bool can_read_kernel_stacks() {
   static const bool kCanRead =
       has_own_proc_file_system() && !read_kernel_stack("thread-self").empty();
@@ -39,6 +48,18 @@ bool is_permission_check(std::string_view kernel_stack) {
   const size_t line_end = kernel_stack.find('\n', kernel_stack.find("] fuse_do_getattr"));
   const size_t caller = kernel_stack.find("] ", line_end);
   return caller != std::string_view::npos && kernel_stack.substr(caller).starts_with("] fuse_perm");
+}
+
+Task<bool> is_caller_in_path_walk(EventLoop* loop, const Request* request) {
+  const fuse_in_header& caller = request->get_header();
+  if (!can_read_kernel_stacks() || !can_inspect_thread(caller.pid, caller.uid)) co_return false;
+  while (!request->is_answered()) {
+    const std::optional<std::string> stack = co_await run_offloaded(
+        *loop, WorkKind::kCompute, std::bind_front(read_sleeping_stack, caller.pid));
+    if (stack) co_return stack->find("] link_path_walk") != std::string::npos;
+    co_await sleep_for(*loop, 100us);
+  }
+  co_return false;
 }
 
 Task<Result<AttributesResult>> get_caller_attributes(EventLoop* loop, Client* client,

@@ -7,12 +7,17 @@
 #include <string_view>
 
 #include "client/client.h"
+#include "fuse/request.h"
 
 namespace capfs::fuse {
 
 // `kernel_stack` is the content of /proc/TID/stack. Returns true only if it shows that the thread
 // waits for the GETATTR of a permission check.
 bool is_permission_check(std::string_view kernel_stack);
+
+// True if a path walk has sent the GETATTR `request`, to check a directory that it is about to
+// search. False if the caller's stack is not readable.
+Task<bool> is_caller_in_path_walk(EventLoop* loop, const Request* request);
 
 // Client::get_attributes() for the unanswered GETATTR of `thread_id`. It saves the round trip for a
 // directory's times if the daemon may read that thread's stack, and finds a permission check.

@@ -40,8 +40,6 @@ class Connection {
   void start_threads(RequestRouter* router, Watchdog* watchdog, Duration poll_duration,
                      const std::function<void()>& on_closed);
   void stop_threads();
-  // check_kernel_features() requires it.
-  bool can_expire_entries() const { return is_initialized_; }
   bool has_lost_watchdog() const { return has_lost_watchdog_; }
 
   // Runs `reply`, which copies `size` bytes and wakes the caller, outside the event loop if that is

@@ -53,14 +53,12 @@ bool raise_node_size(int device, NodeId node_id, uint64_t size) {
          errno == EFAULT;
 }
 
-bool invalidate_node_entry(int device, NodeId parent_id, std::string_view name,
-                           bool should_remove) {
-  const fuse_notify_inval_entry_out arguments{.parent = parent_id,
-                                              .namelen = static_cast<uint32_t>(name.size()),
-                                              .flags = should_remove ? 0U : FUSE_EXPIRE_ONLY};
+// Invalidates the entry "/", which cannot exist.
+void acquire_directory_lock(int device, NodeId directory_id) {
+  const fuse_notify_inval_entry_out arguments{.parent = directory_id, .namelen = 1};
   std::string body(reinterpret_cast<const char*>(&arguments), sizeof(arguments));
-  body.append(name).push_back('\0');
-  return send_message(device, 0, FUSE_NOTIFY_INVAL_ENTRY, {body.data(), body.size()});
+  body.append("/").push_back('\0');
+  send_message(device, 0, FUSE_NOTIFY_INVAL_ENTRY, {body.data(), body.size()});
 }
 
 bool is_connected(int device) {

@@ -43,9 +43,8 @@ bool invalidate_node_pages(int device, NodeId node_id, PageRange range);
 // Raises i_size to `size` and changes no page. Then blocks if the page of the last byte is locked.
 bool raise_node_size(int device, NodeId node_id, uint64_t size);
 
-// Makes the next path walk look `name` up again. With `should_remove`, it also drops the entries
-// and detaches the mounts below it. Blocks on the directory's lock.
-bool invalidate_node_entry(int device, NodeId parent_id, std::string_view name, bool should_remove);
+// Takes and releases the directory's lock.
+void acquire_directory_lock(int device, NodeId directory_id);
 
 // False once the connection has been aborted or the file system unmounted.
 bool is_connected(int device);

@@ -1,345 +1,270 @@
 #include "fuse/entry_cache.h"
 
-#include <algorithm>
-
-#include "fuse/thread_state.h"
-
 namespace capfs::fuse {
 namespace {
 
-// Safety does not depend on it. It bounds how long a name leads to a retired node.
+// Safety does not depend on it. A name in use is looked up this often, which protects its entry
+// from replacement.
 constexpr Duration kEntryTimeout = 60s;
-constexpr size_t kMaxEntryCount = size_t{1} << 19;
-constexpr size_t kSightingCount = size_t{1} << 14;
-// Revoking an entry while both clients change its directory takes a fence.
-constexpr Duration kMinContendedEntryAge = 2s;
-constexpr size_t kMaxUnconfirmedThreads = 64;
-// How long a revoke waits for an expiry before it fences the directory.
-constexpr Duration kExpiryTimeout = 250ms;
-// How long a directory gets no new entries after that, and after a local removal or a repeated
-// change, which is usually one of many.
-constexpr Duration kPauseAfterFence = 10s;
-constexpr Duration kPauseAfterChange = 1s;
-// The lookup of a retry may hold the lock that the expiry needs.
-constexpr Duration kRetryDelayLimit = 20ms;
-constexpr Duration kConfirmationPollInterval = 2ms;
-// Far more than the kernel needs to process a reply.
-constexpr Duration kConfirmingCpuTime = 20ms;
-
-void pause_entry_caching(const Node& directory, TimePoint end_time) {
-  TimePoint& start_time = directory.group->entry_caching_start_time;
-  start_time = std::max(start_time, end_time);
-}
+// A grant and its expiry cost as many requests as three uses of an uncached name.
+constexpr uint32_t kMinLookupCount = 3;
+constexpr size_t kLookupCountTableSize = size_t{1} << 16;
+constexpr size_t kMaxRunningGrantCount = 64;
+constexpr size_t kMaxRunningExpiryCount = 8;
+// An expiry never times out. It checks this often whether its dentry is still hashed, and repeats a
+// failed walk after this delay.
+constexpr Duration kExpiryPollInterval = 10ms;
 
 }  // namespace
 
-struct EntryCache::Entry : std::enable_shared_from_this<Entry> {
-  Entry(EventLoop& loop, EntryName entry_name, Capabilities covering_capabilities)
-      : name(std::move(entry_name)),
-        capabilities(std::move(covering_capabilities)),
-        changed(loop) {}
+struct EntryCache::Entry {
+  Entry(EventLoop& loop, EntryName entry_name, const EntryTarget& entry_target)
+      : name(std::move(entry_name)), target(entry_target), changed(loop) {}
+
+  Walk make_walk() const { return {.parent_id = target.parent_node_id, .name = name.name}; }
 
   const EntryName name;
-  const Capabilities capabilities;
-  // A lookup that revalidates an entry holds no lock, so its reply can undo a later expiry.
-  std::vector<uint32_t> unconfirmed_thread_ids;
-  // The retrying thread that was last told to retain nothing, after all those had been confirmed.
-  uint32_t resetting_thread_id = 0;
-  uint32_t running_expiry_count = 0;
-  bool must_be_removed = false;
-  bool is_confirming = false;
-  EntryExpirer::Fence fence;
+  const EntryTarget target;
+  DentryPin pin;
+  TimePoint grant_time;
+  std::list<EntryPointer>::iterator age_position;
+  bool is_granting = false;
+  // A reply has carried a timeout.
+  bool has_timeout = false;
+  // The walk that got such a reply has not returned, so it may still apply the timeout.
+  bool has_unapplied_timeout = false;
+  bool is_expiring = false;
+  bool is_fencing = false;
+  bool is_erased = false;
   Condition changed;
 };
 
-EntryCache::EntryCache(EventLoop& loop, EntryExpirer& expirer, NodeTable& nodes, Metrics& metrics,
-                       Duration lease_duration)
+EntryCache::EntryCache(EventLoop& loop, DentryKernel& kernel, Metrics& metrics,
+                       size_t max_entry_count)
     : loop_(loop),
-      expirer_(expirer),
-      nodes_(nodes),
-      confirmation_timeout_(lease_duration / 5),
+      kernel_(kernel),
+      max_entry_count_(max_entry_count),
       entry_gauge_(metrics.add_gauge("capfs_fuse_entries",
                                      "Directory entries that the kernel may have retained")),
-      sightings_(kSightingCount) {}
+      expiry_counter_(metrics.add_counter("capfs_fuse_expired_entries_total",
+                                          "Directory entries expired in the kernel")),
+      lookup_counts_(std::min(kLookupCountTableSize, 8 * (max_entry_count + 1))),
+      fence_ended_(loop),
+      expiry_slots_(loop, kMaxRunningExpiryCount) {}
 
-// ---- Lookups ----
+// ---- Grants ----
 
-Duration EntryCache::admit_entry(const Request& request, const EntryName& name,
-                                 const EntryResult& result, bool is_permitted) {
-  const uint32_t thread_id = request.get_header().pid;
-  // The client finds a file of another shard through its entry, so the kernel must not keep that
-  // entry longer than the client keeps the file.
-  const Capabilities capabilities =
-      result.attributes
-          ? Capabilities{{result.name_id, kName}, {result.attributes->inode_id(), kName}}
-          : Capabilities{{name.parent->inode_id, kList}};
-  EntryPointer entry = find_entry(name);
-  if (entry && entry->running_expiry_count == 0 && result.is_cacheable &&
-      (entry->capabilities != capabilities ||
-       entry->unconfirmed_thread_ids.size() >= kMaxUnconfirmedThreads)) {
-    start_expiry(entry);
+void EntryCache::observe_lookup(const EntryName& name, const EntryTarget& target) {
+  const auto position = entries_.find(name);
+  EntryPointer entry = position == entries_.end() ? nullptr : position->second;
+  // The directory, or the one that the name leads to, has another node now.
+  if (entry && entry->target != target) return start_expiry(entry);
+  if (is_stopped_ || running_grant_count_ >= kMaxRunningGrantCount) return;
+  if (!entry) {
+    if (changing_names_.contains(name)) return;
+    if (!is_frequently_used(name, target) || !kernel_.can_walk() || !reserve_entry()) return;
+    entry = add_entry(name, target);
   }
-  // A creation could not get ESTALE again if this made its name cached.
-  const bool is_creation_retry = !result.attributes && nodes_.is_retrying(thread_id);
-  // The reply to an invisible thread could never be confirmed.
-  if (!is_permitted || !result.is_cacheable || thread_id == 0 || is_creation_retry ||
-      name.parent->group->running_entry_change_count > 0 ||
-      (entry ? entry->running_expiry_count > 0 : !is_worth_caching(name, result)) ||
-      loop_.get_time() < name.parent->group->entry_caching_start_time) {
-    if (entry && entry->unconfirmed_thread_ids.empty() && nodes_.is_retrying(thread_id)) {
-      entry->resetting_thread_id = thread_id;
-    }
-    return 0s;
-  }
-  if (!entry) entry = add_entry(name, capabilities);
-  entry->resetting_thread_id = 0;
-  // The kernel takes an absent name only from a lookup that holds the directory's lock.
-  if (result.attributes) {
-    confirm_lookup(thread_id);
-    entry->unconfirmed_thread_ids.push_back(thread_id);
-    unconfirmed_entries_[thread_id] = entry.get();
-  }
-  return kEntryTimeout;
+  if (!entry->is_granting && !entry->is_expiring) tasks_.spawn(grant_timeout(entry));
 }
 
-bool EntryCache::is_worth_caching(const EntryName& name, const EntryResult& result) {
-  if (entries_.size() >= kMaxEntryCount) return false;
-  if (result.attributes && !result.is_directory_contended) return true;
-  const size_t hash = std::hash<std::string>()(name.name) ^ name.parent->id ^ result.name_id;
-  Sighting& sighting = sightings_[hash % kSightingCount];
-  // Every creation begins with one lookup of an absent name.
-  if (std::exchange(sighting.hash, hash) != hash) {
-    sighting.first_time = loop_.get_time();
-    return false;
-  }
-  return !result.attributes || loop_.get_time() - sighting.first_time >= kMinContendedEntryAge;
+bool EntryCache::is_frequently_used(const EntryName& name, const EntryTarget& target) {
+  const size_t name_hash = std::hash<std::string>()(name.name) ^ target.name_id;
+  LookupCount& lookups = lookup_counts_[name_hash % lookup_counts_.size()];
+  if (lookups.name_hash != name_hash) lookups = {.name_hash = name_hash};
+  lookups.count = std::min(lookups.count + 1, kMinLookupCount);
+  return lookups.count == kMinLookupCount;
 }
 
-void EntryCache::observe_request(const fuse_in_header& header) {
-  // The thread may have started these before its lookup, without waiting for them.
-  if (header.opcode != FUSE_READ && header.opcode != FUSE_WRITE) confirm_lookup(header.pid);
+bool EntryCache::reserve_entry() {
+  if (entries_.size() < max_entry_count_) return true;
+  if (entries_by_age_.empty()) return false;
+  const EntryPointer oldest = entries_by_age_.front();
+  if (loop_.get_time() - oldest->grant_time > kEntryTimeout) start_expiry(oldest);
+  return false;
 }
 
-void EntryCache::confirm_lookup(uint32_t thread_id) {
-  if (const auto item = unconfirmed_entries_.extract(thread_id)) {
-    std::erase(item.mapped()->unconfirmed_thread_ids, thread_id);
-    if (item.mapped()->is_confirming) item.mapped()->changed.notify_all();
+Task<> EntryCache::grant_timeout(EntryPointer entry) {
+  entry->is_granting = true;
+  entry->grant_time = loop_.get_time();
+  entries_by_age_.splice(entries_by_age_.end(), entries_by_age_, entry->age_position);
+  ++running_grant_count_;
+  // After its reply, a rename moves the dentry to the other name, with the timeout that it has
+  // then.
+  if (!entry->pin && renaming_directories_.contains(entry->target.parent_node_id)) {
+    co_await kernel_.start_lock_barrier(entry->target.parent_node_id).wait();
   }
+  // The first walk may find a dentry of another node, and then waits for the lock after its reply.
+  // An expiry could not wait for that walk, so it gets no timeout.
+  if (entry->pin || co_await pin_dentry(entry, 0s)) co_await pin_dentry(entry, kEntryTimeout);
+  --running_grant_count_;
+  entry->is_granting = false;
+  if (!entry->has_timeout) start_expiry(entry);
 }
 
-// ---- Local changes ----
-
-EntryCache::ChangeScope EntryCache::begin_change(Request& request,
-                                                 const std::vector<EntryName>& names) {
-  const fuse_in_header& header = request.get_header();
-  bool has_cached_name = false;
-  bool has_unconfirmed_lookup = false;
-  for (const EntryName& name : names) {
-    const EntryPointer entry = find_entry(name);
-    if (!entry) continue;
-    // The retry has looked the name up under the lock that it still holds.
-    if (header.pid != 0 && entry->resetting_thread_id == header.pid &&
-        entry->running_expiry_count == 0) {
-      erase_entry(entry);
-      continue;
-    }
-    has_cached_name = true;
-    has_unconfirmed_lookup |= !entry->unconfirmed_thread_ids.empty() || entry->must_be_removed;
-  }
-  const bool is_rename = names.size() > 1;
-  if (has_cached_name || is_rename || header.opcode == FUSE_UNLINK || header.opcode == FUSE_RMDIR) {
-    for (const EntryName& name : names) {
-      pause_entry_caching(*name.parent, loop_.get_time() + kPauseAfterChange);
-    }
-  }
-  // A retry looks every name up again. bind() sends MKNOD and does not retry.
-  if (header.opcode != FUSE_MKNOD && !nodes_.is_retrying(header.pid) &&
-      (expire_destination_listing(header.pid, names) || has_cached_name)) {
-    nodes_.request_retry(request);
-    return nullptr;
-  }
-  // A creation may still turn into an open.
-  if (header.opcode != FUSE_CREATE) nodes_.end_retry(header.pid);
-
-  for (const EntryName& name : names) {
-    ++name.parent->group->running_entry_change_count;
-    ++name.parent->running_request_count;
-    invalidate_other_nodes_entries(name);
-    if (!has_cached_name) continue;
-    // A rename moves an entry, with its timeout, to the other name.
-    EntryPointer entry = find_entry(name);
-    if (!entry) entry = add_entry(name, {{name.parent->inode_id, kList}});
-    entry->must_be_removed |= is_rename && has_unconfirmed_lookup;
-    invalidate_at_once(entry);
-  }
-  const uint32_t child_lock_count = is_rename || header.opcode == FUSE_RMDIR ? 1 : 0;
-  child_lock_count_ += child_lock_count;
-  return {this, [this, names, child_lock_count](void*) {
-            child_lock_count_ -= child_lock_count;
-            for (const EntryName& name : names) {
-              --name.parent->group->running_entry_change_count;
-              --name.parent->running_request_count;
-              expirer_.record_lock_release(*name.parent);
-            }
-          }};
-}
-
-bool EntryCache::expire_destination_listing(uint32_t thread_id,
-                                            const std::vector<EntryName>& names) {
-  const Capability listing(names.back().parent->inode_id, kList);
-  if (get_shard_id(listing.first) == get_shard_id(names.front().parent->inode_id)) return false;
-  const std::vector<EntryPointer> entries = find_covered_entries(listing, listing);
-  if (entries.empty()) return false;
-  std::erase_if(awaited_expiries_, [](const auto& item) { return item.second.expired(); });
-  for (const EntryPointer& entry : entries) {
-    if (entry->running_expiry_count == 0) start_expiry(entry);
-  }
-  awaited_expiries_[thread_id] = entries.back();
-  return true;
-}
-
-Task<> EntryCache::wait_for_started_expiries(uint32_t thread_id) {
-  const auto item = awaited_expiries_.extract(thread_id);
-  const EntryPointer entry = item ? item.mapped().lock() : nullptr;
-  if (entry && entry->running_expiry_count > 0) co_await entry->changed.wait_for(kRetryDelayLimit);
-}
-
-void EntryCache::invalidate_other_nodes_entries(const EntryName& name) {
-  for (NodePointer& node : nodes_.get_inode_nodes(name.parent->inode_id)) {
-    if (node == name.parent) continue;
-    if (const EntryPointer entry = find_entry({std::move(node), name.name}))
-      invalidate_at_once(entry);
-  }
+Task<bool> EntryCache::pin_dentry(EntryPointer entry, Duration entry_timeout) {
+  if (entry->is_expiring) co_return false;
+  Walk walk = entry->make_walk();
+  walk.answer_lookup = [entry, entry_timeout]() -> std::optional<LookupReply> {
+    if (entry->is_expiring) return std::nullopt;
+    if (entry_timeout > 0s) entry->has_timeout = entry->has_unapplied_timeout = true;
+    return LookupReply{entry->target.node_id, entry_timeout};
+  };
+  const DentryPin pin = co_await kernel_.start_walk(std::move(walk)).wait();
+  if (pin && !entry->is_erased) entry->pin = pin;
+  entry->has_unapplied_timeout = false;
+  entry->changed.notify_all();
+  co_return pin != nullptr;
 }
 
 // ---- Invalidation ----
 
-Task<> EntryCache::invalidate_inode(InodeId inode_id, CapabilityBits lost_bits) {
-  std::vector<EntryPointer> entries;
-  for (const CapabilityBits bit : {kName, kList}) {
-    if (!has_bits(lost_bits, bit)) continue;
-    std::ranges::move(find_covered_entries({inode_id, bit}, {inode_id, bit}),
-                      std::back_inserter(entries));
+Task<EntryCache::ChangeScope> EntryCache::begin_change(EntryName name,
+                                                       std::function<bool(NodeId)> holds_lock) {
+  ChangeScope scope(this, [this, change = changing_names_.emplace(name, std::move(holds_lock))](
+                              void*) { changing_names_.erase(change); });
+  if (const auto position = entries_.find(name); position != entries_.end()) {
+    co_await expire_entries({position->second});
   }
-  for (const EntryPointer& entry : entries) {
-    if (entry->running_expiry_count == 0) start_expiry(entry);
-    // The directory's shard may be revoking for this client's own change, which holds the lock.
-    if (child_lock_count_ > 0 && (has_bits(lost_bits, kName | kList) ||
-                                  entry->name.parent->group->running_entry_change_count > 0))
-      fence_entry(*entry);
-  }
-  TimePoint deadline = loop_.get_time() + kExpiryTimeout;
-  for (const EntryPointer& entry : entries) {
-    while (entry->running_expiry_count > 0 && (!entry->fence || entry->is_confirming)) {
-      if (entry->is_confirming) deadline = loop_.get_time() + kExpiryTimeout;
-      if (loop_.get_time() < deadline) {
-        co_await entry->changed.wait_for(deadline - loop_.get_time());
-      } else {
-        pause_entry_caching(*entry->name.parent, loop_.get_time() + kPauseAfterFence);
-        fence_entry(*entry);
-      }
-    }
-  }
+  co_return scope;
+}
+
+Task<> EntryCache::invalidate_inode(InodeId inode_id) {
+  co_await expire_entries(find_covered_entries(inode_id, inode_id));
 }
 
 void EntryCache::invalidate_shard(ShardId shard_id) {
-  const InodeId first_id = make_inode_id(shard_id, 0);
   const InodeId last_id = make_inode_id(shard_id + 1, 0) - 1;
-  for (const EntryPointer& entry : find_covered_entries({first_id, 0}, {last_id, kAllBits})) {
-    invalidate_at_once(entry);
+  for (const EntryPointer& entry : find_covered_entries(make_inode_id(shard_id, 0), last_id)) {
+    if (entry->has_timeout && !std::exchange(entry->is_fencing, true)) {
+      const NodeId parent_id = entry->target.parent_node_id;
+      if (!is_fenced(parent_id)) kernel_.invalidate_attributes(parent_id);
+      fenced_directories_.insert(parent_id);
+    }
+    start_expiry(entry);
   }
 }
 
-void EntryCache::forget_directory(const Node& node) {
-  for (auto next = entries_.lower_bound({node.id, ""});
-       next != entries_.end() && next->first.first == node.id;) {
-    const EntryPointer entry = (next++)->second;
-    if (entry->running_expiry_count == 0) erase_entry(entry);
-  }
+void EntryCache::stop_caching(Callback on_stopped) {
+  is_stopped_ = true;
+  tasks_.spawn(expire_all_entries(std::move(on_stopped)));
 }
 
-void EntryCache::invalidate_at_once(const EntryPointer& entry) {
-  // An expiry that is already running may have ended in the kernel.
-  start_expiry(entry);
-  fence_entry(*entry);
+Task<> EntryCache::expire_all_entries(Callback on_expired) {
+  co_await expire_entries({entries_by_age_.begin(), entries_by_age_.end()});
+  on_expired();
+}
+
+Task<> EntryCache::expire_entries(std::vector<EntryPointer> entries) {
+  for (const EntryPointer& entry : entries) start_expiry(entry);
+  for (const EntryPointer& entry : entries) {
+    while (!entry->is_erased) co_await entry->changed.wait();
+  }
 }
 
 void EntryCache::start_expiry(const EntryPointer& entry) {
-  ++entry->running_expiry_count;
+  if (std::exchange(entry->is_expiring, true)) return;
+  if (!entry->has_timeout) return erase_entry(*entry);
   tasks_.spawn(run_expiry(entry));
 }
 
 Task<> EntryCache::run_expiry(EntryPointer entry) {
-  if (!co_await wait_for_confirmations(entry)) entry->must_be_removed = true;
-  co_await expirer_.expire_entry(entry->name.parent, entry->name.name, entry->must_be_removed);
-  if (--entry->running_expiry_count > 0) co_return;
-  erase_entry(entry);
-  entry->fence.reset();
-  entry->changed.notify_all();
-}
-
-// A thread that looks up a mount point, for example, sends no further request.
-Task<bool> EntryCache::wait_for_confirmations(EntryPointer entry) {
-  const TimePoint deadline = loop_.get_time() + confirmation_timeout_;
-  std::map<uint32_t, Duration> initial_cpu_times;
-  while (!entry->unconfirmed_thread_ids.empty() && loop_.get_time() < deadline) {
-    entry->is_confirming = true;
-    const uint32_t thread_id = entry->unconfirmed_thread_ids.back();
-    const ThreadState state = co_await run_offloaded(
-        loop_, WorkKind::kCompute, [thread_id] { return read_thread_state(thread_id); });
-    if (std::ranges::count(entry->unconfirmed_thread_ids, thread_id) == 0) continue;
-    const Duration initial_cpu_time =
-        initial_cpu_times.try_emplace(thread_id, state.cpu_time).first->second;
-    // Processing a reply can wait for the lock of a page, but never interruptibly.
-    if (state.has_exited || (state.is_blocked && !state.is_uninterruptible) ||
-        state.cpu_time - initial_cpu_time >= kConfirmingCpuTime) {
-      confirm_lookup(thread_id);
-    } else {
-      co_await entry->changed.wait_for(kConfirmationPollInterval);
-    }
+  expiry_counter_.Increment();
+  while (entry->has_unapplied_timeout) co_await entry->changed.wait();
+  const auto expiry = expiring_directories_.insert(entry->target.parent_node_id);
+  while (!co_await try_expiry(entry) && !kernel_.is_aborted()) {
+    if (entry->target.is_directory && !is_hashed(*entry)) co_await exclude_rehashing(entry);
+    // No path walk finds an unhashed dentry.
+    if (!is_hashed(*entry)) break;
+    co_await sleep_for(loop_, kExpiryPollInterval);
   }
-  entry->is_confirming = false;
-  const bool is_confirmed = entry->unconfirmed_thread_ids.empty();
-  co_return is_confirmed;
+  expiring_directories_.erase(expiry);
+  erase_entry(*entry);
 }
 
-void EntryCache::fence_entry(Entry& entry) {
-  if (!entry.fence) entry.fence = expirer_.fence_directory(entry.name.parent);
+Task<bool> EntryCache::try_expiry(EntryPointer entry) {
+  const Semaphore::Permit slot = co_await expiry_slots_.acquire();
+  if (!is_hashed(*entry)) co_return false;
+  const auto has_lookup = std::make_shared<bool>(false);
+  Walk walk = entry->make_walk();
+  walk.may_need_lock = false;
+  walk.should_force_lookup = [is_first = true]() mutable { return std::exchange(is_first, false); };
+  walk.answer_lookup = [entry, has_lookup]() -> std::optional<LookupReply> {
+    if (entry->is_erased) return std::nullopt;
+    *has_lookup = true;
+    // Any other node would unhash the dentry, and the name may well remain.
+    return LookupReply{entry->target.node_id, 0s};
+  };
+  kernel_.invalidate_attributes(entry->target.parent_node_id);
+  const Promise<DentryPin> outcome = kernel_.start_walk(std::move(walk));
+  while (true) {
+    if (const std::optional<DentryPin> pin = co_await outcome.wait_for(kExpiryPollInterval)) {
+      co_return *pin != nullptr && *has_lookup;
+    }
+    // The walk then waits for the lock.
+    if (!is_hashed(*entry)) co_return false;
+  }
+}
+
+bool EntryCache::is_hashed(const Entry& entry) const {
+  return kernel_.has_name(entry.pin, entry.name.name);
+}
+
+// A lookup under the parent's lock hashes such a dentry again, and only then resets its timeout.
+Task<> EntryCache::exclude_rehashing(EntryPointer entry) {
+  const NodeId parent_id = entry->target.parent_node_id;
+  unhashed_directory_handler_(entry->target.node_id);
+  const Promise<> barrier = kernel_.start_lock_barrier(parent_id);
+  // A change that holds the lock may be waiting for this expiry, but it is a barrier itself.
+  while (!barrier.is_set() && std::ranges::none_of(changing_names_, [&](const auto& change) {
+    return change.second(parent_id);
+  })) {
+    // The holder of the lock may also be waiting for the fence.
+    end_fence(*entry);
+    co_await barrier.wait_for(kExpiryPollInterval);
+  }
+}
+
+void EntryCache::end_fence(Entry& entry) {
+  if (!std::exchange(entry.is_fencing, false)) return;
+  fenced_directories_.erase(fenced_directories_.find(entry.target.parent_node_id));
+  if (!is_fenced(entry.target.parent_node_id)) fence_ended_.notify_all();
+}
+
+Task<> EntryCache::wait_for_fence(NodeId node_id) {
+  while (is_fenced(node_id)) co_await fence_ended_.wait();
 }
 
 // ---- The table ----
 
-EntryCache::EntryPointer EntryCache::find_entry(const EntryName& name) const {
-  const auto position = entries_.find({name.parent->id, name.name});
-  return position == entries_.end() ? nullptr : position->second;
-}
-
-EntryCache::EntryPointer EntryCache::add_entry(const EntryName& name,
-                                               const Capabilities& capabilities) {
-  auto entry = std::make_shared<Entry>(loop_, name, capabilities);
-  entries_.emplace(std::pair(name.parent->id, name.name), entry);
-  for (const Capability& capability : capabilities)
-    covered_entries_.emplace(capability, entry.get());
+EntryCache::EntryPointer EntryCache::add_entry(const EntryName& name, const EntryTarget& target) {
+  auto entry = std::make_shared<Entry>(loop_, name, target);
+  entries_.emplace(name, entry);
+  for (const InodeId id : {target.name_id, target.inode_id}) covered_names_.emplace(id, name);
+  entry->age_position = entries_by_age_.insert(entries_by_age_.end(), entry);
   entry_gauge_.Increment();
   return entry;
 }
 
-void EntryCache::erase_entry(const EntryPointer& entry) {
-  for (const uint32_t thread_id : std::exchange(entry->unconfirmed_thread_ids, {})) {
-    unconfirmed_entries_.erase(thread_id);
+void EntryCache::erase_entry(Entry& entry) {
+  end_fence(entry);
+  entry.is_erased = true;
+  entry.pin = nullptr;
+  entry.changed.notify_all();
+  for (const InodeId id : {entry.target.name_id, entry.target.inode_id}) {
+    covered_names_.erase({id, entry.name});
   }
-  for (const Capability& capability : entry->capabilities)
-    covered_entries_.erase({capability, entry.get()});
-  entries_.erase({entry->name.parent->id, entry->name.name});
+  entries_by_age_.erase(entry.age_position);
+  entries_.erase(entry.name);
   entry_gauge_.Decrement();
 }
 
-std::vector<EntryCache::EntryPointer> EntryCache::find_covered_entries(Capability first,
-                                                                       Capability last) const {
+std::vector<EntryCache::EntryPointer> EntryCache::find_covered_entries(InodeId first_id,
+                                                                       InodeId last_id) const {
   std::vector<EntryPointer> entries;
-  for (auto next = covered_entries_.lower_bound({first, nullptr});
-       next != covered_entries_.end() && next->first <= last; ++next) {
-    entries.push_back(next->second->shared_from_this());
+  for (auto next = covered_names_.lower_bound({first_id, {}});
+       next != covered_names_.end() && next->first <= last_id; ++next) {
+    entries.push_back(entries_.at(next->second));
   }
   return entries;
 }

@@ -5,6 +5,9 @@
 namespace capfs::fuse {
 namespace {
 
+// The caller of a LOOKUP may hold a lock that the move needs. It then gets a new node.
+constexpr Duration kMoveTimeout = 50ms;
+
 Result<NodePointer> get_node(const NodeTable& nodes, NodeId node_id) {
   if (NodePointer node = nodes.find_node(node_id)) return node;
   return make_error(ErrorCode::kStaleInode, "unknown node_id={}", node_id);
@@ -15,6 +18,10 @@ Result<proto::RenameOperation::Mode> convert_rename_flags(unsigned flags) {
   if (flags == RENAME_NOREPLACE) return proto::RenameOperation::NO_REPLACE;
   if (flags == RENAME_EXCHANGE) return proto::RenameOperation::EXCHANGE;
   return make_error(ErrorCode::kInvalidArgument, "unsupported rename flags={:#x}", flags);
+}
+
+DentryLocation make_location(const Node& parent, const std::string& name) {
+  return {parent.id, {parent.inode_id, name}};
 }
 
 }  // namespace
@@ -38,74 +45,111 @@ proto::CreateOperation make_create_operation(const Request& request, const Node&
   return operation;
 }
 
-void EntryHandlers::reply_entry(Request& request, const EntryName& name,
-                                const EntryResult& result) {
-  if (request.is_answered()) return;
-  const NodePointer node = result.attributes ? look_up_node(*name.parent, result) : nullptr;
-  if (!node && request.get_header().opcode != FUSE_LOOKUP) return request.reply_status(ENOENT);
-  // Node 0 means that the name is absent.
-  fuse_entry_param entry =
-      node ? make_entry(context_.sizes, *node, *result.attributes) : fuse_entry_param{};
-  const bool is_permitted =
-      context_.connection.can_expire_entries() && (!node || node->is_shared());
-  entry.entry_timeout =
-      convert_to_seconds(context_.entries.admit_entry(request, name, result, is_permitted));
-  if (!request.reply(fuse_reply_entry, &entry) && node) forget_node(node->id, 1);
+Task<EntryCache::ChangeScope> begin_entry_change(EntryCache& entries, const Request* request,
+                                                 const Node& parent, const std::string& name) {
+  return entries.begin_change({parent.inode_id, name},
+                              [request, parent_id = parent.id](NodeId node_id) {
+                                return node_id == parent_id && !request->is_answered();
+                              });
 }
 
-NodePointer EntryHandlers::look_up_node(const Node& parent, const EntryResult& result) {
-  const bool is_directory = S_ISDIR(result.attributes->mode());
-  if (is_directory) directory_parents_.select_node(result.attributes->inode_id(), parent.id);
-  NodePointer node = context_.nodes.look_up_node(*result.attributes);
-  if (is_directory) directory_parents_.set_parent(node->id, parent.id);
-  return node;
+NodePointer EntryHandlers::reply_entry(Request& request, const Node& parent,
+                                       const std::string& name, const EntryResult& result) {
+  if (!result.attributes) request.reply_status(ENOENT);
+  if (request.is_answered()) return nullptr;
+  NodePointer node =
+      S_ISDIR(result.attributes->mode())
+          ? context_.locations.look_up_node(*result.attributes, make_location(parent, name))
+          : context_.nodes.look_up_node(*result.attributes);
+  fuse_entry_param entry = make_entry(context_.sizes, *node, *result.attributes);
+  // stat() does not return this count, because it has no timeout.
+  if (context_.unlinks.check_node(node->id)) ++entry.attr.st_nlink;
+  if (request.reply(fuse_reply_entry, &entry)) return node;
+  forget_node(node->id, 1);
+  return nullptr;
+}
+
+Task<Result<EntryResult>> EntryHandlers::resolve_name(NodePointer parent, std::string name) {
+  Result<EntryResult> result = co_await context_.client.look_up(parent->inode_id, name);
+  if (!result || !result->attributes || !S_ISDIR(result->attributes->mode())) co_return result;
+  const NodePointer node =
+      context_.locations.find_misplaced_node(result->attributes->inode_id(), parent->id);
+  if (!node) co_return result;
+  co_await context_.locations.move_dentry(node, parent, kMoveTimeout);
+  co_return co_await context_.client.look_up(parent->inode_id, name);
 }
 
 HandlerTask EntryHandlers::look_up(Request* request, NodePointer parent, std::string name) {
-  co_await context_.entries.wait_for_started_expiries(request->get_header().pid);
-  CAPFS_CO_ASSIGN_OR_RETURN(const EntryResult result,
-                            co_await context_.client.look_up(parent->inode_id, name));
-  reply_entry(*request, {std::move(parent), std::move(name)}, result);
+  CAPFS_CO_ASSIGN_OR_RETURN(const EntryResult result, co_await resolve_name(parent, name));
+  parent->last_absent_name = result.attributes ? "" : name;
+  const NodePointer node = reply_entry(*request, *parent, name, result);
+  if (node && node->is_shared() && result.is_cacheable) {
+    context_.entries.observe_lookup({parent->inode_id, std::move(name)},
+                                    {.parent_node_id = parent->id,
+                                     .node_id = node->id,
+                                     .name_id = result.name_id,
+                                     .inode_id = node->inode_id,
+                                     .is_directory = S_ISDIR(node->permissions.mode)});
+  }
   co_return {};
 }
 
 HandlerTask EntryHandlers::create_inode(Request* request, NodePointer parent, std::string name,
                                         mode_t mode, dev_t device, std::string symlink_target) {
-  const auto change = context_.entries.begin_change(*request, {{parent, name}});
-  if (!change) co_return {};
+  const auto change = co_await begin_entry_change(context_.entries, request, *parent, name);
   proto::CreateOperation operation = make_create_operation(*request, *parent, name, mode);
   operation.set_device(device);
   operation.set_symlink_target(std::move(symlink_target));
   CAPFS_CO_ASSIGN_OR_RETURN(const EntryResult result,
                             co_await context_.client.create(std::move(operation)));
-  reply_entry(*request, {std::move(parent), std::move(name)}, result);
+  reply_entry(*request, *parent, name, result);
   co_return {};
 }
 
 HandlerTask EntryHandlers::link_inode(Request* request, NodePointer parent, std::string name,
                                       NodeId source_id) {
   CAPFS_CO_ASSIGN_OR_RETURN(const NodePointer source, get_node(context_.nodes, source_id));
-  const auto change = context_.entries.begin_change(*request, {{parent, name}});
-  if (!change) co_return {};
+  const auto change = co_await begin_entry_change(context_.entries, request, *parent, name);
   proto::LinkOperation operation;
   operation.set_parent_id(parent->inode_id);
   operation.set_name(name);
   operation.set_inode_id(source->inode_id);
   CAPFS_CO_ASSIGN_OR_RETURN(const EntryResult result,
                             co_await context_.client.link(std::move(operation)));
-  reply_entry(*request, {std::move(parent), std::move(name)}, result);
+  reply_entry(*request, *parent, name, result);
+  co_return {};
+}
+
+HandlerTask EntryHandlers::run_unlink(NodePointer parent, std::string name, HandlerTask change) {
+  // The kernel has just resolved the name, so this is usually cached.
+  CAPFS_CO_ASSIGN_OR_RETURN(const EntryResult result,
+                            co_await context_.client.look_up(parent->inode_id, std::move(name)));
+  if (!result.attributes || S_ISDIR(result.attributes->mode())) co_return co_await change;
+  const std::vector<NodePointer> nodes =
+      context_.nodes.get_inode_nodes(result.attributes->inode_id());
+  if (nodes.empty() || nodes.back()->lookup_count == 0) co_return co_await change;
+  Node& node = *nodes.back();
+  const auto unlink = context_.unlinks.begin_unlink(node.id, parent->id);
+  CAPFS_CO_RETURN_IF_ERROR(co_await change);
+  // The kernel may have discarded every reply with the other links. A new one revokes kName.
+  if (result.attributes->link_count() > 1 ||
+      !context_.client.get_cached_size(node.inode_id, kName)) {
+    const Semaphore::Permit permit = co_await context_.sizes.lock_size(node);
+    co_await context_.kernel.raise_link_count(node.id, 2);
+  }
   co_return {};
 }
 
 HandlerTask EntryHandlers::remove_entry(Request* request, NodePointer parent, std::string name,
                                         bool is_directory) {
-  const auto change = context_.entries.begin_change(*request, {{parent, name}});
-  if (!change) co_return {};
+  const auto change = co_await begin_entry_change(context_.entries, request, *parent, name);
   proto::RemoveOperation operation;
   operation.set_parent_id(parent->inode_id);
-  operation.set_name(std::move(name));
+  operation.set_name(name);
   operation.set_is_directory(is_directory);
-  co_return co_await context_.client.remove(std::move(operation));
+  HandlerTask removal = context_.client.remove(std::move(operation));
+  if (!is_directory) removal = run_unlink(parent, name, std::move(removal));
+  co_return co_await removal;
 }
 
 HandlerTask EntryHandlers::rename_entry(Request* request, NodePointer parent, std::string name,
@@ -113,34 +157,68 @@ HandlerTask EntryHandlers::rename_entry(Request* request, NodePointer parent, st
                                         unsigned flags) {
   CAPFS_CO_ASSIGN_OR_RETURN(const auto mode, convert_rename_flags(flags));
   CAPFS_CO_ASSIGN_OR_RETURN(const NodePointer new_parent, get_node(context_.nodes, new_parent_id));
-  const auto change =
-      context_.entries.begin_change(*request, {{parent, name}, {new_parent, new_name}});
-  if (!change) co_return {};
+  const auto source_change = co_await begin_entry_change(context_.entries, request, *parent, name);
+  const auto destination_change =
+      co_await begin_entry_change(context_.entries, request, *new_parent, new_name);
+  for (const NodeId node_id : {parent->id, new_parent_id}) context_.entries.record_rename(node_id);
+  const DentryLocation source = make_location(*parent, name);
+  const DentryLocation destination = make_location(*new_parent, new_name);
+  CAPFS_CO_ASSIGN_OR_RETURN(const NodePointer moved, co_await find_renamed_directory(source));
+  NodePointer exchanged;
+  if (mode == proto::RenameOperation::EXCHANGE) {
+    CAPFS_CO_ASSIGN_OR_RETURN(exchanged, co_await find_renamed_directory(destination));
+  }
+
   proto::RenameOperation operation;
   operation.set_source_parent_id(parent->inode_id);
   operation.set_source_name(std::move(name));
   operation.set_destination_parent_id(new_parent->inode_id);
-  operation.set_destination_name(std::move(new_name));
+  operation.set_destination_name(new_name);
   operation.set_mode(mode);
-  if (parent->id == new_parent_id) co_return co_await context_.client.rename(std::move(operation));
-
-  // The kernel has just looked both names up, so these are usually cached.
-  CAPFS_CO_ASSIGN_OR_RETURN(
-      const EntryResult source,
-      co_await context_.client.look_up(parent->inode_id, operation.source_name()));
-  EntryResult exchanged;
-  if (mode == proto::RenameOperation::EXCHANGE) {
-    CAPFS_CO_ASSIGN_OR_RETURN(exchanged, co_await context_.client.look_up(
-                                             new_parent->inode_id, operation.destination_name()));
+  HandlerTask change = context_.client.rename(std::move(operation));
+  // The kernel has looked the destination up. Repeating that for an absent name may need a server.
+  if (mode == proto::RenameOperation::REPLACE && new_parent->last_absent_name != new_name) {
+    change = run_unlink(new_parent, new_name, std::move(change));
   }
-  CAPFS_CO_RETURN_IF_ERROR(co_await context_.client.rename(std::move(operation)));
-  if (source.attributes) {
-    directory_parents_.move_node(source.attributes->inode_id(), parent->id, new_parent_id);
-  }
-  if (exchanged.attributes) {
-    directory_parents_.move_node(exchanged.attributes->inode_id(), new_parent_id, parent->id);
-  }
+  CAPFS_CO_RETURN_IF_ERROR(co_await change);
+  if (!request->reply(fuse_reply_err, 0)) co_return {};
+  if (moved) context_.locations.record_rename(*moved, destination);
+  if (exchanged) context_.locations.record_rename(*exchanged, source);
   co_return {};
+}
+
+Task<Result<NodePointer>> EntryHandlers::find_renamed_directory(DentryLocation location) {
+  const std::vector<NodePointer> nodes = context_.locations.list_nodes_at(location);
+  if (nodes.empty()) co_return nullptr;
+  CAPFS_CO_ASSIGN_OR_RETURN(
+      const EntryResult result,
+      co_await context_.client.look_up(location.entry.directory_id, location.entry.name));
+  if (nodes.size() == 1 && result.attributes &&
+      result.attributes->inode_id() == nodes.front()->inode_id) {
+    co_return nodes.front();
+  }
+  // The name has been replaced, maybe after the kernel's lookup.
+  for (const NodePointer& node : nodes) context_.locations.mark_uncertain(node->id);
+  co_return nullptr;
+}
+
+void EntryHandlers::report_removed_inode(Request& request) {
+  switch (request.get_header().opcode) {
+    case FUSE_LOOKUP:
+    case FUSE_CREATE:
+    case FUSE_MKNOD:
+    case FUSE_MKDIR:
+    case FUSE_SYMLINK:
+    case FUSE_LINK:
+    case FUSE_UNLINK:
+    case FUSE_RMDIR:
+    case FUSE_RENAME:
+    case FUSE_RENAME2:
+    case FUSE_READDIR:
+      return request.reply_status(ENOENT);
+    default:
+      return context_.nodes.request_retry(request);
+  }
 }
 
 void EntryHandlers::forget_node(NodeId node_id, uint64_t lookup_count) {
@@ -149,8 +227,9 @@ void EntryHandlers::forget_node(NodeId node_id, uint64_t lookup_count) {
   context_.nodes.forget_node(*node, lookup_count);
   if (node->lookup_count > 0) return;
   context_.pages.forget_node(*node);
-  context_.entries.forget_directory(*node);
-  directory_parents_.forget_node(node_id);
+  context_.entries.forget_directory(node_id);
+  context_.unlinks.forget_node(node_id);
+  context_.locations.forget_node(node_id);
 }
 
 }  // namespace capfs::fuse

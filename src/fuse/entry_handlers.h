@@ -2,7 +2,6 @@
 
 #include <string>
 
-#include "fuse/directory_parents.h"
 #include "fuse/mount_context.h"
 
 namespace capfs::fuse {
@@ -14,6 +13,10 @@ fuse_entry_param make_entry(SizeSynchronizer& sizes, Node& node,
 
 proto::CreateOperation make_create_operation(const Request& request, const Node& parent,
                                              std::string name, mode_t mode);
+
+// EntryCache::begin_change() for `request`, which must outlive the scope.
+Task<EntryCache::ChangeScope> begin_entry_change(EntryCache& entries, const Request* request,
+                                                 const Node& parent, const std::string& name);
 
 // The requests that resolve or change names.
 class EntryHandlers {
@@ -28,14 +31,24 @@ class EntryHandlers {
                            bool is_directory);
   HandlerTask rename_entry(Request* request, NodePointer parent, std::string name,
                            NodeId new_parent_id, std::string new_name, unsigned flags);
+  // Answers a request that has failed with kStaleInode. One about names gets ENOENT, as on a local
+  // file system. For any other, the kernel repeats the path walk.
+  void report_removed_inode(Request& request);
   void forget_node(NodeId node_id, uint64_t lookup_count);
 
  private:
-  void reply_entry(Request& request, const EntryName& name, const EntryResult& result);
-  NodePointer look_up_node(const Node& parent, const EntryResult& result);
+  // Returns the node that the kernel has received, or null.
+  NodePointer reply_entry(Request& request, const Node& parent, const std::string& name,
+                          const EntryResult& result);
+  // Runs `change`, which removes or replaces `name`, and keeps the kernel's link count of a file
+  // with other names above 0.
+  HandlerTask run_unlink(NodePointer parent, std::string name, HandlerTask change);
+  // Also moves the dentry of a directory that the kernel has under another parent.
+  Task<Result<EntryResult>> resolve_name(NodePointer parent, std::string name);
+  // Returns the directory node that a rename of the name moves, if there is one and it is known.
+  Task<Result<NodePointer>> find_renamed_directory(DentryLocation location);
 
   const MountContext context_;
-  DirectoryParents directory_parents_{context_.nodes};
 };
 
 }  // namespace capfs::fuse

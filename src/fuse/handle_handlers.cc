@@ -106,8 +106,7 @@ bool HandleHandlers::is_writable(FileHandle handle) const {
 
 HandlerTask HandleHandlers::create_file(Request* request, NodePointer parent, std::string name,
                                         mode_t mode, int flags) {
-  const auto change = context_.entries.begin_change(*request, {{parent, name}});
-  if (!change) co_return {};
+  const auto change = co_await begin_entry_change(context_.entries, request, *parent, name);
   const Result<OpenResult> result = co_await create_and_open(
       request, make_create_operation(*request, *parent, std::move(name), mode), flags);
   if (has_error(result, ErrorCode::kAlreadyExists) && (flags & O_EXCL) == 0) {

@@ -3,7 +3,10 @@
 #include "client/client.h"
 #include "fuse/cache_invalidator.h"
 #include "fuse/connection.h"
+#include "fuse/directory_follower.h"
 #include "fuse/node_table.h"
+#include "fuse/pending_unlinks.h"
+#include "fuse/system_dentry_kernel.h"
 #include "fuse/system_node_kernel.h"
 
 namespace capfs::fuse {
@@ -20,8 +23,11 @@ struct MountContext {
   SystemNodeKernel& kernel;
   PageCache& pages;
   SizeSynchronizer& sizes;
+  SystemDentryKernel& dentries;
   EntryCache& entries;
-  EntryExpirer& expirer;
+  PendingUnlinks& unlinks;
+  DirectoryLocations& locations;
+  DirectoryFollower& follower;
   Metrics& metrics;
   bool should_wait_on_close;
   Duration settle_duration;

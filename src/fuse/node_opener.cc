@@ -2,27 +2,7 @@
 
 #include <fcntl.h>
 
-#include <array>
-#include <cstring>
-
 namespace capfs::fuse {
-namespace {
-
-// FILEID_INO64_GEN: the high and the low word of the node id, then the generation.
-constexpr int kFileHandleType = 0x81;
-
-FileDescriptor open_by_node_id(int mount_descriptor, NodeId node_id, int flags) {
-  const std::array<uint32_t, 3> words{static_cast<uint32_t>(node_id >> 32),
-                                      static_cast<uint32_t>(node_id), 0};
-  alignas(file_handle) std::array<char, sizeof(file_handle) + sizeof(words)> storage{};
-  auto* handle = reinterpret_cast<file_handle*>(storage.data());
-  handle->handle_bytes = sizeof(words);
-  handle->handle_type = kFileHandleType;
-  std::memcpy(storage.data() + sizeof(file_handle), words.data(), sizeof(words));
-  return FileDescriptor(open_by_handle_at(mount_descriptor, handle, flags | O_CLOEXEC));
-}
-
-}  // namespace
 
 NodeOpener::ThreadScope::ThreadScope(NodeOpener& opener, NodeId node_id, uint32_t hooked_opcode,
                                      RequestHook hook)
@@ -37,6 +17,11 @@ NodeOpener::ThreadScope::~ThreadScope() {
 }
 
 Result<FileDescriptor> NodeOpener::ThreadScope::open_node(int flags) const {
+  if (!opener_.clone_.is_open()) return open_through_mount_point(flags);
+  return check_descriptor(opener_.clone_.open_node(node_id_, flags));
+}
+
+Result<FileDescriptor> NodeOpener::ThreadScope::open_through_mount_point(int flags) const {
   // A descriptor that stayed open would make the mount busy.
   const FileDescriptor root(open(opener_.mount_point_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (const MutexLock lock(opener_.mutex_);
@@ -51,6 +36,10 @@ Result<FileDescriptor> NodeOpener::ThreadScope::open_node(int flags) const {
         node_id_ == FUSE_ROOT_ID ? "." : fmt::format(".capfs-node-{}", node_id_);
     file = FileDescriptor(openat(root.get(), name.c_str(), flags | O_CLOEXEC));
   }
+  return check_descriptor(std::move(file));
+}
+
+Result<FileDescriptor> NodeOpener::ThreadScope::check_descriptor(FileDescriptor file) const {
   if (file.is_open()) return file;
   const int error_number = errno;
   return make_system_error(error_number, fmt::format("cannot open node_id={}", node_id_));

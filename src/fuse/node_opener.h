@@ -5,13 +5,11 @@
 
 #include "base/file_descriptor.h"
 #include "base/mutex.h"
+#include "fuse/mount_clone.h"
 #include "fuse/node_table.h"
 #include "fuse/request.h"
 
 namespace capfs::fuse {
-
-// The handle of a descriptor that the daemon has opened on its own mount.
-inline constexpr uint64_t kInternalHandle = 0;
 
 // Lets a thread of the daemon use one node of its own mount. The requests that this causes are
 // answered at once, without a capability, and their attributes never reach the kernel's cache.
@@ -35,13 +33,17 @@ class NodeOpener {
     Result<FileDescriptor> open_node(int flags) const;
 
    private:
+    Result<FileDescriptor> open_through_mount_point(int flags) const;
+    Result<FileDescriptor> check_descriptor(FileDescriptor file) const;
+
     NodeOpener& opener_;
     const NodeId node_id_;
     const uint32_t thread_id_;
   };
 
-  NodeOpener(int device, std::filesystem::path mount_point, NodeTable& nodes)
-      : device_(device), mount_point_(std::move(mount_point)), nodes_(nodes) {}
+  NodeOpener(int device, std::filesystem::path mount_point, const MountClone& clone,
+             NodeTable& nodes)
+      : device_(device), mount_point_(std::move(mount_point)), clone_(clone), nodes_(nodes) {}
 
   // Answers `request` and returns true if it is from a ThreadScope. Call it on the event loop.
   bool answer_own_request(Request& request, const Node& node);
@@ -60,6 +62,7 @@ class NodeOpener {
 
   const int device_;
   const std::filesystem::path mount_point_;
+  const MountClone& clone_;
   NodeTable& nodes_;
   Mutex mutex_;
   std::unordered_map<uint32_t, Target> targets_ ABSL_GUARDED_BY(mutex_);  // By thread id.

@@ -30,9 +30,6 @@ struct NodeGroup {
   Node* shared_node = nullptr;
   // The kernel caches no attributes of the inode while this is not 0.
   uint32_t running_setattr_count = 0;
-  // The kernel retains no new entry of a directory while this is not 0, or before that time.
-  uint32_t running_entry_change_count = 0;
-  TimePoint entry_caching_start_time;
 };
 
 // One kernel inode.
@@ -57,8 +54,8 @@ struct Node : std::enable_shared_from_this<Node> {
   bool has_unconfirmed_permissions = false;
   // The unanswered writes, allocations and SETATTR requests. Their caller holds the inode lock.
   uint32_t running_change_count = 0;
-  // The requests other than GETATTR, any of which may hold the kernel's lock of a directory.
-  uint32_t running_request_count = 0;
+  // For a directory: the name in its last LOOKUP, if that was absent.
+  std::string last_absent_name;
 
   bool has_cached_attributes = false;
   // Requests whose reply the kernel may cache.

@@ -1,6 +1,5 @@
 #include "fuse/request_router.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/xattr.h>
@@ -40,9 +39,9 @@ Task<> RequestRouter::run_handler(Request request, Interruption interruption,
                                   Parameters... arguments) {
   request_counter_.Increment();
   context_.invalidator.report_page_loss();
-  context_.entries.observe_request(request.get_header());
   const NodePointer node = context_.nodes.find_node(request.get_header().nodeid);
   if (!node) co_return request.reply_status(ESTALE);
+  if (context_.dentries.answer_own_request(request, *node, context_.sizes)) co_return;
   if (opener_.answer_own_request(request, *node)) co_return;
   if (request.get_header().opcode == FUSE_LOOKUP) {
     const Result<void> enabling = co_await context_.kernel.enable_read_gate();
@@ -50,12 +49,9 @@ Task<> RequestRouter::run_handler(Request request, Interruption interruption,
   }
   observe_caller(context_.sizes, *node, request.get_header());
   const InterruptMonitor::Registration registration(interrupt_monitor_, request, interruption);
-  const uint32_t lock_count = request.get_header().opcode == FUSE_GETATTR ? 0 : 1;
-  node->running_request_count += lock_count;
-  const absl::Cleanup cleanup = [&] { node->running_request_count -= lock_count; };
   const Result<void> result =
       co_await (std::get<Handlers*>(handlers_)->*handler)(&request, node, std::move(arguments)...);
-  if (has_error(result, ErrorCode::kStaleInode)) context_.nodes.request_retry(request);
+  if (has_error(result, ErrorCode::kStaleInode)) entries_.report_removed_inode(request);
   if (!result) request.reply_error(result.error());
   request.reply_status(0);
 }

@@ -83,6 +83,8 @@ class SizeSynchronizer {
                                     std::optional<uint64_t> truncated_size,
                                     std::function<bool(uint64_t size)> send_reply);
 
+  // With this and the inode lock, i_size is constant.
+  Task<Semaphore::Permit> lock_size(Node& node) { return acquire_lock(node.size_state.size_lock); }
   // Also ends the answered call. The lock is released with the last copy of the promise.
   Promise<InodeLock> lock_inode(const NodePointer& node);
   // See KernelCache::prepare_revoke().

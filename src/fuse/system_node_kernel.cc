@@ -21,10 +21,10 @@ int get_status(int descriptor, int sync_flag, struct statx& status) {
 }
 
 // A stat() that has found the cached attributes valid may copy them after this reply.
-struct stat make_status(const struct statx& cached, const KernelAttributes& attributes) {
+struct stat make_status(const struct statx& cached) {
   struct stat status{};
-  apply_permissions(attributes.permissions, status);
-  status.st_size = static_cast<off_t>(attributes.size);
+  apply_permissions({cached.stx_mode, cached.stx_uid, cached.stx_gid}, status);
+  status.st_size = static_cast<off_t>(cached.stx_size);
   status.st_ino = cached.stx_ino;
   status.st_nlink = cached.stx_nlink;
   status.st_blksize = cached.stx_blksize;
@@ -191,8 +191,8 @@ Task<> SystemNodeKernel::raise_size(NodeId node_id, uint64_t size) {
   }
 }
 
-Task<> SystemNodeKernel::install_attributes(NodeId node_id, KernelAttributes attributes,
-                                            Callback on_return) {
+Promise<Result<uint64_t>> SystemNodeKernel::start_installation(
+    NodeId node_id, std::function<void(struct stat&)> change_status, Callback on_return) {
   const auto cached = std::make_shared<CachedStatus>();
   const auto fetch_attributes = [cached](int descriptor) {
     struct statx fetched{};
@@ -200,13 +200,35 @@ Task<> SystemNodeKernel::install_attributes(NodeId node_id, KernelAttributes att
                ? get_status(descriptor, AT_STATX_FORCE_SYNC, fetched)
                : -1;
   };
-  const auto reply_attributes = [cached, attributes](Request& request) {
-    const struct stat status = make_status(cached->copy_status(), attributes);
+  const auto reply_attributes = [cached,
+                                 change_status = std::move(change_status)](Request& request) {
+    struct stat status = make_status(cached->copy_status());
+    change_status(status);
     request.reply(fuse_reply_attr, &status, 0.0);
   };
-  const auto completion = submit_call(
-      *long_call_pool_,
-      {node_id, O_PATH, fetch_attributes, FUSE_GETATTR, reply_attributes, std::move(on_return)});
+  return submit_call(*long_call_pool_, {node_id, O_PATH, fetch_attributes, FUSE_GETATTR,
+                                        reply_attributes, std::move(on_return)});
+}
+
+Task<> SystemNodeKernel::raise_link_count(NodeId node_id, uint32_t min_count) {
+  const auto read_link_count = [](int descriptor) -> int64_t {
+    struct statx status{};
+    return get_status(descriptor, AT_STATX_DONT_SYNC, status) == 0 ? int64_t{status.stx_nlink} : -1;
+  };
+  const auto set_link_count = [min_count](struct stat& status) { status.st_nlink = min_count; };
+  while ((co_await run_short_call(node_id, O_PATH, read_link_count)).value_or(min_count) <
+         min_count) {
+    std::ignore = co_await start_installation(node_id, set_link_count, nullptr).wait();
+  }
+}
+
+Task<> SystemNodeKernel::install_attributes(NodeId node_id, KernelAttributes attributes,
+                                            Callback on_return) {
+  const auto apply_attributes = [attributes](struct stat& status) {
+    apply_permissions(attributes.permissions, status);
+    status.st_size = static_cast<off_t>(attributes.size);
+  };
+  const auto completion = start_installation(node_id, apply_attributes, std::move(on_return));
   while (!co_await completion.wait_for(kPollInterval)) {
     if ((co_await get_attributes(node_id)).value_or(attributes) == attributes) break;
   }

@@ -36,6 +36,8 @@ class SystemNodeKernel final : public NodeKernel {
   // Call for each LOOKUP, which precedes any open(). Only the first calls wait; see
   // ReadGate::enable_events().
   Task<Result<void>> enable_read_gate();
+  // Resumes when the inode has at least `min_count` links. Nothing may change i_size meanwhile.
+  Task<> raise_link_count(NodeId node_id, uint32_t min_count);
 
   // Blocks until the threads have left the kernel. Call it after the loop has stopped, while
   // requests are still answered.
@@ -57,6 +59,10 @@ class SystemNodeKernel final : public NodeKernel {
   template <typename Work>
   Promise<std::invoke_result_t<Work&>> submit_work(ThreadPool& pool, Work work);
   Promise<Result<uint64_t>> submit_call(ThreadPool& pool, NodeCall call);
+  // Has the kernel fetch its own cached attributes, as changed by `change_status`.
+  Promise<Result<uint64_t>> start_installation(NodeId node_id,
+                                               std::function<void(struct stat&)> change_status,
+                                               Callback on_return);
   // Runs a call that waits for no application, and repeats it after a transient failure.
   Task<Result<uint64_t>> run_short_call(NodeId node_id, int open_flags, NodeAction action);
 

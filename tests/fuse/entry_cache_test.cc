@@ -18,6 +18,7 @@ int get_lookup_errno(const std::string& path) { return get_errno(access(path.c_s
 class EntryCacheTest : public MountTest {
  public:
   void SetUp() override {
+    if (geteuid() != 0) GTEST_SKIP() << "only a mount by root caches entries";
     MountTest::SetUp();
     std::filesystem::create_directory(get_path(1, "directory"));
   }
@@ -29,15 +30,19 @@ class EntryCacheTest : public MountTest {
     return cluster.get_client_metric(client_index, name);
   }
 
-  // Looks `name` up until the kernel answers without the daemon.
+  // Looks `name` up until the kernel answers without the daemon or, if it is absent, the daemon
+  // without a server.
   void cache_entry(const std::string& name, size_t client_index = 0) const {
     constexpr int kLookupCount = 100;
+    const char* metric_name = get_lookup_errno(get_entry_path(client_index, name)) == 0
+                                  ? "capfs_fuse_requests_total"
+                                  : "capfs_client_metadata_requests_total";
     ASSERT_TRUE(wait_until([&] {
-      const double request_count = get_metric("capfs_fuse_requests_total", client_index);
+      const double request_count = get_metric(metric_name, client_index);
       for (int index = 0; index < kLookupCount; ++index) {
         get_lookup_errno(get_entry_path(client_index, name));
       }
-      return get_metric("capfs_fuse_requests_total", client_index) - request_count < kLookupCount;
+      return get_metric(metric_name, client_index) - request_count < kLookupCount;
     }));
   }
 
@@ -78,7 +83,7 @@ TEST_F(EntryCacheTest, LocallyRenamedEntryFollowsRemoteRemoval) {
   EXPECT_EQ(get_lookup_errno(get_entry_path(0, "source")), ENOENT);
 }
 
-// bind() does not repeat its path walk after ESTALE.
+// bind() would not repeat its path walk after ESTALE.
 TEST_F(EntryCacheTest, SocketIsBoundToCachedAbsentName) {
   cache_entry("socket");
   const FileDescriptor directory = open_file(get_path(0, "directory"), O_PATH);
@@ -119,11 +124,8 @@ TEST_F(EntryCacheTest, ConcurrentRenamesAcrossShardsExpireAbsentNames) {
     });
   }
   for (int index = 0; index < kSourceCount; ++index) {
-    const int error_number = renames[index].get();
-    // A stalled machine can make the expiry miss the retry.
-    ASSERT_THAT(error_number, testing::AnyOf(0, ESTALE));
-    EXPECT_EQ(get_lookup_errno(get_entry_path(0, std::to_string(index))),
-              error_number == 0 ? 0 : ENOENT);
+    EXPECT_EQ(renames[index].get(), 0);
+    EXPECT_EQ(get_lookup_errno(get_entry_path(0, std::to_string(index))), 0);
   }
   write_file(get_entry_path(1, "absent"), "content");
   EXPECT_EQ(read_file(get_entry_path(0, "absent")), "content");
@@ -167,8 +169,8 @@ TEST_F(LongLeaseEntryTest, NameIsNotServedDuringItsLocalChange) {
   }
 }
 
-// Each removal holds the lock that the other removal's revoke needs. The creations wait for that
-// lock, and then ask for the attributes of the fenced directory.
+// Each removal holds its directory's lock while it waits for the other mount's expiry of an entry
+// in that directory. The creations wait for that lock.
 TEST_F(LongLeaseEntryTest, RevokesCompleteWhileLocalChangesHoldTheDirectoryLock) {
   for (const char* name : {"0", "1"}) ASSERT_EQ(mkfifo(get_entry_path(1, name).c_str(), 0644), 0);
   for (const size_t client_index : {0, 1}) {
@@ -191,13 +193,13 @@ TEST_F(LongLeaseEntryTest, RevokesCompleteWhileLocalChangesHoldTheDirectoryLock)
   EXPECT_EQ(get_lookup_errno(get_entry_path(1, "0")), ENOENT);
   for (size_t index = 1; index < changes.size(); ++index) EXPECT_EQ(changes[index].get(), 0);
   EXPECT_EQ(get_lookup_errno(get_entry_path(0, "1")), ENOENT);
-  EXPECT_GT(get_metric("capfs_fuse_directory_fences_total", 0) +
-                get_metric("capfs_fuse_directory_fences_total", 1),
-            0);
+  for (const size_t client_index : {0, 1}) {
+    EXPECT_GE(get_metric("capfs_fuse_expired_entries_total", client_index), 2);
+  }
 }
 
 // The removal on mount 0 waits for the paused mount 1, and holds the lock all that time.
-TEST_F(LongLeaseEntryTest, FencedDirectoryServesNoRevokedName) {
+TEST_F(LongLeaseEntryTest, LockedDirectoryServesNoRevokedName) {
   const std::filesystem::path third_mount = cluster.get_temporary_directory() / "third";
   Result<Process> third_daemon = spawn_mount(third_mount);
   ASSERT_OK(third_daemon);
@@ -223,38 +225,33 @@ TEST_F(LongLeaseEntryTest, FencedDirectoryServesNoRevokedName) {
 }
 
 // A lookup that revalidates an entry holds no lock, so its caller can process the reply after the
-// expiry. An open for writing revalidates each component of its path.
+// expiry.
 TEST_F(EntryCacheTest, LateLookupReplyNeverRevivesExpiredEntry) {
-  // A directory that has just changed gets no entries, so each round has its own.
-  constexpr int kRoundCount = 100;
-  const auto get_round_path = [&](size_t client_index, int round, const char* name) {
-    return get_entry_path(client_index, fmt::format("{}/{}", round, name));
-  };
-  for (int round = 0; round < kRoundCount; ++round) {
-    std::filesystem::create_directories(get_round_path(1, round, "old"));
-    std::filesystem::create_symlink("../../../file", get_round_path(1, round, "old/link"));
-  }
-  write_file(get_path(1), "");
-  cache_entry(fmt::format("{}/absent", kRoundCount - 1));
-  std::atomic<int> opened_round = -1;
+  std::filesystem::create_directory(get_entry_path(1, "old"));
   StressThreads threads;
-  threads.add_starved_thread([&] {
-    if (opened_round < 0) return std::this_thread::sleep_for(100us);
-    open_file(get_round_path(0, opened_round, "old/link"), O_WRONLY);
-    opened_round = -1;
-  });
-  int round = 0;
+  threads.add_starved_thread(
+      [&] { ASSERT_THAT(get_lookup_errno(get_entry_path(0, "old")), testing::AnyOf(0, ENOENT)); });
   threads.run_steps([&] {
-    if (round == kRoundCount) return std::this_thread::sleep_for(10ms);
-    ASSERT_EQ(get_lookup_errno(get_round_path(0, round, "old/link")), 0);
-    opened_round = round;
+    for (uint64_t index = generate_random(10); index > 0; --index) {
+      ASSERT_EQ(get_lookup_errno(get_entry_path(0, "old")), 0);
+    }
+    threads.run_during_starvation(
+        [&] { std::filesystem::rename(get_entry_path(1, "old"), get_entry_path(1, "new")); });
     std::this_thread::sleep_for(1us * generate_random(3000));
-    threads.run_during_starvation([&] {
-      std::filesystem::rename(get_round_path(1, round, "old"), get_round_path(1, round, "new"));
-    });
-    while (opened_round >= 0) std::this_thread::sleep_for(100us);
-    ASSERT_EQ(get_lookup_errno(get_round_path(0, round++, "old")), ENOENT);
+    ASSERT_EQ(get_lookup_errno(get_entry_path(0, "old")), ENOENT);
+    std::filesystem::rename(get_entry_path(1, "new"), get_entry_path(1, "old"));
   });
+}
+
+TEST_F(EntryCacheTest, UnmountSucceedsWithCachedEntriesAndEndsTheDaemon) {
+  const std::filesystem::path mount_point = cluster.get_temporary_directory() / "third";
+  Result<Process> daemon = spawn_mount(mount_point);
+  ASSERT_OK(daemon);
+  for (int index = 0; index < 1000; ++index) {
+    ASSERT_EQ(get_lookup_errno(mount_point / "directory"), 0);
+  }
+  ASSERT_EQ(get_errno(umount(mount_point.c_str())), 0);
+  EXPECT_TRUE(daemon->wait_for_exit(60s));
 }
 
 // Each thread owns one name, changes it through either mount and looks it up through both.
@@ -262,22 +259,17 @@ TEST_F(EntryCacheTest, ConcurrentChangesInOneDirectoryAreVisibleOnBothMounts) {
   const auto toggle_name = [&](const std::string& name) {
     const std::string path = get_entry_path(generate_random(2), name);
     const bool was_present = get_lookup_errno(path) == 0;
-    const int error_number =
-        get_errno(was_present ? rmdir(path.c_str()) : mkdir(path.c_str(), 0755));
-    ASSERT_THAT(error_number, testing::AnyOf(0, ESTALE));
-    const bool is_present = error_number == 0 ? !was_present : was_present;
-    for (int index = 0; index < 6; ++index) {
-      ASSERT_THAT(get_lookup_errno(get_entry_path(index % 2, name)),
-                  testing::AnyOf(is_present ? 0 : ENOENT, ESTALE));
+    ASSERT_EQ(get_errno(was_present ? rmdir(path.c_str()) : mkdir(path.c_str(), 0755)), 0);
+    for (uint64_t index = 2 + generate_random(30); index > 0; --index) {
+      ASSERT_EQ(get_lookup_errno(get_entry_path(index % 2, name)), was_present ? ENOENT : 0);
     }
-    // Long pauses let the directory's entries be cached again.
-    if (generate_random(4) == 0) std::this_thread::sleep_for(1500ms);
   };
   StressThreads threads;
   for (int index = 0; index < 3; ++index) {
     threads.add_thread([&, index] { toggle_name(std::to_string(index)); });
   }
   threads.run_steps([&] { toggle_name("last"); });
+  EXPECT_TRUE(wait_until([&] { return get_metric("capfs_fuse_expired_entries_total") > 0; }));
 }
 
 // Mount 0 has a file system mounted below a cached directory, and a process could have it as its
@@ -353,7 +345,6 @@ TEST_F(SubmountTest, SurvivesReleaseOfItsCapabilityAfterLookupWithoutFurtherRequ
   EXPECT_EQ(lookup.get_future().get(), 0);
   release_entries();
   release.set_value();
-  EXPECT_EQ(get_metric("capfs_fuse_removed_entries_total"), 0);
 }
 
 }  // namespace

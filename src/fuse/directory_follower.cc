@@ -1,0 +1,161 @@
+#include "fuse/directory_follower.h"
+
+#include <algorithm>
+
+#include "fuse/caller_attributes.h"
+
+namespace capfs::fuse {
+namespace {
+
+constexpr Duration kRetryDelay = 1ms;
+// After this long, the path is determined again.
+constexpr Duration kMoveTimeout = 1s;
+constexpr size_t kMaxBackgroundNodeCount = 256;
+constexpr size_t kMaxBackgroundPageCount = 4;
+// A revoke precedes its change, which also waits for the other holders.
+constexpr Duration kMinBackgroundDelay = 5ms;
+constexpr Duration kMaxBackgroundDuration = 30s;
+
+}  // namespace
+
+bool DirectoryFollower::has_old_parent(const Node& node,
+                                       const proto::Attributes& attributes) const {
+  if (!S_ISDIR(attributes.mode()) || attributes.link_count() == 0 || node.id == FUSE_ROOT_ID) {
+    return false;
+  }
+  const DentryLocation* location = locations_.find_location(node.id);
+  return location == nullptr || location->entry.directory_id != attributes.parent_id();
+}
+
+Task<Result<void>> DirectoryFollower::update_parent(const Request* request, NodePointer node) {
+  if (!kernel_.can_walk()) co_return {};
+  if (!co_await is_caller_in_path_walk(&loop_, request)) {
+    observe_name_revoke(node->inode_id);
+    co_return {};
+  }
+  while (!request->is_answered() && kernel_.can_walk()) {
+    const Result<bool> result = co_await follow_node(node, SIZE_MAX);
+    // A directory that is removed, or moved out of this mount, keeps its last parent.
+    if (has_error(result, ErrorCode::kStaleInode) || has_error(result, ErrorCode::kNotFound) ||
+        has_error(result, ErrorCode::kPermissionDenied)) {
+      break;
+    }
+    CAPFS_CO_RETURN_IF_ERROR(result);
+    if (*result) break;
+    co_await sleep_for(loop_, kRetryDelay);
+  }
+  co_return {};
+}
+
+void DirectoryFollower::observe_name_revoke(InodeId inode_id) {
+  for (const NodePointer& node : nodes_.get_inode_nodes(inode_id)) {
+    if (!S_ISDIR(node->permissions.mode) || node->id == FUSE_ROOT_ID ||
+        revoke_times_.size() >= kMaxBackgroundNodeCount) {
+      return;
+    }
+    if (revoke_times_.insert_or_assign(node->id, loop_.get_time()).second) {
+      tasks_.spawn(follow_revoked_node(node));
+    }
+  }
+}
+
+Task<> DirectoryFollower::follow_revoked_node(NodePointer node) {
+  const auto get_elapsed_time = [&] { return loop_.get_time() - revoke_times_.at(node->id); };
+  while (get_elapsed_time() < kMaxBackgroundDuration) {
+    co_await sleep_for(loop_, std::max(get_elapsed_time(), kMinBackgroundDelay));
+    if (node->lookup_count == 0 || !kernel_.can_walk()) break;
+    const Result<bool> result = co_await follow_node(node, kMaxBackgroundPageCount);
+    if (!result || (*result && !node->is_shared())) break;
+    const DentryLocation* location = locations_.find_location(node->id);
+    if (!*result || location == nullptr) continue;
+    // With kName, the next change causes another revoke.
+    const auto entry = co_await client_.look_up(location->entry.directory_id, location->entry.name);
+    if (entry && entry->is_cacheable && entry->attributes &&
+        entry->attributes->inode_id() == node->inode_id) {
+      break;
+    }
+  }
+  revoke_times_.erase(node->id);
+}
+
+Task<Result<bool>> DirectoryFollower::follow_node(NodePointer node, size_t max_page_count) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const std::vector<InodeId> path, co_await list_path(node->inode_id));
+  NodePointer parent = nodes_.find_node(FUSE_ROOT_ID);
+  DentryPin parent_pin;
+  for (const InodeId directory_id : path) {
+    NodePointer child = locations_.find_node(directory_id, parent->id);
+    NodePointer misplaced = locations_.find_misplaced_node(directory_id, parent->id);
+    if (directory_id == node->inode_id) {
+      const DentryLocation* location = locations_.find_location(node->id);
+      misplaced = location != nullptr && location->parent_node_id == parent->id ? nullptr : node;
+    }
+    CAPFS_CO_ASSIGN_OR_RETURN(const bool has_name, co_await has_current_name(child));
+    std::string name;
+    if (!has_name) {
+      CAPFS_CO_ASSIGN_OR_RETURN(name,
+                                co_await find_name(parent->inode_id, directory_id, max_page_count));
+      if (name.empty()) co_return false;
+    }
+    if (misplaced && !co_await locations_.move_dentry(misplaced, parent, kMoveTimeout)) {
+      co_return false;
+    }
+    if (!has_name) {
+      parent_pin = co_await kernel_.start_walk({.parent_id = parent->id, .name = name}).wait();
+      child = locations_.find_node(directory_id, parent->id);
+      if (!parent_pin || !child) co_return false;
+    }
+    parent = std::move(child);
+  }
+  co_return !path.empty();
+}
+
+// Concurrent moves can make the result a path that never existed, or empty.
+Task<Result<std::vector<InodeId>>> DirectoryFollower::list_path(InodeId directory_id) {
+  const InodeId root_id = nodes_.find_node(FUSE_ROOT_ID)->inode_id;
+  std::vector<InodeId> path;
+  for (InodeId inode_id = directory_id; inode_id != root_id;) {
+    if (inode_id == kRootInodeId) {
+      co_return make_error(ErrorCode::kNotFound, "inode_id={} is outside the mount", directory_id);
+    }
+    if (std::ranges::count(path, inode_id) > 0) co_return std::vector<InodeId>();
+    auto directory = co_await client_.get_attributes(inode_id, /*needs_directory_times=*/false);
+    if (directory && directory->attributes.link_count() == 0) {
+      directory = make_error(ErrorCode::kStaleInode, "inode_id={} is removed", inode_id);
+    }
+    if (!path.empty() && has_error(directory, ErrorCode::kStaleInode)) {
+      co_return std::vector<InodeId>();
+    }
+    CAPFS_CO_RETURN_IF_ERROR(directory);
+    path.push_back(std::exchange(inode_id, directory->attributes.parent_id()));
+  }
+  std::ranges::reverse(path);
+  co_return path;
+}
+
+Task<Result<std::string>> DirectoryFollower::find_name(InodeId parent_id, InodeId directory_id,
+                                                       size_t max_page_count) {
+  std::string last_name;
+  for (size_t page_count = 0; page_count < max_page_count; ++page_count) {
+    const Result<DirectoryPage> page = co_await client_.read_directory(parent_id, last_name);
+    if (has_error(page, ErrorCode::kStaleInode)) co_return std::string();
+    CAPFS_CO_RETURN_IF_ERROR(page);
+    const auto entry =
+        std::ranges::find(page->entries, directory_id, &proto::DirectoryEntry::inode_id);
+    if (entry != page->entries.end()) co_return entry->name();
+    if (page->is_last_page || page->entries.empty()) co_return std::string();
+    last_name = page->entries.back().name();
+  }
+  co_return make_error(ErrorCode::kOverloaded, "inode_id={} has more than max_page_count={} pages",
+                       parent_id, max_page_count);
+}
+
+Task<Result<bool>> DirectoryFollower::has_current_name(NodePointer node) {
+  const DentryLocation* location = node ? locations_.find_location(node->id) : nullptr;
+  if (location == nullptr) co_return false;
+  const auto entry = co_await client_.look_up(location->entry.directory_id, location->entry.name);
+  if (has_error(entry, ErrorCode::kStaleInode)) co_return false;
+  CAPFS_CO_RETURN_IF_ERROR(entry);
+  co_return entry->attributes && entry->attributes->inode_id() == node->inode_id;
+}
+
+}  // namespace capfs::fuse

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "client/client.h"
+#include "fuse/directory_locations.h"
+
+namespace capfs::fuse {
+
+// Gives a directory's dentry the parent and the name to which another client has moved it. The
+// kernel answers ".." and getcwd() from that dentry. Owned by the event loop. See
+// journal/moved-directories.md.
+class DirectoryFollower {
+ public:
+  DirectoryFollower(EventLoop& loop, Client& client, DentryKernel& kernel, NodeTable& nodes,
+                    DirectoryLocations& locations)
+      : loop_(loop), client_(client), kernel_(kernel), nodes_(nodes), locations_(locations) {}
+
+  // `attributes` are the current ones of `node`. False unless it is a directory.
+  bool has_old_parent(const Node& node, const proto::Attributes& attributes) const;
+  // For the GETATTR of such a node. If a path walk has sent it, whose next component may be "..",
+  // this resumes when the parent is current. A path walk holds no lock at that point.
+  Task<Result<void>> update_parent(const Request* request, NodePointer node);
+
+  // Call when another client is about to change a name of the inode. getcwd() sends no request, so
+  // this follows the change in the background.
+  void observe_name_revoke(InodeId inode_id);
+
+ private:
+  // Makes one attempt, and returns false if it must be repeated. Fails if the directory has no path
+  // in this mount, or if finding that takes more than `max_page_count` pages of a listing.
+  Task<Result<bool>> follow_node(NodePointer node, size_t max_page_count);
+  // Returns the inodes from a child of the mount's root down to `directory_id`.
+  Task<Result<std::vector<InodeId>>> list_path(InodeId directory_id);
+  // Returns an empty name if `parent_id` is no longer the parent.
+  Task<Result<std::string>> find_name(InodeId parent_id, InodeId directory_id,
+                                      size_t max_page_count);
+  Task<Result<bool>> has_current_name(NodePointer node);
+  Task<> follow_revoked_node(NodePointer node);
+
+  EventLoop& loop_;
+  Client& client_;
+  DentryKernel& kernel_;
+  NodeTable& nodes_;
+  DirectoryLocations& locations_;
+  // For each node that is followed in the background: the time of its last revoke.
+  std::unordered_map<NodeId, TimePoint> revoke_times_;
+  TaskScope tasks_;
+};
+
+}  // namespace capfs::fuse

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <unordered_map>
+
+#include "fuse/entry_cache.h"
+#include "fuse/node_table.h"
+
+namespace capfs::fuse {
+
+struct DentryLocation {
+  auto operator<=>(const DentryLocation&) const = default;
+
+  NodeId parent_node_id = 0;
+  EntryName entry;
+};
+
+// Knows where the kernel has the dentry of each directory node, and moves it. Owned by the event
+// loop. See journal/moved-directories.md.
+//
+// The kernel allows a directory inode one dentry. If a lookup returns the inode under another
+// parent, the kernel moves that dentry, or fails with ESTALE while any rename of the mount is
+// running. So only the daemon's own walks do that. An application gets a node that is already under
+// the parent, or a new one.
+class DirectoryLocations {
+ public:
+  DirectoryLocations(EventLoop& loop, DentryKernel& kernel, NodeTable& nodes, EntryCache& entries,
+                     Metrics& metrics);
+
+  // Returns null if the location is not certain.
+  const DentryLocation* find_location(NodeId node_id) const;
+  // Returns the node that a lookup under `parent_node_id` may return, or null.
+  NodePointer find_node(InodeId directory_id, NodeId parent_node_id) const;
+  // Returns the node to move if the directory has nodes, but none under `parent_node_id`.
+  NodePointer find_misplaced_node(InodeId directory_id, NodeId parent_node_id) const;
+  // Returns the nodes that were last seen at `location`.
+  std::vector<NodePointer> list_nodes_at(const DentryLocation& location) const;
+
+  // As NodeTable::look_up_node(), for a reply to an application.
+  NodePointer look_up_node(const proto::Attributes& directory, const DentryLocation& location);
+  // Call when the kernel moves the dentry, after a rename through this mount.
+  void record_rename(const Node& node, const DentryLocation& destination);
+  // No application gets the node until move_dentry() has succeeded.
+  void mark_uncertain(NodeId node_id);
+  void forget_node(NodeId node_id);
+
+  // Makes one attempt to move the dentry of `node` to a temporary name in `parent`. The caller must
+  // then have the real name looked up. Returns false if the attempt fails or exceeds `timeout`,
+  // because the caller of a request may hold a lock that it needs.
+  Task<bool> move_dentry(NodePointer node, NodePointer parent, Duration timeout);
+
+ private:
+  struct Dentry {
+    DentryLocation location;
+    // Changes with each reply that may put the dentry at `location`.
+    uint64_t reply_count = 0;
+    bool is_uncertain = false;
+    // Another node has the directory's name in the same parent.
+    bool is_superseded = false;
+    bool is_moving = false;
+    uint32_t move_waiter_count = 0;
+  };
+  using DentryPointer = std::shared_ptr<Dentry>;
+
+  DentryPointer find_dentry(NodeId node_id) const;
+  void set_location(NodeId node_id, const DentryLocation& location);
+  Task<> run_move(NodePointer node, DentryPointer dentry, DentryLocation destination);
+
+  EventLoop& loop_;
+  DentryKernel& kernel_;
+  NodeTable& nodes_;
+  EntryCache& entries_;
+  Counter& move_counter_;
+  std::unordered_map<NodeId, DentryPointer> dentries_;
+  std::set<std::pair<DentryLocation, NodeId>> nodes_by_location_;
+  Condition move_ended_;
+  TaskScope tasks_;
+};
+
+}  // namespace capfs::fuse

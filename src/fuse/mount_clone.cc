@@ -1,0 +1,144 @@
+#include "fuse/mount_clone.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
+
+#include <array>
+#include <cstring>
+#include <fstream>
+#include <limits>
+
+namespace capfs::fuse {
+namespace {
+
+// FILEID_INO64_GEN: the high and the low word of the node id, then the generation.
+constexpr int kFileHandleType = 0x81;
+constexpr const char* kMountTablePath = "/proc/self/mountinfo";
+
+Result<FileDescriptor> clone_mount(const std::filesystem::path& mount_point) {
+  FileDescriptor tree(
+      open_tree(AT_FDCWD, mount_point.c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
+  if (!tree.is_open()) return make_system_error(errno, "open_tree");
+  // A mount that propagated into the clone would cover one of its entries.
+  mount_attr attributes{.propagation = MS_PRIVATE};
+  if (mount_setattr(tree.get(), "", AT_EMPTY_PATH, &attributes, sizeof(attributes)) != 0) {
+    return make_system_error(errno, "mount_setattr");
+  }
+  return tree;
+}
+
+// `device_number` is "major:minor". Also true if the mount table cannot be read.
+bool is_device_mounted(const std::string& device_number) {
+  std::ifstream table(kMountTablePath);
+  for (std::string mount_id, parent_id, number; table >> mount_id >> parent_id >> number;) {
+    if (number == device_number) return true;
+    table.ignore(std::numeric_limits<std::streamsize>::max(), '\n');
+  }
+  return !table.eof();
+}
+
+}  // namespace
+
+FileDescriptor open_by_node_id(int mount_descriptor, NodeId node_id, int flags) {
+  const std::array<uint32_t, 3> words{static_cast<uint32_t>(node_id >> 32),
+                                      static_cast<uint32_t>(node_id), 0};
+  alignas(file_handle) std::array<char, sizeof(file_handle) + sizeof(words)> storage{};
+  auto* handle = reinterpret_cast<file_handle*>(storage.data());
+  handle->handle_bytes = sizeof(words);
+  handle->handle_type = kFileHandleType;
+  std::memcpy(storage.data() + sizeof(file_handle), words.data(), sizeof(words));
+  return FileDescriptor(open_by_handle_at(mount_descriptor, handle, flags | O_CLOEXEC));
+}
+
+MountClone::MountClone(int device, const std::filesystem::path& mount_point)
+    : device_(device), close_event_(eventfd(0, EFD_CLOEXEC)), tree_(clone_mount(mount_point)) {}
+
+void MountClone::start_thread(std::function<void()> on_unmounted) {
+  thread_ = std::thread([this, on_unmounted = std::move(on_unmounted)] {
+    if (const Result<void> result = open_root(); !result) {
+      spdlog::warn(
+          "the kernel caches no directory entries, because the daemon cannot access its own mount "
+          "(this requires CAP_SYS_ADMIN and CAP_DAC_READ_SEARCH): {}",
+          result.error().format());
+    } else if (wait_for_unmount()) {
+      on_unmounted();
+      pollfd event{.fd = close_event_.get(), .events = POLLIN};
+      while (poll(&event, 1, -1) <= 0) {
+      }
+    }
+    set_root(nullptr);
+    tree_ = FileDescriptor();
+  });
+}
+
+Result<void> MountClone::open_root() {
+  if (!tree_) return tl::unexpected(tree_.error());
+  opening_thread_id_ = gettid();
+  FileDescriptor root(openat(tree_->get(), ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  opening_thread_id_ = 0;
+  if (!root.is_open()) return make_system_error(errno, "cannot open the root directory");
+  if (!open_by_node_id(root.get(), FUSE_ROOT_ID, O_PATH).is_open()) {
+    return make_system_error(errno, "open_by_handle_at");
+  }
+  set_root(std::make_shared<FileDescriptor>(std::move(root)));
+  return {};
+}
+
+bool MountClone::wait_for_unmount() const {
+  struct statx status{};
+  statx(tree_->get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &status);
+  const std::string device_number =
+      fmt::format("{}:{}", status.stx_dev_major, status.stx_dev_minor);
+  const FileDescriptor table(open(kMountTablePath, O_RDONLY | O_CLOEXEC));
+  while (is_device_mounted(device_number)) {
+    std::array<pollfd, 2> events{
+        {{.fd = close_event_.get(), .events = POLLIN}, {.fd = table.get(), .events = POLLPRI}}};
+    if (poll(events.data(), events.size(), -1) > 0 && events[0].revents != 0) return false;
+  }
+  return true;
+}
+
+void MountClone::request_close() { eventfd_write(close_event_.get(), 1); }
+
+void MountClone::stop_thread() {
+  request_close();
+  if (thread_.joinable()) thread_.join();
+}
+
+// The servers may not have answered yet, so the kernel discards these attributes.
+bool MountClone::answer_own_request(Request& request) const {
+  const fuse_in_header& header = request.get_header();
+  if (header.pid == 0 || header.pid != opening_thread_id_) return false;
+  if (header.opcode == FUSE_GETATTR) {
+    invalidate_node_attributes(device_, FUSE_ROOT_ID);
+    struct stat status{};
+    status.st_mode = S_IFDIR;
+    request.reply(fuse_reply_attr, &status, 0.0);
+  } else if (header.opcode == FUSE_OPENDIR) {
+    const fuse_file_info file{.fh = kInternalHandle};
+    request.reply(fuse_reply_open, &file);
+  }
+  return request.is_answered();
+}
+
+FileDescriptor MountClone::open_node(NodeId node_id, int flags) const {
+  const Root root = get_root();
+  return open_by_node_id(root ? root->get() : -1, node_id, flags);
+}
+
+MountClone::Root MountClone::get_root() const {
+  const MutexLock lock(mutex_);
+  return root_;
+}
+
+// The previous root is closed after the unlock, because that may wait for the event loop.
+void MountClone::set_root(Root root) {
+  const MutexLock lock(mutex_);
+  root_.swap(root);
+}
+
+}  // namespace capfs::fuse

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <thread>
+
+#include "base/file_descriptor.h"
+#include "base/mutex.h"
+#include "fuse/request.h"
+
+namespace capfs::fuse {
+
+// The handle of a descriptor that the daemon has opened on its own file system.
+inline constexpr uint64_t kInternalHandle = 0;
+
+// The daemon's access to its own file system: a private copy of the mount that is attached nowhere.
+// Its descriptors do not make the mount point busy, and work while another mount covers it. They do
+// keep the connection open after an unmount. Thread-safe.
+class MountClone {
+ public:
+  // Sends no request.
+  MountClone(int device, const std::filesystem::path& mount_point);
+  ~MountClone() { stop_thread(); }
+
+  // Opens the clone on another thread, which needs CAP_SYS_ADMIN and CAP_DAC_READ_SEARCH. That
+  // thread runs `on_unmounted` when the daemon's mount namespace has no mount of the file system
+  // left. The owner must then close the nodes' descriptors and call request_close().
+  void start_thread(std::function<void()> on_unmounted);
+  void request_close();
+  // Closes the clone. Blocks, and sends requests.
+  void stop_thread();
+
+  // Answers `request` and returns true if the opening of the clone caused it.
+  bool answer_own_request(Request& request) const;
+
+  bool is_open() const { return get_root() != nullptr; }
+  // Returns no descriptor if the clone is closed or the kernel has evicted the node. With O_PATH in
+  // `flags` it takes no inode lock. Blocks: do not call it on the event loop.
+  FileDescriptor open_node(NodeId node_id, int flags) const;
+
+ private:
+  using Root = std::shared_ptr<const FileDescriptor>;
+
+  Root get_root() const;
+  void set_root(Root root);
+  Result<void> open_root();
+  // Returns false if request_close() was called first.
+  bool wait_for_unmount() const;
+
+  const int device_;
+  const FileDescriptor close_event_;
+  // An O_PATH descriptor, which open_by_handle_at() does not accept. Owned by the thread.
+  Result<FileDescriptor> tree_;
+  std::atomic<uint32_t> opening_thread_id_ = 0;
+  mutable Mutex mutex_;
+  Root root_ ABSL_GUARDED_BY(mutex_);
+  std::thread thread_;
+};
+
+// Opens a node of the FUSE mount of `mount_descriptor`. Requires CAP_DAC_READ_SEARCH.
+FileDescriptor open_by_node_id(int mount_descriptor, NodeId node_id, int flags);
+
+}  // namespace capfs::fuse
