@@ -53,9 +53,10 @@ commits, did not repeat it. The noise hides any difference below about 10%.
 
 ## What went wrong
 
-**The queue of collection queries never drained.** They run on a snapshot in a worker, one at a time, so that a stalled disk cannot occupy the pool that log writes share.
-In 3 of 2,000 simulated seeds, a slow disk made the queue longer than the callers' timeout. Each caller then sent its query again while the old one still waited,
-and data repair never finished. A query that has waited for 1 s is now refused.
+**A wrong diagnosis.** Collection queries run on a snapshot in a worker, one at a time, so that a stalled disk cannot occupy the pool that log writes share.
+In 3 of 2,000 simulated seeds they kept timing out after the faults had ended. The guess was that retries kept the queue long, so a query that has waited for 1 s
+is now refused. Then 1 of 1,000 seeds failed in the same way. The simulator had added its delay of 3 s for each record of one query, 119 s in all,
+although the stall was over. With the delay counted once, 2,000 seeds pass. The bound on the queue stays.
 
 **A stall no longer caused a failover.** Blocking the loop had one benefit: a healthy replica took over within a second. A leader now steps down after one access has
 waited for 30 s. Until then its shard's operations wait, although another replica could serve them.

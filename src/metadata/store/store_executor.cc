@@ -9,7 +9,7 @@ namespace {
 
 // A worker returns this much of a scan at once: a few blocks of a table.
 constexpr size_t kScanPageBytes = 16 * kKiB;
-// Half the timeout of the callers. Queries that nobody awaits would keep the queue long for ever.
+// Half the timeout of the callers, so that a slow disk serves no query that has timed out.
 constexpr Duration kMaxQueryQueueDuration = 1s;
 constexpr size_t kMaxQueuedQueryCount = 1024;
 

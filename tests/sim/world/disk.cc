@@ -239,7 +239,8 @@ bool SimulatedDisk::generate_store_miss() {
 
 Result<void> SimulatedDisk::serve_store_miss(StoreAccess access) {
   constexpr std::string_view kPath = "store";
-  accumulated_delay_ += conditions_.store_miss_delay;
+  // Offloaded work runs at one instant. A sum over its accesses would outlast the end of the stall.
+  accumulated_delay_ = std::max(accumulated_delay_, conditions_.store_miss_delay);
   if (access == StoreAccess::kRead) return begin_operation(kPath, conditions_.read_error_rate);
   if (!has_space(4 * kKiB)) return make_disk_error(ENOSPC, kPath);
   return begin_operation(kPath, conditions_.write_error_rate);

@@ -15,7 +15,7 @@ struct DiskConditions {
   uint64_t capacity_bytes = 1024 * kGiB;
   // Each operation delays the completion of the offloaded work that makes it.
   DurationRange operation_delay;
-  // The probability that an access of a metadata store needs the disk, and its additional delay.
+  // The probability that an access of a metadata store needs the disk, and its minimum delay.
   double store_miss_rate = 0;
   Duration store_miss_delay{};
 };
