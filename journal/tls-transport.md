@@ -76,3 +76,29 @@ a record's bytes count for a frame only after that. It found these faults, each 
 | A key update that spans records was refused | None between capfs processes |
 
 The plaintext of a record that fails authentication stayed in the unfinished frame, which is never delivered. It is now erased as well.
+
+## A current OpenSSL instead of our record layer
+
+We would delete the record layer if a current OpenSSL came within 10%. `build/bin/tls_benchmark` gives the CPU time of both sides together, in memory. We linked the same objects with
+Debian's 3.0.19 and with conda-forge's 4.0.1. Three alternating runs, at a load average of 17 to 20 on 32 cores:
+
+| | OpenSSL 3.0 | capfs on 3.0 | OpenSSL 4.0 |
+|---|---|---|---|
+| Records, s per GiB | 0.577, 0.552, 0.559 | 0.121, 0.116, 0.121 | 0.192, 0.193, 0.192 |
+| Handshake on 1 thread, µs | 964, 860, 889 | 920, 829, 746 | 708, 564, 721 |
+| Handshake on 8 threads, µs | 3,352, 4,105, 3,818 | 1,054, 977, 1,107 | 640, 650, 773 |
+
+OpenSSL 4.0 costs 60% more per byte in this layer, so the record layer stays. The difference of 0.07 s per GiB is a much smaller part of a whole transfer, which we did not measure with it.
+Distribution decides the rest: Debian 12 has no such package, so every build would need a second package source, and every OpenSSL advisory a release of capfs.
+
+## Cheaper handshakes
+
+On 8 threads, a handshake in OpenSSL 3.0 costs four times the CPU of one on a single thread. To decode a certificate's key, it searches all key types and decoders, under shared locks.
+Handshakes now use a library context whose provider forwards to the default one, but lists three key types and one decoder. That is the middle column: a factor of 3.6 under concurrency,
+and little on one thread. The public-key operations alone take about 400 µs for both sides, by `openssl speed`.
+
+| Also tried, in a separate program on one thread | Result |
+|---|---|
+| Session tickets | The client fell from 468-724 to 198-270 µs, but the server rose from 455-700 to 586-798 µs. A reader's first contact with a peer, and a restarted client, have no ticket |
+| No verification of the chain, as the bound for a cache of verified certificates | 70 to 140 µs less on each side. Not built: it gains only where certificates repeat, and it would replace OpenSSL's checks with ours |
+| The forwarding provider with OpenSSL 4.0 | No connection at all: `error instantiating drbg`. It is now used only with 3.0, and was tested with 3.0.19 and 3.0.22 |
