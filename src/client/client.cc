@@ -35,7 +35,7 @@ struct Client::Components final : SessionListener {
         config(std::move(cluster_config)),
         options(std::move(client_options)),
         endpoint(loop, transport),
-        revocations(loop, endpoint, disk, config),
+        revocations(loop, endpoint, disk, config, Role::kWorker),
         cache(Cache::open(loop, disk, metrics,
                           {config.cluster_id, options.memory_cache_bytes, options.disk_cache_bytes,
                            options.spill_bytes})),

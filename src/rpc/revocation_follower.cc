@@ -9,7 +9,7 @@ namespace {
 
 constexpr uint32_t kCopyMagic = 0x56524643;  // "CFRV"
 constexpr uint32_t kCopyFormatVersion = 1;
-constexpr Duration kCallTimeout = kRevocationWatchDuration + 3s;
+constexpr Duration kReplyTimeout = 3s;
 constexpr Duration kRetryDelay = 1s;
 constexpr Duration kWriteRetryDelay = 10s;
 
@@ -22,13 +22,14 @@ Task<Result<Reply<proto::Revocations>>> answer_query(std::shared_ptr<const Revoc
 }  // namespace
 
 Task<> follow_revocations(EventLoop* loop, RpcEndpoint* endpoint, const ClusterConfig* config,
+                          Role own_role,
                           std::function<Result<void>(const proto::Revocations&)> accept_entries) {
   co_await yield_to_loop(*loop);
   LeaderClient root_shard(*endpoint, *config, kRootShardId);
   proto::WatchRevocationsRequest request;
   while (true) {
     const auto reply = co_await root_shard.call<proto::WatchRevocationsResponse>(
-        request, {.timeout = kCallTimeout});
+        request, {.timeout = get_revocation_watch_duration(own_role) + kReplyTimeout});
     if (reply && reply->body.revocations().entries().empty()) continue;
     if (reply && accept_entries(reply->body.revocations())) {
       request.set_incarnation(reply->body.incarnation());
@@ -40,7 +41,7 @@ Task<> follow_revocations(EventLoop* loop, RpcEndpoint* endpoint, const ClusterC
 }
 
 RevocationFollower::RevocationFollower(EventLoop& loop, RpcEndpoint& endpoint, Disk& disk,
-                                       const ClusterConfig& config)
+                                       const ClusterConfig& config, Role own_role)
     : loop_(loop), disk_(disk), path_("revocations-" + config.cluster_id) {
   const Result<std::string> content =
       read_checked_file(disk, path_, kCopyMagic, kCopyFormatVersion);
@@ -52,14 +53,16 @@ RevocationFollower::RevocationFollower(EventLoop& loop, RpcEndpoint& endpoint, D
   add_endpoint(endpoint);
   endpoint.register_call_handler<proto::GetRevocationsRequest, proto::Revocations>(
       {Role::kAdministrator}, std::bind_front(answer_query, list_));
-  tasks_.spawn(
-      follow_revocations(&loop, &endpoint, &config, [this](const proto::Revocations& revocations) {
-        if (list_->merge(revocations)) {
-          for (RpcEndpoint* target : endpoints_) enforce_revocations(list_, *target);
-          if (!std::exchange(is_writing_, true)) tasks_.spawn(write_copy());
-        }
-        return Result<void>();
-      }));
+  tasks_.spawn(follow_revocations(&loop, &endpoint, &config, own_role,
+                                  [this](const proto::Revocations& revocations) {
+                                    if (list_->merge(revocations)) {
+                                      for (RpcEndpoint* target : endpoints_)
+                                        enforce_revocations(list_, *target);
+                                      if (!std::exchange(is_writing_, true))
+                                        tasks_.spawn(write_copy());
+                                    }
+                                    return Result<void>();
+                                  }));
 }
 
 void RevocationFollower::add_endpoint(RpcEndpoint& endpoint) {

@@ -8,6 +8,7 @@ namespace capfs {
 // Never returns. Passes the root shard's revocations to `accept_entries`, and then each change.
 // Entries that it fails to accept are passed again. The pointers must outlive the task.
 Task<> follow_revocations(EventLoop* loop, RpcEndpoint* endpoint, const ClusterConfig* config,
+                          Role own_role,
                           std::function<Result<void>(const proto::Revocations&)> accept_entries);
 
 // The revocation list of a data server or a client. It follows the root shard, and keeps a copy on
@@ -16,7 +17,7 @@ class RevocationFollower {
  public:
   // Blocks while it reads the copy. The arguments must outlive the follower.
   RevocationFollower(EventLoop& loop, RpcEndpoint& endpoint, Disk& disk,
-                     const ClusterConfig& config);
+                     const ClusterConfig& config, Role own_role = Role::kServer);
 
   // Enforces the list on `endpoint` too, which must exist as long as the loop runs.
   void add_endpoint(RpcEndpoint& endpoint);

@@ -13,7 +13,11 @@ namespace capfs {
 // The minimum serial number that revokes every present and future certificate of a name.
 inline constexpr uint64_t kAllSerials = std::numeric_limits<uint64_t>::max();
 inline constexpr size_t kMaxRevocationCount = 65536;
-inline constexpr Duration kRevocationWatchDuration = 10s;
+
+// Each watch costs about five packets, and all clients send theirs to one server.
+constexpr Duration get_revocation_watch_duration(Role watcher_role) {
+  return watcher_role == Role::kWorker ? 30s : 10s;
+}
 
 // The lowest valid serial number of each certificate name. An entry only grows, so lists may be
 // merged in any order, and an outdated source undoes no revocation.

@@ -30,7 +30,7 @@ LoadStep make_cold_step(uint32_t directory_count, uint32_t file_count) {
 class IdleClientTest : public testing::TestWithParam<uint32_t> {};
 
 TEST_P(IdleClientTest, CostsEachServerOneConnectionAndTwoPacketsPerSecond) {
-  constexpr Duration kDuration = 20s;
+  constexpr Duration kDuration = 60s;
   const uint32_t shard_count = GetParam();
   SimulatedFarm farm({.client_count = 1, .shard_count = shard_count},
                      make_cold_step(shard_count, shard_count));

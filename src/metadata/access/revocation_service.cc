@@ -28,7 +28,8 @@ class RevocationService final : public ReplicatedService {
     endpoint.register_call_handler<proto::AddRevocationRequest, proto::AddRevocationResponse>(
         {Role::kAdministrator}, std::bind_front(&RevocationService::add_entry, this));
     endpoint.register_call_handler<proto::WatchRevocationsRequest, proto::WatchRevocationsResponse>(
-        kAllRoles, [this](auto, auto request) { return watch_entries(request); });
+        kAllRoles,
+        [this](auto caller, auto request) { return watch_entries(caller.peer.role, request); });
   }
 
   void apply(const CommittedCommand& command) override {
@@ -51,9 +52,9 @@ class RevocationService final : public ReplicatedService {
 
   void start_leading() override {
     if (context_.get_shard_id() == kRootShardId) return;
-    term_tasks_.spawn(
-        follow_revocations(&context_.get_loop(), &context_.get_endpoint(), &context_.get_config(),
-                           std::bind_front(&RevocationService::propose_entries, this)));
+    term_tasks_.spawn(follow_revocations(
+        &context_.get_loop(), &context_.get_endpoint(), &context_.get_config(), Role::kServer,
+        std::bind_front(&RevocationService::propose_entries, this)));
   }
 
   void stop_leading() override {
@@ -121,11 +122,12 @@ class RevocationService final : public ReplicatedService {
   }
 
   Task<Result<Reply<proto::WatchRevocationsResponse>>> watch_entries(
-      proto::WatchRevocationsRequest request) {
+      Role role, proto::WatchRevocationsRequest request) {
     CAPFS_CO_RETURN_IF_ERROR(check_leading());
     const uint64_t known_version =
         request.incarnation() == context_.get_incarnation() ? request.known_version() : 0;
-    if (known_version >= list_->get_version()) co_await changed_.wait_for(kRevocationWatchDuration);
+    if (known_version >= list_->get_version())
+      co_await changed_.wait_for(get_revocation_watch_duration(role));
     CAPFS_CO_RETURN_IF_ERROR(check_leading());
     Reply<proto::WatchRevocationsResponse> reply;
     reply.body.set_incarnation(context_.get_incarnation());
