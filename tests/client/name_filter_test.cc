@@ -132,6 +132,8 @@ TEST_F(FailedLookupTest, EveryKindOfNewEntryIsFoundWhicheverClientAddedIt) {
       ASSERT_OK(client->run(add_entry(path)));
       // For a file, this revokes kName, so that the reader consults its filter.
       std::ignore = get_writer().run(link_path(get_writer(), path, "/3/" + get_name(path)));
+      get_world().advance_time(kMaxContendedDirectoryPeriod);
+      ASSERT_OK(get_reader().run(get_reader().stat_path("/1")));
       EXPECT_TRUE(is_present(get_reader(), path)) << path;
     }
   }
