@@ -37,7 +37,8 @@ TEST_F(CacheTest, MountReadsOnlyTheIndexAndASmallHitReadsOneBlock) {
   const auto chunks = insert_new_chunks(4, kMiB);
   restart();
   EXPECT_EQ(disk.get_statistics().read_bytes, 4 * cache::kIndexSlotSize);
-  for (const uint64_t expected_bytes : {kBlockSize + chunks[0].block_hashes.size(), 64 * kKiB}) {
+  const uint64_t expected_bytes = kBlockSize + chunks[0].block_hashes.size();
+  for (int read_index = 0; read_index < 2; ++read_index) {
     const uint64_t bytes_before = disk.get_statistics().read_bytes;
     EXPECT_TRUE(read_and_verify(copy_blocks(chunks[0], {7, 8})));
     EXPECT_EQ(disk.get_statistics().read_bytes - bytes_before, expected_bytes);
@@ -130,7 +131,7 @@ TEST_F(CacheTest, SliceThatIsNotCopiedIsChargedForItsWholeStorage) {
   insert_and_flush(chunk);
   EXPECT_GE(metrics->get_value("capfs_cache_memory_bytes"), storage.size());
   const auto data = run_task(cache->read_blocks(chunk.digest, kMiB, chunk.blocks));
-  EXPECT_TRUE(data && data->data() == storage.data());
+  EXPECT_TRUE(data && data->data.data() == storage.data());
 }
 
 TEST_F(CacheTest, HotEntriesSurviveAScanOfSeveralTimesTheCapacity) {

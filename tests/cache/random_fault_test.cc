@@ -111,8 +111,8 @@ class RandomWorkload : public SimulatedCache {
       ASSERT_TRUE(options.memory_bytes < kMiB ||
                   cache->contains_blocks(chunk.digest, {begin, end}));
     } else if (percentile < 75) {
-      spawn_counted(check_read(cache->read_blocks(chunk.digest, chunk.chunk_size, {begin, end}),
-                               copy_blocks(chunk, {begin, end}).data));
+      spawn_counted(
+          check_read(read_block_data(chunk, {begin, end}), copy_blocks(chunk, {begin, end}).data));
     } else if (percentile < 82) {
       cache->insert_record(record_key, chunk.data);
     } else if (percentile < 92) {
@@ -133,6 +133,13 @@ class RandomWorkload : public SimulatedCache {
   Task<> count_completion(Task<> task) {
     co_await task;
     --running_task_count_;
+  }
+
+  Task<std::optional<Buffer>> read_block_data(ChunkSlice chunk, BlockRange blocks) {
+    const auto slice = co_await cache->read_blocks(chunk.digest, chunk.chunk_size, blocks);
+    if (!slice) co_return std::nullopt;
+    EXPECT_EQ(slice->block_hashes, chunk.block_hashes);
+    co_return slice->data;
   }
 
   Task<> check_read(Task<std::optional<Buffer>> read, Buffer expected) {

@@ -60,7 +60,8 @@ struct SimulatedCache {
   // Returns true on a hit, and fails the test on a wrong byte.
   bool read_and_verify(const ChunkSlice& slice) {
     const auto data = run_task(cache->read_blocks(slice.digest, slice.chunk_size, slice.blocks));
-    EXPECT_TRUE(!data || data->get_view() == slice.data.get_view());
+    EXPECT_TRUE(!data || data->data.get_view() == slice.data.get_view());
+    EXPECT_TRUE(!data || data->block_hashes == slice.block_hashes);
     return data.has_value();
   }
 

@@ -35,7 +35,7 @@ Task<> check_cache(Cache* cache) {
          {BlockRange{chunk.blocks.end - 1, chunk.blocks.end}, chunk.blocks}) {
       const auto data = co_await cache->read_blocks(chunk.digest, chunk.chunk_size, blocks);
       CAPFS_CHECK(
-          !data || data->get_view() == chunk.data.get_view().substr(blocks.get_byte_offset()),
+          !data || data->data.get_view() == chunk.data.get_view().substr(blocks.get_byte_offset()),
           "wrong data: chunk_size={} begin_block={}", chunk.chunk_size, blocks.begin);
     }
   }

@@ -26,18 +26,18 @@ class PeerProtocolTest : public ClientFixture {
 
   // Asks `host` for the first chunk of the file, under the digest of `data`.
   Result<std::string> request_chunk(const std::string& host, const std::string& data,
-                                    Role role = Role::kWorker, FetchRank rank = kLeafRank) {
+                                    Role role = Role::kWorker, FetchRank rank = kLeafRank,
+                                    BlockRange blocks = {0, get_block_count(kMiB)}) {
     SimulatedProcess& process = get_world().get_host("caller").start_process(role);
     RpcEndpoint endpoint(process.get_loop(), process.get_peer_transport());
-    proto::ReadPeerChunkRequest request;
-    request.set_inode_id(inode_id);
-    request.set_digest(make_extent(data).chunk().digest());
+    proto::ReadPeerChunkRequest request = make_peer_request(inode_id, make_extent(data), blocks);
     request.set_rank(rank);
     auto reply = get_world().run_task(
         process, endpoint.call<proto::ReadPeerChunkResponse>({host, 7300}, request));
     process.crash();
     CAPFS_RETURN_IF_ERROR(reply);
-    return std::string(reply->payload.get_view());
+    CAPFS_ASSIGN_OR_RETURN(const ChunkSlice slice, decode_peer_reply(request, data.size(), *reply));
+    return std::string(slice.data.get_view());
   }
 
   // Returns once client 2 waits for the chunk from client 1.
@@ -58,6 +58,15 @@ TEST_F(PeerProtocolTest, RequestMustNameTheDigestAndComeFromAWorker) {
   EXPECT_ERROR(request_chunk("client-1", "other content"), ErrorCode::kNotFound);
   EXPECT_ERROR(request_chunk("client-1", content, Role::kAdministrator),
                ErrorCode::kPermissionDenied);
+}
+
+TEST_F(PeerProtocolTest, BlockRangeIsServedWithTheBlockHashes) {
+  const auto request_blocks = [&](BlockRange blocks) {
+    return request_chunk("client-1", content, Role::kWorker, kLeafRank, blocks);
+  };
+  EXPECT_TRUE(has_content(request_blocks({3, 5}), content.substr(192 * kKiB, 128 * kKiB)));
+  EXPECT_ERROR(request_blocks({5, 5}), ErrorCode::kNotFound);
+  EXPECT_ERROR(request_blocks({15, 17}), ErrorCode::kNotFound);
 }
 
 TEST_F(PeerProtocolTest, BufferedWritesAreNotServed) {
@@ -100,13 +109,12 @@ TEST_F(PeerProtocolTest, LeastRecentlyUsedConnectionsAreClosed) {
   RpcEndpoint endpoint(process.get_loop(), process.get_peer_transport());
   Metrics metrics;
   PeerReader reader(process.get_loop(), endpoint, metrics);
-  const proto::Extent extent = make_extent(content);
   std::deque<RpcEndpoint> peers;
   for (int index = 0; index < 100; ++index) {
     const Address address{fmt::format("peer-{}", index), 7300};
     SimulatedProcess& peer = get_world().get_host(address.host).start_process(Role::kWorker);
     ASSERT_OK(peers.emplace_back(peer.get_loop(), peer.get_peer_transport()).listen(address));
-    EXPECT_FALSE(get_world().run_task(process, reader.read_chunk({{address}}, inode_id, &extent)));
+    EXPECT_FALSE(get_world().run_task(process, reader.read_chunk({{address}}, {}, nullptr)));
   }
   EXPECT_EQ(process.get_peer_transport().get_connection_count(), 64);
   get_world().crash_all_processes();

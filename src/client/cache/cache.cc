@@ -62,12 +62,16 @@ class TieredCache final : public Cache {
                .max_entry_count =
                    std::max(kMinEntryLimit, options.disk_bytes / kDiskBytesPerEntry)}) {}
 
-  Task<std::optional<Buffer>> read_blocks(Digest digest, uint32_t chunk_size,
-                                          BlockRange blocks) override {
+  Task<std::optional<ChunkSlice>> read_blocks(Digest digest, uint32_t chunk_size,
+                                              BlockRange blocks) override {
     if (!is_valid_range(blocks, get_block_count(chunk_size))) co_return std::nullopt;
-    std::optional<Buffer> data = co_await read_entry({digest, EntryKind::kChunk}, blocks);
-    if (data && data->size() != blocks.get_byte_count(chunk_size)) co_return std::nullopt;
-    co_return data;
+    std::optional<BlockRun> run = co_await read_entry({digest, EntryKind::kChunk}, blocks);
+    if (!run || run->data.size() != blocks.get_byte_count(chunk_size)) co_return std::nullopt;
+    co_return ChunkSlice{.digest = digest,
+                         .chunk_size = chunk_size,
+                         .block_hashes = std::move(run->block_hashes),
+                         .blocks = blocks,
+                         .data = std::move(run->data)};
   }
 
   bool contains_blocks(const Digest& digest, BlockRange blocks) const override {
@@ -77,8 +81,10 @@ class TieredCache final : public Cache {
 
   void insert_blocks(ChunkSlice slice) override {
     check_slice(slice);
-    const BlockRun run{
-        {slice.digest, EntryKind::kChunk}, slice.blocks, compact_storage(std::move(slice.data))};
+    const BlockRun run{{slice.digest, EntryKind::kChunk},
+                       slice.blocks,
+                       compact_storage(std::move(slice.data)),
+                       slice.block_hashes};
     // Only the blocks that the disk lacks are written, so queued runs never overlap.
     const BlockMask stored_mask = get_stored_mask(run.key);
     for (uint32_t begin = run.blocks.begin; begin < run.blocks.end; ++begin) {
@@ -114,7 +120,9 @@ class TieredCache final : public Cache {
   }
 
   Task<std::optional<Buffer>> read_record(std::string key) override {
-    return read_entry(make_record_key(binding_, key), {0, 1});
+    std::optional<BlockRun> run = co_await read_entry(make_record_key(binding_, key), {0, 1});
+    if (!run) co_return std::nullopt;
+    co_return std::move(run->data);
   }
 
   void insert_record(std::string key, Buffer value) override {
@@ -156,7 +164,8 @@ class TieredCache final : public Cache {
     return missing_mask == 0 || (missing_mask & ~get_stored_mask(key)) == 0;
   }
 
-  Task<std::optional<Buffer>> read_entry(EntryKey key, BlockRange blocks) {
+  Task<std::optional<BlockRun>> read_entry(EntryKey key, BlockRange blocks) {
+    BlockRun result{key, blocks, {}};
     std::vector<Buffer> parts;
     Counter* hit_counter = &memory_hits_;
     while (blocks.begin < blocks.end) {
@@ -177,9 +186,11 @@ class TieredCache final : public Cache {
       disk_.record_hit(key, blocks.begin);
       blocks.begin = run->blocks.end;
       parts.push_back(std::move(run->data));
+      result.block_hashes = std::move(run->block_hashes);
     }
     hit_counter->Increment();
-    co_return Buffer::concatenate(parts);
+    result.data = Buffer::concatenate(parts);
+    co_return result;
   }
 
   uint64_t get_queued_bytes() const {

@@ -47,9 +47,9 @@ class Cache {
                                      const CacheOptions& options);
   virtual ~Cache() = default;
 
-  // Returns the bytes of `blocks` if all of them are cached. Does not suspend on a memory hit.
-  virtual Task<std::optional<Buffer>> read_blocks(Digest digest, uint32_t chunk_size,
-                                                  BlockRange blocks) = 0;
+  // Returns `blocks` if all of them are cached. Does not suspend on a memory hit.
+  virtual Task<std::optional<ChunkSlice>> read_blocks(Digest digest, uint32_t chunk_size,
+                                                      BlockRange blocks) = 0;
   // Returns true if the index of either tier has all of `blocks`. A read may still miss.
   virtual bool contains_blocks(const Digest& digest, BlockRange blocks) const = 0;
   // Makes the verified `slice` readable at once, and writes it to disk in the background.

@@ -150,7 +150,7 @@ Task<std::optional<BlockRun>> DiskTier::read_run(EntryKey key, BlockRange blocks
       drop_entry(*entry, slice->error());
     } else {
       entry->verified_blocks |= mask;
-      co_return BlockRun{key, range, std::move((*slice)->data)};
+      co_return BlockRun{key, range, std::move((*slice)->data), std::move((*slice)->block_hashes)};
     }
   }
   co_return std::nullopt;

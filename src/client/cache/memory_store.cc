@@ -16,7 +16,7 @@ BlockRun BlockRun::slice_blocks(uint32_t block_index, uint32_t end_block) const 
   const size_t block_size = key.get_block_size();
   const size_t offset = (range.begin - blocks.begin) * block_size;
   const size_t size = std::min((range.end - range.begin) * block_size, data.size() - offset);
-  return {key, range, data.slice(offset, size)};
+  return {key, range, data.slice(offset, size), block_hashes};
 }
 
 bool MemoryStore::Position::operator<(const Position& other) const {
@@ -26,7 +26,7 @@ bool MemoryStore::Position::operator<(const Position& other) const {
 }
 
 uint64_t MemoryStore::get_charged_bytes(const BlockRun& run) {
-  return run.data.get_storage_size() + kRunOverheadBytes;
+  return run.data.get_storage_size() + run.block_hashes.size() + kRunOverheadBytes;
 }
 
 void MemoryStore::insert_run(BlockRun run) {

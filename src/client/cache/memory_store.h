@@ -15,6 +15,7 @@ struct BlockRun {
   EntryKey key;
   BlockRange blocks;
   Buffer data;
+  std::string block_hashes{};  // Of every block of the chunk.
 };
 
 // Block runs in memory, in least-recently-used order. No run of a key contains another.

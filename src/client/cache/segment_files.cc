@@ -132,7 +132,7 @@ Result<ChunkSlice> SegmentFiles::read_blocks(const IndexSlot& slot, BlockRange b
                                              bool is_digest_checked) {
   const Extent& extent = slot.extent;
   ChunkSlice slice{.digest = extent.key.digest, .chunk_size = extent.total_size, .blocks = blocks};
-  if (is_digest_checked) {
+  if (extent.get_hashes_size() > 0) {
     CAPFS_ASSIGN_OR_RETURN(const Buffer block_hashes,
                            read_data_file(extent.file_offset, extent.get_hashes_size()));
     slice.block_hashes = block_hashes.get_view();

@@ -41,15 +41,12 @@ PeerReader::PeerReader(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics)
       failure_count_(add_error_counter(metrics, "unreachable")),
       wrong_reply_count_(add_error_counter(metrics, "wrong_data")) {}
 
-Task<std::optional<ChunkSlice>> PeerReader::read_chunk(PeerRoute route, InodeId inode_id,
-                                                       const proto::Extent* extent) {
-  proto::ReadPeerChunkRequest request;
-  request.set_inode_id(inode_id);
-  request.set_offset(extent->offset());
-  request.set_digest(extent->chunk().digest());
+Task<std::optional<ChunkSlice>> PeerReader::read_chunk(PeerRoute route,
+                                                       proto::ReadPeerChunkRequest request,
+                                                       ReplyDecoder decoder) {
   request.set_rank(route.rank);
   const auto read =
-      std::make_shared<Read>(std::move(request), extent->chunk().size(), Condition(loop_));
+      std::make_shared<Read>(std::move(request), std::move(decoder), Condition(loop_));
   TimePoint send_time;
   while (!read->chunk) {
     if (!read->pending_sources.empty()) {
@@ -155,14 +152,10 @@ Task<Result<ChunkSlice>> PeerReader::call_peer(const Read* read, Address address
                             co_await endpoint_.call<proto::ReadPeerChunkResponse>(
                                 std::move(address), read->request, {.timeout = kRequestTimeout}));
   if (read->chunk) co_return *read->chunk;
-  if (reply.payload.size() == read->chunk_size) {
-    ChunkSlice chunk = co_await run_offloaded(
-        loop_, WorkKind::kCompute, [data = std::move(reply.payload)] { return hash_chunk(data); });
-    if (get_view(chunk.digest) == read->request.digest()) co_return chunk;
-  }
-  co_return make_error(ErrorCode::kCorrupt,
-                       "the reply for inode_id={} offset={} does not match the digest",
-                       read->request.inode_id(), read->request.offset());
+  const size_t byte_count = reply.payload.size();
+  co_return co_await run_computation(
+      &loop_, byte_count,
+      [decoder = read->decoder, reply = std::move(reply)] { return decoder(reply); });
 }
 
 void PeerReader::record_failure(Peer& peer, const Address& address, const Error& error) {

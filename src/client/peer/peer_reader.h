@@ -5,9 +5,8 @@
 #include <set>
 
 #include "base/metrics.h"
+#include "client/peer/peer_messages.h"
 #include "client/peer/peer_route.h"
-#include "protocol/chunk.h"
-#include "protocol/types.pb.h"
 #include "rpc/data_plane/hedge_policy.h"
 #include "rpc/endpoint.h"
 
@@ -17,12 +16,15 @@ namespace capfs {
 // verifies the replies, and bounds the outgoing connections.
 class PeerReader {
  public:
+  // Verifies a reply, and fails with kCorrupt if it is wrong. May run on another thread.
+  using ReplyDecoder = std::function<Result<ChunkSlice>(PeerReply)>;
+
   PeerReader(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics);
 
-  // Returns the whole chunk of `extent`, verified against its digest. Returns nullopt, in bounded
-  // time, if the caller should read it from the data servers.
-  Task<std::optional<ChunkSlice>> read_chunk(PeerRoute route, InodeId inode_id,
-                                             const proto::Extent* extent);
+  // Sends `request` to the sources of `route`, and returns the first reply that `decoder` accepts.
+  // Returns nullopt, in bounded time, if the caller should ask the data servers.
+  Task<std::optional<ChunkSlice>> read_chunk(PeerRoute route, proto::ReadPeerChunkRequest request,
+                                             ReplyDecoder decoder);
   // True if the last request to the peer failed or was overtaken, and that was recent.
   bool has_failed(const Address& address) const;
 
@@ -40,7 +42,7 @@ class PeerReader {
   // Shared by a read and its requests, which may outlast it.
   struct Read {
     proto::ReadPeerChunkRequest request;
-    uint32_t chunk_size = 0;
+    ReplyDecoder decoder;
     Condition changed;
     std::vector<Address> pending_sources;  // The oldest request first.
     std::optional<ChunkSlice> chunk;

@@ -28,21 +28,20 @@ PeerServer::PeerServer(EventLoop& loop, RpcEndpoint& endpoint, InodeTable& inode
       });
 }
 
-Task<Result<Reply<proto::ReadPeerChunkResponse>>> PeerServer::serve_chunk(
-    proto::ReadPeerChunkRequest request) {
+Task<Result<PeerReply>> PeerServer::serve_chunk(proto::ReadPeerChunkRequest request) {
   const Semaphore::Permit slot = request_slots_.try_acquire();
   if (!slot) {
     co_return make_error(ErrorCode::kOverloaded, "request_count={} is reached", kMaxRequestCount);
   }
-  Result<Buffer> data = co_await find_chunk(&request);
+  Result<PeerReply> reply = co_await find_chunk(&request);
   // One answer for every cause, so that a caller without the digest learns nothing.
-  if (!data) co_return make_error(ErrorCode::kNotFound, "this client cannot serve the chunk");
-  CAPFS_CO_RETURN_IF_ERROR(co_await wait_for_upload(data->size()));
-  uploaded_bytes_.Increment(static_cast<double>(data->size()));
-  co_return Reply<proto::ReadPeerChunkResponse>{.payload = *std::move(data)};
+  if (!reply) co_return make_error(ErrorCode::kNotFound, "this client cannot serve the chunk");
+  CAPFS_CO_RETURN_IF_ERROR(co_await wait_for_upload(reply->payload.size()));
+  uploaded_bytes_.Increment(static_cast<double>(reply->payload.size()));
+  co_return reply;
 }
 
-Task<Result<Buffer>> PeerServer::find_chunk(const proto::ReadPeerChunkRequest* request) {
+Task<Result<PeerReply>> PeerServer::find_chunk(const proto::ReadPeerChunkRequest* request) {
   InodePointer inode = inodes_.find_inode(request->inode_id());
   if (inode && request->offset() < inode->attributes.size()) {
     CAPFS_CO_ASSIGN_OR_RETURN(const FillToken token,
@@ -52,7 +51,11 @@ Task<Result<Buffer>> PeerServer::find_chunk(const proto::ReadPeerChunkRequest* r
         co_await metadata_.find_extents(token, request->offset(), request->offset() + 1));
     if (!extents.empty() && extents.front().has_chunk() &&
         extents.front().chunk().digest() == request->digest()) {
-      co_return co_await chunks_.fetch_for_peer(token, extents.front(), request->rank());
+      const BlockRange blocks{request->begin_block(), request->end_block()};
+      CAPFS_CO_ASSIGN_OR_RETURN(
+          const ChunkSlice slice,
+          co_await chunks_.fetch_for_peer(token, extents.front(), blocks, request->rank()));
+      co_return encode_peer_reply(slice, blocks);
     }
   }
   co_return make_error(ErrorCode::kNotFound, "inode_id={} has no such chunk", request->inode_id());

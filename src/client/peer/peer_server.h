@@ -16,9 +16,8 @@ class PeerServer {
   ~PeerServer() { endpoint_.cancel_handlers(); }
 
  private:
-  Task<Result<Reply<proto::ReadPeerChunkResponse>>> serve_chunk(
-      proto::ReadPeerChunkRequest request);
-  Task<Result<Buffer>> find_chunk(const proto::ReadPeerChunkRequest* request);
+  Task<Result<PeerReply>> serve_chunk(proto::ReadPeerChunkRequest request);
+  Task<Result<PeerReply>> find_chunk(const proto::ReadPeerChunkRequest* request);
   // Resumes when `size` bytes may be sent. Fails with kOverloaded if that would take long.
   Task<Result<void>> wait_for_upload(uint64_t size);
 

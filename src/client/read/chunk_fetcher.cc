@@ -53,13 +53,13 @@ Task<Result<Buffer>> ChunkFetcher::fetch_extent(FillToken token, proto::Extent e
     }
     while (!transfer->result) co_await transfer->changed.wait();
     CAPFS_CO_RETURN_IF_ERROR(token.check());
-    const Result<Buffer>& result = *transfer->result;
+    const Result<ChunkSlice>& result = *transfer->result;
     if (result) {
-      co_return result->slice(extent.chunk_offset() - transfer->blocks.get_byte_offset(),
-                              extent.length());
+      co_return result->data.slice(extent.chunk_offset() - transfer->blocks.get_byte_offset(),
+                                   extent.length());
     }
     // Another caller's transfer may have had another token, or another chunk with this digest.
-    if (is_own_transfer) co_return result;
+    if (is_own_transfer) co_return tl::unexpected(result.error());
   }
 }
 
@@ -85,10 +85,13 @@ std::vector<proto::Extent> ChunkFetcher::split_extent(const proto::Extent& exten
   return parts;
 }
 
-Task<Result<Buffer>> ChunkFetcher::fetch_for_peer(FillToken token, proto::Extent extent,
-                                                  FetchRank requester_rank) {
+Task<Result<ChunkSlice>> ChunkFetcher::fetch_for_peer(FillToken token, proto::Extent extent,
+                                                      BlockRange blocks, FetchRank requester_rank) {
   CAPFS_CO_ASSIGN_OR_RETURN(const Digest digest, parse_digest(extent.chunk().digest()));
-  const BlockRange blocks{0, get_block_count(extent.chunk().size())};
+  if (blocks.begin >= blocks.end || blocks.end > get_block_count(extent.chunk().size())) {
+    co_return make_error(ErrorCode::kNotFound, "chunk_size={} has no blocks=[{},{})",
+                         extent.chunk().size(), blocks.begin, blocks.end);
+  }
   std::shared_ptr<Transfer> transfer = find_transfer(digest, blocks);
   if (!transfer) {
     transfer =
@@ -128,15 +131,15 @@ Task<> ChunkFetcher::run_transfer(std::shared_ptr<Transfer> transfer, FetchPurpo
   transfer->changed.notify_all();
 }
 
-Task<Result<Buffer>> ChunkFetcher::read_blocks(Transfer* transfer, FetchPurpose purpose) {
+Task<Result<ChunkSlice>> ChunkFetcher::read_blocks(Transfer* transfer, FetchPurpose purpose) {
   const proto::Extent& extent = transfer->extent;
   const uint32_t chunk_size = extent.chunk().size();
-  if (std::optional<Buffer> data =
+  if (std::optional<ChunkSlice> slice =
           co_await cache_.read_blocks(transfer->digest, chunk_size, transfer->blocks)) {
     if (purpose != FetchPurpose::kRelay) {
-      cache_byte_count_.Increment(static_cast<double>(data->size()));
+      cache_byte_count_.Increment(static_cast<double>(slice->data.size()));
     }
-    co_return *std::move(data);
+    co_return *std::move(slice);
   }
   if (peers_ == nullptr || transfer->blocks.get_byte_count(chunk_size) != chunk_size) {
     co_return co_await read_from_servers(transfer, purpose);
@@ -154,7 +157,9 @@ Task<Result<Buffer>> ChunkFetcher::read_blocks(Transfer* transfer, FetchPurpose 
   if (!membership.route.sources.empty()) {
     co_await cache_.wait_for_write_capacity();
     CAPFS_CO_RETURN_IF_ERROR(transfer->token.check());
-    if (auto chunk = co_await peers_->reader.read_chunk(membership.route, inode.id, &extent)) {
+    const auto request = make_peer_request(inode.id, extent, transfer->blocks);
+    if (auto chunk = co_await peers_->reader.read_chunk(
+            membership.route, request, std::bind_front(&decode_peer_reply, request, chunk_size))) {
       co_return complete_fill(*transfer, *std::move(chunk), peer_byte_count_);
     }
     transfer->rank = kServerRank;
@@ -162,8 +167,8 @@ Task<Result<Buffer>> ChunkFetcher::read_blocks(Transfer* transfer, FetchPurpose 
   co_return co_await read_from_servers(transfer, purpose);
 }
 
-Task<Result<Buffer>> ChunkFetcher::read_from_servers(const Transfer* transfer,
-                                                     FetchPurpose purpose) {
+Task<Result<ChunkSlice>> ChunkFetcher::read_from_servers(const Transfer* transfer,
+                                                         FetchPurpose purpose) {
   Semaphore& slots = purpose == FetchPurpose::kDemand ? demand_slots_ : read_ahead_slots_;
   while (true) {
     auto permit = co_await slots.acquire();
@@ -179,14 +184,13 @@ Task<Result<Buffer>> ChunkFetcher::read_from_servers(const Transfer* transfer,
   }
 }
 
-Result<Buffer> ChunkFetcher::complete_fill(const Transfer& transfer, ChunkSlice slice,
-                                           Counter& byte_count) {
+Result<ChunkSlice> ChunkFetcher::complete_fill(const Transfer& transfer, ChunkSlice slice,
+                                               Counter& byte_count) {
   if (transfer.token.is_stale()) discarded_fill_count_.Increment();
   CAPFS_RETURN_IF_ERROR(transfer.token.check());
-  Buffer data = slice.data;
-  byte_count.Increment(static_cast<double>(data.size()));
-  cache_.insert_blocks(std::move(slice));
-  return data;
+  byte_count.Increment(static_cast<double>(slice.data.size()));
+  cache_.insert_blocks(slice);
+  return slice;
 }
 
 }  // namespace capfs

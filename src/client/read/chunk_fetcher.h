@@ -30,10 +30,11 @@ class ChunkFetcher {
   // exchange whole chunks.
   std::vector<proto::Extent> split_extent(const proto::Extent& extent) const;
 
-  // Returns the whole chunk of `extent` if it is cached, or if this client fetches it at a rank
-  // below `requester_rank`. Fails with kNotFound otherwise, and like fetch_extent().
-  Task<Result<Buffer>> fetch_for_peer(FillToken token, proto::Extent extent,
-                                      FetchRank requester_rank);
+  // Returns a slice that contains `blocks` of the chunk of `extent`, if they are cached, or if this
+  // client fetches them at a rank below `requester_rank`. Fails with kNotFound otherwise, and like
+  // fetch_extent().
+  Task<Result<ChunkSlice>> fetch_for_peer(FillToken token, proto::Extent extent, BlockRange blocks,
+                                          FetchRank requester_rank);
   // True if peers are likely to ask for the chunk of `extent`, which should then stay in memory.
   bool is_relayed(const CachedInode& inode, const proto::Extent& extent) const {
     return peers_ != nullptr && peers_->swarms->is_relay(inode, extent.offset());
@@ -48,16 +49,16 @@ class ChunkFetcher {
     Condition changed;
     // Unset while the source is undecided.
     std::optional<FetchRank> rank{};
-    std::optional<Result<Buffer>> result{};
+    std::optional<Result<ChunkSlice>> result{};
   };
 
   std::shared_ptr<Transfer> find_transfer(const Digest& digest, BlockRange blocks) const;
   std::shared_ptr<Transfer> start_transfer(Transfer transfer, FetchPurpose purpose);
   Task<> run_transfer(std::shared_ptr<Transfer> transfer, FetchPurpose purpose);
-  Task<Result<Buffer>> read_blocks(Transfer* transfer, FetchPurpose purpose);
-  Task<Result<Buffer>> read_from_servers(const Transfer* transfer, FetchPurpose purpose);
-  // Caches `slice` and returns its data, unless the token has become stale.
-  Result<Buffer> complete_fill(const Transfer& transfer, ChunkSlice slice, Counter& byte_count);
+  Task<Result<ChunkSlice>> read_blocks(Transfer* transfer, FetchPurpose purpose);
+  Task<Result<ChunkSlice>> read_from_servers(const Transfer* transfer, FetchPurpose purpose);
+  // Caches and returns `slice`, unless the token has become stale.
+  Result<ChunkSlice> complete_fill(const Transfer& transfer, ChunkSlice slice, Counter& byte_count);
 
   EventLoop& loop_;
   ChunkIo& chunk_io_;

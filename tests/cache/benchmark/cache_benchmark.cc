@@ -77,7 +77,7 @@ class RunningCache {
       const auto data =
           co_await cache_->read_blocks(slice->digest, slice->chunk_size, slice->blocks);
       const bool is_correct = co_await run_offloaded(loop_, WorkKind::kCompute, [data, slice] {
-        return data && data->get_view() == slice->data.get_view();
+        return data && data->data.get_view() == slice->data.get_view();
       });
       CAPFS_CHECK(is_correct, "miss or wrong data at index={}", index);
     }
