@@ -57,6 +57,8 @@ commits, did not repeat it. The noise hides any difference below about 10%.
 In 3 of 2,000 simulated seeds they kept timing out after the faults had ended. The guess was that retries kept the queue long, so a query that has waited for 1 s
 is now refused. Then 1 of 1,000 seeds failed in the same way. The simulator had added its delay of 3 s for each record of one query, 119 s in all,
 although the stall was over. With the delay counted once, 2,000 seeds pass. The bound on the queue stays.
+The model's error had also shown a gap in the product: one hung query blocked all others, and the leader kept its role. A running query now counts towards the
+leader's store timeout. The failing seed then passes with the earlier model too.
 
 **A stall no longer caused a failover.** Blocking the loop had one benefit: a healthy replica took over within a second. A leader now steps down after one access has
 waited for 30 s. Until then its shard's operations wait, although another replica could serve them.

@@ -94,8 +94,11 @@ TEST_F(StoreExecutorTest, SlowQueryDelaysNoJobAndSeesNoLaterWrite) {
   const auto query = process.start_task(
       store.query_snapshot([&value](KeyValueStore& snapshot) { value = snapshot.get("key"); }));
   ASSERT_OK(run_job([&] { store.put("key", "second"); }));
+  world.advance_time(5s);
   EXPECT_FALSE(query.is_complete());
+  EXPECT_GE(store.get_wait_duration(), 5s);
   ASSERT_TRUE(world.run_until_complete(query));
+  EXPECT_EQ(store.get_wait_duration(), 0s);
   EXPECT_EQ(value, "first");
 
   simulated_disk.set_conditions({.read_error_rate = 1});

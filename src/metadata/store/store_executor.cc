@@ -140,6 +140,8 @@ Task<Result<void>> StoreExecutor::query_snapshot(SnapshotQuery query) {
     co_return make_error(ErrorCode::kUnavailable, "the store of generation={} was replaced",
                          generation);
   }
+  query_start_time_ = loop_.get_time();
+  const absl::Cleanup end_query = [this] { query_start_time_.reset(); };
   co_return co_await run_offloaded(
       loop_, WorkKind::kDisk, [snapshot = std::move(snapshot), query = std::move(query)]() mutable {
         return SnapshotView(std::move(snapshot)).run_query(query);
@@ -157,7 +159,8 @@ Task<> StoreExecutor::close_store() {
 }
 
 Duration StoreExecutor::get_wait_duration() const {
-  return wait_start_time_ ? loop_.get_time() - *wait_start_time_ : Duration();
+  const TimePoint now = loop_.get_time();
+  return now - std::min(wait_start_time_.value_or(now), query_start_time_.value_or(now));
 }
 
 Task<Semaphore::Permit> StoreExecutor::acquire_store() {

@@ -37,7 +37,7 @@ class StoreExecutor final : public KeyValueStore {
   Task<> close_store();
   bool is_idle() const { return !failure_ && job_lock_.get_used_count() == 0; }
   const std::optional<Error>& get_failure() const { return failure_; }
-  // The time for which the current access has waited for the disk.
+  // The time for which the current access or query has waited for the disk, whichever is longer.
   Duration get_wait_duration() const;
 
   // Outside a job, these block, require an idle executor and abort on an error. That is for tests.
@@ -73,6 +73,7 @@ class StoreExecutor final : public KeyValueStore {
   bool is_worker_running_ = false;
   Condition worker_finished_;
   std::optional<TimePoint> wait_start_time_;
+  std::optional<TimePoint> query_start_time_;
   bool is_cancelling_ = false;
   Fiber fiber_;
 };
