@@ -1,0 +1,49 @@
+#pragma once
+
+#include "client/cache/cache.h"
+#include "client/delta/piece_index.h"
+#include "client/delta/piece_log.h"
+#include "client/delta/piece_matcher.h"
+
+namespace capfs {
+
+// Finds pieces in the chunks of a Cache. Its index is bounded and persistent, and loads in the
+// background. Owned by one event loop.
+class PieceCache {
+ public:
+  // The capacity of the index follows `cache_bytes`, up to 224 MiB.
+  PieceCache(EventLoop& loop, Disk& disk, Cache& cache, Metrics& metrics, uint64_t cache_bytes);
+
+  // Call it when blocks of `chunk` enter the cache. Ignores an empty or malformed `piece_list`.
+  void add_chunk(const proto::ChunkReference& chunk, std::string piece_list);
+
+  bool is_empty() const { return is_loaded_ && index_.get_used_bytes() == 0; }
+  // True if the index has some of `pieces`. Reads no data.
+  bool has_sources(std::span<const Piece> pieces) const {
+    return !index_.find_sources(pieces).empty();
+  }
+
+  // Copies those of `pieces` that are cached. `pieces` is a result of parse_piece_list(). Returns
+  // nullopt if there is no copy.
+  Task<std::optional<PieceMatch>> match_pieces(std::vector<Piece> pieces);
+
+ private:
+  Task<> read_source(PieceMatcher* matcher, PieceMatcher::SourceRead read);
+  bool add_record(std::string_view record);
+  Task<> load_index();
+  Task<> run_log_writer();
+
+  EventLoop& loop_;
+  Cache& cache_;
+  PieceIndex index_;
+  std::shared_ptr<PieceLog> log_;
+  std::vector<std::string> unwritten_records_;
+  bool is_loaded_ = false;
+  TimePoint load_deadline_;
+  Condition index_loaded_;
+  Condition record_added_;
+  Gauge& index_bytes_gauge_;
+  TaskScope tasks_;
+};
+
+}  // namespace capfs

@@ -1,0 +1,178 @@
+#include "client/delta/piece_matcher.h"
+
+#include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
+
+namespace capfs {
+namespace {
+
+// Bounds the blocks that are read in vain next to new data.
+constexpr uint32_t kMaxExtensionDistance = 128 * kKiB;
+
+// Returns the location of each of `pieces` that the list of a source contains.
+std::vector<std::optional<PieceCopy>> find_listed_pieces(
+    const std::vector<Piece>& pieces, const std::vector<proto::PieceSource>& sources) {
+  boost::unordered_flat_map<PieceHash, PieceCopy> locations;
+  for (uint32_t index = 0; index < sources.size(); ++index) {
+    const proto::PieceSource& source = sources[index];
+    for (const Piece& piece : parse_piece_list(source.piece_list(), source.chunk().size())) {
+      locations.try_emplace(piece.hash, PieceCopy{0, piece.size, index, piece.offset});
+    }
+  }
+  locations.erase(kZeroPieceHash);
+  std::vector<std::optional<PieceCopy>> matches;
+  for (const Piece& piece : pieces) {
+    std::optional<PieceCopy>& match = matches.emplace_back();
+    const auto location = locations.find(piece.hash);
+    if (location == locations.end() || location->second.size != piece.size) continue;
+    match.emplace(location->second).offset = piece.offset;
+  }
+  return matches;
+}
+
+void append_copy(std::vector<PieceCopy>& copies, const PieceCopy& copy) {
+  if (!copies.empty()) {
+    PieceCopy& last = copies.back();
+    if (last.source_index == copy.source_index && last.offset + last.size == copy.offset &&
+        last.source_offset + last.size == copy.source_offset) {
+      last.size += copy.size;
+      return;
+    }
+  }
+  copies.push_back(copy);
+}
+
+void append_range(proto::ChunkPart& part, const Piece& piece) {
+  if (part.ranges().empty() || part.ranges().rbegin()->end() != piece.offset) {
+    part.add_ranges()->set_begin(piece.offset);
+  }
+  part.mutable_ranges()->rbegin()->set_end(piece.offset + piece.size);
+}
+
+}  // namespace
+
+uint32_t PieceMatch::count_missing_bytes() const {
+  uint32_t byte_count = 0;
+  for (const proto::ByteRange& range : missing_part.ranges()) {
+    byte_count += range.end() - range.begin();
+  }
+  return byte_count;
+}
+
+PieceMatcher::PieceMatcher(std::vector<Piece> pieces,
+                           const std::vector<proto::PieceSource>& sources)
+    : pieces_(std::move(pieces)) {
+  for (const proto::PieceSource& source : sources) sources_.push_back({source.chunk()});
+  const std::vector<std::optional<PieceCopy>> matches = find_listed_pieces(pieces_, sources);
+  std::vector<std::optional<PieceCopy>> next_matches = matches;
+  for (size_t index = pieces_.size() - 1; index > 0; --index) {
+    if (!next_matches[index - 1]) next_matches[index - 1] = next_matches[index];
+  }
+  std::optional<PieceCopy> previous_match;
+  for (size_t index = 0; index < pieces_.size(); ++index) {
+    if (const std::optional<PieceCopy>& match = matches[index]) {
+      previous_match = match;
+      candidates_.push_back({Candidate{*match}});
+    } else {
+      candidates_.push_back(extend_matches(pieces_[index], previous_match, next_matches[index]));
+    }
+    for (const Candidate& candidate : candidates_.back()) mark_needed_blocks(candidate);
+  }
+}
+
+std::vector<PieceMatcher::Candidate> PieceMatcher::extend_matches(
+    const Piece& piece, std::optional<PieceCopy> previous, std::optional<PieceCopy> next) const {
+  if (piece.hash == kZeroPieceHash) return {};
+  // The parts of the piece that lie within the sources of `previous` and of `next`.
+  PieceCopy prefix;
+  PieceCopy suffix;
+  if (previous && piece.offset - previous->offset <= kMaxExtensionDistance) {
+    const uint32_t source_size = get_source(previous->source_index).size();
+    const uint32_t begin =
+        std::min(source_size, previous->source_offset + (piece.offset - previous->offset));
+    prefix = {piece.offset, std::min(piece.size, source_size - begin), previous->source_index,
+              begin};
+  }
+  const uint32_t piece_end = piece.offset + piece.size;
+  if (next && next->offset - piece_end <= std::min(kMaxExtensionDistance, next->source_offset)) {
+    const uint32_t end = next->source_offset - (next->offset - piece_end);
+    const uint32_t size = std::min(piece.size, end);
+    suffix = {piece_end - size, size, next->source_index, end - size};
+  }
+  std::vector<Candidate> candidates;
+  if (prefix.size == piece.size) candidates.push_back({prefix});
+  if (suffix.size == piece.size) candidates.push_back({suffix});
+  if (candidates.empty() && prefix.size + suffix.size == piece.size) {
+    candidates.push_back({prefix, suffix});
+  }
+  return candidates;
+}
+
+void PieceMatcher::mark_needed_blocks(const Candidate& candidate) {
+  for (const PieceCopy& copy : candidate) {
+    const uint32_t end_block = get_block_count(copy.source_offset + copy.size);
+    for (uint32_t index = copy.source_offset / kBlockSize; index < end_block; ++index) {
+      sources_[copy.source_index].needed_blocks.set(index);
+    }
+  }
+}
+
+std::vector<PieceMatcher::SourceRead> PieceMatcher::list_source_reads() const {
+  std::vector<SourceRead> reads;
+  for (uint32_t source_index = 0; source_index < sources_.size(); ++source_index) {
+    const auto& needed_blocks = sources_[source_index].needed_blocks;
+    for (uint32_t index = 0; index < kBlocksPerChunk; ++index) {
+      if (!needed_blocks[index]) continue;
+      if (index == 0 || !needed_blocks[index - 1]) reads.push_back({source_index, {index, index}});
+      ++reads.back().blocks.end;
+    }
+  }
+  return reads;
+}
+
+void PieceMatcher::add_source_data(SourceRead read, const Buffer& data) {
+  for (size_t offset = 0; offset < data.size(); offset += kBlockSize) {
+    sources_[read.source_index].blocks.at(read.blocks.begin++) =
+        data.slice(offset, std::min<size_t>(kBlockSize, data.size() - offset));
+  }
+}
+
+bool PieceMatcher::copy_bytes(PieceCopy copy, char* chunk_data) const {
+  while (copy.size > 0) {
+    const Buffer& block = sources_[copy.source_index].blocks.at(copy.source_offset / kBlockSize);
+    const uint32_t block_offset = copy.source_offset % kBlockSize;
+    if (block.size() <= block_offset) return false;
+    const size_t size = block.get_view().copy(chunk_data + copy.offset, copy.size, block_offset);
+    copy.offset += size;
+    copy.source_offset += size;
+    copy.size -= size;
+  }
+  return true;
+}
+
+PieceMatch PieceMatcher::copy_pieces() const {
+  PieceMatch match;
+  for (const Source& source : sources_) match.sources.push_back(source.chunk);
+  match.data = Buffer::allocate(pieces_.back().offset + pieces_.back().size);
+  char* const data = match.data.get_mutable_data();
+  for (size_t index = 0; index < pieces_.size(); ++index) {
+    const Piece& piece = pieces_[index];
+    if (piece.hash == kZeroPieceHash) {
+      std::fill_n(data + piece.offset, piece.size, '\0');
+      continue;
+    }
+    const auto location = std::ranges::find_if(candidates_[index], [&](const Candidate& candidate) {
+      return std::ranges::all_of(candidate,
+                                 [&](const PieceCopy& copy) { return copy_bytes(copy, data); }) &&
+             compute_piece_hash({data + piece.offset, piece.size}) == piece.hash;
+    });
+    if (location == candidates_[index].end()) {
+      append_range(match.missing_part, piece);
+    } else {
+      for (const PieceCopy& copy : *location) append_copy(match.copies, copy);
+    }
+  }
+  return match;
+}
+
+}  // namespace capfs
