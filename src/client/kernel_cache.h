@@ -17,7 +17,7 @@ class KernelCache {
 
   // Precedes invalidate_inode(), while operations can still use `lost_bits`, so that a system call
   // with several requests can finish. Must resume within a second. The client destroys the result
-  // once it has suspended the bits.
+  // once it has suspended the bits. After a null result, it calls again unless it suspends at once.
   virtual Task<std::shared_ptr<void>> prepare_revoke(InodeId /*inode_id*/,
                                                      CapabilityBits /*lost_bits*/) {
     co_return nullptr;

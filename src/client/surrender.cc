@@ -47,9 +47,13 @@ Task<bool> CapabilitySurrender::surrender_bits(InodePointer inode, CapabilityBit
   // Lets the operations that the latest grant has woken take their protection.
   co_await yield_to_loop(loop_);
   const TimePoint deadline = loop_.get_time() + kMaxProtectionDelay;
-  std::shared_ptr<void> preparation =
-      co_await kernel_cache_.prepare_revoke(inode->id, inode->held_bits & ~retained_bits);
-  while (inode->protected_operation_count > 0 && loop_.get_time() < deadline) {
+  std::shared_ptr<void> preparation;
+  while (true) {
+    if (!preparation) {
+      preparation =
+          co_await kernel_cache_.prepare_revoke(inode->id, inode->held_bits & ~retained_bits);
+    }
+    if (inode->protected_operation_count == 0 || loop_.get_time() >= deadline) break;
     co_await inode->changed.wait_for(deadline - loop_.get_time());
   }
   if (generation != inode->session.get_generation()) co_return false;

@@ -1,10 +1,8 @@
 #include "fuse/attribute_handlers.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <sys/syscall.h>
 
 #include "fuse/caller_attributes.h"
-#include "fuse/process_inspection.h"
 #include "protocol/file_time.h"
 #include "protocol/limits.h"
 
@@ -39,11 +37,6 @@ proto::SetAttributesOperation make_operation(InodeId inode_id, const struct stat
   return operation;
 }
 
-bool is_in_seek(uint32_t thread_id) {
-  const std::optional<SystemCall> call = read_system_call(thread_id, /*timeout=*/1s);
-  return call && call->number == SYS_lseek;
-}
-
 // Only a regular file is kept while it is open. A removed working directory is not.
 proto::Attributes describe_removed_inode(const Node& node) {
   proto::Attributes attributes;
@@ -56,16 +49,10 @@ proto::Attributes describe_removed_inode(const Node& node) {
 
 }  // namespace
 
-HandlerTask AttributeHandlers::synchronize_size(uint32_t thread_id, NodePointer node,
-                                                bool has_handle, AttributesResult* file) {
+HandlerTask AttributeHandlers::synchronize_size(NodePointer node, bool has_handle,
+                                                AttributesResult* file) {
   const uint64_t file_size = file->attributes.size();
   if (!context_.sizes.needs_synchronization(*node, file_size)) co_return {};
-  // SEEK_END holds the inode lock, so the daemon could not take that to see the call's return.
-  if (has_handle && node->size_state.answered_call &&
-      co_await run_offloaded(context_.loop, WorkKind::kDisk,
-                             std::bind_front(is_in_seek, thread_id))) {
-    context_.sizes.observe_request(*node, thread_id, /*holds_inode_lock=*/true);
-  }
   const Result<RevokeDelay> result =
       co_await context_.sizes.synchronize_size(node, file_size, /*is_exact=*/has_handle);
   if (has_handle) CAPFS_CO_RETURN_IF_ERROR(result);
@@ -111,12 +98,8 @@ HandlerTask AttributeHandlers::get_attributes(Request* request, NodePointer node
   }
   if (request->is_answered()) co_return {};
   if (node->is_regular_file()) {
-    CAPFS_CO_RETURN_IF_ERROR(
-        co_await synchronize_size(request->get_header().pid, node, has_handle, &result));
-    // stat() returns the attributes of a reply that the kernel discards.
-    if (!SizeSynchronizer::has_size(*node, result.attributes.size())) {
-      context_.kernel.invalidate_attributes(node->id);
-    }
+    CAPFS_CO_RETURN_IF_ERROR(co_await synchronize_size(node, has_handle, &result));
+    context_.sizes.prepare_attribute_reply(*node, result.attributes.size());
   }
   if (result.attributes.link_count() > 0 && context_.unlinks.check_node(node->id)) {
     context_.kernel.invalidate_attributes(node->id);
@@ -152,11 +135,12 @@ HandlerTask AttributeHandlers::set_attributes(Request* request, NodePointer node
   context_.invalidator.invalidate_attributes(node->inode_id);
   ++node->group->running_setattr_count;
   ++node->running_change_count;
-  if (is_truncation) node->pending_truncation = request;
+  const std::function<void()> interrupt = [request] { request->reply_status(EINTR); };
+  if (is_truncation) node->interrupt_truncation = &interrupt;
   const absl::Cleanup cleanup = [&] {
     --node->group->running_setattr_count;
     --node->running_change_count;
-    if (node->pending_truncation == request) node->pending_truncation = nullptr;
+    if (node->interrupt_truncation == &interrupt) node->interrupt_truncation = nullptr;
   };
   AttributesResult result;
   // The mode goes first, because the kernel clears the set-user-ID bit with a truncation.

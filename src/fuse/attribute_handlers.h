@@ -20,8 +20,7 @@ class AttributeHandlers {
  private:
   Task<> install_permissions(NodePointer node);
   // Makes the kernel's size at least that of `file`, and keeps `file` valid for a reply.
-  HandlerTask synchronize_size(uint32_t thread_id, NodePointer node, bool has_handle,
-                               AttributesResult* file);
+  HandlerTask synchronize_size(NodePointer node, bool has_handle, AttributesResult* file);
 
   const MountContext context_;
 };

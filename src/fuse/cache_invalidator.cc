@@ -97,7 +97,7 @@ Task<> CacheInvalidator::revoke_pages(NodePointer node) {
 Task<> CacheInvalidator::fail_blocking_truncations(NodePointer node) {
   while (true) {
     co_await sleep_for(loop_, kBlockingTruncationTimeout);
-    if (node->pending_truncation != nullptr) node->pending_truncation->reply_status(EINTR);
+    if (node->interrupt_truncation != nullptr) (*node->interrupt_truncation)();
   }
 }
 

@@ -95,14 +95,9 @@ HandlerTask DataHandlers::read_pages(Request* request, NodePointer node, ReadReq
     CAPFS_CO_ASSIGN_OR_RETURN(ReadResult result, co_await context_.client.read(read));
     // The result is valid only now, so each wait is followed by another read.
     if (request->is_answered() || read.needs_exclusive_access != node->is_writable()) continue;
-    // The kernel accepts no smaller size while an fallocate() waits for the lock.
-    if (node->running_change_count > 0 && (result.file_size < node->size_state.size ||
-                                           node->size_state.relation == SizeRelation::kUnknown)) {
-      permit.reset();
-    }
-    CAPFS_CO_ASSIGN_OR_RETURN(const bool is_admitted,
-                              co_await context_.sizes.admit_page_reply(
-                                  node, unique, range, &result.parts, result.file_size, &delay));
+    CAPFS_CO_ASSIGN_OR_RETURN(const bool is_admitted, co_await context_.sizes.admit_page_reply(
+                                                          node, unique, range, &result.parts,
+                                                          result.file_size, &delay, &permit));
     if (!is_admitted) continue;
     // The allocated blocks include the pages of writable mappings.
     if (read.needs_exclusive_access) context_.invalidator.invalidate_attributes(node->inode_id);
@@ -114,12 +109,7 @@ HandlerTask DataHandlers::read_pages(Request* request, NodePointer node, ReadReq
 HandlerTask DataHandlers::write_direct(Request* request, NodePointer node, WriteRequest write,
                                        WriteOptions options) {
   const uint32_t thread_id = request->get_header().pid;
-  auto& call = node->size_state.answered_call;
-  if (call && call->thread_id == thread_id && call->write_end_offset == write.offset) {
-    call->is_suspended = true;
-  } else {
-    context_.sizes.observe_request(*node, thread_id, /*holds_inode_lock=*/true);
-  }
+  context_.sizes.observe_write(*node, thread_id, write.offset);
   ++node->running_change_count;
   const absl::Cleanup cleanup = [&] { --node->running_change_count; };
   node->failed_writer_id = thread_id;
@@ -131,12 +121,14 @@ HandlerTask DataHandlers::write_direct(Request* request, NodePointer node, Write
       co_await write_exclusively(request, node, std::move(write), options.should_sync);
   if (has_error(result, ErrorCode::kBusy)) {
     // With the current size, the position of the caller's next attempt is not ambiguous.
-    std::ignore = co_await context_.sizes.synchronize_size(node, offset, /*is_exact=*/true);
+    context_.sizes.start_synchronization(node);
+    std::ignore = co_await context_.sizes.try_synchronization(node, offset, nullptr);
   }
+  auto& call = node->size_state.answered_call;
   if (result || !call || !call->is_suspended) co_return result;
   // The kernel raises its size to the end of the earlier requests, if it was one call.
   CAPFS_CO_RETURN_IF_ERROR(co_await context_.sizes.answer_write(
-      node, {.thread_id = thread_id}, offset,
+      node, {.thread_id = thread_id}, offset, offset,
       [&] { return request->reply(fuse_reply_err, convert_to_errno(result.error().code)); }));
   if (call) call->final_relation = node->size_state.relation;
   co_return {};
@@ -148,6 +140,7 @@ HandlerTask DataHandlers::write_exclusively(Request* request, NodePointer node, 
   const uint64_t end_offset = write.offset + size;
   const FileHandle handle = write.handle;
   AnsweredCall call{.thread_id = request->get_header().pid, .write_end_offset = end_offset};
+  co_await context_.sizes.wait_for_lowering(node);
   Semaphore::Permit permit = co_await lock_access(&context_.loop, node, /*is_exclusive=*/true);
   if (request->is_answered()) co_return {};
   // The kernel invalidates the range too, but a fault may have filled and dirtied it since. Without
@@ -159,19 +152,15 @@ HandlerTask DataHandlers::write_exclusively(Request* request, NodePointer node, 
       const PlacedWrite placed,
       co_await place_write(&context_, node, call.thread_id, std::move(write)));
   context_.invalidator.invalidate_attributes(node->inode_id);
-  const uint64_t file_size = placed.result.file_size;
-  if (should_sync || file_size > std::max(node->size_state.size, end_offset)) {
-    std::ignore = co_await context_.sizes.synchronize_size(node, file_size, /*is_exact=*/false);
-  }
   if (should_sync) {
     permit.reset();
     CAPFS_CO_RETURN_IF_ERROR(co_await context_.client.sync(handle));
   }
   if (placed.may_continue) call.append_end_offset = placed.result.offset + size;
-  CAPFS_CO_RETURN_IF_ERROR(co_await context_.sizes.answer_write(
-      node, call, end_offset, [&] { return request->reply(fuse_reply_write, size); }));
+  CAPFS_CO_RETURN_IF_ERROR(
+      co_await context_.sizes.answer_write(node, call, end_offset, placed.result.file_size,
+                                           [&] { return request->reply(fuse_reply_write, size); }));
   node->failed_writer_id.reset();
-  if (file_size < end_offset) context_.sizes.start_synchronization(node, file_size);
   co_return {};
 }
 
@@ -219,19 +208,23 @@ HandlerTask DataHandlers::allocate_range(Request* request, NodePointer node, Fil
                                    .should_keep_size = (mode & FALLOC_FL_KEEP_SIZE) != 0};
   const uint64_t range_end = allocation.offset + allocation.size;
   const uint64_t end_offset = allocation.should_keep_size ? 0 : range_end;
+  co_await context_.sizes.wait_for_lowering(node);
   const Semaphore::Permit permit =
       co_await lock_access(&context_.loop, node, /*is_exclusive=*/true);
   if (request->is_answered()) co_return {};
   if (allocation.should_punch_hole) co_await context_.pages.invalidate_pages(node);
   CAPFS_CO_RETURN_IF_ERROR(co_await context_.sizes.prepare_growth(node, end_offset));
+  CAPFS_CO_ASSIGN_OR_RETURN(const uint64_t file_size,
+                            co_await context_.client.allocate(allocation));
+  // The kernel zeroes the bytes by which it raises the size, so the daemon raises it first.
+  std::ignore = co_await context_.sizes.try_synchronization(node, file_size, nullptr);
   const uint64_t old_size = node->size_state.size;
-  CAPFS_CO_RETURN_IF_ERROR(co_await context_.client.allocate(allocation));
   AnsweredCall call{.thread_id = request->get_header().pid};
   if (end_offset > old_size) call.zeroed_bytes = {old_size, range_end};
   if (allocation.should_punch_hole) {
     call.zeroed_bytes = {std::min(old_size, allocation.offset), range_end};
   }
-  co_return co_await context_.sizes.answer_write(node, call, end_offset,
+  co_return co_await context_.sizes.answer_write(node, call, end_offset, file_size,
                                                  [&] { return request->reply(fuse_reply_err, 0); });
 }
 

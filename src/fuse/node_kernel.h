@@ -55,6 +55,9 @@ class NodeKernel {
 
   // A write, a SETATTR and an fallocate() hold the lock until the kernel has applied their reply.
   virtual void lock_inode(NodeId node_id, absl::AnyInvocable<void(InodeLock)> on_locked) = 0;
+  // True if the thread sleeps or has exited. A thread does not sleep between the reply to a write
+  // or a SETATTR and its change to i_size. False if the thread is not visible.
+  virtual bool is_caller_asleep(uint32_t thread_id) = 0;
   // While the gate is closed, each read waits for the daemon before it loads i_size.
   virtual Task<Result<void>> set_read_gate(NodeId node_id, bool is_closed) = 0;
 };

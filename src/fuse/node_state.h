@@ -72,6 +72,8 @@ struct AnsweredCall {
   std::optional<uint64_t> append_end_offset;
   // A WRITE at `write_end_offset` has arrived, so the call has returned or waits for that reply.
   bool is_suspended = false;
+  // It changes i_size no more, unless the daemon answers another request.
+  bool has_applied_size = false;
 };
 
 // Maintained by the SizeSynchronizer.

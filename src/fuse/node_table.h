@@ -68,8 +68,8 @@ struct Node : std::enable_shared_from_this<Node> {
   SizeState size_state;
   // Orders the writes and the page READs. Created at its first use.
   std::unique_ptr<Semaphore> access_lock;
-  // While the kernel waits for this request, it writes no dirty page of the node back.
-  Request* pending_truncation = nullptr;
+  // Set while a truncation is unanswered, and fails it. The kernel then writes no dirty page back.
+  const std::function<void()>* interrupt_truncation = nullptr;
   // The thread of the last WRITE, if that has failed.
   std::optional<uint32_t> failed_writer_id;
 };

@@ -80,7 +80,7 @@ Task<> PageCache::wait_unless_blocked(NodePointer node, Task<> task) {
   const Promise<> completion(loop_);
   tasks_.spawn(signal_completion(std::move(task), completion));
   while (!co_await completion.wait_for(kDirtyPagePollInterval)) {
-    if (node->pending_truncation != nullptr && node->is_writable() && node->pages.invalidation &&
+    if (node->interrupt_truncation != nullptr && node->is_writable() && node->pages.invalidation &&
         co_await kernel_.has_dirty_pages(node->id)) {
       break;
     }

@@ -12,18 +12,13 @@ using enum SizeRelation;
 constexpr Duration kPollInterval = 1ms;
 // Each time that an idle appender follows the size, the other client must flush.
 constexpr uint32_t kMaxFollowCount = 4;
+constexpr uint32_t kMaxLockRequestCount = 4;
 
 // True if an evicted inode may have been created again with the size of an earlier entry reply.
 bool may_have_entry_size(const Node& node) {
   const SizeState& state = node.size_state;
   return node.handles.total_count == 0 &&
          (state.has_other_entry_size || state.first_entry_size.value_or(state.size) != state.size);
-}
-
-// A truncation or an allocation would discard a store that follows the sight of its size.
-bool may_discard_stores(const Node& node) {
-  const auto& call = node.size_state.answered_call;
-  return node.is_writable() && call && call->zeroed_bytes.end > 0;
 }
 
 void add_recent_size(SizeState& state, uint64_t size) {
@@ -48,11 +43,6 @@ bool has_nonzero_bytes(PageRange range, uint64_t offset, const std::vector<Buffe
 tl::unexpected<Error> make_timeout_error(const Node& node, std::string_view operation) {
   return make_error(ErrorCode::kIoError, "{} of inode_id={} has waited too long for a system call",
                     operation, node.inode_id);
-}
-
-template <typename Value>
-Task<> discard_result(Task<Value> task) {
-  std::ignore = co_await task;
 }
 
 Task<> store_delay(Task<Result<RevokeDelay>> task, std::shared_ptr<RevokeDelay> delay) {
@@ -85,19 +75,22 @@ Task<Semaphore::Permit> SizeSynchronizer::acquire_lock(std::unique_ptr<Semaphore
 
 bool SizeSynchronizer::needs_synchronization(const Node& node, uint64_t file_size) const {
   return !has_size(node, file_size) || node.has_unconfirmed_permissions ||
-         may_have_entry_size(node) || may_discard_stores(node) || can_open_gate(node);
+         may_have_entry_size(node) || can_open_gate(node);
 }
 
 Task<Result<RevokeDelay>> SizeSynchronizer::synchronize_size(NodePointer node, uint64_t file_size,
-                                                             bool is_exact) {
+                                                             bool is_exact,
+                                                             Semaphore::Permit* access_permit) {
   const SizeState& state = node->size_state;
   RevokeDelay delay;
   for (Duration waited_time{0}; waited_time < timeout_;) {
     // Results without a capability can arrive out of order, so they never lower the size.
     const std::optional<uint64_t> cached_size = get_cached_size(*node, kSharedBits);
     const bool is_shrinking = cached_size.value_or(file_size) < state.size;
-    if (is_shrinking && node->pending_truncation != nullptr) {
-      // The kernel accepts no attributes until that is answered.
+    if ((is_shrinking || state.relation == kUnknown) && node->running_change_count > 0) {
+      // The kernel refuses the size during a truncation or an allocation, and would zero the bytes
+      // of a write.
+      if (access_permit != nullptr) access_permit->reset();
       delay.reset();
       co_await poll_running_calls(node);
       continue;
@@ -112,8 +105,7 @@ Task<Result<RevokeDelay>> SizeSynchronizer::synchronize_size(NodePointer node, u
     }
     CAPFS_CO_ASSIGN_OR_RETURN(const bool is_finished,
                               co_await try_synchronization(node, file_size, delay));
-    if (is_finished && (is_exact ? state.size == file_size || get_cached_size(*node)
-                                 : !may_discard_stores(*node))) {
+    if (is_finished && (!is_exact || state.size == file_size || get_cached_size(*node))) {
       co_await update_gate(node);
       co_return delay;
     }
@@ -122,8 +114,10 @@ Task<Result<RevokeDelay>> SizeSynchronizer::synchronize_size(NodePointer node, u
   co_return make_timeout_error(*node, "the size update");
 }
 
-void SizeSynchronizer::start_synchronization(NodePointer node, uint64_t file_size) {
-  tasks_.spawn(discard_result(synchronize_size(std::move(node), file_size, /*is_exact=*/true)));
+void SizeSynchronizer::start_synchronization(const NodePointer& node) {
+  if (node->size_state.lock_request_count < kMaxLockRequestCount) {
+    tasks_.spawn(follow_size(node, lock_inode(node)));
+  }
 }
 
 Task<Result<bool>> SizeSynchronizer::try_synchronization(NodePointer node, uint64_t file_size,
@@ -131,8 +125,11 @@ Task<Result<bool>> SizeSynchronizer::try_synchronization(NodePointer node, uint6
   SizeState& state = node->size_state;
   const Semaphore::Permit permit = co_await acquire_lock(state.size_lock);
   Result<KernelAttributes> current = KernelAttributes{state.size, node->permissions};
-  // The call may return, and change i_size, after the observation.
-  const bool had_answered_call = state.answered_call.has_value();
+  auto& call = state.answered_call;
+  if (call && !call->has_applied_size)
+    call->has_applied_size = kernel_.is_caller_asleep(call->thread_id);
+  // The call may change i_size after the observation, and then return.
+  const bool is_size_pending = call && !call->has_applied_size;
   if (state.relation != kEqual || may_have_entry_size(*node) || node->has_unconfirmed_permissions) {
     current = co_await kernel_.get_attributes(node->id);
   }
@@ -147,9 +144,8 @@ Task<Result<bool>> SizeSynchronizer::try_synchronization(NodePointer node, uint6
   CAPFS_CO_RETURN_IF_ERROR(current);
   if (*current != target || state.size != size) {
     // The answered call could undo the change.
-    const auto& call = state.answered_call;
-    if (call ? call->assigns_size || (size < state.size && !call->is_suspended) : had_answered_call)
-      co_return false;
+    if (is_size_pending && (!call || call->assigns_size || size < state.size)) co_return false;
+    if (size < current->size && (!delay || node->running_change_count > 0)) co_return false;
     const bool is_growing = current->size < size;
     if (is_growing) CAPFS_CO_RETURN_IF_ERROR(co_await remove_padding(node, size));
     resize_counter_.Increment();
@@ -157,20 +153,26 @@ Task<Result<bool>> SizeSynchronizer::try_synchronization(NodePointer node, uint6
     state.size = size;
     state.relation = current->size <= size ? kAtMost : kUnknown;
     if (state.answered_call) state.answered_call->final_relation = state.relation;
-    co_await (is_growing ? kernel_.raise_size(node->id, size)
-                         : install_attributes(node, target, std::move(delay)));
+    if (is_growing) {
+      co_await kernel_.raise_size(node->id, size);
+    } else if (size < current->size) {
+      co_await lower_size(node, target, std::move(delay));
+    } else {
+      co_await kernel_.install_attributes(node->id, target, [] {});
+    }
     current = co_await kernel_.get_attributes(node->id);
-    if (!current || *current != target) co_return false;
+    if (!current || current->size < size) co_return false;
+    state.size = current->size;
   }
-  node->has_unconfirmed_permissions = target.permissions != node->permissions;
+  node->has_unconfirmed_permissions = current->permissions != node->permissions;
   if (state.answered_call) state.answered_call->final_relation = kEqual;
   set_relation(*node, kEqual);
-  co_return true;
+  co_return *current == target;
 }
 
 // The kernel's truncation waits for the deferred READs, so `delay` keeps their capability usable.
-Task<> SizeSynchronizer::install_attributes(NodePointer node, KernelAttributes attributes,
-                                            RevokeDelay delay) {
+Task<> SizeSynchronizer::lower_size(NodePointer node, KernelAttributes attributes,
+                                    RevokeDelay delay) {
   SizeState& state = node->size_state;
   ++state.truncation_count;
   state.truncation_offset = std::min(state.truncation_offset, attributes.size);
@@ -282,13 +284,14 @@ void SizeSynchronizer::record_page_reply(Node& node, uint64_t unique, PageRange 
 Task<Result<bool>> SizeSynchronizer::admit_page_reply(NodePointer node, uint64_t unique,
                                                       PageRange range,
                                                       const std::vector<Buffer>* parts,
-                                                      uint64_t file_size, RevokeDelay* delay) {
+                                                      uint64_t file_size, RevokeDelay* delay,
+                                                      Semaphore::Permit* access_permit) {
   const SizeState& state = node->size_state;
   if (node->pages.invalidation) co_return false;
   if (!has_size(*node, file_size)) {
     delay->reset();
-    CAPFS_CO_ASSIGN_OR_RETURN(*delay,
-                              co_await synchronize_size(node, file_size, /*is_exact=*/true));
+    CAPFS_CO_ASSIGN_OR_RETURN(
+        *delay, co_await synchronize_size(node, file_size, /*is_exact=*/true, access_permit));
     co_return false;
   }
   const auto may_be_zeroed = [&] {
@@ -311,6 +314,16 @@ Task<Result<bool>> SizeSynchronizer::admit_page_reply(NodePointer node, uint64_t
 void SizeSynchronizer::observe_request(Node& node, uint32_t thread_id, bool holds_inode_lock) {
   const auto& call = node.size_state.answered_call;
   if (call && (holds_inode_lock || (thread_id != 0 && thread_id == call->thread_id))) {
+    end_answered_call(node);
+  }
+}
+
+void SizeSynchronizer::observe_write(Node& node, uint32_t thread_id, uint64_t offset) {
+  auto& call = node.size_state.answered_call;
+  if (call && call->thread_id == thread_id && call->write_end_offset == offset) {
+    call->is_suspended = true;
+    call->has_applied_size = true;
+  } else {
     end_answered_call(node);
   }
 }
@@ -353,6 +366,12 @@ Task<Duration> SizeSynchronizer::poll_running_calls(NodePointer node) {
   co_return std::min(loop_.get_time() - start_time, kPollInterval);
 }
 
+Task<> SizeSynchronizer::wait_for_lowering(NodePointer node) {
+  for (Duration waited_time{0}; waited_time < timeout_ && node->size_state.truncation_count > 0;) {
+    waited_time += co_await poll_running_calls(node);
+  }
+}
+
 Task<Result<void>> SizeSynchronizer::prepare_growth(NodePointer node, uint64_t end_offset) {
   if (end_offset <= node->size_state.padding_offset) co_return {};
   const Semaphore::Permit permit = co_await acquire_lock(node->size_state.size_lock);
@@ -360,13 +379,16 @@ Task<Result<void>> SizeSynchronizer::prepare_growth(NodePointer node, uint64_t e
 }
 
 Task<Result<void>> SizeSynchronizer::answer_write(NodePointer node, AnsweredCall call,
-                                                  uint64_t end_offset,
+                                                  uint64_t end_offset, uint64_t file_size,
                                                   std::function<bool()> send_reply) {
   SizeState& state = node->size_state;
+  if (file_size > std::max(state.size, end_offset)) {
+    std::ignore = co_await try_synchronization(node, file_size, nullptr);
+  }
   const Semaphore::Permit permit = co_await acquire_lock(state.size_lock);
   CAPFS_CO_RETURN_IF_ERROR(co_await remove_padding(node, end_offset));
   if (!send_reply()) {
-    start_synchronization(node, end_offset);
+    start_synchronization(node);
     co_return {};
   }
   call.final_relation = state.answered_call ? state.answered_call->final_relation : state.relation;
@@ -378,10 +400,14 @@ Task<Result<void>> SizeSynchronizer::answer_write(NodePointer node, AnsweredCall
     state.size = end_offset;
     if (state.relation == kEqual) state.relation = kAtMost;
   }
+  if (file_size < end_offset || get_cached_size(*node).value_or(state.size) != state.size ||
+      state.relation == kUnknown)
+    start_synchronization(node);
   co_return {};
 }
 
 Task<RevokeDelay> SizeSynchronizer::prepare_truncation(NodePointer node) {
+  co_await wait_for_lowering(node);
   const auto delay = std::make_shared<RevokeDelay>();
   co_await pages_.wait_unless_blocked(
       node, store_delay(capabilities_.hold_capability(node->inode_id, kExclusiveBits), delay));
@@ -392,6 +418,9 @@ Task<Result<void>> SizeSynchronizer::answer_setattr(NodePointer node, uint32_t t
                                                     std::optional<uint64_t> truncated_size,
                                                     std::function<bool(uint64_t)> send_reply) {
   SizeState& state = node->size_state;
+  // If the reply raised the size, the kernel would zero the new bytes at an unknown later time.
+  if (truncated_size > state.size)
+    std::ignore = co_await try_synchronization(node, *truncated_size, nullptr);
   const Semaphore::Permit permit = co_await acquire_lock(state.size_lock);
   const uint64_t size =
       truncated_size ? get_cached_size(*node).value_or(*truncated_size) : state.size;
@@ -405,7 +434,7 @@ Task<Result<void>> SizeSynchronizer::answer_setattr(NodePointer node, uint32_t t
   }
   CAPFS_CO_RETURN_IF_ERROR(co_await remove_padding(node, size));
   if (!send_reply(size)) {
-    if (truncated_size) start_synchronization(node, size);
+    if (truncated_size) start_synchronization(node);
     co_return {};
   }
   state.answered_call = {.thread_id = thread_id, .assigns_size = true};
@@ -442,17 +471,19 @@ Task<std::shared_ptr<void>> SizeSynchronizer::prepare_revoke(NodePointer node,
   }
   if (!lock || !*lock || !should_follow) co_return lock.value_or(nullptr);
   ++state.follow_count;
-  const Promise<> suspension(loop_);
-  tasks_.spawn(follow_size(node, *std::move(lock), suspension));
-  co_return std::shared_ptr<void>(nullptr, [suspension](void*) { suspension.set_value(); });
+  const Promise<InodeLock> suspension(loop_);
+  tasks_.spawn(follow_size(node, suspension));
+  co_return std::shared_ptr<void>(nullptr, [suspension, held_lock = *std::move(lock)](void*) {
+    suspension.set_value(held_lock);
+  });
 }
 
 // An append takes its offset, and the descriptor's new position, from i_size without a request. So
 // the inode lock holds appends back until i_size includes the change that caused the revoke.
-Task<> SizeSynchronizer::follow_size(NodePointer node, InodeLock lock, Promise<> suspension) {
+Task<> SizeSynchronizer::follow_size(NodePointer node, Promise<InodeLock> future_lock) {
+  InodeLock lock = co_await future_lock.wait();
   TaskScope scope;
   scope.spawn(release_after(&loop_, timeout_, &lock));
-  co_await suspension.wait();
   const Result<RevokeDelay> delay =
       co_await capabilities_.hold_capability(node->inode_id, kSharedBits);
   if (delay) std::ignore = co_await synchronize_size(node, 0, /*is_exact=*/true);

@@ -44,10 +44,14 @@ class SizeSynchronizer {
   // `file_size` is the size in a result of the client.
   bool needs_synchronization(const Node& node, uint64_t file_size) const;
   // Makes i_size a size that the file has had since it had `file_size`. Without `is_exact`, it
-  // requests no capability, and may leave a larger i_size. Fails after the timeout.
-  Task<Result<RevokeDelay>> synchronize_size(NodePointer node, uint64_t file_size, bool is_exact);
-  // The same with `is_exact`, for a caller that does not wait.
-  void start_synchronization(NodePointer node, uint64_t file_size);
+  // requests no capability, and may leave a larger i_size. Fails after the timeout. It resets
+  // `access_permit` if it must wait for a running change.
+  Task<Result<RevokeDelay>> synchronize_size(NodePointer node, uint64_t file_size, bool is_exact,
+                                             Semaphore::Permit* access_permit = nullptr);
+  // Synchronizes under the inode lock, so that a series of writes cannot delay it.
+  void start_synchronization(const NodePointer& node);
+  // One attempt, which waits for no application. Returns false if it must be repeated.
+  Task<Result<bool>> try_synchronization(NodePointer node, uint64_t file_size, RevokeDelay delay);
   bool can_open_gate(const Node& node) const {
     return node.size_state.is_gate_closed && !needs_closed_gate(node);
   }
@@ -55,6 +59,10 @@ class SizeSynchronizer {
   Task<> update_gate(NodePointer node);
   // Call just before an entry reply, which must carry the returned size.
   uint64_t prepare_entry_reply(Node& node);
+  // Call just before a GETATTR reply. stat() returns `file_size` even if the kernel discards it.
+  void prepare_attribute_reply(const Node& node, uint64_t file_size) {
+    if (!has_size(node, file_size)) kernel_.invalidate_attributes(node.id);
+  }
 
   // Call after PageCache::defer_read(). Such a READ needs no data, because i_size hides its pages.
   void answer_reads_past_end(Node& node);
@@ -63,18 +71,21 @@ class SizeSynchronizer {
   // caller reads again, and keeps `delay` until it has replied.
   Task<Result<bool>> admit_page_reply(NodePointer node, uint64_t unique, PageRange range,
                                       const std::vector<Buffer>* parts, uint64_t file_size,
-                                      RevokeDelay* delay);
+                                      RevokeDelay* delay, Semaphore::Permit* access_permit);
 
   // Call for each request of an application. It may prove that the answered call has returned.
   void observe_request(Node& node, uint32_t thread_id, bool holds_inode_lock);
+  void observe_write(Node& node, uint32_t thread_id, uint64_t offset);
   void observe_release(const NodePointer& node);
+  // Call for a running change before it blocks the page READs, which a lowering may wait for.
+  Task<> wait_for_lowering(NodePointer node);
   // Call before a change after which the kernel raises i_size to `end_offset`, so that the change
   // fails without an effect if that is unsafe.
   Task<Result<void>> prepare_growth(NodePointer node, uint64_t end_offset);
   // Calls `send_reply`, after which the kernel raises i_size to `end_offset`. `send_reply` returns
-  // false if the kernel has not taken the reply.
+  // false if the kernel has not taken the reply. `file_size` is the size after the change.
   Task<Result<void>> answer_write(NodePointer node, AnsweredCall call, uint64_t end_offset,
-                                  std::function<bool()> send_reply);
+                                  uint64_t file_size, std::function<bool()> send_reply);
   // Call before a truncation, and keep the result until its reply. The kernel's truncation waits
   // for the deferred READs, so it should not start during a revoke, which they wait for.
   Task<RevokeDelay> prepare_truncation(NodePointer node);
@@ -96,9 +107,7 @@ class SizeSynchronizer {
   }
   bool needs_closed_gate(const Node& node) const;
   Task<Semaphore::Permit> acquire_lock(std::unique_ptr<Semaphore>& lock);
-  // Returns false if it must be repeated.
-  Task<Result<bool>> try_synchronization(NodePointer node, uint64_t file_size, RevokeDelay delay);
-  Task<> install_attributes(NodePointer node, KernelAttributes attributes, RevokeDelay delay);
+  Task<> lower_size(NodePointer node, KernelAttributes attributes, RevokeDelay delay);
   Task<> wait_for_truncation(NodePointer node, Promise<> completion, RevokeDelay delay);
   void record_page_reply(Node& node, uint64_t unique, PageRange range);
   // Requires the size lock. The caller raises the size before it suspends.
@@ -109,7 +118,7 @@ class SizeSynchronizer {
   void probe_answered_call(const NodePointer& node);
   // Waits briefly for the return of a call. Returns the time that counts against the timeout.
   Task<Duration> poll_running_calls(NodePointer node);
-  Task<> follow_size(NodePointer node, InodeLock lock, Promise<> suspension);
+  Task<> follow_size(NodePointer node, Promise<InodeLock> future_lock);
 
   EventLoop& loop_;
   NodeKernel& kernel_;

@@ -5,6 +5,8 @@
 #include <linux/capability.h>
 #include <sys/mman.h>
 
+#include <csignal>
+
 #include "fuse/process_inspection.h"
 
 namespace capfs::fuse {
@@ -247,6 +249,12 @@ void SystemNodeKernel::lock_inode(NodeId node_id, absl::AnyInvocable<void(InodeL
                  deliver_lock(std::make_shared<Request>(std::move(request)));
                },
                [deliver_lock] { deliver_lock(nullptr); }});
+}
+
+bool SystemNodeKernel::is_caller_asleep(uint32_t thread_id) {
+  return can_inspect_thread(thread_id, geteuid()) &&
+         (is_thread_asleep(thread_id) ||
+          (kill(static_cast<pid_t>(thread_id), 0) != 0 && errno == ESRCH));
 }
 
 Task<Result<void>> SystemNodeKernel::enable_read_gate() {

@@ -31,6 +31,7 @@ class SystemNodeKernel final : public NodeKernel {
   Task<> install_attributes(NodeId node_id, KernelAttributes attributes,
                             Callback on_return) override;
   void lock_inode(NodeId node_id, absl::AnyInvocable<void(InodeLock)> on_locked) override;
+  bool is_caller_asleep(uint32_t thread_id) override;
   Task<Result<void>> set_read_gate(NodeId node_id, bool is_closed) override;
 
   // Call for each LOOKUP, which precedes any open(). Only the first calls wait; see

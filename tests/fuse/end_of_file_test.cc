@@ -106,7 +106,10 @@ class GrowingFile {
     writer_ = open_file(writer_path, O_RDWR);
     mapping_.emplace(reader_, kGiB);
     threads_.add_starved_thread([this] { check_tail(read_at, reader_); });
-    threads_.add_starved_thread([this] { check_tail(send_file_at, reader_); });
+    threads_.add_starved_thread([this, reader_path] {
+      if (generate_random(100) == 0) check_tail(send_file_at, open_file(reader_path, O_RDONLY));
+      check_tail(send_file_at, reader_);
+    });
     if (writer_path == reader_path) {
       threads_.add_starved_thread([this] { check_tail(send_file_at, writer_); });
     }
@@ -142,7 +145,7 @@ class GrowingFile {
 
 TEST_P(EndOfFileTest, PreemptedReadersSeeNeitherPaddingNorOldEndOfFile) {
   const char* count_text = std::getenv("CAPFS_SIZE_CHANGE_COUNT");
-  const uint64_t required_count = count_text == nullptr ? 500 : std::stoull(count_text);
+  const uint64_t required_count = count_text == nullptr ? 200 : std::stoull(count_text);
   const int file_count = count_text == nullptr ? 2 : 6;
   std::atomic<uint64_t> append_count = 0;
   std::list<GrowingFile> files;

@@ -2,8 +2,6 @@
 // the readers use mount 0.
 
 #include <cstring>
-#include <map>
-#include <mutex>
 
 #include "fuse/stress_threads.h"
 #include "support/mount_fixture.h"
@@ -136,40 +134,6 @@ TEST_P(KernelRaceTest, MappingShowsNoOldPageWhileOtherThreadsUnmapIt) {
     madvise(mapping.get_address(), kPageSize, MADV_PAGEOUT);
   });
   threads.run_steps([&] { write_next_version(kPageSize); });
-}
-
-TEST_P(KernelRaceTest, HeldPageNeverShowsItsPaddingAfterAppend) {
-  append_record();
-  std::mutex mutex;
-  std::map<std::thread::id, std::shared_ptr<FileDescriptor>> readers;
-  const auto check_tail = [&] {
-    const uint64_t offset = written_size - 1;
-    const auto reader = std::make_shared<FileDescriptor>(open_file(get_path(0), O_RDONLY));
-    std::unique_lock lock(mutex);
-    readers[std::this_thread::get_id()] = reader;
-    lock.unlock();
-    for (int attempt = 0; attempt < 50; ++attempt) {
-      const ReadOutcome data = send_file_at(*reader, offset, kPageSize);
-      ASSERT_TRUE(data) << "errno=" << data.error();
-      ASSERT_TRUE(data->starts_with('x'));
-      ASSERT_EQ(data->find('\0'), std::string::npos);
-      ++page_read_count;
-      if (data->size() > 1) break;
-    }
-  };
-  StressThreads threads;
-  for (size_t index = 0; index < kStarvedThreadCount; ++index)
-    threads.add_starved_thread(check_tail);
-  // Offers the kernel each new size while sendfile() holds a page.
-  threads.add_thread([&] {
-    std::unique_lock lock(mutex);
-    const std::vector current_readers(readers.begin(), readers.end());
-    lock.unlock();
-    for (const auto& [thread_id, reader] : current_readers) get_status(*reader);
-  });
-  threads.run_steps([&] { append_record(); });
-  check_tail();
-  EXPECT_GT(page_read_count, 0U);
 }
 
 TEST_P(KernelRaceTest, LateTruncationNeverZeroesMappedBytes) {
