@@ -76,6 +76,8 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   const std::unique_ptr<fuse::ReadGate>& gate = resources.gate;
   fuse::SystemNodeKernel kernel(loop, connection.get_device(), opener, gate.get(), metrics,
                                 fuse::CacheInvalidator::get_call_timeout(config.lease_duration));
+  nodes.set_limit(options.max_node_count,
+                  std::bind_front(&fuse::SystemNodeKernel::start_pruning, &kernel));
   fuse::CacheInvalidator invalidator(loop, kernel, nodes, entries, watchdog, metrics,
                                      config.lease_duration);
   fuse::SizeSynchronizer& sizes = invalidator.get_sizes();

@@ -30,6 +30,8 @@ struct MountProcessOptions {
   std::optional<Address> metrics_listen_address;
   // The longest time for which the mount polls for the next request before it sleeps.
   Duration poll_duration = 200us;
+  // Above this number of kernel inodes, the kernel is asked to evict unused ones.
+  uint32_t max_node_count = 500'000;
   // How long a file must be unchanged before read() may use the kernel's page cache.
   Duration settle_duration = 0s;
   // Permits a mount without CAP_SYS_ADMIN. Off, because sendfile(), splice() and asynchronous reads

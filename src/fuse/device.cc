@@ -46,6 +46,14 @@ bool invalidate_node_pages(int device, NodeId node_id, PageRange range) {
                                     .len = static_cast<int64_t>(length)});
 }
 
+bool prune_nodes(int device, std::vector<NodeId> node_ids) {
+  // FUSE_NOTIFY_PRUNE and fuse_notify_prune_out, which Debian 12's headers lack.
+  constexpr int32_t kPruneNotification = 9;
+  std::array<uint32_t, 4> body{static_cast<uint32_t>(node_ids.size())};
+  return send_message(device, 0, kPruneNotification, {body.data(), sizeof(body)},
+                      {node_ids.data(), node_ids.size() * sizeof(NodeId)});
+}
+
 // The kernel raises the size before it copies the byte, which fails.
 bool raise_node_size(int device, NodeId node_id, uint64_t size) {
   fuse_notify_store_out body{.nodeid = node_id, .offset = size - 1, .size = 1};

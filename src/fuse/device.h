@@ -8,6 +8,7 @@
 
 #include <cstdint>
 #include <string_view>
+#include <vector>
 
 #include "base/units.h"
 #include "protocol/range_set.h"
@@ -39,6 +40,9 @@ PageRange make_page_range(uint64_t offset, uint64_t size);
 bool invalidate_node_attributes(int device, NodeId node_id);
 // Also invalidates the attributes. Writes dirty pages back, and blocks on each locked page.
 bool invalidate_node_pages(int device, NodeId node_id, PageRange range);
+
+// Evicts those of the nodes that are not in use. Requires Linux 6.18.
+bool prune_nodes(int device, std::vector<NodeId> node_ids);
 
 // Raises i_size to `size` and changes no page. Then blocks if the page of the last byte is locked.
 bool raise_node_size(int device, NodeId node_id, uint64_t size);

@@ -40,7 +40,7 @@ class NodeKernel {
   // while it holds the lock of the daemon's address space.
   virtual Task<> wait_for_unmapping(NodeId node_id) = 0;
   // Resumes when each reader that has taken a page of the file has also loaded the size. See
-  // wait_for_page_readers().
+  // ReaderBarrier.
   virtual Task<> wait_for_readers(InodeId inode_id) = 0;
 
   // Fails with kStaleInode if the kernel has no inode for the node.

@@ -90,9 +90,26 @@ NodePointer NodeTable::look_up_node(const proto::Attributes& attributes) {
       return shared_node->shared_from_this();
     }
   }
+  enforce_limit();
   NodePointer node = add_node(next_node_id_++, attributes);
   node->group->shared_node = node.get();
   return node;
+}
+
+void NodeTable::enforce_limit() {
+  if (nodes_.size() < max_node_count_ || next_node_id_ < next_pruning_node_id_) return;
+  // Nodes that are in use remain, so the next scan waits for enough new ones to pay for it.
+  next_pruning_node_id_ = next_node_id_ + (nodes_.size() / 8);
+  std::vector<NodeId> node_ids;
+  for (const auto& [node_id, node] : nodes_) {
+    if (node_id + (max_node_count_ / 2) < next_node_id_ && node_id != FUSE_ROOT_ID &&
+        node->handles.total_count == 0) {
+      node_ids.push_back(node_id);
+    }
+  }
+  // A directory is in use until its entries, which are newer, are gone.
+  std::ranges::sort(node_ids, std::greater());
+  prune_(std::move(node_ids));
 }
 
 NodePointer NodeTable::add_node(NodeId node_id, const proto::Attributes& attributes) {

@@ -87,6 +87,13 @@ class NodeTable {
   NodeTable(Watchdog& watchdog, Metrics& metrics, InodeId root_inode_id);
   ~NodeTable() { nodes_.clear(); }
 
+  // The kernel forgets nodes only under memory pressure. Above `max_node_count`, `prune` receives
+  // the oldest nodes without descriptors.
+  void set_limit(size_t max_node_count, std::function<void(std::vector<NodeId>)> prune) {
+    max_node_count_ = max_node_count;
+    prune_ = std::move(prune);
+  }
+
   // Returns null if the kernel has forgotten the node.
   NodePointer find_node(NodeId node_id) const;
   // Returns null unless the inode is a regular file that the kernel knows.
@@ -116,10 +123,14 @@ class NodeTable {
 
   NodePointer add_node(NodeId node_id, const proto::Attributes& attributes);
   void destroy_node(Node* node);
+  void enforce_limit();
 
   Watchdog& watchdog_;
   Gauge& node_gauge_;
   Counter& retry_counter_;
+  size_t max_node_count_ = std::numeric_limits<size_t>::max();
+  std::function<void(std::vector<NodeId>)> prune_;
+  NodeId next_pruning_node_id_ = 0;
   NodeId next_node_id_ = FUSE_ROOT_ID + 1;
   // A retry that ends in an error leaves its entry.
   std::unordered_map<uint32_t, Retry> retrying_threads_;

@@ -3,16 +3,12 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <linux/capability.h>
-#include <sys/stat.h>
 #include <sys/syscall.h>
-#include <sys/sysmacros.h>
 
 #include <algorithm>
-#include <functional>
 #include <memory>
 #include <sstream>
 #include <thread>
-#include <vector>
 
 #include "base/file_descriptor.h"
 #include "base/units.h"
@@ -21,24 +17,29 @@ namespace capfs::fuse {
 namespace {
 
 constexpr Duration kPollInterval = 50us;
-constexpr Duration kMaxPollInterval = 5ms;
-// A thread needs about a microsecond from the page to the size. One interval could be time that a
-// hypervisor has taken from it, so it must run for two.
-constexpr Duration kProgressCpuTime = 100us;
-constexpr int kProgressIntervalCount = 2;
 
-// Returns the first bytes of the file, or none if the thread has exited or is not visible.
+// A lack of descriptors or memory must not look like the exit of a thread.
+FileDescriptor open_process_file(const std::string& path) {
+  while (true) {
+    FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    if (file.is_open() || (errno != EMFILE && errno != ENFILE && errno != ENOMEM)) return file;
+    std::this_thread::sleep_for(1ms);
+  }
+}
+
+}  // namespace
+
 std::string read_thread_file(uint32_t thread_id, std::string_view name) {
-  const std::string path = fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name);
-  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  std::string text(256, '\0');
+  const FileDescriptor file =
+      open_process_file(fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name));
+  std::string text(8 * kKiB, '\0');
   text.resize(std::max<ssize_t>(read(file.get(), text.data(), text.size()), 0));
   return text;
 }
 
-// Returns the entries of `path` that are numbers, or nullopt if it cannot be read.
-std::optional<std::vector<uint32_t>> list_numbers(const std::string& path) {
-  const std::unique_ptr<DIR, decltype(&closedir)> directory(opendir(path.c_str()), closedir);
+std::optional<std::vector<uint32_t>> list_numbered_entries(const std::string& path) {
+  const std::unique_ptr<DIR, decltype(&closedir)> directory(
+      fdopendir(open_process_file(path).release()), closedir);
   if (!directory) return std::nullopt;
   std::vector<uint32_t> numbers;
   while (const dirent* entry = readdir(directory.get())) {
@@ -46,69 +47,6 @@ std::optional<std::vector<uint32_t>> list_numbers(const std::string& path) {
   }
   return numbers;
 }
-
-using FileFilter = std::function<bool(const struct statx&)>;
-
-bool may_read_file(uint32_t process_id, const FileFilter& is_selected) {
-  const auto descriptors = list_numbers(fmt::format("/proc/{}/fd", process_id));
-  if (!descriptors) return false;
-  // A thread of the kernel, such as that of a loop device, needs no descriptor.
-  if (descriptors->empty()) return has_process_capability(CAP_SYS_PTRACE);
-  return std::ranges::any_of(*descriptors, [&](uint32_t descriptor) {
-    const std::string path = fmt::format("/proc/{}/fd/{}", process_id, descriptor);
-    struct statx status{};
-    if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) != 0) return false;
-    if (S_ISREG(status.stx_mode)) return is_selected(status);
-    std::error_code error;
-    return (status.stx_mode & S_IFMT) == 0 &&
-           std::filesystem::read_symlink(path, error) == "anon_inode:[io_uring]";
-  });
-}
-
-class RunnableThread {
- public:
-  explicit RunnableThread(uint32_t thread_id) : thread_id_(thread_id), cpu_time_(read_cpu_time()) {}
-
-  bool has_progressed() {
-    if (is_thread_asleep(thread_id_)) return true;
-    const std::string status = read_thread_file(thread_id_, "status");
-    if (status.empty() || status.find("\nState:\tZ") != std::string::npos) return true;
-    if (const Duration cpu_time = read_cpu_time(); cpu_time - cpu_time_ >= kProgressCpuTime) {
-      cpu_time_ = cpu_time;
-      ++interval_count_;
-    }
-    return interval_count_ >= kProgressIntervalCount;
-  }
-
- private:
-  Duration read_cpu_time() const {
-    return Duration(std::strtoll(read_thread_file(thread_id_, "schedstat").c_str(), nullptr, 10));
-  }
-
-  uint32_t thread_id_;
-  Duration cpu_time_;
-  int interval_count_ = 0;
-};
-
-void wait_for_readers(const FileFilter& is_selected, const std::atomic<bool>& is_cancelled) {
-  const std::vector<uint32_t> no_numbers;
-  std::vector<RunnableThread> threads;
-  for (const uint32_t process_id : list_numbers("/proc").value_or(no_numbers)) {
-    if (std::cmp_equal(process_id, getpid()) || !may_read_file(process_id, is_selected)) continue;
-    for (const uint32_t thread_id :
-         list_numbers(fmt::format("/proc/{}/task", process_id)).value_or(no_numbers)) {
-      if (!is_thread_asleep(thread_id)) threads.emplace_back(thread_id);
-    }
-  }
-  for (Duration interval = kPollInterval; !is_cancelled;
-       interval = std::min(interval * 3 / 2, kMaxPollInterval)) {
-    std::erase_if(threads, [](RunnableThread& thread) { return thread.has_progressed(); });
-    if (threads.empty()) return;
-    std::this_thread::sleep_for(interval);
-  }
-}
-
-}  // namespace
 
 bool has_process_capability(int capability) {
   static const auto kSets = [] {
@@ -161,23 +99,6 @@ uint32_t get_own_procfs_thread_id() {
 bool is_thread_asleep(uint32_t thread_id) {
   const std::string wait_channel = read_thread_file(thread_id, "wchan");
   return !wait_channel.empty() && wait_channel != "0";
-}
-
-void wait_for_page_readers(InodeId inode_id, const std::atomic<bool>& is_cancelled) {
-  // overlayfs reports another device, and may change the high bits of the inode number.
-  const auto has_inode_number = [inode_id](const struct statx& file) {
-    return static_cast<uint32_t>(file.stx_ino) == static_cast<uint32_t>(inode_id);
-  };
-  wait_for_readers(has_inode_number, is_cancelled);
-}
-
-void wait_for_all_page_readers(dev_t device_number) {
-  // The devices of overlayfs have the major number 0.
-  const auto may_be_on_device = [device_number](const struct statx& file) {
-    return file.stx_dev_major == 0 ||
-           makedev(file.stx_dev_major, file.stx_dev_minor) == device_number;
-  };
-  wait_for_readers(may_be_on_device, /*is_cancelled=*/false);
 }
 
 }  // namespace capfs::fuse

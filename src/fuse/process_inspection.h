@@ -3,14 +3,12 @@
 // What the daemon reads from /proc about the users of its mount, because FUSE does not tell. Each
 // function may block.
 
-#include <sys/types.h>
-
 #include <array>
-#include <atomic>
 #include <cstdint>
 #include <optional>
+#include <string>
+#include <vector>
 
-#include "base/ids.h"
 #include "base/units.h"
 
 namespace capfs::fuse {
@@ -35,12 +33,9 @@ uint32_t get_own_procfs_thread_id();
 // True if the thread is off the run queue. One that is preempted just before it sleeps is not.
 bool is_thread_asleep(uint32_t thread_id);
 
-// read() and splice() take a reference to a cached page and then load i_size, without a lock or a
-// sleep in between. This returns when no thread can still be between those steps: each runnable
-// thread of each process that has the file open has slept, exited, or run far longer than the
-// steps take. It also returns once `is_cancelled`.
-void wait_for_page_readers(InodeId inode_id, const std::atomic<bool>& is_cancelled);
-// The same for all files of a file system.
-void wait_for_all_page_readers(dev_t device_number);
+// Returns the first 8 KiB of the file, or nothing if the thread has exited or is not visible.
+std::string read_thread_file(uint32_t thread_id, std::string_view name);
+// Returns the entries of `path` that are numbers, or nullopt if it cannot be read.
+std::optional<std::vector<uint32_t>> list_numbered_entries(const std::string& path);
 
 }  // namespace capfs::fuse

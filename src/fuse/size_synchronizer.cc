@@ -66,6 +66,8 @@ SizeSynchronizer::SizeSynchronizer(EventLoop& loop, NodeKernel& kernel, PageCach
                                           "Changes of a kernel inode's size by the daemon")),
       barrier_counter_(metrics.add_counter("capfs_fuse_reader_barriers_total",
                                            "Waits for the readers of a file's old last page")),
+      barrier_seconds_(metrics.add_counter("capfs_fuse_reader_barrier_seconds_total",
+                                           "Time spent in reader barriers")),
       call_ended_(loop) {}
 
 Task<Semaphore::Permit> SizeSynchronizer::acquire_lock(std::unique_ptr<Semaphore>& lock) {
@@ -145,7 +147,8 @@ Task<Result<bool>> SizeSynchronizer::try_synchronization(NodePointer node, uint6
   if (*current != target || state.size != size) {
     // The answered call could undo the change.
     if (is_size_pending && (!call || call->assigns_size || size < state.size)) co_return false;
-    if (size < current->size && (!delay || node->running_change_count > 0)) co_return false;
+    if (size < current->size && (delay.use_count() == 0 || node->running_change_count > 0))
+      co_return false;
     const bool is_growing = current->size < size;
     if (is_growing) CAPFS_CO_RETURN_IF_ERROR(co_await remove_padding(node, size));
     resize_counter_.Increment();
@@ -210,7 +213,9 @@ Task<Result<void>> SizeSynchronizer::remove_padding(NodePointer node, uint64_t n
     }
     if (node->handles.readable_count > 0) {
       barrier_counter_.Increment();
+      const TimePoint start_time = loop_.get_time();
       co_await kernel_.wait_for_readers(node->inode_id);
+      barrier_seconds_.Increment(convert_to_seconds(loop_.get_time() - start_time));
     }
     if (reply_count == state.padded_reply_count) {
       const bool has_kept_page = node->pages.ranges.overlaps(new_size, kUnboundedEnd);
@@ -473,9 +478,8 @@ Task<std::shared_ptr<void>> SizeSynchronizer::prepare_revoke(NodePointer node,
   ++state.follow_count;
   const Promise<InodeLock> suspension(loop_);
   tasks_.spawn(follow_size(node, suspension));
-  co_return std::shared_ptr<void>(nullptr, [suspension, held_lock = *std::move(lock)](void*) {
-    suspension.set_value(held_lock);
-  });
+  co_return std::shared_ptr<void>(
+      this, [suspension, held_lock = *std::move(lock)](void*) { suspension.set_value(held_lock); });
 }
 
 // An append takes its offset, and the descriptor's new position, from i_size without a request. So

@@ -126,6 +126,7 @@ class SizeSynchronizer {
   const Duration timeout_;
   Counter& resize_counter_;
   Counter& barrier_counter_;
+  Counter& barrier_seconds_;
   Capabilities capabilities_;
   Condition call_ended_;
   TaskScope tasks_;

@@ -88,7 +88,7 @@ SystemNodeKernel::SystemNodeKernel(EventLoop& loop, int device, NodeOpener& open
       long_call_pool_(std::in_place, "fuse-node-wait", kMaxLongCallThreads) {}
 
 void SystemNodeKernel::wait_for_blocking_calls() {
-  is_stopping_ = true;
+  reader_barrier_.cancel_waits();
   invalidation_pool_.reset();
   short_call_pool_.reset();
   long_call_pool_.reset();
@@ -166,7 +166,7 @@ Task<> SystemNodeKernel::wait_for_unmapping(NodeId node_id) {
 
 Task<> SystemNodeKernel::wait_for_readers(InodeId inode_id) {
   co_await submit_work(*long_call_pool_, [this, inode_id] {
-    wait_for_page_readers(inode_id, is_stopping_);
+    reader_barrier_.wait_for_file(inode_id);
     return std::monostate();
   }).wait();
 }
@@ -249,6 +249,12 @@ void SystemNodeKernel::lock_inode(NodeId node_id, absl::AnyInvocable<void(InodeL
                  deliver_lock(std::make_shared<Request>(std::move(request)));
                },
                [deliver_lock] { deliver_lock(nullptr); }});
+}
+
+void SystemNodeKernel::start_pruning(std::vector<NodeId> node_ids) {
+  long_call_pool_->submit([this, node_ids = std::move(node_ids)]() mutable {
+    prune_nodes(device_, std::move(node_ids));
+  });
 }
 
 bool SystemNodeKernel::is_caller_asleep(uint32_t thread_id) {

@@ -1,12 +1,11 @@
 #pragma once
 
-#include <atomic>
-
 #include "base/async.h"
 #include "base/thread_pool.h"
 #include "fuse/node_kernel.h"
 #include "fuse/node_opener.h"
 #include "fuse/read_gate.h"
+#include "fuse/reader_barrier.h"
 
 namespace capfs::fuse {
 
@@ -34,6 +33,8 @@ class SystemNodeKernel final : public NodeKernel {
   bool is_caller_asleep(uint32_t thread_id) override;
   Task<Result<void>> set_read_gate(NodeId node_id, bool is_closed) override;
 
+  // See prune_nodes().
+  void start_pruning(std::vector<NodeId> node_ids);
   // Call for each LOOKUP, which precedes any open(). Only the first calls wait; see
   // ReadGate::enable_events().
   Task<Result<void>> enable_read_gate();
@@ -74,7 +75,7 @@ class SystemNodeKernel final : public NodeKernel {
   const Duration timeout_;
   Counter& missed_barrier_counter_;
   bool is_gate_enabled_ = false;
-  std::atomic<bool> is_stopping_ = false;
+  ReaderBarrier reader_barrier_;
   // A revoke needs the first two pools, so calls that can wait for that revoke use the third.
   std::optional<ThreadPool> invalidation_pool_;
   std::optional<ThreadPool> short_call_pool_;

@@ -16,8 +16,8 @@
 #include "base/buffer.h"
 #include "base/thread_pool.h"
 #include "fuse/page_eviction.h"
-#include "fuse/process_inspection.h"
 #include "fuse/read_gate.h"
+#include "fuse/reader_barrier.h"
 
 namespace capfs::fuse {
 namespace {
@@ -221,7 +221,7 @@ void invalidate_file_sizes(int device, dev_t device_number, const WatchdogState&
   std::erase_if(node_ids, [](NodeId node_id) { return node_id == 0 || node_id == FUSE_ROOT_ID; });
   if (node_ids.empty() || !is_connected(device)) return;
   // A reader that still holds a last page would copy its padding.
-  wait_for_all_page_readers(device_number);
+  ReaderBarrier().wait_for_file_system(device_number);
   for (const NodeId node_id : node_ids) raise_node_size(device, node_id, kUnreachableSize);
 }
 

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <atomic>
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/mutex.h"
+#include "base/units.h"
+
+namespace capfs::fuse {
+
+// read() and splice() take a reference to a cached page and then load i_size, without a lock or a
+// sleep in between. The barrier returns when no thread can still be between those steps: each
+// runnable thread of each process that has the file open is preempted outside a read, or has slept,
+// exited or run far longer than the steps take. Thread-safe.
+class ReaderBarrier {
+ public:
+  void wait_for_file(InodeId inode_id);
+  void wait_for_file_system(dev_t device_number);
+  // Makes all running and later waits return.
+  void cancel_waits() { is_cancelled_ = true; }
+
+ private:
+  struct FileIdentity {
+    dev_t device_number = 0;
+    uint64_t inode_number = 0;
+  };
+  using FileFilter = std::function<bool(const FileIdentity&)>;
+  // Valid until the process runs again.
+  struct ProcessState {
+    std::optional<Duration> cpu_time;
+    std::vector<FileIdentity> open_files;
+    bool may_read_any_file = false;
+  };
+
+  static ProcessState inspect_process(uint32_t process_id);
+  std::vector<uint32_t> find_reading_processes(const FileFilter& is_selected);
+  void wait_for_readers(const FileFilter& is_selected);
+
+  std::atomic<bool> is_cancelled_ = false;
+  Mutex mutex_;
+  std::map<uint32_t, ProcessState> processes_ ABSL_GUARDED_BY(mutex_);  // From the last scan.
+};
+
+}  // namespace capfs::fuse
