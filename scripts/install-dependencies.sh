@@ -11,7 +11,7 @@ packages=(
   libabsl-dev libboost-context1.81-dev libboost1.81-dev libcli11-dev libexpected-dev libfmt-dev
   libfuse3-dev libisal-dev
   libjemalloc-dev libprotobuf-dev librocksdb-dev libspdlog-dev libssl-dev libtomlplusplus-dev
-  libxxhash-dev llvm-19-dev nlohmann-json3-dev prometheus-cpp-dev
+  libxxhash-dev libzstd-dev llvm-19-dev nlohmann-json3-dev prometheus-cpp-dev
   # Mounting
   fuse3 mount util-linux
   # Tests. Spin compiles its verifiers with gcc.

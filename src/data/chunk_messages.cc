@@ -23,31 +23,24 @@ void append_chunk_ids(std::span<const ChunkKey> keys, ChunkIdList& ids) {
   for (const ChunkKey& key : keys) ids.Add(key.get_chunk_id());
 }
 
-Result<ChunkSlice> assemble_chunk(std::string block_hashes, Buffer data) {
-  const auto chunk_size = static_cast<uint32_t>(data.size());
-  if (data.empty() || data.size() > kMaxChunkSize ||
-      block_hashes.size() != get_block_count(chunk_size) * sizeof(Blake3)) {
+Result<ChunkSlice> complete_chunk(ChunkSlice chunk, uint32_t chunk_size) {
+  const EncodedBlocks payload = chunk.get_payload();
+  if (chunk_size == 0 || !check_encoded_sizes(payload, chunk_size) ||
+      chunk.block_hashes.size() != get_block_count(chunk_size) * sizeof(Blake3)) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "chunk_size={} is not within [1,{}], or does not match block_hashes_size={}",
-                      data.size(), kMaxChunkSize, block_hashes.size());
+                      "chunk_size={} is not within [1,{}], or does not match block_hashes_size={}, "
+                      "payload_size={} or encoded_sizes",
+                      chunk_size, kMaxChunkSize, chunk.block_hashes.size(), payload.bytes.size());
   }
-  return ChunkSlice{.digest = compute_sha256(block_hashes),
-                    .chunk_size = chunk_size,
-                    .block_hashes = std::move(block_hashes),
-                    .blocks = {0, get_block_count(chunk_size)},
-                    .data = std::move(data)};
+  chunk.digest = compute_sha256(chunk.block_hashes);
+  chunk.chunk_size = chunk_size;
+  chunk.blocks = {0, get_block_count(chunk_size)};
+  return chunk;
 }
 
-Result<ChunkSlice> assemble_chunk(const proto::ChunkReference& reference, std::string block_hashes,
-                                  Buffer data) {
-  CAPFS_ASSIGN_OR_RETURN(ChunkSlice chunk,
-                         assemble_chunk(std::move(block_hashes), std::move(data)));
-  if (get_view(chunk.digest) != reference.digest() || chunk.chunk_size != reference.size()) {
-    return make_error(ErrorCode::kCorrupt,
-                      "block_hashes or payload_size={} does not match the reference of size={}",
-                      chunk.chunk_size, reference.size());
-  }
-  return chunk;
+Result<void> check_chunk_digest(const ChunkSlice& chunk, const proto::ChunkReference& reference) {
+  if (get_view(chunk.digest) == reference.digest()) return {};
+  return make_error(ErrorCode::kCorrupt, "block_hashes does not match the digest of the reference");
 }
 
 proto::ReplicateChunkRequest make_replicate_request(const ChunkKey& key, const ChunkSlice& chunk) {
@@ -57,8 +50,8 @@ proto::ReplicateChunkRequest make_replicate_request(const ChunkKey& key, const C
   reference.set_digest(std::string(get_view(chunk.digest)));
   reference.set_size(chunk.chunk_size);
   reference.set_copyset_id(key.copyset_id);
-  request.set_block_hashes(chunk.block_hashes);
-  request.set_payload_crc32c(compute_crc32c(chunk.data.get_view()));
+  const Buffer payload = pack_slice(chunk, request);
+  request.set_payload_crc32c(compute_crc32c(payload.get_view()));
   return request;
 }
 

@@ -164,8 +164,7 @@ class DataServerImplementation final : public DataServer {
     CAPFS_CO_RETURN_IF_ERROR(co_await write_authorizer_.check_write(
         std::move(sender.peer), request.chunk().id(), request.session_key()));
     const Buffer payload = std::move(sender.payload);
-    CAPFS_CO_ASSIGN_OR_RETURN(ChunkSlice chunk,
-                              assemble_chunk(request.chunk(), request.block_hashes(), payload));
+    CAPFS_CO_ASSIGN_OR_RETURN(ChunkSlice chunk, assemble_chunk(request, payload));
     CAPFS_CO_RETURN_IF_ERROR(co_await coordinator_.write_chunk(key, std::move(chunk)));
     Reply<proto::WriteChunkResponse> reply;
     reply.body.set_map_version(get_map_version());
@@ -176,10 +175,10 @@ class DataServerImplementation final : public DataServer {
     CAPFS_CO_ASSIGN_OR_RETURN(const ChunkKey key, parse_key(request.chunk()));
     CAPFS_CO_ASSIGN_OR_RETURN(const Digest digest, parse_digest(request.chunk().digest()));
     CAPFS_CO_ASSIGN_OR_RETURN(
-        ChunkSlice slice,
+        const ChunkSlice slice,
         co_await store_->read_blocks(key, digest, {request.begin_block(), request.end_block()}));
-    Reply<proto::ReadChunkResponse> reply{.payload = std::move(slice.data)};
-    reply.body.set_block_hashes(std::move(slice.block_hashes));
+    Reply<proto::ReadChunkResponse> reply;
+    reply.payload = pack_slice(slice, reply.body);
     reply.body.set_map_version(get_map_version());
     co_return reply;
   }
@@ -196,8 +195,7 @@ class DataServerImplementation final : public DataServer {
                                                              Buffer payload) {
     CAPFS_CO_RETURN_IF_ERROR(check_registered());
     CAPFS_CO_ASSIGN_OR_RETURN(const ChunkKey key, parse_key(request.chunk()));
-    CAPFS_CO_ASSIGN_OR_RETURN(ChunkSlice chunk,
-                              assemble_chunk(request.chunk(), request.block_hashes(), payload));
+    CAPFS_CO_ASSIGN_OR_RETURN(ChunkSlice chunk, assemble_chunk(request, payload));
     const uint32_t checksum = co_await run_computation(
         &context_.loop, payload.size(), [payload] { return compute_crc32c(payload.get_view()); });
     if (checksum != request.payload_crc32c()) {
@@ -214,10 +212,12 @@ class DataServerImplementation final : public DataServer {
   }
 
   HandlerTask<proto::FetchChunkResponse> fetch_chunk(proto::FetchChunkRequest request, Buffer) {
-    CAPFS_CO_ASSIGN_OR_RETURN(ChunkSlice chunk, co_await store_->read_whole_chunk(ChunkKey::create(
-                                                    request.copyset_id(), request.chunk_id())));
-    Reply<proto::FetchChunkResponse> reply{.payload = std::move(chunk.data)};
-    reply.body.set_block_hashes(std::move(chunk.block_hashes));
+    CAPFS_CO_ASSIGN_OR_RETURN(const ChunkSlice chunk,
+                              co_await store_->read_whole_chunk(
+                                  ChunkKey::create(request.copyset_id(), request.chunk_id())));
+    Reply<proto::FetchChunkResponse> reply;
+    reply.payload = pack_slice(chunk, reply.body);
+    reply.body.set_chunk_size(chunk.chunk_size);
     co_return reply;
   }
 

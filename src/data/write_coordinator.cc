@@ -120,9 +120,10 @@ class WriteCoordinator::Write {
   }
 
   Task<Result<uint64_t>> forward_chunk(ServerIndex server_index) {
-    CAPFS_CO_ASSIGN_OR_RETURN(const auto reply,
-                              co_await context_.caller.call<proto::ReplicateChunkResponse>(
-                                  server_index, request_, chunk_.data, kMemberFailureTimeout));
+    CAPFS_CO_ASSIGN_OR_RETURN(
+        const auto reply,
+        co_await context_.caller.call<proto::ReplicateChunkResponse>(
+            server_index, request_, chunk_.get_payload().bytes, kMemberFailureTimeout));
     co_return reply.body.epoch();
   }
 
@@ -159,7 +160,7 @@ Task<Result<void>> WriteCoordinator::write_chunk(ChunkKey key, ChunkSlice chunk)
       co_await run_computation(&context_.loop, chunk.chunk_size,
                                [key, chunk]() -> Result<proto::ReplicateChunkRequest> {
                                  auto checked_request = make_replicate_request(key, chunk);
-                                 CAPFS_RETURN_IF_ERROR(verify_chunk_slice(chunk));
+                                 CAPFS_RETURN_IF_ERROR(decode_chunk_slice(chunk));
                                  return checked_request;
                                }));
   Write write(*this, key, std::move(chunk), std::move(request));

@@ -1,21 +1,47 @@
 #include "protocol/chunk.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 
 namespace capfs {
 namespace {
 
+Blake3 hash_block(std::string_view block) {
+  if (block.size() != kBlockSize || !is_all_zeros(block)) return compute_blake3(block);
+  static const Blake3 kZeroBlockHash = compute_blake3(block);
+  return kZeroBlockHash;
+}
+
 std::string hash_blocks(std::string_view data) {
   std::string hashes;
   for (size_t offset = 0; offset < data.size(); offset += kBlockSize) {
-    hashes += get_view(compute_blake3(data.substr(offset, kBlockSize)));
+    hashes += get_view(hash_block(data.substr(offset, kBlockSize)));
   }
   return hashes;
 }
 
 }  // namespace
+
+void ChunkSlice::set_payload(EncodedBlocks payload) {
+  data = payload.sizes.empty() ? std::exchange(payload.bytes, {}) : Buffer();
+  encoded = std::move(payload);
+}
+
+std::string ChunkSlice::format_tables() const {
+  return get_saved_bytes() == 0 ? piece_list : format_size_table(encoded.sizes) + piece_list;
+}
+
+ChunkSlice ChunkSlice::slice_blocks(BlockRange range) const {
+  ChunkSlice slice = *this;
+  slice.blocks = range;
+  range = range.make_relative(blocks.begin);
+  if (!data.empty())
+    slice.data = data.slice(range.get_byte_offset(), range.get_byte_count(data.size()));
+  if (!encoded.sizes.empty()) slice.encoded = encoded.slice_blocks(range);
+  return slice;
+}
 
 ChunkSlice hash_chunk(Buffer data) {
   CAPFS_CHECK(!data.empty() && data.size() <= kMaxChunkSize, "size={}", data.size());
@@ -49,6 +75,19 @@ Result<void> verify_chunk_slice(const ChunkSlice& slice) {
                       slice.blocks.begin, slice.blocks.end);
   }
   return {};
+}
+
+ChunkSlice encode_chunk_slice(ChunkSlice slice, Compression compression) {
+  EncodedBlocks encoded = encode_blocks(slice.data, compression);
+  if (!encoded.sizes.empty()) slice.encoded = std::move(encoded);
+  return slice;
+}
+
+Result<ChunkSlice> decode_chunk_slice(ChunkSlice slice) {
+  CAPFS_ASSIGN_OR_RETURN(slice.data, decode_blocks(slice.get_payload(),
+                                                   slice.blocks.get_byte_count(slice.chunk_size)));
+  CAPFS_RETURN_IF_ERROR(verify_chunk_slice(slice));
+  return slice;
 }
 
 Result<Digest> parse_digest(std::string_view bytes) {

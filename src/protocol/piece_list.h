@@ -15,8 +15,8 @@ inline constexpr uint32_t kMinListedChunkSize = kBlockSize;
 inline constexpr uint32_t kMinPieceSize = 12 * kKiB;
 inline constexpr uint32_t kMaxPieceSize = 64 * kKiB;
 inline constexpr uint32_t kEncodedPieceSize = 8;
-inline constexpr uint32_t kMaxPieceListSize =
-    divide_rounding_up(kMaxChunkSize, kMinPieceSize) * kEncodedPieceSize;
+static_assert(divide_rounding_up(kMaxChunkSize, kMinPieceSize) * kEncodedPieceSize <=
+              kMaxPieceListSize);
 
 // 48 bits of XXH3.
 using PieceHash = uint64_t;

@@ -10,15 +10,15 @@ Task<Result<ChunkSlice>> read_from_server(OperationContext* context, ServerIndex
   ChunkSlice slice{.chunk_size = request.chunk().size(),
                    .blocks = {request.begin_block(), request.end_block()}};
   CAPFS_CO_ASSIGN_OR_RETURN(slice.digest, parse_digest(request.chunk().digest()));
-  CAPFS_CO_ASSIGN_OR_RETURN(auto reply,
+  CAPFS_CO_ASSIGN_OR_RETURN(const auto reply,
                             co_await context->caller.call<proto::ReadChunkResponse>(
                                 server_index, std::move(request), {}, kAttemptSilenceTimeout));
   context->map_fetcher.observe_version(server_index, reply.body.map_version());
-  slice.block_hashes = std::move(*reply.body.mutable_block_hashes());
-  slice.data = std::move(reply.payload);
-  CAPFS_CO_RETURN_IF_ERROR(co_await run_computation(&context->loop, slice.data.size(),
-                                                    [slice] { return verify_chunk_slice(slice); }));
-  context->transferred_bytes.Increment(static_cast<double>(slice.data.size()));
+  unpack_slice(reply.body, reply.payload, slice);
+  CAPFS_CO_ASSIGN_OR_RETURN(
+      slice, co_await run_computation(&context->loop, slice.blocks.get_byte_count(slice.chunk_size),
+                                      [slice] { return decode_chunk_slice(slice); }));
+  context->transferred_bytes.Increment(static_cast<double>(reply.payload.size()));
   co_return slice;
 }
 

@@ -21,9 +21,9 @@ Task<Result<proto::ChunkReference>> write_to_primary(OperationContext* context,
   };
   CAPFS_CO_ASSIGN_OR_RETURN(const auto reply,
                             co_await context->caller.call<proto::WriteChunkResponse>(
-                                server_index, request, std::move(data), kAttemptSilenceTimeout));
+                                server_index, request, data, kAttemptSilenceTimeout));
   context->map_fetcher.observe_version(server_index, reply.body.map_version());
-  context->transferred_bytes.Increment(request.chunk().size());
+  context->transferred_bytes.Increment(static_cast<double>(data.size()));
   co_return std::move(*request.mutable_chunk());
 }
 
@@ -114,9 +114,10 @@ class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
     reference.set_size(chunk_.chunk_size);
     reference.set_copyset_id(target.copyset_id);
     request.set_session_key(get_context().session_keys[reference.id().shard_id()]);
-    request.set_block_hashes(chunk_.block_hashes);
+    Buffer payload = pack_slice(chunk_, request);
     attempted_copysets_.insert(target.copyset_id);
-    return write_to_primary(&get_context(), target.server_index, std::move(request), chunk_.data);
+    return write_to_primary(&get_context(), target.server_index, std::move(request),
+                            std::move(payload));
   }
 
   void record_failure(const Attempt& attempt) override {

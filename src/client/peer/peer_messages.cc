@@ -15,21 +15,17 @@ proto::ReadPeerChunkRequest make_peer_request(InodeId inode_id, const proto::Ext
 
 PeerReply encode_peer_reply(const ChunkSlice& slice, BlockRange blocks) {
   PeerReply reply;
-  reply.body.set_block_hashes(slice.block_hashes);
-  reply.payload = slice.data.slice(blocks.get_byte_offset() - slice.blocks.get_byte_offset(),
-                                   blocks.get_byte_count(slice.chunk_size));
+  reply.payload = pack_slice(slice.slice_blocks(blocks), reply.body);
   return reply;
 }
 
 Result<ChunkSlice> decode_peer_reply(const proto::ReadPeerChunkRequest& request,
                                      uint32_t chunk_size, PeerReply reply) {
   ChunkSlice slice{.chunk_size = chunk_size,
-                   .block_hashes = std::move(*reply.body.mutable_block_hashes()),
-                   .blocks = {request.begin_block(), request.end_block()},
-                   .data = std::move(reply.payload)};
+                   .blocks = {request.begin_block(), request.end_block()}};
+  unpack_slice(reply.body, std::move(reply.payload), slice);
   CAPFS_ASSIGN_OR_RETURN(slice.digest, parse_digest(request.digest()));
-  CAPFS_RETURN_IF_ERROR(verify_chunk_slice(slice));
-  return slice;
+  return decode_chunk_slice(std::move(slice));
 }
 
 }  // namespace capfs

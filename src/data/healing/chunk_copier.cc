@@ -78,10 +78,11 @@ Task<Result<ChunkSlice>> ChunkCopier::fetch_chunk(ServerIndex server_index, Chun
   *request.mutable_chunk_id() = key.get_chunk_id();
   CAPFS_CO_ASSIGN_OR_RETURN(auto reply, co_await call_peer<proto::FetchChunkResponse>(
                                             &context_, server_index, std::move(request)));
-  CAPFS_CO_ASSIGN_OR_RETURN(ChunkSlice chunk,
-                            assemble_chunk(reply.body.block_hashes(), std::move(reply.payload)));
+  ChunkSlice chunk;
+  unpack_slice(reply.body, std::move(reply.payload), chunk);
+  CAPFS_CO_ASSIGN_OR_RETURN(chunk, complete_chunk(std::move(chunk), reply.body.chunk_size()));
   CAPFS_CO_RETURN_IF_ERROR(co_await run_offloaded(context_.loop, WorkKind::kCompute,
-                                                  [chunk] { return verify_chunk_slice(chunk); }));
+                                                  [chunk] { return decode_chunk_slice(chunk); }));
   co_return chunk;
 }
 

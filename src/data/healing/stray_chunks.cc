@@ -17,7 +17,7 @@ Task<Result<void>> send_chunk(ServerContext* context, ServerIndex server_index, 
                              [key, chunk] { return make_replicate_request(key, chunk); });
   request.set_is_repair(true);
   CAPFS_CO_RETURN_IF_ERROR(co_await call_peer<proto::ReplicateChunkResponse>(
-      context, server_index, std::move(request), chunk.data));
+      context, server_index, std::move(request), chunk.get_payload().bytes));
   co_return {};
 }
 

@@ -95,11 +95,11 @@ Task<> ChunkStore::retry_segments(std::deque<SegmentId> segment_ids) {
 
 void ChunkStore::insert_entry(const SlotEntry& entry) {
   const auto [position, is_new] = index_.try_emplace(entry.key, entry.location);
-  stored_bytes_ += entry.location.chunk_size;
-  copyset_bytes_[entry.key.copyset_id] += entry.location.chunk_size;
+  stored_bytes_ += entry.location.get_data_size();
+  copyset_bytes_[entry.key.copyset_id] += entry.location.get_data_size();
   if (is_new) return;
-  stored_bytes_ -= position->second.chunk_size;
-  copyset_bytes_[entry.key.copyset_id] -= position->second.chunk_size;
+  stored_bytes_ -= position->second.get_data_size();
+  copyset_bytes_[entry.key.copyset_id] -= position->second.get_data_size();
   writer_.release_record(std::exchange(position->second, entry.location));
   damaged_keys_.erase(entry.key);
 }
@@ -136,7 +136,7 @@ Task<Result<void>> ChunkStore::put_chunk(ChunkKey key, ChunkSlice chunk, WritePu
     }
     insert_entry({key, *location});
     update_gauges();
-    written_bytes_.Increment(location->chunk_size);
+    written_bytes_.Increment(location->get_data_size());
     if (insertion_handler_) insertion_handler_(key);
     completion.set_value({});
   });
@@ -174,7 +174,7 @@ Task<Result<ChunkSlice>> ChunkStore::read_chunk(ChunkKey key, std::optional<Bloc
         [&disk = disk_, entry, range] { return read_record(disk, entry, range); });
     if (slice) {
       if (range.contains(all_blocks)) damaged_keys_.erase(key);
-      read_bytes_.Increment(static_cast<double>(slice->data.size()));
+      read_bytes_.Increment(static_cast<double>(slice->get_payload().bytes.size()));
       co_return slice;
     }
     stored = index_.find(key);
@@ -191,8 +191,8 @@ Task<Result<ChunkSlice>> ChunkStore::read_chunk(ChunkKey key, std::optional<Bloc
 void ChunkStore::remove_chunk(const ChunkKey& key) {
   const auto stored = index_.find(key);
   if (stored == index_.end()) return;
-  stored_bytes_ -= stored->second.chunk_size;
-  copyset_bytes_[key.copyset_id] -= stored->second.chunk_size;
+  stored_bytes_ -= stored->second.get_data_size();
+  copyset_bytes_[key.copyset_id] -= stored->second.get_data_size();
   writer_.release_record(stored->second);
   index_.erase(stored);
   damaged_keys_.erase(key);

@@ -26,6 +26,7 @@ class ChunkStore {
   // with kNoSpace, or with the disk's error.
   Task<Result<void>> put_chunk(ChunkKey key, ChunkSlice chunk, WritePurpose purpose);
 
+  // Does not decode the payload.
   // Fails with kNotFound if no chunk has `key` and `digest`, with kInvalidArgument if `blocks` is
   // not within it, and with kCorrupt, after marking it as damaged, if it cannot be read intact.
   Task<Result<ChunkSlice>> read_blocks(ChunkKey key, Digest digest, BlockRange blocks);

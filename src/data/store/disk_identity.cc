@@ -11,17 +11,33 @@ namespace capfs {
 namespace {
 
 constexpr uint32_t kIdentityMagic = 0x49444643;  // "CFDI"
-// Also the version of the segment files.
-constexpr uint32_t kIdentityFormatVersion = 1;
 // Two copies, so that one damaged sector does not make the whole disk unusable.
 constexpr std::array kIdentityPaths{"identity.0", "identity.1"};
 
 Result<void> write_copies(Disk& disk, const proto::DataDiskIdentity& state) {
   for (const char* path : kIdentityPaths) {
-    CAPFS_RETURN_IF_ERROR(write_checked_file(disk, path, kIdentityMagic, kIdentityFormatVersion,
+    CAPFS_RETURN_IF_ERROR(write_checked_file(disk, path, kIdentityMagic, kStoreFormatVersion,
                                              state.SerializeAsString()));
   }
   return {};
+}
+
+// Rewrites a copy of the oldest version, so that the programs that would discard the newer records
+// as damaged refuse the directory.
+Result<std::string> read_and_upgrade_copy(Disk& disk, const char* path) {
+  Result<std::string> content =
+      recover_checked_file(disk, path, kIdentityMagic, kStoreFormatVersion);
+  if (!has_error(content, ErrorCode::kNotSupported)) return content;
+  Result<std::string> old_content =
+      read_checked_file(disk, path, kIdentityMagic, kOldestStoreFormatVersion);
+  if (!old_content) return has_error(old_content, ErrorCode::kNotSupported) ? content : old_content;
+  if (const Result<void> upgrade =
+          write_checked_file(disk, path, kIdentityMagic, kStoreFormatVersion, *old_content);
+      !upgrade) {
+    return make_error(ErrorCode::kNotSupported, "cannot upgrade {} to format_version={}: {}", path,
+                      kStoreFormatVersion, upgrade.error().message);
+  }
+  return old_content;
 }
 
 // Returns the copies that exist and are intact. Fails if an I/O error may hide the only one.
@@ -29,8 +45,7 @@ Result<std::vector<proto::DataDiskIdentity>> read_copies(Disk& disk) {
   std::vector<proto::DataDiskIdentity> copies;
   std::optional<Error> io_error;
   for (const char* path : kIdentityPaths) {
-    const Result<std::string> content =
-        recover_checked_file(disk, path, kIdentityMagic, kIdentityFormatVersion);
+    const Result<std::string> content = read_and_upgrade_copy(disk, path);
     if (has_error(content, ErrorCode::kNotSupported)) return tl::unexpected(content.error());
     if (has_error(content, ErrorCode::kIoError)) io_error = content.error();
     proto::DataDiskIdentity copy;

@@ -28,7 +28,7 @@ Result<void> fill_slots(DiskFile& file, std::span<const uint32_t> slot_indices, 
 Result<void> write_record(DiskFile& file, const SlotEntry& entry, const ChunkSlice& chunk) {
   const std::string metadata = encode_record_metadata(entry.key, chunk);
   return file.write(entry.location.offset,
-                    std::array{std::string_view(metadata), chunk.data.get_view()});
+                    std::array{std::string_view(metadata), chunk.get_payload().bytes.get_view()});
 }
 
 // Returns false if the record is damaged. After a failed sync the kernel marks the pages clean, so
@@ -125,14 +125,8 @@ Result<void> append_records(Disk& disk, std::span<const NewRecord> records, bool
 }
 
 Result<ChunkSlice> read_record(Disk& disk, const SlotEntry& entry, BlockRange blocks) {
-  const RecordLocation& location = entry.location;
-  CAPFS_ASSIGN_OR_RETURN(const auto file, open_segment(disk, location.segment_id));
-  const uint64_t metadata_size = location.get_metadata_size();
-  CAPFS_ASSIGN_OR_RETURN(const Buffer metadata, file->read(location.offset, metadata_size));
-  CAPFS_ASSIGN_OR_RETURN(Buffer data,
-                         file->read(location.offset + metadata_size + blocks.get_byte_offset(),
-                                    blocks.get_byte_count(location.chunk_size)));
-  return decode_record(entry, metadata.get_view(), blocks, std::move(data));
+  CAPFS_ASSIGN_OR_RETURN(const auto file, open_segment(disk, entry.location.segment_id));
+  return decode_record(*file, entry, blocks);
 }
 
 Result<ChunkSlice> read_whole_record(Disk& disk, const SlotEntry& entry) {

@@ -14,6 +14,9 @@ namespace capfs {
 
 using SegmentId = uint32_t;
 
+// Also that of the disk identity. A record of version 1 is a valid record of version 2.
+inline constexpr uint32_t kStoreFormatVersion = 2;
+inline constexpr uint32_t kOldestStoreFormatVersion = 1;
 inline constexpr uint32_t kSlotSize = 64;
 // Slot 0 holds the header, and each further slot describes one record.
 inline constexpr uint32_t kSlotCount = 1024;
@@ -24,7 +27,11 @@ inline constexpr char kTombstoneByte = '\xff';
 
 // The position of a chunk's record. Two records never have the same location.
 struct RecordLocation {
+  // Sets the fields that depend on the whole `chunk`.
+  static RecordLocation describe_chunk(const ChunkSlice& chunk);
+
   uint32_t get_metadata_size() const;
+  uint32_t get_data_size() const { return chunk_size - saved_bytes; }
   // Includes the padding.
   uint32_t get_allocated_size() const;
   uint64_t get_end_offset() const { return uint64_t{offset} + get_allocated_size(); }
@@ -35,6 +42,8 @@ struct RecordLocation {
   uint32_t offset = 0;
   uint32_t chunk_size = 0;
   uint32_t digest_prefix = 0;
+  uint32_t saved_bytes = 0;  // By the encoding of the blocks.
+  uint32_t piece_list_size = 0;
 };
 
 struct SlotEntry {
@@ -56,9 +65,8 @@ std::optional<SlotEntry> decode_slot(SegmentId segment_id, uint32_t slot_index,
 
 // Returns the part of a record that precedes the data. `chunk` is a whole chunk.
 std::string encode_record_metadata(const ChunkKey& key, const ChunkSlice& chunk);
-// Fails with kCorrupt unless `metadata` belongs to `entry` and `data` is its `blocks`, intact.
-// `blocks` must be a non-empty range within the chunk.
-Result<ChunkSlice> decode_record(const SlotEntry& entry, std::string_view metadata,
-                                 BlockRange blocks, Buffer data);
+// Reads the payload of `blocks`, a non-empty range within the chunk, and does not decode it. Fails
+// with kCorrupt unless the record belongs to `entry` and those blocks are intact.
+Result<ChunkSlice> decode_record(DiskFile& file, const SlotEntry& entry, BlockRange blocks);
 
 }  // namespace capfs

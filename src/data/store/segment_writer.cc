@@ -17,7 +17,7 @@ constexpr Duration kFailingDuration = 5s;
 constexpr Duration kStuckBatchTimeout = 30s;
 
 uint32_t get_allocated_size(const ChunkSlice& chunk) {
-  return RecordLocation{.chunk_size = chunk.chunk_size}.get_allocated_size();
+  return RecordLocation::describe_chunk(chunk).get_allocated_size();
 }
 
 }  // namespace
@@ -105,8 +105,10 @@ Task<> SegmentWriter::write_batch(Stream* stream) {
          segment.next_offset - start_offset < kMaxBatchBytes;
        appends_.pop_front()) {
     Append& append = appends_.front();
-    const RecordLocation location{segment_id, segment.next_slot_index++, segment.next_offset,
-                                  append.chunk.chunk_size, get_digest_prefix(append.chunk.digest)};
+    RecordLocation location = RecordLocation::describe_chunk(append.chunk);
+    location.segment_id = segment_id;
+    location.slot_index = segment.next_slot_index++;
+    location.offset = segment.next_offset;
     segment.next_offset += location.get_allocated_size();
     records->push_back({{append.key, location}, std::move(append.chunk)});
     handlers.push_back(std::move(append.handler));
