@@ -54,7 +54,7 @@ struct Client::Components final : SessionListener {
         mixed(reader, surrender, metrics),
         writer(loop, flusher, uploader, surrender, mixed, dirty_memory, options),
         batcher(loop, inodes, metrics, options),
-        filters(inodes, metrics, options),
+        filters(loop, inodes, metrics, options),
         names(loop, inodes, metadata, filters, prefetcher, batcher, kernel_cache, metrics),
         recovery(inodes, names, surrender),
         publisher(inodes, names, batcher, writer, flusher, surrender, recovery, options),

@@ -60,6 +60,24 @@ TEST_P(IdleClientTest, CostsEachServerOneConnectionAndTwoPacketsPerSecond) {
 
 INSTANTIATE_TEST_SUITE_P(ShardCounts, IdleClientTest, testing::Values(4, 40));
 
+TEST(NameFilterLoadTest, AllClientsFetchManyFiltersWithoutALapsedLease) {
+  LoadStep step = make_cold_step(32, 1000);
+  step.mutable_rates()->set_open_count(kNormalRate);
+  step.set_duration_ns(Duration(5s).count());
+  SimulatedFarm farm(
+      {.client_count = kClientCount, .shard_count = 3, .client_options = {.sibling_count = 0}},
+      step);
+  farm.get_cluster().get_network().set_default_conditions({.latency = {900us, 1100us}});
+  farm.set_server_costs(HostCosts().scale_by(kCostFactor));
+  ASSERT_OK(farm.prepare_files());
+  EXPECT_EQ(farm.run_step(LoadStep::KIND_CACHE_NAME_FILTERS).totals().at("lease_lapses"), 0);
+  farm.get_cluster().get_world().advance_time(20s);
+  const auto report = describe_load(step, kClientCount, farm.run_step(LoadStep::KIND_RUN));
+  EXPECT_EQ(report.at("lease_lapse_count"), 0);
+  EXPECT_GE(report.at("local_failed_lookup_share"), 0.95);
+  EXPECT_EQ(report.at("error_count"), 0);
+}
+
 // The parameter is the seed.
 class OverloadTest : public testing::TestWithParam<uint64_t> {
  protected:

@@ -2,6 +2,7 @@
 
 #include "bench/load/file_transfer.h"
 #include "bench/load/load_result.h"
+#include "protocol/limits.h"
 
 namespace capfs {
 namespace {
@@ -46,6 +47,8 @@ Task<proto::LoadResult> LoadClient::run_step(proto::LoadStep step, uint32_t clie
       co_await collect_client_counters(&target_, &*state_, &result_);
       break;
     case proto::LoadStep::KIND_CACHE_NAME_FILTERS:
+      // Until then, a directory that has just been filled has no kList.
+      co_await sleep_for(loop_, kContendedDirectoryPeriod);
       co_await run_for_indices(0, directory_count, 1, [&](uint32_t index) {
         return verify_absence(&target_,
                               data_set.get_directory_path(index + client_index) + "/absent");

@@ -1,12 +1,11 @@
 #include "client/read/name_filter_fetcher.h"
 
-#include "protocol/name_filter.pb.h"
-
 namespace capfs {
 namespace {
 
-// A fetch takes no credit of its session.
-constexpr size_t kMaxConcurrentFetches = 32;
+constexpr size_t kMaxPendingFetchCount = 1024;
+constexpr int kQueryPauseFactor = 8;  // Times the duration of the previous query.
+constexpr Duration kMaxQueryPause = 5s;
 // A loop of lookups would otherwise send hundreds while the shard scans a large directory.
 constexpr uint64_t kMissCountBeforeWait = 8;
 constexpr Duration kFetchWaitTimeout = 500ms;
@@ -15,9 +14,10 @@ constexpr uint64_t kRefusalRetryFactor = 2;
 
 }  // namespace
 
-NameFilterFetcher::NameFilterFetcher(InodeTable& inodes, Metrics& metrics,
+NameFilterFetcher::NameFilterFetcher(EventLoop& loop, InodeTable& inodes, Metrics& metrics,
                                      const ClientOptions& options)
-    : inodes_(inodes),
+    : loop_(loop),
+      inodes_(inodes),
       options_(options),
       query_count_(metrics.add_counter("capfs_client_name_filter_queries_total",
                                        "Requests for the name filter of a directory")),
@@ -28,11 +28,29 @@ Task<> NameFilterFetcher::handle_miss(InodePointer directory) {
   std::unique_ptr<DirectoryFilter>& filter = directory->directory.filter;
   if (!filter) filter = std::make_unique<DirectoryFilter>();
   filter->record_miss();
-  if (filter->is_fetch_due() && fetches_.get_task_count() < kMaxConcurrentFetches) {
+  if (filter->is_fetch_due() && fetches_.get_task_count() < kMaxPendingFetchCount) {
     fetches_.spawn(fetch_filter(FillToken::issue(directory, kList).value()));
   } else if (filter->count_misses_during_fetch() == kMissCountBeforeWait) {
-    co_await directory->changed.wait_for(kFetchWaitTimeout);
+    const TimePoint deadline = loop_.get_time() + kFetchWaitTimeout;
+    while (filter && filter->count_misses_during_fetch() > 0 && directory->can_use(kList) &&
+           co_await directory->changed.wait_for(deadline - loop_.get_time())) {
+    }
   }
+}
+
+Task<proto::ReadNameFilterResponse> NameFilterFetcher::send_query(
+    FillToken token, proto::ReadNameFilterRequest request) {
+  QueryThrottle& throttle =
+      throttles_.try_emplace(get_shard_id(request.inode_id()), loop_).first->second;
+  const Semaphore::Permit permit = co_await throttle.lock.acquire();
+  const TimePoint send_time = std::max(throttle.next_query_time, loop_.get_time());
+  co_await sleep_for(loop_, send_time - loop_.get_time());
+  if (token.is_stale()) co_return {};
+  query_count_.Increment();
+  auto response = co_await token.get_inode().session.query<proto::ReadNameFilterResponse>(request);
+  const TimePoint now = loop_.get_time();
+  throttle.next_query_time = now + std::min(kQueryPauseFactor * (now - send_time), kMaxQueryPause);
+  co_return std::move(response).value_or(proto::ReadNameFilterResponse());
 }
 
 Task<> NameFilterFetcher::fetch_filter(FillToken token) {
@@ -43,11 +61,7 @@ Task<> NameFilterFetcher::fetch_filter(FillToken token) {
   request.set_min_data_version(directory.attributes.data_version());
   request.set_max_bytes(filter.get_miss_count() * options_.name_filter_bytes_per_miss);
   filter.begin_fetch();
-  query_count_.Increment();
-  // After an error, lookups still go to the shard, and report it.
-  proto::ReadNameFilterResponse response =
-      (co_await directory.session.query<proto::ReadNameFilterResponse>(request))
-          .value_or(proto::ReadNameFilterResponse());
+  proto::ReadNameFilterResponse response = co_await send_query(token, request);
   directory.changed.notify_all();
   if (token.is_stale()) {
     discarded_fill_count_.Increment();

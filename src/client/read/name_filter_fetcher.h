@@ -2,6 +2,7 @@
 
 #include "client/fill_token.h"
 #include "client/inode_table.h"
+#include "protocol/name_filter.pb.h"
 
 namespace capfs {
 
@@ -10,19 +11,33 @@ namespace capfs {
 // did.
 class NameFilterFetcher {
  public:
-  NameFilterFetcher(InodeTable& inodes, Metrics& metrics, const ClientOptions& options);
+  NameFilterFetcher(EventLoop& loop, InodeTable& inodes, Metrics& metrics,
+                    const ClientOptions& options);
 
   // Call after a failed lookup in `directory` that needed the authority. Waits, for a bounded time,
   // only if several such lookups have overtaken a running fetch.
   Task<> handle_miss(InodePointer directory);
 
  private:
-  Task<> fetch_filter(FillToken token);
+  // A query takes no credit. So one at a time goes to each shard, and a slow one delays the next.
+  struct QueryThrottle {
+    explicit QueryThrottle(EventLoop& loop) : lock(loop, 1) {}
 
+    Semaphore lock;
+    TimePoint next_query_time;
+  };
+
+  Task<> fetch_filter(FillToken token);
+  // After an error it returns an empty response. Lookups still go to the shard, and report it.
+  Task<proto::ReadNameFilterResponse> send_query(FillToken token,
+                                                 proto::ReadNameFilterRequest request);
+
+  EventLoop& loop_;
   InodeTable& inodes_;
   const ClientOptions& options_;
   Counter& query_count_;
   Counter& discarded_fill_count_;
+  std::map<ShardId, QueryThrottle> throttles_;
   TaskScope fetches_;
 };
 
