@@ -12,6 +12,8 @@
 
 namespace capfs {
 
+inline constexpr uint32_t kDirectIoAlignment = 4096;
+
 // An open file. Calls block and are thread-safe.
 class DiskFile {
  public:
@@ -21,6 +23,12 @@ class DiskFile {
   virtual Result<Buffer> read(uint64_t offset, size_t size) = 0;
   // Writes `parts` consecutively. After an error, the content of the range is undefined.
   virtual Result<void> write(uint64_t offset, std::span<const std::string_view> parts) = 0;
+  // Like write(), for bytes that are checked when read and can be obtained again. May bypass the
+  // page cache if `offset` and the total size are multiples of kDirectIoAlignment. A read that
+  // overlaps the call may then leave stale pages of the range in the page cache.
+  virtual Result<void> write_expendable(uint64_t offset, std::span<const std::string_view> parts) {
+    return write(offset, parts);
+  }
   // Makes the content and size durable, but not the file's name. After an error, earlier writes
   // may be lost even if a later sync() succeeds.
   virtual Result<void> sync() = 0;

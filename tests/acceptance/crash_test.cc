@@ -12,7 +12,7 @@ class ClientRestartTest : public AcceptanceTest {
     save_file("file", content);
     EXPECT_TRUE(has_content(read_file(get_path(1)), content));
     EXPECT_TRUE(wait_until([&] { return get_cache_file_bytes(".data") >= kCachedFileSize; }));
-    constexpr size_t kIndexSlotSize = 112;
+    constexpr size_t kIndexSlotSize = 120;
     EXPECT_TRUE(wait_until([&] {
       return get_cache_file_bytes(".index") >= kIndexSlotSize * (kCachedFileSize / kMiB);
     }));

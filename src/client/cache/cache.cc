@@ -37,6 +37,30 @@ void check_slice(const ChunkSlice& slice) {
               slice.blocks.begin, slice.blocks.end, slice.data.size());
 }
 
+// `parts` are consecutive. They keep their encoding, so that a peer receives them compressed.
+ChunkSlice join_slices(std::vector<ChunkSlice> parts) {
+  if (parts.size() == 1) return std::move(parts.front());
+  ChunkSlice result = parts.front();
+  result.blocks.end = parts.back().blocks.end;
+  std::vector<Buffer> plain_parts;
+  std::vector<Buffer> payloads;
+  std::vector<uint32_t> sizes;
+  uint32_t saved_bytes = 0;
+  for (const ChunkSlice& part : parts) {
+    const EncodedBlocks payload = part.get_payload();
+    for (uint32_t index = 0; index < part.blocks.end - part.blocks.begin; ++index) {
+      sizes.push_back(payload.get_block(index).size());
+    }
+    plain_parts.push_back(part.data);
+    payloads.push_back(payload.bytes);
+    saved_bytes += part.get_saved_bytes();
+  }
+  result.data = Buffer::concatenate(plain_parts);
+  result.encoded = {};
+  if (saved_bytes > 0) result.encoded = {std::move(sizes), Buffer::concatenate(payloads)};
+  return result;
+}
+
 Counter& add_read_counter(Metrics& metrics, const std::string& result) {
   return metrics.add_counter("capfs_cache_reads_total", "Cache reads of blocks and records",
                              {{"result", result}});
@@ -65,13 +89,10 @@ class TieredCache final : public Cache {
   Task<std::optional<ChunkSlice>> read_blocks(Digest digest, uint32_t chunk_size,
                                               BlockRange blocks) override {
     if (!is_valid_range(blocks, get_block_count(chunk_size))) co_return std::nullopt;
-    std::optional<BlockRun> run = co_await read_entry({digest, EntryKind::kChunk}, blocks);
-    if (!run || run->data.size() != blocks.get_byte_count(chunk_size)) co_return std::nullopt;
-    co_return ChunkSlice{.digest = digest,
-                         .chunk_size = chunk_size,
-                         .block_hashes = std::move(run->block_hashes),
-                         .blocks = blocks,
-                         .data = std::move(run->data)};
+    std::optional<ChunkSlice> slice = co_await read_entry({digest, EntryKind::kChunk}, blocks);
+    if (!slice || slice->data.size() != blocks.get_byte_count(chunk_size)) co_return std::nullopt;
+    slice->chunk_size = chunk_size;
+    co_return slice;
   }
 
   bool contains_blocks(const Digest& digest, BlockRange blocks) const override {
@@ -81,17 +102,17 @@ class TieredCache final : public Cache {
 
   void insert_blocks(ChunkSlice slice) override {
     check_slice(slice);
-    const BlockRun run{{slice.digest, EntryKind::kChunk},
-                       slice.blocks,
-                       compact_storage(std::move(slice.data)),
-                       slice.block_hashes};
+    slice.data = compact_storage(std::move(slice.data));
+    slice.encoded.bytes = compact_storage(std::move(slice.encoded.bytes));
+    const BlockRange blocks = slice.blocks;
+    const BlockRun run{{slice.digest, EntryKind::kChunk}, std::move(slice)};
     // Only the blocks that the disk lacks are written, so queued runs never overlap.
     const BlockMask stored_mask = get_stored_mask(run.key);
-    for (uint32_t begin = run.blocks.begin; begin < run.blocks.end; ++begin) {
+    for (uint32_t begin = blocks.begin; begin < blocks.end; ++begin) {
       uint32_t end = begin;
-      while (end < run.blocks.end && (stored_mask & make_block_mask({end, end + 1})) == 0) ++end;
+      while (end < blocks.end && (stored_mask & make_block_mask({end, end + 1})) == 0) ++end;
       if (end == begin) continue;
-      queue_write(run.slice_blocks(begin, end), slice.chunk_size, slice.block_hashes);
+      queue_write(run.slice_blocks(begin, end));
       begin = end;
     }
     insert_in_memory(run);
@@ -120,9 +141,9 @@ class TieredCache final : public Cache {
   }
 
   Task<std::optional<Buffer>> read_record(std::string key) override {
-    std::optional<BlockRun> run = co_await read_entry(make_record_key(binding_, key), {0, 1});
-    if (!run) co_return std::nullopt;
-    co_return std::move(run->data);
+    std::optional<ChunkSlice> slice = co_await read_entry(make_record_key(binding_, key), {0, 1});
+    if (!slice) co_return std::nullopt;
+    co_return std::move(slice->data);
   }
 
   void insert_record(std::string key, Buffer value) override {
@@ -133,7 +154,11 @@ class TieredCache final : public Cache {
     const EntryKey entry_key = make_record_key(binding_, key);
     if (get_stored_mask(entry_key) != 0) return;
     const auto size = static_cast<uint32_t>(value.size());
-    queue_write({entry_key, {0, 1}, compact_storage(std::move(value))}, size, "");
+    queue_write({entry_key,
+                 {.digest = entry_key.digest,
+                  .chunk_size = size,
+                  .blocks = {0, 1},
+                  .data = compact_storage(std::move(value))}});
     enforce_memory_limit();
   }
 
@@ -164,9 +189,8 @@ class TieredCache final : public Cache {
     return missing_mask == 0 || (missing_mask & ~get_stored_mask(key)) == 0;
   }
 
-  Task<std::optional<BlockRun>> read_entry(EntryKey key, BlockRange blocks) {
-    BlockRun result{key, blocks, {}};
-    std::vector<Buffer> parts;
+  Task<std::optional<ChunkSlice>> read_entry(EntryKey key, BlockRange blocks) {
+    std::vector<ChunkSlice> parts;
     Counter* hit_counter = &memory_hits_;
     while (blocks.begin < blocks.end) {
       const BlockRun* resident_run = recent_runs_.find_run(key, blocks.begin);
@@ -184,13 +208,11 @@ class TieredCache final : public Cache {
         hit_counter = &disk_hits_;
       }
       disk_.record_hit(key, blocks.begin);
-      blocks.begin = run->blocks.end;
-      parts.push_back(std::move(run->data));
-      result.block_hashes = std::move(run->block_hashes);
+      blocks.begin = run->slice.blocks.end;
+      parts.push_back(std::move(run->slice));
     }
     hit_counter->Increment();
-    result.data = Buffer::concatenate(parts);
-    co_return result;
+    co_return join_slices(std::move(parts));
   }
 
   uint64_t get_queued_bytes() const {
@@ -208,7 +230,7 @@ class TieredCache final : public Cache {
     memory_gauge_.Set(recent_runs_.get_used_bytes() + get_queued_bytes());
   }
 
-  void queue_write(BlockRun run, uint32_t total_size, std::string block_hashes) {
+  void queue_write(BlockRun run) {
     if (queued_sequences_.empty()) {
       last_progress_time_ = loop_.get_time();
     } else if (get_queued_bytes() + MemoryStore::get_charged_bytes(run) + kWriteOverheadBytes >
@@ -217,11 +239,7 @@ class TieredCache final : public Cache {
       return;
     }
     queued_runs_.insert_run(run);
-    tasks_.spawn(run_write(run.key, {.digest = run.key.digest,
-                                     .chunk_size = total_size,
-                                     .block_hashes = std::move(block_hashes),
-                                     .blocks = run.blocks,
-                                     .data = std::move(run.data)}));
+    tasks_.spawn(run_write(run.key, std::move(run.slice)));
   }
 
   Task<> run_write(EntryKey key, ChunkSlice slice) {

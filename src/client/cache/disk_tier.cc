@@ -23,7 +23,9 @@ Extent make_extent(EntryKind kind, const ChunkSlice& slice) {
   return {.key = {slice.digest, kind},
           .begin_block = static_cast<uint8_t>(slice.blocks.begin),
           .end_block = static_cast<uint8_t>(slice.blocks.end),
-          .total_size = slice.chunk_size};
+          .piece_list_size = static_cast<uint16_t>(slice.piece_list.size()),
+          .total_size = slice.chunk_size,
+          .saved_bytes = slice.get_saved_bytes()};
 }
 
 bool is_hot(const Entry& entry) { return entry.is_linked && entry.hit_count > 0; }
@@ -150,7 +152,7 @@ Task<std::optional<BlockRun>> DiskTier::read_run(EntryKey key, BlockRange blocks
       drop_entry(*entry, slice->error());
     } else {
       entry->verified_blocks |= mask;
-      co_return BlockRun{key, range, std::move((*slice)->data), std::move((*slice)->block_hashes)};
+      co_return BlockRun{key, **std::move(slice)};
     }
   }
   co_return std::nullopt;
@@ -233,9 +235,10 @@ Task<Result<DiskTier::WrittenEntry>> DiskTier::append_entry(Extent extent, Chunk
   start_eviction();
   const Result<IndexSlot> slot = co_await run_offloaded(
       loop_, WorkKind::kDisk,
-      [files = std::move(allocation.files), slot_index = allocation.slot_index, extent,
+      [files = std::move(allocation.files), slot_index = allocation.slot_index, extent, purpose,
        slice = std::move(slice)] {
-        return files->write_extent(extent, slot_index, slice.block_hashes, slice.data.get_view());
+        return files->write_extent(extent, slot_index, slice,
+                                   /*is_expendable=*/purpose != WritePurpose::kSpill);
       });
   if (has_error(slot, ErrorCode::kNoSpace)) log_.handle_full_disk();
   log_.complete_write(segment, extent);

@@ -6,6 +6,8 @@
 #include <charconv>
 #include <cstring>
 
+#include "base/disk.h"
+
 namespace capfs::cache {
 namespace {
 
@@ -19,10 +21,13 @@ struct EncodedSlot {
   EntryKind kind;
   uint8_t begin_block;
   uint8_t end_block;
-  uint8_t reserved;
+  uint8_t format_version;  // 0 in version 1.
   little_uint32_t total_size;
   little_uint32_t file_offset;
   std::array<little_uint32_t, kMaxBlockCount> block_checksums;
+  // Version 1 lacks these two fields.
+  little_uint32_t saved_bytes;
+  little_uint32_t piece_list_size;
   little_uint32_t checksum;
 };
 static_assert(sizeof(EncodedSlot) == kIndexSlotSize);
@@ -32,18 +37,23 @@ std::string_view get_bytes(const T& value) {
   return {reinterpret_cast<const char*>(&value), sizeof(value)};
 }
 
-uint32_t compute_slot_checksum(const EncodedSlot& slot, std::string_view segment_name) {
-  return compute_crc32c(get_bytes(slot).substr(0, offsetof(EncodedSlot, checksum)),
-                        compute_crc32c(segment_name));
+std::string_view get_slot_fields(std::string_view bytes) {
+  return bytes.substr(0, bytes.size() - sizeof(EncodedSlot::checksum));
+}
+
+little_uint32_t compute_slot_checksum(std::string_view bytes, std::string_view segment_name) {
+  return compute_crc32c(get_slot_fields(bytes), compute_crc32c(segment_name));
 }
 
 bool is_consistent(const Extent& extent) {
   if (extent.key.kind == EntryKind::kRecord) {
-    return extent.total_size <= kMaxRecordSize && extent.begin_block == 0 && extent.end_block == 1;
+    return extent.total_size <= kMaxRecordSize && extent.begin_block == 0 &&
+           extent.end_block == 1 && extent.saved_bytes == 0;
   }
   return extent.key.kind == EntryKind::kChunk && extent.total_size <= kMaxChunkSize &&
          extent.begin_block < extent.end_block &&
-         extent.end_block <= get_block_count(extent.total_size);
+         extent.end_block <= get_block_count(extent.total_size) &&
+         extent.saved_bytes <= extent.get_data_size(extent.get_blocks());
 }
 
 Sha256 hash_pair(const Sha256& first, const Sha256& second) {
@@ -68,8 +78,14 @@ uint32_t Extent::get_data_size(BlockRange blocks) const {
   return key.kind == EntryKind::kChunk ? blocks.get_byte_count(total_size) : total_size;
 }
 
+uint32_t Extent::get_stored_size() const {
+  const uint32_t size = get_header_size() + get_payload_size();
+  return is_padded() ? divide_rounding_up(size, kDirectIoAlignment) * kDirectIoAlignment : size;
+}
+
 Sha256 compute_binding(std::string_view cluster_id) {
-  return compute_sha256(fmt::format("capfs-cache-{}:{}", kFormatVersion, cluster_id));
+  // A format that cannot read the earlier entries must change this prefix.
+  return compute_sha256(fmt::format("capfs-cache-1:{}", cluster_id));
 }
 
 EntryKey make_record_key(const Sha256& binding, std::string_view name) {
@@ -92,24 +108,31 @@ std::string encode_index_slot(const IndexSlot& slot, std::string_view segment_na
                       .kind = extent.key.kind,
                       .begin_block = extent.begin_block,
                       .end_block = extent.end_block,
+                      .format_version = kFormatVersion,
                       .total_size = extent.total_size,
-                      .file_offset = extent.file_offset};
+                      .file_offset = extent.file_offset,
+                      .saved_bytes = extent.saved_bytes,
+                      .piece_list_size = extent.piece_list_size};
   std::ranges::copy(slot.block_checksums, encoded.block_checksums.begin());
-  encoded.checksum = compute_slot_checksum(encoded, segment_name);
+  encoded.checksum = compute_slot_checksum(get_bytes(encoded), segment_name);
   return std::string(get_bytes(encoded));
 }
 
 std::optional<IndexSlot> decode_index_slot(std::string_view bytes, std::string_view segment_name) {
-  if (bytes.size() != kIndexSlotSize) return std::nullopt;
+  const bool is_version_1 = bytes.size() == kVersion1IndexSlotSize;
+  if (!is_version_1 && bytes.size() != kIndexSlotSize) return std::nullopt;
   EncodedSlot encoded{};
-  std::memcpy(&encoded, bytes.data(), sizeof(encoded));
+  std::memcpy(&encoded, bytes.data(), get_slot_fields(bytes).size());
   IndexSlot slot{.extent = {.key = {encoded.digest, encoded.kind},
                             .begin_block = encoded.begin_block,
                             .end_block = encoded.end_block,
+                            .piece_list_size = static_cast<uint16_t>(encoded.piece_list_size),
                             .total_size = encoded.total_size,
-                            .file_offset = encoded.file_offset}};
-  if (encoded.checksum != compute_slot_checksum(encoded, segment_name) ||
-      !is_consistent(slot.extent)) {
+                            .file_offset = encoded.file_offset,
+                            .saved_bytes = encoded.saved_bytes}};
+  if (!bytes.ends_with(get_bytes(compute_slot_checksum(bytes, segment_name))) ||
+      encoded.format_version != (is_version_1 ? 0 : kFormatVersion) ||
+      encoded.piece_list_size > kMaxPieceListSize || !is_consistent(slot.extent)) {
     return std::nullopt;
   }
   std::ranges::copy(encoded.block_checksums, slot.block_checksums.begin());

@@ -7,16 +7,13 @@ namespace capfs::cache {
 namespace {
 
 // The list node, the map node and the buffer's control block.
-constexpr uint64_t kRunOverheadBytes = 256;
+constexpr uint64_t kRunOverheadBytes = 400;
 
 }  // namespace
 
 BlockRun BlockRun::slice_blocks(uint32_t block_index, uint32_t end_block) const {
-  const BlockRange range{block_index, std::min(end_block, blocks.end)};
-  const size_t block_size = key.get_block_size();
-  const size_t offset = (range.begin - blocks.begin) * block_size;
-  const size_t size = std::min((range.end - range.begin) * block_size, data.size() - offset);
-  return {key, range, data.slice(offset, size), block_hashes};
+  const BlockRange range{block_index, std::min(end_block, slice.blocks.end)};
+  return range.contains(slice.blocks) ? *this : BlockRun{key, slice.slice_blocks(range)};
 }
 
 bool MemoryStore::Position::operator<(const Position& other) const {
@@ -26,16 +23,18 @@ bool MemoryStore::Position::operator<(const Position& other) const {
 }
 
 uint64_t MemoryStore::get_charged_bytes(const BlockRun& run) {
-  return run.data.get_storage_size() + run.block_hashes.size() + kRunOverheadBytes;
+  const ChunkSlice& slice = run.slice;
+  return slice.data.get_storage_size() + slice.encoded.bytes.get_storage_size() +
+         slice.block_hashes.size() + slice.piece_list.size() + kRunOverheadBytes;
 }
 
 void MemoryStore::insert_run(BlockRun run) {
-  const BlockRun* existing = find_run(run.key, run.blocks.begin);
-  if (existing != nullptr && existing->blocks.contains(run.blocks)) return;
-  const Position position{run.key, run.blocks.begin};
+  const BlockRun* existing = find_run(run.key, run.slice.blocks.begin);
+  if (existing != nullptr && existing->slice.blocks.contains(run.slice.blocks)) return;
+  const Position position{run.key, run.slice.blocks.begin};
   auto next = runs_by_position_.lower_bound(position);
   while (next != runs_by_position_.end() && next->first.key == run.key &&
-         run.blocks.contains(next->second->blocks)) {
+         run.slice.blocks.contains(next->second->slice.blocks)) {
     next = erase_position(next);
   }
   used_bytes_ += get_charged_bytes(run);
@@ -61,14 +60,14 @@ void MemoryStore::erase_runs(const EntryKey& key) {
 }
 
 void MemoryStore::evict_down_to(uint64_t byte_count) {
-  while (used_bytes_ > byte_count) erase_run(runs_.front().key, runs_.front().blocks.begin);
+  while (used_bytes_ > byte_count) erase_run(runs_.front().key, runs_.front().slice.blocks.begin);
 }
 
 const BlockRun* MemoryStore::find_run(const EntryKey& key, uint32_t block_index) {
   const auto next = runs_by_position_.upper_bound({key, block_index});
   if (next == runs_by_position_.begin()) return nullptr;
   const auto run = std::prev(next)->second;
-  if (run->key != key || run->blocks.end <= block_index) return nullptr;
+  if (run->key != key || run->slice.blocks.end <= block_index) return nullptr;
   runs_.splice(runs_.end(), runs_, run);
   return &*run;
 }
@@ -77,7 +76,7 @@ BlockMask MemoryStore::get_block_mask(const EntryKey& key) const {
   BlockMask mask = 0;
   for (auto position = runs_by_position_.lower_bound({key, 0});
        position != runs_by_position_.end() && position->first.key == key; ++position) {
-    mask |= make_block_mask(position->second->blocks);
+    mask |= make_block_mask(position->second->slice.blocks);
   }
   return mask;
 }

@@ -13,9 +13,7 @@ struct BlockRun {
   BlockRun slice_blocks(uint32_t block_index, uint32_t end_block) const;
 
   EntryKey key;
-  BlockRange blocks;
-  Buffer data;
-  std::string block_hashes{};  // Of every block of the chunk.
+  ChunkSlice slice;  // A record has the blocks [0, 1).
 };
 
 // Block runs in memory, in least-recently-used order. No run of a key contains another.

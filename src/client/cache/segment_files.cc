@@ -14,12 +14,13 @@ std::string make_path(std::string_view name, std::string_view suffix = "") {
   return fmt::format("{}/{}{}", kSegmentDirectory, name, suffix);
 }
 
-// `data` starts with the first block of `blocks`.
-uint32_t compute_checksum_in_range(const EntryKey& key, BlockRange blocks, std::string_view data,
-                                   uint32_t block_index) {
-  const size_t block_size = key.get_block_size();
+// `payload` starts with the first block of `blocks`.
+uint32_t compute_checksum_in_range(const EntryKey& key, BlockRange blocks,
+                                   const EncodedBlocks& payload, uint32_t block_index) {
   return compute_block_checksum(key, block_index,
-                                data.substr((block_index - blocks.begin) * block_size, block_size));
+                                key.kind == EntryKind::kRecord
+                                    ? payload.bytes.get_view()
+                                    : payload.get_block(block_index - blocks.begin));
 }
 
 Result<void> verify_digest(const EntryKey& key, const ChunkSlice& slice) {
@@ -83,35 +84,47 @@ Result<SegmentFiles::Content> SegmentFiles::load_index() {
   Content content{.byte_count = data_size + index_size};
   if (index_size == 0) return content;
 
-  const uint64_t slot_count = std::min<uint64_t>(index_size / kIndexSlotSize, kMaxSlotCount);
-  CAPFS_ASSIGN_OR_RETURN(const Buffer bytes, index_file_->read(0, slot_count * kIndexSlotSize));
-  content.slots.reserve(slot_count);
-  for (size_t offset = 0; offset < bytes.size(); offset += kIndexSlotSize) {
-    const auto slot =
-        decode_index_slot(bytes.get_view().substr(offset, kIndexSlotSize), segment_name_);
-    if (slot && uint64_t{slot->extent.file_offset} + slot->extent.get_stored_size() <= data_size) {
-      content.slots.push_back(*slot);
+  CAPFS_ASSIGN_OR_RETURN(
+      const Buffer bytes,
+      index_file_->read(0, std::min<uint64_t>(index_size, kMaxSlotCount * kIndexSlotSize)));
+  // A segment has one format version, and the checksums fail at the slot size of the other.
+  for (const size_t slot_size : {kIndexSlotSize, kVersion1IndexSlotSize}) {
+    if (!content.slots.empty()) break;
+    content.slots.reserve(bytes.size() / slot_size);
+    for (size_t offset = 0; offset + slot_size <= bytes.size(); offset += slot_size) {
+      const auto slot =
+          decode_index_slot(bytes.get_view().substr(offset, slot_size), segment_name_);
+      if (!slot) continue;
+      const Extent& extent = slot->extent;
+      if (uint64_t{extent.file_offset} + extent.get_header_size() + extent.get_payload_size() <=
+          data_size) {
+        content.slots.push_back(*slot);
+      }
     }
   }
   return content;
 }
 
 Result<IndexSlot> SegmentFiles::write_extent(const Extent& extent, uint32_t slot_index,
-                                             std::string_view block_hashes, std::string_view data) {
+                                             const ChunkSlice& slice, bool is_expendable) {
+  const EncodedBlocks payload = slice.get_payload();
   IndexSlot slot{.extent = extent};
   const BlockRange blocks = extent.get_blocks();
   for (uint32_t block_index = blocks.begin; block_index < blocks.end; ++block_index) {
     slot.block_checksums.at(block_index - blocks.begin) =
-        compute_checksum_in_range(extent.key, blocks, data, block_index);
+        compute_checksum_in_range(extent.key, blocks, payload, block_index);
   }
-  Sha256 record_hash;
+  std::string header = slice.block_hashes + slice.format_tables();
   if (extent.key.kind == EntryKind::kRecord) {
-    record_hash = compute_record_hash(extent.key, data);
-    block_hashes = get_view(record_hash);
+    header = get_view(compute_record_hash(extent.key, slice.data.get_view()));
   }
+  const std::string padding(extent.get_stored_size() - header.size() - payload.bytes.size(), '\0');
+  const std::array<std::string_view, 3> parts{header, payload.bytes.get_view(), padding};
   CAPFS_ASSIGN_OR_RETURN(DiskFile * data_file,
                          open_file(kDataFileSuffix, OpenMode::kCreateIfMissing));
-  CAPFS_RETURN_IF_ERROR(data_file->write(extent.file_offset, std::array{block_hashes, data}));
+  CAPFS_RETURN_IF_ERROR(is_expendable && extent.is_padded()
+                            ? data_file->write_expendable(extent.file_offset, parts)
+                            : data_file->write(extent.file_offset, parts));
   CAPFS_ASSIGN_OR_RETURN(DiskFile * index_file,
                          open_file(kIndexFileSuffix, OpenMode::kCreateIfMissing));
   const std::string encoded_slot = encode_index_slot(slot, segment_name_);
@@ -120,32 +133,37 @@ Result<IndexSlot> SegmentFiles::write_extent(const Extent& extent, uint32_t slot
   return slot;
 }
 
-Result<Buffer> SegmentFiles::read_data_file(uint64_t offset, size_t size) {
-  CAPFS_ASSIGN_OR_RETURN(DiskFile * file, open_file(kDataFileSuffix, OpenMode::kExisting));
-  CAPFS_ASSIGN_OR_RETURN(Buffer bytes, file->read(offset, size));
-  if (bytes.size() == size) return bytes;
-  return make_error(ErrorCode::kCorrupt, "segment={} ends before offset={} size={}", segment_name_,
-                    offset, size);
-}
-
 Result<ChunkSlice> SegmentFiles::read_blocks(const IndexSlot& slot, BlockRange blocks,
                                              bool is_digest_checked) {
   const Extent& extent = slot.extent;
   ChunkSlice slice{.digest = extent.key.digest, .chunk_size = extent.total_size, .blocks = blocks};
-  if (extent.get_hashes_size() > 0) {
-    CAPFS_ASSIGN_OR_RETURN(const Buffer block_hashes,
-                           read_data_file(extent.file_offset, extent.get_hashes_size()));
-    slice.block_hashes = block_hashes.get_view();
+  CAPFS_ASSIGN_OR_RETURN(DiskFile * file, open_file(kDataFileSuffix, OpenMode::kExisting));
+  CAPFS_ASSIGN_OR_RETURN(const Buffer header,
+                         file->read(extent.file_offset, extent.get_header_size()));
+  if (header.size() != extent.get_header_size()) {
+    return make_error(ErrorCode::kCorrupt, "segment={} ends within the header at offset={}",
+                      segment_name_, extent.file_offset);
   }
-  const uint64_t data_offset = uint64_t{extent.file_offset} + extent.get_hashes_size() +
-                               ((blocks.begin - extent.begin_block) * kBlockSize);
-  CAPFS_ASSIGN_OR_RETURN(slice.data, read_data_file(data_offset, extent.get_data_size(blocks)));
+  const std::string_view tables = header.get_view().substr(extent.get_hashes_size());
+  slice.block_hashes = header.get_view().substr(0, extent.get_hashes_size());
+  slice.piece_list = tables.substr(extent.get_size_table_size());
+  CAPFS_ASSIGN_OR_RETURN(
+      const EncodedBlocks payload,
+      read_encoded_blocks(*file, extent.file_offset + header.size(), extent.get_payload_size(),
+                          tables.substr(0, extent.get_size_table_size()),
+                          extent.key.kind == EntryKind::kRecord
+                              ? BlockRange{0, get_block_count(extent.total_size)}
+                              : blocks.make_relative(extent.begin_block)));
   for (uint32_t block_index = blocks.begin; block_index < blocks.end; ++block_index) {
-    if (compute_checksum_in_range(extent.key, blocks, slice.data.get_view(), block_index) !=
+    if (compute_checksum_in_range(extent.key, blocks, payload, block_index) !=
         slot.block_checksums.at(block_index - extent.begin_block)) {
       return make_error(ErrorCode::kCorrupt, "CRC32C mismatch: segment={} offset={} block_index={}",
                         segment_name_, extent.file_offset, block_index);
     }
+  }
+  slice.set_payload(payload);
+  if (!payload.sizes.empty()) {
+    CAPFS_ASSIGN_OR_RETURN(slice.data, decode_blocks(payload, extent.get_data_size(blocks)));
   }
   if (is_digest_checked) CAPFS_RETURN_IF_ERROR(verify_digest(extent.key, slice));
   return slice;

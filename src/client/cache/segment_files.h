@@ -30,12 +30,13 @@ class SegmentFiles {
   Result<Content> load_index();
 
   // Writes the data, then the slot, so a killed process leaves no slot without its data.
-  // `block_hashes` is ignored for a record.
-  Result<IndexSlot> write_extent(const Extent& extent, uint32_t slot_index,
-                                 std::string_view block_hashes, std::string_view data);
+  // `slice.block_hashes` is ignored for a record. See DiskFile::write_expendable() for
+  // `is_expendable`.
+  Result<IndexSlot> write_extent(const Extent& extent, uint32_t slot_index, const ChunkSlice& slice,
+                                 bool is_expendable);
 
-  // Reads `blocks` of the slot's extent and checks their CRC32C. With `is_digest_checked`, also
-  // checks their hashes and returns the block hashes. Fails with kCorrupt or the disk's error.
+  // Reads `blocks` of the slot's extent, checks their CRC32C and decodes them. With
+  // `is_digest_checked`, also checks their hashes. Fails with kCorrupt or the disk's error.
   Result<ChunkSlice> read_blocks(const IndexSlot& slot, BlockRange blocks, bool is_digest_checked);
 
   // Succeeds if the files are absent.
@@ -43,7 +44,6 @@ class SegmentFiles {
 
  private:
   Result<DiskFile*> open_file(std::string_view suffix, OpenMode mode);
-  Result<Buffer> read_data_file(uint64_t offset, size_t size);
 
   Disk& disk_;
   std::string segment_name_;

@@ -120,7 +120,7 @@ bool SegmentLog::is_headroom_low() const {
 
 SegmentLog::Stream& SegmentLog::select_stream(const Extent& extent, WritePurpose purpose) {
   const size_t group_index = purpose == WritePurpose::kSpill ? 1 : 0;
-  if (group_index == 0 && extent.get_stored_size() < kBlockSize) return streams_[0];
+  if (group_index == 0 && !extent.is_padded()) return streams_[0];
   const auto stripes = std::span(streams_).subspan(1 + (group_index * kStripeCount), kStripeCount);
   return *std::ranges::min_element(stripes, {}, [](const Stream& stream) {
     return stream.segment ? stream.segment->pending_write_count : 0;

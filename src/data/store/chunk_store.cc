@@ -26,6 +26,8 @@ ChunkStore::ChunkStore(EventLoop& loop, Disk& disk, Metrics& metrics, uint64_t r
       read_slots_(loop, kMaxConcurrentReads),
       chunk_count_gauge_(metrics.add_gauge("capfs_data_chunks", "Stored chunks")),
       stored_bytes_gauge_(metrics.add_gauge("capfs_data_stored_bytes", "Size of stored chunks")),
+      saved_bytes_gauge_(metrics.add_gauge("capfs_data_saved_bytes",
+                                           "Plain size of stored chunks less their encoded size")),
       written_bytes_(metrics.add_counter("capfs_data_written_bytes_total", "Chunk bytes synced")),
       read_bytes_(metrics.add_counter("capfs_data_read_bytes_total", "Chunk bytes read")),
       damage_count_(metrics.add_counter("capfs_data_damaged_chunks_total",
@@ -97,15 +99,22 @@ void ChunkStore::insert_entry(const SlotEntry& entry) {
   const auto [position, is_new] = index_.try_emplace(entry.key, entry.location);
   stored_bytes_ += entry.location.get_data_size();
   copyset_bytes_[entry.key.copyset_id] += entry.location.get_data_size();
+  saved_bytes_ += entry.location.saved_bytes;
   if (is_new) return;
-  stored_bytes_ -= position->second.get_data_size();
-  copyset_bytes_[entry.key.copyset_id] -= position->second.get_data_size();
-  writer_.release_record(std::exchange(position->second, entry.location));
+  release_entry({entry.key, std::exchange(position->second, entry.location)});
+}
+
+void ChunkStore::release_entry(const SlotEntry& entry) {
+  stored_bytes_ -= entry.location.get_data_size();
+  copyset_bytes_[entry.key.copyset_id] -= entry.location.get_data_size();
+  saved_bytes_ -= entry.location.saved_bytes;
+  writer_.release_record(entry.location);
   damaged_keys_.erase(entry.key);
 }
 
 void ChunkStore::update_gauges() {
   chunk_count_gauge_.Set(static_cast<double>(index_.size()));
+  saved_bytes_gauge_.Set(static_cast<double>(saved_bytes_));
   stored_bytes_gauge_.Set(static_cast<double>(stored_bytes_));
 }
 
@@ -191,11 +200,8 @@ Task<Result<ChunkSlice>> ChunkStore::read_chunk(ChunkKey key, std::optional<Bloc
 void ChunkStore::remove_chunk(const ChunkKey& key) {
   const auto stored = index_.find(key);
   if (stored == index_.end()) return;
-  stored_bytes_ -= stored->second.get_data_size();
-  copyset_bytes_[key.copyset_id] -= stored->second.get_data_size();
-  writer_.release_record(stored->second);
+  release_entry({key, stored->second});
   index_.erase(stored);
-  damaged_keys_.erase(key);
   update_gauges();
 }
 

@@ -73,6 +73,7 @@ class ChunkStore {
   Task<> retry_segments(std::deque<SegmentId> segment_ids);
   // Adds `entry` to the index, and releases the record that it replaces.
   void insert_entry(const SlotEntry& entry);
+  void release_entry(const SlotEntry& entry);
   void update_gauges();
   Task<Result<ChunkSlice>> read_chunk(ChunkKey key, std::optional<BlockRange> blocks);
 
@@ -84,12 +85,14 @@ class ChunkStore {
   std::set<ChunkKey> appending_keys_;
   Condition append_finished_;
   uint64_t stored_bytes_ = 0;
+  uint64_t saved_bytes_ = 0;
   absl::btree_map<CopysetId, uint64_t> copyset_bytes_;
   uint64_t late_segment_count_ = 0;
   std::function<void(const ChunkKey&)> insertion_handler_;
   Semaphore read_slots_;
   Gauge& chunk_count_gauge_;
   Gauge& stored_bytes_gauge_;
+  Gauge& saved_bytes_gauge_;
   Counter& written_bytes_;
   Counter& read_bytes_;
   Counter& damage_count_;

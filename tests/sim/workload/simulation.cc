@@ -263,7 +263,9 @@ class Simulation {
     const auto live_bytes =
         static_cast<double>(count_live_bytes() * cluster_.get_config().data_replica_count);
     CAPFS_RETURN_IF_ERROR(wait_until("the data servers store exactly the live chunks", [&] {
-      return cluster_.sum_data_metric("capfs_data_stored_bytes") == live_bytes;
+      return cluster_.sum_data_metric("capfs_data_stored_bytes") +
+                 cluster_.sum_data_metric("capfs_data_saved_bytes") ==
+             live_bytes;
     }));
     // The comparison below reads the stores outside a job, so they must be idle.
     advance_time(kMaxStoreMissDelay + 1s);
