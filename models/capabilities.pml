@@ -8,8 +8,10 @@
  * of client 1 never ends. After a failover the old leader still receives renewals.
  *
  * Checked: a read returns the last write that returned, or fails; two clients never use conflicting
- * bits; no commit changes a file that another session caches. Each WITHOUT_ macro removes one
- * safeguard, and must violate one of these. Progress and clock drift are not modelled.
+ * bits; no commit changes a file that another session caches; only the last write that returned is
+ * fetched under STAGE. Each WITHOUT_ macro removes one safeguard, and must violate one of these.
+ * Progress and clock drift are not modelled. The file stands for one segment, and the delay of an
+ * acknowledgement for the flush of the others.
  */
 
 #ifndef MAX_REQUEST_COUNT
@@ -29,10 +31,11 @@
 #define has_lease(client) ((client) == 1 || client_lease > 0)
 #define get_usable_bits(client) (has_lease(client) -> cached_bits[client] : NONE)
 
-mtype = {ACQUIRE, COMMIT, ACKNOWLEDGE, RELEASE, GRANT, COMMIT_REPLY, REVOKE};
+mtype = {ACQUIRE, COMMIT, FINAL_SIZE, ACKNOWLEDGE, RELEASE, GRANT, COMMIT_REPLY, REVOKE};
 
-/* ACQUIRE(bits), COMMIT(version or 0, intent), ACKNOWLEDGE, RELEASE(processed reports). */
-chan requests[2] = [6] of {mtype, byte, bool};
+/* ACQUIRE(bits), COMMIT(version or 0, intent), ACKNOWLEDGE, RELEASE(processed reports).
+ * FINAL_SIZE is a commit of other segments by a client that has suspended its writes. */
+chan requests[2] = [7] of {mtype, byte, bool};
 /* GRANT and COMMIT_REPLY(bits, version, is_incomplete), REVOKE(retained bits). */
 chan events[2] = [4] of {mtype, byte, byte, bool};
 
@@ -47,6 +50,11 @@ byte first_waiter;
 bool is_evicted;
 byte committed_version;
 bool is_incomplete;
+bool has_final_size[2];
+
+/* The last StageGrant that each client would accept. It may arrive at any later time. */
+bool has_stage_grant[2];
+byte stage_version[2];
 
 /* The leader's view of client 0. */
 byte leader_lease = LEASE_TICKS;
@@ -60,6 +68,8 @@ byte cached_version[2];
 bool knows_incomplete[2];
 bool is_dirty[2];
 bool may_buffer[2];
+bool is_suspended[2];
+bool has_suspended; /* Once in a run. */
 bool is_acquiring[2];
 bool is_committing[2];
 bool is_intent_requested[2];
@@ -148,7 +158,11 @@ inline apply_request() {
         apply_commit();
         has_intent[client] = flag;
         send_report(COMMIT_REPLY, client)
+     :: kind == FINAL_SIZE ->
+        send_report(COMMIT_REPLY, client);
+        has_final_size[client] = is_revoking[client]
      :: kind == ACKNOWLEDGE ->
+        has_final_size[client] = false;
         reduce_bits(client, retained_bits[client]);
         is_revoking[client] = false;
         retained_bits[client] = NONE
@@ -191,11 +205,12 @@ inline send_commit(keeps_intent) {
 inline drop_bits(bits) {
   cached_bits[client] = get_min(cached_bits[client], bits);
   may_buffer[client] = false;
+  is_suspended[client] = false;
   is_dirty[client] = false
 }
 
-inline process_report() {
-  events[client] ? kind, value, version, flag;
+inline process_report(report_kind) {
+  events[client] ?? report_kind, value, version, flag;
   processed_report_count[client]++;
   if
   :: cached_bits[client] == NONE -> cached_version[client] = version
@@ -204,7 +219,12 @@ inline process_report() {
   cached_bits[client] = get_max(cached_bits[client], value);
   knows_incomplete[client] = flag;
   if
-  :: kind == GRANT -> is_acquiring[client] = false
+  :: report_kind == GRANT ->
+     is_acquiring[client] = false;
+#ifndef WITHOUT_STAGE_REQUEST_CHECK
+     has_stage_grant[client] = false;
+     stage_version[client] = 0
+#endif
   :: else -> is_committing[client] = false; may_buffer[client] = is_intent_requested[client]
   fi
 }
@@ -238,15 +258,23 @@ active [2] proctype run_session() {
   :: d_step { can_acquire(SHARED) -> acquire(SHARED) }
   :: d_step { can_acquire(EXCLUSIVE) -> acquire(EXCLUSIVE) }
   :: d_step {
-       can_request && can_commit && !may_buffer[client] ->
+       can_request && can_commit && !may_buffer[client] && !is_suspended[client] ->
        request_count[client]++;
        send_commit(true)
      }
   :: d_step {
-       can_write && last_written_version < MAX_WRITE_COUNT ->
+       can_write && !is_suspended[client] && last_written_version < MAX_WRITE_COUNT ->
        last_written_version++;
        cached_version[client] = last_written_version;
        is_dirty[client] = true
+     }
+  /* For a revoke or for a release. */
+  :: d_step {
+       can_commit && !has_suspended ->
+       has_suspended = true;
+       is_suspended[client] = true;
+       is_committing[client] = true;
+       requests[client] ! FINAL_SIZE, 0, false
      }
   :: d_step { can_commit && is_dirty[client] -> send_commit(false) }
   :: d_step {
@@ -255,8 +283,13 @@ active [2] proctype run_session() {
        drop_bits(NONE);
        requests[client] ! RELEASE, processed_report_count[client], false
      }
-  :: d_step { events[client] ? [GRANT, _, _, _] -> process_report() }
-  :: d_step { events[client] ? [COMMIT_REPLY, _, _, _] -> process_report() }
+  :: d_step { events[client] ? [GRANT, _, _, _] -> process_report(GRANT) }
+  :: d_step { events[client] ? [COMMIT_REPLY, _, _, _] -> process_report(COMMIT_REPLY) }
+  /* A revoke stays in the channel until its acknowledgement, and does not delay a reply. */
+  :: d_step {
+       events[client] ? [REVOKE, _, _, _] && events[client] ?? [COMMIT_REPLY, _, _, _] ->
+       process_report(COMMIT_REPLY)
+     }
   :: d_step {
        events[client] ? [REVOKE, _, _, _] && can_acknowledge ->
        events[client] ? kind, value, version, flag;
@@ -265,6 +298,36 @@ active [2] proctype run_session() {
        requests[client] ! ACKNOWLEDGE, 0, false
      }
   :: d_step { nempty(requests[client]) -> apply_request(); skip }
+  od
+}
+
+/* ---- STAGE ---- */
+
+#ifdef WITHOUT_STAGE_SUSPENSION
+#define is_content_final(writer) is_revoking[writer]
+#else
+#define is_content_final(writer) (is_revoking[writer] && has_final_size[writer])
+#endif
+#ifdef WITHOUT_STAGE_INTENT_CHECK
+#define is_committed(writer) (!is_incomplete)
+#else
+#define is_committed(writer) (!is_incomplete && !has_intent[writer])
+#endif
+#ifdef WITHOUT_STAGE_LEASE_CHECK
+#define can_stage(client) (has_stage_grant[client] && is_acquiring[client])
+#else
+#define can_stage(client) (has_stage_grant[client] && is_acquiring[client] && has_lease(client))
+#endif
+
+active proctype send_stage_grants() {
+end:
+  do
+  :: d_step {
+       awaited_bits[first_waiter] == SHARED && is_content_final(get_peer(first_waiter)) &&
+       is_committed(get_peer(first_waiter)) ->
+       has_stage_grant[first_waiter] = true;
+       stage_version[first_waiter] = committed_version
+     }
   od
 }
 
@@ -326,8 +389,15 @@ active proctype run_leases() {
    cached_version[client] == last_written_version)
 #define has_stale_read (!is_read_correct(0) || !is_read_correct(1))
 #define has_conflict is_conflict(get_usable_bits(0), get_usable_bits(1))
+#define is_fill_stale(client) (can_stage(client) && stage_version[client] != last_written_version)
+#define has_stale_fill (is_fill_stale(0) || is_fill_stale(1))
 
 active proctype check_clients() {
 end:
-  d_step { has_stale_read || has_conflict -> assert(!has_stale_read); assert(!has_conflict) }
+  d_step {
+    has_stale_read || has_conflict || has_stale_fill ->
+    assert(!has_stale_read);
+    assert(!has_conflict);
+    assert(!has_stale_fill)
+  }
 }

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "client/directory_filter.h"
+#include "client/read/stage_state.h"
 #include "client/session.h"
 #include "client/write/dirty_data.h"
 #include "protocol/capabilities.h"
@@ -103,6 +104,8 @@ struct WriteState {
   std::optional<proto::FileTime> modification_time;
   bool is_modification_time_sent = false;
   bool has_unanswered_truncation = false;
+  // No write or truncation can follow before kWrite is given up, so readers may stage the file.
+  bool is_content_final = false;
   // This client has created the file, and has had kWrite ever since.
   bool is_new_file = false;
   // The fields of a buffered change of attributes, until the commit with them is answered.
@@ -141,7 +144,20 @@ struct CachedInode {
   bool is_directory() const { return S_ISDIR(attributes.mode()); }
   // Makes every FillToken stale if `lost_bits` includes one that issues tokens.
   void invalidate_fills(CapabilityBits lost_bits) {
-    if ((lost_bits & (is_directory() ? kList : kSharedBits)) != 0) ++fill_generation;
+    if ((lost_bits & (is_directory() ? kList : kSharedBits)) == 0) return;
+    ++fill_generation;
+    held_bits &= ~kStage;
+    stage.clear_content();
+  }
+  bool can_stage() const { return session.has_lease() && stage.has_waiting_open(); }
+  // Makes the tokens of kStage stale, unless the shared bits were granted for the staged content.
+  void drop_stage_bit();
+  // True while the FileStager fetches the whole file, before and after the read grant.
+  bool is_staging() const { return stage.attributes != nullptr; }
+  // The size and modification time of the content that is being fetched. They are the same under
+  // kStage as after the flush.
+  const proto::Attributes& get_content_attributes() const {
+    return has_bits(held_bits, kStage) ? *stage.attributes : attributes;
   }
   // The size and the attributes, with buffered writes.
   uint64_t get_size() const {
@@ -199,6 +215,7 @@ struct CachedInode {
   std::unique_ptr<proto::LinkHint> link_hint;
   DirectoryState directory;
   ReadState reads;
+  StageState stage;
   WriteState writes;
 
   TimePoint last_use_time;

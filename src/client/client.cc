@@ -7,6 +7,7 @@
 #include "client/mixed_access.h"
 #include "client/namespace_operations.h"
 #include "client/peer/peer_server.h"
+#include "client/read/file_stager.h"
 #include "client/read/hole_finder.h"
 #include "client/write/commit.h"
 #include "client/write/file_writer.h"
@@ -45,8 +46,9 @@ struct Client::Components final : SessionListener {
         inodes(loop, sessions, options),
         peers(PeerTransfer::create(loop, peer_network, *chunk_io, metrics, options)),
         chunks(loop, *chunk_io, *cache, peers.get(), metrics),
-        metadata(inodes, *cache, metrics),
+        metadata(loop, inodes, *cache, metrics),
         reader(loop, chunks, metadata, *cache, options),
+        stager(loop, endpoint, inodes, metadata, reader, *cache, metrics, options),
         prefetcher(loop, inodes, reader, metrics, options),
         uploader(loop, *chunk_io, *cache, dirty_memory, metrics),
         flusher(loop, inodes, uploader, reader, metadata, dirty_memory, metrics, options),
@@ -121,6 +123,7 @@ struct Client::Components final : SessionListener {
   }
   void request_topology() override { topology.request_refresh(); }
   Task<> invalidate_shard(ShardId shard_id) override {
+    stager.handle_lease_lapse(shard_id);
     return kernel_cache.invalidate_shard(shard_id);
   }
 
@@ -152,6 +155,7 @@ struct Client::Components final : SessionListener {
   MetadataFetcher metadata;
   std::optional<PeerServer> peer_server;
   FileReader reader;
+  FileStager stager;
   SiblingPrefetcher prefetcher;
   ChunkUploader uploader;
   Flusher flusher;
@@ -247,7 +251,7 @@ Task<Result<RecoveryResult>> Client::recover(RecoveryRequest request) {
   return components_->recovery.recover_file(std::move(request));
 }
 
-Task<Result<OpenResult>> Client::open(InodeId inode_id, bool is_writable) {
+Task<Result<OpenResult>> Client::open(InodeId inode_id, bool is_writable, Opener opener) {
   CAPFS_CO_ASSIGN_OR_RETURN(const InodePointer inode, components_->inodes.get_inode(inode_id));
   if (std::exchange(inode->has_cold_lookup, false) || !inode->can_use(kSharedBits)) {
     components_->cold_open_count.Increment();
@@ -256,8 +260,13 @@ Task<Result<OpenResult>> Client::open(InodeId inode_id, bool is_writable) {
   CAPFS_CO_ASSIGN_OR_RETURN(
       const auto mixed_attributes,
       co_await components_->mixed.get_committed_attributes(inode, &protection));
-  if (!mixed_attributes)
+  std::shared_ptr<WaitingOpen> waiting_open;
+  if (!mixed_attributes && is_writable) {
     CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(inode, kSharedBits, &protection));
+  } else if (!mixed_attributes) {
+    CAPFS_CO_ASSIGN_OR_RETURN(waiting_open, co_await components_->stager.acquire_for_open(
+                                                inode, std::move(opener), &protection));
+  }
   ++inode->handle_count;
   if (is_writable) {
     ++inode->writable_handle_count;
@@ -266,8 +275,9 @@ Task<Result<OpenResult>> Client::open(InodeId inode_id, bool is_writable) {
     components_->prefetcher.handle_open(inode);
   }
   const FileHandle handle = ++components_->last_handle;
-  components_->open_files.emplace(
-      handle, std::make_shared<OpenFile>(inode, is_writable, inode->loss_count));
+  const auto file = std::make_shared<OpenFile>(inode, is_writable, inode->loss_count);
+  file->waiting_open = std::move(waiting_open);
+  components_->open_files.emplace(handle, file);
   co_return OpenResult{handle, mixed_attributes ? *mixed_attributes : inode->get_attributes()};
 }
 
@@ -287,8 +297,10 @@ Task<Result<ReadResult>> Client::read(ReadRequest request) {
             ? components_->writer.prepare_mapped_writes(inode, request.offset, end, &protection)
             : acquire_bits(inode, kSharedBits, &protection)));
     CAPFS_CO_ASSIGN_OR_RETURN(const FillToken token, FillToken::issue(inode, kSharedBits));
-    if (is_first_attempt)
+    if (is_first_attempt) {
+      components_->stager.record_read(*inode, request.offset, request.size);
       components_->reader.read_ahead(token, *file, request.offset, request.size);
+    }
     Result<ReadResult> result =
         co_await components_->reader.read(token, request.offset, request.size);
     if (has_error(result, ErrorCode::kStaleFill)) continue;
@@ -447,6 +459,12 @@ std::vector<std::pair<InodeId, CapabilityBits>> Client::list_usable_bits() const
     if (bits != 0 && inode->can_use(bits)) entries.emplace_back(inode->id, bits);
   }
   return entries;
+}
+
+std::vector<proto::Extent> Client::list_staged_extents(InodeId inode_id) const {
+  const InodePointer inode = components_->inodes.find_inode(inode_id);
+  if (!inode || !inode->can_use(kStage)) return {};
+  return inode->stage.extents.find_extents(0, kUnboundedEnd);
 }
 
 }  // namespace capfs

@@ -43,6 +43,12 @@ struct EntryResult {
   bool is_directory_contended = false;
 };
 
+// The caller of Client::open(). The functions are optional, and are called only if it has to wait.
+struct Opener {
+  std::function<std::string()> get_program_name;
+  std::function<bool()> is_cancelled;
+};
+
 struct OpenResult {
   FileHandle handle = 0;
   proto::Attributes attributes;  // Current at some moment of the call.
@@ -161,7 +167,7 @@ class Client {
   Task<Result<void>> rename(proto::RenameOperation operation);
 
   // Opens a regular file. Waits for another client's buffered writes to be committed.
-  Task<Result<OpenResult>> open(InodeId inode_id, bool is_writable);
+  Task<Result<OpenResult>> open(InodeId inode_id, bool is_writable, Opener opener = {});
   Task<Result<ReadResult>> read(ReadRequest request);
   // Writes all of the data or none. After kSessionFenced, it is unknown which.
   Task<Result<WriteResult>> write(WriteRequest request);
@@ -210,6 +216,8 @@ class Client {
   Cache& get_cache();
   // The bits that operations may rely on at this moment, by ascending inode.
   std::vector<std::pair<InodeId, CapabilityBits>> list_usable_bits() const;
+  // The extents that kStage permits this client to fetch.
+  std::vector<proto::Extent> list_staged_extents(InodeId inode_id) const;
 
  private:
   struct Components;

@@ -34,6 +34,9 @@ struct ClientOptions {
   uint64_t spill_bytes = 8 * kGiB;
   // Buffered writes are committed this long after the first of them.
   Duration write_back_delay = 5s;
+  // A flush that readers wait for commits its durable segments this often at first. The interval
+  // grows with the duration of the flush, up to 12 times this value.
+  Duration flush_step_interval = 20ms;
   // Creates are batched from this many on, while each follows the last within the timeout. A
   // timeout of 0 disables batching.
   uint32_t min_burst_create_count = 8;

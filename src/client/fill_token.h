@@ -7,7 +7,9 @@ namespace capfs {
 
 // Permission to fetch and cache the content of one inode. Only a held capability or the shard's
 // answer to a mixed read issues one, and a revoke, a truncation or the end of the session makes it
-// stale. A reply that arrives for a stale token must be neither cached nor returned.
+// stale. Under kStage, so does a cancellation or a lapse of the lease; see also
+// CachedInode::drop_stage_bit(). A reply that arrives for a stale token must be neither cached nor
+// returned.
 class FillToken {
  public:
   // Fails with kCapabilityNotHeld unless an operation can use `bits` now.
@@ -31,7 +33,10 @@ class FillToken {
     return FillToken(std::move(inode));
   }
 
-  bool is_stale() const { return generation_ != inode_->fill_generation; }
+  bool is_stale() const {
+    if (has_bits(inode_->held_bits, kStage) && !inode_->can_stage()) return true;
+    return generation_ != inode_->fill_generation;
+  }
   Result<void> check() const {
     if (!is_stale()) return {};
     return make_error(ErrorCode::kStaleFill, "inode_id={} was revoked or truncated during a fetch",

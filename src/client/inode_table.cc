@@ -48,8 +48,10 @@ Task<Result<void>> acquire_bits(InodePointer inode, CapabilityBits bits,
       request.mutable_acquire()->set_inode_id(inode->id);
       request.mutable_acquire()->set_is_exclusive(has_bits(bits, kWrite));
       request.mutable_acquire()->set_is_for_small_write(is_for_small_write);
+      request.mutable_acquire()->set_accepts_stage(inode->stage.has_waiting_open());
       inode->is_acquiring = true;
-      const auto reply = co_await inode->session.execute(std::move(request));
+      const auto reply = co_await inode->session.execute(
+          std::move(request), [inode](const proto::OperationReply&) { inode->drop_stage_bit(); });
       inode->is_acquiring = false;
       inode->changed.notify_all();
       if (!has_error(reply, ErrorCode::kSessionFenced)) CAPFS_CO_RETURN_IF_ERROR(reply);

@@ -24,6 +24,7 @@ struct OpenFile {
   bool has_lost_lock = false;
   bool is_closed = false;
   ReadAheadPlanner read_ahead;
+  std::shared_ptr<WaitingOpen> waiting_open;  // Null unless the open has waited.
 };
 
 }  // namespace capfs

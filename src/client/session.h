@@ -75,6 +75,10 @@ class Session {
   Task<Result<proto::OperationReply>> execute(proto::SessionRequest request,
                                               ReplyHandler handle_reply = {},
                                               bool must_be_logged = false);
+  // True if the request was sent in the current session, and its reply has not been processed.
+  bool is_request_pending(SessionId session_id, uint64_t sequence) const {
+    return session_id == handle_.session_id() && pending_replies_.contains(sequence);
+  }
   // Appends a request that has no reply. Has no effect between sessions.
   void post(proto::SessionRequest request) { append_request(std::move(request), {}); }
 

@@ -82,9 +82,12 @@ Task<bool> CapabilitySurrender::surrender_bits(InodePointer inode, CapabilityBit
 Task<> CapabilitySurrender::commit_all_writes(InodePointer inode) {
   const uint64_t generation = inode->session.get_generation();
   TimePoint report_time;
+  inode->writes.is_content_final = true;
   // The first flush also waits for a commit in progress.
   do {
     if (!has_error(co_await flusher_.flush(inode), ErrorCode::kNoSpace)) continue;
+    // The application may now truncate the file.
+    inode->writes.is_content_final = false;
     if (!std::exchange(inode->is_waiting_for_space, true)) {
       spdlog::warn("the buffered writes of inode_id={} wait for space on the data servers",
                    inode->id);

@@ -35,8 +35,11 @@ bool is_open_permitted(const fuse_in_header& caller, const proto::Attributes& fi
 }  // namespace
 
 HandlerTask HandleHandlers::open_file(Request* request, NodePointer node, int flags) {
-  CAPFS_CO_ASSIGN_OR_RETURN(const OpenResult result,
-                            co_await context_.client.open(node->inode_id, has_write_access(flags)));
+  const Opener opener{.get_program_name = [request] { return request->read_caller_name(); },
+                      .is_cancelled = [request] { return request->is_answered(); }};
+  CAPFS_CO_ASSIGN_OR_RETURN(
+      const OpenResult result,
+      co_await context_.client.open(node->inode_id, has_write_access(flags), opener));
   CAPFS_CO_ASSIGN_OR_RETURN(const fuse_file_info file,
                             co_await register_handle(&request->get_header(), node, &result, flags));
   co_await context_.sizes.update_gate(node);

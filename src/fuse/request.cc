@@ -71,6 +71,13 @@ int get_interruption_errno(uint32_t opcode) {
 
 }  // namespace
 
+std::string Request::read_caller_name() const {
+  std::ifstream file(fmt::format("/proc/{}/comm", convert_to_procfs_id(header_.pid)));
+  std::string name;
+  std::getline(file, name);
+  return name;
+}
+
 void Request::reply_error(const Error& error) {
   const int error_number = convert_to_errno(error.code);
   if (error_number == EIO) {

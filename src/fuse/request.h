@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <string>
 #include <utility>
 
 #include "base/event_loop.h"
@@ -24,6 +25,8 @@ class Request {
 
   // `pid` is the caller's thread id, or 0 if it is not visible in this namespace.
   const fuse_in_header& get_header() const { return header_; }
+  // The name of the calling thread. Empty if it is not visible.
+  std::string read_caller_name() const;
   bool is_answered() const { return handle_ == nullptr; }
   bool is_interrupted() const { return !is_answered() && fuse_req_interrupted(handle_) != 0; }
 

@@ -24,6 +24,10 @@ inline constexpr CapabilityBits kList = 32;
 // Returning from the create of a regular file in this directory before it is logged. No other
 // session has a bit other than kName. If the session ends with it, the directory is incomplete.
 inline constexpr CapabilityBits kCreate = 64;
+// Fetching the chunks of a StageGrant, caching them by digest and passing them to peers. It permits
+// no answer to an application or to the kernel, and conflicts with nothing. It belongs to a waiting
+// request and ends with it, so no holder has it, and it is not in kAllBits.
+inline constexpr CapabilityBits kStage = 128;
 
 inline constexpr CapabilityBits kSharedBits = kRead | kCache;
 inline constexpr CapabilityBits kWriteBits = kWrite | kBuffer;

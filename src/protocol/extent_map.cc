@@ -43,6 +43,11 @@ proto::Extent slice_extent(const proto::Extent& extent, uint64_t skipped_bytes, 
   return part;
 }
 
+BlockRange get_extent_blocks(const proto::Extent& extent) {
+  return {extent.chunk_offset() / kBlockSize,
+          get_block_count(extent.chunk_offset() + extent.length())};
+}
+
 void ExtentMap::overlay(const proto::Extent& extent) {
   const uint64_t end = extent.offset() + extent.length();
   if (extent.source_case() == proto::Extent::SOURCE_NOT_SET) {

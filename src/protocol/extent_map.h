@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "protocol/chunk.h"
 #include "protocol/interval_map.h"
 #include "protocol/types.pb.h"
 
@@ -14,6 +15,9 @@ Result<void> validate_extent(const proto::Extent& extent);
 
 // Returns `length` bytes of `extent`, which has a source, after its first `skipped_bytes`.
 proto::Extent slice_extent(const proto::Extent& extent, uint64_t skipped_bytes, uint64_t length);
+
+// Returns the blocks of its chunk that `extent` uses.
+BlockRange get_extent_blocks(const proto::Extent& extent);
 
 // Some or all of a file's extents. The authority and the client apply commits with this one class,
 // so that their maps agree.

@@ -43,18 +43,14 @@ Task<Result<PeerReply>> PeerServer::serve_chunk(proto::ReadPeerChunkRequest requ
 
 Task<Result<PeerReply>> PeerServer::find_chunk(const proto::ReadPeerChunkRequest* request) {
   InodePointer inode = inodes_.find_inode(request->inode_id());
-  if (inode && request->offset() < inode->attributes.size()) {
-    CAPFS_CO_ASSIGN_OR_RETURN(const FillToken token,
-                              FillToken::issue(std::move(inode), kSharedBits));
-    CAPFS_CO_ASSIGN_OR_RETURN(
-        const auto extents,
-        co_await metadata_.find_extents(token, request->offset(), request->offset() + 1));
-    if (!extents.empty() && extents.front().has_chunk() &&
-        extents.front().chunk().digest() == request->digest()) {
+  if (inode) {
+    CAPFS_CO_ASSIGN_OR_RETURN(const auto relayed,
+                              co_await metadata_.find_relayed_extent(inode, request->offset()));
+    if (relayed.extent.chunk().digest() == request->digest()) {
       const BlockRange blocks{request->begin_block(), request->end_block()};
       CAPFS_CO_ASSIGN_OR_RETURN(
           const ChunkSlice slice,
-          co_await chunks_.fetch_for_peer(token, extents.front(), blocks, request->rank()));
+          co_await chunks_.fetch_for_peer(relayed.token, relayed.extent, blocks, request->rank()));
       co_return encode_peer_reply(slice, blocks);
     }
   }

@@ -49,11 +49,14 @@ uint64_t mix_bits(uint64_t value) {
   return value ^ (value >> 31);
 }
 
+// Not the data version, which changes at each step of a flush.
 uint64_t compute_swarm_id(const CachedInode& inode) {
-  return mix_bits(mix_bits(inode.id) + inode.attributes.data_version());
+  const proto::FileTime& time = inode.get_content_attributes().modification_time();
+  return mix_bits(mix_bits(mix_bits(inode.id) + time.seconds()) + time.nanoseconds());
 }
 
 bool is_scanning(const CachedInode& inode, uint64_t offset) {
+  if (inode.is_staging()) return true;
   const proto::Attributes& attributes = inode.attributes;
   const double density =
       static_cast<double>(attributes.allocated_bytes()) / static_cast<double>(attributes.size());
@@ -77,7 +80,7 @@ Task<SwarmTable::Membership> SwarmTable::find_route(const CachedInode* inode,
   // A writer's chunks have no other reader.
   if (has_bits(inode->held_bits, kWrite)) co_return {};
   if (options_.peer_mode == PeerMode::kReferrals ||
-      inode->attributes.size() < kMinSwarmFileSize * options_.min_peer_chunk_bytes ||
+      inode->get_content_attributes().size() < kMinSwarmFileSize * options_.min_peer_chunk_bytes ||
       !is_scanning(*inode, extent->offset())) {
     if (extent->chunk().size() < options_.min_peer_chunk_bytes) co_return {};
     co_return {.route = co_await find_referral(extent)};
@@ -86,7 +89,7 @@ Task<SwarmTable::Membership> SwarmTable::find_route(const CachedInode* inode,
   if (!swarm) co_return {};
   swarm->last_fetch_time = loop_.get_time();
   swarm->last_fetch_offset = std::max(swarm->last_fetch_offset, extent->offset());
-  swarm->has_reached_end |= extent->offset() >= inode->attributes.size() / 4 * 3;
+  swarm->has_reached_end |= extent->offset() >= inode->get_content_attributes().size() / 4 * 3;
   while (!swarm->has_asked_tracker) co_await swarm->plan_changed.wait();
   co_return {compute_route(swarm->plan, own_address_, extent->offset() / kSegmentSize,
                            /*must_relay=*/false),
@@ -148,8 +151,8 @@ std::shared_ptr<SwarmTable::FileSwarm> SwarmTable::join_file_swarm(const CachedI
   }
   if (file_swarms_.size() >= kMaxFileSwarmCount) return nullptr;
   const uint64_t row_size = std::clamp<uint64_t>(
-      inode.attributes.size() / (kFileSizePerColumn * options_.min_peer_chunk_bytes), 1,
-      kMaxRowSize);
+      inode.get_content_attributes().size() / (kFileSizePerColumn * options_.min_peer_chunk_bytes),
+      1, kMaxRowSize);
   auto swarm = std::make_shared<FileSwarm>(make_request(swarm_id, row_size, kLongLifetime),
                                            Condition(loop_));
   swarm->sample_time = loop_.get_time();

@@ -11,13 +11,11 @@ Counter& add_fetch_counter(Metrics& metrics, const std::string& source) {
                              "Bytes of chunks fetched, read-ahead included", {{"source", source}});
 }
 
-BlockRange get_extent_blocks(const proto::Extent& extent) {
-  return {extent.chunk_offset() / kBlockSize,
-          get_block_count(extent.chunk_offset() + extent.length())};
-}
-
-void record_scan(ReadState& reads, const proto::Extent& extent) {
-  if (extent.offset() == 0) reads.scanned_bytes = reads.scan_offset = 0;
+void record_scan(CachedInode& inode, const proto::Extent& extent) {
+  ReadState& reads = inode.reads;
+  // After the grant, the application starts at offset 0 while the FileStager continues its scan.
+  const bool is_catching_up = inode.is_staging() && !has_bits(inode.held_bits, kStage);
+  if (extent.offset() == 0 && !is_catching_up) reads.scanned_bytes = reads.scan_offset = 0;
   if (extent.offset() < reads.scan_offset) return;
   reads.scanned_bytes += extent.length();
   reads.scan_offset = extent.offset() + extent.length();
@@ -44,7 +42,7 @@ Task<Result<Buffer>> ChunkFetcher::fetch_extent(FillToken token, proto::Extent e
   if (!extent.has_chunk()) co_return Buffer::copy_from(extent.inline_data());
   CAPFS_CO_ASSIGN_OR_RETURN(const Digest digest, parse_digest(extent.chunk().digest()));
   const BlockRange blocks = get_extent_blocks(extent);
-  record_scan(token.get_inode().reads, extent);
+  record_scan(token.get_inode(), extent);
   while (true) {
     std::shared_ptr<Transfer> transfer = find_transfer(digest, blocks);
     const bool is_own_transfer = !transfer;

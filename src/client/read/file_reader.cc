@@ -195,10 +195,14 @@ Task<> FileReader::release_range(FillToken token, uint64_t begin, uint64_t end) 
 Task<> FileReader::prefetch_range(FillToken token, uint64_t begin, uint64_t end,
                                   [[maybe_unused]] Semaphore::Permit permit) {
   const auto extents = co_await metadata_.find_extents(token, begin, end);
-  if (!extents) co_return;
+  if (extents) std::ignore = co_await prefetch_extents(token, *extents);
+}
+
+Task<Result<void>> FileReader::prefetch_extents(FillToken token,
+                                                std::vector<proto::Extent> extents) {
   ByteMap unused_bytes;
-  std::ignore = co_await fetch_extents(token, merge_chunk_extents(*extents), &unused_bytes,
-                                       FetchPurpose::kReadAhead);
+  co_return co_await fetch_extents(token, merge_chunk_extents(extents), &unused_bytes,
+                                   FetchPurpose::kReadAhead);
 }
 
 }  // namespace capfs

@@ -20,6 +20,8 @@ class FileReader {
   // Fetches `extents` concurrently into `output`.
   Task<Result<void>> fetch_extents(FillToken token, std::vector<proto::Extent> extents,
                                    ByteMap* output, FetchPurpose purpose = FetchPurpose::kDemand);
+  // Fetches `extents`, which are in one segment, into the cache.
+  Task<Result<void>> prefetch_extents(FillToken token, std::vector<proto::Extent> extents);
 
   // Records a read of `file`, and prefetches beyond it if the reads are sequential. A long
   // sequence also releases the memory behind it, so that it reuses a few buffers.

@@ -6,6 +6,7 @@ namespace capfs {
 namespace {
 
 constexpr Duration kVersionRetryDelay = 10ms;
+constexpr Duration kRelayGrantTimeout = 250ms;
 
 std::string make_record_key(const CachedInode& inode, std::string_view record_name) {
   return fmt::format("{:x}/{:x}/{:x}/{}", inode.session.get_incarnation(), inode.id,
@@ -19,8 +20,10 @@ bool is_current(const std::optional<FillToken>& token, uint64_t data_version) {
 
 }  // namespace
 
-MetadataFetcher::MetadataFetcher(InodeTable& inodes, Cache& cache, Metrics& metrics)
-    : inodes_(inodes),
+MetadataFetcher::MetadataFetcher(EventLoop& loop, InodeTable& inodes, Cache& cache,
+                                 Metrics& metrics)
+    : loop_(loop),
+      inodes_(inodes),
       cache_(cache),
       discarded_fill_count_(add_discarded_fill_counter(metrics)),
       query_count_(metrics.add_counter(
@@ -76,6 +79,30 @@ Task<Result<std::vector<proto::Extent>>> MetadataFetcher::find_extents(FillToken
   }
   CAPFS_CO_RETURN_IF_ERROR(token.check());
   co_return inode.reads.extents.find_extents(begin, end);
+}
+
+Task<Result<MetadataFetcher::RelayedExtent>> MetadataFetcher::find_relayed_extent(
+    InodePointer inode, uint64_t offset) {
+  offset = std::min(offset, kMaxFileSize);
+  const auto find_staged = [&] { return inode->stage.extents.find_extents(offset, offset + 1); };
+  const TimePoint deadline = loop_.get_time() + kRelayGrantTimeout;
+  while (inode->stage.has_waiting_open() && inode->is_acquiring && find_staged().empty() &&
+         loop_.get_time() < deadline) {
+    co_await inode->changed.wait_for(deadline - loop_.get_time());
+  }
+  const bool has_only_stage_bit = has_bits(inode->held_bits, kStage);
+  CAPFS_CO_ASSIGN_OR_RETURN(const FillToken token,
+                            FillToken::issue(inode, has_only_stage_bit ? kStage : kSharedBits));
+  std::vector<proto::Extent> extents;
+  if (has_only_stage_bit) {
+    extents = find_staged();
+  } else {
+    CAPFS_CO_ASSIGN_OR_RETURN(extents, co_await find_extents(token, offset, offset + 1));
+  }
+  if (!extents.empty() && extents.front().has_chunk())
+    co_return RelayedExtent{token, extents.front()};
+  co_return make_error(ErrorCode::kNotFound, "inode_id={} has no chunk at offset={}", inode->id,
+                       offset);
 }
 
 Task<Result<void>> MetadataFetcher::load_extent_page(FillToken token, uint64_t page_index) {

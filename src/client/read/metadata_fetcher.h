@@ -14,12 +14,20 @@ namespace capfs {
 // when a capability confirms that version.
 class MetadataFetcher {
  public:
-  MetadataFetcher(InodeTable& inodes, Cache& cache, Metrics& metrics);
+  MetadataFetcher(EventLoop& loop, InodeTable& inodes, Cache& cache, Metrics& metrics);
 
   // Returns the committed extents in [begin, end), current when the caller resumes. Fails with
   // kStaleFill if `token` is or becomes stale.
   Task<Result<std::vector<proto::Extent>>> find_extents(FillToken token, uint64_t begin,
                                                         uint64_t end);
+
+  struct RelayedExtent {
+    FillToken token;
+    proto::Extent extent;
+  };
+  // Returns the byte at `offset` of the committed or staged map, for a peer. The peer may have had
+  // its grant first, so this waits briefly for an outstanding one. Fails unless it is in a chunk.
+  Task<Result<RelayedExtent>> find_relayed_extent(InodePointer inode, uint64_t offset);
 
   // Returns ReadExtentsResponse::next_segment_offset, current when the caller resumes. Fails as
   // find_extents().
@@ -42,6 +50,7 @@ class MetadataFetcher {
   Task<Result<Response>> fetch_page(CachedInode* inode, std::optional<FillToken> token,
                                     std::string record_name, Request request);
 
+  EventLoop& loop_;
   InodeTable& inodes_;
   Cache& cache_;
   Counter& discarded_fill_count_;

@@ -15,6 +15,9 @@ constexpr size_t kMaxConcurrentSegments = 16;
 // A commit is closed at this size. One more segment still fits in kMaxRequestBytes.
 constexpr size_t kTargetCommitBytes = kMaxRequestBytes * 3 / 4;
 constexpr size_t kExtentFramingBytes = 4;
+// Readers lag behind the writer by one step, and each step costs a message to each of them.
+constexpr int kElapsedTimePerStepInterval = 16;
+constexpr int kMaxStepIntervalFactor = 12;
 
 proto::Extent make_extent(uint64_t begin, uint64_t end, const DirtyChunk& chunk,
                           uint32_t chunk_offset) {
@@ -73,7 +76,7 @@ void Flusher::seal_segment(CachedInode& inode, uint64_t segment_index, uint64_t 
 }
 
 Task<Result<void>> Flusher::flush(InodePointer inode) {
-  const Flush flush{inode, inode->session.get_generation()};
+  Flush flush{inode, inode->session.get_generation()};
   if (!has_bits(inode->held_bits, kWrite)) co_return Result<void>();
   const auto lock = co_await inode->flush_lock.acquire();
   CAPFS_CO_RETURN_IF_ERROR(flush.check_session());
@@ -88,11 +91,53 @@ Task<Result<void>> Flusher::flush(InodePointer inode) {
     segments.push_back({.segment_index = segment_index,
                         .pieces = writes.dirty_data.find_segment_pieces(segment_index)});
   }
+  flush.next_step_time = loop_.get_time() + options_.flush_step_interval;
+  std::span<SegmentCommit> remaining = segments;
+  do {
+    const size_t segment_count = co_await wait_for_step(&flush, remaining);
+    CAPFS_CO_RETURN_IF_ERROR(co_await commit_step(&flush, remaining.first(segment_count)));
+    remaining = remaining.subspan(segment_count);
+  } while (!remaining.empty());
+  co_return Result<void>();
+}
+
+Task<size_t> Flusher::wait_for_step(Flush* flush, std::span<SegmentCommit> segments) {
+  const CachedInode& inode = *flush->inode;
+  const auto is_durable = [](const SegmentCommit& segment) {
+    return std::ranges::all_of(segment.pieces, [](const DirtyData::Piece& piece) {
+      return piece.value.chunk->is_ready_to_commit();
+    });
+  };
+  auto durable_end = segments.begin();
+  // commit_step() reports the failures.
+  while (flush->check_session() && !uploader_.is_out_of_space()) {
+    const TimePoint now = loop_.get_time();
+    const bool is_due = inode.writes.is_content_final && now >= flush->next_step_time;
+    durable_end = is_due ? std::partition(durable_end, segments.end(), is_durable)
+                         : std::find_if_not(durable_end, segments.end(), is_durable);
+    if (durable_end == segments.end()) break;
+    // A first step without segments lets readers stage what earlier flushes have committed.
+    const bool has_earlier_data =
+        !flush->first_step_time && inode.attributes.allocated_bytes() > kSegmentSize;
+    if (is_due && (durable_end != segments.begin() || has_earlier_data)) {
+      flush->first_step_time = flush->first_step_time.value_or(now);
+      flush->next_step_time =
+          now + std::clamp((now - *flush->first_step_time) / kElapsedTimePerStepInterval,
+                           options_.flush_step_interval,
+                           kMaxStepIntervalFactor * options_.flush_step_interval);
+      co_return durable_end - segments.begin();
+    }
+    co_await uploader_.wait_for_progress();
+  }
+  co_return segments.size();
+}
+
+Task<Result<void>> Flusher::commit_step(const Flush* flush, std::span<SegmentCommit> segments) {
   for (size_t begin = 0; begin < segments.size(); begin += kMaxConcurrentSegments) {
-    const auto group = std::span(segments).subspan(
-        begin, std::min(kMaxConcurrentSegments, segments.size() - begin));
+    const auto group =
+        segments.subspan(begin, std::min(kMaxConcurrentSegments, segments.size() - begin));
     std::vector<Task<>> preparations;
-    for (SegmentCommit& segment : group) preparations.push_back(prepare_segment(&flush, &segment));
+    for (SegmentCommit& segment : group) preparations.push_back(prepare_segment(flush, &segment));
     co_await wait_for_all(loop_, std::move(preparations));
     for (const SegmentCommit& segment : group) CAPFS_CO_RETURN_IF_ERROR(segment.result);
   }
@@ -106,7 +151,7 @@ Task<Result<void>> Flusher::flush(InodePointer inode) {
         byte_count += extent.ByteSizeLong() + kExtentFramingBytes;
       }
     }
-    CAPFS_CO_RETURN_IF_ERROR(co_await commit_segments(&flush, remaining.first(segment_count)));
+    CAPFS_CO_RETURN_IF_ERROR(co_await commit_segments(flush, remaining.first(segment_count)));
     remaining = remaining.subspan(segment_count);
   } while (!remaining.empty());
   co_return Result<void>();
@@ -221,6 +266,7 @@ Task<Result<void>> Flusher::commit_segments(const Flush* flush, std::span<Segmen
   lost_ranges.coarsen(kMaxIntentRanges);
   *commit.mutable_lost_ranges() = lost_ranges.serialize();
   writes.add_unsent_modification_time(commit);
+  if (writes.is_content_final) commit.set_final_size(inode.get_size());
 
   RangeSet intent = writes.mapped_ranges;
   for (const auto& [begin, end, piece] : writes.dirty_data.find_pieces(0, kUnboundedEnd)) {

@@ -9,7 +9,7 @@
 namespace capfs {
 
 // Turns a file's buffered writes into commits. A flush of up to several gigabytes is one atomic
-// commit.
+// commit, except that it proceeds in steps once the content is final, so that readers can stage it.
 class Flusher {
  public:
   Flusher(EventLoop& loop, InodeTable& inodes, ChunkUploader& uploader, FileReader& reader,
@@ -53,8 +53,14 @@ class Flusher {
 
     InodePointer inode;
     uint64_t session_generation;
+    TimePoint next_step_time{};
+    std::optional<TimePoint> first_step_time{};
   };
 
+  // Waits until all of `segments` are durable or a step is due. Moves those to commit to the front,
+  // and returns their count.
+  Task<size_t> wait_for_step(Flush* flush, std::span<SegmentCommit> segments);
+  Task<Result<void>> commit_step(const Flush* flush, std::span<SegmentCommit> segments);
   Task<> prepare_segment(const Flush* flush, SegmentCommit* segment);
   Task<Result<void>> build_extents(const Flush* flush, SegmentCommit* segment);
   Task<Result<void>> wait_for_chunk(const Flush* flush, DirtyChunk* chunk);

@@ -186,6 +186,7 @@ void CapabilityTable::save_session(const SessionHolders& holders, proto::SavedCa
     saved_revoke.set_event_sequence(revoke.event_sequence);
     saved_revoke.set_revoked_bits(revoke.revoked_bits);
     saved_revoke.set_is_pin_released(revoke.is_pin_released);
+    saved_revoke.set_final_size(revoke.final_size);
   }
   for (const auto& [inode_id, glimpse] : holders.glimpses) {
     auto& saved_glimpse = *saved.add_glimpses();
@@ -253,7 +254,7 @@ Result<void> CapabilityTable::load_session(const proto::SavedCapabilities& saved
       return refuse("an invalid revoke");
     }
     holders.revokes[revoke.inode_id()] = {revoke.event_sequence(), revoke.revoked_bits(),
-                                          revoke.is_pin_released()};
+                                          revoke.is_pin_released(), revoke.final_size()};
   }
   for (const auto& glimpse : saved.glimpses()) {
     if (!holders.grants.contains(glimpse.inode_id())) return refuse("a glimpse without a holder");

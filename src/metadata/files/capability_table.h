@@ -34,6 +34,8 @@ struct OutstandingRevoke {
   CapabilityBits revoked_bits = 0;
   // The holder is removed by the acknowledgement.
   bool is_pin_released = false;
+  // Of the holder's last commit during this revoke. Not 0 if its writes are suspended.
+  uint64_t final_size = 0;
 };
 
 struct OutstandingGlimpse {

@@ -166,7 +166,7 @@ void CommandExecutor::raise_watermark(Session& session, uint64_t chunk_watermark
 Result<void> CommandExecutor::commit(const Session& session, const Request& request) {
   const proto::CommitOperation& operation = request.commit();
   const InodeId inode_id = operation.inode_id();
-  const Holder holder = tables_.capabilities.find_holder(session.id, inode_id).value_or(Holder{});
+  Holder holder = tables_.capabilities.find_holder(session.id, inode_id).value_or(Holder{});
   if (!has_bits(holder.bits, kWrite)) {
     CAPFS_RETURN_IF_ERROR(store_.get_inode(inode_id));
     return make_error(
@@ -177,6 +177,12 @@ Result<void> CommandExecutor::commit(const Session& session, const Request& requ
   CAPFS_ASSIGN_OR_RETURN(const proto::Attributes inode,
                          apply_commit(store_, session.id, session.chunk_watermark, operation));
   tables_.capabilities.set_intent(session.id, inode_id, RangeSet(operation.intent()));
+  // Without a revoke, the client may resume its writes: a report can void its release.
+  if (holder.revoke && has_bits(holder.revoke->revoked_bits, kWrite)) {
+    holder.revoke->final_size = std::min(operation.final_size(), kMaxFileSize);
+    tables_.capabilities.set_holder(session.id, inode_id, holder);
+    effects_.staged_inode_ids.push_back(inode_id);
+  }
   send_reply(session.id, request.sequence(),
              make_inode_reply(arbiter_.report_inode(session, inode, 0)));
   return {};
@@ -262,6 +268,9 @@ Result<void> CommandExecutor::run_or_enqueue(Waiter waiter) {
 Result<void> CommandExecutor::enqueue_waiter(Waiter waiter) {
   CAPFS_RETURN_IF_ERROR(check_waiting_size(waiter.request));
   record_alternation(waiter);
+  if (waiter.request.acquire().accepts_stage()) {
+    effects_.staged_inode_ids.push_back(waiter.request.acquire().inode_id());
+  }
   arbiter_.request_claims(waiter);
   tables_.waiters.add(std::move(waiter));
   return {};

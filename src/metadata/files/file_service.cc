@@ -10,6 +10,7 @@
 #include "metadata/files/name_filter_server.h"
 #include "metadata/files/queries.h"
 #include "metadata/files/session_leader.h"
+#include "metadata/files/stage_sender.h"
 #include "metadata/files/transaction_coordinator.h"
 #include "metadata/inspection/shard_inspector.h"
 
@@ -80,6 +81,7 @@ class FileService : public ReplicatedService {
     metrics_.count_event(FileMetrics::Event::kWaiterCheck, effects_.waiter_check_count);
     metrics_.set_statistics(get_statistics(state_));
     leader_.handle_effects(effects_, context_.get_loop().get_time() - start_time);
+    if (stage_sender_) stage_sender_->handle_effects(effects_);
     if (effects_.has_transaction_change) participant_.notify_change();
   }
 
@@ -105,6 +107,7 @@ class FileService : public ReplicatedService {
 
   void start_leading() override {
     leader_.start_term();
+    stage_sender_.emplace(context_, state_, leader_);
     coordinator_.emplace(context_, state_, leader_, participant_);
     exporter_.start_term(coordinator_->get_decision_gate());
   }
@@ -112,6 +115,7 @@ class FileService : public ReplicatedService {
   void stop_leading() override {
     exporter_.end_term();
     coordinator_.reset();
+    stage_sender_.reset();
     leader_.end_term();
     participant_.notify_change();
   }
@@ -290,6 +294,7 @@ class FileService : public ReplicatedService {
   TransactionParticipant participant_;
   Authorizer authorizer_;
   std::optional<TransactionCoordinator> coordinator_;  // While leading.
+  std::optional<StageSender> stage_sender_;            // While leading.
   NameFilterServer name_filters_{context_, state_};
   ShardAdministration administration_{context_, state_, leader_};
   ShardExporter exporter_{context_, state_, store_};

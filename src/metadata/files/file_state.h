@@ -60,6 +60,8 @@ struct CommandEffects {
   std::vector<InodeId> unlogged_inode_ids;
   std::vector<InodeId> logged_inode_ids;
   std::vector<std::pair<SessionId, InodeId>> released_pins;
+  // For the StageSender: the files with a new step of a flush, or a new waiter that accepts kStage.
+  std::vector<InodeId> staged_inode_ids;
   // The number of times that a waiting request was examined.
   uint64_t waiter_check_count = 0;
 };

@@ -9,6 +9,7 @@
 #include "metadata/files/invariants.h"
 #include "protocol/entry_name.h"
 #include "protocol/extended_attributes.h"
+#include "protocol/limits.h"
 #include "sim/checker/checker.h"
 
 namespace capfs::sim {
@@ -163,6 +164,7 @@ void AuthorityObserver::apply_step(const proto::FileCommand::Step& step, int64_t
         state_.get_tables().capabilities.find_intent(session_id, inode_id) != nullptr);
   }
   record_mixed_writes();
+  record_stage_holders();
   recorder_.report_violation(files::check_table_invariants(state_.get_tables()));
   check_unlogged_changes();
   for (const InodeId inode_id : std::exchange(expected_incomplete_ids_, {})) {
@@ -202,6 +204,60 @@ void AuthorityObserver::record_mixed_writes() {
     write.tick = history.advance_tick();
     history.inodes[key.first].mixed_writes.push_back(std::move(write));
   }
+}
+
+void AuthorityObserver::record_stage_holders() {
+  const files::FileTables& tables = state_.get_tables();
+  for (const auto& [ticket, waiter] : tables.waiters.get_waiters()) {
+    const files::Claim& claim = waiter.claims.front();
+    if (!waiter.request.acquire().accepts_stage() || claim.access != files::Access::kReadData ||
+        tables.waiters.has_predecessor(claim, ticket)) {
+      continue;
+    }
+    const SessionId writer_id = files::find_buffering_session(tables.capabilities, claim.inode_id);
+    const auto writer = tables.capabilities.find_holder(writer_id, claim.inode_id);
+    const RangeSet* intent = tables.capabilities.find_intent(writer_id, claim.inode_id);
+    if (!writer || !writer->revoke || writer->revoke->final_size == 0 || intent == nullptr)
+      continue;
+    auto& [last_ticket, ranges] =
+        stage_holders_[{get_session_record(waiter.session_id).client_index, claim.inode_id}];
+    if (std::exchange(last_ticket, ticket) != ticket) ranges = {};
+    uint64_t begin = 0;
+    for (const proto::ByteRange& range : intent->serialize()) {
+      ranges.add(std::exchange(begin, range.end()), range.begin());
+    }
+    ranges.add(begin, kUnboundedEnd);
+  }
+}
+
+Result<void> AuthorityObserver::check_stage(size_t client_index, InodeId inode_id,
+                                            const std::vector<proto::Extent>& extents) const {
+  const auto holder = stage_holders_.find({client_index, inode_id});
+  for (const proto::Extent& extent : extents) {
+    const auto make_stage_error = [&](std::string_view reason) {
+      return make_error(ErrorCode::kCorrupt, "client={} stages offset={} of inode_id={}, {}",
+                        client_index, extent.offset(), inode_id, reason);
+    };
+    if (holder == stage_holders_.end() ||
+        !holder->second.second.contains(extent.offset(), extent.offset() + extent.length())) {
+      return make_stage_error("for which the log has not allowed kStage");
+    }
+    // After a request has failed, its reply is on the way, and nothing delays the next writer.
+    if (!state_.get_tables().waiters.get_waiters().contains(holder->second.first) &&
+        !has_bits(get_held_bits(client_index, inode_id), kRead)) {
+      continue;
+    }
+    const proto::ExtentPage segment =
+        state_.get_namespace().get_segment(inode_id, extent.offset() / kSegmentSize);
+    for (const proto::Extent& current : segment.extents()) {
+      if (current.offset() < extent.offset() + extent.length() &&
+          extent.offset() < current.offset() + current.length() &&
+          current.chunk().digest() != extent.chunk().digest()) {
+        return make_stage_error("which a write has replaced");
+      }
+    }
+  }
+  return {};
 }
 
 SessionRecord& AuthorityObserver::get_session_record(SessionId session_id) const {

@@ -26,6 +26,9 @@ class AuthorityObserver final : private KeyValueStore {
   const files::FileState& get_state() const { return state_; }
   // The union over the client's sessions.
   CapabilityBits get_held_bits(size_t client_index, InodeId inode_id) const;
+  // Fails unless the log has allowed the client kStage, and no write has replaced `extents`.
+  Result<void> check_stage(size_t client_index, InodeId inode_id,
+                           const std::vector<proto::Extent>& extents) const;
   // Fails unless `replica_state` has the tables, inodes, names and extents of this copy.
   Result<void> compare_state(const files::FileState& replica_state) const;
 
@@ -38,6 +41,7 @@ class AuthorityObserver final : private KeyValueStore {
   void apply_step(const proto::FileCommand::Step& step, int64_t wall_time_ns);
   // Call after each step, before its replies can be acknowledged.
   void record_mixed_writes();
+  void record_stage_holders();
   void record_session_end(SessionId session_id);
   SessionRecord& get_session_record(SessionId session_id) const;
   // A transaction must appear to take effect on all shards at its decision.
@@ -61,6 +65,8 @@ class AuthorityObserver final : private KeyValueStore {
   std::map<InodeId, uint64_t> data_versions_;
   // The inodes that lose a change in the current step.
   std::vector<InodeId> expected_incomplete_ids_;
+  // By client and inode: the last request that has had kStage, and the segments that it covered.
+  std::map<std::pair<size_t, InodeId>, std::pair<files::Ticket, RangeSet>> stage_holders_;
   // By session and request sequence.
   std::map<std::pair<SessionId, uint64_t>, std::string> unanswered_mixed_writes_;
 };

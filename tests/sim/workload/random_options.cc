@@ -26,6 +26,7 @@ ClusterOptions generate_cluster_options(uint64_t seed) {
                              select_bytes({4 * kKiB, 80 * kKiB, 80 * kKiB, 64 * kMiB}),
                          .spill_bytes = select_bytes({0, 8 * kKiB, kGiB, kGiB}),
                          .write_back_delay = select_duration({10ms, 500ms, 5s}),
+                         .flush_step_interval = seed % 3 == 0 ? 20ms : 100us,
                          .min_burst_create_count = select_one<uint32_t>(random, {1, 1, 3}),
                          .create_batch_timeout = select_duration({0ms, 100ms, 1s, 1s}),
                          .read_ahead_bytes = select_bytes({0, 128 * kKiB, 32 * kMiB}),

@@ -130,7 +130,15 @@ class Simulation {
             user, index, bits, inode_id, held_bits));
       }
     };
-    check_bits("daemon", client.get_client().list_usable_bits());
+    auto daemon_bits = client.get_client().list_usable_bits();
+    for (auto& [inode_id, bits] : daemon_bits) {
+      if (!has_bits(bits, kStage)) continue;
+      bits &= ~kStage;
+      recorder_.report_violation(
+          authorities_.at(get_shard_id(inode_id))
+              .check_stage(index, inode_id, client.get_client().list_staged_extents(inode_id)));
+    }
+    check_bits("daemon", daemon_bits);
     check_bits("kernel", client.get_kernel_cache<KernelModel>().list_used_bits());
   }
 

@@ -13,6 +13,7 @@ constexpr size_t kMaxDescriptors = 3;
 constexpr size_t kMaxDataSize = kSegmentSize + kBlockSize;
 // More than the concurrent uploads of a client, so that the rest spills.
 constexpr uint64_t kManySegmentCount = 40;
+constexpr uint64_t kHandoffSegmentCount = 6;
 
 // Random bytes without zeros, so that a hole never resembles a write.
 const std::string& get_data_pool() {
@@ -70,6 +71,7 @@ Workload::Workload(Random& random, bool has_many_shards)
   add_action(&Workload::read_all_files, 2, 0.4);
   add_action(&Workload::remove_all_files, 1, 0.5);
   add_action(&Workload::recover_directory, 2, 0.3);
+  add_action(&Workload::hand_off_file, 8, 0.5);
 }
 
 Task<> Workload::run_application(SystemCalls* calls) {
@@ -205,6 +207,24 @@ Task<> Workload::write_many_segments(Application* application) {
                                                   generate_data(1500)))
       break;
   }
+}
+
+Task<> Workload::hand_off_file(Application* application) {
+  SystemCalls& calls = application->calls;
+  const InodeId inode_id = std::exchange(handoff_file_id_, 0);
+  const auto descriptor = co_await (inode_id == 0 ? select_descriptor(application, true)
+                                                  : calls.open_file(inode_id, false));
+  if (!descriptor) co_return;
+  for (uint64_t index = 0; index < kHandoffSegmentCount; ++index) {
+    if (inode_id == 0) {
+      co_await calls.write_direct(*descriptor, index * kSegmentSize,
+                                  generate_data(generate_size()));
+    } else {
+      co_await calls.read_direct(*descriptor, index * kSegmentSize, generate_size());
+    }
+  }
+  if (inode_id != 0) co_return co_await calls.close_file(*descriptor);
+  handoff_file_id_ = descriptor->inode_id;
 }
 
 Task<> Workload::write_fragments(Application* application) {

@@ -30,6 +30,8 @@ class Workload {
   Task<> append_data(Application* application);
   Task<> write_mapped(Application* application);
   Task<> write_many_segments(Application* application);
+  // Leaves several segments dirty or, the next time, opens that file and reads them.
+  Task<> hand_off_file(Application* application);
   Task<> write_fragments(Application* application);
   Task<> truncate_file(Application* application);
   Task<> allocate_range(Application* application);
@@ -76,6 +78,7 @@ class Workload {
   double descent_rate_;
   uint64_t last_lock_owner_ = 0;
   // The directory that fill_new_directory() has made last, or 0.
+  InodeId handoff_file_id_ = 0;
   InodeId filled_directory_id_ = 0;
   uint64_t filled_directory_count_ = 0;
   bool is_stopping_ = false;

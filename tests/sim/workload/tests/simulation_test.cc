@@ -30,6 +30,7 @@ TEST_F(SimulationTest, SeedsReachTheRareEvents) {
                                        "capfs_client_compactions_total",
                                        "capfs_client_discarded_fills_total",
                                        "capfs_client_spilled_bytes_total",
+                                       "capfs_client_staged_bytes_total",
                                        "capfs_data_damaged_chunks_total",
                                        "capfs_data_degraded_writes_total",
                                        "capfs_data_repaired_chunks_total",
