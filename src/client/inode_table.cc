@@ -286,6 +286,11 @@ std::vector<InodePointer> InodeTable::select_for_release(size_t max_count) {
 }
 
 void InodeTable::erase_inode(const CachedInode& inode) {
+  // Without `present_names`, a later change of an entry could not remove its link.
+  for (const auto& [name, child_id] : inode.directory.present_names) {
+    if (const InodePointer child = find_inode(child_id))
+      child->cached_links.erase({inode.id, name});
+  }
   memory_bytes_ -= inode.accounted_bytes;
   recency_.erase(inode.recency_position);
   inodes_.erase(inode.id);
