@@ -11,7 +11,43 @@ took 14 round trips, 12 of them for the path. The first design accepted that, fo
   that to every directory.
 - A cached entry outlives the client's own unanswered `unlink`, after which another client can create the name again without a revoke.
 
-## Options
+## Current design: only the daemon's own lookups get a timeout
+
+The [second design](#second-design-expiry-by-notification) failed on healthy clusters. It answered `ESTALE` to obtain the directory's lock, and the kernel retries only once.
+It also took 20 ms of a thread's CPU time as proof that a reply had been applied. Its code is in commit 8b66a71.
+
+| Option | Outcome |
+|---|---|
+| Keep `FUSE_EXPIRE_ONLY`, with timeouts only for new nodes and absent names | Not built. Such replies are applied under the lock, so none is late. But the notification still needs that lock |
+| Probe with `RESOLVE_CACHED` instead of keeping a descriptor | Not built. `EAGAIN` also follows invalid attributes or any change to the mount table, so it does not prove that a dentry is gone |
+| One own walk that pins and gets the timeout | Deadlock in the model. If it finds a dentry of an older node, it waits for the lock after its reply |
+| **One walk to pin, one for the timeout, and a forced revalidation to expire** | Built |
+
+To force the revalidation, the daemon invalidates the directory's attributes and answers its own walk's GETATTR with `ESTALE`. The retry has `LOOKUP_REVAL`.
+
+Absent names are no longer cached. `fuse_dentry_revalidate()` drops a negative dentry without a request, and the walk then waits for the lock, so the daemon never
+learns that the dentry is gone. A name is cached from its third lookup: a grant and an expiry cost six requests, and each use of an uncached name two.
+
+### What the model found
+
+`tests/dentries/` runs the real cache against a model of `fs/namei.c` in which a thread may stall for a second between any two steps. The stress tests on the real kernel
+passed with each of these faults. All come from one wrong guess, that an unhashed dentry is harmless: `d_move()` and `d_splice_alias()` hash it again, with its timeout.
+
+| Fault | Rule |
+|---|---|
+| A late failed revalidation unhashes the source of a running rename. The expiry cannot reach it, and the rename hashes it under the new name | The next rename in that directory is repeated, through one `ESTALE` that the kernel absorbs |
+| A slow lookup of a directory's earlier name moves its cached dentry back | A barrier on the parent's lock precedes the grant |
+| After the end of a session, a lookup moves a directory's dentry while a grant is being applied | That lookup gets another node |
+
+The first and the third were traced or confirmed by their seed; the second was found by reasoning about a failing seed. Afterwards 40,000 seeds passed. Without one of
+the five rules for the cache's users, the first stale entry appears at seed 1, 3, 1, 5,279 and 1.
+
+On the real kernel, the first version let a user open a file after `chmod` had forbidden it. Each own walk invalidates attributes, so the kernel discarded the GETATTR reply
+with the new mode and checked the old one. The daemon now installs changed permissions itself before it answers.
+
+## Second design: expiry by notification
+
+### Options
 
 | Option | Outcome |
 |---|---|
@@ -30,7 +66,7 @@ it needs proof that each caller has processed its reply. The caller's next reque
 lookup of a mount point, the one entry that must not be removed, so `/proc` supplies the rest. The state `S` alone is no proof: a thread that is preempted inside
 `prepare_to_wait_event` shows it too. `wchan` is set only off the run queue.
 
-## What it gains
+### What it gains
 
 The same request thread on both sides, a 32 KiB file six components deep, on a 32-core virtual machine at a load average of 60 to 75. The runs were
 not alternated.
@@ -42,7 +78,7 @@ not alternated.
 | `stat` | not measured | 302,000 to 390,000 |
 | `stat` of an absent name | not measured | 363,000 to 400,000 |
 
-## Wrong guesses
+### Wrong guesses
 
 **"A fence is rare."** The first version cached every name at once. With 3 mounts of 4 threads that created, moved and removed the same 14 directories, 15 s had 53
 fences, and 13 of 10,556 calls failed with `ESTALE`: the caller that had to release the lock had already used the kernel's one retry. A name in a directory
@@ -55,7 +91,7 @@ rename waited 250 ms if an absent name was cached there, and `rm -r` of 2,000 fi
 and has to be refused. So the rename first gets `ESTALE`, and the absent names expire before its retry. With 8 concurrent renames into a directory with 200 cached
 absent names, the median fell from 437 ms to 27 ms and the refusals from 73 to 0.
 
-## Not built
+### Not built
 
 - **Attributes in the LOOKUP reply** would save one of the four round trips of a cold open. The kernel creates the inode after the reply, so an invalidation
   can miss it, also the watchdog's. Attributes end with the lease anyway, so a file that is used again pays that GETATTR every 7 s.
@@ -64,7 +100,7 @@ absent names, the median fell from 437 ms to 27 ms and the refusals from 73 to 0
   for the files.
 - **The kernel's listing cache** keeps a late reply after an invalidation. A listing costs three round trips.
 
-## Do the tests detect the races?
+### Do the tests detect the races?
 
 | Removed | Result |
 |---|---|
@@ -79,7 +115,7 @@ absent names, the median fell from 437 ms to 27 ms and the refusals from 73 to 0
 
 Three of these tests first passed without their safeguard, because the name under test was not cached or another revoke expired it.
 
-## Open: `ESTALE` on one mount
+### `ESTALE` on one mount
 
 `KernelRaceTest.LosingCreationRaceOpensTheExistingFile/Local` has three threads of one mount create and remove one name. With 48 copies running at once on
 32 cores, 11 of 74 runs had an `open(O_CREAT)` fail with `ESTALE`. In the three failures that were traced, `EntryExpirer::refuse_lock_holder()` refused

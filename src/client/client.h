@@ -39,8 +39,6 @@ struct EntryResult {
   bool is_cacheable = false;
   // The inode or, if that is on another shard than the directory, the entry's name ID.
   InodeId name_id = 0;
-  // Set for a present name if another client may have changed the directory recently.
-  bool is_directory_contended = false;
 };
 
 // The caller of Client::open(). The functions are optional, and are called only if it has to wait.

@@ -92,8 +92,7 @@ std::optional<EntryResult> NamespaceOperations::find_cached_entry(const Entry& e
   inodes_.record_link_hint(entry.parent->id, entry.name, **child);
   // The kernel takes no part in most removals of the marker of lost creates.
   return EntryResult{(*child)->get_attributes(), find_cached_attributes(**child).has_value(),
-                     /*is_cacheable=*/entry.name != kLostCreatesName, position->second,
-                     !entry.parent->can_use(kList)};
+                     /*is_cacheable=*/entry.name != kLostCreatesName, position->second};
 }
 
 InodeId NamespaceOperations::find_remote_inode(const Entry& entry) const {

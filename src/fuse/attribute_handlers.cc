@@ -92,8 +92,9 @@ HandlerTask AttributeHandlers::get_attributes(Request* request, NodePointer node
     co_await install_permissions(node);
     result.cache_timeout = 0s;
   }
-  while (context_.entries.is_fenced(node->id) && !request->is_answered()) {
-    co_await context_.entries.wait_for_fence(node->id);
+  if (context_.entries.is_fenced(node->id)) {
+    const bool may_hold_lock = !co_await is_caller_in_path_walk(&context_.loop, request);
+    co_await context_.entries.wait_for_fence(node->id, may_hold_lock);
     result.cache_timeout = 0s;
   }
   if (request->is_answered()) co_return {};

@@ -8,6 +8,7 @@ namespace capfs::fuse {
 namespace {
 
 constexpr Duration kRetryDelay = 1ms;
+constexpr size_t kMaxAttemptCount = 30000;
 // After this long, the path is determined again.
 constexpr Duration kMoveTimeout = 1s;
 constexpr size_t kMaxBackgroundNodeCount = 256;
@@ -20,7 +21,8 @@ constexpr Duration kMaxBackgroundDuration = 30s;
 
 bool DirectoryFollower::has_old_parent(const Node& node,
                                        const proto::Attributes& attributes) const {
-  if (!S_ISDIR(attributes.mode()) || attributes.link_count() == 0 || node.id == FUSE_ROOT_ID) {
+  if (!S_ISDIR(attributes.mode()) || attributes.link_count() == 0 ||
+      !locations_.is_movable(node.id)) {
     return false;
   }
   const DentryLocation* location = locations_.find_location(node.id);
@@ -33,7 +35,15 @@ Task<Result<void>> DirectoryFollower::update_parent(const Request* request, Node
     observe_name_revoke(node->inode_id);
     co_return {};
   }
-  while (!request->is_answered() && kernel_.can_walk()) {
+  for (size_t attempt_count = 0;
+       !request->is_answered() && kernel_.can_walk() && locations_.is_movable(node->id);
+       ++attempt_count) {
+    if (attempt_count == kMaxAttemptCount) {
+      co_return make_error(ErrorCode::kIoError,
+                           "the kernel has refused to move inode_id={} to its new parent in "
+                           "attempt_count={} attempts",
+                           node->inode_id, attempt_count);
+    }
     const Result<bool> result = co_await follow_node(node, SIZE_MAX);
     // A directory that is removed, or moved out of this mount, keeps its last parent.
     if (has_error(result, ErrorCode::kStaleInode) || has_error(result, ErrorCode::kNotFound) ||
@@ -49,10 +59,8 @@ Task<Result<void>> DirectoryFollower::update_parent(const Request* request, Node
 
 void DirectoryFollower::observe_name_revoke(InodeId inode_id) {
   for (const NodePointer& node : nodes_.get_inode_nodes(inode_id)) {
-    if (!S_ISDIR(node->permissions.mode) || node->id == FUSE_ROOT_ID ||
-        revoke_times_.size() >= kMaxBackgroundNodeCount) {
-      return;
-    }
+    if (!locations_.is_movable(node->id) || revoke_times_.size() >= kMaxBackgroundNodeCount)
+      continue;
     if (revoke_times_.insert_or_assign(node->id, loop_.get_time()).second) {
       tasks_.spawn(follow_revoked_node(node));
     }
@@ -63,7 +71,7 @@ Task<> DirectoryFollower::follow_revoked_node(NodePointer node) {
   const auto get_elapsed_time = [&] { return loop_.get_time() - revoke_times_.at(node->id); };
   while (get_elapsed_time() < kMaxBackgroundDuration) {
     co_await sleep_for(loop_, std::max(get_elapsed_time(), kMinBackgroundDelay));
-    if (node->lookup_count == 0 || !kernel_.can_walk()) break;
+    if (!locations_.is_movable(node->id) || !kernel_.can_walk()) break;
     const Result<bool> result = co_await follow_node(node, kMaxBackgroundPageCount);
     if (!result || (*result && !node->is_shared())) break;
     const DentryLocation* location = locations_.find_location(node->id);

@@ -18,8 +18,7 @@ DirectoryLocations::DirectoryLocations(EventLoop& loop, DentryKernel& kernel, No
       move_counter_(metrics.add_counter("capfs_fuse_moved_directories_total",
                                         "Dentries that followed another client's move")),
       move_ended_(loop) {
-  entries.set_unhashed_directory_handler(
-      std::bind_front(&DirectoryLocations::mark_uncertain, this));
+  entries.set_node_retirement_handler(std::bind_front(&DirectoryLocations::mark_uncertain, this));
 }
 
 DirectoryLocations::DentryPointer DirectoryLocations::find_dentry(NodeId node_id) const {
@@ -46,7 +45,7 @@ NodePointer DirectoryLocations::find_misplaced_node(InodeId directory_id,
                                                     NodeId parent_node_id) const {
   if (find_node(directory_id, parent_node_id)) return nullptr;
   for (NodePointer& node : nodes_.get_inode_nodes(directory_id)) {
-    if (dentries_.contains(node->id)) return std::move(node);
+    if (is_movable(node->id)) return std::move(node);
   }
   return nullptr;
 }
@@ -62,6 +61,7 @@ std::vector<NodePointer> DirectoryLocations::list_nodes_at(const DentryLocation&
 
 NodePointer DirectoryLocations::look_up_node(const proto::Attributes& directory,
                                              const DentryLocation& location) {
+  entries_.observe_directory_name(location.entry, directory.inode_id());
   const NodePointer selected = find_node(directory.inode_id(), location.parent_node_id);
   for (const NodePointer& node : nodes_.get_inode_nodes(directory.inode_id())) {
     node->group->shared_node = selected.get();
@@ -72,11 +72,16 @@ NodePointer DirectoryLocations::look_up_node(const proto::Attributes& directory,
 }
 
 void DirectoryLocations::record_rename(const Node& node, const DentryLocation& destination) {
-  if (!dentries_.contains(node.id)) return;
+  if (!is_movable(node.id)) return;
   if (const NodePointer other = find_node(node.inode_id, destination.parent_node_id)) {
     find_dentry(other->id)->is_superseded = true;
   }
   set_location(node.id, destination);
+  nodes_by_location_.erase({std::exchange(find_dentry(node.id)->previous_location, {}), node.id});
+}
+
+void DirectoryLocations::record_removal(const DentryLocation& location) {
+  for (const NodePointer& node : list_nodes_at(location)) forget_node(node->id);
 }
 
 void DirectoryLocations::mark_uncertain(NodeId node_id) {
@@ -90,7 +95,11 @@ void DirectoryLocations::set_location(NodeId node_id, const DentryLocation& loca
   DentryPointer& dentry = dentries_[node_id];
   if (!dentry) dentry = std::make_shared<Dentry>();
   if (dentry->location != location) {
-    nodes_by_location_.erase({std::exchange(dentry->location, location), node_id});
+    nodes_by_location_.erase({dentry->previous_location, node_id});
+    dentry->previous_location = std::exchange(dentry->location, location);
+    if (dentry->previous_location.parent_node_id != location.parent_node_id) {
+      nodes_by_location_.erase({std::exchange(dentry->previous_location, {}), node_id});
+    }
     nodes_by_location_.emplace(location, node_id);
   }
   ++dentry->reply_count;
@@ -101,6 +110,8 @@ void DirectoryLocations::set_location(NodeId node_id, const DentryLocation& loca
 void DirectoryLocations::forget_node(NodeId node_id) {
   if (const auto item = dentries_.extract(node_id)) {
     nodes_by_location_.erase({item.mapped()->location, node_id});
+    nodes_by_location_.erase({item.mapped()->previous_location, node_id});
+    ++item.mapped()->reply_count;
   }
 }
 
@@ -138,7 +149,8 @@ Task<> DirectoryLocations::run_move(NodePointer node, DentryPointer dentry,
     dentry->is_uncertain = true;
     return LookupReply{node_id};
   };
-  if (const DentryPin pin = co_await kernel_.start_walk(walk).wait()) {
+  const DentryPin pin = co_await kernel_.start_walk(walk).wait();
+  if (pin && is_movable(node->id)) {
     move_counter_.Increment();
     const bool is_superseded = find_node(node->inode_id, destination.parent_node_id) != nullptr;
     set_location(node->id, destination);

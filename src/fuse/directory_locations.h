@@ -28,13 +28,14 @@ class DirectoryLocations {
   DirectoryLocations(EventLoop& loop, DentryKernel& kernel, NodeTable& nodes, EntryCache& entries,
                      Metrics& metrics);
 
+  bool is_movable(NodeId node_id) const { return dentries_.contains(node_id); }
   // Returns null if the location is not certain.
   const DentryLocation* find_location(NodeId node_id) const;
   // Returns the node that a lookup under `parent_node_id` may return, or null.
   NodePointer find_node(InodeId directory_id, NodeId parent_node_id) const;
   // Returns the node to move if the directory has nodes, but none under `parent_node_id`.
   NodePointer find_misplaced_node(InodeId directory_id, NodeId parent_node_id) const;
-  // Returns the nodes that were last seen at `location`.
+  // Returns the nodes that may be at `location`.
   std::vector<NodePointer> list_nodes_at(const DentryLocation& location) const;
 
   // As NodeTable::look_up_node(), for a reply to an application.
@@ -43,6 +44,9 @@ class DirectoryLocations {
   void record_rename(const Node& node, const DentryLocation& destination);
   // No application gets the node until move_dentry() has succeeded.
   void mark_uncertain(NodeId node_id);
+  // Call when the kernel removes or replaces the dentry at `location`. It marks that inode as dead,
+  // although another client may just have moved the directory away. So no lookup returns it again.
+  void record_removal(const DentryLocation& location);
   void forget_node(NodeId node_id);
 
   // Makes one attempt to move the dentry of `node` to a temporary name in `parent`. The caller must
@@ -53,6 +57,8 @@ class DirectoryLocations {
  private:
   struct Dentry {
     DentryLocation location;
+    // An earlier name in the same parent. The kernel may not have applied the latest reply.
+    DentryLocation previous_location;
     // Changes with each reply that may put the dentry at `location`.
     uint64_t reply_count = 0;
     bool is_uncertain = false;

@@ -34,7 +34,8 @@ struct EntryCache::Entry {
   // The walk that got such a reply has not returned, so it may still apply the timeout.
   bool has_unapplied_timeout = false;
   bool is_expiring = false;
-  bool is_fencing = false;
+  bool needs_lock = false;
+  std::optional<Fences::iterator> fence;
   bool is_erased = false;
   Condition changed;
 };
@@ -53,6 +54,12 @@ EntryCache::EntryCache(EventLoop& loop, DentryKernel& kernel, Metrics& metrics,
       expiry_slots_(loop, kMaxRunningExpiryCount) {}
 
 // ---- Grants ----
+
+void EntryCache::observe_directory_name(const EntryName& name, InodeId directory_id) const {
+  for (const EntryPointer& entry : find_covered_entries(directory_id, directory_id)) {
+    if (entry->name != name) node_retirement_handler_(entry->target.node_id);
+  }
+}
 
 void EntryCache::observe_lookup(const EntryName& name, const EntryTarget& target) {
   const auto position = entries_.find(name);
@@ -89,9 +96,10 @@ Task<> EntryCache::grant_timeout(EntryPointer entry) {
   entry->grant_time = loop_.get_time();
   entries_by_age_.splice(entries_by_age_.end(), entries_by_age_, entry->age_position);
   ++running_grant_count_;
-  // After its reply, a rename moves the dentry to the other name, with the timeout that it has
-  // then.
-  if (!entry->pin && renaming_directories_.contains(entry->target.parent_node_id)) {
+  // A slow caller could still move the dentry to another name, with the timeout that it has then:
+  // that of a rename or, for a directory, that of a lookup of an earlier name.
+  if (!entry->pin && (entry->target.is_directory ||
+                      renaming_directories_.contains(entry->target.parent_node_id))) {
     co_await kernel_.start_lock_barrier(entry->target.parent_node_id).wait();
   }
   // The first walk may find a dentry of another node, and then waits for the lock after its reply.
@@ -104,6 +112,7 @@ Task<> EntryCache::grant_timeout(EntryPointer entry) {
 
 Task<bool> EntryCache::pin_dentry(EntryPointer entry, Duration entry_timeout) {
   if (entry->is_expiring) co_return false;
+  const bool had_timeout = entry->has_timeout;
   Walk walk = entry->make_walk();
   walk.answer_lookup = [entry, entry_timeout]() -> std::optional<LookupReply> {
     if (entry->is_expiring) return std::nullopt;
@@ -111,7 +120,12 @@ Task<bool> EntryCache::pin_dentry(EntryPointer entry, Duration entry_timeout) {
     return LookupReply{entry->target.node_id, entry_timeout};
   };
   const DentryPin pin = co_await kernel_.start_walk(std::move(walk)).wait();
-  if (pin && !entry->is_erased) entry->pin = pin;
+  if (pin && !entry->is_erased) {
+    if (had_timeout && !is_hashed(*entry)) {
+      directories_with_unhashed_dentries_.insert(entry->target.parent_node_id);
+    }
+    entry->pin = pin;
+  }
   entry->has_unapplied_timeout = false;
   entry->changed.notify_all();
   co_return pin != nullptr;
@@ -129,6 +143,20 @@ Task<EntryCache::ChangeScope> EntryCache::begin_change(EntryName name,
   co_return scope;
 }
 
+bool EntryCache::admit_rename(NodeId parent_node_id, NodeId new_parent_node_id) {
+  size_t unhashed_count = 0;
+  for (const NodeId node_id : {parent_node_id, new_parent_node_id}) {
+    renaming_directories_.insert(node_id);
+    unhashed_count += directories_with_unhashed_dentries_.erase(node_id);
+  }
+  return unhashed_count == 0;
+}
+
+void EntryCache::forget_directory(NodeId node_id) {
+  renaming_directories_.erase(node_id);
+  directories_with_unhashed_dentries_.erase(node_id);
+}
+
 Task<> EntryCache::invalidate_inode(InodeId inode_id) {
   co_await expire_entries(find_covered_entries(inode_id, inode_id));
 }
@@ -136,10 +164,10 @@ Task<> EntryCache::invalidate_inode(InodeId inode_id) {
 void EntryCache::invalidate_shard(ShardId shard_id) {
   const InodeId last_id = make_inode_id(shard_id + 1, 0) - 1;
   for (const EntryPointer& entry : find_covered_entries(make_inode_id(shard_id, 0), last_id)) {
-    if (entry->has_timeout && !std::exchange(entry->is_fencing, true)) {
+    if (entry->has_timeout) {
       const NodeId parent_id = entry->target.parent_node_id;
       if (!is_fenced(parent_id)) kernel_.invalidate_attributes(parent_id);
-      fenced_directories_.insert(parent_id);
+      set_fence(*entry, true);
     }
     start_expiry(entry);
   }
@@ -175,7 +203,10 @@ Task<> EntryCache::run_expiry(EntryPointer entry) {
   while (!co_await try_expiry(entry) && !kernel_.is_aborted()) {
     if (entry->target.is_directory && !is_hashed(*entry)) co_await exclude_rehashing(entry);
     // No path walk finds an unhashed dentry.
-    if (!is_hashed(*entry)) break;
+    if (!is_hashed(*entry)) {
+      directories_with_unhashed_dentries_.insert(entry->target.parent_node_id);
+      break;
+    }
     co_await sleep_for(loop_, kExpiryPollInterval);
   }
   expiring_directories_.erase(expiry);
@@ -199,7 +230,7 @@ Task<bool> EntryCache::try_expiry(EntryPointer entry) {
   const Promise<DentryPin> outcome = kernel_.start_walk(std::move(walk));
   while (true) {
     if (const std::optional<DentryPin> pin = co_await outcome.wait_for(kExpiryPollInterval)) {
-      co_return *pin != nullptr && *has_lookup;
+      co_return *pin != nullptr && *has_lookup&& is_hashed(*entry);
     }
     // The walk then waits for the lock.
     if (!is_hashed(*entry)) co_return false;
@@ -213,26 +244,28 @@ bool EntryCache::is_hashed(const Entry& entry) const {
 // A lookup under the parent's lock hashes such a dentry again, and only then resets its timeout.
 Task<> EntryCache::exclude_rehashing(EntryPointer entry) {
   const NodeId parent_id = entry->target.parent_node_id;
-  unhashed_directory_handler_(entry->target.node_id);
+  node_retirement_handler_(entry->target.node_id);
+  entry->needs_lock = true;
+  set_fence(*entry, entry->fence.has_value());
   const Promise<> barrier = kernel_.start_lock_barrier(parent_id);
   // A change that holds the lock may be waiting for this expiry, but it is a barrier itself.
   while (!barrier.is_set() && std::ranges::none_of(changing_names_, [&](const auto& change) {
     return change.second(parent_id);
   })) {
-    // The holder of the lock may also be waiting for the fence.
-    end_fence(*entry);
     co_await barrier.wait_for(kExpiryPollInterval);
   }
 }
 
-void EntryCache::end_fence(Entry& entry) {
-  if (!std::exchange(entry.is_fencing, false)) return;
-  fenced_directories_.erase(fenced_directories_.find(entry.target.parent_node_id));
-  if (!is_fenced(entry.target.parent_node_id)) fence_ended_.notify_all();
+void EntryCache::set_fence(Entry& entry, bool has_fence) {
+  if (const auto fence = std::exchange(entry.fence, std::nullopt)) {
+    fences_.erase(*fence);
+    fence_ended_.notify_all();
+  }
+  if (has_fence) entry.fence = fences_.emplace(entry.target.parent_node_id, entry.needs_lock);
 }
 
-Task<> EntryCache::wait_for_fence(NodeId node_id) {
-  while (is_fenced(node_id)) co_await fence_ended_.wait();
+Task<> EntryCache::wait_for_fence(NodeId node_id, bool may_hold_lock) {
+  while (is_fenced(node_id, may_hold_lock)) co_await fence_ended_.wait();
 }
 
 // ---- The table ----
@@ -247,7 +280,7 @@ EntryCache::EntryPointer EntryCache::add_entry(const EntryName& name, const Entr
 }
 
 void EntryCache::erase_entry(Entry& entry) {
-  end_fence(entry);
+  set_fence(entry, false);
   entry.is_erased = true;
   entry.pin = nullptr;
   entry.changed.notify_all();

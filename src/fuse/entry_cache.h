@@ -49,12 +49,15 @@ class EntryCache {
 
   EntryCache(EventLoop& loop, DentryKernel& kernel, Metrics& metrics, size_t max_entry_count);
 
-  // `handler` gets a directory node whose unhashed dentry may have kept a timeout. No later reply
-  // to an application may name that node, until a walk of the daemon has looked it up.
-  void set_unhashed_directory_handler(std::function<void(NodeId)> handler) {
-    unhashed_directory_handler_ = std::move(handler);
+  // `handler` gets a directory node whose dentry could take a timeout to another name. No later
+  // reply to an application may name that node, until a walk of the daemon has looked it up.
+  void set_node_retirement_handler(std::function<void(NodeId)> handler) {
+    node_retirement_handler_ = std::move(handler);
   }
 
+  // Call before choosing the node of a directory for a reply. After the end of a session, its
+  // dentry may still be cached under an old name, and must not move.
+  void observe_directory_name(const EntryName& name, InodeId directory_id) const;
   // Call when an application's LOOKUP has a cacheable result, before anything suspends. The reply
   // to the application must have no entry timeout.
   void observe_lookup(const EntryName& name, const EntryTarget& target);
@@ -63,10 +66,12 @@ class EntryCache {
   // `holds_lock` tells whether the request's caller has a directory node's exclusive lock right
   // now.
   Task<ChangeScope> begin_change(EntryName name, std::function<bool(NodeId)> holds_lock);
-  // Call for both parents of a rename, before its reply.
-  void record_rename(NodeId parent_node_id) { renaming_directories_.insert(parent_node_id); }
+  // Call for a rename, after begin_change() of both names. Returns false if its caller may hold an
+  // unhashed dentry with a timeout, which the rename would hash again. The kernel must then repeat
+  // the call.
+  bool admit_rename(NodeId parent_node_id, NodeId new_parent_node_id);
   // Call when the kernel has forgotten the node.
-  void forget_directory(NodeId node_id) { renaming_directories_.erase(node_id); }
+  void forget_directory(NodeId node_id);
 
   // Resumes when no entry that is cached under kName of `inode_id` is usable.
   Task<> invalidate_inode(InodeId inode_id);
@@ -75,9 +80,13 @@ class EntryCache {
   // Caches nothing from now on. Calls `on_stopped` when no entry is left.
   void stop_caching(Callback on_stopped);
 
-  // No GETATTR of an application may be answered for a fenced directory.
-  bool is_fenced(NodeId node_id) const { return fenced_directories_.contains(node_id); }
-  Task<> wait_for_fence(NodeId node_id);
+  // A GETATTR of an application for a fenced directory must wait. One whose caller `may_hold_lock`
+  // does not wait for the expiries that need the directory's lock.
+  bool is_fenced(NodeId node_id, bool may_hold_lock = false) const {
+    return fences_.contains({node_id, false}) ||
+           (!may_hold_lock && fences_.contains({node_id, true}));
+  }
+  Task<> wait_for_fence(NodeId node_id, bool may_hold_lock);
   // False while an expiry needs the directory's attributes to stay invalid.
   bool can_cache_attributes(NodeId node_id) const {
     return !expiring_directories_.contains(node_id);
@@ -86,6 +95,7 @@ class EntryCache {
  private:
   struct Entry;
   using EntryPointer = std::shared_ptr<Entry>;
+  using Fences = std::multiset<std::pair<NodeId, bool>>;
   struct LookupCount {
     size_t name_hash = 0;
     uint32_t count = 0;
@@ -110,22 +120,26 @@ class EntryCache {
   // Resumes when no reply can hash the dentry of the entry's directory again.
   Task<> exclude_rehashing(EntryPointer entry);
   bool is_hashed(const Entry& entry) const;
-  void end_fence(Entry& entry);
+  // Replaces the entry's element of `fences_`.
+  void set_fence(Entry& entry, bool has_fence);
 
   EventLoop& loop_;
   DentryKernel& kernel_;
   const size_t max_entry_count_;
   Gauge& entry_gauge_;
   Counter& expiry_counter_;
-  std::function<void(NodeId)> unhashed_directory_handler_;
+  std::function<void(NodeId)> node_retirement_handler_;
   bool is_stopped_ = false;
   size_t running_grant_count_ = 0;
   std::multimap<EntryName, std::function<bool(NodeId)>> changing_names_;
   // One element for each entry that causes it.
   std::multiset<NodeId> expiring_directories_;
-  std::multiset<NodeId> fenced_directories_;
+  // The directory, and whether the expiry needs its lock.
+  Fences fences_;
   // A renaming thread may still have to move a dentry of these directories.
   std::unordered_set<NodeId> renaming_directories_;
+  // An expiry has found a dentry of these directories unhashed, since their last rename.
+  std::unordered_set<NodeId> directories_with_unhashed_dentries_;
   std::map<EntryName, EntryPointer> entries_;
   // By `name_id` and by `inode_id`.
   std::set<std::pair<InodeId, EntryName>> covered_names_;

@@ -148,8 +148,10 @@ HandlerTask EntryHandlers::remove_entry(Request* request, NodePointer parent, st
   operation.set_name(name);
   operation.set_is_directory(is_directory);
   HandlerTask removal = context_.client.remove(std::move(operation));
-  if (!is_directory) removal = run_unlink(parent, name, std::move(removal));
-  co_return co_await removal;
+  if (!is_directory) co_return co_await run_unlink(parent, name, std::move(removal));
+  CAPFS_CO_RETURN_IF_ERROR(co_await removal);
+  context_.locations.record_removal(make_location(*parent, name));
+  co_return {};
 }
 
 HandlerTask EntryHandlers::rename_entry(Request* request, NodePointer parent, std::string name,
@@ -160,7 +162,10 @@ HandlerTask EntryHandlers::rename_entry(Request* request, NodePointer parent, st
   const auto source_change = co_await begin_entry_change(context_.entries, request, *parent, name);
   const auto destination_change =
       co_await begin_entry_change(context_.entries, request, *new_parent, new_name);
-  for (const NodeId node_id : {parent->id, new_parent_id}) context_.entries.record_rename(node_id);
+  if (!context_.entries.admit_rename(parent->id, new_parent_id)) {
+    context_.nodes.request_retry(*request);
+    co_return {};
+  }
   const DentryLocation source = make_location(*parent, name);
   const DentryLocation destination = make_location(*new_parent, new_name);
   CAPFS_CO_ASSIGN_OR_RETURN(const NodePointer moved, co_await find_renamed_directory(source));
@@ -177,11 +182,14 @@ HandlerTask EntryHandlers::rename_entry(Request* request, NodePointer parent, st
   operation.set_mode(mode);
   HandlerTask change = context_.client.rename(std::move(operation));
   // The kernel has looked the destination up. Repeating that for an absent name may need a server.
-  if (mode == proto::RenameOperation::REPLACE && new_parent->last_absent_name != new_name) {
+  const bool is_replacing =
+      mode == proto::RenameOperation::REPLACE && new_parent->last_absent_name != new_name;
+  if (is_replacing) {
     change = run_unlink(new_parent, new_name, std::move(change));
   }
   CAPFS_CO_RETURN_IF_ERROR(co_await change);
   if (!request->reply(fuse_reply_err, 0)) co_return {};
+  if (is_replacing) context_.locations.record_removal(destination);
   if (moved) context_.locations.record_rename(*moved, destination);
   if (exchanged) context_.locations.record_rename(*exchanged, source);
   co_return {};

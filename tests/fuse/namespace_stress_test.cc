@@ -1,6 +1,6 @@
-// Threads on four mounts race on a few names and files of a healthy cluster. A call may fail only
-// with an error that a local file system would return for the same race.
-// CAPFS_MIXED_OPERATION_COUNT in the environment sets the length of the run.
+// Threads on four mounts race on a few names, and move directories, in a healthy cluster. A call
+// may fail only with an error that a local file system would return for the same race.
+// CAPFS_STRESS_OPERATION_COUNT in the environment sets the length of the run.
 
 #include <gmock/gmock.h>
 
@@ -17,7 +17,6 @@ using testing::AnyOf;
 constexpr size_t kMountCount = 4;
 constexpr size_t kThreadsPerMount = 3;
 constexpr int64_t kDefaultOperationCount = 5000;
-constexpr size_t kLogCount = 3;
 
 std::string select_name(std::string_view letters) {
   return std::string(letters.substr(generate_random(letters.size()), 1));
@@ -32,15 +31,13 @@ std::string make_published_content(char value) {
 class Worker {
  public:
   Worker(const MountedClusterTest& test, size_t worker_index)
-      : test_(test), mount_index_(worker_index % kMountCount), name_(std::to_string(worker_index)) {
-    for (size_t index = 0; index < kLogCount; ++index) {
-      logs_[index] = open_file(get_log_path(index), O_RDONLY);
-    }
-  }
+      : test_(test),
+        mount_index_(worker_index % kMountCount),
+        name_(std::to_string(worker_index)) {}
 
   void run_random_operation() {
     static constexpr auto kWeights = std::to_array<std::pair<uint64_t, void (Worker::*)()>>({
-        {36, &Worker::stat_tree_entry},
+        {49, &Worker::stat_tree_entry},
         {4, &Worker::list_directory},
         {4, &Worker::use_open_directory},
         {3, &Worker::change_directory},
@@ -51,8 +48,6 @@ class Worker {
         {10, &Worker::check_own_link},
         {1, &Worker::publish_file},
         {20, &Worker::read_published_file},
-        {3, &Worker::append_to_log},
-        {10, &Worker::read_end_of_log},
     });
     uint64_t value = generate_random(100);
     for (const auto& [weight, operation] : kWeights) {
@@ -63,7 +58,6 @@ class Worker {
 
  private:
   std::string get_path(const std::string& name) const { return test_.get_path(mount_index_, name); }
-  std::string get_log_path(size_t index) const { return get_path(fmt::format("log-{}", index)); }
   std::string select_directory() const {
     const std::string path = get_path("tree/" + select_name("abc"));
     return generate_random(2) == 0 ? path : path + "/" + select_name("abc");
@@ -156,36 +150,16 @@ class Worker {
     ASSERT_EQ(content, make_published_content(content->front()));
   }
 
-  void append_to_log() {
-    write_at(open_file(get_log_path(generate_random(kLogCount)), O_WRONLY | O_APPEND), 0,
-             std::string(1 + generate_random(300), 'x'));
-  }
-
-  // The descriptor is older than the appends.
-  void read_end_of_log() {
-    const FileDescriptor& log = logs_[generate_random(kLogCount)];
-    const auto size = static_cast<size_t>(get_status(log).st_size);
-    ASSERT_GT(size, 0);
-    ASSERT_EQ(read_at(log, size - 1, 1), "x");
-    ASSERT_EQ(send_file_at(log, size - 1, 1), "x");
-    if (mapping_) ASSERT_EQ(mapping_->load(mapped_size_ - 1, 1), "x");
-    mapping_.emplace(log, mapped_size_ = size);
-    ASSERT_EQ(mapping_->load(size - 1, 1), "x");
-  }
-
   const MountedClusterTest& test_;
   const size_t mount_index_;
   const std::string name_;
-  std::array<FileDescriptor, kLogCount> logs_;
-  std::optional<Mapping> mapping_;
-  size_t mapped_size_ = 0;
   FileDescriptor directory_;
   bool has_link_ = false;
 };
 
-using MixedOperationsTest = MountedClusterTest;
+using NamespaceStressTest = MountedClusterTest;
 
-TEST_F(MixedOperationsTest, FailOnlyAsOnLocalFileSystem) {
+TEST_F(NamespaceStressTest, ConcurrentChangesFailOnlyAsOnLocalFileSystem) {
   ASSERT_OK(cluster.start(
       {fmt::format("--mounts={}", kMountCount), "--metadata-servers=1", "--data-servers=1"}));
   for (const char* name : {"tree", "links", "staging"}) {
@@ -193,10 +167,7 @@ TEST_F(MixedOperationsTest, FailOnlyAsOnLocalFileSystem) {
   }
   write_file(get_path(0, "source"), "");
   write_file(get_path(0, "published"), make_published_content(1));
-  for (size_t index = 0; index < kLogCount; ++index) {
-    write_file(get_path(0, fmt::format("log-{}", index)), "x");
-  }
-  const char* count_text = secure_getenv("CAPFS_MIXED_OPERATION_COUNT");
+  const char* count_text = secure_getenv("CAPFS_STRESS_OPERATION_COUNT");
   const int64_t total_count =
       count_text == nullptr ? kDefaultOperationCount : std::stoll(count_text);
   std::atomic<int64_t> started_count = 0;

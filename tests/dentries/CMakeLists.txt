@@ -1,0 +1,1 @@
+capfs_add_test(dentries capfs_fuse capfs_sim_world)
