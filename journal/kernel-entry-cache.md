@@ -39,8 +39,9 @@ passed with each of these faults. All come from one wrong guess, that an unhashe
 | A slow lookup of a directory's earlier name moves its cached dentry back | A barrier on the parent's lock precedes the grant |
 | After the end of a session, a lookup moves a directory's dentry while a grant is being applied | That lookup gets another node |
 
-The first and the third were traced or confirmed by their seed; the second was found by reasoning about a failing seed. Afterwards 40,000 seeds passed. Without one of
-the five rules for the cache's users, the first stale entry appears at seed 1, 3, 1, 5,279 and 1.
+The third was traced; the others were inferred from a failing seed. Afterwards 40,000 seeds passed. Without one of
+the five rules for the cache's users, the first stale entry appears at seed 1, 3, 1, 5,279 and 1. Removing `exclude_rehashing()` fails none of the 3,000 seeds
+that the test runs, so that rule rests on the kernel's source alone.
 
 On the real kernel, the first version let a user open a file after `chmod` had forbidden it. Each own walk invalidates attributes, so the kernel discarded the GETATTR reply
 with the new mode and checked the old one. The daemon now installs changed permissions itself before it answers.

@@ -80,8 +80,10 @@ void DirectoryLocations::record_rename(const Node& node, const DentryLocation& d
   nodes_by_location_.erase({std::exchange(find_dentry(node.id)->previous_location, {}), node.id});
 }
 
-void DirectoryLocations::record_removal(const DentryLocation& location) {
-  for (const NodePointer& node : list_nodes_at(location)) forget_node(node->id);
+void DirectoryLocations::record_removal(const DentryLocation& location, const Node* replacement) {
+  for (const NodePointer& node : list_nodes_at(location)) {
+    if (node.get() != replacement) forget_node(node->id);
+  }
 }
 
 void DirectoryLocations::mark_uncertain(NodeId node_id) {
@@ -118,6 +120,11 @@ void DirectoryLocations::forget_node(NodeId node_id) {
 Task<bool> DirectoryLocations::move_dentry(NodePointer node, NodePointer parent, Duration timeout) {
   const DentryPointer dentry = find_dentry(node->id);
   if (!dentry || !kernel_.can_walk()) co_return false;
+  const auto has_parent = [&] {
+    return !dentry->is_uncertain && dentry->location.parent_node_id == parent->id;
+  };
+  // A rename through this mount may have moved it while the caller waited for a server.
+  if (has_parent() && !dentry->is_moving) co_return true;
   ++dentry->move_waiter_count;
   const absl::Cleanup cleanup = [&] { --dentry->move_waiter_count; };
   if (!dentry->is_moving && tasks_.get_task_count() < kMaxRunningMoveCount) {
@@ -130,7 +137,7 @@ Task<bool> DirectoryLocations::move_dentry(NodePointer node, NodePointer parent,
   while (dentry->is_moving && loop_.get_time() < deadline) {
     co_await move_ended_.wait_for(deadline - loop_.get_time());
   }
-  co_return !dentry->is_uncertain && dentry->location.parent_node_id == parent->id;
+  co_return has_parent();
 }
 
 Task<> DirectoryLocations::run_move(NodePointer node, DentryPointer dentry,

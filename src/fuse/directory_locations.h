@@ -46,7 +46,7 @@ class DirectoryLocations {
   void mark_uncertain(NodeId node_id);
   // Call when the kernel removes or replaces the dentry at `location`. It marks that inode as dead,
   // although another client may just have moved the directory away. So no lookup returns it again.
-  void record_removal(const DentryLocation& location);
+  void record_removal(const DentryLocation& location, const Node* replacement);
   void forget_node(NodeId node_id);
 
   // Makes one attempt to move the dentry of `node` to a temporary name in `parent`. The caller must

@@ -150,7 +150,7 @@ HandlerTask EntryHandlers::remove_entry(Request* request, NodePointer parent, st
   HandlerTask removal = context_.client.remove(std::move(operation));
   if (!is_directory) co_return co_await run_unlink(parent, name, std::move(removal));
   CAPFS_CO_RETURN_IF_ERROR(co_await removal);
-  context_.locations.record_removal(make_location(*parent, name));
+  context_.locations.record_removal(make_location(*parent, name), /*replacement=*/nullptr);
   co_return {};
 }
 
@@ -189,7 +189,7 @@ HandlerTask EntryHandlers::rename_entry(Request* request, NodePointer parent, st
   }
   CAPFS_CO_RETURN_IF_ERROR(co_await change);
   if (!request->reply(fuse_reply_err, 0)) co_return {};
-  if (is_replacing) context_.locations.record_removal(destination);
+  if (is_replacing) context_.locations.record_removal(destination, moved.get());
   if (moved) context_.locations.record_rename(*moved, destination);
   if (exchanged) context_.locations.record_rename(*exchanged, source);
   co_return {};

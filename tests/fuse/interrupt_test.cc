@@ -23,10 +23,14 @@ class InterruptTest : public MountTest {
   void SetUp() override {
     MountTest::SetUp();
     fuse::install_interrupting_handler(SIGUSR1);
-    file = open_file(get_path(0), O_RDWR | O_CREAT | O_APPEND);
+    // With O_APPEND, mount 0 would request the capability again after each revoke.
+    file = open_file(get_path(0), O_RDWR | O_CREAT);
+    ASSERT_EQ(lseek(file.get(), 2, SEEK_SET), 2);
     write_at(open_file(get_path(1), O_WRONLY), 0, "1");
     remote_writer = open_file(get_path(1), O_WRONLY);
     write_at(remote_writer, 1, "2");
+    // This revokes the listing, from which mount 0 would answer the lookup of an absent name.
+    write_file(get_path(1, "other"), "");
     ASSERT_OK(cluster.pause_process("metadata-0"));
   }
 
