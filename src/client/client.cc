@@ -40,17 +40,19 @@ struct Client::Components final : SessionListener {
         cache(Cache::open(loop, disk, metrics,
                           {config.cluster_id, options.memory_cache_bytes, options.disk_cache_bytes,
                            options.spill_bytes})),
+        pieces(loop, disk, *cache, metrics, options.disk_cache_bytes),
+        delta(loop, pieces, metrics),
         chunk_io(ChunkIo::create(loop, endpoint, metrics, config)),
         dirty_memory(loop, options.dirty_memory_bytes),
         sessions(loop, endpoint, disk, metrics, config, options, *this),
         inodes(loop, sessions, options),
         peers(PeerTransfer::create(loop, peer_network, *chunk_io, metrics, options)),
-        chunks(loop, *chunk_io, *cache, peers.get(), metrics),
+        chunks(loop, *chunk_io, *cache, delta, peers.get(), metrics),
         metadata(loop, inodes, *cache, metrics),
         reader(loop, chunks, metadata, *cache, options),
         stager(loop, endpoint, inodes, metadata, reader, *cache, metrics, options),
         prefetcher(loop, inodes, reader, metrics, options),
-        uploader(loop, *chunk_io, *cache, dirty_memory, metrics),
+        uploader(loop, *chunk_io, *cache, pieces, dirty_memory, metrics),
         flusher(loop, inodes, uploader, reader, metadata, dirty_memory, metrics, options),
         surrender(loop, inodes, flusher, uploader, kernel_cache, metrics, options),
         mixed(reader, surrender, metrics),
@@ -146,6 +148,8 @@ struct Client::Components final : SessionListener {
   RpcEndpoint endpoint;
   RevocationFollower revocations;
   const std::unique_ptr<Cache> cache;
+  PieceCache pieces;
+  DeltaReader delta;
   const std::unique_ptr<ChunkIo> chunk_io;
   DirtyMemory dirty_memory;
   SessionTable sessions;

@@ -13,6 +13,7 @@
 #include "data/swarm_tracker.h"
 #include "data/write_authorizer.h"
 #include "data/write_coordinator.h"
+#include "protocol/chunk_part.h"
 #include "rpc/revocation_follower.h"
 #include "rpc/topology/topology.h"
 
@@ -178,7 +179,12 @@ class DataServerImplementation final : public DataServer {
         const ChunkSlice slice,
         co_await store_->read_blocks(key, digest, {request.begin_block(), request.end_block()}));
     Reply<proto::ReadChunkResponse> reply;
-    reply.payload = pack_slice(slice, reply.body);
+    if (request.has_part()) {
+      CAPFS_CO_ASSIGN_OR_RETURN(
+          reply, co_await make_part_reply<decltype(reply)>(context_.loop, slice, request.part()));
+    } else {
+      reply.payload = pack_slice(slice, reply.body);
+    }
     reply.body.set_map_version(get_map_version());
     co_return reply;
   }

@@ -48,14 +48,10 @@ size_t find_piece_boundary(std::string_view data) {
   return max_size;
 }
 
-bool has_only_zeros(std::string_view bytes) {
-  return bytes.starts_with('\0') && bytes.starts_with(bytes.substr(1));
-}
-
 }  // namespace
 
 PieceHash compute_piece_hash(std::string_view bytes) {
-  if (has_only_zeros(bytes)) return kZeroPieceHash;
+  if (is_all_zeros(bytes)) return kZeroPieceHash;
   return XXH3_64bits(bytes.data(), bytes.size()) >> kSizeBitCount;
 }
 
@@ -64,7 +60,7 @@ std::string compute_piece_list(std::string_view data) {
   if (data.size() < kMinListedChunkSize) return piece_list;
   while (!data.empty()) {
     std::string_view piece = data.substr(0, kMaxPieceSize);
-    if (!has_only_zeros(piece)) piece = piece.substr(0, find_piece_boundary(piece));
+    if (!is_all_zeros(piece)) piece = piece.substr(0, find_piece_boundary(piece));
     std::array<unsigned char, kEncodedPieceSize> encoded_piece{};
     boost::endian::store_little_u64(
         encoded_piece.data(), (compute_piece_hash(piece) << kSizeBitCount) | (piece.size() - 1));
@@ -75,7 +71,7 @@ std::string compute_piece_list(std::string_view data) {
 }
 
 std::vector<Piece> parse_piece_list(std::string_view piece_list, uint32_t chunk_size) {
-  if (chunk_size > kMaxChunkSize || piece_list.size() > kMaxPieceListSize ||
+  if (chunk_size > kMaxChunkSize || piece_list.size() / kEncodedPieceSize > kMaxPieceCount ||
       piece_list.size() % kEncodedPieceSize != 0) {
     return {};
   }

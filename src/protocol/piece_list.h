@@ -15,6 +15,9 @@ inline constexpr uint32_t kMinListedChunkSize = kBlockSize;
 inline constexpr uint32_t kMinPieceSize = 12 * kKiB;
 inline constexpr uint32_t kMaxPieceSize = 64 * kKiB;
 inline constexpr uint32_t kEncodedPieceSize = 8;
+inline constexpr uint32_t kMaxPieceCount = 256;
+// The most chunks that supply pieces of one chunk.
+inline constexpr size_t kMaxSourceCount = 16;
 static_assert(divide_rounding_up(kMaxChunkSize, kMinPieceSize) * kEncodedPieceSize <=
               kMaxPieceListSize);
 

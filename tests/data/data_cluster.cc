@@ -147,7 +147,7 @@ Task<Result<void>> DataCluster::read_and_compare(WrittenChunk chunk,
   const uint32_t size = chunk.reference.size();
   const BlockRange range = blocks.value_or(BlockRange{0, get_block_count(size)});
   CAPFS_CO_ASSIGN_OR_RETURN(const ChunkSlice slice,
-                            co_await chunk_io_->read_chunk(chunk.reference, range));
+                            co_await chunk_io_->read_chunk(chunk.reference, range, nullptr));
   EXPECT_TRUE(slice.data.get_view() ==
               chunk.data.get_view().substr(range.get_byte_offset(), range.get_byte_count(size)))
       << "wrong bytes in chunk=" << chunk.get_key().format();

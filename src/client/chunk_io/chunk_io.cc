@@ -30,8 +30,9 @@ class ClusterChunkIo final : public ChunkIo {
     return write_to_any_copyset(&writes_, std::move(chunk), std::move(allocate_id));
   }
 
-  Task<Result<ChunkSlice>> read_chunk(proto::ChunkReference chunk, BlockRange blocks) override {
-    return read_from_copyset(&reads_, std::move(chunk), blocks);
+  Task<Result<ChunkSlice>> read_chunk(proto::ChunkReference chunk, BlockRange blocks,
+                                      ChunkAssembly* assembly) override {
+    return read_from_copyset(&reads_, std::move(chunk), blocks, assembly);
   }
 
   Task<Result<DiskSpace>> get_space() override {

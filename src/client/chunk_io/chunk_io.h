@@ -13,6 +13,8 @@
 
 namespace capfs {
 
+class ChunkAssembly;
+
 // Transfers chunks to and from the data servers, and follows the cluster map. Owned by one event
 // loop. Each call ends in bounded time, and its caller may be destroyed while it waits. After
 // kUnavailable the caller waits briefly and calls again.
@@ -36,8 +38,10 @@ class ChunkIo {
 
   // Returns `blocks`, verified against the reference's digest. Fails with kNotFound if every
   // replica under the current cluster map reports the chunk missing or damaged, and otherwise with
-  // kUnavailable. Only ChunkFetcher calls it, because a read needs a FillToken.
-  virtual Task<Result<ChunkSlice>> read_chunk(proto::ChunkReference chunk, BlockRange blocks) = 0;
+  // kUnavailable. Only ChunkFetcher calls it, because a read needs a FillToken. With `assembly`,
+  // which may be null, it first asks each replica for the missing pieces only.
+  virtual Task<Result<ChunkSlice>> read_chunk(proto::ChunkReference chunk, BlockRange blocks,
+                                              ChunkAssembly* assembly) = 0;
 
   // The capacity for file data, after replication.
   virtual Task<Result<DiskSpace>> get_space() = 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/chunk_io/chunk_io.h"
 #include "client/chunk_io/chunk_operation.h"
 #include "protocol/chunk.h"
 #include "protocol/types.pb.h"
@@ -8,6 +9,6 @@ namespace capfs {
 
 // Implements ChunkIo::read_chunk().
 Task<Result<ChunkSlice>> read_from_copyset(OperationContext* context, proto::ChunkReference chunk,
-                                           BlockRange blocks);
+                                           BlockRange blocks, ChunkAssembly* assembly);
 
 }  // namespace capfs

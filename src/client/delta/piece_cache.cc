@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/chunk_part.h"
+
 namespace capfs {
 namespace {
 
@@ -15,6 +17,12 @@ constexpr size_t kMaxUnwrittenRecordCount = 4096;
 
 uint64_t compute_index_capacity(uint64_t cache_bytes) {
   return std::clamp(cache_bytes / kCacheBytesPerIndexByte, kMinIndexBytes, kMaxIndexBytes);
+}
+
+bool has_sufficient_copies(const PieceMatch& match) {
+  uint32_t copied_bytes = 0;
+  for (const PieceCopy& copy : match.copies) copied_bytes += copy.size;
+  return copied_bytes > (copied_bytes + count_part_bytes(match.missing_part)) / kMinReuseDivisor;
 }
 
 }  // namespace
@@ -66,7 +74,7 @@ Task<std::optional<PieceMatch>> PieceCache::match_pieces(std::vector<Piece> piec
   co_await wait_for_all(loop_, std::move(reads));
   PieceMatch match = co_await run_offloaded(
       loop_, WorkKind::kCompute, [matcher = std::move(matcher)] { return matcher.copy_pieces(); });
-  if (match.copies.empty()) co_return std::nullopt;
+  if (!has_sufficient_copies(match)) co_return std::nullopt;
   co_return match;
 }
 

@@ -7,6 +7,9 @@
 
 namespace capfs {
 
+// Ranges are compressed anew for each transfer, so pieces must save this fraction of a chunk.
+inline constexpr uint32_t kMinReuseDivisor = 4;
+
 // Finds pieces in the chunks of a Cache. Its index is bounded and persistent, and loads in the
 // background. Owned by one event loop.
 class PieceCache {
@@ -18,13 +21,12 @@ class PieceCache {
   void add_chunk(const proto::ChunkReference& chunk, std::string piece_list);
 
   bool is_empty() const { return is_loaded_ && index_.get_used_bytes() == 0; }
-  // True if the index has some of `pieces`. Reads no data.
-  bool has_sources(std::span<const Piece> pieces) const {
-    return !index_.find_sources(pieces).empty();
+  size_t estimate_indexed_piece_count(std::span<const Piece> pieces) const {
+    return index_.estimate_piece_count(pieces);
   }
 
   // Copies those of `pieces` that are cached. `pieces` is a result of parse_piece_list(). Returns
-  // nullopt if there is no copy.
+  // nullopt if they are too few.
   Task<std::optional<PieceMatch>> match_pieces(std::vector<Piece> pieces);
 
  private:

@@ -8,7 +8,6 @@ namespace {
 
 // Any run of this many pieces leads to its chunk, whose list then locates all the others.
 constexpr size_t kSamplingInterval = 4;
-constexpr size_t kMaxSourceCount = 16;
 // The string and its allocation.
 constexpr uint64_t kRecordOverheadBytes = 96;
 // A slot of 9 bytes, at the lowest load factor.
@@ -76,10 +75,17 @@ std::vector<proto::PieceSource> PieceIndex::find_sources(std::span<const Piece> 
   std::ranges::sort(ranking, std::greater(),
                     [](const auto& entry) { return std::pair(entry.second, entry.first); });
   ranking.resize(std::min(ranking.size(), kMaxSourceCount));
+  std::ranges::sort(ranking, std::greater());
   std::vector<proto::PieceSource> sources;
   sources.reserve(ranking.size());
   for (const auto& [index, hit_count] : ranking) sources.push_back(parse_record(records_[index]));
   return sources;
+}
+
+size_t PieceIndex::estimate_piece_count(std::span<const Piece> pieces) const {
+  return kSamplingInterval * std::ranges::count_if(pieces, [&](const Piece& piece) {
+           return record_ids_.contains(static_cast<uint32_t>(piece.hash));
+         });
 }
 
 }  // namespace capfs

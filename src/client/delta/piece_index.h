@@ -19,8 +19,11 @@ class PieceIndex {
   // the capacity. Returns false if `record` is malformed, has only zero pieces, or is present.
   bool add_source(std::string_view record);
 
-  // Returns up to 16 chunks that have some of `pieces`, those with the most first.
+  // Returns the kMaxSourceCount chunks that have the most of `pieces`. The newest is first,
+  // because it is the most likely to be still cached and stored.
   std::vector<proto::PieceSource> find_sources(std::span<const Piece> pieces) const;
+  // Estimates how many of `pieces` the indexed chunks have.
+  size_t estimate_piece_count(std::span<const Piece> pieces) const;
 
   // An upper bound of the memory in use.
   uint64_t get_used_bytes() const { return used_bytes_; }

@@ -51,14 +51,6 @@ void append_range(proto::ChunkPart& part, const Piece& piece) {
 
 }  // namespace
 
-uint32_t PieceMatch::count_missing_bytes() const {
-  uint32_t byte_count = 0;
-  for (const proto::ByteRange& range : missing_part.ranges()) {
-    byte_count += range.end() - range.begin();
-  }
-  return byte_count;
-}
-
 PieceMatcher::PieceMatcher(std::vector<Piece> pieces,
                            const std::vector<proto::PieceSource>& sources)
     : pieces_(std::move(pieces)) {

@@ -20,8 +20,6 @@ struct PieceCopy {
 // What other chunks supply of one chunk. It rests on piece hashes, so it may be wrong: only the
 // digest of the completed chunk confirms it.
 struct PieceMatch {
-  uint32_t count_missing_bytes() const;
-
   // A source may have no copy.
   std::vector<proto::ChunkReference> sources;
   // Both ascend, and adjacent elements are merged. The remaining bytes are zero pieces.

@@ -43,10 +43,12 @@ PeerReader::PeerReader(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics)
 
 Task<std::optional<ChunkSlice>> PeerReader::read_chunk(PeerRoute route,
                                                        proto::ReadPeerChunkRequest request,
-                                                       ReplyDecoder decoder) {
+                                                       ReplyDecoder decoder,
+                                                       std::shared_ptr<ChunkAssembly> assembly) {
   request.set_rank(route.rank);
   const auto read =
       std::make_shared<Read>(std::move(request), std::move(decoder), Condition(loop_));
+  read->assembly = std::move(assembly);
   TimePoint send_time;
   while (!read->chunk) {
     if (!read->pending_sources.empty()) {
@@ -147,7 +149,24 @@ Task<> PeerReader::run_request(std::shared_ptr<Read> read, Address address) {
   read->changed.notify_all();
 }
 
-Task<Result<ChunkSlice>> PeerReader::call_peer(const Read* read, Address address) {
+Task<Result<EncodedBlocks>> PeerReader::read_part(Read* read, Address address,
+                                                  proto::ChunkPart part) {
+  proto::ReadPeerChunkRequest request = read->request;
+  *request.mutable_part() = std::move(part);
+  CAPFS_CO_ASSIGN_OR_RETURN(
+      const PeerReply reply,
+      co_await endpoint_.call<proto::ReadPeerChunkResponse>(std::move(address), std::move(request),
+                                                            {.timeout = kRequestTimeout}));
+  co_return unpack_chunk_part(reply);
+}
+
+Task<Result<ChunkSlice>> PeerReader::call_peer(Read* read, Address address) {
+  if (read->assembly) {
+    CAPFS_CO_ASSIGN_OR_RETURN(std::optional<ChunkSlice> chunk,
+                              co_await read->assembly->read_chunk(
+                                  std::bind_front(&PeerReader::read_part, this, read, address)));
+    if (chunk) co_return *std::move(chunk);
+  }
   CAPFS_CO_ASSIGN_OR_RETURN(auto reply,
                             co_await endpoint_.call<proto::ReadPeerChunkResponse>(
                                 std::move(address), read->request, {.timeout = kRequestTimeout}));

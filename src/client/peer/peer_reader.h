@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/metrics.h"
+#include "client/delta/delta_reader.h"
 #include "client/peer/peer_messages.h"
 #include "client/peer/peer_route.h"
 #include "rpc/data_plane/hedge_policy.h"
@@ -23,8 +24,10 @@ class PeerReader {
 
   // Sends `request` to the sources of `route`, and returns the first reply that `decoder` accepts.
   // Returns nullopt, in bounded time, if the caller should ask the data servers.
+  // With `assembly`, it first asks each source for the missing pieces only.
   Task<std::optional<ChunkSlice>> read_chunk(PeerRoute route, proto::ReadPeerChunkRequest request,
-                                             ReplyDecoder decoder);
+                                             ReplyDecoder decoder,
+                                             std::shared_ptr<ChunkAssembly> assembly = nullptr);
   // True if the last request to the peer failed or was overtaken, and that was recent.
   bool has_failed(const Address& address) const;
 
@@ -46,6 +49,7 @@ class PeerReader {
     Condition changed;
     std::vector<Address> pending_sources;  // The oldest request first.
     std::optional<ChunkSlice> chunk;
+    std::shared_ptr<ChunkAssembly> assembly;
   };
 
   // `sources` are the untried ones, and `send_time` is that of the latest request.
@@ -55,7 +59,8 @@ class PeerReader {
   Duration estimate_latency(const Peer& peer) const;
   bool is_excluded(const Address& address) const;
   Task<> run_request(std::shared_ptr<Read> read, Address address);
-  Task<Result<ChunkSlice>> call_peer(const Read* read, Address address);
+  Task<Result<ChunkSlice>> call_peer(Read* read, Address address);
+  Task<Result<EncodedBlocks>> read_part(Read* read, Address address, proto::ChunkPart part);
   void record_failure(Peer& peer, const Address& address, const Error& error);
   void remove_idle_peers();
 

@@ -51,6 +51,9 @@ Task<Result<PeerReply>> PeerServer::find_chunk(const proto::ReadPeerChunkRequest
       CAPFS_CO_ASSIGN_OR_RETURN(
           const ChunkSlice slice,
           co_await chunks_.fetch_for_peer(relayed.token, relayed.extent, blocks, request->rank()));
+      if (request->has_part()) {
+        co_return co_await make_part_reply<PeerReply>(loop_, slice, request->part());
+      }
       co_return encode_peer_reply(slice, blocks);
     }
   }

@@ -23,14 +23,16 @@ void record_scan(CachedInode& inode, const proto::Extent& extent) {
 
 }  // namespace
 
-ChunkFetcher::ChunkFetcher(EventLoop& loop, ChunkIo& chunk_io, Cache& cache, PeerTransfer* peers,
-                           Metrics& metrics)
+ChunkFetcher::ChunkFetcher(EventLoop& loop, ChunkIo& chunk_io, Cache& cache, DeltaReader& delta,
+                           PeerTransfer* peers, Metrics& metrics)
     : loop_(loop),
       chunk_io_(chunk_io),
       cache_(cache),
+      delta_(delta),
       peers_(peers),
       discarded_fill_count_(add_discarded_fill_counter(metrics)),
       cache_byte_count_(add_fetch_counter(metrics, "cache")),
+      piece_byte_count_(add_fetch_counter(metrics, "pieces")),
       peer_byte_count_(add_fetch_counter(metrics, "peer")),
       server_byte_count_(add_fetch_counter(metrics, "server")),
       demand_slots_(loop, kMaxConcurrentTransfers),
@@ -139,6 +141,10 @@ Task<Result<ChunkSlice>> ChunkFetcher::read_blocks(Transfer* transfer, FetchPurp
     }
     co_return *std::move(slice);
   }
+  if (transfer->blocks.get_byte_count(chunk_size) == chunk_size) {
+    transfer->assembly =
+        delta_.start_assembly(extent.chunk(), transfer->token.get_inode().get_content_attributes());
+  }
   if (peers_ == nullptr || transfer->blocks.get_byte_count(chunk_size) != chunk_size) {
     co_return co_await read_from_servers(transfer, purpose);
   }
@@ -157,7 +163,8 @@ Task<Result<ChunkSlice>> ChunkFetcher::read_blocks(Transfer* transfer, FetchPurp
     CAPFS_CO_RETURN_IF_ERROR(transfer->token.check());
     const auto request = make_peer_request(inode.id, extent, transfer->blocks);
     if (auto chunk = co_await peers_->reader.read_chunk(
-            membership.route, request, std::bind_front(&decode_peer_reply, request, chunk_size))) {
+            membership.route, request, std::bind_front(&decode_peer_reply, request, chunk_size),
+            transfer->assembly)) {
       co_return complete_fill(*transfer, *std::move(chunk), peer_byte_count_);
     }
     transfer->rank = kServerRank;
@@ -172,8 +179,8 @@ Task<Result<ChunkSlice>> ChunkFetcher::read_from_servers(const Transfer* transfe
     auto permit = co_await slots.acquire();
     co_await cache_.wait_for_write_capacity();
     CAPFS_CO_RETURN_IF_ERROR(transfer->token.check());
-    Result<ChunkSlice> slice =
-        co_await chunk_io_.read_chunk(transfer->extent.chunk(), transfer->blocks);
+    Result<ChunkSlice> slice = co_await chunk_io_.read_chunk(
+        transfer->extent.chunk(), transfer->blocks, transfer->assembly.get());
     if (slice) co_return complete_fill(*transfer, *std::move(slice), server_byte_count_);
     CAPFS_CO_RETURN_IF_ERROR(transfer->token.check());
     if (!has_error(slice, ErrorCode::kUnavailable)) co_return tl::unexpected(slice.error());
@@ -186,7 +193,10 @@ Result<ChunkSlice> ChunkFetcher::complete_fill(const Transfer& transfer, ChunkSl
                                                Counter& byte_count) {
   if (transfer.token.is_stale()) discarded_fill_count_.Increment();
   CAPFS_RETURN_IF_ERROR(transfer.token.check());
-  byte_count.Increment(static_cast<double>(slice.data.size()));
+  const uint32_t reused_bytes = transfer.assembly ? transfer.assembly->get_reused_bytes() : 0;
+  byte_count.Increment(static_cast<double>(slice.data.size() - reused_bytes));
+  piece_byte_count_.Increment(reused_bytes);
+  delta_.record_fill(transfer.extent.chunk(), slice);
   cache_.insert_blocks(slice);
   return slice;
 }

@@ -17,8 +17,8 @@ enum class FetchPurpose : uint8_t { kDemand, kReadAhead, kRelay };
 class ChunkFetcher {
  public:
   // `peers` may be null.
-  ChunkFetcher(EventLoop& loop, ChunkIo& chunk_io, Cache& cache, PeerTransfer* peers,
-               Metrics& metrics);
+  ChunkFetcher(EventLoop& loop, ChunkIo& chunk_io, Cache& cache, DeltaReader& delta,
+               PeerTransfer* peers, Metrics& metrics);
 
   // Returns the bytes of `extent`, which has a source. Waits for unreachable servers. Fails with
   // kNotFound if no replica has the chunk, and with kStaleFill if `token` is or becomes stale; a
@@ -50,6 +50,7 @@ class ChunkFetcher {
     // Unset while the source is undecided.
     std::optional<FetchRank> rank{};
     std::optional<Result<ChunkSlice>> result{};
+    std::shared_ptr<ChunkAssembly> assembly{};
   };
 
   std::shared_ptr<Transfer> find_transfer(const Digest& digest, BlockRange blocks) const;
@@ -63,9 +64,11 @@ class ChunkFetcher {
   EventLoop& loop_;
   ChunkIo& chunk_io_;
   Cache& cache_;
+  DeltaReader& delta_;
   PeerTransfer* peers_;
   Counter& discarded_fill_count_;
   Counter& cache_byte_count_;
+  Counter& piece_byte_count_;
   Counter& peer_byte_count_;
   Counter& server_byte_count_;
   // For the data servers only: a fetch that waits for a peer must not block one that the peer waits

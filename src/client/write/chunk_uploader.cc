@@ -12,11 +12,12 @@ constexpr Duration kStallTimeout = 1s;
 
 }  // namespace
 
-ChunkUploader::ChunkUploader(EventLoop& loop, ChunkIo& chunk_io, Cache& cache, DirtyMemory& memory,
-                             Metrics& metrics)
+ChunkUploader::ChunkUploader(EventLoop& loop, ChunkIo& chunk_io, Cache& cache, PieceCache& pieces,
+                             DirtyMemory& memory, Metrics& metrics)
     : loop_(loop),
       chunk_io_(chunk_io),
       cache_(cache),
+      pieces_(pieces),
       memory_(memory),
       uploaded_byte_count_(
           metrics.add_counter("capfs_client_uploaded_bytes_total", "Bytes of chunks made durable")),
@@ -58,10 +59,12 @@ Task<> ChunkUploader::run_upload(Upload upload) {
 
 Task<> ChunkUploader::upload_chunk(const Upload* upload) {
   DirtyChunk& chunk = *upload->chunk;
-  ChunkSlice slice = co_await run_computation(&loop_, chunk.size,
-                                              [parts = chunk.content.get_parts(0, chunk.size)] {
-                                                return hash_chunk(Buffer::concatenate(parts));
-                                              });
+  ChunkSlice slice = co_await run_computation(
+      &loop_, chunk.size, [parts = chunk.content.get_parts(0, chunk.size)] {
+        ChunkSlice hashed_chunk = hash_chunk(Buffer::concatenate(parts));
+        hashed_chunk.piece_list = compute_piece_list(hashed_chunk.data.get_view());
+        return hashed_chunk;
+      });
   chunk.content.assign(0, slice.data);
 
   Semaphore& slots = chunk.size > kMaxSmallChunkSize ? large_chunk_slots_ : small_chunk_slots_;
@@ -108,6 +111,7 @@ Task<> ChunkUploader::transfer_chunk(const Upload* upload, ChunkSlice slice) {
     Result<proto::ChunkReference> reference = co_await chunk_io_.write_chunk(slice, allocate_id);
     if (reference) {
       uploaded_byte_count_.Increment(slice.chunk_size);
+      pieces_.add_chunk(*reference, slice.piece_list);
       upload->chunk->reference = *std::move(reference);
       break;
     }

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "client/chunk_io/chunk_io.h"
+#include "client/delta/piece_cache.h"
 #include "client/write/dirty_data.h"
 
 namespace capfs {
@@ -11,8 +12,8 @@ namespace capfs {
 // wait for an upload spill to the cache disk once they hold half of the dirty memory.
 class ChunkUploader {
  public:
-  ChunkUploader(EventLoop& loop, ChunkIo& chunk_io, Cache& cache, DirtyMemory& memory,
-                Metrics& metrics);
+  ChunkUploader(EventLoop& loop, ChunkIo& chunk_io, Cache& cache, PieceCache& pieces,
+                DirtyMemory& memory, Metrics& metrics);
 
   // Retries until `chunk` has a reference, is lost, has no other owner, or the session ends.
   void start_upload(Session& session, std::shared_ptr<DirtyChunk> chunk);
@@ -45,6 +46,7 @@ class ChunkUploader {
   EventLoop& loop_;
   ChunkIo& chunk_io_;
   Cache& cache_;
+  PieceCache& pieces_;
   DirtyMemory& memory_;
   Counter& uploaded_byte_count_;
   Counter& spilled_byte_count_;

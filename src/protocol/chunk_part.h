@@ -1,0 +1,44 @@
+#pragma once
+
+// Requests for the piece list or for byte ranges of a chunk. See docs/protocol/pieces.md.
+
+#include "base/async.h"
+#include "protocol/chunk.h"
+#include "protocol/piece.pb.h"
+
+namespace capfs {
+
+// Returns the blocks that a data server must read to answer for the valid `part`.
+BlockRange get_part_blocks(const proto::ChunkPart& part);
+
+// Returns the piece list of `slice`, or the concatenated bytes of the ranges of `part`, compressed.
+// Fails with kInvalidArgument unless the ranges ascend and lie in `slice`, and with kCorrupt if
+// `slice` cannot be decoded. Accepts an untrusted `part`. Call it off the event loop.
+Result<EncodedBlocks> extract_chunk_part(const ChunkSlice& slice, const proto::ChunkPart& part);
+
+// The inverse of extract_chunk_part(), for ranges that lie in `chunk_data`. Fails with kCorrupt
+// unless the untrusted `bytes` decode to the size of the ranges.
+Result<void> insert_chunk_part(const EncodedBlocks& bytes, const proto::ChunkPart& part,
+                               Buffer& chunk_data);
+
+uint32_t count_part_bytes(const proto::ChunkPart& part);
+
+// Returns the reply of a peer or a data server with the result of extract_chunk_part().
+template <typename Reply>
+Task<Result<Reply>> make_part_reply(EventLoop& loop, const ChunkSlice& slice,
+                                    const proto::ChunkPart& part) {
+  const size_t byte_count = part.ranges().empty() ? 0 : slice.chunk_size;
+  return run_computation(&loop, byte_count, [slice, part]() -> Result<Reply> {
+    CAPFS_ASSIGN_OR_RETURN(EncodedBlocks encoded, extract_chunk_part(slice, part));
+    Reply reply{.payload = std::move(encoded.bytes)};
+    reply.body.mutable_encoded_sizes()->Assign(encoded.sizes.begin(), encoded.sizes.end());
+    return reply;
+  });
+}
+
+template <typename Reply>
+EncodedBlocks unpack_chunk_part(const Reply& reply) {
+  return {{reply.body.encoded_sizes().begin(), reply.body.encoded_sizes().end()}, reply.payload};
+}
+
+}  // namespace capfs

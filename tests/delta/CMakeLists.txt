@@ -1,0 +1,1 @@
+capfs_add_test(delta capfs_sim_cluster)

@@ -1,0 +1,110 @@
+// Feeds arbitrary piece logs, index records, piece lists and range requests to their parsers. Each
+// piece that the matcher copies must have its hash, and extracted ranges must restore their bytes.
+
+#include <fuzzer/FuzzedDataProvider.h>
+
+#include "base/check.h"
+#include "client/delta/piece_cache.h"
+#include "protocol/chunk_part.h"
+#include "sim/world/disk.h"
+
+namespace capfs {
+namespace {
+
+constexpr uint32_t kChunkSize = (3 * kBlockSize) + 100;
+
+const ChunkSlice& get_chunk() {
+  static const ChunkSlice kChunk = encode_chunk_slice(
+      hash_chunk(Buffer::copy_from(std::string(kBlockSize, '\0') +
+                                   sim::Random(1).generate_bytes(kChunkSize - kBlockSize))),
+      Compression::kZstd);
+  return kChunk;
+}
+
+// Returns a list of the chunk's own pieces and arbitrary ones, and the size that it covers.
+proto::PieceSource consume_source(FuzzedDataProvider& input) {
+  static const std::string kPieceList = compute_piece_list(get_chunk().data.get_view());
+  proto::PieceSource source;
+  source.mutable_chunk()->set_digest(std::string(sizeof(Digest), 'd'));
+  uint32_t size = 0;
+  for (int count = input.ConsumeIntegralInRange(0, 24); count > 0; --count) {
+    const auto index =
+        input.ConsumeIntegralInRange<size_t>(0, (kPieceList.size() / kEncodedPieceSize) - 1);
+    std::string piece = input.ConsumeBool()
+                            ? kPieceList.substr(index * kEncodedPieceSize, kEncodedPieceSize)
+                            : input.ConsumeBytesAsString(kEncodedPieceSize);
+    *source.mutable_piece_list() += piece;
+    piece.resize(kEncodedPieceSize);
+    size += 1 + static_cast<uint8_t>(piece[0]) + (256 * static_cast<uint8_t>(piece[1]));
+  }
+  source.mutable_chunk()->set_size(size);
+  return source;
+}
+
+void load_log(const std::string& content, PieceIndex& index) {
+  sim::Random random(/*seed=*/1);
+  sim::SimulatedDisk disk(random);
+  PieceLog log(disk, kMiB);
+  CAPFS_CHECK(log.append_records({content}), "append failed");
+  const auto file = disk.open_file("pieces/0", OpenMode::kExisting).value();
+  CAPFS_CHECK(file->write(file->get_size().value(), std::array{std::string_view(content)}),
+              "write failed");
+  const std::vector<Buffer> records = log.read_records(0).value();
+  CAPFS_CHECK(records.at(0).get_view() == content, "the first record has changed");
+  for (const Buffer& record : records) index.add_source(record.get_view());
+}
+
+void match_pieces(const proto::PieceSource& target, const PieceIndex& index) {
+  const std::vector<Piece> pieces = parse_piece_list(target.piece_list(), target.chunk().size());
+  if (pieces.empty()) return;
+  PieceMatcher matcher(pieces, index.find_sources(pieces));
+  for (const PieceMatcher::SourceRead& read : matcher.list_source_reads()) {
+    if (!get_chunk().blocks.contains(read.blocks)) continue;
+    matcher.add_source_data(read, get_chunk().slice_blocks(read.blocks).data);
+  }
+  const PieceMatch match = matcher.copy_pieces();
+  for (const Piece& piece : pieces) {
+    const auto contains_piece = [&](const proto::ByteRange& range) {
+      return range.begin() <= piece.offset && piece.offset + piece.size <= range.end();
+    };
+    if (std::ranges::any_of(match.missing_part.ranges(), contains_piece)) continue;
+    CAPFS_CHECK(
+        compute_piece_hash(match.data.slice(piece.offset, piece.size).get_view()) == piece.hash,
+        "the piece at offset={} has wrong bytes", piece.offset);
+  }
+}
+
+void transfer_ranges(FuzzedDataProvider& input) {
+  proto::ChunkPart part;
+  while (input.remaining_bytes() > 0) {
+    const uint64_t max_offset = input.ConsumeBool() ? kChunkSize + 1 : UINT64_MAX;
+    proto::ByteRange& range = *part.add_ranges();
+    range.set_begin(input.ConsumeIntegralInRange<uint64_t>(0, max_offset));
+    range.set_end(input.ConsumeIntegralInRange<uint64_t>(0, max_offset));
+  }
+  ChunkSlice stored_chunk = get_chunk();
+  stored_chunk.data = {};
+  const Result<EncodedBlocks> bytes = extract_chunk_part(stored_chunk, part);
+  if (!bytes) return;
+  Buffer data = Buffer::copy_from(get_chunk().data.get_view());
+  for (const proto::ByteRange& range : part.ranges()) data.get_mutable_data()[range.begin()] ^= 1;
+  CAPFS_CHECK(
+      insert_chunk_part(*bytes, part, data) && data.get_view() == get_chunk().data.get_view(),
+      "range_count={} did not restore the chunk", part.ranges_size());
+}
+
+}  // namespace
+}  // namespace capfs
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  using namespace capfs;
+  FuzzedDataProvider input(data, size);
+  PieceIndex index(/*capacity_bytes=*/kKiB);
+  load_log(input.ConsumeRandomLengthString(256), index);
+  for (int count = input.ConsumeIntegralInRange(0, 5); count > 0; --count) {
+    index.add_source(consume_source(input).SerializeAsString());
+  }
+  match_pieces(consume_source(input), index);
+  transfer_ranges(input);
+  return 0;
+}
