@@ -58,6 +58,7 @@ Session::Session(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics,
                  .handle_missing_leader = [this] { listener_.request_topology(); }}),
       attachment_ended_(loop),
       credits_(loop, 1),
+      query_lock_(loop, 1),
       request_slots_(loop, kMaxWaitingRequests),
       held_sequences_(std::make_shared<std::multiset<uint64_t>>()) {
   tasks_.spawn(watch_lease());
@@ -175,6 +176,7 @@ proto::RenewSessionRequest Session::make_renewal() {
   for (const InodeId inode_id : listener_.find_progressing_revokes(shard_id_)) {
     request.add_progressing_inode_ids(inode_id);
   }
+  request.set_has_sent_queries(std::exchange(has_sent_queries_, false));
   request.set_attachment_epoch(attachment_.get_epoch());
   return request;
 }

@@ -89,6 +89,8 @@ class Session {
     Duration timeout = 4 * renewals_.get_answer_timeout();
     for (const uint64_t generation = generation_; is_open_ && generation == generation_;) {
       *request.mutable_session() = handle_;
+      co_await pace_query();
+      if (generation != generation_) break;
       const Promise<std::optional<Result<Reply<Response>>>> outcome(loop_);
       TaskScope attempt;
       attempt.spawn(call_leader<Response>(request, timeout, &backoff, outcome));
@@ -170,6 +172,7 @@ class Session {
                       const proto::RenewSessionResponse& response);
   void set_credits(const proto::SessionCredits& credits);
   Duration get_pacing_delay() const;
+  Task<> pace_query();
   void schedule_send(Duration delay);
   Task<> send_at(TimePoint send_time);
   void send_requests();
@@ -217,6 +220,9 @@ class Session {
   Semaphore credits_;
   Duration send_interval_{};
   TimePoint last_send_time_;
+  Semaphore query_lock_;
+  TimePoint last_query_time_;
+  bool has_sent_queries_ = false;
   std::deque<UnacceptedRequest> unaccepted_requests_;
   uint64_t last_request_sequence_ = 0;
   uint64_t sent_request_sequence_ = 0;

@@ -54,6 +54,16 @@ Duration Session::get_pacing_delay() const {
   return send_interval_ > 0s ? last_send_time_ + send_interval_ - loop_.get_time() : 0s;
 }
 
+Task<> Session::pace_query() {
+  // Bounds the wait behind many other queries, because a flush may need this one.
+  const TimePoint deadline = loop_.get_time() + (lease_duration_ / 4);
+  const auto permit = co_await query_lock_.acquire();
+  const Duration delay = std::min(last_query_time_ + send_interval_, deadline) - loop_.get_time();
+  if (send_interval_ > 0s && delay > 0s) co_await sleep_for(loop_, delay);
+  last_query_time_ = loop_.get_time();
+  has_sent_queries_ = true;
+}
+
 Task<> Session::send_at(TimePoint send_time) {
   co_await sleep_for(loop_, send_time - loop_.get_time());
   if (delayed_send_time_ == send_time) send_requests();

@@ -37,15 +37,15 @@ class CreditPolicyTest : public testing::Test {
 
 TEST_F(CreditPolicyTest, OnlyASessionWithABacklogGetsALargeWindow) {
   EXPECT_EQ(apply_load(1s, {.backlogged_count = 1}).window_size(), kMaxWaitingRequests);
-  EXPECT_EQ(policy.get_credits(2, kSessionCount).window_size(), 10);
-  EXPECT_EQ(apply_load(3s, {}).window_size(), 10);
+  EXPECT_EQ(policy.get_credits(2, kSessionCount).window_size(), 21);
+  EXPECT_EQ(apply_load(3s, {}).window_size(), 21);
   EXPECT_FALSE(policy.is_withholding_credits());
 }
 
 TEST_F(CreditPolicyTest, LongQueueShrinksTheWindowsUntilItEnds) {
   EXPECT_EQ(apply_load(5s, {.backlogged_count = kSessionCount, .queue_wait = 1s}).window_size(), 2);
   EXPECT_TRUE(policy.is_withholding_credits());
-  EXPECT_EQ(apply_load(5s, {}).window_size(), 10);
+  EXPECT_EQ(apply_load(5s, {}).window_size(), 21);
   EXPECT_FALSE(policy.is_withholding_credits());
 }
 

@@ -305,7 +305,7 @@ class LateRenewalTest : public LeaderTest {
     for (int index = 0; index < 4; ++index) {
       SimulatedClient& client = add_client(fmt::format("late-{}", index));
       ASSERT_OK(client.open_session());
-      client.renewal_delay = 2s;
+      client.renewal_delay = 4s;
     }
     world.advance_time(kLease);
     writer.is_renewing = false;

@@ -139,6 +139,41 @@ TEST_P(OverloadTest, ThreeTimesThePeakRateKeepsThroughputAndSessions) {
   EXPECT_EQ(count_evictions(), 0);
 }
 
+Task<> repeat_listing(SimulatedClient* client, std::string path, size_t* listing_count) {
+  while (true) {
+    EXPECT_OK(co_await client->list_directory(path));
+    ++*listing_count;
+    co_await sleep_for(client->get_process().get_loop(), 1ms);
+  }
+}
+
+// No client can cache the listing of a directory that keeps changing.
+Task<> repeat_rename(SimulatedClient* client, std::string source, std::string destination) {
+  for (;; std::swap(source, destination)) {
+    EXPECT_OK(co_await client->rename_path(source, destination));
+    co_await sleep_for(client->get_process().get_loop(), 100ms);
+  }
+}
+
+TEST_P(OverloadTest, ContinuousListingsCauseNoElectionAndNoLapse) {
+  SimulatedClient& writer = cluster.get_client(0);
+  ASSERT_OK(writer.run(writer.save_file("/first", "")));
+  writer.get_process().spawn_task(repeat_rename(&writer, "/first", "/second"));
+  cluster.get_world().advance_time(20s);
+  const double initial_term_sum = cluster.sum_metadata_metric("capfs_replica_term");
+  size_t listing_count = 0;
+  for (size_t index = 1; index < kClientCount; ++index) {
+    SimulatedClient& client = cluster.get_client(index);
+    client.get_process().spawn_task(repeat_listing(&client, "/", &listing_count));
+  }
+  cluster.get_world().advance_time(20s);
+  EXPECT_GT(listing_count, 10 * kClientCount);
+  EXPECT_EQ(cluster.sum_metadata_metric("capfs_replica_term"), initial_term_sum);
+  for (size_t index = 0; index < kClientCount; ++index) {
+    EXPECT_EQ(cluster.get_client(index).get_metric("capfs_client_lease_lapses_total"), 0);
+  }
+}
+
 // A further client has a buffered write to "/file".
 class OverloadedWriterTest : public OverloadTest {
  protected:

@@ -12,8 +12,8 @@ constexpr Duration kUpdateInterval = 100ms;
 constexpr Duration kMaxUpdateLag = 10s;
 constexpr uint64_t kUpdatesPerDemandPeriod = 10;
 // Small windows mean one message per request, so pacing comes first.
-constexpr Duration kMaxQueueWait = 300ms;
-constexpr size_t kMinPoolSize = 256;
+constexpr Duration kMaxQueueWait = 500ms;
+constexpr size_t kMinPoolSize = 1024;
 constexpr size_t kMinWindowSize = 2;
 
 // Fewer sessions cannot fill a queue with packets.
@@ -44,7 +44,7 @@ void CreditPolicy::update_credits(Duration queue_wait) {
        update_time_ + kUpdateInterval <= now; update_time_ += kUpdateInterval) {
     // The queue was not observed during the intervals without a call.
     const bool is_latest = update_time_ + (2 * kUpdateInterval) > now;
-    pool_size_ = std::clamp(has_long_queue && is_latest ? pool_size_ * 4 / 5 : pool_size_ * 9 / 8,
+    pool_size_ = std::clamp(has_long_queue && is_latest ? pool_size_ * 9 / 10 : pool_size_ * 9 / 8,
                             kMinPoolSize, kMaxPoolSize);
     const Duration change =
         std::min(std::exchange(recent_delay_, {}), kMaxQueueingDelay) - queueing_delay_;

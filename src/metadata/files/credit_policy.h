@@ -30,7 +30,7 @@ class CreditPolicy {
   bool is_withholding_credits() const { return pool_size_ < kMaxPoolSize || send_interval_ > 0s; }
 
  private:
-  static constexpr size_t kMaxPoolSize = 32768;
+  static constexpr size_t kMaxPoolSize = 65536;
 
   // The sessions that were added in the current period or in the one before.
   struct RecentSessions {

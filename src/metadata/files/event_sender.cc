@@ -7,6 +7,8 @@
 namespace capfs::files {
 namespace {
 
+constexpr Duration kMinDeferringInterval = 40ms;
+
 proto::SessionEvents make_message(ShardId shard_id, SessionId session_id) {
   proto::SessionEvents message;
   message.set_shard_id(shard_id);
@@ -105,6 +107,10 @@ bool EventSender::send_events(const Session& session, Attachment& attachment,
   const EventStream& events = session.events;
   uint64_t sequence = std::max(attachment.sent_sequence, events.get_acknowledged_sequence());
   std::vector<proto::UnloggedReply> replies = std::exchange(attachment.unlogged_replies, {});
+  // A paced client loses little by a deferral, which takes the write off the shard's loop.
+  const Priority priority = credits.send_interval_ms() * 1ms >= kMinDeferringInterval
+                                ? Priority::kDeferred
+                                : Priority::kHigh;
   do {
     proto::SessionEvents message = make_message(shard_id_, session.id);
     message.set_attachment_id(attachment.id);
@@ -119,7 +125,7 @@ bool EventSender::send_events(const Session& session, Attachment& attachment,
       for (proto::UnloggedReply& reply : replies)
         *message.add_unlogged_replies() = std::move(reply);
     }
-    if (!endpoint_.send(attachment.connection_id, message, {.priority = Priority::kHigh})) {
+    if (!endpoint_.send(attachment.connection_id, message, {.priority = priority})) {
       return false;
     }
     attachment.sent_sequence = sequence;

@@ -9,6 +9,8 @@ namespace {
 
 // A session that is silent for this many leases is evicted however late the others' renewals are.
 constexpr int kMaxSilentLeaseCount = 3;
+// Of the lease. A running client loses its lease only at a delay of 80%.
+constexpr int kLateRenewalPercent = 30;
 // Fewer late or silent sessions more probably show a fault of those clients.
 constexpr size_t kMinLateSessionCount = 4;
 constexpr size_t kMinLateSessionPercent = 10;
@@ -99,7 +101,7 @@ Result<void> LeaseTracker::renew(const proto::RenewSessionRequest& request,
       std::max(lease.request_deadline, loop_.get_time() - delay + lease_duration_);
   lease.expiry = get_elapsed_time() + lease_duration_;
   lease.renewal_time = running_time_;
-  lease.was_renewal_late = delay > lease_duration_ / 10;
+  lease.was_renewal_late = delay > lease_duration_ * kLateRenewalPercent / 100;
   return {};
 }
 

@@ -7,7 +7,7 @@ namespace capfs::files {
 namespace {
 
 // Queued lookups and unconfirmed replies. Clients that respect their credits stay below it.
-constexpr size_t kMaxPendingCount = 131072;
+constexpr size_t kMaxPendingCount = 262144;
 constexpr Duration kTypicalLookupDuration = 20us;
 constexpr size_t kSliceLookupCount = 128;
 // Above the size of a lookup of the longest name.

@@ -18,14 +18,15 @@ constexpr size_t kMaxQueuedStepCount = 262144;
 // The unit of cost is the time to apply a lookup, about 20 us.
 constexpr size_t kBytesPerCost = 128;
 // The limit falls when commands are slower, for instance because RocksDB reads from the disk.
-constexpr size_t kMaxProposedCost = 2048;
+constexpr size_t kMaxProposedCost = 8192;
+constexpr size_t kInitialProposedCost = 2048;
 constexpr size_t kMinProposedCost = 16;
 constexpr Duration kMaxApplyDuration = 100ms;
 // The largest window, and its repetition in a new attachment.
 constexpr size_t kMaxSessionUnsequencedCount = 2 * kMaxWaitingRequests;
 // A shorter delay saves less than its timer costs.
 constexpr Duration kMinBatchingDelay = 50us;
-constexpr Duration kMaxBatchingDelay = 500us;
+constexpr Duration kMaxBatchingDelay = 2ms;
 // A longer commit has waited in a queue, which further Raft messages would lengthen.
 constexpr Duration kCongestedCommitDuration = 20ms;
 constexpr Duration kMaxCongestionDelay = 50ms;
@@ -181,7 +182,7 @@ void ProposalQueue::add_step(SessionId requesting_session_id, const proto::FileC
 }
 
 size_t ProposalQueue::get_max_proposed_cost() const {
-  if (apply_duration_ <= 0s) return kMaxProposedCost;
+  if (apply_duration_ <= 0s) return kInitialProposedCost;
   return std::clamp<size_t>(applied_cost_ * kMaxApplyDuration / apply_duration_, kMinProposedCost,
                             kMaxProposedCost);
 }

@@ -206,6 +206,7 @@ Task<Result<proto::RenewSessionResponse>> SessionLeader::renew_session(
   // The lease is extended at the receipt, so that a slow confirmation does not shorten it.
   if (const Result<const Session*> session = authenticate(context.peer, request.session())) {
     term_->events.attach(**session, context.connection_id, request);
+    if (request.has_sent_queries()) term_->credits.record_demand(session_id, /*has_backlog=*/false);
     renewal = term_->leases.renew(request, term_->proposals.list_unanswered_events(session_id));
     if (term_->leases.may_propose_requests(session_id)) {
       term_->proposals.release_held_requests(session_id);
