@@ -55,3 +55,25 @@ Option 3 saves little when each server leads one shard, and that is the layout o
 
 The medians fell by a quarter and the tails did not move; see [the farm on 100 machines](farm-load.md). A client connects to the followers within 20 ms
 times the shard's session count. Until then, an idle holder finds a new leader after up to 2 s if the old one went silent.
+
+## One packet for all shards of a server
+
+With 30 shards, 3,000 clients still collapsed the servers; see [session credits](session-credits.md). Once a client had one connection per server, there were
+two ways to make its renewals independent of the shard count.
+
+5. **Option 1, a message to the server** that passes each part to its shard and collects the answers. It needs a second path for every rule of a renewal.
+   Not built.
+6. **The same calls, at the same instant, with a deferred priority.** A frame of that priority waits up to 20 ms for others of its connection. That is below
+   the 40 ms of a delayed acknowledgement, so a round costs three packets. A slow shard misses the packet and delays nobody. Chosen.
+
+The topology's long poll would have cost one server another three packets per round, so the response now carries the version instead. On 100 machines with 16
+shards, an idle client cost a server 1.54 packets per second, and the root shard's leader 1.72. `IdleClientTest` checks the bound of 2 with 4 and 40 shards.
+
+### Confirmations
+
+Each renewal waited for a round of Raft heartbeats, and renewals arrive one by one. A regular renewal now accepts a confirmation that began up to a fortieth of
+the lease earlier, and the client shortens its lease by that age. A successor is elected after that confirmation began and starts full leases, so this needs no new
+assumption about clocks. A busy leader thus confirms 8 times per second for its regular renewals. Waiting for the next periodic heartbeat would have saved as much,
+but would spread a server's responses over 100 ms and so over several packets.
+
+We expected this to shorten the start of the simulated farm. It did not: 30.5 s before and after, because probes and topology polls dominated there.

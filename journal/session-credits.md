@@ -1,0 +1,69 @@
+# Credits instead of drops and resends
+
+## Problem
+
+On 547 machines, the shards evicted at least 19,799 sessions of running clients at a sixth of the required load, while one shard's thread used 3% of a core.
+Every sign of lateness caused more work. After 200 ms a renewal went to all replicas. After 500 ms without a reply a client renewed and resent its lookups,
+and each renewal made the leader resend the events in flight. The leader dropped excess lookups, which came back.
+
+## Telling a loss from a delay
+
+TCP loses nothing on a live connection, but a full queue and the simulator do. So both sides number their messages within an *attachment*, and only a gap
+starts a new one. The client asks for a new attachment with a counter of its own. Echoing the leader's ID instead was rejected on paper: with a round trip above
+the renewal interval, every renewal would carry an outdated ID and cause a resend.
+
+## Two credits
+
+A window alone cannot protect the packet queues in front of a shard: 3,000 sessions with the smallest window still have thousands of packets in flight, ahead of
+Raft's heartbeats. So the leader also sets a send interval. It cannot see those queues, but its confirmations pass through them, so their duration is the signal.
+The interval is proportional to that delay. An integrating controller was rejected, because a constant delay with another cause would drive it to its maximum.
+
+## Steps in the simulator
+
+`farm_simulation --clients 150 --servers 3 --shards 3 --cost-factor 20 --rate 30 --burst-rate 900 --concurrency 8`, one run each, before name filters.
+The burst lasted 60 s in the first two rows and 20 s in the others.
+
+| | Ready, s | Opens per second in the burst | Lapsed leases | Evictions, summed over three replicas |
+|---|---:|---:|---:|---:|
+| Drops and resends | 80 | 25 | | 366 |
+| Credits, attachments and one connection per server | 30.5 | 100 | 1,369 | 0 |
+| [Reused confirmations](renewals.md#confirmations) | 30.5 | 102 | 779 | 0 |
+| The four changes below, measured together | 12.4 | 332 | 0 | 0 |
+
+A count of the messages by type showed that the first version still fed its own overload:
+
+1. A budget of six probes seemed small. At the onset, all clients spent it within two seconds: 1,801 renewals per second instead of 225. It is now two, and a paced client sends none.
+2. A client polled for the topology until a server called its copy current, which an overloaded server cannot confirm: up to 366 polls per second. It now polls once per demand.
+3. The interval was capped at 2 ms per session, which was too little for slow servers.
+4. Raft sent about 1,000 messages per second. Commands are now spaced by up to 50 ms while commits are slow.
+
+Queries were exempt from both credits at first, because each has a waiting caller. One outstanding query per client still caused elections, so they now keep the interval too.
+
+## One hot shard
+
+`capfs bench opens --clients 3000` on 8 shards begins with 1.6 million logged lookups in one directory. The table has the time until the last client is ready,
+on an idle 32-core machine that also runs the clients. No finished run lapsed a lease.
+
+| Response to a long queue | Three runs, s |
+|---|---|
+| Shrink the windows | 57, 52, 52 |
+| Raise the interval first, and smooth it | 41, 43, 42 |
+
+With windows of 2, each lookup had its own message, and sending took 64% of the hot loop against 23% for applying. Requests that wait for the interval share a message.
+The shard was then half idle. On a busy machine its commits took over 100 ms with at most 2,048 lookups in flight, and both credits shrank at once.
+
+## Evicting later
+
+A renewal echoes the leader's clock plus the time since the last response, so the leader knows an upper bound of its delay, with no synchronized clocks.
+
+| Rule for stopping the lease clock | Verdict |
+|---|---|
+| While credits are withheld | Rejected: a dead holder would delay others by three leases under any sustained load |
+| While many sessions are silent | Only if all are. A dead rack looks the same |
+| While a tenth of the renewals that arrive are late by 30% of the lease | Chosen |
+
+At three times the peak rate, pacing keeps renewals prompt, so the clock runs: a dead holder delayed a reader by at most 11 s in 12 of 12 seeds. Only when
+renewals really are late does a dead holder cost up to three leases, because the leader then cannot tell it from a running client.
+
+A session's requests are held, not dropped, from one lease of real time after its last renewal. At first a batch whose requests were all held was still proposed.
+That empty command advanced the replicas' clocks but not that of the simulator's reference state, which one seed in 650 reported.
