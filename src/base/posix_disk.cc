@@ -2,18 +2,20 @@
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/sysinfo.h>
 #include <sys/uio.h>
+#include <sys/vfs.h>
 
 #include <algorithm>
-#include <atomic>
 #include <cerrno>
 #include <climits>
 
-#include "base/page_cache_budget.h"
+#include "base/buffer_pool.h"
+#include "base/page_cache_limiter.h"
 #include "base/text.h"
 
 namespace capfs {
@@ -21,7 +23,6 @@ namespace {
 
 constexpr mode_t kFileMode = S_IRUSR | S_IWUSR;
 constexpr mode_t kDirectoryMode = S_IRWXU;
-constexpr uint64_t kPageDropInterval = 4 * kMiB;
 
 // Syncs the parent of each directory that it creates, so that a power loss cannot remove the name.
 Result<void> create_private_directories(const std::filesystem::path& directory) {
@@ -41,8 +42,8 @@ Result<void> create_private_directories(const std::filesystem::path& directory) 
 class PosixFile final : public DiskFile {
  public:
   PosixFile(std::filesystem::path path, FileDescriptor descriptor,
-            std::shared_ptr<PageCacheBudget> budget)
-      : path_(std::move(path)), descriptor_(std::move(descriptor)), budget_(std::move(budget)) {}
+            std::shared_ptr<PageCacheLimiter> limiter)
+      : path_(std::move(path)), descriptor_(std::move(descriptor)), limiter_(std::move(limiter)) {}
 
   Result<Buffer> read(uint64_t offset, size_t size) override {
     Buffer buffer = Buffer::allocate(size);
@@ -71,7 +72,7 @@ class PosixFile final : public DiskFile {
           pwritev(descriptor_.get(), remaining.data(), vector_count, static_cast<off_t>(offset)));
       CAPFS_RETURN_IF_ERROR(check_system_call(count, "write", path_));
       offset += count;
-      if (budget_) charge_page_cache(count);
+      if (limiter_) limiter_->record_buffered_write(path_, count);
       for (size_t written_size = count; written_size > 0;) {
         iovec& vector = remaining.front();
         const size_t consumed_size = std::min(written_size, vector.iov_len);
@@ -82,6 +83,11 @@ class PosixFile final : public DiskFile {
       }
     }
     return {};
+  }
+
+  Result<void> write_expendable(uint64_t offset, std::span<const std::string_view> parts) override {
+    // The buffered write also reports the error of a direct one that failed.
+    return write_directly(offset, parts) ? Result<void>() : write(offset, parts);
   }
 
   Result<void> sync() override {
@@ -109,18 +115,30 @@ class PosixFile final : public DiskFile {
   }
 
  private:
-  // POSIX_FADV_DONTNEED starts the write-back of dirty pages, and drops those that are clean.
-  void charge_page_cache(uint64_t size) {
-    if (budget_->admit_write(size, std::chrono::steady_clock::now())) return;
-    if (excess_bytes_.fetch_add(size) + size < kPageDropInterval) return;
-    excess_bytes_ = 0;
-    posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED);
+  bool write_directly(uint64_t offset, std::span<const std::string_view> parts) {
+    size_t size = 0;
+    for (const std::string_view part : parts) size += part.size();
+    const TimePoint start_time = std::chrono::steady_clock::now();
+    if (!limiter_ || offset % kDirectIoAlignment != 0 || size % kDirectIoAlignment != 0 ||
+        size > BufferPool::kSlotSize || !limiter_->admit_direct_write(size, start_time)) {
+      return false;
+    }
+    const FileDescriptor file(open(fmt::format("/proc/self/fd/{}", descriptor_.get()).c_str(),
+                                   O_WRONLY | O_DIRECT | O_CLOEXEC));
+    if (file.get() < 0) return false;
+    // A buffer of this size is a slot of the pool, and so is aligned.
+    Buffer buffer = Buffer::allocate(BufferPool::kSlotSize);
+    char* output = buffer.get_mutable_data();
+    for (const std::string_view part : parts)
+      output = std::copy_n(part.data(), part.size(), output);
+    const ssize_t count = pwrite(file.get(), buffer.data(), size, static_cast<off_t>(offset));
+    limiter_->record_direct_write(start_time, std::chrono::steady_clock::now());
+    return std::cmp_equal(count, size);
   }
 
   std::filesystem::path path_;
   FileDescriptor descriptor_;
-  std::shared_ptr<PageCacheBudget> budget_;
-  std::atomic<uint64_t> excess_bytes_ = 0;
+  std::shared_ptr<PageCacheLimiter> limiter_;
 };
 
 }  // namespace
@@ -139,8 +157,10 @@ Result<std::unique_ptr<PosixDisk>> PosixDisk::open(const std::filesystem::path& 
 }
 
 void PosixDisk::limit_page_cache() {
-  page_cache_budget_ =
-      std::make_shared<PageCacheBudget>(get_phys_pages() * sysconf(_SC_PAGESIZE) / 16);
+  struct statfs status{};
+  if (fstatfs(descriptor_.get(), &status) == 0 && status.f_type == TMPFS_MAGIC) return;
+  page_cache_limiter_ =
+      std::make_shared<PageCacheLimiter>(get_phys_pages() * sysconf(_SC_PAGESIZE) / 16);
 }
 
 Result<FileDescriptor> PosixDisk::open_path(const std::string& path, int flags) const {
@@ -161,7 +181,7 @@ Result<std::shared_ptr<DiskFile>> PosixDisk::open_file(const std::string& path, 
   if (mode != OpenMode::kExisting) flags |= O_CREAT;
   if (mode == OpenMode::kCreateEmpty) flags |= O_TRUNC;
   CAPFS_ASSIGN_OR_RETURN(FileDescriptor descriptor, open_path(path, flags));
-  return std::make_shared<PosixFile>(directory_ / path, std::move(descriptor), page_cache_budget_);
+  return std::make_shared<PosixFile>(directory_ / path, std::move(descriptor), page_cache_limiter_);
 }
 
 Result<void> PosixDisk::create_directory(const std::string& path) {

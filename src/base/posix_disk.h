@@ -8,7 +8,7 @@
 
 namespace capfs {
 
-class PageCacheBudget;
+class PageCacheLimiter;
 
 // A Disk on a directory of a local file system. Only the owner can access what it creates.
 class PosixDisk final : public Disk {
@@ -18,8 +18,8 @@ class PosixDisk final : public Disk {
   static Result<std::unique_ptr<PosixDisk>> open(const std::filesystem::path& directory);
 
   const std::filesystem::path& get_directory() const { return directory_; }
-  // For the files that are opened afterwards: once a burst of writes has exceeded a sixteenth of
-  // the machine's memory, their pages leave the page cache as soon as they are on disk.
+  // Applies a PageCacheLimiter, with a sixteenth of the machine's memory, to the files that are
+  // opened afterwards.
   void limit_page_cache();
 
   Result<std::shared_ptr<DiskFile>> open_file(const std::string& path, OpenMode mode) override;
@@ -40,7 +40,7 @@ class PosixDisk final : public Disk {
 
   std::filesystem::path directory_;
   FileDescriptor descriptor_;
-  std::shared_ptr<PageCacheBudget> page_cache_budget_;
+  std::shared_ptr<PageCacheLimiter> page_cache_limiter_;
 };
 
 }  // namespace capfs

@@ -10,7 +10,7 @@ namespace {
 
 // The coroutine frames and the block hashes of a queued write.
 constexpr uint64_t kWriteOverheadBytes = 2 * kKiB;
-// Producers wait while queued writes hold 1/8 of the memory. Beyond 1/2, writes are skipped.
+// Uploads wait while queued writes hold 1/8 of the memory. Beyond 1/2, writes are skipped.
 constexpr uint64_t kWriteWaitDivisor = 8;
 constexpr uint64_t kWriteSkipDivisor = 2;
 constexpr Duration kWriteStallTimeout = 1s;

@@ -56,8 +56,8 @@ class Cache {
   virtual void insert_blocks(ChunkSlice slice) = 0;
   // Frees the memory of a chunk that is unlikely to be read soon, if the disk tier has it.
   virtual void release_memory(const Digest& digest) = 0;
-  // Resumes when the memory that background disk writes hold is below its bound. Producers await
-  // it before they fetch more. It does not wait for a disk that has stopped making progress.
+  // Resumes when the memory that background disk writes hold is below its bound. The uploader
+  // awaits it; fetches never do. It does not wait for a disk that has stopped making progress.
   virtual Task<> wait_for_write_capacity() = 0;
 
   // Writes the whole `chunk` to disk and retains no memory. Fails with kNoSpace beyond

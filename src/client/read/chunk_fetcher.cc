@@ -159,7 +159,6 @@ Task<Result<ChunkSlice>> ChunkFetcher::read_blocks(Transfer* transfer, FetchPurp
   transfer->rank = membership.route.rank;
   transfer->changed.notify_all();
   if (!membership.route.sources.empty()) {
-    co_await cache_.wait_for_write_capacity();
     CAPFS_CO_RETURN_IF_ERROR(transfer->token.check());
     const auto request = make_peer_request(inode.id, extent, transfer->blocks);
     if (auto chunk = co_await peers_->reader.read_chunk(
@@ -177,7 +176,6 @@ Task<Result<ChunkSlice>> ChunkFetcher::read_from_servers(const Transfer* transfe
   Semaphore& slots = purpose == FetchPurpose::kDemand ? demand_slots_ : read_ahead_slots_;
   while (true) {
     auto permit = co_await slots.acquire();
-    co_await cache_.wait_for_write_capacity();
     CAPFS_CO_RETURN_IF_ERROR(transfer->token.check());
     Result<ChunkSlice> slice = co_await chunk_io_.read_chunk(
         transfer->extent.chunk(), transfer->blocks, transfer->assembly.get());
