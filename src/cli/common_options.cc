@@ -40,6 +40,8 @@ void add_client_options(Command command, MountProcessOptions& options) {
                        client.min_hold_time);
   command.add_flag({"--wait-on-close", "Make close() of a writable descriptor wait like fsync()"},
                    options.should_wait_on_close);
+  command.add_choice({"--compression", "Whether to compress the file data that this mount writes"},
+                     options.compression_mode_name, kCompressionModeNames);
   command.add_choice({"--peers", "Whether to exchange file data with other workers"},
                      options.peer_mode_name, kPeerModeNames);
   command.add_size({"--peer-upload-rate", "Limit of the bytes sent to other workers per second"},

@@ -82,6 +82,7 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
                                      config.lease_duration);
   fuse::SizeSynchronizer& sizes = invalidator.get_sizes();
   client_options.peer_mode = select_peer_mode(config, options.peer_mode_name);
+  client_options.compression_mode = select_compression_mode(config, options.compression_mode_name);
   CAPFS_ASSIGN_OR_RETURN(const PeerNetwork peer_network,
                          create_peer_network(runtime, loop, options.peer_listen_address));
   fuse::AbortBarrier abort_barrier(loop, connection, invalidator);

@@ -26,6 +26,8 @@ struct MountProcessOptions {
   bool should_wait_on_close = false;
   // The value of --peers, which replaces `client_options.peer_mode`.
   std::string peer_mode_name = "auto";
+  // The same for --compression and `client_options.compression_mode`.
+  std::string compression_mode_name = "auto";
   std::optional<Address> peer_listen_address;
   std::optional<Address> metrics_listen_address;
   // The longest time for which the mount polls for the next request before it sleeps.

@@ -26,6 +26,11 @@ Result<std::string> find_local_host(const std::vector<ServerConfig>& servers) {
   return make_error(ErrorCode::kUnavailable, "no route to a server: {}", error.message());
 }
 
+bool has_local_data_servers(const ClusterConfig& config) {
+  const Result<std::string> local_host = find_local_host(config.data_servers);
+  return local_host && boost::asio::ip::make_address(*local_host).is_loopback();
+}
+
 bool is_wildcard(const std::string& host) {
   boost::system::error_code error;
   return boost::asio::ip::make_address(host, error).is_unspecified() && !error;
@@ -51,9 +56,13 @@ Result<Address> find_own_address(const ClusterConfig& config,
 PeerMode select_peer_mode(const ClusterConfig& config, const std::string& name) {
   if (name == "referrals") return PeerMode::kReferrals;
   if (name != "auto") return name == "on" ? PeerMode::kTrees : PeerMode::kOff;
-  const Result<std::string> host = find_local_host(config.data_servers);
-  return host && boost::asio::ip::make_address(*host).is_loopback() ? PeerMode::kOff
-                                                                    : PeerMode::kTrees;
+  return has_local_data_servers(config) ? PeerMode::kOff : PeerMode::kTrees;
+}
+
+CompressionMode select_compression_mode(const ClusterConfig& config, const std::string& name) {
+  if (name != "auto") return name == "on" ? CompressionMode::kOn : CompressionMode::kOff;
+  return has_local_data_servers(config) ? CompressionMode::kSlowLinkOnly
+                                        : CompressionMode::kAdaptive;
 }
 
 Result<PeerNetwork> create_peer_network(ProcessRuntime& runtime, EventLoop& loop,

@@ -13,6 +13,10 @@ inline const std::vector<std::string> kPeerModeNames{"auto", "off", "on", "refer
 // loopback: on one machine a peer adds a hop and no link.
 PeerMode select_peer_mode(const ClusterConfig& config, const std::string& name);
 
+inline const std::vector<std::string> kCompressionModeNames{"auto", "off", "on"};
+// `name` is one of kCompressionModeNames.
+CompressionMode select_compression_mode(const ClusterConfig& config, const std::string& name);
+
 // Returns the address under which other machines reach a listener on `listen_address`. The default
 // for a missing or wildcard host is the local address through which the servers are reached.
 Result<Address> find_own_address(const ClusterConfig& config,

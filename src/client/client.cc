@@ -52,7 +52,7 @@ struct Client::Components final : SessionListener {
         reader(loop, chunks, metadata, *cache, options),
         stager(loop, endpoint, inodes, metadata, reader, *cache, metrics, options),
         prefetcher(loop, inodes, reader, metrics, options),
-        uploader(loop, *chunk_io, *cache, pieces, dirty_memory, metrics),
+        uploader(loop, *chunk_io, *cache, pieces, dirty_memory, metrics, options.compression_mode),
         flusher(loop, inodes, uploader, reader, metadata, dirty_memory, metrics, options),
         surrender(loop, inodes, flusher, uploader, kernel_cache, metrics, options),
         mixed(reader, surrender, metrics),

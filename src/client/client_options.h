@@ -16,6 +16,15 @@ enum class PeerMode : uint8_t {
   kReferrals,
 };
 
+enum class CompressionMode : uint8_t {
+  kOff,
+  kOn,
+  // Compresses unless the CPU is the bottleneck of the uploads.
+  kAdaptive,
+  // Like kAdaptive, but only while the uploads are slow. For servers on the same machine.
+  kSlowLinkOnly,
+};
+
 struct ClientOptions {
   std::string client_name;
   // Names this boot of the machine and this cache directory, and differs for a copy of either. A
@@ -32,6 +41,7 @@ struct ClientOptions {
   // Buffered writes in memory; beyond half of it they spill to the cache disk, up to `spill_bytes`.
   uint64_t dirty_memory_bytes = 256 * kMiB;
   uint64_t spill_bytes = 8 * kGiB;
+  CompressionMode compression_mode = CompressionMode::kAdaptive;
   // Buffered writes are committed this long after the first of them.
   Duration write_back_delay = 5s;
   // A flush that readers wait for commits its durable segments this often at first. The interval

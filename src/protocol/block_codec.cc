@@ -144,6 +144,12 @@ Result<void> check_encoded_sizes(const EncodedBlocks& encoded, uint32_t plain_si
 Result<Buffer> decode_blocks(const EncodedBlocks& encoded, uint32_t plain_size) {
   CAPFS_RETURN_IF_ERROR(check_encoded_sizes(encoded, plain_size));
   if (encoded.bytes.size() == plain_size) return encoded.bytes;
+  if (encoded.bytes.empty() && plain_size == kMaxChunkSize) {
+    // Never destroyed, because detached threads may still decode at exit.
+    static const Buffer& zero_chunk =
+        *new Buffer(Buffer::copy_from(std::string(kMaxChunkSize, '\0')));
+    return zero_chunk;
+  }
   Buffer plain = Buffer::allocate(plain_size);
   for (uint32_t index = 0; index < encoded.sizes.size(); ++index) {
     const std::span output(plain.get_mutable_data() + (size_t{index} * kBlockSize),

@@ -38,6 +38,19 @@ TEST_F(PosixDiskTest, DirectoryIsLockedWhileOpen) {
   EXPECT_OK(PosixDisk::open(directory / ""));
 }
 
+TEST_F(PosixDiskTest, ExpendableWritesOfAnyAlignmentAreReadable) {
+  disk->limit_page_cache();
+  const auto file = create_file("file", "");
+  std::string expected;
+  for (const size_t size : {8 * kKiB, 2 * kMiB, kMiB, 5 * kKiB, 8 * kKiB}) {
+    const std::string body(size - 6, static_cast<char>('a' + (expected.size() % 23)));
+    ASSERT_OK(
+        file->write_expendable(expected.size(), std::array{"header"sv, std::string_view(body)}));
+    expected += "header" + body;
+    EXPECT_TRUE(file->read(0, 4 * kMiB)->get_view() == expected) << "size=" << size;
+  }
+}
+
 TEST_F(PosixDiskTest, OnlyTheOwnerHasAccess) {
   ASSERT_OK(disk->create_directory("chunks"));
   create_file("chunks/1", "");

@@ -1,5 +1,6 @@
 #include "cache/simulated_cache.h"
 #include "client/cache/disk_tier.h"
+#include "support/block_content.h"
 
 namespace capfs {
 namespace {
@@ -14,6 +15,42 @@ TEST_F(CacheTest, InsertedBlocksAreReadableAtOnceWithoutTheDisk) {
   const Duration start_time = world.get_time();
   EXPECT_TRUE(read_and_verify(copy_blocks(chunk, {1, 4})));
   EXPECT_EQ(world.get_time(), start_time);
+}
+
+TEST_F(CacheTest, BlocksKeepTheirEncodingAcrossExtentsAndARestart) {
+  const ChunkSlice chunk = make_encoded_chunk("tzrrzzt", 5000);
+  for (const BlockRange blocks : {BlockRange{2, 4}, {4, 6}, {0, 5}, chunk.blocks}) {
+    insert_and_flush(chunk.slice_blocks(blocks));
+  }
+  EXPECT_LT(disk.get_used_bytes(), chunk.encoded.bytes.size() + (2 * kKiB));
+  for (const uint64_t memory_bytes : {uint64_t{0}, 16 * kMiB}) {
+    options.memory_bytes = memory_bytes;
+    restart();
+    for (uint32_t begin = 0; begin < chunk.blocks.end; ++begin) {
+      for (uint32_t end = begin + 1; end <= chunk.blocks.end; ++end) {
+        ASSERT_TRUE(read_and_verify(chunk.slice_blocks({begin, end})));
+        const auto slice =
+            run_task(cache->read_blocks(chunk.digest, chunk.chunk_size, {begin, end}));
+        EXPECT_TRUE(slice && has_same_encoding(*slice, chunk)) << begin << " " << end;
+      }
+    }
+  }
+}
+
+TEST_F(CacheTest, DamageToAnyByteOfAnEncodedExtentIsAMiss) {
+  ChunkSlice chunk = make_encoded_chunk("zt", 400);
+  chunk.piece_list.clear();
+  insert_and_flush(chunk);
+  const std::string path = list_files(".data").front();
+  const auto open_file = [&] { return disk.open_file(path, OpenMode::kExisting).value(); };
+  const std::string content(open_file()->read(0, kMiB)->get_view());
+  for (size_t offset = 0; offset <= content.size(); ++offset) {
+    std::string damaged_content = content + " ";
+    damaged_content[offset] ^= 1;
+    ASSERT_OK(open_file()->write(0, std::array{std::string_view(damaged_content)}));
+    restart();
+    EXPECT_EQ(read_and_verify(chunk), offset == content.size()) << "offset=" << offset;
+  }
 }
 
 TEST_F(CacheTest, InvalidRangeOrWrongChunkSizeIsAMiss) {

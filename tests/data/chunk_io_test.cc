@@ -1,5 +1,6 @@
 #include "data/data_cluster.h"
 #include "protocol/data.pb.h"
+#include "support/block_content.h"
 
 namespace capfs {
 namespace {
@@ -77,6 +78,42 @@ TEST(ChunkIoTest, ServerRefusesCorruptOrMalformedWrites) {
   EXPECT_OK(write(make_write_request(chunk, 1), chunk.data));
   EXPECT_OK(write(make_write_request(chunk, 1), chunk.data));
   EXPECT_ERROR(write(make_write_request(other, 1), other.data), ErrorCode::kAlreadyExists);
+}
+
+TEST(ChunkIoTest, ServerRefusesAMalformedCompressedBlock) {
+  DataCluster cluster;
+  const ChunkSlice chunk = make_encoded_chunk("zt");
+  proto::WriteChunkRequest request = make_write_request(chunk, 1);
+  const Buffer payload = pack_slice(chunk, request);
+  for (const size_t offset : {size_t{0}, size_t{5}, payload.size() / 2}) {
+    Buffer damaged_payload = Buffer::copy_from(payload.get_view());
+    damaged_payload.get_mutable_data()[offset] ^= 1;
+    EXPECT_ERROR(cluster.call_server<proto::WriteChunkResponse>(0, request, damaged_payload),
+                 ErrorCode::kCorrupt);
+  }
+  EXPECT_OK(cluster.call_server<proto::WriteChunkResponse>(0, request, payload));
+  for (size_t index = 0; index < 3; ++index) {
+    EXPECT_EQ(cluster.get_metrics(index).get_value("capfs_data_stored_bytes"), payload.size());
+  }
+}
+
+TEST(ChunkIoTest, ReaderUsesAnotherReplicaAfterAMalformedCompressedBlock) {
+  DataCluster cluster;
+  const ChunkSlice chunk = make_encoded_chunk("tz");
+  proto::WriteChunkRequest request = make_write_request(chunk, 1);
+  const Buffer payload = pack_slice(chunk, request);
+  ASSERT_OK(cluster.call_server<proto::WriteChunkResponse>(0, request, payload));
+  int reply_count = 0;
+  for (const char* source : {"data-0", "data-1", "data-2"}) {
+    cluster.get_network().hold_frames(source, "client", [&](const Frame& frame) {
+      if (!frame.payload.empty() && ++reply_count < 3) {
+        const_cast<Frame&>(frame).payload = generate_blocks("r", frame.payload.size());
+      }
+      return false;
+    });
+  }
+  EXPECT_OK(cluster.read_chunk({request.chunk(), chunk.data}));
+  EXPECT_EQ(reply_count, 3);
 }
 
 TEST(ChunkIoTest, MemberRefusesChunkThatWasCorruptedWhileForwarded) {

@@ -4,6 +4,7 @@
 
 #include "data/store/disk_identity.h"
 #include "sim/world/world.h"
+#include "support/block_content.h"
 #include "support/result_assertions.h"
 
 namespace capfs {
@@ -71,6 +72,25 @@ TEST(ChunkStoreTest, ConcurrentPutsShareSyncsAndSurvivePowerLoss) {
   disk.restart_process();
   for (uint64_t sequence = 0; sequence < 3000; ++sequence)
     ASSERT_OK(disk.read_chunk(sequence, 100));
+}
+
+TEST(ChunkStoreTest, EncodingAndPieceListSurvivePowerLoss) {
+  for (const char* kinds : {"tzrzt", "zzzzzzzzzzzzzzzz", "rr"}) {
+    SimulatedStore disk;
+    const ChunkSlice chunk = make_encoded_chunk(kinds);
+    ASSERT_OK(disk.world.run_task(*disk.process,
+                                  disk.store->put_chunk({}, chunk, WritePurpose::kNewData)));
+    disk.host.cut_power(sim::PowerLossMode::kDropUnsynced);
+    disk.restart_process();
+    EXPECT_LE(disk.host.get_disk().get_used_bytes(),
+              kSlotTableSize + chunk.get_payload().bytes.size() + kRecordAlignment);
+    for (uint32_t begin = 0; begin < chunk.blocks.end; ++begin) {
+      const BlockRange blocks{begin, std::min(begin + 2, chunk.blocks.end)};
+      const auto slice =
+          disk.world.run_task(*disk.process, disk.store->read_blocks({}, chunk.digest, blocks));
+      EXPECT_TRUE(slice && has_same_encoding(*slice, chunk)) << kinds << " " << begin;
+    }
+  }
 }
 
 TEST(ChunkStoreTest, RestartReadsOnlyTheSlotTablesOfSealedSegments) {

@@ -8,6 +8,7 @@
 
 #include "data/store/chunk_store.h"
 #include "sim/world/world.h"
+#include "support/block_content.h"
 
 namespace capfs {
 namespace {
@@ -23,8 +24,8 @@ void check_success(const Result<T>& result) {
 ChunkKey make_key(uint32_t index) { return {index % 2, 0, 1, index}; }
 
 ChunkSlice make_chunk(uint32_t index) {
-  return hash_chunk(
-      Buffer::copy_from(std::string(index == 0 ? kBlockSize + 1 : index * 1500, 'a' + index)));
+  constexpr std::array kBlockKinds{"rr", "zt", "r", "z", "t"};
+  return make_encoded_chunk(kBlockKinds.at(index), 1 + (index * 1500));
 }
 
 void write_valid_segment(Disk& disk) {
@@ -32,8 +33,10 @@ void write_valid_segment(Disk& disk) {
   uint32_t offset = kSlotTableSize;
   for (uint32_t index = 0; index < kChunkCount; ++index) {
     const ChunkSlice chunk = make_chunk(index);
-    const RecordLocation location{kSegmentId, index + 1, offset, chunk.chunk_size,
-                                  get_digest_prefix(chunk.digest)};
+    RecordLocation location = RecordLocation::describe_chunk(chunk);
+    location.segment_id = kSegmentId;
+    location.slot_index = index + 1;
+    location.offset = offset;
     records.push_back({{make_key(index), location}, chunk});
     offset += location.get_allocated_size();
   }
@@ -68,8 +71,13 @@ Task<> exercise_store(ChunkStore* store) {
   for (uint32_t index = 0; index <= kChunkCount; ++index) {
     const ChunkSlice expected = make_chunk(index);
     const auto chunk = co_await store->read_whole_chunk(make_key(index));
-    CAPFS_CHECK(!chunk || chunk->data.get_view() == expected.data.get_view(), "index={}", index);
-    if (!chunk) store->remove_chunk(make_key(index));
+    const auto decoded = chunk ? decode_chunk_slice(*chunk) : chunk;
+    CAPFS_CHECK(!decoded || decoded->data.get_view() == expected.data.get_view(), "index={}",
+                index);
+    CAPFS_CHECK(
+        !chunk || chunk->get_payload().bytes.get_view() == expected.get_payload().bytes.get_view(),
+        "index={}", index);
+    if (!decoded) store->remove_chunk(make_key(index));
     check_success(co_await store->put_chunk(make_key(index), expected, WritePurpose::kRepair));
     check_success(co_await store->read_blocks(make_key(index), expected.digest, expected.blocks));
   }

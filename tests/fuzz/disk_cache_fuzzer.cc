@@ -9,6 +9,7 @@
 #include "client/cache/cache.h"
 #include "client/cache/segment_files.h"
 #include "sim/world/world.h"
+#include "support/block_content.h"
 
 namespace capfs {
 namespace {
@@ -19,7 +20,8 @@ constexpr std::string_view kRecordValue = "value";
 const std::vector<ChunkSlice>& get_chunks() {
   static const std::vector<ChunkSlice> kChunks = {
       hash_chunk(Buffer::copy_from("a")), hash_chunk(Buffer::copy_from(std::string(300, 'b'))),
-      hash_chunk(Buffer::copy_from(std::string(kBlockSize + 10, 'c')))};
+      hash_chunk(Buffer::copy_from(std::string(kBlockSize + 10, 'c'))),
+      make_encoded_chunk("zt", 2000)};
   return kChunks;
 }
 
@@ -63,13 +65,15 @@ std::string forge_slot(Disk& disk, const std::string& segment_name, FuzzedDataPr
   if (!slots.empty()) slot = slots[input.ConsumeIntegral<uint8_t>() % slots.size()];
   cache::Extent& extent = slot.extent;
   const auto value = input.ConsumeIntegral<uint32_t>();
-  const auto field_index = input.ConsumeIntegralInRange(0, 5);
+  const auto field_index = input.ConsumeIntegralInRange(0, 7);
   if (field_index == 0) extent.key.digest = get_chunks()[value % get_chunks().size()].digest;
   if (field_index == 1) extent.key.kind = static_cast<cache::EntryKind>(value);
   if (field_index == 2) extent.begin_block = value;
   if (field_index == 3) extent.end_block = value;
   if (field_index == 4) extent.total_size = value;
   if (field_index == 5) extent.file_offset = value;
+  if (field_index == 6) extent.saved_bytes = value;
+  if (field_index == 7) extent.piece_list_size = value;
   return cache::encode_index_slot(slot, segment_name);
 }
 

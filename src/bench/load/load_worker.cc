@@ -90,6 +90,8 @@ class LoadWorker final : public StepRunner {
       client_options.client_name = get_host_name() + ":" + directory.native();
       client_options.peer_mode =
           select_peer_mode(runtime_->get_config(), options.client_options.peer_mode_name);
+      client_options.compression_mode = select_compression_mode(
+          runtime_->get_config(), options.client_options.compression_mode_name);
       CAPFS_ASSIGN_OR_RETURN(hosted.client,
                              DirectClient::create(*runtime_, *network, directory, client_options));
       hosted.target =

@@ -13,12 +13,14 @@ constexpr Duration kStallTimeout = 1s;
 }  // namespace
 
 ChunkUploader::ChunkUploader(EventLoop& loop, ChunkIo& chunk_io, Cache& cache, PieceCache& pieces,
-                             DirtyMemory& memory, Metrics& metrics)
+                             DirtyMemory& memory, Metrics& metrics,
+                             CompressionMode compression_mode)
     : loop_(loop),
       chunk_io_(chunk_io),
       cache_(cache),
       pieces_(pieces),
       memory_(memory),
+      compressor_(loop, metrics, compression_mode),
       uploaded_byte_count_(
           metrics.add_counter("capfs_client_uploaded_bytes_total", "Bytes of chunks made durable")),
       spilled_byte_count_(metrics.add_counter("capfs_client_spilled_bytes_total",
@@ -61,7 +63,8 @@ Task<> ChunkUploader::upload_chunk(const Upload* upload) {
   DirtyChunk& chunk = *upload->chunk;
   ChunkSlice slice = co_await run_computation(
       &loop_, chunk.size, [parts = chunk.content.get_parts(0, chunk.size)] {
-        ChunkSlice hashed_chunk = hash_chunk(Buffer::concatenate(parts));
+        ChunkSlice hashed_chunk =
+            encode_chunk_slice(hash_chunk(Buffer::concatenate(parts)), Compression::kNone);
         hashed_chunk.piece_list = compute_piece_list(hashed_chunk.data.get_view());
         return hashed_chunk;
       });
@@ -87,10 +90,11 @@ Task<> ChunkUploader::upload_chunk(const Upload* upload) {
                     restored_slice.error().format());
       co_return;
     }
-    co_return co_await transfer_chunk(upload, *std::move(restored_slice));
+    slice = *std::move(restored_slice);
   }
+  slice = co_await compressor_.compress_chunk(std::move(slice));
   co_await transfer_chunk(upload, slice);
-  if (!chunk.reference) co_return;
+  if (!chunk.reference || chunk.spilled_chunk) co_return;
   // Only the digest in a committed map, or this client's dirty data, leads to this entry.
   slot.reset();
   co_await cache_.wait_for_write_capacity();
@@ -108,9 +112,11 @@ Task<> ChunkUploader::transfer_chunk(const Upload* upload, ChunkSlice slice) {
   ++transfer_count_;
   bool is_refused = false;
   while (upload->is_needed()) {
+    const TimePoint start_time = loop_.get_time();
     Result<proto::ChunkReference> reference = co_await chunk_io_.write_chunk(slice, allocate_id);
     if (reference) {
       uploaded_byte_count_.Increment(slice.chunk_size);
+      compressor_.record_transfer(slice, loop_.get_time() - start_time, transfer_count_);
       pieces_.add_chunk(*reference, slice.piece_list);
       upload->chunk->reference = *std::move(reference);
       break;

@@ -4,6 +4,7 @@
 
 #include "client/chunk_io/chunk_io.h"
 #include "client/delta/piece_cache.h"
+#include "client/write/chunk_compressor.h"
 #include "client/write/dirty_data.h"
 
 namespace capfs {
@@ -13,7 +14,7 @@ namespace capfs {
 class ChunkUploader {
  public:
   ChunkUploader(EventLoop& loop, ChunkIo& chunk_io, Cache& cache, PieceCache& pieces,
-                DirtyMemory& memory, Metrics& metrics);
+                DirtyMemory& memory, Metrics& metrics, CompressionMode compression_mode);
 
   // Retries until `chunk` has a reference, is lost, has no other owner, or the session ends.
   void start_upload(Session& session, std::shared_ptr<DirtyChunk> chunk);
@@ -48,6 +49,7 @@ class ChunkUploader {
   Cache& cache_;
   PieceCache& pieces_;
   DirtyMemory& memory_;
+  ChunkCompressor compressor_;
   Counter& uploaded_byte_count_;
   Counter& spilled_byte_count_;
   // Separate, so that the fsync of a small file does not queue behind an image.

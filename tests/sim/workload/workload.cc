@@ -15,11 +15,15 @@ constexpr size_t kMaxDataSize = kSegmentSize + kBlockSize;
 constexpr uint64_t kManySegmentCount = 40;
 constexpr uint64_t kHandoffSegmentCount = 6;
 
-// Random bytes without zeros, so that a hole never resembles a write.
+// Random bytes, a few blocks of zeros, and compressible text. The other parts have no zeros, so
+// that a hole resembles few writes.
 const std::string& get_data_pool() {
   static const std::string kPool = [] {
     std::string bytes = Random(0).generate_bytes(4 * kMaxDataSize);
     std::ranges::replace(bytes, '\0', '\1');
+    bytes.append(4 * kBlockSize, '\0');
+    for (const uint8_t byte : Random(1).generate_bytes(2 * kMaxDataSize))
+      bytes += static_cast<char>('A' + (byte % 32));
     return bytes;
   }();
   return kPool;

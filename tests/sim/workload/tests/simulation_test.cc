@@ -29,6 +29,7 @@ TEST_F(SimulationTest, SeedsReachTheRareEvents) {
                                        "capfs_shard_name_filter_builds_total",
                                        "capfs_client_compactions_total",
                                        "capfs_client_discarded_fills_total",
+                                       "capfs_client_encoding_saved_bytes_total",
                                        "capfs_client_spilled_bytes_total",
                                        "capfs_client_staged_bytes_total",
                                        "capfs_data_damaged_chunks_total",
