@@ -6,6 +6,7 @@
 #include "bench/load/load_report.h"
 #include "bench/load/load_result.h"
 #include "load/simulated_farm.h"
+#include "protocol/limits.h"
 #include "support/result_assertions.h"
 
 namespace capfs::sim {
@@ -139,35 +140,42 @@ TEST_P(OverloadTest, ThreeTimesThePeakRateKeepsThroughputAndSessions) {
   EXPECT_EQ(count_evictions(), 0);
 }
 
-Task<> repeat_listing(SimulatedClient* client, std::string path, size_t* listing_count) {
-  while (true) {
-    EXPECT_OK(co_await client->list_directory(path));
-    ++*listing_count;
+// Each read needs one query.
+Task<> read_extent_pages(SimulatedClient* client, FileHandle handle, size_t* read_count) {
+  for (uint64_t offset = 0;; offset += kExtentPageSpan) {
+    EXPECT_OK(co_await client->read_range(handle, offset, 1));
+    ++*read_count;
     co_await sleep_for(client->get_process().get_loop(), 1ms);
   }
 }
 
-// No client can cache the listing of a directory that keeps changing.
-Task<> repeat_rename(SimulatedClient* client, std::string source, std::string destination) {
-  for (;; std::swap(source, destination)) {
-    EXPECT_OK(co_await client->rename_path(source, destination));
-    co_await sleep_for(client->get_process().get_loop(), 100ms);
-  }
-}
-
-TEST_P(OverloadTest, ContinuousListingsCauseNoElectionAndNoLapse) {
+TEST_P(OverloadTest, ContinuousQueriesKeepThePacketQueuesShort) {
   SimulatedClient& writer = cluster.get_client(0);
-  ASSERT_OK(writer.run(writer.save_file("/first", "")));
-  writer.get_process().spawn_task(repeat_rename(&writer, "/first", "/second"));
+  ASSERT_OK(writer.run(writer.save_file("/sparse", "x")));
+  ASSERT_OK(writer.run(writer.truncate_path("/sparse", kMaxFileSize)));
+  std::vector<FileHandle> handles(kClientCount);
+  for (size_t index = 0; index < kClientCount; ++index) {
+    SimulatedClient& client = cluster.get_client(index);
+    handles[index] = client.run(client.open_path("/sparse", /*is_writable=*/false)).value();
+  }
   cluster.get_world().advance_time(20s);
   const double initial_term_sum = cluster.sum_metadata_metric("capfs_replica_term");
-  size_t listing_count = 0;
-  for (size_t index = 1; index < kClientCount; ++index) {
+  size_t read_count = 0;
+  for (size_t index = 0; index < kClientCount; ++index) {
     SimulatedClient& client = cluster.get_client(index);
-    client.get_process().spawn_task(repeat_listing(&client, "/", &listing_count));
+    client.get_process().spawn_task(read_extent_pages(&client, handles[index], &read_count));
   }
-  cluster.get_world().advance_time(20s);
-  EXPECT_GT(listing_count, 10 * kClientCount);
+  cluster.get_world().advance_time(10s);
+  constexpr int kSampleCount = 100;
+  Duration total_delay{};
+  for (int index = 0; index < kSampleCount; ++index) {
+    cluster.get_world().advance_time(100ms);
+    for (const HostProcessor* processor : farm.get_processors()) {
+      total_delay += processor->get_queue_delay();
+    }
+  }
+  EXPECT_LT(total_delay / kSampleCount / 1ms, 150);
+  EXPECT_GT(read_count, 10 * kClientCount);
   EXPECT_EQ(cluster.sum_metadata_metric("capfs_replica_term"), initial_term_sum);
   for (size_t index = 0; index < kClientCount; ++index) {
     EXPECT_EQ(cluster.get_client(index).get_metric("capfs_client_lease_lapses_total"), 0);
