@@ -152,7 +152,7 @@ Task<Result<EntryResult>> NamespaceOperations::look_up(InodeId parent_id, std::s
     lookup.set_parent_id(parent_id);
     lookup.set_name(entry.name);
     lookup.set_has_list_bit(entry.parent->can_use(kList));
-    prefetcher_.request_siblings(*entry.parent, lookup);
+    auto sibling_request = prefetcher_.request_siblings(*entry.parent, lookup);
     // A deposed leader may lack this client's own change, of which no revoke tells.
     const bool must_be_logged = entry.parent->directory.changing_names.contains(entry.name);
     ++entry.parent->directory.running_lookup_count;
@@ -168,6 +168,7 @@ Task<Result<EntryResult>> NamespaceOperations::look_up(InodeId parent_id, std::s
         },
         must_be_logged);
     --entry.parent->directory.running_lookup_count;
+    sibling_request.reset();
     if (has_error(reply, ErrorCode::kSessionFenced)) continue;
     // An error for each absent name of an incomplete directory would also fail `rm -f` and creates.
     if (!has_error(reply, ErrorCode::kNotFound) && !has_error(reply, ErrorCode::kLostWrite)) {

@@ -51,6 +51,27 @@ TEST_F(SiblingPrefetchTest, SecondMissGrantsTheDirectoryAndAnswersAbsentNames) {
   EXPECT_EQ(get_reader().get_metric("capfs_client_metadata_queries_total"), 0);
 }
 
+TEST_F(SiblingPrefetchTest, SlowShardIsAskedForSiblingsOnceUntilTheyAreUsed) {
+  create_tree(6, 100, 100);
+  for (size_t index = 0; index < 6; ++index) expect_content(make_path(index, 0), 100);
+  const std::string& leader = cluster->find_leader_host()->get_name();
+  cluster->get_network().hold_frames(leader, "client-1");
+  const double initial_count = count_prefetched("capability");
+  std::vector<PendingTask<Result<InodeId>>> lookups;
+  for (size_t index = 0; index < 4; ++index) {
+    lookups.push_back(get_reader().start(get_reader().resolve_path(make_path(index, 1))));
+    get_world().advance_time(100ms);
+  }
+  cluster->get_network().release_frames(leader, "client-1");
+  for (const auto& lookup : lookups) ASSERT_TRUE(get_world().run_until_complete(lookup));
+  expect_content(make_path(4, 1), 100);
+  EXPECT_EQ(count_prefetched("capability") - initial_count, 98);
+
+  for (size_t index = 2; index < 20; ++index) expect_content(make_path(0, index), 100);
+  expect_content(make_path(5, 1), 100);
+  EXPECT_EQ(count_prefetched("capability") - initial_count, 2 * 98);
+}
+
 TEST_F(SiblingPrefetchTest, FirstMissAfterListingGrantsTheDirectory) {
   create_tree(1, 30, 100);
   ASSERT_OK(get_reader().run(get_reader().list_directory("/0")));

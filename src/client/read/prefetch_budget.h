@@ -26,6 +26,8 @@ class PrefetchBudget {
   bool can_prefetch(bool has_locality) const {
     return credit_ > 0 && (has_locality || credit_ >= parameters_.confident_credit);
   }
+  // True if the prefetches so far have cost more than they saved.
+  bool has_deficit() const { return credit_ < parameters_.initial_credit; }
   void charge_item() { --credit_; }
   void record_hit() {
     credit_ = std::min(credit_ + parameters_.hit_reward, parameters_.max_credit);

@@ -21,6 +21,11 @@ constexpr PrefetchBudget::Parameters kDataBudget{.initial_credit = 32,
 
 // A miss within this period of a listing or another miss in its directory is a sign of locality.
 constexpr Duration kLocalityPeriod = 10s;
+// A reply with siblings is up to 100 times as large as one without. So none is requested while an
+// earlier one is slow, nor, unless prefetching has been useful, for a multiple of its duration.
+constexpr Duration kSlowLookupDuration = 50ms;
+constexpr int kPauseFactor = 64;
+constexpr Duration kMaxPause = 60s;
 constexpr uint32_t kMaxUnopenedCount = 64;
 constexpr uint64_t kMaxFetchedFileSize = 256 * kKiB;
 constexpr size_t kFollowingFileCount = 8;
@@ -66,17 +71,30 @@ void SiblingPrefetcher::handle_listing(CachedInode& directory) {
   directory.directory.locality_deadline = loop_.get_time() + kLocalityPeriod;
 }
 
-void SiblingPrefetcher::request_siblings(CachedInode& parent, proto::LookupOperation& lookup) {
+std::shared_ptr<void> SiblingPrefetcher::request_siblings(CachedInode& parent,
+                                                          proto::LookupOperation& lookup) {
   DirectoryState& directory = parent.directory;
   const TimePoint now = loop_.get_time();
   const bool has_locality = std::exchange(directory.locality_deadline, now + kLocalityPeriod) > now;
-  if (options_.sibling_count == 0 || !grant_budget_.can_prefetch(has_locality)) return;
+  if (options_.sibling_count == 0 || !grant_budget_.can_prefetch(has_locality)) return nullptr;
+  auto& start_times = lookup_times_->running_start_times;
+  if ((!start_times.empty() && now - *start_times.begin() > kSlowLookupDuration) ||
+      (now < lookup_times_->pause_end_time && grant_budget_.has_deficit())) {
+    return nullptr;
+  }
   proto::LookupOperation::Siblings& siblings = *lookup.mutable_siblings();
   siblings.set_max_count(options_.sibling_count);
   // A program that has listed a large directory usually continues in that order.
   siblings.set_follow_name(directory.listing.size() > options_.sibling_count ||
                            (!directory.is_listing_complete && !directory.listing.empty()));
   siblings.set_include_first_pages(unopened_count_ < kMaxUnopenedCount);
+  return {nullptr,
+          [times = lookup_times_, position = start_times.insert(now), &loop = loop_](void*) {
+            const Duration duration = loop.get_time() - *position;
+            times->running_start_times.erase(position);
+            if (duration <= kSlowLookupDuration) return;
+            times->pause_end_time = loop.get_time() + std::min(kPauseFactor * duration, kMaxPause);
+          }};
 }
 
 void SiblingPrefetcher::apply_siblings(CachedInode& parent, const proto::LookupOperation& lookup,

@@ -15,8 +15,10 @@ class SiblingPrefetcher {
 
   // Call when `directory` is listed. Lookups of its entries usually follow.
   void handle_listing(CachedInode& directory);
-  // Call before `lookup` is sent. Sets `lookup.siblings()` if the budget allows it.
-  void request_siblings(CachedInode& parent, proto::LookupOperation& lookup);
+  // Call before `lookup` is sent. Sets `lookup.siblings()` if the budget and the latency of
+  // earlier such lookups allow it. The caller destroys the result when the reply has arrived.
+  [[nodiscard]] std::shared_ptr<void> request_siblings(CachedInode& parent,
+                                                       proto::LookupOperation& lookup);
   // Call while the successful `reply` to `lookup` is processed.
   void apply_siblings(CachedInode& parent, const proto::LookupOperation& lookup,
                       const proto::OperationReply& reply);
@@ -45,6 +47,12 @@ class SiblingPrefetcher {
   PrefetchBudget data_budget_;
   // First lookups of an inode since the last first open. Programs such as find open nothing.
   uint32_t unopened_count_ = 0;
+  // Of the lookups with siblings. Shared with their callers, which may outlive the prefetcher.
+  struct LookupTimes {
+    std::multiset<TimePoint> running_start_times;
+    TimePoint pause_end_time;
+  };
+  std::shared_ptr<LookupTimes> lookup_times_ = std::make_shared<LookupTimes>();
   Semaphore remote_grant_slots_;
   Semaphore fetch_slots_;
   TaskScope tasks_;
