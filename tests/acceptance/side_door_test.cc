@@ -109,6 +109,29 @@ TEST_P(SideDoorTest, WaitsOnDescriptorOpenedBeforeTheWrite) {
   expect_access_waits(writer, content, [&] { return GetParam().access_file(reader); }, content);
 }
 
+// The mount has the first half in its cache and in its staged map. The second half is a gap there.
+TEST_P(SideDoorTest, WaitsWhileAnotherOpenStages) {
+  const std::string content = generate_content(kFileSize);
+  const FileDescriptor writer = open_file(get_path(0), O_WRONLY | O_CREAT);
+  ASSERT_EQ(get_errno(ftruncate(writer.get(), kFileSize)), 0);
+  write_at(writer, 0, content.substr(0, kFileSize / 2));
+  ASSERT_TRUE(read_file(get_path(1)));
+  const FileDescriptor reader = open_file(get_path(1), O_RDONLY);
+  const double staged_count = cluster.get_client_metric(1, "capfs_client_staged_files_total");
+  control_data_servers(&DevCluster::pause_process);
+  write_at(writer, kFileSize / 2, content.substr(kFileSize / 2));
+  auto staging_read = start_thread([&] { return read_file(get_path(1)); });
+  EXPECT_TRUE(wait_until([&] {
+    return cluster.get_client_metric(1, "capfs_client_staged_files_total") > staged_count;
+  }));
+  auto access = start_thread([&] { return GetParam().access_file(reader); });
+  EXPECT_TRUE(is_blocked(access, 500ms));
+  EXPECT_TRUE(is_blocked(staging_read, 0s));
+  control_data_servers(&DevCluster::resume_process);
+  EXPECT_TRUE(has_content(access.get(), content));
+  EXPECT_TRUE(has_content(staging_read.get(), content));
+}
+
 INSTANTIATE_TEST_SUITE_P(, SideDoorTest, testing::ValuesIn(kSideDoors),
                          [](const auto& parameter) { return parameter.param.name; });
 

@@ -49,6 +49,19 @@ TEST_F(DirectoryRenameTest, SavesBatchedMovedAndLinkedFilesOnAllShards) {
   expect_files_after_crash(names);
 }
 
+TEST_F(DirectoryRenameTest, SavesFileWhoseOtherLinkWasRemovedFromAReleasedDirectory) {
+  start_sharded_cluster({.client_options = {.write_back_delay = 1h, .max_cached_inodes = 1}});
+  add_directory("/1/staging", /*shard_id=*/0);
+  const FileHandle handle = open_file(get_writer(), "/file", true);
+  ASSERT_OK(get_reader().run(link_path(get_reader(), "/file", "/1/staging/linked")));
+  ASSERT_OK(get_writer().run(get_writer().stat_path("/file")));
+  get_world().advance_time(5s);
+  ASSERT_OK(get_writer().run(get_writer().remove_path("/file")));
+  write_range(get_writer(), handle, 0, data);
+  ASSERT_OK(publish_directory());
+  expect_files_after_crash({"linked"});
+}
+
 TEST_F(DirectoryRenameTest, ExchangeSavesItsDestination) {
   add_directory("/published", /*shard_id=*/1);
   buffer_file("/1/staging/nested/file");

@@ -24,6 +24,8 @@ FileStager::FileStager(EventLoop& loop, RpcEndpoint& endpoint, InodeTable& inode
       metadata_(metadata),
       reader_(reader),
       cache_(cache),
+      staged_file_count_(metrics.add_counter("capfs_client_staged_files_total",
+                                             "Flushes during which an open began to fetch")),
       staged_byte_count_(metrics.add_counter("capfs_client_staged_bytes_total",
                                              "Bytes fetched while an open waited for a flush")),
       window_bytes_(loop, options.read_ahead_bytes),
@@ -79,6 +81,7 @@ void FileStager::handle_grant(const proto::StageGrant& grant) {
   std::shared_ptr<Stage>& stage = stages_[inode->id];
   const bool is_new = !stage || stage->token.is_stale();
   if (is_new) {
+    staged_file_count_.Increment();
     stage = std::make_shared<Stage>(FillToken::issue(inode, kStage).value(), Condition(loop_));
   }
   for (const proto::ExtentPage& segment : grant.segments()) {

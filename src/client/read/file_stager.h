@@ -59,6 +59,7 @@ class FileStager {
   MetadataFetcher& metadata_;
   FileReader& reader_;
   Cache& cache_;
+  Counter& staged_file_count_;
   Counter& staged_byte_count_;
   StagePolicy policy_;
   Semaphore window_bytes_;
