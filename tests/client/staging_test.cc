@@ -108,6 +108,8 @@ TEST_F(StagingTest, StagedBytesAnswerNoOperationBeforeTheGrant) {
   start_flush();
   const auto read = start_read(get_reader());
   ASSERT_EQ(get_staged_bytes(), kCommittedSize);
+  // This reports the current version, which the shard's map pages also have.
+  ASSERT_OK(get_reader().run(get_reader().stat_path("/image")));
   const auto range_read = get_reader().start(get_reader().read_range(handle, 0, 100));
   const auto seek =
       get_reader().start(get_reader().get_client().seek(handle, 0, SeekTarget::kHole));
@@ -133,11 +135,15 @@ TEST_F(StagingTest, DelayedGrantOfAnEarlierRequestIsIgnored) {
   start_flush();
   const std::string leader = cluster->find_leader_host()->get_name();
   const std::string reader = get_reader().get_host().get_name();
-  // The read grant's map also has the last chunk.
-  const auto is_stage_grant = [first = get_digest(0),
-                               last = get_digest(kFileSize - kMiB)](const Frame& frame) {
-    const std::string_view header = frame.header.get_view();
-    return header.find(first) != std::string::npos && header.find(last) == std::string::npos;
+  std::vector<std::string> digests;
+  for (uint64_t offset = 0; offset < kFileSize; offset += kMiB)
+    digests.push_back(get_digest(offset));
+  // Only the read grant names all chunks.
+  const auto is_stage_grant = [digests](const Frame& frame) {
+    const auto is_named = [&](const std::string& digest) {
+      return frame.header.get_view().find(digest) != std::string::npos;
+    };
+    return std::ranges::any_of(digests, is_named) && !std::ranges::all_of(digests, is_named);
   };
   cluster->get_network().hold_frames(leader, reader, is_stage_grant);
   const auto open = start_open("/image", {});

@@ -29,7 +29,8 @@ FileStager::FileStager(EventLoop& loop, RpcEndpoint& endpoint, InodeTable& inode
       staged_byte_count_(metrics.add_counter("capfs_client_staged_bytes_total",
                                              "Bytes fetched while an open waited for a flush")),
       window_bytes_(loop, options.read_ahead_bytes),
-      unread_bytes_(loop, std::max(options.disk_cache_bytes / 2, options.memory_cache_bytes / 4)) {
+      max_unread_bytes_(std::max(options.disk_cache_bytes / 2, options.memory_cache_bytes / 4)),
+      unread_bytes_(loop, max_unread_bytes_) {
   endpoint.register_message_handler<proto::StageGrant>(
       {Role::kServer},
       [this](const RequestContext&, const proto::StageGrant& grant) { handle_grant(grant); });
@@ -133,19 +134,25 @@ bool FileStager::can_fetch(const Stage& stage) const {
     const auto& extent = stage.unread_segments.begin()->second.first_extent;
     if (extent && !is_cached(*extent)) return false;
   }
-  if (has_bits(stage.token.get_inode().held_bits, kStage)) return !stage.pending_offsets.empty();
+  if (has_bits(stage.token.get_inode().held_bits, kStage)) {
+    // A segment that was committed early must outlast the fetches of all those before it.
+    return !stage.pending_offsets.empty() && *stage.pending_offsets.begin() < max_unread_bytes_;
+  }
   return stage.bytes_after_grant < kFetchedBytesPerReadByte * stage.sequential_bytes;
 }
 
 std::optional<uint64_t> FileStager::take_next_offset(Stage& stage) {
   const CachedInode& inode = stage.token.get_inode();
-  if (!has_bits(inode.held_bits, kStage)) stage.bytes_after_grant += kSegmentSize;
-  if (!stage.pending_offsets.empty()) {
+  if (has_bits(inode.held_bits, kStage)) {
     return stage.pending_offsets.extract(stage.pending_offsets.begin()).value();
   }
+  stage.bytes_after_grant += kSegmentSize;
   while (stage.map_offset < inode.attributes.size()) {
     const uint64_t offset = std::exchange(stage.map_offset, stage.map_offset + kSegmentSize);
-    if (inode.stage.extents.find_extents(offset, stage.map_offset).empty()) return offset;
+    if (stage.pending_offsets.erase(offset) > 0 ||
+        inode.stage.extents.find_extents(offset, stage.map_offset).empty()) {
+      return offset;
+    }
   }
   return std::nullopt;
 }

@@ -35,7 +35,7 @@ class FileStager {
     Condition changed;
     // Granted, and not yet requested.
     std::set<uint64_t> pending_offsets{};
-    // After the read grant: where to look for the next segment that no StageGrant has named.
+    // After the read grant: where to look for the next segment that has not been requested.
     uint64_t map_offset = 0;
     uint64_t bytes_after_grant = 0;
     // How far the application has read from the start of the file, and how much.
@@ -63,6 +63,7 @@ class FileStager {
   Counter& staged_byte_count_;
   StagePolicy policy_;
   Semaphore window_bytes_;
+  const uint64_t max_unread_bytes_;
   Semaphore unread_bytes_;
   std::map<InodeId, std::shared_ptr<Stage>> stages_;
   TaskScope tasks_;
