@@ -46,7 +46,12 @@ Task<> CacheInvalidator::invalidate_inode(InodeId inode_id, CapabilityBits lost_
 
 Task<> CacheInvalidator::invalidate_shard(ShardId shard_id) {
   const TimePoint deadline = watchdog_.get_deadline(shard_id);
-  co_await revoke_nodes(nodes_.get_watched_shard_nodes(shard_id), kAllBits);
+  const std::vector<NodePointer> nodes = nodes_.get_watched_shard_nodes(shard_id);
+  TaskScope timers;
+  for (const NodePointer& node : nodes) {
+    if (node->is_writable() && node->has_pages()) timers.spawn(fail_blocking_truncations(node));
+  }
+  co_await revoke_nodes(nodes, kAllBits);
   if (watchdog_.get_deadline(shard_id) == deadline) {
     watchdog_.set_deadline(shard_id, TimePoint::max());
   }
@@ -78,7 +83,8 @@ Task<> CacheInvalidator::revoke_nodes(std::vector<NodePointer> nodes, Capability
   for (const NodePointer& node : nodes) {
     invalidate_cached_attributes(*node);
     const CapabilityBits required_bits = node->is_writable() ? kCache | kBuffer : kCache;
-    if (node->has_pages() && (lost_bits & required_bits) != 0) tasks.push_back(revoke_pages(node));
+    if (node->has_pages() && (lost_bits & required_bits) != 0)
+      tasks.push_back(pages_.invalidate_pages(node));
     if (node->handles.readable_count > 0 && has_bits(lost_bits, kCache)) {
       tasks.push_back(sizes_.update_gate(node));
     }
@@ -86,18 +92,12 @@ Task<> CacheInvalidator::revoke_nodes(std::vector<NodePointer> nodes, Capability
   if (!tasks.empty()) co_await wait_for_all(loop_, std::move(tasks));
 }
 
-Task<> CacheInvalidator::revoke_pages(NodePointer node) {
-  TaskScope scope;
-  if (node->is_writable()) scope.spawn(fail_blocking_truncations(node));
-  co_await pages_.invalidate_pages(node);
-}
-
-// The truncation waits for the revoke, the revoke for the dirty pages, and those for the
-// truncation.
+// Without a lease, the truncation waits for the invalidation, that for the dirty pages, and those
+// for the truncation.
 Task<> CacheInvalidator::fail_blocking_truncations(NodePointer node) {
   while (true) {
     co_await sleep_for(loop_, kBlockingTruncationTimeout);
-    if (node->interrupt_truncation != nullptr) (*node->interrupt_truncation)();
+    if (node->interrupt_truncation != nullptr && node->has_pages()) (*node->interrupt_truncation)();
   }
 }
 

@@ -47,7 +47,6 @@ class CacheInvalidator final : public KernelCache {
  private:
   void invalidate_cached_attributes(Node& node);
   Task<> revoke_nodes(std::vector<NodePointer> nodes, CapabilityBits lost_bits);
-  Task<> revoke_pages(NodePointer node);
   Task<> fail_blocking_truncations(NodePointer node);
 
   EventLoop& loop_;

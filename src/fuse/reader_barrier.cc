@@ -1,7 +1,6 @@
 #include "fuse/reader_barrier.h"
 
 #include <fcntl.h>
-#include <linux/capability.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
@@ -38,13 +37,31 @@ std::optional<Duration> read_process_cpu_time(uint32_t process_id) {
   return (1s * time.tv_sec) + Duration(time.tv_nsec);
 }
 
+// The wait channel of such a thread always looks like that of a runnable one.
+bool is_inspection_denied(uint32_t thread_id) {
+  std::error_code error;
+  std::ignore = std::filesystem::read_symlink(fmt::format("/proc/{}/cwd", thread_id), error);
+  return error == std::errc::permission_denied || error == std::errc::operation_not_permitted;
+}
+
+// True if it is cheaper to check the threads than to find out whether that is necessary.
+bool has_many_descriptors(uint32_t process_id) {
+  constexpr off_t kFreeDescriptorCount = 64;
+  struct stat descriptors{};
+  struct stat threads{};
+  return stat(fmt::format("/proc/{}/fd", process_id).c_str(), &descriptors) == 0 &&
+         descriptors.st_size > kFreeDescriptorCount &&
+         stat(fmt::format("/proc/{}/task", process_id).c_str(), &threads) == 0 &&
+         std::cmp_greater(descriptors.st_size - kFreeDescriptorCount, 2 * threads.st_nlink);
+}
+
 class RunnableThread {
  public:
   explicit RunnableThread(uint32_t thread_id)
       : thread_id_(thread_id), cpu_time_(read_statistics().cpu_time) {}
 
   bool has_progressed() {
-    if (is_thread_asleep(thread_id_)) return true;
+    if (is_thread_asleep(thread_id_) || is_inspection_denied(thread_id_)) return true;
     const std::string status = read_thread_file(thread_id_, "status");
     if (status.empty() || contains_text(status, "\nState:\tZ")) return true;
     const std::string stack = read_thread_file(thread_id_, "stack");
@@ -105,11 +122,14 @@ class RunnableThread {
 
 ReaderBarrier::ProcessState ReaderBarrier::inspect_process(uint32_t process_id) {
   ProcessState process{.cpu_time = read_process_cpu_time(process_id)};
+  if (is_inspection_denied(process_id)) return process;
+  process.may_read_any_file = has_many_descriptors(process_id);
+  if (process.may_read_any_file) return process;
   const auto descriptors = list_numbered_entries(fmt::format("/proc/{}/fd", process_id));
   if (!descriptors) return process;
   // A thread of the kernel, such as that of a loop device, needs no descriptor. Only the reply to a
   // request can give it a page before it runs again.
-  if (descriptors->empty() && has_process_capability(CAP_SYS_PTRACE)) {
+  if (descriptors->empty()) {
     const std::string wait_channel = read_thread_file(process_id, "wchan");
     process.may_read_any_file = wait_channel == "0" || contains_text(wait_channel, "request") ||
                                 contains_text(wait_channel, "fuse");

@@ -99,13 +99,14 @@ TEST_P(EndOfFileTest, FstatSeesReturnedWritesDuringFtruncate) {
 // One file with an appender and with readers that are preempted inside the kernel.
 class GrowingFile {
  public:
+  // The reader uses the page cache.
+  static constexpr uint64_t kInitialSize = kMiB + 1;
+
   GrowingFile(const std::string& writer_path, const std::string& reader_path,
               std::atomic<uint64_t>& append_count) {
-    write_file(writer_path, std::string(size_, 'x'));
     reader_ = open_file(reader_path, O_RDONLY);
     writer_ = open_file(writer_path, O_RDWR);
     mapping_.emplace(reader_, kGiB);
-    threads_.add_starved_thread([this] { check_tail(read_at, reader_); });
     threads_.add_starved_thread([this, reader_path] {
       if (generate_random(100) == 0) check_tail(send_file_at, open_file(reader_path, O_RDONLY));
       check_tail(send_file_at, reader_);
@@ -113,22 +114,37 @@ class GrowingFile {
     if (writer_path == reader_path) {
       threads_.add_starved_thread([this] { check_tail(send_file_at, writer_); });
     }
+    threads_.add_starved_thread([this] {
+      check_tail(read_at, reader_);
+      ++read_count_;
+    });
     threads_.add_thread([this] {
       ASSERT_EQ(mapping_.value().load(get_status(reader_).st_size - 1, 1), "x");
       std::this_thread::sleep_for(1us * generate_random(2000));
     });
     threads_.add_thread([this, &append_count] {
-      const size_t size = 1 + generate_random(40);
-      write_at(writer_, size_, std::string(size, 'x'));
-      size_ += size;
+      wait_for_cached_reads();
+      threads_.run_during_starvation([this] { append_record(); }, 3ms);
       ++append_count;
-      // The readers get the new last page before the next append.
-      check_tail(send_file_at, reader_);
-      std::this_thread::sleep_for(1us * generate_random(2000));
     });
   }
 
  private:
+  // Otherwise the reader would spend all its time in requests.
+  void wait_for_cached_reads() {
+    read_count_ = 0;
+    for (int poll_count = 0; poll_count < 100 && read_count_ < 5; ++poll_count) {
+      std::this_thread::sleep_for(200us);
+    }
+  }
+
+  void append_record() {
+    const size_t size = 1 + generate_random(40);
+    write_at(writer_, size_, std::string(size, 'x'));
+    size_ += size;
+    check_tail(send_file_at, reader_);
+  }
+
   void check_tail(decltype(read_at) read_file_at, const FileDescriptor& file) const {
     const ReadOutcome data = read_file_at(file, size_ - 1, 64);
     ASSERT_TRUE(data) << "errno=" << data.error();
@@ -136,7 +152,8 @@ class GrowingFile {
     ASSERT_EQ(data->find_first_not_of('x'), std::string::npos) << "zeros";
   }
 
-  std::atomic<uint64_t> size_ = kMiB + 1;
+  std::atomic<uint64_t> size_ = kInitialSize;
+  std::atomic<uint64_t> read_count_ = 0;
   FileDescriptor reader_;
   FileDescriptor writer_;
   std::optional<Mapping> mapping_;
@@ -151,6 +168,7 @@ TEST_P(EndOfFileTest, PreemptedReadersSeeNeitherPaddingNorOldEndOfFile) {
   std::list<GrowingFile> files;
   for (int index = 0; index < file_count; ++index) {
     const std::string name = std::to_string(index);
+    write_file(get_path(1, name), std::string(GrowingFile::kInitialSize, 'x'));
     files.emplace_back(get_path(GetParam(), name), get_path(0, name), append_count);
   }
   while (!HasFailure() && append_count < required_count) std::this_thread::sleep_for(10ms);

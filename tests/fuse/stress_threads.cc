@@ -67,8 +67,8 @@ void StressThreads::add_starved_thread(Operation operation) {
       std::move(operation));
 }
 
-void StressThreads::run_during_starvation(const Operation& operation) const {
-  const auto end_time = std::chrono::steady_clock::now() + 100ms;
+void StressThreads::run_during_starvation(const Operation& operation, Duration max_duration) const {
+  const auto end_time = std::chrono::steady_clock::now() + max_duration;
   const std::jthread occupant([&](const std::stop_token& token) {
     sched_setaffinity(0, sizeof(last_starved_core_), &last_starved_core_);
     while (!token.stop_requested() && std::chrono::steady_clock::now() < end_time) {

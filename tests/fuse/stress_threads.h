@@ -23,8 +23,8 @@ class StressThreads {
   // microseconds for up to 2 ms. That widens each window between two steps in the kernel.
   void add_starved_thread(Operation operation);
   // Runs `operation` on the calling thread, while the last starved thread's core is fully occupied
-  // for up to 100 ms.
-  void run_during_starvation(const Operation& operation) const;
+  // for up to `max_duration`.
+  void run_during_starvation(const Operation& operation, Duration max_duration = 100ms) const;
 
   // Repeats `step` on the calling thread for a few seconds, and until each thread has repeated its
   // operation. Ends early if the test has failed.
