@@ -58,10 +58,16 @@ bool has_many_descriptors(uint32_t process_id) {
 class RunnableThread {
  public:
   explicit RunnableThread(uint32_t thread_id)
-      : thread_id_(thread_id), cpu_time_(read_statistics().cpu_time) {}
+      : thread_id_(thread_id),
+        cpu_time_(read_statistics().cpu_time),
+        io_counters_(read_io_counters()) {}
 
   bool has_progressed() {
-    if (is_thread_asleep(thread_id_) || is_inspection_denied(thread_id_)) return true;
+    if (is_thread_asleep(thread_id_)) return true;
+    // The other evidence is the same until the thread has run.
+    const Duration cpu_time = read_statistics().cpu_time;
+    if (std::exchange(inspected_cpu_time_, cpu_time) == cpu_time && cpu_time > 0s) return false;
+    if (read_io_counters() != io_counters_ || is_inspection_denied(thread_id_)) return true;
     const std::string status = read_thread_file(thread_id_, "status");
     if (status.empty() || contains_text(status, "\nState:\tZ")) return true;
     const std::string stack = read_thread_file(thread_id_, "stack");
@@ -92,6 +98,12 @@ class RunnableThread {
     return {Duration(cpu_time_ns), arrival_count};
   }
 
+  // Returns the counts of bytes and calls, which change when a read or a write returns.
+  std::string read_io_counters() const {
+    const std::string text = read_thread_file(thread_id_, "io");
+    return text.substr(0, text.find("read_bytes"));
+  }
+
   // Adds the voluntary and the involuntary ones.
   static uint64_t count_context_switches(const std::string& status) {
     constexpr std::string_view kLabel = "voluntary_ctxt_switches:";
@@ -115,6 +127,8 @@ class RunnableThread {
 
   uint32_t thread_id_;
   Duration cpu_time_;
+  std::string io_counters_;
+  std::optional<Duration> inspected_cpu_time_;
   int interval_count_ = 0;
 };
 
@@ -150,10 +164,9 @@ ReaderBarrier::ProcessState ReaderBarrier::inspect_process(uint32_t process_id) 
   return process;
 }
 
-std::vector<uint32_t> ReaderBarrier::find_reading_processes(const FileFilter& is_selected) {
-  const MutexLock lock(mutex_);
+void ReaderBarrier::scan_processes() {
+  ++scan_count_;
   std::map<uint32_t, ProcessState> old_processes = std::exchange(processes_, {});
-  std::vector<uint32_t> process_ids;
   for (const uint32_t process_id :
        list_numbered_entries("/proc").value_or(std::vector<uint32_t>())) {
     if (std::cmp_equal(process_id, getpid())) continue;
@@ -161,6 +174,15 @@ std::vector<uint32_t> ReaderBarrier::find_reading_processes(const FileFilter& is
     if (!process.cpu_time || process.cpu_time != read_process_cpu_time(process_id)) {
       process = inspect_process(process_id);
     }
+  }
+}
+
+std::vector<uint32_t> ReaderBarrier::find_reading_processes(const FileFilter& is_selected) {
+  const uint64_t old_scan_count = scan_count_;
+  const MutexLock lock(mutex_);
+  if (scan_count_ == old_scan_count) scan_processes();
+  std::vector<uint32_t> process_ids;
+  for (const auto& [process_id, process] : processes_) {
     if (process.may_read_any_file || std::ranges::any_of(process.open_files, is_selected)) {
       process_ids.push_back(process_id);
     }

@@ -39,10 +39,13 @@ class ReaderBarrier {
   };
 
   static ProcessState inspect_process(uint32_t process_id);
+  void scan_processes() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Concurrent callers share a scan that starts after their calls.
   std::vector<uint32_t> find_reading_processes(const FileFilter& is_selected);
   void wait_for_readers(const FileFilter& is_selected);
 
   std::atomic<bool> is_cancelled_ = false;
+  std::atomic<uint64_t> scan_count_ = 0;
   Mutex mutex_;
   std::map<uint32_t, ProcessState> processes_ ABSL_GUARDED_BY(mutex_);  // From the last scan.
 };

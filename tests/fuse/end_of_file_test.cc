@@ -162,7 +162,7 @@ class GrowingFile {
 
 TEST_P(EndOfFileTest, PreemptedReadersSeeNeitherPaddingNorOldEndOfFile) {
   const char* count_text = std::getenv("CAPFS_SIZE_CHANGE_COUNT");
-  const uint64_t required_count = count_text == nullptr ? 200 : std::stoull(count_text);
+  const uint64_t required_count = count_text == nullptr ? 300 : std::stoull(count_text);
   const int file_count = count_text == nullptr ? 2 : 6;
   std::atomic<uint64_t> append_count = 0;
   std::list<GrowingFile> files;
