@@ -1,5 +1,7 @@
 # Keeping descriptors usable across a size change
 
+The private and retired nodes described here were [replaced](one-node-per-file.md).
+
 ## Problem
 
 A kernel inode that has cached pages cannot safely learn a new size: a reader that holds the old last page copies its zero padding,

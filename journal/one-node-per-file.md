@@ -1,0 +1,90 @@
+# One kernel inode per file
+
+This replaces the private and retired nodes of [kernel-nodes.md](kernel-nodes.md). Kernel functions were read in Linux 6.12 and 7.3; runs are on 7.3.
+
+## Problem
+
+Each writer had a kernel inode of its own, and a size change retired the others. That was safe, and broke ordinary programs:
+
+- A new node for a name invalidates the dentry, which detaches a bind mount over it. A bind mount of the file, `/proc/self/fd` and overlayfs never look the name up, so they got `ESTALE`.
+- Futexes are keyed by inode, so LMDB's writers hung. SQLite's WAL index got `SIGBUS`.
+- Two inodes have two inode locks and two sizes, so local appends were torn and `RWF_APPEND` overwrote data.
+
+So a name must keep its node, and that node must follow every size change while it has pages.
+
+## Growing while a reader holds the last page
+
+`filemap_read` and `filemap_splice_read` take a page and then load `i_size`. A reader that is preempted in between copies the page's zero padding up to the new size.
+
+| Option | Why not |
+|---|---|
+| A reader node and a writer node | Replaces the dentry |
+| Prove the eviction with `POSIX_FADV_DONTNEED` and `cachestat` | `fuse_direct_io` and the `mmap` of a `direct_io` descriptor remove the page before any request, while it is referenced |
+| Watch the page's frame in `/proc/kpageflags` | The frame is known only after the READ reply, and a writer that waits on the page lock removes it at that moment |
+| Write-through instead of `direct_io` | `fuse_fill_write_pages` splits an unaligned append at the page boundary, and caches it at the stale offset |
+| **Wait for the threads** (built) | |
+
+A thread does not sleep between the two steps. So it has passed them once it sleeps, completes a read, is seen preempted with a kernel stack outside any read,
+or has run twice for 100 µs. The last rule is the only assumption about time, and it counts the thread's own CPU time. The barrier has no timeout.
+
+| Step | Effect in `MixedStressTest` on a shared 32-core machine |
+|---|---|
+| Scan every descriptor of every process | 38 ms per barrier at load 20 |
+| Accept stacks; skip processes whose CPU time is unchanged | 127 ms at load 89. Wrong guess: starved threads were not the cost. `perf` showed 57% of the daemon in `statx` on the 8,000 sockets of four unrelated servers |
+| Check the threads of a process with many descriptors instead | Hung for ever: a process that may not be traced always looks runnable. With those skipped, 75 ms at load 71 |
+| Accept a completed read; share concurrent scans | 16 ms at load 48, and 1,240 operations/s instead of 430. The servers had ended, so the gains cannot be separated |
+
+It does not see a reader whose descriptor another thread closes during the call, a thread with its own descriptor table, an untraceable process that received the descriptor,
+or a reader that sleeps in memory reclaim or on a page lock of another invalidation. An opener that the daemon cannot inspect makes the growth fail.
+
+## Changing `i_size`
+
+- **Up:** a store notification with a null buffer. `fuse_notify_store` raises the size and then fails the copy, so no byte is needed and no page becomes valid.
+- **Down:** the daemon's own `statx`. Its `truncate_pagecache` waits for deferred READs, so the revoke and local writes wait for it.
+- Replies to applications never change it. Raising it before a GETATTR reply also ended the old size of `fstat` during an extending `ftruncate`: the kernel returns
+  the smaller of the reply and `i_size` (200 instead of 5,000 in an experiment, and 4,097 after a raise to 4,097).
+- Wrong guess: a raise also discards the waiting GETATTR reply, so a new mode was ignored. The daemon now installs permissions itself.
+- `munmap` runs `fuse_vma_close`, which writes dirty pages back under the daemon's `mmap_lock`. With a pending truncation the daemon stopped until its watchdog acted.
+  A writable node is therefore always invalidated whole.
+
+## The false end of file
+
+| Option | Result |
+|---|---|
+| Raise `i_size` to 2^50 at each revoke | Not built. `stat` checks the attributes' validity and then loads `i_size`, so it could return that value. `O_APPEND` would move the position there, and exceed `RLIMIT_FSIZE` |
+| **A fanotify permission mark** (built) | Needs `CAP_SYS_ADMIN`. The kernel selects a descriptor's events before it sends OPEN: with the mark on the file system added in the first OPEN, that one descriptor had none |
+
+`generic_copy_file_checks` clamps the length to `i_size` before the event, so that call can only be denied, not corrected. A denial would fail the copy of a growing log,
+whose prefix is a correct copy, so it returns 0 once. `filemap_fault` compares the index with `i_size` and has no hook at all.
+
+The test of this found an older fault: `fuse_direct_IO` does not advance `ki_pos` without ASYNC_DIO, so io_uring's retry of a short read returned `567x567x567x…`.
+ASYNC_DIO would send writes without the inode lock and out of order. Failing the retry makes io_uring return the short count.
+
+## Appends
+
+`generic_write_checks` sets the offset to `i_size` under the inode lock, and WRITE carries neither `RWF_APPEND` nor the call's length. `/proc/TID/syscall` has both, and is read
+only when the offset is not the current end of file. After a failed asynchronous write, `fuse_do_truncate` truncates to the cached size; the daemon ignores that request.
+
+The new position is that offset plus the count, and no request precedes it. Two ways were considered:
+
+1. Hold the inode lock from the revoke until the new size is installed (built). It makes the other client flush each time, so it stops after four revokes without a local write, and in the
+   mixed state. To be exact among concurrent appenders, each idle one would have to take the capability for ever in turn.
+2. Repeat the call. `fuse_dev_do_write` rejects `ERESTARTSYS`, and an error or a count of 0 would fail every shared log.
+
+## A store into a hole that is being punched
+
+`fuse_file_fallocate` zeroes the cached page after the reply, and waits for its lock. Deferring the READ deadlocks, and failing it is `SIGBUS`. The page is invalidated after the call, as before.
+
+## The model kernel
+
+`tests/nodes` found no wrong read, but failed reads in 660 of 1,000 seeds: a READ's locked page blocked the system call whose return the READ waited for.
+
+| Fix | Failing seeds |
+|---|---|
+| A sleeping caller has applied its size; no lowering during a local change; a fault of the model itself | 151 of 3,000 |
+| The revoke prepares again after each wait; a refused lowering restores the known size | 167 of 10,000 |
+| The daemon raises the size before it answers an extending truncation | 4 of 20,000 |
+| No lowering without a delay of revokes | 0 of 20,000 |
+
+Without the barrier the model fails at seed 0. The first stress test on a real kernel passed four runs of 60 s without it, because its starved readers spent all their time in requests.
+It now waits for cached reads before each append, and found zeros in one of four runs of 3,000 appends.
