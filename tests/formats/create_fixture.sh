@@ -13,7 +13,7 @@ trap 'cd / && "$program" dev down "$directory" && rm -r "$directory"' EXIT
 write_numbers() { seq "$1" >"$2"; }
 
 "$program" dev up "$directory" --shards 2 --metadata-servers 1 --data-servers 1 --lease 3s \
-  --write-back-delay 1h
+  --write-back-delay 1h --compression on
 cd "$directory/mnt/0"
 mkdir -p directory-{1..4}/child
 write_numbers 10 inline
@@ -22,6 +22,7 @@ write_numbers 5000 $'name with "quotes", a\nnewline and \xff'
 printf 'overlay' | dd of=chunks bs=1 seek=1048570 conv=notrunc status=none
 truncate --size 70M sparse
 seq 3000 >>sparse
+{ head --bytes 1100K /dev/zero && head --bytes 130K /dev/urandom && seq 20000; } >encodings
 touch empty
 setfattr --name user.origin --value 0x00ff10 inline
 chown 12:34 inline

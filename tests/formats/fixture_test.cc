@@ -46,6 +46,13 @@ TEST_P(FixtureTest, DisksAndBackupOpenWhole) {
   fs::remove_all(cluster.get_state_directory("client-1"));
   ASSERT_OK(cluster.start());
   EXPECT_EQ(describe_tree(0), expected_tree);
+  // Client 0 wrote every chunk, so its archived cache has them all.
+  EXPECT_EQ(
+      cluster.get_client_metric(0, "capfs_client_fetched_bytes_total", {{"source", "server"}}), 0);
+  EXPECT_GT(cluster.get_client_metric(0, "capfs_client_fetched_bytes_total", {{"source", "cache"}}),
+            kMiB);
+  EXPECT_OK(run_capfs({"cache", "verify", cluster.get_mount_path(0)}).check_success());
+  EXPECT_EQ(cluster.get_client_metric(0, "capfs_cache_dropped_entries_total"), 0);
   EXPECT_EQ(describe_tree(1), expected_tree);
   EXPECT_OK(run_command({"fsck"}).check_success());
   EXPECT_THAT(run_command({"certificate", "list"}).output, testing::HasSubstr("retired"));
