@@ -35,7 +35,9 @@ void expect_correct_reads(const Counts& counts) {
 }
 
 bool is_detected(ModelKernel::Defects defects, uint64_t Counts::* violation_count) {
-  for (uint64_t seed = 0; seed < get_seed_count(); ++seed) {
+  // A late truncation zeroes a page in less than one seed in a hundred.
+  constexpr uint64_t kMaxSeedCount = 5000;
+  for (uint64_t seed = 0; seed < kMaxSeedCount; ++seed) {
     if (run_model(seed, {defects}).*violation_count > 0) return true;
   }
   return false;
