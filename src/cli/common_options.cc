@@ -64,6 +64,8 @@ void add_data_server_options(Command command, DataServerOptions& options) {
                    options.scrub_bytes_per_second, kKiB);
   command.add_size({"--reserved-space", "Free disk space below which new chunks are refused"},
                    options.reserved_bytes);
+  command.add_duration({"--garbage-retention", "Time for which removed data can shorten uploads"},
+                       options.garbage_retention);
 }
 
 }  // namespace capfs

@@ -10,6 +10,7 @@
 #include "data/healing/reconciler.h"
 #include "data/healing/scrubber.h"
 #include "data/healing/stray_chunks.h"
+#include "data/recipe_assembler.h"
 #include "data/swarm_tracker.h"
 #include "data/write_authorizer.h"
 #include "data/write_coordinator.h"
@@ -42,6 +43,7 @@ class DataServerImplementation final : public DataServer {
         caller_(loop, endpoint_, config_, name_),
         context_{loop, endpoint_, metrics, config_, options_, *identity_, *store_, caller_, {}},
         coordinator_(context_),
+        recipes_(context_),
         queries_(context_),
         reconciler_(context_, queries_),
         collector_(context_, queries_),
@@ -164,10 +166,18 @@ class DataServerImplementation final : public DataServer {
     CAPFS_CO_ASSIGN_OR_RETURN(const ChunkKey key, parse_key(request.chunk()));
     CAPFS_CO_RETURN_IF_ERROR(co_await write_authorizer_.check_write(
         std::move(sender.peer), request.chunk().id(), request.session_key()));
-    const Buffer payload = std::move(sender.payload);
-    CAPFS_CO_ASSIGN_OR_RETURN(ChunkSlice chunk, assemble_chunk(request, payload));
-    CAPFS_CO_RETURN_IF_ERROR(co_await coordinator_.write_chunk(key, std::move(chunk)));
     Reply<proto::WriteChunkResponse> reply;
+    std::optional<ChunkSlice> chunk;
+    if (request.has_recipe()) {
+      chunk = co_await recipes_.assemble_chunk(&request, std::move(sender.payload));
+      reply.body.set_is_recipe_rejected(!chunk);
+    } else {
+      CAPFS_CO_ASSIGN_OR_RETURN(chunk, assemble_chunk(request, std::move(sender.payload)));
+    }
+    if (chunk) {
+      CAPFS_CO_RETURN_IF_ERROR(co_await coordinator_.write_chunk(
+          key, *std::move(chunk), /*is_verified=*/request.has_recipe()));
+    }
     reply.body.set_map_version(get_map_version());
     co_return reply;
   }
@@ -275,6 +285,7 @@ class DataServerImplementation final : public DataServer {
   DataServerCaller caller_;
   ServerContext context_;
   WriteCoordinator coordinator_;
+  RecipeAssembler recipes_;
   ShardQueries queries_;
   Reconciler reconciler_;
   GarbageCollector collector_;

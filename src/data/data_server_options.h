@@ -7,6 +7,8 @@ namespace capfs {
 struct DataServerOptions {
   // The time between two queries for new garbage.
   Duration collection_interval = 1s;
+  // How long garbage stays available as a source for recipes, while space allows.
+  Duration garbage_retention = 5min;
   // The time between the starts of two scrubs of the whole disk, and the limit on their read rate.
   Duration scrub_interval = 24h;
   uint64_t scrub_bytes_per_second = 32 * kMiB;

@@ -144,7 +144,7 @@ WriteCoordinator::WriteCoordinator(ServerContext& context)
       degraded_write_count_(context.metrics.add_counter(
           "capfs_data_degraded_writes_total", "Chunks acknowledged while a member was down")) {}
 
-Task<Result<void>> WriteCoordinator::write_chunk(ChunkKey key, ChunkSlice chunk) {
+Task<Result<void>> WriteCoordinator::write_chunk(ChunkKey key, ChunkSlice chunk, bool is_verified) {
   if (context_.find_own_membership(key.copyset_id) == nullptr) {
     co_return make_error(ErrorCode::kStaleEpoch,
                          "this server is not an active member of copyset_id={} in map_version={}",
@@ -158,9 +158,9 @@ Task<Result<void>> WriteCoordinator::write_chunk(ChunkKey key, ChunkSlice chunk)
   CAPFS_CO_ASSIGN_OR_RETURN(
       proto::ReplicateChunkRequest request,
       co_await run_computation(&context_.loop, chunk.chunk_size,
-                               [key, chunk]() -> Result<proto::ReplicateChunkRequest> {
+                               [key, chunk, is_verified]() -> Result<proto::ReplicateChunkRequest> {
                                  auto checked_request = make_replicate_request(key, chunk);
-                                 CAPFS_RETURN_IF_ERROR(decode_chunk_slice(chunk));
+                                 if (!is_verified) CAPFS_RETURN_IF_ERROR(decode_chunk_slice(chunk));
                                  return checked_request;
                                }));
   Write write(*this, key, std::move(chunk), std::move(request));

@@ -18,7 +18,8 @@ class HealingTest : public AcceptanceTest {
  public:
   std::vector<std::string> get_cluster_options() const override {
     // Without caches, each read() reaches the data servers.
-    return {"--lease=3s", "--cache-size=0", "--memory-cache-size=0", "--write-back-delay=1h"};
+    return {"--lease=3s", "--cache-size=0", "--memory-cache-size=0", "--write-back-delay=1h",
+            "--garbage-retention=1s"};
   }
 
   std::vector<std::filesystem::path> list_files(const std::string& server_name) const {

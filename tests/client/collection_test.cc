@@ -6,6 +6,7 @@ namespace {
 using CollectionTest = ClientFixture;
 
 TEST_F(CollectionTest, RemovalExaminesOnlyTheChunksOfThatFile) {
+  start_cluster({.data_server_options = {.garbage_retention = 0s}});
   constexpr int kFileCount = 100;
   for (int index = 0; index < kFileCount; ++index) {
     save_file(get_writer(), fmt::format("/file-{}", index), generate_bytes(64 * kKiB));

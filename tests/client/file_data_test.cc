@@ -162,6 +162,7 @@ TEST_F(FileDataTest, OnlySequentialReadsPrefetch) {
 }
 
 TEST_F(FileDataTest, OpenFileOutlivesRemovalAndItsChunksAreThenCollected) {
+  start_cluster({.data_server_options = {.garbage_retention = 0s}});
   const std::string data = generate_bytes(4 * kMiB);
   save_file(get_writer(), "/file", data);
   const FileHandle handle = open_file(get_reader(), "/file", false);

@@ -257,7 +257,7 @@ TEST(ScrubTest, ChunkThatIsDamagedEverywhereFailsAndIsReported) {
 }
 
 TEST(CollectionTest, DiskUseReturnsToTheLiveDataAndThenNothingHappens) {
-  DataCluster cluster({.shard_count = 2});
+  DataCluster cluster({.shard_count = 2, .server_options = {.garbage_retention = 0s}});
   auto chunks = cluster.write_chunks(64, 252 * kKiB);
   const auto uncommitted = cluster.get_world().run_task(cluster.get_client_process(),
                                                         cluster.write_uncommitted(252 * kKiB));

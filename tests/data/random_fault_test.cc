@@ -18,7 +18,7 @@ class RandomFaultRun {
                  .replica_count = seed % 8 == 7 ? 5U : 3U,
                  .metadata_server_count = seed % 3 == 0 ? 3U : 1U,
                  .shard_count = seed % 5 == 0 ? 2U : 1U,
-                 .server_options = {.scrub_interval = 5s},
+                 .server_options = {.garbage_retention = seed % 2 * 3s, .scrub_interval = 5s},
                  .map_options = {.replacement_delay = 3s, .exclusion_duration = 3s}},
         cluster_(options_),
         random_(cluster_.get_world().get_random()) {}

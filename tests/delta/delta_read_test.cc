@@ -1,7 +1,4 @@
-#include "client/access_fixture.h"
-#include "client/peer/peer_messages.h"
-#include "protocol/data.pb.h"
-#include "protocol/piece_list.h"
+#include "client/client_fixture.h"
 
 namespace capfs::sim {
 namespace {

@@ -35,7 +35,7 @@ class PieceTest : public testing::Test {
   // Assembles `data`, and returns the number of bytes that the indexed chunks lack.
   uint32_t count_missing_bytes(const std::string& data) {
     const std::vector<Piece> pieces = list_pieces(data);
-    PieceMatcher matcher(pieces, index.find_sources(pieces));
+    PieceMatcher matcher(pieces, index.find_sources(pieces), MatchMode::kCopy);
     for (const PieceMatcher::SourceRead& read : matcher.list_source_reads()) {
       const Buffer& chunk = chunks.at(matcher.get_source(read.source_index).id().sequence());
       matcher.add_source_data(read, chunk.slice(read.blocks.get_byte_offset(),

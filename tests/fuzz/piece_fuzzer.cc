@@ -1,11 +1,13 @@
-// Feeds arbitrary piece logs, index records, piece lists and range requests to their parsers. Each
-// piece that the matcher copies must have its hash, and extracted ranges must restore their bytes.
+// Feeds arbitrary piece logs, index records, piece lists, recipes and range requests to their
+// parsers. Each piece that the matcher copies must have its hash, and extracted ranges must restore
+// their bytes.
 
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "base/check.h"
 #include "client/delta/piece_cache.h"
 #include "protocol/chunk_part.h"
+#include "protocol/chunk_recipe.h"
 #include "sim/world/disk.h"
 
 namespace capfs {
@@ -57,7 +59,7 @@ void load_log(const std::string& content, PieceIndex& index) {
 void match_pieces(const proto::PieceSource& target, const PieceIndex& index) {
   const std::vector<Piece> pieces = parse_piece_list(target.piece_list(), target.chunk().size());
   if (pieces.empty()) return;
-  PieceMatcher matcher(pieces, index.find_sources(pieces));
+  PieceMatcher matcher(pieces, index.find_sources(pieces), MatchMode::kCopy);
   for (const PieceMatcher::SourceRead& read : matcher.list_source_reads()) {
     if (!get_chunk().blocks.contains(read.blocks)) continue;
     matcher.add_source_data(read, get_chunk().slice_blocks(read.blocks).data);
@@ -71,6 +73,38 @@ void match_pieces(const proto::PieceSource& target, const PieceIndex& index) {
     CAPFS_CHECK(
         compute_piece_hash(match.data.slice(piece.offset, piece.size).get_view()) == piece.hash,
         "the piece at offset={} has wrong bytes", piece.offset);
+  }
+}
+
+void run_recipe(FuzzedDataProvider& input) {
+  const auto consume_offset = [&] {
+    return input.ConsumeIntegralInRange<uint32_t>(
+        0, input.ConsumeBool() ? kBlockSize * 2 : UINT32_MAX);
+  };
+  proto::ChunkRecipe recipe;
+  if (!recipe.ParseFromString(input.ConsumeRandomLengthString(64))) recipe.Clear();
+  for (int count = input.ConsumeIntegralInRange(0, 3); count > 0; --count) {
+    proto::ChunkRecipe::Copy& copy = *recipe.add_copies();
+    copy.set_offset(consume_offset());
+    copy.set_size(consume_offset());
+    copy.set_source_offset(consume_offset());
+    copy.set_source_index(recipe.sources_size());
+    recipe.add_sources();
+  }
+  for (proto::ChunkReference& source : *recipe.mutable_sources()) source.set_size(kChunkSize);
+  const uint32_t chunk_size = consume_offset();
+  const auto source_blocks = find_recipe_blocks(recipe, chunk_size);
+  if (!source_blocks) return;
+  std::vector<ChunkSlice> sources;
+  for (const BlockRange blocks : *source_blocks)
+    sources.push_back(get_chunk().slice_blocks(blocks));
+  const Buffer literal_bytes =
+      Buffer::copy_from(std::string(count_part_bytes(recipe.literal_part()), 'x'));
+  const ChunkSlice chunk = apply_recipe(recipe, chunk_size, sources, {{}, literal_bytes}).value();
+  for (const proto::ChunkRecipe::Copy& copy : recipe.copies()) {
+    CAPFS_CHECK(chunk.data.slice(copy.offset(), copy.size()).get_view() ==
+                    get_chunk().data.slice(copy.source_offset(), copy.size()).get_view(),
+                "the copy at offset={} has wrong bytes", copy.offset());
   }
 }
 
@@ -105,6 +139,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     index.add_source(consume_source(input).SerializeAsString());
   }
   match_pieces(consume_source(input), index);
+  run_recipe(input);
   transfer_ranges(input);
   return 0;
 }

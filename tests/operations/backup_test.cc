@@ -11,7 +11,10 @@ namespace {
 class BackupTest : public OperationsFixture {
  protected:
   void start_backed_up_cluster(uint64_t seed = 1) {
-    start_administered_cluster({.seed = seed, .client_count = 3, .shard_count = kShardCount});
+    start_administered_cluster({.seed = seed,
+                                .client_count = 3,
+                                .shard_count = kShardCount,
+                                .data_server_options = {.garbage_retention = 0s}});
     for (ShardId shard_id = 1; shard_id < kShardCount; ++shard_id)
       add_directory(fmt::format("/{}", shard_id), shard_id);
   }

@@ -30,6 +30,12 @@ class ClusterChunkIo final : public ChunkIo {
     return write_to_any_copyset(&writes_, std::move(chunk), std::move(allocate_id));
   }
 
+  Task<Result<proto::ChunkReference>> write_recipe(ChunkSlice chunk, proto::ChunkRecipe recipe,
+                                                   ChunkIdAllocator allocate_id) override {
+    return write_recipe_to_any_copyset(&writes_, std::move(chunk), std::move(recipe),
+                                       std::move(allocate_id));
+  }
+
   Task<Result<ChunkSlice>> read_chunk(proto::ChunkReference chunk, BlockRange blocks,
                                       ChunkAssembly* assembly) override {
     return read_from_copyset(&reads_, std::move(chunk), blocks, assembly);

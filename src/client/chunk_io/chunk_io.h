@@ -8,6 +8,7 @@
 #include "base/metrics.h"
 #include "client/chunk_io/cluster_map_fetcher.h"
 #include "protocol/chunk.h"
+#include "protocol/piece.pb.h"
 #include "protocol/types.pb.h"
 #include "rpc/data_plane/data_server_caller.h"
 
@@ -35,6 +36,11 @@ class ChunkIo {
   // after the task ends. Fails with kNoSpace if no copyset has room, or with kUnavailable.
   virtual Task<Result<proto::ChunkReference>> write_chunk(ChunkSlice chunk,
                                                           ChunkIdAllocator allocate_id) = 0;
+  // Like write_chunk(), but sends only `recipe` and its literal bytes. Also fails with kNotFound,
+  // if the data server cannot derive `chunk` from them.
+  virtual Task<Result<proto::ChunkReference>> write_recipe(ChunkSlice chunk,
+                                                           proto::ChunkRecipe recipe,
+                                                           ChunkIdAllocator allocate_id) = 0;
 
   // Returns `blocks`, verified against the reference's digest. Fails with kNotFound if every
   // replica under the current cluster map reports the chunk missing or damaged, and otherwise with

@@ -2,12 +2,15 @@
 
 #include <set>
 
+#include "protocol/chunk_part.h"
+#include "protocol/chunk_recipe.h"
 #include "protocol/data.pb.h"
 
 namespace capfs {
 namespace {
 
 constexpr Duration kRefusalLifetime = 3s;
+constexpr uint32_t kSourceBytesPerCall = 256 * kKiB;
 
 Task<Result<proto::ChunkReference>> write_to_primary(OperationContext* context,
                                                      ServerIndex server_index,
@@ -24,14 +27,22 @@ Task<Result<proto::ChunkReference>> write_to_primary(OperationContext* context,
                                 server_index, request, data, kAttemptSilenceTimeout));
   context->map_fetcher.observe_version(server_index, reply.body.map_version());
   context->transferred_bytes.Increment(static_cast<double>(data.size()));
+  if (reply.body.is_recipe_rejected()) {
+    co_return make_error(ErrorCode::kNotFound, "server_index={} rejected the recipe", server_index);
+  }
   co_return std::move(*request.mutable_chunk());
 }
 
 // Any active member of a writable copyset can be the primary.
 class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
  public:
-  ChunkWrite(OperationContext& context, ChunkSlice chunk, ChunkIo::ChunkIdAllocator allocate_id)
-      : ChunkOperation(context), chunk_(std::move(chunk)), allocate_id_(std::move(allocate_id)) {}
+  // With `recipe`, the payload of `chunk` is its literal bytes.
+  ChunkWrite(OperationContext& context, ChunkSlice chunk, ChunkIo::ChunkIdAllocator allocate_id,
+             const proto::ChunkRecipe* recipe = nullptr)
+      : ChunkOperation(context),
+        chunk_(std::move(chunk)),
+        allocate_id_(std::move(allocate_id)),
+        recipe_(recipe) {}
 
  private:
   // Lower is better, in the order of the fields.
@@ -61,6 +72,19 @@ class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
     return cost;
   }
 
+  // The copied bytes that a primary would fetch from other servers, in units of pending calls.
+  uint32_t estimate_source_cost(ServerIndex server_index) const {
+    if (recipe_ == nullptr) return 0;
+    uint32_t remote_bytes = 0;
+    for (const proto::ChunkRecipe::Copy& copy : recipe_->copies()) {
+      const proto::Copyset* copyset = find_copyset(
+          *get_context().caller.get_map(), recipe_->sources(copy.source_index()).copyset_id());
+      if (copyset == nullptr || find_member(*copyset, server_index) == nullptr)
+        remote_bytes += copy.size();
+    }
+    return remote_bytes / kSourceBytesPerCall;
+  }
+
   std::optional<ServerIndex> select_primary(const proto::Copyset& copyset, CopysetId copyset_id) {
     DataServerCaller& caller = get_context().caller;
     std::optional<std::tuple<int, bool, uint32_t, uint64_t, ServerIndex>> best;
@@ -71,7 +95,8 @@ class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
         continue;
       }
       const std::tuple cost{get_attempts().count_pending_attempts(index), is_penalized(index),
-                            caller.count_calls(index), get_context().loop.generate_random(), index};
+                            caller.count_calls(index) + estimate_source_cost(index),
+                            get_context().loop.generate_random(), index};
       if (!best || cost < *best) best = cost;
     }
     return best ? std::optional(std::get<4>(*best)) : std::nullopt;
@@ -114,6 +139,7 @@ class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
     reference.set_size(chunk_.chunk_size);
     reference.set_copyset_id(target.copyset_id);
     request.set_session_key(get_context().session_keys[reference.id().shard_id()]);
+    if (recipe_ != nullptr) *request.mutable_recipe() = *recipe_;
     Buffer payload = pack_slice(chunk_, request);
     attempted_copysets_.insert(target.copyset_id);
     return write_to_primary(&get_context(), target.server_index, std::move(request),
@@ -121,6 +147,10 @@ class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
   }
 
   void record_failure(const Attempt& attempt) override {
+    if (recipe_ != nullptr && has_error(*attempt.result, ErrorCode::kNotFound)) {
+      recipe_result_ = tl::unexpected(attempt.result->error());
+      return;
+    }
     get_context().map_fetcher.request_refresh();
     refusal_expiry_time_ = get_context().loop.get_time() + kRefusalLifetime;
     if (has_error(*attempt.result, ErrorCode::kNoSpace)) {
@@ -133,6 +163,7 @@ class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
   }
 
   Result<void> check_final_error() const override {
+    CAPFS_RETURN_IF_ERROR(recipe_result_);
     if (full_copysets_.empty()) return {};
     const proto::ClusterMap& map = *get_context().caller.get_map();
     for (int copyset_id = 0; copyset_id < map.copysets_size(); ++copyset_id) {
@@ -146,6 +177,8 @@ class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
 
   ChunkSlice chunk_;
   ChunkIo::ChunkIdAllocator allocate_id_;
+  const proto::ChunkRecipe* recipe_;
+  Result<void> recipe_result_;
   std::multiset<CopysetId> attempted_copysets_;
   std::set<CopysetId> full_copysets_;
   // A primary that failed is tried again in a later epoch, or after `refusal_expiry_time_`.
@@ -159,6 +192,22 @@ Task<Result<proto::ChunkReference>> write_to_any_copyset(OperationContext* conte
                                                          ChunkSlice chunk,
                                                          ChunkIo::ChunkIdAllocator allocate_id) {
   co_return co_await ChunkWrite(*context, std::move(chunk), std::move(allocate_id)).run_attempts();
+}
+
+Task<Result<proto::ChunkReference>> write_recipe_to_any_copyset(
+    OperationContext* context, ChunkSlice chunk, proto::ChunkRecipe recipe,
+    ChunkIo::ChunkIdAllocator allocate_id) {
+  EncodedBlocks literal_bytes;
+  if (const uint32_t size = count_part_bytes(recipe.literal_part()); size > 0) {
+    CAPFS_CO_ASSIGN_OR_RETURN(
+        literal_bytes, co_await run_computation(&context->loop, size, [chunk, recipe] {
+          return extract_chunk_part(chunk, recipe.literal_part(), get_compression(recipe));
+        }));
+  }
+  chunk.set_payload(std::move(literal_bytes));
+  chunk.block_hashes.clear();
+  co_return co_await ChunkWrite(*context, std::move(chunk), std::move(allocate_id), &recipe)
+      .run_attempts();
 }
 
 }  // namespace capfs

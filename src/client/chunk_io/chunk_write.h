@@ -10,4 +10,9 @@ Task<Result<proto::ChunkReference>> write_to_any_copyset(OperationContext* conte
                                                          ChunkSlice chunk,
                                                          ChunkIo::ChunkIdAllocator allocate_id);
 
+// Implements ChunkIo::write_recipe().
+Task<Result<proto::ChunkReference>> write_recipe_to_any_copyset(
+    OperationContext* context, ChunkSlice chunk, proto::ChunkRecipe recipe,
+    ChunkIo::ChunkIdAllocator allocate_id);
+
 }  // namespace capfs

@@ -27,8 +27,8 @@ Task<Result<std::optional<ChunkSlice>>> ChunkAssembly::read_chunk(PartReader rea
   reader_.list_request_count_.Increment();
   CAPFS_CO_ASSIGN_OR_RETURN(const EncodedBlocks list_reply, co_await read_part({}));
   const std::string_view piece_list = list_reply.bytes.get_view();
-  std::optional<PieceMatch> match =
-      co_await reader_.pieces_.match_pieces(parse_piece_list(piece_list, chunk_.size()));
+  std::optional<PieceMatch> match = co_await reader_.pieces_.match_pieces(
+      parse_piece_list(piece_list, chunk_.size()), MatchMode::kCopy);
   if (!match) {
     is_abandoned_ = true;
     co_return std::nullopt;
@@ -47,6 +47,7 @@ Task<Result<std::optional<ChunkSlice>>> ChunkAssembly::read_chunk(PartReader rea
   if (chunk) {
     chunk->piece_list = piece_list;
     reused_bytes_ = chunk_.size() - missing_size;
+    reader_.assembled_count_.Increment();
   } else {
     is_abandoned_ = true;
     reader_.mismatch_count_.Increment();
@@ -60,6 +61,8 @@ DeltaReader::DeltaReader(EventLoop& loop, PieceCache& pieces, Metrics& metrics)
       miss_budget_(kInitialMissBudget),
       list_request_count_(metrics.add_counter("capfs_client_piece_list_requests_total",
                                               "Requests for the piece list of a chunk")),
+      assembled_count_(metrics.add_counter("capfs_client_assembled_chunks_total",
+                                           "Fetched chunks that reused cached pieces")),
       mismatch_count_(metrics.add_counter("capfs_client_assembly_mismatches_total",
                                           "Assembled chunks that did not match their digest")) {}
 

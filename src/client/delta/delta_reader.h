@@ -58,6 +58,7 @@ class DeltaReader {
   // The files that last got a budget of their own.
   std::deque<FileVersion> probed_files_;
   Counter& list_request_count_;
+  Counter& assembled_count_;
   Counter& mismatch_count_;
 };
 

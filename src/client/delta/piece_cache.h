@@ -25,9 +25,9 @@ class PieceCache {
     return index_.estimate_piece_count(pieces);
   }
 
-  // Copies those of `pieces` that are cached. `pieces` is a result of parse_piece_list(). Returns
+  // Finds `pieces` in the indexed chunks. `pieces` is a result of parse_piece_list(). Returns
   // nullopt if they are too few.
-  Task<std::optional<PieceMatch>> match_pieces(std::vector<Piece> pieces);
+  Task<std::optional<PieceMatch>> match_pieces(std::vector<Piece> pieces, MatchMode mode);
 
  private:
   Task<> read_source(PieceMatcher* matcher, PieceMatcher::SourceRead read);

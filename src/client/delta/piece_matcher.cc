@@ -52,19 +52,21 @@ void append_range(proto::ChunkPart& part, const Piece& piece) {
 }  // namespace
 
 PieceMatcher::PieceMatcher(std::vector<Piece> pieces,
-                           const std::vector<proto::PieceSource>& sources)
-    : pieces_(std::move(pieces)) {
+                           const std::vector<proto::PieceSource>& sources, MatchMode mode)
+    : pieces_(std::move(pieces)),
+      mode_(mode),
+      listed_matches_(find_listed_pieces(pieces_, sources)) {
   for (const proto::PieceSource& source : sources) sources_.push_back({source.chunk()});
-  const std::vector<std::optional<PieceCopy>> matches = find_listed_pieces(pieces_, sources);
-  std::vector<std::optional<PieceCopy>> next_matches = matches;
+  std::vector<std::optional<PieceCopy>> next_matches = listed_matches_;
   for (size_t index = pieces_.size() - 1; index > 0; --index) {
     if (!next_matches[index - 1]) next_matches[index - 1] = next_matches[index];
   }
   std::optional<PieceCopy> previous_match;
   for (size_t index = 0; index < pieces_.size(); ++index) {
-    if (const std::optional<PieceCopy>& match = matches[index]) {
+    if (const std::optional<PieceCopy>& match = listed_matches_[index]) {
       previous_match = match;
       candidates_.push_back({Candidate{*match}});
+      if (mode == MatchMode::kLocate) continue;
     } else {
       candidates_.push_back(extend_matches(pieces_[index], previous_match, next_matches[index]));
     }
@@ -153,6 +155,10 @@ PieceMatch PieceMatcher::copy_pieces() const {
       std::fill_n(data + piece.offset, piece.size, '\0');
       continue;
     }
+    if (mode_ == MatchMode::kLocate && listed_matches_[index]) {
+      append_copy(match.copies, *listed_matches_[index]);
+      continue;
+    }
     const auto location = std::ranges::find_if(candidates_[index], [&](const Candidate& candidate) {
       return std::ranges::all_of(candidate,
                                  [&](const PieceCopy& copy) { return copy_bytes(copy, data); }) &&
@@ -164,6 +170,7 @@ PieceMatch PieceMatcher::copy_pieces() const {
       for (const PieceCopy& copy : *location) append_copy(match.copies, copy);
     }
   }
+  if (mode_ == MatchMode::kLocate) match.data = {};
   return match;
 }
 

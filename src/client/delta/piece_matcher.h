@@ -17,6 +17,12 @@ struct PieceCopy {
   uint32_t source_offset = 0;
 };
 
+enum class MatchMode : uint8_t {
+  kCopy,
+  // For a writer, which has the bytes: listed pieces are not read, and PieceMatch::data is empty.
+  kLocate,
+};
+
 // What other chunks supply of one chunk. It rests on piece hashes, so it may be wrong: only the
 // digest of the completed chunk confirms it.
 struct PieceMatch {
@@ -41,7 +47,8 @@ class PieceMatcher {
   };
 
   // `pieces` is a nonempty result of parse_piece_list(). Earlier `sources` are preferred.
-  PieceMatcher(std::vector<Piece> pieces, const std::vector<proto::PieceSource>& sources);
+  PieceMatcher(std::vector<Piece> pieces, const std::vector<proto::PieceSource>& sources,
+               MatchMode mode);
 
   const proto::ChunkReference& get_source(uint32_t index) const { return sources_[index].chunk; }
   // The blocks that may contain pieces.
@@ -71,8 +78,10 @@ class PieceMatcher {
   bool copy_bytes(PieceCopy copy, char* chunk_data) const;
 
   std::vector<Piece> pieces_;
+  MatchMode mode_;
   std::vector<Source> sources_;
-  std::vector<std::vector<Candidate>> candidates_;  // By piece.
+  std::vector<std::optional<PieceCopy>> listed_matches_;  // By piece.
+  std::vector<std::vector<Candidate>> candidates_;        // By piece.
 };
 
 }  // namespace capfs

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "client/delta/recipe_builder.h"
+
 namespace capfs {
 namespace {
 
@@ -92,9 +94,15 @@ Task<> ChunkUploader::upload_chunk(const Upload* upload) {
     }
     slice = *std::move(restored_slice);
   }
-  slice = co_await compressor_.compress_chunk(std::move(slice));
-  co_await transfer_chunk(upload, slice);
-  if (!chunk.reference || chunk.spilled_chunk) co_return;
+  co_await transfer_recipe(upload, &slice);
+  if (!chunk.reference) {
+    slice = co_await compressor_.compress_chunk(std::move(slice));
+    co_await transfer_chunk(upload, slice);
+  }
+  if (!chunk.reference) co_return;
+  uploaded_byte_count_.Increment(slice.chunk_size);
+  pieces_.add_chunk(*chunk.reference, slice.piece_list);
+  if (chunk.spilled_chunk) co_return;
   // Only the digest in a committed map, or this client's dirty data, leads to this entry.
   slot.reset();
   co_await cache_.wait_for_write_capacity();
@@ -104,20 +112,35 @@ Task<> ChunkUploader::upload_chunk(const Upload* upload) {
   if (chunk.size == kMaxChunkSize) cache_.release_memory(digest);
 }
 
-Task<> ChunkUploader::transfer_chunk(const Upload* upload, ChunkSlice slice) {
-  const auto allocate_id = [upload]() -> Result<proto::ChunkId> {
-    if (upload->is_needed()) return upload->session.allocate_chunk_id();
+ChunkIo::ChunkIdAllocator ChunkUploader::Upload::make_id_allocator() const {
+  return [this]() -> Result<proto::ChunkId> {
+    if (is_needed()) return session.allocate_chunk_id();
     return make_error(ErrorCode::kSessionFenced, "the chunk is no longer needed");
   };
+}
+
+Task<> ChunkUploader::transfer_recipe(const Upload* upload, const ChunkSlice* slice) {
+  std::optional<proto::ChunkRecipe> recipe = co_await build_recipe(&pieces_, slice);
+  if (!recipe) co_return;
+  recipe->set_should_compress(compressor_.select_compression(slice->chunk_size) !=
+                              Compression::kNone);
+  ++transfer_count_;
+  Result<proto::ChunkReference> reference =
+      co_await chunk_io_.write_recipe(*slice, *std::move(recipe), upload->make_id_allocator());
+  --transfer_count_;
+  if (reference) upload->chunk->reference = *std::move(reference);
+  progress_.notify_all();
+}
+
+Task<> ChunkUploader::transfer_chunk(const Upload* upload, ChunkSlice slice) {
   ++transfer_count_;
   bool is_refused = false;
   while (upload->is_needed()) {
     const TimePoint start_time = loop_.get_time();
-    Result<proto::ChunkReference> reference = co_await chunk_io_.write_chunk(slice, allocate_id);
+    Result<proto::ChunkReference> reference =
+        co_await chunk_io_.write_chunk(slice, upload->make_id_allocator());
     if (reference) {
-      uploaded_byte_count_.Increment(slice.chunk_size);
       compressor_.record_transfer(slice, loop_.get_time() - start_time, transfer_count_);
-      pieces_.add_chunk(*reference, slice.piece_list);
       upload->chunk->reference = *std::move(reference);
       break;
     }

@@ -33,6 +33,7 @@ class ChunkUploader {
     bool is_needed() const {
       return chunk.use_count() > 1 && !chunk->is_lost && session.get_generation() == generation;
     }
+    ChunkIo::ChunkIdAllocator make_id_allocator() const;
 
     Session& session;
     uint64_t generation;
@@ -41,6 +42,8 @@ class ChunkUploader {
 
   Task<> run_upload(Upload upload);
   Task<> upload_chunk(const Upload* upload);
+  // Makes one try, if stored chunks have enough pieces of `slice`.
+  Task<> transfer_recipe(const Upload* upload, const ChunkSlice* slice);
   Task<> transfer_chunk(const Upload* upload, ChunkSlice slice);
   void release_memory(DirtyChunk& chunk);
 

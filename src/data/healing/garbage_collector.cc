@@ -20,8 +20,7 @@ GarbageCollector::GarbageCollector(ServerContext& context, ShardQueries& queries
       pacing_lock_(context.loop, 1),
       examined_count_(context.metrics.add_counter("capfs_data_collection_examined_chunks_total",
                                                   "Chunks whose references were looked up")),
-      collected_count_(context.metrics.add_counter("capfs_data_collected_chunks_total",
-                                                   "Chunks deleted as garbage")) {
+      garbage_(context) {
   context.store.set_insertion_handler([this](const ChunkKey& key) { record_new_chunk(key); });
   tasks_.spawn(start_collections());
 }
@@ -34,6 +33,7 @@ Task<> GarbageCollector::start_collections() {
       tasks_.spawn(run_collection(shards_.size() - 1));
     }
     co_await sleep_for(context_.loop, context_.options.collection_interval);
+    garbage_.delete_expired_garbage();
   }
 }
 
@@ -147,8 +147,7 @@ Task<Result<void>> GarbageCollector::collect_keys(ShardId shard_id, std::vector<
   examined_count_.Increment(static_cast<double>(keys.size()));
   CAPFS_CO_ASSIGN_OR_RETURN(const auto report,
                             co_await queries_.find_garbage(shard_id, std::move(keys)));
-  for (const ChunkKey& key : report.garbage_keys) context_.store.remove_chunk(key);
-  collected_count_.Increment(static_cast<double>(report.garbage_keys.size()));
+  for (const ChunkKey& key : report.garbage_keys) garbage_.add_garbage(key);
   if (report.garbage_generation >= min_generation) co_return {};
   co_return make_error(ErrorCode::kNotLeader, "shard_id={} has garbage_generation={}, below {}",
                        shard_id, report.garbage_generation, min_generation);

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "data/healing/garbage_queue.h"
 #include "data/healing/shard_queries.h"
 
 namespace capfs {
@@ -41,7 +42,7 @@ class GarbageCollector {
   std::deque<ShardProgress> shards_;  // A deque, because suspended tasks refer to its elements.
   Semaphore pacing_lock_;
   Counter& examined_count_;
-  Counter& collected_count_;
+  GarbageQueue garbage_;
   TaskScope tasks_;
 };
 

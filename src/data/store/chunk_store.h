@@ -40,6 +40,10 @@ class ChunkStore {
   bool has_intact_chunk(const ChunkKey& key) const {
     return has_chunk(key) && !damaged_keys_.contains(key);
   }
+  std::optional<uint32_t> find_chunk_size(const ChunkKey& key) const {
+    const auto entry = index_.find(key);
+    return entry == index_.end() ? std::nullopt : std::optional(entry->second.chunk_size);
+  }
   // Returns the lowest key that is not below `first_key`.
   std::optional<ChunkKey> find_next_key(const ChunkKey& first_key) const;
   // Returns up to `max_count` keys of the copyset of `first_key` that are not below it, ascending.

@@ -8,6 +8,7 @@ namespace {
 constexpr std::array kProbedMetrics{"capfs_cache_dropped_entries_total",
                                     "capfs_cache_evicted_segments_total",
                                     "capfs_chunk_hedges_total",
+                                    "capfs_client_assembled_chunks_total",
                                     "capfs_client_compactions_total",
                                     "capfs_client_discarded_fills_total",
                                     "capfs_client_encoding_saved_bytes_total",

@@ -43,6 +43,7 @@ ClusterOptions generate_cluster_options(uint64_t seed) {
            .min_peer_chunk_bytes = select_one<uint32_t>(random, {1, 1, kKiB, 64 * kKiB}),
            .peer_root_row_count = 1},
       .data_server_options = {.collection_interval = select_duration({200ms, 1s}),
+                              .garbage_retention = seed % 3 * 4s,
                               .scrub_interval = 4s},
       .replica_options = {.snapshot_threshold_bytes =
                               select_bytes({8 * kKiB, 64 * kKiB, 64 * kMiB}),

@@ -33,7 +33,8 @@ constexpr std::array kProbedMetadataMetrics{
     "capfs_replica_store_waits_total",      "capfs_shard_refused_renewals_total"};
 constexpr std::array kProbedDataMetrics{
     "capfs_data_collected_chunks_total", "capfs_data_damaged_chunks_total",
-    "capfs_data_degraded_writes_total", "capfs_data_repaired_chunks_total"};
+    "capfs_data_degraded_writes_total",  "capfs_data_assembled_chunks_total",
+    "capfs_data_rejected_recipes_total", "capfs_data_repaired_chunks_total"};
 
 // Prefixes the lines of the default logger with the simulated time.
 class SimulatedTimeFormatter final : public spdlog::formatter {
@@ -63,7 +64,7 @@ class Simulation {
         reconfigurer_(is_reconfigured
                           ? std::make_unique<Reconfigurer>(cluster_, recorder_, shard_count)
                           : nullptr),
-        workload_(world_.get_random(), shard_count > 1),
+        workload_(world_.get_random(), shard_count > 1, /*has_shifted_content=*/seed % 7 == 5),
         clients_(cluster_, workload_, recorder_),
         faults_(cluster_, clients_, recorder_) {
     recorder_.set_world(world_);

@@ -14,6 +14,7 @@ constexpr size_t kMaxDataSize = kSegmentSize + kBlockSize;
 // More than the concurrent uploads of a client, so that the rest spills.
 constexpr uint64_t kManySegmentCount = 40;
 constexpr uint64_t kHandoffSegmentCount = 6;
+constexpr uint32_t kShiftedContentSize = 2 * kBlockSize;
 
 // Random bytes, a few blocks of zeros, and compressible text. The other parts have no zeros, so
 // that a hole resembles few writes.
@@ -31,7 +32,7 @@ const std::string& get_data_pool() {
 
 }  // namespace
 
-Workload::Workload(Random& random, bool has_many_shards)
+Workload::Workload(Random& random, bool has_many_shards, bool has_shifted_content)
     : random_(random),
       window_offsets_{0},
       window_size_(select_one(random, {2 * kKiB, 12 * kKiB, 12 * kKiB, 160 * kKiB})),
@@ -76,6 +77,9 @@ Workload::Workload(Random& random, bool has_many_shards)
   add_action(&Workload::remove_all_files, 1, 0.5);
   add_action(&Workload::recover_directory, 2, 0.3);
   add_action(&Workload::hand_off_file, 8, 0.5);
+  if (!has_shifted_content) return;
+  add_action(&Workload::write_shifted_content, 4, 0);
+  add_action(&Workload::read_shifted_content, 8, 0);
 }
 
 Task<> Workload::run_application(SystemCalls* calls) {
@@ -237,6 +241,21 @@ Task<> Workload::write_fragments(Application* application) {
     if (!co_await application->calls.write_direct(*descriptor, index * 24, generate_data(12)))
       break;
   }
+}
+
+Task<> Workload::write_shifted_content(Application* application) {
+  const auto descriptor = co_await select_descriptor(application, true);
+  if (!descriptor) co_return;
+  const std::string_view pool = get_data_pool();
+  const size_t offset = pool.size() - kShiftedContentSize - random_.generate_below(kBlockSize);
+  std::string content(pool.substr(offset, kShiftedContentSize));
+  content[random_.generate_below(content.size())] = '!';
+  co_await application->calls.write_direct(*descriptor, 0, Buffer::copy_from(content));
+}
+
+Task<> Workload::read_shifted_content(Application* application) {
+  const auto descriptor = co_await select_descriptor(application, false);
+  if (descriptor) co_await application->calls.read_direct(*descriptor, 0, kShiftedContentSize);
 }
 
 Task<> Workload::truncate_file(Application* application) {

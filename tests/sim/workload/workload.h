@@ -10,8 +10,9 @@ namespace capfs::sim {
 // operations, the sizes and the offsets.
 class Workload {
  public:
-  // With `has_many_shards`, more operations change names, and more are below the root.
-  Workload(Random& random, bool has_many_shards);
+  // With `has_many_shards`, more operations change names, and more are below the root. With
+  // `has_shifted_content`, large writes share pieces.
+  Workload(Random& random, bool has_many_shards, bool has_shifted_content);
 
   // Runs one application until stop_applications(), and then closes its files.
   Task<> run_application(SystemCalls* calls);
@@ -33,6 +34,8 @@ class Workload {
   // Leaves several segments dirty or, the next time, opens that file and reads them.
   Task<> hand_off_file(Application* application);
   Task<> write_fragments(Application* application);
+  Task<> write_shifted_content(Application* application);
+  Task<> read_shifted_content(Application* application);
   Task<> truncate_file(Application* application);
   Task<> allocate_range(Application* application);
   Task<> seek_data(Application* application);

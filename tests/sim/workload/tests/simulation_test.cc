@@ -27,6 +27,7 @@ TEST_F(SimulationTest, SeedDeterminesTheRun) {
 TEST_F(SimulationTest, SeedsReachTheRareEvents) {
   std::set<std::string> missing_probes{"capfs_cache_dropped_entries_total",
                                        "capfs_shard_name_filter_builds_total",
+                                       "capfs_client_assembled_chunks_total",
                                        "capfs_client_compactions_total",
                                        "capfs_client_discarded_fills_total",
                                        "capfs_client_encoding_saved_bytes_total",
@@ -34,6 +35,8 @@ TEST_F(SimulationTest, SeedsReachTheRareEvents) {
                                        "capfs_client_staged_bytes_total",
                                        "capfs_data_damaged_chunks_total",
                                        "capfs_data_degraded_writes_total",
+                                       "capfs_data_assembled_chunks_total",
+                                       "capfs_data_rejected_recipes_total",
                                        "capfs_data_repaired_chunks_total",
                                        "capfs_peer_failed_requests_total",
                                        "capfs_peer_uploaded_bytes_total",

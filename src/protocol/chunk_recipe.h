@@ -1,0 +1,29 @@
+#pragma once
+
+// Builds a chunk from ranges of stored chunks and from literal bytes. See docs/protocol/pieces.md.
+
+#include <span>
+
+#include "protocol/chunk.h"
+#include "protocol/piece.pb.h"
+
+namespace capfs {
+
+inline Compression get_compression(const proto::ChunkRecipe& recipe) {
+  return recipe.should_compress() ? Compression::kZstd : Compression::kNone;
+}
+
+// Returns the blocks that `recipe` needs of each of its sources. Fails with kInvalidArgument unless
+// every range lies in its chunk, every source is used, and the limits on their numbers hold.
+// Accepts untrusted input.
+Result<std::vector<BlockRange>> find_recipe_blocks(const proto::ChunkRecipe& recipe,
+                                                   uint32_t chunk_size);
+
+// Returns the chunk, whose digest the caller must compare. `sources` are the stored slices that
+// find_recipe_blocks() has named. Fails with kCorrupt if an input cannot be decoded. Call it off
+// the event loop.
+Result<ChunkSlice> apply_recipe(const proto::ChunkRecipe& recipe, uint32_t chunk_size,
+                                std::span<const ChunkSlice> sources,
+                                const EncodedBlocks& literal_bytes);
+
+}  // namespace capfs
