@@ -68,7 +68,7 @@ struct Client::Components final : SessionListener {
     register_inode_reporter(endpoint, inodes, uploader);
     if (!peers) return;
     revocations.add_endpoint(peers->endpoint);
-    peer_server.emplace(loop, peers->endpoint, inodes, metadata, chunks, metrics,
+    peer_server.emplace(loop, *peers, inodes, metadata, chunks, metrics,
                         options.peer_upload_bytes_per_second);
   }
 

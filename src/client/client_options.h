@@ -75,10 +75,12 @@ struct ClientOptions {
   PeerMode peer_mode = PeerMode::kTrees;
   uint64_t peer_upload_bytes_per_second = 2 * kGiB;
   // A smaller chunk is not worth a round trip to the tracker. The smallest file with a swarm of its
-  // own, and the width of that swarm's rows, are proportional to it.
+  // own is proportional to it.
   uint32_t min_peer_chunk_bytes = 512 * kKiB;
-  // The copies of each chunk that a swarm fetches from the data servers.
-  uint32_t peer_root_row_count = 2;
+  // An idle data server supplies this many readers faster than they supply each other. With 0, a
+  // swarm fetches one copy of each chunk from the data servers.
+  double readers_per_data_server = 1.5;
+  bool should_warm_connections = true;
 };
 
 }  // namespace capfs

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "base/event_loop.h"
 #include "base/metrics.h"
@@ -9,8 +10,8 @@
 
 namespace capfs {
 
-// Arranges the clients that read the same data in rows, and tells each which rows to fetch from.
-// The state is a hint that lives in memory only: a wrong or lost entry costs time, never a byte.
+// Lists the clients that read the same data, and tells each of them a few others. The state is a
+// hint that lives in memory only: a wrong or lost entry costs time, never a byte.
 class SwarmTracker {
  public:
   SwarmTracker(EventLoop& loop, Metrics& metrics, size_t max_member_count = 200'000);
@@ -22,30 +23,26 @@ class SwarmTracker {
 
  private:
   struct Member {
-    Address address;
-    TimePoint renewal_time;
-    TimePoint expiry_time;
+    RingPosition position = 0;
+    proto::SwarmMember description{};
+    TimePoint renewal_time{};
+    TimePoint expiry_time{};
   };
 
   struct Swarm {
-    uint32_t find_vacant_position() const;
-    void add_member(uint32_t position, const Address& address);
-    void remove_member(uint32_t position);
-    // Has no effect if the row is vacant.
-    void append_row(uint32_t row_index,
-                    google::protobuf::RepeatedPtrField<proto::SwarmRow>& rows) const;
-    proto::JoinSwarmResponse make_plan(uint32_t position) const;
+    // Returns the index of the first member whose position is at least `position`.
+    size_t find_index(RingPosition position) const;
+    bool has_member(RingPosition position) const;
+    proto::JoinSwarmResponse make_plan(size_t own_index,
+                                       const proto::JoinSwarmRequest& request) const;
 
-    proto::SwarmShape shape;
-    TimePoint compaction_time;
-    double mean_bytes_per_second = 0;
-    std::map<uint32_t, Member> members;
-    std::map<Address, uint32_t> positions;
+    std::vector<Member> members;  // By ascending position.
+    uint32_t join_count = 0;
   };
 
   void remove_expired_members();
-  void remove_failed_members(Swarm& swarm, const proto::JoinSwarmRequest& request);
-  uint32_t assign_position(Swarm& swarm, const proto::JoinSwarmRequest& request);
+  // Has no effect unless that member's last renewal is at least `min_silence` ago.
+  void remove_member(Swarm& swarm, RingPosition position, Duration min_silence);
 
   EventLoop& loop_;
   size_t max_member_count_;

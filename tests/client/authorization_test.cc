@@ -250,13 +250,10 @@ TEST_F(AuthorizationTest, SwarmHasMembersOfOneSubtreeOnly) {
     proto::JoinSwarmRequest request;
     request.mutable_address()->set_host(host);
     request.mutable_address()->set_port(1);
-    request.mutable_shape()->set_row_size(1);
-    request.mutable_shape()->set_root_row_count(1);
-    request.mutable_shape()->set_fan_out(1);
     request.set_lifetime_ms(60'000);
     return caller.call_server<proto::JoinSwarmResponse>(get_data_address(0), request)
         .value()
-        .body.position();
+        .body.join_index();
   };
   EXPECT_EQ(join_swarm("first", "/a"), 0);
   EXPECT_EQ(join_swarm("second", "/b"), 0);

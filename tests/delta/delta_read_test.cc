@@ -79,7 +79,8 @@ TEST_F(DeltaReadTest, AssembledChunksAreSourcesForAnOverwrittenFile) {
 
 TEST_F(DeltaReadTest, PeersServeListsAndRanges) {
   constexpr size_t kReaderCount = 12;
-  prepare_files({.client_count = kReaderCount + 1});
+  prepare_files(
+      {.client_count = kReaderCount + 1, .client_options = {.readers_per_data_server = 0}});
   const auto sum_uploaded_bytes = [&] {
     double byte_count = 0;
     for (size_t index = 1; index <= kReaderCount; ++index) {

@@ -24,17 +24,45 @@ TEST(PeerScenarioTest, SimultaneousReadersRelieveTheDataServers) {
 }
 
 TEST(PeerScenarioTest, ReferralsRelieveTheDataServers) {
-  EXPECT_LT(run_verified({.peer_mode = PeerMode::kReferrals}).get_server_share(), 0.2);
+  EXPECT_LT(run_verified({.peer_mode = PeerMode::kReferrals, .readers_per_data_server = 0})
+                .get_server_share(),
+            0.2);
 }
 
 TEST(PeerScenarioTest, LateReadersFetchFromThoseThatHaveFinished) {
-  EXPECT_LT(run_verified({.start_spread = 50}).get_server_share(), 0.3);
+  EXPECT_LT(run_verified({.readers_per_data_server = 0, .start_spread = 50}).get_server_share(),
+            0.3);
 }
 
 TEST(PeerScenarioTest, BurstForOneChunkIsServedByPeersOverBoundedConnections) {
-  const PeerScenarioResult result = run_verified({.reader_count = 60, .file_size = kMiB});
+  const PeerScenarioResult result = run_verified({.reader_count = 60,
+                                                  .file_size = kMiB,
+                                                  .readers_per_data_server = 0,
+                                                  .should_warm_connections = false});
   EXPECT_LT(result.get_server_share(), 0.1);
   EXPECT_LE(result.max_connection_count, 10);
+}
+
+TEST(PeerScenarioTest, IdleDataServersSupplyAFewReaders) {
+  EXPECT_EQ(run_verified({.reader_count = 8, .file_size = kMiB}).peer_bytes, 0);
+  EXPECT_GT(run_verified({.reader_count = 3}).get_server_share(), 0.8);
+}
+
+TEST(PeerScenarioTest, WarmConnectionsCarryAHandoffWithoutDuplicates) {
+  for (const uint64_t file_size : {kMiB, 16 * kMiB}) {
+    PeerScenario scenario{.reader_count = 60, .file_size = file_size};
+    const PeerScenarioResult result = run_verified(scenario);
+    EXPECT_LT(result.get_server_share(), 0.3);
+    EXPECT_LT(result.uploaded_bytes, result.peer_bytes + kMiB);  // Piece lists are the excess.
+    scenario.should_warm_connections = false;
+    EXPECT_LT(3 * result.new_connection_count, run_verified(scenario).new_connection_count);
+  }
+}
+
+TEST(PeerScenarioTest, FasterProcessorsUploadMore) {
+  const PeerScenarioResult result = run_verified(
+      {.data_server_count = 3, .file_size = 128 * kMiB, .processor_bytes_per_second = 100'000'000});
+  EXPECT_GT(result.max_uploaded_bytes, 2 * result.min_uploaded_bytes);
 }
 
 TEST(PeerScenarioTest, SlowReadersDoNotSetTheRateOfTheOthers) {

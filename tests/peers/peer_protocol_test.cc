@@ -8,7 +8,7 @@ namespace {
 class PeerProtocolTest : public ClientFixture {
  protected:
   void SetUp() override {
-    start_cluster({.client_count = 3, .client_options = {.peer_root_row_count = 1}});
+    start_cluster({.client_count = 3, .client_options = {.readers_per_data_server = 0}});
     content = generate_bytes(kMiB);
     save_file(get_writer(), "/file", content);
     get_world().advance_time(1s);
@@ -42,7 +42,8 @@ class PeerProtocolTest : public ClientFixture {
 
   // Returns once client 2 waits for the chunk from client 1.
   PendingTask<Result<std::string>> start_held_read() {
-    cluster->get_network().hold_frames("client-1", "client-2");
+    cluster->get_network().hold_frames("client-1", "client-2",
+                                       [](const Frame& frame) { return !frame.payload.empty(); });
     auto read = cluster->get_client(2).start(cluster->get_client(2).read_file("/file"));
     EXPECT_TRUE(get_world().run_until(
         [&] { return cluster->get_network().get_held_frame_count("client-1", "client-2") > 0; }));
@@ -107,14 +108,14 @@ TEST_F(PeerProtocolTest, PeerWaitsOnlyForAFetchOfALowerRank) {
 TEST_F(PeerProtocolTest, LeastRecentlyUsedConnectionsAreClosed) {
   SimulatedProcess& process = get_world().get_host("caller").start_process(Role::kWorker);
   RpcEndpoint endpoint(process.get_loop(), process.get_peer_transport());
-  Metrics metrics;
-  PeerReader reader(process.get_loop(), endpoint, metrics);
+  PeerTable table(process.get_loop(), endpoint);
   std::deque<RpcEndpoint> peers;
   for (int index = 0; index < 100; ++index) {
     const Address address{fmt::format("peer-{}", index), 7300};
     SimulatedProcess& peer = get_world().get_host(address.host).start_process(Role::kWorker);
     ASSERT_OK(peers.emplace_back(peer.get_loop(), peer.get_peer_transport()).listen(address));
-    EXPECT_FALSE(get_world().run_task(process, reader.read_chunk({{address}}, {}, nullptr)));
+    table.connect_peer(address);
+    get_world().advance_time(10ms);
   }
   EXPECT_EQ(process.get_peer_transport().get_connection_count(), 64);
   get_world().crash_all_processes();

@@ -8,6 +8,7 @@ namespace capfs::sim {
 namespace {
 
 constexpr DurationRange kLatency{900us, 1100us};
+constexpr Duration kWarmUpDuration = 10s;
 
 enum class ReaderKind : uint8_t { kOrdinary, kSlow, kPartial, kCorrupting, kDying };
 
@@ -35,16 +36,19 @@ class ScenarioRun {
                                                         : 2 * scenario.file_size),
                                 .disk_cache_bytes = 0,
                                 .peer_mode = scenario.peer_mode,
-                                .peer_upload_bytes_per_second = scenario.upload_bytes_per_second}}),
+                                .peer_upload_bytes_per_second = scenario.upload_bytes_per_second,
+                                .readers_per_data_server = scenario.readers_per_data_server,
+                                .should_warm_connections = scenario.should_warm_connections}}),
         content_(get_world().get_random().generate_bytes(scenario.file_size)),
         readers_(scenario.reader_count) {}
 
   PeerScenarioResult run_readers() {
     SimulatedClient& writer = cluster_.get_client(0);
     CAPFS_CHECK(writer.run(writer.save_file("/image", content_)).has_value(), "the write failed");
-    get_world().advance_time(1s);
+    get_world().advance_time(kWarmUpDuration);
     assign_kinds();
     set_link_conditions();
+    const size_t initial_connection_count = count_connections();
     for (Reader& reader : readers_) reader.client->get_process().spawn_task(read_file(&reader));
     get_world().advance_time(link_time_ * 3 / 10);
     inject_failures();
@@ -55,11 +59,22 @@ class ScenarioRun {
     for (const Reader& reader : readers_) {
       CAPFS_CHECK(get_world().run_until([&] { return is_finished(reader); }, 1h), "a read hangs");
     }
-    return collect_result();
+    PeerScenarioResult result = collect_result();
+    result.new_connection_count =
+        std::max(count_connections(), initial_connection_count) - initial_connection_count;
+    return result;
   }
 
  private:
   World& get_world() { return cluster_.get_world(); }
+
+  size_t count_connections() const {
+    size_t end_count = 0;
+    for (const Reader& reader : readers_) {
+      end_count += reader.client->get_process().get_peer_transport().get_connection_count();
+    }
+    return end_count / 2;
+  }
 
   void assign_kinds() {
     for (size_t index = 0; index < readers_.size(); ++index) {
@@ -88,6 +103,12 @@ class ScenarioRun {
       const std::string& host = reader.client->get_host().get_name();
       network.set_host_rate(
           host, scenario_.link_bytes_per_second / (reader.kind == ReaderKind::kSlow ? 10 : 1));
+      if (scenario_.processor_bytes_per_second > 0) {
+        const Duration payload_time(64 * kKiB * std::nano::den /
+                                    scenario_.processor_bytes_per_second);
+        network.set_host_costs(host, {.payload_time = get_world().get_random().generate_duration(
+                                          {payload_time, 2 * payload_time})});
+      }
       if (reader.kind != ReaderKind::kCorrupting) continue;
       for (const Reader& other : readers_) {
         network.get_link(host, other.client->get_host().get_name()).payload_corruption_rate = 1;
@@ -161,6 +182,7 @@ class ScenarioRun {
           client.get_metric("capfs_peer_failed_requests_total", {{"cause", "refused"}});
       result.wrong_reply_count +=
           client.get_metric("capfs_peer_failed_requests_total", {{"cause", "wrong_data"}});
+      result.min_uploaded_bytes = std::min(result.min_uploaded_bytes, uploaded_bytes);
       result.max_uploaded_bytes = std::max(result.max_uploaded_bytes, uploaded_bytes);
       if (reader.kind == ReaderKind::kPartial) {
         result.max_partial_reader_bytes =

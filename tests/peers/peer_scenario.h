@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <vector>
 
 #include "client/client_options.h"
@@ -16,6 +17,11 @@ struct PeerScenario {
   uint64_t file_size = 64 * kMiB;
   uint64_t link_bytes_per_second = 100'000'000;
   uint64_t upload_bytes_per_second = ClientOptions().peer_upload_bytes_per_second;
+  double readers_per_data_server = ClientOptions().readers_per_data_server;
+  // Readers have HostCosts, with which the fastest can send or receive this much, and the slowest
+  // half of it. 0 means no such costs.
+  uint64_t processor_bytes_per_second = 0;
+  bool should_warm_connections = true;
   // Each reader starts at a random time within this fraction of the link's time for the file.
   double start_spread = 0;
   // With a tenth of the link rate.
@@ -42,6 +48,8 @@ struct PeerScenarioResult {
   double refused_request_count = 0;
   double wrong_reply_count = 0;
   double tracker_request_count = 0;
+  size_t new_connection_count = 0;  // To peers, during the reads.
+  double min_uploaded_bytes = std::numeric_limits<double>::max();
   // Maxima over the readers.
   double max_uploaded_bytes = 0;
   double max_partial_reader_bytes = 0;

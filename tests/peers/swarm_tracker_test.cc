@@ -9,19 +9,18 @@
 namespace capfs::sim {
 namespace {
 
-constexpr uint32_t kRowSize = 4;
 constexpr size_t kMaxMemberCount = 100;
 
 // A member is named by its port.
 class SwarmTrackerTest : public testing::Test {
  protected:
   static Address make_address(uint16_t port) { return {"host", port}; }
+  static RingPosition get_position(uint16_t port) {
+    return compute_ring_position(make_address(port));
+  }
   static proto::JoinSwarmRequest make_request(uint16_t port) {
     proto::JoinSwarmRequest request;
     *request.mutable_address() = encode_peer_address(make_address(port));
-    request.mutable_shape()->set_row_size(kRowSize);
-    request.mutable_shape()->set_root_row_count(1);
-    request.mutable_shape()->set_fan_out(2);
     request.set_lifetime_ms(10'000);
     return request;
   }
@@ -32,61 +31,70 @@ class SwarmTrackerTest : public testing::Test {
   void join_members(uint16_t count) {
     for (uint16_t port = 1; port <= count; ++port) join(port);
   }
+  std::shared_ptr<SwarmPlan> fetch_plan(uint16_t port) {
+    auto plan =
+        std::make_shared<SwarmPlan>(SwarmPlan::Member{make_address(port), get_position(port)});
+    plan->apply_response(join(port));
+    return plan;
+  }
 
   World world{1};
   Metrics metrics;
   SwarmTracker tracker{world.get_host("data").start_process().get_loop(), metrics, kMaxMemberCount};
 };
 
-TEST_F(SwarmTrackerTest, EverySourceHasALowerRankAndOneRowUsesTheServers) {
+TEST_F(SwarmTrackerTest, EverySourceHasALowerRankAndOneMemberHasNone) {
+  std::map<uint16_t, PeerRoute> referrals;
   for (uint16_t member_count = 1; member_count <= 40; ++member_count) {
-    join(member_count);
+    referrals[member_count] = PeerRoute(fetch_plan(member_count));
+    std::map<uint16_t, std::shared_ptr<SwarmPlan>> plans;
+    for (uint16_t port = 1; port <= member_count; ++port) plans[port] = fetch_plan(port);
+    // Index 0 stands for the swarm of one chunk.
     for (uint64_t segment_index = 0; segment_index < 24; ++segment_index) {
       const auto get_route = [&](uint16_t port) {
-        return compute_route(join(port), make_address(port), segment_index, /*must_relay=*/false);
+        return segment_index == 0 ? referrals.at(port)
+                                  : PeerRoute(plans.at(port), /*swarm_id=*/0, segment_index * kMiB);
       };
       int root_count = 0;
       for (uint16_t port = 1; port <= member_count; ++port) {
         const PeerRoute route = get_route(port);
-        root_count += route.sources.empty() ? 1 : 0;
-        for (const Address& source : route.sources)
-          ASSERT_LT(get_route(source.port).rank, route.rank);
+        root_count += route.list_sources().empty() ? 1 : 0;
+        for (const PeerSource& source : route.list_sources()) {
+          ASSERT_LT(get_route(source.address.port).get_rank(), route.get_rank());
+        }
       }
       ASSERT_EQ(root_count, 1) << "member_count=" << member_count;
     }
   }
 }
 
-TEST_F(SwarmTrackerTest, ReportRemovesOnlyASilentMemberAndTheLastTakesItsPosition) {
+TEST_F(SwarmTrackerTest, PlanIsSmallAndListsEveryConnectedMember) {
+  join_members(kMaxMemberCount);
+  EXPECT_LE(join(1).members_size(), 20);
+  proto::JoinSwarmRequest request = make_request(1);
+  for (uint16_t port = 71; port <= 130; ++port) request.add_connected_positions(get_position(port));
+  const proto::JoinSwarmResponse plan = send(request).value();
+  EXPECT_EQ(std::ranges::count_if(plan.members(),
+                                  [](const auto& member) { return member.address().port() >= 71; }),
+            30);
+}
+
+TEST_F(SwarmTrackerTest, MemberThatHasTheChunkIsASourceAtAnyRank) {
+  proto::JoinSwarmRequest request = make_request(1);
+  request.set_completed_offset(32 * kMiB);
+  ASSERT_OK(send(request));
+  for (uint64_t offset = 0; offset < 32 * kMiB; offset += kMiB) {
+    EXPECT_EQ(PeerRoute(fetch_plan(2), /*swarm_id=*/0, offset).list_sources().size(), 1);
+  }
+}
+
+TEST_F(SwarmTrackerTest, ReportRemovesOnlyASilentMember) {
   join_members(6);
   proto::JoinSwarmRequest report = make_request(1);
-  *report.add_failed_members() = encode_peer_address(make_address(2));
+  report.add_failed_positions(get_position(2));
   EXPECT_EQ(send(report)->member_count(), 6);
   world.advance_time(2s);
   EXPECT_EQ(send(report)->member_count(), 5);
-  EXPECT_EQ(join(5).position(), 4);
-  EXPECT_EQ(join(6).position(), 1);
-}
-
-TEST_F(SwarmTrackerTest, MemberOfAFailedTrackerKeepsItsPosition) {
-  proto::JoinSwarmRequest request = make_request(1);
-  request.set_position(17);
-  EXPECT_EQ(send(request)->position(), 17);
-  world.advance_time(1s);
-  EXPECT_EQ(send(request)->position(), 17);
-  world.advance_time(5s);
-  EXPECT_EQ(send(request)->position(), 0);
-}
-
-TEST_F(SwarmTrackerTest, PassiveMemberHasSourcesButRelaysNothing) {
-  join_members(6);
-  proto::JoinSwarmRequest request = make_request(1);
-  request.set_is_passive(true);
-  const proto::JoinSwarmResponse plan = send(request).value();
-  EXPECT_EQ(plan.member_count(), 5);
-  for (uint64_t segment_index = 0; segment_index < kRowSize; ++segment_index) {
-    EXPECT_EQ(compute_route(plan, make_address(1), segment_index, false).rank, kLeafRank);
-  }
 }
 
 TEST_F(SwarmTrackerTest, MembersAreBoundedAndExpire) {
@@ -99,7 +107,7 @@ TEST_F(SwarmTrackerTest, MembersAreBoundedAndExpire) {
 TEST_F(SwarmTrackerTest, RefusesInvalidRequests) {
   EXPECT_ERROR(send(make_request(0)), ErrorCode::kInvalidArgument);
   proto::JoinSwarmRequest request = make_request(1);
-  request.mutable_shape()->set_row_size(0);
+  request.mutable_connected_positions()->Resize(1000, 0);
   EXPECT_ERROR(send(request), ErrorCode::kInvalidArgument);
 }
 

@@ -1,26 +1,43 @@
 #include "client/peer/peer_reader.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <cmath>
+
+#include "protocol/limits.h"
 
 namespace capfs {
 namespace {
 
-constexpr Duration kMinHedgeDelay = 300ms;
+// A live peer answers within this time, if only that it is still fetching the chunk.
+constexpr Duration kMaxFetchWait = 250ms;
+constexpr Duration kMinHedgeDelay = kMaxFetchWait + 200ms;
+// While other replies arrive, a late one is probably queued on this client's own link.
+constexpr Duration kBusyLinkHedgeDelay = 2s;
+constexpr Duration kLinkIdleTimeout = 100ms;
 constexpr Duration kPollInterval = 50ms;
-// Ends a request that hedging has long since replaced.
+// Ends a request that hedging has long since replaced, and a read whose sources keep fetching.
 constexpr Duration kRequestTimeout = 10s;
-constexpr Duration kPenaltyDuration = 2s;
-constexpr Duration kUnreachableExclusion = 5s;
-constexpr Duration kWrongReplyExclusion = 10min;
-// The latency of an unused peer is forgotten at this rate, so that the peer is tried again.
-constexpr Duration kLatencyHalfLife = 2s;
-// An alternative source must be this much faster than the planned one, whose load is balanced.
-constexpr double kAlternativeCostFactor = 2;
-constexpr int kMaxLatencyFactor = 3;
-constexpr size_t kMaxPeerCount = 64;
+constexpr Duration kMinServerFallbackDelay = 3s;
+constexpr Duration kMaxConnectionWait = 150ms;
+constexpr Duration kConnectionPollInterval = 10ms;
+
+// The measurements of an unused peer are forgotten at this rate, so that it is tried again.
+constexpr Duration kMeasurementHalfLife = 2s;
+// The terms of the expected completion time; see journal/source-selection.md.
+constexpr double kDepthWeight = 0.05;
+constexpr double kMeasurementWeight = 0.5;
+constexpr double kRequestWeight = 0.5;
+constexpr double kLagPerDoubling = 24;
+constexpr double kToleratedLag = 12;
+constexpr double kMaxLag = 64;
+constexpr double kRefusalLag = 24;
+constexpr int kMaxSampleFactor = 3;
+
+// The data servers count as busy if they take this many times as long as the peers.
+constexpr double kBusyServerFactor = 1.3;
+constexpr Duration kServerSampleLifetime = 1s;
+constexpr uint64_t kDecisionsPerProbe = 16;
+constexpr size_t kMaxEarlyServerReadCount = 4;
 
 Counter& add_error_counter(Metrics& metrics, const std::string& cause) {
   return metrics.add_counter("capfs_peer_failed_requests_total",
@@ -28,12 +45,22 @@ Counter& add_error_counter(Metrics& metrics, const std::string& cause) {
                              {{"cause", cause}});
 }
 
+void update_average(std::optional<Duration>& average, Duration sample, int sample_count) {
+  average = average ? *average + ((sample - *average) / sample_count) : sample;
+}
+
+double compute_decay(std::chrono::duration<double> age) {
+  return std::exp2(-std::max(0.0, age / kMeasurementHalfLife));
+}
+
 }  // namespace
 
-PeerReader::PeerReader(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics)
+PeerReader::PeerReader(EventLoop& loop, RpcEndpoint& endpoint, PeerTable& peers, Metrics& metrics)
     : loop_(loop),
       endpoint_(endpoint),
+      peers_(peers),
       hedge_policy_(loop, kMinHedgeDelay),
+      server_read_ended_(loop),
       request_count_(metrics.add_counter("capfs_peer_requests_total", "Chunk requests to peers")),
       hedge_count_(metrics.add_counter("capfs_peer_hedges_total",
                                        "Chunk requests sent elsewhere because a peer was slow")),
@@ -45,107 +72,149 @@ Task<std::optional<ChunkSlice>> PeerReader::read_chunk(PeerRoute route,
                                                        proto::ReadPeerChunkRequest request,
                                                        ReplyDecoder decoder,
                                                        std::shared_ptr<ChunkAssembly> assembly) {
-  request.set_rank(route.rank);
-  const auto read =
-      std::make_shared<Read>(std::move(request), std::move(decoder), Condition(loop_));
+  // The first members of a large swarm see a small one, and must not queue whole windows.
+  while (!route.is_settled() && route.is_server_reader() &&
+         server_read_count_ >= kMaxEarlyServerReadCount) {
+    co_await server_read_ended_.wait_for(kPollInterval);
+  }
+  if (should_use_servers(route)) co_return std::nullopt;
+  request.set_rank(route.get_rank());
+  request.set_max_wait_ms(kMaxFetchWait / 1ms);
+  const auto read = std::make_shared<Read>(std::move(route), std::move(request), std::move(decoder),
+                                           Condition(loop_));
   read->assembly = std::move(assembly);
-  TimePoint send_time;
-  while (!read->chunk) {
-    if (!read->pending_sources.empty()) {
-      if (!admit_hedge(*read, route.sources, send_time)) {
+  const TimePoint start_time = loop_.get_time();
+  while (true) {
+    Selection selection = select_source(*read);
+    if (selection.source) {
+      const TimePoint send_time = loop_.get_time();
+      tasks_.spawn(run_request(read, *selection.source));
+      const auto is_pending = [&] {
+        return std::ranges::count(read->pending_sources, *selection.source) > 0;
+      };
+      while (!read->chunk && is_pending() && !admit_hedge(*read, send_time)) {
         co_await read->changed.wait_for(kPollInterval);
-        continue;
       }
-      hedge_count_.Increment();
+    } else if (selection.is_connecting && !read->route.is_server_reader()) {
+      co_await peers_.wait_for_connection(kConnectionPollInterval);
+    } else {
+      break;
     }
-    std::optional<Address> source = take_source(route.sources);
-    if (!source) co_return std::nullopt;
-    send_time = loop_.get_time();
-    tasks_.spawn(run_request(read, *std::move(source)));
+    const Duration elapsed = loop_.get_time() - start_time;
+    if (read->chunk || elapsed > kRequestTimeout ||
+        (elapsed > kMinServerFallbackDelay && hedge_policy_.admit_hedge(start_time, 0))) {
+      break;
+    }
   }
   co_return read->chunk;
 }
 
-bool PeerReader::admit_hedge(const Read& read, const std::vector<Address>& sources,
-                             TimePoint send_time) {
-  // A peer that keeps delivering is busy, and a hedge would only add to the load.
-  const TimePoint delivery_time = peers_.at(read.pending_sources.back()).delivery_time;
-  if (loop_.get_time() - std::max(send_time, delivery_time) < kMinHedgeDelay) return false;
-  // Leaving a peer that another hedge has overtaken for a better one needs no budget.
-  const auto is_failed = std::bind_front(&PeerReader::has_failed, this);
-  return (std::ranges::all_of(read.pending_sources, is_failed) &&
-          !std::ranges::all_of(sources, is_failed)) ||
-         hedge_policy_.admit_hedge(send_time, static_cast<int>(read.pending_sources.size()) - 1);
+Task<Result<ChunkSlice>> PeerReader::measure_server_read(Task<Result<ChunkSlice>> read) {
+  const TimePoint start_time = loop_.get_time();
+  ++server_read_count_;
+  Result<ChunkSlice> slice = co_await read;
+  --server_read_count_;
+  server_read_ended_.notify_all();
+  if (!slice) co_return slice;
+  if (loop_.get_time() - server_delivery_time_ > kServerSampleLifetime) server_duration_.reset();
+  server_delivery_time_ = loop_.get_time();
+  update_average(server_duration_, loop_.get_time() - start_time, 4);
+  co_return slice;
 }
 
-bool PeerReader::has_failed(const Address& address) const {
-  const auto entry = peers_.find(address);
-  return entry != peers_.end() && loop_.get_time() < entry->second.penalty_end_time;
+bool PeerReader::should_use_servers(const PeerRoute& route) {
+  if (!route.is_server_reader()) return false;
+  if (!server_duration_ || loop_.get_time() - server_delivery_time_ > kServerSampleLifetime)
+    return true;
+  const bool are_servers_busy =
+      peer_duration_ && *server_duration_ > kBusyServerFactor * *peer_duration_;
+  // A probe takes the other choice, which keeps both averages current.
+  const bool is_probe = ++server_decision_count_ % kDecisionsPerProbe == 0;
+  return are_servers_busy == is_probe;
 }
 
-bool PeerReader::is_excluded(const Address& address) const {
-  const auto entry = peers_.find(address);
-  return entry != peers_.end() && loop_.get_time() < entry->second.exclusion_end_time;
-}
-
-Duration PeerReader::estimate_latency(const Peer& peer) const {
+bool PeerReader::admit_hedge(const Read& read, TimePoint send_time) {
   const TimePoint now = loop_.get_time();
-  Duration latency = peer.latency.value_or(mean_latency_);
-  if (!peer.request_times.empty()) return std::max(latency, now - *peer.request_times.begin());
-  const std::chrono::duration<double> idle_time = now - peer.last_use_time;
-  return mean_latency_ + duration_cast<Duration>((latency - mean_latency_) *
-                                                 std::exp2(-idle_time / kLatencyHalfLife));
+  const Address& address = read.pending_sources.back();
+  Peer& peer = *peers_.find_peer(address);
+  // A peer that keeps delivering is busy, and a hedge would only add to the load.
+  const Duration silence = now - std::max(send_time, peer.delivery_time);
+  if (silence < kMinHedgeDelay) return false;
+  // The other requests to a silent peer follow its first hedge, without a budget.
+  if (!peers_.has_failed(address)) {
+    const bool is_link_busy =
+        now - std::max(peer_delivery_time_, server_delivery_time_) < kLinkIdleTimeout;
+    if ((is_link_busy && silence < kBusyLinkHedgeDelay) || !hedge_policy_.admit_hedge(send_time, 0))
+      return false;
+    peer.penalty_end_time = now + kRequestTimeout;
+  }
+  hedge_count_.Increment();
+  return true;
 }
 
-std::optional<Address> PeerReader::take_source(std::vector<Address>& sources) const {
-  std::erase_if(sources, [&](const Address& address) { return is_excluded(address); });
-  if (sources.empty()) return std::nullopt;
-  const auto compute_cost = [&](const Address& address) {
-    const auto entry = peers_.find(address);
-    const Duration latency =
-        entry == peers_.end() ? mean_latency_ : estimate_latency(entry->second);
-    const double factor = &address == sources.data() ? 1 : kAlternativeCostFactor;
-    return std::pair(has_failed(address), (latency + kPollInterval) * factor);
-  };
-  const auto best = std::ranges::min_element(sources, {}, compute_cost);
-  Address address = std::move(*best);
-  sources.erase(best);
-  return address;
+double PeerReader::estimate_completion_time(const Peer& peer, double depth) const {
+  const TimePoint now = loop_.get_time();
+  double transfer_time = 1;
+  if (peer.transfer_duration && peer_duration_) {
+    const double ratio =
+        std::chrono::duration<double>(*peer.transfer_duration + 1ms) / (*peer_duration_ + 1ms);
+    transfer_time += kMeasurementWeight * (ratio - 1) * compute_decay(now - peer.delivery_time);
+  }
+  // A member that trails has no spare capacity, so its share falls until it keeps pace.
+  const double lag_factor =
+      std::exp2(peer.lag * compute_decay(now - peer.lag_time) / kLagPerDoubling);
+  return (kDepthWeight * depth) +
+         (lag_factor * transfer_time * (1 + (kRequestWeight * peer.request_count)));
+}
+
+PeerReader::Selection PeerReader::select_source(const Read& read) {
+  Selection selection;
+  double best_time = 0;
+  size_t source_count = 0;
+  std::vector<Address> unconnected_sources;
+  for (auto& [address, depth] : read.route.list_sources()) {
+    if (read.used_sources.contains(address) || peers_.has_failed(address)) continue;
+    const Peer* const peer = peers_.find_peer(address);
+    if (peer == nullptr || peer->state != Peer::State::kConnected) {
+      unconnected_sources.push_back(std::move(address));
+      continue;
+    }
+    const double time = estimate_completion_time(*peer, depth) *
+                        (1 + 0.5 * static_cast<double>(read.fetching_sources.count(address)));
+    if (source_count++ == 0 || time < best_time) {
+      best_time = time;
+      selection.source = std::move(address);
+    }
+  }
+  // The plan lists the nearest members first. Those in the middle have neither the depth of the
+  // first ones nor the load of the last ones.
+  std::ranges::rotate(unconnected_sources,
+                      unconnected_sources.begin() + (std::ssize(unconnected_sources) / 2));
+  for (const Address& address : unconnected_sources) {
+    if (source_count >= read.route.get_min_source_count()) break;
+    const Peer& peer = peers_.connect_peer(address);
+    ++source_count;
+    selection.is_connecting |= peer.state == Peer::State::kConnecting &&
+                               loop_.get_time() - peer.last_use_time < kMaxConnectionWait;
+  }
+  return selection;
 }
 
 Task<> PeerReader::run_request(std::shared_ptr<Read> read, Address address) {
   request_count_.Increment();
   read->pending_sources.push_back(address);
-  const TimePoint start_time = loop_.get_time();
-  // An entry with an unanswered request is never removed.
-  Peer& peer = peers_[address];
-  if (peer.latency && peer.request_times.empty()) peer.latency = estimate_latency(peer);
-  const auto request_time = peer.request_times.insert(start_time);
-  remove_idle_peers();
+  read->used_sources.insert(address);
+  Peer& peer = *peers_.find_peer(address);
+  ++peer.request_count;
   Result<ChunkSlice> chunk = co_await call_peer(read.get(), address);
-  peer.request_times.erase(request_time);
+  --peer.request_count;
   peer.last_use_time = loop_.get_time();
-
-  const auto own_entry = std::ranges::find(read->pending_sources, address);
   if (chunk) {
-    peer.delivery_time = loop_.get_time();
-    const Duration latency = loop_.get_time() - start_time;
-    peer.latency = ((3 * peer.latency.value_or(latency)) + latency) / 4;
-    if (!read->chunk) {
-      // A slow peer's replies must not raise the delay after which it counts as slow.
-      const Duration sample =
-          std::min(latency, (kMaxLatencyFactor * mean_latency_) + kPollInterval);
-      mean_latency_ += (sample - mean_latency_) / 16;
-      hedge_policy_.record_latency(sample);
-      for (auto overtaken = read->pending_sources.begin(); overtaken != own_entry; ++overtaken) {
-        peers_.at(*overtaken).penalty_end_time = loop_.get_time() + kPenaltyDuration;
-      }
-      read->chunk = *std::move(chunk);
-    }
-  } else {
+    read->chunk = *std::move(chunk);
+  } else if (read->used_sources.contains(address)) {
     record_failure(peer, address, chunk.error());
   }
-  read->pending_sources.erase(own_entry);
+  std::erase(read->pending_sources, address);
   read->changed.notify_all();
 }
 
@@ -153,10 +222,8 @@ Task<Result<EncodedBlocks>> PeerReader::read_part(Read* read, Address address,
                                                   proto::ChunkPart part) {
   proto::ReadPeerChunkRequest request = read->request;
   *request.mutable_part() = std::move(part);
-  CAPFS_CO_ASSIGN_OR_RETURN(
-      const PeerReply reply,
-      co_await endpoint_.call<proto::ReadPeerChunkResponse>(std::move(address), std::move(request),
-                                                            {.timeout = kRequestTimeout}));
+  CAPFS_CO_ASSIGN_OR_RETURN(const PeerReply reply,
+                            co_await send_request(read, std::move(address), std::move(request)));
   co_return unpack_chunk_part(reply);
 }
 
@@ -167,9 +234,7 @@ Task<Result<ChunkSlice>> PeerReader::call_peer(Read* read, Address address) {
                                   std::bind_front(&PeerReader::read_part, this, read, address)));
     if (chunk) co_return *std::move(chunk);
   }
-  CAPFS_CO_ASSIGN_OR_RETURN(auto reply,
-                            co_await endpoint_.call<proto::ReadPeerChunkResponse>(
-                                std::move(address), read->request, {.timeout = kRequestTimeout}));
+  CAPFS_CO_ASSIGN_OR_RETURN(PeerReply reply, co_await send_request(read, address, read->request));
   if (read->chunk) co_return *read->chunk;
   const size_t byte_count = reply.payload.size();
   co_return co_await run_computation(
@@ -177,32 +242,47 @@ Task<Result<ChunkSlice>> PeerReader::call_peer(Read* read, Address address) {
       [decoder = read->decoder, reply = std::move(reply)] { return decoder(reply); });
 }
 
-void PeerReader::record_failure(Peer& peer, const Address& address, const Error& error) {
+Task<Result<PeerReply>> PeerReader::send_request(Read* read, Address address,
+                                                 proto::ReadPeerChunkRequest request) {
+  const TimePoint send_time = loop_.get_time();
+  CAPFS_CO_ASSIGN_OR_RETURN(PeerReply reply,
+                            co_await endpoint_.call<proto::ReadPeerChunkResponse>(
+                                address, std::move(request), {.timeout = kRequestTimeout}));
   const TimePoint now = loop_.get_time();
-  if (error.code == ErrorCode::kCorrupt) {
-    wrong_reply_count_.Increment();
-    if (!is_excluded(address))
-      spdlog::warn("excluding peer={}: {}", address.format(), error.message);
-    peer.exclusion_end_time = now + kWrongReplyExclusion;
-  } else if (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout) {
-    failure_count_.Increment();
-    peer.exclusion_end_time = std::max(peer.exclusion_end_time, now + kUnreachableExclusion);
-  } else {
-    miss_count_.Increment();
+  Peer& peer = *peers_.find_peer(address);
+  peer.penalty_end_time = peer.exclusion_end_time;
+  if (reply.body.has_completed_offset()) {
+    const double lag_bytes = static_cast<double>(read->route.get_completed_offset()) -
+                             static_cast<double>(reply.body.completed_offset());
+    peer.lag = std::clamp((lag_bytes / kSegmentSize) - kToleratedLag, 0.0, kMaxLag);
+    peer.lag_time = now;
   }
-  peer.penalty_end_time = std::max(peer.exclusion_end_time, now + kPenaltyDuration);
+  if (reply.body.is_fetching()) {
+    // An early reply would make this client repeat the request in a tight loop.
+    if (now - send_time >= kMaxFetchWait / 2) read->used_sources.erase(address);
+    read->fetching_sources.insert(address);
+    co_return make_error(ErrorCode::kNotFound, "peer={} is fetching the chunk", address.format());
+  }
+  const Duration duration = std::max<Duration>(0ns, now - send_time - (reply.body.wait_us() * 1us));
+  peer_delivery_time_ = peer.delivery_time = now;
+  update_average(peer.transfer_duration, duration, 2);
+  // A slow peer's replies must not raise the delay after which it counts as slow.
+  const Duration sample =
+      std::min(duration, (kMaxSampleFactor * peer_duration_.value_or(duration)) + kPollInterval);
+  update_average(peer_duration_, sample, 16);
+  hedge_policy_.record_latency(sample);
+  co_return reply;
 }
 
-void PeerReader::remove_idle_peers() {
-  while (peers_.size() > kMaxPeerCount) {
-    const auto oldest = std::ranges::min_element(peers_, {}, [](const auto& entry) {
-      const Peer& peer = entry.second;
-      return std::pair(!peer.request_times.empty(), peer.last_use_time);
-    });
-    if (!oldest->second.request_times.empty()) return;
-    endpoint_.disconnect(oldest->first);
-    peers_.erase(oldest);
+void PeerReader::record_failure(Peer& peer, const Address& address, const Error& error) {
+  if (peers_.exclude_peer(address, error)) {
+    (error.code == ErrorCode::kCorrupt ? wrong_reply_count_ : failure_count_).Increment();
+    return;
   }
+  miss_count_.Increment();
+  const TimePoint now = loop_.get_time();
+  peer.lag = std::min(
+      kMaxLag, (peer.lag * compute_decay(now - std::exchange(peer.lag_time, now))) + kRefusalLag);
 }
 
 }  // namespace capfs

@@ -8,19 +8,19 @@
 #include "client/delta/delta_reader.h"
 #include "client/peer/peer_messages.h"
 #include "client/peer/peer_route.h"
+#include "client/peer/peer_table.h"
 #include "rpc/data_plane/hedge_policy.h"
-#include "rpc/endpoint.h"
 
 namespace capfs {
 
-// Reads chunks from other clients: chooses among the sources of a route by their latency, hedges,
-// verifies the replies, and bounds the outgoing connections.
+// Reads chunks from other clients: chooses among the sources of a route and the data servers by
+// the expected completion time, hedges, and verifies the replies.
 class PeerReader {
  public:
   // Verifies a reply, and fails with kCorrupt if it is wrong. May run on another thread.
   using ReplyDecoder = std::function<Result<ChunkSlice>(PeerReply)>;
 
-  PeerReader(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics);
+  PeerReader(EventLoop& loop, RpcEndpoint& endpoint, PeerTable& peers, Metrics& metrics);
 
   // Sends `request` to the sources of `route`, and returns the first reply that `decoder` accepts.
   // Returns nullopt, in bounded time, if the caller should ask the data servers.
@@ -28,47 +28,56 @@ class PeerReader {
   Task<std::optional<ChunkSlice>> read_chunk(PeerRoute route, proto::ReadPeerChunkRequest request,
                                              ReplyDecoder decoder,
                                              std::shared_ptr<ChunkAssembly> assembly = nullptr);
-  // True if the last request to the peer failed or was overtaken, and that was recent.
-  bool has_failed(const Address& address) const;
+  // Runs and measures `read`, which asks the data servers after read_chunk() has returned nullopt.
+  Task<Result<ChunkSlice>> measure_server_read(Task<Result<ChunkSlice>> read);
 
  private:
-  struct Peer {
-    std::multiset<TimePoint> request_times;  // Of the unanswered requests.
-    std::optional<Duration> latency;
-    TimePoint last_use_time;
-    TimePoint delivery_time;
-    // Until then, the peer is tried last, or not at all.
-    TimePoint penalty_end_time = TimePoint::min();
-    TimePoint exclusion_end_time = TimePoint::min();
-  };
-
   // Shared by a read and its requests, which may outlast it.
   struct Read {
+    PeerRoute route;
     proto::ReadPeerChunkRequest request;
     ReplyDecoder decoder;
     Condition changed;
     std::vector<Address> pending_sources;  // The oldest request first.
+    std::set<Address> used_sources;        // The pending ones, and those that have failed.
+    // One entry for each reply that the source is still fetching the chunk.
+    std::multiset<Address> fetching_sources;
     std::optional<ChunkSlice> chunk;
     std::shared_ptr<ChunkAssembly> assembly;
   };
 
-  // `sources` are the untried ones, and `send_time` is that of the latest request.
-  bool admit_hedge(const Read& read, const std::vector<Address>& sources, TimePoint send_time);
-  // Removes the best usable source from `sources`, and returns it.
-  std::optional<Address> take_source(std::vector<Address>& sources) const;
-  Duration estimate_latency(const Peer& peer) const;
-  bool is_excluded(const Address& address) const;
+  struct Selection {
+    std::optional<Address> source;
+    bool is_connecting = false;  // To a source that is worth waiting for.
+  };
+
+  bool should_use_servers(const PeerRoute& route);
+  // `send_time` is that of the latest request.
+  bool admit_hedge(const Read& read, TimePoint send_time);
+  // Returns the best unused source that has a connection. Opens more if there are few.
+  Selection select_source(const Read& read);
+  // In units of the mean duration of a transfer.
+  double estimate_completion_time(const Peer& peer, double depth) const;
   Task<> run_request(std::shared_ptr<Read> read, Address address);
   Task<Result<ChunkSlice>> call_peer(Read* read, Address address);
   Task<Result<EncodedBlocks>> read_part(Read* read, Address address, proto::ChunkPart part);
+  // Sends one request for `read`, and records the measurements of its reply.
+  Task<Result<PeerReply>> send_request(Read* read, Address address,
+                                       proto::ReadPeerChunkRequest request);
   void record_failure(Peer& peer, const Address& address, const Error& error);
-  void remove_idle_peers();
 
   EventLoop& loop_;
   RpcEndpoint& endpoint_;
+  PeerTable& peers_;
   HedgePolicy hedge_policy_;
-  Duration mean_latency_{};
-  std::map<Address, Peer> peers_;
+  // Moving averages, and the times of their last samples.
+  std::optional<Duration> peer_duration_;
+  std::optional<Duration> server_duration_;
+  TimePoint peer_delivery_time_;
+  TimePoint server_delivery_time_;
+  uint64_t server_decision_count_ = 0;
+  size_t server_read_count_ = 0;  // In progress.
+  Condition server_read_ended_;
   Counter& request_count_;
   Counter& hedge_count_;
   Counter& miss_count_;

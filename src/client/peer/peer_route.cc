@@ -1,37 +1,75 @@
 #include "client/peer/peer_route.h"
 
-#include <optional>
+#include <cmath>
+
+#include "protocol/limits.h"
 
 namespace capfs {
 namespace {
 
-// The members of a row take turns for the segments of its vacant columns.
-std::optional<Address> find_relay(const proto::SwarmRow& row, uint64_t segment_index) {
-  std::vector<const proto::PeerAddress*> members;
-  for (const proto::PeerAddress& member : row.members()) {
-    if (member.port() != 0) members.push_back(&member);
-  }
-  if (members.empty()) return std::nullopt;
-  const uint64_t row_size = row.members_size();
-  const uint64_t column = segment_index % row_size;
-  const proto::PeerAddress& member = row.members(static_cast<int>(column));
-  if (member.port() != 0) return decode_peer_address(member);
-  return decode_peer_address(*members[((segment_index / row_size) + column) % members.size()]);
-}
+// 2^32 divided by the golden ratio: any run of consecutive origins is spread evenly over the ring.
+constexpr uint64_t kOriginStep = 0x9e3779b9;
+constexpr double kRingRankCount = 0x1p31;
+constexpr double kMinServerUtilization = 0.5;
+constexpr uint64_t kMinLongReadBytes = 128 * kMiB;
 
 }  // namespace
 
-PeerRoute compute_route(const proto::JoinSwarmResponse& plan, const Address& own_address,
-                        uint64_t segment_index, bool must_relay) {
-  if (plan.exchange_rows().empty()) return {};
-  const bool is_relay =
-      must_relay || find_relay(plan.exchange_rows(0), segment_index) == own_address;
-  PeerRoute route;
-  for (const proto::SwarmRow& row : is_relay ? plan.upstream_rows() : plan.exchange_rows()) {
-    if (auto relay = find_relay(row, segment_index)) route.sources.push_back(*std::move(relay));
+void SwarmPlan::apply_response(const proto::JoinSwarmResponse& response) {
+  own_member.join_index = response.join_index();
+  member_count = response.member_count();
+  members.clear();
+  for (const proto::SwarmMember& member : response.members()) {
+    const Address address = decode_peer_address(member.address());
+    members.emplace_back(address, compute_ring_position(address), member.join_index(),
+                         member.completed_offset());
   }
-  if (!route.sources.empty()) route.rank = is_relay ? plan.position() + 1 : kLeafRank;
-  return route;
+}
+
+PeerRoute::PeerRoute(std::shared_ptr<const SwarmPlan> plan)
+    : plan_(std::move(plan)), rank_(compute_rank(plan_->own_member)) {}
+
+PeerRoute::PeerRoute(std::shared_ptr<const SwarmPlan> plan, uint64_t swarm_id, uint64_t offset)
+    : plan_(std::move(plan)),
+      origin_(static_cast<RingPosition>(swarm_id + (offset / kSegmentSize * kOriginStep))),
+      offset_(offset),
+      rank_(compute_rank(plan_->own_member)) {}
+
+FetchRank PeerRoute::compute_rank(const SwarmPlan::Member& member) const {
+  return 1 + (origin_ ? (member.position - *origin_) / 2 : member.join_index);
+}
+
+double PeerRoute::estimate_index(FetchRank rank) const {
+  return (rank - 1) * (origin_ ? plan_->member_count / kRingRankCount : 1);
+}
+
+std::vector<PeerSource> PeerRoute::list_sources() const {
+  std::vector<PeerSource> sources;
+  if (!plan_) return sources;
+  const double root_count = std::max(1.0, plan_->server_reader_count);
+  for (const SwarmPlan::Member& member : plan_->members) {
+    const FetchRank rank = compute_rank(member);
+    if (offset_ < member.completed_offset) {
+      sources.emplace_back(member.address, 0);
+    } else if (rank < rank_) {
+      sources.emplace_back(member.address,
+                           1 + std::log(std::max(1.0, estimate_index(rank) / root_count)));
+    }
+  }
+  return sources;
+}
+
+bool PeerRoute::is_server_reader() const {
+  if (!plan_) return true;
+  // A queue at the servers would delay every other member, so a larger swarm leaves them slack.
+  const double utilization =
+      std::max(kMinServerUtilization, plan_->server_reader_count / plan_->member_count);
+  return estimate_index(rank_) < utilization * plan_->server_reader_count;
+}
+
+size_t PeerRoute::get_min_source_count() const {
+  if (!origin_) return 1;
+  return get_completed_offset() < kMinLongReadBytes ? 2 : SIZE_MAX;
 }
 
 }  // namespace capfs

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "protocol/peer_address.h"
@@ -13,17 +14,63 @@ using FetchRank = uint32_t;
 inline constexpr FetchRank kServerRank = 0;
 inline constexpr FetchRank kLeafRank = UINT32_MAX;
 
-// Where to fetch one chunk.
-struct PeerRoute {
-  // The planned source first. If it is empty, the data servers are the source.
-  std::vector<Address> sources;
-  FetchRank rank = kServerRank;
+// What one member knows about its swarm.
+struct SwarmPlan {
+  struct Member {
+    Address address;
+    RingPosition position = 0;
+    uint32_t join_index = 0;
+    // The member has probably cached the file up to here.
+    uint64_t completed_offset = 0;
+  };
+
+  void apply_response(const proto::JoinSwarmResponse& response);
+
+  Member own_member{};
+  std::vector<Member> members{};  // Some of the others.
+  uint32_t member_count = 1;
+  // Idle data servers are faster than peers for this many readers of each chunk.
+  double server_reader_count = 0;
+  // False while readers that started at the same time may not have joined.
+  bool is_settled = true;
 };
 
-// Each chunk has one *relay* in each row of a swarm. A relay fetches from the relays of its
-// upstream rows, and any other member from those of its exchange rows. `must_relay` overrides
-// `plan` when a peer with another plan has asked this client.
-PeerRoute compute_route(const proto::JoinSwarmResponse& plan, const Address& own_address,
-                        uint64_t segment_index, bool must_relay);
+struct PeerSource {
+  Address address;
+  // An estimate of the transfers that must complete before this member has the chunk.
+  double depth = 0;
+};
+
+// Where to fetch one chunk. Without a plan, the data servers are the only source.
+class PeerRoute {
+ public:
+  PeerRoute() = default;
+  // Ranks the members in the order in which they joined. For the swarm of one chunk.
+  explicit PeerRoute(std::shared_ptr<const SwarmPlan> plan);
+  // Ranks the members along the ring, from an origin that differs for each segment, so that each
+  // member has every rank equally often. For the chunk at `offset` in the swarm of a file.
+  PeerRoute(std::shared_ptr<const SwarmPlan> plan, uint64_t swarm_id, uint64_t offset);
+
+  FetchRank get_rank() const { return rank_; }
+  // The remaining methods follow the changes of the plan.
+  // Returns the members that have a lower rank or have cached the chunk.
+  std::vector<PeerSource> list_sources() const;
+  // True if this client has one of the lowest ranks, which idle data servers supply.
+  bool is_server_reader() const;
+  // Returns the number of sources for which a new connection pays off.
+  size_t get_min_source_count() const;
+  bool is_settled() const { return !plan_ || plan_->is_settled; }
+  uint64_t get_completed_offset() const { return plan_ ? plan_->own_member.completed_offset : 0; }
+
+ private:
+  FetchRank compute_rank(const SwarmPlan::Member& member) const;
+  // Returns the expected number of members below `rank`.
+  double estimate_index(FetchRank rank) const;
+
+  std::shared_ptr<const SwarmPlan> plan_;
+  std::optional<RingPosition> origin_;
+  uint64_t offset_ = 0;
+  FetchRank rank_ = kServerRank;
+};
 
 }  // namespace capfs

@@ -7,14 +7,16 @@ constexpr uint64_t kMaxRequestCount = 256;
 // The rate may be exceeded by what it allows in this time.
 constexpr Duration kBurstDuration = 50ms;
 constexpr Duration kMaxUploadDelay = 250ms;
+constexpr Duration kDefaultFetchWait = 1min;
 
 }  // namespace
 
-PeerServer::PeerServer(EventLoop& loop, RpcEndpoint& endpoint, InodeTable& inodes,
+PeerServer::PeerServer(EventLoop& loop, PeerTransfer& peers, InodeTable& inodes,
                        MetadataFetcher& metadata, ChunkFetcher& chunks, Metrics& metrics,
                        uint64_t upload_bytes_per_second)
     : loop_(loop),
-      endpoint_(endpoint),
+      endpoint_(peers.endpoint),
+      swarms_(*peers.swarms),
       inodes_(inodes),
       metadata_(metadata),
       chunks_(chunks),
@@ -22,7 +24,7 @@ PeerServer::PeerServer(EventLoop& loop, RpcEndpoint& endpoint, InodeTable& inode
       request_slots_(loop, kMaxRequestCount),
       uploaded_bytes_(
           metrics.add_counter("capfs_peer_uploaded_bytes_total", "Chunk bytes sent to peers")) {
-  endpoint.register_call_handler<proto::ReadPeerChunkRequest, proto::ReadPeerChunkResponse>(
+  endpoint_.register_call_handler<proto::ReadPeerChunkRequest, proto::ReadPeerChunkResponse>(
       {Role::kWorker}, [this](const RequestContext&, proto::ReadPeerChunkRequest request) {
         return serve_chunk(std::move(request));
       });
@@ -33,28 +35,43 @@ Task<Result<PeerReply>> PeerServer::serve_chunk(proto::ReadPeerChunkRequest requ
   if (!slot) {
     co_return make_error(ErrorCode::kOverloaded, "request_count={} is reached", kMaxRequestCount);
   }
+  const TimePoint start_time = loop_.get_time();
   Result<PeerReply> reply = co_await find_chunk(&request);
   // One answer for every cause, so that a caller without the digest learns nothing.
   if (!reply) co_return make_error(ErrorCode::kNotFound, "this client cannot serve the chunk");
+  reply->body.set_wait_us((loop_.get_time() - start_time) / 1us);
+  if (const InodePointer inode = inodes_.find_inode(request.inode_id())) {
+    if (const auto offset = swarms_.find_completed_offset(*inode))
+      reply->body.set_completed_offset(*offset);
+  }
+  if (reply->body.is_fetching()) co_return reply;
   CAPFS_CO_RETURN_IF_ERROR(co_await wait_for_upload(reply->payload.size()));
   uploaded_bytes_.Increment(static_cast<double>(reply->payload.size()));
   co_return reply;
 }
 
 Task<Result<PeerReply>> PeerServer::find_chunk(const proto::ReadPeerChunkRequest* request) {
+  const TimePoint deadline =
+      loop_.get_time() +
+      (request->max_wait_ms() == 0 ? kDefaultFetchWait : request->max_wait_ms() * 1ms);
   InodePointer inode = inodes_.find_inode(request->inode_id());
   if (inode) {
     CAPFS_CO_ASSIGN_OR_RETURN(const auto relayed,
                               co_await metadata_.find_relayed_extent(inode, request->offset()));
     if (relayed.extent.chunk().digest() == request->digest()) {
       const BlockRange blocks{request->begin_block(), request->end_block()};
-      CAPFS_CO_ASSIGN_OR_RETURN(
-          const ChunkSlice slice,
-          co_await chunks_.fetch_for_peer(relayed.token, relayed.extent, blocks, request->rank()));
-      if (request->has_part()) {
-        co_return co_await make_part_reply<PeerReply>(loop_, slice, request->part());
+      const Result<ChunkSlice> slice = co_await chunks_.fetch_for_peer(
+          relayed.token, relayed.extent, blocks, request->rank(), deadline);
+      if (has_error(slice, ErrorCode::kTimeout)) {
+        PeerReply reply;
+        reply.body.set_is_fetching(true);
+        co_return reply;
       }
-      co_return encode_peer_reply(slice, blocks);
+      CAPFS_CO_RETURN_IF_ERROR(slice);
+      if (request->has_part()) {
+        co_return co_await make_part_reply<PeerReply>(loop_, *slice, request->part());
+      }
+      co_return encode_peer_reply(*slice, blocks);
     }
   }
   co_return make_error(ErrorCode::kNotFound, "inode_id={} has no such chunk", request->inode_id());

@@ -9,7 +9,7 @@ namespace capfs {
 // committed extent map of a held capability, so it never serves buffered writes.
 class PeerServer {
  public:
-  PeerServer(EventLoop& loop, RpcEndpoint& endpoint, InodeTable& inodes, MetadataFetcher& metadata,
+  PeerServer(EventLoop& loop, PeerTransfer& peers, InodeTable& inodes, MetadataFetcher& metadata,
              ChunkFetcher& chunks, Metrics& metrics, uint64_t upload_bytes_per_second);
   PeerServer(const PeerServer&) = delete;
   PeerServer& operator=(const PeerServer&) = delete;
@@ -23,6 +23,7 @@ class PeerServer {
 
   EventLoop& loop_;
   RpcEndpoint& endpoint_;
+  const SwarmTable& swarms_;
   InodeTable& inodes_;
   MetadataFetcher& metadata_;
   ChunkFetcher& chunks_;

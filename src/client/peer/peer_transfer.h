@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/peer/peer_network.h"
+#include "client/peer/peer_reader.h"
 #include "client/peer/swarm_table.h"
 
 namespace capfs {
@@ -11,12 +12,18 @@ struct PeerTransfer {
   static std::unique_ptr<PeerTransfer> create(EventLoop& loop, const PeerNetwork& network,
                                               ChunkIo& chunk_io, Metrics& metrics,
                                               const ClientOptions& options);
-  PeerTransfer(EventLoop& loop, Transport& transport, Metrics& metrics)
-      : endpoint(loop, transport), reader(loop, endpoint, metrics) {}
+  PeerTransfer(EventLoop& loop, Transport& transport, ChunkIo& chunk_io, Metrics& metrics)
+      : endpoint(loop, transport),
+        table(loop, endpoint),
+        reader(loop, endpoint, table, metrics),
+        tracker(loop, chunk_io, table) {}
 
   RpcEndpoint endpoint;
+  PeerTable table;
   PeerReader reader;
+  TrackerClient tracker;
   std::unique_ptr<SwarmTable> swarms;
+  TaskScope tasks;
 };
 
 }  // namespace capfs

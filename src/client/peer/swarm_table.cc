@@ -9,45 +9,26 @@ namespace {
 
 // In units of ClientOptions::min_peer_chunk_bytes.
 constexpr uint64_t kMinSwarmFileSize = 8;
-constexpr uint64_t kFileSizePerColumn = 16;
-// A wider row balances the uploads better, and costs a connection for each column.
-constexpr uint64_t kMaxRowSize = 8;
-constexpr uint32_t kFanOut = 2;
 // A reader is scanning a file if it has read this fraction of the data before its position.
 constexpr double kMinScannedFraction = 0.25;
 
-// Of the swarm's mean rate.
-constexpr double kPassiveRateFraction = 0.4;
-constexpr double kActiveRateFraction = 0.8;
-constexpr int64_t kMinBusyFetchCount = 12;
-constexpr Duration kMinSampleDuration = 700ms;
+// Beyond its own window, a member fetches this far for its peers. One that trails by more refuses.
+constexpr uint64_t kMaxRelayDistance = 16 * kMiB;
+// What the levels of a swarm add to a read, as the data that a link transfers in that time.
+constexpr double kSwarmDelayBytes = 2 * kMiB;
+constexpr uint64_t kServersPerChunk = 3;
 
 constexpr Duration kLongLifetime = 60s;
 // Only a burst of requests for one chunk is worth new connections.
 constexpr Duration kShortLifetime = 2s;
 // Plans change quickly while simultaneous readers join, so the interval starts short and doubles.
 constexpr Duration kMinRenewalInterval = 25ms;
+constexpr Duration kSettledRenewalInterval = 100ms;
 constexpr Duration kMaxRenewalInterval = 1s;
 constexpr Duration kIdleTimeout = 1s;
-constexpr Duration kMapTimeout = 200ms;
-constexpr Duration kMapPollInterval = 2ms;
-constexpr Duration kTrackerTimeout = 5s;
-constexpr Duration kTrackerSilenceTimeout = 2s;
 // A new tracker knows all members once each has renewed. Until then, the old plan is better.
 constexpr Duration kTrackerChangeDelay = 2500ms;
 constexpr size_t kMaxFileSwarmCount = 256;
-
-template <typename T>
-Task<> fulfill_promise(Promise<T> promise, Task<T> task) {
-  promise.set_value(co_await task);
-}
-
-// The finalizer of SplitMix64.
-uint64_t mix_bits(uint64_t value) {
-  value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
-  value = (value ^ (value >> 27)) * 0x94d049bb133111eb;
-  return value ^ (value >> 31);
-}
 
 // Not the data version, which changes at each step of a flush.
 uint64_t compute_swarm_id(const CachedInode& inode) {
@@ -66,14 +47,9 @@ bool is_scanning(const CachedInode& inode, uint64_t offset) {
 
 }  // namespace
 
-SwarmTable::SwarmTable(EventLoop& loop, ChunkIo& chunk_io, const PeerReader& reader,
-                       Address own_address, const ClientOptions& options)
-    : loop_(loop),
-      caller_(chunk_io.get_caller()),
-      map_fetcher_(chunk_io.get_map_fetcher()),
-      reader_(reader),
-      own_address_(std::move(own_address)),
-      options_(options) {}
+SwarmTable::SwarmTable(EventLoop& loop, TrackerClient& tracker, SwarmPlan::Member own_member,
+                       const ClientOptions& options)
+    : loop_(loop), tracker_(tracker), own_member_(std::move(own_member)), options_(options) {}
 
 Task<SwarmTable::Membership> SwarmTable::find_route(const CachedInode* inode,
                                                     const proto::Extent* extent) {
@@ -88,45 +64,65 @@ Task<SwarmTable::Membership> SwarmTable::find_route(const CachedInode* inode,
   const std::shared_ptr<FileSwarm> swarm = join_file_swarm(*inode);
   if (!swarm) co_return {};
   swarm->last_fetch_time = loop_.get_time();
-  swarm->last_fetch_offset = std::max(swarm->last_fetch_offset, extent->offset());
+  swarm->requested_offset = std::max(swarm->requested_offset, extent->offset() + extent->length());
   swarm->has_reached_end |= extent->offset() >= inode->get_content_attributes().size() / 4 * 3;
   while (!swarm->has_asked_tracker) co_await swarm->plan_changed.wait();
-  co_return {compute_route(swarm->plan, own_address_, extent->offset() / kSegmentSize,
-                           /*must_relay=*/false),
-             swarm->activity};
+  co_return track_fetch(swarm, extent->offset());
 }
 
-Result<PeerRoute> SwarmTable::find_relay_route(const CachedInode& inode,
-                                               const proto::Extent& extent) {
-  const auto entry = file_swarms_.find(compute_swarm_id(inode));
-  // The last condition bounds what a reader wastes if it stops early.
-  if (entry == file_swarms_.end() || entry->second->request.is_passive() ||
-      entry->second->relayed_bytes >= inode.reads.scanned_bytes) {
+SwarmTable::Membership SwarmTable::track_fetch(const std::shared_ptr<FileSwarm>& swarm,
+                                               uint64_t offset) {
+  const auto end_fetch = [swarm, entry = swarm->pending_offsets.insert(offset)](const void*) {
+    swarm->pending_offsets.erase(entry);
+    swarm->plan->own_member.completed_offset =
+        std::min(swarm->requested_offset,
+                 swarm->pending_offsets.empty() ? UINT64_MAX : *swarm->pending_offsets.begin());
+  };
+  return {PeerRoute(swarm->plan, swarm->id, offset), {swarm.get(), end_fetch}};
+}
+
+// The second condition bounds what a reader wastes if it stops early.
+bool SwarmTable::FileSwarm::can_fetch_ahead(const CachedInode& inode, uint64_t offset) const {
+  return offset < std::max(requested_offset, inode.reads.scan_offset) + kMaxRelayDistance &&
+         relayed_bytes < inode.reads.scanned_bytes && has_asked_tracker;
+}
+
+Result<SwarmTable::Membership> SwarmTable::find_relay_route(const CachedInode& inode,
+                                                            const proto::Extent& extent) {
+  const auto swarm = find_file_swarm(inode);
+  if (!swarm || extent.offset() < swarm->plan->own_member.completed_offset ||
+      !swarm->can_fetch_ahead(inode, extent.offset())) {
     return make_error(ErrorCode::kNotFound, "inode_id={} is not being relayed", inode.id);
   }
-  entry->second->relayed_bytes += extent.chunk().size();
-  return compute_route(entry->second->plan, own_address_, extent.offset() / kSegmentSize,
-                       /*must_relay=*/true);
+  swarm->relayed_bytes += extent.chunk().size();
+  return track_fetch(swarm, extent.offset());
 }
 
-bool SwarmTable::is_relay(const CachedInode& inode, uint64_t offset) const {
-  const auto entry = file_swarms_.find(compute_swarm_id(inode));
-  return entry != file_swarms_.end() && entry->second->plan.member_count() > 1 &&
-         compute_route(entry->second->plan, own_address_, offset / kSegmentSize,
-                       /*must_relay=*/false)
-                 .rank != kLeafRank;
+bool SwarmTable::should_defer_relay(const CachedInode& inode, const proto::Extent& extent) const {
+  const auto swarm = find_file_swarm(inode);
+  return swarm && !swarm->can_fetch_ahead(inode, extent.offset()) &&
+         extent.offset() >= swarm->requested_offset &&
+         extent.offset() < swarm->requested_offset + options_.read_ahead_bytes;
 }
 
-proto::JoinSwarmRequest SwarmTable::make_request(uint64_t swarm_id, uint32_t row_size,
-                                                 Duration lifetime) const {
-  proto::JoinSwarmRequest request;
-  request.set_swarm_id(swarm_id);
-  *request.mutable_address() = encode_peer_address(own_address_);
-  request.mutable_shape()->set_row_size(row_size);
-  request.mutable_shape()->set_root_row_count(options_.peer_root_row_count);
-  request.mutable_shape()->set_fan_out(kFanOut);
-  request.set_lifetime_ms(lifetime / 1ms);
-  return request;
+bool SwarmTable::is_relay(const CachedInode& inode) const {
+  const auto swarm = find_file_swarm(inode);
+  return swarm != nullptr &&
+         swarm->plan->member_count > std::max(1.0, swarm->plan->server_reader_count);
+}
+
+std::optional<uint64_t> SwarmTable::find_completed_offset(const CachedInode& inode) const {
+  const auto swarm = find_file_swarm(inode);
+  if (swarm == nullptr) return std::nullopt;
+  return swarm->plan->own_member.completed_offset;
+}
+
+// The servers need size * reader_count / capacity, and a swarm size + kSwarmDelayBytes.
+double SwarmTable::estimate_server_reader_count(uint64_t size) const {
+  const uint64_t server_count = std::min<uint64_t>(
+      tracker_.list_servers().size(), kServersPerChunk * divide_rounding_up(size, kSegmentSize));
+  return options_.readers_per_data_server * static_cast<double>(server_count) *
+         (1 + (kSwarmDelayBytes / static_cast<double>(size)));
 }
 
 Task<PeerRoute> SwarmTable::find_referral(const proto::Extent* extent) {
@@ -134,14 +130,19 @@ Task<PeerRoute> SwarmTable::find_referral(const proto::Extent* extent) {
   const proto::ChunkId& id = extent->chunk().id();
   const uint64_t swarm_id =
       mix_bits(mix_bits(mix_bits(id.shard_id()) + id.session_id()) + id.sequence());
-  const std::optional<ServerIndex> tracker_index = co_await find_tracker(swarm_id);
-  if (!tracker_index) co_return {};
-  const auto plan = co_await call_tracker(
-      *tracker_index,
-      make_request(swarm_id, /*row_size=*/1,
-                   options_.peer_mode == PeerMode::kReferrals ? kLongLifetime : kShortLifetime));
-  if (!plan) co_return {};
-  co_return compute_route(*plan, own_address_, /*segment_index=*/0, /*must_relay=*/true);
+  const std::shared_ptr<SwarmPlan> plan = make_plan();
+  const auto response = co_await tracker_.join_swarm(
+      swarm_id, plan.get(),
+      options_.peer_mode == PeerMode::kReferrals ? kLongLifetime : kShortLifetime);
+  if (!response) co_return {};
+  plan->apply_response(*response);
+  plan->server_reader_count = estimate_server_reader_count(extent->chunk().size());
+  co_return PeerRoute(plan);
+}
+
+std::shared_ptr<SwarmTable::FileSwarm> SwarmTable::find_file_swarm(const CachedInode& inode) const {
+  const auto entry = file_swarms_.find(compute_swarm_id(inode));
+  return entry == file_swarms_.end() ? nullptr : entry->second;
 }
 
 std::shared_ptr<SwarmTable::FileSwarm> SwarmTable::join_file_swarm(const CachedInode& inode) {
@@ -150,125 +151,37 @@ std::shared_ptr<SwarmTable::FileSwarm> SwarmTable::join_file_swarm(const CachedI
     return entry->second;
   }
   if (file_swarms_.size() >= kMaxFileSwarmCount) return nullptr;
-  const uint64_t row_size = std::clamp<uint64_t>(
-      inode.get_content_attributes().size() / (kFileSizePerColumn * options_.min_peer_chunk_bytes),
-      1, kMaxRowSize);
-  auto swarm = std::make_shared<FileSwarm>(make_request(swarm_id, row_size, kLongLifetime),
-                                           Condition(loop_));
-  swarm->sample_time = loop_.get_time();
-  swarm->sample_offset = inode.reads.scan_offset;
+  auto swarm = std::make_shared<FileSwarm>(swarm_id, make_plan(), Condition(loop_));
   file_swarms_.emplace(swarm_id, swarm);
-  tasks_.spawn(renew_membership(swarm));
+  tasks_.spawn(renew_membership(swarm, inode.get_content_attributes().size()));
   return swarm;
 }
 
-Task<> SwarmTable::renew_membership(std::shared_ptr<FileSwarm> swarm) {
-  proto::JoinSwarmRequest& request = swarm->request;
+Task<> SwarmTable::renew_membership(std::shared_ptr<FileSwarm> swarm, uint64_t file_size) {
+  SwarmPlan& plan = *swarm->plan;
   std::optional<ServerIndex> tracker_index;
   TimePoint plan_acceptance_time = TimePoint::min();
   Duration interval = kMinRenewalInterval;
   do {
-    const std::optional<ServerIndex> previous_index =
-        std::exchange(tracker_index, co_await find_tracker(request.swarm_id()));
-    if (previous_index != tracker_index && request.has_position()) {
+    const auto response = co_await tracker_.join_swarm(swarm->id, &plan, kLongLifetime);
+    const auto previous_index = std::exchange(tracker_index, tracker_.select_tracker(swarm->id));
+    if (previous_index != tracker_index && !plan.members.empty()) {
       plan_acceptance_time = loop_.get_time() + kTrackerChangeDelay;
     }
-    if (tracker_index) {
-      report_rate(*swarm);
-      report_failed_members(*swarm);
-      auto plan = co_await call_tracker(*tracker_index, request);
-      if (plan && loop_.get_time() >= plan_acceptance_time) {
-        if (!request.is_passive()) request.set_position(plan->position());
-        swarm->plan = *std::move(plan);
-      }
-    }
+    if (response && loop_.get_time() >= plan_acceptance_time) plan.apply_response(*response);
+    plan.server_reader_count = estimate_server_reader_count(file_size);
+    plan.is_settled = interval >= kSettledRenewalInterval;
     swarm->has_asked_tracker = true;
     swarm->plan_changed.notify_all();
     co_await sleep_for(loop_, interval);
     interval = std::min(2 * interval, kMaxRenewalInterval);
-  } while (swarm->activity.use_count() > 1 ||
+  } while (!swarm->pending_offsets.empty() ||
            loop_.get_time() - swarm->last_fetch_time < kIdleTimeout);
 
-  file_swarms_.erase(request.swarm_id());
+  file_swarms_.erase(swarm->id);
   // A member that has the file remains a source until its membership expires.
-  if (swarm->has_reached_end || !tracker_index) co_return;
-  request.set_lifetime_ms(0);
-  std::ignore = co_await call_tracker(*tracker_index, request);
-}
-
-// A slow relay would hold up its row and the rows below, so it stops relaying until it keeps pace.
-void SwarmTable::report_rate(FileSwarm& swarm) const {
-  proto::JoinSwarmRequest& request = swarm.request;
-  request.clear_bytes_per_second();
-  const std::chrono::duration<double> elapsed = loop_.get_time() - swarm.sample_time;
-  if (elapsed < kMinSampleDuration || swarm.has_reached_end) return;
-  swarm.sample_time = loop_.get_time();
-  const uint64_t start_offset =
-      std::exchange(swarm.sample_offset, std::max(swarm.sample_offset, swarm.last_fetch_offset));
-  const double rate = static_cast<double>(swarm.sample_offset - start_offset) / elapsed.count();
-  request.set_bytes_per_second(static_cast<uint64_t>(rate));
-  // A member that merely waits for a slow relay has received the other chunks of its window.
-  const bool is_link_busy = swarm.activity.use_count() > kMinBusyFetchCount;
-  const double fraction = request.is_passive() ? kActiveRateFraction : kPassiveRateFraction;
-  const bool was_slow = std::exchange(
-      swarm.is_slow,
-      is_link_busy && rate < fraction * static_cast<double>(swarm.plan.mean_bytes_per_second()));
-  if (swarm.is_slow == was_slow) request.set_is_passive(swarm.is_slow);
-}
-
-void SwarmTable::report_failed_members(FileSwarm& swarm) const {
-  swarm.request.clear_failed_members();
-  for (const auto* rows : {&swarm.plan.upstream_rows(), &swarm.plan.exchange_rows()}) {
-    for (const proto::SwarmRow& row : *rows) {
-      for (const proto::PeerAddress& member : row.members()) {
-        if (reader_.has_failed(decode_peer_address(member))) {
-          *swarm.request.add_failed_members() = member;
-        }
-      }
-    }
-  }
-}
-
-// Rendezvous hashing, so a failure moves only the failed server's swarms. Only the map counts: if
-// clients left a tracker that is merely slow, each fragment of the swarm would load the servers.
-std::optional<ServerIndex> SwarmTable::select_tracker(uint64_t swarm_id) const {
-  const proto::ClusterMap& map = *caller_.get_map();
-  std::optional<std::pair<uint64_t, ServerIndex>> best;
-  for (ServerIndex index = 0; std::cmp_less(index, map.servers_size()); ++index) {
-    const std::pair candidate(mix_bits(swarm_id + mix_bits(index)), index);
-    if (map.servers(static_cast<int>(index)).is_up() && (!best || candidate > *best))
-      best = candidate;
-  }
-  if (!best) return std::nullopt;
-  return best->second;
-}
-
-Task<std::optional<ServerIndex>> SwarmTable::find_tracker(uint64_t swarm_id) {
-  for (const TimePoint deadline = loop_.get_time() + kMapTimeout; loop_.get_time() < deadline;) {
-    if (const std::optional<ServerIndex> index = select_tracker(swarm_id)) co_return index;
-    map_fetcher_.request_refresh();
-    co_await sleep_for(loop_, kMapPollInterval);
-  }
-  co_return std::nullopt;
-}
-
-Task<Result<proto::JoinSwarmResponse>> SwarmTable::call_tracker(ServerIndex tracker_index,
-                                                                proto::JoinSwarmRequest request) {
-  const Promise<Result<Reply<proto::JoinSwarmResponse>>> promise(loop_);
-  TaskScope scope;
-  scope.spawn(fulfill_promise(
-      promise, caller_.call<proto::JoinSwarmResponse>(tracker_index, std::move(request), {},
-                                                      kTrackerSilenceTimeout, kTrackerTimeout,
-                                                      Priority::kHigh)));
-  while (caller_.get_map()->servers(static_cast<int>(tracker_index)).is_up()) {
-    std::optional reply = co_await promise.wait_for(kDataPollInterval);
-    if (caller_.is_silent(tracker_index)) map_fetcher_.request_refresh();
-    if (!reply) continue;
-    CAPFS_CO_RETURN_IF_ERROR(*reply);
-    map_fetcher_.observe_version(tracker_index, (*reply)->body.map_version());
-    co_return std::move((*reply)->body);
-  }
-  co_return make_error(ErrorCode::kUnavailable, "server_index={} is down", tracker_index);
+  std::ignore =
+      co_await tracker_.join_swarm(swarm->id, &plan, swarm->has_reached_end ? kLongLifetime : 0s);
 }
 
 }  // namespace capfs

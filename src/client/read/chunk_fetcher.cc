@@ -5,6 +5,7 @@ namespace {
 
 constexpr uint64_t kMaxConcurrentTransfers = 32;
 constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kRelayPollInterval = 20ms;
 
 Counter& add_fetch_counter(Metrics& metrics, const std::string& source) {
   return metrics.add_counter("capfs_client_fetched_bytes_total",
@@ -86,13 +87,20 @@ std::vector<proto::Extent> ChunkFetcher::split_extent(const proto::Extent& exten
 }
 
 Task<Result<ChunkSlice>> ChunkFetcher::fetch_for_peer(FillToken token, proto::Extent extent,
-                                                      BlockRange blocks, FetchRank requester_rank) {
+                                                      BlockRange blocks, FetchRank requester_rank,
+                                                      TimePoint deadline) {
   CAPFS_CO_ASSIGN_OR_RETURN(const Digest digest, parse_digest(extent.chunk().digest()));
   if (blocks.begin >= blocks.end || blocks.end > get_block_count(extent.chunk().size())) {
     co_return make_error(ErrorCode::kNotFound, "chunk_size={} has no blocks=[{},{})",
                          extent.chunk().size(), blocks.begin, blocks.end);
   }
   std::shared_ptr<Transfer> transfer = find_transfer(digest, blocks);
+  for (;
+       !transfer && !cache_.contains_blocks(digest, blocks) &&
+       peers_->swarms->should_defer_relay(token.get_inode(), extent) && loop_.get_time() < deadline;
+       transfer = find_transfer(digest, blocks)) {
+    co_await sleep_for(loop_, kRelayPollInterval);
+  }
   if (!transfer) {
     transfer =
         start_transfer({token, extent, digest, blocks, Condition(loop_)}, FetchPurpose::kRelay);
@@ -102,7 +110,11 @@ Task<Result<ChunkSlice>> ChunkFetcher::fetch_for_peer(FillToken token, proto::Ex
       co_return make_error(ErrorCode::kNotFound, "the fetch has rank={}, expected less than {}",
                            *transfer->rank, requester_rank);
     }
-    co_await transfer->changed.wait();
+    if (!co_await transfer->changed.wait_for(
+            std::max<Duration>(0ns, deadline - loop_.get_time()))) {
+      co_return make_error(ErrorCode::kTimeout, "the fetch at offset={} continues",
+                           extent.offset());
+    }
   }
   CAPFS_CO_RETURN_IF_ERROR(token.check());
   co_return *transfer->result;
@@ -152,13 +164,13 @@ Task<Result<ChunkSlice>> ChunkFetcher::read_blocks(Transfer* transfer, FetchPurp
   const CachedInode& inode = transfer->token.get_inode();
   SwarmTable::Membership membership;
   if (purpose == FetchPurpose::kRelay) {
-    CAPFS_CO_ASSIGN_OR_RETURN(membership.route, peers_->swarms->find_relay_route(inode, extent));
+    CAPFS_CO_ASSIGN_OR_RETURN(membership, peers_->swarms->find_relay_route(inode, extent));
   } else {
     membership = co_await peers_->swarms->find_route(&inode, &extent);
   }
-  transfer->rank = membership.route.rank;
+  transfer->rank = membership.route.get_rank();
   transfer->changed.notify_all();
-  if (!membership.route.sources.empty()) {
+  if (membership.route.get_rank() != kServerRank) {
     CAPFS_CO_RETURN_IF_ERROR(transfer->token.check());
     const auto request = make_peer_request(inode.id, extent, transfer->blocks);
     if (auto chunk = co_await peers_->reader.read_chunk(
@@ -167,6 +179,7 @@ Task<Result<ChunkSlice>> ChunkFetcher::read_blocks(Transfer* transfer, FetchPurp
       co_return complete_fill(*transfer, *std::move(chunk), peer_byte_count_);
     }
     transfer->rank = kServerRank;
+    co_return co_await peers_->reader.measure_server_read(read_from_servers(transfer, purpose));
   }
   co_return co_await read_from_servers(transfer, purpose);
 }

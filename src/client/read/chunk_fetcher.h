@@ -32,12 +32,12 @@ class ChunkFetcher {
 
   // Returns a slice that contains `blocks` of the chunk of `extent`, if they are cached, or if this
   // client fetches them at a rank below `requester_rank`. Fails with kNotFound otherwise, and like
-  // fetch_extent().
+  // fetch_extent(). Fails with kTimeout if the fetch, which continues, outlasts `deadline`.
   Task<Result<ChunkSlice>> fetch_for_peer(FillToken token, proto::Extent extent, BlockRange blocks,
-                                          FetchRank requester_rank);
-  // True if peers are likely to ask for the chunk of `extent`, which should then stay in memory.
-  bool is_relayed(const CachedInode& inode, const proto::Extent& extent) const {
-    return peers_ != nullptr && peers_->swarms->is_relay(inode, extent.offset());
+                                          FetchRank requester_rank, TimePoint deadline);
+  // True if peers are likely to ask for the chunks of `inode`, which should then stay in memory.
+  bool is_relayed(const CachedInode& inode) const {
+    return peers_ != nullptr && peers_->swarms->is_relay(inode);
   }
 
  private:

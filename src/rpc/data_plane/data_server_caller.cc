@@ -96,6 +96,12 @@ void DataServerCaller::report_server(ServerIndex server_index) {
   }
 }
 
+void DataServerCaller::prepare_connections(ServerIndex server_index) {
+  for (const uint32_t connection_index : {0U, ConnectionSelector::kConnectionCount}) {
+    tasks_.spawn(send_ping(server_index, connection_index));
+  }
+}
+
 uint32_t DataServerCaller::count_calls(ServerIndex server_index) const {
   return servers_.at(server_index).connections.count_calls();
 }

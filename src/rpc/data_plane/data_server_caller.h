@@ -69,6 +69,8 @@ class DataServerCaller {
                                   Duration silence_timeout);
   // Asks the root shard's leader to test the server. Rate-limited.
   void report_server(ServerIndex server_index);
+  // Opens the connections that the first calls to the server use, unless they exist.
+  void prepare_connections(ServerIndex server_index);
   // The unfinished calls to the server.
   uint32_t count_calls(ServerIndex server_index) const;
 

@@ -18,6 +18,8 @@ int main(int argument_count, char** arguments) {
   application.add_option("--data-servers", scenario.data_server_count);
   application.add_option("--size", scenario.file_size)->transform(CLI::AsSizeValue(false));
   application.add_option("--link-rate", scenario.link_bytes_per_second);
+  application.add_option("--processor-rate", scenario.processor_bytes_per_second);
+  application.add_option("--readers-per-server", scenario.readers_per_data_server);
   application.add_option("--start-spread", scenario.start_spread);
   application.add_option("--slow", scenario.slow_reader_count);
   application.add_option("--partial", scenario.partial_reader_count);
@@ -31,10 +33,11 @@ int main(int argument_count, char** arguments) {
   const std::vector<double>& times = result.relative_times;
   const auto file_size = static_cast<double>(scenario.file_size);
   fmt::print(
-      "median={:.2f} p99={:.2f} server_share={:.3f} max_upload={:.2f} wasted={:.3f} hedges={} "
+      "median={:.2f} p99={:.2f} server_share={:.3f} upload={:.2f}..{:.2f} wasted={:.3f} hedges={} "
       "refused={} connections={} tracker_requests={} failed={}\n",
       times.at(times.size() / 2), times.at(capfs::divide_rounding_up(times.size() * 99, 100) - 1),
-      result.get_server_share(), result.max_uploaded_bytes / file_size,
+      result.get_server_share(), result.min_uploaded_bytes / file_size,
+      result.max_uploaded_bytes / file_size,
       (result.uploaded_bytes - result.peer_bytes) / (result.server_bytes + result.peer_bytes),
       result.hedge_count, result.refused_request_count, result.max_connection_count,
       result.tracker_request_count, result.failed_read_count);

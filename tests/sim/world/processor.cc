@@ -20,6 +20,7 @@ Duration HostProcessor::process_packets(uint64_t packet_count) {
 
 Duration HostProcessor::process_frame(uint64_t packet_count, bool is_received) {
   if (is_received) add_work(costs_.message_time);
+  if (packet_count > 1) add_work(static_cast<int64_t>(packet_count - 1) * costs_.payload_time);
   return process_packets(packet_count);
 }
 

@@ -13,12 +13,14 @@ namespace capfs::sim {
 struct HostCosts {
   // A host that is `factor` times slower saturates with `factor` times fewer clients.
   HostCosts scale_by(int64_t factor) const {
-    return {factor * packet_time, factor * message_time, factor * handshake_time};
+    return {factor * packet_time, factor * message_time, factor * handshake_time,
+            factor * payload_time};
   }
 
   Duration packet_time = 20us;    // Per sent or received packet, acknowledgements included.
   Duration message_time = 20us;   // Per received frame, in addition to its packets.
   Duration handshake_time = 1ms;  // Per TLS handshake, on each side.
+  Duration payload_time{};        // In addition, per 64 KiB of a frame after its first.
 };
 
 // The finite capacity of one host. Packets and messages wait in one FIFO queue, which no event loop
