@@ -26,7 +26,26 @@ It also took 20 ms of a thread's CPU time as proof that a reply had been applied
 To force the revalidation, the daemon invalidates the directory's attributes and answers its own walk's GETATTR with `ESTALE`. The retry has `LOOKUP_REVAL`.
 
 Absent names are no longer cached. `fuse_dentry_revalidate()` drops a negative dentry without a request, and the walk then waits for the lock, so the daemon never
-learns that the dentry is gone. A name is cached from its third lookup: a grant and an expiry cost six requests, and each use of an uncached name two.
+learns that the dentry is gone.
+
+### Cost
+
+The first version was far slower than the second design. Three alternating runs of `fsbench` on an idle machine gave 21,300 against 56,500 warm opens per second on 8 mounts,
+and 4,800 against 7,500 cold ones. Creates did not change. A trace of the requests showed two causes:
+
+- Each walk opened its parent with `open_by_handle_at()`, which expires that directory's own entry. So each grant uncached all ancestors, one after the other. A walk now starts at the parent's pin.
+- Equal names in different shards shared a slot of the table that counts lookups, and were never cached.
+
+Requests for 6,000 Zipf-distributed opens and reads of 2,132 distinct names, five directories deep. The minimum is 12,000.
+
+| A name is cached from its | First pass | Second | Third |
+|---|---:|---:|---:|
+| Third lookup, before those fixes | 34,109 | 24,107 | 37,969 |
+| Third lookup | 22,252 | 15,984 | 16,575 |
+| Second lookup | 21,711 | 16,956 | 13,183 |
+| **First lookup** | 22,178 | 13,165 | 12,002 |
+
+Waiting for repeated lookups saved nothing, so it now only protects the second half of the table.
 
 ### What the model found
 
@@ -39,8 +58,8 @@ passed with each of these faults. All come from one wrong guess, that an unhashe
 | A slow lookup of a directory's earlier name moves its cached dentry back | A barrier on the parent's lock precedes the grant |
 | After the end of a session, a lookup moves a directory's dentry while a grant is being applied | That lookup gets another node |
 
-The third was traced; the others were inferred from a failing seed. Afterwards 40,000 seeds passed. Without one of
-the five rules for the cache's users, the first stale entry appears at seed 1, 3, 1, 5,279 and 1. Removing `exclude_rehashing()` fails none of the 3,000 seeds
+The third was traced; the others were inferred from a failing seed. Afterwards 40,000 seeds passed. The test finds a stale entry
+without any one of the five rules for the cache's users. Removing `exclude_rehashing()` failed none of the 3,000 seeds
 that the test runs, so that rule rests on the kernel's source alone.
 
 On the real kernel, the first version let a user open a file after `chmod` had forbidden it. Each own walk invalidates attributes, so the kernel discarded the GETATTR reply

@@ -23,6 +23,8 @@ struct LookupReply {
 struct Walk {
   NodeId parent_id = 0;
   std::string name;
+  // Without it, the walk opens the parent by its handle, which expires the parent's own entry.
+  DentryPin parent_pin;
   // False if the name has a hashed dentry, so that the walk needs no lock. Such a walk never queues
   // behind the others.
   bool may_need_lock = true;

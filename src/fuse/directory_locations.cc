@@ -143,15 +143,15 @@ Task<bool> DirectoryLocations::move_dentry(NodePointer node, NodePointer parent,
 Task<> DirectoryLocations::run_move(NodePointer node, DentryPointer dentry,
                                     DentryLocation destination) {
   dentry->is_moving = true;
-  const Dentry original = *dentry;
-  const auto change =
-      co_await entries_.begin_change(original.location.entry, [](NodeId) { return false; });
+  const DentryLocation source = dentry->location;
+  const uint64_t reply_count = dentry->reply_count;
+  const bool was_uncertain = dentry->is_uncertain;
+  const auto change = co_await entries_.begin_change(source.entry, [](NodeId) { return false; });
   // A slow caller of an earlier lookup would move the dentry back.
-  co_await kernel_.start_lock_barrier(original.location.parent_node_id).wait();
+  co_await kernel_.start_lock_barrier(source.parent_node_id).wait();
 
   Walk walk{.parent_id = destination.parent_node_id, .name = destination.entry.name};
-  walk.answer_lookup = [dentry, node_id = node->id,
-                        reply_count = original.reply_count]() -> std::optional<LookupReply> {
+  walk.answer_lookup = [dentry, node_id = node->id, reply_count]() -> std::optional<LookupReply> {
     if (dentry->reply_count != reply_count) return std::nullopt;
     dentry->is_uncertain = true;
     return LookupReply{node_id};
@@ -170,8 +170,8 @@ Task<> DirectoryLocations::run_move(NodePointer node, DentryPointer dentry,
       };
       co_await kernel_.start_walk(walk).wait();
     }
-  } else if (dentry->reply_count == original.reply_count) {
-    dentry->is_uncertain = original.is_uncertain;
+  } else if (dentry->reply_count == reply_count) {
+    dentry->is_uncertain = was_uncertain;
   }
   dentry->is_moving = false;
   move_ended_.notify_all();

@@ -6,7 +6,7 @@ namespace {
 // Safety does not depend on it. A name in use is looked up this often, which protects its entry
 // from replacement.
 constexpr Duration kEntryTimeout = 60s;
-// A grant and its expiry cost as many requests as three uses of an uncached name.
+// For the second half of the table, which a scan of a large tree must not fill.
 constexpr uint32_t kMinLookupCount = 3;
 constexpr size_t kLookupCountTableSize = size_t{1} << 16;
 constexpr size_t kMaxRunningGrantCount = 64;
@@ -20,8 +20,6 @@ constexpr Duration kExpiryPollInterval = 10ms;
 struct EntryCache::Entry {
   Entry(EventLoop& loop, EntryName entry_name, const EntryTarget& entry_target)
       : name(std::move(entry_name)), target(entry_target), changed(loop) {}
-
-  Walk make_walk() const { return {.parent_id = target.parent_node_id, .name = name.name}; }
 
   const EntryName name;
   const EntryTarget target;
@@ -69,16 +67,22 @@ void EntryCache::observe_lookup(const EntryName& name, const EntryTarget& target
   if (is_stopped_ || running_grant_count_ >= kMaxRunningGrantCount) return;
   if (!entry) {
     if (changing_names_.contains(name)) return;
-    if (!is_frequently_used(name, target) || !kernel_.can_walk() || !reserve_entry()) return;
+    if (!is_worth_caching(name, target) || !kernel_.can_walk() || !reserve_entry()) return;
     entry = add_entry(name, target);
   }
   if (!entry->is_granting && !entry->is_expiring) tasks_.spawn(grant_timeout(entry));
 }
 
-bool EntryCache::is_frequently_used(const EntryName& name, const EntryTarget& target) {
-  const size_t name_hash = std::hash<std::string>()(name.name) ^ target.name_id;
+bool EntryCache::is_worth_caching(const EntryName& name, const EntryTarget& target) {
+  if (entries_.size() < max_entry_count_ / 2) return true;
+  // The IDs of different shards differ only in their upper bits.
+  const size_t name_hash = std::hash<std::string>()(name.name + std::to_string(target.name_id));
   LookupCount& lookups = lookup_counts_[name_hash % lookup_counts_.size()];
-  if (lookups.name_hash != name_hash) lookups = {.name_hash = name_hash};
+  // Two busy names in one slot would reset each other's count for ever.
+  if (lookups.name_hash != name_hash) {
+    lookups.count = lookups.previous_name_hash == name_hash ? kMinLookupCount : 0;
+    lookups.previous_name_hash = std::exchange(lookups.name_hash, name_hash);
+  }
   lookups.count = std::min(lookups.count + 1, kMinLookupCount);
   return lookups.count == kMinLookupCount;
 }
@@ -89,6 +93,15 @@ bool EntryCache::reserve_entry() {
   const EntryPointer oldest = entries_by_age_.front();
   if (loop_.get_time() - oldest->grant_time > kEntryTimeout) start_expiry(oldest);
   return false;
+}
+
+Walk EntryCache::make_walk(const Entry& entry) const {
+  Walk walk{.parent_id = entry.target.parent_node_id, .name = entry.name.name};
+  const InodeId directory_id = entry.name.directory_id;
+  for (const EntryPointer& parent : find_covered_entries(directory_id, directory_id)) {
+    if (parent->target.node_id == walk.parent_id) walk.parent_pin = parent->pin;
+  }
+  return walk;
 }
 
 Task<> EntryCache::grant_timeout(EntryPointer entry) {
@@ -113,7 +126,7 @@ Task<> EntryCache::grant_timeout(EntryPointer entry) {
 Task<bool> EntryCache::pin_dentry(EntryPointer entry, Duration entry_timeout) {
   if (entry->is_expiring) co_return false;
   const bool had_timeout = entry->has_timeout;
-  Walk walk = entry->make_walk();
+  Walk walk = make_walk(*entry);
   walk.answer_lookup = [entry, entry_timeout]() -> std::optional<LookupReply> {
     if (entry->is_expiring) return std::nullopt;
     if (entry_timeout > 0s) entry->has_timeout = entry->has_unapplied_timeout = true;
@@ -217,7 +230,7 @@ Task<bool> EntryCache::try_expiry(EntryPointer entry) {
   const Semaphore::Permit slot = co_await expiry_slots_.acquire();
   if (!is_hashed(*entry)) co_return false;
   const auto has_lookup = std::make_shared<bool>(false);
-  Walk walk = entry->make_walk();
+  Walk walk = make_walk(*entry);
   walk.may_need_lock = false;
   walk.should_force_lookup = [is_first = true]() mutable { return std::exchange(is_first, false); };
   walk.answer_lookup = [entry, has_lookup]() -> std::optional<LookupReply> {

@@ -98,16 +98,18 @@ class EntryCache {
   using Fences = std::multiset<std::pair<NodeId, bool>>;
   struct LookupCount {
     size_t name_hash = 0;
+    size_t previous_name_hash = 0;
     uint32_t count = 0;
   };
 
-  bool is_frequently_used(const EntryName& name, const EntryTarget& target);
+  bool is_worth_caching(const EntryName& name, const EntryTarget& target);
   // Returns true if the table has room now. Otherwise it may start to make some.
   bool reserve_entry();
   EntryPointer add_entry(const EntryName& name, const EntryTarget& target);
   void erase_entry(Entry& entry);
   std::vector<EntryPointer> find_covered_entries(InodeId first_id, InodeId last_id) const;
 
+  Walk make_walk(const Entry& entry) const;
   Task<> grant_timeout(EntryPointer entry);
   Task<bool> pin_dentry(EntryPointer entry, Duration entry_timeout);
 

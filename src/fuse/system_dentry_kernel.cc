@@ -10,6 +10,8 @@ constexpr size_t kMaxLockFreeThreadCount = 32;
 constexpr size_t kMaxLockingThreadCount = 16;
 constexpr rlim_t kMaxPinCount = 32768;
 
+int get_descriptor(const DentryPin& pin) { return static_cast<FileDescriptor*>(pin.get())->get(); }
+
 }  // namespace
 
 SystemDentryKernel::SystemDentryKernel(EventLoop& loop, int device, const MountClone& clone,
@@ -29,10 +31,15 @@ size_t SystemDentryKernel::get_pin_limit() {
 }
 
 Promise<DentryPin> SystemDentryKernel::start_walk(Walk walk) {
-  const Promise<DentryPin> outcome(loop_);
+  Promise<DentryPin> outcome(loop_);
+  FileDescriptor parent;
+  if (const DentryPin pin = std::move(walk.parent_pin)) {
+    parent = FileDescriptor(fcntl(get_descriptor(pin), F_DUPFD_CLOEXEC, 0));
+  }
   ThreadPool& pool = walk.may_need_lock ? *locking_pool_ : *lock_free_pool_;
-  pool.submit([this, outcome, walk = std::make_shared<const Walk>(std::move(walk))]() mutable {
-    FileDescriptor descriptor = run_walk(walk);
+  pool.submit([this, outcome, parent = std::move(parent),
+               walk = std::make_shared<const Walk>(std::move(walk))]() mutable {
+    FileDescriptor descriptor = run_walk(walk, std::move(parent));
     // The walk's functions may own state of the loop, so the loop destroys them.
     loop_.dispatch([this, outcome = std::move(outcome), walk = std::move(walk),
                     descriptor = std::move(descriptor)]() mutable {
@@ -42,8 +49,9 @@ Promise<DentryPin> SystemDentryKernel::start_walk(Walk walk) {
   return outcome;
 }
 
-FileDescriptor SystemDentryKernel::run_walk(const std::shared_ptr<const Walk>& walk) {
-  const FileDescriptor parent = clone_.open_node(walk->parent_id, O_PATH | O_DIRECTORY);
+FileDescriptor SystemDentryKernel::run_walk(const std::shared_ptr<const Walk>& walk,
+                                            FileDescriptor parent) {
+  if (!parent.is_open()) parent = clone_.open_node(walk->parent_id, O_PATH | O_DIRECTORY);
   if (!parent.is_open()) return {};
   const auto thread_id = static_cast<uint32_t>(gettid());
   if (walk->answer_lookup) {
@@ -107,8 +115,8 @@ DentryPin SystemDentryKernel::make_pin(FileDescriptor descriptor) {
 // The kernel appends " (deleted)" to the path of an unhashed dentry.
 bool SystemDentryKernel::has_name(const DentryPin& pin, const std::string& name) const {
   std::error_code error;
-  const std::filesystem::path path = std::filesystem::read_symlink(
-      fmt::format("/proc/self/fd/{}", static_cast<FileDescriptor*>(pin.get())->get()), error);
+  const std::filesystem::path path =
+      std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", get_descriptor(pin)), error);
   return error || path.filename() == name;
 }
 

@@ -36,7 +36,7 @@ class SystemDentryKernel final : public DentryKernel {
   void stop_threads();
 
  private:
-  FileDescriptor run_walk(const std::shared_ptr<const Walk>& walk);
+  FileDescriptor run_walk(const std::shared_ptr<const Walk>& walk, FileDescriptor parent);
   std::shared_ptr<const Walk> find_walk(uint32_t thread_id) const;
   void answer_lookup(Request& request, const std::optional<LookupReply>& reply,
                      SizeSynchronizer& sizes);
