@@ -1,0 +1,41 @@
+# Failed lookups are answered from a Bloom filter
+
+## Problem
+
+A build makes three failed lookups for each open. A client cached each absent name, but a new name needed the shard, so failed lookups were three of four requests, on servers that are limited by packets.
+
+## Options
+
+| Option | Memory for 100,000 names | Verdict |
+|---|---|---|
+| Fetch the listing | 19 MB, at the client's estimate of 192 bytes per name, and 98 pages | Used if the client has it anyway |
+| The listing for a small directory, and a filter for a large one | | Not built: a second path, and 128 bytes of filter are smaller than one cached entry |
+| An xor or ribbon filter | About 100 KB | Not built: the client could not insert its own creates |
+| A Bloom filter, 10 bits per name | 125 KB | Built |
+
+A filter in the grant of `kList` would need no query. But a grant is a replicated event, so every replica would scan the directory while it applies the log, also for the many directories in which no lookup fails.
+
+The query follows the first miss, in the background. One miss should not cause the scan and transfer of a megabyte, so each miss buys 16 KiB, which takes about as long to send as a lookup takes to serve.
+A filter need not have the client's exact version: a client that creates files continuously would never get one. It records the names that it adds during the query instead.
+
+## Measurements
+
+`farm_simulation --clients 150 --servers 3 --shards 3 --cost-factor 20 --rate 30 --burst-rate 900 --concurrency 8 --duration 15s`, one seed:
+
+| | `--filter-bytes 0` | With filters |
+|---|---:|---:|
+| Opens per second in the burst, of 900 | 344 | 893 |
+| Failed lookups without a message | 0.4% | 99.1% |
+
+On [100 machines](../docs/performance.md#farm-load), 99.2% sent no message.
+
+## What failed
+
+- **Queries had no flow control.** When 150 simulated clients each fetched 32 filters, the queues caused elections and 108 lapsed leases.
+- **One query at a time per shard** was expected to fix that, and gave 300. That is still 150 messages in each queue, and 500 ms of delay on both sides of a Raft round trip.
+  A pause of eight times the last query's duration gave 0, but 9,000 with 3,000 clients. Queries now also keep the session's [send interval](session-credits.md).
+- **The benchmark showed 83%.** It looked up its absent names within a second of filling the directories, when they are contended and have no `kList`. It now waits for that second.
+
+## Safeguards
+
+Of the simulator's seeds 1 to 150, 12 fail if a filter outlives its revoke, and 1 fails if the client omits its own names. The second fault needs a revoke of `kName` without one of `kList`, so it has directed tests too.
