@@ -21,6 +21,7 @@ class FailedLookupTest : public ShardedFixture {
 
   void create_files(const std::string& directory_path, size_t file_count) {
     std::vector<PendingTask<Result<InodeId>>> creates;
+    creates.reserve(file_count);
     for (size_t index = 0; index < file_count; ++index) {
       creates.push_back(get_writer().start(
           get_writer().create_path(fmt::format("{}/file-{}", directory_path, index), S_IFIFO)));
