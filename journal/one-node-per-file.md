@@ -75,6 +75,20 @@ The new position is that offset plus the count, and no request precedes it. Two 
 
 `fuse_file_fallocate` zeroes the cached page after the reply, and waits for its lock. Deferring the READ deadlocks, and failing it is `SIGBUS`. The page is invalidated after the call, as before.
 
+## New files in the page cache
+
+With every new file in the page cache, on an idle 32-core machine with state on tmpfs; medians of three runs, alternating with 0.1.0:
+
+| | 0.1.0 | Page cache at once |
+|---|---:|---:|
+| Warm 4 KiB reads of 128 MiB, one second after the write, GB/s (ext4: 2.7) | 0.11 | 2.6 |
+| Warm read of 1 GiB, GB/s | 1.9 | 5.8 |
+| Cold read of 1 GiB, GB/s | 1.23 | 0.97 |
+| Handoff of 1 GiB to 8 readers, s | 2.9 | 3.9 |
+
+The second column includes other changes to the data path. One cold pass over a large file is the main job, so files above 512 MiB still wait 30 s. A read-ahead above 128 KiB
+might close the gap and was not tried: it would also enlarge the reads of mappings and mounted images.
+
 ## The model kernel
 
 `tests/nodes` found no wrong read, but failed reads in 660 of 1,000 seeds: a READ's locked page blocked the system call whose return the READ waited for.

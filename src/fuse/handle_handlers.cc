@@ -13,6 +13,9 @@ namespace {
 
 // A smaller file saves few requests, and is more likely to be a log that somebody follows.
 constexpr uint64_t kMinCachedFileSize = 128 * kKiB;
+// A large new file is usually read once, and that pass is a fifth slower through the page cache.
+constexpr uint64_t kMaxNewCachedFileSize = 512 * kMiB;
+constexpr Duration kLargeFileSettleDuration = 30s;
 
 bool has_write_access(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
 
@@ -54,10 +57,13 @@ HandlerTask HandleHandlers::open_file(Request* request, NodePointer node, int fl
 // A file that is likely to change is read directly, because its pages would need a capability.
 bool HandleHandlers::should_use_page_cache(const Node& node, const proto::Attributes& file,
                                            int flags) const {
-  const int64_t settled_time_ns =
-      context_.loop.get_wall_time_ns() - context_.settle_duration.count();
-  const bool is_settled = context_.settle_duration == 0s ||
-                          is_earlier(file.change_time(), make_file_time(settled_time_ns));
+  const Duration min_age =
+      std::max<Duration>(context_.settle_duration,
+                         file.size() > kMaxNewCachedFileSize ? kLargeFileSettleDuration : 0s);
+  const bool is_settled =
+      min_age == 0s ||
+      is_earlier(file.change_time(),
+                 make_file_time(context_.loop.get_wall_time_ns() - min_age.count()));
   return is_settled && (flags & O_DIRECT) == 0 &&
          node.handles.total_count == node.handles.readable_count && !node.is_writable() &&
          node.handles.hidden_reader_count == 0 && file.finished_write_count() <= 1 &&
