@@ -219,20 +219,24 @@ Task<> Workload::write_many_segments(Application* application) {
 
 Task<> Workload::hand_off_file(Application* application) {
   SystemCalls& calls = application->calls;
-  const InodeId inode_id = std::exchange(handoff_file_id_, 0);
-  const auto descriptor = co_await (inode_id == 0 ? select_descriptor(application, true)
-                                                  : calls.open_file(inode_id, false));
+  std::optional<EntryName> entry = std::exchange(handoff_entry_, std::nullopt);
+  const bool is_writer = !entry;
+  if (is_writer) entry = co_await select_entry(application, false);
+  const InodeId inode_id = co_await calls.look_up(*entry);
+  if (inode_id == 0) co_return;
+  if (application->descriptors.size() == kMaxDescriptors) co_await close_file(application);
+  const auto descriptor = co_await calls.open_file(inode_id, is_writer);
   if (!descriptor) co_return;
+  application->descriptors.push_back(*descriptor);
   for (uint64_t index = 0; index < kHandoffSegmentCount; ++index) {
-    if (inode_id == 0) {
+    if (is_writer) {
       co_await calls.write_direct(*descriptor, index * kSegmentSize,
                                   generate_data(generate_size()));
     } else {
       co_await calls.read_direct(*descriptor, index * kSegmentSize, generate_size());
     }
   }
-  if (inode_id != 0) co_return co_await calls.close_file(*descriptor);
-  handoff_file_id_ = descriptor->inode_id;
+  if (is_writer) handoff_entry_ = entry;
 }
 
 Task<> Workload::write_fragments(Application* application) {

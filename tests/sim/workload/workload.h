@@ -81,7 +81,7 @@ class Workload {
   double descent_rate_;
   uint64_t last_lock_owner_ = 0;
   // The directory that fill_new_directory() has made last, or 0.
-  InodeId handoff_file_id_ = 0;
+  std::optional<EntryName> handoff_entry_;
   InodeId filled_directory_id_ = 0;
   uint64_t filled_directory_count_ = 0;
   bool is_stopping_ = false;
