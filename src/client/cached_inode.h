@@ -73,6 +73,7 @@ struct ReadState {
   // The bytes fetched in ascending order since the last fetch at offset 0, and where they end.
   uint64_t scanned_bytes = 0;
   uint64_t scan_offset = 0;
+  uint64_t scattered_bytes = 0;  // Fetched outside a scan, and outside a swarm of the StripeTable.
 };
 
 // Buffered writes and the write intent, valid under kWrite.

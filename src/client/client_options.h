@@ -80,6 +80,9 @@ struct ClientOptions {
   // An idle data server supplies this many readers faster than they supply each other. With 0, a
   // swarm fetches one copy of each chunk from the data servers.
   double readers_per_data_server = 1.5;
+  // The partial readers of a large file each fetch one of this many stripes for the others, and
+  // connect to an owner of every other stripe. At least 1.
+  uint32_t stripe_count = 40;
   bool should_warm_connections = true;
 };
 

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <set>
 
+#include "data/stripe_plan.h"
+
 namespace capfs {
 namespace {
 
@@ -70,6 +72,20 @@ proto::JoinSwarmResponse SwarmTracker::Swarm::make_plan(
   return plan;
 }
 
+proto::JoinSwarmResponse SwarmTracker::Swarm::make_stripe_plan(size_t own_index,
+                                                               uint32_t stripe_count) const {
+  std::vector<const proto::SwarmMember*> descriptions;
+  descriptions.reserve(members.size());
+  for (const Member& member : members) descriptions.push_back(&member.description);
+  proto::JoinSwarmResponse plan;
+  plan.set_join_index(descriptions[own_index]->join_index());
+  plan.set_member_count(std::ranges::count(members, false, &Member::is_idle));
+  for (const auto* owner : select_stripe_owners(descriptions, plan.join_index(), stripe_count)) {
+    *plan.add_members() = *owner;
+  }
+  return plan;
+}
+
 SwarmTracker::SwarmTracker(EventLoop& loop, Metrics& metrics, size_t max_member_count)
     : loop_(loop),
       max_member_count_(max_member_count),
@@ -110,6 +126,8 @@ Result<proto::JoinSwarmResponse> SwarmTracker::join_swarm(const proto::JoinSwarm
   member.renewal_time = loop_.get_time();
   member.expiry_time =
       loop_.get_time() + std::min<Duration>(request.lifetime_ms() * 1ms, kMaxLifetime);
+  member.is_idle = request.is_idle();
+  if (request.stripe_count() > 0) return swarm.make_stripe_plan(index, request.stripe_count());
   return swarm.make_plan(index, request);
 }
 

@@ -27,6 +27,7 @@ class SwarmTracker {
     proto::SwarmMember description{};
     TimePoint renewal_time{};
     TimePoint expiry_time{};
+    bool is_idle = false;
   };
 
   struct Swarm {
@@ -35,6 +36,7 @@ class SwarmTracker {
     bool has_member(RingPosition position) const;
     proto::JoinSwarmResponse make_plan(size_t own_index,
                                        const proto::JoinSwarmRequest& request) const;
+    proto::JoinSwarmResponse make_stripe_plan(size_t own_index, uint32_t stripe_count) const;
 
     std::vector<Member> members;  // By ascending position.
     uint32_t join_count = 0;

@@ -1,6 +1,7 @@
 #include "peers/peer_scenario.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "sim/cluster/simulated_cluster.h"
 
@@ -8,9 +9,10 @@ namespace capfs::sim {
 namespace {
 
 constexpr DurationRange kLatency{900us, 1100us};
+constexpr uint64_t kKernelReadSize = 256 * kKiB;
 constexpr Duration kWarmUpDuration = 10s;
 
-enum class ReaderKind : uint8_t { kOrdinary, kSlow, kPartial, kCorrupting, kDying };
+enum class ReaderKind : uint8_t { kOrdinary, kSlow, kPartial, kCorrupting, kDying, kEarly };
 
 struct Reader {
   SimulatedClient* client = nullptr;
@@ -50,7 +52,7 @@ class ScenarioRun {
     set_link_conditions();
     const size_t initial_connection_count = count_connections();
     for (Reader& reader : readers_) reader.client->get_process().spawn_task(read_file(&reader));
-    get_world().advance_time(link_time_ * 3 / 10);
+    get_world().advance_time(duration_cast<Duration>(link_time_ * scenario_.failure_time));
     inject_failures();
     const auto is_finished = [](const Reader& reader) {
       return reader.duration || reader.kind == ReaderKind::kDying ||
@@ -84,7 +86,8 @@ class ScenarioRun {
          {std::pair(ReaderKind::kSlow, scenario_.slow_reader_count),
           std::pair(ReaderKind::kPartial, scenario_.partial_reader_count),
           std::pair(ReaderKind::kCorrupting, scenario_.corrupting_reader_count),
-          std::pair(ReaderKind::kDying, scenario_.dying_reader_count)}) {
+          std::pair(ReaderKind::kDying, scenario_.dying_reader_count),
+          std::pair(ReaderKind::kEarly, scenario_.early_reader_count)}) {
       for (size_t index = 0; index < count; ++index) {
         const size_t reader_index = (index * readers_.size() / count) + static_cast<size_t>(kind);
         readers_[reader_index % readers_.size()].kind = kind;
@@ -128,16 +131,51 @@ class ScenarioRun {
     get_world().get_host(cluster_.list_data_hosts()[indices_by_load.rbegin()->second]).cut_power();
   }
 
-  Task<bool> verify_segment(SimulatedClient* client, FileHandle handle, uint64_t offset) {
-    const Result<ReadResult> result = co_await client->get_client().read({handle, offset, kMiB});
+  Task<bool> verify_range(SimulatedClient* client, FileHandle handle, uint64_t offset,
+                          uint32_t size) {
+    const Result<ReadResult> result = co_await client->get_client().read({handle, offset, size});
     if (!result) co_return false;
-    std::string_view expected = std::string_view(content_).substr(offset, kMiB);
+    std::string_view expected = std::string_view(content_).substr(offset, size);
     for (const Buffer& part : result->parts) {
       if (!expected.starts_with(part.get_view())) co_return false;
       expected.remove_prefix(part.size());
     }
     const bool is_complete = expected.empty();
     co_return is_complete;
+  }
+
+  Task<> read_segments(Reader* reader, FileHandle handle) {
+    Random& random = get_world().get_random();
+    const uint64_t segment_count = divide_rounding_up(content_.size(), kMiB);
+    const bool is_partial = reader->kind == ReaderKind::kPartial;
+    const uint64_t read_count =
+        is_partial ? divide_rounding_up(segment_count * 6, 100) : segment_count;
+    for (uint64_t index = 0; index < read_count && !reader->has_failed; ++index) {
+      const uint64_t segment = is_partial ? random.generate_between(0, segment_count - 1) : index;
+      reader->has_failed = !co_await verify_range(reader->client, handle, segment * kMiB, kMiB);
+    }
+  }
+
+  Task<> read_ranges(Reader* reader, FileHandle handle) {
+    Random& random = get_world().get_random();
+    const uint64_t file_block_count = content_.size() / kBlockSize;
+    uint64_t remaining_count =
+        file_block_count * 6 / (reader->kind == ReaderKind::kEarly ? 500 : 100);
+    while (remaining_count > 0) {
+      const double exponent = static_cast<double>(random.generate_between(0, 1000)) / 1000;
+      const uint64_t block_count =
+          std::min(remaining_count,
+                   static_cast<uint64_t>(std::pow(scenario_.max_range_block_count, exponent)));
+      remaining_count -= block_count;
+      uint64_t offset = random.generate_between(0, file_block_count - block_count) * kBlockSize;
+      for (const uint64_t end = offset + (block_count * kBlockSize); offset < end;
+           offset += kKernelReadSize) {
+        const bool is_correct = co_await verify_range(reader->client, handle, offset,
+                                                      std::min(kKernelReadSize, end - offset));
+        reader->has_failed |= !is_correct;
+      }
+    }
+    reader->client->get_client().close(handle);
   }
 
   Task<> read_file(Reader* reader) {
@@ -148,13 +186,10 @@ class ScenarioRun {
     const Duration start_time = get_world().get_time();
     const Result<FileHandle> handle = co_await reader->client->open_path("/image", false);
     reader->has_failed = !handle;
-    const uint64_t segment_count = divide_rounding_up(content_.size(), kMiB);
-    const bool is_partial = reader->kind == ReaderKind::kPartial;
-    const uint64_t read_count =
-        is_partial ? divide_rounding_up(segment_count * 6, 100) : segment_count;
-    for (uint64_t index = 0; index < read_count && !reader->has_failed; ++index) {
-      const uint64_t segment = is_partial ? random.generate_between(0, segment_count - 1) : index;
-      reader->has_failed = !co_await verify_segment(reader->client, *handle, segment * kMiB);
+    if (handle && scenario_.max_range_block_count > 0) {
+      co_await read_ranges(reader, *handle);
+    } else if (handle) {
+      co_await read_segments(reader, *handle);
     }
     reader->duration = get_world().get_time() - start_time;
   }
@@ -184,7 +219,7 @@ class ScenarioRun {
           client.get_metric("capfs_peer_failed_requests_total", {{"cause", "wrong_data"}});
       result.min_uploaded_bytes = std::min(result.min_uploaded_bytes, uploaded_bytes);
       result.max_uploaded_bytes = std::max(result.max_uploaded_bytes, uploaded_bytes);
-      if (reader.kind == ReaderKind::kPartial) {
+      if (reader.kind == ReaderKind::kPartial || scenario_.max_range_block_count > 0) {
         result.max_partial_reader_bytes =
             std::max(result.max_partial_reader_bytes, server_bytes + peer_bytes);
       }

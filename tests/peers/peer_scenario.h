@@ -28,11 +28,19 @@ struct PeerScenario {
   size_t slow_reader_count = 0;
   // They read 6% of the chunks, each its own random choice.
   size_t partial_reader_count = 0;
+  // If not 0, every reader reads 6% of the file, in random ranges whose sizes are log-uniform from
+  // one block to this many.
+  uint32_t max_range_block_count = 0;
+  uint32_t stripe_count = ClientOptions().stripe_count;
+  // They close the file after a fifth of those ranges.
+  size_t early_reader_count = 0;
   // Everything that they send to a peer is corrupted.
   size_t corrupting_reader_count = 0;
-  // These lose power after 30% of the link's time for the file. The server is the busiest tracker.
+  // These lose power after `failure_time` times the link's time for the file. The server is the
+  // busiest tracker.
   size_t dying_reader_count = 0;
   bool does_tracker_die = false;
+  double failure_time = 0.3;
 };
 
 struct PeerScenarioResult {

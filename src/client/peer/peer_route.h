@@ -33,6 +33,9 @@ struct SwarmPlan {
   double server_reader_count = 0;
   // False while readers that started at the same time may not have joined.
   bool is_settled = true;
+  // As in JoinSwarmRequest.
+  uint32_t stripe_count = 0;
+  bool is_idle = false;
 };
 
 struct PeerSource {

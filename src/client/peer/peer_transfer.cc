@@ -19,6 +19,8 @@ std::unique_ptr<PeerTransfer> PeerTransfer::create(EventLoop& loop, const PeerNe
   spdlog::debug("serving peers on address={}", address->format());
   const SwarmPlan::Member own_member{*address, compute_ring_position(*address)};
   peers->swarms = std::make_unique<SwarmTable>(loop, peers->tracker, own_member, options);
+  peers->stripes =
+      std::make_unique<StripeTable>(loop, peers->tracker, peers->table, own_member, options);
   if (options.should_warm_connections) {
     peers->tasks.spawn(warm_connections(&loop, &chunk_io.get_caller(), &peers->tracker,
                                         &peers->table, own_member));

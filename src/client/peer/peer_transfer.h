@@ -2,6 +2,7 @@
 
 #include "client/peer/peer_network.h"
 #include "client/peer/peer_reader.h"
+#include "client/peer/stripe_table.h"
 #include "client/peer/swarm_table.h"
 
 namespace capfs {
@@ -23,6 +24,7 @@ struct PeerTransfer {
   PeerReader reader;
   TrackerClient tracker;
   std::unique_ptr<SwarmTable> swarms;
+  std::unique_ptr<StripeTable> stripes;
   TaskScope tasks;
 };
 

@@ -30,6 +30,8 @@ constexpr Duration kIdleTimeout = 1s;
 constexpr Duration kTrackerChangeDelay = 2500ms;
 constexpr size_t kMaxFileSwarmCount = 256;
 
+}  // namespace
+
 // Not the data version, which changes at each step of a flush.
 uint64_t compute_swarm_id(const CachedInode& inode) {
   const proto::FileTime& time = inode.get_content_attributes().modification_time();
@@ -44,8 +46,6 @@ bool is_scanning(const CachedInode& inode, uint64_t offset) {
   return static_cast<double>(inode.reads.scanned_bytes) >=
          kMinScannedFraction * density * static_cast<double>(offset);
 }
-
-}  // namespace
 
 SwarmTable::SwarmTable(EventLoop& loop, TrackerClient& tracker, SwarmPlan::Member own_member,
                        const ClientOptions& options)

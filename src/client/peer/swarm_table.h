@@ -10,6 +10,11 @@
 
 namespace capfs {
 
+// Identifies the version of the file that `inode` has.
+uint64_t compute_swarm_id(const CachedInode& inode);
+// True if the fetch at `offset` is part of a read of the whole file.
+bool is_scanning(const CachedInode& inode, uint64_t offset);
+
 // The swarms that this client is a member of. A reader that scans a large file joins the swarm of
 // that file version, and renews its membership while it reads. Any other fetch of a large chunk
 // joins the swarm of that chunk alone, which refers it to the earlier requesters.

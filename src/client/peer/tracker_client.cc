@@ -23,6 +23,8 @@ Task<Result<proto::JoinSwarmResponse>> TrackerClient::join_swarm(uint64_t swarm_
   *request.mutable_address() = encode_peer_address(plan->own_member.address);
   request.set_lifetime_ms(lifetime / 1ms);
   request.set_completed_offset(plan->own_member.completed_offset);
+  request.set_stripe_count(plan->stripe_count);
+  request.set_is_idle(plan->is_idle);
   for (const RingPosition position : peers_.list_connected_positions()) {
     request.add_connected_positions(position);
   }

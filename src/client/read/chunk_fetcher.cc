@@ -102,8 +102,12 @@ Task<Result<ChunkSlice>> ChunkFetcher::fetch_for_peer(FillToken token, proto::Ex
     co_await sleep_for(loop_, kRelayPollInterval);
   }
   if (!transfer) {
-    transfer =
-        start_transfer({token, extent, digest, blocks, Condition(loop_)}, FetchPurpose::kRelay);
+    Transfer relay{token, extent, digest, blocks, Condition(loop_)};
+    if (!cache_.contains_blocks(digest, blocks)) {
+      relay.stripe_route = peers_->stripes->find_relay_route(token.get_inode(), extent);
+    }
+    if (relay.stripe_route) relay.blocks = {0, get_block_count(extent.chunk().size())};
+    transfer = start_transfer(std::move(relay), FetchPurpose::kRelay);
   }
   while (!transfer->result) {
     if (transfer->rank && *transfer->rank >= requester_rank) {
@@ -153,19 +157,23 @@ Task<Result<ChunkSlice>> ChunkFetcher::read_blocks(Transfer* transfer, FetchPurp
     }
     co_return *std::move(slice);
   }
-  if (transfer->blocks.get_byte_count(chunk_size) == chunk_size) {
+  const bool is_whole_chunk = transfer->blocks.get_byte_count(chunk_size) == chunk_size;
+  if (is_whole_chunk) {
     transfer->assembly =
         delta_.start_assembly(extent.chunk(), transfer->token.get_inode().get_content_attributes());
   }
-  if (peers_ == nullptr || transfer->blocks.get_byte_count(chunk_size) != chunk_size) {
-    co_return co_await read_from_servers(transfer, purpose);
-  }
+  if (peers_ == nullptr) co_return co_await read_from_servers(transfer, purpose);
 
-  const CachedInode& inode = transfer->token.get_inode();
+  CachedInode& inode = transfer->token.get_inode();
+  if (purpose != FetchPurpose::kRelay) {
+    transfer->stripe_route = peers_->stripes->find_route(inode, extent);
+  }
   SwarmTable::Membership membership;
-  if (purpose == FetchPurpose::kRelay) {
+  if (transfer->stripe_route) {
+    membership.route = *transfer->stripe_route;
+  } else if (purpose == FetchPurpose::kRelay) {
     CAPFS_CO_ASSIGN_OR_RETURN(membership, peers_->swarms->find_relay_route(inode, extent));
-  } else {
+  } else if (is_whole_chunk) {
     membership = co_await peers_->swarms->find_route(&inode, &extent);
   }
   transfer->rank = membership.route.get_rank();

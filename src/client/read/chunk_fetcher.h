@@ -51,6 +51,7 @@ class ChunkFetcher {
     std::optional<FetchRank> rank{};
     std::optional<Result<ChunkSlice>> result{};
     std::shared_ptr<ChunkAssembly> assembly{};
+    std::optional<PeerRoute> stripe_route{};
   };
 
   std::shared_ptr<Transfer> find_transfer(const Digest& digest, BlockRange blocks) const;

@@ -23,6 +23,10 @@ int main(int argument_count, char** arguments) {
   application.add_option("--start-spread", scenario.start_spread);
   application.add_option("--slow", scenario.slow_reader_count);
   application.add_option("--partial", scenario.partial_reader_count);
+  application.add_option("--range-blocks", scenario.max_range_block_count);
+  application.add_option("--stripes", scenario.stripe_count)->check(CLI::PositiveNumber);
+  application.add_option("--early", scenario.early_reader_count);
+  application.add_option("--failure-time", scenario.failure_time);
   application.add_option("--corrupting", scenario.corrupting_reader_count);
   application.add_option("--dying", scenario.dying_reader_count);
   application.add_flag("--dying-tracker", scenario.does_tracker_die);
@@ -34,12 +38,13 @@ int main(int argument_count, char** arguments) {
   const auto file_size = static_cast<double>(scenario.file_size);
   fmt::print(
       "median={:.2f} p99={:.2f} server_share={:.3f} upload={:.2f}..{:.2f} wasted={:.3f} hedges={} "
-      "refused={} connections={} tracker_requests={} failed={}\n",
+      "refused={} connections={} tracker_requests={} partial_fetched={:.3f} failed={}\n",
       times.at(times.size() / 2), times.at(capfs::divide_rounding_up(times.size() * 99, 100) - 1),
       result.get_server_share(), result.min_uploaded_bytes / file_size,
       result.max_uploaded_bytes / file_size,
       (result.uploaded_bytes - result.peer_bytes) / (result.server_bytes + result.peer_bytes),
       result.hedge_count, result.refused_request_count, result.max_connection_count,
-      result.tracker_request_count, result.failed_read_count);
+      result.tracker_request_count, result.max_partial_reader_bytes / file_size,
+      result.failed_read_count);
   return result.failed_read_count == 0 ? 0 : 1;
 }

@@ -1,0 +1,201 @@
+#include "client/peer/stripe_table.h"
+
+#include <algorithm>
+#include <set>
+
+#include "client/peer/swarm_table.h"
+#include "protocol/limits.h"
+
+namespace capfs {
+namespace {
+
+// In units of ClientOptions::min_peer_chunk_bytes.
+constexpr uint64_t kMinStripeSize = 2;
+constexpr uint64_t kMinScatteredReadSize = 1;
+// A partial reader waits for each reply, so a data server supplies more of them than of scans.
+constexpr double kPartialReadersPerScan = 4;
+constexpr uint64_t kMaxRelayedStripeCount = 2;
+constexpr uint64_t kMaxPendingPrefetchCount = 4;
+constexpr size_t kMaxSwarmCount = 64;
+
+// Above the owner that reads from the data servers, and below every other reader.
+constexpr FetchRank kOwnerRank = 2;
+
+// An owner is slow if its replies take this many times the median, plus the margin.
+constexpr int kSlowOwnerFactor = 4;
+constexpr Duration kSlowOwnerMargin = 30ms;
+constexpr Duration kSlowOwnerRetryDelay = 2s;
+
+constexpr Duration kLifetime = 5s;
+constexpr Duration kMinRenewalInterval = 100ms;
+constexpr Duration kMaxRenewalInterval = 1s;
+constexpr Duration kReadIdleTimeout = 2s;
+constexpr Duration kMembershipIdleTimeout = 10s;
+
+PeerRoute make_direct_route(const SwarmPlan::Member& source, FetchRank rank) {
+  return PeerRoute(std::make_shared<const SwarmPlan>(SwarmPlan{
+      .own_member = {.address = {}, .join_index = rank - 1}, .members = {{source.address}}}));
+}
+
+}  // namespace
+
+StripeTable::StripeTable(EventLoop& loop, TrackerClient& tracker, PeerTable& peers,
+                         SwarmPlan::Member own_member, const ClientOptions& options)
+    : loop_(loop),
+      tracker_(tracker),
+      peers_(peers),
+      own_member_(std::move(own_member)),
+      options_(options) {}
+
+std::optional<PeerRoute> StripeTable::find_route(CachedInode& inode, const proto::Extent& extent) {
+  StripeSwarm* const swarm = join_swarm(inode, extent);
+  if (swarm == nullptr) return std::nullopt;
+  swarm->last_read_time = swarm->last_use_time = loop_.get_time();
+  const SwarmPlan& plan = swarm->plan;
+  if (!should_use_owners(plan)) return std::nullopt;
+  if (owns_offset(plan.own_member, extent.offset())) return make_owner_route(plan, extent.offset());
+  for (const SwarmPlan::Member& member : plan.members) {
+    if (!owns_offset(member, extent.offset())) continue;
+    if (prepare_source(plan, member)) return make_direct_route(member, kLeafRank);
+    // A handshake in progress is no reason for a second one.
+    if (peers_.find_peer(member.address)->state == Peer::State::kConnecting) break;
+  }
+  return PeerRoute();
+}
+
+std::optional<PeerRoute> StripeTable::find_relay_route(const CachedInode& inode,
+                                                       const proto::Extent& extent) {
+  const auto swarm = find_owned_swarm(inode, extent.offset());
+  const uint64_t stripe_size = inode.get_content_attributes().size() / options_.stripe_count;
+  if (!swarm || swarm->relayed_bytes >= kMaxRelayedStripeCount * stripe_size) return std::nullopt;
+  swarm->relayed_bytes += extent.chunk().size();
+  return make_owner_route(swarm->plan, extent.offset());
+}
+
+std::optional<StripeTable::Prefetch> StripeTable::record_request(const CachedInode& inode,
+                                                                 uint64_t offset) {
+  const auto swarm = find_owned_swarm(inode, offset);
+  if (!swarm) return std::nullopt;
+  swarm->last_use_time = loop_.get_time();
+  const uint64_t segment_index = (swarm->started_prefetch_count * options_.stripe_count) +
+                                 (offset / kSegmentSize % options_.stripe_count);
+  if (swarm->pending_prefetch_count >= kMaxPendingPrefetchCount ||
+      !should_use_owners(swarm->plan) ||
+      segment_index * kSegmentSize >= inode.get_content_attributes().size()) {
+    return std::nullopt;
+  }
+  ++swarm->started_prefetch_count;
+  ++swarm->pending_prefetch_count;
+  const auto end_prefetch = [swarm](const void*) { --swarm->pending_prefetch_count; };
+  return Prefetch{segment_index * kSegmentSize, {swarm.get(), end_prefetch}};
+}
+
+uint64_t StripeTable::compute_stripe_swarm_id(const CachedInode& inode) const {
+  return mix_bits(compute_swarm_id(inode) + options_.stripe_count);
+}
+
+bool StripeTable::owns_offset(const SwarmPlan::Member& member, uint64_t offset) const {
+  return member.join_index % options_.stripe_count == offset / kSegmentSize % options_.stripe_count;
+}
+
+bool StripeTable::should_use_owners(const SwarmPlan& plan) const {
+  // Fewer readers than half a row need most blocks only once.
+  return plan.member_count > std::max({1.0, options_.stripe_count / 2.0, plan.server_reader_count});
+}
+
+std::shared_ptr<StripeTable::StripeSwarm> StripeTable::find_owned_swarm(const CachedInode& inode,
+                                                                        uint64_t offset) const {
+  const auto entry = swarms_.find(compute_stripe_swarm_id(inode));
+  if (entry == swarms_.end() || !entry->second->has_plan) return nullptr;
+  return owns_offset(entry->second->plan.own_member, offset) ? entry->second : nullptr;
+}
+
+StripeTable::StripeSwarm* StripeTable::join_swarm(CachedInode& inode, const proto::Extent& extent) {
+  const uint64_t unit = options_.min_peer_chunk_bytes;
+  if (options_.peer_mode != PeerMode::kTrees || has_bits(inode.held_bits, kWrite) ||
+      inode.get_content_attributes().size() < kMinStripeSize * unit * options_.stripe_count ||
+      is_scanning(inode, extent.offset())) {
+    return nullptr;
+  }
+  const uint64_t swarm_id = compute_stripe_swarm_id(inode);
+  if (const auto entry = swarms_.find(swarm_id); entry != swarms_.end()) return entry->second.get();
+  inode.reads.scattered_bytes += get_extent_blocks(extent).get_byte_count(extent.chunk().size());
+  if (inode.reads.scattered_bytes < kMinScatteredReadSize * unit ||
+      swarms_.size() >= kMaxSwarmCount) {
+    return nullptr;
+  }
+  inode.reads.scattered_bytes = 0;
+  const auto swarm = std::make_shared<StripeSwarm>(
+      swarm_id, SwarmPlan{.own_member = own_member_, .stripe_count = options_.stripe_count});
+  swarms_.emplace(swarm_id, swarm);
+  tasks_.spawn(renew_membership(swarm));
+  return swarm.get();
+}
+
+// The owners of a stripe in one row set take turns in reading its chunks from the data servers.
+PeerRoute StripeTable::make_owner_route(const SwarmPlan& plan, uint64_t offset) {
+  std::vector<const SwarmPlan::Member*> owners{&plan.own_member};
+  for (const SwarmPlan::Member& member : plan.members) {
+    if (owns_offset(member, offset)) owners.push_back(&member);
+  }
+  std::ranges::sort(owners, {}, &SwarmPlan::Member::join_index);
+  const SwarmPlan::Member* const root =
+      owners[offset / kSegmentSize / options_.stripe_count % owners.size()];
+  if (root == &plan.own_member || !prepare_source(plan, *root)) return {};
+  return make_direct_route(*root, kOwnerRank);
+}
+
+bool StripeTable::prepare_source(const SwarmPlan& plan, const SwarmPlan::Member& member) {
+  if (peers_.has_failed(member.address)) return false;
+  const Peer& peer = peers_.connect_peer(member.address);
+  return peer.state == Peer::State::kConnected && !is_slow(plan, peer);
+}
+
+bool StripeTable::is_slow(const SwarmPlan& plan, const Peer& peer) {
+  const Duration duration = peer.transfer_duration.value_or(0s);
+  if (duration < kSlowOwnerMargin || loop_.get_time() - peer.delivery_time > kSlowOwnerRetryDelay) {
+    return false;
+  }
+  std::vector<Duration> durations;
+  for (const SwarmPlan::Member& member : plan.members) {
+    const Peer* const other = peers_.find_peer(member.address);
+    if (other != nullptr && other->transfer_duration)
+      durations.push_back(*other->transfer_duration);
+  }
+  const auto median = durations.begin() + (std::ssize(durations) / 2);
+  std::ranges::nth_element(durations, median);
+  return duration > (kSlowOwnerFactor * *median) + kSlowOwnerMargin;
+}
+
+void StripeTable::connect_owners(const SwarmPlan& plan) {
+  std::set<uint32_t> stripes;
+  for (const SwarmPlan::Member& member : plan.members) {
+    const uint32_t stripe = member.join_index % options_.stripe_count;
+    if (stripes.insert(stripe).second ||
+        stripe == plan.own_member.join_index % options_.stripe_count) {
+      peers_.connect_peer(member.address);
+    }
+  }
+}
+
+Task<> StripeTable::renew_membership(std::shared_ptr<StripeSwarm> swarm) {
+  SwarmPlan& plan = swarm->plan;
+  Duration interval = kMinRenewalInterval;
+  do {
+    if (const auto response = co_await tracker_.join_swarm(swarm->id, &plan, kLifetime)) {
+      plan.apply_response(*response);
+      plan.server_reader_count = kPartialReadersPerScan * options_.readers_per_data_server *
+                                 static_cast<double>(tracker_.list_servers().size());
+      swarm->has_plan = true;
+      if (!plan.is_idle && should_use_owners(plan)) connect_owners(plan);
+    }
+    co_await sleep_for(loop_, interval);
+    interval = std::min(2 * interval, kMaxRenewalInterval);
+    plan.is_idle = loop_.get_time() - swarm->last_read_time > kReadIdleTimeout;
+  } while (loop_.get_time() - swarm->last_use_time < kMembershipIdleTimeout);
+
+  swarms_.erase(swarm->id);
+  std::ignore = co_await tracker_.join_swarm(swarm->id, &plan, 0s);
+}
+
+}  // namespace capfs

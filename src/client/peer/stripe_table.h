@@ -1,0 +1,72 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "client/cached_inode.h"
+#include "client/client_options.h"
+#include "client/peer/tracker_client.h"
+
+namespace capfs {
+
+// The swarms of the large files that this client reads in part, such as mounted images. Segment i
+// belongs to stripe i mod `stripe_count`. Each member owns one stripe: it fetches those chunks
+// whole, and the others read their blocks from it. See docs/protocol/peers.md.
+class StripeTable {
+ public:
+  struct Prefetch {
+    uint64_t offset = 0;
+    // The prefetch counts as in progress while a copy of this exists.
+    std::shared_ptr<const void> activity;
+  };
+
+  StripeTable(EventLoop& loop, TrackerClient& tracker, PeerTable& peers,
+              SwarmPlan::Member own_member, const ClientOptions& options);
+
+  // Returns the route for this client's own read of `extent`, without waiting for a tracker or a
+  // connection. Returns nullopt if the read belongs to no such swarm.
+  std::optional<PeerRoute> find_route(CachedInode& inode, const proto::Extent& extent);
+  // Returns the route for the whole chunk of `extent` on behalf of a peer. Returns nullopt unless
+  // this client owns the stripe, and has fetched less than twice a stripe's size for others.
+  std::optional<PeerRoute> find_relay_route(const CachedInode& inode, const proto::Extent& extent);
+  // Records a peer's request at `offset`, and returns the next segment of the own stripe to fetch
+  // ahead of such requests, if there is one.
+  std::optional<Prefetch> record_request(const CachedInode& inode, uint64_t offset);
+
+ private:
+  struct StripeSwarm {
+    uint64_t id = 0;
+    SwarmPlan plan;
+    bool has_plan = false;
+    TimePoint last_read_time{};
+    TimePoint last_use_time{};  // Requests of peers included.
+    uint64_t relayed_bytes = 0;
+    uint64_t started_prefetch_count = 0;
+    uint64_t pending_prefetch_count = 0;
+  };
+
+  uint64_t compute_stripe_swarm_id(const CachedInode& inode) const;
+  bool owns_offset(const SwarmPlan::Member& member, uint64_t offset) const;
+  // True if there are so many readers that the owners are faster than the data servers.
+  bool should_use_owners(const SwarmPlan& plan) const;
+  // Returns null unless this client owns the stripe of `offset`.
+  std::shared_ptr<StripeSwarm> find_owned_swarm(const CachedInode& inode, uint64_t offset) const;
+  // Counts the read of `extent`. Returns null if this client is no member, and should not be one.
+  StripeSwarm* join_swarm(CachedInode& inode, const proto::Extent& extent);
+  PeerRoute make_owner_route(const SwarmPlan& plan, uint64_t offset);
+  // Returns false if `member` has failed, is slow, or has no connection yet.
+  bool prepare_source(const SwarmPlan& plan, const SwarmPlan::Member& member);
+  bool is_slow(const SwarmPlan& plan, const Peer& peer);
+  void connect_owners(const SwarmPlan& plan);
+  Task<> renew_membership(std::shared_ptr<StripeSwarm> swarm);
+
+  EventLoop& loop_;
+  TrackerClient& tracker_;
+  PeerTable& peers_;
+  SwarmPlan::Member own_member_;
+  const ClientOptions& options_;
+  std::map<uint64_t, std::shared_ptr<StripeSwarm>> swarms_;
+  TaskScope tasks_;
+};
+
+}  // namespace capfs
