@@ -17,7 +17,6 @@ PeerServer::PeerServer(EventLoop& loop, PeerTransfer& peers, InodeTable& inodes,
     : loop_(loop),
       endpoint_(peers.endpoint),
       swarms_(*peers.swarms),
-      stripes_(*peers.stripes),
       inodes_(inodes),
       metadata_(metadata),
       chunks_(chunks),
@@ -60,9 +59,6 @@ Task<Result<PeerReply>> PeerServer::find_chunk(const proto::ReadPeerChunkRequest
     CAPFS_CO_ASSIGN_OR_RETURN(const auto relayed,
                               co_await metadata_.find_relayed_extent(inode, request->offset()));
     if (relayed.extent.chunk().digest() == request->digest()) {
-      while (auto prefetch = stripes_.record_request(*inode, request->offset())) {
-        tasks_.spawn(prefetch_stripe_chunk(inode, *std::move(prefetch)));
-      }
       const BlockRange blocks{request->begin_block(), request->end_block()};
       const Result<ChunkSlice> slice = co_await chunks_.fetch_for_peer(
           relayed.token, relayed.extent, blocks, request->rank(), deadline);
@@ -79,14 +75,6 @@ Task<Result<PeerReply>> PeerServer::find_chunk(const proto::ReadPeerChunkRequest
     }
   }
   co_return make_error(ErrorCode::kNotFound, "inode_id={} has no such chunk", request->inode_id());
-}
-
-Task<> PeerServer::prefetch_stripe_chunk(InodePointer inode, StripeTable::Prefetch prefetch) {
-  const auto relayed = co_await metadata_.find_relayed_extent(std::move(inode), prefetch.offset);
-  if (!relayed) co_return;
-  const BlockRange blocks{0, get_block_count(relayed->extent.chunk().size())};
-  std::ignore = co_await chunks_.fetch_for_peer(relayed->token, relayed->extent, blocks, kLeafRank,
-                                                loop_.get_time() + kDefaultFetchWait);
 }
 
 Task<Result<void>> PeerServer::wait_for_upload(uint64_t size) {

@@ -18,14 +18,12 @@ class PeerServer {
  private:
   Task<Result<PeerReply>> serve_chunk(proto::ReadPeerChunkRequest request);
   Task<Result<PeerReply>> find_chunk(const proto::ReadPeerChunkRequest* request);
-  Task<> prefetch_stripe_chunk(InodePointer inode, StripeTable::Prefetch prefetch);
   // Resumes when `size` bytes may be sent. Fails with kOverloaded if that would take long.
   Task<Result<void>> wait_for_upload(uint64_t size);
 
   EventLoop& loop_;
   RpcEndpoint& endpoint_;
   const SwarmTable& swarms_;
-  StripeTable& stripes_;
   InodeTable& inodes_;
   MetadataFetcher& metadata_;
   ChunkFetcher& chunks_;
@@ -34,7 +32,6 @@ class PeerServer {
   TimePoint upload_end_time_ = TimePoint::min();
   Semaphore request_slots_;
   Counter& uploaded_bytes_;
-  TaskScope tasks_;
 };
 
 }  // namespace capfs

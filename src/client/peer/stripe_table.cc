@@ -15,7 +15,6 @@ constexpr uint64_t kMinScatteredReadSize = 1;
 // A partial reader waits for each reply, so a data server supplies more of them than of scans.
 constexpr double kPartialReadersPerScan = 4;
 constexpr uint64_t kMaxRelayedStripeCount = 2;
-constexpr uint64_t kMaxPendingPrefetchCount = 4;
 constexpr size_t kMaxSwarmCount = 64;
 
 // Above the owner that reads from the data servers, and below every other reader.
@@ -72,22 +71,8 @@ std::optional<PeerRoute> StripeTable::find_relay_route(const CachedInode& inode,
   return make_owner_route(swarm->plan, extent.offset());
 }
 
-std::optional<StripeTable::Prefetch> StripeTable::record_request(const CachedInode& inode,
-                                                                 uint64_t offset) {
-  const auto swarm = find_owned_swarm(inode, offset);
-  if (!swarm) return std::nullopt;
-  swarm->last_use_time = loop_.get_time();
-  const uint64_t segment_index = (swarm->started_prefetch_count * options_.stripe_count) +
-                                 (offset / kSegmentSize % options_.stripe_count);
-  if (swarm->pending_prefetch_count >= kMaxPendingPrefetchCount ||
-      !should_use_owners(swarm->plan) ||
-      segment_index * kSegmentSize >= inode.get_content_attributes().size()) {
-    return std::nullopt;
-  }
-  ++swarm->started_prefetch_count;
-  ++swarm->pending_prefetch_count;
-  const auto end_prefetch = [swarm](const void*) { --swarm->pending_prefetch_count; };
-  return Prefetch{segment_index * kSegmentSize, {swarm.get(), end_prefetch}};
+void StripeTable::record_request(const CachedInode& inode, uint64_t offset) {
+  if (const auto swarm = find_owned_swarm(inode, offset)) swarm->last_use_time = loop_.get_time();
 }
 
 uint64_t StripeTable::compute_stripe_swarm_id(const CachedInode& inode) const {

@@ -14,12 +14,6 @@ namespace capfs {
 // whole, and the others read their blocks from it. See docs/protocol/peers.md.
 class StripeTable {
  public:
-  struct Prefetch {
-    uint64_t offset = 0;
-    // The prefetch counts as in progress while a copy of this exists.
-    std::shared_ptr<const void> activity;
-  };
-
   StripeTable(EventLoop& loop, TrackerClient& tracker, PeerTable& peers,
               SwarmPlan::Member own_member, const ClientOptions& options);
 
@@ -29,9 +23,8 @@ class StripeTable {
   // Returns the route for the whole chunk of `extent` on behalf of a peer. Returns nullopt unless
   // this client owns the stripe, and has fetched less than twice a stripe's size for others.
   std::optional<PeerRoute> find_relay_route(const CachedInode& inode, const proto::Extent& extent);
-  // Records a peer's request at `offset`, and returns the next segment of the own stripe to fetch
-  // ahead of such requests, if there is one.
-  std::optional<Prefetch> record_request(const CachedInode& inode, uint64_t offset);
+  // A peer's request at `offset` extends the membership, also after the file was closed.
+  void record_request(const CachedInode& inode, uint64_t offset);
 
  private:
   struct StripeSwarm {
@@ -41,8 +34,6 @@ class StripeTable {
     TimePoint last_read_time{};
     TimePoint last_use_time{};  // Requests of peers included.
     uint64_t relayed_bytes = 0;
-    uint64_t started_prefetch_count = 0;
-    uint64_t pending_prefetch_count = 0;
   };
 
   uint64_t compute_stripe_swarm_id(const CachedInode& inode) const;

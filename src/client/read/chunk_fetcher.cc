@@ -94,6 +94,7 @@ Task<Result<ChunkSlice>> ChunkFetcher::fetch_for_peer(FillToken token, proto::Ex
     co_return make_error(ErrorCode::kNotFound, "chunk_size={} has no blocks=[{},{})",
                          extent.chunk().size(), blocks.begin, blocks.end);
   }
+  peers_->stripes->record_request(token.get_inode(), extent.offset());
   std::shared_ptr<Transfer> transfer = find_transfer(digest, blocks);
   for (;
        !transfer && !cache_.contains_blocks(digest, blocks) &&

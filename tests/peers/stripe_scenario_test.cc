@@ -1,0 +1,86 @@
+// Readers that each read a random 6% of a file. Times are simulated, in units of the link's time
+// for the whole file, which is 13.4 s.
+
+#include <gtest/gtest.h>
+
+#include "peers/peer_scenario.h"
+
+namespace capfs::sim {
+namespace {
+
+class StripeScenarioTest : public testing::Test {
+ protected:
+  PeerScenarioResult run_readers() const {
+    PeerScenarioResult result = run_peer_scenario(scenario);
+    EXPECT_EQ(result.failed_read_count, 0);
+    EXPECT_LT(result.max_partial_reader_bytes, 0.15 * scenario.file_size);
+    std::cout << "DBG " << result.relative_times.back() << " " << result.get_server_share() << " " << result.max_partial_reader_bytes / scenario.file_size << " h" << result.hedge_count << " r" << result.refused_request_count << " c" << result.max_connection_count << std::endl;
+    return result;
+  }
+
+  // Slow links make the reads last for several renewals.
+  PeerScenario scenario{.data_server_count = 3,
+                        .reader_count = 60,
+                        .file_size = 128 * kMiB,
+                        .link_bytes_per_second = 10'000'000,
+                        .should_warm_connections = false,
+                        .max_range_block_count = 4,
+                        .stripe_count = 24};
+};
+
+TEST_F(StripeScenarioTest, OwnersRelieveTheDataServersOverBoundedConnections) {
+  const PeerScenarioResult result = run_readers();
+  EXPECT_LT(result.get_server_share(), 0.25);
+  EXPECT_EQ(result.hedge_count, 0);
+  EXPECT_LT(result.new_connection_count, scenario.reader_count * scenario.stripe_count * 3 / 2);
+  scenario.peer_mode = PeerMode::kOff;
+  EXPECT_LT(3 * result.relative_times.back(), run_readers().relative_times.back());
+}
+
+TEST_F(StripeScenarioTest, IdleDataServersSupplyAFewReaders) {
+  scenario.reader_count = 8;
+  const PeerScenarioResult result = run_readers();
+  EXPECT_EQ(result.peer_bytes, 0);
+  EXPECT_EQ(result.new_connection_count, 0);
+}
+
+TEST_F(StripeScenarioTest, OwnersKeepServingAfterTheyCloseTheFile) {
+  scenario.early_reader_count = 30;
+  const PeerScenarioResult result = run_readers();
+  EXPECT_LT(result.get_server_share(), 0.35);
+  EXPECT_GT(result.min_uploaded_bytes, kMiB);
+}
+
+TEST_F(StripeScenarioTest, SlowOwnersDoNotSetTheRateOfTheOthers) {
+  scenario.slow_reader_count = 3;
+  EXPECT_LT(run_readers().relative_times.back(), 0.6);
+}
+
+TEST_F(StripeScenarioTest, PowerLossOfOwnersAndTheTrackerCausesNoTimeoutOrStampede) {
+  scenario.data_server_count = 4;
+  scenario.dying_reader_count = 3;
+  scenario.does_tracker_die = true;
+  scenario.failure_time = 0.15;
+  const PeerScenarioResult result = run_readers();
+  EXPECT_GT(result.hedge_count, 0);
+  // A request's timeout is 0.75 units.
+  EXPECT_LT(result.relative_times.back(), 0.75);
+  EXPECT_LT(result.get_server_share(), 0.4);
+}
+
+TEST_F(StripeScenarioTest, WrongBytesFromOwnersAreNeverReturned) {
+  scenario.corrupting_reader_count = 15;
+  EXPECT_GT(run_readers().wrong_reply_count, 0);
+}
+
+TEST_F(StripeScenarioTest, OwnersStayWithinTheUploadLimit) {
+  scenario.upload_bytes_per_second = 256 * kKiB;
+  const PeerScenarioResult result = run_readers();
+  const double limit_bytes = result.relative_times.back() * static_cast<double>(
+      scenario.file_size * scenario.upload_bytes_per_second) / static_cast<double>(scenario.link_bytes_per_second);
+  EXPECT_GT(result.refused_request_count, 0);
+  EXPECT_LT(result.max_uploaded_bytes, limit_bytes + kMiB);
+}
+
+}  // namespace
+}  // namespace capfs::sim
