@@ -40,6 +40,7 @@ class ScenarioRun {
                                 .peer_mode = scenario.peer_mode,
                                 .peer_upload_bytes_per_second = scenario.upload_bytes_per_second,
                                 .readers_per_data_server = scenario.readers_per_data_server,
+                                .stripe_count = scenario.stripe_count,
                                 .should_warm_connections = scenario.should_warm_connections}}),
         content_(get_world().get_random().generate_bytes(scenario.file_size)),
         readers_(scenario.reader_count) {}

@@ -26,10 +26,19 @@ constexpr Duration kSlowOwnerMargin = 30ms;
 constexpr Duration kSlowOwnerRetryDelay = 2s;
 
 constexpr Duration kLifetime = 5s;
+// The interval doubles, except while each renewal finds this many times as many readers.
+constexpr double kFastGrowthFactor = 1.25;
 constexpr Duration kMinRenewalInterval = 100ms;
 constexpr Duration kMaxRenewalInterval = 1s;
 constexpr Duration kReadIdleTimeout = 2s;
 constexpr Duration kMembershipIdleTimeout = 10s;
+
+// A scan that was abandoned, or staged in vain, does not make the later reads part of a scan.
+bool is_scattered(const CachedInode& inode, const proto::Extent& extent, uint64_t min_distance) {
+  const auto [low, high] = std::minmax({extent.offset(), inode.reads.scan_offset});
+  return !is_scanning(inode, extent.offset()) ||
+         (extent.length() < extent.chunk().size() && high - low > min_distance);
+}
 
 PeerRoute make_direct_route(const SwarmPlan::Member& source, FetchRank rank) {
   return PeerRoute(std::make_shared<const SwarmPlan>(SwarmPlan{
@@ -99,7 +108,7 @@ StripeTable::StripeSwarm* StripeTable::join_swarm(CachedInode& inode, const prot
   const uint64_t unit = options_.min_peer_chunk_bytes;
   if (options_.peer_mode != PeerMode::kTrees || has_bits(inode.held_bits, kWrite) ||
       inode.get_content_attributes().size() < kMinStripeSize * unit * options_.stripe_count ||
-      is_scanning(inode, extent.offset())) {
+      !is_scattered(inode, extent, 2 * options_.read_ahead_bytes)) {
     return nullptr;
   }
   const uint64_t swarm_id = compute_stripe_swarm_id(inode);
@@ -168,6 +177,8 @@ Task<> StripeTable::renew_membership(std::shared_ptr<StripeSwarm> swarm) {
   Duration interval = kMinRenewalInterval;
   do {
     if (const auto response = co_await tracker_.join_swarm(swarm->id, &plan, kLifetime)) {
+      if (response->member_count() > kFastGrowthFactor * plan.member_count)
+        interval = kMinRenewalInterval;
       plan.apply_response(*response);
       plan.server_reader_count = kPartialReadersPerScan * options_.readers_per_data_server *
                                  static_cast<double>(tracker_.list_servers().size());

@@ -41,7 +41,8 @@ ClusterOptions generate_cluster_options(uint64_t seed) {
            .peer_mode = select_one(
                random, {PeerMode::kOff, PeerMode::kTrees, PeerMode::kTrees, PeerMode::kReferrals}),
            .min_peer_chunk_bytes = select_one<uint32_t>(random, {1, 1, kKiB, 64 * kKiB}),
-           .readers_per_data_server = 0},
+           .readers_per_data_server = 0,
+           .stripe_count = 2},
       .data_server_options = {.collection_interval = select_duration({200ms, 1s}),
                               .garbage_retention = seed % 3 * 4s,
                               .scrub_interval = 4s},
