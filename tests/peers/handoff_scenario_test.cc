@@ -63,6 +63,8 @@ TEST(PeerScenarioTest, FasterProcessorsUploadMore) {
   const PeerScenarioResult result = run_verified(
       {.data_server_count = 3, .file_size = 128 * kMiB, .processor_bytes_per_second = 100'000'000});
   EXPECT_GT(result.max_uploaded_bytes, 2 * result.min_uploaded_bytes);
+  // With equal uploads, the slowest processor would take 3.8.
+  EXPECT_LT(result.relative_times.back(), 3.4);
 }
 
 TEST(PeerScenarioTest, SlowReadersDoNotSetTheRateOfTheOthers) {

@@ -37,6 +37,7 @@ class ScenarioRun {
                                                         ? 0
                                                         : 2 * scenario.file_size),
                                 .disk_cache_bytes = 0,
+                                .read_ahead_bytes = scenario.read_ahead_bytes,
                                 .peer_mode = scenario.peer_mode,
                                 .peer_upload_bytes_per_second = scenario.upload_bytes_per_second,
                                 .readers_per_data_server = scenario.readers_per_data_server,
@@ -47,8 +48,13 @@ class ScenarioRun {
 
   PeerScenarioResult run_readers() {
     SimulatedClient& writer = cluster_.get_client(0);
+    if (scenario_.is_dirty) {
+      get_world().advance_time(kWarmUpDuration);
+      cluster_.get_network().set_host_rate(writer.get_host().get_name(),
+                                           2 * scenario_.link_bytes_per_second);
+    }
     CAPFS_CHECK(writer.run(writer.save_file("/image", content_)).has_value(), "the write failed");
-    get_world().advance_time(kWarmUpDuration);
+    if (!scenario_.is_dirty) get_world().advance_time(kWarmUpDuration);
     assign_kinds();
     set_link_conditions();
     const size_t initial_connection_count = count_connections();

@@ -22,6 +22,9 @@ struct PeerScenario {
   // half of it. 0 means no such costs.
   uint64_t processor_bytes_per_second = 0;
   bool should_warm_connections = true;
+  uint64_t read_ahead_bytes = ClientOptions().read_ahead_bytes;
+  // The readers open the file before the writer has flushed it, and therefore stage it.
+  bool is_dirty = false;
   // Each reader starts at a random time within this fraction of the link's time for the file.
   double start_spread = 0;
   // With a tenth of the link rate.

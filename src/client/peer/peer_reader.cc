@@ -24,20 +24,23 @@ constexpr Duration kConnectionPollInterval = 10ms;
 // The measurements of an unused peer are forgotten at this rate, so that it is tried again.
 constexpr Duration kMeasurementHalfLife = 2s;
 // The terms of the expected completion time; see journal/source-selection.md.
-constexpr double kDepthWeight = 0.05;
 constexpr double kMeasurementWeight = 0.5;
+constexpr double kDiskWeight = 0.5;
+constexpr double kMaxJitter = 0.25;
 constexpr double kRequestWeight = 0.5;
 constexpr double kLagPerDoubling = 24;
 constexpr double kToleratedLag = 12;
 constexpr double kMaxLag = 64;
 constexpr double kRefusalLag = 24;
 constexpr int kMaxSampleFactor = 3;
+constexpr size_t kMinSampleBytes = 16 * kKiB;
 
-// The data servers count as busy if they take this many times as long as the peers.
+// The data servers count as busy, or as idle, if they take this many times as long as the peers.
 constexpr double kBusyServerFactor = 1.3;
+constexpr double kIdleServerFactor = 0.7;
 constexpr Duration kServerSampleLifetime = 1s;
 constexpr uint64_t kDecisionsPerProbe = 16;
-constexpr size_t kMaxEarlyServerReadCount = 4;
+constexpr size_t kMaxOptionalServerReadCount = 4;
 
 Counter& add_error_counter(Metrics& metrics, const std::string& cause) {
   return metrics.add_counter("capfs_peer_failed_requests_total",
@@ -74,7 +77,7 @@ Task<std::optional<ChunkSlice>> PeerReader::read_chunk(PeerRoute route,
                                                        std::shared_ptr<ChunkAssembly> assembly) {
   // The first members of a large swarm see a small one, and must not queue whole windows.
   while (!route.is_settled() && route.is_server_reader() &&
-         server_read_count_ >= kMaxEarlyServerReadCount) {
+         server_read_count_ >= kMaxOptionalServerReadCount) {
     co_await server_read_ended_.wait_for(kPollInterval);
   }
   if (should_use_servers(route)) co_return std::nullopt;
@@ -123,9 +126,14 @@ Task<Result<ChunkSlice>> PeerReader::measure_server_read(Task<Result<ChunkSlice>
 }
 
 bool PeerReader::should_use_servers(const PeerRoute& route) {
-  if (!route.is_server_reader()) return false;
-  if (!server_duration_ || loop_.get_time() - server_delivery_time_ > kServerSampleLifetime)
-    return true;
+  const bool is_measured =
+      server_duration_ && loop_.get_time() - server_delivery_time_ < kServerSampleLifetime;
+  if (!route.is_server_reader()) {
+    return route.is_optional_server_reader() && is_measured && peer_duration_ &&
+           server_read_count_ < kMaxOptionalServerReadCount &&
+           *server_duration_ < kIdleServerFactor * *peer_duration_;
+  }
+  if (!is_measured) return true;
   const bool are_servers_busy =
       peer_duration_ && *server_duration_ > kBusyServerFactor * *peer_duration_;
   // A probe takes the other choice, which keeps both averages current.
@@ -152,7 +160,7 @@ bool PeerReader::admit_hedge(const Read& read, TimePoint send_time) {
   return true;
 }
 
-double PeerReader::estimate_completion_time(const Peer& peer, double depth) const {
+double PeerReader::estimate_completion_time(const Peer& peer, const PeerSource& source) const {
   const TimePoint now = loop_.get_time();
   double transfer_time = 1;
   if (peer.transfer_duration && peer_duration_) {
@@ -163,7 +171,9 @@ double PeerReader::estimate_completion_time(const Peer& peer, double depth) cons
   // A member that trails has no spare capacity, so its share falls until it keeps pace.
   const double lag_factor =
       std::exp2(peer.lag * compute_decay(now - peer.lag_time) / kLagPerDoubling);
-  return (kDepthWeight * depth) +
+  // Without it, all members that lack measurements would select the same source.
+  const double jitter = kMaxJitter * std::ldexp(static_cast<double>(loop_.generate_random()), -64);
+  return jitter + (source.needs_disk ? kDiskWeight : 0) +
          (lag_factor * transfer_time * (1 + (kRequestWeight * peer.request_count)));
 }
 
@@ -172,14 +182,15 @@ PeerReader::Selection PeerReader::select_source(const Read& read) {
   double best_time = 0;
   size_t source_count = 0;
   std::vector<Address> unconnected_sources;
-  for (auto& [address, depth] : read.route.list_sources()) {
+  for (PeerSource& source : read.route.list_sources()) {
+    Address& address = source.address;
     if (read.used_sources.contains(address) || peers_.has_failed(address)) continue;
     const Peer* const peer = peers_.find_peer(address);
     if (peer == nullptr || peer->state != Peer::State::kConnected) {
       unconnected_sources.push_back(std::move(address));
       continue;
     }
-    const double time = estimate_completion_time(*peer, depth) *
+    const double time = estimate_completion_time(*peer, source) *
                         (1 + 0.5 * static_cast<double>(read.fetching_sources.count(address)));
     if (source_count++ == 0 || time < best_time) {
       best_time = time;
@@ -265,6 +276,8 @@ Task<Result<PeerReply>> PeerReader::send_request(Read* read, Address address,
   }
   const Duration duration = std::max<Duration>(0ns, now - send_time - (reply.body.wait_us() * 1us));
   peer_delivery_time_ = peer.delivery_time = now;
+  // A piece list takes a round trip, and says nothing about the peer's rate.
+  if (reply.payload.size() < kMinSampleBytes) co_return reply;
   update_average(peer.transfer_duration, duration, 2);
   // A slow peer's replies must not raise the delay after which it counts as slow.
   const Duration sample =

@@ -57,7 +57,7 @@ class PeerReader {
   // Returns the best unused source that has a connection. Opens more if there are few.
   Selection select_source(const Read& read);
   // In units of the mean duration of a transfer.
-  double estimate_completion_time(const Peer& peer, double depth) const;
+  double estimate_completion_time(const Peer& peer, const PeerSource& source) const;
   Task<> run_request(std::shared_ptr<Read> read, Address address);
   Task<Result<ChunkSlice>> call_peer(Read* read, Address address);
   Task<Result<EncodedBlocks>> read_part(Read* read, Address address, proto::ChunkPart part);

@@ -1,7 +1,5 @@
 #include "client/peer/peer_route.h"
 
-#include <cmath>
-
 #include "protocol/limits.h"
 
 namespace capfs {
@@ -11,6 +9,8 @@ namespace {
 constexpr uint64_t kOriginStep = 0x9e3779b9;
 constexpr double kRingRankCount = 0x1p31;
 constexpr double kMinServerUtilization = 0.5;
+constexpr double kMaxServerUtilization = 2;
+constexpr double kRelayFraction = 0.4;
 constexpr uint64_t kMinLongReadBytes = 128 * kMiB;
 
 }  // namespace
@@ -46,14 +46,12 @@ double PeerRoute::estimate_index(FetchRank rank) const {
 std::vector<PeerSource> PeerRoute::list_sources() const {
   std::vector<PeerSource> sources;
   if (!plan_) return sources;
-  const double root_count = std::max(1.0, plan_->server_reader_count);
   for (const SwarmPlan::Member& member : plan_->members) {
     const FetchRank rank = compute_rank(member);
     if (offset_ < member.completed_offset) {
-      sources.emplace_back(member.address, 0);
+      sources.emplace_back(member.address, !is_relay_rank(rank));
     } else if (rank < rank_) {
-      sources.emplace_back(member.address,
-                           1 + std::log(std::max(1.0, estimate_index(rank) / root_count)));
+      sources.emplace_back(member.address);
     }
   }
   return sources;
@@ -65,6 +63,15 @@ bool PeerRoute::is_server_reader() const {
   const double utilization =
       std::max(kMinServerUtilization, plan_->server_reader_count / plan_->member_count);
   return estimate_index(rank_) < utilization * plan_->server_reader_count;
+}
+
+bool PeerRoute::is_optional_server_reader() const {
+  return origin_ && estimate_index(rank_) < kMaxServerUtilization * plan_->server_reader_count;
+}
+
+bool PeerRoute::is_relay_rank(FetchRank rank) const {
+  return plan_ && plan_->member_count > std::max(1.0, plan_->server_reader_count) &&
+         estimate_index(rank) < kRelayFraction * plan_->member_count;
 }
 
 size_t PeerRoute::get_min_source_count() const {

@@ -40,8 +40,7 @@ struct SwarmPlan {
 
 struct PeerSource {
   Address address;
-  // An estimate of the transfers that must complete before this member has the chunk.
-  double depth = 0;
+  bool needs_disk = false;  // The member has probably released the chunk's memory.
 };
 
 // Where to fetch one chunk. Without a plan, the data servers are the only source.
@@ -60,6 +59,10 @@ class PeerRoute {
   std::vector<PeerSource> list_sources() const;
   // True if this client has one of the lowest ranks, which idle data servers supply.
   bool is_server_reader() const;
+  // True for the next ranks, which the data servers supply only while they are much faster.
+  bool is_optional_server_reader() const;
+  // True if other members are likely to ask this client for the chunk, after it has read it.
+  bool is_relay() const { return is_relay_rank(rank_); }
   // Returns the number of sources for which a new connection pays off.
   size_t get_min_source_count() const;
   bool is_settled() const { return !plan_ || plan_->is_settled; }
@@ -67,6 +70,7 @@ class PeerRoute {
 
  private:
   FetchRank compute_rank(const SwarmPlan::Member& member) const;
+  bool is_relay_rank(FetchRank rank) const;
   // Returns the expected number of members below `rank`.
   double estimate_index(FetchRank rank) const;
 

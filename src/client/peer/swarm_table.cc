@@ -105,10 +105,9 @@ bool SwarmTable::should_defer_relay(const CachedInode& inode, const proto::Exten
          extent.offset() < swarm->requested_offset + options_.read_ahead_bytes;
 }
 
-bool SwarmTable::is_relay(const CachedInode& inode) const {
+bool SwarmTable::is_relay(const CachedInode& inode, uint64_t offset) const {
   const auto swarm = find_file_swarm(inode);
-  return swarm != nullptr &&
-         swarm->plan->member_count > std::max(1.0, swarm->plan->server_reader_count);
+  return swarm && PeerRoute(swarm->plan, swarm->id, offset).is_relay();
 }
 
 std::optional<uint64_t> SwarmTable::find_completed_offset(const CachedInode& inode) const {

@@ -37,8 +37,8 @@ class SwarmTable {
   Result<Membership> find_relay_route(const CachedInode& inode, const proto::Extent& extent);
   // True if find_relay_route() would fail only because this client's read is a little behind.
   bool should_defer_relay(const CachedInode& inode, const proto::Extent& extent) const;
-  // True if other members are likely to ask this client for chunks of the file.
-  bool is_relay(const CachedInode& inode) const;
+  // True if other members are likely to ask this client for the chunk at `offset`.
+  bool is_relay(const CachedInode& inode, uint64_t offset) const;
   // Returns nullopt unless this client is scanning the file.
   std::optional<uint64_t> find_completed_offset(const CachedInode& inode) const;
 

@@ -35,9 +35,9 @@ class ChunkFetcher {
   // fetch_extent(). Fails with kTimeout if the fetch, which continues, outlasts `deadline`.
   Task<Result<ChunkSlice>> fetch_for_peer(FillToken token, proto::Extent extent, BlockRange blocks,
                                           FetchRank requester_rank, TimePoint deadline);
-  // True if peers are likely to ask for the chunks of `inode`, which should then stay in memory.
-  bool is_relayed(const CachedInode& inode) const {
-    return peers_ != nullptr && peers_->swarms->is_relay(inode);
+  // True if peers are likely to ask for the chunk of `extent`, which should then stay in memory.
+  bool is_relayed(const CachedInode& inode, const proto::Extent& extent) const {
+    return peers_ != nullptr && peers_->swarms->is_relay(inode, extent.offset());
   }
 
  private:

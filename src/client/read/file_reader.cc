@@ -187,7 +187,7 @@ Task<> FileReader::release_range(FillToken token, uint64_t begin, uint64_t end) 
   const auto extents = co_await metadata_.find_extents(token, begin, end);
   if (!extents) co_return;
   for (const proto::Extent& extent : *extents) {
-    if (!extent.has_chunk() || chunks_.is_relayed(token.get_inode())) continue;
+    if (!extent.has_chunk() || chunks_.is_relayed(token.get_inode(), extent)) continue;
     if (const auto digest = parse_digest(extent.chunk().digest())) cache_.release_memory(*digest);
   }
 }

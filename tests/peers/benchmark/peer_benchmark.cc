@@ -20,6 +20,9 @@ int main(int argument_count, char** arguments) {
   application.add_option("--link-rate", scenario.link_bytes_per_second);
   application.add_option("--processor-rate", scenario.processor_bytes_per_second);
   application.add_option("--readers-per-server", scenario.readers_per_data_server);
+  application.add_option("--read-ahead", scenario.read_ahead_bytes)
+      ->transform(CLI::AsSizeValue(false));
+  application.add_flag("--dirty", scenario.is_dirty);
   application.add_option("--start-spread", scenario.start_spread);
   application.add_option("--slow", scenario.slow_reader_count);
   application.add_option("--partial", scenario.partial_reader_count);
