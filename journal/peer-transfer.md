@@ -1,5 +1,7 @@
 # Peer transfer
 
+The rows and trees of this entry are those of version 0.1.0. [Source selection](source-selection.md) has replaced them.
+
 ## Problem and roofline
 
 Every reader fetched the whole file from the data servers. On 100 one-core machines, 4 GB to 86 readers took 295 s from 9 data servers,

@@ -32,10 +32,12 @@ class PeerProtocolTest : public ClientFixture {
     RpcEndpoint endpoint(process.get_loop(), process.get_peer_transport());
     proto::ReadPeerChunkRequest request = make_peer_request(inode_id, make_extent(data), blocks);
     request.set_rank(rank);
+    request.set_max_wait_ms(max_wait / 1ms);
     auto reply = get_world().run_task(
         process, endpoint.call<proto::ReadPeerChunkResponse>({host, 7300}, request));
     process.crash();
     CAPFS_RETURN_IF_ERROR(reply);
+    if (reply->body.is_fetching()) return std::string(reply->payload.get_view());
     CAPFS_ASSIGN_OR_RETURN(const ChunkSlice slice, decode_peer_reply(request, data.size(), *reply));
     return std::string(slice.data.get_view());
   }
@@ -52,6 +54,7 @@ class PeerProtocolTest : public ClientFixture {
 
   std::string content;
   InodeId inode_id = 0;
+  Duration max_wait{};
 };
 
 TEST_F(PeerProtocolTest, RequestMustNameTheDigestAndComeFromAWorker) {
@@ -103,6 +106,15 @@ TEST_F(PeerProtocolTest, PeerWaitsOnlyForAFetchOfALowerRank) {
   // Client 2 gives up on its silent peer, and forwards the chunk when a data server has sent it.
   EXPECT_TRUE(has_content(request_chunk("client-2", content), content));
   EXPECT_EQ(cluster->get_client(2).get_metric("capfs_peer_hedges_total"), 1);
+}
+
+TEST_F(PeerProtocolTest, RequestThatOutlastsItsMaximumWaitTransfersNothing) {
+  const auto read = start_held_read();
+  max_wait = 50ms;
+  EXPECT_TRUE(has_content(request_chunk("client-2", content), ""));
+  EXPECT_FALSE(read.is_complete());
+  ASSERT_TRUE(get_world().run_until_complete(read));
+  EXPECT_EQ(cluster->get_client(2).get_metric("capfs_peer_uploaded_bytes_total"), 0);
 }
 
 TEST_F(PeerProtocolTest, LeastRecentlyUsedConnectionsAreClosed) {
