@@ -2,8 +2,6 @@
 
 #include <fcntl.h>
 
-#include "base/file_descriptor.h"
-
 namespace capfs {
 namespace {
 
@@ -22,8 +20,9 @@ constexpr Duration kIdleDuration = 200ms;
 
 }  // namespace
 
-PageCacheLimiter::PageCacheLimiter(uint64_t page_cache_bytes)
-    : page_cache_budget_(page_cache_bytes, kPageCacheRefillDuration),
+PageCacheLimiter::PageCacheLimiter(FileDescriptor directory, uint64_t page_cache_bytes)
+    : directory_(std::move(directory)),
+      page_cache_budget_(page_cache_bytes, kPageCacheRefillDuration),
       direct_budget_(kDirectBurstBytes, kDirectRefillDuration) {}
 
 PageCacheLimiter::~PageCacheLimiter() {
@@ -44,7 +43,7 @@ void PageCacheLimiter::record_direct_write(TimePoint start_time, TimePoint end_t
   buffering_expiry_ = end_time + kBufferingDuration;
 }
 
-void PageCacheLimiter::record_buffered_write(const std::filesystem::path& path, uint64_t size) {
+void PageCacheLimiter::record_buffered_write(const std::string& path, uint64_t size) {
   const std::scoped_lock lock(mutex_);
   if (dirty_paths_.size() < kMaxDirtyPathCount) dirty_paths_.insert(path);
   dirty_bytes_ += size;
@@ -61,14 +60,15 @@ void PageCacheLimiter::run_write_back() {
     previous_bytes = dirty_bytes_;
     if (wakeup_.wait_for(lock, kIdleDuration, [this] { return is_stopping_; })) return;
   }
-  const std::set<std::filesystem::path> paths = std::exchange(dirty_paths_, {});
+  const std::set<std::string> paths = std::exchange(dirty_paths_, {});
   const bool drops_pages = std::exchange(excess_bytes_, 0) > 0;
   dirty_bytes_ = 0;
   is_write_back_scheduled_ = false;
   for (auto path = paths.begin(); path != paths.end() && !is_stopping_; ++path) {
     lock.unlock();
     // The file may have been evicted. After any error, the kernel's own write-back remains.
-    if (const FileDescriptor file(open(path->c_str(), O_RDONLY | O_CLOEXEC)); file.get() >= 0) {
+    if (const FileDescriptor file(openat(directory_.get(), path->c_str(), O_RDONLY | O_CLOEXEC));
+        file.get() >= 0) {
       sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
       if (drops_pages) posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
     }

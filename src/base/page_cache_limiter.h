@@ -1,11 +1,11 @@
 #pragma once
 
 #include <condition_variable>
-#include <filesystem>
 #include <mutex>
 #include <set>
 
 #include "base/byte_budget.h"
+#include "base/file_descriptor.h"
 #include "base/thread_pool.h"
 
 namespace capfs {
@@ -14,8 +14,8 @@ namespace capfs {
 // write-back of the others on a thread of its own. See journal/cache-writes.md. Thread-safe.
 class PageCacheLimiter {
  public:
-  // A burst of `page_cache_bytes` may stay in the page cache.
-  explicit PageCacheLimiter(uint64_t page_cache_bytes);
+  // A burst of `page_cache_bytes` may stay in the page cache. Paths are relative to `directory`.
+  PageCacheLimiter(FileDescriptor directory, uint64_t page_cache_bytes);
   PageCacheLimiter(const PageCacheLimiter&) = delete;
   PageCacheLimiter& operator=(const PageCacheLimiter&) = delete;
   ~PageCacheLimiter();
@@ -25,17 +25,18 @@ class PageCacheLimiter {
   bool admit_direct_write(uint64_t size, TimePoint now);
   void record_direct_write(TimePoint start_time, TimePoint end_time);
   // The write-back of `path` starts once the writes pause, or at once beyond the budget.
-  void record_buffered_write(const std::filesystem::path& path, uint64_t size);
+  void record_buffered_write(const std::string& path, uint64_t size);
 
  private:
   void run_write_back();
 
+  FileDescriptor directory_;
   ByteBudget page_cache_budget_;
   ByteBudget direct_budget_;
   std::mutex mutex_;
   std::condition_variable wakeup_;
   TimePoint buffering_expiry_;
-  std::set<std::filesystem::path> dirty_paths_;
+  std::set<std::string> dirty_paths_;
   // Written since the last write-back, and the part of that beyond the budget.
   uint64_t dirty_bytes_ = 0;
   uint64_t excess_bytes_ = 0;

@@ -41,9 +41,12 @@ Result<void> create_private_directories(const std::filesystem::path& directory) 
 
 class PosixFile final : public DiskFile {
  public:
-  PosixFile(std::filesystem::path path, FileDescriptor descriptor,
-            std::shared_ptr<PageCacheLimiter> limiter)
-      : path_(std::move(path)), descriptor_(std::move(descriptor)), limiter_(std::move(limiter)) {}
+  PosixFile(const std::filesystem::path& directory, std::string relative_path,
+            FileDescriptor descriptor, std::shared_ptr<PageCacheLimiter> limiter)
+      : path_(directory / relative_path),
+        relative_path_(std::move(relative_path)),
+        descriptor_(std::move(descriptor)),
+        limiter_(std::move(limiter)) {}
 
   Result<Buffer> read(uint64_t offset, size_t size) override {
     Buffer buffer = Buffer::allocate(size);
@@ -72,7 +75,7 @@ class PosixFile final : public DiskFile {
           pwritev(descriptor_.get(), remaining.data(), vector_count, static_cast<off_t>(offset)));
       CAPFS_RETURN_IF_ERROR(check_system_call(count, "write", path_));
       offset += count;
-      if (limiter_) limiter_->record_buffered_write(path_, count);
+      if (limiter_) limiter_->record_buffered_write(relative_path_, count);
       for (size_t written_size = count; written_size > 0;) {
         iovec& vector = remaining.front();
         const size_t consumed_size = std::min(written_size, vector.iov_len);
@@ -137,6 +140,7 @@ class PosixFile final : public DiskFile {
   }
 
   std::filesystem::path path_;
+  std::string relative_path_;
   FileDescriptor descriptor_;
   std::shared_ptr<PageCacheLimiter> limiter_;
 };
@@ -160,7 +164,8 @@ void PosixDisk::limit_page_cache() {
   struct statfs status{};
   if (fstatfs(descriptor_.get(), &status) == 0 && status.f_type == TMPFS_MAGIC) return;
   page_cache_limiter_ =
-      std::make_shared<PageCacheLimiter>(get_phys_pages() * sysconf(_SC_PAGESIZE) / 16);
+      std::make_shared<PageCacheLimiter>(open_path("", O_PATH).value_or(FileDescriptor()),
+                                         get_phys_pages() * sysconf(_SC_PAGESIZE) / 16);
 }
 
 Result<FileDescriptor> PosixDisk::open_path(const std::string& path, int flags) const {
@@ -181,7 +186,7 @@ Result<std::shared_ptr<DiskFile>> PosixDisk::open_file(const std::string& path, 
   if (mode != OpenMode::kExisting) flags |= O_CREAT;
   if (mode == OpenMode::kCreateEmpty) flags |= O_TRUNC;
   CAPFS_ASSIGN_OR_RETURN(FileDescriptor descriptor, open_path(path, flags));
-  return std::make_shared<PosixFile>(directory_ / path, std::move(descriptor), page_cache_limiter_);
+  return std::make_shared<PosixFile>(directory_, path, std::move(descriptor), page_cache_limiter_);
 }
 
 Result<void> PosixDisk::create_directory(const std::string& path) {

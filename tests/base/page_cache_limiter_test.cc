@@ -14,7 +14,7 @@ TEST(ByteBudgetTest, AdmitsOneBurstAndRefillsUpToTheCapacity) {
 }
 
 int count_direct_writes(uint64_t page_cache_bytes, Duration write_interval) {
-  PageCacheLimiter limiter(page_cache_bytes);
+  PageCacheLimiter limiter({}, page_cache_bytes);
   int direct_count = 0;
   for (int index = 0; index < 1000; ++index) {
     if (limiter.admit_direct_write(kMiB, TimePoint(1h + (index * write_interval)))) ++direct_count;
@@ -29,7 +29,7 @@ TEST(PageCacheLimiterTest, BuffersOnlyAFastStreamWithinTheBudget) {
 }
 
 TEST(PageCacheLimiterTest, BuffersTemporarilyAfterASlowDirectWrite) {
-  PageCacheLimiter limiter(kGiB);
+  PageCacheLimiter limiter({}, kGiB);
   limiter.record_direct_write(TimePoint(1h), TimePoint(1h + 1s));
   EXPECT_FALSE(limiter.admit_direct_write(kMiB, TimePoint(1h + 1s)));
   EXPECT_TRUE(limiter.admit_direct_write(kMiB, TimePoint(1h + 5s)));
