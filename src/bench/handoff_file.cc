@@ -65,9 +65,12 @@ Result<void> verify_hash(const FileDescriptor& file, const proto::HandoffRead& r
                     summary.hash, read.file_size(), read.content_hash());
 }
 
-Result<void> verify_content(PatternFile& file, const std::filesystem::path& path,
-                            const proto::HandoffRead& read, uint64_t order_seed) {
-  if (read.is_image()) return verify_image(path, read, order_seed);
+Result<void> verify_content(const std::filesystem::path& path, const proto::HandoffRead& read,
+                            uint64_t order_seed, const std::function<void()>& on_opened) {
+  // As for a user, the first open of an image is that of mount(8).
+  if (read.is_image()) return verify_image(path, read, order_seed, on_opened);
+  CAPFS_ASSIGN_OR_RETURN(PatternFile file, PatternFile::open(path, O_RDONLY, read.content_seed()));
+  on_opened();
   CAPFS_RETURN_IF_ERROR(file.verify_size(read.file_size()));
   if (read.has_content_hash()) return verify_hash(std::move(file).release_descriptor(), read);
   if (read.is_partial()) return verify_random_blocks(file, read, order_seed);
@@ -100,12 +103,11 @@ proto::HandoffOutcome verify_handoff_file(const std::filesystem::path& mount_poi
   const std::filesystem::path path = get_handoff_path(mount_point, read);
   proto::HandoffOutcome outcome;
   const TimePoint start_time = std::chrono::steady_clock::now();
-  Result<PatternFile> file = PatternFile::open(path, O_RDONLY, read.content_seed());
-  outcome.set_open_ms(
-      std::chrono::duration<double, std::milli>(std::chrono::steady_clock::now() - start_time)
-          .count());
-  const Result<void> result =
-      file ? verify_content(*file, path, read, order_seed) : tl::unexpected(file.error());
+  const Result<void> result = verify_content(path, read, order_seed, [&] {
+    outcome.set_open_ms(
+        std::chrono::duration<double, std::milli>(std::chrono::steady_clock::now() - start_time)
+            .count());
+  });
   if (result) {
     outcome.set_kind(proto::HandoffOutcome::KIND_VERIFIED);
   } else {

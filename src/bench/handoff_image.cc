@@ -76,8 +76,8 @@ Result<FileDescriptor> build_image(const proto::HandoffRead& read) {
   return open_source_file(image_path);
 }
 
-Result<void> verify_image(const fs::path& path, const proto::HandoffRead& read,
-                          uint64_t order_seed) {
+Result<void> verify_image(const fs::path& path, const proto::HandoffRead& read, uint64_t order_seed,
+                          const std::function<void()>& on_mounted) {
   CAPFS_ASSIGN_OR_RETURN(const fs::path directory, create_temporary_directory());
   const fs::path mount_point = directory / "mount";
   const absl::Cleanup unmounter = [&] {
@@ -87,6 +87,7 @@ Result<void> verify_image(const fs::path& path, const proto::HandoffRead& read,
   CAPFS_RETURN_IF_ERROR(ensure_directory(mount_point));
   CAPFS_RETURN_IF_ERROR(run_tool(
       {"mount", "-t", "ext4", "-o", "loop,ro,nosuid,nodev,noexec", path, mount_point}, directory));
+  on_mounted();
   std::vector<ImageFile> files = list_image_files(read);
   std::ranges::shuffle(files, std::mt19937_64(order_seed));
   files.resize(divide_rounding_up(files.size() * kPartialReadPercent, 100));

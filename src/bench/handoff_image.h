@@ -4,6 +4,7 @@
 // are a function of the size and the content seed in `read`.
 
 #include <filesystem>
+#include <functional>
 
 #include "base/file_descriptor.h"
 #include "base/result.h"
@@ -17,8 +18,8 @@ inline constexpr uint64_t kMinImageSize = 16'000'000;
 Result<FileDescriptor> build_image(const proto::HandoffRead& read);
 
 // Mounts `path` through a loop device, which needs root, compares the files that `order_seed`
-// selects, and unmounts it. A wrong byte is kCorrupt.
+// selects, and unmounts it. A wrong byte is kCorrupt. Calls `on_mounted` once it is mounted.
 Result<void> verify_image(const std::filesystem::path& path, const proto::HandoffRead& read,
-                          uint64_t order_seed);
+                          uint64_t order_seed, const std::function<void()>& on_mounted);
 
 }  // namespace capfs

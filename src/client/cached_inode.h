@@ -153,7 +153,7 @@ struct CachedInode {
   bool can_stage() const { return session.has_lease() && stage.has_waiting_open(); }
   // Makes the tokens of kStage stale, unless the shared bits were granted for the staged content.
   void drop_stage_bit();
-  // True while the FileStager fetches the whole file, before and after the read grant.
+  // True while the FileStager fetches the file or a stripe, before and after the read grant.
   bool is_staging() const { return stage.attributes != nullptr; }
   // The size and modification time of the content that is being fetched. They are the same under
   // kStage as after the flush.

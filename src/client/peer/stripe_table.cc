@@ -11,7 +11,6 @@ namespace {
 
 // In units of ClientOptions::min_peer_chunk_bytes.
 constexpr uint64_t kMinStripeSize = 2;
-constexpr uint64_t kMinScatteredReadSize = 1;
 // A partial reader waits for each reply, so a data server supplies more of them than of scans.
 constexpr double kPartialReadersPerScan = 4;
 constexpr uint64_t kMaxRelayedStripeCount = 2;
@@ -56,9 +55,15 @@ StripeTable::StripeTable(EventLoop& loop, TrackerClient& tracker, PeerTable& pee
       options_(options) {}
 
 std::optional<PeerRoute> StripeTable::find_route(CachedInode& inode, const proto::Extent& extent) {
-  StripeSwarm* const swarm = join_swarm(inode, extent);
+  if (!is_scattered(inode, extent, 2 * options_.read_ahead_bytes)) return std::nullopt;
+  if (!swarms_.contains(compute_stripe_swarm_id(inode))) {
+    uint64_t& byte_count = inode.reads.scattered_bytes;
+    byte_count += get_extent_blocks(extent).get_byte_count(extent.chunk().size());
+    if (byte_count < options_.min_peer_chunk_bytes) return std::nullopt;
+    byte_count = 0;
+  }
+  const StripeSwarm* const swarm = join_swarm(inode);
   if (swarm == nullptr) return std::nullopt;
-  swarm->last_read_time = swarm->last_use_time = loop_.get_time();
   const SwarmPlan& plan = swarm->plan;
   if (!should_use_owners(plan)) return std::nullopt;
   if (owns_offset(plan.own_member, extent.offset())) return make_owner_route(plan, extent.offset());
@@ -78,6 +83,19 @@ std::optional<PeerRoute> StripeTable::find_relay_route(const CachedInode& inode,
   if (!swarm || swarm->relayed_bytes >= kMaxRelayedStripeCount * stripe_size) return std::nullopt;
   swarm->relayed_bytes += extent.chunk().size();
   return make_owner_route(swarm->plan, extent.offset());
+}
+
+std::vector<uint64_t> StripeTable::select_staged_offsets(const CachedInode& inode,
+                                                         const std::set<uint64_t>& offsets,
+                                                         size_t max_count) {
+  const StripeSwarm* const swarm = join_swarm(inode);
+  if (swarm == nullptr || !should_use_owners(swarm->plan)) return {};
+  std::vector<uint64_t> owned_offsets;
+  for (const uint64_t offset : offsets) {
+    if (owned_offsets.size() == max_count) break;
+    if (owns_offset(swarm->plan.own_member, offset)) owned_offsets.push_back(offset);
+  }
+  return owned_offsets;
 }
 
 void StripeTable::record_request(const CachedInode& inode, uint64_t offset) {
@@ -104,25 +122,22 @@ std::shared_ptr<StripeTable::StripeSwarm> StripeTable::find_owned_swarm(const Ca
   return owns_offset(entry->second->plan.own_member, offset) ? entry->second : nullptr;
 }
 
-StripeTable::StripeSwarm* StripeTable::join_swarm(CachedInode& inode, const proto::Extent& extent) {
-  const uint64_t unit = options_.min_peer_chunk_bytes;
+StripeTable::StripeSwarm* StripeTable::join_swarm(const CachedInode& inode) {
+  const uint64_t stripe_size = inode.get_content_attributes().size() / options_.stripe_count;
   if (options_.peer_mode != PeerMode::kTrees || has_bits(inode.held_bits, kWrite) ||
-      inode.get_content_attributes().size() < kMinStripeSize * unit * options_.stripe_count ||
-      !is_scattered(inode, extent, 2 * options_.read_ahead_bytes)) {
+      stripe_size < kMinStripeSize * options_.min_peer_chunk_bytes) {
     return nullptr;
   }
   const uint64_t swarm_id = compute_stripe_swarm_id(inode);
-  if (const auto entry = swarms_.find(swarm_id); entry != swarms_.end()) return entry->second.get();
-  inode.reads.scattered_bytes += get_extent_blocks(extent).get_byte_count(extent.chunk().size());
-  if (inode.reads.scattered_bytes < kMinScatteredReadSize * unit ||
-      swarms_.size() >= kMaxSwarmCount) {
-    return nullptr;
+  const bool is_new = !swarms_.contains(swarm_id);
+  if (is_new && swarms_.size() >= kMaxSwarmCount) return nullptr;
+  std::shared_ptr<StripeSwarm>& swarm = swarms_[swarm_id];
+  if (is_new) {
+    swarm = std::make_shared<StripeSwarm>(
+        swarm_id, SwarmPlan{.own_member = own_member_, .stripe_count = options_.stripe_count});
+    tasks_.spawn(renew_membership(swarm));
   }
-  inode.reads.scattered_bytes = 0;
-  const auto swarm = std::make_shared<StripeSwarm>(
-      swarm_id, SwarmPlan{.own_member = own_member_, .stripe_count = options_.stripe_count});
-  swarms_.emplace(swarm_id, swarm);
-  tasks_.spawn(renew_membership(swarm));
+  swarm->last_read_time = swarm->last_use_time = loop_.get_time();
   return swarm.get();
 }
 

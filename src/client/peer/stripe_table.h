@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "client/cached_inode.h"
 #include "client/client_options.h"
@@ -23,6 +24,10 @@ class StripeTable {
   // Returns the route for the whole chunk of `extent` on behalf of a peer. Returns nullopt unless
   // this client owns the stripe, and has fetched less than twice a stripe's size for others.
   std::optional<PeerRoute> find_relay_route(const CachedInode& inode, const proto::Extent& extent);
+  // Joins the swarm for an open that waits for a flush. Returns up to `max_count` of `offsets` that
+  // are in this client's stripe, or none while the swarm is small.
+  std::vector<uint64_t> select_staged_offsets(const CachedInode& inode,
+                                              const std::set<uint64_t>& offsets, size_t max_count);
   // A peer's request at `offset` extends the membership, also after the file was closed.
   void record_request(const CachedInode& inode, uint64_t offset);
 
@@ -42,8 +47,8 @@ class StripeTable {
   bool should_use_owners(const SwarmPlan& plan) const;
   // Returns null unless this client owns the stripe of `offset`.
   std::shared_ptr<StripeSwarm> find_owned_swarm(const CachedInode& inode, uint64_t offset) const;
-  // Counts the read of `extent`. Returns null if this client is no member, and should not be one.
-  StripeSwarm* join_swarm(CachedInode& inode, const proto::Extent& extent);
+  // Records a read. Returns null if the file has no stripes, or if the table is full.
+  StripeSwarm* join_swarm(const CachedInode& inode);
   PeerRoute make_owner_route(const SwarmPlan& plan, uint64_t offset);
   // Returns false if `member` has failed, is slow, or has no connection yet.
   bool prepare_source(const SwarmPlan& plan, const SwarmPlan::Member& member);

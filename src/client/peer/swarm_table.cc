@@ -39,7 +39,7 @@ uint64_t compute_swarm_id(const CachedInode& inode) {
 }
 
 bool is_scanning(const CachedInode& inode, uint64_t offset) {
-  if (inode.is_staging()) return true;
+  if (inode.is_staging()) return inode.stage.has_scanning_reader();
   const proto::Attributes& attributes = inode.attributes;
   const double density =
       static_cast<double>(attributes.allocated_bytes()) / static_cast<double>(attributes.size());

@@ -13,6 +13,7 @@ Counter& add_fetch_counter(Metrics& metrics, const std::string& source) {
 }
 
 void record_scan(CachedInode& inode, const proto::Extent& extent) {
+  if (inode.is_staging() && !inode.stage.has_scanning_reader()) return;
   ReadState& reads = inode.reads;
   // After the grant, the application starts at offset 0 while the FileStager continues its scan.
   const bool is_catching_up = inode.is_staging() && !has_bits(inode.held_bits, kStage);

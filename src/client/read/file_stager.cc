@@ -13,17 +13,19 @@ constexpr Duration kIdleTimeout = 2s;
 constexpr uint64_t kFetchedBytesPerReadByte = 4;
 // The kernel splits a large read into concurrent requests, which may arrive out of order.
 constexpr uint64_t kMaxReorderedReadCount = 4;
+constexpr size_t kStripeBatchSize = 3;
 
 }  // namespace
 
 FileStager::FileStager(EventLoop& loop, RpcEndpoint& endpoint, InodeTable& inodes,
                        MetadataFetcher& metadata, FileReader& reader, Cache& cache,
-                       Metrics& metrics, const ClientOptions& options)
+                       StripeTable* stripes, Metrics& metrics, const ClientOptions& options)
     : loop_(loop),
       inodes_(inodes),
       metadata_(metadata),
       reader_(reader),
       cache_(cache),
+      stripes_(stripes),
       staged_file_count_(metrics.add_counter("capfs_client_staged_files_total",
                                              "Flushes during which an open began to fetch")),
       staged_byte_count_(metrics.add_counter("capfs_client_staged_bytes_total",
@@ -42,7 +44,8 @@ Task<Result<std::shared_ptr<WaitingOpen>>> FileStager::acquire_for_open(
   const auto open = std::make_shared<WaitingOpen>(
       opener.get_program_name ? opener.get_program_name() : "", std::move(opener.is_cancelled));
   std::erase_if(inode->stage.opens, [](const auto& other) { return other.expired(); });
-  if (policy_.should_stage(open->program_name)) inode->stage.opens.push_back(open);
+  open->is_scan = policy_.should_stage(open->program_name);
+  if (open->is_scan || stripes_ != nullptr) inode->stage.opens.push_back(open);
   CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(inode, kSharedBits, protection));
   if (open->is_waiting()) policy_.record_open(open->program_name, *inode);
   open->has_returned = true;
@@ -82,7 +85,7 @@ void FileStager::handle_grant(const proto::StageGrant& grant) {
   std::shared_ptr<Stage>& stage = stages_[inode->id];
   const bool is_new = !stage || stage->token.is_stale();
   if (is_new) {
-    staged_file_count_.Increment();
+    if (inode->stage.has_scanning_reader()) staged_file_count_.Increment();
     stage = std::make_shared<Stage>(FillToken::issue(inode, kStage).value(), Condition(loop_));
   }
   for (const proto::ExtentPage& segment : grant.segments()) {
@@ -103,7 +106,13 @@ Task<> FileStager::run_stage(std::shared_ptr<Stage> stage) {
     Semaphore::Permit permit = co_await window_bytes_.acquire(kSegmentSize);
     // A chunk that does not reach the disk would have to be fetched again.
     co_await cache_.wait_for_write_capacity();
-    if (token.is_stale() || !inode.stage.has_reader()) break;
+    if (token.is_stale()) break;
+    if (!inode.stage.has_scanning_reader()) {
+      if (!has_bits(inode.held_bits, kStage) || !inode.stage.has_waiting_open()) break;
+      permit.reset();
+      co_await fetch_stripe_segments(stage);
+      continue;
+    }
     if (has_bits(inode.held_bits, kStage)) stage->last_use_time = loop_.get_time();
     if (loop_.get_time() > stage->last_use_time + kIdleTimeout) break;
     Semaphore::Permit cache_space =
@@ -126,6 +135,20 @@ Task<> FileStager::run_stage(std::shared_ptr<Stage> stage) {
   stages_.erase(entry);
   inode.drop_stage_bit();
   inode.stage.clear_content();
+}
+
+Task<> FileStager::fetch_stripe_segments(std::shared_ptr<Stage> stage) {
+  const std::vector<uint64_t> offsets = stripes_->select_staged_offsets(
+      stage->token.get_inode(), stage->pending_offsets, kStripeBatchSize);
+  if (offsets.empty()) co_await stage->changed.wait_for(kPollInterval);
+  std::vector<Task<>> fetches;
+  for (const uint64_t offset : offsets) {
+    stage->pending_offsets.erase(offset);
+    std::vector<proto::Extent> extents = co_await find_missing_extents(stage->token, offset);
+    if (!extents.empty())
+      fetches.push_back(fetch_segment(stage, offset, std::move(extents), nullptr));
+  }
+  co_await wait_for_all(loop_, std::move(fetches));
 }
 
 bool FileStager::can_fetch(const Stage& stage) const {

@@ -14,8 +14,10 @@ namespace capfs {
 // docs/protocol/staging.md.
 class FileStager {
  public:
+  // `stripes` may be null.
   FileStager(EventLoop& loop, RpcEndpoint& endpoint, InodeTable& inodes, MetadataFetcher& metadata,
-             FileReader& reader, Cache& cache, Metrics& metrics, const ClientOptions& options);
+             FileReader& reader, Cache& cache, StripeTable* stripes, Metrics& metrics,
+             const ClientOptions& options);
 
   // Does acquire_bits(kSharedBits) for a read-only open. The handle must keep the result.
   Task<Result<std::shared_ptr<WaitingOpen>>> acquire_for_open(InodePointer inode, Opener opener,
@@ -47,6 +49,8 @@ class FileStager {
 
   void handle_grant(const proto::StageGrant& grant);
   Task<> run_stage(std::shared_ptr<Stage> stage);
+  // For an open that will read a part of the file. Fetches a few segments, or waits for some.
+  Task<> fetch_stripe_segments(std::shared_ptr<Stage> stage);
   bool can_fetch(const Stage& stage) const;
   static std::optional<uint64_t> take_next_offset(Stage& stage);
   Task<std::vector<proto::Extent>> find_missing_extents(FillToken token, uint64_t offset);
@@ -59,6 +63,7 @@ class FileStager {
   MetadataFetcher& metadata_;
   FileReader& reader_;
   Cache& cache_;
+  StripeTable* stripes_;
   Counter& staged_file_count_;
   Counter& staged_byte_count_;
   StagePolicy policy_;

@@ -17,6 +17,8 @@ struct WaitingOpen {
   std::string program_name;
   std::function<bool()> is_cancelled;
   bool has_returned = false;
+  // True if the program is expected to read the whole file.
+  bool is_scan = true;
 };
 
 // How much of one version of a file has been read.
@@ -33,17 +35,18 @@ struct StageState {
       return !open.expired() && open.lock()->is_waiting();
     });
   }
-  bool has_reader() const {
-    return has_waiting_open() || std::ranges::any_of(opens, [](const auto& open) {
-             return !open.expired() && open.lock()->has_returned;
-           });
+  bool has_scanning_reader() const {
+    return std::ranges::any_of(opens, [](const std::weak_ptr<WaitingOpen>& weak_open) {
+      const auto open = weak_open.lock();
+      return open && open->is_scan && (open->has_returned || open->is_waiting());
+    });
   }
   void clear_content() {
     attributes.reset();
     extents = {};
   }
 
-  // Those that are expected to read the whole file.
+  // Those for which the file, or a stripe of it, is worth fetching.
   std::vector<std::weak_ptr<WaitingOpen>> opens;
   // From the StageGrants. Set only while the FileStager fetches the file. A gap in `extents` is no
   // hole, so they never answer a read.
