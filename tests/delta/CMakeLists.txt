@@ -1,1 +1,4 @@
 capfs_add_test(delta capfs_sim_cluster)
+
+add_executable(piece_index_benchmark benchmark/piece_index_benchmark.cc)
+target_link_libraries(piece_index_benchmark PRIVATE capfs_client capfs_sim_world)

@@ -146,5 +146,28 @@ TEST_F(DeltaReadTest, ListRequestsStopForUnrelatedDataAndResume) {
             0.75 * kFileSize);
 }
 
+TEST_F(DeltaReadTest, ListRequestsStopDuringAStagedTransfer) {
+  constexpr size_t kChunkCount = 48;
+  prepare_files({.client_count = 4});
+  cluster->get_network().set_host_rate("client-0", 20 * kMiB);
+  const double initial_count = get_list_request_count();
+  const std::string content = generate_bytes(kChunkCount * kMiB);
+  write_range(get_writer(), open_file(get_writer(), "/staged", /*is_writable=*/true), 0, content);
+  read_on_all_readers("/staged", content);
+  EXPECT_GT(get_reader().get_metric("capfs_client_staged_bytes_total"), content.size() / 2);
+  EXPECT_LT(get_list_request_count() - initial_count, kChunkCount / 3);
+}
+
+TEST_F(DeltaReadTest, PartlyCachedChunksAreSources) {
+  prepare_files({.client_options = {.read_ahead_bytes = 0}});
+  get_reader().get_host().crash_processes();
+  get_reader().get_host().get_disk().erase_all();
+  const FileHandle handle = open_file(cluster->start_client(1), "/old", /*is_writable=*/false);
+  for (uint64_t offset = 128 * kKiB; offset < kFileSize; offset += kMiB) {
+    ASSERT_OK(get_reader().run(get_reader().read_range(handle, offset, 512 * kKiB)));
+  }
+  EXPECT_NEAR(read_new_version() / kFileSize, 0.45, 0.15);
+}
+
 }  // namespace
 }  // namespace capfs::sim
