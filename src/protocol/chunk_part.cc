@@ -29,8 +29,7 @@ BlockRange get_part_blocks(const proto::ChunkPart& part) {
   return get_covering_blocks(part.ranges().begin()->begin(), part.ranges().rbegin()->end());
 }
 
-Result<EncodedBlocks> extract_chunk_part(const ChunkSlice& slice, const proto::ChunkPart& part,
-                                         Compression compression) {
+Result<EncodedBlocks> extract_chunk_part(const ChunkSlice& slice, const proto::ChunkPart& part) {
   if (part.ranges().empty()) return EncodedBlocks{{}, Buffer::copy_from(slice.piece_list)};
   uint64_t min_offset = slice.blocks.get_byte_offset();
   const uint64_t max_offset = min_offset + slice.blocks.get_byte_count(slice.chunk_size);
@@ -46,7 +45,7 @@ Result<EncodedBlocks> extract_chunk_part(const ChunkSlice& slice, const proto::C
     CAPFS_ASSIGN_OR_RETURN(buffers.emplace_back(), extract_range(slice, range));
     min_offset = range.end();
   }
-  return encode_blocks(Buffer::concatenate(buffers), compression);
+  return encode_blocks(Buffer::concatenate(buffers), Compression::kZstd);
 }
 
 Result<void> insert_chunk_part(const EncodedBlocks& bytes, const proto::ChunkPart& part,

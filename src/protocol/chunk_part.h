@@ -11,11 +11,10 @@ namespace capfs {
 // Returns the blocks that a data server must read to answer for the valid `part`.
 BlockRange get_part_blocks(const proto::ChunkPart& part);
 
-// Returns the piece list of `slice`, or the concatenated bytes of the ranges of `part`, encoded.
+// Returns the piece list of `slice`, or the concatenated bytes of the ranges of `part`, compressed.
 // Fails with kInvalidArgument unless the ranges ascend and lie in `slice`, and with kCorrupt if
 // `slice` cannot be decoded. Accepts an untrusted `part`. Call it off the event loop.
-Result<EncodedBlocks> extract_chunk_part(const ChunkSlice& slice, const proto::ChunkPart& part,
-                                         Compression compression = Compression::kZstd);
+Result<EncodedBlocks> extract_chunk_part(const ChunkSlice& slice, const proto::ChunkPart& part);
 
 // The inverse of extract_chunk_part(), for ranges that lie in `chunk_data`. Fails with kCorrupt
 // unless the untrusted `bytes` decode to the size of the ranges.

@@ -74,7 +74,8 @@ Result<ChunkSlice> apply_recipe(const proto::ChunkRecipe& recipe, uint32_t chunk
     source_data[copy.source_index()].get_view().copy(data.get_mutable_data() + copy.offset(),
                                                      copy.size(), offset);
   }
-  return encode_chunk_slice(hash_chunk(std::move(data)), get_compression(recipe));
+  return encode_chunk_slice(hash_chunk(std::move(data)),
+                            recipe.should_compress() ? Compression::kZstd : Compression::kNone);
 }
 
 }  // namespace capfs

@@ -9,10 +9,6 @@
 
 namespace capfs {
 
-inline Compression get_compression(const proto::ChunkRecipe& recipe) {
-  return recipe.should_compress() ? Compression::kZstd : Compression::kNone;
-}
-
 // Returns the blocks that `recipe` needs of each of its sources. Fails with kInvalidArgument unless
 // every range lies in its chunk, every source is used, and the limits on their numbers hold.
 // Accepts untrusted input.

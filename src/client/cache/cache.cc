@@ -95,6 +95,11 @@ class TieredCache final : public Cache {
     co_return slice;
   }
 
+  Task<std::optional<ChunkSlice>> peek_blocks(Digest digest, BlockRange blocks) override {
+    if (!is_valid_range(blocks, kMaxBlockCount)) co_return std::nullopt;
+    co_return co_await read_entry({digest, EntryKind::kChunk}, blocks, /*is_use=*/false);
+  }
+
   bool contains_blocks(const Digest& digest, BlockRange blocks) const override {
     return is_valid_range(blocks, kMaxBlockCount) &&
            contains_entry({digest, EntryKind::kChunk}, blocks);
@@ -189,7 +194,7 @@ class TieredCache final : public Cache {
     return missing_mask == 0 || (missing_mask & ~get_stored_mask(key)) == 0;
   }
 
-  Task<std::optional<ChunkSlice>> read_entry(EntryKey key, BlockRange blocks) {
+  Task<std::optional<ChunkSlice>> read_entry(EntryKey key, BlockRange blocks, bool is_use = true) {
     std::vector<ChunkSlice> parts;
     Counter* hit_counter = &memory_hits_;
     while (blocks.begin < blocks.end) {
@@ -204,10 +209,10 @@ class TieredCache final : public Cache {
           misses_.Increment();
           co_return std::nullopt;
         }
-        if (key.kind == EntryKind::kChunk) insert_in_memory(*run);
+        if (is_use && key.kind == EntryKind::kChunk) insert_in_memory(*run);
         hit_counter = &disk_hits_;
       }
-      disk_.record_hit(key, blocks.begin);
+      if (is_use) disk_.record_hit(key, blocks.begin);
       blocks.begin = run->slice.blocks.end;
       parts.push_back(std::move(run->slice));
     }

@@ -50,6 +50,9 @@ class Cache {
   // Returns `blocks` if all of them are cached. Does not suspend on a memory hit.
   virtual Task<std::optional<ChunkSlice>> read_blocks(Digest digest, uint32_t chunk_size,
                                                       BlockRange blocks) = 0;
+  // Like read_blocks(), but counts as no use and fills no memory, so it keeps nothing cached
+  // longer.
+  virtual Task<std::optional<ChunkSlice>> peek_blocks(Digest digest, BlockRange blocks) = 0;
   // Returns true if the index of either tier has all of `blocks`. A read may still miss.
   virtual bool contains_blocks(const Digest& digest, BlockRange blocks) const = 0;
   // Makes the verified `slice` readable at once, and writes it to disk in the background.

@@ -3,7 +3,6 @@
 #include <set>
 
 #include "protocol/chunk_part.h"
-#include "protocol/chunk_recipe.h"
 #include "protocol/data.pb.h"
 
 namespace capfs {
@@ -199,10 +198,10 @@ Task<Result<proto::ChunkReference>> write_recipe_to_any_copyset(
     ChunkIo::ChunkIdAllocator allocate_id) {
   EncodedBlocks literal_bytes;
   if (const uint32_t size = count_part_bytes(recipe.literal_part()); size > 0) {
-    CAPFS_CO_ASSIGN_OR_RETURN(
-        literal_bytes, co_await run_computation(&context->loop, size, [chunk, recipe] {
-          return extract_chunk_part(chunk, recipe.literal_part(), get_compression(recipe));
-        }));
+    CAPFS_CO_ASSIGN_OR_RETURN(literal_bytes,
+                              co_await run_computation(&context->loop, size, [chunk, recipe] {
+                                return extract_chunk_part(chunk, recipe.literal_part());
+                              }));
   }
   chunk.set_payload(std::move(literal_bytes));
   chunk.block_hashes.clear();

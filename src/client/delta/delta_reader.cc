@@ -4,7 +4,7 @@ namespace capfs {
 namespace {
 
 constexpr uint64_t kInitialMissBudget = 4;
-constexpr uint64_t kMissesPerSimilarChunk = 16;
+constexpr uint64_t kMissesPerSimilarChunk = 4;
 constexpr uint64_t kMaxMissBudget = 128;
 // A file of this size starts with its own budget. Otherwise a whole read-ahead window could be in
 // transfer when its first similar chunk arrives.

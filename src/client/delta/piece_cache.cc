@@ -80,20 +80,17 @@ Task<std::optional<PieceMatch>> PieceCache::match_pieces(std::vector<Piece> piec
 }
 
 Task<> PieceCache::read_source(PieceMatcher* matcher, PieceMatcher::SourceRead read) {
-  const proto::ChunkReference& chunk = matcher->get_source(read.source_index);
-  const Digest digest = parse_digest(chunk.digest()).value();
+  const Digest digest = parse_digest(matcher->get_source(read.source_index).digest()).value();
   // The cache may have only some blocks, as after the reads of a mounted image.
   for (uint32_t begin = read.blocks.begin; begin < read.blocks.end; ++begin) {
     BlockRange blocks{begin, read.blocks.end};
     while (blocks.end > begin && !cache_.contains_blocks(digest, blocks)) --blocks.end;
     if (blocks.end == begin) continue;
-    if (const auto slice = co_await cache_.read_blocks(digest, chunk.size(), blocks)) {
+    if (const auto slice = co_await cache_.peek_blocks(digest, blocks)) {
       matcher->add_source_data({read.source_index, blocks}, slice->data);
     }
     begin = blocks.end;
   }
-  // The old version of a large file would otherwise displace the new one from the memory cache.
-  if (chunk.size() == kMaxChunkSize) cache_.release_memory(digest);
 }
 
 Task<> PieceCache::load_index() {
