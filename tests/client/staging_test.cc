@@ -106,10 +106,10 @@ TEST_F(StagingTest, StagedBytesAnswerNoOperationBeforeTheGrant) {
   save_file(get_writer(), "/image", "old");
   const FileHandle handle = open_file(get_reader(), "/image", false);
   start_flush();
-  const auto read = start_read(get_reader());
-  ASSERT_EQ(get_staged_bytes(), kCommittedSize);
   // This reports the current version, which the shard's map pages also have.
   ASSERT_OK(get_reader().run(get_reader().stat_path("/image")));
+  const auto read = start_read(get_reader());
+  ASSERT_EQ(get_staged_bytes(), kCommittedSize);
   const auto range_read = get_reader().start(get_reader().read_range(handle, 0, 100));
   const auto seek =
       get_reader().start(get_reader().get_client().seek(handle, 0, SeekTarget::kHole));
