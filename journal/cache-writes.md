@@ -1,0 +1,32 @@
+# Writing the disk cache
+
+## Problem
+
+On a one-core reader, the disk threads took 13% of the core, and returning the freed pages to the hypervisor 6% more. Fetches waited for the cache's write queue.
+On a large machine, the caches left gigabytes of dirty pages, whose write-back later delayed the servers' `fsync`.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Buffered, with `POSIX_FADV_DONTNEED` beyond 1/16 of the memory (0.1.0) | 0.5 CPU-seconds for 700 MiB, but 1.7 to 2.7 with fresh pages, as below that share ([peer transfer](peer-transfer.md)) |
+| `O_DIRECT` always, while fetches wait | 0.18 CPU-seconds, but nine caches on one disk made the handoff take 7.2 to 8.9 s |
+| `O_DIRECT` always, and writes are skipped | Not built: a link that is faster than the disk would leave the cache without the old version that a delta needs |
+| **`O_DIRECT` for slow streams, buffered for fast ones** | Chosen. A worker's link rarely exceeds its disk's rate. When it does, memory absorbs the burst, and the write-back starts after it |
+
+The rate selects the mode, and not the number of concurrent writes: a one-core reader submits its writes in bursts even when the disk is idle.
+A direct write copies the extent into an aligned buffer, because payloads follow a message header.
+
+Spilled chunks are never written directly. A concurrent read can leave a stale page over a direct write. For a clean entry that is a checksum error and a miss,
+but a spilled chunk has no other copy.
+
+## Dirty pages
+
+A handoff of 1 GB of random bytes to two readers, with all state on one ext4 disk of a loaded machine. Three alternating runs; `cachestat` on the cache files, 3 s later.
+
+| | Dirty MiB | Total s | CPU-s of all processes |
+|---|---|---|---|
+| Before | 2,872 in each run | 4.1, 5.0, 4.0 | 16.2, 17.1, 14.4 |
+| After | 0 in each run | 3.6, 3.4, 3.0 | 14.3, 13.2, 14.4 |
+
+No cache write was skipped, here or with four readers on tmpfs.
