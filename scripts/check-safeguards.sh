@@ -10,8 +10,8 @@ source "$(dirname "$0")/common.sh"
 mapfile -t patches < <(realpath -e "$@")
 
 # Only the simulated tests, which are deterministic.
-targets=(capfs_simulate client_test data_test dentries_test files_test nodes_test raft_test replica_test)
-labels='^(client|data|dentries|files|nodes|raft|replica|simulation)$'
+targets=(capfs_simulate client_test data_test delta_test dentries_test files_test nodes_test raft_test replica_test)
+labels='^(client|data|delta|dentries|files|nodes|raft|replica|simulation)$'
 source_directory=$repository_directory
 repository_directory=$source_directory/build-mutations
 mkdir -p "$repository_directory"
