@@ -33,7 +33,10 @@ On [100 machines](../docs/performance.md#farm-load), 99.2% sent no message.
 
 - **Queries had no flow control.** When 150 simulated clients each fetched 32 filters, the queues caused elections and 108 lapsed leases.
 - **One query at a time per shard** was expected to fix that, and gave 300. That is still 150 messages in each queue, and 500 ms of delay on both sides of a Raft round trip.
-  A pause of eight times the last query's duration gave 0, but 9,000 with 3,000 clients. Queries now also keep the session's [send interval](session-credits.md).
+  A pause of eight times the last query's duration gave 0, but 9,000 with 3,000 clients. Keeping the session's [send interval](session-credits.md) did not help: 31 million packets instead of one million.
+- **The queries were only half of the cause.** A trace showed leaders stepping down 0.9 s into the burst, before any pacing. A random delay of the queries, and no retries, left 19 and 67 lapses in the test's two phases instead of 109 and 185:
+  the lookups alone built queues of 300 ms, and a follower's reply passes four of them. After each election all clients resent at once, which repeated it.
+  A leader that receives many client messages now waits three election timeouts for a quorum, which gave no lapse. Waiting that long always was rejected: it delays the failover from a leader that receives nothing.
 - **The benchmark showed 83%.** It looked up its absent names within a second of filling the directories, when they are contended and have no `kList`. It now waits for that second.
 
 ## Safeguards

@@ -156,6 +156,7 @@ Task<Result<EntryResult>> NamespaceOperations::look_up(InodeId parent_id, std::s
     // A deposed leader may lack this client's own change, of which no revoke tells.
     const bool must_be_logged = entry.parent->directory.changing_names.contains(entry.name);
     ++entry.parent->directory.running_lookup_count;
+    const TimePoint start_time = loop_.get_time();
     const auto reply = co_await entry.parent->session.execute(
         request,
         [this, &entry, &lookup](const proto::OperationReply& answer) {
@@ -184,7 +185,7 @@ Task<Result<EntryResult>> NamespaceOperations::look_up(InodeId parent_id, std::s
     }
     if (!reply) {
       cold_failed_lookup_count_.Increment();
-      co_await filters_.handle_miss(entry.parent);
+      co_await filters_.handle_miss(entry.parent, loop_.get_time() - start_time);
     } else if (const InodePointer child = inodes_.find_inode(reply->inode_id())) {
       child->has_cold_lookup = true;
     }

@@ -83,8 +83,9 @@ class Session {
   void post(proto::SessionRequest request) { append_request(std::move(request), {}); }
 
   // Sends an unlogged query until a leader answers. Fails with kSessionFenced if the session ends.
+  // A query that `is_optional` fails with kUnavailable instead of being repeated.
   template <typename Response, typename Request>
-  Task<Result<Response>> query(Request request) {
+  Task<Result<Response>> query(Request request, bool is_optional = false) {
     Backoff backoff = make_backoff();
     Duration timeout = 4 * renewals_.get_answer_timeout();
     for (const uint64_t generation = generation_; is_open_ && generation == generation_;) {
@@ -96,8 +97,11 @@ class Session {
       attempt.spawn(call_leader<Response>(request, timeout, &backoff, outcome));
       attempt.spawn(end_with_attachment(outcome));
       auto reply = co_await outcome.wait();
+      if (reply && *reply) co_return std::move((*reply)->body);
+      if (is_optional)
+        co_return make_error(ErrorCode::kUnavailable, "shard_id={} did not answer a query",
+                             shard_id_);
       if (!reply) continue;
-      if (*reply) co_return std::move((*reply)->body);
       if (!is_transient(reply->error())) co_return tl::unexpected(reply->error());
       if (has_error(*reply, ErrorCode::kTimeout)) timeout = std::min(2 * timeout, kMaxCallTimeout);
     }

@@ -14,10 +14,19 @@ Leader::Leader(ReplicaState& state) : state_(state) {
   caught_up_index_ = next_caught_up_index_ = no_op_index_;
 }
 
+void Leader::record_client_message() {
+  constexpr uint64_t kBurstMessageCount = 64;
+  if (++client_message_count_ < kBurstMessageCount) return;
+  burst_end_tick_ = tick_count_ + state_.options.max_election_ticks;
+}
+
 bool Leader::has_quorum_contact() const {
+  // In a burst, a reply passes four growing queues, and a heartbeat only two. An election would
+  // add every client's search for the leader to the load.
+  const uint64_t timeout_count = tick_count_ < burst_end_tick_ ? 3 : 1;
   return has_quorum(state_.log.get_membership(), [&](const Member& member) {
     return member.replica_id == state_.replica_id ||
-           !replicators_.at(member.replica_id).has_timed_out();
+           !replicators_.at(member.replica_id).has_timed_out(timeout_count);
   });
 }
 
@@ -58,6 +67,7 @@ std::vector<FollowerStatus> Leader::list_followers() const {
 void Leader::tick() {
   ++tick_count_;
   if (tick_count_ % state_.options.min_election_ticks == 0) {
+    client_message_count_ = 0;
     caught_up_index_ =
         std::exchange(next_caught_up_index_, std::max(state_.commit_index, no_op_index_));
   }

@@ -19,7 +19,8 @@ class Leader {
   explicit Leader(ReplicaState& state);
 
   bool is_ready() const { return state_.applied_index >= no_op_index_; }
-  // False once a majority has been silent for an election timeout.
+  // False once a majority has been silent for an election timeout, or for three while many client
+  // messages keep arriving.
   bool has_quorum_contact() const;
   bool is_sending_snapshot(LogIndex snapshot_index) const;
   // Returns the least index, not below `min_index`, after which an active follower needs entries.
@@ -27,6 +28,7 @@ class Leader {
   std::vector<FollowerStatus> list_followers() const;
 
   void tick();
+  void record_client_message();
   Result<void> receive(const proto::RaftMessage& message);
   void complete_snapshot_read(const SnapshotRead& read, const Result<Buffer>& data);
   void update_commit_index();
@@ -63,6 +65,8 @@ class Leader {
   std::map<ReplicaId, Replicator> replicators_;
   LogIndex no_op_index_ = 0;
   uint64_t tick_count_ = 0;
+  uint64_t client_message_count_ = 0;  // In the current period of min_election_ticks.
+  uint64_t burst_end_tick_ = 0;
   bool needs_heartbeat_ = true;
 
   // The commit index one to two election timeouts ago, and the next value of that.

@@ -38,6 +38,10 @@ class Node {
 
   // Call every kTickInterval. Do not make up for ticks that were missed during a pause.
   void tick();
+  // Tells a leader that it still receives traffic, which may delay its followers' replies.
+  void record_client_message() {
+    if (leader_) leader_->record_client_message();
+  }
   // Fails, with no effect on the log, if the message is malformed. Ignores one that is addressed
   // to another identity.
   Result<void> receive(const proto::RaftMessage& message);

@@ -20,7 +20,9 @@ class Replicator {
   ReadId get_read_id() const { return read_id_; }
   bool is_active() const { return has_replied_ && !has_timed_out(); }
   // Counts from the last reply, or from the construction.
-  bool has_timed_out() const { return silent_ticks_ > state_.options.max_election_ticks; }
+  bool has_timed_out(uint64_t timeout_count = 1) const {
+    return silent_ticks_ > timeout_count * state_.options.max_election_ticks;
+  }
   // Returns 0 unless a snapshot is being sent.
   LogIndex get_snapshot_index() const;
   // Returns the index after which this follower will need entries.

@@ -95,6 +95,18 @@ TEST(ElectionTest, LeaderWithoutQuorumStepsDown) {
   EXPECT_TRUE(cluster.elect_leader(1));
 }
 
+TEST(ElectionTest, LeaderWithManyClientMessagesStepsDownAfterThreeTimeouts) {
+  TestCluster cluster(3);
+  ASSERT_TRUE(cluster.elect_leader(0));
+  cluster.should_drop = [](const Message& message) { return message.to_server_index() == 0; };
+  for (uint32_t tick = 0; tick <= 3 * Options().max_election_ticks; ++tick) {
+    if (tick == 2 * Options().max_election_ticks) EXPECT_TRUE(cluster.get_node(0).is_leader());
+    for (int count = 0; count < 10; ++count) cluster.get_node(0).record_client_message();
+    cluster.run_ticks(1);
+  }
+  EXPECT_FALSE(cluster.get_node(0).is_leader());
+}
+
 TEST(ElectionTest, LeaderWithStalledDiskIsReplaced) {
   TestCluster cluster(3);
   ASSERT_TRUE(cluster.elect_leader(0));

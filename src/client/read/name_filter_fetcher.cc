@@ -6,6 +6,8 @@ namespace {
 constexpr size_t kMaxPendingFetchCount = 1024;
 constexpr int kQueryPauseFactor = 8;  // Times the duration of the previous query.
 constexpr Duration kMaxQueryPause = 5s;
+// After a slower lookup, the query waits a random time: a burst precedes the shard's pacing.
+constexpr Duration kSlowLookupDuration = 50ms;
 // A loop of lookups would otherwise send hundreds while the shard scans a large directory.
 constexpr uint64_t kMissCountBeforeWait = 8;
 constexpr Duration kFetchWaitTimeout = 500ms;
@@ -23,13 +25,18 @@ NameFilterFetcher::NameFilterFetcher(EventLoop& loop, InodeTable& inodes, Metric
                                        "Requests for the name filter of a directory")),
       discarded_fill_count_(add_discarded_fill_counter(metrics)) {}
 
-Task<> NameFilterFetcher::handle_miss(InodePointer directory) {
+Task<> NameFilterFetcher::handle_miss(InodePointer directory, Duration lookup_duration) {
   if (options_.name_filter_bytes_per_miss == 0 || !directory->can_use(kList)) co_return;
   std::unique_ptr<DirectoryFilter>& filter = directory->directory.filter;
   if (!filter) filter = std::make_unique<DirectoryFilter>();
   filter->record_miss();
   if (filter->is_fetch_due() && fetches_.get_task_count() < kMaxPendingFetchCount) {
-    fetches_.spawn(fetch_filter(FillToken::issue(directory, kList).value()));
+    Duration delay = 0s;
+    if (lookup_duration > kSlowLookupDuration) {
+      delay = std::min(kQueryPauseFactor * lookup_duration, kMaxQueryPause);
+      delay += Duration(loop_.generate_random() % (2 * delay.count()));
+    }
+    fetches_.spawn(fetch_filter(FillToken::issue(directory, kList).value(), delay));
   } else if (filter->count_misses_during_fetch() == kMissCountBeforeWait) {
     const TimePoint deadline = loop_.get_time() + kFetchWaitTimeout;
     while (filter && filter->count_misses_during_fetch() > 0 && directory->can_use(kList) &&
@@ -47,13 +54,14 @@ Task<proto::ReadNameFilterResponse> NameFilterFetcher::send_query(
   co_await sleep_for(loop_, send_time - loop_.get_time());
   if (token.is_stale()) co_return {};
   query_count_.Increment();
-  auto response = co_await token.get_inode().session.query<proto::ReadNameFilterResponse>(request);
+  auto response = co_await token.get_inode().session.query<proto::ReadNameFilterResponse>(
+      request, /*is_optional=*/true);
   const TimePoint now = loop_.get_time();
   throttle.next_query_time = now + std::min(kQueryPauseFactor * (now - send_time), kMaxQueryPause);
   co_return std::move(response).value_or(proto::ReadNameFilterResponse());
 }
 
-Task<> NameFilterFetcher::fetch_filter(FillToken token) {
+Task<> NameFilterFetcher::fetch_filter(FillToken token, Duration delay) {
   CachedInode& directory = token.get_inode();
   DirectoryFilter& filter = *directory.directory.filter;  // Lives until `token` is stale.
   proto::ReadNameFilterRequest request;
@@ -61,6 +69,7 @@ Task<> NameFilterFetcher::fetch_filter(FillToken token) {
   request.set_min_data_version(directory.attributes.data_version());
   request.set_max_bytes(filter.get_miss_count() * options_.name_filter_bytes_per_miss);
   filter.begin_fetch();
+  co_await sleep_for(loop_, delay);
   proto::ReadNameFilterResponse response = co_await send_query(token, request);
   directory.changed.notify_all();
   if (token.is_stale()) {

@@ -16,10 +16,11 @@ class NameFilterFetcher {
 
   // Call after a failed lookup in `directory` that needed the authority. Waits, for a bounded time,
   // only if several such lookups have overtaken a running fetch.
-  Task<> handle_miss(InodePointer directory);
+  Task<> handle_miss(InodePointer directory, Duration lookup_duration);
 
  private:
-  // A query takes no credit. So one at a time goes to each shard, and a slow one delays the next.
+  // A query takes no credit from the window. So one at a time goes to each shard, and a slow one
+  // delays the next.
   struct QueryThrottle {
     explicit QueryThrottle(EventLoop& loop) : lock(loop, 1) {}
 
@@ -27,7 +28,7 @@ class NameFilterFetcher {
     TimePoint next_query_time;
   };
 
-  Task<> fetch_filter(FillToken token);
+  Task<> fetch_filter(FillToken token, Duration delay);
   // After an error it returns an empty response. Lookups still go to the shard, and report it.
   Task<proto::ReadNameFilterResponse> send_query(FillToken token,
                                                  proto::ReadNameFilterRequest request);

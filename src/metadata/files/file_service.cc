@@ -59,6 +59,7 @@ class FileService : public ReplicatedService {
     register_call({Role::kAdministrator}, &inspector_, &ShardInspector::inspect_inode);
     context.get_endpoint().register_message_handler<proto::SessionRequests>(
         kClientRoles, [this](const RequestContext& sender, proto::SessionRequests message) {
+          context_.record_client_message();
           inspector_.count_requests(sender.peer, message);
           authorizer_.receive_requests(sender, std::move(message));
         });

@@ -38,6 +38,7 @@ class NodeDriver {
   bool start_leadership_transfer();
 
   const raft::Node& get_node() const { return *node_; }
+  void record_client_message() { node_->record_client_message(); }
   // The node's status, with the index that the state machine has really applied.
   raft::Status get_status() const;
   // For one call that may produce output.

@@ -118,6 +118,10 @@ class ReplicaHost final : public Replica, private ReplicaContext {
     return driver_->propose(encode_command(service_id, loop_.get_wall_time_ns(), command));
   }
 
+  void record_client_message() override {
+    if (is_leading()) driver_->record_client_message();
+  }
+
   Task<Result<void>> confirm_leadership() override {
     if (!is_leading()) return make_ready_task<Result<void>>(make_not_leader_error());
     return driver_->confirm_leadership();

@@ -65,6 +65,8 @@ class ReplicaContext {
   // True from start_leading() until the leadership ends. stop_leading() follows at once, unless
   // the store is busy.
   virtual bool is_leading() const = 0;
+  // As raft::Node::record_client_message().
+  virtual void record_client_message() {}
   // Appends `command` to the log. It is applied in a later callback, in proposal order, unless
   // stop_leading() comes first; it may then still be applied. Fails, without any effect, with
   // kNotLeader, or with kOverloaded if too much of the log is uncommitted.
