@@ -45,6 +45,27 @@ connection, up to 5,000 more; these two are computed, not measured.
 3. A restart of all clients took 31 to 36 s until the last had its directories, against a target of 30 s, with 35 clients on each core. The bytes fetched
    again were not measured.
 
+## 16 servers, after the session redesign
+
+With [shared connections](shared-connections.md), [credits](session-credits.md) and [name filters](name-filters.md), measured only together, 16 servers completed
+[77,000 cold opens per second](../docs/performance.md#farm-load), where the one-core workers saturated. Means over the servers:
+
+| Cold opens per second in the cluster | Packets per second | The whole machine, % of a core | capfs | Its shards' loops |
+|---|---:|---:|---:|---:|
+| 0 | 5,100 | 124 | 29 | 2 |
+| 5,000 | 11,900 | 221 | 66 | 8 |
+| 50,000 | 21,800 | 281 | 96 | 30 |
+| 77,000 | 25,300 | 290 | 108 | 38 |
+
+At the start, every server had its 3,000 connections after 5 to 9 s. The shard of the directories' parent then ran at 42,000 to 45,000 packets and 21,000 to 31,000 logged lookups per second
+until the end, at 13 s. That shard is the next bottleneck.
+
+## Default options still collapsed
+
+The benchmark turns sibling prefetch off, so that every open is cold. With it on, five replicas and 120 directories, 10,000 opens per second had a median of 19 s, and a server grew to 4.1 GB.
+No lease lapsed. The cause is inferred from the code: a reply with siblings has up to 256 KiB, and the prefetch budget is charged only when it arrives, so every lookup that was sent during the
+delay asked for siblings too. A client now asks for none while such a lookup is older than 50 ms, nor for 64 times the duration of a slow one unless its prefetches were used. The run was not repeated.
+
 ## Wrong guesses
 
 - Directories went to random shards, and 32 of them gave one shard twice the files of another. A client now uses the shards in rotation. The runs above
