@@ -12,6 +12,7 @@ namespace {
 
 // close() does not wait for the commit that it starts.
 constexpr Time kCommitDelayAfterClose = kSecond;
+constexpr uint64_t kMinPageSize = 4096;
 
 std::vector<Assignment> get_content(const Operation& read) {
   std::vector<Assignment> content;
@@ -39,16 +40,28 @@ class FileVerifier {
 
  private:
   void start_operation(const Operation& operation) {
+    const bool has_io_error = operation.error_number == EIO ||
+                              (operation.error_number == EFAULT && !may_fault_past_end(operation));
     if (operation.is_file_change()) model_.start_change(operation);
     if (operation.is_read() && operation.is_complete()) verify_read(operation);
     if (operation.is_stat() && operation.is_successful()) verify_size(operation);
     if (operation.was_incomplete) verify_recovery(operation);
-    if (operation.error_number == EIO) {
+    if (has_io_error) {
       if (operation.is_read()) ++findings_.coverage_counts[CoverageKind::kReadError];
       if (operation.is_file_change() || operation.kind == Invocation::FSYNC) {
         ++findings_.coverage_counts[CoverageKind::kWriterError];
       }
     }
+  }
+
+  // Returns true if the page at which `access` got SIGBUS may have been past the end of the file.
+  bool may_fault_past_end(const Operation& access) const {
+    // A store does not record its progress.
+    uint64_t offset = access.is_read() ? access.offset : access.offset + access.length - 1;
+    for (const ContentRun& run : access.runs) offset += run.length;
+    offset -= offset % kMinPageSize;
+    return model_.evaluate_observation(access, Aspect::kExistence, {{offset, offset + 1}, 0})
+               .explanation == Explanation::kCurrent;
   }
 
   void complete_operation(const Operation& operation) {

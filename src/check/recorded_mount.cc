@@ -65,6 +65,18 @@ int get_cached_attributes(const OpenFile& file, struct statx& attributes) {
                  STATX_INO | STATX_SIZE, &attributes);
 }
 
+// A page fault compares its offset with the kernel's cached size, without a request. So if that
+// size is less than `end_offset`, this updates it. Any later SIGBUS then needs a truncation or a
+// fault.
+int update_short_cached_size(const OpenFile& file, uint64_t end_offset) {
+  struct statx cached = {};
+  if (get_cached_attributes(file, cached) != 0) return -1;
+  struct stat current = {};
+  return cached.stx_size > (end_offset - 1) / getpagesize() * getpagesize()
+             ? 0
+             : ::fstat(file.descriptor.get(), &current);
+}
+
 uint32_t convert_to_size_hint(uint64_t size) { return std::min<uint64_t>(size, kMaxFileSize); }
 
 Invocation make_invocation(Invocation::Kind kind, uint64_t name) {
@@ -180,7 +192,7 @@ int64_t RecordedMount::read_once(Invocation::Kind kind, OpenFile& file, uint32_t
     return count <= 0 ? count : ::pread(sendfile_target_.get(), target, count, 0);
   }
   const uint64_t* mapping = map_file(file);
-  if (mapping == nullptr) return -1;
+  if (mapping == nullptr || update_short_cached_size(file, file_offset + length) != 0) return -1;
   const size_t word_count = copy_mapped_words(mapping + (file_offset / kWordSize),
                                               &buffer_[position / kWordSize], length / kWordSize);
   errno = EFAULT;
@@ -241,7 +253,7 @@ int RecordedMount::store_range(OpenFile& file, uint32_t offset, uint32_t length)
       make_invocation(Invocation::STORE, file, offset, length), [&](Completion& completion) {
         generate_content(*run_id_, completion.operation_id(), offset, words);
         uint64_t* mapping = map_file(file);
-        if (mapping == nullptr) return -1;
+        if (mapping == nullptr || update_short_cached_size(file, offset + length) != 0) return -1;
         const size_t word_count =
             copy_mapped_words(words.data(), mapping + (offset / kWordSize), words.size());
         errno = EFAULT;

@@ -34,6 +34,12 @@ json expect_pass(const ProgramResult& result) {
   return report;
 }
 
+void expect_no_io_errors(const json& report) {
+  for (const char* name : {"read_error", "writer_error"}) {
+    EXPECT_EQ(report.at("coverage").at(name), 0) << name;
+  }
+}
+
 class LocalDirectoryCheckTest : public testing::Test {
  public:
   ProgramResult run_check(const std::string& first_mount, const std::string& second_mount) const {
@@ -63,6 +69,7 @@ TEST_F(LocalDirectoryCheckTest, PassesOnOneDirectoryOfTmpfs) {
   ASSERT_NE(mkdtemp(shared_directory.data()), nullptr);
   json report = expect_pass(run_check(shared_directory, shared_directory));
   for (const json& count : report["exceptions"]) EXPECT_EQ(count, 0);
+  expect_no_io_errors(report);
   EXPECT_GT(report["operations"]["move"]["ok"], 0);
   EXPECT_GT(report["operations"]["link"]["ok"], 0);
   std::filesystem::remove_all(shared_directory);
@@ -143,9 +150,10 @@ TEST_F(ClusterCheckTest, PassesWithoutFaultsOrErrors) {
   start_local_check(4s);
   json report = finish_check();
   EXPECT_EQ(report["exceptions"]["size_after_lost_write"], 0);
+  expect_no_io_errors(report);
   for (const auto& [kind, counts] : report["operations"].items()) {
     for (const auto& [outcome, count] : counts.items()) {
-      // The workload truncates mapped files.
+      // Without a truncation below the page, it also counts as a read error.
       if (kind == "mmap" && outcome == "SIGBUS") continue;
       EXPECT_THAT(outcome, AnyOf("ok", "ENOENT", "EEXIST", "unreported")) << kind;
     }

@@ -57,6 +57,15 @@ class VerifierTest : public testing::Test, public HistoryBuilder {
   const uint32_t synced_write = write_range(writer, 0, 64);
 };
 
+TEST_F(VerifierTest, CountsBusErrorUnlessItsPageIsPastTheEndOfFile) {
+  for (const uint32_t size : {8, 0}) {
+    truncate_file(writer, size);
+    complete_operation(start_on_file(Invocation::MMAP, reader, 16, 8), EFAULT);
+    const Report report = verify_history(history, {});
+    EXPECT_EQ(report["coverage"]["read_error"], 1) << "size=" << size;
+  }
+}
+
 TEST_F(VerifierTest, AcceptsOverwritesHolesAndTruncations) {
   const uint32_t overwrite = write_range(writer, 16, 16);
   const uint32_t extension = write_range(writer, 96, 32);
