@@ -78,6 +78,10 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
                                 fuse::CacheInvalidator::get_call_timeout(config.lease_duration));
   nodes.set_limit(options.max_node_count,
                   std::bind_front(&fuse::SystemNodeKernel::start_pruning, &kernel));
+  fuse::EvictionDescriptors eviction_descriptors(loop, connection.get_device(), kernel, clone,
+                                                 nodes);
+  nodes.set_cache_change_handler(
+      std::bind_front(&fuse::EvictionDescriptors::close_if_unused, &eviction_descriptors));
   fuse::CacheInvalidator invalidator(loop, kernel, nodes, entries, watchdog, metrics,
                                      config.lease_duration);
   fuse::SizeSynchronizer& sizes = invalidator.get_sizes();
@@ -85,7 +89,7 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   client_options.compression_mode = select_compression_mode(config, options.compression_mode_name);
   CAPFS_ASSIGN_OR_RETURN(const PeerNetwork peer_network,
                          create_peer_network(runtime, loop, options.peer_listen_address));
-  fuse::AbortBarrier abort_barrier(loop, connection, invalidator);
+  fuse::AbortBarrier abort_barrier(loop, connection, watchdog, invalidator);
   Client client(loop, *network->transport, *resources.disk, metrics, abort_barrier, config,
                 std::move(client_options), peer_network);
   abort_barrier.set_client(&client);
@@ -98,17 +102,23 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   invalidator.set_name_revoke_handler(
       std::bind_front(&fuse::DirectoryFollower::observe_name_revoke, &follower));
   fuse::RequestRouter router(
-      {loop, client, connection, nodes, invalidator, kernel, invalidator.get_pages(), sizes,
-       dentries, entries, unlinks, locations, follower, metrics, options.should_wait_on_close,
-       options.settle_duration},
+      {loop, client, connection, nodes, invalidator, kernel, eviction_descriptors,
+       invalidator.get_pages(), sizes, dentries, entries, unlinks, locations, follower, metrics,
+       options.should_wait_on_close, options.settle_duration},
       opener);
   runtime.start_loops();
   if (gate) {
-    gate->start_thread(&loop, &opener, std::bind_front(&fuse::RequestRouter::admit_read, &router));
+    gate->start_thread(&loop, &opener, std::bind_front(&fuse::RequestRouter::admit_read, &router),
+                       fuse::SystemDentryKernel::get_pin_limit() / 16);
   }
   connection.start_threads(&router, &watchdog, options.poll_duration, request_termination);
-  clone.start_thread(
-      [&] { loop.post([&] { entries.stop_caching([&] { clone.request_close(); }); }); });
+  clone.start_thread([&] {
+    watchdog.close_gate_if_aborted();
+    loop.post([&] {
+      eviction_descriptors.observe_unmount();
+      entries.stop_caching([&] { clone.request_close(); });
+    });
+  });
   spdlog::info("mounted on \"{}\"", escape_bytes(connection.get_mount_point().native()));
 
   wait_for_termination();
@@ -121,6 +131,8 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   sizes.cancel_tasks();
   if (gate) gate->stop_thread();
   kernel.wait_for_blocking_calls();
+  nodes.set_cache_change_handler(nullptr);
+  eviction_descriptors.close_all();
   dentries.stop_threads();
   clone.stop_thread();
   connection.stop_threads();

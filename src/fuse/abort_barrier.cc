@@ -31,6 +31,8 @@ Task<> AbortBarrier::expire_caches() {
   const TimePoint deadline = latest_deadline_;
   if (!connection_.is_unmounted()) {
     tasks_.spawn(commit_buffered_writes());
+    co_await run_offloaded(loop_, WorkKind::kCompute,
+                           std::bind_front(&Watchdog::close_gate_if_aborted, &watchdog_));
     co_await run_offloaded(
         loop_, WorkKind::kCompute,
         std::bind_front(evict_cached_pages, connection_.get_mount().get_device_number()));

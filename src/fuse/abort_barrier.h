@@ -12,8 +12,9 @@ namespace capfs::fuse {
 // invalidation completes before that, and the client keeps its capabilities. Owned by the loop.
 class AbortBarrier final : public KernelCache {
  public:
-  AbortBarrier(EventLoop& loop, const Connection& connection, KernelCache& inner)
-      : loop_(loop), connection_(connection), inner_(inner) {}
+  AbortBarrier(EventLoop& loop, const Connection& connection, const Watchdog& watchdog,
+               KernelCache& inner)
+      : loop_(loop), connection_(connection), watchdog_(watchdog), inner_(inner) {}
 
   // Call it before the loop starts.
   void set_client(Client* client) { client_ = client; }
@@ -37,6 +38,7 @@ class AbortBarrier final : public KernelCache {
 
   EventLoop& loop_;
   const Connection& connection_;
+  const Watchdog& watchdog_;
   KernelCache& inner_;
   Client* client_ = nullptr;
   TimePoint latest_deadline_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "fuse/eviction_descriptors.h"
 #include "fuse/system_node_kernel.h"
 
 namespace capfs::fuse {
@@ -24,6 +25,7 @@ CacheInvalidator::CacheInvalidator(EventLoop& loop, NodeKernel& kernel, NodeTabl
       pages_(loop, kernel, metrics,
              {.budget_bytes =
                   std::max<uint64_t>(lease_duration / 1ms, 100) * kPageBytesPerLeaseSecond / 1000,
+              .max_node_count = EvictionDescriptors::get_node_limit(),
               .max_abandoned_call_count = SystemNodeKernel::kMaxAbandonedCallCount,
               .on_pages_removed =
                   [this](Node& node) {

@@ -80,6 +80,7 @@ HandlerTask DataHandlers::read_pages(Request* request, NodePointer node, ReadReq
   const absl::Cleanup cleanup = [&] { node->pages.deferred_reads.erase(unique); };
   context_.sizes.answer_reads_past_end(*node);
   if (request->is_answered()) co_return {};
+  co_await context_.eviction_descriptors.open_descriptor(node->id);
 
   Semaphore::Permit permit;
   RevokeDelay delay;

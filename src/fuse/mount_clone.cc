@@ -17,6 +17,8 @@ namespace {
 
 // FILEID_INO64_GEN: the high and the low word of the node id, then the generation.
 constexpr int kFileHandleType = 0x81;
+// A symbolic link that exists only in the kernel, and that no lookup of an application finds.
+constexpr NodeId kPrivateSymlinkNodeId = std::numeric_limits<NodeId>::max();
 constexpr const char* kMountTablePath = "/proc/self/mountinfo";
 
 Result<FileDescriptor> clone_mount(const std::filesystem::path& mount_point) {
@@ -59,7 +61,10 @@ MountClone::MountClone(int device, const std::filesystem::path& mount_point)
 
 void MountClone::start_thread(std::function<void()> on_unmounted) {
   thread_ = std::thread([this, on_unmounted = std::move(on_unmounted)] {
-    if (const Result<void> result = open_root(); !result) {
+    const Result<void> result = open_root();
+    is_opening_ = false;
+    if (result) open_private_symlink();
+    if (!result) {
       spdlog::warn(
           "the kernel caches no directory entries, because the daemon cannot access its own mount "
           "(this requires CAP_SYS_ADMIN and CAP_DAC_READ_SEARCH): {}",
@@ -71,6 +76,7 @@ void MountClone::start_thread(std::function<void()> on_unmounted) {
       }
     }
     set_root(nullptr);
+    symlink_ = {};
     tree_ = FileDescriptor();
   });
 }
@@ -86,6 +92,13 @@ Result<void> MountClone::open_root() {
   }
   set_root(std::make_shared<FileDescriptor>(std::move(root)));
   return {};
+}
+
+void MountClone::open_private_symlink() {
+  opening_thread_id_ = gettid();
+  symlink_ =
+      FileDescriptor(openat(tree_->get(), ".capfs-symlink", O_PATH | O_NOFOLLOW | O_CLOEXEC));
+  opening_thread_id_ = 0;
 }
 
 bool MountClone::wait_for_unmount() const {
@@ -121,6 +134,11 @@ bool MountClone::answer_own_request(Request& request) const {
   } else if (header.opcode == FUSE_OPENDIR) {
     const fuse_file_info file{.fh = kInternalHandle};
     request.reply(fuse_reply_open, &file);
+  } else if (header.opcode == FUSE_LOOKUP) {
+    fuse_entry_param entry{.ino = kPrivateSymlinkNodeId};
+    entry.attr.st_mode = S_IFLNK | ACCESSPERMS;
+    entry.attr.st_nlink = 1;
+    request.reply(fuse_reply_entry, &entry);
   }
   return request.is_answered();
 }

@@ -35,6 +35,8 @@ class MountClone {
   // Answers `request` and returns true if the opening of the clone caused it.
   bool answer_own_request(Request& request) const;
 
+  // True until the clone is open or has failed to open.
+  bool is_opening() const { return is_opening_; }
   bool is_open() const { return get_root() != nullptr; }
   // Returns no descriptor if the clone is closed or the kernel has evicted the node. With O_PATH in
   // `flags` it takes no inode lock. Blocks: do not call it on the event loop.
@@ -46,6 +48,7 @@ class MountClone {
   Root get_root() const;
   void set_root(Root root);
   Result<void> open_root();
+  void open_private_symlink();
   // Returns false if request_close() was called first.
   bool wait_for_unmount() const;
 
@@ -53,7 +56,10 @@ class MountClone {
   const FileDescriptor close_event_;
   // An O_PATH descriptor, which open_by_handle_at() does not accept. Owned by the thread.
   Result<FileDescriptor> tree_;
+  // For close_gate_after_abort(). Owned by the thread.
+  FileDescriptor symlink_;
   std::atomic<uint32_t> opening_thread_id_ = 0;
+  std::atomic<bool> is_opening_ = true;
   mutable Mutex mutex_;
   Root root_ ABSL_GUARDED_BY(mutex_);
   std::thread thread_;

@@ -4,6 +4,7 @@
 #include "fuse/cache_invalidator.h"
 #include "fuse/connection.h"
 #include "fuse/directory_follower.h"
+#include "fuse/eviction_descriptors.h"
 #include "fuse/node_table.h"
 #include "fuse/pending_unlinks.h"
 #include "fuse/system_dentry_kernel.h"
@@ -21,6 +22,7 @@ struct MountContext {
   NodeTable& nodes;
   CacheInvalidator& invalidator;
   SystemNodeKernel& kernel;
+  EvictionDescriptors& eviction_descriptors;
   PageCache& pages;
   SizeSynchronizer& sizes;
   SystemDentryKernel& dentries;

@@ -164,6 +164,7 @@ bool NodeTable::is_retrying(uint32_t thread_id) const {
 }
 
 void NodeTable::update_watchdog(Node& node) {
+  if (cache_change_handler_) cache_change_handler_(node);
   const bool needs_slot = node.lookup_count > 0 &&
                           (node.has_cached_attributes || node.has_pages() ||
                            node.cacheable_request_count > 0 || node.handles.readable_count > 0);

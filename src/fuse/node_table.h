@@ -94,6 +94,11 @@ class NodeTable {
     prune_ = std::move(prune);
   }
 
+  // `handler` runs in each update_watchdog(). It may be null.
+  void set_cache_change_handler(std::function<void(const Node&)> handler) {
+    cache_change_handler_ = std::move(handler);
+  }
+
   // Returns null if the kernel has forgotten the node.
   NodePointer find_node(NodeId node_id) const;
   // Returns null unless the inode is a regular file that the kernel knows.
@@ -130,6 +135,7 @@ class NodeTable {
   Counter& retry_counter_;
   size_t max_node_count_ = std::numeric_limits<size_t>::max();
   std::function<void(std::vector<NodeId>)> prune_;
+  std::function<void(const Node&)> cache_change_handler_;
   NodeId next_pruning_node_id_ = 0;
   NodeId next_node_id_ = FUSE_ROOT_ID + 1;
   // A retry that ends in an error leaves its entry.

@@ -127,7 +127,8 @@ void PageCache::defer_read(Node& node, uint64_t unique, const DeferredRead& read
 }
 
 Task<> PageCache::wait_for_page_admission(NodePointer node) {
-  while (node->pages.invalidation || total_page_bytes_ >= options_.budget_bytes) {
+  while (node->pages.invalidation || total_page_bytes_ >= options_.budget_bytes ||
+         nodes_with_pages_.size() > options_.max_node_count) {
     if (node->pages.invalidation) {
       co_await invalidation_ended_.wait();
     } else {

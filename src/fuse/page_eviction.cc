@@ -57,31 +57,53 @@ void evict_mapped_pages(pid_t process_id, const FileDescriptor& process, dev_t d
   }
 }
 
-void evict_open_files(pid_t process_id, const FileDescriptor& process, dev_t device_number) {
-  const auto is_on_device = [&](int directory, const std::string& path) {
+// Calls `visit` with a copy of each descriptor whose file has `file_type` and is on the device.
+void visit_open_files(pid_t process_id, const FileDescriptor& process, dev_t device_number,
+                      mode_t file_type, const std::function<void(FileDescriptor)>& visit) {
+  const auto is_selected = [&](int directory, const std::string& path) {
     struct statx status{};
     return statx(directory, path.c_str(), AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &status) == 0 &&
-           makedev(status.stx_dev_major, status.stx_dev_minor) == device_number;
+           makedev(status.stx_dev_major, status.stx_dev_minor) == device_number &&
+           (status.stx_mode & S_IFMT) == file_type;
   };
   for (const int number : list_numeric_names(fmt::format("/proc/{}/fd", process_id))) {
-    if (!is_on_device(AT_FDCWD, fmt::format("/proc/{}/fd/{}", process_id, number))) continue;
-    const FileDescriptor file(static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), number, 0)));
-    if (is_on_device(file.get(), "")) posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+    if (!is_selected(AT_FDCWD, fmt::format("/proc/{}/fd/{}", process_id, number))) continue;
+    FileDescriptor file(static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), number, 0)));
+    if (is_selected(file.get(), "")) visit(std::move(file));
   }
+}
+
+// Returns no descriptor if /proc belongs to another PID namespace, and so names other processes.
+FileDescriptor open_process(pid_t process_id) {
+  std::error_code error;
+  if (std::filesystem::read_symlink("/proc/self", error) != std::to_string(getpid())) return {};
+  return FileDescriptor(static_cast<int>(syscall(SYS_pidfd_open, process_id, 0)));
 }
 
 }  // namespace
 
+int map_and_unmap(int descriptor) {
+  void* address = mmap(nullptr, 1, PROT_READ, MAP_PRIVATE, descriptor, 0);
+  return address == MAP_FAILED ? -1 : munmap(address, 1);
+}
+
+FileDescriptor find_open_symlink(pid_t process_id, dev_t device_number) {
+  FileDescriptor link;
+  visit_open_files(process_id, open_process(process_id), device_number, S_IFLNK,
+                   [&](FileDescriptor file) { link = std::move(file); });
+  return link;
+}
+
 void evict_cached_pages(dev_t device_number) {
-  std::error_code error;
-  // The identifiers in the /proc of another PID namespace would name the wrong processes.
-  if (std::filesystem::read_symlink("/proc/self", error) != std::to_string(getpid())) return;
   drain_lru_batches();
   for (const pid_t process_id : list_numeric_names("/proc")) {
-    const FileDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, process_id, 0)));
+    const FileDescriptor process = open_process(process_id);
     if (!process.is_open()) continue;
     evict_mapped_pages(process_id, process, device_number);
-    evict_open_files(process_id, process, device_number);
+    visit_open_files(process_id, process, device_number, S_IFREG, [](const FileDescriptor& file) {
+      map_and_unmap(file.get());
+      posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+    });
   }
 }
 

@@ -7,6 +7,7 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <fstream>
 
 #include "base/thread_pool.h"
 #include "fuse/process_inspection.h"
@@ -62,7 +63,25 @@ void ReadGate::reopen_all_nodes() const {
   fanotify_mark(event_group_.get(), FAN_MARK_FLUSH | FAN_MARK_FILESYSTEM, 0, AT_FDCWD, nullptr);
 }
 
-void ReadGate::start_thread(EventLoop* loop, NodeOpener* opener, Admission admission) {
+bool ReadGate::is_closed_for_all_nodes() const {
+  std::ifstream marks(fmt::format("/proc/self/fdinfo/{}", event_group_.get()));
+  for (std::string line; std::getline(marks, line);) {
+    if (line.starts_with("fanotify sdev:")) return true;
+  }
+  return false;
+}
+
+// The kernel denies an event whose file it cannot open.
+void ReadGate::deny_next_event(Duration timeout) const {
+  pollfd source{.fd = event_group_.get(), .events = POLLIN};
+  poll(&source, 1, static_cast<int>(timeout / 1ms));
+  fanotify_event_metadata event{};
+  std::ignore = read(event_group_.get(), &event, sizeof(event));
+}
+
+void ReadGate::start_thread(EventLoop* loop, NodeOpener* opener, Admission admission,
+                            size_t max_admission_count) {
+  max_admission_count_ = max_admission_count;
   admission_ = std::move(admission);
   thread_ = std::thread(&ReadGate::receive_events, this, loop, opener);
 }
@@ -81,6 +100,10 @@ void ReadGate::receive_events(EventLoop* loop, NodeOpener* opener) {
   std::array<pollfd, 2> sources{
       {{.fd = stop_event_.get(), .events = POLLIN}, {.fd = event_group_.get(), .events = POLLIN}}};
   while (poll(sources.data(), sources.size(), /*timeout=*/-1) < 0 || sources[0].revents == 0) {
+    if (admission_count_ >= max_admission_count_) {
+      std::this_thread::sleep_for(1ms);
+      continue;
+    }
     fanotify_event_metadata event{};
     if (read(event_group_.get(), &event, sizeof(event)) != sizeof(event)) continue;
     FileDescriptor file(event.fd);
@@ -92,6 +115,7 @@ void ReadGate::receive_events(EventLoop* loop, NodeOpener* opener) {
     if (!has_status || is_in_plain_read(event.pid)) {
       answer_event(std::move(file), /*is_allowed=*/has_status);
     } else {
+      ++admission_count_;
       // post(), because a callback on this thread would delay the next events.
       loop->post([this, file = std::move(file), inode_id = status.stx_ino]() mutable {
         tasks_.spawn(admit_read(std::move(file), inode_id));
@@ -103,6 +127,7 @@ void ReadGate::receive_events(EventLoop* loop, NodeOpener* opener) {
 Task<> ReadGate::admit_read(FileDescriptor file, InodeId inode_id) {
   const Result<void> result = co_await admission_(inode_id);
   answer_event(std::move(file), result.has_value());
+  --admission_count_;
 }
 
 void ReadGate::answer_event(FileDescriptor file, bool is_allowed) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <thread>
 
@@ -32,7 +33,15 @@ class ReadGate {
   int close_all_nodes(int root_descriptor) const;
   void reopen_all_nodes() const;
 
-  void start_thread(EventLoop* loop, NodeOpener* opener, Admission admission);
+  // False again once the kernel has destroyed the file system.
+  bool is_closed_for_all_nodes() const;
+  // Call only after the connection is aborted. Returns after one event or `timeout`.
+  void deny_next_event(Duration timeout) const;
+
+  // Each running admission has a descriptor. Above `max_admission_count`, events wait in the
+  // kernel.
+  void start_thread(EventLoop* loop, NodeOpener* opener, Admission admission,
+                    size_t max_admission_count);
   // Call after the loop has stopped, while requests are still answered.
   void stop_thread();
 
@@ -48,6 +57,8 @@ class ReadGate {
   FileDescriptor enabling_group_;
   FileDescriptor stop_event_;
   Admission admission_;
+  size_t max_admission_count_ = 0;
+  std::atomic<size_t> admission_count_ = 0;
   std::thread thread_;
   TaskScope tasks_;
 };

@@ -3,10 +3,10 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <linux/capability.h>
-#include <sys/mman.h>
 
 #include <csignal>
 
+#include "fuse/page_eviction.h"
 #include "fuse/process_inspection.h"
 
 namespace capfs::fuse {
@@ -63,12 +63,6 @@ int64_t count_dirty_pages(int descriptor) {
   } pages{};
   if (syscall(kCacheStatisticsCall, descriptor, whole_file.data(), &pages, 0) != 0) return -1;
   return static_cast<int64_t>(pages.dirty_count + pages.write_back_count);
-}
-
-// A thread that unmaps a page holds i_mmap_rwsem for reading, and mmap() takes it for writing.
-int64_t map_and_unmap(int descriptor) {
-  void* address = mmap(nullptr, 1, PROT_READ, MAP_PRIVATE, descriptor, 0);
-  return address == MAP_FAILED ? -1 : munmap(address, 1);
 }
 
 }  // namespace
@@ -159,6 +153,7 @@ Task<bool> SystemNodeKernel::has_dirty_pages(NodeId node_id) {
   co_return (co_await run_short_call(node_id, O_RDONLY, count_dirty_pages)).value_or(1) > 0;
 }
 
+// A thread that unmaps a page holds i_mmap_rwsem for reading, and mmap() takes it for writing.
 Task<> SystemNodeKernel::wait_for_unmapping(NodeId node_id) {
   const Result<uint64_t> result = co_await run_short_call(node_id, O_RDONLY, map_and_unmap);
   if (!result && result.error().code != ErrorCode::kStaleInode) missed_barrier_counter_.Increment();
@@ -249,6 +244,21 @@ void SystemNodeKernel::lock_inode(NodeId node_id, absl::AnyInvocable<void(InodeL
                  deliver_lock(std::make_shared<Request>(std::move(request)));
                },
                [deliver_lock] { deliver_lock(nullptr); }});
+}
+
+Promise<SharedDescriptor> SystemNodeKernel::start_direct_open(NodeId node_id) {
+  return submit_work(*short_call_pool_, [this, node_id] {
+    const NodeOpener::ThreadScope scope(opener_, node_id, FUSE_OPEN, [](Request& request) {
+      const fuse_file_info file{
+          .direct_io = 1, .keep_cache = 1, .noflush = 1, .fh = kInternalHandle};
+      request.reply(fuse_reply_open, &file);
+    });
+    return std::make_shared<FileDescriptor>(scope.open_node(O_RDONLY).value_or(FileDescriptor()));
+  });
+}
+
+void SystemNodeKernel::start_close(FileDescriptor descriptor) {
+  if (short_call_pool_) short_call_pool_->submit([closed = std::move(descriptor)] {});
 }
 
 void SystemNodeKernel::start_pruning(std::vector<NodeId> node_ids) {

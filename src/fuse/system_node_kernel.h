@@ -9,6 +9,8 @@
 
 namespace capfs::fuse {
 
+using SharedDescriptor = std::shared_ptr<FileDescriptor>;
+
 // Implements NodeKernel with notifications, and with system calls on the daemon's own mount.
 class SystemNodeKernel final : public NodeKernel {
  public:
@@ -33,6 +35,10 @@ class SystemNodeKernel final : public NodeKernel {
   bool is_caller_asleep(uint32_t thread_id) override;
   Task<Result<void>> set_read_gate(NodeId node_id, bool is_closed) override;
 
+  // Opens the node with direct_io. After a failure, the descriptor is not open.
+  Promise<SharedDescriptor> start_direct_open(NodeId node_id);
+  // The last reference evicts the inode with all its pages, which can take a second.
+  void start_close(FileDescriptor descriptor);
   // See prune_nodes().
   void start_pruning(std::vector<NodeId> node_ids);
   // Call for each LOOKUP, which precedes any open(). Only the first calls wait; see

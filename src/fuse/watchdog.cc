@@ -6,6 +6,7 @@
 
 #include <csignal>
 
+#include "fuse/read_gate.h"
 #include "fuse/watchdog_process.h"
 
 namespace capfs::fuse {
@@ -15,7 +16,7 @@ Result<std::unique_ptr<Watchdog>> Watchdog::start(int device, const KernelMount&
                                                   uint32_t shard_count) {
   CAPFS_RETURN_IF_ERROR(lock.record_mount(mount.get_device_number()));
   std::unique_ptr<Watchdog> watchdog(
-      new Watchdog(device, mount.get_device_number(), std::move(lock)));
+      new Watchdog(device, mount.get_device_number(), gate, std::move(lock)));
   void* memory = mmap(nullptr, sizeof(WatchdogState), PROT_READ | PROT_WRITE,
                       MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   if (memory == MAP_FAILED) return make_system_error(errno, "cannot map the watchdog's state");
@@ -48,7 +49,9 @@ Result<std::unique_ptr<Watchdog>> Watchdog::start(int device, const KernelMount&
 }
 
 Watchdog::~Watchdog() {
-  if (process_id_ > 0) {
+  const bool keeps_gate_closed =
+      gate_ != nullptr && !is_connected(device_) && gate_->is_closed_for_all_nodes();
+  if (process_id_ > 0 && !keeps_gate_closed) {
     invalidate_file_sizes(device_, device_number_, *state_);
     kill(process_id_, SIGKILL);
     waitpid(process_id_, nullptr, 0);
@@ -72,6 +75,10 @@ std::optional<Watchdog::Slot> Watchdog::add_node(NodeId node_id) {
   free_slots_.pop_back();
   state_->node_ids[slot] = node_id;
   return slot;
+}
+
+void Watchdog::close_gate_if_aborted() const {
+  if (!is_connected(device_)) close_gate_after_abort(gate_, getpid(), device_number_);
 }
 
 void Watchdog::record_discarded_pages() { state_->has_discarded_pages = true; }

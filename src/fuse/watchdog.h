@@ -28,7 +28,8 @@ class Watchdog {
   static Result<std::unique_ptr<Watchdog>> start(int device, const KernelMount& mount,
                                                  const ReadGate* gate, MountLock lock,
                                                  uint32_t shard_count);
-  // Ends the process, so the kernel's caches must be invalid.
+  // Ends the process, so the kernel's caches must be invalid. After an abort, the process stays to
+  // keep the read gate closed.
   ~Watchdog();
 
   // See WatchdogCgroups.
@@ -46,17 +47,21 @@ class Watchdog {
   std::optional<Slot> add_node(NodeId node_id);
   void remove_node(Slot slot);
 
+  // Thread-safe, and blocks. See close_gate_after_abort().
+  void close_gate_if_aborted() const;
+
   // Thread-safe. Call before failing the write-back of a dirty page.
   void record_discarded_pages();
   // Returns true once after that call, or after the watchdog has failed such a write-back.
   bool take_discarded_pages();
 
  private:
-  Watchdog(int device, dev_t device_number, MountLock lock)
-      : device_(device), device_number_(device_number), lock_(std::move(lock)) {}
+  Watchdog(int device, dev_t device_number, const ReadGate* gate, MountLock lock)
+      : device_(device), device_number_(device_number), gate_(gate), lock_(std::move(lock)) {}
 
   const int device_;
   const dev_t device_number_;
+  const ReadGate* const gate_;  // May be null.
   const MountLock lock_;
   WatchdogState* state_ = nullptr;  // Shared memory.
   pid_t process_id_ = -1;

@@ -71,13 +71,15 @@ class WatchdogProcess {
   void run() {
     while (!wait_for_daemon_death(get_sleep_duration())) {
       reopen_gate_unless_expired();
+      close_gate_if_aborted();
       if (!take_expired_deadlines()) continue;
       spdlog::warn(
           "the mount daemon has missed a lease deadline: invalidating the kernel's caches");
       invalidate_nodes();
       close_gate();
     }
-    spdlog::warn("the mount daemon has died: invalidating the kernel's caches");
+    if (is_connected(resources_.device))
+      spdlog::warn("the mount daemon has died: invalidating the kernel's caches");
     invalidate_nodes();
     // The daemon's remaining threads may wait for requests, and may still send replies.
     while (getppid() == resources_.daemon_id) receive_request();
@@ -85,9 +87,28 @@ class WatchdogProcess {
     invalidate_file_sizes(resources_.device, resources_.mount->get_device_number(),
                           *resources_.state);
     if (is_connected(resources_.device)) resources_.lock->record_invalidation();
+    deny_reads_until_unmounted();
   }
 
  private:
+  void close_gate_if_aborted() {
+    if (resources_.gate == nullptr || is_connected(resources_.device)) return;
+    if (!std::exchange(has_seen_abort_, true)) {
+      close_gate_after_abort(resources_.gate, resources_.daemon_id,
+                             resources_.mount->get_device_number());
+    }
+    // The daemon may be stopped. One event at a time does not delay the next deadline.
+    resources_.gate->deny_next_event(/*timeout=*/0s);
+  }
+
+  // The kernel opens the gate when this process exits. The next mount does not wait for that.
+  void deny_reads_until_unmounted() const {
+    const ReadGate* gate = resources_.gate;
+    if (gate == nullptr || is_connected(resources_.device)) return;
+    close_other_descriptors({gate->get_descriptor()});
+    while (gate->is_closed_for_all_nodes()) gate->deny_next_event(kMaxSleepDuration);
+  }
+
   Duration get_sleep_duration() const {
     const TimePoint now = read_boot_time();
     TimePoint wake_time = now + kMaxSleepDuration;
@@ -146,7 +167,8 @@ class WatchdogProcess {
 
   // The daemon cannot close the gates of its nodes, so their readers wait until it continues.
   void close_gate() {
-    if (resources_.gate == nullptr || std::exchange(is_gate_closed_, true)) return;
+    if (resources_.gate == nullptr || has_seen_abort_ || std::exchange(is_gate_closed_, true))
+      return;
     std::atomic<bool> is_running = true;
     const std::jthread thread([&] {
       gate_thread_id_ = gettid();
@@ -162,7 +184,7 @@ class WatchdogProcess {
 
   // The daemon removes an expired deadline after it has closed the gates of the shard's nodes.
   void reopen_gate_unless_expired() {
-    if (!is_gate_closed_) return;
+    if (!is_gate_closed_ || !is_connected(resources_.device)) return;
     const TimePoint now = read_boot_time();
     for (size_t index = 0; index < handled_deadlines_.size(); ++index) {
       if (resources_.state->deadlines[index].load() <= now) return;
@@ -209,6 +231,7 @@ class WatchdogProcess {
   TimePoint next_resend_time_;
   bool is_daemon_dead_ = false;
   bool is_gate_closed_ = false;
+  bool has_seen_abort_ = false;
   std::atomic<pid_t> gate_thread_id_ = -1;
 };
 
@@ -223,6 +246,14 @@ void invalidate_file_sizes(int device, dev_t device_number, const WatchdogState&
   // A reader that still holds a last page would copy its padding.
   ReaderBarrier().wait_for_file_system(device_number);
   for (const NodeId node_id : node_ids) raise_node_size(device, node_id, kUnreachableSize);
+}
+
+// A mark needs read permission for some inode, which the kernel checks with a request unless it is
+// a symbolic link.
+void close_gate_after_abort(const ReadGate* gate, pid_t daemon_id, dev_t device_number) {
+  if (gate == nullptr) return;
+  const FileDescriptor link = find_open_symlink(daemon_id, device_number);
+  if (link.is_open()) gate->close_all_nodes(link.get());
 }
 
 void run_watchdog_process(const WatchdogResources& resources) {

@@ -41,6 +41,10 @@ struct WatchdogResources {
 // an old end of file. The nodes must have no pages, and no request may be answered any more.
 void invalidate_file_sizes(int device, dev_t device_number, const WatchdogState& state);
 
+// Makes every read fail, because no size can be changed after an abort. Has no effect if `gate` is
+// null or the daemon has closed its MountClone.
+void close_gate_after_abort(const ReadGate* gate, pid_t daemon_id, dev_t device_number);
+
 // The main function of the forked watchdog.
 [[noreturn]] void run_watchdog_process(const WatchdogResources& resources);
 

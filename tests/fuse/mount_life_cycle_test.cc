@@ -4,6 +4,7 @@
 #include <sys/mount.h>
 
 #include <csignal>
+#include <list>
 
 #include "fuse/mount_point.h"
 #include "fuse/stress_threads.h"
@@ -38,12 +39,12 @@ class MountLifeCycleTest : public MountTest {
   }
 
   // Checks reads of pages that mount 0 cached before `abort_connection`.
-  void expect_no_old_bytes(const std::function<void()>& abort_connection) {
+  void expect_no_old_bytes(int expected_errno, const std::function<void()>& abort_connection) {
     for (const char* name : {"file", "locked"})
       write_file(get_path(1, name), std::string(kMiB, 'o'));
     const FileDescriptor file = open_file(get_path(0), O_RDONLY);
     const Mapping mapping(file, 1);
-    // The kernel cannot evict this page, so only the expiry of the attributes stops read().
+    // A successor cannot evict this page, so only the expiry of the attributes stops read().
     const FileDescriptor locked_file = open_file(get_path(0, "locked"), O_RDONLY);
     const Mapping locked_mapping(locked_file, 1);
     ASSERT_EQ(get_errno(mlock(locked_mapping.get_address(), 1)), 0);
@@ -55,9 +56,24 @@ class MountLifeCycleTest : public MountTest {
     for (const char* name : {"file", "locked"}) {
       write_at(open_file(get_path(1, name), O_WRONLY), 0, std::string(kMiB, 'n'));
     }
-    EXPECT_EQ(read_at(locked_file, 0, 1), tl::unexpected(ENOTCONN));
+    EXPECT_EQ(read_at(locked_file, 0, 1), tl::unexpected(expected_errno));
     EXPECT_FALSE(send_file_at(file, kMiB - 1, 1));
     EXPECT_EQ(mapping.load(0, 1), tl::unexpected(EFAULT));
+  }
+
+  // Checks the pages that MADV_PAGEOUT skips. No application has a descriptor of their files.
+  void expect_no_old_pinned_pages(const std::function<void()>& abort_connection) {
+    std::list<Mapping> mappings;
+    for (const char* name : {"locked", "shared"}) write_file(get_path(1, name), "old");
+    for (const char* name : {"locked", "shared", "shared"}) {
+      mappings.emplace_back(open_file(get_path(0, name), O_RDONLY), 3);
+    }
+    for (const Mapping& mapping : mappings) ASSERT_EQ(mapping.load(0, 3), "old");
+    ASSERT_EQ(get_errno(mlock(mappings.front().get_address(), 1)), 0);
+
+    ASSERT_NO_FATAL_FAILURE(abort_connection());
+    for (const char* name : {"locked", "shared"}) write_file(get_path(1, name), "new");
+    for (const Mapping& mapping : mappings) EXPECT_EQ(mapping.load(0, 3), tl::unexpected(EFAULT));
   }
 
   const std::filesystem::path mount_point = cluster.get_mount_path(0);
@@ -108,18 +124,57 @@ TEST_F(MountLifeCycleTest, DetachedDaemonLeavesItsSuccessorMounted) {
 }
 
 TEST_F(MountLifeCycleTest, ForcedUnmountServesNoOldBytes) {
-  expect_no_old_bytes([&] { unmount_client(MNT_FORCE | MNT_DETACH); });
+  expect_no_old_bytes(EPERM, [&] { unmount_client(MNT_FORCE | MNT_DETACH); });
 }
 
 TEST_F(MountLifeCycleTest, ForcedUnmountOfStoppedDaemonServesNoOldBytes) {
-  expect_no_old_bytes([&] {
+  expect_no_old_bytes(EPERM, [&] {
     ASSERT_OK(cluster.pause_process("client-0"));
     unmount_client(MNT_FORCE | MNT_DETACH);
   });
 }
 
+TEST_F(MountLifeCycleTest, ForcedUnmountEvictsLockedAndSharedPages) {
+  expect_no_old_pinned_pages([&] { unmount_client(MNT_FORCE | MNT_DETACH); });
+}
+
+TEST_F(MountLifeCycleTest, ForcedUnmountOfStoppedDaemonEvictsLockedAndSharedPages) {
+  expect_no_old_pinned_pages([&] {
+    ASSERT_OK(cluster.pause_process("client-0"));
+    unmount_client(MNT_FORCE | MNT_DETACH);
+  });
+}
+
+TEST_F(MountLifeCycleTest, ForcedUnmountReportsNoOldEndOfFileAfterTheDaemonExits) {
+  write_file(get_path(1), "old");
+  FileDescriptor file = open_file(get_path(0), O_RDONLY);
+  ASSERT_EQ(send_file_at(file, 0, 10), "old");
+  const Result<Process> watchdog = find_watchdog();
+  ASSERT_OK(watchdog);
+  unmount_client(MNT_FORCE | MNT_DETACH);
+  ASSERT_NO_FATAL_FAILURE(wait_for_daemon_exit());
+  ASSERT_OK(cluster.start_process("client-0"));
+  write_at(open_file(get_path(1), O_WRONLY), 3, "er");
+  EXPECT_EQ(send_file_at(file, 3, 10), tl::unexpected(EPERM));
+  EXPECT_EQ(read_file(get_path(0)), "older");
+  file = {};
+  EXPECT_TRUE(watchdog->wait_for_exit(60s));
+}
+
+TEST_F(MountLifeCycleTest, UnmountWithCachedPagesEndsTheDaemonAtTheLastClose) {
+  for (const char* name : {"file", "closed"}) {
+    write_file(get_path(1, name), "content");
+    ASSERT_EQ(send_file_at(open_file(get_path(0, name), O_RDONLY), 0, 7), "content");
+  }
+  FileDescriptor file = open_file(get_path(0), O_RDONLY);
+  unmount_client(MNT_DETACH);
+  EXPECT_EQ(send_file_at(file, 0, 7), "content");
+  file = {};
+  wait_for_daemon_exit();
+}
+
 TEST_F(MountLifeCycleTest, RestartAfterDeathOfDaemonAndWatchdogServesNoOldBytes) {
-  expect_no_old_bytes([&] {
+  expect_no_old_bytes(ENOTCONN, [&] {
     kill_daemon_and_watchdog();
     ASSERT_OK(cluster.start_process("client-0"));
   });
