@@ -61,4 +61,4 @@ daemon follows the move in the background, starting 5 ms after the revoke.
 The four-mount stress hung near the end of 100,000 operations: one walk failed with `ENOENT` for ever, in a directory that existed. We concluded that the kernel had
 set `S_DEAD` on it. `rmdir` looks its victim up before it sends the request, and another client can exchange the directory in between. A node that may have been at a removed
 name is now never returned again, and the wait fails with `EIO` after 30,000 attempts. A descriptor of the dead node stays dead. A conditional removal would avoid that, but
-its refusal would be `ESTALE`, which can occur twice in one call.
+its refusal would be `ESTALE`, which can occur twice in one call. RMDIR and RENAME also name no node, so the condition would be a guess among the nodes that may be at the name.

@@ -60,6 +60,13 @@ whose prefix is a correct copy, so it returns 0 once. `filemap_fault` compares t
 The test of this found an older fault: `fuse_direct_IO` does not advance `ki_pos` without ASYNC_DIO, so io_uring's retry of a short read returned `567x567x567x…`.
 ASYNC_DIO would send writes without the inode lock and out of order. Failing the retry makes io_uring return the short count.
 
+Two faults of the gate were found by using the mount:
+
+- Each event carries a descriptor, which stays open until the answer. With a limit of 256, 300 waiting readers left none for the calls that admit them, and the mount hung.
+  Above a thirty-second of the limit, events now stay in the kernel's queue.
+- After `umount -l` the daemon closed its copy of the mount, and could no longer mark or resize a node. `sendfile` on an open file returned 0 at the old end, and `EIO` below it.
+  The kernel does not tell whether the copy is the last reference. So the daemon keeps it while a file is open or `/proc` shows a process that can open one, and refuses later opens.
+
 ## Appends
 
 `generic_write_checks` sets the offset to `i_size` under the inode lock, and WRITE carries neither `RWF_APPEND` nor the call's length. `/proc/TID/syscall` has both, and is read

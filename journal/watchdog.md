@@ -72,7 +72,20 @@ every notification once the connection is aborted (`fuse_dev_do_write`), and the
   `madvise_cold_or_pageout_pte_range` skips a page that is mapped more than once, and `MADV_PAGEOUT` refuses a locked mapping.
 
 One more way worked with a test daemon: `mmap` of a `direct_io` descriptor invalidates all pages of its node without a request, also after an abort, and the other mapping got `SIGBUS`.
-The daemon would have to open and hold such a descriptor for every node before it answers the node's first page read. That is not built.
+So the daemon opens such a descriptor before it answers a node's first page read. The watchdog finds it in `/proc` like any other.
+
+| Option | Assessment |
+|---|---|
+| Keep the capabilities until the superblock is gone | Not built. One forgotten mapping would block the file's writers on all machines, and a stopped daemon keeps nothing |
+| Hold the descriptor while the file is open | Not built. Pages outlast an open, so each open of a cached file would need a second one |
+| **Hold it while the node has pages** | One open for each time that a file is cached. The descriptor limit now bounds the number of such nodes |
+
+The first version passed only with a stopped daemon. A running one took its refused invalidation for a success, and closed the descriptor before the eviction.
+
+`sendfile` also reported the old end of file after an abort, because no notification can raise the size any more. A fanotify mark on the file system refuses it, but
+`fanotify_find_path` needs read permission, and `fuse_permission` then needs a request. A symbolic link has no `permission` operation. So the daemon holds one that exists only
+in the kernel, and either process adds the mark through it. `fanotify_read` denies each event, because it cannot open the file. The watchdog stays for that until the kernel
+removes the mark with the superblock.
 
 ## Without any running process
 

@@ -78,8 +78,7 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
                                 fuse::CacheInvalidator::get_call_timeout(config.lease_duration));
   nodes.set_limit(options.max_node_count,
                   std::bind_front(&fuse::SystemNodeKernel::start_pruning, &kernel));
-  fuse::EvictionDescriptors eviction_descriptors(loop, connection.get_device(), kernel, clone,
-                                                 nodes);
+  fuse::EvictionDescriptors eviction_descriptors(loop, connection.get_device(), kernel, clone);
   nodes.set_cache_change_handler(
       std::bind_front(&fuse::EvictionDescriptors::close_if_unused, &eviction_descriptors));
   fuse::CacheInvalidator invalidator(loop, kernel, nodes, entries, watchdog, metrics,
@@ -114,10 +113,7 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   connection.start_threads(&router, &watchdog, options.poll_duration, request_termination);
   clone.start_thread([&] {
     watchdog.close_gate_if_aborted();
-    loop.post([&] {
-      eviction_descriptors.observe_unmount();
-      entries.stop_caching([&] { clone.request_close(); });
-    });
+    loop.post([&] { router.start_unmount([&] { clone.request_close(); }); });
   });
   spdlog::info("mounted on \"{}\"", escape_bytes(connection.get_mount_point().native()));
 

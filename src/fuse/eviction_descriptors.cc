@@ -22,19 +22,16 @@ Task<> EvictionDescriptors::open_descriptor(NodeId node_id) {
 }
 
 void EvictionDescriptors::close_if_unused(const Node& node) {
-  const bool may_be_read = !is_unmounted_ || node.handles.readable_count > 0;
-  if (node.cacheable_request_count > 0 || (node.has_pages() && may_be_read)) return;
+  if (node.cacheable_request_count > 0 || node.has_pages()) return;
   // After an abort, the invalidation that has just returned has removed no page.
   if (descriptors_.contains(node.id) && is_connected(device_)) {
     kernel_.start_close(std::move(descriptors_.extract(node.id).mapped()));
   }
 }
 
-void EvictionDescriptors::observe_unmount() {
-  is_unmounted_ = true;
-  for (auto entry = descriptors_.begin(); entry != descriptors_.end();) {
-    if (const NodePointer node = nodes_.find_node((entry++)->first)) close_if_unused(*node);
-  }
+void EvictionDescriptors::close_all() {
+  for (auto& [node_id, descriptor] : std::exchange(descriptors_, {}))
+    kernel_.start_close(std::move(descriptor));
 }
 
 }  // namespace capfs::fuse

@@ -86,6 +86,11 @@ Task<Result<fuse_file_info>> HandleHandlers::register_handle(const fuse_in_heade
         co_await lock_access(&context_.loop, node, /*is_exclusive=*/true);
     co_await context_.pages.invalidate_pages(node);
   }
+  if (is_opening_stopped_) {
+    context_.client.close(file->handle);
+    co_return make_error(ErrorCode::kIoError, "cannot open inode_id={} after the unmount",
+                         node->inode_id);
+  }
   const HandleState& handle =
       handles_[file->handle] = {flags, !can_inspect_thread(caller->pid, caller->uid)};
   count_handle(*node, handle, 1);
@@ -198,6 +203,11 @@ HandlerTask HandleHandlers::flush_file(Request* request, NodePointer node, FileH
 HandlerTask HandleHandlers::sync_file(Request* /*request*/, NodePointer /*node*/,
                                       FileHandle handle) {
   co_return co_await context_.client.sync(handle);
+}
+
+Task<> HandleHandlers::stop_opening_files() {
+  while (!handles_.empty()) co_await sleep_for(context_.loop, 20ms);
+  is_opening_stopped_ = true;
 }
 
 void HandleHandlers::release_file(NodeId node_id, FileHandle handle) {

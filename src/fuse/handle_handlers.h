@@ -25,6 +25,8 @@ class HandleHandlers {
   void release_file(NodeId node_id, FileHandle handle);
 
   bool is_writable(FileHandle handle) const;
+  // Resumes when no file is open. Each later open fails.
+  Task<> stop_opening_files();
 
  private:
   struct HandleState {
@@ -43,6 +45,7 @@ class HandleHandlers {
   void count_handle(Node& node, const HandleState& handle, int increment);
 
   const MountContext context_;
+  bool is_opening_stopped_ = false;
   std::unordered_map<FileHandle, HandleState> handles_;
 };
 

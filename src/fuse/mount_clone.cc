@@ -7,10 +7,14 @@
 #include <sys/mount.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 #include <fstream>
 #include <limits>
+
+#include "fuse/mount_point.h"
+#include "fuse/process_inspection.h"
 
 namespace capfs::fuse {
 namespace {
@@ -33,14 +37,36 @@ Result<FileDescriptor> clone_mount(const std::filesystem::path& mount_point) {
   return tree;
 }
 
-// `device_number` is "major:minor". Also true if the mount table cannot be read.
-bool is_device_mounted(const std::string& device_number) {
-  std::ifstream table(kMountTablePath);
+// Returns "major:minor", or an empty string. Sends no request.
+std::string read_device_number(const std::string& path) {
+  struct statx status{};
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &status) != 0) return "";
+  return fmt::format("{}:{}", status.stx_dev_major, status.stx_dev_minor);
+}
+
+// Returns nullopt if the mount table cannot be read.
+std::optional<bool> is_device_mounted(const std::string& table_path,
+                                      const std::string& device_number) {
+  std::ifstream table(table_path);
   for (std::string mount_id, parent_id, number; table >> mount_id >> parent_id >> number;) {
     if (number == device_number) return true;
     table.ignore(std::numeric_limits<std::streamsize>::max(), '\n');
   }
-  return !table.eof();
+  return table.eof() ? std::optional(false) : std::nullopt;
+}
+
+// True if the process can open files on the device.
+bool can_reach_device(const std::string& device_number, uint32_t process_id) {
+  if (std::cmp_equal(process_id, getpid())) return false;
+  const std::string directory = fmt::format("/proc/{}/", process_id);
+  const auto is_on_device = [&](const std::string& name) {
+    return read_device_number(directory + name) == device_number;
+  };
+  return is_on_device("cwd") || is_on_device("root") ||
+         is_device_mounted(directory + "mountinfo", device_number).value_or(false) ||
+         std::ranges::any_of(
+             list_numbered_entries(directory + "fd").value_or(std::vector<uint32_t>()),
+             [&](uint32_t number) { return is_on_device(fmt::format("fd/{}", number)); });
 }
 
 }  // namespace
@@ -102,15 +128,30 @@ void MountClone::open_private_symlink() {
 }
 
 bool MountClone::wait_for_unmount() const {
-  struct statx status{};
-  statx(tree_->get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &status);
-  const std::string device_number =
-      fmt::format("{}:{}", status.stx_dev_major, status.stx_dev_minor);
+  const std::string device_number = read_device_number(get_descriptor_path(*tree_));
   const FileDescriptor table(open(kMountTablePath, O_RDONLY | O_CLOEXEC));
-  while (is_device_mounted(device_number)) {
+  while (is_device_mounted(kMountTablePath, device_number).value_or(true)) {
     std::array<pollfd, 2> events{
         {{.fd = close_event_.get(), .events = POLLIN}, {.fd = table.get(), .events = POLLPRI}}};
     if (poll(events.data(), events.size(), -1) > 0 && events[0].revents != 0) return false;
+  }
+  return wait_for_processes(device_number);
+}
+
+bool MountClone::wait_for_processes(const std::string& device_number) const {
+  constexpr int kPollIntervalMilliseconds = 100;
+  // In the /proc of another PID namespace, the daemon would wait for itself.
+  if (!can_inspect_thread(getpid(), geteuid())) return true;
+  // A process may have passed its reference on, so only a whole scan without a wait ends this.
+  for (bool has_waited = true; std::exchange(has_waited, false);) {
+    for (const uint32_t process_id :
+         list_numbered_entries("/proc").value_or(std::vector<uint32_t>())) {
+      while (is_connected(device_) && can_reach_device(device_number, process_id)) {
+        pollfd event{.fd = close_event_.get(), .events = POLLIN};
+        if (poll(&event, 1, kPollIntervalMilliseconds) > 0) return false;
+        has_waited = true;
+      }
+    }
   }
   return true;
 }

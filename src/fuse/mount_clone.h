@@ -26,7 +26,8 @@ class MountClone {
 
   // Opens the clone on another thread, which needs CAP_SYS_ADMIN and CAP_DAC_READ_SEARCH. That
   // thread runs `on_unmounted` when the daemon's mount namespace has no mount of the file system
-  // left. The owner must then close the nodes' descriptors and call request_close().
+  // left, and no visible process can reach it. The owner must then close the nodes' descriptors and
+  // call request_close().
   void start_thread(std::function<void()> on_unmounted);
   void request_close();
   // Closes the clone. Blocks, and sends requests.
@@ -49,8 +50,9 @@ class MountClone {
   void set_root(Root root);
   Result<void> open_root();
   void open_private_symlink();
-  // Returns false if request_close() was called first.
+  // These return false if request_close() was called first.
   bool wait_for_unmount() const;
+  bool wait_for_processes(const std::string& device_number) const;
 
   const int device_;
   const FileDescriptor close_event_;

@@ -56,6 +56,13 @@ Task<> RequestRouter::run_handler(Request request, Interruption interruption,
   request.reply_status(0);
 }
 
+// An open file needs the MountClone for its read gate and its size.
+Task<> RequestRouter::release_nodes(Callback on_released) {
+  co_await handles_.stop_opening_files();
+  context_.eviction_descriptors.close_all();
+  context_.entries.stop_caching(std::move(on_released));
+}
+
 // These run on a request thread, and copy what they need from its buffer.
 struct RequestRouter::Callbacks {
   // The request's node is the one in its header.

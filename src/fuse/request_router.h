@@ -26,8 +26,11 @@ class RequestRouter {
 
   // Call after the loop has stopped. Later requests fail on their request thread.
   void fail_waiting_requests() { tasks_.cancel_all(); }
+  // Runs `on_released` once no file is open and the daemon has closed its descriptors of the nodes.
+  void start_unmount(Callback on_released) { tasks_.spawn(release_nodes(std::move(on_released))); }
 
  private:
+  Task<> release_nodes(Callback on_released);
   struct Callbacks;
 
   template <typename Handlers, typename... Parameters>

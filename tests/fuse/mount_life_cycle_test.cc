@@ -161,15 +161,25 @@ TEST_F(MountLifeCycleTest, ForcedUnmountReportsNoOldEndOfFileAfterTheDaemonExits
   EXPECT_TRUE(watchdog->wait_for_exit(60s));
 }
 
-TEST_F(MountLifeCycleTest, UnmountWithCachedPagesEndsTheDaemonAtTheLastClose) {
-  for (const char* name : {"file", "closed"}) {
-    write_file(get_path(1, name), "content");
-    ASSERT_EQ(send_file_at(open_file(get_path(0, name), O_RDONLY), 0, 7), "content");
-  }
-  FileDescriptor file = open_file(get_path(0), O_RDONLY);
+TEST_F(MountLifeCycleTest, LazyUnmountKeepsFilesCurrentAndEndsTheDaemonAtTheLastClose) {
+  write_file(get_path(1), "old");
+  const FileDescriptor writer = open_file(get_path(1), O_WRONLY);
+  FileDescriptor directory = open_file(mount_point, O_PATH);
   unmount_client(MNT_DETACH);
-  EXPECT_EQ(send_file_at(file, 0, 7), "content");
-  file = {};
+  // Each sleep lets the daemon find out which references remain.
+  std::this_thread::sleep_for(500ms);
+  FileDescriptor file(openat(directory.get(), "file", O_RDONLY | O_CLOEXEC));
+  ASSERT_EQ(send_file_at(file, 0, 10), "old");
+  write_at(writer, 3, "e");
+  EXPECT_EQ(send_file_at(file, 3, 10), "e");
+  {
+    const Mapping mapping(file, kPageSize);
+    file = {};
+    directory = {};
+    std::this_thread::sleep_for(500ms);
+    write_at(writer, 4, "r");
+    EXPECT_EQ(mapping.load(0, 5), "older");
+  }
   wait_for_daemon_exit();
 }
 

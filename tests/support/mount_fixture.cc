@@ -159,8 +159,10 @@ std::vector<std::string> MountTest::make_mount_arguments(
 
 Result<Process> MountTest::find_watchdog() const {
   CAPFS_ASSIGN_OR_RETURN(const pid_t daemon_id, cluster.get_process_id("client-0"));
-  CAPFS_ASSIGN_OR_RETURN(const std::string children,
-                         read_whole_file(fmt::format("/proc/{0}/task/{0}/children", daemon_id)));
+  const std::string path = fmt::format("/proc/{0}/task/{0}/children", daemon_id);
+  // The mount appears before the fork.
+  wait_until([&] { return read_whole_file(path) != ""; });
+  CAPFS_ASSIGN_OR_RETURN(const std::string children, read_whole_file(path));
   return Process::open(std::stoi(children));
 }
 
