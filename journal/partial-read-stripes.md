@@ -52,6 +52,16 @@ With an earlier renewal schedule, which gave 0.32 and 21% without faults:
 
 A dead owner costs each reader in its row one hedge delay of 450 ms, which a serial reader cannot hide.
 
+## Real mounts
+
+44 readers and 3 data servers on one overloaded machine, `capfs dev up --peers on`, `capfs bench handoff --size 1GB --rounds 1`. The times mean nothing there, and
+the flush was too short for staging.
+
+| | From the servers | Fetched by a reader: median, most |
+|---|---|---|
+| `--read mount` | 24% | 9.2%, 11.1% |
+| `--read partial` | 29% | 8.4%, 8.4% |
+
 ## What failed
 
 - **Prefetching the stripe** at the first request, four chunks at a time, was expected to remove the second hop. It was slower: 0.45 instead of 0.44 for blocks, and 0.37 instead
