@@ -25,13 +25,13 @@ CacheInvalidator::CacheInvalidator(EventLoop& loop, NodeKernel& kernel, NodeTabl
       pages_(loop, kernel, metrics,
              {.budget_bytes =
                   std::max<uint64_t>(lease_duration / 1ms, 100) * kPageBytesPerLeaseSecond / 1000,
-              .max_node_count = EvictionDescriptors::get_node_limit(),
               .max_abandoned_call_count = SystemNodeKernel::kMaxAbandonedCallCount,
               .on_pages_removed =
                   [this](Node& node) {
                     report_page_loss();
                     nodes_.update_watchdog(node);
-                  }}),
+                  },
+              .max_node_count = EvictionDescriptors::get_node_limit()}),
       sizes_(loop, kernel, pages_, metrics, get_call_timeout(lease_duration)) {}
 
 Task<std::shared_ptr<void>> CacheInvalidator::prepare_revoke(InodeId inode_id,

@@ -18,13 +18,13 @@ class PageCache {
  public:
   struct Options {
     uint64_t budget_bytes = 0;
-    // Of the nodes with pages.
-    size_t max_node_count = std::numeric_limits<size_t>::max();
     // An invalidation call that is no longer awaited keeps its thread until a deferred READ is
     // answered. A READ that would block one more of them fails.
     size_t max_abandoned_call_count = 0;
     // Runs at the end of each invalidation.
     std::function<void(Node&)> on_pages_removed;
+    // Of the nodes with pages.
+    size_t max_node_count = std::numeric_limits<size_t>::max();
   };
 
   PageCache(EventLoop& loop, NodeKernel& kernel, Metrics& metrics, Options options);
