@@ -78,6 +78,8 @@ class HookedEnvironment final : public rocksdb::EnvWrapper {
 };
 
 constexpr rocksdb::Env::IOPriority kFlushPriority = rocksdb::Env::IO_HIGH;
+// The priority of a flush that starts while writes are already delayed or stopped.
+constexpr rocksdb::Env::IOPriority kStalledFlushPriority = rocksdb::Env::IO_USER;
 constexpr rocksdb::Env::IOPriority kCompactionPriority = rocksdb::Env::IO_LOW;
 
 class RocksDbFaultTest : public StoreFixture {
@@ -165,7 +167,7 @@ TEST_F(RocksDbFaultTest, CheckpointsContinueAfterACompactionLackedSpace) {
 
 TEST_F(RocksDbFaultTest, WriteStallSuspendsTheJob) {
   set_write_hook([this](auto priority) {
-    if (priority == kFlushPriority) is_stalled.wait(true);
+    if (priority == kFlushPriority || priority == kStalledFlushPriority) is_stalled.wait(true);
     return IOStatus::OK();
   });
   ASSERT_OK(open_store());
