@@ -62,6 +62,9 @@ the flush was too short for staging.
 | `--read mount` | 24% | 9.2%, 11.1% |
 | `--read partial` | 29% | 8.4%, 8.4% |
 
+One round of `--read mount` with 1 GB on 64 separate machines, at 942f2c9: a p99 of 4.1 s, a median of 3.4 s, 18% from the servers, and at most 11.4% received by a reader.
+`--peers off` was not run there.
+
 ## What failed
 
 - **Prefetching the stripe** at the first request, four chunks at a time, was expected to remove the second hop. It was slower: 0.45 instead of 0.44 for blocks, and 0.37 instead
