@@ -96,6 +96,8 @@ With every new file in the page cache, on an idle 32-core machine with state on 
 The second column includes other changes to the data path. One cold pass over a large file is the main job, so files above 512 MiB still wait 30 s. A read-ahead above 128 KiB
 might close the gap and was not tried: it would also enlarge the reads of mappings and mounted images.
 
+With that rule the handoff took 3.2 s against 2.9 s, and the cold read reached 1.18 GB/s against 1.35.
+
 ## The model kernel
 
 `tests/nodes` found no wrong read, but failed reads in 660 of 1,000 seeds: a READ's locked page blocked the system call whose return the READ waited for.
@@ -109,3 +111,8 @@ might close the gap and was not tried: it would also enlarge the reads of mappin
 
 Without the barrier the model fails at seed 0. The first stress test on a real kernel passed four runs of 60 s without it, because its starved readers spent all their time in requests.
 It now waits for cached reads before each append, and found zeros in one of four runs of 3,000 appends.
+
+## Long runs
+
+At load averages of 80 to 500, ten runs of `MixedStressTest` with 100,000 operations each had no failure, at 290 to 460 operations/s. Six runs of `PreemptedReaders…` with 12,500
+appends each had no zeros, false end of file or `SIGBUS`. They made only 24 to 40 appends per second, because each barrier waits for a starved reader.
