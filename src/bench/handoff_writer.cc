@@ -127,6 +127,7 @@ Result<HandoffReport> run_handoff_writer(const HandoffWorkload& workload,
   HandoffWriter writer{workload, mount_point, coordinator, read_timeout};
   writer.read.set_run_id(generate_seed());
   writer.read.set_file_size(workload.file_size);
+  writer.read.set_start_spread_ms(workload.start_spread / 1ms);
   const std::filesystem::path directory = get_handoff_directory(mount_point, writer.read.run_id());
   CAPFS_RETURN_IF_ERROR(ensure_directory(directory));
   const absl::Cleanup directory_remover = [&] {

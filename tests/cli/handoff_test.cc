@@ -164,13 +164,17 @@ class HandoffProtocolTest : public HandoffTest {
   // Returns once the reader has received the first read.
   void start_writer(const std::string& timeout) {
     writer = std::async(std::launch::async, [=, this] {
-      return run_handoff({"--readers=1", "--listen", writer_address, "--timeout", timeout});
+      return run_handoff(
+          {"--readers=1", "--listen", writer_address, "--timeout", timeout, "--start-spread=7ms"});
     });
     caller = RpcCaller::create({cluster.get_cluster_file()}, Role::kWorker, Role::kWorker).value();
     request.set_format(std::string(kHandoffProtocol.format));
     request.mutable_worker()->set_name("test");
     request.mutable_worker()->set_client_count(1);
     ASSERT_TRUE(wait_until([&] { return poll_writer().value_or(Response()).has_step(); }));
+    proto::HandoffRead read;
+    EXPECT_TRUE(read.ParseFromString(poll_writer().value().step()));
+    EXPECT_EQ(read.start_spread_ms(), 7U);
     request.set_step_number(1);
   }
 
