@@ -52,7 +52,14 @@ Result<void> run_record(const CheckOptions& options) {
   return run_verify(options);
 }
 
+Result<void> check_image_size(uint64_t image_size) {
+  if (image_size == 0 || (image_size >= kMiB && image_size <= kMaxImageSize)) return {};
+  return make_error(ErrorCode::kInvalidArgument, "--image-size={} is neither 0 nor in [{}, {}]",
+                    image_size, kMiB, kMaxImageSize);
+}
+
 Result<void> run_worker(const CheckOptions& options) {
+  CAPFS_RETURN_IF_ERROR(check_image_size(options.worker.image_size));
   WorkerOptions worker_options = options.worker;
   worker_options.recorder_address = *options.address;
   if (worker_options.name.empty()) worker_options.name = get_host_name();
@@ -61,6 +68,7 @@ Result<void> run_worker(const CheckOptions& options) {
 }
 
 Result<void> run_local(const CheckOptions& options) {
+  CAPFS_RETURN_IF_ERROR(check_image_size(options.worker.image_size));
   if (options.directories.size() < 2) {
     return make_error(ErrorCode::kInvalidArgument, "give --mount for at least 2 mounts");
   }
@@ -110,6 +118,8 @@ void add_worker_options(Command command, WorkerOptions& options) {
   command.add_count({"--rate", "Operations per second and mount; 0 is unlimited"}, options.rate, 0,
                     1'000'000);
   command.add_count({"--files", "Shared names of each class"}, options.file_count, 1, 100'000);
+  command.add_size({"--image-size", "Limit of the files that all workers read at once; 0 disables"},
+                   options.image_size);
   command.add_flag({"--allow-any-file-system", "Also run on a directory outside a FUSE mount"},
                    options.allows_any_file_system);
 }

@@ -1,7 +1,9 @@
 #pragma once
 
-// Self-identifying file content. Each aligned 8-byte word holds the ID of its write and a hash of
-// that ID, the word's offset and the run's ID. Offsets and lengths are multiples of kWordSize.
+// Self-identifying file content. Each aligned 8-byte word determines the ID of its write, given the
+// word's offset and the run's ID, and has a check value. Depending on its ID, a write is
+// incompressible, compressible, or mostly a shifted copy of other writes. Offsets and lengths are
+// multiples of kWordSize.
 
 #include <cstdint>
 #include <span>
@@ -10,7 +12,7 @@
 namespace capfs::check {
 
 inline constexpr uint32_t kWordSize = 8;
-// Write IDs of words that no write produces.
+// Write IDs that no operation has.
 inline constexpr uint32_t kZeros = 0;
 inline constexpr uint32_t kCorruptBytes = UINT32_MAX;
 

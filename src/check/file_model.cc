@@ -16,7 +16,7 @@ std::array<Assignment, 2> get_assignments(const Operation& change, Aspect aspect
   const uint64_t end = get_end_offset(change);
   const Assignment cleared = {{end, change.kind == Invocation::TRUNCATE ? kEndOfRegister : end}, 0};
   if (aspect == Aspect::kExistence) return {Assignment{{0, end}, 1}, cleared};
-  return {Assignment{{change.offset, end}, change.id}, cleared};
+  return {Assignment{{change.offset, end}, change.writes_zeros ? kZeros : change.id}, cleared};
 }
 
 }  // namespace

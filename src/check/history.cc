@@ -50,6 +50,7 @@ Result<void> add_invocation(History& history, const Invocation& invocation, uint
       .source_name = invocation.source_name(),
       .inode = descriptor == 0 ? 0 : history.get_operation(descriptor).inode,
       .is_writable = invocation.is_writable() || invocation.kind() == Invocation::CREATE,
+      .writes_zeros = invocation.writes_zeros(),
   });
   return {};
 }
@@ -152,6 +153,7 @@ std::string History::format_operation(const Operation& operation) const {
   if (operation.length != 0) {
     text += fmt::format(" [{},{})", operation.offset, operation.offset + operation.length);
   }
+  if (operation.writes_zeros) text += "=zeros";
   text += " -> " + format_outcome(operation) + format_runs(operation);
   if (operation.kind == Invocation::SENDFILE) {
     text += fmt::format(" cached_size={}", operation.size);
@@ -210,9 +212,10 @@ Result<History> read_history(const std::filesystem::path& path) {
     record.Clear();
     return google::protobuf::util::ParseDelimitedFromZeroCopyStream(&record, &gzip_stream, nullptr);
   };
-  if (!read_record() || record.format_version() != kFormatVersion) {
-    return make_error(ErrorCode::kCorrupt, "{} is not a history file with format_version={}",
-                      escape_bytes(path.native()), kFormatVersion);
+  if (!read_record() || record.format_version() < kMinFormatVersion ||
+      record.format_version() > kFormatVersion) {
+    return make_error(ErrorCode::kCorrupt, "{} is not a history file with format_version={} to {}",
+                      escape_bytes(path.native()), kMinFormatVersion, kFormatVersion);
   }
   History history;
   while (read_record()) {

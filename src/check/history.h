@@ -16,7 +16,9 @@
 
 namespace capfs::check {
 
-inline constexpr uint32_t kFormatVersion = 2;
+inline constexpr uint32_t kFormatVersion = 3;
+// A history file of this version differs only in having no write of zeros.
+inline constexpr uint32_t kMinFormatVersion = 2;
 
 // Microseconds on the recorder's monotonic clock. No two records have the same time.
 using Time = uint64_t;
@@ -58,6 +60,7 @@ struct Operation {
   std::vector<ContentRun> runs;
   // For an open or create.
   bool is_writable = false;
+  bool writes_zeros = false;
   bool is_end_of_file = false;
   bool was_incomplete = false;
   bool follows_pause = false;

@@ -40,6 +40,13 @@ constexpr NameClass get_name_class(uint64_t name) {
 }
 constexpr uint64_t get_name_index(uint64_t name) { return name / kNameClassCount; }
 
+// An image is a large contended file that many workers read right after it was written.
+inline constexpr uint64_t kFirstImageIndex = uint64_t{1} << 32;
+constexpr uint64_t make_image_name(uint64_t index) {
+  return make_name(NameClass::kContended, kFirstImageIndex + index);
+}
+constexpr bool is_image_name(uint64_t name) { return get_name_index(name) >= kFirstImageIndex; }
+
 constexpr uint64_t make_moved_name(uint64_t directory_index, uint64_t parent_index) {
   return make_name(NameClass::kMoved, (directory_index * kParentCount) + parent_index);
 }
@@ -56,6 +63,9 @@ inline std::string format_name(uint64_t name) {
       "temporary", "file",      "linked",    "moved"};
   const NameClass name_class = get_name_class(name);
   std::string parent = kDirectoryNames[name_class == NameClass::kWriteOnce ? 1 : 0];
+  if (is_image_name(name)) {
+    return fmt::format("{}/image-{}", parent, get_name_index(name) - kFirstImageIndex);
+  }
   if (name_class >= NameClass::kLinked)
     parent = fmt::format("{}/{}", kTreeName, get_parent_index(name));
   return fmt::format(

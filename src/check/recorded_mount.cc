@@ -114,6 +114,12 @@ RecordedMount::RecordedMount(Worker& worker)
 
 std::optional<Receipt> RecordedMount::poll_recorder() { return exchange_record({}); }
 
+std::optional<Receipt> RecordedMount::poll_images(uint64_t written_name) {
+  proto::CheckRecord record;
+  record.mutable_image_poll()->set_written_name(written_name);
+  return exchange_record(record);
+}
+
 Result<void> RecordedMount::open_directory() {
   if (is_directory_valid_) return {};
   directory_ = {};
@@ -228,11 +234,13 @@ int RecordedMount::read_range(Invocation::Kind kind, OpenFile& file, uint32_t of
 }
 
 int RecordedMount::write_range(Invocation::Kind kind, OpenFile& file, uint32_t offset,
-                               uint32_t length) {
+                               uint32_t length, bool writes_zeros) {
   buffer_.resize(std::max<size_t>(buffer_.size(), length / kWordSize));
   file.size_hint = std::max(file.size_hint, offset + length);
-  return run_operation(make_invocation(kind, file, offset, length), [&](Completion& completion) {
-    generate_content(*run_id_, completion.operation_id(), offset,
+  Invocation invocation = make_invocation(kind, file, offset, length);
+  invocation.set_writes_zeros(writes_zeros);
+  return run_operation(invocation, [&](Completion& completion) {
+    generate_content(*run_id_, writes_zeros ? kZeros : completion.operation_id(), offset,
                      std::span(buffer_).first(length / kWordSize));
     for (size_t position = 0; position < length;) {
       const char* source = reinterpret_cast<const char*>(buffer_.data()) + position;

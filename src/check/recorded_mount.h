@@ -15,7 +15,7 @@
 namespace capfs::check {
 
 // No operation reaches past this offset.
-inline constexpr uint32_t kMaxFileSize = 8 * kMiB;
+inline constexpr uint32_t kMaxFileSize = kMaxImageSize + kMiB;
 
 struct MappingDeleter {
   void operator()(void* address) const { ::munmap(address, kMaxFileSize); }
@@ -43,6 +43,8 @@ class RecordedMount {
 
   // Returns the state of the run, or nothing once the worker has stopped.
   std::optional<Receipt> poll_recorder();
+  // Also returns the state of the images. `written_name` is 0 or the image to announce.
+  std::optional<Receipt> poll_images(uint64_t written_name = 0);
   // Opens the directory of the run, again after an error that suggests a remount. Call after
   // poll_recorder(), and run no operation if it fails.
   Result<void> open_directory();
@@ -59,7 +61,8 @@ class RecordedMount {
   // `kind` is READ, MMAP or SENDFILE.
   int read_range(Invocation::Kind kind, OpenFile& file, uint32_t offset, uint32_t length);
   // `kind` is WRITE, or APPEND for a descriptor with O_APPEND whose file should end at `offset`.
-  int write_range(Invocation::Kind kind, OpenFile& file, uint32_t offset, uint32_t length);
+  int write_range(Invocation::Kind kind, OpenFile& file, uint32_t offset, uint32_t length,
+                  bool writes_zeros = false);
   int store_range(OpenFile& file, uint32_t offset, uint32_t length);
   int truncate_file(OpenFile& file, uint32_t size);
   // Replaces the read-only descriptor of `file` by one that is opened with O_RDWR and O_TRUNC.

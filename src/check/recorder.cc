@@ -32,6 +32,7 @@ constexpr Duration kShutdownTimeout = 2s;
 // Bounds the space that the run keeps, and the time for the final reads.
 constexpr size_t kInitialWriteOnceQuota = 16;
 constexpr Duration kWriteOnceInterval = 500ms;
+constexpr Duration kImageInterval = 2s;
 
 // The state of one run. Thread-safe.
 class Recording {
@@ -60,6 +61,8 @@ class Recording {
       if (const auto entry = final_read_names_.extract(record.completion().operation_id())) {
         unread_names_.erase(entry.mapped());
       }
+    } else if (record.has_image_poll()) {
+      answer_image_poll(record.image_poll(), receipt);
     } else {
       receipt.set_sample_name(select_sample_name());
       const size_t quota = kInitialWriteOnceQuota + (get_phase_age() / kWriteOnceInterval);
@@ -141,6 +144,18 @@ class Recording {
     }
   }
 
+  void answer_image_poll(const proto::CheckImagePoll& poll, Receipt& receipt) {
+    if (poll.written_name() != 0) {
+      ++image_count_;
+      last_image_name_ = poll.written_name();
+    } else if (Clock::now() >= next_image_time_) {
+      next_image_time_ = Clock::now() + kImageInterval;
+      receipt.set_is_image_writer(true);
+    }
+    receipt.set_image_count(image_count_);
+    receipt.set_last_image_name(last_image_name_);
+  }
+
   uint64_t select_sample_name() {
     if (phase_ == Receipt::WORKLOAD) {
       return write_once_names_.empty() ? 0
@@ -168,6 +183,9 @@ class Recording {
   std::set<uint64_t> unread_names_;
   std::map<uint32_t, uint64_t> final_read_names_;  // By operation ID, until the completion.
   uint64_t last_sample_name_ = 0;
+  Clock::time_point next_image_time_;
+  uint32_t image_count_ = 0;
+  uint64_t last_image_name_ = 0;
 };
 
 // Serves one connection on its own thread, until destruction.

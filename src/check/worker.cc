@@ -47,8 +47,9 @@ void Worker::stop(Result<void> result) {
 }
 
 Result<void> Worker::run_threads() {
-  running_thread_count_ = options_.thread_count;
-  for (uint32_t index = 0; index < options_.thread_count; ++index) {
+  const uint32_t thread_count = options_.thread_count + (options_.image_size != 0 ? 2 : 0);
+  running_thread_count_ = thread_count;
+  for (uint32_t index = 0; index < thread_count; ++index) {
     std::thread([worker = shared_from_this(), index] {
       run_workload(*worker, index);
       --worker->running_thread_count_;

@@ -16,6 +16,8 @@
 
 namespace capfs::check {
 
+inline constexpr uint32_t kMaxImageSize = 256 * kMiB;
+
 struct WorkerOptions {
   std::filesystem::path directory;
   std::string name;
@@ -27,6 +29,8 @@ struct WorkerOptions {
   uint32_t rate = 0;
   // The number of names in each of the shared name classes.
   uint32_t file_count = 8;
+  // The size limit of the images, which two further threads use; 0 for none.
+  uint64_t image_size = 16 * kMiB;
   // Otherwise the worker waits while `directory` is not on a FUSE mount.
   bool allows_any_file_system = false;
 };

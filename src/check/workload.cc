@@ -26,6 +26,7 @@ constexpr uint32_t kIncompleteFileReadCount = 12;
 constexpr uint32_t kColdThreadIndex = 5;
 constexpr uint32_t kColdNameFactor = 8;
 constexpr Duration kRetryInterval = 50ms;
+constexpr uint32_t kMaxProbeIntervalCount = 10;
 // The rate limit lets a thread make up for this much blocked time.
 constexpr Duration kMaxBurstDuration = 1s;
 constexpr int kCreateFlags = O_RDWR | O_CREAT | O_EXCL;
@@ -39,14 +40,17 @@ class Workload {
         thread_index_(thread_index) {}
 
   void run_steps() {
+    const bool uses_images = thread_index_ >= options_.thread_count;
     while (const std::optional<Receipt> receipt = mount_.poll_recorder()) {
       const uint64_t previous_count = mount_.get_operation_count();
       if (open_directory()) {
-        if (receipt->phase() == Receipt::WORKLOAD) {
+        if (receipt->phase() != Receipt::WORKLOAD) {
+          run_final_read(receipt->sample_name());
+        } else if (uses_images) {
+          run_image_step();
+        } else {
           run_step(*receipt);
           limit_rate(mount_.get_operation_count() - previous_count);
-        } else {
-          run_final_read(receipt->sample_name());
         }
       }
       if (mount_.get_operation_count() == previous_count) {
@@ -91,8 +95,14 @@ class Workload {
     return (draw_below(std::max(scale / kWordSize, 1U)) + 1) * kWordSize;
   }
 
-  static uint32_t get_size_limit(uint64_t name) {
+  uint32_t get_size_limit(uint64_t name) const {
+    if (is_image_name(name)) return options_.image_size / kWordSize * kWordSize;
     return get_name_index(name) % 8 == 3 ? kLargeFileSize : kSmallFileSize;
+  }
+
+  // A link can give a file a name with a lower limit than its size.
+  uint32_t get_max_size(const OpenFile& file) const {
+    return std::max(get_size_limit(file.name), kLargeFileSize);
   }
 
   uint64_t make_unique_name(NameClass name_class) {
@@ -118,6 +128,78 @@ class Workload {
       use_shared_name(name);
       worker_.release_name(name);
     }
+  }
+
+  void run_image_step() {
+    const std::optional<Receipt> receipt = mount_.poll_images();
+    if (!receipt) return;
+    if (receipt->is_image_writer()) {
+      return write_image(make_image_name(draw_below(options_.file_count)));
+    }
+    if (std::exchange(image_count_, receipt->image_count()) == receipt->image_count()) return;
+    const uint64_t name = receipt->last_image_name();
+    if (thread_index_ > options_.thread_count) return probe_image(name);
+    if (draw_percent(1)) return draw_percent(70) ? change_name(name) : overwrite_name(name);
+    if (draw_percent(70)) return scan_name(name);
+    if (!kept_files_.empty() && draw_percent(30)) use_kept_file();
+  }
+
+  // Reads a part of the image while the other image thread's open may be staging it.
+  void probe_image(uint64_t name) {
+    std::this_thread::sleep_for(kRetryInterval *
+                                draw_below(draw_below(kMaxProbeIntervalCount) + 1));
+    const auto kept_file = std::ranges::find(kept_files_, name, &OpenFile::name);
+    if (kept_file != kept_files_.end()) read_file(*kept_file);
+    read_name(name);
+  }
+
+  // Usually announces the image while it is buffered, so that its readers wait for the flush.
+  void write_image(uint64_t name) {
+    OpenFile file;
+    int error_number = mount_.open_file(name, O_RDWR, file);
+    if (error_number == 0 && draw_percent(30)) {
+      release_file(std::exchange(file, {}));
+      if (mount_.unlink_name(name) != 0) return;
+      error_number = ENOENT;
+    }
+    if (error_number == ENOENT) {
+      error_number = mount_.open_file(name, kCreateFlags, file);
+    } else if (error_number == 0 && draw_percent(50)) {
+      error_number = mount_.truncate_file(file, 0);
+    }
+    const uint32_t limit = get_size_limit(name);
+    const uint32_t size = limit - draw_offset(limit / 2);
+    for (uint32_t offset = 0; offset < size && error_number == 0;) {
+      const uint32_t length = std::min(draw_length(limit / 2), size - offset);
+      // A skipped range is a hole, or keeps the previous version's bytes.
+      if (draw_percent(90)) error_number = write_range(file, offset, length);
+      offset += length;
+    }
+    if (error_number == 0 && draw_percent(10)) error_number = mount_.sync_file(file);
+    if (error_number == 0 && mount_.poll_images(name)) {
+      spdlog::info("{} announced {} with size={}", options_.name, format_name(name), size);
+      while (draw_percent(25) && change_file(file) == 0)
+        std::this_thread::sleep_for(kRetryInterval);
+    }
+    if (file.descriptor.is_open()) release_file(std::move(file));
+  }
+
+  void scan_name(uint64_t name) {
+    OpenFile file;
+    if (mount_.open_file(name, O_RDONLY, file) != 0) return;
+    const Invocation::Kind kind = draw_percent(80) ? Invocation::READ : Invocation::SENDFILE;
+    if (read_to_end(kind, file) == EIO) examine_incomplete_file(file);
+    release_file(std::move(file));
+  }
+
+  int read_to_end(Invocation::Kind kind, OpenFile& file) {
+    return mount_.read_range(kind, file, 0, get_max_size(file) + kSmallFileSize);
+  }
+
+  int write_range(OpenFile& file, uint32_t offset, uint32_t length) {
+    // Zeros do not identify their write, so only writes that can cover a whole block have them.
+    const bool writes_zeros = length > kSmallFileSize && draw_percent(10);
+    return mount_.write_range(Invocation::WRITE, file, offset, length, writes_zeros);
   }
 
   void use_write_once_name(const Receipt& receipt) {
@@ -228,7 +310,7 @@ class Workload {
     for (uint32_t index = 0; index < kIncompleteFileReadCount; ++index) read_file(file);
     // Otherwise another worker also reads the incomplete file.
     if (draw_percent(50) && mount_.recover_file(file) == 0) {
-      mount_.read_range(Invocation::READ, file, 0, kMaxFileSize);
+      read_to_end(Invocation::READ, file);
     }
   }
 
@@ -236,7 +318,7 @@ class Workload {
     if (draw_percent(12)) return mount_.stat_file(file);
     Invocation::Kind kind = Invocation::READ;
     if (draw_percent(40)) kind = draw_percent(50) ? Invocation::MMAP : Invocation::SENDFILE;
-    const uint32_t size = std::min(file.size_hint, kLargeFileSize) / kWordSize * kWordSize;
+    const uint32_t size = std::min(file.size_hint, get_max_size(file)) / kWordSize * kWordSize;
     uint32_t length = draw_length(std::max(size, kSmallFileSize));
     uint32_t offset =
         draw_percent(25) ? size - std::min(size, draw_length(8 * kKiB)) : draw_offset(size);
@@ -272,8 +354,7 @@ class Workload {
       error_number = mount_.truncate_file(file, draw_percent(20) ? 0 : draw_offset(limit));
     } else {
       const uint32_t offset = draw_percent(25) ? size : draw_offset(limit - kWordSize);
-      error_number =
-          mount_.write_range(Invocation::WRITE, file, offset, draw_length(limit - offset));
+      error_number = write_range(file, offset, draw_length(limit - offset));
     }
     if (error_number == 0 && draw_percent(25)) error_number = mount_.sync_file(file);
     // An fsync that succeeds after a failure must not cover a lost write.
@@ -310,7 +391,7 @@ class Workload {
     const uint32_t size = draw_length(size_limit);
     for (uint32_t offset = 0; offset < size;) {
       const uint32_t length = draw_percent(50) ? size - offset : draw_length(size - offset);
-      const int error_number = mount_.write_range(Invocation::WRITE, file, offset, length);
+      const int error_number = write_range(file, offset, length);
       if (error_number != 0) return error_number;
       offset += length;
     }
@@ -363,7 +444,7 @@ class Workload {
     int error_number = mount_.open_file(name, O_RDONLY, file);
     if (error_number == ENOENT) return mount_.report_final_read(name);
     if (error_number == 0) {
-      error_number = mount_.read_range(Invocation::READ, file, 0, kMaxFileSize);
+      error_number = read_to_end(Invocation::READ, file);
       if (error_number == EIO) mount_.recover_file(file);
       mount_.close_file(std::move(file));
     }
@@ -379,6 +460,7 @@ class Workload {
   std::vector<OpenFile> kept_files_;
   std::optional<OpenFile> appended_file_;
   TimePoint next_step_time_;
+  uint32_t image_count_ = 0;
   std::string directory_error_;
 };
 

@@ -1,5 +1,8 @@
 #include <gmock/gmock.h>
 
+#include <unordered_set>
+
+#include "base/units.h"
 #include "base/whole_file.h"
 #include "check/history.h"
 #include "support/result_assertions.h"
@@ -20,6 +23,32 @@ TEST(CheckContentTest, IdentifiesWriteOffsetAndRun) {
                           ContentRun{kZeros, 8}, ContentRun{kCorruptBytes, 5}));
   EXPECT_THAT(decode_content(kRunId, 72, words, 16), ElementsAre(ContentRun{kCorruptBytes, 16}));
   EXPECT_THAT(decode_content(kRunId + 1, 64, words, 8), ElementsAre(ContentRun{kCorruptBytes, 8}));
+}
+
+std::vector<uint64_t> generate_chunk(uint32_t write_id, uint64_t offset) {
+  std::vector<uint64_t> words(kMiB / kWordSize);
+  generate_content(/*run_id=*/1, write_id, offset, words);
+  return words;
+}
+
+TEST(CheckContentTest, EveryKindOfContentIdentifiesItsWriteOnlyAtItsOffset) {
+  for (const uint32_t write_id : {1, 2, 3, 4, 524'286, 524'288, 90'000'002}) {
+    const std::vector<uint64_t> words = generate_chunk(write_id, (3 * kMiB) + 64);
+    EXPECT_THAT(decode_content(1, (3 * kMiB) + 64, words, kMiB),
+                ElementsAre(ContentRun{write_id, kMiB}));
+    for (const uint64_t offset : {(3 * kMiB) + 72, (7 * kMiB) + 64}) {
+      for (const ContentRun& run : decode_content(1, offset, words, kMiB)) {
+        EXPECT_NE(run.write_id, write_id);
+      }
+    }
+  }
+}
+
+TEST(CheckContentTest, ShiftedWritesShareMostWords) {
+  const std::vector<uint64_t> words = generate_chunk(2, kMiB);
+  std::unordered_set<uint64_t> distinct_words(words.begin(), words.end());
+  for (const uint64_t word : generate_chunk(100, kMiB)) distinct_words.insert(word);
+  EXPECT_LT(distinct_words.size(), words.size() * 3 / 2);
 }
 
 class HistoryFileTest : public testing::Test {

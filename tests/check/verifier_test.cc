@@ -66,6 +66,13 @@ TEST_F(VerifierTest, CountsBusErrorUnlessItsPageIsPastTheEndOfFile) {
   }
 }
 
+TEST_F(VerifierTest, RequiresZerosAfterWriteOfZeros) {
+  history.operations[write_range(writer, 16, 16) - 1].writes_zeros = true;
+  read_to_end(reader, {{synced_write, 64}});
+  read_to_end(reader, {{synced_write, 16}, {kZeros, 16}, {synced_write, 32}});
+  EXPECT_THAT(list_violations(), ElementsAre("old_bytes"));
+}
+
 TEST_F(VerifierTest, AcceptsOverwritesHolesAndTruncations) {
   const uint32_t overwrite = write_range(writer, 16, 16);
   const uint32_t extension = write_range(writer, 96, 32);
