@@ -30,3 +30,8 @@ A handoff of 1 GB of random bytes to two readers, with all state on one ext4 dis
 | After | 0 in each run | 3.6, 3.4, 3.0 | 14.3, 13.2, 14.4 |
 
 No cache write was skipped, here or with four readers on tmpfs.
+
+## CPU time
+
+During a handoff of a compressed tar file to 64 one-core readers, two profiles showed the disk threads at 9% and 10% of the core, and the returned pages at 6% and 5%.
+In the second, 7 of the 10 points were the first touch of huge pages. These threads now also read and decompress staged chunks, so the gain of direct writes alone was not isolated.

@@ -44,3 +44,27 @@ so their size grew. Changing the cache's binding would have changed the keys of 
 | B, ext4 | 1,600 | 903 | 282 | 3.0; 5.2 | 2.0; 3.0 |
 
 Zero elision helps the writer and the servers only. Readers already fetched a chunk of zeros once, because all such chunks have one digest.
+
+## Separate machines
+
+64 one-core readers with empty caches, a four-core writer and six two-core data servers. Traffic uses tunnels that cost CPU time, and the machines' speeds differ. One run each.
+Commit c84522c also has staging and the new choice of sources, so the table does not isolate compression.
+
+| p99, s | 0.1.0 | c84522c | c84522c, `--settle-duration 1h` |
+|---|---:|---:|---:|
+| A, tar | 19.7 | 14.4 | 11.0 |
+| A, ext4 | 18.9 | 16.8 | 11.7 |
+| A, tar.zst | 7.0 | 5.1 | |
+| 500 MB of random bytes | 11.3 | 8.6 | |
+
+The readers received 37 to 40% of the nonzero bytes, but the first gain was only 1.1 to 1.4 times. That commit read new files through the kernel's page cache,
+and the reading process spent 24% of the core, mostly on fresh pages, against 1% with direct reads. Files above 512 MiB now settle after 30 s, which corresponds to the last column.
+
+In a 4 s profile of one reader in that column, decompression took 6% of the core, and the first touch of huge pages 23%. The core was idle for 33%.
+The probable cause of the 23% is the growth of a new mount's memory cache: on one machine, a reader mapped three buffer slabs during the handoff and unmapped none.
+
+## Not done
+
+- The read-ahead window counts plain bytes, so compression leaves fewer bytes in flight. A larger window was not measured.
+- The memory cache holds both forms of a chunk, and a relay from the disk cache decodes blocks that only the peer needs.
+- Chunks that a writer spilled, and those that a reader assembled from pieces, are in that client's cache without compression.
