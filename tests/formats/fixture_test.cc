@@ -59,6 +59,11 @@ TEST_P(FixtureTest, DisksAndBackupOpenWhole) {
   write_text(cluster.get_mount_path(0) / "new", "content");
   EXPECT_EQ(read_text(cluster.get_mount_path(1) / "new"), "content");
   ASSERT_OK(cluster.stop());
+  // Release 0.1.0 would discard encoded records as damaged, so it must refuse the directory.
+  constexpr size_t kFormatVersionOffset = 4;
+  for (const char* name : {"identity.0", "identity.1"}) {
+    EXPECT_GT(read_text(cluster.get_state_directory("data-0") / name).at(kFormatVersionOffset), 1);
+  }
 
   for (const char* name : {"metadata-0", "client-0", "client-1"}) {
     fs::remove_all(cluster.get_state_directory(name));
@@ -69,7 +74,7 @@ TEST_P(FixtureTest, DisksAndBackupOpenWhole) {
   EXPECT_EQ(describe_tree(0), expected_tree);
 }
 
-INSTANTIATE_TEST_SUITE_P(Releases, FixtureTest, testing::Values("0.1.0"));
+INSTANTIATE_TEST_SUITE_P(Releases, FixtureTest, testing::Values("0.1.0", "0.2.0"));
 
 }  // namespace
 }  // namespace capfs
