@@ -11,6 +11,10 @@
 namespace capfs {
 
 Result<void> configure_socket(int descriptor);
+// For a sender whose receiver has many other senders: bounds the bytes in flight and backs off
+// after a loss, so that together they do not overflow the receiver's link. Has no effect if
+// `remote_host` is a loopback address. See journal/source-selection.md.
+void limit_incast(int descriptor, const std::string& remote_host);
 // Makes the socket readable only once it has `byte_count` bytes, or is closed.
 void set_receive_threshold(int descriptor, int byte_count);
 // Returns the errno of a finished connect(), or 0.

@@ -165,6 +165,7 @@ class SocketConnection final : public TlsConnection,
                         get_peer().name, get_role_name(get_peer().role),
                         get_role_name(options_.listener_role));
     }
+    if (get_peer().role == Role::kWorker) limit_incast(socket_.native_handle(), peer_address_.host);
     // Servers are exempt, because two that replicate to each other could deadlock.
     if (budgets_ && get_peer().role != Role::kServer) {
       using BudgetPointer = std::shared_ptr<HostMemoryBudget>;
