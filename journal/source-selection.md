@@ -54,3 +54,44 @@ These changed nothing beyond 3%: a read-ahead of 64 MiB for 256 MB (it cost 1.15
 | The same, with starts spread over one link time | 1.68; median 1.21 |
 
 So the start and the end cost about 40 chunks, and the rest runs near the link's rate. Spread starts are the weak case: the rows had 1.29, although for 1 GiB and 80 readers.
+
+## 64 machines
+
+A 4-core writer, 6 two-core data servers and 64 one-core readers, whose link test gave a median of 84 MB/s and a minimum of 57. `capfs bench handoff`, p99 in s.
+Each figure is one run. The columns are different clusters or times, and the cache and the staging changed between them too, so they do not isolate a change.
+
+| | First version | Servers supply more ranks while they are idle; only low ranks keep chunks in memory | With the limit on incast below |
+|---|---|---|---|
+| 1 MB, 5 rounds | 0.68; later 0.27 | 0.37 | 0.48 |
+| 100 MB, by round | 4.6, 3.5, 3.1 | 3.0, 2.2, 2.2, 2.3 | 2.3 over two rounds, on mounts that had read before |
+| 600 MB; share of the servers | 10.5; 7% | 9.8; 15% | 10.1; 20% |
+
+In the first version, the readers' cores were saturated and a data server was 88% idle. Of 22 readers that each received 1.3 GB, the least uploaded 0.7 GB and the most 1.9 GB.
+A read-ahead of 64 MiB, with a higher tolerance for slow servers, was worse: 11.7 s for 600 MB.
+
+| Median; p99 in s | Peers | `--peers off` |
+|---|---|---|
+| 1 reader, 1 MB | 0.11; 0.13 | 0.12; 0.23 |
+| 1 reader, 100 MB | 1.34; 1.38 | 1.21; 1.75 |
+| 8 readers, 1 MB | 0.10; 0.14 | 0.13; 0.25 |
+| 8 readers, 100 MB | 1.23; 1.45 | 1.39; 1.82 |
+| 64 readers, 1 MB | 0.18; 0.27 | 0.20; 0.38 |
+
+The mounts without peers were new and the others were not, which favours the first column.
+
+## Incast
+
+With each reader limited to 300 Mbit/s, 1.5 GB took 62.2 s where the link needs 40, although the simulator had predicted 1.1 times the link. One reader received almost nothing for 6 s.
+Four readers had each retransmitted 21,000 to 32,000 segments since their start, whereas 1.2 GB without the limit added about 500. The simulator has no finite queues, so it cannot show this.
+
+| The readers' sockets; 600 MB, with both settings on the servers | p99 in s | Retransmissions of a reader |
+|---|---|---|
+| The machine's default, BBR | 20.3 | 1,000 to 2,000 |
+| CUBIC | 18.6 | 570 to 970 |
+| A send buffer of 256 KiB | 19.0 | 290 to 470 |
+| Both | 18.0 | 280 to 430 |
+
+Both now apply to every connection to a worker, except on loopback. 1.5 GB then took 42.8 s, with 25% from the servers. The cost, which was not measured, is that one connection
+carries at most 256 KiB per round trip. A reader has up to four to each data server.
+
+Before that change, cutting off 3 readers and a data server in the middle moved the median from 53.7 to 54.4 s. Five other readers exceeded that run's timeout of 60 s, so it has no p99.
