@@ -82,6 +82,36 @@ The new position is that offset plus the count, and no request precedes it. Two 
 
 `fuse_file_fallocate` zeroes the cached page after the reply, and waits for its lock. Deferring the READ deadlocks, and failing it is `SIGBUS`. The page is invalidated after the call, as before.
 
+One thread punched 1,000 bytes of a page for 6 s. Another stored a counter there, called `sync_file_range` and loaded it:
+
+| | Stores | Loads of zero | After which the store reappeared |
+|---|---:|---:|---:|
+| ext4 | 43,999 | 15,705 | 0 |
+| 0.1.0, one descriptor | 1,767 | 289 | 30 |
+| One node per file | 24,715 | 3,269 | 135 |
+
+A zero is correct if the hole is ordered after the store, so only the last column is a fault. It was 0 everywhere without `sync_file_range`.
+ext4 blocks page faults with `invalidate_lock` during the call; FUSE takes that lock only for DAX. Three more ways were considered and not built:
+
+- Zero the hole's bytes in the page's WRITE. The daemon cannot tell whether the call has returned, so it would destroy later stores.
+- Defer that WRITE until the inode lock is free, and then retrieve the page. `truncate_inode_partial_folio` waits for the write-back under that lock.
+- Refuse unaligned holes while a descriptor has `O_RDWR`. That fails programs that have no such race.
+
+## `splice` during a truncation
+
+A pipe refers to the cached page, and a truncation zeroes the rest of its last page in place. So the daemon removes that page before it replies. But the kernel suspends
+write-back until the reply, and the invalidation of the whole node stopped at the first dirty page. Reads of the pipe with zeros, of 50, after `splice` of the second page and a truncation inside it:
+
+| Dirty mapped pages | None | First | Second | Both |
+|---|---:|---:|---:|---:|
+| ext4 | 50 | 50 | 50 | 50 |
+| 0.1.0, where the reader had another node | 0 | 0 | 0 | 0 |
+| One invalidation | 0 | 50 | 0 | 50 |
+| **Another one for the last page** (built) | 0 | 0 | 0 | 0 |
+
+The reply waits for the removal of a clean page. A dirty one cannot be removed before the reply, but the invalidation holds its lock until it can. The daemon
+cannot observe that lock, so the race remains if the invalidating thread has not reached the page after 5 ms.
+
 ## New files in the page cache
 
 With every new file in the page cache, on an idle 32-core machine with state on tmpfs; medians of three runs, alternating with 0.1.0:

@@ -34,7 +34,7 @@ class NodeKernel {
   // An invalidation would write each dirty page with its own synchronous request.
   virtual Task<> start_write_back(NodeId node_id) = 0;
   // Also true while a page is being written back.
-  virtual Task<bool> has_dirty_pages(NodeId node_id) = 0;
+  virtual Task<bool> has_dirty_pages(NodeId node_id, PageRange range) = 0;
   // Resumes when each thread that has unmapped a page has also flushed the TLBs. An invalidation
   // skips such a page. The node must have no dirty page: munmap() would wait for its write-back
   // while it holds the lock of the daemon's address space.

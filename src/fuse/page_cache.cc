@@ -81,9 +81,21 @@ Task<> PageCache::wait_unless_blocked(NodePointer node, Task<> task) {
   tasks_.spawn(signal_completion(std::move(task), completion));
   while (!co_await completion.wait_for(kDirtyPagePollInterval)) {
     if (node->interrupt_truncation != nullptr && node->is_writable() && node->pages.invalidation &&
-        co_await kernel_.has_dirty_pages(node->id)) {
+        co_await kernel_.has_dirty_pages(node->id, {})) {
       break;
     }
+  }
+}
+
+Task<> PageCache::remove_last_page(NodePointer node, uint64_t new_size) {
+  const PageRange page = make_page_range(new_size, 1);
+  if (page.begin == new_size || !node->pages.ranges.overlaps(page.begin, page.end)) co_return;
+  const Promise<> completion(loop_);
+  kernel_.invalidate_pages(node->id, page, [completion] { completion.set_value(); });
+  const auto locks_page = [page](const auto& read) { return read.second.range.overlaps(page); };
+  while (!co_await completion.wait_for(kDirtyPagePollInterval)) {
+    if (std::ranges::any_of(node->pages.deferred_reads, locks_page)) break;
+    if (co_await kernel_.has_dirty_pages(node->id, page)) break;
   }
 }
 

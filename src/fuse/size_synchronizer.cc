@@ -433,6 +433,7 @@ Task<Result<void>> SizeSynchronizer::answer_setattr(NodePointer node, uint32_t t
     // The kernel would zero the new last page in place, while a reader copies it.
     co_await pages_.wait_unless_blocked(
         node, pages_.invalidate_pages(node, {make_page_range(size, 0).begin}));
+    co_await pages_.remove_last_page(node, size);
     if (node->pages.ranges.overlaps(size, kUnboundedEnd)) {
       state.padding_offset = std::min(state.padding_offset, size);
     }

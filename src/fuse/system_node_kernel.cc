@@ -54,14 +54,17 @@ class CachedStatus {
   struct statx status_ ABSL_GUARDED_BY(mutex_) {};
 };
 
-int64_t count_dirty_pages(int descriptor) {
+int64_t count_dirty_pages(PageRange range, int descriptor) {
   // cachestat() and its structures, which Debian 12's headers lack.
   constexpr long kCacheStatisticsCall = 451;
-  std::array<uint64_t, 2> whole_file{};
+  // A length of 0 extends to the end of the file.
+  std::array<uint64_t, 2> offset_and_length{
+      range.begin, range.end == kUnboundedEnd ? 0 : range.end - range.begin};
   struct {
     uint64_t cached_count, dirty_count, write_back_count, evicted_count, recently_evicted_count;
   } pages{};
-  if (syscall(kCacheStatisticsCall, descriptor, whole_file.data(), &pages, 0) != 0) return -1;
+  if (syscall(kCacheStatisticsCall, descriptor, offset_and_length.data(), &pages, 0) != 0)
+    return -1;
   return static_cast<int64_t>(pages.dirty_count + pages.write_back_count);
 }
 
@@ -149,8 +152,9 @@ Task<> SystemNodeKernel::start_write_back(NodeId node_id) {
   co_await submit_call(*long_call_pool_, {node_id, O_RDONLY, action}).wait_for(timeout_);
 }
 
-Task<bool> SystemNodeKernel::has_dirty_pages(NodeId node_id) {
-  co_return (co_await run_short_call(node_id, O_RDONLY, count_dirty_pages)).value_or(1) > 0;
+Task<bool> SystemNodeKernel::has_dirty_pages(NodeId node_id, PageRange range) {
+  const auto action = std::bind_front(count_dirty_pages, range);
+  co_return (co_await run_short_call(node_id, O_RDONLY, action)).value_or(1) > 0;
 }
 
 // A thread that unmaps a page holds i_mmap_rwsem for reading, and mmap() takes it for writing.

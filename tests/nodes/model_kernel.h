@@ -61,7 +61,7 @@ class ModelKernel final : public NodeKernel {
   void invalidate_attributes(NodeId node_id) override;
   void invalidate_pages(NodeId node_id, PageRange range, Callback on_return) override;
   Task<> start_write_back(NodeId /*node_id*/) override { co_return; }
-  Task<bool> has_dirty_pages(NodeId /*node_id*/) override { co_return false; }
+  Task<bool> has_dirty_pages(NodeId /*node_id*/, PageRange /*range*/) override { co_return false; }
   Task<> wait_for_unmapping(NodeId /*node_id*/) override { return preempt_thread(); }
   Task<> wait_for_readers(InodeId inode_id) override;
   Task<Result<KernelAttributes>> get_attributes(NodeId node_id) override;
