@@ -45,7 +45,20 @@ Requests for 6,000 Zipf-distributed opens and reads of 2,132 distinct names, fiv
 | Second lookup | 21,711 | 16,956 | 13,183 |
 | **First lookup** | 22,178 | 13,165 | 12,002 |
 
-Waiting for repeated lookups saved nothing, so it now only protects the second half of the table.
+Waiting for repeated lookups saved nothing, so it now only protects the last quarter of the table. With half of the table, a descriptor limit of 20,000 left only 5,000 names to be cached at once.
+
+The first walk can get the timeout if it cannot find a dentry of another node. That holds if only one reply has ever named the node and a GETATTR of it has arrived: the kernel creates
+no inode from a revalidation, so the name had no dentry. The model passed 40,000 seeds with this condition, and deadlocks at seed 7 without it.
+Requests for 20,000 such opens, one run each on a loaded machine; attributes that expire add to the later passes:
+
+| | First pass | Second | CPU time of the walking and expiring threads in the first pass, ms |
+|---|---:|---:|---:|
+| 0.1.0 | 54,055 | 42,603 | |
+| Two walks, half of the table | 68,339 | 46,658 | 744 |
+| **One walk for a new node, three quarters** | 63,175 | 44,209 | 393 |
+
+The rest is one own LOOKUP per name, and the GETATTR that follows it. Attributes with a timeout in that reply would save the GETATTR, but the kernel may
+create the inode from it, after an invalidation has missed it.
 
 ### What the model found
 

@@ -77,6 +77,7 @@ Task<> AttributeHandlers::install_permissions(NodePointer node) {
 
 HandlerTask AttributeHandlers::get_attributes(Request* request, NodePointer node, bool has_handle) {
   const CacheableRequestScope scope(context_.nodes, *node);
+  node->has_received_getattr = true;
   Result<AttributesResult> fetched = co_await get_caller_attributes(
       &context_.loop, &context_.client, node->inode_id, request->get_header().pid);
   if (fetched && context_.follower.has_old_parent(*node, fetched->attributes)) {

@@ -47,6 +47,9 @@ class DentryKernel {
   virtual bool is_aborted() const = 0;
   // The value is set when the kernel has processed every reply. It is null if the walk has failed.
   virtual Promise<DentryPin> start_walk(Walk walk) = 0;
+  // True if only one reply has ever named the node, and the kernel has created the inode from it.
+  // That LOOKUP was no revalidation, so its name had no hashed dentry of another node.
+  virtual bool is_created_by_only_lookup(NodeId node_id) const = 0;
   // False if the dentry is unhashed or has another name. In case of doubt, true.
   virtual bool has_name(const DentryPin& pin, const std::string& name) const = 0;
   // The next path walk through the directory sends GETATTR, before it uses an entry.

@@ -6,7 +6,7 @@ namespace {
 // Safety does not depend on it. A name in use is looked up this often, which protects its entry
 // from replacement.
 constexpr Duration kEntryTimeout = 60s;
-// For the second half of the table, which a scan of a large tree must not fill.
+// For the last quarter of the table, which a scan of a large tree must not fill.
 constexpr uint32_t kMinLookupCount = 3;
 constexpr size_t kLookupCountTableSize = size_t{1} << 16;
 constexpr size_t kMaxRunningGrantCount = 64;
@@ -74,7 +74,7 @@ void EntryCache::observe_lookup(const EntryName& name, const EntryTarget& target
 }
 
 bool EntryCache::is_worth_caching(const EntryName& name, const EntryTarget& target) {
-  if (entries_.size() < max_entry_count_ / 2) return true;
+  if (entries_.size() < max_entry_count_ * 3 / 4) return true;
   // The IDs of different shards differ only in their upper bits.
   const size_t name_hash = std::hash<std::string>()(name.name + std::to_string(target.name_id));
   LookupCount& lookups = lookup_counts_[name_hash % lookup_counts_.size()];
@@ -115,22 +115,24 @@ Task<> EntryCache::grant_timeout(EntryPointer entry) {
                       renaming_directories_.contains(entry->target.parent_node_id))) {
     co_await kernel_.start_lock_barrier(entry->target.parent_node_id).wait();
   }
-  // The first walk may find a dentry of another node, and then waits for the lock after its reply.
-  // An expiry could not wait for that walk, so it gets no timeout.
-  if (entry->pin || co_await pin_dentry(entry, 0s)) co_await pin_dentry(entry, kEntryTimeout);
+  if (co_await pin_dentry(entry) && !entry->has_timeout) co_await pin_dentry(entry);
   --running_grant_count_;
   entry->is_granting = false;
   if (!entry->has_timeout) start_expiry(entry);
 }
 
-Task<bool> EntryCache::pin_dentry(EntryPointer entry, Duration entry_timeout) {
+Task<bool> EntryCache::pin_dentry(EntryPointer entry) {
   if (entry->is_expiring) co_return false;
   const bool had_timeout = entry->has_timeout;
   Walk walk = make_walk(*entry);
-  walk.answer_lookup = [entry, entry_timeout]() -> std::optional<LookupReply> {
+  walk.answer_lookup = [this, entry]() -> std::optional<LookupReply> {
     if (entry->is_expiring) return std::nullopt;
-    if (entry_timeout > 0s) entry->has_timeout = entry->has_unapplied_timeout = true;
-    return LookupReply{entry->target.node_id, entry_timeout};
+    const NodeId node_id = entry->target.node_id;
+    // The first walk may find a dentry of another node, and then waits for the lock after its
+    // reply. An expiry could not wait for that walk, so it gets no timeout unless that is excluded.
+    if (!entry->pin && !kernel_.is_created_by_only_lookup(node_id)) return LookupReply{node_id, 0s};
+    entry->has_timeout = entry->has_unapplied_timeout = true;
+    return LookupReply{node_id, kEntryTimeout};
   };
   const DentryPin pin = co_await kernel_.start_walk(std::move(walk)).wait();
   if (pin && !entry->is_erased) {
@@ -139,6 +141,8 @@ Task<bool> EntryCache::pin_dentry(EntryPointer entry, Duration entry_timeout) {
     }
     entry->pin = pin;
   }
+  // A walk that applies a reply returns its dentry.
+  if (!entry->pin) entry->has_timeout = false;
   entry->has_unapplied_timeout = false;
   entry->changed.notify_all();
   co_return pin != nullptr;
@@ -213,7 +217,7 @@ Task<> EntryCache::run_expiry(EntryPointer entry) {
   expiry_counter_.Increment();
   while (entry->has_unapplied_timeout) co_await entry->changed.wait();
   const auto expiry = expiring_directories_.insert(entry->target.parent_node_id);
-  while (!co_await try_expiry(entry) && !kernel_.is_aborted()) {
+  while (entry->has_timeout && !co_await try_expiry(entry) && !kernel_.is_aborted()) {
     if (entry->target.is_directory && !is_hashed(*entry)) co_await exclude_rehashing(entry);
     // No path walk finds an unhashed dentry.
     if (!is_hashed(*entry)) {

@@ -111,7 +111,7 @@ class EntryCache {
 
   Walk make_walk(const Entry& entry) const;
   Task<> grant_timeout(EntryPointer entry);
-  Task<bool> pin_dentry(EntryPointer entry, Duration entry_timeout);
+  Task<bool> pin_dentry(EntryPointer entry);
 
   void start_expiry(const EntryPointer& entry);
   Task<> expire_entries(std::vector<EntryPointer> entries);

@@ -136,6 +136,7 @@ void NodeTable::destroy_node(Node* node) {
 
 void NodeTable::forget_node(Node& node, uint64_t lookup_count) {
   if (node.id == FUSE_ROOT_ID) return;
+  node.has_received_forget = true;
   node.lookup_count -= std::min(node.lookup_count, lookup_count);
   if (node.lookup_count > 0) return;
   make_private(node);

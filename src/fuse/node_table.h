@@ -47,6 +47,8 @@ struct Node : std::enable_shared_from_this<Node> {
   InodeId inode_id = 0;
   NodeGroup* group = nullptr;
   uint64_t lookup_count = 0;  // 0 once the kernel has forgotten the node.
+  bool has_received_forget = false;
+  bool has_received_getattr = false;
 
   // What the kernel was last told.
   Permissions permissions;

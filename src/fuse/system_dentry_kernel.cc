@@ -112,6 +112,12 @@ DentryPin SystemDentryKernel::make_pin(FileDescriptor descriptor) {
           }};
 }
 
+bool SystemDentryKernel::is_created_by_only_lookup(NodeId node_id) const {
+  const NodePointer node = nodes_.find_node(node_id);
+  return node && node->lookup_count == 1 && !node->has_received_forget &&
+         node->has_received_getattr;
+}
+
 // The kernel appends " (deleted)" to the path of an unhashed dentry.
 bool SystemDentryKernel::has_name(const DentryPin& pin, const std::string& name) const {
   std::error_code error;

@@ -24,6 +24,7 @@ class SystemDentryKernel final : public DentryKernel {
   bool can_walk() const override { return clone_.is_open(); }
   bool is_aborted() const override { return !is_connected(device_); }
   Promise<DentryPin> start_walk(Walk walk) override;
+  bool is_created_by_only_lookup(NodeId node_id) const override;
   bool has_name(const DentryPin& pin, const std::string& name) const override;
   void invalidate_attributes(NodeId directory_id) override;
   Promise<> start_lock_barrier(NodeId directory_id) override;

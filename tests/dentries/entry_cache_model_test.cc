@@ -135,6 +135,8 @@ class Scenario {
   void replace_inode(const std::string& name) {
     const InodeId inode_id = kFirstChildId + random_.generate_below(kChildCount);
     const bool is_linked = inode_id == get_inode_id("a") || inode_id == get_inode_id("b");
+    // An inode without a name stands for a new one, which gets a new node.
+    if (!is_linked && random_.generate_bool(0.5)) node_ids_.erase(inode_id);
     history_.at(name).push_back(is_linked && is_directory(inode_id) ? 0 : inode_id);
   }
 

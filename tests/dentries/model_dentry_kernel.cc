@@ -84,7 +84,7 @@ Task<std::optional<DentryPointer>> ModelDentryKernel::revalidate_dentry(const Re
   if (!dentry) co_return std::nullopt;
   if (dentry->has_timeout && !is_forced) co_return dentry;
   co_await preempt_thread();
-  const std::optional<LookupReply> reply = requests->look_up(name);
+  const std::optional<LookupReply> reply = send_lookup(*requests, name);
   co_await preempt_thread();
   if (!reply) co_return DentryPointer();
   if (reply->node_id != dentry->node_id) {
@@ -101,7 +101,7 @@ Task<DentryPointer> ModelDentryKernel::look_up_under_lock(const Requests* reques
       co_await lookup_locks_.try_emplace(name, loop_, 1).first->second.acquire();
   if (auto dentry = co_await revalidate_dentry(requests, name, is_forced)) co_return *dentry;
   co_await preempt_thread();
-  const std::optional<LookupReply> reply = requests->look_up(name);
+  const std::optional<LookupReply> reply = send_lookup(*requests, name);
   co_await preempt_thread();
   if (!reply || reply->node_id == 0) co_return nullptr;
   DentryPointer dentry = directory_dentries_[reply->node_id].lock();
@@ -113,7 +113,15 @@ Task<DentryPointer> ModelDentryKernel::look_up_under_lock(const Requests* reques
   if (random_.generate_bool(0.3)) co_await sleep_for(loop_, 100ms);
   co_await preempt_thread();
   dentry->has_timeout = reply->entry_timeout > 0s;
+  created_node_ids_.insert(reply->node_id);
   co_return dentry;
+}
+
+std::optional<LookupReply> ModelDentryKernel::send_lookup(const Requests& requests,
+                                                          const std::string& name) {
+  const std::optional<LookupReply> reply = requests.look_up(name);
+  if (reply) ++reply_counts_[reply->node_id];
+  return reply;
 }
 
 DentryPointer ModelDentryKernel::find_dentry(const std::string& name) const {

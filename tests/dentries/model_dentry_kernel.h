@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "fuse/dentry_kernel.h"
 #include "sim/world/random.h"
@@ -31,6 +32,9 @@ class ModelDentryKernel final : public DentryKernel {
   bool can_walk() const override { return true; }
   bool is_aborted() const override { return false; }
   Promise<DentryPin> start_walk(Walk walk) override;
+  bool is_created_by_only_lookup(NodeId node_id) const override {
+    return created_node_ids_.contains(node_id) && reply_counts_.at(node_id) == 1;
+  }
   bool has_name(const DentryPin& pin, const std::string& name) const override;
   void invalidate_attributes(NodeId directory_id) override;
   Promise<> start_lock_barrier(NodeId directory_id) override;
@@ -51,6 +55,7 @@ class ModelDentryKernel final : public DentryKernel {
  private:
   static constexpr uint64_t kExclusiveLockCount = 1 << 20;
 
+  std::optional<LookupReply> send_lookup(const Requests& requests, const std::string& name);
   DentryPointer find_dentry(const std::string& name) const;
   // Returns nullopt if the dentry is invalid, and unhashes it.
   Task<std::optional<DentryPointer>> revalidate_dentry(const Requests* requests, std::string name,
@@ -66,6 +71,8 @@ class ModelDentryKernel final : public DentryKernel {
   std::map<std::string, DentryPointer> hashed_dentries_;
   // A directory inode has at most one dentry, hashed or not.
   std::map<NodeId, std::weak_ptr<Dentry>> directory_dentries_;
+  std::map<NodeId, uint64_t> reply_counts_;
+  std::set<NodeId> created_node_ids_;
   Semaphore lock_{loop_, kExclusiveLockCount};
   // d_alloc_parallel() orders the lookups of one name.
   std::map<std::string, Semaphore> lookup_locks_;
