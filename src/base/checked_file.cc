@@ -35,7 +35,8 @@ uint32_t compute_file_checksum(const FileHeader& header, std::string_view conten
 }  // namespace
 
 Result<void> write_checked_file(Disk& disk, const std::string& path, uint32_t magic,
-                                uint32_t format_version, std::string_view content) {
+                                uint32_t format_version, std::string_view content,
+                                bool should_sync) {
   if (content.size() > kMaxContentSize) {
     return make_error(ErrorCode::kFileTooLarge, "{}: content_size={} exceeds limit={}", path,
                       content.size(), kMaxContentSize);
@@ -46,6 +47,7 @@ Result<void> write_checked_file(Disk& disk, const std::string& path, uint32_t ma
   const std::string temporary_path = path + ".tmp";
   CAPFS_ASSIGN_OR_RETURN(const auto file, disk.open_file(temporary_path, OpenMode::kCreateEmpty));
   CAPFS_RETURN_IF_ERROR(file->write(0, std::array{get_header_view(header), content}));
+  if (!should_sync) return disk.rename(temporary_path, path);
   CAPFS_RETURN_IF_ERROR(file->sync());
   CAPFS_RETURN_IF_ERROR(disk.rename(temporary_path, path));
   return disk.sync_directory(std::filesystem::path(path).parent_path());

@@ -66,9 +66,10 @@ class Disk {
 };
 
 // Durably and atomically replaces a small file with a header (`magic`, `format_version`, length,
-// CRC32C) and `content`.
+// CRC32C) and `content`. Without `should_sync`, a power loss may leave it old, absent or damaged.
 Result<void> write_checked_file(Disk& disk, const std::string& path, uint32_t magic,
-                                uint32_t format_version, std::string_view content);
+                                uint32_t format_version, std::string_view content,
+                                bool should_sync = true);
 
 // Returns the content that write_checked_file() stored. Fails with kNotFound if the file is absent,
 // kCorrupt if it is damaged, and kNotSupported if it has another format version.

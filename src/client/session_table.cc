@@ -67,12 +67,13 @@ void SessionTable::record_session(ShardId shard_id, const proto::SessionHandle& 
   if (tasks_.get_task_count() == 0) tasks_.spawn(write_record());
 }
 
+// The record needs no sync, because a reboot changes `instance_id` and so invalidates it.
 Task<> SessionTable::write_record() {
   while (std::exchange(is_record_stale_, false)) {
     const Result<void> result = co_await run_offloaded(
         loop_, WorkKind::kDisk, [disk = &disk_, content = record_.SerializeAsString()] {
-          return write_checked_file(*disk, kRecordPath, kRecordMagic, kRecordFormatVersion,
-                                    content);
+          return write_checked_file(*disk, kRecordPath, kRecordMagic, kRecordFormatVersion, content,
+                                    /*should_sync=*/false);
         });
     if (!result) spdlog::warn("cannot record the open sessions: {}", result.error().format());
   }

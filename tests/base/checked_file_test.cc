@@ -30,6 +30,13 @@ TEST_F(CheckedFileTest, DistinguishesAbsenceAnotherVersionAndAnotherKind) {
   EXPECT_ERROR(read_checked_file(disk, "state", kMagic + 1, 1), ErrorCode::kCorrupt);
 }
 
+TEST_F(CheckedFileTest, UnsyncedWriteSurvivesAProcessCrash) {
+  ASSERT_OK(write_content("old"));
+  ASSERT_OK(write_checked_file(disk, "state", kMagic, 1, "new", /*should_sync=*/false));
+  host.crash_processes();
+  EXPECT_EQ(read_content().value(), "new");
+}
+
 TEST_F(CheckedFileTest, DetectsAFlippedBitAtEveryOffset) {
   for (uint64_t offset = 0; offset < kHeaderSize + 7; ++offset) {
     ASSERT_OK(write_content("content"));
