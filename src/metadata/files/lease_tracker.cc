@@ -132,6 +132,8 @@ std::vector<SessionId> LeaseTracker::list_evictable_sessions() const {
   for (const auto& [session_id, lease] : leases_) {
     if (has_expired(lease, now) && !lease.is_eviction_queued) session_ids.push_back(session_id);
   }
+  // The order of `leases_` differs between processes.
+  std::ranges::sort(session_ids);
   return session_ids;
 }
 

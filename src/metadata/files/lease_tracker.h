@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 #include <vector>
 
@@ -87,7 +89,7 @@ class LeaseTracker {
   Duration running_time_{};
   Duration elapsed_time_{};
   bool are_renewals_late_ = false;
-  std::map<SessionId, Lease> leases_;
+  absl::flat_hash_map<SessionId, Lease> leases_;
 };
 
 }  // namespace capfs::files

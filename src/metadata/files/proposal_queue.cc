@@ -18,7 +18,7 @@ constexpr size_t kMaxQueuedStepCount = 262144;
 // The unit of cost is the time to apply a lookup, about 20 us.
 constexpr size_t kBytesPerCost = 128;
 // The limit falls when commands are slower, for instance because RocksDB reads from the disk.
-constexpr size_t kMaxProposedCost = 8192;
+constexpr size_t kMaxProposedCost = 16384;
 constexpr size_t kInitialProposedCost = 2048;
 constexpr size_t kMinProposedCost = 16;
 constexpr Duration kMaxApplyDuration = 100ms;
@@ -32,8 +32,8 @@ constexpr Duration kCongestedCommitDuration = 20ms;
 constexpr Duration kMaxCongestionDelay = 50ms;
 // The fixed part of the cost of ending a session.
 constexpr size_t kSessionCostInHolders = 16;
-// The last step may take a batch above its limit.
-static_assert((kMaxProposedCost * kBytesPerCost) + (2 * kMaxRequestBytes) <= kMaxCommandBytes);
+// A batch has a quarter of kMaxProposedCost, and its last step may exceed that limit.
+static_assert((kMaxProposedCost / 4 * kBytesPerCost) + (2 * kMaxRequestBytes) <= kMaxCommandBytes);
 
 // Keeps the position of an oversized request in its stream, but not its operation.
 proto::FileCommand::Request make_logged_request(SessionId session_id,
