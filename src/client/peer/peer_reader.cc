@@ -201,6 +201,9 @@ PeerReader::Selection PeerReader::select_source(const Read& read) {
   // first ones nor the load of the last ones.
   std::ranges::rotate(unconnected_sources,
                       unconnected_sources.begin() + (std::ssize(unconnected_sources) / 2));
+  // A new connection displaces an idle entry of a full table, which must not be the selected one.
+  Peer* const selected_peer = selection.source ? peers_.find_peer(*selection.source) : nullptr;
+  if (selected_peer != nullptr) ++selected_peer->request_count;
   for (const Address& address : unconnected_sources) {
     if (source_count >= read.route.get_min_source_count()) break;
     const Peer& peer = peers_.connect_peer(address);
@@ -208,6 +211,7 @@ PeerReader::Selection PeerReader::select_source(const Read& read) {
     selection.is_connecting |= peer.state == Peer::State::kConnecting &&
                                loop_.get_time() - peer.last_use_time < kMaxConnectionWait;
   }
+  if (selected_peer != nullptr) --selected_peer->request_count;
   return selection;
 }
 
