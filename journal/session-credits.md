@@ -52,6 +52,25 @@ on an idle 32-core machine that also runs the clients. No finished run lapsed a 
 With windows of 2, each lookup had its own message, and sending took 64% of the hot loop against 23% for applying. Requests that wait for the interval share a message.
 The shard was then half idle. On a busy machine its commits took over 100 ms with at most 2,048 lookups in flight, and both credits shrank at once.
 
+At 027ce43, each client also synced its `sessions` file whenever a session opened, on the disk of the Raft logs. The first 12 s had up to 24% of I/O wait.
+A reboot invalidates that file, so it is no longer synced. The gain is not isolated: the one run before took 57 s, but its host withheld 430 CPU-seconds.
+
+The send interval then stayed near 900 ms while the queue's wait was near 200 ms, so pacing seemed too strong. That guess was wrong. These are single runs
+without the sync, timed from the command's start to the end of the lookups. Rows with a divisor also let the queue reach 1 s before the windows shrink.
+
+| Input to the interval | Typical interval, ms | Ready, s | With twice the pipeline: a cost of 16,384 or 200 ms |
+|---|---:|---:|---:|
+| Unchanged | 900 | 36 | |
+| An eighth of the queue's wait | 300 | 42 | 34 |
+| That, and a quarter of the confirmation's delay | 200 | 43 | 39 |
+
+Shorter intervals probably split a client's 16 lookups into more messages. So pacing is unchanged. The pipeline's cost limit is now 16,384, but it keeps
+the limit of 100 ms, which bounds the delay of renewals.
+
+The hot leader's profile on a busy machine is flat: about 35% applying, of which a third is the index of holders, 13% receiving and 10% sending events.
+Sending retained events without parsing them needs a change to `SessionEvents`, because protobuf's lite runtime hides unknown fields. That was not done.
+A larger gain needs fewer logged steps: each directory costs a client one on the parent's shard and, if it is on another shard, one there.
+
 ## Evicting later
 
 A renewal echoes the leader's clock plus the time since the last response, so the leader knows an upper bound of its delay, with no synchronized clocks.
