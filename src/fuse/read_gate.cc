@@ -21,6 +21,12 @@ int mark_object(const FileDescriptor& group, unsigned flags, int descriptor) {
   return fanotify_mark(group.get(), flags, FAN_ACCESS_PERM, AT_FDCWD, path.c_str());
 }
 
+void send_response(const FileDescriptor& group, int descriptor, bool is_allowed) {
+  const fanotify_response response{.fd = descriptor,
+                                   .response = is_allowed ? uint32_t{FAN_ALLOW} : FAN_DENY};
+  std::ignore = write(group.get(), &response, sizeof(response));
+}
+
 // These calls send READ or GETATTR by themselves.
 bool is_in_plain_read(uint32_t thread_id) {
   constexpr std::array kNumbers{SYS_read, SYS_pread64, SYS_readv, SYS_preadv, SYS_preadv2};
@@ -38,6 +44,10 @@ Result<std::unique_ptr<ReadGate>> ReadGate::create() {
   for (FileDescriptor* group : {&gate->event_group_, &gate->enabling_group_}) {
     *group = FileDescriptor(fanotify_init(kFlags, O_RDONLY | O_LARGEFILE | O_CLOEXEC));
     if (!group->is_open()) return make_system_error(errno, "fanotify_init");
+  }
+  // An exiting process releases its highest descriptor first.
+  if (gate->event_group_.get() < gate->enabling_group_.get()) {
+    std::swap(gate->event_group_, gate->enabling_group_);
   }
   gate->stop_event_ = FileDescriptor(eventfd(0, EFD_CLOEXEC));
   if (!gate->stop_event_.is_open()) return make_system_error(errno, "eventfd");
@@ -77,6 +87,15 @@ void ReadGate::deny_next_event(Duration timeout) const {
   poll(&source, 1, static_cast<int>(timeout / 1ms));
   fanotify_event_metadata event{};
   std::ignore = read(event_group_.get(), &event, sizeof(event));
+}
+
+// An answer names its event by the number of the daemon's descriptor.
+void ReadGate::deny_received_events() const {
+  constexpr int kMaxDescriptorCount = 1 << 20;
+  const int descriptor_count = std::min(getdtablesize(), kMaxDescriptorCount);
+  for (int descriptor = 0; descriptor < descriptor_count; ++descriptor) {
+    send_response(event_group_, descriptor, /*is_allowed=*/false);
+  }
 }
 
 void ReadGate::start_thread(EventLoop* loop, NodeOpener* opener, Admission admission,
@@ -131,9 +150,7 @@ Task<> ReadGate::admit_read(FileDescriptor file, InodeId inode_id) {
 }
 
 void ReadGate::answer_event(FileDescriptor file, bool is_allowed) const {
-  const fanotify_response response{.fd = file.get(),
-                                   .response = is_allowed ? uint32_t{FAN_ALLOW} : FAN_DENY};
-  std::ignore = write(event_group_.get(), &response, sizeof(response));
+  send_response(event_group_, file.get(), is_allowed);
 }
 
 }  // namespace capfs::fuse

@@ -27,9 +27,10 @@ class ReadGate {
   int enable_events(int root_descriptor) const;
   int set_closed(int node_descriptor, bool is_closed) const;
 
-  // For the watchdog, which shares get_descriptor(). They act on all nodes, and independently of
+  // For the watchdog, which shares both descriptors. They act on all nodes, and independently of
   // set_closed(). Closing sends a GETATTR if the root's attributes have expired.
   int get_descriptor() const { return event_group_.get(); }
+  int get_enabling_descriptor() const { return enabling_group_.get(); }
   int close_all_nodes(int root_descriptor) const;
   void reopen_all_nodes() const;
 
@@ -37,6 +38,8 @@ class ReadGate {
   bool is_closed_for_all_nodes() const;
   // Call only after the connection is aborted. Returns after one event or `timeout`.
   void deny_next_event(Duration timeout) const;
+  // Denies the events that the daemon had received and not answered when it exited.
+  void deny_received_events() const;
 
   // Each running admission has a descriptor. Above `max_admission_count`, events wait in the
   // kernel.
@@ -52,9 +55,10 @@ class ReadGate {
   Task<> admit_read(FileDescriptor file, InodeId inode_id);
   void answer_event(FileDescriptor file, bool is_allowed) const;
 
-  FileDescriptor event_group_;
-  // Requests and ignores the event for the whole file system.
+  // Requests and ignores the event for the whole file system. Its last close waits for every
+  // unanswered event of `event_group_`, so each process must close that group first.
   FileDescriptor enabling_group_;
+  FileDescriptor event_group_;
   FileDescriptor stop_event_;
   Admission admission_;
   size_t max_admission_count_ = 0;

@@ -105,7 +105,8 @@ class WatchdogProcess {
   void deny_reads_until_unmounted() const {
     const ReadGate* gate = resources_.gate;
     if (gate == nullptr || is_connected(resources_.device)) return;
-    close_other_descriptors({gate->get_descriptor()});
+    close_other_descriptors({gate->get_descriptor(), gate->get_enabling_descriptor()});
+    gate->deny_received_events();
     while (gate->is_closed_for_all_nodes()) gate->deny_next_event(kMaxSleepDuration);
   }
 
@@ -264,9 +265,11 @@ void run_watchdog_process(const WatchdogResources& resources) {
   sigprocmask(SIG_SETMASK, &signals, nullptr);
   prctl(PR_SET_PDEATHSIG, kDaemonDeathSignal);
   set_thread_name("capfs-watchdog");
-  close_other_descriptors({STDERR_FILENO, resources.device, resources.forwarding_socket,
-                           resources.lock->get_descriptor(),
-                           resources.gate == nullptr ? -1 : resources.gate->get_descriptor()});
+  close_other_descriptors(
+      {STDERR_FILENO, resources.device, resources.forwarding_socket,
+       resources.lock->get_descriptor(),
+       resources.gate == nullptr ? -1 : resources.gate->get_descriptor(),
+       resources.gate == nullptr ? -1 : resources.gate->get_enabling_descriptor()});
   WatchdogProcess(resources).run();
   _exit(0);
 }

@@ -63,8 +63,10 @@ TEST_F(WatchdogTest, StoppedDaemonReportsNoOldEndOfFile) {
   }
   // The watchdog's mark on the file system would slow down every read.
   const std::string directory = fmt::format("/proc/{}/fdinfo", find_watchdog().value().get_id());
-  EXPECT_TRUE(wait_until(
-      [&] { return run_program({"grep", "-r", "fanotify sdev:", directory}).exit_status == 1; }));
+  EXPECT_TRUE(wait_until([&] {
+    return run_program({"grep", "-r", "fanotify sdev:.* ignored_mask:0", directory}).exit_status ==
+           1;
+  }));
 }
 
 TEST_F(WatchdogTest, EndedDaemonReportsNoOldEndOfFile) {
@@ -77,6 +79,21 @@ TEST_F(WatchdogTest, EndedDaemonReportsNoOldEndOfFile) {
     write_at(open_file(get_path(1), O_WRONLY), old_size, "new");
     EXPECT_FALSE(send_file_at(file, old_size, 3)) << "old_size=" << old_size;
     old_size += 3;
+  }
+}
+
+TEST_F(WatchdogTest, ReadThatWaitsAtTheGateFailsWhenTheDaemonIsKilled) {
+  for (const bool kills_watchdog : {false, true}) {
+    const FileDescriptor file = open_file(get_path(0), O_RDONLY);
+    ASSERT_EQ(send_file_at(file, 3, 1), ".");
+    overwrite_file();
+    ASSERT_OK(cluster.pause_process("client-0"));
+    auto sent = std::async([&] { return send_file_at(file, 0, 3); });
+    EXPECT_EQ(sent.wait_for(200ms), std::future_status::timeout);
+    if (kills_watchdog) find_watchdog().value().send_signal(SIGKILL);
+    ASSERT_OK(cluster.kill_process("client-0"));
+    EXPECT_FALSE(sent.get()) << "kills_watchdog=" << kills_watchdog;
+    ASSERT_OK(cluster.start_process("client-0"));
   }
 }
 
