@@ -60,6 +60,14 @@ Requests for 20,000 such opens, one run each on a loaded machine; attributes tha
 The rest is one own LOOKUP per name, and the GETATTR that follows it. Attributes with a timeout in that reply would save the GETATTR, but the kernel may
 create the inode from it, after an invalidation has missed it.
 
+Opens per second in alternating runs of `fsbench`, with state on tmpfs. The cold rate may still be a fifth lower:
+
+| | Cold, 8 mounts: 0.1.0 | One walk | Warm, 4 threads: 0.1.0 | One walk |
+|---|---:|---:|---:|---:|
+| 32 cores at a load average of 6 | 11,118; 10,002 | 11,082; 10,280 | 19,842; 19,497 | 18,914; 17,637 |
+| An idle machine whose cores waited up to 4 s for the host | 8,032; 8,577 | 6,546; 6,803 | 22,151; 15,847 | 19,979; 20,804 |
+| The same, with waits of 9 to 59 s | 5,506; 6,161 | 2,590; 2,822 | 19,546; 14,061 | 11,797; 11,974 |
+
 ### What the model found
 
 `tests/dentries/` runs the real cache against a model of `fs/namei.c` in which a thread may stall for a second between any two steps. The stress tests on the real kernel
