@@ -86,3 +86,30 @@ register whose value is its parent. `ENOENT` is the observation "not this parent
 
 A link count is compared with two bounds: the names that the file had for the whole call, and those that it may have had at any moment of it.
 Both come from sorted lists of interval ends, so a `stat` costs two binary searches for each.
+
+## Large files
+
+The workload's files had at most 5 MiB, and no two words were equal. So it could not reach pieces, recipes or written zeros, and no flush had many waiting readers.
+
+| Option for repeated content | Verdict |
+|---|---|
+| A separate program that compares whole files | Not built. It would need its own rules for lost writes, truncation and overlap |
+| A header in each block, and a shared body | Not built. A partial read of a body names no write |
+| The shift is the write's ID | Chosen. A word holds its position in a shared sequence; position minus offset is the ID. The verifier is unchanged |
+
+The recorder selects a writer every 2 s and passes its announcement to the readers. Readers that opened the name continuously would prevent any buffering.
+
+Two planted faults, on 7 mounts of one machine for 35 s:
+
+| Fault | Result |
+|---|---|
+| 8 bytes of an assembled chunk become zeros after its verification | 118 `zeros` |
+| `read-under-stage` | Not found: the staging `open()` still waits, and no other thread read the file |
+| The same, with a second thread that reads during that `open()` | Not found: the flushes were short, and only 6 were staged |
+| The same, with the data servers stopped for about 85% of the time | 2 `zeros`, in 49 staged flushes |
+
+So a run needs slow links to test staging.
+
+A local run with writers killed during the flush then had three calls that never returned, although its verdict was `pass`. Only the list of stalls showed them.
+The killed daemon was in `fsnotify_destroy_group` for the read gate's enabling group, which waits for every unanswered event of the other group. The watchdog
+kept that one open until the daemon had exited. Under load this took 1 of 14 kills. The watchdog now shares both groups, and 44 of 44 daemons exited.
