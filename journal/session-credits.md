@@ -71,6 +71,12 @@ The hot leader's profile on a busy machine is flat: about 35% applying, of which
 Sending retained events without parsing them needs a change to `SessionEvents`, because protobuf's lite runtime hides unknown fields. That was not done.
 A larger gain needs fewer logged steps: each directory costs a client one on the parent's shard and, if it is on another shard, one there.
 
+The target of 30 s is **missed**: 8dfe8b7 was ready after 42.3 and 38.5 s, with no eviction until then. The host withheld up to 29% of the CPU time in those two runs
+and almost none in the second table's, so the larger cost limit has no confirmed gain. Lapses before readiness were not counted separately.
+
+The second run continued into the load, which saturated the machine. It completed 48,281 of 60,000 opens per second at a p99 of 22.5 s, with 23,345 lapsed leases and
+579 lost sessions. The benchmark also lost 50 clients. The cause of these losses was not examined.
+
 ## Evicting later
 
 A renewal echoes the leader's clock plus the time since the last response, so the leader knows an upper bound of its delay, with no synchronized clocks.
