@@ -40,7 +40,10 @@ struct MountResources {
 Result<std::unique_ptr<fuse::ReadGate>> create_read_gate(const MountProcessOptions& options) {
   Result<std::unique_ptr<fuse::ReadGate>> gate = fuse::ReadGate::create();
   if (gate) return gate;
-  if (options.allows_stale_end_of_file) return nullptr;
+  if (options.allows_stale_end_of_file) {
+    spdlog::warn("the mount has no read gate: {}", gate.error().message);
+    return nullptr;
+  }
   return make_error(ErrorCode::kNotPermitted,
                     "{}; without CAP_SYS_ADMIN and fanotify permission events, sendfile, splice "
                     "and asynchronous reads can miss another client's append: mount as root, or "

@@ -43,7 +43,11 @@ Result<std::unique_ptr<ReadGate>> ReadGate::create() {
                               FAN_UNLIMITED_QUEUE | FAN_UNLIMITED_MARKS;
   for (FileDescriptor* group : {&gate->event_group_, &gate->enabling_group_}) {
     *group = FileDescriptor(fanotify_init(kFlags, O_RDONLY | O_LARGEFILE | O_CLOEXEC));
-    if (!group->is_open()) return make_system_error(errno, "fanotify_init");
+    if (group->is_open()) continue;
+    return make_system_error(
+        errno, errno == EMFILE
+                   ? "fanotify_init, with two groups of fs.fanotify.max_user_groups for each mount"
+                   : "fanotify_init");
   }
   // An exiting process releases its highest descriptor first.
   if (gate->event_group_.get() < gate->enabling_group_.get()) {
