@@ -146,3 +146,8 @@ It now waits for cached reads before each append, and found zeros in one of four
 
 At load averages of 80 to 500, ten runs of `MixedStressTest` with 100,000 operations each had no failure, at 290 to 460 operations/s. Six runs of `PreemptedReaders…` with 12,500
 appends each had no zeros, false end of file or `SIGBUS`. They made only 24 to 40 appends per second, because each barrier waits for a starved reader.
+
+## The limit on fanotify groups
+
+A mount uses two groups, and Linux gives a user 128. With 32 tests at once, two mounts were refused, and others may have run without a read gate, which nothing reported.
+The tests with mounts now run at most 12 at a time, the error names the limit, and a mount without a gate logs a warning.
