@@ -92,3 +92,10 @@ renewals really are late does a dead holder cost up to three leases, because the
 
 A session's requests are held, not dropped, from one lease of real time after its last renewal. At first a batch whose requests were all held was still proposed.
 That empty command advanced the replicas' clocks but not that of the simulator's reference state, which one seed in 650 reported.
+
+## Starved clients
+
+On another idle 32-core machine, the same command was ready after 30.3 s, with about 40% of the CPU time idle. The first lease lapsed 9 s into the load.
+About 2,200 threads were then runnable. The clients' loops took 57% of the CPU time, network threads 25%, and each shard under 2%. Of the 31 lost sessions, 14 were ended by clients
+that had found themselves paused for a whole lease, and the other 17 by eviction. So here the clients starve, not the servers: the open-loop load queues work on the loop
+that also renews. Only 22% of the failed lookups were answered locally, which adds to the load. Not tried: a priority for renewals within a client's loop, and faster delivery of name filters.
