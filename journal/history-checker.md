@@ -113,3 +113,15 @@ So a run needs slow links to test staging.
 A local run with writers killed during the flush then had three calls that never returned, although its verdict was `pass`. Only the list of stalls showed them.
 The killed daemon was in `fsnotify_destroy_group` for the read gate's enabling group, which waits for every unanswered event of the other group. The watchdog
 kept that one open until the daemon had exited. Under load this took 1 of 14 kills. The watchdog now shares both groups, and 44 of 44 daemons exited.
+
+## 54 mounts
+
+The earlier runs had 12 workers and no images: 1,666,356 checked operations on 9a7d5b6 and 234,594 on 91e62ed, without a violation. The run on b0dfe99 in
+`docs/consistency.md` had four. Three local runs of 170 s with 12 mounts, kills and pauses had none. The causes below come from the history and the logs; none is reproduced yet.
+
+| Finding | Cause | Possible fix |
+|---|---|---|
+| `old_bytes` | A write waited for its capability from 120.6 s. Its daemon was paused at 130, the watchdog failed the request at 136.8, and the session ended at 139. The daemon continued at 144, and its handler did too. The bytes appeared at 176, over a write that had returned at 163.7 | Cancel every handler whose request the watchdog has taken |
+| `short_file` | An incomplete file reports one failing byte after the saved ones. The kernel answers a `sendfile` that starts after that byte by itself | Keep the read gate closed. Its events have no offset, so every `sendfile` of the file would fail |
+| `synced_file_incomplete` | The creator kept its synced descriptor, and mapped the file through a read-only one. Both share one page cache | None known that keeps one node for each file |
+| Reads of 156 to 182 s | Unknown. All five were `sendfile` or `mmap` of one image that had several writers, and they ended within 0.5 s of each other | |
