@@ -1,5 +1,6 @@
 #include "client/mixed_access.h"
 
+#include "client/cancellation.h"
 #include "protocol/limits.h"
 
 namespace capfs {
@@ -76,6 +77,7 @@ Task<Result<std::optional<WriteResult>>> MixedAccess::write(std::shared_ptr<Open
   CAPFS_CO_RETURN_IF_ERROR(co_await inode->session.wait_for_lease());
   // No suspension separates this check from the request, so a lost lock fences the write.
   CAPFS_CO_RETURN_IF_ERROR(file->check_for_lost_writes());
+  CAPFS_CO_RETURN_IF_ERROR(check_not_cancelled(request.is_cancelled));
   proto::AcquireOperation acquire;
   acquire.set_is_exclusive(true);
   proto::MixedWrite& write = *acquire.mutable_mixed_write();

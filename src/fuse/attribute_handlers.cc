@@ -158,7 +158,9 @@ HandlerTask AttributeHandlers::set_attributes(Request* request, NodePointer node
     truncated_size = values.st_size;
     delay = co_await context_.sizes.prepare_truncation(node);
     CAPFS_CO_ASSIGN_OR_RETURN(
-        result, co_await context_.client.truncate(node->inode_id, values.st_size, handle));
+        result, co_await context_.client.truncate(
+                    node->inode_id, values.st_size, handle,
+                    context_.connection.make_cancellation_predicate(request->get_header())));
   }
 
   const auto send_reply = [&](uint64_t size) {

@@ -90,9 +90,14 @@ void Connection::stop_threads() {
   forwarding_threads_.reset();
 }
 
+std::function<bool()> Connection::make_cancellation_predicate(const fuse_in_header& header) const {
+  return [this, number = get_request_number(header)] { return watchdog_->was_resent(number); };
+}
+
 void Connection::process_message(std::string_view message) {
   // The watchdog requeued it after this process had received it: it must not execute twice.
   if (is_resent(get_header(message))) {
+    watchdog_->record_resent_request(get_header(message));
     if (is_page_write_back(message)) watchdog_->record_discarded_pages();
     return fail_request(get_device(), get_header(message), EIO);
   }

@@ -78,6 +78,8 @@ bool is_connected(int device) {
 
 bool resend_requests(int device) { return send_message(device, 0, kResendNotification); }
 
+uint64_t get_request_number(const fuse_in_header& header) { return header.unique & ~kResentBit; }
+
 bool is_resent(const fuse_in_header& header) { return (header.unique & kResentBit) != 0; }
 
 void fail_request(int device, const fuse_in_header& header, int error_number) {

@@ -57,6 +57,8 @@ bool is_connected(int device);
 // then fails.
 bool resend_requests(int device);
 bool is_resent(const fuse_in_header& header);
+// The kernel numbers its requests in ascending order. A resent request keeps its number.
+uint64_t get_request_number(const fuse_in_header& header);
 // Has no effect on a request that takes no reply.
 void fail_request(int device, const fuse_in_header& header, int error_number);
 // Answers the GETATTR of a directory with attributes that the kernel discards.

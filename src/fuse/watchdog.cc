@@ -85,6 +85,14 @@ void Watchdog::record_discarded_pages() { state_->has_discarded_pages = true; }
 
 bool Watchdog::take_discarded_pages() { return state_->has_discarded_pages.exchange(false); }
 
+void Watchdog::record_resent_request(const fuse_in_header& header) {
+  state_->record_resent_request(header);
+}
+
+bool Watchdog::was_resent(uint64_t request_number) const {
+  return request_number <= state_->max_resent_number;
+}
+
 void Watchdog::remove_node(Slot slot) {
   state_->node_ids[slot] = 0;
   free_slots_.push_back(slot);

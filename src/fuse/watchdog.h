@@ -55,6 +55,10 @@ class Watchdog {
   // Returns true once after that call, or after the watchdog has failed such a write-back.
   bool take_discarded_pages();
 
+  // Thread-safe. See WatchdogState.
+  void record_resent_request(const fuse_in_header& header);
+  bool was_resent(uint64_t request_number) const;
+
  private:
   Watchdog(int device, dev_t device_number, const ReadGate* gate, MountLock lock)
       : device_(device), device_number_(device_number), gate_(gate), lock_(std::move(lock)) {}

@@ -206,6 +206,7 @@ class WatchdogProcess {
     if (std::cmp_equal(header.pid, gate_thread_id_.load()) && header.opcode == FUSE_GETATTR) {
       return send_discarded_attributes(resources_.device, header);
     }
+    if (is_resent(header)) resources_.state->record_resent_request(header);
     const bool is_dead = wait_for_daemon_death(0s);
     if (is_dead || is_resent(header) || (is_blocked && can_block_invalidation(message)) ||
         send(resources_.forwarding_socket, message.data(), message.size(),
@@ -237,6 +238,14 @@ class WatchdogProcess {
 };
 
 }  // namespace
+
+void WatchdogState::record_resent_request(const fuse_in_header& header) {
+  const uint64_t number = get_request_number(header);
+  uint64_t previous_number = max_resent_number;
+  while (previous_number < number &&
+         !max_resent_number.compare_exchange_weak(previous_number, number)) {
+  }
+}
 
 void invalidate_file_sizes(int device, dev_t device_number, const WatchdogState& state) {
   constexpr uint64_t kUnreachableSize = uint64_t{1} << 60;

@@ -17,9 +17,14 @@ class ReadGate;
 // Shared by the daemon and the watchdog. It has no lock, because the daemon may be
 // stopped at any instruction.
 struct WatchdogState {
+  // Either process calls it before it fails a resent request.
+  void record_resent_request(const fuse_in_header& header);
+
   uint32_t shard_count;
   // Either process sets it before it fails the write-back of a dirty page.
   std::atomic<bool> has_discarded_pages;
+  // The unanswered requests up to this number were resent, so their callers get an error.
+  std::atomic<uint64_t> max_resent_number;
   // On CLOCK_BOOTTIME, by shard.
   std::array<std::atomic<TimePoint>, size_t{1} << (64 - kInodeSequenceBits)> deadlines;
   std::atomic<uint32_t> used_slot_count;

@@ -120,6 +120,42 @@ TEST_F(WatchdogTest, ReadsThatTheStoppedDaemonHasReceivedDoNotBlockTheInvalidati
   EXPECT_EQ(mapping->load(0, 3), "new");
 }
 
+TEST_F(WatchdogTest, ChangesThatTheWatchdogHasFailedTakeNoEffectLater) {
+  const std::vector<std::function<int64_t(int)>> changes = {
+      [](int descriptor) { return pwrite(descriptor, "old", 3, 0); },
+      [](int descriptor) { return ftruncate(descriptor, 1); },
+      [](int descriptor) { return fallocate(descriptor, FALLOC_FL_ZERO_RANGE, 0, 3); }};
+  std::vector<FileDescriptor> stopped_files;
+  std::vector<FileDescriptor> running_files;
+  for (size_t index = 0; index < changes.size(); ++index) {
+    running_files.push_back(open_file(get_path(1, std::to_string(index)), O_RDWR | O_CREAT));
+    stopped_files.push_back(open_file(get_path(0, std::to_string(index)), O_WRONLY));
+  }
+  write_file(get_path(1, "cold"), std::string(kFileSize, 'c'));
+  const FileDescriptor cold_file = open_file(get_path(0, "cold"), O_RDONLY);
+
+  // The changes wait for the other mount's flush, and the page read blocks the invalidation.
+  ASSERT_OK(cluster.pause_process("data-0"));
+  std::vector<std::future<int>> error_numbers;
+  for (size_t index = 0; index < changes.size(); ++index) {
+    write_at(running_files[index], 0, "new" + std::string(kMiB, 'x'));
+    error_numbers.push_back(
+        std::async([&, index] { return get_errno(changes[index](stopped_files[index].get())); }));
+  }
+  auto blocking_read = std::async([&] { return send_file_at(cold_file, 0, 1); });
+  EXPECT_EQ(blocking_read.wait_for(1s), std::future_status::timeout);
+  ASSERT_OK(cluster.pause_process("client-0"));
+  for (const auto& error_number : error_numbers) {
+    EXPECT_EQ(error_number.wait_for(10s), std::future_status::ready);
+  }
+  for (const char* name : {"data-0", "client-0"}) ASSERT_OK(cluster.resume_process(name));
+  for (size_t index = 0; index < changes.size(); ++index) {
+    EXPECT_EQ(error_numbers[index].get(), EIO);
+    write_at(stopped_files[index], 3, "!");
+    EXPECT_EQ(read_at(running_files[index], 0, 4), "new!") << "index=" << index;
+  }
+}
+
 TEST_F(WatchdogTest, DaemonThatIsStoppedUnderLoadServesNoOldPage) {
   const FileDescriptor writer = open_file(get_path(1), O_WRONLY);
   std::atomic<char> written_version = '.';
