@@ -8,7 +8,6 @@
 
 #include "base/config_file.h"
 #include "check/connection.h"
-#include "fuse/control.h"
 #include "support/dev_cluster.h"
 #include "support/temporary_directory.h"
 
@@ -186,8 +185,7 @@ TEST_F(ClusterCheckTest, PassesWhileClientsAreKilledAndPaused) {
   run_workload_briefly();
   pause_past_lease("client-1");
   json report = finish_check();
-  EXPECT_GE(
-      read_mount_metric(cluster.get_mount_path(1), "capfs_client_lost_sessions_total").value(), 1);
+  EXPECT_GE(cluster.get_client_metric(1, "capfs_client_lost_sessions_total"), 1);
   // The watchdog may fail the waiting calls before the lease ends, which splits their stall.
   EXPECT_GT(report["longest_stalls"][0]["seconds"], kLease / 2 / 1s);
 }
