@@ -46,8 +46,10 @@ class LateFillTest : public AcceptanceTest {
     EXPECT_EQ(cluster.get_client_metric(1, "capfs_client_discarded_fills_total"), 1);
     const double cache_bytes = get_fetched_bytes(1, "cache");
     const double server_bytes = get_fetched_bytes(1, "server");
+    // A page read may be repeated while the kernel learns the size, and then hits the cache.
     EXPECT_TRUE(has_content(
-        read_at(open_file(get_path(1, "probe"), O_RDONLY), 0, old_content.size()), old_content));
+        read_at(open_file(get_path(1, "probe"), O_RDONLY | O_DIRECT), 0, old_content.size()),
+        old_content));
     EXPECT_EQ(get_fetched_bytes(1, "cache"), cache_bytes);
     EXPECT_EQ(get_fetched_bytes(1, "server"), server_bytes + old_content.size());
   }
