@@ -1,32 +1,10 @@
-// Metadata servers of a finite capacity. They are kCostFactor times slower than the default, so
-// that kClientCount clients load them as 3,000 would.
-
-#include <gtest/gtest.h>
-
-#include "bench/load/load_report.h"
-#include "bench/load/load_result.h"
-#include "load/simulated_farm.h"
+#include "load/overload_fixture.h"
 #include "protocol/limits.h"
-#include "support/result_assertions.h"
 
 namespace capfs::sim {
 namespace {
 
 using proto::LoadStep;
-
-constexpr size_t kClientCount = 150;
-constexpr int kCostFactor = 20;
-constexpr double kNormalRate = 30;
-
-LoadStep make_cold_step(uint32_t directory_count, uint32_t file_count) {
-  LoadStep step;
-  step.mutable_data_set()->set_directory_count(directory_count);
-  step.mutable_data_set()->set_file_count(file_count);
-  step.mutable_data_set()->set_max_file_bytes(kKiB);
-  step.set_is_cold(true);
-  step.set_max_concurrency(8);
-  return step;
-}
 
 class IdleClientTest : public testing::TestWithParam<uint32_t> {};
 
@@ -78,52 +56,6 @@ TEST(NameFilterLoadTest, AllClientsFetchManyFiltersWithoutALapsedLease) {
   EXPECT_GE(report.at("local_failed_lookup_share"), 0.95);
   EXPECT_EQ(report.at("error_count"), 0);
 }
-
-// The parameter is the seed.
-class OverloadTest : public testing::TestWithParam<uint64_t> {
- protected:
-  void SetUp() override {
-    cluster.get_network().set_default_conditions({.latency = {900us, 1100us}});
-    farm.set_server_costs(HostCosts().scale_by(kCostFactor));
-    const Result<proto::LoadResult> preparation = farm.prepare_files();
-    ASSERT_OK(preparation);
-    ASSERT_EQ(preparation->totals().at("lease_lapses"), 0);
-    ASSERT_EQ(count_evictions(), 0);
-  }
-
-  double count_evictions() const {
-    return cluster.sum_metadata_metric("capfs_shard_evictions_total");
-  }
-
-  nlohmann::ordered_json run_opens(double rate, Duration duration, double burst_rate = 0,
-                                   Duration burst_duration = 0s) {
-    LoadStep& step = farm.get_step();
-    step.mutable_rates()->set_open_count(rate);
-    step.set_duration_ns(duration.count());
-    step.clear_burst();
-    if (burst_rate > 0) add_burst(step, burst_rate, burst_duration);
-    const proto::LoadResult result = farm.run_step(LoadStep::KIND_RUN);
-    EXPECT_OK(check_load_result(result));
-    return describe_load(step, kClientCount, result);
-  }
-
-  // Raises the rate until a fifth of it is not completed. Returns the highest completed rate.
-  double measure_peak_rate() {
-    double peak_rate = 0;
-    for (int rate = 100;; rate += rate / 2) {
-      const double completed_rate = run_opens(rate, 4s).at("cold_opens_per_second");
-      peak_rate = std::max(peak_rate, completed_rate);
-      if (completed_rate < 0.8 * rate) return peak_rate;
-    }
-  }
-
-  SimulatedFarm farm{{.seed = GetParam(),
-                      .client_count = kClientCount,
-                      .shard_count = 3,
-                      .client_options = {.sibling_count = 0}},
-                     make_cold_step(6, 1500)};
-  SimulatedCluster& cluster = farm.get_cluster();
-};
 
 TEST_P(OverloadTest, ThreeTimesThePeakRateKeepsThroughputAndSessions) {
   const double peak_rate = measure_peak_rate();
@@ -182,74 +114,6 @@ TEST_P(OverloadTest, ContinuousQueriesKeepThePacketQueuesShort) {
   }
 }
 
-// A further client has a buffered write to "/file".
-class OverloadedWriterTest : public OverloadTest {
- protected:
-  void SetUp() override {
-    ASSERT_NO_FATAL_FAILURE(OverloadTest::SetUp());
-    peak_rate = measure_peak_rate();
-    ASSERT_OK(writer.run(writer.save_file("/file", "first")));
-    handle = writer.run(writer.open_path("/file", /*is_writable=*/true)).value();
-    ASSERT_OK(writer.run(writer.write_range(handle, 0, "stale")));
-  }
-  void TearDown() override { writer.get_process().crash(); }
-
-  World& world = cluster.get_world();
-  SimulatedClient writer{world,
-                         world.get_host("writer"),
-                         cluster.get_config(),
-                         {.client_name = "writer", .instance_id = "writer"},
-                         nullptr};
-  double peak_rate = 0;
-  FileHandle handle = 0;
-};
-
-TEST_P(OverloadedWriterTest, DeadHolderDelaysAReaderByAtMostALeaseAndASecond) {
-  constexpr Duration kDeathDelay = 4s;
-  const Duration max_delay = cluster.get_config().lease_duration + 1s;
-  SimulatedClient& reader = cluster.get_client(0);
-  std::vector<PendingTask<Result<proto::Attributes>>> requests;
-  world.schedule_callback(kDeathDelay, [&] {
-    writer.get_host().cut_power();
-    requests.push_back(reader.start(reader.stat_path("/file")));
-  });
-  std::vector<bool> completions;
-  for (const Duration delay : {max_delay / 2, max_delay}) {
-    world.schedule_callback(kDeathDelay + delay,
-                            [&] { completions.push_back(requests.at(0).is_complete()); });
-  }
-  EXPECT_GT(run_opens(3 * peak_rate, kDeathDelay + max_delay + 1s).at("skipped_count"), 0);
-  EXPECT_EQ(completions, std::vector({false, true}));
-}
-
-// A paused client ends its session itself when it resumes. So the commit is sent before the pause,
-// and the network delivers it after the lease: only the server can refuse it.
-TEST_P(OverloadedWriterTest, CommitOfAWriterThatIsPausedPastItsLeaseIsRefused) {
-  const std::vector<std::string> servers = cluster.list_metadata_hosts();
-  for (const std::string& server : servers) cluster.get_network().hold_frames("writer", server);
-  const auto sync = writer.start(writer.get_client().sync(handle));
-  world.advance_time(100ms);
-  ASSERT_GT(
-      cluster.get_network().get_held_frame_count("writer", cluster.find_leader_host()->get_name()),
-      0);
-  writer.get_process().pause();
-  const Duration pause_duration = cluster.get_config().lease_duration + 500ms;
-  world.schedule_callback(pause_duration, [&] {
-    for (const std::string& server : servers)
-      cluster.get_network().release_frames("writer", server);
-  });
-  world.schedule_callback(pause_duration + 4s, [&] { writer.get_process().resume(); });
-  const nlohmann::ordered_json report = run_opens(3 * peak_rate, pause_duration + 6s);
-  EXPECT_GT(report.at("skipped_count"), 0);
-  EXPECT_EQ(report.at("lost_session_count"), 0);
-
-  ASSERT_TRUE(world.run_until_complete(sync));
-  EXPECT_ERROR(sync.get_result(), ErrorCode::kLostWrite);
-  SimulatedClient& reader = cluster.get_client(0);
-  EXPECT_ERROR(reader.run(reader.read_file("/file")), ErrorCode::kLostWrite);
-}
-
-INSTANTIATE_TEST_SUITE_P(Seeds, OverloadedWriterTest, testing::Values(1, 2));
 INSTANTIATE_TEST_SUITE_P(Seeds, OverloadTest, testing::Values(1, 2));
 
 }  // namespace
