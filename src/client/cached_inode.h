@@ -134,8 +134,10 @@ struct CachedInode {
         write_back_requested(loop) {}
 
   // True if an operation may rely on `bits` at this moment.
-  bool can_use(CapabilityBits bits) const {
-    return has_bits(held_bits & ~suspended_bits, bits) && session.has_lease();
+  bool can_use(CapabilityBits bits) const { return is_serving(bits) && session.has_lease(); }
+  // The same, except that it stays true until the session has handled the lapse of its lease.
+  bool is_serving(CapabilityBits bits) const {
+    return has_bits(held_bits & ~suspended_bits, bits) && session.is_serving();
   }
   // The kernel writes no dirty page back during a truncation, so an invalidation may wait for one.
   bool can_truncate() const {

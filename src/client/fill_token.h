@@ -12,9 +12,10 @@ namespace capfs {
 // returned.
 class FillToken {
  public:
-  // Fails with kCapabilityNotHeld unless an operation can use `bits` now.
+  // Fails with kCapabilityNotHeld unless an operation can use `bits`. It does not read the clock,
+  // so it succeeds if can_use() has in the same callback, even if the lease has expired in between.
   static Result<FillToken> issue(InodePointer inode, CapabilityBits bits) {
-    if (!inode->can_use(bits)) return make_not_held_error(*inode, bits);
+    if (!inode->is_serving(bits)) return make_not_held_error(*inode, bits);
     return FillToken(std::move(inode));
   }
 

@@ -84,9 +84,7 @@ Backoff Session::make_backoff() const {
 
 bool Session::was_paused() const { return loop_.get_time() - last_watch_time_ > lease_duration_; }
 
-bool Session::has_lease() const {
-  return is_open_ && is_serving_ && loop_.get_time() < serve_deadline_;
-}
+bool Session::has_lease() const { return is_serving() && loop_.get_time() < serve_deadline_; }
 
 Task<Result<void>> Session::wait_for_lease() {
   while (!has_lease()) {

@@ -56,6 +56,8 @@ class Session {
 
   // True if capabilities may be used at this moment.
   bool has_lease() const;
+  // True from a renewal until a later callback has found that has_lease() is false.
+  bool is_serving() const { return is_open_ && is_serving_; }
   Duration get_remaining_lease() const { return serve_deadline_ - loop_.get_time(); }
   // Fails after close(), and between sessions while the shard refuses the certificate.
   Task<Result<void>> wait_for_lease();

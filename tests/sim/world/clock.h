@@ -11,6 +11,7 @@ class SimulatedClock {
       : scheduler_(scheduler), base_time_(scheduler.get_random().generate_duration({1s, 1000h})) {}
 
   TimePoint get_time() const {
+    if (readings_until_jump_ > 0 && --readings_until_jump_ == 0) base_time_ += jump_;
     const Duration elapsed = scheduler_.get_time() - base_true_time_;
     if (drift_ppm_ == 0) return base_time_ + elapsed;
     return base_time_ + Duration(__int128{elapsed.count()} * (kMillion + drift_ppm_) / kMillion);
@@ -24,6 +25,13 @@ class SimulatedClock {
     base_true_time_ = scheduler_.get_time();
     drift_ppm_ = drift_ppm;
   }
+  // Advances the monotonic clock just before its `reading_count`th next reading, as if the thread
+  // had been preempted within a callback.
+  void schedule_jump(uint64_t reading_count, Duration jump) {
+    readings_until_jump_ = reading_count;
+    jump_ = jump;
+  }
+  bool has_pending_jump() const { return readings_until_jump_ > 0; }
   void step_wall_clock(Duration step) { wall_offset_ += step; }
 
   // Returns a true duration after which the monotonic clock has advanced by at least `delay`.
@@ -37,7 +45,9 @@ class SimulatedClock {
   static constexpr int64_t kMillion = 1'000'000;
 
   const Scheduler& scheduler_;
-  TimePoint base_time_;
+  mutable TimePoint base_time_;
+  mutable uint64_t readings_until_jump_ = 0;
+  Duration jump_{};
   Duration base_true_time_{};
   int64_t drift_ppm_ = 0;
   Duration wall_offset_ = 1'700'000'000s;
