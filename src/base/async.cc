@@ -80,6 +80,7 @@ Task<Semaphore::Permit> Semaphore::acquire(uint64_t count) {
   Permit permit;
   const Promise<> admission(loop_);
   waiters_.push_back({count, &permit, admission});
+  if (!lifetime_) lifetime_ = std::make_shared<std::monostate>();
   // A waiter that is destroyed before its admission must not block those behind it.
   const absl::Cleanup admit_successors = [&, lifetime = std::weak_ptr(lifetime_)] {
     if (!admission.is_set() && !lifetime.expired()) release(0);

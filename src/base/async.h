@@ -3,7 +3,7 @@
 // Ways to suspend a Task. All are for use on one event loop. A waiter resumes in a later callback
 // of that loop, never inside the call that wakes it, and it may be destroyed while it waits.
 
-#include <deque>
+#include <list>
 #include <memory>
 #include <optional>
 #include <type_traits>
@@ -144,9 +144,9 @@ class Semaphore {
   EventLoop& loop_;
   uint64_t capacity_;
   uint64_t used_count_ = 0;
-  std::deque<Waiter> waiters_;
-  // Lets a waiter that outlives the semaphore detect that.
-  std::shared_ptr<std::monostate> lifetime_ = std::make_shared<std::monostate>();
+  std::list<Waiter> waiters_;  // Allocates nothing while it is empty.
+  // Lets a waiter that outlives the semaphore detect that. Null before the first waiter.
+  std::shared_ptr<std::monostate> lifetime_;
 };
 
 Task<> sleep_for(EventLoop& loop, Duration duration);

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "client/directory_filter.h"
+#include "client/period_counter.h"
 #include "client/read/stage_state.h"
 #include "client/session.h"
 #include "client/write/dirty_data.h"
@@ -51,6 +52,14 @@ struct DirectoryState {
   // Hints for the SiblingPrefetcher.
   TimePoint locality_deadline;
   InodeId last_opened_id = 0;
+
+  // For the SubdirectoryPrefetcher, of a parent.
+  PeriodCounter cold_subdirectory_lookups;
+  std::optional<TimePoint> listing_deadline;  // Set while it reads the listing.
+  bool has_prefetched_subdirectories = false;
+  // The same, of a subdirectory.
+  bool is_grant_requested = false;
+  PeriodCounter listed_lookups;
 };
 
 enum class DataUse : uint8_t { kNone, kPrefetched, kOpened };

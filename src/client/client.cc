@@ -53,6 +53,7 @@ struct Client::Components final : SessionListener {
         stager(loop, endpoint, inodes, metadata, reader, *cache,
                peers ? peers->stripes.get() : nullptr, metrics, options),
         prefetcher(loop, inodes, reader, metrics, options),
+        subdirectories(loop, inodes, metadata, metrics, options),
         uploader(loop, *chunk_io, *cache, pieces, dirty_memory, metrics, options.compression_mode),
         flusher(loop, inodes, uploader, reader, metadata, dirty_memory, metrics, options),
         surrender(loop, inodes, flusher, uploader, kernel_cache, metrics, options),
@@ -60,7 +61,8 @@ struct Client::Components final : SessionListener {
         writer(loop, flusher, uploader, surrender, mixed, dirty_memory, options),
         batcher(loop, inodes, metrics, options),
         filters(loop, inodes, metrics, options),
-        names(loop, inodes, metadata, filters, prefetcher, batcher, kernel_cache, metrics),
+        names(loop, inodes, metadata, filters, prefetcher, subdirectories, batcher, kernel_cache,
+              metrics),
         recovery(inodes, names, surrender),
         publisher(inodes, names, batcher, writer, flusher, surrender, recovery, options),
         cold_open_count(
@@ -162,6 +164,7 @@ struct Client::Components final : SessionListener {
   FileReader reader;
   FileStager stager;
   SiblingPrefetcher prefetcher;
+  SubdirectoryPrefetcher subdirectories;
   ChunkUploader uploader;
   Flusher flusher;
   CapabilitySurrender surrender;

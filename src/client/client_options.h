@@ -56,6 +56,8 @@ struct ClientOptions {
   // The most entries whose capabilities one lookup prefetches. 0 also disables their data's
   // prefetch.
   uint32_t sibling_count = 128;
+  // This many cold lookups of a directory's subdirectories on other shards start their prefetch.
+  uint32_t min_subdirectory_lookup_count = 16;
   // A directory's name filter is fetched once it has at most this size for each failed lookup there
   // that needed the authority. 0 disables name filters.
   uint32_t name_filter_bytes_per_miss = 16 * kKiB;

@@ -14,13 +14,16 @@ void DirectoryFilter::add_name(std::string_view name) {
   if (filter_) {
     filter_->insert_hash(NameFilter::hash_name(name));
     if (filter_->is_saturated()) drop_filter();
-  } else if (is_fetching_ && added_hashes_.size() < kMaxAddedHashCount) {
+  }
+  if (is_fetching_ && added_hashes_.size() < kMaxAddedHashCount) {
     added_hashes_.push_back(NameFilter::hash_name(name));
   }
 }
 
 void DirectoryFilter::drop_filter() {
-  if (filter_) *this = {};
+  if (!std::exchange(filter_, std::nullopt)) return;
+  miss_count_ = 0;
+  fetch_miss_count_ = 1;
 }
 
 void DirectoryFilter::begin_fetch() {

@@ -17,6 +17,9 @@ class DirectoryFilter {
   }
   // Call for every entry that this client adds, also while there is no filter.
   void add_name(std::string_view name);
+  bool has_filter() const { return filter_.has_value(); }
+  // `bytes` satisfy the invariant.
+  void set_filter(std::string bytes) { filter_.emplace(std::move(bytes)); }
   // Frees the filter. Further misses fetch it again.
   void drop_filter();
   size_t get_byte_count() const { return filter_ ? filter_->get_bytes().size() : 0; }
@@ -25,7 +28,7 @@ class DirectoryFilter {
   void record_miss() { ++miss_count_; }
   uint64_t get_miss_count() const { return miss_count_; }
   uint64_t count_misses_during_fetch() const {
-    return is_fetching_ ? miss_count_ - fetch_miss_count_ : 0;
+    return is_fetching_ && !filter_ ? miss_count_ - fetch_miss_count_ : 0;
   }
 
   bool is_fetch_due() const {

@@ -1,5 +1,7 @@
 #include "client/inode_table.h"
 
+#include <algorithm>
+
 #include "protocol/limits.h"
 #include "protocol/request_access.h"
 
@@ -22,6 +24,7 @@ void drop_listing(DirectoryState& directory) {
   directory.listing.clear();
   directory.is_listing_complete = false;
   directory.is_private = false;
+  directory.has_prefetched_subdirectories = false;
   directory.contention_deadline = {};
 }
 
@@ -68,11 +71,12 @@ Result<InodePointer> InodeTable::get_inode(InodeId inode_id) {
                       "inode_id={} is on shard_id={}, but max_shard_count={}", inode_id, shard_id,
                       kMaxShardCount);
   }
-  InodePointer& inode = inodes_[inode_id];
+  InodePointer inode = find_inode(inode_id);
   if (inode) {
     recency_.splice(recency_.end(), recency_, inode->recency_position);
   } else {
     inode = std::make_shared<CachedInode>(loop_, inode_id, sessions_.get_session(shard_id));
+    inodes_.emplace(inode_id, inode);
     inode->recency_position = recency_.insert(recency_.end(), inode_id);
     mark_for_release(inode_id);
   }
@@ -89,6 +93,7 @@ std::vector<InodePointer> InodeTable::list_inodes() const {
   std::vector<InodePointer> inodes;
   inodes.reserve(inodes_.size());
   for (const auto& [inode_id, inode] : inodes_) inodes.push_back(inode);
+  std::ranges::sort(inodes, {}, &CachedInode::id);
   return inodes;
 }
 

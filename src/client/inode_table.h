@@ -1,7 +1,8 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <list>
-#include <map>
 #include <set>
 #include <vector>
 
@@ -31,6 +32,7 @@ class InodeTable {
   Result<InodePointer> get_inode(InodeId inode_id);
   // Returns null if the inode is unknown.
   InodePointer find_inode(InodeId inode_id) const;
+  // In ascending order of their IDs.
   std::vector<InodePointer> list_inodes() const;
 
   void apply_report(const proto::InodeReport& report, TimePoint submit_time);
@@ -76,7 +78,7 @@ class InodeTable {
   EventLoop& loop_;
   SessionTable& sessions_;
   const ClientOptions& options_;
-  std::map<InodeId, InodePointer> inodes_;
+  absl::flat_hash_map<InodeId, InodePointer> inodes_;
   std::list<InodeId> recency_;  // The least recently used first.
   std::set<InodeId> marked_inode_ids_;
   std::set<InodeId> lost_inode_ids_;

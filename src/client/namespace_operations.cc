@@ -33,6 +33,10 @@ std::optional<DirectoryPage> find_cached_page(const CachedInode& directory,
   return page;
 }
 
+bool has_current_attributes(const CachedInode& inode) {
+  return inode.can_use(inode.is_directory() ? kCache | kList : kCache);
+}
+
 proto::SessionRequest make_get_attributes_request(InodeId inode_id) {
   proto::SessionRequest request;
   request.mutable_get_attributes()->set_inode_id(inode_id);
@@ -91,7 +95,7 @@ std::optional<EntryResult> NamespaceOperations::find_cached_entry(const Entry& e
   if (!child || !(*child)->can_use(kName)) return std::nullopt;
   inodes_.record_link_hint(entry.parent->id, entry.name, **child);
   // The kernel takes no part in most removals of the marker of lost creates.
-  return EntryResult{(*child)->get_attributes(), find_cached_attributes(**child).has_value(),
+  return EntryResult{(*child)->get_attributes(), has_current_attributes(**child),
                      /*is_cacheable=*/entry.name != kLostCreatesName, position->second};
 }
 
@@ -112,7 +116,7 @@ Task<Result<EntryResult>> NamespaceOperations::describe_entry(Entry entry, Inode
   }
   if (inode_id == 0) co_return EntryResult();
   if (!child) co_return make_error(ErrorCode::kStaleInode, "inode_id={} is unknown", inode_id);
-  co_return EntryResult{child->get_attributes(), find_cached_attributes(*child).has_value()};
+  co_return EntryResult{child->get_attributes(), has_current_attributes(*child)};
 }
 
 Task<Result<void>> NamespaceOperations::pin_remote_inode(InodeId inode_id) {
@@ -136,6 +140,20 @@ Task<Result<EntryResult>> NamespaceOperations::describe_new_entry(Entry entry,
   co_return co_await describe_entry(entry, reply.inode_id());
 }
 
+void NamespaceOperations::apply_lookup_reply(const Entry& entry,
+                                             const proto::LookupOperation& lookup,
+                                             const proto::OperationReply& reply) {
+  if (reply.error_code() == 0) {
+    record_entry(*entry.parent, entry, reply, reply.inode_id());
+    prefetcher_.apply_siblings(*entry.parent, lookup, reply);
+    const proto::Attributes* name = find_reported_name(reply, reply.inode_id());
+    if (name != nullptr && S_ISDIR(name->mode())) subdirectories_.handle_cold_lookup(entry.parent);
+  } else if (reply.error_code() == static_cast<uint32_t>(ErrorCode::kNotFound)) {
+    inodes_.record_entry(*entry.parent, entry.name, 0);
+    if (reply.has_name_filter()) filters_.install_filter(*entry.parent, reply.name_filter());
+  }
+}
+
 Task<Result<EntryResult>> NamespaceOperations::look_up(InodeId parent_id, std::string name) {
   CAPFS_CO_ASSIGN_OR_RETURN(const Entry entry, get_entry(parent_id, std::move(name)));
   InodeId deleted_inode_id = 0;
@@ -147,11 +165,18 @@ Task<Result<EntryResult>> NamespaceOperations::look_up(InodeId parent_id, std::s
         if (auto cached = find_cached_entry(entry)) co_return *std::move(cached);
       }
     }
+    if (entry.parent->directory.has_prefetched_subdirectories) {
+      if (const InodePointer child =
+              co_await subdirectories_.find_subdirectory(entry.parent, entry.name)) {
+        co_return EntryResult{child->get_attributes(), has_current_attributes(*child)};
+      }
+    }
     proto::SessionRequest request;
     proto::LookupOperation& lookup = *request.mutable_lookup();
     lookup.set_parent_id(parent_id);
     lookup.set_name(entry.name);
     lookup.set_has_list_bit(entry.parent->can_use(kList));
+    lookup.set_max_filter_bytes(filters_.get_max_reply_bytes(*entry.parent));
     auto sibling_request = prefetcher_.request_siblings(*entry.parent, lookup);
     // A deposed leader may lack this client's own change, of which no revoke tells.
     const bool must_be_logged = entry.parent->directory.changing_names.contains(entry.name);
@@ -160,12 +185,7 @@ Task<Result<EntryResult>> NamespaceOperations::look_up(InodeId parent_id, std::s
     const auto reply = co_await entry.parent->session.execute(
         request,
         [this, &entry, &lookup](const proto::OperationReply& answer) {
-          if (answer.error_code() == 0) {
-            record_entry(*entry.parent, entry, answer, answer.inode_id());
-            prefetcher_.apply_siblings(*entry.parent, lookup, answer);
-          } else if (answer.error_code() == static_cast<uint32_t>(ErrorCode::kNotFound)) {
-            inodes_.record_entry(*entry.parent, entry.name, 0);
-          }
+          apply_lookup_reply(entry, lookup, answer);
         },
         must_be_logged);
     --entry.parent->directory.running_lookup_count;
@@ -195,7 +215,7 @@ Task<Result<EntryResult>> NamespaceOperations::look_up(InodeId parent_id, std::s
 
 std::optional<AttributesResult> NamespaceOperations::find_cached_attributes(
     const CachedInode& inode) const {
-  if (!inode.can_use(inode.is_directory() ? kCache | kList : kCache)) return std::nullopt;
+  if (!has_current_attributes(inode)) return std::nullopt;
   return AttributesResult{inode.get_attributes(), inode.session.get_remaining_lease()};
 }
 

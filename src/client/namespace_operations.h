@@ -5,6 +5,7 @@
 #include "client/read/metadata_fetcher.h"
 #include "client/read/name_filter_fetcher.h"
 #include "client/read/sibling_prefetcher.h"
+#include "client/read/subdirectory_prefetcher.h"
 #include "client/write/create_batcher.h"
 
 namespace capfs {
@@ -15,12 +16,14 @@ class NamespaceOperations {
  public:
   NamespaceOperations(EventLoop& loop, InodeTable& inodes, MetadataFetcher& metadata,
                       NameFilterFetcher& filters, SiblingPrefetcher& prefetcher,
-                      CreateBatcher& batcher, KernelCache& kernel_cache, Metrics& metrics)
+                      SubdirectoryPrefetcher& subdirectories, CreateBatcher& batcher,
+                      KernelCache& kernel_cache, Metrics& metrics)
       : loop_(loop),
         inodes_(inodes),
         metadata_(metadata),
         filters_(filters),
         prefetcher_(prefetcher),
+        subdirectories_(subdirectories),
         batcher_(batcher),
         kernel_cache_(kernel_cache),
         cold_failed_lookup_count_(
@@ -47,6 +50,8 @@ class NamespaceOperations {
 
   Result<Entry> get_entry(InodeId parent_id, std::string name);
   std::optional<EntryResult> find_cached_entry(const Entry& entry);
+  void apply_lookup_reply(const Entry& entry, const proto::LookupOperation& lookup,
+                          const proto::OperationReply& reply);
   // Returns the inode on another shard that the cached `entry` names, or 0.
   InodeId find_remote_inode(const Entry& entry) const;
   // Waits for a lease, and describes `inode_id`, which a reply has just placed at `entry`.
@@ -70,6 +75,7 @@ class NamespaceOperations {
   MetadataFetcher& metadata_;
   NameFilterFetcher& filters_;
   SiblingPrefetcher& prefetcher_;
+  SubdirectoryPrefetcher& subdirectories_;
   CreateBatcher& batcher_;
   KernelCache& kernel_cache_;
   Counter& cold_failed_lookup_count_;

@@ -26,7 +26,7 @@ void Session::append_request(proto::SessionRequest request, Semaphore::Permit cr
   request.set_acknowledged_event_sequence(acknowledged_event_sequence_);
   request.set_chunk_watermark(posted_watermark_);
   if (request.operation_case() != proto::SessionRequest::OPERATION_NOT_SET &&
-      !request.has_release() && !request.has_lookup()) {
+      !request.has_release() && !request.has_lookup() && !request.has_grant_directories()) {
     last_ordered_sequence_ = last_request_sequence_;
   }
   const bool is_batched_create = request.create().batched_inode_id() != 0;

@@ -1,5 +1,7 @@
 #include "protocol/request_access.h"
 
+#include "protocol/limits.h"
+
 namespace capfs {
 namespace {
 
@@ -17,6 +19,11 @@ std::optional<RequestAccess> get_request_access(const proto::SessionRequest& req
       return RequestAccess{.entries = {make_entry(request.lookup())}};
     case Request::kGetAttributes:
       return RequestAccess{.inode_ids = {request.get_attributes().inode_id()}};
+    case Request::kGrantDirectories: {
+      const auto& inode_ids = request.grant_directories().inode_ids();
+      const int inode_count = std::min<int>(inode_ids.size(), kMaxSiblingCount);
+      return RequestAccess{.inode_ids = {inode_ids.begin(), inode_ids.begin() + inode_count}};
+    }
     case Request::kLock:
       return RequestAccess{.inode_ids = {request.lock().inode_id()}};
     case Request::kAcquire:

@@ -104,6 +104,18 @@ TEST_F(FailedLookupTest, ShardBuildsOneFilterForEachVersion) {
   EXPECT_TRUE(is_present(get_reader(), "/1/second"));
 }
 
+TEST_F(FailedLookupTest, BuiltFilterArrivesWithTheFirstMissUnlessItIsOutdated) {
+  SimulatedClient& client = cluster->get_client(2);
+  fetch_filter();
+  EXPECT_EQ(count_lookup_messages(client, 20), 1);
+
+  save_file(get_writer(), "/1/second", "");
+  end_contention();
+  ASSERT_OK(client.run(client.stat_path("/1")));
+  count_lookup_messages(client, 1);
+  EXPECT_TRUE(is_present(client, "/1/second"));
+}
+
 TEST_F(FailedLookupTest, LargeFilterIsFetchedOnlyAfterSeveralMisses) {
   start_with_options({.name_filter_bytes_per_miss = 200});
   create_files("/1", 1000);
@@ -160,7 +172,7 @@ TEST_F(FailedLookupTest, FilterThatArrivesAfterARevokeIsDiscarded) {
 
 TEST_F(FailedLookupTest, OwnCreateThatOvertakesTheFilterIsInserted) {
   hold_filter();
-  save_file(get_reader(), "/1/new", "");
+  ASSERT_OK(get_reader().run(get_reader().create_path("/1/new", S_IFREG | 0644)));
   release_filter();
   ASSERT_OK(get_writer().run(link_path(get_writer(), "/1/new", "/2/link")));
   EXPECT_EQ(count_lookup_messages(get_reader(), 5), 0);

@@ -50,11 +50,29 @@ TEST(NameFilterLoadTest, AllClientsFetchManyFiltersWithoutALapsedLease) {
   farm.set_server_costs(HostCosts().scale_by(kCostFactor));
   ASSERT_OK(farm.prepare_files());
   EXPECT_EQ(farm.run_step(LoadStep::KIND_CACHE_NAME_FILTERS).totals().at("lease_lapses"), 0);
-  farm.get_cluster().get_world().advance_time(20s);
+  farm.get_cluster().get_world().advance_time(10s);
   const auto report = describe_load(step, kClientCount, farm.run_step(LoadStep::KIND_RUN));
   EXPECT_EQ(report.at("lease_lapse_count"), 0);
   EXPECT_GE(report.at("local_failed_lookup_share"), 0.95);
   EXPECT_EQ(report.at("error_count"), 0);
+}
+
+TEST(SiblingLoadTest, ShardWithManyActiveSessionsLimitsTheirPrefetches) {
+  LoadStep step = make_cold_step(3, 1500);
+  step.mutable_rates()->set_open_count(3000);
+  step.set_duration_ns(Duration(1s).count());
+  SimulatedFarm farm({.client_count = kClientCount}, step);
+  ASSERT_OK(farm.prepare_files());
+  farm.get_cluster().get_world().advance_time(5s);
+  ASSERT_OK(check_load_result(farm.run_step(LoadStep::KIND_RUN)));
+  double grant_count = 0;
+  for (size_t index = 0; index < kClientCount; ++index) {
+    grant_count += farm.get_cluster().get_client(index).get_metric(
+        "capfs_client_prefetched_siblings_total", {{"kind", "capability"}});
+  }
+  // The clients' own budgets allow about 200,000.
+  EXPECT_LT(grant_count, 25000);
+  EXPECT_GT(grant_count, 5000);
 }
 
 TEST_P(OverloadTest, ThreeTimesThePeakRateKeepsThroughputAndSessions) {

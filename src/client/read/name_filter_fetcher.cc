@@ -25,6 +25,26 @@ NameFilterFetcher::NameFilterFetcher(EventLoop& loop, InodeTable& inodes, Metric
                                        "Requests for the name filter of a directory")),
       discarded_fill_count_(add_discarded_fill_counter(metrics)) {}
 
+uint32_t NameFilterFetcher::get_max_reply_bytes(const CachedInode& directory) const {
+  const DirectoryFilter* filter = directory.directory.filter.get();
+  if (!directory.can_use(kList) || (filter != nullptr && filter->has_filter())) return 0;
+  return options_.name_filter_bytes_per_miss;
+}
+
+void NameFilterFetcher::install_filter(CachedInode& directory,
+                                       const proto::VersionedNameFilter& received) {
+  DirectoryState& state = directory.directory;
+  // Any other change of this client is in that version, or adds its name with its reply.
+  const bool has_unanswered_creates = state.answered_create_count != state.batched_create_count;
+  if (get_max_reply_bytes(directory) == 0 || received.filter().empty() || has_unanswered_creates ||
+      received.data_version() != directory.attributes.data_version()) {
+    return;
+  }
+  if (!state.filter) state.filter = std::make_unique<DirectoryFilter>();
+  state.filter->set_filter(received.filter());
+  inodes_.update_memory_use(directory);
+}
+
 Task<> NameFilterFetcher::handle_miss(InodePointer directory, Duration lookup_duration) {
   if (options_.name_filter_bytes_per_miss == 0 || !directory->can_use(kList)) co_return;
   std::unique_ptr<DirectoryFilter>& filter = directory->directory.filter;
@@ -52,7 +72,7 @@ Task<proto::ReadNameFilterResponse> NameFilterFetcher::send_query(
   const Semaphore::Permit permit = co_await throttle.lock.acquire();
   const TimePoint send_time = std::max(throttle.next_query_time, loop_.get_time());
   co_await sleep_for(loop_, send_time - loop_.get_time());
-  if (token.is_stale()) co_return {};
+  if (token.is_stale() || token.get_inode().directory.filter->has_filter()) co_return {};
   query_count_.Increment();
   auto response = co_await token.get_inode().session.query<proto::ReadNameFilterResponse>(
       request, /*is_optional=*/true);

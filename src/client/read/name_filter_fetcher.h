@@ -14,6 +14,10 @@ class NameFilterFetcher {
   NameFilterFetcher(EventLoop& loop, InodeTable& inodes, Metrics& metrics,
                     const ClientOptions& options);
 
+  // Returns LookupOperation::max_filter_bytes for a lookup in `directory`.
+  uint32_t get_max_reply_bytes(const CachedInode& directory) const;
+  // Call while a reply with a filter is processed.
+  void install_filter(CachedInode& directory, const proto::VersionedNameFilter& received);
   // Call after a failed lookup in `directory` that needed the authority. Waits, for a bounded time,
   // only if several such lookups have overtaken a running fetch.
   Task<> handle_miss(InodePointer directory, Duration lookup_duration);

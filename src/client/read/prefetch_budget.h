@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/metrics.h"
+
 namespace capfs {
 
 // Bounds a prefetcher's waste by its success. Each prefetched item costs one unit of credit, so
@@ -28,7 +30,7 @@ class PrefetchBudget {
   }
   // True if the prefetches so far have cost more than they saved.
   bool has_deficit() const { return credit_ < parameters_.initial_credit; }
-  void charge_item() { --credit_; }
+  void charge_items(size_t item_count) { credit_ -= static_cast<double>(item_count); }
   void record_hit() {
     credit_ = std::min(credit_ + parameters_.hit_reward, parameters_.max_credit);
   }
@@ -41,5 +43,17 @@ class PrefetchBudget {
   Parameters parameters_;
   double credit_;
 };
+
+inline Counter& add_prefetch_counter(Metrics& metrics, const std::string& kind) {
+  return metrics.add_counter("capfs_client_prefetched_siblings_total",
+                             "Inodes whose capability or data was fetched before any use",
+                             {{"kind", kind}});
+}
+
+inline Counter& add_prefetch_hit_counter(Metrics& metrics, const std::string& kind) {
+  return metrics.add_counter("capfs_client_used_siblings_total",
+                             "Inodes whose prefetched capability or data was used",
+                             {{"kind", kind}});
+}
 
 }  // namespace capfs

@@ -2,15 +2,18 @@
 
 namespace capfs {
 
+void detect_empty_directory(CachedInode& inode) {
+  if (has_bits(inode.held_bits, kList) && inode.attributes.data_version() == 0) {
+    inode.directory.is_listing_complete = true;
+  }
+}
+
 Task<Result<void>> complete_remote_lookup(InodePointer inode) {
   proto::SessionRequest request;
   request.mutable_get_attributes()->set_inode_id(inode->id);
   request.mutable_get_attributes()->set_completes_lookup(true);
   const auto handle_reply = [&inode](const proto::OperationReply&) {
-    // A directory that has never changed is empty.
-    if (has_bits(inode->held_bits, kList) && inode->attributes.data_version() == 0) {
-      inode->directory.is_listing_complete = true;
-    }
+    detect_empty_directory(*inode);
   };
   while (!inode->can_use(kName)) {
     const auto reply = co_await inode->session.execute(request, handle_reply);

@@ -31,18 +31,6 @@ constexpr uint64_t kMaxFetchedFileSize = 256 * kKiB;
 constexpr size_t kFollowingFileCount = 8;
 constexpr uint64_t kMaxConcurrentFetches = 32;
 
-Counter& add_prefetch_counter(Metrics& metrics, const std::string& kind) {
-  return metrics.add_counter("capfs_client_prefetched_siblings_total",
-                             "Files whose capability or data was fetched before any use",
-                             {{"kind", kind}});
-}
-
-Counter& add_hit_counter(Metrics& metrics, const std::string& kind) {
-  return metrics.add_counter("capfs_client_used_siblings_total",
-                             "Files whose prefetched capability or data was used",
-                             {{"kind", kind}});
-}
-
 Task<> fetch_remote_grant(InodePointer inode, [[maybe_unused]] Semaphore::Permit permit) {
   // A later lookup repeats a request that has failed.
   std::ignore = co_await complete_remote_lookup(std::move(inode));
@@ -57,9 +45,9 @@ SiblingPrefetcher::SiblingPrefetcher(EventLoop& loop, InodeTable& inodes, FileRe
       reader_(reader),
       options_(options),
       granted_count_(add_prefetch_counter(metrics, "capability")),
-      used_grant_count_(add_hit_counter(metrics, "capability")),
+      used_grant_count_(add_prefetch_hit_counter(metrics, "capability")),
       fetched_count_(add_prefetch_counter(metrics, "data")),
-      used_fetch_count_(add_hit_counter(metrics, "data")),
+      used_fetch_count_(add_prefetch_hit_counter(metrics, "data")),
       grant_budget_(kGrantBudget),
       data_budget_(kDataBudget),
       remote_grant_slots_(loop, kMaxConcurrentFetches),
@@ -111,7 +99,7 @@ void SiblingPrefetcher::apply_siblings(CachedInode& parent, const proto::LookupO
     }
     inodes_.record_entry(parent, entry.name(), child->id);
     child->is_grant_unused = true;
-    grant_budget_.charge_item();
+    grant_budget_.charge_items(1);
     granted_count_.Increment();
     if (is_name_id(child->id)) start_remote_grant(entry.inode_id());
   }
@@ -169,7 +157,7 @@ void SiblingPrefetcher::prefetch_following_files(const CachedInode& inode, bool 
     const InodePointer sibling = inodes_.find_inode(next->second);
     if (!sibling || sibling->reads.data_use != DataUse::kNone || !start_fetch(sibling)) continue;
     sibling->reads.data_use = DataUse::kPrefetched;
-    data_budget_.charge_item();
+    data_budget_.charge_items(1);
     fetched_count_.Increment();
   }
 }

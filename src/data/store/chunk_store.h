@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <deque>
 #include <functional>
 #include <set>
 

@@ -149,6 +149,12 @@ Result<void> CommandExecutor::start_operation(const Session& session, const Requ
                       session.id, waiter_count, kMaxWaitingRequests,
                       session.events.get_retained_bytes(), limits_.max_retained_event_bytes);
   }
+  if (request.has_grant_directories()) {
+    send_reply(session.id, request.sequence(),
+               grant_directories(store_, tables_, limits_, arbiter_, session,
+                                 request.grant_directories()));
+    return {};
+  }
   tables_.totals.set_last_ticket(tables_.totals.last_ticket() + 1);
   return run_or_enqueue(
       {.ticket = tables_.totals.last_ticket(), .session_id = session.id, .request = request});

@@ -24,6 +24,9 @@ constexpr Duration kMaxQueueingDelay = kToleratedQueueingDelay + 500ms;
 constexpr int kRiseDivisor = 4;
 constexpr int kFallDivisor = 8;
 
+constexpr Duration kSiblingLookupInterval = 10ms;
+constexpr int kSiblingLookupBurstCount = 16;
+
 }  // namespace
 
 void CreditPolicy::record_demand(SessionId session_id, bool has_backlog) {
@@ -57,6 +60,17 @@ void CreditPolicy::update_credits(Duration queue_wait) {
       active_sessions_.estimate_count() < kMinPacedSessionCount
           ? 0s
           : std::max<Duration>(kSendIntervalGain * (queueing_delay_ - kToleratedQueueingDelay), 0s);
+}
+
+bool CreditPolicy::admit_sibling_lookup() {
+  if (active_sessions_.estimate_count() < kMinPacedSessionCount) return true;
+  const TimePoint now = loop_.get_time();
+  if (is_withholding_credits() ||
+      sibling_refill_time_ >= now + (kSiblingLookupBurstCount * kSiblingLookupInterval)) {
+    return false;
+  }
+  sibling_refill_time_ = std::max(sibling_refill_time_, now) + kSiblingLookupInterval;
+  return true;
 }
 
 proto::SessionCredits CreditPolicy::get_credits(SessionId session_id, size_t session_count) const {

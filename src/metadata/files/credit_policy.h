@@ -26,6 +26,10 @@ class CreditPolicy {
   // queues.
   void update_credits(Duration queue_wait);
 
+  // Returns false if a lookup must not get its siblings now. Their grants and bytes cost up to 100
+  // times as much as the lookup, and many sessions can ask for them before any queue has grown.
+  bool admit_sibling_lookup();
+
   proto::SessionCredits get_credits(SessionId session_id, size_t session_count) const;
   bool is_withholding_credits() const { return pool_size_ < kMaxPoolSize || send_interval_ > 0s; }
 
@@ -56,6 +60,7 @@ class CreditPolicy {
   Duration recent_delay_{};
   Duration queueing_delay_{};
   Duration send_interval_{};
+  TimePoint sibling_refill_time_ = TimePoint::min();
 };
 
 }  // namespace capfs::files

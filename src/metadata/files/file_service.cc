@@ -29,7 +29,7 @@ class FileService : public ReplicatedService {
         store_(context.get_store()),
         state_(store_, context.get_shard_id(), limits),
         metrics_(context.get_metrics(), context.get_shard_id()),
-        leader_(context, state_, metrics_),
+        leader_(context, state_, metrics_, name_filters_),
         participant_(context, state_, leader_),
         authorizer_(context, state_, leader_, participant_) {
     register_call(kClientRoles, this, &FileService::serve_open);
@@ -291,12 +291,12 @@ class FileService : public ReplicatedService {
   FileState state_;
   CommandEffects effects_;  // Of the current command, so far.
   FileMetrics metrics_;
+  NameFilterServer name_filters_{context_, state_};
   SessionLeader leader_;
   TransactionParticipant participant_;
   Authorizer authorizer_;
   std::optional<TransactionCoordinator> coordinator_;  // While leading.
   std::optional<StageSender> stage_sender_;            // While leading.
-  NameFilterServer name_filters_{context_, state_};
   ShardAdministration administration_{context_, state_, leader_};
   ShardExporter exporter_{context_, state_, store_};
   ShardInspector inspector_{context_, state_, leader_};

@@ -18,10 +18,12 @@ constexpr Duration kMaxClockLag = 100ms;
 }  // namespace
 
 LookupServer::LookupServer(ReplicaContext& context, const FileState& state, FileMetrics& metrics,
-                           Handlers handlers)
+                           NameFilterServer& name_filters, CreditPolicy& credits, Handlers handlers)
     : context_(context),
       state_(state),
       metrics_(metrics),
+      name_filters_(name_filters),
+      credits_(credits),
       handlers_(std::move(handlers)),
       holders_(state),
       lookups_queued_(context.get_loop()) {
@@ -65,8 +67,15 @@ void LookupServer::serve_slice() {
 }
 
 void LookupServer::serve_lookup(const Session& session, proto::SessionRequest request) {
+  if (request.has_refusal()) return handlers_.log_lookup(session, std::move(request));
+  proto::LookupOperation& lookup = *request.mutable_lookup();
+  const bool has_entry =
+      state_.get_namespace().find_entry(lookup.parent_id(), lookup.name()).has_value();
+  if (lookup.has_siblings() && !(has_entry && credits_.admit_sibling_lookup()))
+    lookup.clear_siblings();
   if (context_.get_config().has_unlogged_grants && grant_unlogged(session, request)) return;
-  if (!can_fail_unlogged(session, request)) {
+  if (has_entry || !can_fail_unlogged(session, request)) {
+    lookup.clear_max_filter_bytes();
     handlers_.log_lookup(session, std::move(request));
     return;
   }
@@ -75,10 +84,14 @@ void LookupServer::serve_lookup(const Session& session, proto::SessionRequest re
   unlogged.set_event_sequence(session.events.get_last_sequence());
   unlogged.mutable_reply()->set_request_sequence(request.sequence());
   unlogged.mutable_reply()->set_error_code(static_cast<uint32_t>(ErrorCode::kNotFound));
+  if (lookup.max_filter_bytes() > 0) {
+    auto filter = name_filters_.find_current_filter(session.id, lookup.parent_id(),
+                                                    lookup.max_filter_bytes());
+    if (filter) *unlogged.mutable_reply()->mutable_name_filter() = *std::move(filter);
+  }
   // Under kList, the directory was as of the acknowledged event when the client created the
   // request. Any state from that event on is therefore recent enough, even on a deposed leader.
-  if (request.lookup().has_list_bit() &&
-      unlogged.event_sequence() >= request.acknowledged_event_sequence()) {
+  if (lookup.has_list_bit() && unlogged.event_sequence() >= request.acknowledged_event_sequence()) {
     handlers_.send_reply(session.id, std::move(unlogged));
   } else {
     unconfirmed_replies_.emplace_back(session.id, std::move(unlogged));
@@ -112,8 +125,6 @@ bool LookupServer::can_fail_unlogged(const Session& session,
                                      const proto::SessionRequest& request) const {
   const proto::LookupOperation& lookup = request.lookup();
   const FileTables& tables = state_.get_tables();
-  // A shortcut that saves the plan of a lookup that succeeds.
-  if (state_.get_namespace().find_entry(lookup.parent_id(), lookup.name())) return false;
   if (!lookup.has_list_bit() &&
       (select_grantable_bits(tables, session.id, lookup.parent_id(), kList) != 0 ||
        !tables.directory_changes.is_clock_near(context_.get_loop().get_wall_time_ns(),

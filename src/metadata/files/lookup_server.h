@@ -5,7 +5,9 @@
 #include <vector>
 
 #include "base/async.h"
+#include "metadata/files/credit_policy.h"
 #include "metadata/files/file_metrics.h"
+#include "metadata/files/name_filter_server.h"
 #include "metadata/files/unlogged_holders.h"
 #include "metadata/replica/replicated_service.h"
 
@@ -23,7 +25,7 @@ class LookupServer {
 
   // The referenced objects must outlive it.
   LookupServer(ReplicaContext& context, const FileState& state, FileMetrics& metrics,
-               Handlers handlers);
+               NameFilterServer& name_filters, CreditPolicy& credits, Handlers handlers);
 
   // Returns false, and drops `request`, if the queue is full or `request` is too large.
   bool add_lookup(SessionId session_id, proto::SessionRequest request);
@@ -44,6 +46,8 @@ class LookupServer {
   ReplicaContext& context_;
   const FileState& state_;
   FileMetrics& metrics_;
+  NameFilterServer& name_filters_;
+  CreditPolicy& credits_;
   Handlers handlers_;
   UnloggedHolders holders_;
   std::deque<std::pair<SessionId, proto::SessionRequest>> queued_lookups_;

@@ -9,6 +9,8 @@ namespace {
 constexpr size_t kMaxCachedBytes = 16 * kMiB;
 constexpr size_t kMaxCachedFilterCount = 32768;
 constexpr size_t kMaxWaitingRequestCount = 4096;
+// A scan of about 200 names is short enough for the event loop.
+constexpr uint64_t kMaxInlineBuildBytes = 256;
 // A third of a gigabit link, so that renewals and Raft never queue behind filters for long.
 constexpr uint64_t kMaxBytesPerSecond = 32 * kMiB;
 constexpr Duration kMaxSendBacklog = 50ms;
@@ -26,8 +28,7 @@ NameFilterServer::NameFilterServer(ReplicaContext& context, const FileState& sta
 Task<Result<proto::ReadNameFilterResponse>> NameFilterServer::read_filter(
     proto::ReadNameFilterRequest request) {
   const SessionId session_id = request.session().session_id();
-  const auto holder = state_.get_tables().capabilities.find_holder(session_id, request.inode_id());
-  if (!holder || !has_bits(holder->bits, kList)) {
+  if (!has_list_bit(session_id, request.inode_id())) {
     co_return make_error(ErrorCode::kCapabilityNotHeld, "session_id={} has no kList on inode_id={}",
                          session_id, request.inode_id());
   }
@@ -45,6 +46,34 @@ Task<Result<proto::ReadNameFilterResponse>> NameFilterServer::read_filter(
     response.set_filter(filter->bytes);
   }
   co_return response;
+}
+
+std::optional<proto::VersionedNameFilter> NameFilterServer::find_current_filter(
+    SessionId session_id, InodeId directory_id, uint64_t max_bytes) {
+  const Result<proto::Attributes> directory = state_.get_namespace().get_inode(directory_id);
+  if (!directory || !has_list_bit(session_id, directory_id)) return std::nullopt;
+  proto::ReadNameFilterRequest request;
+  request.set_inode_id(directory_id);
+  request.set_min_data_version(directory->data_version());
+  if (find_filter(request) == nullptr) {
+    build_count_.Increment();
+    auto built = scan_names(state_.get_namespace(), directory_id, kMaxInlineBuildBytes);
+    if (built) insert_filter(*std::move(built));
+  }
+  const BuiltFilter* filter = find_filter(request);
+  if (filter == nullptr || filter->bytes.empty() || filter->bytes.size() > max_bytes ||
+      !try_reserve_bandwidth(filter->bytes.size())) {
+    return std::nullopt;
+  }
+  proto::VersionedNameFilter result;
+  result.set_data_version(filter->data_version);
+  result.set_filter(filter->bytes);
+  return result;
+}
+
+bool NameFilterServer::has_list_bit(SessionId session_id, InodeId directory_id) const {
+  const auto holder = state_.get_tables().capabilities.find_holder(session_id, directory_id);
+  return holder && has_bits(holder->bits, kList);
 }
 
 Result<NameFilterServer::BuiltFilter> NameFilterServer::scan_names(const NamespaceStore& store,
@@ -85,13 +114,18 @@ Task<Result<void>> NameFilterServer::build_filter(proto::ReadNameFilterRequest r
             scan_names(NamespaceStore(snapshot, shard_id), request.inode_id(), request.max_bytes());
       }));
   CAPFS_CO_ASSIGN_OR_RETURN(BuiltFilter filter, std::move(*result));
-  erase_filter(request.inode_id());
+  insert_filter(std::move(filter));
+  co_return {};
+}
+
+void NameFilterServer::insert_filter(BuiltFilter filter) {
+  const InodeId directory_id = filter.directory_id;
+  erase_filter(directory_id);
   cached_bytes_ += filter.bytes.size();
-  positions_[request.inode_id()] = filters_.insert(filters_.end(), std::move(filter));
+  positions_[directory_id] = filters_.insert(filters_.end(), std::move(filter));
   while (cached_bytes_ > kMaxCachedBytes || filters_.size() > kMaxCachedFilterCount) {
     erase_filter(filters_.front().directory_id);
   }
-  co_return {};
 }
 
 void NameFilterServer::erase_filter(InodeId directory_id) {

@@ -172,8 +172,10 @@ bool ProposalQueue::is_full() const {
 
 void ProposalQueue::add_step(SessionId requesting_session_id, const proto::FileCommand& command) {
   std::string bytes = command.SerializeAsString();
+  const proto::SessionRequest& request = command.steps(0).request().request();
   const size_t sibling_count = std::min<size_t>(
-      command.steps(0).request().request().lookup().siblings().max_count(), kMaxSiblingCount);
+      request.lookup().siblings().max_count() + request.grant_directories().inode_ids_size(),
+      kMaxSiblingCount);
   steps_.push_back({.requesting_session_id = requesting_session_id,
                     .cost = 1 + (bytes.size() / kBytesPerCost) + (sibling_count / 2),
                     .bytes = std::move(bytes)});

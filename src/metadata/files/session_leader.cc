@@ -24,11 +24,13 @@ bool is_above_event_limit(const FileState& state, const Session& session) {
 
 }  // namespace
 
-SessionLeader::SessionLeader(ReplicaContext& context, const FileState& state, FileMetrics& metrics)
+SessionLeader::SessionLeader(ReplicaContext& context, const FileState& state, FileMetrics& metrics,
+                             NameFilterServer& name_filters)
     : context_(context),
       state_(state),
       sessions_(state.get_tables().sessions),
       metrics_(metrics),
+      name_filters_(name_filters),
       revoke_timer_(context, state),
       lease_duration_(context.get_config().lease_duration),
       term_started_(context.get_loop()),
@@ -46,8 +48,8 @@ void SessionLeader::start_term() {
                      .events = {context_.get_endpoint(), context_.get_shard_id(), sessions_,
                                 context_.get_loop().generate_random()},
                      .credits = CreditPolicy(context_.get_loop())});
-  term_->lookups =
-      std::make_unique<LookupServer>(context_, state_, metrics_, make_lookup_handlers());
+  term_->lookups = std::make_unique<LookupServer>(context_, state_, metrics_, name_filters_,
+                                                  term_->credits, make_lookup_handlers());
   for (const auto& [session_id, session] : sessions_.get_sessions()) track_session(session);
   revoke_timer_.start_term();
   for (const auto& step : term_->lookups->get_holders().log_awaited_holders()) {

@@ -19,7 +19,8 @@ namespace capfs::files {
 // The constructor's arguments must outlive it. Calls fail with kNotLeader outside a term.
 class SessionLeader {
  public:
-  SessionLeader(ReplicaContext& context, const FileState& state, FileMetrics& metrics);
+  SessionLeader(ReplicaContext& context, const FileState& state, FileMetrics& metrics,
+                NameFilterServer& name_filters);
 
   void start_term();
   void end_term();
@@ -100,6 +101,7 @@ class SessionLeader {
   const FileState& state_;
   const SessionTable& sessions_;
   FileMetrics& metrics_;
+  NameFilterServer& name_filters_;
   RevokeTimer revoke_timer_;
   Duration lease_duration_;
   std::optional<Term> term_;

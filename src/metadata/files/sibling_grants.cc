@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include <span>
+
 #include "metadata/files/operation_plan.h"
 #include "protocol/limits.h"
 
@@ -58,6 +60,28 @@ void grant_siblings(const NamespaceStore& store, const FileTables& tables, const
     return true;
   };
   store.scan_entries(lookup.parent_id(), siblings.follow_name() ? lookup.name() : "", add_sibling);
+}
+
+proto::OperationReply grant_directories(const NamespaceStore& store, FileTables& tables,
+                                        const FileLimits& limits, CapabilityArbiter& arbiter,
+                                        const Session& session,
+                                        const proto::GrantDirectoriesOperation& operation) {
+  proto::OperationReply reply;
+  const int inode_count = std::min<int>(operation.inode_ids_size(), kMaxSiblingCount);
+  if (tables.capabilities.count_holders(session.id) + inode_count > limits.max_session_pin_count) {
+    return reply;
+  }
+  for (const InodeId inode_id : std::span(operation.inode_ids().data(), inode_count)) {
+    const CapabilityBits bits =
+        arbiter.select_grantable_bits(session.id, inode_id, get_shared_bits(S_IFDIR) | kName);
+    // This also excludes a frozen inode.
+    if (!has_bits(bits, kCache | kName)) continue;
+    const Result<proto::Attributes> directory = get_directory(store, inode_id);
+    if (!directory) continue;
+    *reply.add_inodes() = arbiter.report_inode(session, *directory, bits);
+    if (tables.totals.has_unlogged_grants()) tables.scopes.add_scope(session.id, inode_id);
+  }
+  return reply;
 }
 
 }  // namespace capfs::files

@@ -10,4 +10,10 @@ void grant_siblings(const NamespaceStore& store, const FileTables& tables, const
                     CapabilityArbiter& arbiter, const Session& session,
                     const proto::LookupOperation& lookup, proto::OperationReply& reply);
 
+// Executes `operation`. The result must be the session's next event.
+proto::OperationReply grant_directories(const NamespaceStore& store, FileTables& tables,
+                                        const FileLimits& limits, CapabilityArbiter& arbiter,
+                                        const Session& session,
+                                        const proto::GrantDirectoriesOperation& operation);
+
 }  // namespace capfs::files

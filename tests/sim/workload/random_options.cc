@@ -32,6 +32,7 @@ ClusterOptions generate_cluster_options(uint64_t seed) {
            .create_batch_timeout = select_duration({0ms, 100ms, 1s, 1s}),
            .read_ahead_bytes = select_bytes({0, 128 * kKiB, 32 * kMiB}),
            .sibling_count = select_one<uint32_t>(random, {0, 2, 128, 128}),
+           .min_subdirectory_lookup_count = seed % 7 < 4 ? 1U : 16U,
            .name_filter_bytes_per_miss = seed % 5 == 4 ? 0U : 1024U,
            .inline_data_bytes = select_one<uint32_t>(random, {0, 0, 512, 8 * kKiB}),
            .mixed_write_bytes = select_bytes({0, 4 * kKiB}),
