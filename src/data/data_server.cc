@@ -169,8 +169,7 @@ class DataServerImplementation final : public DataServer {
     Reply<proto::WriteChunkResponse> reply;
     std::optional<ChunkSlice> chunk;
     if (request.has_recipe()) {
-      chunk = co_await recipes_.assemble_chunk(&request, std::move(sender.payload));
-      reply.body.set_is_recipe_rejected(!chunk);
+      chunk = co_await recipes_.assemble_chunk(&request, std::move(sender.payload), &reply.body);
     } else {
       CAPFS_CO_ASSIGN_OR_RETURN(chunk, assemble_chunk(request, std::move(sender.payload)));
     }

@@ -24,16 +24,18 @@ RecipeAssembler::RecipeAssembler(ServerContext& context)
                                                   "Recipes that did not yield their chunk")) {}
 
 Task<std::optional<ChunkSlice>> RecipeAssembler::assemble_chunk(
-    const proto::WriteChunkRequest* request, Buffer payload) {
-  Result<ChunkSlice> chunk = co_await run_assembly(request, std::move(payload));
+    const proto::WriteChunkRequest* request, Buffer payload, proto::WriteChunkResponse* response) {
+  Result<ChunkSlice> chunk = co_await run_assembly(request, std::move(payload), response);
   (chunk ? assembled_count_ : rejected_count_).Increment();
   if (chunk) co_return *std::move(chunk);
   spdlog::debug("recipe rejected: {}", chunk.error().format());
+  response->set_is_recipe_rejected(true);
   co_return std::nullopt;
 }
 
 Task<Result<ChunkSlice>> RecipeAssembler::run_assembly(const proto::WriteChunkRequest* request,
-                                                       Buffer payload) {
+                                                       Buffer payload,
+                                                       proto::WriteChunkResponse* response) {
   const proto::ChunkRecipe& recipe = request->recipe();
   const uint32_t chunk_size = request->chunk().size();
   CAPFS_CO_ASSIGN_OR_RETURN(const auto source_blocks, find_recipe_blocks(recipe, chunk_size));
@@ -51,7 +53,11 @@ Task<Result<ChunkSlice>> RecipeAssembler::run_assembly(const proto::WriteChunkRe
     reads.push_back(read_source(&recipe.sources(index), source_blocks[index], &sources[index]));
   }
   co_await wait_for_all(context_.loop, std::move(reads));
-  if (const auto missing_count = std::ranges::count(sources, 0U, &ChunkSlice::chunk_size)) {
+  for (int index = 0; index < recipe.sources_size(); ++index) {
+    if (sources[index].chunk_size == 0)
+      *response->add_missing_source_ids() = recipe.sources(index).id();
+  }
+  if (const int missing_count = response->missing_source_ids_size()) {
     co_return make_error(ErrorCode::kNotFound, "source_count={} are unreadable", missing_count);
   }
 

@@ -12,12 +12,14 @@ class RecipeAssembler {
   explicit RecipeAssembler(ServerContext& context);
 
   // Returns the whole chunk of `request`, verified against its digest. Returns nullopt, in bounded
-  // time, if the writer must send the blocks instead.
+  // time, if it rejects the recipe, and then describes that in `response`.
   Task<std::optional<ChunkSlice>> assemble_chunk(const proto::WriteChunkRequest* request,
-                                                 Buffer payload);
+                                                 Buffer payload,
+                                                 proto::WriteChunkResponse* response);
 
  private:
-  Task<Result<ChunkSlice>> run_assembly(const proto::WriteChunkRequest* request, Buffer payload);
+  Task<Result<ChunkSlice>> run_assembly(const proto::WriteChunkRequest* request, Buffer payload,
+                                        proto::WriteChunkResponse* response);
   // Leaves `output` empty if no member of the copyset returns the blocks.
   Task<> read_source(const proto::ChunkReference* source, BlockRange blocks, ChunkSlice* output);
   Task<Result<ChunkSlice>> read_from_member(ServerIndex server_index,

@@ -5,10 +5,6 @@
 namespace capfs {
 namespace {
 
-BlockRange get_covering_blocks(uint32_t begin, uint32_t end) {
-  return {begin / kBlockSize, get_block_count(end)};
-}
-
 // Decodes only the blocks of `range`, if `slice` lacks its plain bytes.
 Result<Buffer> extract_range(const ChunkSlice& slice, const proto::ByteRange& range) {
   const BlockRange blocks = get_covering_blocks(range.begin(), range.end());

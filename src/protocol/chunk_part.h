@@ -8,6 +8,11 @@
 
 namespace capfs {
 
+// Returns the blocks that overlap the bytes [begin, end).
+constexpr BlockRange get_covering_blocks(uint32_t begin, uint32_t end) {
+  return {begin / kBlockSize, get_block_count(end)};
+}
+
 // Returns the blocks that a data server must read to answer for the valid `part`.
 BlockRange get_part_blocks(const proto::ChunkPart& part);
 

@@ -3,6 +3,7 @@
 #include <cstdlib>
 
 #include "cache/simulated_cache.h"
+#include "support/block_content.h"
 
 namespace capfs {
 namespace {
@@ -10,22 +11,33 @@ namespace {
 constexpr int kChunkCount = 60;
 constexpr int kStepCount = 600;
 
-const std::vector<ChunkSlice>& get_chunks() {
-  static const std::vector<ChunkSlice> kChunks = [] {
-    sim::Random random(0);
-    std::vector<ChunkSlice> chunks;
-    for (int index = 0; index < kChunkCount; ++index) {
-      const uint64_t size = random.generate_between(1, index % 3 == 0 ? 300 * kKiB : 8 * kKiB);
-      chunks.push_back(hash_chunk(Buffer::copy_from(random.generate_bytes(size))));
-    }
-    return chunks;
-  }();
-  return kChunks;
+std::vector<ChunkSlice> make_plain_chunks() {
+  sim::Random random(0);
+  std::vector<ChunkSlice> chunks;
+  for (int index = 0; index < kChunkCount; ++index) {
+    const uint64_t size = random.generate_between(1, index % 3 == 0 ? 300 * kKiB : 8 * kKiB);
+    chunks.push_back(hash_chunk(Buffer::copy_from(random.generate_bytes(size))));
+  }
+  return chunks;
+}
+
+// Each has a random sequence of zero, plain and compressed blocks.
+std::vector<ChunkSlice> make_encoded_chunks() {
+  sim::Random random(0);
+  std::vector<ChunkSlice> chunks;
+  for (int index = 0; index < kChunkCount; ++index) {
+    std::string kinds(index % 3 == 0 ? 3 : 1, ' ');
+    for (char& kind : kinds) kind = std::string_view("zrt").at(random.generate_below(3));
+    Buffer data = generate_blocks(kinds, random.generate_between(1, 8 * kKiB), /*seed=*/index + 1);
+    chunks.push_back(encode_chunk_slice(hash_chunk(std::move(data)), Compression::kZstd));
+  }
+  return chunks;
 }
 
 class RandomWorkload : public SimulatedCache {
  public:
-  explicit RandomWorkload(uint64_t seed) : SimulatedCache(seed) {
+  RandomWorkload(uint64_t seed, std::vector<ChunkSlice> chunks)
+      : SimulatedCache(seed), chunks_(std::move(chunks)) {
     options.memory_bytes = random_.generate_below(2 * kMiB);
     options.disk_bytes = random_.generate_below(4 * kMiB);
     options.spill_bytes = random_.generate_below(kMiB);
@@ -101,7 +113,7 @@ class RandomWorkload : public SimulatedCache {
   void start_operation() {
     // A few chunks are much busier than the rest.
     const uint64_t chunk_index = random_.generate_below(random_.generate_between(1, kChunkCount));
-    const ChunkSlice& chunk = get_chunks().at(chunk_index);
+    const ChunkSlice& chunk = chunks_.at(chunk_index);
     const auto begin = static_cast<uint32_t>(random_.generate_below(chunk.blocks.end));
     const auto end = static_cast<uint32_t>(random_.generate_between(begin + 1, chunk.blocks.end));
     const std::string record_key = std::to_string(chunk_index);
@@ -156,6 +168,7 @@ class RandomWorkload : public SimulatedCache {
     EXPECT_TRUE(actual ? actual->data.get_view() == chunk.data.get_view() : has_damaged_data_);
   }
 
+  std::vector<ChunkSlice> chunks_;
   sim::Random& random_ = world.get_random();
   int running_task_count_ = 0;
   uint64_t hit_count_ = 0;
@@ -163,13 +176,13 @@ class RandomWorkload : public SimulatedCache {
   bool has_damaged_data_ = false;
 };
 
-TEST(RandomFaultTest, NeverReturnsAWrongByteAndStaysWithinItsLimits) {
+void run_all_seeds(const std::vector<ChunkSlice>& chunks) {
   const char* seed_count_text = std::getenv("CAPFS_CACHE_SEED_COUNT");
   const uint64_t seed_count = seed_count_text == nullptr ? 100 : std::stoull(seed_count_text);
   uint64_t hit_count = 0;
-  for (uint64_t seed = 0; seed < seed_count && !HasFailure(); ++seed) {
+  for (uint64_t seed = 0; seed < seed_count && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(testing::Message() << "seed=" << seed);
-    RandomWorkload workload(seed);
+    RandomWorkload workload(seed, chunks);
     workload.run_steps();
     workload.check_recovery();
     hit_count += workload.get_hit_count();
@@ -177,9 +190,15 @@ TEST(RandomFaultTest, NeverReturnsAWrongByteAndStaysWithinItsLimits) {
   EXPECT_GT(hit_count, seed_count * kStepCount / 10);
 }
 
+TEST(RandomFaultTest, NeverReturnsAWrongByteAndStaysWithinItsLimits) {
+  run_all_seeds(make_plain_chunks());
+}
+
+TEST(RandomFaultTest, NeverDecodesAWrongByte) { run_all_seeds(make_encoded_chunks()); }
+
 TEST(RandomFaultTest, SeedDeterminesTheRun) {
   const auto compute_trace_hash = [] {
-    RandomWorkload workload(1);
+    RandomWorkload workload(1, make_plain_chunks());
     workload.run_steps();
     return workload.world.get_trace_hash();
   };

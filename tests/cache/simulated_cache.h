@@ -11,9 +11,8 @@ namespace capfs {
 
 // Returns `blocks` of `chunk`, in storage of their own.
 inline ChunkSlice copy_blocks(ChunkSlice chunk, BlockRange blocks) {
-  chunk.blocks = blocks;
-  chunk.data = Buffer::copy_from(chunk.data.get_view().substr(
-      blocks.get_byte_offset(), blocks.get_byte_count(chunk.chunk_size)));
+  chunk = chunk.slice_blocks(blocks);
+  chunk.data = Buffer::copy_from(chunk.data.get_view());
   return chunk;
 }
 

@@ -1,4 +1,5 @@
 #include "client/client_fixture.h"
+#include "delta/forged_piece_log.h"
 
 namespace capfs::sim {
 namespace {
@@ -102,11 +103,58 @@ TEST_F(DeltaReadTest, DamagedCacheCostsOnlyTransfers) {
   EXPECT_GT(get_reader().get_metric("capfs_cache_dropped_entries_total"), 0);
 }
 
+TEST_F(DeltaReadTest, WrongHashesInTheIndexCostOnlyTransfers) {
+  const std::string content = generate_bytes(kMiB);
+  save_file(get_writer(), "/other", content);
+  forge_piece_collision(get_reader().get_host(), content);
+  EXPECT_TRUE(has_content(read_file(cluster->start_client(1), "/other"), content));
+  EXPECT_EQ(get_list_request_count(), 1);
+}
+
+TEST_F(DeltaReadTest, RemovedCacheFilesCostOnlyTransfers) {
+  SimulatedDisk& disk = cluster->start_client(1).get_host().get_disk();
+  const std::vector<std::string> file_names = disk.list_directory("cache").value();
+  for (const std::string& name : file_names) ASSERT_OK(disk.remove("cache/" + name));
+  EXPECT_GT(read_new_version(), new_content.size());
+  EXPECT_GT(get_reader().get_metric("capfs_cache_dropped_entries_total"), 0);
+}
+
+TEST_F(DeltaReadTest, PartlyCachedVersionDoesNotHideACompleteOne) {
+  prepare_files({.client_options = {.read_ahead_bytes = 0}});
+  const FileHandle handle = open_file(get_reader(), "/new", /*is_writable=*/false);
+  for (uint64_t offset = kBlockSize; offset < new_content.size(); offset += kMiB) {
+    ASSERT_OK(get_reader().run(get_reader().read_range(handle, offset, kBlockSize)));
+  }
+  new_content.insert(0, generate_bytes(200'000));
+  save_file(get_writer(), "/new", new_content);
+  EXPECT_LT(read_new_version(), kFileSize / 2);
+}
+
 TEST_F(DeltaReadTest, CorruptedRepliesCostOnlyTransfers) {
   for (const char* server : {"data-0", "data-1"}) {
     cluster->get_network().get_link(server, "client-1").payload_corruption_rate = 1;
   }
   EXPECT_GT(read_new_version(), kMaxDeltaBytes);
+}
+
+// If every reply is corrupted, no list is intact and so no assembly starts.
+TEST_F(DeltaReadTest, IntermittentlyCorruptedRangesFromPeersCostOnlyTransfers) {
+  constexpr size_t kClientCount = 7;
+  prepare_files({.client_count = kClientCount, .client_options = {.readers_per_data_server = 0}});
+  for (size_t sender = 1; sender < kClientCount; ++sender) {
+    for (size_t receiver = 1; receiver < kClientCount; ++receiver) {
+      cluster->get_network()
+          .get_link(fmt::format("client-{}", sender), fmt::format("client-{}", receiver))
+          .payload_corruption_rate = 0.4;
+    }
+  }
+  read_new_version();
+  double mismatch_count = 0;
+  for (size_t index = 1; index < kClientCount; ++index) {
+    mismatch_count +=
+        cluster->get_client(index).get_metric("capfs_client_assembly_mismatches_total");
+  }
+  EXPECT_GT(mismatch_count, 0);
 }
 
 TEST_F(DeltaReadTest, ChunkAssembledAfterARevokeIsDiscarded) {

@@ -1,4 +1,5 @@
 #include "client/access_fixture.h"
+#include "delta/forged_piece_log.h"
 #include "protocol/data.pb.h"
 
 namespace capfs::sim {
@@ -87,6 +88,52 @@ TEST_F(RecipeTest, SourcesCollectedDuringTheUploadCostOnlyTransfers) {
   EXPECT_OK(save.get_result());
   EXPECT_GT(count_sent_bytes() - initial_bytes, kMiB);
   EXPECT_TRUE(has_content(read_file(get_reader(), "/old"), new_content));
+}
+
+TEST_F(RecipeTest, RenameOverTheOldVersionSendsRecipes) {
+  const uint64_t initial_bytes = count_sent_bytes();
+  write_range(get_writer(), open_file(get_writer(), "/new", /*is_writable=*/true), 0, new_content);
+  ASSERT_OK(get_writer().run(get_writer().rename_path("/new", "/old")));
+  EXPECT_TRUE(has_content(read_file(get_reader(), "/old"), new_content));
+  EXPECT_LT(count_sent_bytes() - initial_bytes, kMaxRecipeBytes);
+}
+
+TEST_F(RecipeTest, ChainOfRebuildsAvoidsTheCollectedVersions) {
+  for (int version = 2; version <= 6; ++version) {
+    EXPECT_LT(save_new_version("/old"), kMaxRecipeBytes) << "version=" << version;
+    get_world().advance_time(6min);
+    new_content.insert(0, generate_bytes(300'000));
+  }
+  EXPECT_LT(cluster->sum_data_metric("capfs_data_rejected_recipes_total"),
+            cluster->sum_data_metric("capfs_data_assembled_chunks_total") / 4);
+}
+
+TEST_F(RecipeTest, OlderVersionReplacesACollectedSource) {
+  save_new_version("/new");
+  ASSERT_OK(get_writer().run(get_writer().truncate_path("/new", 0)));
+  get_world().advance_time(6min);
+  new_content.insert(0, generate_bytes(300'000));
+  EXPECT_LT(save_new_version("/new"), kFileSize / 2);
+}
+
+TEST_F(RecipeTest, CollidingHashesCostOnlyTransfers) {
+  new_content = generate_bytes(kMiB);
+  forge_piece_collision(get_writer().get_host(), new_content);
+  cluster->start_client(0);
+  EXPECT_GT(save_new_version("/new"), kMiB);
+  EXPECT_EQ(cluster->sum_data_metric("capfs_data_rejected_recipes_total"), 1);
+}
+
+TEST_F(RecipeTest, RevokeWaitsForTheAssemblyOfEachRecipe) {
+  hold_chunks(get_writer());
+  write_range(get_writer(), open_file(get_writer(), "/old", /*is_writable=*/true), 0, new_content);
+  const auto read = get_reader().start(get_reader().read_file("/old"));
+  get_world().advance_time(1s);
+  EXPECT_GT(cluster->sum_data_metric("capfs_data_assembled_chunks_total"), 0);
+  EXPECT_FALSE(read.is_complete());
+  release_chunks(get_writer());
+  ASSERT_TRUE(get_world().run_until_complete(read));
+  EXPECT_TRUE(has_content(read.get_result(), new_content));
 }
 
 TEST_F(RecipeTest, OtherMembersReplaceAFailedOrDamagedSource) {

@@ -53,6 +53,8 @@ TEST_P(FixtureTest, DisksAndBackupOpenWhole) {
             kMiB);
   EXPECT_OK(run_capfs({"cache", "verify", cluster.get_mount_path(0)}).check_success());
   EXPECT_EQ(cluster.get_client_metric(0, "capfs_cache_dropped_entries_total"), 0);
+  EXPECT_EQ(cluster.get_client_metric(0, "capfs_cache_piece_index_bytes") > 0,
+            std::string_view(GetParam()) != "0.1.0");
   EXPECT_EQ(describe_tree(1), expected_tree);
   EXPECT_OK(run_command({"fsck"}).check_success());
   EXPECT_THAT(run_command({"certificate", "list"}).output, testing::HasSubstr("retired"));

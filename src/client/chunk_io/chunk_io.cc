@@ -30,10 +30,11 @@ class ClusterChunkIo final : public ChunkIo {
     return write_to_any_copyset(&writes_, std::move(chunk), std::move(allocate_id));
   }
 
-  Task<Result<proto::ChunkReference>> write_recipe(ChunkSlice chunk, proto::ChunkRecipe recipe,
-                                                   ChunkIdAllocator allocate_id) override {
+  Task<Result<proto::ChunkReference>> write_recipe(
+      ChunkSlice chunk, proto::ChunkRecipe recipe, ChunkIdAllocator allocate_id,
+      std::vector<proto::ChunkId>* missing_source_ids) override {
     return write_recipe_to_any_copyset(&writes_, std::move(chunk), std::move(recipe),
-                                       std::move(allocate_id));
+                                       std::move(allocate_id), missing_source_ids);
   }
 
   Task<Result<ChunkSlice>> read_chunk(proto::ChunkReference chunk, BlockRange blocks,

@@ -37,10 +37,11 @@ class ChunkIo {
   virtual Task<Result<proto::ChunkReference>> write_chunk(ChunkSlice chunk,
                                                           ChunkIdAllocator allocate_id) = 0;
   // Like write_chunk(), but sends only `recipe` and its literal bytes. Also fails with kNotFound,
-  // if the data server cannot derive `chunk` from them.
-  virtual Task<Result<proto::ChunkReference>> write_recipe(ChunkSlice chunk,
-                                                           proto::ChunkRecipe recipe,
-                                                           ChunkIdAllocator allocate_id) = 0;
+  // if the data server cannot derive `chunk` from them. It then appends the sources that the server
+  // could not read to `missing_source_ids`.
+  virtual Task<Result<proto::ChunkReference>> write_recipe(
+      ChunkSlice chunk, proto::ChunkRecipe recipe, ChunkIdAllocator allocate_id,
+      std::vector<proto::ChunkId>* missing_source_ids) = 0;
 
   // Returns `blocks`, verified against the reference's digest. Fails with kNotFound if every
   // replica under the current cluster map reports the chunk missing or damaged, and otherwise with

@@ -11,10 +11,9 @@ namespace {
 constexpr Duration kRefusalLifetime = 3s;
 constexpr uint32_t kSourceBytesPerCall = 256 * kKiB;
 
-Task<Result<proto::ChunkReference>> write_to_primary(OperationContext* context,
-                                                     ServerIndex server_index,
-                                                     proto::WriteChunkRequest request,
-                                                     Buffer data) {
+Task<Result<proto::ChunkReference>> write_to_primary(
+    OperationContext* context, ServerIndex server_index, proto::WriteChunkRequest request,
+    Buffer data, std::vector<proto::ChunkId>* missing_source_ids) {
   const ClusterMapPointer map = context->caller.get_map();
   const auto& members = map->copysets(request.chunk().copyset_id()).members();
   for (const auto& member : members) ++context->replica_write_counts[member.server_index()];
@@ -27,6 +26,7 @@ Task<Result<proto::ChunkReference>> write_to_primary(OperationContext* context,
   context->map_fetcher.observe_version(server_index, reply.body.map_version());
   context->transferred_bytes.Increment(static_cast<double>(data.size()));
   if (reply.body.is_recipe_rejected()) {
+    std::ranges::copy(reply.body.missing_source_ids(), std::back_inserter(*missing_source_ids));
     co_return make_error(ErrorCode::kNotFound, "server_index={} rejected the recipe", server_index);
   }
   co_return std::move(*request.mutable_chunk());
@@ -42,6 +42,8 @@ class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
         chunk_(std::move(chunk)),
         allocate_id_(std::move(allocate_id)),
         recipe_(recipe) {}
+
+  const std::vector<proto::ChunkId>& get_missing_source_ids() const { return missing_source_ids_; }
 
  private:
   // Lower is better, in the order of the fields.
@@ -102,6 +104,7 @@ class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
   }
 
   std::optional<Target> select_target() override {
+    if (!recipe_result_) return std::nullopt;
     DataServerCaller& caller = get_context().caller;
     // An attempt that was lost keeps this write pending long after the refusals are out of date.
     if (get_context().loop.get_time() >= refusal_expiry_time_) {
@@ -142,7 +145,7 @@ class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
     Buffer payload = pack_slice(chunk_, request);
     attempted_copysets_.insert(target.copyset_id);
     return write_to_primary(&get_context(), target.server_index, std::move(request),
-                            std::move(payload));
+                            std::move(payload), &missing_source_ids_);
   }
 
   void record_failure(const Attempt& attempt) override {
@@ -178,6 +181,7 @@ class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
   ChunkIo::ChunkIdAllocator allocate_id_;
   const proto::ChunkRecipe* recipe_;
   Result<void> recipe_result_;
+  std::vector<proto::ChunkId> missing_source_ids_;
   std::multiset<CopysetId> attempted_copysets_;
   std::set<CopysetId> full_copysets_;
   // A primary that failed is tried again in a later epoch, or after `refusal_expiry_time_`.
@@ -195,7 +199,7 @@ Task<Result<proto::ChunkReference>> write_to_any_copyset(OperationContext* conte
 
 Task<Result<proto::ChunkReference>> write_recipe_to_any_copyset(
     OperationContext* context, ChunkSlice chunk, proto::ChunkRecipe recipe,
-    ChunkIo::ChunkIdAllocator allocate_id) {
+    ChunkIo::ChunkIdAllocator allocate_id, std::vector<proto::ChunkId>* missing_source_ids) {
   EncodedBlocks literal_bytes;
   if (const uint32_t size = count_part_bytes(recipe.literal_part()); size > 0) {
     CAPFS_CO_ASSIGN_OR_RETURN(literal_bytes,
@@ -205,8 +209,10 @@ Task<Result<proto::ChunkReference>> write_recipe_to_any_copyset(
   }
   chunk.set_payload(std::move(literal_bytes));
   chunk.block_hashes.clear();
-  co_return co_await ChunkWrite(*context, std::move(chunk), std::move(allocate_id), &recipe)
-      .run_attempts();
+  ChunkWrite write(*context, std::move(chunk), std::move(allocate_id), &recipe);
+  Result<proto::ChunkReference> reference = co_await write.run_attempts();
+  std::ranges::copy(write.get_missing_source_ids(), std::back_inserter(*missing_source_ids));
+  co_return reference;
 }
 
 }  // namespace capfs

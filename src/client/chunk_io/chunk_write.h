@@ -13,6 +13,6 @@ Task<Result<proto::ChunkReference>> write_to_any_copyset(OperationContext* conte
 // Implements ChunkIo::write_recipe().
 Task<Result<proto::ChunkReference>> write_recipe_to_any_copyset(
     OperationContext* context, ChunkSlice chunk, proto::ChunkRecipe recipe,
-    ChunkIo::ChunkIdAllocator allocate_id);
+    ChunkIo::ChunkIdAllocator allocate_id, std::vector<proto::ChunkId>* missing_source_ids);
 
 }  // namespace capfs

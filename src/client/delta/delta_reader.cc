@@ -27,8 +27,8 @@ Task<Result<std::optional<ChunkSlice>>> ChunkAssembly::read_chunk(PartReader rea
   reader_.list_request_count_.Increment();
   CAPFS_CO_ASSIGN_OR_RETURN(const EncodedBlocks list_reply, co_await read_part({}));
   const std::string_view piece_list = list_reply.bytes.get_view();
-  std::optional<PieceMatch> match = co_await reader_.pieces_.match_pieces(
-      parse_piece_list(piece_list, chunk_.size()), MatchMode::kCopy);
+  std::optional<PieceMatch> match =
+      co_await reader_.pieces_.copy_pieces(parse_piece_list(piece_list, chunk_.size()));
   if (!match) {
     is_abandoned_ = true;
     co_return std::nullopt;

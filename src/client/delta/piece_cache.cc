@@ -59,15 +59,23 @@ bool PieceCache::add_record(std::string_view record) {
   return is_added;
 }
 
-Task<std::optional<PieceMatch>> PieceCache::match_pieces(std::vector<Piece> pieces,
-                                                         MatchMode mode) {
+Task<std::optional<PieceMatch>> PieceCache::copy_pieces(std::vector<Piece> pieces) {
+  return match_pieces(std::move(pieces), MatchMode::kCopy,
+                      [this](const proto::ChunkReference& source, BlockRange blocks) {
+                        return cache_.contains_blocks(parse_digest(source.digest()).value(),
+                                                      blocks);
+                      });
+}
+
+Task<std::optional<PieceMatch>> PieceCache::match_pieces(std::vector<Piece> pieces, MatchMode mode,
+                                                         SourceFilter is_usable) {
   if (pieces.empty()) co_return std::nullopt;
   if (!is_loaded_ && loop_.get_time() < load_deadline_) {
     co_await index_loaded_.wait_for(load_deadline_ - loop_.get_time());
   }
   const std::vector<proto::PieceSource> sources = index_.find_sources(pieces);
   if (sources.empty()) co_return std::nullopt;
-  PieceMatcher matcher(std::move(pieces), sources, mode);
+  PieceMatcher matcher(std::move(pieces), sources, mode, is_usable);
   std::vector<Task<>> reads;
   for (const PieceMatcher::SourceRead& read : matcher.list_source_reads()) {
     reads.push_back(read_source(&matcher, read));

@@ -25,11 +25,16 @@ class PieceCache {
     return index_.estimate_piece_count(pieces);
   }
 
-  // Finds `pieces` in the indexed chunks. `pieces` is a result of parse_piece_list(). Returns
-  // nullopt if they are too few.
-  Task<std::optional<PieceMatch>> match_pieces(std::vector<Piece> pieces, MatchMode mode);
+  // Both find `pieces`, a result of parse_piece_list(), in the indexed chunks, and return nullopt
+  // if they find too few. See MatchMode.
+  Task<std::optional<PieceMatch>> copy_pieces(std::vector<Piece> pieces);
+  Task<std::optional<PieceMatch>> locate_pieces(std::vector<Piece> pieces, SourceFilter is_usable) {
+    return match_pieces(std::move(pieces), MatchMode::kLocate, std::move(is_usable));
+  }
 
  private:
+  Task<std::optional<PieceMatch>> match_pieces(std::vector<Piece> pieces, MatchMode mode,
+                                               SourceFilter is_usable);
   Task<> read_source(PieceMatcher* matcher, PieceMatcher::SourceRead read);
   bool add_record(std::string_view record);
   Task<> load_index();

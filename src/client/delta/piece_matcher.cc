@@ -3,29 +3,49 @@
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "protocol/chunk_part.h"
+
 namespace capfs {
 namespace {
 
 // Bounds the blocks that are read in vain next to new data.
 constexpr uint32_t kMaxExtensionDistance = 128 * kKiB;
 
+// A source is superseded unless this fraction of its matches is in no earlier source.
+constexpr size_t kMinContributionDivisor = 4;
+
 // Returns the location of each of `pieces` that the list of a source contains.
+//
+// An older version of the file also lists the pieces that a chunk boundary cuts in a newer one. It
+// is skipped, because it may have been collected, and extension finds them without another read.
 std::vector<std::optional<PieceCopy>> find_listed_pieces(
-    const std::vector<Piece>& pieces, const std::vector<proto::PieceSource>& sources) {
-  boost::unordered_flat_map<PieceHash, PieceCopy> locations;
-  for (uint32_t index = 0; index < sources.size(); ++index) {
-    const proto::PieceSource& source = sources[index];
+    const std::vector<Piece>& pieces, const std::vector<proto::PieceSource>& sources,
+    const SourceFilter& is_usable) {
+  std::vector<std::optional<PieceCopy>> matches(pieces.size());
+  boost::unordered_flat_map<PieceHash, Piece> listed_pieces;
+  for (uint32_t source_index = 0; source_index < sources.size(); ++source_index) {
+    const proto::PieceSource& source = sources[source_index];
+    listed_pieces.clear();
     for (const Piece& piece : parse_piece_list(source.piece_list(), source.chunk().size())) {
-      locations.try_emplace(piece.hash, PieceCopy{0, piece.size, index, piece.offset});
+      if (piece.hash != kZeroPieceHash) listed_pieces.try_emplace(piece.hash, piece);
     }
-  }
-  locations.erase(kZeroPieceHash);
-  std::vector<std::optional<PieceCopy>> matches;
-  for (const Piece& piece : pieces) {
-    std::optional<PieceCopy>& match = matches.emplace_back();
-    const auto location = locations.find(piece.hash);
-    if (location == locations.end() || location->second.size != piece.size) continue;
-    match.emplace(location->second).offset = piece.offset;
+    size_t match_count = 0;
+    std::vector<std::pair<size_t, PieceCopy>> new_matches;
+    for (size_t index = 0; index < pieces.size(); ++index) {
+      const auto entry = listed_pieces.find(pieces[index].hash);
+      if (entry == listed_pieces.end()) continue;
+      const auto [offset, size, hash] = entry->second;
+      if (size != pieces[index].size ||
+          (is_usable && !is_usable(source.chunk(), get_covering_blocks(offset, offset + size)))) {
+        continue;
+      }
+      ++match_count;
+      if (!matches[index])
+        new_matches.emplace_back(index,
+                                 PieceCopy{pieces[index].offset, size, source_index, offset});
+    }
+    if (new_matches.size() * kMinContributionDivisor < match_count) continue;
+    for (const auto& [index, copy] : new_matches) matches[index] = copy;
   }
   return matches;
 }
@@ -52,10 +72,11 @@ void append_range(proto::ChunkPart& part, const Piece& piece) {
 }  // namespace
 
 PieceMatcher::PieceMatcher(std::vector<Piece> pieces,
-                           const std::vector<proto::PieceSource>& sources, MatchMode mode)
+                           const std::vector<proto::PieceSource>& sources, MatchMode mode,
+                           const SourceFilter& is_usable)
     : pieces_(std::move(pieces)),
       mode_(mode),
-      listed_matches_(find_listed_pieces(pieces_, sources)) {
+      listed_matches_(find_listed_pieces(pieces_, sources, is_usable)) {
   for (const proto::PieceSource& source : sources) sources_.push_back({source.chunk()});
   std::vector<std::optional<PieceCopy>> next_matches = listed_matches_;
   for (size_t index = pieces_.size() - 1; index > 0; --index) {
@@ -104,8 +125,9 @@ std::vector<PieceMatcher::Candidate> PieceMatcher::extend_matches(
 
 void PieceMatcher::mark_needed_blocks(const Candidate& candidate) {
   for (const PieceCopy& copy : candidate) {
-    const uint32_t end_block = get_block_count(copy.source_offset + copy.size);
-    for (uint32_t index = copy.source_offset / kBlockSize; index < end_block; ++index) {
+    const BlockRange blocks =
+        get_covering_blocks(copy.source_offset, copy.source_offset + copy.size);
+    for (uint32_t index = blocks.begin; index < blocks.end; ++index) {
       sources_[copy.source_index].needed_blocks.set(index);
     }
   }

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <bitset>
+#include <functional>
 #include <optional>
 
 #include "protocol/piece.pb.h"
@@ -22,6 +23,9 @@ enum class MatchMode : uint8_t {
   // For a writer, which has the bytes: listed pieces are not read, and PieceMatch::data is empty.
   kLocate,
 };
+
+// Returns false if those blocks of a chunk cannot supply pieces.
+using SourceFilter = std::function<bool(const proto::ChunkReference&, BlockRange)>;
 
 // What other chunks supply of one chunk. It rests on piece hashes, so it may be wrong: only the
 // digest of the completed chunk confirms it.
@@ -48,7 +52,7 @@ class PieceMatcher {
 
   // `pieces` is a nonempty result of parse_piece_list(). Earlier `sources` are preferred.
   PieceMatcher(std::vector<Piece> pieces, const std::vector<proto::PieceSource>& sources,
-               MatchMode mode);
+               MatchMode mode, const SourceFilter& is_usable = nullptr);
 
   const proto::ChunkReference& get_source(uint32_t index) const { return sources_[index].chunk; }
   // The blocks that may contain pieces.

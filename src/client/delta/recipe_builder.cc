@@ -4,9 +4,17 @@
 
 namespace capfs {
 
-Task<std::optional<proto::ChunkRecipe>> build_recipe(PieceCache* pieces, const ChunkSlice* chunk) {
-  std::optional<PieceMatch> match = co_await pieces->match_pieces(
-      parse_piece_list(chunk->piece_list, chunk->chunk_size), MatchMode::kLocate);
+Task<std::optional<proto::ChunkRecipe>> build_recipe(
+    PieceCache* pieces, const ChunkSlice* chunk,
+    const std::vector<proto::ChunkId>* excluded_source_ids) {
+  const auto is_stored = [&](const proto::ChunkReference& source, BlockRange) {
+    return std::ranges::none_of(*excluded_source_ids, [&](const proto::ChunkId& id) {
+      return id.sequence() == source.id().sequence() &&
+             id.session_id() == source.id().session_id() && id.shard_id() == source.id().shard_id();
+    });
+  };
+  std::optional<PieceMatch> match = co_await pieces->locate_pieces(
+      parse_piece_list(chunk->piece_list, chunk->chunk_size), is_stored);
   if (!match) co_return std::nullopt;
   proto::ChunkRecipe recipe;
   *recipe.mutable_literal_part() = std::move(match->missing_part);

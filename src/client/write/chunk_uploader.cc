@@ -9,6 +9,7 @@ namespace {
 
 constexpr uint64_t kMaxConcurrentUploads = 32;
 constexpr uint32_t kMaxSmallChunkSize = 256 * kKiB;
+constexpr int kMaxRecipeCount = 4;
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kStallTimeout = 1s;
 
@@ -120,16 +121,22 @@ ChunkIo::ChunkIdAllocator ChunkUploader::Upload::make_id_allocator() const {
 }
 
 Task<> ChunkUploader::transfer_recipe(const Upload* upload, const ChunkSlice* slice) {
-  std::optional<proto::ChunkRecipe> recipe = co_await build_recipe(&pieces_, slice);
-  if (!recipe) co_return;
-  recipe->set_should_compress(compressor_.select_compression(slice->chunk_size) !=
-                              Compression::kNone);
-  ++transfer_count_;
-  Result<proto::ChunkReference> reference =
-      co_await chunk_io_.write_recipe(*slice, *std::move(recipe), upload->make_id_allocator());
-  --transfer_count_;
-  if (reference) upload->chunk->reference = *std::move(reference);
-  progress_.notify_all();
+  std::vector<proto::ChunkId> missing_source_ids;
+  for (int count = 0; count < kMaxRecipeCount; ++count) {
+    std::optional<proto::ChunkRecipe> recipe =
+        co_await build_recipe(&pieces_, slice, &missing_source_ids);
+    if (!recipe) co_return;
+    recipe->set_should_compress(compressor_.select_compression(slice->chunk_size) !=
+                                Compression::kNone);
+    const size_t missing_count = missing_source_ids.size();
+    ++transfer_count_;
+    Result<proto::ChunkReference> reference = co_await chunk_io_.write_recipe(
+        *slice, *std::move(recipe), upload->make_id_allocator(), &missing_source_ids);
+    --transfer_count_;
+    if (reference) upload->chunk->reference = *std::move(reference);
+    progress_.notify_all();
+    if (upload->chunk->reference || missing_source_ids.size() == missing_count) co_return;
+  }
 }
 
 Task<> ChunkUploader::transfer_chunk(const Upload* upload, ChunkSlice slice) {

@@ -42,7 +42,8 @@ class ChunkUploader {
 
   Task<> run_upload(Upload upload);
   Task<> upload_chunk(const Upload* upload);
-  // Makes one try, if stored chunks have enough pieces of `slice`.
+  // Sends a recipe if stored chunks have enough pieces of `slice`, and another one if some of those
+  // chunks were collected.
   Task<> transfer_recipe(const Upload* upload, const ChunkSlice* slice);
   Task<> transfer_chunk(const Upload* upload, ChunkSlice slice);
   void release_memory(DirtyChunk& chunk);

@@ -34,7 +34,7 @@ void write_log(Disk& disk) {
 }
 
 Task<> wait_for_index(PieceCache* pieces, std::promise<void>* completion) {
-  co_await pieces->match_pieces(std::vector<Piece>(1), MatchMode::kLocate);
+  co_await pieces->copy_pieces(std::vector<Piece>(1));
   completion->set_value();
 }
 
