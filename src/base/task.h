@@ -9,6 +9,8 @@
 
 namespace capfs {
 
+class Cancellation;
+
 namespace internal {
 
 template <typename T>
@@ -45,6 +47,7 @@ class [[nodiscard]] Task {
     void unhandled_exception() { std::terminate(); }
 
     std::coroutine_handle<> caller;
+    Cancellation* cancellation = nullptr;
   };
 
   Task(Task&& other) noexcept : handle_(std::exchange(other.handle_, nullptr)) {}
@@ -56,8 +59,19 @@ class [[nodiscard]] Task {
     if (handle_) handle_.destroy();
   }
 
+  // Applies to this task and to those that it awaits, but not to those that it spawns.
+  // `cancellation` must outlive the task.
+  void set_cancellation(Cancellation* cancellation) {
+    handle_.promise().cancellation = cancellation;
+  }
+
   bool await_ready() const { return false; }
-  std::coroutine_handle<> await_suspend(std::coroutine_handle<> caller) {
+  template <typename CallerPromise>
+  std::coroutine_handle<> await_suspend(std::coroutine_handle<CallerPromise> caller) {
+    if constexpr (requires { caller.promise().cancellation; }) {
+      if (handle_.promise().cancellation == nullptr)
+        set_cancellation(caller.promise().cancellation);
+    }
     handle_.promise().caller = caller;
     return handle_;
   }

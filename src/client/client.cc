@@ -328,12 +328,11 @@ Task<Result<WriteResult>> Client::write(WriteRequest request) {
   co_return co_await components_->writer.write(std::move(file), std::move(request));
 }
 
-Task<Result<AttributesResult>> Client::truncate(InodeId inode_id, uint64_t size, FileHandle handle,
-                                                std::function<bool()> is_cancelled) {
+Task<Result<AttributesResult>> Client::truncate(InodeId inode_id, uint64_t size,
+                                                FileHandle handle) {
   CAPFS_CO_ASSIGN_OR_RETURN(const InodePointer inode, components_->inodes.get_inode(inode_id));
   const std::shared_ptr<OpenFile> file = components_->get_file(handle).value_or(nullptr);
-  CAPFS_CO_RETURN_IF_ERROR(
-      co_await components_->writer.truncate(inode, size, file, std::move(is_cancelled)));
+  CAPFS_CO_RETURN_IF_ERROR(co_await components_->writer.truncate(inode, size, file));
   components_->kernel_cache.invalidate_attributes(inode_id);
   co_return AttributesResult{inode->get_attributes()};
 }

@@ -82,8 +82,6 @@ struct WriteRequest {
   bool needs_exclusive_access = false;
   // The write fails with kBusy unless the file has this size. Implies `needs_exclusive_access`.
   std::optional<uint64_t> required_file_size = std::nullopt;
-  // Polled after each wait. If it returns true, the request fails and changes nothing.
-  std::function<bool()> is_cancelled = nullptr;
 };
 
 struct WriteResult {
@@ -98,7 +96,6 @@ struct AllocateRequest {
   uint64_t size = 0;
   bool should_punch_hole = false;
   bool should_keep_size = false;
-  std::function<bool()> is_cancelled = nullptr;  // As in WriteRequest.
 };
 
 enum class SeekTarget : uint8_t { kData, kHole };
@@ -173,8 +170,7 @@ class Client {
   // Writes all of the data or none. After kSessionFenced, it is unknown which.
   Task<Result<WriteResult>> write(WriteRequest request);
   // `handle` is the one that the caller truncates through, or 0.
-  Task<Result<AttributesResult>> truncate(InodeId inode_id, uint64_t size, FileHandle handle = 0,
-                                          std::function<bool()> is_cancelled = nullptr);
+  Task<Result<AttributesResult>> truncate(InodeId inode_id, uint64_t size, FileHandle handle = 0);
   // Committed when it returns. Returns the size of the file.
   Task<Result<uint64_t>> allocate(AllocateRequest request);
   // As lseek(), in blocks of 4 KiB, with nullopt for ENXIO. Buffered writes and the pages of

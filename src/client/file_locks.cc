@@ -47,6 +47,7 @@ Task<Result<void>> FileLocks::set_lock(std::shared_ptr<OpenFile> file, LockReque
     if (!is_unlock) {
       CAPFS_CO_RETURN_IF_ERROR(co_await inode.session.wait_for_lease());
       CAPFS_CO_RETURN_IF_ERROR(file->check_for_lost_locks());
+      CAPFS_CO_RETURN_IF_ERROR(co_await check_not_cancelled());
     }
     proto::SessionRequest message = make_lock_request(inode.id, lock);
     TaskScope cancellation;

@@ -1,6 +1,5 @@
 #include "client/mixed_access.h"
 
-#include "client/cancellation.h"
 #include "protocol/limits.h"
 
 namespace capfs {
@@ -19,7 +18,8 @@ Task<MixedAccess::OptionalReply> MixedAccess::submit_access(InodePointer inode,
   proto::SessionRequest request;
   acquire.set_inode_id(inode->id);
   *request.mutable_acquire() = std::move(acquire);
-  Result<proto::OperationReply> reply = co_await inode->session.submit(std::move(request));
+  Result<proto::OperationReply> reply =
+      co_await inode->session.submit_unless_cancelled(std::move(request));
   if (has_error(reply, ErrorCode::kOverloaded)) co_return std::nullopt;
   CAPFS_CO_RETURN_IF_ERROR(reply);
   if (reply->has_mixed_access() && reply->inodes_size() == 1) co_return *std::move(reply);
@@ -77,7 +77,6 @@ Task<Result<std::optional<WriteResult>>> MixedAccess::write(std::shared_ptr<Open
   CAPFS_CO_RETURN_IF_ERROR(co_await inode->session.wait_for_lease());
   // No suspension separates this check from the request, so a lost lock fences the write.
   CAPFS_CO_RETURN_IF_ERROR(file->check_for_lost_writes());
-  CAPFS_CO_RETURN_IF_ERROR(check_not_cancelled(request.is_cancelled));
   proto::AcquireOperation acquire;
   acquire.set_is_exclusive(true);
   proto::MixedWrite& write = *acquire.mutable_mixed_write();

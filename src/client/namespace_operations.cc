@@ -314,6 +314,7 @@ Task<Result<proto::OperationReply>> NamespaceOperations::execute_change(
 Task<Result<AttributesResult>> NamespaceOperations::set_attributes(
     proto::SetAttributesOperation operation) {
   CAPFS_CO_ASSIGN_OR_RETURN(const InodePointer inode, inodes_.get_inode(operation.inode_id()));
+  CAPFS_CO_RETURN_IF_ERROR(co_await check_not_cancelled());
   if (buffer_attribute_change(*inode, operation, make_file_time(loop_.get_wall_time_ns()))) {
     kernel_cache_.invalidate_attributes(inode->id);
     co_return co_await get_attributes(inode->id);
@@ -335,6 +336,7 @@ Task<Result<AttributesResult>> NamespaceOperations::set_attributes(
 
 Task<Result<EntryResult>> NamespaceOperations::create(proto::CreateOperation operation) {
   CAPFS_CO_ASSIGN_OR_RETURN(const Entry entry, get_entry(operation.parent_id(), operation.name()));
+  CAPFS_CO_RETURN_IF_ERROR(co_await check_not_cancelled());
   if (const InodePointer child = batcher_.try_create(entry.parent, operation)) {
     kernel_cache_.invalidate_attributes(entry.parent->id);
     co_return EntryResult{child->get_attributes(), true, true, child->id};

@@ -8,6 +8,7 @@
 #include <set>
 #include <vector>
 
+#include "base/cancellation.h"
 #include "base/metrics.h"
 #include "client/renewal_sender.h"
 #include "client/stream_attachment.h"
@@ -73,7 +74,14 @@ class Session {
                                              bool must_be_logged = false) {
     return submit_with_credit(std::move(request), std::move(handle_reply), must_be_logged, {});
   }
-  // Like submit(), but first waits for a credit and a lease, and retries after kOverloaded.
+  // Like submit(), but starts when it is awaited. A change of names or attributes, or a mixed
+  // write,
+  // fails with kInterrupted if the task's Cancellation comes before its execution.
+  Task<Result<proto::OperationReply>> submit_unless_cancelled(proto::SessionRequest request,
+                                                              ReplyHandler handle_reply = {},
+                                                              bool must_be_logged = false,
+                                                              Semaphore::Permit credit = {});
+  // The same, but first waits for a credit and a lease, and retries after kOverloaded.
   Task<Result<proto::OperationReply>> execute(proto::SessionRequest request,
                                               ReplyHandler handle_reply = {},
                                               bool must_be_logged = false);
@@ -126,6 +134,7 @@ class Session {
     TimePoint submit_time;
     ReplyHandler handle_reply;
     Promise<Result<proto::OperationReply>> promise;
+    const Cancellation* cancellation = nullptr;
   };
 
   struct UnacceptedRequest {
@@ -181,6 +190,7 @@ class Session {
   Task<> pace_query();
   void schedule_send(Duration delay);
   Task<> send_at(TimePoint send_time);
+  void refuse_if_cancelled(proto::SessionRequest& request) const;
   void send_requests();
   proto::SessionRequests make_message() const;
   bool send_message(const proto::SessionRequests& message);

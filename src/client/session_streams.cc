@@ -13,6 +13,12 @@ namespace {
 constexpr Duration kMaxSendDelay = 2ms;
 constexpr uint64_t kMaxUnacknowledgedEvents = 256;
 
+bool is_cancellable(const proto::SessionRequest& request) {
+  return request.has_set_attributes() || request.has_create() || request.has_link() ||
+         request.has_remove() || request.has_rename() || request.has_recover() ||
+         request.acquire().has_mixed_write();
+}
+
 }  // namespace
 
 // ---- Request stream ----
@@ -107,6 +113,40 @@ Task<Result<proto::OperationReply>> Session::submit_with_credit(proto::SessionRe
   return promise.wait();
 }
 
+Task<Result<proto::OperationReply>> Session::submit_unless_cancelled(proto::SessionRequest request,
+                                                                     ReplyHandler handle_reply,
+                                                                     bool must_be_logged,
+                                                                     Semaphore::Permit credit) {
+  Cancellation* cancellation = co_await get_cancellation();
+  if (!is_open_ || !is_cancellable(request)) cancellation = nullptr;
+  if (cancellation != nullptr) CAPFS_CO_RETURN_IF_ERROR(co_await check_not_cancelled());
+  auto reply = submit_with_credit(std::move(request), std::move(handle_reply), must_be_logged,
+                                  std::move(credit));
+  if (cancellation == nullptr) co_return co_await reply;
+
+  pending_replies_.at(last_request_sequence_).cancellation = cancellation;
+  cancellation->set_pending_change(
+      [this, session_id = handle_.session_id(), sequence = last_request_sequence_] {
+        if (!is_request_pending(session_id, sequence)) return;
+        proto::SessionRequest withdrawal;
+        withdrawal.mutable_cancel_change()->set_request_sequence(sequence);
+        post(std::move(withdrawal));
+      });
+  Result<proto::OperationReply> result = co_await reply;
+  cancellation->set_pending_change(nullptr);
+  co_return result;
+}
+
+// The sequence must stay in the stream. A shard that has the original drops this as a duplicate.
+void Session::refuse_if_cancelled(proto::SessionRequest& request) const {
+  const auto pending = pending_replies_.find(request.sequence());
+  if (pending == pending_replies_.end()) return;
+  const Cancellation* cancellation = pending->second.cancellation;
+  if (cancellation == nullptr || !cancellation->is_requested()) return;
+  request.mutable_refusal()->set_error_code(static_cast<uint32_t>(ErrorCode::kInterrupted));
+  request.mutable_refusal()->set_error_message("the change was cancelled before it was sent");
+}
+
 Task<Result<proto::OperationReply>> Session::execute(proto::SessionRequest request,
                                                      ReplyHandler handle_reply,
                                                      bool must_be_logged) {
@@ -115,7 +155,7 @@ Task<Result<proto::OperationReply>> Session::execute(proto::SessionRequest reque
     Semaphore::Permit credit = co_await credits_.acquire();
     CAPFS_CO_RETURN_IF_ERROR(co_await wait_for_lease());
     Result<proto::OperationReply> reply =
-        co_await submit_with_credit(request, handle_reply, must_be_logged, std::move(credit));
+        co_await submit_unless_cancelled(request, handle_reply, must_be_logged, std::move(credit));
     if (!has_error(reply, ErrorCode::kOverloaded)) co_return reply;
     co_await sleep_for(loop_, backoff.take_delay());
   }
@@ -184,6 +224,7 @@ void Session::send_requests() {
     proto::SessionRequests batch = make_message();
     for (size_t byte_count = 0; next != unaccepted_requests_.end() && byte_count < kMaxRequestBytes;
          ++next) {
+      refuse_if_cancelled(next->request);
       byte_count += next->request.ByteSizeLong();
       *batch.add_requests() = next->request;
     }

@@ -75,13 +75,29 @@ Task<> AttributeHandlers::install_permissions(NodePointer node) {
   node->has_unconfirmed_permissions = false;
 }
 
+Task<> AttributeHandlers::retry_after_timeout(Request* request) {
+  co_await sleep_for(context_.loop, kUnknownCallerTimeout);
+  context_.nodes.request_retry(*request);
+}
+
+Task<bool> AttributeHandlers::prepare_path_walk_wait(Request* request, TaskScope* timers) {
+  const CallerKind kind = co_await classify_caller(&context_.loop, request);
+  if (kind == CallerKind::kUnknown) timers->spawn(retry_after_timeout(request));
+  co_return kind != CallerKind::kOther;
+}
+
 HandlerTask AttributeHandlers::get_attributes(Request* request, NodePointer node, bool has_handle) {
   const CacheableRequestScope scope(context_.nodes, *node);
   node->has_received_getattr = true;
   Result<AttributesResult> fetched = co_await get_caller_attributes(
       &context_.loop, &context_.client, node->inode_id, request->get_header().pid);
   if (fetched && context_.follower.has_old_parent(*node, fetched->attributes)) {
-    CAPFS_CO_RETURN_IF_ERROR(co_await context_.follower.update_parent(request, node));
+    TaskScope timers;
+    if (co_await prepare_path_walk_wait(request, &timers)) {
+      CAPFS_CO_RETURN_IF_ERROR(co_await context_.follower.update_parent(request, node));
+    } else {
+      context_.follower.observe_name_revoke(node->inode_id);
+    }
     fetched->cache_timeout = 0s;
   }
   if (has_error(fetched, ErrorCode::kStaleInode) && !node->is_regular_file()) {
@@ -94,7 +110,9 @@ HandlerTask AttributeHandlers::get_attributes(Request* request, NodePointer node
     result.cache_timeout = 0s;
   }
   if (context_.entries.is_fenced(node->id)) {
-    const bool may_hold_lock = !co_await is_caller_in_path_walk(&context_.loop, request);
+    co_await context_.entries.wait_for_fence(node->id, /*may_hold_lock=*/true);
+    TaskScope timers;
+    const bool may_hold_lock = !co_await prepare_path_walk_wait(request, &timers);
     co_await context_.entries.wait_for_fence(node->id, may_hold_lock);
     result.cache_timeout = 0s;
   }
@@ -158,9 +176,7 @@ HandlerTask AttributeHandlers::set_attributes(Request* request, NodePointer node
     truncated_size = values.st_size;
     delay = co_await context_.sizes.prepare_truncation(node);
     CAPFS_CO_ASSIGN_OR_RETURN(
-        result, co_await context_.client.truncate(
-                    node->inode_id, values.st_size, handle,
-                    context_.connection.make_cancellation_predicate(request->get_header())));
+        result, co_await context_.client.truncate(node->inode_id, values.st_size, handle));
   }
 
   const auto send_reply = [&](uint64_t size) {

@@ -18,6 +18,10 @@ class AttributeHandlers {
   HandlerTask get_space(Request* request, NodePointer node);
 
  private:
+  // Returns true if a path walk may have sent the GETATTR. `timers` then ends its wait if the
+  // caller may also hold a lock; see CallerKind.
+  Task<bool> prepare_path_walk_wait(Request* request, TaskScope* timers);
+  Task<> retry_after_timeout(Request* request);
   Task<> install_permissions(NodePointer node);
   // Makes the kernel's size at least that of `file`, and keeps `file` valid for a reply.
   HandlerTask synchronize_size(NodePointer node, bool has_handle, AttributesResult* file);

@@ -41,6 +41,29 @@ bool can_read_kernel_stacks() {
   return kCanRead;
 }
 
+// Otherwise the absence of that frame proves nothing.
+bool has_path_walk_symbol() {
+  static const bool kHasSymbol = [] {
+    std::ifstream symbols("/proc/kallsyms");
+    for (std::string line; std::getline(symbols, line);) {
+      if (line.find(" link_path_walk") != std::string::npos) return true;
+    }
+    return false;
+  }();
+  return kHasSymbol;
+}
+
+std::optional<CallerKind> classify_sleeping_thread(uint32_t thread_id) {
+  const std::optional<std::string> stack = read_sleeping_stack(thread_id);
+  if (!stack) return std::nullopt;
+  const auto has_frame = [&](const char* text) { return stack->find(text) != std::string::npos; };
+  if (has_frame("] link_path_walk")) return CallerKind::kPathWalk;
+  const bool is_complete =
+      has_frame("] fuse_do_getattr") &&
+      (has_frame("_sys_") || has_frame("] do_syscall") || has_frame("] ret_from_fork"));
+  return is_complete && has_path_walk_symbol() ? CallerKind::kOther : CallerKind::kUnknown;
+}
+
 }  // namespace
 
 bool is_permission_check(std::string_view kernel_stack) {
@@ -50,16 +73,19 @@ bool is_permission_check(std::string_view kernel_stack) {
   return caller != std::string_view::npos && kernel_stack.substr(caller).starts_with("] fuse_perm");
 }
 
-Task<bool> is_caller_in_path_walk(EventLoop* loop, const Request* request) {
+Task<CallerKind> classify_caller(EventLoop* loop, const Request* request) {
   const fuse_in_header& caller = request->get_header();
-  if (!can_read_kernel_stacks() || !can_inspect_thread(caller.pid, caller.uid)) co_return false;
-  while (!request->is_answered()) {
-    const std::optional<std::string> stack = co_await run_offloaded(
-        *loop, WorkKind::kCompute, std::bind_front(read_sleeping_stack, caller.pid));
-    if (stack) co_return stack->find("] link_path_walk") != std::string::npos;
+  if (!can_read_kernel_stacks() || !can_inspect_thread(caller.pid, caller.uid)) {
+    co_return CallerKind::kUnknown;
+  }
+  const TimePoint deadline = loop->get_time() + kUnknownCallerTimeout;
+  while (!request->is_answered() && loop->get_time() < deadline) {
+    const std::optional<CallerKind> kind = co_await run_offloaded(
+        *loop, WorkKind::kCompute, std::bind_front(classify_sleeping_thread, caller.pid));
+    if (kind) co_return *kind;
     co_await sleep_for(*loop, 100us);
   }
-  co_return false;
+  co_return CallerKind::kUnknown;
 }
 
 Task<Result<AttributesResult>> get_caller_attributes(EventLoop* loop, Client* client,

@@ -15,9 +15,20 @@ namespace capfs::fuse {
 // waits for the GETATTR of a permission check.
 bool is_permission_check(std::string_view kernel_stack);
 
-// True if a path walk has sent the GETATTR `request`, to check a directory that it is about to
-// search. False if the caller's stack is not readable.
-Task<bool> is_caller_in_path_walk(EventLoop* loop, const Request* request);
+enum class CallerKind : uint8_t {
+  // It checks a directory that it is about to search, and holds no lock.
+  kPathWalk,
+  // It uses no dentry after the reply, and may hold a directory's lock.
+  kOther,
+  // It may be either, so it waits like a path walk. After kUnknownCallerTimeout it gets ESTALE,
+  // with
+  // which the kernel releases its locks and repeats the call.
+  kUnknown
+};
+inline constexpr Duration kUnknownCallerTimeout = 1s;
+
+// For the unanswered GETATTR of a directory.
+Task<CallerKind> classify_caller(EventLoop* loop, const Request* request);
 
 // Client::get_attributes() for the unanswered GETATTR of `thread_id`. It saves the round trip for a
 // directory's times if the daemon may read that thread's stack, and finds a permission check.

@@ -8,6 +8,7 @@
 #include <limits>
 
 #include "fuse/kernel_features.h"
+#include "fuse/request_router.h"
 
 namespace capfs::fuse {
 namespace {
@@ -90,8 +91,8 @@ void Connection::stop_threads() {
   forwarding_threads_.reset();
 }
 
-std::function<bool()> Connection::make_cancellation_predicate(const fuse_in_header& header) const {
-  return [this, number = get_request_number(header)] { return watchdog_->was_resent(number); };
+bool Connection::was_resent(const fuse_in_header& header) const {
+  return watchdog_->was_resent(get_request_number(header));
 }
 
 void Connection::process_message(std::string_view message) {
@@ -99,6 +100,7 @@ void Connection::process_message(std::string_view message) {
   if (is_resent(get_header(message))) {
     watchdog_->record_resent_request(get_header(message));
     if (is_page_write_back(message)) watchdog_->record_discarded_pages();
+    if (is_metadata_change(message)) return router_->fail_resent_request(get_header(message));
     return fail_request(get_device(), get_header(message), EIO);
   }
   if (get_header(message).opcode == FUSE_DESTROY) has_received_destroy_ = true;

@@ -41,8 +41,8 @@ class Connection {
                      const std::function<void()>& on_closed);
   void stop_threads();
 
-  // The predicate is true once the watchdog has failed the request, which must then change nothing.
-  std::function<bool()> make_cancellation_predicate(const fuse_in_header& header) const;
+  // True once the watchdog has resent the request, whose caller then gets EIO.
+  bool was_resent(const fuse_in_header& header) const;
   bool has_lost_watchdog() const { return has_lost_watchdog_; }
 
   // Runs `reply`, which copies `size` bytes and wakes the caller, outside the event loop if that is

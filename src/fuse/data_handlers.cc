@@ -140,7 +140,6 @@ HandlerTask DataHandlers::write_exclusively(Request* request, NodePointer node, 
   const size_t size = write.data.size();
   const uint64_t end_offset = write.offset + size;
   const FileHandle handle = write.handle;
-  write.is_cancelled = context_.connection.make_cancellation_predicate(request->get_header());
   AnsweredCall call{.thread_id = request->get_header().pid, .write_end_offset = end_offset};
   co_await context_.sizes.wait_for_lowering(node);
   Semaphore::Permit permit = co_await lock_access(&context_.loop, node, /*is_exclusive=*/true);
@@ -203,13 +202,11 @@ HandlerTask DataHandlers::allocate_range(Request* request, NodePointer node, Fil
   }
   ++node->running_change_count;
   const absl::Cleanup cleanup = [&] { --node->running_change_count; };
-  const AllocateRequest allocation{
-      .handle = handle,
-      .offset = static_cast<uint64_t>(offset),
-      .size = static_cast<uint64_t>(size),
-      .should_punch_hole = (mode & kZeroingModes) != 0,
-      .should_keep_size = (mode & FALLOC_FL_KEEP_SIZE) != 0,
-      .is_cancelled = context_.connection.make_cancellation_predicate(request->get_header())};
+  const AllocateRequest allocation{.handle = handle,
+                                   .offset = static_cast<uint64_t>(offset),
+                                   .size = static_cast<uint64_t>(size),
+                                   .should_punch_hole = (mode & kZeroingModes) != 0,
+                                   .should_keep_size = (mode & FALLOC_FL_KEEP_SIZE) != 0};
   const uint64_t range_end = allocation.offset + allocation.size;
   const uint64_t end_offset = allocation.should_keep_size ? 0 : range_end;
   co_await context_.sizes.wait_for_lowering(node);

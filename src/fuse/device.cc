@@ -5,6 +5,7 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 
@@ -115,6 +116,19 @@ void install_interrupting_handler(int signal_number) {
   struct sigaction action{};
   action.sa_handler = [](int) {};
   sigaction(signal_number, &action, nullptr);
+}
+
+bool is_truncation(std::string_view message) {
+  return get_header(message).opcode == FUSE_SETATTR &&
+         (get_arguments<fuse_setattr_in>(message).valid & FATTR_SIZE) != 0;
+}
+
+bool is_metadata_change(std::string_view message) {
+  constexpr std::array kOpcodes{FUSE_CREATE,  FUSE_MKNOD,   FUSE_MKDIR,    FUSE_SYMLINK,
+                                FUSE_LINK,    FUSE_UNLINK,  FUSE_RMDIR,    FUSE_RENAME,
+                                FUSE_RENAME2, FUSE_SETATTR, FUSE_SETXATTR, FUSE_REMOVEXATTR,
+                                FUSE_SETLK,   FUSE_SETLKW};
+  return std::ranges::count(kOpcodes, get_header(message).opcode) > 0 && !is_truncation(message);
 }
 
 }  // namespace capfs::fuse

@@ -81,4 +81,8 @@ bool is_page_write_back(std::string_view message);
 // Makes `signal_number` end a blocking system call with EINTR, and do nothing else.
 void install_interrupting_handler(int signal_number);
 
+bool is_truncation(std::string_view message);
+// True for a change of names, of locks, or of attributes other than the size.
+bool is_metadata_change(std::string_view message);
+
 }  // namespace capfs::fuse

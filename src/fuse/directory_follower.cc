@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "fuse/caller_attributes.h"
-
 namespace capfs::fuse {
 namespace {
 
@@ -30,11 +28,6 @@ bool DirectoryFollower::has_old_parent(const Node& node,
 }
 
 Task<Result<void>> DirectoryFollower::update_parent(const Request* request, NodePointer node) {
-  if (!kernel_.can_walk()) co_return {};
-  if (!co_await is_caller_in_path_walk(&loop_, request)) {
-    observe_name_revoke(node->inode_id);
-    co_return {};
-  }
   for (size_t attempt_count = 0;
        !request->is_answered() && kernel_.can_walk() && locations_.is_movable(node->id);
        ++attempt_count) {

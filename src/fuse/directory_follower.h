@@ -18,8 +18,8 @@ class DirectoryFollower {
 
   // `attributes` are the current ones of `node`. False unless it is a directory.
   bool has_old_parent(const Node& node, const proto::Attributes& attributes) const;
-  // For the GETATTR of such a node. If a path walk has sent it, whose next component may be "..",
-  // this resumes when the parent is current. A path walk holds no lock at that point.
+  // For the GETATTR of such a node. Resumes when the parent is current, because the next component
+  // of a path walk may be "..", or when `request` is answered.
   Task<Result<void>> update_parent(const Request* request, NodePointer node);
 
   // Call when another client is about to change a name of the inode. getcwd() sends no request, so

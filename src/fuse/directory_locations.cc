@@ -71,6 +71,14 @@ NodePointer DirectoryLocations::look_up_node(const proto::Attributes& directory,
   return node;
 }
 
+NodePointer DirectoryLocations::add_private_node(const proto::Attributes& directory,
+                                                 const DentryLocation& location) {
+  NodePointer node = nodes_.add_private_node(directory);
+  set_location(node->id, location);
+  mark_uncertain(node->id);
+  return node;
+}
+
 void DirectoryLocations::record_rename(const Node& node, const DentryLocation& destination) {
   if (!is_movable(node.id)) return;
   if (const NodePointer other = find_node(node.inode_id, destination.parent_node_id)) {

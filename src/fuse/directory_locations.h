@@ -40,6 +40,8 @@ class DirectoryLocations {
 
   // As NodeTable::look_up_node(), for a reply to an application.
   NodePointer look_up_node(const proto::Attributes& directory, const DentryLocation& location);
+  // The same, but returns a new node that no other lookup gets.
+  NodePointer add_private_node(const proto::Attributes& directory, const DentryLocation& location);
   // Call when the kernel moves the dentry, after a rename through this mount.
   void record_rename(const Node& node, const DentryLocation& destination);
   // No application gets the node until move_dentry() has succeeded.

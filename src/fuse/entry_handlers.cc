@@ -59,7 +59,7 @@ NodePointer EntryHandlers::reply_entry(Request& request, const Node& parent,
   if (request.is_answered()) return nullptr;
   NodePointer node =
       S_ISDIR(result.attributes->mode())
-          ? context_.locations.look_up_node(*result.attributes, make_location(parent, name))
+          ? removals_.look_up_directory(request, *result.attributes, make_location(parent, name))
           : context_.nodes.look_up_node(*result.attributes);
   fuse_entry_param entry = make_entry(context_.sizes, *node, *result.attributes);
   // stat() does not return this count, because it has no timeout.
@@ -82,6 +82,8 @@ Task<Result<EntryResult>> EntryHandlers::resolve_name(NodePointer parent, std::s
 HandlerTask EntryHandlers::look_up(Request* request, NodePointer parent, std::string name) {
   CAPFS_CO_ASSIGN_OR_RETURN(const EntryResult result, co_await resolve_name(parent, name));
   parent->last_absent_name = result.attributes ? "" : name;
+  parent->last_lookup_thread_id = request->get_header().pid;
+  removals_.observe_lookup(*request, parent->inode_id, name);
   const NodePointer node = reply_entry(*request, *parent, name, result);
   if (node && node->is_shared() && result.is_cacheable) {
     context_.entries.observe_lookup({parent->inode_id, std::move(name)},
@@ -147,10 +149,17 @@ HandlerTask EntryHandlers::remove_entry(Request* request, NodePointer parent, st
   operation.set_parent_id(parent->inode_id);
   operation.set_name(name);
   operation.set_is_directory(is_directory);
-  HandlerTask removal = context_.client.remove(std::move(operation));
-  if (!is_directory) co_return co_await run_unlink(parent, name, std::move(removal));
-  CAPFS_CO_RETURN_IF_ERROR(co_await removal);
-  context_.locations.record_removal(make_location(*parent, name), /*replacement=*/nullptr);
+  if (!is_directory) {
+    co_return co_await run_unlink(parent, name, context_.client.remove(std::move(operation)));
+  }
+  const DentryLocation location = make_location(*parent, name);
+  const std::optional<InodeId> expected_id = removals_.take_expected_inode(*request, location);
+  if (!expected_id) co_return removals_.request_retry(*request, location);
+  operation.set_expected_inode_id(*expected_id);
+  const Result<void> result = co_await context_.client.remove(std::move(operation));
+  if (has_error(result, ErrorCode::kBusy)) co_return removals_.request_retry(*request, location);
+  CAPFS_CO_RETURN_IF_ERROR(result);
+  context_.locations.record_removal(location, /*replacement=*/nullptr);
   co_return {};
 }
 
@@ -162,12 +171,21 @@ HandlerTask EntryHandlers::rename_entry(Request* request, NodePointer parent, st
   const auto source_change = co_await begin_entry_change(context_.entries, request, *parent, name);
   const auto destination_change =
       co_await begin_entry_change(context_.entries, request, *new_parent, new_name);
-  if (!context_.entries.admit_rename(parent->id, new_parent_id)) {
+  const DentryLocation source = make_location(*parent, name);
+  const DentryLocation destination = make_location(*new_parent, new_name);
+  // The kernel has looked the destination up. Repeating that for an absent name may need a server.
+  const bool is_replacing = mode == proto::RenameOperation::REPLACE &&
+                            (new_parent->last_absent_name != new_name ||
+                             new_parent->last_lookup_thread_id != request->get_header().pid);
+  std::optional<InodeId> expected_id = removals_.take_expected_inode(*request, destination);
+  const bool may_replace_directory =
+      is_replacing && !context_.locations.list_nodes_at(source).empty();
+  if (!may_replace_directory) expected_id = 0;
+  if (!context_.entries.admit_rename(parent->id, new_parent_id) || !expected_id) {
+    if (may_replace_directory) co_return removals_.request_retry(*request, destination);
     context_.nodes.request_retry(*request);
     co_return {};
   }
-  const DentryLocation source = make_location(*parent, name);
-  const DentryLocation destination = make_location(*new_parent, new_name);
   CAPFS_CO_ASSIGN_OR_RETURN(const NodePointer moved, co_await find_renamed_directory(source));
   NodePointer exchanged;
   if (mode == proto::RenameOperation::EXCHANGE) {
@@ -180,14 +198,12 @@ HandlerTask EntryHandlers::rename_entry(Request* request, NodePointer parent, st
   operation.set_destination_parent_id(new_parent->inode_id);
   operation.set_destination_name(new_name);
   operation.set_mode(mode);
+  operation.set_expected_destination_id(*expected_id);
   HandlerTask change = context_.client.rename(std::move(operation));
-  // The kernel has looked the destination up. Repeating that for an absent name may need a server.
-  const bool is_replacing =
-      mode == proto::RenameOperation::REPLACE && new_parent->last_absent_name != new_name;
-  if (is_replacing) {
-    change = run_unlink(new_parent, new_name, std::move(change));
-  }
-  CAPFS_CO_RETURN_IF_ERROR(co_await change);
+  if (is_replacing) change = run_unlink(new_parent, new_name, std::move(change));
+  const Result<void> result = co_await change;
+  if (has_error(result, ErrorCode::kBusy)) co_return removals_.request_retry(*request, destination);
+  CAPFS_CO_RETURN_IF_ERROR(result);
   if (!request->reply(fuse_reply_err, 0)) co_return {};
   if (is_replacing) context_.locations.record_removal(destination, moved.get());
   if (moved) context_.locations.record_rename(*moved, destination);

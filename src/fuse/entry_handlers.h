@@ -3,6 +3,7 @@
 #include <string>
 
 #include "fuse/mount_context.h"
+#include "fuse/removal_guard.h"
 
 namespace capfs::fuse {
 
@@ -49,6 +50,7 @@ class EntryHandlers {
   Task<Result<NodePointer>> find_renamed_directory(DentryLocation location);
 
   const MountContext context_;
+  RemovalGuard removals_{context_.nodes, context_.locations};
 };
 
 }  // namespace capfs::fuse

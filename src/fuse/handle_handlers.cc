@@ -174,18 +174,14 @@ Task<Result<OpenResult>> HandleHandlers::create_and_open(Request* request,
     if (!is_open_permitted(request->get_header(), *existing.attributes, flags)) {
       co_return tl::unexpected(created.error());
     }
-    Result<OpenResult> result =
-        co_await open_existing(request, existing.attributes->inode_id(), flags);
+    Result<OpenResult> result = co_await open_existing(existing.attributes->inode_id(), flags);
     if (!has_error(result, ErrorCode::kStaleInode)) co_return result;
   }
 }
 
-Task<Result<OpenResult>> HandleHandlers::open_existing(const Request* request, InodeId inode_id,
-                                                       int flags) {
+Task<Result<OpenResult>> HandleHandlers::open_existing(InodeId inode_id, int flags) {
   if ((flags & O_TRUNC) != 0) {
-    CAPFS_CO_RETURN_IF_ERROR(co_await context_.client.truncate(
-        inode_id, 0, /*handle=*/0,
-        context_.connection.make_cancellation_predicate(request->get_header())));
+    CAPFS_CO_RETURN_IF_ERROR(co_await context_.client.truncate(inode_id, 0));
     for (const NodePointer& node : context_.nodes.get_inode_nodes(inode_id)) {
       co_await context_.pages.invalidate_pages(node);
     }

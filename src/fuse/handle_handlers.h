@@ -36,7 +36,7 @@ class HandleHandlers {
 
   Task<Result<OpenResult>> create_and_open(Request* request, proto::CreateOperation operation,
                                            int flags);
-  Task<Result<OpenResult>> open_existing(const Request* request, InodeId inode_id, int flags);
+  Task<Result<OpenResult>> open_existing(InodeId inode_id, int flags);
   HandlerTask reply_creation(Request* request, const OpenResult* result, int flags);
   // Prepares the kernel's inode for a new descriptor. Closes the handle if it fails.
   Task<Result<fuse_file_info>> register_handle(const fuse_in_header* caller, NodePointer node,

@@ -49,8 +49,9 @@ HandlerTask LockHandlers::test_lock(Request* request, NodePointer /*node*/, File
 
 HandlerTask LockHandlers::set_lock(Request* request, NodePointer /*node*/, FileHandle handle,
                                    Lock lock, bool should_wait) {
-  const auto is_interrupted = [request] {
-    return request->is_answered() || request->is_interrupted();
+  const Cancellation* cancellation = co_await get_cancellation();
+  const auto is_interrupted = [request, cancellation] {
+    return cancellation->is_requested() || request->is_interrupted();
   };
   CAPFS_CO_RETURN_IF_ERROR(
       co_await context_.client.set_lock({handle, lock, should_wait, is_interrupted}));

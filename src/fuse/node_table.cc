@@ -90,10 +90,14 @@ NodePointer NodeTable::look_up_node(const proto::Attributes& attributes) {
       return shared_node->shared_from_this();
     }
   }
-  enforce_limit();
-  NodePointer node = add_node(next_node_id_++, attributes);
+  NodePointer node = add_private_node(attributes);
   node->group->shared_node = node.get();
   return node;
+}
+
+NodePointer NodeTable::add_private_node(const proto::Attributes& attributes) {
+  enforce_limit();
+  return add_node(next_node_id_++, attributes);
 }
 
 void NodeTable::enforce_limit() {

@@ -56,8 +56,9 @@ struct Node : std::enable_shared_from_this<Node> {
   bool has_unconfirmed_permissions = false;
   // The unanswered writes, allocations and SETATTR requests. Their caller holds the inode lock.
   uint32_t running_change_count = 0;
-  // For a directory: the name in its last LOOKUP, if that was absent.
+  // For a directory: the name in its last LOOKUP, if that was absent, and the caller.
   std::string last_absent_name;
+  uint32_t last_lookup_thread_id = 0;
 
   bool has_cached_attributes = false;
   // Requests whose reply the kernel may cache.
@@ -111,6 +112,7 @@ class NodeTable {
 
   // Counts one lookup.
   NodePointer look_up_node(const proto::Attributes& attributes);
+  NodePointer add_private_node(const proto::Attributes& attributes);
   void forget_node(Node& node, uint64_t lookup_count);
   static void make_private(Node& node);
 

@@ -19,6 +19,8 @@ constexpr Duration kPollInterval = 100ms;
 // The signal of a caller outside the daemon's PID namespace cannot be read. It counts as fatal
 // after this time, which is longer than the election of a new leader.
 constexpr Duration kUnknownSignalTimeout = 3s;
+// How long an interrupted caller waits for a shard to drop or finish its change.
+constexpr Duration kWithdrawalTimeout = 3s;
 
 constexpr uint64_t make_signal_mask(int signal_number) {
   return uint64_t{1} << (signal_number - 1);
@@ -88,11 +90,26 @@ void Request::reply_error(const Error& error) {
 }
 
 InterruptMonitor::Registration::Registration(InterruptMonitor& monitor, Request& request,
-                                             Interruption interruption)
-    : monitor_(monitor), entry_id_(monitor.next_entry_id_++) {
+                                             Cancellation& cancellation, Interruption interruption)
+    : monitor_(monitor), entry_id_(get_request_number(request.get_header())) {
   if (interruption == Interruption::kNever) return;
-  monitor.entries_.emplace(entry_id_, Entry{&request});
+  monitor.entries_.emplace(entry_id_, Entry{&request, &cancellation});
   if (!std::exchange(monitor.is_polling_, true)) monitor.tasks_.spawn(monitor.poll_requests());
+}
+
+bool InterruptMonitor::is_waiting(uint64_t request_number) const {
+  const auto entry = entries_.find(request_number);
+  return entry != entries_.end() && !entry->second.request->is_answered();
+}
+
+void InterruptMonitor::interrupt_request(Entry& entry, int error_number) {
+  if (std::exchange(entry.error_number, error_number) == 0) {
+    entry.withdrawal_deadline = loop_.get_time() + kWithdrawalTimeout;
+  }
+  entry.cancellation->request_cancellation();
+  if (!entry.cancellation->has_pending_change() || loop_.get_time() >= entry.withdrawal_deadline) {
+    entry.request->reply_status(error_number);
+  }
 }
 
 Task<> InterruptMonitor::poll_requests() {
@@ -100,11 +117,16 @@ Task<> InterruptMonitor::poll_requests() {
     co_await sleep_for(loop_, kPollInterval);
     for (auto& [entry_id, entry] : entries_) {
       Request& request = *entry.request;
+      if (entry.cancellation->is_requested()) entry.cancellation->request_cancellation();
       if (request.is_answered() || ++entry.poll_count == 1) continue;
+      if (entry.error_number != 0) {
+        interrupt_request(entry, entry.error_number);
+        continue;
+      }
       if (request.get_header().pid == 0) {
         if (request.is_interrupted()) entry.interrupted_duration += kPollInterval;
         if (entry.interrupted_duration >= kUnknownSignalTimeout) {
-          request.reply_status(get_interruption_errno(request.get_header().opcode));
+          interrupt_request(entry, get_interruption_errno(request.get_header().opcode));
         }
         continue;
       }
@@ -124,7 +146,7 @@ Task<> InterruptMonitor::check_caller(uint64_t entry_id, uint32_t thread_id) {
   const auto entry = entries_.find(entry_id);
   if (entry == entries_.end()) co_return;
   entry->second.is_checking_caller = false;
-  if (is_killed) entry->second.request->reply_status(EINTR);
+  if (is_killed) interrupt_request(entry->second, EINTR);
 }
 
 }  // namespace capfs::fuse

@@ -4,6 +4,7 @@
 #include <string>
 #include <utility>
 
+#include "base/cancellation.h"
 #include "base/event_loop.h"
 #include "base/result.h"
 #include "base/task.h"
@@ -12,7 +13,7 @@
 
 namespace capfs::fuse {
 
-// When a waiting request ends early. Its operation then finishes unobserved. A handled signal ends
+// When a waiting request ends early. Its operation is then cancelled. A handled signal ends
 // none, because the kernel does not restart a call after a FUSE reply, even with SA_RESTART.
 enum class Interruption : uint8_t { kNever, kOnFatalSignal };
 
@@ -52,10 +53,14 @@ class InterruptMonitor {
  public:
   explicit InterruptMonitor(EventLoop& loop) : loop_(loop) {}
 
-  // Monitors `request`, which must outlive it.
+  // True if the monitored request with this number is unanswered.
+  bool is_waiting(uint64_t request_number) const;
+
+  // Monitors `request`. That and `cancellation` must outlive it.
   class Registration {
    public:
-    Registration(InterruptMonitor& monitor, Request& request, Interruption interruption);
+    Registration(InterruptMonitor& monitor, Request& request, Cancellation& cancellation,
+                 Interruption interruption);
     Registration(const Registration&) = delete;
     Registration& operator=(const Registration&) = delete;
     ~Registration() { monitor_.entries_.erase(entry_id_); }
@@ -68,17 +73,22 @@ class InterruptMonitor {
  private:
   struct Entry {
     Request* request;
+    Cancellation* cancellation;
     uint64_t poll_count = 0;
     Duration interrupted_duration{0};
     bool is_checking_caller = false;
+    // Not 0 once a signal has cancelled the request.
+    int error_number = 0;
+    TimePoint withdrawal_deadline{};
   };
 
+  // Cancels the request, and answers it unless it must wait for the withdrawal of its change.
+  void interrupt_request(Entry& entry, int error_number);
   Task<> poll_requests();
   Task<> check_caller(uint64_t entry_id, uint32_t thread_id);
 
   EventLoop& loop_;
-  std::map<uint64_t, Entry> entries_;
-  uint64_t next_entry_id_ = 0;
+  std::map<uint64_t, Entry> entries_;  // By request number.
   bool is_polling_ = false;
   TaskScope tasks_;
 };

@@ -48,12 +48,31 @@ Task<> RequestRouter::run_handler(Request request, Interruption interruption,
     if (!enabling) co_return request.reply_error(enabling.error());
   }
   observe_caller(context_.sizes, *node, request.get_header());
-  const InterruptMonitor::Registration registration(interrupt_monitor_, request, interruption);
-  const Result<void> result =
-      co_await (std::get<Handlers*>(handlers_)->*handler)(&request, node, std::move(arguments)...);
+  Cancellation cancellation([this, &request] {
+    return request.is_answered() || context_.connection.was_resent(request.get_header());
+  });
+  const InterruptMonitor::Registration registration(interrupt_monitor_, request, cancellation,
+                                                    interruption);
+  HandlerTask task =
+      (std::get<Handlers*>(handlers_)->*handler)(&request, node, std::move(arguments)...);
+  task.set_cancellation(&cancellation);
+  // The temporary ends the handler's frame before the reply.
+  const Result<void> result = co_await HandlerTask(std::move(task));
   if (has_error(result, ErrorCode::kStaleInode)) entries_.report_removed_inode(request);
   if (!result) request.reply_error(result.error());
   request.reply_status(0);
+}
+
+void RequestRouter::fail_resent_request(const fuse_in_header& header) {
+  context_.loop.dispatch([this, header] { tasks_.spawn(fail_after_handler(header)); });
+}
+
+Task<> RequestRouter::fail_after_handler(fuse_in_header header) {
+  constexpr Duration kPollInterval = 10ms;
+  while (interrupt_monitor_.is_waiting(get_request_number(header))) {
+    co_await sleep_for(context_.loop, kPollInterval);
+  }
+  fail_request(context_.connection.get_device(), header, EIO);
 }
 
 // An open file needs the MountClone for its read gate and its size.

@@ -24,6 +24,9 @@ class RequestRouter {
   // See ReadGate::Admission.
   Task<Result<void>> admit_read(InodeId inode_id) { return data_.admit_read(inode_id); }
 
+  // Thread-safe. Sends EIO once the handler of the original request can change nothing any more.
+  void fail_resent_request(const fuse_in_header& header);
+
   // Call after the loop has stopped. Later requests fail on their request thread.
   void fail_waiting_requests() { tasks_.cancel_all(); }
   // Runs `on_released` once no file is open and the daemon has closed its descriptors of the nodes.
@@ -31,6 +34,7 @@ class RequestRouter {
 
  private:
   Task<> release_nodes(Callback on_released);
+  Task<> fail_after_handler(fuse_in_header header);
   struct Callbacks;
 
   template <typename Handlers, typename... Parameters>

@@ -58,9 +58,7 @@ void close_other_descriptors(std::vector<int> kept_descriptors) {
 
 // Returns true for a request that locks a page or suspends the write-back of a node.
 bool can_block_invalidation(std::string_view message) {
-  return is_page_read(message) || is_page_write_back(message) ||
-         (get_header(message).opcode == FUSE_SETATTR &&
-          (get_arguments<fuse_setattr_in>(message).valid & FATTR_SIZE) != 0);
+  return is_page_read(message) || is_page_write_back(message) || is_truncation(message);
 }
 
 class WatchdogProcess {
@@ -208,7 +206,9 @@ class WatchdogProcess {
     }
     if (is_resent(header)) resources_.state->record_resent_request(header);
     const bool is_dead = wait_for_daemon_death(0s);
-    if (is_dead || is_resent(header) || (is_blocked && can_block_invalidation(message)) ||
+    // A server may have a resent change, and only the daemon can tell when that has ended.
+    const bool is_failed_early = is_resent(header) && !is_metadata_change(message);
+    if (is_dead || is_failed_early || (is_blocked && can_block_invalidation(message)) ||
         send(resources_.forwarding_socket, message.data(), message.size(),
              MSG_DONTWAIT | MSG_NOSIGNAL) < 0) {
       if (is_page_write_back(message)) resources_.state->has_discarded_pages = true;

@@ -58,6 +58,7 @@ std::optional<RequestAccess> get_request_access(const proto::SessionRequest& req
     case Request::kRelease:
     case Request::kReportNoSpace:
     case Request::kCancelLockWait:
+    case Request::kCancelChange:
     case Request::kEndCreateBatch:
       return RequestAccess();
     case Request::kRefusal:

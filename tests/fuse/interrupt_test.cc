@@ -110,6 +110,39 @@ TEST_F(InterruptTest, KilledProcessLeavesWriteFsyncAndClose) {
   }
 }
 
+TEST_F(InterruptTest, ChangesOfKilledProcessTakeNoEffectAfterItsExit) {
+  ASSERT_OK(cluster.resume_process("metadata-0"));
+  const std::string path = get_path(0, "other");
+  const std::string new_path = get_path(0, "new");
+  const std::vector<std::function<int()>> changes = {
+      [&] { return chmod(path.c_str(), 0600); },
+      [&] { return open(path.c_str(), O_WRONLY | O_TRUNC); },
+      [&] { return link(path.c_str(), new_path.c_str()); },
+      [&] { return rename(path.c_str(), new_path.c_str()); }, [&] { return unlink(path.c_str()); }};
+  write_file(path, "content");
+  ASSERT_EQ(read_file(get_path(1, "other")), "content");
+  const mode_t expected_mode = get_status(path).st_mode;
+  // A child would have to flush them.
+  file = {};
+  remote_writer = {};
+  ASSERT_OK(cluster.pause_process("client-1"));
+  for (const auto& change : changes) {
+    const pid_t child_id = fork();
+    if (child_id == 0) _exit(change());
+    Result<Process> child = Process::open(child_id);
+    ASSERT_OK(child);
+    EXPECT_FALSE(child->wait_for_exit(200ms));
+    child->send_signal(SIGKILL);
+    EXPECT_TRUE(child->wait_for_exit(20s));
+  }
+  ASSERT_OK(cluster.resume_process("client-1"));
+  // This queues behind any remaining change of the file.
+  write_at(open_file(path, O_WRONLY | O_APPEND), 0, "!");
+  EXPECT_EQ(read_file(get_path(1, "other")), "content!");
+  EXPECT_EQ(get_status(get_path(1, "other")).st_mode, expected_mode);
+  EXPECT_FALSE(std::filesystem::exists(new_path));
+}
+
 // The daemon cannot tell this handled signal from a fatal one.
 TEST_F(InterruptTest, SignalEndsCallFromOutsideTheDaemonsPidNamespace) {
   if (geteuid() != 0) GTEST_SKIP() << "requires root";

@@ -1,6 +1,9 @@
 // Mount 0 has a directory open that mount 1 moves. See journal/moved-directories.md.
 
+#include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
+
+#include <csignal>
 
 #include "acceptance/acceptance_fixture.h"
 #include "fuse/stress_threads.h"
@@ -44,6 +47,20 @@ TEST_F(MovedDirectoryTest, ParentIsCurrentWhenTheMoveReturns) {
   EXPECT_EQ(parent_id, get_status(get_path(1, "new/parent")).st_ino);
   EXPECT_EQ(get_relative_inode_id("../.."), get_status(get_path(1, "new")).st_ino);
   EXPECT_TRUE(wait_for_path("new/parent/moved"));
+}
+
+TEST_F(MovedDirectoryTest, ParentIsCurrentForCallerWithUnreadableStack) {
+  const std::filesystem::path root = cluster.get_temporary_directory() / "mount";
+  const Process daemon = spawn_mount(root, {"unshare", "--pid", "--fork", "--kill-child"}).value();
+  const absl::Cleanup kill_daemon = [&] { daemon.send_signal(SIGKILL); };
+  directory = open_file(root / "old/directory", O_PATH);
+  std::array<std::string, 2> parents{"old", "new"};
+  for (int index = 0; index < 20; ++index) {
+    const ino_t expected_id = get_status(get_path(1, parents[1])).st_ino;
+    rename_remotely(parents[0] + "/directory", parents[1] + "/directory");
+    ASSERT_EQ(get_relative_inode_id(".."), expected_id) << "index=" << index;
+    std::swap(parents[0], parents[1]);
+  }
 }
 
 TEST_F(MovedDirectoryTest, PathFollowsMovesWithoutAnyRequestOfTheApplication) {

@@ -1,5 +1,8 @@
 // A daemon that is stopped or killed while the kernel caches its pages.
 
+#include <absl/cleanup/cleanup.h>
+#include <sys/xattr.h>
+
 #include <csignal>
 #include <future>
 
@@ -153,6 +156,70 @@ TEST_F(WatchdogTest, ChangesThatTheWatchdogHasFailedTakeNoEffectLater) {
     EXPECT_EQ(error_numbers[index].get(), EIO);
     write_at(stopped_files[index], 3, "!");
     EXPECT_EQ(read_at(running_files[index], 0, 4), "new!") << "index=" << index;
+  }
+}
+
+TEST_F(WatchdogTest, FailedChangesOfNamesAndAttributesTakeNoEffectLater) {
+  const std::vector<std::function<int(int)>> changes = {
+      [](int directory) {
+        return FileDescriptor(openat(directory, "new", O_CREAT | O_WRONLY, 0644)).get();
+      },
+      [](int directory) { return mkdirat(directory, "new", 0755); },
+      [](int directory) { return symlinkat("file", directory, "new"); },
+      [](int directory) { return linkat(directory, "file", directory, "new", 0); },
+      [](int directory) { return renameat(directory, "file", directory, "new"); },
+      [](int directory) { return unlinkat(directory, "file", 0); },
+      [](int directory) { return fchmod(directory, 0700); },
+      [](int directory) { return fsetxattr(directory, "user.name", "", 0, 0); }};
+  const std::filesystem::path holder_path = cluster.get_temporary_directory() / "mount";
+  const Result<Process> holder = spawn_mount(holder_path);
+  ASSERT_OK(holder);
+  const absl::Cleanup kill_holder = [&] { holder->send_signal(SIGKILL); };
+  const auto get_change_time = [&](size_t index) {
+    const timespec time = get_status(get_path(1, std::to_string(index))).st_ctim;
+    return std::pair(time.tv_sec, time.tv_nsec);
+  };
+  std::vector<FileDescriptor> directories;
+  for (size_t index = 0; index < changes.size(); ++index) {
+    const std::string name = std::to_string(index);
+    std::filesystem::create_directory(holder_path / name);
+    std::filesystem::create_symlink("target", holder_path / name / "file");
+    get_status(holder_path / name);
+    directories.push_back(open_file(get_path(0, name), O_RDONLY));
+  }
+  write_file(get_path(1, "cold"), std::string(kFileSize, 'c'));
+  const FileDescriptor cold_file = open_file(get_path(0, "cold"), O_RDONLY);
+  ASSERT_EQ(send_file_at(cold_file, kFileSize - 1, 1), "c");
+
+  // The page read blocks the invalidation. The changes wait for the third mount's capabilities, and
+  // the stopped server evicts nobody.
+  ASSERT_OK(cluster.pause_process("data-0"));
+  auto blocking_read = std::async([&] { return send_file_at(cold_file, 0, 1); });
+  EXPECT_EQ(blocking_read.wait_for(300ms), std::future_status::timeout);
+  holder->send_signal(SIGSTOP);
+  std::vector<std::future<int>> error_numbers;
+  error_numbers.reserve(changes.size());
+  for (size_t index = 0; index < changes.size(); ++index) {
+    error_numbers.push_back(
+        std::async([&, index] { return get_errno(changes[index](directories[index].get())); }));
+  }
+  EXPECT_EQ(blocking_read.wait_for(500ms), std::future_status::timeout);
+  for (const char* name : {"metadata-0", "client-0"}) ASSERT_OK(cluster.pause_process(name));
+  EXPECT_EQ(blocking_read.wait_for(20s), std::future_status::ready);
+  for (const char* name : {"data-0", "metadata-0", "client-0"})
+    ASSERT_OK(cluster.resume_process(name));
+  for (const auto& error_number : error_numbers) error_number.wait();
+  // A change may have taken effect before its call returned.
+  std::vector<std::pair<time_t, int64_t>> expected_times(changes.size());
+  for (size_t index = 0; index < changes.size(); ++index)
+    expected_times[index] = get_change_time(index);
+  holder->send_signal(SIGCONT);
+  for (size_t index = 0; index < changes.size(); ++index)
+    get_status(holder_path / std::to_string(index));
+  std::this_thread::sleep_for(500ms);
+  for (size_t index = 0; index < changes.size(); ++index) {
+    EXPECT_EQ(get_change_time(index), expected_times[index])
+        << "index=" << index << " errno=" << error_numbers[index].get();
   }
 }
 

@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "client/cancellation.h"
+#include "base/cancellation.h"
 #include "client/write/commit.h"
 #include "protocol/extended_attributes.h"
 #include "protocol/file_time.h"
@@ -43,7 +43,7 @@ Task<Result<WriteResult>> FileWriter::write(std::shared_ptr<OpenFile> file, Writ
   while (true) {
     CAPFS_CO_RETURN_IF_ERROR(check_accepting_writes());
     CAPFS_CO_RETURN_IF_ERROR(file->check_for_lost_writes());
-    CAPFS_CO_RETURN_IF_ERROR(check_not_cancelled(request.is_cancelled));
+    CAPFS_CO_RETURN_IF_ERROR(co_await check_not_cancelled());
     if (has_bits(inode->held_bits, kBuffer) && uploader_.is_out_of_space()) {
       co_return make_error(ErrorCode::kNoSpace, "the data servers have no space");
     }
@@ -157,8 +157,7 @@ void FileWriter::relieve_memory_pressure(uint64_t byte_count) {
 }
 
 Task<Result<void>> FileWriter::truncate(InodePointer inode, uint64_t size,
-                                        std::shared_ptr<OpenFile> file,
-                                        std::function<bool()> is_cancelled) {
+                                        std::shared_ptr<OpenFile> file) {
   if (size > kMaxFileSize) {
     co_return make_error(ErrorCode::kFileTooLarge, "size={} exceeds {}", size, kMaxFileSize);
   }
@@ -169,7 +168,6 @@ Task<Result<void>> FileWriter::truncate(InodePointer inode, uint64_t size,
       CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(inode, kExclusiveBits, &protection));
     }
     if (file) CAPFS_CO_RETURN_IF_ERROR(file->check_for_lost_locks());
-    CAPFS_CO_RETURN_IF_ERROR(check_not_cancelled(is_cancelled));
     result = co_await flusher_.truncate(inode, size);
   } while (has_error(result, ErrorCode::kCapabilityNotHeld));
   co_return result;
@@ -190,7 +188,6 @@ Task<Result<void>> FileWriter::allocate(std::shared_ptr<OpenFile> file, Allocate
   do {
     CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(file->inode, kExclusiveBits, &protection));
     CAPFS_CO_RETURN_IF_ERROR(file->check_for_lost_writes());
-    CAPFS_CO_RETURN_IF_ERROR(check_not_cancelled(request.is_cancelled));
     protection = protect_operation(file->inode);
     result =
         co_await flusher_.punch_hole(file->inode, begin, request.should_punch_hole ? end : begin,

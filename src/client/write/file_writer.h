@@ -26,8 +26,7 @@ class FileWriter {
 
   Task<Result<WriteResult>> write(std::shared_ptr<OpenFile> file, WriteRequest request);
   // `file` is null unless the caller truncates through a handle.
-  Task<Result<void>> truncate(InodePointer inode, uint64_t size, std::shared_ptr<OpenFile> file,
-                              std::function<bool()> is_cancelled);
+  Task<Result<void>> truncate(InodePointer inode, uint64_t size, std::shared_ptr<OpenFile> file);
   Task<Result<void>> allocate(std::shared_ptr<OpenFile> file, AllocateRequest request);
   // Waits for the exclusive bits, and for an intent that covers stores to the pages [begin, end).
   Task<Result<void>> prepare_mapped_writes(InodePointer inode, uint64_t begin, uint64_t end,

@@ -304,6 +304,7 @@ Task<Result<void>> Flusher::truncate(InodePointer inode, uint64_t size) {
   if (!inode->can_truncate()) {
     co_return make_error(ErrorCode::kCapabilityNotHeld, "inode_id={} was revoked", inode->id);
   }
+  CAPFS_CO_RETURN_IF_ERROR(co_await check_not_cancelled());
   proto::CommitOperation commit;
   commit.set_truncate_size(size);
   *commit.mutable_modification_time() = make_file_time(loop_.get_wall_time_ns());
@@ -339,6 +340,7 @@ Task<Result<void>> Flusher::punch_hole(InodePointer inode, uint64_t begin, uint6
     co_return make_error(ErrorCode::kCapabilityNotHeld, "inode_id={} was revoked", inode->id);
   }
   CAPFS_CO_RETURN_IF_ERROR(segment.result);
+  CAPFS_CO_RETURN_IF_ERROR(co_await check_not_cancelled());
   if (begin == end && minimum_size <= inode->attributes.size()) co_return Result<void>();
 
   proto::CommitOperation commit;

@@ -49,7 +49,7 @@ bool has_reply(const Request& request) {
   return request.operation_case() != Request::OPERATION_NOT_SET &&
          !request.has_acknowledge_revoke() && !request.has_answer_glimpse() &&
          !request.has_release() && !request.has_cancel_lock_wait() &&
-         !request.has_report_no_space();
+         !request.has_report_no_space() && !request.has_cancel_change();
 }
 
 void CommandExecutor::execute_step(const proto::FileCommand::Step& step) {
@@ -130,6 +130,8 @@ Result<void> CommandExecutor::start_operation(const Session& session, const Requ
       arbiter_.acknowledge_revoke(session.id, request.acknowledge_revoke());
     }
     if (request.has_answer_glimpse()) answer_glimpse(session, request.answer_glimpse());
+    if (request.has_cancel_change())
+      cancel_change(session.id, request.cancel_change().request_sequence());
     if (request.has_report_no_space()) fail_waiters(session.id, request.report_no_space());
     for (const proto::ReleaseOperation::Item& item : request.release().items()) {
       arbiter_.release(session.id, request.acknowledged_event_sequence(), item);
@@ -222,6 +224,27 @@ void CommandExecutor::fail_waiters(SessionId holder_id, const proto::NoSpaceRepo
       }
       const Waiter waiter = arbiter_.remove_waiter(ticket);
       send_error(waiter.session_id, waiter.request.sequence(), error);
+    }
+  }
+}
+
+void CommandExecutor::cancel_change(SessionId session_id, uint64_t request_sequence) {
+  const Error error{ErrorCode::kInterrupted,
+                    fmt::format("request_sequence={} was cancelled", request_sequence)};
+  for (const Ticket ticket : tables_.waiters.list_tickets(session_id)) {
+    if (tables_.transactions.find_lock(ticket) == nullptr &&
+        tables_.waiters.get_waiters().at(ticket).request.sequence() == request_sequence) {
+      arbiter_.remove_waiter(ticket);
+      return send_error(session_id, request_sequence, error);
+    }
+  }
+  for (const auto& [ticket, transaction] : tables_.transactions.get_transactions()) {
+    if (transaction.session_id() == session_id &&
+        transaction.request().sequence() == request_sequence && !transaction.has_decision()) {
+      // Its locks are released like those of any attempt that has ended.
+      tables_.transactions.remove_transaction(Ticket{ticket});
+      effects_.has_transaction_change = true;
+      return send_error(session_id, request_sequence, error);
     }
   }
 }

@@ -38,6 +38,7 @@ class CommandExecutor {
   Result<void> commit(const Session& session, const proto::SessionRequest& request);
   void answer_glimpse(const Session& session, const proto::GlimpseAnswer& answer);
   void fail_waiters(SessionId holder_id, const proto::NoSpaceReport& report);
+  void cancel_change(SessionId session_id, uint64_t request_sequence);
   // Validates the request of `waiter`, which is not queued, and then executes or queues it.
   Result<void> run_or_enqueue(Waiter waiter);
   Result<void> enqueue_waiter(Waiter waiter);

@@ -49,6 +49,11 @@ struct Location {
     if (!child) return make_failure(ErrorCode::kNotFound, "does not exist");
     return {};
   }
+  // 0 permits any state.
+  Result<void> require_inode(InodeId expected_id) const {
+    if (expected_id == 0 || (entry && entry->inode_id() == expected_id)) return {};
+    return make_failure(ErrorCode::kBusy, fmt::format("does not have expected_id={}", expected_id));
+  }
   Result<void> require_absent() const {
     if (entry) return make_failure(ErrorCode::kAlreadyExists, "already exists");
     return {};
@@ -211,6 +216,7 @@ class Planner {
   Result<void> add_remove(const proto::RemoveOperation& remove) {
     CAPFS_ASSIGN_OR_RETURN(const Location location, resolve(remove.parent_id(), remove.name()));
     CAPFS_RETURN_IF_ERROR(location.require_present());
+    CAPFS_RETURN_IF_ERROR(location.require_inode(remove.expected_inode_id()));
     const auto get_version = [](const proto::Attributes& inode) {
       return std::tuple(inode.inode_id(), inode.data_version(), inode.change_time().seconds(),
                         inode.change_time().nanoseconds());
@@ -237,6 +243,7 @@ class Planner {
     CAPFS_ASSIGN_OR_RETURN(const Location destination,
                            resolve(rename.destination_parent_id(), rename.destination_name()));
     CAPFS_RETURN_IF_ERROR(source.require_present());
+    CAPFS_RETURN_IF_ERROR(destination.require_inode(rename.expected_destination_id()));
     const bool is_exchange = rename.mode() == Rename::EXCHANGE;
     if (is_exchange) CAPFS_RETURN_IF_ERROR(destination.require_present());
     if (rename.mode() == Rename::NO_REPLACE) CAPFS_RETURN_IF_ERROR(destination.require_absent());
