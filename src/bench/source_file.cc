@@ -3,18 +3,18 @@
 #include <fcntl.h>
 #include <xxhash.h>
 
-#include <array>
 #include <functional>
 #include <memory>
 #include <vector>
 
 #include "base/units.h"
 #include "bench/interruption.h"
+#include "protocol/block_codec.h"
 
 namespace capfs {
 namespace {
 
-constexpr std::array<char, 4 * kKiB> kZeroPage{};
+constexpr size_t kZeroDetectionSize = 4 * kKiB;
 
 Result<void> read_to_end(const FileDescriptor& file,
                          const std::function<Result<void>(std::string_view)>& consume_bytes) {
@@ -41,14 +41,13 @@ Result<ContentSummary> summarize_content(const FileDescriptor& file) {
   const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> state(XXH3_createState(),
                                                                        XXH3_freeState);
   XXH3_64bits_reset(state.get());
-  const std::string_view zero_page(kZeroPage.data(), kZeroPage.size());
   ContentSummary summary;
   CAPFS_RETURN_IF_ERROR(read_to_end(file, [&](std::string_view bytes) -> Result<void> {
     XXH3_64bits_update(state.get(), bytes.data(), bytes.size());
     summary.size += bytes.size();
-    for (size_t offset = 0; offset < bytes.size(); offset += zero_page.size()) {
-      const std::string_view page = bytes.substr(offset, zero_page.size());
-      if (!zero_page.starts_with(page)) summary.nonzero_bytes += page.size();
+    for (size_t offset = 0; offset < bytes.size(); offset += kZeroDetectionSize) {
+      const std::string_view page = bytes.substr(offset, kZeroDetectionSize);
+      if (!is_all_zeros(page)) summary.nonzero_bytes += page.size();
     }
     return {};
   }));
