@@ -47,11 +47,13 @@ class LateFillTest : public AcceptanceTest {
     const double cache_bytes = get_fetched_bytes(1, "cache");
     const double server_bytes = get_fetched_bytes(1, "server");
     // A page read may be repeated while the kernel learns the size, and then hits the cache.
-    EXPECT_TRUE(has_content(
-        read_at(open_file(get_path(1, "probe"), O_RDONLY | O_DIRECT), 0, old_content.size()),
-        old_content));
+    const FileDescriptor probe = open_file(get_path(1, "probe"), O_RDONLY | O_DIRECT);
+    EXPECT_TRUE(has_content(read_at(probe, 0, old_content.size()), old_content));
     EXPECT_EQ(get_fetched_bytes(1, "cache"), cache_bytes);
     EXPECT_EQ(get_fetched_bytes(1, "server"), server_bytes + old_content.size());
+    // The probe can detect cached bytes: O_DIRECT does not bypass the client's cache.
+    EXPECT_TRUE(has_content(read_at(probe, 0, old_content.size()), old_content));
+    EXPECT_EQ(get_fetched_bytes(1, "cache"), cache_bytes + old_content.size());
   }
 
   std::list<HoldingProxy> proxies;
