@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <pthread.h>
 #include <rocksdb/system_clock.h>
 #include <spdlog/spdlog.h>
 #include <sys/vfs.h>
@@ -81,6 +82,13 @@ constexpr rocksdb::Env::IOPriority kFlushPriority = rocksdb::Env::IO_HIGH;
 // The priority of a flush that starts while writes are already delayed or stopped.
 constexpr rocksdb::Env::IOPriority kStalledFlushPriority = rocksdb::Env::IO_USER;
 constexpr rocksdb::Env::IOPriority kCompactionPriority = rocksdb::Env::IO_LOW;
+
+// While writes are delayed, flushes and compactions have the same priority.
+bool is_compaction_thread() {
+  std::array<char, 16> name{};
+  pthread_getname_np(pthread_self(), name.data(), name.size());
+  return std::string_view(name.data()).starts_with("rocksdb:low");
+}
 
 class RocksDbFaultTest : public StoreFixture {
  protected:
@@ -165,6 +173,23 @@ TEST_F(RocksDbFaultTest, CheckpointsContinueAfterACompactionLackedSpace) {
   expect_checkpoint_content("checkpoint");
 }
 
+TEST_F(RocksDbFaultTest, StalledWriteFailsIfEveryCompactionLacksSpace) {
+  set_write_hook([](auto priority) {
+    // Only tables have a priority. An error of the MANIFEST file would fail the store at once.
+    const bool fails = priority != rocksdb::Env::IO_TOTAL && is_compaction_thread();
+    return fails ? IOStatus::NoSpace() : IOStatus::OK();
+  });
+  ASSERT_OK(open_store());
+  const Result<void> result = run_job([&] {
+    // Each flush adds a table to level 0, until RocksDB stops the writes.
+    for (int flush_index = 0; flush_index < 1000; ++flush_index) {
+      write_records(1, 1);
+      store.begin_checkpoint();
+    }
+  });
+  EXPECT_TRUE(has_error(result, ErrorCode::kNoSpace));
+}
+
 TEST_F(RocksDbFaultTest, WriteStallSuspendsTheJob) {
   set_write_hook([this](auto priority) {
     if (priority == kFlushPriority || priority == kStalledFlushPriority) is_stalled.wait(true);
@@ -180,6 +205,24 @@ TEST_F(RocksDbFaultTest, WriteStallSuspendsTheJob) {
   ASSERT_TRUE(world.run_until_complete(job));
   ASSERT_OK(write_checkpoint("checkpoint"));
   expect_checkpoint_content("checkpoint");
+}
+
+TEST_F(RocksDbFaultTest, OnlyABlockingReadReportsTheEndOfAFile) {
+  struct statfs status{};
+  ASSERT_EQ(statfs(directory.get_path().c_str(), &status), 0);
+  if (status.f_type == TMPFS_MAGIC) GTEST_SKIP() << "reads on tmpfs do not use RWF_NOWAIT";
+  ASSERT_OK(disk->open_file("table", OpenMode::kCreateEmpty));
+  std::unique_ptr<rocksdb::FSRandomAccessFile> file;
+  ASSERT_TRUE(create_table_file_system(rocksdb::FileSystem::Default())
+                  ->NewRandomAccessFile(directory.get_path() / "table", {}, &file, nullptr)
+                  .ok());
+  for (const IoMode mode : {IoMode::kNonBlocking, IoMode::kBlocking}) {
+    const TableReadScope scope(mode);
+    char byte = 0;
+    rocksdb::Slice bytes;
+    EXPECT_EQ(file->Read(0, 1, {}, &bytes, &byte, nullptr).ok(), mode == IoMode::kBlocking);
+    EXPECT_EQ(scope.has_refused_read(), mode == IoMode::kNonBlocking);
+  }
 }
 
 TEST_F(RocksDbFaultTest, OnlyReadsThatMissThePageCacheSuspendTheJob) {

@@ -18,6 +18,8 @@ namespace fs = std::filesystem;
 using Properties = rocksdb::DB::Properties;
 
 constexpr Duration kPollInterval = 1ms;
+// Of compactions that lack space, while one write is stalled.
+constexpr int kMaxStalledRetryCount = 8;
 
 // RocksDB's own logger writes to a file, at times under the database's mutex, and fails an
 // assertion after ENOSPC. Errors reach the server's log as results, or through ErrorListener.
@@ -33,7 +35,8 @@ class RocksDbDatabase::ErrorListener final : public rocksdb::EventListener {
  public:
   void OnBackgroundError(rocksdb::BackgroundErrorReason reason, rocksdb::Status* status) override {
     spdlog::warn("a RocksDB background job failed: {}", escape_bytes(status->ToString()));
-    if (reason == rocksdb::BackgroundErrorReason::kCompaction && status->IsNoSpace()) {
+    if (reason == rocksdb::BackgroundErrorReason::kCompaction && status->IsNoSpace() &&
+        (!is_write_stalled_ || ++stalled_retry_count_ <= kMaxStalledRetryCount)) {
       // RocksDB deletes the output, and repeats the compaction after a second.
       *status = rocksdb::Status::OK();
       return;
@@ -52,7 +55,16 @@ class RocksDbDatabase::ErrorListener final : public rocksdb::EventListener {
 
   rocksdb::Status get_status() const { return has_error_ ? first_error_ : rocksdb::Status::OK(); }
 
+  // Only a completed background job or a background error ends a write that RocksDB has stopped.
+  void set_write_stalled(bool is_stalled) {
+    if (is_write_stalled_ == is_stalled) return;
+    stalled_retry_count_ = 0;
+    is_write_stalled_ = is_stalled;
+  }
+
  private:
+  std::atomic<bool> is_write_stalled_ = false;
+  std::atomic<int> stalled_retry_count_ = 0;
   std::once_flag first_error_flag_;
   rocksdb::Status first_error_;  // Constant once `has_error_` is set.
   std::atomic<bool> has_error_ = false;
@@ -111,7 +123,8 @@ Result<void> RocksDbDatabase::convert_status(const rocksdb::Status& status,
 Result<void> RocksDbDatabase::write(std::string_view key, std::optional<std::string_view> value,
                                     IoMode mode) {
   CAPFS_RETURN_IF_ERROR(convert_status(error_listener_->get_status(), "background job"));
-  // On a full disk a stop has no end, and a thread that waited for it would prevent a shutdown.
+  error_listener_->set_write_stalled(mode == IoMode::kBlocking);
+  // A stop may last as long as a compaction, and a thread that waited would delay a shutdown.
   if (mode == IoMode::kBlocking && get_property(Properties::kIsWriteStopped) != 0) {
     std::this_thread::sleep_for(kPollInterval);
     return make_would_block_error();
@@ -123,6 +136,7 @@ Result<void> RocksDbDatabase::write(std::string_view key, std::optional<std::str
   const rocksdb::Status status =
       value ? handle_->Put(options, key, *value) : handle_->Delete(options, key);
   if (status.IsIncomplete()) return make_would_block_error();
+  error_listener_->set_write_stalled(false);
   return convert_status(status, "write");
 }
 

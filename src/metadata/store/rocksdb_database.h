@@ -14,8 +14,8 @@ inline bool is_table_file(std::string_view name) { return name.ends_with(".sst")
 // A RocksDB database without a write-ahead log, which is deleted when it is closed. A store shares
 // it with its snapshots and checkpoint writers. Thread-safe once it is open.
 //
-// A compaction that lacks space is retried. After any other background error, every write and
-// checkpoint fails.
+// A compaction that lacks space is retried, but only a few times while one write is stalled. After
+// that, or any other background error, every write and checkpoint fails.
 class RocksDbDatabase {
  public:
   RocksDbDatabase(std::filesystem::path directory, std::shared_ptr<rocksdb::Env> environment);

@@ -48,8 +48,9 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
       const iovec vector{scratch + read_size, size - read_size};
       const ssize_t count = TEMP_FAILURE_RETRY(
           preadv2(descriptor_.get(), &vector, 1, static_cast<off_t>(offset + read_size), flags));
-      if (count == 0) break;
-      if (count < 0) {
+      // Linux 5.9 and 5.10 may return 0 for RWF_NOWAIT before the end of the file.
+      if (count == 0 && flags == 0) break;
+      if (count <= 0) {
         // Usually EAGAIN, or EOPNOTSUPP. The blocking read reports any other error again.
         if (refused_read_flag != nullptr) *refused_read_flag = true;
         return make_errno_status(path_);
