@@ -67,9 +67,12 @@ CompressionMode select_compression_mode(const ClusterConfig& config, const std::
 
 Result<PeerNetwork> create_peer_network(ProcessRuntime& runtime, EventLoop& loop,
                                         std::optional<Address> listen_address) {
+  // A request reveals a digest, and another mount may have taken over a member's address.
+  const std::string subtree = runtime.get_credentials().identity.scope.subtree;
   CAPFS_ASSIGN_OR_RETURN(
       TlsTransport* const transport,
       runtime.add_transport(loop, {.listener_role = Role::kWorker,
+                                   .required_subtree = subtree,
                                    .max_incoming_connection_count = kMaxIncomingConnectionCount,
                                    .max_partial_frame_bytes = 64 * kMiB,
                                    .max_normal_queue_bytes = kMaxQueueBytes}));

@@ -10,7 +10,7 @@
 namespace capfs {
 namespace {
 
-constexpr int kMaxPositionCount = 256;
+constexpr int kMaxPositionCount = 512;
 constexpr Duration kMaxLifetime = 10min;
 constexpr Duration kExpiryCheckInterval = 1s;
 // A reading member renews every second. A report removes only a member that has missed a renewal.

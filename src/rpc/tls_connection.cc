@@ -165,6 +165,10 @@ class SocketConnection final : public TlsConnection,
                         get_peer().name, get_role_name(get_peer().role),
                         get_role_name(options_.listener_role));
     }
+    if (options_.required_subtree && get_peer().scope.subtree != *options_.required_subtree) {
+      return make_error(ErrorCode::kPermissionDenied, "peer={} has another subtree",
+                        get_peer().name);
+    }
     if (get_peer().role == Role::kWorker) limit_incast(socket_.native_handle(), peer_address_.host);
     // Servers are exempt, because two that replicate to each other could deadlock.
     if (budgets_ && get_peer().role != Role::kServer) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "base/event_loop.h"
 #include "base/metrics.h"
@@ -35,6 +36,9 @@ inline constexpr int kAdmittedTimeoutFactor = 4;
 struct TlsTransportOptions {
   // The role that connect() requires of the peer.
   Role listener_role = Role::kServer;
+  // If set, a connection in either direction fails, before it carries a frame, unless the peer's
+  // certificate has this subtree.
+  std::optional<std::string> required_subtree{};
   // The handler is thread-safe and gets its events on the network threads, concurrently for
   // different connections. Every method but listen() may then be called on any thread.
   bool has_concurrent_handler = false;

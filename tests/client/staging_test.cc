@@ -49,6 +49,7 @@ class StagingTest : public ClientFixture {
     release_chunks(get_writer());
     EXPECT_TRUE(get_world().run_until_complete(open));
     EXPECT_OK(get_reader().run(get_reader().read_range(open.get_result()->handle, 0, read_size)));
+    if (should_close) get_reader().get_client().close(open.get_result()->handle);
     return get_staged_bytes() - initial_bytes;
   }
 
@@ -72,6 +73,7 @@ class StagingTest : public ClientFixture {
 
   std::string content;
   size_t file_count = 0;
+  bool should_close = false;
 };
 
 TEST_F(StagingTest, HandoffTakesOneTransferTime) {
@@ -244,12 +246,19 @@ TEST_F(StagingTest, FetchingAfterTheGrantFollowsTheReadsOfCachedBytes) {
 }
 
 TEST_F(StagingTest, ProgramsThatReadLittleDoNotStage) {
+  should_close = true;
   EXPECT_EQ(hand_off_to("mount", kMiB), 0);
   EXPECT_GT(hand_off_to("emulator", kMiB), 0);
   EXPECT_GT(hand_off_to("emulator", kMiB), 0);
   EXPECT_GT(hand_off_to("cp", kFileSize), 0);
   EXPECT_EQ(hand_off_to("emulator", kFileSize), 0);
   EXPECT_GT(hand_off_to("emulator", kMiB), 0);
+}
+
+TEST_F(StagingTest, ReadsInProgressDoNotCountAsPartialReads) {
+  for (int index = 0; index < 3; ++index) {
+    EXPECT_GT(hand_off_to("cp", kMiB), 0);
+  }
 }
 
 }  // namespace

@@ -122,14 +122,14 @@ TEST_F(PeerProtocolTest, LeastRecentlyUsedConnectionsAreClosed) {
   RpcEndpoint endpoint(process.get_loop(), process.get_peer_transport());
   PeerTable table(process.get_loop(), endpoint);
   std::deque<RpcEndpoint> peers;
-  for (int index = 0; index < 100; ++index) {
+  for (size_t index = 0; index < kMaxPeerCount + 36; ++index) {
     const Address address{fmt::format("peer-{}", index), 7300};
     SimulatedProcess& peer = get_world().get_host(address.host).start_process(Role::kWorker);
     ASSERT_OK(peers.emplace_back(peer.get_loop(), peer.get_peer_transport()).listen(address));
     table.connect_peer(address);
     get_world().advance_time(10ms);
   }
-  EXPECT_EQ(process.get_peer_transport().get_connection_count(), 64);
+  EXPECT_EQ(process.get_peer_transport().get_connection_count(), kMaxPeerCount);
   get_world().crash_all_processes();
 }
 

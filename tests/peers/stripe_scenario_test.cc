@@ -53,7 +53,7 @@ TEST_F(StripeScenarioTest, OwnersKeepServingAfterTheyCloseTheFile) {
 TEST_F(StripeScenarioTest, SlowOwnersDoNotSetTheRateOfTheOthers) {
   scenario.slow_reader_count = 3;
   // Without peers, the readers take 1.2.
-  EXPECT_LT(run_readers().relative_times.back(), 1.4);
+  EXPECT_LT(run_readers().relative_times.back(), 1.2);
 }
 
 TEST_F(StripeScenarioTest, PowerLossOfOwnersAndTheTrackerCausesNoTimeoutOrStampede) {

@@ -198,6 +198,16 @@ TEST_F(TlsTransportTest, ClientRequiresTheListenersRole) {
   open_connection();
 }
 
+TEST_F(TlsTransportTest, EachSideRequiresItsSubtreeBeforeTheFirstFrame) {
+  client.emplace(worker_credentials, TlsTransportOptions{.required_subtree = "/builds"});
+  EXPECT_THAT(get_refusal_message(), HasSubstr("has another subtree"));
+  start_server(server_credentials, {.required_subtree = "/builds"});
+  client.emplace(worker_credentials, TlsTransportOptions{.required_subtree = ""});
+  EXPECT_THAT(get_refusal_message(), HasSubstr(address.format()));
+  start_server(server_credentials, {.required_subtree = ""});
+  open_connection();
+}
+
 TEST_F(TlsTransportTest, ServerRequiresCertificateTlsVersionAndProtocol) {
   const std::vector<std::function<void(SSL*)>> defects{
       [](SSL* ssl) { SSL_certs_clear(ssl); },

@@ -7,7 +7,6 @@
 namespace capfs {
 namespace {
 
-constexpr size_t kMaxPeerCount = 64;
 constexpr Duration kGreetingTimeout = 10s;
 constexpr Duration kUnreachableExclusion = 5s;
 constexpr Duration kWrongReplyExclusion = 10min;
@@ -103,9 +102,12 @@ std::vector<RingPosition> PeerTable::list_connected_positions() const {
 
 void PeerTable::remove_idle_peers() {
   while (peers_.size() >= kMaxPeerCount) {
-    const auto oldest = std::ranges::min_element(peers_, {}, [](const auto& entry) {
-      return std::pair(is_in_use(entry.second), entry.second.last_use_time);
-    });
+    // An excluded peer is unused, but its removal would end the exclusion.
+    const auto oldest =
+        std::ranges::min_element(peers_, {}, [now = loop_.get_time()](const auto& entry) {
+          const Peer& peer = entry.second;
+          return std::tuple(is_in_use(peer), now < peer.exclusion_end_time, peer.last_use_time);
+        });
     if (is_in_use(oldest->second)) return;
     endpoint_.disconnect(oldest->first);
     peers_.erase(oldest);

@@ -26,6 +26,10 @@ struct Peer {
   TimePoint exclusion_end_time = TimePoint::min();
 };
 
+// Enough for the warm connections and the stripe owners of three files. With fewer, each renewal of
+// one swarm would displace the connections of another.
+inline constexpr size_t kMaxPeerCount = 160;
+
 // The bounded set of outgoing connections to other clients, which all swarms share. A connection
 // is opened by a greeting, so that no chunk request waits for a handshake.
 class PeerTable {

@@ -47,7 +47,7 @@ Task<Result<std::shared_ptr<WaitingOpen>>> FileStager::acquire_for_open(
   open->is_scan = policy_.should_stage(open->program_name);
   if (open->is_scan || stripes_ != nullptr) inode->stage.opens.push_back(open);
   CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(inode, kSharedBits, protection));
-  if (open->is_waiting()) policy_.record_open(open->program_name, *inode);
+  if (open->is_waiting()) policy_.record_open(open, *inode);
   open->has_returned = true;
   co_return open;
 }

@@ -9,19 +9,28 @@
 namespace capfs {
 
 // Predicts whether a program that waits in open() will read most of the file, from the last two
-// large files that it has waited for. See journal/transfer-during-flush.md.
+// large files that it has waited for and closed. See journal/transfer-during-flush.md.
 class StagePolicy {
  public:
   StagePolicy();
 
-  bool should_stage(const std::string& program_name) const;
-  // Call when the open has its capability. The reads through every handle count, because some
+  bool should_stage(const std::string& program_name);
+  // Call when `open` has its capability. The reads through every handle count, because some
   // programs first open a file only to find its format.
-  void record_open(const std::string& program_name, CachedInode& inode);
+  void record_open(const std::shared_ptr<WaitingOpen>& open, CachedInode& inode);
 
  private:
-  // The newest first. Null counts as a file that was read whole.
-  using History = std::array<std::shared_ptr<const ReadUsage>, 2>;
+  struct OpenFileUsage {
+    std::weak_ptr<WaitingOpen> open;
+    std::shared_ptr<const ReadUsage> usage;
+  };
+
+  struct History {
+    // The newest first. Null counts as a file that was read whole.
+    std::array<std::shared_ptr<const ReadUsage>, 2> closed_files;
+    // A read in progress is no evidence of a partial read.
+    std::vector<OpenFileUsage> open_files;
+  };
 
   std::map<std::string, History> histories_;
 };
