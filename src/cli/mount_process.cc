@@ -101,8 +101,7 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
                           std::bind_front(&Client::hold_capability, &client),
                           std::bind_front(&Client::is_mixed, &client)});
   fuse::DirectoryFollower follower(loop, client, dentries, nodes, locations);
-  invalidator.set_name_revoke_handler(
-      std::bind_front(&fuse::DirectoryFollower::observe_name_revoke, &follower));
+  invalidator.set_follower(&follower);
   fuse::RequestRouter router(
       {loop, client, connection, nodes, invalidator, kernel, eviction_descriptors,
        invalidator.get_pages(), sizes, dentries, entries, unlinks, locations, follower, metrics,

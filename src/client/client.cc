@@ -255,6 +255,14 @@ Task<Result<void>> Client::rename(proto::RenameOperation operation) {
   return components_->publisher.rename(std::move(operation));
 }
 
+Task<> Client::announce_move(InodeId directory_id, std::string name) {
+  return components_->names.announce_move(directory_id, std::move(name));
+}
+
+void Client::request_move_announcement(InodeId directory_id) {
+  components_->names.request_move_announcement(directory_id);
+}
+
 Task<Result<RecoveryResult>> Client::recover(RecoveryRequest request) {
   return components_->recovery.recover_file(std::move(request));
 }

@@ -163,6 +163,10 @@ class Client {
   Task<Result<void>> remove(proto::RemoveOperation operation);
   // First commits the source's buffered writes or, for a directory, this client's writes below it.
   Task<Result<void>> rename(proto::RenameOperation operation);
+  // Call after the rename of a directory. Resumes after KernelCache::follow_move() of its holders.
+  Task<> announce_move(InodeId directory_id, std::string name);
+  // Call from KernelCache::observe_name_revoke(), to be such a holder again right after the change.
+  void request_move_announcement(InodeId directory_id);
 
   // Opens a regular file. Waits for another client's buffered writes to be committed.
   Task<Result<OpenResult>> open(InodeId inode_id, bool is_writable, Opener opener = {});

@@ -41,9 +41,12 @@ class KernelCache {
   // usable again. Must not block.
   virtual void invalidate_entries(ShardId /*shard_id*/) {}
 
-  // The client has acknowledged a revoke of kName, so a name of the inode is about to change. Must
-  // not block.
+  // The client is about to acknowledge a revoke of kName, after which a name of the inode changes.
+  // Must not block.
   virtual void observe_name_revoke(InodeId /*inode_id*/) {}
+  // Another client has moved a directory to `name`, and its rename waits for this. Must resume
+  // within a second.
+  virtual Task<> follow_move(InodeId /*directory_id*/, const std::string* /*name*/) { co_return; }
 
   // An operation of this client, other than a write, has changed the inode's attributes. Called
   // before that operation completes. Must not block.

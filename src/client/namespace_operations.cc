@@ -408,6 +408,24 @@ Task<Result<void>> NamespaceOperations::rename(proto::RenameOperation operation)
   co_return Result<void>();
 }
 
+Task<> NamespaceOperations::announce_move(InodeId directory_id, std::string name) {
+  const Result<InodePointer> directory = inodes_.get_inode(directory_id);
+  if (!directory) co_return;
+  proto::SessionRequest request = make_get_attributes_request(directory_id);
+  request.mutable_get_attributes()->set_announced_name(std::move(name));
+  // The rename has taken effect, so no error may fail it.
+  std::ignore = co_await (*directory)->session.execute(std::move(request));
+}
+
+void NamespaceOperations::request_move_announcement(InodeId directory_id) {
+  const InodePointer directory = inodes_.find_inode(directory_id);
+  if (!directory) return;
+  proto::SessionRequest request = make_get_attributes_request(directory_id);
+  request.mutable_get_attributes()->set_completes_lookup(true);
+  request.mutable_get_attributes()->set_awaits_changes(true);
+  std::ignore = directory->session.submit(std::move(request));
+}
+
 Task<Result<void>> NamespaceOperations::clear_incomplete_ranges(InodePointer inode) {
   proto::SessionRequest request;
   request.mutable_recover()->set_inode_id(inode->id);

@@ -40,6 +40,8 @@ class NamespaceOperations {
   Task<Result<void>> remove(proto::RemoveOperation operation);
   // The caller saves the source first; see RenamePublisher.
   Task<Result<void>> rename(proto::RenameOperation operation);
+  Task<> announce_move(InodeId directory_id, std::string name);
+  void request_move_announcement(InodeId directory_id);
   Task<Result<void>> clear_incomplete_ranges(InodePointer inode);
 
  private:

@@ -114,7 +114,7 @@ void CapabilitySurrender::handle_revoke(uint64_t event_sequence, const proto::Re
   if (has_bits((*inode)->held_bits & ~revoke.retained_bits(), kBuffer)) {
     write_revoke_count_.Increment();
   }
-  tasks_.spawn(run_revoke(*inode, event_sequence, revoke.retained_bits()));
+  tasks_.spawn(run_revoke(*inode, event_sequence, revoke));
   if (has_bits(revoke.retained_bits(), kName)) return;
   for (InodePointer& sibling : removals_.predict_removals(**inode)) {
     tasks_.spawn(release_bits(std::move(sibling), kAllBits));
@@ -122,9 +122,13 @@ void CapabilitySurrender::handle_revoke(uint64_t event_sequence, const proto::Re
 }
 
 Task<> CapabilitySurrender::run_revoke(InodePointer inode, uint64_t event_sequence,
-                                       CapabilityBits retained_bits) {
+                                       proto::Revoke revoke) {
   const auto position = revoked_inodes_.emplace(inode->id, inode.get());
   const uint64_t generation = inode->session.get_generation();
+  const CapabilityBits retained_bits = revoke.retained_bits();
+  if (!revoke.announced_name().empty()) {
+    co_await kernel_cache_.follow_move(inode->id, &revoke.announced_name());
+  }
   const Duration hold_time = inode->buffer_grant_time + options_.min_hold_time - loop_.get_time();
   if (hold_time > 0s && has_bits(inode->held_bits, kBuffer)) co_await sleep_for(loop_, hold_time);
   if (generation == inode->session.get_generation() &&

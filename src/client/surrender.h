@@ -36,7 +36,7 @@ class CapabilitySurrender {
   Task<bool> surrender_bits(InodePointer inode, CapabilityBits retained_bits);
   // Resumes when the inode has no write intent, or its session has ended.
   Task<> commit_all_writes(InodePointer inode);
-  Task<> run_revoke(InodePointer inode, uint64_t event_sequence, CapabilityBits retained_bits);
+  Task<> run_revoke(InodePointer inode, uint64_t event_sequence, proto::Revoke revoke);
   Task<> release_inodes_periodically();
   Task<> surrender_all_bits(InodePointer inode);
   void release_pins(const std::vector<InodePointer>& inodes);

@@ -28,6 +28,9 @@ class AbortBarrier final : public KernelCache {
   Task<> invalidate_shard(ShardId shard_id) override;
   void invalidate_entries(ShardId shard_id) override { inner_.invalidate_entries(shard_id); }
   void observe_name_revoke(InodeId inode_id) override { inner_.observe_name_revoke(inode_id); }
+  Task<> follow_move(InodeId directory_id, const std::string* name) override {
+    return inner_.follow_move(directory_id, name);
+  }
   void invalidate_attributes(InodeId inode_id) override { inner_.invalidate_attributes(inode_id); }
   void set_lease_deadline(ShardId shard_id, TimePoint deadline) override;
 

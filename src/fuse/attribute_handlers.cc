@@ -96,7 +96,7 @@ HandlerTask AttributeHandlers::get_attributes(Request* request, NodePointer node
     if (co_await prepare_path_walk_wait(request, &timers)) {
       CAPFS_CO_RETURN_IF_ERROR(co_await context_.follower.update_parent(request, node));
     } else {
-      context_.follower.observe_name_revoke(node->inode_id);
+      context_.follower.start_following(node->inode_id);
     }
     fetched->cache_timeout = 0s;
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "fuse/directory_follower.h"
 #include "fuse/eviction_descriptors.h"
 #include "fuse/system_node_kernel.h"
 
@@ -43,7 +44,22 @@ Task<std::shared_ptr<void>> CacheInvalidator::prepare_revoke(InodeId inode_id,
 
 Task<> CacheInvalidator::invalidate_inode(InodeId inode_id, CapabilityBits lost_bits) {
   co_await revoke_nodes(nodes_.get_inode_nodes(inode_id), lost_bits);
-  if (has_bits(lost_bits, kName)) co_await entries_.invalidate_inode(inode_id);
+  if (!has_bits(lost_bits, kName)) co_return;
+  co_await entries_.invalidate_inode(inode_id);
+  follower_->observe_name_loss(inode_id);
+}
+
+void CacheInvalidator::invalidate_entries(ShardId shard_id) {
+  entries_.invalidate_shard(shard_id);
+  follower_->schedule_process_scan();
+}
+
+void CacheInvalidator::observe_name_revoke(InodeId inode_id) {
+  follower_->observe_name_revoke(inode_id);
+}
+
+Task<> CacheInvalidator::follow_move(InodeId directory_id, const std::string* name) {
+  return follower_->follow_move(directory_id, *name);
 }
 
 Task<> CacheInvalidator::invalidate_shard(ShardId shard_id) {

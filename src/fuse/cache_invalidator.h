@@ -9,6 +9,8 @@
 
 namespace capfs::fuse {
 
+class DirectoryFollower;
+
 // Passes the client's invalidations to the parts that manage the kernel's attributes, pages, sizes
 // and directory entries. Owned by the event loop.
 class CacheInvalidator final : public KernelCache {
@@ -27,15 +29,14 @@ class CacheInvalidator final : public KernelCache {
   Task<std::shared_ptr<void>> prepare_revoke(InodeId inode_id, CapabilityBits lost_bits) override;
   Task<> invalidate_inode(InodeId inode_id, CapabilityBits lost_bits) override;
   Task<> invalidate_shard(ShardId shard_id) override;
-  void invalidate_entries(ShardId shard_id) override { entries_.invalidate_shard(shard_id); }
-  void observe_name_revoke(InodeId inode_id) override { name_revoke_handler_(inode_id); }
+  void invalidate_entries(ShardId shard_id) override;
+  void observe_name_revoke(InodeId inode_id) override;
+  Task<> follow_move(InodeId directory_id, const std::string* name) override;
   void invalidate_attributes(InodeId inode_id) override;
   void set_lease_deadline(ShardId shard_id, TimePoint deadline) override;
 
   // Set it before the loop starts.
-  void set_name_revoke_handler(std::function<void(InodeId)> handler) {
-    name_revoke_handler_ = std::move(handler);
-  }
+  void set_follower(DirectoryFollower* follower) { follower_ = follower; }
   // `handler` must turn the write intents into incomplete ranges. Set it before the loop starts.
   void set_page_loss_handler(std::function<void()> handler) {
     page_loss_handler_ = std::move(handler);
@@ -54,7 +55,7 @@ class CacheInvalidator final : public KernelCache {
   NodeTable& nodes_;
   EntryCache& entries_;
   Watchdog& watchdog_;
-  std::function<void(InodeId)> name_revoke_handler_;
+  DirectoryFollower* follower_ = nullptr;
   std::function<void()> page_loss_handler_;
   PageCache pages_;
   SizeSynchronizer sizes_;

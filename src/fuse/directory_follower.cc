@@ -14,6 +14,10 @@ constexpr size_t kMaxBackgroundPageCount = 4;
 // A revoke precedes its change, which also waits for the other holders.
 constexpr Duration kMinBackgroundDelay = 5ms;
 constexpr Duration kMaxBackgroundDuration = 30s;
+// Another client's rename waits at most this long for a move that a local lock blocks.
+constexpr Duration kAnnouncementTimeout = 1s;
+constexpr Duration kProcessScanInterval = 500ms;
+constexpr size_t kMaxTaskCount = 2 * kMaxBackgroundNodeCount;
 
 }  // namespace
 
@@ -50,10 +54,83 @@ Task<Result<void>> DirectoryFollower::update_parent(const Request* request, Node
   co_return {};
 }
 
+std::vector<NodePointer> DirectoryFollower::list_movable_nodes(InodeId inode_id) const {
+  std::vector<NodePointer> nodes = nodes_.get_inode_nodes(inode_id);
+  std::erase_if(nodes, [&](const NodePointer& node) {
+    return !locations_.is_movable(node->id) || !kernel_.can_walk();
+  });
+  return nodes;
+}
+
 void DirectoryFollower::observe_name_revoke(InodeId inode_id) {
-  for (const NodePointer& node : nodes_.get_inode_nodes(inode_id)) {
-    if (!locations_.is_movable(node->id) || revoke_times_.size() >= kMaxBackgroundNodeCount)
-      continue;
+  // In a change across shards, this client's own request also causes a revoke.
+  if (revoke_times_.size() < kMaxBackgroundNodeCount &&
+      std::ranges::any_of(list_movable_nodes(inode_id), [&](const NodePointer& node) {
+        return !locations_.is_changing(node->id);
+      })) {
+    client_.request_move_announcement(inode_id);
+  }
+  start_following(inode_id);
+}
+
+Task<> DirectoryFollower::announce_move(InodeId directory_id, std::string name) {
+  ++running_announcement_count_;
+  co_await client_.announce_move(directory_id, std::move(name));
+  --running_announcement_count_;
+}
+
+Task<> DirectoryFollower::follow_move(InodeId directory_id, std::string name) {
+  const TimePoint deadline = loop_.get_time() + kAnnouncementTimeout;
+  for (const NodePointer& node : list_movable_nodes(directory_id)) {
+    if (tasks_.get_task_count() >= kMaxTaskCount) break;
+    const Promise<> completion(loop_);
+    tasks_.spawn(follow_announced_node(node, name, completion));
+    // A local rename holds the locks that the move needs, and may be waiting for the other client.
+    while (!completion.is_set() && loop_.get_time() < deadline) {
+      co_await completion.wait_for(kMinBackgroundDelay);
+      if (running_announcement_count_ > 0) break;
+    }
+  }
+}
+
+Task<> DirectoryFollower::follow_announced_node(NodePointer node, std::string name,
+                                                Promise<> completion) {
+  const TimePoint deadline = loop_.get_time() + kAnnouncementTimeout;
+  while (locations_.is_movable(node->id) && loop_.get_time() < deadline) {
+    if ((co_await follow_node(node, kMaxBackgroundPageCount, name)).value_or(true)) break;
+    co_await sleep_for(loop_, kRetryDelay);
+  }
+  completion.set_value();
+}
+
+void DirectoryFollower::observe_name_loss(InodeId inode_id) {
+  if (!list_movable_nodes(inode_id).empty()) schedule_process_scan();
+}
+
+void DirectoryFollower::schedule_process_scan() {
+  needs_process_scan_ = true;
+  if (!std::exchange(is_scanning_processes_, true)) tasks_.spawn(follow_working_directories());
+}
+
+Task<> DirectoryFollower::follow_working_directories() {
+  while (needs_process_scan_) {
+    co_await sleep_for(loop_, kProcessScanInterval);
+    needs_process_scan_ = false;
+    const std::set<InodeId> directory_ids = co_await run_offloaded(
+        loop_, WorkKind::kCompute,
+        std::bind_front(list_working_directories, kernel_.get_clone().get_device_number()));
+    for (const InodeId directory_id : directory_ids) {
+      for (const NodePointer& node : list_movable_nodes(directory_id)) {
+        if (!(co_await follow_node(node, SIZE_MAX)).value_or(true)) needs_process_scan_ = true;
+      }
+    }
+  }
+  is_scanning_processes_ = false;
+}
+
+void DirectoryFollower::start_following(InodeId inode_id) {
+  for (const NodePointer& node : list_movable_nodes(inode_id)) {
+    if (revoke_times_.size() >= kMaxBackgroundNodeCount) break;
     if (revoke_times_.insert_or_assign(node->id, loop_.get_time()).second) {
       tasks_.spawn(follow_revoked_node(node));
     }
@@ -65,6 +142,7 @@ Task<> DirectoryFollower::follow_revoked_node(NodePointer node) {
   while (get_elapsed_time() < kMaxBackgroundDuration) {
     co_await sleep_for(loop_, std::max(get_elapsed_time(), kMinBackgroundDelay));
     if (!locations_.is_movable(node->id) || !kernel_.can_walk()) break;
+    if (locations_.is_changing(node->id)) continue;
     const Result<bool> result = co_await follow_node(node, kMaxBackgroundPageCount);
     if (!result || (*result && !node->is_shared())) break;
     const DentryLocation* location = locations_.find_location(node->id);
@@ -79,7 +157,8 @@ Task<> DirectoryFollower::follow_revoked_node(NodePointer node) {
   revoke_times_.erase(node->id);
 }
 
-Task<Result<bool>> DirectoryFollower::follow_node(NodePointer node, size_t max_page_count) {
+Task<Result<bool>> DirectoryFollower::follow_node(NodePointer node, size_t max_page_count,
+                                                  std::string announced_name) {
   CAPFS_CO_ASSIGN_OR_RETURN(const std::vector<InodeId> path, co_await list_path(node->inode_id));
   NodePointer parent = nodes_.find_node(FUSE_ROOT_ID);
   DentryPin parent_pin;
@@ -92,12 +171,21 @@ Task<Result<bool>> DirectoryFollower::follow_node(NodePointer node, size_t max_p
     }
     CAPFS_CO_ASSIGN_OR_RETURN(const bool has_name, co_await has_current_name(child));
     std::string name;
-    if (!has_name) {
+    if (!has_name && directory_id == node->inode_id && !announced_name.empty()) {
+      CAPFS_CO_ASSIGN_OR_RETURN(
+          const bool is_current,
+          co_await has_entry({parent->inode_id, announced_name}, directory_id));
+      if (is_current) name = announced_name;
+    }
+    if (!has_name && name.empty()) {
       CAPFS_CO_ASSIGN_OR_RETURN(name,
                                 co_await find_name(parent->inode_id, directory_id, max_page_count));
       if (name.empty()) co_return false;
     }
-    if (misplaced && !co_await locations_.move_dentry(misplaced, parent, kMoveTimeout)) {
+    // If another node has the name, this one gets a temporary name.
+    const bool is_name_free = !locations_.find_node(directory_id, parent->id);
+    if (misplaced && !co_await locations_.move_dentry(misplaced, parent, is_name_free ? name : "",
+                                                      kMoveTimeout)) {
       co_return false;
     }
     if (!has_name) {
@@ -153,10 +241,14 @@ Task<Result<std::string>> DirectoryFollower::find_name(InodeId parent_id, InodeI
 Task<Result<bool>> DirectoryFollower::has_current_name(NodePointer node) {
   const DentryLocation* location = node ? locations_.find_location(node->id) : nullptr;
   if (location == nullptr) co_return false;
-  const auto entry = co_await client_.look_up(location->entry.directory_id, location->entry.name);
+  co_return co_await has_entry(location->entry, node->inode_id);
+}
+
+Task<Result<bool>> DirectoryFollower::has_entry(EntryName name, InodeId directory_id) {
+  const auto entry = co_await client_.look_up(name.directory_id, std::move(name.name));
   if (has_error(entry, ErrorCode::kStaleInode)) co_return false;
   CAPFS_CO_RETURN_IF_ERROR(entry);
-  co_return entry->attributes && entry->attributes->inode_id() == node->inode_id;
+  co_return entry->attributes && entry->attributes->inode_id() == directory_id;
 }
 
 }  // namespace capfs::fuse

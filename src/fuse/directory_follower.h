@@ -4,6 +4,7 @@
 
 #include "client/client.h"
 #include "fuse/directory_locations.h"
+#include "fuse/system_dentry_kernel.h"
 
 namespace capfs::fuse {
 
@@ -12,7 +13,7 @@ namespace capfs::fuse {
 // journal/moved-directories.md.
 class DirectoryFollower {
  public:
-  DirectoryFollower(EventLoop& loop, Client& client, DentryKernel& kernel, NodeTable& nodes,
+  DirectoryFollower(EventLoop& loop, Client& client, SystemDentryKernel& kernel, NodeTable& nodes,
                     DirectoryLocations& locations)
       : loop_(loop), client_(client), kernel_(kernel), nodes_(nodes), locations_(locations) {}
 
@@ -22,14 +23,29 @@ class DirectoryFollower {
   // of a path walk may be "..", or when `request` is answered.
   Task<Result<void>> update_parent(const Request* request, NodePointer node);
 
-  // Call when another client is about to change a name of the inode. getcwd() sends no request, so
-  // this follows the change in the background.
+  // Follows the nodes of the directory in the background, because getcwd() sends no request.
+  void start_following(InodeId inode_id);
+
+  // As in KernelCache.
   void observe_name_revoke(InodeId inode_id);
+  Task<> follow_move(InodeId directory_id, std::string name);
+  // Client::announce_move(), for a RENAME that is still unanswered.
+  Task<> announce_move(InodeId directory_id, std::string name);
+
+  // Call when the inode loses kName for any reason, after which no move of it is announced.
+  void observe_name_loss(InodeId inode_id);
+  // Soon follows every working directory, which also acquires kName along its path.
+  void schedule_process_scan();
 
  private:
   // Makes one attempt, and returns false if it must be repeated. Fails if the directory has no path
   // in this mount, or if finding that takes more than `max_page_count` pages of a listing.
-  Task<Result<bool>> follow_node(NodePointer node, size_t max_page_count);
+  Task<Result<bool>> follow_node(NodePointer node, size_t max_page_count,
+                                 std::string announced_name = "");
+  Task<> follow_announced_node(NodePointer node, std::string name, Promise<> completion);
+  Task<> follow_working_directories();
+  Task<Result<bool>> has_entry(EntryName name, InodeId directory_id);
+  std::vector<NodePointer> list_movable_nodes(InodeId inode_id) const;
   // Returns the inodes from a child of the mount's root down to `directory_id`.
   Task<Result<std::vector<InodeId>>> list_path(InodeId directory_id);
   // Returns an empty name if `parent_id` is no longer the parent.
@@ -40,11 +56,14 @@ class DirectoryFollower {
 
   EventLoop& loop_;
   Client& client_;
-  DentryKernel& kernel_;
+  SystemDentryKernel& kernel_;
   NodeTable& nodes_;
   DirectoryLocations& locations_;
   // For each node that is followed in the background: the time of its last revoke.
   std::unordered_map<NodeId, TimePoint> revoke_times_;
+  size_t running_announcement_count_ = 0;
+  bool needs_process_scan_ = false;
+  bool is_scanning_processes_ = false;
   TaskScope tasks_;
 };
 

@@ -26,6 +26,11 @@ DirectoryLocations::DentryPointer DirectoryLocations::find_dentry(NodeId node_id
   return position == dentries_.end() ? nullptr : position->second;
 }
 
+bool DirectoryLocations::is_changing(NodeId node_id) const {
+  const DentryPointer dentry = find_dentry(node_id);
+  return dentry && entries_.is_changing(dentry->location.entry, dentry->location.parent_node_id);
+}
+
 const DentryLocation* DirectoryLocations::find_location(NodeId node_id) const {
   const DentryPointer dentry = find_dentry(node_id);
   return dentry && !dentry->is_uncertain ? &dentry->location : nullptr;
@@ -125,24 +130,25 @@ void DirectoryLocations::forget_node(NodeId node_id) {
   }
 }
 
-Task<bool> DirectoryLocations::move_dentry(NodePointer node, NodePointer parent, Duration timeout) {
+Task<bool> DirectoryLocations::move_dentry(NodePointer node, NodePointer parent, std::string name,
+                                           Duration timeout) {
   const DentryPointer dentry = find_dentry(node->id);
   if (!dentry || !kernel_.can_walk()) co_return false;
   const auto has_parent = [&] {
     return !dentry->is_uncertain && dentry->location.parent_node_id == parent->id;
   };
   // A rename through this mount may have moved it while the caller waited for a server.
-  if (has_parent() && !dentry->is_moving) co_return true;
+  if (has_parent() && dentry->move_id == 0) co_return true;
   ++dentry->move_waiter_count;
   const absl::Cleanup cleanup = [&] { --dentry->move_waiter_count; };
-  if (!dentry->is_moving && tasks_.get_task_count() < kMaxRunningMoveCount) {
-    // A walk of the real name would wait for an application's lookup of it, which may wait for
-    // this.
-    const std::string name = fmt::format(".capfs-moved-{:016x}", loop_.generate_random());
-    tasks_.spawn(run_move(node, dentry, {parent->id, {parent->inode_id, name}}));
+  const bool must_replace_move = name.empty() && dentry->may_wait_for_lookup;
+  if ((dentry->move_id == 0 || must_replace_move) &&
+      tasks_.get_task_count() < kMaxRunningMoveCount) {
+    if (must_replace_move) ++dentry->reply_count;
+    tasks_.spawn(run_move(node, dentry, {parent->id, {parent->inode_id, std::move(name)}}));
   }
   const TimePoint deadline = loop_.get_time() + timeout;
-  while (dentry->is_moving && loop_.get_time() < deadline) {
+  while (dentry->move_id != 0 && loop_.get_time() < deadline) {
     co_await move_ended_.wait_for(deadline - loop_.get_time());
   }
   co_return has_parent();
@@ -150,11 +156,18 @@ Task<bool> DirectoryLocations::move_dentry(NodePointer node, NodePointer parent,
 
 Task<> DirectoryLocations::run_move(NodePointer node, DentryPointer dentry,
                                     DentryLocation destination) {
-  dentry->is_moving = true;
+  const uint64_t move_id = dentry->move_id = ++last_move_id_;
+  const bool is_temporary = destination.entry.name.empty();
+  if (is_temporary) {
+    destination.entry.name = fmt::format(".capfs-moved-{:016x}", loop_.generate_random());
+  }
+  dentry->may_wait_for_lookup = !is_temporary;
   const DentryLocation source = dentry->location;
   const uint64_t reply_count = dentry->reply_count;
   const bool was_uncertain = dentry->is_uncertain;
-  const auto change = co_await entries_.begin_change(source.entry, [](NodeId) { return false; });
+  const auto holds_lock = [](NodeId) { return false; };
+  const auto source_change = co_await entries_.begin_change(source.entry, holds_lock);
+  const auto destination_change = co_await entries_.begin_change(destination.entry, holds_lock);
   // A slow caller of an earlier lookup would move the dentry back.
   co_await kernel_.start_lock_barrier(source.parent_node_id).wait();
 
@@ -162,15 +175,18 @@ Task<> DirectoryLocations::run_move(NodePointer node, DentryPointer dentry,
   walk.answer_lookup = [dentry, node_id = node->id, reply_count]() -> std::optional<LookupReply> {
     if (dentry->reply_count != reply_count) return std::nullopt;
     dentry->is_uncertain = true;
+    dentry->may_wait_for_lookup = false;
     return LookupReply{node_id};
   };
   const DentryPin pin = co_await kernel_.start_walk(walk).wait();
-  if (pin && is_movable(node->id)) {
+  if (dentry->move_id != move_id) co_return;
+  const bool has_lookup = !std::exchange(dentry->may_wait_for_lookup, false);
+  if (pin && has_lookup && is_movable(node->id)) {
     move_counter_.Increment();
     const bool is_superseded = find_node(node->inode_id, destination.parent_node_id) != nullptr;
     set_location(node->id, destination);
     dentry->is_superseded = is_superseded;
-    if (is_superseded || dentry->move_waiter_count == 0) {
+    if (is_superseded || (is_temporary && dentry->move_waiter_count == 0)) {
       // This unhashes the dentry, so that getcwd() fails instead of returning the temporary name.
       walk.answer_lookup = [dentry, count = dentry->reply_count]() -> std::optional<LookupReply> {
         if (dentry->reply_count != count) return std::nullopt;
@@ -181,7 +197,7 @@ Task<> DirectoryLocations::run_move(NodePointer node, DentryPointer dentry,
   } else if (dentry->reply_count == reply_count) {
     dentry->is_uncertain = was_uncertain;
   }
-  dentry->is_moving = false;
+  dentry->move_id = 0;
   move_ended_.notify_all();
 }
 

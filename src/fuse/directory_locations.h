@@ -29,6 +29,8 @@ class DirectoryLocations {
                      Metrics& metrics);
 
   bool is_movable(NodeId node_id) const { return dentries_.contains(node_id); }
+  // True while an application renames or removes the dentry.
+  bool is_changing(NodeId node_id) const;
   // Returns null if the location is not certain.
   const DentryLocation* find_location(NodeId node_id) const;
   // Returns the node that a lookup under `parent_node_id` may return, or null.
@@ -51,10 +53,11 @@ class DirectoryLocations {
   void record_removal(const DentryLocation& location, const Node* replacement);
   void forget_node(NodeId node_id);
 
-  // Makes one attempt to move the dentry of `node` to a temporary name in `parent`. The caller must
-  // then have the real name looked up. Returns false if the attempt fails or exceeds `timeout`,
-  // because the caller of a request may hold a lock that it needs.
-  Task<bool> move_dentry(NodePointer node, NodePointer parent, Duration timeout);
+  // Makes one attempt to move the dentry of `node` to `name` in `parent`. A walk of that name would
+  // wait for an application's lookup of it. So such a lookup passes an empty name, which stands for
+  // a temporary one. Returns false if the attempt fails or exceeds `timeout`, because the caller of
+  // a request may hold a lock that it needs.
+  Task<bool> move_dentry(NodePointer node, NodePointer parent, std::string name, Duration timeout);
 
  private:
   struct Dentry {
@@ -66,7 +69,10 @@ class DirectoryLocations {
     bool is_uncertain = false;
     // Another node has the directory's name in the same parent.
     bool is_superseded = false;
-    bool is_moving = false;
+    // 0 unless a move is running.
+    uint64_t move_id = 0;
+    // That move has a real name, and its LOOKUP has not arrived.
+    bool may_wait_for_lookup = false;
     uint32_t move_waiter_count = 0;
   };
   using DentryPointer = std::shared_ptr<Dentry>;
@@ -82,6 +88,7 @@ class DirectoryLocations {
   Counter& move_counter_;
   std::unordered_map<NodeId, DentryPointer> dentries_;
   std::set<std::pair<DentryLocation, NodeId>> nodes_by_location_;
+  uint64_t last_move_id_ = 0;
   Condition move_ended_;
   TaskScope tasks_;
 };

@@ -160,6 +160,12 @@ Task<EntryCache::ChangeScope> EntryCache::begin_change(EntryName name,
   co_return scope;
 }
 
+bool EntryCache::is_changing(const EntryName& name, NodeId parent_node_id) const {
+  const auto [first, last] = changing_names_.equal_range(name);
+  return std::any_of(first, last,
+                     [&](const auto& change) { return change.second(parent_node_id); });
+}
+
 bool EntryCache::admit_rename(NodeId parent_node_id, NodeId new_parent_node_id) {
   size_t unhashed_count = 0;
   for (const NodeId node_id : {parent_node_id, new_parent_node_id}) {

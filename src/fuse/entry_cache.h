@@ -66,6 +66,8 @@ class EntryCache {
   // `holds_lock` tells whether the request's caller has a directory node's exclusive lock right
   // now.
   Task<ChangeScope> begin_change(EntryName name, std::function<bool(NodeId)> holds_lock);
+  // True if a request that holds the lock of `parent_node_id` changes `name`.
+  bool is_changing(const EntryName& name, NodeId parent_node_id) const;
   // Call for a rename, after begin_change() of both names. Returns false if its caller may hold an
   // unhashed dentry with a timeout, which the rename would hash again. The kernel must then repeat
   // the call.

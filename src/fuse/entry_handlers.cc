@@ -75,7 +75,7 @@ Task<Result<EntryResult>> EntryHandlers::resolve_name(NodePointer parent, std::s
   const NodePointer node =
       context_.locations.find_misplaced_node(result->attributes->inode_id(), parent->id);
   if (!node) co_return result;
-  co_await context_.locations.move_dentry(node, parent, kMoveTimeout);
+  co_await context_.locations.move_dentry(node, parent, /*name=*/"", kMoveTimeout);
   co_return co_await context_.client.look_up(parent->inode_id, name);
 }
 
@@ -153,11 +153,12 @@ HandlerTask EntryHandlers::remove_entry(Request* request, NodePointer parent, st
     co_return co_await run_unlink(parent, name, context_.client.remove(std::move(operation)));
   }
   const DentryLocation location = make_location(*parent, name);
-  const std::optional<InodeId> expected_id = removals_.take_expected_inode(*request, location);
-  if (!expected_id) co_return removals_.request_retry(*request, location);
+  const std::optional<InodeId> expected_id = removals_.admit_removal(*request, {location});
+  if (!expected_id) co_return co_await removals_.request_retry(request, {location});
   operation.set_expected_inode_id(*expected_id);
   const Result<void> result = co_await context_.client.remove(std::move(operation));
-  if (has_error(result, ErrorCode::kBusy)) co_return removals_.request_retry(*request, location);
+  if (has_error(result, ErrorCode::kBusy))
+    co_return co_await removals_.request_retry(request, {location});
   CAPFS_CO_RETURN_IF_ERROR(result);
   context_.locations.record_removal(location, /*replacement=*/nullptr);
   co_return {};
@@ -177,15 +178,13 @@ HandlerTask EntryHandlers::rename_entry(Request* request, NodePointer parent, st
   const bool is_replacing = mode == proto::RenameOperation::REPLACE &&
                             (new_parent->last_absent_name != new_name ||
                              new_parent->last_lookup_thread_id != request->get_header().pid);
-  std::optional<InodeId> expected_id = removals_.take_expected_inode(*request, destination);
-  const bool may_replace_directory =
-      is_replacing && !context_.locations.list_nodes_at(source).empty();
-  if (!may_replace_directory) expected_id = 0;
-  if (!context_.entries.admit_rename(parent->id, new_parent_id) || !expected_id) {
-    if (may_replace_directory) co_return removals_.request_retry(*request, destination);
-    context_.nodes.request_retry(*request);
-    co_return {};
-  }
+  const RemovalGuard::Removal removal{
+      .location = destination,
+      .source = source,
+      .keeps_destination = mode != proto::RenameOperation::REPLACE,
+      .may_remove_directory = is_replacing && !context_.locations.list_nodes_at(source).empty()};
+  const std::optional<InodeId> expected_id = removals_.admit_removal(*request, removal);
+  if (!expected_id) co_return co_await removals_.request_retry(request, removal);
   CAPFS_CO_ASSIGN_OR_RETURN(const NodePointer moved, co_await find_renamed_directory(source));
   NodePointer exchanged;
   if (mode == proto::RenameOperation::EXCHANGE) {
@@ -202,8 +201,11 @@ HandlerTask EntryHandlers::rename_entry(Request* request, NodePointer parent, st
   HandlerTask change = context_.client.rename(std::move(operation));
   if (is_replacing) change = run_unlink(new_parent, new_name, std::move(change));
   const Result<void> result = co_await change;
-  if (has_error(result, ErrorCode::kBusy)) co_return removals_.request_retry(*request, destination);
+  if (has_error(result, ErrorCode::kBusy))
+    co_return co_await removals_.request_retry(request, removal);
   CAPFS_CO_RETURN_IF_ERROR(result);
+  if (moved) co_await context_.follower.announce_move(moved->inode_id, new_name);
+  if (exchanged) co_await context_.follower.announce_move(exchanged->inode_id, source.entry.name);
   if (!request->reply(fuse_reply_err, 0)) co_return {};
   if (is_replacing) context_.locations.record_removal(destination, moved.get());
   if (moved) context_.locations.record_rename(*moved, destination);

@@ -50,7 +50,7 @@ class EntryHandlers {
   Task<Result<NodePointer>> find_renamed_directory(DentryLocation location);
 
   const MountContext context_;
-  RemovalGuard removals_{context_.nodes, context_.locations};
+  RemovalGuard removals_{context_.nodes, context_.entries, context_.locations};
 };
 
 }  // namespace capfs::fuse

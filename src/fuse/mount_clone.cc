@@ -71,6 +71,20 @@ bool can_reach_device(const std::string& device_number, uint32_t process_id) {
 
 }  // namespace
 
+std::set<uint64_t> list_working_directories(const std::string& device_number) {
+  std::set<uint64_t> inode_numbers;
+  for (const uint32_t process_id :
+       list_numbered_entries("/proc").value_or(std::vector<uint32_t>())) {
+    const std::string path = fmt::format("/proc/{}/cwd", process_id);
+    struct statx status{};
+    if (read_device_number(path) == device_number &&
+        statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) == 0) {
+      inode_numbers.insert(status.stx_ino);
+    }
+  }
+  return inode_numbers;
+}
+
 FileDescriptor open_by_node_id(int mount_descriptor, NodeId node_id, int flags) {
   const std::array<uint32_t, 3> words{static_cast<uint32_t>(node_id >> 32),
                                       static_cast<uint32_t>(node_id), 0};
@@ -83,7 +97,10 @@ FileDescriptor open_by_node_id(int mount_descriptor, NodeId node_id, int flags) 
 }
 
 MountClone::MountClone(int device, const std::filesystem::path& mount_point)
-    : device_(device), close_event_(eventfd(0, EFD_CLOEXEC)), tree_(clone_mount(mount_point)) {}
+    : device_(device),
+      close_event_(eventfd(0, EFD_CLOEXEC)),
+      tree_(clone_mount(mount_point)),
+      device_number_(tree_ ? read_device_number(get_descriptor_path(*tree_)) : "") {}
 
 void MountClone::start_thread(std::function<void()> on_unmounted) {
   thread_ = std::thread([this, on_unmounted = std::move(on_unmounted)] {
@@ -128,14 +145,13 @@ void MountClone::open_private_symlink() {
 }
 
 bool MountClone::wait_for_unmount() const {
-  const std::string device_number = read_device_number(get_descriptor_path(*tree_));
   const FileDescriptor table(open(kMountTablePath, O_RDONLY | O_CLOEXEC));
-  while (is_device_mounted(kMountTablePath, device_number).value_or(true)) {
+  while (is_device_mounted(kMountTablePath, device_number_).value_or(true)) {
     std::array<pollfd, 2> events{
         {{.fd = close_event_.get(), .events = POLLIN}, {.fd = table.get(), .events = POLLPRI}}};
     if (poll(events.data(), events.size(), -1) > 0 && events[0].revents != 0) return false;
   }
-  return wait_for_processes(device_number);
+  return wait_for_processes(device_number_);
 }
 
 bool MountClone::wait_for_processes(const std::string& device_number) const {

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <set>
 #include <thread>
 
 #include "base/file_descriptor.h"
@@ -11,6 +12,9 @@
 #include "fuse/request.h"
 
 namespace capfs::fuse {
+
+// Returns the inode numbers of the visible processes' working directories on the device. Blocks.
+std::set<uint64_t> list_working_directories(const std::string& device_number);
 
 // The handle of a descriptor that the daemon has opened on its own file system.
 inline constexpr uint64_t kInternalHandle = 0;
@@ -43,6 +47,9 @@ class MountClone {
   // `flags` it takes no inode lock. Blocks: do not call it on the event loop.
   FileDescriptor open_node(NodeId node_id, int flags) const;
 
+  // "major:minor", or empty if the clone has failed.
+  const std::string& get_device_number() const { return device_number_; }
+
  private:
   using Root = std::shared_ptr<const FileDescriptor>;
 
@@ -58,6 +65,7 @@ class MountClone {
   const FileDescriptor close_event_;
   // An O_PATH descriptor, which open_by_handle_at() does not accept. Owned by the thread.
   Result<FileDescriptor> tree_;
+  const std::string device_number_;
   // For close_gate_after_abort(). Owned by the thread.
   FileDescriptor symlink_;
   std::atomic<uint32_t> opening_thread_id_ = 0;

@@ -16,19 +16,29 @@ std::deque<RemovalGuard::Retry>::iterator RemovalGuard::find_retry(const Request
                                                                    InodeId parent_id,
                                                                    const std::string& name) {
   return std::ranges::find_if(retries_, [&](const Retry& retry) {
-    return retry.thread_id == request.get_header().pid && retry.entry.directory_id == parent_id &&
-           retry.entry.name == name;
+    const EntryName& entry = retry.removal.location.entry;
+    return retry.thread_id == request.get_header().pid && entry.directory_id == parent_id &&
+           entry.name == name;
   });
 }
 
-std::optional<InodeId> RemovalGuard::take_expected_inode(const Request& request,
-                                                         const DentryLocation& location) {
+std::optional<InodeId> RemovalGuard::admit_removal(const Request& request, const Removal& removal) {
+  const DentryLocation& location = removal.location;
+  const bool is_rename_admitted =
+      !removal.source ||
+      entries_.admit_rename(removal.source->parent_node_id, location.parent_node_id);
   const auto retry = find_retry(request, location.entry.directory_id, location.entry.name);
   if (retry != retries_.end()) {
-    const bool has_private_node = retry->lookup_count > 0;
+    const auto get_source_name = [](const Removal& call) {
+      return call.source.value_or(DentryLocation()).entry;
+    };
+    const bool is_repetition =
+        retry->lookup_count > 0 && get_source_name(retry->removal) == get_source_name(removal);
     retries_.erase(retry);
-    if (has_private_node) return 0;
+    if (is_repetition) return 0;
   }
+  if (!is_rename_admitted) return std::nullopt;
+  if (!removal.may_remove_directory) return 0;
   InodeId inode_id = 0;
   for (const NodePointer& node : locations_.list_nodes_at(location)) {
     if (inode_id != 0 && inode_id != node->inode_id) return std::nullopt;
@@ -37,11 +47,17 @@ std::optional<InodeId> RemovalGuard::take_expected_inode(const Request& request,
   return inode_id;
 }
 
-Result<void> RemovalGuard::request_retry(Request& request, const DentryLocation& location) {
+Task<Result<void>> RemovalGuard::request_retry(Request* request, Removal removal) {
+  Retry retry{.thread_id = request->get_header().pid, .removal = std::move(removal)};
+  for (const auto& location : {std::optional(retry.removal.location), retry.removal.source}) {
+    if (!location) continue;
+    retry.changes.push_back(
+        co_await entries_.begin_change(location->entry, [](NodeId) { return false; }));
+  }
   if (retries_.size() == kMaxRetryCount) retries_.pop_front();
-  retries_.push_back({request.get_header().pid, location.entry});
-  nodes_.request_retry(request);
-  return {};
+  retries_.push_back(std::move(retry));
+  nodes_.request_retry(*request);
+  co_return {};
 }
 
 void RemovalGuard::observe_lookup(const Request& request, InodeId parent_id,
@@ -53,7 +69,8 @@ void RemovalGuard::observe_lookup(const Request& request, InodeId parent_id,
 NodePointer RemovalGuard::look_up_directory(const Request& request,
                                             const proto::Attributes& directory,
                                             const DentryLocation& location) {
-  return find_retry(request, location.entry.directory_id, location.entry.name) == retries_.end()
+  const auto retry = find_retry(request, location.entry.directory_id, location.entry.name);
+  return retry == retries_.end() || retry->removal.keeps_destination
              ? locations_.look_up_node(directory, location)
              : locations_.add_private_node(directory, location);
 }

@@ -12,15 +12,25 @@ namespace capfs::fuse {
 // which nobody else can have open. Owned by the event loop. See journal/moved-directories.md.
 class RemovalGuard {
  public:
-  RemovalGuard(NodeTable& nodes, DirectoryLocations& locations)
-      : nodes_(nodes), locations_(locations) {}
+  struct Removal {
+    DentryLocation location;
+    // Of a rename, whose destination is `location`.
+    std::optional<DentryLocation> source = std::nullopt;
+    // For RENAME_EXCHANGE and RENAME_NOREPLACE.
+    bool keeps_destination = false;
+    // False if the kernel has certainly found no directory to remove in this attempt.
+    bool may_remove_directory = true;
+  };
 
-  // Returns the inode that `request` may remove from `location`, or 0 for any. Returns nullopt if
-  // the kernel may have found one of several.
-  std::optional<InodeId> take_expected_inode(const Request& request,
-                                             const DentryLocation& location);
-  // Answers `request`, and returns the result for its handler.
-  Result<void> request_retry(Request& request, const DentryLocation& location);
+  RemovalGuard(NodeTable& nodes, EntryCache& entries, DirectoryLocations& locations)
+      : nodes_(nodes), entries_(entries), locations_(locations) {}
+
+  // Call after EntryCache::begin_change() of the names. Returns the inode that `request` may
+  // remove, 0 for any, or nullopt if the kernel must repeat the call.
+  std::optional<InodeId> admit_removal(const Request& request, const Removal& removal);
+  // Answers `request`. The kernel repeats a call only once, so the repetition is admitted without a
+  // condition.
+  Task<Result<void>> request_retry(Request* request, Removal removal);
 
   // Call before the reply to each LOOKUP of an application.
   void observe_lookup(const Request& request, InodeId parent_id, const std::string& name);
@@ -31,7 +41,9 @@ class RemovalGuard {
  private:
   struct Retry {
     uint32_t thread_id = 0;
-    EntryName entry;
+    Removal removal;
+    // No dentry of the repeated call has a timeout.
+    std::vector<EntryCache::ChangeScope> changes;
     uint32_t lookup_count = 0;
   };
 
@@ -39,6 +51,7 @@ class RemovalGuard {
                                          const std::string& name);
 
   NodeTable& nodes_;
+  EntryCache& entries_;
   DirectoryLocations& locations_;
   std::deque<Retry> retries_;  // The oldest is the first.
 };

@@ -36,6 +36,8 @@ class SystemDentryKernel final : public DentryKernel {
   // while requests are still answered.
   void stop_threads();
 
+  const MountClone& get_clone() const { return clone_; }
+
  private:
   FileDescriptor run_walk(const std::shared_ptr<const Walk>& walk, FileDescriptor parent);
   std::shared_ptr<const Walk> find_walk(uint32_t thread_id) const;

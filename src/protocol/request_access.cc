@@ -18,7 +18,8 @@ std::optional<RequestAccess> get_request_access(const proto::SessionRequest& req
     case Request::kLookup:
       return RequestAccess{.entries = {make_entry(request.lookup())}};
     case Request::kGetAttributes:
-      return RequestAccess{.inode_ids = {request.get_attributes().inode_id()}};
+      return RequestAccess{.inode_ids = {request.get_attributes().inode_id()},
+                           .is_write = !request.get_attributes().announced_name().empty()};
     case Request::kGrantDirectories: {
       const auto& inode_ids = request.grant_directories().inode_ids();
       const int inode_count = std::min<int>(inode_ids.size(), kMaxSiblingCount);

@@ -31,11 +31,11 @@ class MovedDirectoryTest : public MountTest {
     return status.st_ino;
   }
   // The kernel answers this like getcwd(), without a request.
+  std::string read_path() const {
+    return std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", directory.get()));
+  }
   bool wait_for_path(const std::string& name) const {
-    return wait_until([&] {
-      return std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", directory.get())) ==
-             get_path(0, name);
-    });
+    return wait_until([&] { return read_path() == get_path(0, name); });
   }
 
   FileDescriptor directory;
@@ -63,13 +63,38 @@ TEST_F(MovedDirectoryTest, ParentIsCurrentForCallerWithUnreadableStack) {
   }
 }
 
-TEST_F(MovedDirectoryTest, PathFollowsMovesWithoutAnyRequestOfTheApplication) {
-  rename_remotely("old/directory", "old/renamed");
-  EXPECT_TRUE(wait_for_path("old/renamed"));
-  rename_remotely("old/renamed", "new/parent/moved");
-  EXPECT_TRUE(wait_for_path("new/parent/moved"));
-  rename_remotely("new/parent", "old/ancestor");
-  EXPECT_TRUE(wait_for_path("old/ancestor/moved"));
+TEST_F(MovedDirectoryTest, PathIsCurrentWhenTheMoveReturns) {
+  const std::vector<std::array<std::string, 3>> moves = {
+      {"old/directory", "old/renamed", "old/renamed"},
+      {"old/renamed", "new/parent/moved", "new/parent/moved"},
+      {"new/parent", "old/ancestor", "old/ancestor/moved"},
+      {"old/ancestor", "new/parent", "new/parent/moved"},
+      {"new/parent/moved", "old/directory", "old/directory"}};
+  StressThreads threads;
+  threads.add_thread([&] {
+    ASSERT_THAT(read_path(), testing::Not(testing::ContainsRegex("capfs-moved|deleted")));
+  });
+  threads.run_steps([&] {
+    for (const auto& [source, destination, expected_path] : moves) {
+      rename_remotely(source, destination);
+      ASSERT_EQ(read_path(), get_path(0, expected_path));
+    }
+  });
+}
+
+class ReleasedDirectoryTest : public MovedDirectoryTest {
+ public:
+  std::vector<std::string> get_cluster_options() const override { return {"--lease=3s"}; }
+};
+
+TEST_F(ReleasedDirectoryTest, WorkingDirectoryFollowsMoveDuringEviction) {
+  const std::filesystem::path previous_path = std::filesystem::current_path();
+  const absl::Cleanup restore_path = [&] { std::filesystem::current_path(previous_path); };
+  ASSERT_EQ(get_errno(fchdir(directory.get())), 0);
+  ASSERT_OK(cluster.pause_process("client-0"));
+  rename_remotely("old", "new/parent/moved");
+  ASSERT_OK(cluster.resume_process("client-0"));
+  EXPECT_TRUE(wait_for_path("new/parent/moved/directory"));
 }
 
 TEST_F(MovedDirectoryTest, ParentAndChildChangePlaces) {

@@ -59,17 +59,20 @@ void CapabilityArbiter::request_claims(const Waiter& waiter) {
                claim.inode_id, {.any_bits = conflicting_bits,
                                 .excluded_session_id = waiter.session_id,
                                 .excludes_revoked = true})) {
-        send_revoke(holder_id, claim.inode_id, conflicting_bits);
+        send_revoke(holder_id, claim.inode_id, conflicting_bits,
+                    waiter.request.get_attributes().announced_name());
       }
     }
   }
 }
 
 void CapabilityArbiter::send_revoke(SessionId session_id, InodeId inode_id,
-                                    CapabilityBits conflicting_bits) {
+                                    CapabilityBits conflicting_bits,
+                                    const std::string& announced_name) {
   Holder holder = tables_.capabilities.find_holder(session_id, inode_id).value();
   proto::SessionEvent event;
   event.mutable_revoke()->set_inode_id(inode_id);
+  if (!announced_name.empty()) event.mutable_revoke()->set_announced_name(announced_name);
   event.mutable_revoke()->set_retained_bits(holder.bits & ~conflicting_bits);
   holder.revoke = {.event_sequence = send_event(session_id, std::move(event)),
                    .revoked_bits = holder.bits & conflicting_bits};

@@ -62,7 +62,8 @@ class CapabilityArbiter {
   bool delete_unpinned_orphan(InodeId inode_id);
 
  private:
-  void send_revoke(SessionId session_id, InodeId inode_id, CapabilityBits conflicting_bits);
+  void send_revoke(SessionId session_id, InodeId inode_id, CapabilityBits conflicting_bits,
+                   const std::string& announced_name);
   void send_glimpse(InodeId inode_id);
   // Replaces `old_holder` by a `holder` that has no additional bits, or by none.
   void reduce_holder(SessionId session_id, InodeId inode_id, const Holder& old_holder,

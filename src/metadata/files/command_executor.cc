@@ -341,7 +341,7 @@ void CommandExecutor::execute_plan(const Waiter& waiter, const OperationPlan& pl
     const InodeId inode_id = inode.attributes.inode_id();
     if (inode.is_modified) store_.put_inode(inode.attributes);
     CapabilityBits bits = arbiter_.select_grantable_bits(session.id, inode_id, inode.optional_bits);
-    if (inode.access) bits |= get_granted_bits(*inode.access);
+    if (waiter.request.has_acquire()) bits |= get_granted_bits(*inode.access);
     *reply.add_inodes() = arbiter_.report_inode(session, inode.attributes, bits);
     if (waiter.request.has_create() && has_bits(bits, kWrite)) {
       RangeSet whole_file;

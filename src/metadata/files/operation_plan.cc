@@ -127,6 +127,10 @@ class Planner {
     CAPFS_ASSIGN_OR_RETURN(const Attributes inode, store_.get_inode(operation.inode_id()));
     if (operation.completes_lookup()) {
       add_found_inode(inode);
+      if (operation.awaits_changes()) plan_.inodes.back().access = Access::kReadData;
+    } else if (!operation.announced_name().empty()) {
+      CAPFS_RETURN_IF_ERROR(validate_name(operation.announced_name()));
+      add_subject({.attributes = inode, .access = Access::kChangeAttributes});
     } else {
       add_subject({.attributes = inode,
                    .access = Access::kGlimpse,
