@@ -13,6 +13,7 @@
 #include "bench/handoff_report.h"
 #include "bench/interruption.h"
 #include "bench/pattern_file.h"
+#include "cli/common_options.h"
 #include "dev/dev_settings.h"
 
 namespace capfs {
@@ -28,6 +29,7 @@ struct PublishOptions {
   uint32_t kill_count = 6;
   Duration kill_interval = 10s;
   Duration create_interval = 500ms;
+  bool allows_stale_end_of_file = false;
   Duration lease_duration = 10s;
   std::string signal_name = "kill";
 };
@@ -64,10 +66,12 @@ class PublishBenchmark {
   }
 
   Result<void> run_publishers() {
-    CAPFS_RETURN_IF_ERROR(cluster_.start({{"--mounts", std::to_string(options_.client_count + 1)},
-                                          {"--lease", format_duration(options_.lease_duration)},
-                                          {"--cache-size", "0"},
-                                          {"--memory-cache-size", "8MiB"}}));
+    CAPFS_RETURN_IF_ERROR(cluster_.start(
+        {{"--mounts", std::to_string(options_.client_count + 1)},
+         {"--lease", format_duration(options_.lease_duration)},
+         {"--allow-stale-end-of-file", fmt::to_string(options_.allows_stale_end_of_file)},
+         {"--cache-size", "0"},
+         {"--memory-cache-size", "8MiB"}}));
     CAPFS_RETURN_IF_ERROR(
         check_system_call(::mkdir(get_directory(0).c_str(), 0755), "mkdir", get_directory(0)));
     for (uint32_t index = 0; index < options_.client_count; ++index) {
@@ -189,6 +193,7 @@ void add_publish_command(Command parent) {
   command.add_duration({"--kill-interval", "Time between two deaths"}, options.kill_interval);
   command.add_duration({"--create-interval", "Mean time between two files of one client"},
                        options.create_interval);
+  add_stale_end_of_file_option(command, options.allows_stale_end_of_file);
   command.add_duration({"--lease", "Of the cluster"}, options.lease_duration);
   command.add_choice({"--signal", "What a victim gets"}, options.signal_name, {"kill", "stop"});
 }

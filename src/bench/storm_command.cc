@@ -11,6 +11,7 @@
 #include "bench/handoff_report.h"
 #include "bench/interruption.h"
 #include "bench/pattern_file.h"
+#include "cli/common_options.h"
 #include "dev/dev_settings.h"
 #include "fuse/control.h"
 
@@ -33,6 +34,7 @@ struct StormOptions {
   uint32_t reader_count = 500;
   uint32_t whole_reader_count = 3;
   uint64_t file_size = 3'000'000'000;
+  bool allows_stale_end_of_file = false;
   Duration lease_duration = 10s;
   Duration flush_duration = 35s;
   Duration timeout = 5min;
@@ -94,13 +96,15 @@ class StormBenchmark {
   ~StormBenchmark() { std::ignore = cluster_.stop(); }
 
   Result<void> run_storm() {
-    CAPFS_RETURN_IF_ERROR(cluster_.start({{"--mounts", std::to_string(options_.reader_count + 1)},
-                                          {"--data-servers", std::to_string(kDataServerCount)},
-                                          {"--lease", format_duration(options_.lease_duration)},
-                                          {"--spill-size", std::to_string(kSpillSize)},
-                                          {"--cache-size", "0"},
-                                          {"--memory-cache-size", "8MiB"},
-                                          {"--read-ahead-size", "4MiB"}}));
+    CAPFS_RETURN_IF_ERROR(cluster_.start(
+        {{"--mounts", std::to_string(options_.reader_count + 1)},
+         {"--data-servers", std::to_string(kDataServerCount)},
+         {"--lease", format_duration(options_.lease_duration)},
+         {"--spill-size", std::to_string(kSpillSize)},
+         {"--allow-stale-end-of-file", fmt::to_string(options_.allows_stale_end_of_file)},
+         {"--cache-size", "0"},
+         {"--memory-cache-size", "8MiB"},
+         {"--read-ahead-size", "4MiB"}}));
     if (options_.publish_mode == "overwrite") CAPFS_RETURN_IF_ERROR(cache_old_version());
     CAPFS_ASSIGN_OR_RETURN(const double initial_uploaded_bytes, get_uploaded_bytes());
     CAPFS_RETURN_IF_ERROR(signal_data_servers(SIGSTOP));
@@ -299,6 +303,7 @@ void add_storm_command(Command parent) {
   command.add_count({"--whole-readers", "Readers that verify the whole file, not only a sample"},
                     options.whole_reader_count, 0, kMaxMountCount);
   command.add_size({"--size", "Dirty data of the writer"}, options.file_size, 256 * kMiB);
+  add_stale_end_of_file_option(command, options.allows_stale_end_of_file);
   command.add_duration({"--lease", "Of the cluster"}, options.lease_duration);
   command.add_duration({"--flush-duration", "The flush is slowed to last this long"},
                        options.flush_duration);

@@ -308,6 +308,11 @@ class Workload {
 
   void examine_incomplete_file(OpenFile& file) {
     for (uint32_t index = 0; index < kIncompleteFileReadCount; ++index) read_file(file);
+    // The kernel can answer a read past its size without a request.
+    mount_.read_range(
+        Invocation::SENDFILE, file,
+        std::min(file.size_hint, get_max_size(file)) / kWordSize * kWordSize + kWordSize,
+        kSmallFileSize);
     // Otherwise another worker also reads the incomplete file.
     if (draw_percent(50) && mount_.recover_file(file) == 0) {
       read_to_end(Invocation::READ, file);

@@ -14,7 +14,13 @@ void add_cluster_options(Command command, ClusterAccess& access) {
                    access.credentials_file);
 }
 
+void add_stale_end_of_file_option(Command command, bool& is_allowed) {
+  command.add_flag({"--allow-stale-end-of-file", "Mount even if sendfile() can miss an append"},
+                   is_allowed);
+}
+
 void add_client_options(Command command, MountProcessOptions& options) {
+  add_stale_end_of_file_option(command, options.allows_stale_end_of_file);
   ClientOptions& client = options.client_options;
   command.add_size({"--cache-size", "Limit of the disk cache"}, client.disk_cache_bytes);
   command.add_size({"--memory-cache-size", "Limit of the clean file data in memory"},

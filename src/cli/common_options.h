@@ -14,6 +14,8 @@ void add_cluster_options(Command command, ClusterAccess& access);
 
 // The cache, memory and write-back options of a mount.
 void add_client_options(Command command, MountProcessOptions& options);
+// One of those; see MountProcessOptions::allows_stale_end_of_file.
+void add_stale_end_of_file_option(Command command, bool& is_allowed);
 
 void add_data_server_options(Command command, DataServerOptions& options);
 

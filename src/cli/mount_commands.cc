@@ -114,8 +114,6 @@ void add_mount_commands(Command parent) {
                  process_options.is_read_only);
   mount.add_flag({"--allow-ineffective-syncfs", "Mount even if syncfs() cannot save writes"},
                  process_options.allows_ineffective_syncfs);
-  mount.add_flag({"--allow-stale-end-of-file", "Mount even if sendfile() can miss an append"},
-                 process_options.allows_stale_end_of_file);
   mount.add_address({"--peer-listen", "For other workers; default: a free port"},
                     process_options.peer_listen_address);
   add_metrics_option(mount, process_options.metrics_listen_address);

@@ -13,6 +13,7 @@
 #include "cli/peer_network.h"
 #include "cli/process_runtime.h"
 #include "fuse/abort_barrier.h"
+#include "fuse/kernel_features.h"
 #include "fuse/mount_point.h"
 #include "fuse/request_router.h"
 
@@ -38,17 +39,18 @@ struct MountResources {
 
 // Returns null if the process lacks the privilege and `options` accept that.
 Result<std::unique_ptr<fuse::ReadGate>> create_read_gate(const MountProcessOptions& options) {
-  Result<std::unique_ptr<fuse::ReadGate>> gate = fuse::ReadGate::create();
-  if (gate) return gate;
-  if (options.allows_stale_end_of_file) {
-    spdlog::warn("the mount has no read gate: {}", gate.error().message);
-    return nullptr;
+  auto gate = fuse::ReadGate::create(options.allows_stale_end_of_file);
+  Result<void> result = fuse::check_process_capabilities();
+  if (result && !gate) result = tl::unexpected(gate.error());
+  if (result) return gate;
+  if (!options.allows_stale_end_of_file) {
+    return make_error(ErrorCode::kNotPermitted,
+                      "{}; sendfile, splice, copy_file_range and asynchronous reads could miss "
+                      "another client's append: to accept that, add --allow-stale-end-of-file",
+                      result.error().message);
   }
-  return make_error(ErrorCode::kNotPermitted,
-                    "{}; without CAP_SYS_ADMIN and fanotify permission events, sendfile, splice "
-                    "and asynchronous reads can miss another client's append: mount as root, or "
-                    "accept that with --allow-stale-end-of-file",
-                    gate.error().message);
+  spdlog::warn("reads can miss another client's append: {}", result.error().message);
+  return std::move(gate).value_or(nullptr);
 }
 
 Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig& config,
@@ -99,7 +101,8 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
       [&client] { client.abandon_sessions("the watchdog has discarded dirty mapped pages"); });
   sizes.set_capabilities({std::bind_front(&Client::get_cached_size, &client),
                           std::bind_front(&Client::hold_capability, &client),
-                          std::bind_front(&Client::is_mixed, &client)});
+                          std::bind_front(&Client::is_mixed, &client),
+                          std::bind_front(&Client::is_incomplete, &client)});
   fuse::DirectoryFollower follower(loop, client, dentries, nodes, locations);
   invalidator.set_follower(&follower);
   fuse::RequestRouter router(

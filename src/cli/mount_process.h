@@ -36,9 +36,9 @@ struct MountProcessOptions {
   uint32_t max_node_count = 500'000;
   // How long a file must be unchanged before read() may use the kernel's page cache.
   Duration settle_duration = 0s;
-  // Permits a mount without CAP_SYS_ADMIN. Off, because sendfile(), splice() and asynchronous reads
-  // on an open descriptor can then miss another client's append. Turn it on if no job follows a
-  // growing file with those calls. See journal/one-node-per-file.md.
+  // Permits a mount without all privileges or without a fanotify group. Off, because sendfile(),
+  // splice(), copy_file_range() and asynchronous reads can then miss another client's append. Turn
+  // it on if no job follows a growing file with those calls. See journal/end-of-file.md.
   bool allows_stale_end_of_file = false;
   // Keeps the watchdog in the daemon's cgroup, for a supervisor that allows no process outside.
   // Off, because a frozen cgroup then leaves old pages in mappings. See journal/watchdog.md.

@@ -378,6 +378,11 @@ Task<Result<std::shared_ptr<void>>> Client::hold_capability(InodeId inode_id, Ca
   co_return protect_operation(inode);
 }
 
+bool Client::is_incomplete(InodeId inode_id) const {
+  const InodePointer inode = components_->inodes.find_inode(inode_id);
+  return inode && !inode->attributes.incomplete_ranges().empty();
+}
+
 bool Client::is_mixed(InodeId inode_id) const {
   const InodePointer inode = components_->inodes.find_inode(inode_id);
   return inode && inode->is_mixed;

@@ -187,6 +187,8 @@ class Client {
   Task<Result<std::shared_ptr<void>>> hold_capability(InodeId inode_id, CapabilityBits bits);
   // True if the file was in the mixed state at the last report.
   bool is_mixed(InodeId inode_id) const;
+  // By the last known attributes, which are current if get_cached_size() returns a value.
+  bool is_incomplete(InodeId inode_id) const;
   // Returns once all earlier writes to the file are committed.
   Task<Result<void>> sync(FileHandle handle);
   // Returns once all earlier creates in the directory are logged. Fails if it is incomplete.

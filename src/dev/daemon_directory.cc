@@ -157,7 +157,6 @@ Result<std::vector<std::string>> DaemonDirectory::build_arguments(DaemonId id) c
     arguments.insert(arguments.end(), {"mount", get_mount_point(id.index)});
     // A development cluster also runs without root. The client then logs a warning.
     arguments.emplace_back("--allow-ineffective-syncfs");
-    arguments.emplace_back("--allow-stale-end-of-file");
     options = arguments_.client_options;
   } else {
     arguments.emplace_back(id.kind == DaemonKind::kData ? "data-server" : "metadata-server");

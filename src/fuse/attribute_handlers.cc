@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "fuse/caller_attributes.h"
+#include "fuse/read_admission.h"
 #include "protocol/file_time.h"
 #include "protocol/limits.h"
 
@@ -116,6 +117,11 @@ HandlerTask AttributeHandlers::get_attributes(Request* request, NodePointer node
     co_await context_.entries.wait_for_fence(node->id, may_hold_lock);
     result.cache_timeout = 0s;
   }
+  if (has_handle && !result.attributes.incomplete_ranges().empty()) {
+    CAPFS_CO_RETURN_IF_ERROR(
+        co_await admit_cached_read(&context_.loop, &result.attributes, request->get_header().pid));
+    result.cache_timeout = 0s;
+  }
   if (request->is_answered()) co_return {};
   if (node->is_regular_file()) {
     CAPFS_CO_RETURN_IF_ERROR(co_await synchronize_size(node, has_handle, &result));
@@ -124,9 +130,10 @@ HandlerTask AttributeHandlers::get_attributes(Request* request, NodePointer node
   if (result.attributes.link_count() > 0 && context_.unlinks.check_node(node->id)) {
     context_.kernel.invalidate_attributes(node->id);
   }
-  const bool is_cacheable = node->is_shared() && node->watchdog_slot &&
-                            node->group->running_setattr_count == 0 &&
-                            context_.entries.can_cache_attributes(node->id);
+  // Each cached read of an incomplete file must reach admit_cached_read().
+  const bool is_cacheable =
+      node->is_shared() && node->watchdog_slot && result.attributes.incomplete_ranges().empty() &&
+      node->group->running_setattr_count == 0 && context_.entries.can_cache_attributes(node->id);
   const Duration timeout = is_cacheable ? result.cache_timeout : 0s;
   if (timeout > 0s) node->has_cached_attributes = true;
   const struct stat status = convert_to_stat(result.attributes);

@@ -57,16 +57,6 @@ HandlerTask DataHandlers::read_direct(Request* request, NodePointer node, ReadRe
   co_return {};
 }
 
-Task<Result<void>> DataHandlers::admit_read(InodeId inode_id) {
-  const NodePointer node = context_.nodes.find_file_node(inode_id);
-  if (!node) co_return {};
-  CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult file,
-                            co_await context_.client.get_attributes(inode_id));
-  CAPFS_CO_RETURN_IF_ERROR(
-      co_await context_.sizes.synchronize_size(node, file.attributes.size(), /*is_exact=*/false));
-  co_return {};
-}
-
 HandlerTask DataHandlers::read_pages(Request* request, NodePointer node, ReadRequest read) {
   const CacheableRequestScope scope(context_.nodes, *node);
   if (!node->watchdog_slot) {

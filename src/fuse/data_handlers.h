@@ -23,8 +23,6 @@ class DataHandlers {
   HandlerTask read_direct(Request* request, NodePointer node, ReadRequest read);
   // For mappings, splice() and descriptors without direct_io.
   HandlerTask read_pages(Request* request, NodePointer node, ReadRequest read);
-  // See ReadGate::Admission.
-  Task<Result<void>> admit_read(InodeId inode_id);
   HandlerTask write_direct(Request* request, NodePointer node, WriteRequest write,
                            WriteOptions options);
   // For dirty mapped pages. An invalidation waits for it, so it waits for no lock.

@@ -1,9 +1,12 @@
 #include "fuse/kernel_features.h"
 
 #include <fmt/ranges.h>
+#include <linux/capability.h>
 
 #include <array>
 #include <vector>
+
+#include "fuse/process_inspection.h"
 
 namespace capfs::fuse {
 namespace {
@@ -38,6 +41,18 @@ Result<void> check_kernel_features(const fuse_init_in& offer) {
                     "the kernel (FUSE protocol {}.{}) lacks {}, so its caches could serve old "
                     "data; a mount requires Linux 6.9 or later",
                     offer.major, offer.minor, fmt::join(missing_names, ", "));
+}
+
+Result<void> check_process_capabilities() {
+  std::vector<std::string_view> missing_names;
+  for (const auto& [capability, name] : {std::pair{CAP_SYS_ADMIN, "CAP_SYS_ADMIN"},
+                                         {CAP_DAC_READ_SEARCH, "CAP_DAC_READ_SEARCH"},
+                                         {CAP_SYS_PTRACE, "CAP_SYS_PTRACE"}}) {
+    if (!has_process_capability(capability)) missing_names.emplace_back(name);
+  }
+  if (missing_names.empty()) return {};
+  return make_error(ErrorCode::kNotPermitted, "the daemon lacks {}",
+                    fmt::join(missing_names, ", "));
 }
 
 bool can_forward_syncfs(const fuse_init_in& offer) {

@@ -15,7 +15,10 @@ inline constexpr uint64_t kHasResendFlag = uint64_t{1} << 39;
 // its watchdog keep the caches coherent.
 Result<void> check_kernel_features(const fuse_init_in& offer);
 
-// Whether that kernel sends FUSE_SYNCFS for a mount on a block device.
+// Fails, and names the missing capabilities, unless this process has all that the daemon uses.
+Result<void> check_process_capabilities();
+
+// Whether the kernel sends FUSE_SYNCFS for a mount on a block device.
 bool can_forward_syncfs(const fuse_init_in& offer);
 
 }  // namespace capfs::fuse

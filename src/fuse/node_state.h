@@ -102,6 +102,14 @@ struct SizeState {
   uint32_t truncation_count = 0;
 
   bool is_gate_closed = false;
+  // copy_file_range() loads i_size before it reaches the gate. This is the lowest outdated value
+  // that it may have found on a descriptor that is still open.
+  uint64_t min_outdated_size = kUnboundedEnd;
+  // A thread that has loaded such a value may not have reached the gate yet.
+  bool needs_copy_barrier = false;
+  bool is_copy_barrier_running = false;
+  // The offset of each copy that must be repeated, by thread.
+  std::map<uint32_t, uint64_t> refused_copy_offsets;
   // The revokes since the last write after which the daemon has fetched the size for an appender.
   uint32_t follow_count = 0;
   // Each is created at its first use.

@@ -4,13 +4,9 @@
 #include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/fanotify.h>
-#include <sys/syscall.h>
 
 #include <algorithm>
 #include <fstream>
-
-#include "base/thread_pool.h"
-#include "fuse/process_inspection.h"
 
 namespace capfs::fuse {
 namespace {
@@ -21,25 +17,27 @@ int mark_object(const FileDescriptor& group, unsigned flags, int descriptor) {
   return fanotify_mark(group.get(), flags, FAN_ACCESS_PERM, AT_FDCWD, path.c_str());
 }
 
-void send_response(const FileDescriptor& group, int descriptor, bool is_allowed) {
-  const fanotify_response response{.fd = descriptor,
-                                   .response = is_allowed ? uint32_t{FAN_ALLOW} : FAN_DENY};
-  std::ignore = write(group.get(), &response, sizeof(response));
-}
-
-// These calls send READ or GETATTR by themselves.
-bool is_in_plain_read(uint32_t thread_id) {
-  constexpr std::array kNumbers{SYS_read, SYS_pread64, SYS_readv, SYS_preadv, SYS_preadv2};
-  const std::optional<SystemCall> call = read_system_call(thread_id, /*timeout=*/200us);
-  return call && std::ranges::count(kNumbers, call->number) > 0;
+// An `error_number` of 0 allows the read.
+void send_response(const FileDescriptor& group, int descriptor, int error_number) {
+  const auto write_response = [&](uint32_t value) {
+    const fanotify_response response{.fd = descriptor, .response = value};
+    return write(group.get(), &response, sizeof(response)) >= 0;
+  };
+  // FAN_DENY_ERRNO() of Linux 6.14, which takes few values. Older kernels return EPERM.
+  const bool is_accepted = error_number == EBUSY || error_number == ENOSPC;
+  const uint32_t denial = FAN_DENY | (is_accepted ? error_number : EIO) << 24;
+  if (!write_response(error_number == 0 ? FAN_ALLOW : denial) && errno == EINVAL) {
+    write_response(FAN_DENY);
+  }
 }
 
 }  // namespace
 
-Result<std::unique_ptr<ReadGate>> ReadGate::create() {
+Result<std::unique_ptr<ReadGate>> ReadGate::create(bool allows_hidden_copies) {
   std::unique_ptr<ReadGate> gate(new ReadGate());
+  gate->allows_hidden_copies_ = allows_hidden_copies;
   // Each event blocks a thread, which bounds the queue, and each mark belongs to an open file.
-  constexpr unsigned kFlags = FAN_CLASS_CONTENT | FAN_CLOEXEC | FAN_NONBLOCK | FAN_REPORT_TID |
+  constexpr unsigned kFlags = FAN_CLASS_PRE_CONTENT | FAN_CLOEXEC | FAN_NONBLOCK | FAN_REPORT_TID |
                               FAN_UNLIMITED_QUEUE | FAN_UNLIMITED_MARKS;
   for (FileDescriptor* group : {&gate->event_group_, &gate->enabling_group_}) {
     *group = FileDescriptor(fanotify_init(kFlags, O_RDONLY | O_LARGEFILE | O_CLOEXEC));
@@ -98,7 +96,7 @@ void ReadGate::deny_received_events() const {
   constexpr int kMaxDescriptorCount = 1 << 20;
   const int descriptor_count = std::min(getdtablesize(), kMaxDescriptorCount);
   for (int descriptor = 0; descriptor < descriptor_count; ++descriptor) {
-    send_response(event_group_, descriptor, /*is_allowed=*/false);
+    send_response(event_group_, descriptor, EIO);
   }
 }
 
@@ -106,6 +104,8 @@ void ReadGate::start_thread(EventLoop* loop, NodeOpener* opener, Admission admis
                             size_t max_admission_count) {
   max_admission_count_ = max_admission_count;
   admission_ = std::move(admission);
+  constexpr size_t kMaxInspectionThreadCount = 16;
+  inspection_pool_.emplace("fuse-read-call", kMaxInspectionThreadCount);
   thread_ = std::thread(&ReadGate::receive_events, this, loop, opener);
 }
 
@@ -113,6 +113,7 @@ void ReadGate::stop_thread() {
   if (!thread_.joinable()) return;
   eventfd_write(stop_event_.get(), 1);
   thread_.join();
+  inspection_pool_.reset();
   tasks_.cancel_all();
 }
 
@@ -136,25 +137,36 @@ void ReadGate::receive_events(EventLoop* loop, NodeOpener* opener) {
     // Only the number is needed for the answer, and the open file would keep the mount busy.
     dup3(stop_event_.get(), file.get(), O_CLOEXEC);
     if (!has_status || is_in_plain_read(event.pid)) {
-      answer_event(std::move(file), /*is_allowed=*/has_status);
+      send_response(event_group_, file.get(), has_status ? 0 : EIO);
     } else {
       ++admission_count_;
-      // post(), because a callback on this thread would delay the next events.
-      loop->post([this, file = std::move(file), inode_id = status.stx_ino]() mutable {
-        tasks_.spawn(admit_read(std::move(file), inode_id));
+      inspection_pool_->submit([this, loop, file = std::move(file), inode_id = status.stx_ino,
+                                thread_id = event.pid]() mutable {
+        ReadCall call = inspect_read_call(thread_id);
+        if (call.kind == ReadCall::Kind::kHidden && allows_hidden_copies_) {
+          call.kind = ReadCall::Kind::kOther;
+        }
+        loop->post([this, file = std::move(file), inode_id, call]() mutable {
+          tasks_.spawn(admit_read(std::move(file), inode_id, call));
+        });
       });
     }
   }
 }
 
-Task<> ReadGate::admit_read(FileDescriptor file, InodeId inode_id) {
-  const Result<void> result = co_await admission_(inode_id);
-  answer_event(std::move(file), result.has_value());
-  --admission_count_;
-}
-
-void ReadGate::answer_event(FileDescriptor file, bool is_allowed) const {
-  send_response(event_group_, file.get(), is_allowed);
+Task<> ReadGate::admit_read(FileDescriptor file, InodeId inode_id, ReadCall call) {
+  const Result<void> result = co_await admission_(inode_id, call);
+  auto answer_event = [this, file = std::move(file),
+                       error_number = result ? 0 : convert_to_errno(result.error().code)] {
+    send_response(event_group_, file.get(), error_number);
+    --admission_count_;
+  };
+  if (call.kind == ReadCall::Kind::kCopy && has_error(result, ErrorCode::kBusy)) {
+    inspection_pool_->submit(
+        [call, deny_call = std::move(answer_event)] { restart_copy(call.thread_id, deny_call); });
+  } else {
+    answer_event();
+  }
 }
 
 }  // namespace capfs::fuse

@@ -5,7 +5,9 @@
 #include <thread>
 
 #include "base/event_loop.h"
+#include "base/thread_pool.h"
 #include "fuse/node_opener.h"
+#include "fuse/read_call.h"
 
 namespace capfs::fuse {
 
@@ -14,11 +16,13 @@ namespace capfs::fuse {
 // daemon first.
 class ReadGate {
  public:
-  // Runs on the event loop, and returns once i_size covers the file. An error fails the read.
-  using Admission = std::function<Task<Result<void>>(InodeId)>;
+  // Runs on the event loop, and returns once i_size covers the file. An error fails the read,
+  // except that kBusy restarts a copy_file_range().
+  using Admission = std::function<Task<Result<void>>(InodeId, ReadCall)>;
 
-  // Fails without CAP_SYS_ADMIN.
-  static Result<std::unique_ptr<ReadGate>> create();
+  // Fails without CAP_SYS_ADMIN. With `allows_hidden_copies`, the admission gets kOther in place
+  // of kHidden.
+  static Result<std::unique_ptr<ReadGate>> create(bool allows_hidden_copies);
   ~ReadGate() { stop_thread(); }
 
   // These two are thread-safe, need a ThreadScope, and return -1 and set errno on failure.
@@ -52,8 +56,7 @@ class ReadGate {
   ReadGate() = default;
 
   void receive_events(EventLoop* loop, NodeOpener* opener);
-  Task<> admit_read(FileDescriptor file, InodeId inode_id);
-  void answer_event(FileDescriptor file, bool is_allowed) const;
+  Task<> admit_read(FileDescriptor file, InodeId inode_id, ReadCall call);
 
   // Requests and ignores the event for the whole file system. Its last close waits for every
   // unanswered event of `event_group_`, so each process must close that group first.
@@ -63,6 +66,8 @@ class ReadGate {
   Admission admission_;
   size_t max_admission_count_ = 0;
   std::atomic<size_t> admission_count_ = 0;
+  bool allows_hidden_copies_ = false;
+  std::optional<ThreadPool> inspection_pool_;
   std::thread thread_;
   TaskScope tasks_;
 };

@@ -120,7 +120,7 @@ class RunnableThread {
     constexpr std::array kEntryPoints{" entry_SYSCALL", " ret_from_fork", " el0t_"};
     const bool is_interrupted_in_user_mode =
         contains_text(stack, " irqentry_exit") && std::ranges::count(stack, '\n') == 2;
-    return !contains_text(stack, "_read") &&
+    return !contains_text(stack, "_read") && !contains_text(stack, "copy_file_range") &&
            (is_interrupted_in_user_mode ||
             std::ranges::any_of(kEntryPoints, std::bind_front(contains_text, stack)));
   }

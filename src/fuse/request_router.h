@@ -10,6 +10,7 @@
 #include "fuse/extended_attribute_handlers.h"
 #include "fuse/handle_handlers.h"
 #include "fuse/lock_handlers.h"
+#include "fuse/read_admission.h"
 
 namespace capfs::fuse {
 
@@ -22,7 +23,9 @@ class RequestRouter {
   static fuse_lowlevel_ops get_operations();
 
   // See ReadGate::Admission.
-  Task<Result<void>> admit_read(InodeId inode_id) { return data_.admit_read(inode_id); }
+  Task<Result<void>> admit_read(InodeId inode_id, ReadCall call) {
+    return admit_gated_read(&context_, inode_id, call);
+  }
 
   // Thread-safe. Sends EIO once the handler of the original request can change nothing any more.
   void fail_resent_request(const fuse_in_header& header);

@@ -13,6 +13,9 @@ constexpr Duration kPollInterval = 1ms;
 // Each time that an idle appender follows the size, the other client must flush.
 constexpr uint32_t kMaxFollowCount = 4;
 constexpr uint32_t kMaxLockRequestCount = 4;
+constexpr size_t kMaxRefusedCopyCount = 1024;
+// A file that is revoked again within this time keeps its gate closed, and needs no barrier.
+constexpr Duration kCopyBarrierDelay = 100ms;
 
 // True if an evicted inode may have been created again with the size of an earlier entry reply.
 bool may_have_entry_size(const Node& node) {
@@ -24,6 +27,12 @@ bool may_have_entry_size(const Node& node) {
 void add_recent_size(SizeState& state, uint64_t size) {
   PageRange& sizes = state.recent_sizes;
   sizes = {sizes.end == 0 ? size : std::min(sizes.begin, size), std::max(sizes.end, size + 1)};
+}
+
+void record_growth(SizeState& state, uint64_t old_size) {
+  if (!state.is_gate_closed) return;
+  state.min_outdated_size = std::min(state.min_outdated_size, old_size);
+  state.needs_copy_barrier = true;
 }
 
 // `parts` are the file's bytes from `offset` on.
@@ -157,6 +166,7 @@ Task<Result<bool>> SizeSynchronizer::try_synchronization(NodePointer node, uint6
     state.relation = current->size <= size ? kAtMost : kUnknown;
     if (state.answered_call) state.answered_call->final_relation = state.relation;
     if (is_growing) {
+      record_growth(state, current->size);
       co_await kernel_.raise_size(node->id, size);
     } else if (size < current->size) {
       co_await lower_size(node, target, std::move(delay));
@@ -235,7 +245,30 @@ bool SizeSynchronizer::needs_closed_gate(const Node& node) const {
   const SizeState& state = node.size_state;
   const SizeRelation relation =
       state.answered_call ? state.answered_call->final_relation : state.relation;
-  return relation != kEqual || get_cached_size(node).value_or(kUnboundedEnd) > state.size;
+  return relation != kEqual || get_cached_size(node).value_or(kUnboundedEnd) > state.size ||
+         capabilities_.is_incomplete(node.inode_id);
+}
+
+bool SizeSynchronizer::admit_copy(Node& node, uint32_t thread_id, uint64_t offset) {
+  auto& refused_offsets = node.size_state.refused_copy_offsets;
+  const auto refusal = refused_offsets.extract(thread_id);
+  if (offset < node.size_state.min_outdated_size || (refusal && refusal.mapped() == offset)) {
+    return true;
+  }
+  if (refused_offsets.size() == kMaxRefusedCopyCount) refused_offsets.clear();
+  refused_offsets[thread_id] = offset;
+  return false;
+}
+
+Task<> SizeSynchronizer::run_copy_barrier(NodePointer node) {
+  SizeState& state = node->size_state;
+  co_await sleep_for(loop_, kCopyBarrierDelay);
+  if (node->handles.readable_count > 0 && !needs_closed_gate(*node)) {
+    state.needs_copy_barrier = false;
+    co_await kernel_.wait_for_readers(node->inode_id);
+  }
+  state.is_copy_barrier_running = false;
+  co_await update_gate(node);
 }
 
 Task<> SizeSynchronizer::update_gate(NodePointer node) {
@@ -243,6 +276,12 @@ Task<> SizeSynchronizer::update_gate(NodePointer node) {
   if (!state.gate_lock && !needs_closed_gate(*node)) co_return;
   const Semaphore::Permit permit = co_await acquire_lock(state.gate_lock);
   while (state.is_gate_closed != needs_closed_gate(*node)) {
+    if (state.is_gate_closed && node->handles.readable_count > 0 &&
+        (state.needs_copy_barrier || state.is_copy_barrier_running)) {
+      if (!std::exchange(state.is_copy_barrier_running, true)) tasks_.spawn(run_copy_barrier(node));
+      break;
+    }
+    state.refused_copy_offsets.clear();
     const Result<void> result = co_await kernel_.set_read_gate(node->id, !state.is_gate_closed);
     if (result || state.is_gate_closed) {
       state.is_gate_closed = !state.is_gate_closed;
@@ -337,7 +376,11 @@ void SizeSynchronizer::observe_release(const NodePointer& node) {
   const auto& call = node->size_state.answered_call;
   // Only SETATTR works without a descriptor.
   if (node->handles.total_count == 0 && call && !call->assigns_size) end_answered_call(*node);
-  if (can_open_gate(*node)) tasks_.spawn(update_gate(node));
+  if (node->handles.readable_count == 0) {
+    node->size_state.min_outdated_size = kUnboundedEnd;
+    node->size_state.needs_copy_barrier = false;
+  }
+  if (node->size_state.is_gate_closed && !needs_closed_gate(*node)) tasks_.spawn(update_gate(node));
 }
 
 void SizeSynchronizer::end_answered_call(Node& node) {
@@ -402,6 +445,7 @@ Task<Result<void>> SizeSynchronizer::answer_write(NodePointer node, AnsweredCall
   // The next write loads i_size after this one has returned.
   if (call.final_relation == kEqual) state.recent_sizes = {0, 0};
   if (end_offset > state.size) {
+    record_growth(state, state.size);
     state.size = end_offset;
     if (state.relation == kEqual) state.relation = kAtMost;
   }
@@ -445,6 +489,7 @@ Task<Result<void>> SizeSynchronizer::answer_setattr(NodePointer node, uint32_t t
   }
   state.answered_call = {.thread_id = thread_id, .assigns_size = true};
   if (!has_size(*node, size)) {
+    if (size > state.size) record_growth(state, state.size);
     state.answered_call->zeroed_bytes = {std::min(state.size, size)};
     state.relation = state.relation != kUnknown && state.size <= size ? kAtMost : kUnknown;
     state.size = size;

@@ -20,6 +20,7 @@ using RevokeDelay = std::shared_ptr<void>;
 //    truncate the pages at an unknown later time.
 // 4. No page READ is answered with data that an unfinished call may still zero.
 // 5. While a readable descriptor is open and the file may exceed i_size, the read gate is closed.
+//    That includes an incomplete file.
 class SizeSynchronizer {
  public:
   // The part of the Client with the same names.
@@ -27,6 +28,7 @@ class SizeSynchronizer {
     std::function<std::optional<uint64_t>(InodeId, CapabilityBits)> get_cached_size;
     std::function<Task<Result<RevokeDelay>>(InodeId, CapabilityBits)> hold_capability;
     std::function<bool(InodeId)> is_mixed;
+    std::function<bool(InodeId)> is_incomplete;
   };
 
   // `timeout` bounds each wait for a system call of an application.
@@ -53,10 +55,14 @@ class SizeSynchronizer {
   // One attempt, which waits for no application. Returns false if it must be repeated.
   Task<Result<bool>> try_synchronization(NodePointer node, uint64_t file_size, RevokeDelay delay);
   bool can_open_gate(const Node& node) const {
-    return node.size_state.is_gate_closed && !needs_closed_gate(node);
+    return node.size_state.is_gate_closed && !node.size_state.is_copy_barrier_running &&
+           !needs_closed_gate(node);
   }
   // Call for a new descriptor, and when the client loses kCache.
   Task<> update_gate(NodePointer node);
+  // Call for a copy_file_range() that waits at the gate, once i_size exceeds its `offset`. Returns
+  // false if it may have found the end of file there. Its repetition is then admitted.
+  static bool admit_copy(Node& node, uint32_t thread_id, uint64_t offset);
   // Call just before an entry reply, which must carry the returned size.
   uint64_t prepare_entry_reply(Node& node);
   // Call just before a GETATTR reply. stat() returns `file_size` even if the kernel discards it.
@@ -106,6 +112,7 @@ class SizeSynchronizer {
     return capabilities_.get_cached_size(node.inode_id, bits);
   }
   bool needs_closed_gate(const Node& node) const;
+  Task<> run_copy_barrier(NodePointer node);
   Task<Semaphore::Permit> acquire_lock(std::unique_ptr<Semaphore>& lock);
   Task<> lower_size(NodePointer node, KernelAttributes attributes, RevokeDelay delay);
   Task<> wait_for_truncation(NodePointer node, Promise<> completion, RevokeDelay delay);

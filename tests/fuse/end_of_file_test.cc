@@ -3,7 +3,9 @@
 
 #include <linux/aio_abi.h>
 #include <linux/io_uring.h>
+#include <sys/ptrace.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 
 #include "fuse/stress_threads.h"
 #include "support/mount_fixture.h"
@@ -53,7 +55,43 @@ ReadOutcome read_with_io_uring(const FileDescriptor& file, uint64_t offset, size
                             data);
 }
 
+ReadOutcome splice_at(const FileDescriptor& file, uint64_t offset, size_t size) {
+  std::array<int, 2> numbers{};
+  EXPECT_EQ(get_errno(pipe2(numbers.data(), O_CLOEXEC)), 0);
+  const FileDescriptor read_end(numbers[0]);
+  const FileDescriptor write_end(numbers[1]);
+  lseek(file.get(), static_cast<off_t>(offset), SEEK_SET);
+  const ssize_t count = splice(file.get(), nullptr, write_end.get(), nullptr, size, 0);
+  if (count < 0) return tl::unexpected(errno);
+  std::string data(count, '\0');
+  EXPECT_EQ(read(read_end.get(), data.data(), count), count);
+  return data;
+}
+
+// `destination` must be on a FUSE mount.
+ReadOutcome copy_range_at(const FileDescriptor& destination, const FileDescriptor& file,
+                          uint64_t offset, size_t size) {
+  auto source_offset = static_cast<off_t>(offset);
+  off_t destination_offset = 0;
+  const ssize_t count =
+      copy_file_range(file.get(), &source_offset, destination.get(), &destination_offset, size, 0);
+  if (count < 0) return tl::unexpected(errno);
+  return read_at(destination, 0, count);
+}
+
+using ReadFunction = std::function<ReadOutcome(const FileDescriptor&, uint64_t, size_t)>;
+
+std::map<std::string, ReadFunction> list_read_functions(const FileDescriptor& copy_destination) {
+  return {{"AIO", read_with_aio},
+          {"copy_file_range", std::bind_front(copy_range_at, std::cref(copy_destination))},
+          {"io_uring", read_with_io_uring},
+          {"pread", read_at},
+          {"sendfile", send_file_at},
+          {"splice", splice_at}};
+}
+
 TEST_P(EndOfFileTest, EveryReadFromTheOldEndOfFileSeesAnAppend) {
+  const FileDescriptor copy = open_file(get_path(0, "copy"), O_RDWR | O_CREAT);
   // The second size makes a read-only descriptor use the page cache.
   for (const size_t initial_size : {size_t{4}, size_t{kMiB + 4}}) {
     for (const int flags : {O_RDONLY, O_RDONLY | O_DIRECT, O_RDWR}) {
@@ -62,13 +100,82 @@ TEST_P(EndOfFileTest, EveryReadFromTheOldEndOfFileSeesAnAppend) {
       const FileDescriptor reader = open_file(get_path(0, name), flags);
       const FileDescriptor writer = open_file(get_path(GetParam(), name), O_WRONLY);
       uint64_t size = initial_size;
-      for (const auto read_file_at : {send_file_at, read_with_aio, read_with_io_uring, read_at}) {
-        EXPECT_EQ(read_file_at(reader, size - 1, 100), "x") << name;
+      for (const auto& [call_name, read_file_at] : list_read_functions(copy)) {
+        EXPECT_EQ(read_file_at(reader, size - 1, 100), "x") << call_name << " of " << name;
         write_at(writer, size, "1234567x");
-        EXPECT_EQ(read_file_at(reader, size + 4, 100), "567x") << name;
+        EXPECT_EQ(read_file_at(reader, size + 4, 100), "567x") << call_name << " of " << name;
         size += 8;
       }
     }
+  }
+}
+
+TEST_P(EndOfFileTest, PreemptedCopiesSeeEveryReturnedAppend) {
+  write_file(get_path(0), "x");
+  const FileDescriptor reader = open_file(get_path(0), O_RDONLY);
+  const FileDescriptor writer = open_file(get_path(GetParam()), O_WRONLY);
+  const FileDescriptor copy = open_file(get_path(0, "copy"), O_RDWR | O_CREAT);
+  std::atomic<uint64_t> size = 1;
+  const auto copy_last_byte = [&] { ASSERT_EQ(copy_range_at(copy, reader, size - 1, 1), "x"); };
+  StressThreads threads;
+  threads.add_thread(copy_last_byte);
+  threads.add_starved_thread(copy_last_byte);
+  threads.run_steps([&] {
+    write_at(writer, size, "x");
+    ++size;
+    copy_last_byte();
+  });
+}
+
+// The daemon cannot restart the call of a thread that has another tracer.
+TEST_F(MountTest, TracedCopyAtOldEndOfFileFailsOnce) {
+  write_file(get_path(1), "old");
+  const FileDescriptor reader = open_file(get_path(0), O_RDONLY);
+  const FileDescriptor copy = open_file(get_path(0, "copy"), O_RDWR | O_CREAT);
+  write_at(open_file(get_path(1), O_WRONLY), 3, "new");
+  lseek(reader.get(), 3, SEEK_SET);
+  const pid_t child_id = fork();
+  if (child_id == 0) {
+    ptrace(PTRACE_TRACEME, 0, nullptr, nullptr);
+    const auto copy_rest = [&] {
+      return copy_file_range(reader.get(), nullptr, copy.get(), nullptr, 100, 0);
+    };
+    _exit(get_errno(copy_rest()) == EBUSY && copy_rest() == 3 ? 0 : 1);
+  }
+  int status = -1;
+  waitpid(child_id, &status, 0);
+  EXPECT_EQ(status, 0);
+  EXPECT_EQ(read_at(copy, 0, 100), "new");
+}
+
+TEST_F(MountTest, EveryReadPastLostEndOfFileFails) {
+  const FileDescriptor copy = open_file(get_path(0, "copy"), O_RDWR | O_CREAT);
+  const FileDescriptor writer = open_file(get_path(1), O_WRONLY | O_CREAT);
+  write_at(writer, 0, std::string(kMiB, 'x'));
+  ASSERT_EQ(get_errno(fsync(writer.get())), 0);
+  const FileDescriptor cached_reader = open_file(get_path(0), O_RDONLY);
+  write_at(writer, kMiB, std::string(64 * kKiB, 'y'));
+  ASSERT_OK(cluster.restart_process("client-1"));
+  constexpr uint64_t kLostOffset = kMiB + (8 * kKiB);
+  EXPECT_EQ(read_at(cached_reader, kLostOffset, 1), tl::unexpected(EIO));
+  const FileDescriptor direct_reader = open_file(get_path(0), O_RDONLY);
+  for (const FileDescriptor* reader : {&cached_reader, &direct_reader}) {
+    for (const auto& [call_name, read_file_at] : list_read_functions(copy)) {
+      EXPECT_EQ(get_status(*reader).st_size, kMiB + 1);
+      EXPECT_EQ(read_file_at(*reader, kMiB + 1, 1), tl::unexpected(EIO)) << call_name;
+      EXPECT_EQ(read_file_at(*reader, kLostOffset, 1), tl::unexpected(EIO)) << call_name;
+      // The offset of an asynchronous read is unknown.
+      if (call_name == "AIO" || call_name == "io_uring") continue;
+      EXPECT_EQ(read_file_at(*reader, 0, 1), "x") << call_name;
+    }
+    for (const int whence : {SEEK_DATA, SEEK_HOLE}) {
+      EXPECT_EQ(get_errno(lseek(reader->get(), kLostOffset, whence)), EIO);
+    }
+  }
+  ASSERT_OK(run_capfs({"recover", get_path(0)}).check_success());
+  for (const auto& [call_name, read_file_at] : list_read_functions(copy)) {
+    EXPECT_EQ(read_file_at(direct_reader, kMiB - 1, 1), "x") << call_name;
+    EXPECT_EQ(read_file_at(cached_reader, kLostOffset, 1), "") << call_name;
   }
 }
 

@@ -17,8 +17,9 @@ class MountProcessTest : public MountTest {
  public:
   std::vector<std::string> get_cluster_options() const override { return {"--wait-on-close"}; }
 
-  void start_mount(std::vector<std::string> prefix = {}) {
-    Result<Process> spawned = spawn_mount(mount_point, std::move(prefix));
+  void start_mount(std::vector<std::string> prefix = {},
+                   const std::vector<std::string>& options = {}) {
+    Result<Process> spawned = spawn_mount(mount_point, std::move(prefix), options);
     ASSERT_OK(spawned);
     process.emplace(*std::move(spawned));
   }
@@ -72,6 +73,21 @@ TEST_F(MountProcessTest, NamesMissingDeviceInMountNamespace) {
               HasSubstr("cannot open /dev/fuse"));
 }
 
+TEST_F(MountProcessTest, NamesMissingCapability) {
+  if (geteuid() != 0) GTEST_SKIP() << "requires root";
+  std::filesystem::create_directory(mount_point);
+  for (const std::string name : {"SYS_ADMIN", "DAC_READ_SEARCH", "SYS_PTRACE"}) {
+    EXPECT_THAT(
+        get_mount_error(mount_point, {"timeout", "20", "setpriv", "--bounding-set=-" + name}),
+        HasSubstr("lacks CAP_" + name + ";"));
+  }
+  ASSERT_OK(cluster.terminate_process("client-1"));
+  EXPECT_THAT(run_program({"setpriv", "--bounding-set=-sys_ptrace", get_capfs_path(), "dev", "up",
+                           cluster.get_directory()})
+                  .error_output,
+              HasSubstr("lacks CAP_SYS_PTRACE;"));
+}
+
 TEST_F(MountProcessTest, TerminationCommitsWritesOfOpenDescriptorsAndMappings) {
   ASSERT_NO_FATAL_FAILURE(start_mount());
   const FileDescriptor file = open_file(mount_point / "file", O_RDWR | O_CREAT);
@@ -110,7 +126,7 @@ TEST_F(MountProcessTest, WaitOnCloseMakesWritesDurable) {
 TEST_F(MountProcessTest, MappingBarrierWorksWithoutOpenByHandle) {
   std::vector<std::string> prefix;
   if (geteuid() == 0) prefix = {"setpriv", "--bounding-set=-dac_read_search"};
-  ASSERT_NO_FATAL_FAILURE(start_mount(prefix));
+  ASSERT_NO_FATAL_FAILURE(start_mount(prefix, {"--allow-stale-end-of-file"}));
   write_file(get_path(1), "old");
   const Mapping mapping(open_file(mount_point / "file", O_RDONLY), 3);
   EXPECT_EQ(mapping.load(0, 3), "old");

@@ -10,6 +10,7 @@ namespace {
 struct Restriction {
   std::string name;
   std::vector<std::string> command_prefix;
+  std::vector<std::string> options;
   bool can_inspect_callers = true;
 };
 
@@ -22,7 +23,8 @@ class RestrictedDaemonTest : public MountTest, public testing::WithParamInterfac
   void SetUp() override {
     if (geteuid() != 0) GTEST_SKIP() << "requires root";
     MountTest::SetUp();
-    Result<Process> process = spawn_mount(mount_point, GetParam().command_prefix);
+    Result<Process> process =
+        spawn_mount(mount_point, GetParam().command_prefix, GetParam().options);
     ASSERT_OK(process);
     daemon.emplace(*std::move(process));
   }
@@ -47,7 +49,7 @@ TEST_P(RestrictedDaemonTest, OpenFileFollowsAnotherMount) {
   write_at(writer, 3, "er");
   if (!GetParam().can_inspect_callers) {
     // A reader could still hold the old last page.
-    EXPECT_EQ(send_file_at(reader, 3, 10), tl::unexpected(EPERM));
+    EXPECT_EQ(send_file_at(reader, 3, 10), tl::unexpected(EIO));
     return;
   }
   EXPECT_EQ(send_file_at(reader, 3, 10), "er");
@@ -55,6 +57,21 @@ TEST_P(RestrictedDaemonTest, OpenFileFollowsAnotherMount) {
   EXPECT_EQ(mapping.load(0, 5), "newer");
   ASSERT_EQ(get_errno(ftruncate(writer.get(), 1)), 0);
   EXPECT_EQ(read_at(reader, 0, 10), "n");
+}
+
+TEST_P(RestrictedDaemonTest, CopyReportsNoOldEndOfFile) {
+  write_file(get_path(1), "old");
+  const FileDescriptor reader = open_file(path, O_RDONLY);
+  const FileDescriptor copy = open_file(mount_point / "copy", O_WRONLY | O_CREAT);
+  write_at(open_file(get_path(1), O_WRONLY), 3, "new");
+  off_t offset = 3;
+  const auto copy_rest = [&] {
+    return copy_file_range(reader.get(), &offset, copy.get(), nullptr, 100, 0);
+  };
+  const int first_error = get_errno(copy_rest());
+  if (GetParam().options.empty()) EXPECT_EQ(first_error, EBUSY);
+  EXPECT_EQ(get_errno(copy_rest()), 0);
+  EXPECT_EQ(read_file(get_path(1, "copy")), "new");
 }
 
 TEST_P(RestrictedDaemonTest, WritesAppendsAndRenames) {
@@ -70,9 +87,11 @@ INSTANTIATE_TEST_SUITE_P(
     , RestrictedDaemonTest,
     testing::Values(Restriction{"OwnPidNamespace",
                                 {"unshare", "--pid", "--fork", "--kill-child"},
+                                {},
                                 /*can_inspect_callers=*/false},
                     Restriction{"FewerCapabilities",
-                                {"setpriv", "--bounding-set=-dac_read_search,-sys_ptrace"}}),
+                                {"setpriv", "--bounding-set=-dac_read_search,-sys_ptrace"},
+                                {"--allow-stale-end-of-file"}}),
     testing::PrintToStringParamName());
 
 }  // namespace

@@ -23,7 +23,7 @@ ModelMount::ModelMount(EventLoop& loop, Options options)
                              return is_granted_ ? std::optional(file_size_) : std::nullopt;
                            },
                            [this](InodeId, CapabilityBits) { return hold_capability(); },
-                           [](InodeId) { return false; }});
+                           [](InodeId) { return false; }, [](InodeId) { return false; }});
 }
 
 ModelMount::~ModelMount() { kernel_.cancel_tasks(); }

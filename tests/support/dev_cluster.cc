@@ -85,7 +85,9 @@ Result<void> DevCluster::run_dev_command(const std::string& command,
 }
 
 Result<void> DevCluster::start(const std::vector<std::string>& options) {
-  return run_dev_command("up", options);
+  std::vector<std::string> all_options = options;
+  if (geteuid() != 0) all_options.emplace_back("--allow-stale-end-of-file");
+  return run_dev_command("up", all_options);
 }
 
 Result<void> DevCluster::stop() { return run_dev_command("down", {}); }

@@ -111,10 +111,10 @@ ReadOutcome send_file_at(const FileDescriptor& file, uint64_t offset, size_t siz
 int64_t run_aio_request(iocb request) {
   iocb* request_pointer = &request;
   aio_context_t context = 0;
-  io_event completion{};
   EXPECT_EQ(syscall(SYS_io_setup, 1, &context), 0);
-  EXPECT_EQ(syscall(SYS_io_submit, context, 1, &request_pointer), 1);
-  EXPECT_EQ(syscall(SYS_io_getevents, context, 1, 1, &completion, nullptr), 1);
+  io_event completion{.res = -get_errno(syscall(SYS_io_submit, context, 1, &request_pointer))};
+  if (completion.res == 0)
+    EXPECT_EQ(syscall(SYS_io_getevents, context, 1, 1, &completion, nullptr), 1);
   syscall(SYS_io_destroy, context);
   return completion.res;
 }
@@ -167,10 +167,12 @@ Result<Process> MountTest::find_watchdog() const {
 }
 
 Result<Process> MountTest::spawn_mount(const std::filesystem::path& mount_point,
-                                       std::vector<std::string> prefix) const {
+                                       std::vector<std::string> prefix,
+                                       const std::vector<std::string>& options) const {
   std::error_code error;
   std::filesystem::create_directory(mount_point, error);
   std::ranges::move(make_mount_arguments(mount_point), std::back_inserter(prefix));
+  std::ranges::copy(options, std::back_inserter(prefix));
   const std::filesystem::path log_file = cluster.get_temporary_directory() / "mount.log";
   CAPFS_ASSIGN_OR_RETURN(Process process,
                          Process::spawn({.arguments = prefix, .output_file = log_file}));

@@ -90,7 +90,8 @@ class MountTest : public MountedClusterTest {
   Result<Process> find_watchdog() const;
   // Starts `capfs mount` on `mount_point` through `prefix`, a command that runs its arguments.
   Result<Process> spawn_mount(const std::filesystem::path& mount_point,
-                              std::vector<std::string> prefix = {}) const;
+                              std::vector<std::string> prefix = {},
+                              const std::vector<std::string>& options = {}) const;
   std::vector<std::string> make_mount_arguments(const std::filesystem::path& mount_point) const;
 };
 

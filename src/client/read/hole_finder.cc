@@ -88,6 +88,12 @@ Task<Result<std::optional<uint64_t>>> find_seek_offset(MetadataFetcher* metadata
   }
   const uint64_t size = inode.get_reported_size();
   if (!inode.attributes.incomplete_ranges().empty()) {
+    if (offset >= size &&
+        RangeSet(inode.attributes.incomplete_ranges()).overlaps(offset, kUnboundedEnd)) {
+      co_return make_error(ErrorCode::kLostWrite,
+                           "cannot seek from offset={}: the end of inode_id={} may be lost", offset,
+                           inode.id);
+    }
     position = target == SeekTarget::kData ? offset : size;
   }
   position = std::min(position, size);
