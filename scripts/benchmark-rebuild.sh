@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: benchmark-rebuild.sh CAPFS_PROGRAM OLD_FILE NEW_FILE [CASE...]
-# Copies NEW_FILE through one mount of a new local cluster, and compares it through another one.
+# Copies NEW_FILE through one mount of a new local cluster, and reads it through another one.
 # Prints both times, and the bytes at the mounts' sockets as shares of the file's nonzero bytes.
 #   empty      Neither mount has OLD_FILE.
 #   new        Both have it, and the copy gets a new name.
@@ -59,8 +59,9 @@ for case_name in "$@"; do
     name=old
   fi
   read_start_ms=$(get_time_ms)
-  verify_file "$name" "$new_checksum"
+  dd if="$directory/mnt/1/$name" of=/dev/null bs=1M status=none
   read_end_ms=$(get_time_ms)
+  verify_file "$name" "$new_checksum"
   sent_bytes=$(($(count_socket_bytes 0 sent) - initial_sent_bytes))
   received_bytes=$(($(count_socket_bytes 1 received) - initial_received_bytes))
   printf 'file=%s case=%s write_ms=%d read_ms=%d sent=%.1f%% received=%.1f%%\n' \
