@@ -55,7 +55,7 @@ or a reader that sleeps in memory reclaim or on a page lock of another invalidat
 | **A fanotify permission mark** (built) | Needs `CAP_SYS_ADMIN`. The kernel selects a descriptor's events before it sends OPEN: with the mark on the file system added in the first OPEN, that one descriptor had none |
 
 `generic_copy_file_checks` clamps the length to `i_size` before the event, so that call can only be denied, not corrected. A denial would fail the copy of a growing log,
-whose prefix is a correct copy, so it returns 0 once. `filemap_fault` compares the index with `i_size` and has no hook at all.
+whose prefix is a correct copy, so it returns 0 once. `filemap_fault` compares the index with `i_size` and has no hook at all. The call is now [restarted](end-of-file.md).
 
 The test of this found an older fault: `fuse_direct_IO` does not advance `ki_pos` without ASYNC_DIO, so io_uring's retry of a short read returned `567x567x567x…`.
 ASYNC_DIO would send writes without the inode lock and out of order. Failing the retry makes io_uring return the short count.
