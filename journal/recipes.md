@@ -41,4 +41,21 @@ not tuned to, then sent 12.9% and 12.8%, above the target of 12%. Literal bytes 
   is unchanged, so no invariant depends on the delay.
 - One missing source rejects a whole recipe. Sampled pieces lead to all earlier versions, most of which are collected, so sources are ordered by
   age and not by their number of hits.
-- A rejection wastes a round trip and the literal bytes. A second recipe without the missing source was not built.
+
+## The third version
+
+Every test and benchmark had two versions. A review asked what happens in a farm's steady state, where the version before the last has been collected.
+A piece that a chunk boundary cuts in version 2 is listed whole in version 1, so nearly every recipe for version 3 named a collected chunk. In a simulated chain of
+8 MiB files with 300 KB of new bytes each, the writer sent 7.1, 8.1, 8.4 and 8.7 MB for versions 3 to 6. It also sent each rejected recipe to a second primary.
+
+Now a rejection names the missing sources, and the writer sends another recipe without them. That alone costs a round trip and the server's reads for each chunk.
+So the matcher also skips a source that adds little to newer ones. Shares of the nonzero bytes that the writer sends for corpus A, one run each:
+
+| Least share of a source's matches that must be new | ext4 | tar | Rejections in the chain |
+|---|---:|---:|---|
+| None | 4.11% | 4.29% | |
+| 1/8 | 4.15% | 4.27% | 13 for 46 chunks |
+| **1/4** | 4.17% | 4.34% | Under a quarter of the chunks |
+| 1/2 | 4.36% | 4.60% | The same |
+
+Readers had the corresponding fault: one cached block of each chunk of version 2 hid a completely cached version 1, and they fetched 100%. They now match only cached blocks.
