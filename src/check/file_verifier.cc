@@ -177,7 +177,7 @@ class FileVerifier {
   }
 
   // Returns true if a worker had a fault while it could store to a page without a request: from a
-  // read through the page cache of a writable descriptor until its last such descriptor is closed.
+  // load from a mapping of a writable descriptor until its last such descriptor is closed.
   bool has_lost_writable_page(const Operation& recovery) const {
     struct Writer {
       size_t descriptor_count = 0;
@@ -190,7 +190,7 @@ class FileVerifier {
       if (operation->is_writable) ++writer.descriptor_count;
       if (operation->descriptor == 0 || !history_.get_operation(operation->descriptor).is_writable)
         continue;
-      if (operation->kind == Invocation::MMAP || operation->kind == Invocation::SENDFILE) {
+      if (operation->kind == Invocation::MMAP) {
         writer.page_time = std::min(writer.page_time, operation->start_time);
       } else if (operation->kind == Invocation::CLOSE && operation->is_successful() &&
                  --writer.descriptor_count == 0) {

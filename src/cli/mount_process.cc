@@ -105,10 +105,11 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
                           std::bind_front(&Client::is_incomplete, &client)});
   fuse::DirectoryFollower follower(loop, client, dentries, nodes, locations);
   invalidator.set_follower(&follower);
+  fuse::MappingTracker mappings(loop, client, kernel, invalidator.get_pages(), metrics);
   fuse::RequestRouter router(
       {loop, client, connection, nodes, invalidator, kernel, eviction_descriptors,
-       invalidator.get_pages(), sizes, dentries, entries, unlinks, locations, follower, metrics,
-       options.should_wait_on_close, options.settle_duration},
+       invalidator.get_pages(), sizes, mappings, dentries, entries, unlinks, locations, follower,
+       metrics, options.should_wait_on_close, options.settle_duration},
       opener);
   runtime.start_loops();
   if (gate) {
@@ -130,6 +131,7 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   abort_barrier.cancel_tasks();
   router.fail_waiting_requests();
   sizes.cancel_tasks();
+  mappings.cancel_tasks();
   if (gate) gate->stop_thread();
   kernel.wait_for_blocking_calls();
   nodes.set_cache_change_handler(nullptr);

@@ -309,9 +309,10 @@ Task<Result<ReadResult>> Client::read(ReadRequest request) {
   }
   for (bool is_first_attempt = true;; is_first_attempt = false) {
     CAPFS_CO_RETURN_IF_ERROR(co_await (
-        request.needs_exclusive_access
+        request.needs_exclusive_access && !request.is_unmapped
             ? components_->writer.prepare_mapped_writes(inode, request.offset, end, &protection)
-            : acquire_bits(inode, kSharedBits, &protection)));
+            : acquire_bits(inode, request.needs_exclusive_access ? kExclusiveBits : kSharedBits,
+                           &protection)));
     CAPFS_CO_ASSIGN_OR_RETURN(const FillToken token, FillToken::issue(inode, kSharedBits));
     if (is_first_attempt) {
       components_->stager.record_read(*inode, request.offset, request.size);
@@ -324,8 +325,9 @@ Task<Result<ReadResult>> Client::read(ReadRequest request) {
     if (!result || !request.needs_exclusive_access) co_return result;
     // A downgrade or a local extension of the file does not make the token stale.
     if (inode->can_use(kExclusiveBits) &&
-        inode->writes.mapped_ranges.contains(
-            request.offset, std::max(request.offset, std::min(end, result->file_size)))) {
+        (request.is_unmapped ||
+         inode->writes.mapped_ranges.contains(
+             request.offset, std::max(request.offset, std::min(end, result->file_size))))) {
       co_return result;
     }
   }
@@ -443,6 +445,11 @@ std::vector<InodeId> Client::list_mapped_inodes() const {
     inode_ids.push_back(inode->id);
   }
   return inode_ids;
+}
+
+void Client::release_mapped_ranges(InodeId inode_id) {
+  const InodePointer inode = components_->inodes.find_inode(inode_id);
+  if (inode) components_->writer.release_mapped_ranges(inode);
 }
 
 Result<void> Client::check_handle(FileHandle handle) const {

@@ -58,6 +58,8 @@ struct ReadRequest {
   uint32_t size = 0;
   // For pages that a writable mapping may change without a request.
   bool needs_exclusive_access = false;
+  // No such mapping is known, so the exclusive access needs no write intent.
+  bool is_unmapped = false;
   // No KernelCache retains the result. In the mixed state it is then valid at some moment of the
   // call, and not necessarily when the caller resumes.
   bool is_uncached = false;
@@ -198,6 +200,8 @@ class Client {
   Task<Result<void>> sync_all();
   // The files whose pages a writable mapping may have changed.
   std::vector<InodeId> list_mapped_inodes() const;
+  // Call when the KernelCache has no page of the file. The next commit drops the pages' intent.
+  void release_mapped_ranges(InodeId inode_id);
   // Fails with kLostWrite, for good, once writes were lost while this writable handle was open.
   Result<void> check_handle(FileHandle handle) const;
   // After the last writable handle, starts the write-back and does not wait for it. Operations

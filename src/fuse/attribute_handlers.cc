@@ -48,6 +48,14 @@ proto::Attributes describe_removed_inode(const Node& node) {
   return attributes;
 }
 
+Task<bool> restart_truncation(SystemNodeKernel* kernel, Request* request) {
+  if (request->is_answered() ||
+      !co_await kernel->schedule_truncation_restart(request->get_header().pid))
+    co_return false;
+  request->reply_status(EINTR);
+  co_return true;
+}
+
 }  // namespace
 
 HandlerTask AttributeHandlers::synchronize_size(NodePointer node, bool has_handle,
@@ -193,7 +201,9 @@ HandlerTask AttributeHandlers::set_attributes(Request* request, NodePointer node
     return request->reply(fuse_reply_attr, &status, 0.0);
   };
   if (node->is_regular_file()) {
-    co_return co_await context_.sizes.answer_setattr(node, thread_id, truncated_size, send_reply);
+    co_return co_await context_.sizes.answer_setattr(
+        node, thread_id, truncated_size, send_reply,
+        std::bind_front(restart_truncation, &context_.kernel, request));
   }
   send_reply(result.attributes.size());
   co_return {};

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <climits>
 
+#include "fuse/late_zeroing.h"
+#include "fuse/process_inspection.h"
 #include "fuse/write_placement.h"
 
 namespace capfs::fuse {
@@ -46,6 +48,7 @@ HandlerTask DataHandlers::read_direct(Request* request, NodePointer node, ReadRe
     request->reply_status(EIO);
     co_return {};
   }
+  while (may_differ_from_pages(*node)) co_await context_.sizes.poll_running_calls(node);
   CAPFS_CO_ASSIGN_OR_RETURN(ReadResult result, co_await context_.client.read(read));
   repeated_reads_.record_reply(read, result.file_size);
   // The caller may go on to map the bytes that it has read. This read does not depend on i_size.
@@ -70,7 +73,13 @@ HandlerTask DataHandlers::read_pages(Request* request, NodePointer node, ReadReq
   const absl::Cleanup cleanup = [&] { node->pages.deferred_reads.erase(unique); };
   context_.sizes.answer_reads_past_end(*node);
   if (request->is_answered()) co_return {};
+  const bool continues_stream =
+      std::exchange(node->pages.stream_end, range.end) == range.begin && range.begin > 0;
+  if (!continues_stream && !node->has_pages()) node->pages.is_stream_contended = false;
   co_await context_.eviction_descriptors.open_descriptor(node->id);
+  read.is_unmapped =
+      !co_await context_.mappings.may_store_to_pages(node, range.begin, request->get_header().pid);
+  if (!read.is_unmapped) context_.mappings.track_node(node);
 
   Semaphore::Permit permit;
   RevokeDelay delay;
@@ -82,14 +91,25 @@ HandlerTask DataHandlers::read_pages(Request* request, NodePointer node, ReadReq
     co_await context_.pages.wait_for_page_admission(node);
     read.needs_exclusive_access = node->is_writable();
     const CapabilityBits bits = read.needs_exclusive_access ? kExclusiveBits : kSharedBits;
-    if (!context_.client.get_cached_size(node->inode_id, bits)) delay.reset();
+    if (!context_.client.get_cached_size(node->inode_id, bits)) {
+      delay.reset();
+      node->pages.is_stream_contended |= continues_stream;
+    }
+    // Otherwise each READ of a long transfer could need its own grant.
+    if (node->pages.is_stream_contended) {
+      CAPFS_CO_ASSIGN_OR_RETURN(delay,
+                                co_await context_.client.hold_capability(node->inode_id, bits));
+    }
     CAPFS_CO_ASSIGN_OR_RETURN(ReadResult result, co_await context_.client.read(read));
+    if (!read.is_unmapped) context_.mappings.track_node(node);
     // The result is valid only now, so each wait is followed by another read.
     if (request->is_answered() || read.needs_exclusive_access != node->is_writable()) continue;
     CAPFS_CO_ASSIGN_OR_RETURN(const bool is_admitted, co_await context_.sizes.admit_page_reply(
                                                           node, unique, range, &result.parts,
                                                           result.file_size, &delay, &permit));
     if (!is_admitted) continue;
+    if (range.end >= result.file_size) node->pages.is_stream_contended = false;
+    if (node->pages.is_stream_contended) context_.sizes.extend_revoke_delay(std::move(delay));
     // The allocated blocks include the pages of writable mappings.
     if (read.needs_exclusive_access) context_.invalidator.invalidate_attributes(node->inode_id);
     reply_data(*request, std::move(result.parts));
@@ -148,9 +168,25 @@ HandlerTask DataHandlers::write_exclusively(Request* request, NodePointer node, 
     CAPFS_CO_RETURN_IF_ERROR(co_await context_.client.sync(handle));
   }
   if (placed.may_continue) call.append_end_offset = placed.result.offset + size;
-  CAPFS_CO_RETURN_IF_ERROR(
-      co_await context_.sizes.answer_write(node, call, end_offset, placed.result.file_size,
-                                           [&] { return request->reply(fuse_reply_write, size); }));
+  // The kernel derives the descriptor's position from the offset of its request.
+  std::erase_if(append_positions_, [](const auto& entry) { return entry.second.use_count() == 1; });
+  if (placed.advanced_descriptor && placed.result.offset + size != end_offset) {
+    auto& position = append_positions_[handle];
+    if (!position) position = std::make_shared<std::optional<uint64_t>>();
+    co_await context_.kernel.schedule_position_update(node, call.thread_id,
+                                                      *placed.advanced_descriptor, position);
+  }
+  const auto send_reply = [&] {
+    if (!request->reply(fuse_reply_write, size)) return false;
+    const auto entry = append_positions_.find(handle);
+    if (entry != append_positions_.end() &&
+        (placed.advanced_descriptor || end_offset == placed.result.file_size)) {
+      *entry->second = placed.result.offset + size;
+    }
+    return true;
+  };
+  CAPFS_CO_RETURN_IF_ERROR(co_await context_.sizes.answer_write(
+      node, call, end_offset, placed.result.file_size, send_reply));
   node->failed_writer_id.reset();
   co_return {};
 }
@@ -169,18 +205,11 @@ Task<Result<void>> DataHandlers::clear_privileges(InodeId inode_id) {
 }
 
 HandlerTask DataHandlers::write_pages(Request* request, NodePointer node, WriteRequest write) {
-  const uint64_t offset = write.offset;
   const size_t size = write.data.size();
-  const auto& call = node->size_state.answered_call;
-  const bool may_be_zeroed = call && call->zeroed_bytes.overlaps({offset, offset + size});
+  co_await apply_late_zeroing(&context_, node, &write);
   CAPFS_CO_RETURN_IF_ERROR(co_await context_.client.write(std::move(write)));
   context_.invalidator.invalidate_attributes(node->inode_id);
   request->reply(fuse_reply_write, size);
-  if (may_be_zeroed) {
-    // The pages are clean now, so the kernel's zeroing would not reach the file.
-    co_await context_.sizes.lock_inode(node).wait();
-    co_await context_.pages.invalidate_pages(node, make_page_range(offset, size));
-  }
   co_return {};
 }
 
@@ -214,6 +243,7 @@ HandlerTask DataHandlers::allocate_range(Request* request, NodePointer node, Fil
   if (end_offset > old_size) call.zeroed_bytes = {old_size, range_end};
   if (allocation.should_punch_hole) {
     call.zeroed_bytes = {std::min(old_size, allocation.offset), range_end};
+    call.has_hidden_stack = !can_read_stack(call.thread_id);
   }
   co_return co_await context_.sizes.answer_write(node, call, end_offset, file_size,
                                                  [&] { return request->reply(fuse_reply_err, 0); });

@@ -200,8 +200,8 @@ HandlerTask HandleHandlers::flush_file(Request* request, NodePointer node, FileH
   co_return context_.client.check_handle(handle);
 }
 
-HandlerTask HandleHandlers::sync_file(Request* /*request*/, NodePointer /*node*/,
-                                      FileHandle handle) {
+HandlerTask HandleHandlers::sync_file(Request* request, NodePointer node, FileHandle handle) {
+  co_await context_.mappings.release_if_unmapped(node, request->get_header().pid);
   co_return co_await context_.client.sync(handle);
 }
 

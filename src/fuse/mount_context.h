@@ -5,6 +5,7 @@
 #include "fuse/connection.h"
 #include "fuse/directory_follower.h"
 #include "fuse/eviction_descriptors.h"
+#include "fuse/mapping_tracker.h"
 #include "fuse/node_table.h"
 #include "fuse/pending_unlinks.h"
 #include "fuse/system_dentry_kernel.h"
@@ -25,6 +26,7 @@ struct MountContext {
   EvictionDescriptors& eviction_descriptors;
   PageCache& pages;
   SizeSynchronizer& sizes;
+  MappingTracker& mappings;
   SystemDentryKernel& dentries;
   EntryCache& entries;
   PendingUnlinks& unlinks;

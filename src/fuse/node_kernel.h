@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 
 #include "base/event_loop.h"
@@ -20,6 +21,12 @@ struct KernelAttributes {
   Permissions permissions;
 };
 
+// The thread of an invalidation call. 0 until the call has started.
+using InvalidationThread = std::shared_ptr<std::atomic<uint32_t>>;
+
+// Why an invalidation call for one page waits for that page's WRITE.
+enum class PageWait : uint8_t { kNone, kHoldsLock, kAwaitsLock };
+
 // What the daemon can do to the kernel's inode of a regular file. For use on the event loop, which
 // no method blocks. A callback runs later, on that loop.
 class NodeKernel {
@@ -30,7 +37,11 @@ class NodeKernel {
   virtual void invalidate_attributes(NodeId node_id) = 0;
   // Writes the dirty pages of `range` back and removes all of them. It waits for each locked page,
   // but not for a reader that has a reference to one.
-  virtual void invalidate_pages(NodeId node_id, PageRange range, Callback on_return) = 0;
+  virtual InvalidationThread invalidate_pages(NodeId node_id, PageRange range,
+                                              Callback on_return) = 0;
+  // Without CAP_SYS_ADMIN, kAwaitsLock also stands for kHoldsLock.
+  virtual Task<PageWait> inspect_invalidation(NodeId node_id, PageRange page,
+                                              InvalidationThread thread) = 0;
   // An invalidation would write each dirty page with its own synchronous request.
   virtual Task<> start_write_back(NodeId node_id) = 0;
   // Also true while a page is being written back.

@@ -70,6 +70,9 @@ bool NodeOpener::answer_own_request(Request& request, const Node& node) {
       request.reply(fuse_reply_open, &file);
       return true;
     }
+    case FUSE_FLUSH:
+      request.reply_status(0);
+      return true;
     default:
       return false;
   }

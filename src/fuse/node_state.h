@@ -2,6 +2,7 @@
 
 // What the daemon knows about the kernel's inode of a regular file.
 
+#include <algorithm>
 #include <functional>
 #include <map>
 #include <memory>
@@ -31,6 +32,11 @@ struct DeferredRead {
 
 // Maintained by the PageCache.
 struct PageState {
+  bool has_deferred_read(PageRange range) const {
+    return std::ranges::any_of(
+        deferred_reads, [range](const auto& read) { return read.second.range.overlaps(range); });
+  }
+
   // The pages that the kernel may have.
   RangeSet ranges;
   // An upper bound of their bytes, and what they count against the page budget.
@@ -40,6 +46,13 @@ struct PageState {
   uint64_t last_reply_sequence = 0;
   std::map<uint64_t, DeferredRead> deferred_reads;  // By the request's `unique`.
   std::shared_ptr<PageInvalidation> invalidation;
+  uint32_t running_removal_count = 0;  // See PageCache::remove_page().
+
+  bool may_have_stores = false;  // Maintained by the MappingTracker.
+
+  // The end of the last READ, and whether a revoke has interrupted its ascending series.
+  uint64_t stream_end = 0;
+  bool is_stream_contended = false;
 };
 
 // The open descriptors of applications, and how many of them have each property.
@@ -65,6 +78,10 @@ struct AnsweredCall {
   bool assigns_size = false;
   // The bytes that the call may still zero in cached pages.
   PageRange zeroed_bytes{0, 0};
+  // apply_late_zeroing() cannot observe the call, so no mapping may store to those bytes.
+  bool has_hidden_stack = false;
+  // The file has zeros where a page has a store until the call returns.
+  bool has_discarded_store = false;
   // The offset at which the next request of a large write would start. The kernel raises i_size
   // only after the last one.
   std::optional<uint64_t> write_end_offset;

@@ -87,16 +87,21 @@ Task<> PageCache::wait_unless_blocked(NodePointer node, Task<> task) {
   }
 }
 
-Task<> PageCache::remove_last_page(NodePointer node, uint64_t new_size) {
-  const PageRange page = make_page_range(new_size, 1);
-  if (page.begin == new_size || !node->pages.ranges.overlaps(page.begin, page.end)) co_return;
+Task<bool> PageCache::remove_page(NodePointer node, PageRange page) {
+  if (!node->pages.ranges.overlaps(page.begin, page.end)) co_return true;
   const Promise<> completion(loop_);
-  kernel_.invalidate_pages(node->id, page, [completion] { completion.set_value(); });
-  const auto locks_page = [page](const auto& read) { return read.second.range.overlaps(page); };
+  ++node->pages.running_removal_count;
+  const InvalidationThread thread =
+      kernel_.invalidate_pages(node->id, page, [completion, weak_node = std::weak_ptr(node)] {
+        if (const NodePointer owner = weak_node.lock()) --owner->pages.running_removal_count;
+        completion.set_value();
+      });
   while (!co_await completion.wait_for(kDirtyPagePollInterval)) {
-    if (std::ranges::any_of(node->pages.deferred_reads, locks_page)) break;
-    if (co_await kernel_.has_dirty_pages(node->id, page)) break;
+    if (node->pages.has_deferred_read(page)) break;
+    const PageWait wait = co_await kernel_.inspect_invalidation(node->id, page, thread);
+    if (wait != PageWait::kNone) co_return wait == PageWait::kHoldsLock;
   }
+  co_return true;
 }
 
 void PageCache::start_calls(Node& node, PageRange range) {

@@ -35,10 +35,10 @@ class PageCache {
   // Runs `task`, but resumes early if an invalidation waits for dirty pages whose write-back a
   // pending truncation blocks. The client then has exclusive access, so the pages are current.
   Task<> wait_unless_blocked(NodePointer node, Task<> task);
-  // Removes the page that a truncation to `new_size` would zero in place, even if an invalidation
-  // is blocked at an earlier page. Does not wait if the page is dirty or has a deferred READ: the
-  // invalidation call then keeps or awaits the page's lock.
-  Task<> remove_last_page(NodePointer node, uint64_t new_size);
+  // Removes one page that the kernel is about to zero in place, even if an invalidation is blocked
+  // at an earlier page. Resumes early if the removal waits for the page's READ or WRITE. Returns
+  // false if another thread may then have the page's lock.
+  Task<bool> remove_page(NodePointer node, PageRange page);
 
   // Call when a page READ arrives, before anything waits. The caller removes the entry of
   // `deferred_reads` if it does not call record_page_reply().

@@ -101,4 +101,33 @@ bool is_thread_asleep(uint32_t thread_id) {
   return !wait_channel.empty() && wait_channel != "0";
 }
 
+std::optional<Duration> read_process_cpu_time(uint32_t process_id) {
+  clockid_t clock = 0;
+  timespec time{};
+  if (clock_getcpuclockid(static_cast<pid_t>(process_id), &clock) != 0 ||
+      clock_gettime(clock, &time) != 0) {
+    return std::nullopt;
+  }
+  return (1s * time.tv_sec) + Duration(time.tv_nsec);
+}
+
+bool can_read_stack(uint32_t thread_id) {
+  static const bool kHasStacks = !read_thread_file(get_own_procfs_thread_id(), "stack").empty();
+  return kHasStacks && can_inspect_thread(thread_id, geteuid()) && !is_inspection_denied(thread_id);
+}
+
+std::string read_stable_stack(uint32_t thread_id) {
+  const std::string statistics = read_thread_file(thread_id, "schedstat");
+  if (!is_thread_asleep(thread_id)) return {};
+  std::string stack = read_thread_file(thread_id, "stack");
+  if (read_thread_file(thread_id, "schedstat") != statistics) return {};
+  return stack;
+}
+
+bool is_inspection_denied(uint32_t thread_id) {
+  std::error_code error;
+  std::ignore = std::filesystem::read_symlink(fmt::format("/proc/{}/cwd", thread_id), error);
+  return error == std::errc::permission_denied || error == std::errc::operation_not_permitted;
+}
+
 }  // namespace capfs::fuse

@@ -33,6 +33,15 @@ uint32_t get_own_procfs_thread_id();
 // True if the thread is off the run queue. One that is preempted just before it sleeps is not.
 bool is_thread_asleep(uint32_t thread_id);
 
+// The kernel updates it whenever a thread of the process leaves its core.
+std::optional<Duration> read_process_cpu_time(uint32_t process_id);
+// False for a hidden thread, and without CAP_SYS_ADMIN.
+bool can_read_stack(uint32_t thread_id);
+// Returns the kernel stack of a thread that sleeps during the whole call, and otherwise nothing.
+std::string read_stable_stack(uint32_t thread_id);
+// The wait channel of such a thread always looks like that of a runnable one.
+bool is_inspection_denied(uint32_t thread_id);
+
 // Returns the first 8 KiB of the file, or nothing if the thread has exited or is not visible.
 std::string read_thread_file(uint32_t thread_id, std::string_view name);
 // Returns the entries of `path` that are numbers, or nullopt if it cannot be read.

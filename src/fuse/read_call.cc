@@ -1,18 +1,15 @@
 #include "fuse/read_call.h"
 
-#include <sys/ptrace.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
-#include <sys/user.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <bit>
 #include <cerrno>
-#include <cstddef>
 #include <sstream>
 
+#include "fuse/caller_suspension.h"
 #include "fuse/process_inspection.h"
 
 namespace capfs::fuse {
@@ -58,19 +55,6 @@ std::optional<uint64_t> find_source_offset(uint32_t thread_id, const SystemCall&
   }
 }
 
-// The thread must be in a ptrace stop. The kernel examines the result when the thread continues.
-void replace_denial_with_restart([[maybe_unused]] pid_t thread_id) {
-#ifdef __x86_64__
-  constexpr int64_t kRestartResult = -513;  // -ERESTARTNOINTR
-  user_regs_struct registers{};
-  if (ptrace(PTRACE_GETREGS, thread_id, nullptr, &registers) != 0) return;
-  const auto result = static_cast<int64_t>(registers.rax);
-  if (registers.orig_rax == SYS_copy_file_range && (result == -EBUSY || result == -EPERM)) {
-    ptrace(PTRACE_POKEUSER, thread_id, offsetof(user_regs_struct, rax), kRestartResult);
-  }
-#endif
-}
-
 }  // namespace
 
 bool is_in_plain_read(uint32_t thread_id) {
@@ -88,22 +72,9 @@ ReadCall inspect_read_call(uint32_t thread_id) {
 }
 
 void restart_copy(uint32_t thread_id, absl::FunctionRef<void()> deny_call) {
-  const auto tracee_id = static_cast<pid_t>(thread_id);
-  const bool is_attached = ptrace(PTRACE_SEIZE, tracee_id, nullptr, nullptr) == 0;
-  // The thread keeps waiting for the answer, and stops before it returns to user space.
-  if (is_attached) ptrace(PTRACE_INTERRUPT, tracee_id, nullptr, nullptr);
+  CallerSuspension suspension(thread_id);
   deny_call();
-  int status = 0;
-  if (!is_attached || TEMP_FAILURE_RETRY(waitpid(tracee_id, &status, __WALL)) < 0 ||
-      !WIFSTOPPED(status)) {
-    return;
-  }
-  replace_denial_with_restart(tracee_id);
-  const int64_t pending_signal = (status >> 16) == PTRACE_EVENT_STOP ? 0 : WSTOPSIG(status);
-  // If the thread was killed meanwhile, its parent learns of that only after the tracer has.
-  if (ptrace(PTRACE_DETACH, tracee_id, nullptr, pending_signal) != 0) {
-    TEMP_FAILURE_RETRY(waitpid(tracee_id, &status, __WALL));
-  }
+  suspension.restart_call(SYS_copy_file_range, {EBUSY, EPERM});
 }
 
 }  // namespace capfs::fuse

@@ -26,24 +26,6 @@ bool contains_text(std::string_view text, std::string_view part) {
   return text.find(part) != std::string_view::npos;
 }
 
-// The kernel updates it whenever a thread of the process leaves its core.
-std::optional<Duration> read_process_cpu_time(uint32_t process_id) {
-  clockid_t clock = 0;
-  timespec time{};
-  if (clock_getcpuclockid(static_cast<pid_t>(process_id), &clock) != 0 ||
-      clock_gettime(clock, &time) != 0) {
-    return std::nullopt;
-  }
-  return (1s * time.tv_sec) + Duration(time.tv_nsec);
-}
-
-// The wait channel of such a thread always looks like that of a runnable one.
-bool is_inspection_denied(uint32_t thread_id) {
-  std::error_code error;
-  std::ignore = std::filesystem::read_symlink(fmt::format("/proc/{}/cwd", thread_id), error);
-  return error == std::errc::permission_denied || error == std::errc::operation_not_permitted;
-}
-
 // True if it is cheaper to check the threads than to find out whether that is necessary.
 bool has_many_descriptors(uint32_t process_id) {
   constexpr off_t kFreeDescriptorCount = 64;
@@ -211,6 +193,11 @@ void ReaderBarrier::wait_for_file(InodeId inode_id) {
   wait_for_readers([inode_id](const FileIdentity& file) {
     return static_cast<uint32_t>(file.inode_number) == static_cast<uint32_t>(inode_id);
   });
+}
+
+std::vector<uint32_t> ReaderBarrier::find_holders(InodeId inode_id) {
+  return find_reading_processes(
+      [inode_id](const FileIdentity& file) { return file.inode_number == inode_id; });
 }
 
 void ReaderBarrier::wait_for_file_system(dev_t device_number) {

@@ -58,6 +58,12 @@ Task<> store_delay(Task<Result<RevokeDelay>> task, std::shared_ptr<RevokeDelay> 
   *delay = (co_await task).value_or(nullptr);
 }
 
+Task<> keep_revoke_delay(EventLoop* loop, RevokeDelay delay) {
+  constexpr Duration kReadGapTimeout = 20ms;
+  co_await sleep_for(*loop, kReadGapTimeout);
+  delay.reset();
+}
+
 Task<> release_after(EventLoop* loop, Duration delay, InodeLock* lock) {
   co_await sleep_for(*loop, delay);
   lock->reset();
@@ -339,6 +345,11 @@ Task<Result<bool>> SizeSynchronizer::admit_page_reply(NodePointer node, uint64_t
     co_return false;
   }
   const auto may_be_zeroed = [&] {
+    if (const auto& call = state.answered_call; call && call->has_hidden_stack &&
+                                                node->pages.may_have_stores &&
+                                                call->zeroed_bytes.overlaps(range)) {
+      return true;
+    }
     return state.truncation_offset < std::min(range.end, file_size) ||
            (state.answered_call &&
             has_nonzero_bytes(state.answered_call->zeroed_bytes, range.begin, *parts));
@@ -465,19 +476,29 @@ Task<RevokeDelay> SizeSynchronizer::prepare_truncation(NodePointer node) {
 
 Task<Result<void>> SizeSynchronizer::answer_setattr(NodePointer node, uint32_t thread_id,
                                                     std::optional<uint64_t> truncated_size,
-                                                    std::function<bool(uint64_t)> send_reply) {
+                                                    std::function<bool(uint64_t)> send_reply,
+                                                    std::function<Task<bool>()> restart_call) {
   SizeState& state = node->size_state;
   // If the reply raised the size, the kernel would zero the new bytes at an unknown later time.
   if (truncated_size > state.size)
     std::ignore = co_await try_synchronization(node, *truncated_size, nullptr);
-  const Semaphore::Permit permit = co_await acquire_lock(state.size_lock);
+  Semaphore::Permit permit = co_await acquire_lock(state.size_lock);
   const uint64_t size =
       truncated_size ? get_cached_size(*node).value_or(*truncated_size) : state.size;
   if (truncated_size && !has_size(*node, size)) {
     // The kernel would zero the new last page in place, while a reader copies it.
-    co_await pages_.wait_unless_blocked(
-        node, pages_.invalidate_pages(node, {make_page_range(size, 0).begin}));
-    co_await pages_.remove_last_page(node, size);
+    const PageRange last_page = make_page_range(size, 1);
+    if (last_page.begin != size && !co_await pages_.remove_page(node, last_page) && restart_call &&
+        co_await restart_call()) {
+      permit.reset();
+      // No size is lowered while this change runs.
+      while (node->pages.running_removal_count > 0 && !node->pages.has_deferred_read(last_page)) {
+        co_await sleep_for(loop_, kPollInterval);
+      }
+      start_synchronization(node);
+      co_return {};
+    }
+    co_await pages_.wait_unless_blocked(node, pages_.invalidate_pages(node, {last_page.begin}));
     if (node->pages.ranges.overlaps(size, kUnboundedEnd)) {
       state.padding_offset = std::min(state.padding_offset, size);
     }
@@ -497,6 +518,10 @@ Task<Result<void>> SizeSynchronizer::answer_setattr(NodePointer node, uint32_t t
   // No revoke will wait for this call.
   if (node->handles.total_count > 0 && !get_cached_size(*node)) probe_answered_call(node);
   co_return {};
+}
+
+void SizeSynchronizer::extend_revoke_delay(RevokeDelay delay) {
+  tasks_.spawn(keep_revoke_delay(&loop_, std::move(delay)));
 }
 
 Task<std::shared_ptr<void>> SizeSynchronizer::prepare_revoke(NodePointer node,

@@ -96,14 +96,20 @@ class SizeSynchronizer {
   // for the deferred READs, so it should not start during a revoke, which they wait for.
   Task<RevokeDelay> prepare_truncation(NodePointer node);
   // As answer_write(), for SETATTR, whose reply must carry the size that `send_reply` receives.
+  // `restart_call` returns true if it has made the caller repeat the truncation instead.
   Task<Result<void>> answer_setattr(NodePointer node, uint32_t thread_id,
                                     std::optional<uint64_t> truncated_size,
-                                    std::function<bool(uint64_t size)> send_reply);
+                                    std::function<bool(uint64_t size)> send_reply,
+                                    std::function<Task<bool>()> restart_call = nullptr);
 
   // With this and the inode lock, i_size is constant.
   Task<Semaphore::Permit> lock_size(Node& node) { return acquire_lock(node.size_state.size_lock); }
   // Also ends the answered call. The lock is released with the last copy of the promise.
   Promise<InodeLock> lock_inode(const NodePointer& node);
+  // Waits briefly for the return of a call. Returns the time that counts against the timeout.
+  Task<Duration> poll_running_calls(NodePointer node);
+  // Keeps `delay` long enough for the next READ of a transfer.
+  void extend_revoke_delay(RevokeDelay delay);
   // See KernelCache::prepare_revoke().
   Task<std::shared_ptr<void>> prepare_revoke(NodePointer node, CapabilityBits lost_bits);
 
@@ -123,8 +129,6 @@ class SizeSynchronizer {
   void end_answered_call(Node& node);
   // Starts to wait for the return of the answered call.
   void probe_answered_call(const NodePointer& node);
-  // Waits briefly for the return of a call. Returns the time that counts against the timeout.
-  Task<Duration> poll_running_calls(NodePointer node);
   Task<> follow_size(NodePointer node, Promise<InodeLock> future_lock);
 
   EventLoop& loop_;

@@ -3,9 +3,11 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <linux/capability.h>
+#include <sys/syscall.h>
 
 #include <csignal>
 
+#include "fuse/caller_suspension.h"
 #include "fuse/page_eviction.h"
 #include "fuse/process_inspection.h"
 
@@ -15,6 +17,9 @@ namespace {
 constexpr size_t kMaxAwaitedInvalidationThreads = 64;
 constexpr size_t kMaxShortCallThreads = 32;
 constexpr size_t kMaxLongCallThreads = 256;
+constexpr size_t kMaxScanThreads = 64;
+constexpr size_t kMaxTracerThreads = 256;
+constexpr Duration kBlockedScanTimeout = 100ms;
 constexpr Duration kPollInterval = 200us;
 constexpr Duration kRetryDelay = 10ms;
 
@@ -54,7 +59,9 @@ class CachedStatus {
   struct statx status_ ABSL_GUARDED_BY(mutex_) {};
 };
 
-int64_t count_dirty_pages(PageRange range, int descriptor) {
+enum class PageKind : uint8_t { kCached, kUnsaved, kUnderWriteBack };
+
+int64_t count_pages(PageRange range, PageKind kind, int descriptor) {
   // cachestat() and its structures, which Debian 12's headers lack.
   constexpr long kCacheStatisticsCall = 451;
   // A length of 0 extends to the end of the file.
@@ -65,7 +72,9 @@ int64_t count_dirty_pages(PageRange range, int descriptor) {
   } pages{};
   if (syscall(kCacheStatisticsCall, descriptor, offset_and_length.data(), &pages, 0) != 0)
     return -1;
-  return static_cast<int64_t>(pages.dirty_count + pages.write_back_count);
+  if (kind == PageKind::kCached) return static_cast<int64_t>(pages.cached_count);
+  return static_cast<int64_t>(pages.write_back_count +
+                              (kind == PageKind::kUnsaved ? pages.dirty_count : 0));
 }
 
 }  // namespace
@@ -82,13 +91,17 @@ SystemNodeKernel::SystemNodeKernel(EventLoop& loop, int device, NodeOpener& open
       invalidation_pool_(std::in_place, "fuse-invalidate",
                          kMaxAbandonedCallCount + kMaxAwaitedInvalidationThreads),
       short_call_pool_(std::in_place, "fuse-node", kMaxShortCallThreads),
-      long_call_pool_(std::in_place, "fuse-node-wait", kMaxLongCallThreads) {}
+      long_call_pool_(std::in_place, "fuse-node-wait", kMaxLongCallThreads),
+      scan_pool_(std::in_place, "fuse-mappings", kMaxScanThreads),
+      tracer_pool_(std::in_place, "fuse-tracer", kMaxTracerThreads) {}
 
 void SystemNodeKernel::wait_for_blocking_calls() {
   reader_barrier_.cancel_waits();
   invalidation_pool_.reset();
   short_call_pool_.reset();
   long_call_pool_.reset();
+  scan_pool_.reset();
+  tracer_pool_.reset();
 }
 
 template <typename Work>
@@ -138,11 +151,81 @@ void SystemNodeKernel::invalidate_attributes(NodeId node_id) {
   invalidate_node_attributes(device_, node_id);
 }
 
-void SystemNodeKernel::invalidate_pages(NodeId node_id, PageRange range, Callback on_return) {
-  invalidation_pool_->submit([this, node_id, range, on_return = std::move(on_return)]() mutable {
-    invalidate_node_pages(device_, node_id, range);
-    loop_.dispatch(std::move(on_return));
+InvalidationThread SystemNodeKernel::invalidate_pages(NodeId node_id, PageRange range,
+                                                      Callback on_return) {
+  auto thread = std::make_shared<std::atomic<uint32_t>>(0);
+  invalidation_pool_->submit(
+      [this, node_id, range, thread, on_return = std::move(on_return)]() mutable {
+        *thread = get_own_procfs_thread_id();
+        invalidate_node_pages(device_, node_id, range);
+        loop_.dispatch(std::move(on_return));
+      });
+  return thread;
+}
+
+Task<PageWait> SystemNodeKernel::inspect_invalidation(NodeId node_id, PageRange page,
+                                                      InvalidationThread thread) {
+  const auto action = std::bind_front(count_pages, page, PageKind::kUnderWriteBack);
+  const bool is_writing_back = (co_await run_short_call(node_id, O_RDONLY, action)).value_or(1) > 0;
+  if (*thread == 0 || !is_thread_asleep(*thread)) co_return PageWait::kNone;
+  if (read_stable_stack(*thread).find("_writeback+") != std::string::npos)
+    co_return PageWait::kHoldsLock;
+  co_return is_writing_back&& is_thread_asleep(*thread) ? PageWait::kAwaitsLock : PageWait::kNone;
+}
+
+Task<bool> SystemNodeKernel::may_have_writable_mapping(InodeId inode_id, uint32_t caller_id) {
+  if (!has_process_capability(CAP_SYS_PTRACE) || running_scan_count_ == kMaxScanThreads)
+    co_return true;
+  ++running_scan_count_;
+  struct Scan {
+    std::atomic<uint32_t> thread_id = 0;
+    std::atomic<uint64_t> progress_count = 0;
+  };
+  const auto scan = std::make_shared<Scan>();
+  const Promise<bool> promise = submit_work(*scan_pool_, [this, inode_id, caller_id, scan] {
+    const absl::Cleanup cleanup = [this] { --running_scan_count_; };
+    scan->thread_id = get_own_procfs_thread_id();
+    return MappingScanner::has_writable_mapping(caller_id, inode_id) ||
+           mapping_scanner_.may_have_writable_mapping(
+               inode_id, reader_barrier_.find_holders(inode_id), scan->progress_count);
   });
+  while (true) {
+    const uint64_t old_count = scan->progress_count;
+    if (const auto result = co_await promise.wait_for(kBlockedScanTimeout)) co_return *result;
+    if (is_thread_asleep(scan->thread_id) && scan->progress_count == old_count) co_return true;
+  }
+}
+
+// The kernel sets the position of lseek() from the reply, under the lock that orders the writes.
+Task<> SystemNodeKernel::schedule_position_update(
+    NodePointer node, uint32_t thread_id, int descriptor,
+    std::shared_ptr<std::optional<uint64_t>> position) {
+  const Promise<> attachment(loop_);
+  tracer_pool_->submit([=, this, node_id = node->id, inode_id = node->inode_id] {
+    const NodeOpener::ThreadScope scope(opener_, node_id, FUSE_LSEEK, [position](Request& request) {
+      if (*position) request.reply(fuse_reply_lseek, static_cast<off_t>(**position));
+      request.reply_status(ENXIO);
+    });
+    CallerSuspension suspension(thread_id);
+    // It is closed first, so that the caller's close() is the last one.
+    const FileDescriptor file = copy_caller_descriptor(thread_id, descriptor, inode_id);
+    loop_.post([attachment] { attachment.set_value(); });
+    if (suspension.wait_for_stop()) lseek(file.get(), 0, SEEK_DATA);
+  });
+  co_await attachment.wait();
+}
+
+Task<bool> SystemNodeKernel::schedule_truncation_restart(uint32_t thread_id) {
+  const Promise<bool> promise(loop_);
+  tracer_pool_->submit([=, this] {
+    const int64_t number = read_system_call(thread_id, timeout_).value_or(SystemCall{-1}).number;
+    std::optional<CallerSuspension> suspension;
+    if (number == SYS_truncate || number == SYS_ftruncate) suspension.emplace(thread_id);
+    const bool can_restart = suspension && suspension->can_restart_call();
+    loop_.post([promise, can_restart] { promise.set_value(can_restart); });
+    if (suspension) suspension->restart_call(number, {EINTR});
+  });
+  return promise.wait();
 }
 
 Task<> SystemNodeKernel::start_write_back(NodeId node_id) {
@@ -153,8 +236,13 @@ Task<> SystemNodeKernel::start_write_back(NodeId node_id) {
 }
 
 Task<bool> SystemNodeKernel::has_dirty_pages(NodeId node_id, PageRange range) {
-  const auto action = std::bind_front(count_dirty_pages, range);
+  const auto action = std::bind_front(count_pages, range, PageKind::kUnsaved);
   co_return (co_await run_short_call(node_id, O_RDONLY, action)).value_or(1) > 0;
+}
+
+Task<uint64_t> SystemNodeKernel::count_cached_pages(NodeId node_id, PageRange range) {
+  const auto action = std::bind_front(count_pages, range, PageKind::kCached);
+  co_return (co_await run_short_call(node_id, O_RDONLY, action)).value_or(0);
 }
 
 // A thread that unmaps a page holds i_mmap_rwsem for reading, and mmap() takes it for writing.

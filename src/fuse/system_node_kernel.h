@@ -2,6 +2,7 @@
 
 #include "base/async.h"
 #include "base/thread_pool.h"
+#include "fuse/mapping_scanner.h"
 #include "fuse/node_kernel.h"
 #include "fuse/node_opener.h"
 #include "fuse/read_gate.h"
@@ -22,7 +23,9 @@ class SystemNodeKernel final : public NodeKernel {
                    Metrics& metrics, Duration timeout);
 
   void invalidate_attributes(NodeId node_id) override;
-  void invalidate_pages(NodeId node_id, PageRange range, Callback on_return) override;
+  InvalidationThread invalidate_pages(NodeId node_id, PageRange range, Callback on_return) override;
+  Task<PageWait> inspect_invalidation(NodeId node_id, PageRange page,
+                                      InvalidationThread thread) override;
   Task<> start_write_back(NodeId node_id) override;
   Task<bool> has_dirty_pages(NodeId node_id, PageRange range) override;
   Task<> wait_for_unmapping(NodeId node_id) override;
@@ -46,6 +49,17 @@ class SystemNodeKernel final : public NodeKernel {
   Task<Result<void>> enable_read_gate();
   // Resumes when the inode has at least `min_count` links. Nothing may change i_size meanwhile.
   Task<> raise_link_count(NodeId node_id, uint32_t min_count);
+  // See MappingScanner. The scan starts with `caller_id`, which may be 0. Also true if it is
+  // blocked or would miss processes.
+  Task<bool> may_have_writable_mapping(InodeId inode_id, uint32_t caller_id);
+  // Includes the pages of unanswered READs. Returns 0 after a failure.
+  Task<uint64_t> count_cached_pages(NodeId node_id, PageRange range);
+  // Call before the reply to a thread's write(). When that call ends, and before the thread
+  // continues, the position of its `descriptor` becomes `*position`, if that has a value.
+  Task<> schedule_position_update(NodePointer node, uint32_t thread_id, int descriptor,
+                                  std::shared_ptr<std::optional<uint64_t>> position);
+  // If it returns true, the reply EINTR makes the thread repeat its truncate() or ftruncate().
+  Task<bool> schedule_truncation_restart(uint32_t thread_id);
 
   // Blocks until the threads have left the kernel. Call it after the loop has stopped, while
   // requests are still answered.
@@ -82,10 +96,15 @@ class SystemNodeKernel final : public NodeKernel {
   Counter& missed_barrier_counter_;
   bool is_gate_enabled_ = false;
   ReaderBarrier reader_barrier_;
+  MappingScanner mapping_scanner_;
   // A revoke needs the first two pools, so calls that can wait for that revoke use the third.
   std::optional<ThreadPool> invalidation_pool_;
   std::optional<ThreadPool> short_call_pool_;
   std::optional<ThreadPool> long_call_pool_;
+  // Their calls wait for requests that need the other pools.
+  std::optional<ThreadPool> scan_pool_;
+  std::optional<ThreadPool> tracer_pool_;
+  std::atomic<size_t> running_scan_count_ = 0;
 };
 
 }  // namespace capfs::fuse

@@ -21,6 +21,8 @@ struct WriteCall {
   bool may_be_split = true;
   // This request has all of its bytes.
   bool is_whole = false;
+  // Set if the call changes the position of that descriptor.
+  std::optional<int> descriptor = std::nullopt;
 };
 
 // Returns nullopt if the flags are not in the caller's registers.
@@ -30,18 +32,22 @@ std::optional<WriteCall> inspect_write_call(uint32_t thread_id, bool has_append_
   if (!call) return std::nullopt;
   const uint64_t count = call->arguments[2];
   const bool may_split_vectors = count > kMaxUnsplitVectorCount || size > kMaxUnsplitVectorBytes;
+  const bool uses_position = call->number == SYS_write || call->number == SYS_writev ||
+                             (call->number == SYS_pwritev2 && call->arguments[3] == UINT64_MAX);
+  const auto descriptor =
+      uses_position ? std::optional(static_cast<int>(call->arguments[0])) : std::nullopt;
   switch (call->number) {
     case SYS_write:
     case SYS_pwrite64:
-      return WriteCall{has_append_flag, count != size, count == size};
+      return WriteCall{has_append_flag, count != size, count == size, descriptor};
     case SYS_writev:
     case SYS_pwritev:
-      return WriteCall{has_append_flag, may_split_vectors};
+      return WriteCall{has_append_flag, may_split_vectors, /*is_whole=*/false, descriptor};
     case SYS_pwritev2: {
       const uint64_t flags = call->arguments[5];
       return WriteCall{
           (flags & RWF_APPEND) != 0 || (has_append_flag && (flags & kNoAppendFlag) == 0),
-          may_split_vectors};
+          may_split_vectors, /*is_whole=*/false, descriptor};
     }
     case SYS_io_submit:
     case SYS_io_uring_enter:
@@ -87,7 +93,11 @@ Task<Result<PlacedWrite>> place_write(const MountContext* context, NodePointer n
   write.is_append = call ? call->is_append : write.is_append && may_be_append;
   if (write.is_append && !(call && call->is_whole)) write.required_file_size = continued_offset;
   const bool may_continue = write.is_append && may_be_full && (!call || call->may_be_split);
-  co_return co_await write_data(&context->client, std::move(write), may_continue);
+  const std::optional<int> descriptor = call && write.is_append ? call->descriptor : std::nullopt;
+  CAPFS_CO_ASSIGN_OR_RETURN(PlacedWrite placed,
+                            co_await write_data(&context->client, std::move(write), may_continue));
+  placed.advanced_descriptor = descriptor;
+  co_return placed;
 }
 
 }  // namespace capfs::fuse

@@ -12,6 +12,9 @@ struct PlacedWrite {
   WriteResult result;
   // It may be a part of an append that continues with the next request.
   bool may_continue = false;
+  // The caller's descriptor, if this is an append that sets its position, and `result` may have
+  // another offset than the request.
+  std::optional<int> advanced_descriptor = std::nullopt;
 };
 
 // Writes the data of a WRITE request from `thread_id`. `write` has the request's offset, and

@@ -232,6 +232,7 @@ TEST_F(VerifierTest, FindsRecoveryThatLosesSyncedWrite) {
 }
 
 TEST_F(VerifierTest, FindsSyncedFileThatNeedsRecovery) {
+  complete_read(Invocation::SENDFILE, writer, make_read_result({{synced_write, 64}}));
   recover_file(reader);
   EXPECT_THAT(list_violations(), ElementsAre("synced_file_incomplete"));
 }

@@ -3,6 +3,8 @@
 #include <linux/aio_abi.h>
 #include <sys/uio.h>
 
+#include <future>
+#include <map>
 #include <thread>
 
 #include "support/mount_fixture.h"
@@ -62,6 +64,33 @@ TEST_P(AppendTest, PositionIsTheEndOfTheAppendedBytes) {
   std::filesystem::resize_file(get_path(GetParam()), 1);
   ASSERT_EQ(write(file.get(), "2", 1), 1);
   EXPECT_EQ(lseek(file.get(), 0, SEEK_CUR), 2);
+}
+
+TEST_P(AppendTest, PositionFollowsEachRecordAmongConcurrentAppenders) {
+  const auto append_records = [&](size_t client_index, char value) {
+    const FileDescriptor file = open_file(get_path(client_index), O_WRONLY | O_CREAT | O_APPEND);
+    std::map<off_t, std::string> records_by_end;
+    for (int index = 0; index < 150; ++index) {
+      const size_t size = index % 50 == 49 ? 2 * kMiB : 1;
+      const std::string record = std::string(size, value) + std::to_string(index) + value;
+      EXPECT_EQ(index % 2 == 0 ? write_with_flags(file, record, -1, 0)
+                               : write(file.get(), record.data(), record.size()),
+                std::ssize(record));
+      records_by_end[lseek(file.get(), 0, SEEK_CUR)] = record;
+    }
+    return records_by_end;
+  };
+  auto other_records = std::async(std::launch::async, append_records, GetParam(), 'b');
+  auto records = append_records(0, 'a');
+  records.merge(other_records.get());
+  const std::string content = read_file(get_path(1)).value();
+  size_t offset = 0;
+  for (const auto& [end_offset, record] : records) {
+    ASSERT_EQ(content.compare(offset, record.size(), record), 0) << "offset=" << offset;
+    offset += record.size();
+    ASSERT_EQ(static_cast<size_t>(end_offset), offset);
+  }
+  EXPECT_EQ(offset, content.size());
 }
 
 TEST_P(AppendTest, AppendsOfSeveralRequestsStayContiguous) {

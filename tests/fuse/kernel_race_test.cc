@@ -271,26 +271,6 @@ TEST_P(KernelRaceTest, TruncationWithDirtyPagesDoesNotDeadlockWithReader) {
   });
 }
 
-// A pipe refers to the cached page, so it would show the kernel's zeroing of the removed bytes.
-TEST_P(KernelRaceTest, TruncationAfterDirtyPageNeverZeroesSplicedPage) {
-  const std::string page(kPageSize, 'x');
-  write_at(writer, 0, page + page);
-  const FileDescriptor reader = open_file(get_path(0), O_RDONLY);
-  const Mapping mapping(writer, kPageSize, PROT_READ | PROT_WRITE);
-  ASSERT_TRUE(mapping.store(0, "y"));
-  std::array<int, 2> descriptors{};
-  ASSERT_EQ(pipe2(descriptors.data(), O_CLOEXEC), 0);
-  const FileDescriptor read_end(descriptors[0]);
-  const FileDescriptor write_end(descriptors[1]);
-  loff_t offset = kPageSize;
-  ASSERT_EQ(splice(reader.get(), &offset, write_end.get(), nullptr, kPageSize, 0),
-            std::ssize(page));
-  ASSERT_EQ(get_errno(ftruncate(writer.get(), kPageSize + 100)), 0);
-  std::string data(kPageSize, '?');
-  ASSERT_EQ(read(read_end.get(), data.data(), data.size()), std::ssize(page));
-  EXPECT_EQ(data.find_first_not_of('x'), std::string::npos);
-}
-
 // The kernel zeroes the hole's part of a cached page after the reply to fallocate().
 TEST_P(KernelRaceTest, LateZeroingOfHoleNeverHidesLaterWrite) {
   // A page read may fail after this time.

@@ -11,16 +11,10 @@ namespace {
 constexpr Duration kStressDuration = 3s;
 constexpr uint64_t kMinRepetitions = 10;
 
-cpu_set_t select_core() {
-  cpu_set_t permitted_cores;
-  sched_getaffinity(0, sizeof(permitted_cores), &permitted_cores);
-  uint64_t skip_count = generate_random(CPU_COUNT(&permitted_cores));
-  int core = 0;
-  while (!CPU_ISSET(core, &permitted_cores) || skip_count-- > 0) ++core;
-  cpu_set_t selected_core;
-  CPU_ZERO(&selected_core);
-  CPU_SET(core, &selected_core);
-  return selected_core;
+void set_idle_priority(pid_t thread_id, const cpu_set_t& core) {
+  sched_setaffinity(thread_id, sizeof(core), &core);
+  const sched_param parameters{};
+  sched_setscheduler(thread_id, SCHED_IDLE, &parameters);
 }
 
 void preempt_core() {
@@ -31,6 +25,18 @@ void preempt_core() {
 }
 
 }  // namespace
+
+cpu_set_t select_core(uint64_t index) {
+  cpu_set_t permitted_cores;
+  sched_getaffinity(0, sizeof(permitted_cores), &permitted_cores);
+  uint64_t skip_count = index % CPU_COUNT(&permitted_cores);
+  int core = 0;
+  while (!CPU_ISSET(core, &permitted_cores) || skip_count-- > 0) ++core;
+  cpu_set_t selected_core;
+  CPU_ZERO(&selected_core);
+  CPU_SET(core, &selected_core);
+  return selected_core;
+}
 
 uint64_t generate_random(uint64_t bound) {
   thread_local std::mt19937_64 generator{std::random_device()()};
@@ -53,18 +59,13 @@ void StressThreads::add_thread(Operation operation) {
 }
 
 void StressThreads::add_starved_thread(Operation operation) {
-  last_starved_core_ = select_core();
-  const auto bind_to_core = [core = last_starved_core_] {
-    sched_setaffinity(0, sizeof(core), &core);
-  };
-  start_thread(bind_to_core, preempt_core);
-  start_thread(
-      [bind_to_core] {
-        bind_to_core();
-        const sched_param parameters{};
-        sched_setscheduler(0, SCHED_IDLE, &parameters);
-      },
-      std::move(operation));
+  const cpu_set_t core = last_starved_core_ = select_core(generate_random(CPU_SETSIZE));
+  start_thread([core] { sched_setaffinity(0, sizeof(core), &core); }, preempt_core);
+  start_thread([core] { set_idle_priority(0, core); }, std::move(operation));
+}
+
+void StressThreads::starve_thread(pid_t thread_id) const {
+  set_idle_priority(thread_id, last_starved_core_);
 }
 
 void StressThreads::run_during_starvation(const Operation& operation, Duration max_duration) const {

@@ -22,6 +22,8 @@ class StressThreads {
   // The thread has the lowest priority, and shares its core with one that preempts it every few
   // microseconds for up to 2 ms. That widens each window between two steps in the kernel.
   void add_starved_thread(Operation operation);
+  // Gives a thread of any process the priority and the core of the last starved thread.
+  void starve_thread(pid_t thread_id) const;
   // Runs `operation` on the calling thread, while the last starved thread's core is fully occupied
   // for up to `max_duration`.
   void run_during_starvation(const Operation& operation, Duration max_duration = 100ms) const;
@@ -39,6 +41,8 @@ class StressThreads {
   std::list<std::jthread> threads_;
 };
 
+// Returns one of the permitted cores. `index` wraps around.
+cpu_set_t select_core(uint64_t index);
 // Returns a value in [0, bound).
 uint64_t generate_random(uint64_t bound);
 

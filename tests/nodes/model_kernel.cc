@@ -122,10 +122,12 @@ void ModelKernel::invalidate_attributes(NodeId /*node_id*/) {
   if (!defects_.skips_attribute_invalidation) ++attribute_version_;
 }
 
-void ModelKernel::invalidate_pages(NodeId /*node_id*/, PageRange range, Callback on_return) {
+InvalidationThread ModelKernel::invalidate_pages(NodeId /*node_id*/, PageRange range,
+                                                 Callback on_return) {
   ++attribute_version_;
   if (defects_.skips_page_invalidation) range = {0, 0};
   tasks_.spawn(run_then_call(remove_pages(range), std::move(on_return)));
+  return nullptr;
 }
 
 Task<> ModelKernel::wait_for_readers(InodeId /*inode_id*/) {

@@ -59,7 +59,11 @@ class ModelKernel final : public NodeKernel {
   void cancel_tasks() { tasks_.cancel_all(); }
 
   void invalidate_attributes(NodeId node_id) override;
-  void invalidate_pages(NodeId node_id, PageRange range, Callback on_return) override;
+  InvalidationThread invalidate_pages(NodeId node_id, PageRange range, Callback on_return) override;
+  Task<PageWait> inspect_invalidation(NodeId /*node_id*/, PageRange /*page*/,
+                                      InvalidationThread /*thread*/) override {
+    co_return PageWait::kNone;
+  }
   Task<> start_write_back(NodeId /*node_id*/) override { co_return; }
   Task<bool> has_dirty_pages(NodeId /*node_id*/, PageRange /*range*/) override { co_return false; }
   Task<> wait_for_unmapping(NodeId /*node_id*/) override { return preempt_thread(); }

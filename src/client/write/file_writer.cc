@@ -218,6 +218,11 @@ std::vector<InodePointer> FileWriter::list_mapped_files() const {
   return files;
 }
 
+void FileWriter::release_mapped_ranges(const InodePointer& inode) {
+  if (std::exchange(inode->writes.mapped_ranges, {}).empty()) return;
+  schedule_write_back(inode, /*is_urgent=*/inode->writes.dirty_data.empty());
+}
+
 void FileWriter::handle_last_writer_close(const InodePointer& inode) {
   mapped_files_.erase(inode->id);
   if (!has_bits(inode->held_bits, kWrite)) return;

@@ -38,6 +38,7 @@ class FileWriter {
   void handle_last_writer_close(const InodePointer& inode);
   // Together, these two include every file with a write intent.
   std::vector<InodePointer> list_mapped_files() const;
+  void release_mapped_ranges(const InodePointer& inode);
   std::vector<InodePointer> list_written_files() const;
   // Later writes fail, except page write-back.
   void stop_accepting_writes() { is_accepting_writes_ = false; }

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <initializer_list>
+
+#include "base/file_descriptor.h"
+#include "base/ids.h"
+
+namespace capfs::fuse {
+
+// Uses ptrace() to keep a thread that waits for the daemon from returning to user mode, until it is
+// destroyed. One thread must create, use and destroy it.
+class CallerSuspension {
+ public:
+  explicit CallerSuspension(uint32_t thread_id);
+  CallerSuspension(const CallerSuspension&) = delete;
+  CallerSuspension& operator=(const CallerSuspension&) = delete;
+  ~CallerSuspension();
+
+  // Blocks until the system call has ended. Returns false if the thread has exited, or cannot be
+  // traced, for example because it has a tracer.
+  bool wait_for_stop();
+  // False on other architectures than x86-64.
+  bool can_restart_call() const;
+  // Waits for the end of the call, and makes the kernel repeat it if it has `call_number` and has
+  // failed with one of `error_numbers`.
+  void restart_call(int64_t call_number, std::initializer_list<int> error_numbers);
+
+ private:
+  const pid_t thread_id_;
+  bool is_attached_;
+  bool is_stopped_ = false;
+  long intercepted_signal_ = 0;
+};
+
+// Duplicates a descriptor of another thread. The result is not open unless it refers to the inode.
+FileDescriptor copy_caller_descriptor(uint32_t thread_id, int descriptor, InodeId inode_id);
+
+}  // namespace capfs::fuse

@@ -1,0 +1,175 @@
+// The pages of a file that mount 0 has open for writing.
+
+#include <sys/sendfile.h>
+
+#include "acceptance/acceptance_fixture.h"
+#include "fuse/stress_threads.h"
+
+namespace capfs {
+namespace {
+
+class MappedPageTest : public MountTest {
+ public:
+  void SetUp() override {
+    MountTest::SetUp();
+    writer = open_file(get_path(0), O_RDWR | O_CREAT);
+    write_at(writer, 0, content);
+    sync_writer();
+  }
+
+  void sync_writer() const { EXPECT_EQ(get_errno(fsync(writer.get())), 0); }
+  // The daemon assumes a mapping if another process blocks its scan.
+  bool is_assumed_mapped() const {
+    return cluster.get_client_metric(0, "capfs_fuse_mapped_files") > 0;
+  }
+  ReadOutcome read_after_crash() {
+    EXPECT_OK(cluster.restart_process("client-0"));
+    return read_file(get_path(1));
+  }
+
+  const std::string content = std::string(3 * kPageSize, 'x');
+  FileDescriptor writer;
+};
+
+TEST_F(MappedPageTest, SyncedFileWithoutWritableMappingSurvivesItsClient) {
+  const FileDescriptor reader = open_file(get_path(0), O_RDONLY);
+  const Mapping mapping(reader, content.size());
+  ASSERT_TRUE(wait_until([&] {
+    if (is_assumed_mapped()) return false;
+    EXPECT_EQ(send_file_at(writer, 2 * kPageSize, 1), "x");
+    EXPECT_EQ(mapping.load(0, 1), "x");
+    return !is_assumed_mapped();
+  }));
+  EXPECT_TRUE(has_content(read_after_crash(), content));
+}
+
+TEST_F(MappedPageTest, SyncedFileSurvivesItsClientAfterUnmapping) {
+  ASSERT_TRUE(Mapping(writer, kPageSize, PROT_READ | PROT_WRITE).store(0, "y"));
+  sync_writer();
+  ASSERT_TRUE(wait_until([&] { return !is_assumed_mapped(); }));
+  EXPECT_TRUE(has_content(read_after_crash(), "y" + content.substr(1)));
+}
+
+TEST_F(MappedPageTest, LostStoreToPageThatWasReadBeforeMmapIsReported) {
+  ASSERT_EQ(send_file_at(open_file(get_path(0), O_RDONLY), 0, 1), "x");
+  const Mapping mapping(writer, kPageSize, PROT_READ | PROT_WRITE);
+  ASSERT_TRUE(mapping.store(0, "y"));
+  EXPECT_EQ(read_after_crash(), tl::unexpected(EIO));
+}
+
+TEST_F(MappedPageTest, LostStoreAfterFsyncAndMprotectIsReported) {
+  // The next mapping gets the same address, for which /proc/PID/map_files keeps the old mode.
+  ASSERT_EQ(Mapping(open_file(get_path(0), O_RDONLY), kPageSize).load(0, 1), "x");
+  const Mapping mapping(writer, kPageSize);
+  ASSERT_EQ(send_file_at(open_file(get_path(0), O_RDONLY), 0, 1), "x");
+  sync_writer();
+  ASSERT_EQ(get_errno(mprotect(mapping.get_address(), kPageSize, PROT_READ | PROT_WRITE)), 0);
+  ASSERT_TRUE(mapping.store(0, "y"));
+  EXPECT_EQ(read_after_crash(), tl::unexpected(EIO));
+}
+
+TEST_F(MappedPageTest, ConflictingTransfersReadManyPagesPerGrant) {
+  constexpr size_t kFileSize = 64 * kMiB;
+  constexpr size_t kReadCount = kFileSize / (128 * kKiB);
+  ASSERT_EQ(get_errno(ftruncate(writer.get(), kFileSize)), 0);
+  const FileDescriptor other_writer = open_file(get_path(1), O_RDWR);
+  const auto send_whole_file = [&](const FileDescriptor& file) {
+    // With this, the pages need exclusive access.
+    const Mapping mapping(file, kFileSize);
+    const FileDescriptor sink = open_file("/dev/null", O_WRONLY);
+    EXPECT_EQ(sendfile(sink.get(), file.get(), nullptr, kFileSize), ssize_t{kFileSize});
+  };
+  {
+    const std::jthread other_sender([&] { send_whole_file(other_writer); });
+    send_whole_file(writer);
+  }
+  const double revoke_count = cluster.get_client_metric(0, "capfs_client_revokes_total");
+  RecordProperty("revoke_count", static_cast<int>(revoke_count));
+  EXPECT_LT(revoke_count, kReadCount / 8);
+}
+
+// The parameter is the size of the hole, which starts inside the first page.
+class PunchedPageTest : public MappedPageTest, public testing::WithParamInterface<size_t> {};
+
+TEST_P(PunchedPageTest, StoreThatTheHoleHasZeroedNeverReappears) {
+  constexpr size_t kHoleOffset = 64;
+  const Mapping mapping(writer, content.size(), PROT_READ | PROT_WRITE);
+  // It is odd during a call.
+  std::atomic<uint64_t> punch_sequence = 0;
+  StressThreads threads;
+  threads.add_starved_thread([&] {
+    ++punch_sequence;
+    ASSERT_EQ(get_errno(fallocate(writer.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                                  kHoleOffset, GetParam())),
+              0);
+    ++punch_sequence;
+    std::this_thread::sleep_for(1us * generate_random(1000));
+  });
+  uint64_t store_count = 0;
+  threads.run_steps([&] {
+    const size_t offset = kHoleOffset + ((GetParam() - 8) * generate_random(3) / 2);
+    const std::string data = fmt::format("{:08}", ++store_count);
+    const uint64_t first_sequence = punch_sequence;
+    ASSERT_TRUE(mapping.store(kHoleOffset + generate_random(GetParam()), "y"));
+    ASSERT_TRUE(mapping.store(offset, data));
+    sync_file_range(writer.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+    bool was_zeroed = false;
+    for (int index = 0; index < 6; ++index) {
+      const uint64_t sequence = punch_sequence;
+      const ReadOutcome mapped_data = mapping.load(offset, 8);
+      const ReadOutcome file_data = read_at(writer, offset, 8);
+      ASSERT_TRUE(mapped_data && file_data);
+      for (const ReadOutcome& observed : {mapped_data, file_data}) {
+        ASSERT_FALSE(was_zeroed && observed == data) << "offset=" << offset;
+        was_zeroed = observed != data;
+      }
+      if (sequence % 2 != 0 || sequence != punch_sequence) continue;
+      ASSERT_EQ(mapped_data, file_data);
+      ASSERT_FALSE(was_zeroed && sequence == first_sequence) << "lost store at offset=" << offset;
+    }
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(HoleSize, PunchedPageTest,
+                         testing::Values(1000, kPageSize, 2 * kPageSize));
+
+// A pipe refers to the cached page, so it would show the kernel's zeroing of the removed bytes.
+TEST_F(MappedPageTest, TruncationDuringStoresNeverZeroesSplicedPage) {
+  const Mapping mapping(writer, content.size(), PROT_READ | PROT_WRITE);
+  const Pipe pipe = create_pipe().value();
+  std::atomic<uint64_t> dirty_page_count = 1;
+  StressThreads threads;
+  threads.add_thread(
+      [&] { ASSERT_TRUE(mapping.store(generate_random(dirty_page_count) * kPageSize, "x")); });
+  threads.add_starved_thread([] { std::this_thread::sleep_for(1ms); });
+  threads.add_thread([&] {
+    sync_file_range(writer.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+    std::this_thread::sleep_for(1us * generate_random(500));
+  });
+  threads.add_thread([&] {
+    ASSERT_TRUE(read_file(get_path(1)));
+    std::this_thread::sleep_for(1ms * generate_random(200));
+  });
+  const std::string task_directory =
+      fmt::format("/proc/{}/task", cluster.get_process_id("client-0").value());
+  threads.run_steps([&] {
+    for (const auto& task : std::filesystem::directory_iterator(task_directory)) {
+      if (read_file(task.path() / "comm") != "fuse-invalidate\n") continue;
+      threads.starve_thread(std::stoi(task.path().filename()));
+    }
+    dirty_page_count = 3 - dirty_page_count;
+    write_at(writer, 0, content);
+    loff_t offset = kPageSize;
+    std::string data(kPageSize, '?');
+    ASSERT_EQ(splice(writer.get(), &offset, pipe.write_end.get(), nullptr, kPageSize, 0),
+              std::ssize(data));
+    ASSERT_TRUE(mapping.store(0, "x"));
+    threads.run_during_starvation(
+        [&] { ASSERT_EQ(get_errno(ftruncate(writer.get(), kPageSize + 100)), 0); }, 30ms);
+    ASSERT_EQ(read(pipe.read_end.get(), data.data(), data.size()), std::ssize(data));
+    ASSERT_EQ(data.find_first_not_of('x'), std::string::npos);
+  });
+}
+
+}  // namespace
+}  // namespace capfs
