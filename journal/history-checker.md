@@ -123,5 +123,5 @@ The earlier runs had 12 workers and no images: 1,666,356 checked operations on 9
 |---|---|---|
 | `old_bytes` | A write waited for its capability from 120.6 s. Its daemon was paused at 130, the watchdog failed the request at 136.8, and the session ended at 139. The daemon continued at 144, and its handler did too. The bytes appeared at 176, over a write that had returned at 163.7 | The watchdog shares the highest number of a resent request, and changes compare theirs after each wait. The test showed the same fault for truncation and `fallocate`. [All other changes](cancelled-changes.md) followed |
 | `short_file` | An incomplete file reports one failing byte after the saved ones. The kernel answers a `sendfile` that starts after that byte by itself | Not built: keep the read gate closed. Its events have no offset, so every `sendfile` of the file would fail |
-| `synced_file_incomplete` | The creator kept its synced descriptor, and mapped the file through a read-only one. Both share one page cache | None known that keeps one node for each file |
-| Reads of 156 to 182 s | Unknown. All five were `sendfile` or `mmap` of one image that had several writers, and they ended within 0.5 s of each other | |
+| `synced_file_incomplete` | The creator kept its synced descriptor, and mapped the file through a read-only one. Both share one page cache | [Search for writable mappings](mapped-pages.md) |
+| Reads of 156 to 182 s | Unknown. All five were `sendfile` or `mmap` of one image that had several writers, and they ended within 0.5 s of each other | [Found later](mapped-pages.md#transfers-that-took-minutes) |

@@ -1,6 +1,7 @@
 # One kernel inode per file
 
 This replaces the private and retired nodes of [kernel-nodes.md](kernel-nodes.md). Kernel functions were read in Linux 6.12 and 7.3; runs are on 7.3.
+[mapped-pages.md](mapped-pages.md) closes the faults that remain below in appends, holes and `splice`.
 
 ## Problem
 

@@ -307,12 +307,12 @@ Task<Result<ReadResult>> Client::read(ReadRequest request) {
                                                file, request.offset, request.size, &protection));
     if (result) co_return *std::move(result);
   }
+  const CapabilityBits bits = request.needs_exclusive_access ? kExclusiveBits : kSharedBits;
   for (bool is_first_attempt = true;; is_first_attempt = false) {
     CAPFS_CO_RETURN_IF_ERROR(co_await (
         request.needs_exclusive_access && !request.is_unmapped
             ? components_->writer.prepare_mapped_writes(inode, request.offset, end, &protection)
-            : acquire_bits(inode, request.needs_exclusive_access ? kExclusiveBits : kSharedBits,
-                           &protection)));
+            : acquire_bits(inode, bits, &protection)));
     CAPFS_CO_ASSIGN_OR_RETURN(const FillToken token, FillToken::issue(inode, kSharedBits));
     if (is_first_attempt) {
       components_->stager.record_read(*inode, request.offset, request.size);

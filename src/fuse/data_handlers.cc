@@ -14,6 +14,7 @@ namespace capfs::fuse {
 namespace {
 
 constexpr uint64_t kAccessLockCapacity = uint64_t{1} << 32;
+constexpr uint64_t kMaxSmallReadBytes = 16 * kKiB;
 
 void send_data(Request& request, const std::vector<Buffer>& parts) {
   // The reply's header takes one element of the vector.
@@ -51,6 +52,8 @@ HandlerTask DataHandlers::read_direct(Request* request, NodePointer node, ReadRe
   while (may_differ_from_pages(*node)) co_await context_.sizes.poll_running_calls(node);
   CAPFS_CO_ASSIGN_OR_RETURN(ReadResult result, co_await context_.client.read(read));
   repeated_reads_.record_reply(read, result.file_size);
+  node->direct_transfer_bytes += read.size;
+  if (read.size <= kMaxSmallReadBytes) ++node->small_direct_read_count;
   // The caller may go on to map the bytes that it has read. This read does not depend on i_size.
   if (result.file_size > node->size_state.size || context_.sizes.can_open_gate(*node)) {
     std::ignore =
@@ -188,6 +191,7 @@ HandlerTask DataHandlers::write_exclusively(Request* request, NodePointer node, 
   CAPFS_CO_RETURN_IF_ERROR(co_await context_.sizes.answer_write(
       node, call, end_offset, placed.result.file_size, send_reply));
   node->failed_writer_id.reset();
+  node->direct_transfer_bytes += size;
   co_return {};
 }
 

@@ -16,6 +16,7 @@ constexpr uint64_t kMinCachedFileSize = 128 * kKiB;
 // A large new file is usually read once, and that pass is a fifth slower through the page cache.
 constexpr uint64_t kMaxNewCachedFileSize = 512 * kMiB;
 constexpr Duration kLargeFileSettleDuration = 30s;
+constexpr uint64_t kMinSmallReadCount = 64;
 
 bool has_write_access(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
 
@@ -57,9 +58,11 @@ HandlerTask HandleHandlers::open_file(Request* request, NodePointer node, int fl
 // A file that is likely to change is read directly, because its pages would need a capability.
 bool HandleHandlers::should_use_page_cache(const Node& node, const proto::Attributes& file,
                                            int flags) const {
-  const Duration min_age =
-      std::max<Duration>(context_.settle_duration,
-                         file.size() > kMaxNewCachedFileSize ? kLargeFileSettleDuration : 0s);
+  const bool may_be_single_pass =
+      file.size() > std::max(kMaxNewCachedFileSize, node.direct_transfer_bytes) &&
+      node.small_direct_read_count < kMinSmallReadCount;
+  const Duration min_age = std::max<Duration>(context_.settle_duration,
+                                              may_be_single_pass ? kLargeFileSettleDuration : 0s);
   const bool is_settled =
       min_age == 0s ||
       is_earlier(file.change_time(),

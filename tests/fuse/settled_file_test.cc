@@ -110,6 +110,20 @@ TEST_F(SettledFileTest, SmallAndRewrittenFilesKeepFollowingAppends) {
   }
 }
 
+TEST_F(SettledFileTest, LargeNewFileUsesPageCacheAfterOnePassOrSmallReads) {
+  constexpr size_t kSize = 513 * kMiB;
+  for (const auto& [read_size, read_count] : {std::pair(kMiB, kSize / kMiB), {kPageSize, 64}}) {
+    const std::string name = std::to_string(read_size);
+    write_at(open_file(get_path(1, name), O_WRONLY | O_CREAT), kSize - 1, "x");
+    const FileDescriptor reader = open_file(get_path(0, name), O_RDONLY);
+    EXPECT_FALSE(uses_page_cache(open_file(get_path(0, name), O_RDONLY)));
+    for (size_t index = 0; index < read_count; ++index) {
+      ASSERT_TRUE(read_at(reader, index * read_size, read_size));
+    }
+    EXPECT_TRUE(uses_page_cache(open_file(get_path(0, name), O_RDONLY)));
+  }
+}
+
 class ShortLeaseSettledTest : public SettledFileTest {
  public:
   std::vector<std::string> get_cluster_options() const override { return {"--lease=3s"}; }
