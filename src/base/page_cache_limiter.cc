@@ -1,6 +1,9 @@
 #include "base/page_cache_limiter.h"
 
 #include <fcntl.h>
+#include <unistd.h>
+
+#include <array>
 
 namespace capfs {
 namespace {
@@ -11,6 +14,10 @@ constexpr Duration kDirectRefillDuration = 125ms;
 constexpr Duration kPageCacheRefillDuration = 1min;
 constexpr Duration kSlowWriteDuration = 100ms;
 constexpr Duration kBufferingDuration = 1s;
+// A smaller page cache adds little to the cache's own write queue, and its fresh pages cost more
+// CPU time than direct writes.
+constexpr uint64_t kMinAbsorbedBytes = 512 * kMiB;
+constexpr uint64_t kMinDirectReadSize = 16 * kKiB;
 
 // The kernel's own write-back handles less than kMinWriteBackBytes, and further files.
 constexpr uint64_t kMinWriteBackBytes = 4 * kMiB;
@@ -18,10 +25,19 @@ constexpr size_t kMaxDirtyPathCount = 1024;
 constexpr uint64_t kMaxDirtyBytes = kGiB;
 constexpr Duration kIdleDuration = 200ms;
 
+// cachestat(2) of Linux 6.5, which the headers of Debian 12 lack.
+constexpr int kCachestatNumber = 451;
+struct PageCounts {
+  uint64_t cached;
+  uint64_t dirty;
+  std::array<uint64_t, 3> others;
+};
+
 }  // namespace
 
 PageCacheLimiter::PageCacheLimiter(FileDescriptor directory, uint64_t page_cache_bytes)
     : directory_(std::move(directory)),
+      absorbs_bursts_(page_cache_bytes >= kMinAbsorbedBytes),
       page_cache_budget_(page_cache_bytes, kPageCacheRefillDuration),
       direct_budget_(kDirectBurstBytes, kDirectRefillDuration) {}
 
@@ -31,7 +47,17 @@ PageCacheLimiter::~PageCacheLimiter() {
   wakeup_.notify_one();
 }
 
+bool PageCacheLimiter::admit_direct_read(const FileDescriptor& file, uint64_t offset,
+                                         uint64_t size) {
+  const std::array range{offset, size};
+  PageCounts pages{};
+  return size >= kMinDirectReadSize &&
+         syscall(kCachestatNumber, file.get(), range.data(), &pages, /*flags=*/0) == 0 &&
+         pages.dirty == 0 && pages.cached * getpagesize() < size / 2;
+}
+
 bool PageCacheLimiter::admit_direct_write(uint64_t size, TimePoint now) {
+  if (!absorbs_bursts_) return true;
   const std::scoped_lock lock(mutex_);
   if (!direct_budget_.take_bytes(size, now)) buffering_expiry_ = now + kBufferingDuration;
   return now >= buffering_expiry_ || !page_cache_budget_.has_bytes(size, now);

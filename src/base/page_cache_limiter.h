@@ -10,8 +10,9 @@
 
 namespace capfs {
 
-// Decides which writes to a cache directory bypass the kernel's page cache, and starts the
-// write-back of the others on a thread of its own. See journal/cache-writes.md. Thread-safe.
+// Decides which reads and writes of a cache directory bypass the kernel's page cache, and starts
+// the write-back of the other writes on a thread of its own. See journal/cache-writes.md.
+// Thread-safe.
 class PageCacheLimiter {
  public:
   // A burst of `page_cache_bytes` may stay in the page cache. Paths are relative to `directory`.
@@ -20,6 +21,8 @@ class PageCacheLimiter {
   PageCacheLimiter& operator=(const PageCacheLimiter&) = delete;
   ~PageCacheLimiter();
 
+  // Returns false if the range is small, or if the page cache has much of it.
+  static bool admit_direct_read(const FileDescriptor& file, uint64_t offset, uint64_t size);
   // Returns false if the page cache should absorb the write, because the stream is fast or the disk
   // slow, and the budget has room.
   bool admit_direct_write(uint64_t size, TimePoint now);
@@ -31,6 +34,7 @@ class PageCacheLimiter {
   void run_write_back();
 
   FileDescriptor directory_;
+  bool absorbs_bursts_;
   ByteBudget page_cache_budget_;
   ByteBudget direct_budget_;
   std::mutex mutex_;

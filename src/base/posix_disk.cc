@@ -13,6 +13,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <climits>
+#include <optional>
 
 #include "base/buffer_pool.h"
 #include "base/page_cache_limiter.h"
@@ -49,6 +50,8 @@ class PosixFile final : public DiskFile {
         limiter_(std::move(limiter)) {}
 
   Result<Buffer> read(uint64_t offset, size_t size) override {
+    // The buffered read also reports the error of a direct one, and handles the end of the file.
+    if (std::optional<Buffer> bytes = read_directly(offset, size)) return *std::move(bytes);
     Buffer buffer = Buffer::allocate(size);
     size_t read_size = 0;
     while (read_size < size) {
@@ -118,6 +121,26 @@ class PosixFile final : public DiskFile {
   }
 
  private:
+  FileDescriptor open_directly() const {
+    return FileDescriptor(open(fmt::format("/proc/self/fd/{}", descriptor_.get()).c_str(),
+                               O_RDWR | O_DIRECT | O_CLOEXEC));
+  }
+
+  std::optional<Buffer> read_directly(uint64_t offset, size_t size) {
+    if (!limiter_ || !PageCacheLimiter::admit_direct_read(descriptor_, offset, size))
+      return std::nullopt;
+    const FileDescriptor file = open_directly();
+    const size_t prefix_size = offset % kDirectIoAlignment;
+    const size_t aligned_size =
+        divide_rounding_up(prefix_size + size, kDirectIoAlignment) * kDirectIoAlignment;
+    Buffer buffer = Buffer::allocate(aligned_size + kDirectIoAlignment);
+    const size_t padding_size = -reinterpret_cast<uintptr_t>(buffer.data()) % kDirectIoAlignment;
+    const ssize_t count = pread(file.get(), buffer.get_mutable_data() + padding_size, aligned_size,
+                                static_cast<off_t>(offset - prefix_size));
+    if (std::cmp_less(count, prefix_size + size)) return std::nullopt;
+    return buffer.slice(padding_size + prefix_size, size);
+  }
+
   bool write_directly(uint64_t offset, std::span<const std::string_view> parts) {
     size_t size = 0;
     for (const std::string_view part : parts) size += part.size();
@@ -126,8 +149,7 @@ class PosixFile final : public DiskFile {
         size > BufferPool::kSlotSize || !limiter_->admit_direct_write(size, start_time)) {
       return false;
     }
-    const FileDescriptor file(open(fmt::format("/proc/self/fd/{}", descriptor_.get()).c_str(),
-                                   O_WRONLY | O_DIRECT | O_CLOEXEC));
+    const FileDescriptor file = open_directly();
     if (file.get() < 0) return false;
     // A buffer of this size is a slot of the pool, and so is aligned.
     Buffer buffer = Buffer::allocate(BufferPool::kSlotSize);

@@ -26,6 +26,7 @@ TEST(PageCacheLimiterTest, BuffersOnlyAFastStreamWithinTheBudget) {
   EXPECT_EQ(count_direct_writes(kGiB, 10ms), 1000);
   EXPECT_LT(count_direct_writes(kGiB, 1ms), 50);
   EXPECT_EQ(count_direct_writes(0, 1ms), 1000);
+  EXPECT_EQ(count_direct_writes(256 * kMiB, 1ms), 1000);
 }
 
 TEST(PageCacheLimiterTest, BuffersTemporarilyAfterASlowDirectWrite) {

@@ -51,6 +51,19 @@ TEST_F(PosixDiskTest, ExpendableWritesOfAnyAlignmentAreReadable) {
   }
 }
 
+TEST_F(PosixDiskTest, UncachedRangesOfAnyAlignmentAreReadable) {
+  disk->limit_page_cache();
+  const auto file = create_file("file", "");
+  std::string content;
+  while (content.size() < kMiB) content += fmt::format("{:8}", content.size());
+  ASSERT_OK(file->write_expendable(0, std::array{std::string_view(content)}));
+  for (const size_t offset : {0UL, 1UL, 4095UL, kMiB - 100'000, kMiB - 5, 2 * kMiB}) {
+    EXPECT_TRUE(file->read(offset, 100'000)->get_view() ==
+                content.substr(std::min(offset, kMiB), 100'000))
+        << "offset=" << offset;
+  }
+}
+
 TEST_F(PosixDiskTest, OnlyTheOwnerHasAccess) {
   ASSERT_OK(disk->create_directory("chunks"));
   create_file("chunks/1", "");
