@@ -22,6 +22,13 @@ namespace {
 // A thread that borrowed the loop has duties of its own, such as other sockets. After this long it
 // passes the remaining callbacks to the loop's thread, at the cost of one wake-up.
 constexpr Duration kMaxInlineDuration = 200us;
+// A thread that needed longer than this lacks CPU time, or ran a long callback. It then borrows no
+// loop for a multiple of that duration, so that its other sockets, with their renewals, do not
+// wait.
+constexpr Duration kSlowInlineDuration = 20ms;
+constexpr int kInlinePauseFactor = 16;
+constexpr Duration kMaxInlinePause = 10s;
+thread_local TimePoint inline_pause_end_time;
 
 // The loop whose callbacks the current thread is running.
 thread_local const void* current_loop = nullptr;
@@ -151,13 +158,20 @@ class SystemEventLoop::State {
 
   void schedule_callbacks(std::unique_lock<std::mutex> lock, bool may_run_inline) {
     if (runner_ != Runner::kNone) return;
-    if (may_run_inline && current_loop == nullptr) {
+    const TimePoint start_time =
+        may_run_inline && current_loop == nullptr ? read_boot_time() : TimePoint::min();
+    if (start_time >= inline_pause_end_time) {
       runner_ = Runner::kCaller;
       current_loop = this;
-      const TimePoint deadline = read_boot_time() + kMaxInlineDuration;
+      Duration duration{};
       do {
         run_next_callback(lock);
-      } while (!callbacks_.empty() && !is_stopped_ && read_boot_time() < deadline);
+        duration = read_boot_time() - start_time;
+      } while (!callbacks_.empty() && !is_stopped_ && duration < kMaxInlineDuration);
+      if (duration > kSlowInlineDuration) {
+        inline_pause_end_time =
+            start_time + std::min(kInlinePauseFactor * duration, kMaxInlinePause);
+      }
       current_loop = nullptr;
       runner_ = Runner::kNone;
       if (is_stopped_) stop_condition_.notify_all();

@@ -40,7 +40,7 @@ struct DirectoryState {
   // The result of the next such query, for the callers that arrived during the running one.
   std::shared_ptr<std::optional<Result<proto::Attributes>>> next_queried_attributes;
 
-  uint32_t running_lookup_count = 0;
+  std::multiset<std::string> running_lookup_names;
 
   // This client has made the directory and has had kList ever since.
   bool is_private = false;
@@ -58,7 +58,6 @@ struct DirectoryState {
   std::optional<TimePoint> listing_deadline;  // Set while it reads the listing.
   bool has_prefetched_subdirectories = false;
   // The same, of a subdirectory.
-  bool is_grant_requested = false;
   PeriodCounter listed_lookups;
 };
 
@@ -194,7 +193,8 @@ struct CachedInode {
   bool is_waiting_for_space = false;
   bool is_pinned = false;
   bool is_acquiring = false;
-  bool is_mixed = false;  // From the last report.
+  bool is_grant_requested = false;  // For a lookup whose entry is on another shard.
+  bool is_mixed = false;            // From the last report.
   TimePoint buffer_grant_time;
   // Granted as the sibling of another entry, and not looked up since.
   bool is_grant_unused = false;

@@ -157,8 +157,14 @@ void NamespaceOperations::apply_lookup_reply(const Entry& entry,
 Task<Result<EntryResult>> NamespaceOperations::look_up(InodeId parent_id, std::string name) {
   CAPFS_CO_ASSIGN_OR_RETURN(const Entry entry, get_entry(parent_id, std::move(name)));
   InodeId deleted_inode_id = 0;
-  while (true) {
+  auto& running_names = entry.parent->directory.running_lookup_names;
+  for (bool may_share_lookup = true;;) {
     if (std::optional<EntryResult> cached = find_cached_entry(entry)) co_return *std::move(cached);
+    // Only once, because that reply may not be cacheable.
+    if (std::exchange(may_share_lookup, false) && running_names.contains(entry.name)) {
+      co_await entry.parent->changed.wait();
+      continue;
+    }
     if (const InodeId inode_id = find_remote_inode(entry); inode_id != 0) {
       // The second search fails if the entry was revoked meanwhile, or the inode has no kName.
       if (co_await pin_remote_inode(inode_id)) {
@@ -180,7 +186,7 @@ Task<Result<EntryResult>> NamespaceOperations::look_up(InodeId parent_id, std::s
     auto sibling_request = prefetcher_.request_siblings(*entry.parent, lookup);
     // A deposed leader may lack this client's own change, of which no revoke tells.
     const bool must_be_logged = entry.parent->directory.changing_names.contains(entry.name);
-    ++entry.parent->directory.running_lookup_count;
+    const auto running_name = running_names.insert(entry.name);
     const TimePoint start_time = loop_.get_time();
     const auto reply = co_await entry.parent->session.execute(
         request,
@@ -188,7 +194,8 @@ Task<Result<EntryResult>> NamespaceOperations::look_up(InodeId parent_id, std::s
           apply_lookup_reply(entry, lookup, answer);
         },
         must_be_logged);
-    --entry.parent->directory.running_lookup_count;
+    running_names.erase(running_name);
+    entry.parent->changed.notify_all();
     sibling_request.reset();
     if (has_error(reply, ErrorCode::kSessionFenced)) continue;
     // An error for each absent name of an incomplete directory would also fail `rm -f` and creates.

@@ -47,7 +47,6 @@ Session::Session(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics,
       attachment_count_(metrics.add_counter(
           "capfs_client_attachments_total",
           "Starts of a session's streams: at first, and after a new leader, connection or loss")),
-      handle_(std::move(previous_handle)),
       lease_duration_(config.lease_duration),
       last_watch_time_(loop.get_time()),
       state_changed_(loop),
@@ -57,11 +56,13 @@ Session::Session(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics,
                  .handle_answer = std::bind_front(&Session::handle_renewal, this),
                  .handle_missing_leader = [this] { listener_.request_topology(); }}),
       attachment_ended_(loop),
-      credits_(loop, 1),
+      window_(loop),
       query_lock_(loop, 1),
       request_slots_(loop, kMaxWaitingRequests),
       held_sequences_(std::make_shared<std::multiset<uint64_t>>()) {
   tasks_.spawn(watch_lease());
+  // After a restart of all clients, the ends of sessions take seconds, and few requests need them.
+  tasks_.spawn(close_session(std::move(previous_handle)));
   tasks_.spawn(run_sessions());
 }
 
@@ -98,13 +99,13 @@ Task<Result<void>> Session::wait_for_lease() {
 // ---- Life cycle and lease ----
 
 Task<> Session::run_sessions() {
-  co_await close_session();
   while (!is_closing_) {
     co_await open_session();
     if (is_open_) co_await renewals_.run_renewals(leader_.get_address());
     // Closing releases the capabilities, so the kernel's caches must be invalid first.
     co_await stop_serving();
-    co_await close_session();
+    co_await close_session(handle_);
+    handle_.Clear();
   }
   is_closed_ = true;
   state_changed_.notify_all();
@@ -145,24 +146,24 @@ Task<> Session::open_session() {
   }
 }
 
-Task<> Session::close_session() {
+Task<> Session::close_session(proto::SessionHandle handle) {
+  if (handle.session_id() == 0) co_return;
   proto::CloseSessionRequest request;
-  *request.mutable_session() = handle_;
+  *request.mutable_session() = std::move(handle);
   Backoff backoff = make_backoff();
   Duration timeout = kMinCloseTimeout;
-  for (int attempt_count = 1; handle_.session_id() != 0; ++attempt_count) {
+  for (int attempt_count = 1;; ++attempt_count) {
     const auto reply = co_await leader_.call<proto::CloseSessionResponse>(
         request,
         {.timeout = is_closing_ ? kMinCloseTimeout : timeout, .priority = Priority::kHigh});
     // A session that cannot be closed ends with its lease.
     if (reply || has_error(reply, ErrorCode::kSessionFenced) || !is_transient(reply.error()) ||
         (is_closing_ && attempt_count >= kCloseAttemptsAtShutdown)) {
-      handle_.Clear();
-    } else {
-      if (has_error(reply, ErrorCode::kTimeout)) timeout = std::min(2 * timeout, kMaxCallTimeout);
-      listener_.request_topology();
-      co_await state_changed_.wait_for(backoff.take_delay());
+      co_return;
     }
+    if (has_error(reply, ErrorCode::kTimeout)) timeout = std::min(2 * timeout, kMaxCallTimeout);
+    listener_.request_topology();
+    co_await state_changed_.wait_for(backoff.take_delay());
   }
 }
 

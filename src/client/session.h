@@ -11,6 +11,7 @@
 #include "base/cancellation.h"
 #include "base/metrics.h"
 #include "client/renewal_sender.h"
+#include "client/request_window.h"
 #include "client/stream_attachment.h"
 #include "client/unsequenced_lookups.h"
 #include "protocol/session.pb.h"
@@ -49,7 +50,7 @@ class Session {
   // Keeps the chunk watermark at or below every sequence that is allocated during its lifetime.
   using WatermarkHold = std::shared_ptr<void>;
 
-  // First closes `previous_handle`, a session that an earlier process left open, unless it is
+  // Also closes `previous_handle`, a session that an earlier process left open, unless it is
   // empty.
   Session(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics, const ClusterConfig& config,
           ShardId shard_id, std::string client_name, SessionListener& listener,
@@ -135,6 +136,7 @@ class Session {
     ReplyHandler handle_reply;
     Promise<Result<proto::OperationReply>> promise;
     const Cancellation* cancellation = nullptr;
+    std::unique_ptr<proto::OperationReply> preliminary_reply{};
   };
 
   struct UnacceptedRequest {
@@ -142,6 +144,7 @@ class Session {
 
     proto::SessionRequest request;
     Semaphore::Permit credit;
+    TimePoint submit_time;
   };
 
   static constexpr Duration kMaxCallTimeout = 8s;
@@ -168,7 +171,7 @@ class Session {
 
   Task<> run_sessions();
   Task<> open_session();
-  Task<> close_session();
+  Task<> close_session(proto::SessionHandle handle);
   proto::RenewSessionRequest make_renewal();
   void handle_renewal(const Address& leader_address, TimePoint send_time,
                       const Result<proto::RenewSessionResponse>& response);
@@ -233,7 +236,7 @@ class Session {
   StreamAttachment attachment_;
   Condition attachment_ended_;
   // A request keeps its credit until the shard has accepted or answered it.
-  Semaphore credits_;
+  RequestWindow window_;
   Duration send_interval_{};
   TimePoint last_send_time_;
   Semaphore query_lock_;

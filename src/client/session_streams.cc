@@ -42,7 +42,7 @@ void Session::append_request(proto::SessionRequest request, Semaphore::Permit cr
   if (request.has_release()) last_release_sequence_ = last_request_sequence_;
   const Duration batching_delay = can_wait ? kMaxSendDelay : 0s;
   schedule_send(credit ? get_pacing_delay() : batching_delay);
-  unaccepted_requests_.push_back({std::move(request), std::move(credit)});
+  unaccepted_requests_.push_back({std::move(request), std::move(credit), loop_.get_time()});
 }
 
 bool Session::can_bypass_stream(const proto::SessionRequest& request) const {
@@ -52,7 +52,7 @@ bool Session::can_bypass_stream(const proto::SessionRequest& request) const {
 }
 
 void Session::set_credits(const proto::SessionCredits& credits) {
-  credits_.set_capacity(credits.window_size());
+  window_.set_leader_credits(credits);
   send_interval_ = credits.send_interval_ms() * 1ms;
 }
 
@@ -152,7 +152,7 @@ Task<Result<proto::OperationReply>> Session::execute(proto::SessionRequest reque
                                                      bool must_be_logged) {
   const auto permit = co_await request_slots_.acquire();
   for (Backoff backoff = make_backoff();;) {
-    Semaphore::Permit credit = co_await credits_.acquire();
+    Semaphore::Permit credit = co_await window_.acquire_credit();
     CAPFS_CO_RETURN_IF_ERROR(co_await wait_for_lease());
     Result<proto::OperationReply> reply =
         co_await submit_unless_cancelled(request, handle_reply, must_be_logged, std::move(credit));
@@ -198,7 +198,7 @@ proto::SessionRequests Session::make_message() const {
   proto::SessionRequests message;
   *message.mutable_session() = handle_;
   attachment_.set_next_position(message);
-  message.set_has_backlog(credits_.get_waiter_count() > 0);
+  message.set_has_backlog(window_.has_backlog());
   return message;
 }
 
@@ -236,6 +236,8 @@ void Session::send_requests() {
 void Session::drop_accepted_requests(uint64_t accepted_sequence) {
   while (!unaccepted_requests_.empty() &&
          unaccepted_requests_.front().get_sequence() <= accepted_sequence) {
+    const UnacceptedRequest& accepted = unaccepted_requests_.front();
+    if (accepted.credit) window_.record_answer(accepted.submit_time, lease_duration_);
     unaccepted_requests_.pop_front();
   }
 }
@@ -284,7 +286,11 @@ void Session::process_reply(const proto::OperationReply& reply) {
     acknowledgement_time_ = loop_.get_time();
   }
   const PendingReply& pending = node.mapped();
-  if (pending.handle_reply) pending.handle_reply(reply);
+  if ((node.key() & kUnsequencedFlag) != 0)
+    window_.record_answer(pending.submit_time, lease_duration_);
+  if (pending.preliminary_reply) pending.preliminary_reply->MergeFrom(reply);
+  if (pending.handle_reply)
+    pending.handle_reply(pending.preliminary_reply ? *pending.preliminary_reply : reply);
   if (reply.error_code() == 0) {
     pending.promise.set_value(reply);
   } else {
@@ -296,6 +302,10 @@ void Session::process_reply(const proto::OperationReply& reply) {
 void Session::process_unlogged_reply(const proto::UnloggedReply& unlogged) {
   const auto pending = pending_replies_.find(unlogged.reply().request_sequence());
   if (pending == pending_replies_.end() || (pending->first & kUnsequencedFlag) == 0) return;
+  if (unlogged.is_preliminary()) {
+    pending->second.preliminary_reply = std::make_unique<proto::OperationReply>(unlogged.reply());
+    return;
+  }
   if (!unlogged.reply().inodes().empty() &&
       (unlogged.event_sequence() != processed_event_sequence_ ||
        unlogged.accepted_request_sequence() < last_release_sequence_)) {

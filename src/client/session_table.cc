@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/check.h"
+#include "base/shard_placement.h"
 
 namespace capfs {
 namespace {
@@ -46,6 +47,11 @@ void SessionTable::start_sessions() {
   get_session(kRootShardId);
   for (int shard_id = 0; shard_id < record_.sessions_size(); ++shard_id) {
     if (record_.sessions(shard_id).session_id() != 0) get_session(shard_id);
+  }
+  // Otherwise each step of the first path walk waits for the handshakes of all starting clients.
+  for (ShardId shard_id = 0; shard_id < config_.shard_count; ++shard_id) {
+    const std::vector<Address> addresses = list_replica_addresses(config_, shard_id);
+    if (!addresses.empty()) endpoint_.prepare_connection(addresses.front());
   }
 }
 

@@ -8,7 +8,8 @@ namespace {
 
 constexpr size_t kMinCapacity = 8;
 constexpr size_t kMaxCapacity = 1024;
-constexpr int kAveragedSampleCount = 16;
+// With fewer, one short stall delays the return of thousands of clients by seconds.
+constexpr int kAveragedSampleCount = 64;
 
 }  // namespace
 

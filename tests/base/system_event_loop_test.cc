@@ -77,6 +77,16 @@ TEST_F(SystemEventLoopTest, TimerThatExpiresDuringAnInlineCallbackRunsAfterIt) {
   EXPECT_THAT(events, ElementsAre(1, 2));
 }
 
+TEST_F(SystemEventLoopTest, ThreadBorrowsNoLoopAfterASlowInlineCallback) {
+  loop.start();
+  std::thread([&] {
+    dispatch_inline([] { std::this_thread::sleep_for(700ms); });
+    std::thread::id runner_id;
+    loop.run_and_wait([&] { runner_id = std::this_thread::get_id(); });
+    EXPECT_NE(runner_id, std::this_thread::get_id());
+  }).join();
+}
+
 TEST_F(SystemEventLoopTest, EndlessCallbackChainReleasesTheCallerAndAdmitsTimers) {
   loop.start();
   std::function<void()> repost = [&] { loop.post(repost); };

@@ -104,15 +104,14 @@ TEST_F(FailedLookupTest, ShardBuildsOneFilterForEachVersion) {
   EXPECT_TRUE(is_present(get_reader(), "/1/second"));
 }
 
-TEST_F(FailedLookupTest, BuiltFilterArrivesWithTheFirstMissUnlessItIsOutdated) {
+TEST_F(FailedLookupTest, SmallFilterArrivesWithTheFirstMissAlsoAfterARevoke) {
   SimulatedClient& client = cluster->get_client(2);
   fetch_filter();
   EXPECT_EQ(count_lookup_messages(client, 20), 1);
 
   save_file(get_writer(), "/1/second", "");
   end_contention();
-  ASSERT_OK(client.run(client.stat_path("/1")));
-  count_lookup_messages(client, 1);
+  EXPECT_EQ(count_lookup_messages(client, 20), 1);
   EXPECT_TRUE(is_present(client, "/1/second"));
 }
 

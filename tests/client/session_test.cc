@@ -39,6 +39,35 @@ TEST_F(SessionTest, SlowLeaderGetsNoRequestTwiceAndFewExtraRenewals) {
   EXPECT_EQ(get_reader().get_metric("capfs_client_lease_lapses_total"), 0);
 }
 
+TEST_F(SessionTest, ClientThatLacksProcessorTimeKeepsItsLease) {
+  constexpr int kFileCount = 1500;
+  for (int index = 0; index < kFileCount; ++index) {
+    ASSERT_OK(get_writer().run(get_writer().create_path(fmt::format("/{}", index), S_IFDIR)));
+  }
+  get_world().advance_time(5s);
+  // It handles about 40 lookups per second, and gets 200.
+  cluster->get_network().set_host_costs(reader_name, {.packet_time = 2ms, .message_time = 20ms});
+  std::vector<PendingTask<Result<InodeId>>> lookups;
+  for (int index = 0; index < kFileCount; ++index) {
+    lookups.push_back(get_reader().start(get_reader().resolve_path(fmt::format("/{}", index))));
+    get_world().advance_time(5ms);
+  }
+  for (const auto& lookup : lookups) {
+    ASSERT_TRUE(get_world().run_until_complete(lookup));
+    ASSERT_OK(lookup.get_result());
+  }
+  EXPECT_EQ(get_reader().get_metric("capfs_client_lease_lapses_total"), 0);
+}
+
+TEST_F(SessionTest, ConcurrentLookupsOfOneNameShareARequest) {
+  const double initial_count = get_reader().get_metric("capfs_client_metadata_requests_total");
+  const auto lookup = get_reader().start(get_reader().resolve_path("/file"));
+  const Result<InodeId> inode_id = get_reader().run(get_reader().resolve_path("/file"));
+  ASSERT_TRUE(get_world().run_until_complete(lookup));
+  EXPECT_EQ(inode_id.value(), lookup.get_result().value());
+  EXPECT_EQ(get_reader().get_metric("capfs_client_metadata_requests_total"), initial_count + 1);
+}
+
 TEST_F(SessionTest, ClientBacksOffWhileNoReplicaRuns) {
   for (const std::string& host : cluster->list_metadata_hosts()) {
     get_world().get_host(host).crash_processes();

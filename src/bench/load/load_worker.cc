@@ -11,12 +11,25 @@
 #include "cli/direct_client.h"
 #include "cli/peer_network.h"
 
+// Null in a build without jemalloc.
+extern "C" [[gnu::weak]] int mallctl(const char* name, void* old_value, size_t* old_size,
+                                     void* new_value, size_t new_size);
+
 namespace capfs {
 namespace {
 
 using Clock = std::chrono::steady_clock;
 
 constexpr Duration kShutdownTimeout = 20s;
+
+// Clients on separate machines share no allocator. On a saturated machine, a thread that is
+// preempted with an arena's lock would stop the other clients for seconds.
+void create_thread_arena() {
+  unsigned arena_index = 0;
+  size_t size = sizeof(arena_index);
+  if (mallctl == nullptr || mallctl("arenas.create", &arena_index, &size, nullptr, 0) != 0) return;
+  mallctl("thread.arena", nullptr, nullptr, &arena_index, size);
+}
 
 // One client, with its own loop, sessions, connections and cache.
 struct HostedClient {
@@ -84,6 +97,7 @@ class LoadWorker final : public StepRunner {
     CAPFS_ASSIGN_OR_RETURN(const NetworkLoop* network, runtime_->add_loop("client"));
     HostedClient& hosted = clients_.emplace_back();
     hosted.loop = network->loop.get();
+    hosted.loop->post(create_thread_arena);
     if (options.mount_point.empty()) {
       const std::filesystem::path directory = options.cache_directory / std::to_string(index);
       ClientOptions client_options = options.client_options.client_options;

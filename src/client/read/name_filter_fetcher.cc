@@ -27,8 +27,7 @@ NameFilterFetcher::NameFilterFetcher(EventLoop& loop, InodeTable& inodes, Metric
 
 uint32_t NameFilterFetcher::get_max_reply_bytes(const CachedInode& directory) const {
   const DirectoryFilter* filter = directory.directory.filter.get();
-  if (!directory.can_use(kList) || (filter != nullptr && filter->has_filter())) return 0;
-  return options_.name_filter_bytes_per_miss;
+  return filter != nullptr && filter->has_filter() ? 0 : options_.name_filter_bytes_per_miss;
 }
 
 void NameFilterFetcher::install_filter(CachedInode& directory,
@@ -36,7 +35,8 @@ void NameFilterFetcher::install_filter(CachedInode& directory,
   DirectoryState& state = directory.directory;
   // Any other change of this client is in that version, or adds its name with its reply.
   const bool has_unanswered_creates = state.answered_create_count != state.batched_create_count;
-  if (get_max_reply_bytes(directory) == 0 || received.filter().empty() || has_unanswered_creates ||
+  if (!directory.can_use(kList) || get_max_reply_bytes(directory) == 0 ||
+      received.filter().empty() || has_unanswered_creates ||
       received.data_version() != directory.attributes.data_version()) {
     return;
   }

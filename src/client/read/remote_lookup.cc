@@ -15,8 +15,12 @@ Task<Result<void>> complete_remote_lookup(InodePointer inode) {
   const auto handle_reply = [&inode](const proto::OperationReply&) {
     detect_empty_directory(*inode);
   };
+  if (!inode->can_use(kName) && inode->is_grant_requested) co_await inode->changed.wait();
   while (!inode->can_use(kName)) {
+    inode->is_grant_requested = true;
     const auto reply = co_await inode->session.execute(request, handle_reply);
+    inode->is_grant_requested = false;
+    inode->changed.notify_all();
     if (has_error(reply, ErrorCode::kSessionFenced)) continue;
     CAPFS_CO_RETURN_IF_ERROR(reply);
     if (inode->session.has_lease()) break;

@@ -13,7 +13,7 @@ constexpr size_t kMaxPrefetchCount = 1024;
 // The cold lookups that start a prefetch are within this period.
 constexpr Duration kColdLookupPeriod = 10s;
 // Lookups that the listing may answer wait for it at most this long.
-constexpr Duration kListingTimeout = 2s;
+constexpr Duration kListingTimeout = 10s;
 constexpr uint32_t kMaxListedLookupCount = 16;
 constexpr Duration kListedLookupPeriod = 1s;
 
@@ -94,7 +94,7 @@ Task<> SubdirectoryPrefetcher::request_grants(std::vector<InodePointer> director
   proto::SessionRequest request;
   for (const InodePointer& directory : directories) {
     request.mutable_grant_directories()->add_inode_ids(directory->id);
-    directory->is_grant_unused = directory->directory.is_grant_requested = true;
+    directory->is_grant_unused = directory->is_grant_requested = true;
   }
   // A lookup repeats the request for a directory that was not granted.
   std::ignore = co_await directories.front()->session.execute(
@@ -105,7 +105,7 @@ Task<> SubdirectoryPrefetcher::request_grants(std::vector<InodePointer> director
         }
       });
   for (const InodePointer& directory : directories) {
-    directory->directory.is_grant_requested = false;
+    directory->is_grant_requested = false;
     directory->changed.notify_all();
   }
 }
@@ -122,7 +122,6 @@ Task<InodePointer> SubdirectoryPrefetcher::find_subdirectory(InodePointer parent
   if (!directory || !admit_listed_lookup(*directory)) co_return nullptr;
   if (directory->can_use(kName)) co_return directory;
 
-  while (directory->directory.is_grant_requested) co_await directory->changed.wait();
   const Result<void> result = co_await complete_remote_lookup(directory);
   if (!result || !directory->can_use(kName)) co_return nullptr;
   co_return find_listed_directory(*parent, name) == inode_id ? directory : nullptr;

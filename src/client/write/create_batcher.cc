@@ -56,7 +56,7 @@ bool CreateBatcher::can_add_create(const Batch& batch, const proto::CreateOperat
          parent.can_use(kCreate | kList) && parent.attributes.link_count() > 0 &&
          directory.is_listing_complete && !directory.listing.contains(operation.name()) &&
          !directory.changing_names.contains(operation.name()) &&
-         directory.running_lookup_count == 0 &&
+         directory.running_lookup_names.empty() &&
          directory.batched_create_count - directory.answered_create_count < kMaxUnansweredCreates &&
          operation.uid() == batch.uid && operation.gid() == batch.gid &&
          operation.symlink_target().empty() && validate_name(operation.name());

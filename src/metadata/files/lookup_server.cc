@@ -74,21 +74,24 @@ void LookupServer::serve_lookup(const Session& session, proto::SessionRequest re
   if (lookup.has_siblings() && !(has_entry && credits_.admit_sibling_lookup()))
     lookup.clear_siblings();
   if (context_.get_config().has_unlogged_grants && grant_unlogged(session, request)) return;
-  if (has_entry || !can_fail_unlogged(session, request)) {
+  proto::UnloggedReply unlogged;
+  unlogged.mutable_reply()->set_request_sequence(request.sequence());
+  const bool needs_log = has_entry || !can_fail_unlogged(session, request);
+  // The filter needs kList, which the logged lookup of an absent name usually grants.
+  if (!has_entry && lookup.max_filter_bytes() > 0 && (needs_log || lookup.has_list_bit())) {
+    auto filter = name_filters_.find_current_filter(lookup.parent_id(), lookup.max_filter_bytes());
+    if (filter) *unlogged.mutable_reply()->mutable_name_filter() = *std::move(filter);
+  }
+  if (needs_log) {
+    unlogged.set_is_preliminary(true);
+    if (unlogged.reply().has_name_filter()) handlers_.send_reply(session.id, std::move(unlogged));
     lookup.clear_max_filter_bytes();
     handlers_.log_lookup(session, std::move(request));
     return;
   }
   metrics_.count_event(FileMetrics::Event::kUnloggedLookup);
-  proto::UnloggedReply unlogged;
   unlogged.set_event_sequence(session.events.get_last_sequence());
-  unlogged.mutable_reply()->set_request_sequence(request.sequence());
   unlogged.mutable_reply()->set_error_code(static_cast<uint32_t>(ErrorCode::kNotFound));
-  if (lookup.max_filter_bytes() > 0) {
-    auto filter = name_filters_.find_current_filter(session.id, lookup.parent_id(),
-                                                    lookup.max_filter_bytes());
-    if (filter) *unlogged.mutable_reply()->mutable_name_filter() = *std::move(filter);
-  }
   // Under kList, the directory was as of the acknowledged event when the client created the
   // request. Any state from that event on is therefore recent enough, even on a deposed leader.
   if (lookup.has_list_bit() && unlogged.event_sequence() >= request.acknowledged_event_sequence()) {

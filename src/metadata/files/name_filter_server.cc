@@ -28,7 +28,8 @@ NameFilterServer::NameFilterServer(ReplicaContext& context, const FileState& sta
 Task<Result<proto::ReadNameFilterResponse>> NameFilterServer::read_filter(
     proto::ReadNameFilterRequest request) {
   const SessionId session_id = request.session().session_id();
-  if (!has_list_bit(session_id, request.inode_id())) {
+  const auto holder = state_.get_tables().capabilities.find_holder(session_id, request.inode_id());
+  if (!holder || !has_bits(holder->bits, kList)) {
     co_return make_error(ErrorCode::kCapabilityNotHeld, "session_id={} has no kList on inode_id={}",
                          session_id, request.inode_id());
   }
@@ -49,9 +50,9 @@ Task<Result<proto::ReadNameFilterResponse>> NameFilterServer::read_filter(
 }
 
 std::optional<proto::VersionedNameFilter> NameFilterServer::find_current_filter(
-    SessionId session_id, InodeId directory_id, uint64_t max_bytes) {
+    InodeId directory_id, uint64_t max_bytes) {
   const Result<proto::Attributes> directory = state_.get_namespace().get_inode(directory_id);
-  if (!directory || !has_list_bit(session_id, directory_id)) return std::nullopt;
+  if (!directory || !directory->incomplete_ranges().empty()) return std::nullopt;
   proto::ReadNameFilterRequest request;
   request.set_inode_id(directory_id);
   request.set_min_data_version(directory->data_version());
@@ -69,11 +70,6 @@ std::optional<proto::VersionedNameFilter> NameFilterServer::find_current_filter(
   result.set_data_version(filter->data_version);
   result.set_filter(filter->bytes);
   return result;
-}
-
-bool NameFilterServer::has_list_bit(SessionId session_id, InodeId directory_id) const {
-  const auto holder = state_.get_tables().capabilities.find_holder(session_id, directory_id);
-  return holder && has_bits(holder->bits, kList);
 }
 
 Result<NameFilterServer::BuiltFilter> NameFilterServer::scan_names(const NamespaceStore& store,

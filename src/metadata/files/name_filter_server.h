@@ -18,11 +18,9 @@ class NameFilterServer {
   // The caller authenticates the session. Fails with kCapabilityNotHeld unless it has kList, which
   // no session has on an incomplete directory. A deposed leader may answer.
   Task<Result<proto::ReadNameFilterResponse>> read_filter(proto::ReadNameFilterRequest request);
-  // Returns the filter of the directory's current version if it has at most `max_bytes` and the
-  // session has kList. Builds only that of a small directory, so the caller must be allowed to read
-  // the store.
-  std::optional<proto::VersionedNameFilter> find_current_filter(SessionId session_id,
-                                                                InodeId directory_id,
+  // Returns the filter of the directory's current version if it has at most `max_bytes`. Builds
+  // only that of a small directory. The caller must be allowed to read the store.
+  std::optional<proto::VersionedNameFilter> find_current_filter(InodeId directory_id,
                                                                 uint64_t max_bytes);
 
  private:
@@ -40,7 +38,6 @@ class NameFilterServer {
 
   static Result<BuiltFilter> scan_names(const NamespaceStore& store, InodeId directory_id,
                                         uint64_t max_bytes);
-  bool has_list_bit(SessionId session_id, InodeId directory_id) const;
   // Returns null unless a cached filter can answer `request`.
   const BuiltFilter* find_filter(const proto::ReadNameFilterRequest& request);
   // Does nothing if a cached filter can answer `request` by the time that the build could start.
