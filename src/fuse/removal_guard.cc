@@ -7,8 +7,8 @@ namespace {
 
 // A repeated call that fails in the kernel leaves its record, until one of these limits ends it.
 constexpr size_t kMaxRetryCount = 256;
-// One revalidation and one lookup.
-constexpr uint32_t kMaxLookupCount = 2;
+// The name can occur in both paths of a rename, each time with revalidations and a lookup.
+constexpr uint32_t kMaxLookupCount = 8;
 
 }  // namespace
 
