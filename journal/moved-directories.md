@@ -72,6 +72,8 @@ attempt is conditional on the only node at the name, or is refused if there may 
 
 The first version still returned `ESTALE`, after 1,681 operations of the four-mount stress: the entry cache also refuses a rename once, and each refusal assumed that it was the only one.
 Both names now stay uncached between the attempts, and the repetition is always admitted.
+One more `ESTALE` came after 178,789 operations. We inferred that the destination's name occurred in both paths, so that its lookups exceeded the record's limit of two. With a limit of eight,
+500,000 operations had none, and 4,280 repetitions, most because several nodes might have been at the name. A repetition whose parent was replaced meanwhile still counts as a first attempt.
 
 A file gets no `S_DEAD`, only a decremented link count. The test of the same race passes without a condition, because the daemon raises that count ([hard links](hard-links.md)).
 By the code, it raises the wrong one if the exchange falls between the kernel's LOOKUP and its UNLINK. `linkat` through a descriptor would then fail until the next `stat` or lookup. That was not reproduced.
