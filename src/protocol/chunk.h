@@ -41,6 +41,9 @@ struct ChunkSlice {
   EncodedBlocks encoded;  // Unused if it has no sizes.
   // Of the whole chunk, or empty. A hint that the digest does not cover.
   std::string piece_list;
+  // The serialized proto::ChunkDelta from which this client assembled the chunk, or empty. It is
+  // kept in memory only.
+  Buffer delta;
 };
 
 // Hashes `data`, which has 1 to kMaxChunkSize bytes, and returns it as a whole chunk.

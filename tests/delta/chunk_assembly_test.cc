@@ -102,5 +102,53 @@ TEST_F(ChunkAssemblyTest, ChunkWithoutAListIsNotAssembled) {
   EXPECT_EQ(request_count, 1);
 }
 
+// The source has assembled the chunk too, and the reader has reused enough to accept its ranges.
+class ForwardedDeltaTest : public ChunkAssemblyTest {
+ protected:
+  ForwardedDeltaTest() {
+    new_chunk = assemble_chunk().value();
+    request_count = 0;
+  }
+
+  void set_forwarded_range(uint32_t begin, uint32_t end, const ChunkSlice& chunk) {
+    ChunkDelta delta{.piece_list = new_chunk.piece_list};
+    delta.part.add_ranges()->set_begin(begin);
+    delta.part.mutable_ranges(0)->set_end(end);
+    delta.bytes = extract_chunk_part(chunk, delta.part).value_or(EncodedBlocks());
+    new_chunk.delta = serialize_chunk_delta(delta);
+  }
+  int count_assembly_requests() {
+    EXPECT_TRUE(
+        has_same_bytes(assemble_chunk().value().data.get_view(), new_chunk.data.get_view()));
+    return std::exchange(request_count, 0);
+  }
+};
+
+TEST_F(ForwardedDeltaTest, SameOldVersionNeedsOneRequest) {
+  EXPECT_EQ(count_assembly_requests(), 1);
+}
+
+TEST_F(ForwardedDeltaTest, OtherRangesNeedASecondRequest) {
+  set_forwarded_range(0, 350 * kKiB, new_chunk);
+  EXPECT_EQ(count_assembly_requests(), 2);
+}
+
+TEST_F(ForwardedDeltaTest, ExcessRangesAreUsedOnceAndThenDeclined) {
+  set_forwarded_range(0, 700 * kKiB, new_chunk);
+  EXPECT_EQ(count_assembly_requests(), 1);
+  EXPECT_EQ(count_assembly_requests(), 2);
+}
+
+TEST_F(ForwardedDeltaTest, OldBytesAreAMismatch) {
+  set_forwarded_range(0, 700 * kKiB, old_chunk);
+  expect_mismatch();
+}
+
+TEST_F(ForwardedDeltaTest, RangeBeyondTheChunkIsRefused) {
+  set_forwarded_range(0, kMiB + 1, new_chunk);
+  EXPECT_FALSE(assemble_chunk());
+  EXPECT_EQ(metrics.get_value("capfs_client_assembly_mismatches_total"), 0);
+}
+
 }  // namespace
 }  // namespace capfs::sim

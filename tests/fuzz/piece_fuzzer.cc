@@ -1,6 +1,6 @@
-// Feeds arbitrary piece logs, index records, piece lists, recipes and range requests to their
-// parsers. Each piece that the matcher copies must have its hash, and extracted ranges must restore
-// their bytes.
+// Feeds arbitrary piece logs, index records, piece lists, deltas, recipes and range requests to
+// their parsers. Each piece that the matcher copies must have its hash, and extracted ranges must
+// restore their bytes.
 
 #include <fuzzer/FuzzedDataProvider.h>
 
@@ -108,6 +108,12 @@ void run_recipe(FuzzedDataProvider& input) {
   }
 }
 
+void apply_delta(const Buffer& message) {
+  const ChunkDelta delta = parse_chunk_delta(message, kChunkSize);
+  Buffer data = Buffer::allocate(kChunkSize);
+  std::ignore = insert_chunk_part(delta.bytes, delta.part, data);
+}
+
 void transfer_ranges(FuzzedDataProvider& input) {
   proto::ChunkPart part;
   while (input.remaining_bytes() > 0) {
@@ -116,6 +122,8 @@ void transfer_ranges(FuzzedDataProvider& input) {
     range.set_begin(input.ConsumeIntegralInRange<uint64_t>(0, max_offset));
     range.set_end(input.ConsumeIntegralInRange<uint64_t>(0, max_offset));
   }
+  const std::string range_bytes(std::min(count_part_bytes(part), kChunkSize), 'x');
+  apply_delta(serialize_chunk_delta({.part = part, .bytes = {{}, Buffer::copy_from(range_bytes)}}));
   ChunkSlice stored_chunk = get_chunk();
   stored_chunk.data = {};
   const Result<EncodedBlocks> bytes = extract_chunk_part(stored_chunk, part);
@@ -141,5 +149,6 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   match_pieces(consume_source(input), index);
   run_recipe(input);
   transfer_ranges(input);
+  apply_delta(Buffer::copy_from({reinterpret_cast<const char*>(data), size}));
   return 0;
 }

@@ -25,7 +25,8 @@ bool MemoryStore::Position::operator<(const Position& other) const {
 uint64_t MemoryStore::get_charged_bytes(const BlockRun& run) {
   const ChunkSlice& slice = run.slice;
   return slice.data.get_storage_size() + slice.encoded.bytes.get_storage_size() +
-         slice.block_hashes.size() + slice.piece_list.size() + kRunOverheadBytes;
+         slice.block_hashes.size() + slice.piece_list.size() + slice.delta.get_storage_size() +
+         kRunOverheadBytes;
 }
 
 void MemoryStore::insert_run(BlockRun run) {

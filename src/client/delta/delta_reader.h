@@ -28,6 +28,8 @@ class ChunkAssembly {
   uint32_t get_reused_bytes() const { return reused_bytes_; }
 
  private:
+  Task<Result<ChunkDelta>> request_delta(const PartReader* read_part);
+
   DeltaReader& reader_;
   proto::ChunkReference chunk_;
   uint32_t reused_bytes_ = 0;
@@ -55,9 +57,13 @@ class DeltaReader {
   PieceCache& pieces_;
   // Lists are requested until this many more chunks have had too few cached pieces.
   uint32_t miss_budget_;
+  // A list request accepts the sender's ranges while this is positive. Reused bytes raise it, and
+  // ranges that were not needed lower it.
+  int64_t delta_budget_bytes_ = 0;
   // The files that last got a budget of their own.
   std::deque<FileVersion> probed_files_;
   Counter& list_request_count_;
+  Counter& range_request_count_;
   Counter& assembled_count_;
   Counter& mismatch_count_;
 };
