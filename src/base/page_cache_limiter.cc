@@ -1,9 +1,8 @@
 #include "base/page_cache_limiter.h"
 
 #include <fcntl.h>
-#include <unistd.h>
 
-#include <array>
+#include "base/page_counts.h"
 
 namespace capfs {
 namespace {
@@ -25,14 +24,6 @@ constexpr size_t kMaxDirtyPathCount = 1024;
 constexpr uint64_t kMaxDirtyBytes = kGiB;
 constexpr Duration kIdleDuration = 200ms;
 
-// cachestat(2) of Linux 6.5, which the headers of Debian 12 lack.
-constexpr int kCachestatNumber = 451;
-struct PageCounts {
-  uint64_t cached;
-  uint64_t dirty;
-  std::array<uint64_t, 3> others;
-};
-
 }  // namespace
 
 PageCacheLimiter::PageCacheLimiter(FileDescriptor directory, uint64_t page_cache_bytes)
@@ -49,11 +40,9 @@ PageCacheLimiter::~PageCacheLimiter() {
 
 bool PageCacheLimiter::admit_direct_read(const FileDescriptor& file, uint64_t offset,
                                          uint64_t size) {
-  const std::array range{offset, size};
-  PageCounts pages{};
-  return size >= kMinDirectReadSize &&
-         syscall(kCachestatNumber, file.get(), range.data(), &pages, /*flags=*/0) == 0 &&
-         pages.dirty == 0 && pages.cached * getpagesize() < size / 2;
+  if (size < kMinDirectReadSize) return false;
+  const std::optional<PageCounts> pages = read_page_counts(file.get(), offset, size);
+  return pages && pages->dirty_count == 0 && pages->cached_count * getpagesize() < size / 2;
 }
 
 bool PageCacheLimiter::admit_direct_write(uint64_t size, TimePoint now) {

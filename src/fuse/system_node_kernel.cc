@@ -7,6 +7,7 @@
 
 #include <csignal>
 
+#include "base/page_counts.h"
 #include "fuse/caller_suspension.h"
 #include "fuse/page_eviction.h"
 #include "fuse/process_inspection.h"
@@ -62,19 +63,12 @@ class CachedStatus {
 enum class PageKind : uint8_t { kCached, kUnsaved, kUnderWriteBack };
 
 int64_t count_pages(PageRange range, PageKind kind, int descriptor) {
-  // cachestat() and its structures, which Debian 12's headers lack.
-  constexpr long kCacheStatisticsCall = 451;
-  // A length of 0 extends to the end of the file.
-  std::array<uint64_t, 2> offset_and_length{
-      range.begin, range.end == kUnboundedEnd ? 0 : range.end - range.begin};
-  struct {
-    uint64_t cached_count, dirty_count, write_back_count, evicted_count, recently_evicted_count;
-  } pages{};
-  if (syscall(kCacheStatisticsCall, descriptor, offset_and_length.data(), &pages, 0) != 0)
-    return -1;
-  if (kind == PageKind::kCached) return static_cast<int64_t>(pages.cached_count);
-  return static_cast<int64_t>(pages.write_back_count +
-                              (kind == PageKind::kUnsaved ? pages.dirty_count : 0));
+  const auto pages = read_page_counts(descriptor, range.begin,
+                                      range.end == kUnboundedEnd ? 0 : range.end - range.begin);
+  if (!pages) return -1;
+  if (kind == PageKind::kCached) return static_cast<int64_t>(pages->cached_count);
+  return static_cast<int64_t>(pages->write_back_count +
+                              (kind == PageKind::kUnsaved ? pages->dirty_count : 0));
 }
 
 }  // namespace
