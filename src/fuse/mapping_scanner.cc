@@ -42,13 +42,15 @@ std::vector<size_t> find_shared_mappings(const std::string& maps, InodeId inode_
   return line_indexes;
 }
 
+bool has_shared_line(const std::string& maps, InodeId inode_id, bool needs_write_permission) {
+  return std::ranges::any_of(find_shared_mappings(maps, inode_id), [&](size_t index) {
+    return !needs_write_permission || maps[maps.find(' ', index) + 2] == 'w';
+  });
+}
+
 bool has_writable_line(uint32_t thread_id, const std::string& maps, InodeId inode_id) {
-  const std::vector<size_t> line_indexes = find_shared_mappings(maps, inode_id);
-  if (line_indexes.empty()) return false;
-  if (std::ranges::any_of(line_indexes,
-                          [&](size_t index) { return maps[maps.find(' ', index) + 2] == 'w'; })) {
-    return true;
-  }
+  if (!has_shared_line(maps, inode_id, /*needs_write_permission=*/false)) return false;
+  if (has_shared_line(maps, inode_id, /*needs_write_permission=*/true)) return true;
   // Only the mapping of a writable descriptor has the flag "sh". This file is slow to read.
   const std::optional<std::string> details = read_maps(thread_id, "/smaps");
   return !details ||
@@ -61,14 +63,16 @@ bool has_writable_line(uint32_t thread_id, const std::string& maps, InodeId inod
 
 }  // namespace
 
-bool MappingScanner::has_writable_mapping(uint32_t thread_id, InodeId inode_id) {
-  const std::optional<std::string> maps = read_maps(thread_id);
-  return !maps || has_writable_line(thread_id, *maps, inode_id);
+bool MappingScanner::has_shared_mapping(uint32_t thread_id, InodeId inode_id,
+                                        bool needs_write_permission) {
+  return has_shared_line(read_maps(thread_id).value_or(""), inode_id, needs_write_permission);
 }
 
-bool MappingScanner::scan_unless_idle(uint32_t process_id, InodeId inode_id) {
+bool MappingScanner::scan_process(uint32_t process_id, InodeId inode_id, bool is_holder) {
   const std::optional<Duration> cpu_time = read_process_cpu_time(process_id);
-  {
+  if (is_holder) {
+    wait_for_running_mmap(process_id);
+  } else {
     const MutexLock lock(mutex_);
     const auto entry = unmapped_cpu_times_.find(process_id);
     if (entry != unmapped_cpu_times_.end() && entry->second == cpu_time) return false;
@@ -96,18 +100,19 @@ bool MappingScanner::may_have_writable_mapping(InodeId inode_id,
                                                const std::vector<uint32_t>& holder_ids,
                                                std::atomic<uint64_t>& progress_count) {
   for (const uint32_t process_id : holder_ids) {
-    wait_for_running_mmap(process_id);
-    if (has_writable_mapping(process_id, inode_id)) return true;
+    if (scan_process(process_id, inode_id, /*is_holder=*/true)) return true;
     ++progress_count;
   }
-  std::set<uint32_t> scanned_ids{static_cast<uint32_t>(getpid())};
+  std::set<uint32_t> scanned_ids(holder_ids.begin(), holder_ids.end());
+  scanned_ids.insert(getpid());
   // A new process may have inherited the mapping from one that has exited since.
   for (int round_count = 0; round_count < kMaxRoundCount; ++round_count) {
     const auto process_ids = list_numbered_entries("/proc");
     if (!process_ids) break;
     const size_t old_count = scanned_ids.size();
     for (const uint32_t process_id : *process_ids) {
-      if (scanned_ids.insert(process_id).second && scan_unless_idle(process_id, inode_id))
+      if (scanned_ids.insert(process_id).second &&
+          scan_process(process_id, inode_id, /*is_holder=*/false))
         return true;
       ++progress_count;
     }

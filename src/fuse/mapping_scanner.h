@@ -18,11 +18,11 @@ class MappingScanner {
   // deferred READ. `progress_count` increases with each process.
   bool may_have_writable_mapping(InodeId inode_id, const std::vector<uint32_t>& holder_ids,
                                  std::atomic<uint64_t>& progress_count);
-  // Searches only the address space of one thread.
-  static bool has_writable_mapping(uint32_t thread_id, InodeId inode_id);
+  // A quick search of one address space. It does not tell what mprotect() would permit.
+  static bool has_shared_mapping(uint32_t thread_id, InodeId inode_id, bool needs_write_permission);
 
  private:
-  bool scan_unless_idle(uint32_t process_id, InodeId inode_id);
+  bool scan_process(uint32_t process_id, InodeId inode_id, bool is_holder);
 
   Mutex mutex_;
   // The CPU time at which each process had no shared mapping of any file.

@@ -45,7 +45,8 @@ Task<bool> MappingTracker::may_store_to_pages(NodePointer node, uint64_t offset,
     co_return true;
   }
   if (co_await has_older_pages_below(node, offset)) co_return false;
-  co_return co_await kernel_.may_have_writable_mapping(node->inode_id, thread_id);
+  co_return co_await kernel_.may_have_writable_mapping(node->inode_id, thread_id,
+                                                       node->pages.may_have_stores);
 }
 
 void MappingTracker::track_node(const NodePointer& node) {
@@ -60,7 +61,9 @@ Task<> MappingTracker::release_if_unmapped(NodePointer node, uint32_t thread_id)
   if (node->is_writable() && node->has_pages()) {
     // The invalidation alone makes this safe. The scan keeps the pages of a mapped database cached.
     if (node->handles.hidden_reader_count > 0) co_return;
-    if (co_await kernel_.may_have_writable_mapping(node->inode_id, thread_id)) co_return;
+    if (co_await kernel_.may_have_writable_mapping(node->inode_id, thread_id,
+                                                   node->pages.may_have_stores))
+      co_return;
     co_await pages_.invalidate_pages(node);
     if (node->has_pages()) co_return;
   }

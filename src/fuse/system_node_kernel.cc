@@ -167,7 +167,8 @@ Task<PageWait> SystemNodeKernel::inspect_invalidation(NodeId node_id, PageRange 
   co_return is_writing_back&& is_thread_asleep(*thread) ? PageWait::kAwaitsLock : PageWait::kNone;
 }
 
-Task<bool> SystemNodeKernel::may_have_writable_mapping(InodeId inode_id, uint32_t caller_id) {
+Task<bool> SystemNodeKernel::may_have_writable_mapping(InodeId inode_id, uint32_t caller_id,
+                                                       bool was_mapped) {
   if (!has_process_capability(CAP_SYS_PTRACE) || running_scan_count_ == kMaxScanThreads)
     co_return true;
   ++running_scan_count_;
@@ -176,13 +177,15 @@ Task<bool> SystemNodeKernel::may_have_writable_mapping(InodeId inode_id, uint32_
     std::atomic<uint64_t> progress_count = 0;
   };
   const auto scan = std::make_shared<Scan>();
-  const Promise<bool> promise = submit_work(*scan_pool_, [this, inode_id, caller_id, scan] {
-    const absl::Cleanup cleanup = [this] { --running_scan_count_; };
-    scan->thread_id = get_own_procfs_thread_id();
-    return MappingScanner::has_writable_mapping(caller_id, inode_id) ||
-           mapping_scanner_.may_have_writable_mapping(
-               inode_id, reader_barrier_.find_holders(inode_id), scan->progress_count);
-  });
+  const Promise<bool> promise =
+      submit_work(*scan_pool_, [this, inode_id, caller_id, was_mapped, scan] {
+        const absl::Cleanup cleanup = [this] { --running_scan_count_; };
+        scan->thread_id = get_own_procfs_thread_id();
+        return MappingScanner::has_shared_mapping(caller_id, inode_id,
+                                                  /*needs_write_permission=*/!was_mapped) ||
+               mapping_scanner_.may_have_writable_mapping(
+                   inode_id, reader_barrier_.find_holders(inode_id), scan->progress_count);
+      });
   while (true) {
     const uint64_t old_count = scan->progress_count;
     if (const auto result = co_await promise.wait_for(kBlockedScanTimeout)) co_return *result;

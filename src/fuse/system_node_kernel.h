@@ -50,8 +50,8 @@ class SystemNodeKernel final : public NodeKernel {
   // Resumes when the inode has at least `min_count` links. Nothing may change i_size meanwhile.
   Task<> raise_link_count(NodeId node_id, uint32_t min_count);
   // See MappingScanner. The scan starts with `caller_id`, which may be 0. Also true if it is
-  // blocked or would miss processes.
-  Task<bool> may_have_writable_mapping(InodeId inode_id, uint32_t caller_id);
+  // blocked or would miss processes. With `was_mapped`, any shared mapping of the caller counts.
+  Task<bool> may_have_writable_mapping(InodeId inode_id, uint32_t caller_id, bool was_mapped);
   // Includes the pages of unanswered READs. Returns 0 after a failure.
   Task<uint64_t> count_cached_pages(NodeId node_id, PageRange range);
   // Call before the reply to a thread's write(). When that call ends, and before the thread

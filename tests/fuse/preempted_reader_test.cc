@@ -17,24 +17,25 @@ constexpr size_t kReadSize = 64;
 // Each file is idle for long enough that its read gate opens.
 constexpr size_t kFilesPerReader = 24;
 // With the reader barrier, the size cannot grow during this time.
-// The first appends and every tenth use the long one, so that a slow machine also detects a missing
-// barrier.
+// The first appends and every hundredth use the long one, so that a slow machine also detects a
+// missing barrier.
 constexpr Duration kShortPreemptionDuration = 8ms;
-constexpr Duration kLongPreemptionDuration = 60ms;
-constexpr uint64_t kDefaultAppendCount = 200;
+constexpr Duration kLongPreemptionDuration = 250ms;
+constexpr uint64_t kDefaultAppendCount = 80;
 constexpr int kMaxPreemptionAttempts = 200;
 
 struct GrowingFile {
-  GrowingFile(const std::string& writer_path, const std::string& path)
+  GrowingFile(const std::string& writer_path, const std::string& path, bool is_mapped)
       : reader_path(path),
         reader(open_file(path, O_RDONLY)),
-        writer(open_file(writer_path, O_RDWR)),
-        mapping(reader, kGiB) {}
+        writer(open_file(writer_path, O_RDWR)) {
+    if (is_mapped) mapping.emplace(reader, kGiB);
+  }
 
   const std::string reader_path;
   const FileDescriptor reader;
   const FileDescriptor writer;
-  const Mapping mapping;
+  std::optional<Mapping> mapping;
   std::atomic<uint64_t> size = kInitialSize;
 };
 
@@ -101,7 +102,7 @@ class PreemptedReaderTest : public MountTest, public testing::WithParamInterface
           (lookup_preemption_count > 0 || append_count < 50) && preempt_in_page_lookup(reader);
       is_ready = true;
       is_ready.notify_one();
-      const bool is_long = append_count < kDefaultAppendCount || generate_random(10) == 0;
+      const bool is_long = append_count < kDefaultAppendCount || generate_random(100) == 0;
       const auto end_time = std::chrono::steady_clock::now() +
                             (is_long ? kLongPreemptionDuration : kShortPreemptionDuration);
       while (is_preempted && !token.stop_requested() &&
@@ -121,13 +122,16 @@ class PreemptedReaderTest : public MountTest, public testing::WithParamInterface
     for (size_t index = 0; index < kFilesPerReader; ++index) {
       const std::string name = fmt::format("{}-{}", reader_index, index);
       write_file(get_path(1, name), std::string(kInitialSize, 'x'));
-      reader.file = &reader.files.emplace_back(get_path(GetParam(), name), get_path(0, name));
+      reader.file = &reader.files.emplace_back(get_path(GetParam(), name), get_path(0, name),
+                                               /*is_mapped=*/index % 4 == 0);
     }
     const std::jthread thread(read_tails, &reader);
     ASSERT_TRUE(wait_until([&] { return reader.thread_id != 0; }));
     for (size_t index = 0; !HasFailure() && append_count < required_count; ++index) {
       GrowingFile& file = reader.files[index % kFilesPerReader];
-      ASSERT_EQ(file.mapping.load(get_status(file.reader).st_size - 1, 1), "x");
+      if (file.mapping) {
+        ASSERT_EQ(file.mapping->load(get_status(file.reader).st_size - 1, 1), "x");
+      }
       if (generate_random(100) == 0) {
         check_tail(send_file_at(open_file(file.reader_path, O_RDONLY), file.size - 1, kReadSize));
       }
