@@ -87,8 +87,8 @@ A renewal echoes the leader's clock plus the time since the last response, so th
 | While many sessions are silent | Only if all are. A dead rack looks the same |
 | While a tenth of the renewals that arrive are late by 30% of the lease | Chosen |
 
-At three times the peak rate, pacing keeps renewals prompt, so the clock runs: a dead holder delayed a reader by at most 11 s in 12 of 12 seeds. Only when
-renewals really are late does a dead holder cost up to three leases, because the leader then cannot tell it from a running client.
+At three times the peak rate, pacing keeps renewals prompt, so the clock runs: a dead holder delayed a reader by at most 11 s in 12 of 12 seeds. When
+renewals really were late, a dead holder cost up to three leases, until [a watermark](failover-under-overload.md#dead-holders) told it from a running client.
 
 A session's requests are held, not dropped, from one lease of real time after its last renewal. At first a batch whose requests were all held was still proposed.
 That empty command advanced the replicas' clocks but not that of the simulator's reference state, which one seed in 650 reported.

@@ -13,6 +13,8 @@ constexpr Duration kMinRetryDelay = 50ms;
 constexpr Duration kMaxRetryDelay = 1s;
 constexpr Duration kDefaultAnswerTimeout = 500ms;
 constexpr Duration kMinCallTimeout = kRenewalHoldDuration + 100ms;
+constexpr Duration kSearchDelayPerSession = 10ms;
+constexpr Duration kMaxSearchDelay = 1500ms;
 
 }  // namespace
 
@@ -34,6 +36,7 @@ RenewalSender::RenewalSender(EventLoop& loop, RpcEndpoint& endpoint, Metrics& me
 Task<> RenewalSender::run_renewals(Address leader_address) {
   leader_address_ = std::move(leader_address);
   is_leader_lost_ = false;
+  search_due_time_ = TimePoint::max();
   answered_round_number_ = last_round_number_;
   last_response_.reset();
   early_time_ = loop_.get_time();
@@ -41,10 +44,10 @@ Task<> RenewalSender::run_renewals(Address leader_address) {
   for (is_running_ = true; is_running_;) {
     const TimePoint now = loop_.get_time();
     const bool is_unanswered = answered_round_number_ < last_round_number_;
-    const bool is_silent = is_unanswered && now >= silence_start_time_ + get_answer_timeout();
+    const bool is_silent = is_unanswered && now >= silence_start_time_ + get_silence_timeout();
     // The leader may have reported a shorter lease.
     regular_time = std::min(regular_time, schedule_.get_next_time(lease_duration_));
-    if (now >= early_time_) {
+    if (now >= std::min(early_time_, search_due_time_)) {
       send_round(Priority::kHigh, is_silent);
     } else if (now >= regular_time) {
       regular_time = TimePoint::max();
@@ -56,7 +59,8 @@ Task<> RenewalSender::run_renewals(Address leader_address) {
       request_probe_time_ = TimePoint::max();
       if (!is_unanswered && admit_probe()) early_time_ = now;
     } else {
-      wakeup_time_ = std::min({early_time_, regular_time, leader_probe_time_, request_probe_time_});
+      wakeup_time_ = std::min(
+          {early_time_, search_due_time_, regular_time, leader_probe_time_, request_probe_time_});
       co_await schedule_changed_.wait_for(wakeup_time_ - now);
     }
   }
@@ -73,21 +77,30 @@ void RenewalSender::request_renewal() {
   if (answered_round_number_ == last_round_number_) schedule_early_renewal(0s);
 }
 
-void RenewalSender::handle_new_leader() {
+void RenewalSender::handle_new_leader(const Address& address) {
   // The new leader holds a renewal of a recent search, and is about to answer it.
   if (is_leader_lost_ && loop_.get_time() < search_time_ + kRenewalHoldDuration) return;
-  request_search();
-}
-
-void RenewalSender::request_search() {
-  is_search_requested_ = true;
+  announced_address_ = address;
   schedule_early_renewal(0s);
 }
 
 void RenewalSender::schedule_retry() { schedule_early_renewal(retry_backoff_.take_delay()); }
 
 void RenewalSender::handle_disconnect(const Address& address) {
-  if (address == leader_address_ && !std::exchange(is_leader_lost_, true)) request_search();
+  // Perhaps only the connection has failed.
+  if (record_leader_loss(address)) schedule_early_renewal(0s);
+}
+
+bool RenewalSender::record_leader_loss(const Address& address) {
+  if (address != leader_address_ || std::exchange(is_leader_lost_, true)) return false;
+  search_due_time_ = loop_.get_time() + get_search_delay();
+  schedule_changed_.notify_all();
+  return true;
+}
+
+Duration RenewalSender::get_search_delay() const {
+  const uint32_t session_count = last_response_ ? last_response_->session_count() : 0;
+  return std::min({session_count * kSearchDelayPerSession, kMaxSearchDelay, lease_duration_ / 5});
 }
 
 void RenewalSender::schedule_early_renewal(Duration delay) {
@@ -112,26 +125,40 @@ Duration RenewalSender::get_answer_timeout() const {
                     lease_duration_ / 4);
 }
 
+// The renewal usually follows a request that is already overdue.
+Duration RenewalSender::get_silence_timeout() const {
+  return std::max(get_answer_timeout(), get_search_delay() - get_answer_timeout());
+}
+
 void RenewalSender::send_round(Priority priority, bool is_leader_silent) {
-  proto::RenewSessionRequest request = handlers_.make_request();
+  proto::RenewSessionRequest request = handlers_.make_request(announced_address_.has_value());
   if (!is_running_) return;
   const TimePoint now = loop_.get_time();
-  request.set_accepts_earlier_confirmation(priority == Priority::kDeferred);
+  // If the announcement is outdated, the failure of this round starts a search.
+  const std::optional<Address> announced_address = std::exchange(announced_address_, {});
+  if (announced_address) {
+    leader_address_ = *announced_address;
+    is_leader_silent = is_leader_lost_ = false;
+    search_due_time_ = TimePoint::max();
+  }
+  request.set_accepts_earlier_confirmation(priority == Priority::kDeferred || announced_address);
   if (last_response_) {
     proto::LeaderTime& time = *request.mutable_earliest_send_time() = last_response_->reply_time();
     time.set_time_ns(time.time_ns() + (now - response_time_).count());
   }
   std::vector<Address> addresses{leader_address_};
   if (is_leader_silent && priority == Priority::kDeferred) handlers_.handle_missing_leader();
-  if (std::exchange(is_search_requested_, false) || is_leader_silent || is_leader_lost_) {
+  if (now >= search_due_time_ || is_leader_silent ||
+      (is_leader_lost_ && search_due_time_ == TimePoint::max())) {
+    search_due_time_ = TimePoint::max();
     search_time_ = now;
     for (Address& address : list_replica_addresses(config_, shard_id_)) {
       if (address != leader_address_) addresses.push_back(std::move(address));
     }
   }
-  if (answered_round_number_ == last_round_number_) silence_start_time_ = now;
+  if (answered_round_number_ == last_round_number_ || announced_address) silence_start_time_ = now;
   // Each probe doubles the length of the silence.
-  leader_probe_time_ = now + std::max(get_answer_timeout(), now - silence_start_time_);
+  leader_probe_time_ = now + std::max(get_silence_timeout(), now - silence_start_time_);
   early_time_ = request_probe_time_ = TimePoint::max();
   is_renewal_requested_ = false;
   running_call_count_ = addresses.size();
@@ -173,6 +200,7 @@ void RenewalSender::record_answer(const Address& address, Round round,
   }
   leader_address_ = address;
   is_leader_lost_ = false;
+  search_due_time_ = TimePoint::max();
   answered_round_number_ = round.number;
   silence_start_time_ = now;
   if (round.number == last_round_number_) leader_probe_time_ = TimePoint::max();
@@ -181,9 +209,10 @@ void RenewalSender::record_answer(const Address& address, Round round,
 }
 
 void RenewalSender::record_failure(const Address& address, Round round) {
-  handle_disconnect(address);
+  record_leader_loss(address);
   if (round.number != last_round_number_ || --running_call_count_ > 0) return;
-  if (!is_search_requested_) handlers_.handle_missing_leader();
+  if (search_due_time_ != TimePoint::max()) return;
+  handlers_.handle_missing_leader();
   schedule_retry();
 }
 

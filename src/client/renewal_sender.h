@@ -17,7 +17,7 @@ namespace capfs {
 class RenewalSender {
  public:
   struct Handlers {
-    std::function<proto::RenewSessionRequest()> make_request;
+    std::function<proto::RenewSessionRequest(bool is_for_new_leader)> make_request;
     // Receives a leader's answers, except those that a later one has overtaken.
     std::function<void(const Address& leader_address, TimePoint send_time,
                        const Result<proto::RenewSessionResponse>&)>
@@ -37,8 +37,8 @@ class RenewalSender {
 
   // Renews at once or, if a renewal is unanswered, after its answer.
   void request_renewal();
-  // A replica has announced that it leads.
-  void handle_new_leader();
+  // The replica at `address` has announced that it leads.
+  void handle_new_leader(const Address& address);
   // Renews after a delay that grows until reset_retries().
   void schedule_retry();
   void reset_retries() { retry_backoff_.reset_delay(); }
@@ -58,7 +58,11 @@ class RenewalSender {
   };
 
   bool admit_probe();
-  void request_search();
+  // Returns false unless `address` is the leader's and this is its first failure.
+  bool record_leader_loss(const Address& address);
+  // Returns how long to wait for an announcement, because many searches would delay the election.
+  Duration get_search_delay() const;
+  Duration get_silence_timeout() const;
   void send_round(Priority priority, bool is_leader_silent);
   Task<> call_replica(Address address, proto::RenewSessionRequest request, Priority priority,
                       Round round);
@@ -79,12 +83,13 @@ class RenewalSender {
 
   bool is_running_ = false;
   Address leader_address_;
+  std::optional<Address> announced_address_;  // Until the next round.
   bool is_leader_lost_ = false;
-  bool is_search_requested_ = false;
   bool is_renewal_requested_ = false;
 
   // TimePoint::max() stands for none.
   TimePoint early_time_ = TimePoint::max();
+  TimePoint search_due_time_ = TimePoint::max();  // Of the first search after a loss.
   TimePoint request_probe_time_ = TimePoint::max();
   TimePoint leader_probe_time_ = TimePoint::max();
   TimePoint wakeup_time_;

@@ -167,7 +167,7 @@ Task<> Session::close_session(proto::SessionHandle handle) {
   }
 }
 
-proto::RenewSessionRequest Session::make_renewal() {
+proto::RenewSessionRequest Session::make_renewal(bool is_for_new_leader) {
   if (was_paused()) abandon("the process was paused for longer than the lease");
   proto::RenewSessionRequest request;
   *request.mutable_session() = handle_;
@@ -177,6 +177,7 @@ proto::RenewSessionRequest Session::make_renewal() {
   }
   request.set_has_sent_queries(std::exchange(has_sent_queries_, false));
   request.set_attachment_epoch(attachment_.get_epoch());
+  if (is_for_new_leader) add_outstanding_requests(request);
   return request;
 }
 

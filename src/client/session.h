@@ -128,6 +128,9 @@ class Session {
   Task<> close();
 
   void handle_events(const proto::SessionEvents& events);
+  void handle_new_leader(const Address& address);
+  // Has an effect only if the leader is on the server of `address`, while it sets a send interval.
+  void suspend_paced_requests(const Address& address, Duration duration);
   void handle_disconnect(const Address& address) { renewals_.handle_disconnect(address); }
 
  private:
@@ -172,7 +175,7 @@ class Session {
   Task<> run_sessions();
   Task<> open_session();
   Task<> close_session(proto::SessionHandle handle);
-  proto::RenewSessionRequest make_renewal();
+  proto::RenewSessionRequest make_renewal(bool is_for_new_leader);
   void handle_renewal(const Address& leader_address, TimePoint send_time,
                       const Result<proto::RenewSessionResponse>& response);
   void extend_lease(TimePoint start_time);
@@ -192,9 +195,10 @@ class Session {
   Duration get_pacing_delay() const;
   Task<> pace_query();
   void schedule_send(Duration delay);
-  Task<> send_at(TimePoint send_time);
   void refuse_if_cancelled(proto::SessionRequest& request) const;
+  Task<> send_at(TimePoint send_time, bool is_paced);
   void send_requests();
+  void add_outstanding_requests(proto::RenewSessionRequest& renewal);
   proto::SessionRequests make_message() const;
   bool send_message(const proto::SessionRequests& message);
   void drop_accepted_requests(uint64_t accepted_sequence);
@@ -239,6 +243,7 @@ class Session {
   RequestWindow window_;
   Duration send_interval_{};
   TimePoint last_send_time_;
+  TimePoint suspension_end_time_;
   Semaphore query_lock_;
   TimePoint last_query_time_;
   bool has_sent_queries_ = false;

@@ -12,6 +12,8 @@ namespace {
 // entry. Any other request sends them at once.
 constexpr Duration kMaxSendDelay = 2ms;
 constexpr uint64_t kMaxUnacknowledgedEvents = 256;
+// Keeps a renewal within the memory that a server guarantees to each connection.
+constexpr size_t kMaxResentBytes = 8 * kKiB;
 
 bool is_cancellable(const proto::SessionRequest& request) {
   return request.has_set_attributes() || request.has_create() || request.has_link() ||
@@ -57,22 +59,34 @@ void Session::set_credits(const proto::SessionCredits& credits) {
 }
 
 Duration Session::get_pacing_delay() const {
-  return send_interval_ > 0s ? last_send_time_ + send_interval_ - loop_.get_time() : 0s;
+  if (send_interval_ == 0s) return 0s;
+  return std::max(last_send_time_ + send_interval_, suspension_end_time_) - loop_.get_time();
+}
+
+void Session::suspend_paced_requests(const Address& address, Duration duration) {
+  if (!stream_address_ || stream_address_->get_socket_address() != address.get_socket_address()) {
+    return;
+  }
+  suspension_end_time_ = loop_.get_time() + duration + generate_jitter(loop_, send_interval_ / 2);
 }
 
 Task<> Session::pace_query() {
   // Bounds the wait behind many other queries, because a flush may need this one.
   const TimePoint deadline = loop_.get_time() + (lease_duration_ / 4);
   const auto permit = co_await query_lock_.acquire();
-  const Duration delay = std::min(last_query_time_ + send_interval_, deadline) - loop_.get_time();
+  const TimePoint send_time = std::max(last_query_time_ + send_interval_, suspension_end_time_);
+  const Duration delay = std::min(send_time, deadline) - loop_.get_time();
   if (send_interval_ > 0s && delay > 0s) co_await sleep_for(loop_, delay);
   last_query_time_ = loop_.get_time();
   has_sent_queries_ = true;
 }
 
-Task<> Session::send_at(TimePoint send_time) {
+Task<> Session::send_at(TimePoint send_time, bool is_paced) {
   co_await sleep_for(loop_, send_time - loop_.get_time());
-  if (delayed_send_time_ == send_time) send_requests();
+  if (delayed_send_time_ != send_time) co_return;
+  if (!is_paced || loop_.get_time() >= suspension_end_time_) co_return send_requests();
+  delayed_send_time_ = TimePoint::max();
+  schedule_send(suspension_end_time_ - loop_.get_time());
 }
 
 void Session::schedule_send(Duration delay) {
@@ -80,7 +94,7 @@ void Session::schedule_send(Duration delay) {
     const TimePoint send_time = loop_.get_time() + delay;
     if (send_time >= delayed_send_time_ - kMaxSendDelay) return;
     delayed_send_time_ = send_time;
-    return tasks_.spawn(send_at(send_time));
+    return tasks_.spawn(send_at(send_time, /*is_paced=*/delay > kMaxSendDelay));
   }
   if (std::exchange(is_send_scheduled_, true)) return;
   loop_.post([this] {
@@ -166,7 +180,9 @@ void Session::update_streams(const Address& leader_address, TimePoint renewal_se
   if (attachment_.adopt_attachment(response.attachment_id())) {
     attachment_count_.Increment();
     sent_request_sequence_ = std::min(response.received_request_sequence(), last_request_sequence_);
-    unsequenced_lookups_.mark_all_unsent();
+    unsequenced_lookups_.start_attachment(response.last_resent_lookup_id());
+    if (response.last_resent_lookup_id() != 0) attachment_.count_sent_message();
+    delayed_send_time_ = TimePoint::max();
     if (stream_address_) attachment_ended_.notify_all();
   }
   stream_address_ = leader_address;
@@ -233,6 +249,20 @@ void Session::send_requests() {
   }
 }
 
+void Session::add_outstanding_requests(proto::RenewSessionRequest& renewal) {
+  std::vector<const proto::SessionRequest*> requests = unsequenced_lookups_.list_requests();
+  for (UnacceptedRequest& entry : unaccepted_requests_) {
+    refuse_if_cancelled(entry.request);
+    requests.push_back(&entry.request);
+  }
+  size_t byte_count = 0;
+  for (const proto::SessionRequest* request : requests) {
+    byte_count += request->ByteSizeLong();
+    if (byte_count > kMaxResentBytes) return;
+    *renewal.add_resent_requests() = *request;
+  }
+}
+
 void Session::drop_accepted_requests(uint64_t accepted_sequence) {
   while (!unaccepted_requests_.empty() &&
          unaccepted_requests_.front().get_sequence() <= accepted_sequence) {
@@ -244,11 +274,13 @@ void Session::drop_accepted_requests(uint64_t accepted_sequence) {
 
 // ---- Event stream ----
 
+void Session::handle_new_leader(const Address& address) {
+  if (is_open_) return renewals_.handle_new_leader(address);
+  // Ends the delay before the next attempt to open or close a session.
+  state_changed_.notify_all();
+}
+
 void Session::handle_events(const proto::SessionEvents& events) {
-  if (events.session_id() == 0 && events.should_renew()) {
-    // A new leader also ends the delay before the next attempt to open or close a session.
-    return is_open_ ? renewals_.handle_new_leader() : state_changed_.notify_all();
-  }
   if (!is_open_ || events.session_id() != handle_.session_id()) return;
   if (events.should_renew()) return renewals_.request_renewal();
   renewals_.record_events();

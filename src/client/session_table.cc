@@ -38,6 +38,19 @@ SessionTable::SessionTable(EventLoop& loop, RpcEndpoint& endpoint, Disk& disk, M
         const auto position = sessions_.find(events.shard_id());
         if (position != sessions_.end()) position->second->handle_events(events);
       });
+  endpoint.register_message_handler<proto::ElectionNotice>(
+      {Role::kServer},
+      [this, &endpoint](const RequestContext& sender, const proto::ElectionNotice& notice) {
+        const std::optional<Address> address = endpoint.find_sender_address(sender);
+        if (!address) return;
+        for (const auto& [shard_id, session] : sessions_) {
+          if (shard_id != notice.shard_id()) {
+            session->suspend_paced_requests(*address, notice.suspension_ms() * 1ms);
+          } else if (notice.is_sender_leading()) {
+            session->handle_new_leader(*address);
+          }
+        }
+      });
   endpoint.add_disconnect_handler([this](const Address& address) {
     for (const auto& [shard_id, session] : sessions_) session->handle_disconnect(address);
   });

@@ -16,6 +16,18 @@ uint64_t UnsequencedLookups::remove_lookup(uint64_t lookup_id) {
   return node ? node.mapped().request.acknowledged_event_sequence() : 0;
 }
 
+std::vector<const proto::SessionRequest*> UnsequencedLookups::list_requests() const {
+  std::vector<const proto::SessionRequest*> requests;
+  requests.reserve(lookups_.size());
+  for (const auto& [lookup_id, lookup] : lookups_) requests.push_back(&lookup.request);
+  return requests;
+}
+
+void UnsequencedLookups::start_attachment(uint64_t last_resent_id) {
+  for (auto& [lookup_id, lookup] : lookups_) lookup.message_number = 1;
+  first_unsent_id_ = last_resent_id + 1;
+}
+
 void UnsequencedLookups::mark_all_unsent() { first_unsent_id_ = 0; }
 
 bool UnsequencedLookups::take_unsent(proto::SessionRequests& batch) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "base/async.h"
 #include "protocol/session.pb.h"
@@ -21,6 +22,10 @@ class UnsequencedLookups {
   }
   void clear() { lookups_.clear(); }
 
+  // In the order of their IDs. Valid until the next change.
+  std::vector<const proto::SessionRequest*> list_requests() const;
+  // The lookups up to `last_resent_id` were in its first message, and the others are unsent.
+  void start_attachment(uint64_t last_resent_id);
   // Makes take_unsent() return every lookup again.
   void mark_all_unsent();
   // Appends the unsent lookups to `batch`, which has its message number. Returns false if there is

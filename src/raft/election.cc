@@ -42,12 +42,22 @@ void Election::reset() {
   votes_.clear();
 }
 
+void Election::become_leader() {
+  reset();
+  leaderless_ticks_ = 0;
+}
+
 void Election::observe_leader(ServerIndex server_index) {
   reset();
+  leaderless_ticks_ = 0;
+  // The pre-vote breaks a tie, so the first campaign needs only a quarter of the random spread.
+  const uint64_t min_ticks = state_.options.min_election_ticks;
+  timeout_ticks_ = min_ticks + ((timeout_ticks_ - min_ticks) / 4);
   leader_server_index_ = server_index;
 }
 
 void Election::tick(bool can_campaign) {
+  ++leaderless_ticks_;
   if (!state_.log.is_hard_state_durable()) return;
   ++elapsed_ticks_;
   const bool is_expired = elapsed_ticks_ >= timeout_ticks_;
@@ -129,9 +139,10 @@ void Election::receive_request(const proto::RaftMessage& message, bool is_leader
 
 void Election::send_durable_vote() {
   if (!pending_vote_ || !state_.log.is_hard_state_durable()) return;
-  state_.add_message(pending_vote_->candidate, pending_vote_->round)
-      .mutable_vote_reply()
-      ->set_is_granted(true);
+  proto::RaftVoteReply& reply =
+      *state_.add_message(pending_vote_->candidate, pending_vote_->round).mutable_vote_reply();
+  reply.set_is_granted(true);
+  reply.set_leaderless_ticks(count_leaderless_ticks());
   pending_vote_.reset();
 }
 
@@ -143,6 +154,7 @@ void Election::receive_reply(const proto::RaftMessage& message) {
     if (is_pre_voting_) pre_votes_.insert(voter_id);
   } else if (is_candidate_ && message.round() == state_.round) {
     votes_.insert(voter_id);
+    leaderless_ticks_ = std::min(leaderless_ticks_, reply.leaderless_ticks());
   }
 }
 

@@ -21,9 +21,13 @@ class Election {
   bool has_won_pre_vote() const;
   bool has_won() const;
   std::optional<ServerIndex> get_leader_server_index() const { return leader_server_index_; }
+  // Returns the whole tick intervals since this replica, or one that has voted for it, last led or
+  // heard from a leader.
+  uint64_t count_leaderless_ticks() const { return std::max<uint64_t>(leaderless_ticks_, 1) - 1; }
 
-  // Call when the term changes, and when the replica becomes or stops being the leader.
+  // Call when the term changes, and when the replica stops being the leader.
   void reset();
+  void become_leader();
   void observe_leader(ServerIndex server_index);
   // Not called on a leader.
   void tick(bool can_campaign);
@@ -53,6 +57,7 @@ class Election {
   const RestartRule& restart_rule_;
   uint64_t elapsed_ticks_ = 0;
   uint64_t timeout_ticks_ = 0;
+  uint64_t leaderless_ticks_ = 0;  // The first of them may end a partial interval.
   std::optional<ServerIndex> leader_server_index_;
   std::optional<PendingVote> pending_vote_;
 

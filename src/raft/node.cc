@@ -120,7 +120,8 @@ void Node::start_campaign() {
 
 void Node::advance_election() {
   if (election_.has_won()) {
-    election_.reset();
+    ticks_since_previous_leader_ = election_.count_leaderless_ticks();
+    election_.become_leader();
     leader_.emplace(state_);
   } else if (election_.has_won_pre_vote()) {
     start_campaign();
@@ -137,6 +138,7 @@ void Node::tick() {
   if (state_.log.is_writing()) ++write_ticks_;
   restart_rule_.tick(get_leader_server_index().has_value());
   if (leader_) {
+    ++ticks_since_previous_leader_;
     leader_->tick();
     if (!leader_->has_quorum_contact() || is_disk_stalled()) step_down();
   } else {

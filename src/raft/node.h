@@ -95,6 +95,15 @@ class Node {
   bool is_leader() const { return leader_.has_value(); }
   // True on a leader once committed_entries has included an entry of its own term.
   bool is_leader_ready() const { return leader_ && leader_->is_ready(); }
+  // On a leader, no read that an earlier leader confirms began within this many tick intervals: a
+  // quorum answered its heartbeat, and one of that quorum has since voted for this node.
+  int64_t count_ticks_since_previous_leader() const {
+    return std::max<int64_t>(static_cast<int64_t>(ticks_since_previous_leader_) - 1, 0);
+  }
+  // True after three heartbeat intervals without a leader, which is before any campaign.
+  bool is_leader_overdue() const {
+    return election_.count_leaderless_ticks() >= uint64_t{3} * state_.options.heartbeat_ticks;
+  }
   Term get_term() const { return state_.get_term(); }
   std::optional<ServerIndex> get_leader_server_index() const;
   Status get_status() const;
@@ -120,6 +129,7 @@ class Node {
   Election election_;
   Follower follower_;
   std::optional<Leader> leader_;
+  uint64_t ticks_since_previous_leader_ = 0;
   // The age of the outstanding log write.
   uint64_t write_ticks_ = 0;
   bool is_state_machine_stalled_ = false;

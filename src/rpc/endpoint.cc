@@ -187,6 +187,14 @@ void RpcEndpoint::prepare_connection(const Address& address) {
                      {.priority = Priority::kDeferred, .channel = address.channel});
 }
 
+std::optional<Address> RpcEndpoint::find_sender_address(const RequestContext& context) const {
+  const auto entry = connections_.find(context.connection_id);
+  if (entry == connections_.end() || !entry->second->outgoing_key) return std::nullopt;
+  Address address = entry->second->outgoing_key->first;
+  address.channel = context.channel;
+  return address;
+}
+
 std::vector<ConnectionId> RpcEndpoint::list_client_connections() const {
   std::vector<ConnectionId> connection_ids;
   for (const auto& [connection_id, connection] : connections_) {
@@ -252,7 +260,8 @@ void RpcEndpoint::cancel_handlers() {
 void RpcEndpoint::handle_frame(ConnectionId connection_id, const PeerIdentity& peer, Frame frame) {
   const Result<Envelope> envelope = parse_envelope(frame.header.get_view());
   if (!envelope) {
-    spdlog::warn("closing the connection to {}: {}", peer.name, envelope.error().message);
+    invalid_frame_log_->log_warning(
+        fmt::format("closing the connection to {}: {}", peer.name, envelope.error().message));
     abort_connection(connection_id, envelope.error());
     return;
   }

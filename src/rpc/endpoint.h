@@ -5,11 +5,13 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
 
 #include "base/async.h"
+#include "rpc/counted_log.h"
 #include "rpc/envelope.h"
 #include "rpc/reconnect_backoff.h"
 #include "rpc/transport.h"
@@ -119,6 +121,9 @@ class RpcEndpoint : private TransportHandler {
   // the endpoint there lists this client.
   void prepare_connection(const Address& address);
 
+  // Returns the address that sent the message of `context`, if this endpoint opened the connection.
+  std::optional<Address> find_sender_address(const RequestContext& context) const;
+
   // Returns the connections that have delivered a frame from a worker or an administrator.
   std::vector<ConnectionId> list_client_connections() const;
 
@@ -192,6 +197,7 @@ class RpcEndpoint : private TransportHandler {
   Transport& transport_;
   RpcLimits limits_;
   ReconnectBackoff reconnect_backoff_{loop_};
+  const std::shared_ptr<CountedLog> invalid_frame_log_ = std::make_shared<CountedLog>(loop_);
   ChannelId listen_channel_ = 0;
   uint64_t next_call_id_ = 1;
   std::map<uint32_t, std::shared_ptr<const Method>> methods_;

@@ -48,6 +48,7 @@ Task<Result<Buffer>> LeaderClient::call_untyped(const google::protobuf::MessageL
     const Address& address = (*addresses)[index];
 
     const uint64_t initial_reply_count = leader_reply_count_;
+    const TimePoint send_time = endpoint_.loop_.get_time();
     Result<Buffer> result = co_await endpoint_.call_untyped(address, request, response, options);
     if (result || is_from_leader(result.error())) {
       record_leader_reply(address);
@@ -59,6 +60,9 @@ Task<Result<Buffer>> LeaderClient::call_untyped(const google::protobuf::MessageL
     }
     // An error that leaves the outcome unknown takes precedence over kNotLeader.
     if (failure.code == ErrorCode::kNotLeader) failure = std::move(result.error());
+    if (long_poll_failover_delay_ > 0s && endpoint_.loop_.get_time() >= send_time + 1s) {
+      co_await sleep_for(endpoint_.loop_, long_poll_failover_delay_);
+    }
   }
   co_return tl::unexpected(std::move(failure));
 }

@@ -71,6 +71,9 @@ class LeaderClient {
   // False for the errors after which a call moves on, or should be repeated.
   static bool is_from_leader(const Error& error);
 
+  // Delays the next replica's attempt after the failure of one that was pending for a second.
+  void set_long_poll_failover_delay(Duration delay) { long_poll_failover_delay_ = delay; }
+
  private:
   // A call keeps the list with which it began.
   using AddressList = std::shared_ptr<const std::vector<Address>>;
@@ -112,6 +115,7 @@ class LeaderClient {
   AddressList addresses_;
   Address leader_address_;
   // Counts the replies from a leader. A failure is outdated if one arrived during its attempt.
+  Duration long_poll_failover_delay_{};
   uint64_t leader_reply_count_ = 0;
   // The last call_hedged() found no leader.
   bool is_leader_lost_ = false;

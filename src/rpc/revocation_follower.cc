@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/backoff.h"
 #include "rpc/leader_client.h"
 
 namespace capfs {
@@ -11,6 +12,9 @@ constexpr uint32_t kCopyMagic = 0x56524643;  // "CFRV"
 constexpr uint32_t kCopyFormatVersion = 1;
 constexpr Duration kReplyTimeout = 3s;
 constexpr Duration kRetryDelay = 1s;
+// The calls of all workers fail together, and their repetition would delay the election.
+constexpr Duration kMinWorkerFailoverDelay = 2s;
+constexpr Duration kWorkerFailoverJitter = 4s;
 constexpr Duration kWriteRetryDelay = 10s;
 
 Task<Result<Reply<proto::Revocations>>> answer_query(std::shared_ptr<const RevocationList> list,
@@ -26,6 +30,10 @@ Task<> follow_revocations(EventLoop* loop, RpcEndpoint* endpoint, const ClusterC
                           std::function<Result<void>(const proto::Revocations&)> accept_entries) {
   co_await yield_to_loop(*loop);
   LeaderClient root_shard(*endpoint, *config, kRootShardId);
+  if (own_role == Role::kWorker) {
+    root_shard.set_long_poll_failover_delay(kMinWorkerFailoverDelay +
+                                            generate_jitter(*loop, kWorkerFailoverJitter));
+  }
   proto::WatchRevocationsRequest request;
   while (true) {
     const auto reply = co_await root_shard.call<proto::WatchRevocationsResponse>(

@@ -183,9 +183,10 @@ TEST_F(ClusterCheckTest, PassesWhileClientsAreKilledAndPaused) {
   start_local_check(9s);
   ASSERT_OK(cluster.restart_process("client-0"));
   run_workload_briefly();
+  const double initial_count = cluster.get_client_metric(1, "capfs_client_lost_sessions_total");
   pause_past_lease("client-1");
   json report = finish_check();
-  EXPECT_GE(cluster.get_client_metric(1, "capfs_client_lost_sessions_total"), 1);
+  EXPECT_GT(cluster.get_client_metric(1, "capfs_client_lost_sessions_total"), initial_count);
   // The watchdog may fail the waiting calls before the lease ends, which splits their stall.
   EXPECT_GT(report["longest_stalls"][0]["seconds"], kLease / 2 / 1s);
 }

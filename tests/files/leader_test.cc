@@ -44,6 +44,14 @@ class LeaderTest : public testing::Test {
     return files::get_statistics(leader->get_state());
   }
 
+  void expect_eviction_after(Duration delay, uint64_t blocked_reader_sequence) {
+    world.advance_time(delay - 10ms);
+    EXPECT_EQ(reader.find_reply(blocked_reader_sequence), nullptr);
+    world.advance_time(300ms);
+    EXPECT_NE(reader.find_reply(blocked_reader_sequence), nullptr);
+    EXPECT_EQ(get_statistics().eviction_count(), 1);
+  }
+
   size_t count_logged_requests() const {
     size_t request_count = 0;
     for (const proto::FileCommand& command : leader->committed_commands) {
@@ -78,6 +86,27 @@ TEST_F(LeaderTest, RepeatedOpenReturnsTheSameSession) {
   EXPECT_NE(reader.call<proto::OpenSessionResponse>(request)->session_id(), response->session_id());
   request.set_client_name(std::string(256, 'n'));
   EXPECT_ERROR(writer.call<proto::OpenSessionResponse>(request), ErrorCode::kInvalidArgument);
+}
+
+TEST_F(LeaderTest, OneConnectionOpensAndRenewsAtMostTwoSessions) {
+  proto::OpenSessionRequest request;
+  request.set_client_name("reader");
+  std::vector<sim::PendingTask<Result<Reply<proto::OpenSessionResponse>>>> calls;
+  for (uint64_t key = 1; key <= 100; ++key) {
+    request.set_key(key);
+    calls.push_back(reader.start_call<proto::OpenSessionResponse>(request));
+  }
+  world.advance_time(1s);
+  EXPECT_ERROR(calls.back().get_result(), ErrorCode::kOverloaded);
+  EXPECT_EQ(get_statistics().session_count(), 3);
+
+  // The same certificate, on another connection.
+  SimulatedClient& other_client = add_client("reader");
+  ASSERT_OK(other_client.open_session());
+  const proto::RenewSessionRequest renewal = other_client.make_renewal();
+  EXPECT_ERROR(reader.call<proto::RenewSessionResponse>(renewal), ErrorCode::kOverloaded);
+  ASSERT_OK(close_session(reader));
+  EXPECT_OK(reader.call<proto::RenewSessionResponse>(renewal));
 }
 
 TEST_F(LeaderTest, SessionNeedsItsKeyAndItsCertificateName) {
@@ -338,6 +367,33 @@ TEST_F(LateRenewalTest, SilentSessionCommitsNothingAndIsEvictedAfterThreeLeases)
   EXPECT_EQ(count_logged_requests(), 1);
 }
 
+TEST_F(LateRenewalTest, SilentHolderThatBlocksARequestIsEvictedAfterOneLease) {
+  reader.renewal_delay = 4s;
+  expect_eviction_after(kLease, reader.submit(make_acquire(file_id, kSharedBits)));
+}
+
+TEST_F(LateRenewalTest, SilentLockOwnerThatBlocksARequestIsEvictedAfterOneLease) {
+  Request request;
+  request.mutable_lock()->set_inode_id(file_id);
+  request.mutable_lock()->set_wait_id(1);
+  request.mutable_lock()->mutable_lock()->set_type(proto::FileLock::EXCLUSIVE);
+  request.mutable_lock()->mutable_lock()->set_end(kUnboundedEnd);
+  ASSERT_EQ(writer.execute(request).error_code(), 0);
+  expect_eviction_after(kLease, reader.submit(request));
+}
+
+TEST_F(LateRenewalTest, BlockingHolderSurvivesWhileItsRenewalMayBeInTheLeadersQueues) {
+  reader.submit(make_acquire(file_id, kSharedBits));
+  // The leader receives only what was sent within a second of the writer's last renewal.
+  for (Duration delay = 0s; delay < 2 * kLease; delay += 1s) {
+    reader.renewal_delay = delay;
+    for (SimulatedClient& client : other_clients) client.renewal_delay = 4s + delay;
+    world.advance_time(1s);
+  }
+  EXPECT_OK(writer.renew());
+  EXPECT_EQ(get_statistics().eviction_count(), 0);
+}
+
 TEST_F(LateRenewalTest, LeasesRunAgainOnceRenewalsArePrompt) {
   for (SimulatedClient& client : other_clients) client.renewal_delay = 0s;
   world.advance_time(kLease + 2s);
@@ -366,6 +422,22 @@ TEST_F(LeaderTest, NewLeaderRestartsLeasesAndResendsRevokes) {
   writer.is_renewing = writer.acknowledges_revokes = true;
   EXPECT_EQ(find_subject(reader.wait_for_reply(acquire)).attributes().incomplete_ranges_size(), 0);
   EXPECT_EQ(get_statistics().revoke_count(), 1);
+}
+
+// The parameter is the time without a leader, in seconds.
+class InheritedLeaseTest : public LeaderTest, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Outages, InheritedLeaseTest, testing::Values(1, 60));
+
+TEST_P(InheritedLeaseTest, IncludesUpToTwoSecondsOfTheOutageOnlyForABlockingSession) {
+  SimulatedClient& idle_client = add_client("idle");
+  ASSERT_OK(idle_client.open_session());
+  writer.process.crash();
+  follower->time_since_previous_leader = GetParam() * 1s;
+  fail_over();
+  expect_eviction_after(kLease - (std::min(GetParam(), 2) * 1s),
+                        reader.submit(make_acquire(file_id, kSharedBits)));
+  idle_client.leader_address = leader->address;
+  EXPECT_OK(idle_client.renew());
 }
 
 TEST_F(LeaderTest, CloseFollowsEarlierRequestsAndIsIdempotent) {

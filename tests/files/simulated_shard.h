@@ -26,6 +26,7 @@ class SimulatedReplica : public ReplicaContext {
   KeyValueStore& get_store() override { return store_; }
   uint64_t get_incarnation() const override { return 0xcafe; }
   bool is_leading() const override { return is_leading_; }
+  Duration get_time_since_previous_leader() const override { return time_since_previous_leader; }
   Result<void> propose(ServiceId service_id, std::string command) override;
   Task<Result<void>> confirm_leadership() override;
 
@@ -38,6 +39,7 @@ class SimulatedReplica : public ReplicaContext {
 
   const Address address;
   sim::SimulatedProcess& process;
+  Duration time_since_previous_leader{};
   bool holds_commits = false;
   bool holds_confirmations = false;
   bool is_log_full = false;

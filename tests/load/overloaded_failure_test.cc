@@ -72,6 +72,72 @@ TEST_P(OverloadedWriterTest, CommitOfAWriterThatIsPausedPastItsLeaseIsRefused) {
   EXPECT_ERROR(reader.run(reader.read_file("/file")), ErrorCode::kLostWrite);
 }
 
+template <typename T>
+Task<> measure_delay(World* world, Task<Result<T>> operation, std::vector<Duration>* delays) {
+  const Duration start_time = world->get_time();
+  EXPECT_OK(co_await std::move(operation));
+  delays->push_back(world->get_time() - start_time);
+}
+
+class OverloadedFailoverTest : public OverloadedWriterTest {
+ protected:
+  // Stops the root shard's leader, the writer and 5% of the clients at the same instant.
+  void expect_bounded_delays(const std::function<void(SimulatedHost&)>& stop_host) {
+    constexpr size_t kSurvivorCount = kClientCount * 95 / 100;
+    constexpr Duration kMaxFailoverDelay = 2s;
+    // Varies the phase of the pacing, which oscillates.
+    const Duration death_delay = 3s + (GetParam() * 1370 % 6000 * 1ms);
+    const Duration lease_duration = cluster.get_config().lease_duration;
+    SimulatedClient& reader = cluster.get_client(0);
+    ASSERT_OK(reader.run(reader.save_file("/uncached", "x")));
+    std::vector<Duration> failover_delays;
+    std::vector<Duration> conflict_delays;
+    world.schedule_callback(death_delay, [&] {
+      stop_host(*cluster.find_leader_host());
+      stop_host(writer.get_host());
+      for (size_t index = 0; index < kClientCount; ++index) {
+        SimulatedClient& client = cluster.get_client(index);
+        if (index < kSurvivorCount) {
+          client.get_process().spawn_task(
+              measure_delay(&world, client.stat_path("/uncached"), &failover_delays));
+        } else {
+          stop_host(client.get_host());
+        }
+      }
+    });
+    // The bound is for one request. This one also revokes the directory from every client, so it
+    // follows the failover, and its delay counts from the deaths.
+    world.schedule_callback(death_delay + kMaxFailoverDelay, [&] {
+      reader.get_process().spawn_task(
+          measure_delay(&world, reader.remove_path("/file"), &conflict_delays));
+    });
+    const nlohmann::ordered_json report =
+        run_opens(3 * peak_rate, death_delay + lease_duration + 2s);
+    EXPECT_GT(report.at("skipped_count"), 0);
+    EXPECT_EQ(report.at("lease_lapse_count"), 0);
+    EXPECT_EQ(report.at("lost_session_count"), 0);
+    ASSERT_EQ(failover_delays.size(), kSurvivorCount);
+    ASSERT_EQ(conflict_delays.size(), 1);
+    const Duration conflict_delay = kMaxFailoverDelay + conflict_delays.back();
+    RecordProperty("failover_ms", std::to_string(failover_delays.back() / 1ms));
+    RecordProperty("conflict_ms", std::to_string(conflict_delay / 1ms));
+    EXPECT_GT(failover_delays[kSurvivorCount / 2] / 1ms, 400);
+    EXPECT_LE(failover_delays.back() / 1ms, kMaxFailoverDelay / 1ms);
+    EXPECT_GT(conflict_delay / 1ms, (lease_duration - 500ms) / 1ms);
+    EXPECT_LE(conflict_delay / 1ms, (lease_duration + 1s) / 1ms);
+  }
+};
+
+TEST_P(OverloadedFailoverTest, PowerLossOfLeaderHolderAndClientsKeepsBothBounds) {
+  expect_bounded_delays([](SimulatedHost& host) { host.cut_power(); });
+}
+
+// Every client sees its connection fail at the same time.
+TEST_P(OverloadedFailoverTest, CrashOfLeaderHolderAndClientsKeepsBothBounds) {
+  expect_bounded_delays([](SimulatedHost& host) { host.crash_processes(); });
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, OverloadedFailoverTest, testing::Values(1, 2));
 INSTANTIATE_TEST_SUITE_P(Seeds, OverloadedWriterTest, testing::Values(1, 2));
 
 }  // namespace

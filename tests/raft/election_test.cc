@@ -107,6 +107,30 @@ TEST(ElectionTest, LeaderWithManyClientMessagesStepsDownAfterThreeTimeouts) {
   EXPECT_FALSE(cluster.get_node(0).is_leader());
 }
 
+TEST(ElectionTest, TimeSincePreviousLeaderCountsFromTheLastContactOfAnyVoter) {
+  constexpr int64_t kOutageTicks = 200;
+  TestCluster cluster(3);
+  ASSERT_TRUE(cluster.elect_leader(0));
+  cluster.run_ticks(10);
+  bool is_leader_dead = false;
+  // Server 1 loses the leader long before server 2 does, and only server 1 can campaign.
+  cluster.should_drop = [&](const Message& message) {
+    if (message.from_server_index() == 0) return is_leader_dead || message.to_server_index() == 1;
+    return message.from_server_index() == 2 && message.has_vote_request();
+  };
+  cluster.run_ticks(kOutageTicks);
+  ASSERT_TRUE(cluster.get_node(0).is_leader());
+  EXPECT_TRUE(cluster.get_node(1).is_leader_overdue());
+  EXPECT_FALSE(cluster.get_node(2).is_leader_overdue());
+
+  is_leader_dead = true;
+  cluster.run_ticks(kOutageTicks);
+  ASSERT_TRUE(cluster.get_node(1).is_leader());
+  const int64_t tick_count = cluster.get_node(1).count_ticks_since_previous_leader();
+  EXPECT_LT(tick_count, kOutageTicks + Options().heartbeat_ticks);
+  EXPECT_GT(tick_count, kOutageTicks - 10);
+}
+
 TEST(ElectionTest, LeaderWithStalledDiskIsReplaced) {
   TestCluster cluster(3);
   ASSERT_TRUE(cluster.elect_leader(0));

@@ -36,13 +36,19 @@ void CreditPolicy::record_demand(SessionId session_id, bool has_backlog) {
 
 void CreditPolicy::record_confirmation(Duration duration) {
   min_confirmation_duration_ = std::min(min_confirmation_duration_, duration);
-  recent_delay_ = std::max(recent_delay_, duration - min_confirmation_duration_);
+  last_confirmation_delay_ = duration - min_confirmation_duration_;
+  last_confirmation_time_ = loop_.get_time();
+  recent_delay_ = std::max(recent_delay_, last_confirmation_delay_);
 }
 
 void CreditPolicy::update_credits(Duration queue_wait) {
   const bool has_long_queue = queue_wait > kMaxQueueWait;
   recent_delay_ = std::max(recent_delay_, queue_wait);
   const TimePoint now = loop_.get_time();
+  // Slow confirmations are also rare, and an interval without one does not show a short queue.
+  if (now < last_confirmation_time_ + last_confirmation_delay_) {
+    recent_delay_ = std::max(recent_delay_, last_confirmation_delay_);
+  }
   for (update_time_ = std::max(update_time_, now - kMaxUpdateLag);
        update_time_ + kUpdateInterval <= now; update_time_ += kUpdateInterval) {
     // The queue was not observed during the intervals without a call.

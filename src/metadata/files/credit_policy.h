@@ -56,6 +56,8 @@ class CreditPolicy {
   // Divided once among all sessions, and once more among those with a backlog.
   size_t pool_size_ = kMaxPoolSize;
   Duration min_confirmation_duration_ = Duration::max();
+  TimePoint last_confirmation_time_;
+  Duration last_confirmation_delay_{};
   // The longest since the last update, and the moving average of those maxima.
   Duration recent_delay_{};
   Duration queueing_delay_{};

@@ -25,12 +25,12 @@ void send_renewal_hint(RpcEndpoint& endpoint, ConnectionId connection_id, ShardI
   endpoint.send(connection_id, message, {.priority = Priority::kHigh});
 }
 
-void EventSender::attach(const Session& session, ConnectionId connection_id,
-                         const proto::RenewSessionRequest& request) {
+std::optional<proto::SessionRequests> EventSender::attach(
+    const Session& session, ConnectionId connection_id, const proto::RenewSessionRequest& request) {
   Attachment& attachment = attachments_[session.id];
   if (attachment.connection_id == connection_id && !attachment.has_loss &&
       request.attachment_epoch() != 0 && request.attachment_epoch() <= attachment.client_epoch) {
-    return;
+    return std::nullopt;
   }
   const uint64_t last_sequence = session.events.get_last_sequence();
   attachment = {.id = next_attachment_id_++,
@@ -38,12 +38,25 @@ void EventSender::attach(const Session& session, ConnectionId connection_id,
                 .connection_id = connection_id,
                 .sent_sequence = std::min(request.received_event_sequence(), last_sequence)};
   if (attachment.sent_sequence < last_sequence) schedule(session.id);
+  if (request.resent_requests().empty()) return std::nullopt;
+  for (const proto::SessionRequest& resent : request.resent_requests()) {
+    if ((resent.sequence() & kUnsequencedFlag) != 0)
+      attachment.last_resent_lookup_id = resent.sequence();
+  }
+  proto::SessionRequests message;
+  *message.mutable_session() = request.session();
+  *message.mutable_requests() = request.resent_requests();
+  message.set_attachment_id(attachment.id);
+  // Only the count of messages shows the loss of a lookup.
+  if (attachment.last_resent_lookup_id != 0) message.set_message_number(1);
+  return message;
 }
 
 void EventSender::describe_attachment(SessionId session_id,
                                       proto::RenewSessionResponse& response) const {
   const Attachment& attachment = attachments_.at(session_id);
   response.set_attachment_id(attachment.id);
+  response.set_last_resent_lookup_id(attachment.last_resent_lookup_id);
   response.set_sent_message_count(attachment.sent_message_count);
   response.set_received_message_count(attachment.received_message_count);
 }

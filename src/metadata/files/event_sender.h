@@ -28,8 +28,9 @@ class EventSender {
         next_attachment_id_(first_attachment_id) {}
 
   // Keeps the session's attachment if it is intact. Otherwise starts one and resends the events.
-  void attach(const Session& session, ConnectionId connection_id,
-              const proto::RenewSessionRequest& request);
+  // Returns the renewal's requests, if there are any, as a message of a new attachment.
+  std::optional<proto::SessionRequests> attach(const Session& session, ConnectionId connection_id,
+                                               const proto::RenewSessionRequest& request);
   void describe_attachment(SessionId session_id, proto::RenewSessionResponse& response) const;
 
   enum class MessageOrder : uint8_t { kInOrder, kAfterGap, kOtherAttachment };
@@ -59,6 +60,7 @@ class EventSender {
     uint64_t sent_sequence = 0;
     uint64_t sent_message_count = 0;
     uint64_t received_message_count = 0;
+    uint64_t last_resent_lookup_id = 0;
     bool has_loss = false;
     std::vector<proto::UnloggedReply> unlogged_replies;
   };

@@ -29,7 +29,8 @@ class FileService : public ReplicatedService {
         store_(context.get_store()),
         state_(store_, context.get_shard_id(), limits),
         metrics_(context.get_metrics(), context.get_shard_id()),
-        leader_(context, state_, metrics_, name_filters_),
+        leader_(context, state_, metrics_, name_filters_,
+                std::bind_front(&FileService::admit_requests, this)),
         participant_(context, state_, leader_),
         authorizer_(context, state_, leader_, participant_) {
     register_call(kClientRoles, this, &FileService::serve_open);
@@ -58,11 +59,7 @@ class FileService : public ReplicatedService {
     register_call({Role::kAdministrator}, &inspector_, &ShardInspector::find_entry);
     register_call({Role::kAdministrator}, &inspector_, &ShardInspector::inspect_inode);
     context.get_endpoint().register_message_handler<proto::SessionRequests>(
-        kClientRoles, [this](const RequestContext& sender, proto::SessionRequests message) {
-          context_.record_client_message();
-          inspector_.count_requests(sender.peer, message);
-          authorizer_.receive_requests(sender, std::move(message));
-        });
+        kClientRoles, std::bind_front(&FileService::admit_requests, this));
   }
 
   void apply(const CommittedCommand& command) override {
@@ -106,6 +103,8 @@ class FileService : public ReplicatedService {
         };
   }
 
+  void handle_overdue_leader() override { leader_.handle_overdue_leader(); }
+
   void start_leading() override {
     leader_.start_term();
     stage_sender_.emplace(context_, state_, leader_);
@@ -137,6 +136,12 @@ class FileService : public ReplicatedService {
         roles, [server, serve](RequestContext caller, Request request) {
           return make_reply((server->*serve)(std::move(caller), std::move(request)));
         });
+  }
+
+  void admit_requests(const RequestContext& sender, proto::SessionRequests message) {
+    context_.record_client_message();
+    inspector_.count_requests(sender.peer, message);
+    authorizer_.receive_requests(sender, std::move(message));
   }
 
   Task<Result<proto::OpenSessionResponse>> serve_open(RequestContext caller,

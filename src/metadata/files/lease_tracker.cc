@@ -1,7 +1,6 @@
 #include "metadata/files/lease_tracker.h"
 
 #include <algorithm>
-#include <optional>
 #include <set>
 
 namespace capfs::files {
@@ -15,6 +14,10 @@ constexpr int kLateRenewalPercent = 30;
 constexpr size_t kMinLateSessionCount = 4;
 constexpr size_t kMinLateSessionPercent = 10;
 constexpr size_t kMinSilentSessionCount = 16;
+// Of the lease. A running client sends its next renewal after at most 20%.
+constexpr int kMissedRenewalPercent = 30;
+// Of the lease. The rest remains for finding the new leader, however long the outage was.
+constexpr int kMaxInheritedAgePercent = 20;
 
 }  // namespace
 
@@ -24,6 +27,19 @@ Duration LeaseTracker::get_clock_step() const {
 
 Duration LeaseTracker::get_elapsed_time() const {
   return are_renewals_late_ ? elapsed_time_ : elapsed_time_ + get_clock_step();
+}
+
+Duration LeaseTracker::get_next_tick_delay() const {
+  const Duration interval = get_tick_interval(lease_duration_);
+  const Duration now = get_running_time();
+  Duration delay = interval;
+  for (const auto& [session_id, lease] : leases_) {
+    const Duration remaining_lease = lease.renewal_time + lease_duration_ - now;
+    if (remaining_lease > 0s && !lease.progress_times.empty()) {
+      delay = std::min(delay, remaining_lease);
+    }
+  }
+  return std::max(delay, interval / 8);
 }
 
 void LeaseTracker::advance_clock() {
@@ -52,12 +68,13 @@ proto::LeaderTime LeaseTracker::get_leader_time() const {
   return time;
 }
 
-// Returns the delay of `request` plus that of the response before it, or 0 if it is unknown.
-Duration LeaseTracker::measure_delay(const proto::RenewSessionRequest& request) const {
+// Returns the delay of `request` plus that of the response before it, if it is known.
+std::optional<Duration> LeaseTracker::measure_delay(
+    const proto::RenewSessionRequest& request) const {
   const proto::LeaderTime& send_time = request.earliest_send_time();
   const uint64_t now_ns = get_leader_time().time_ns();
-  if (send_time.term_id() != term_id_ || send_time.time_ns() >= now_ns) return 0s;
-  return Duration(now_ns - send_time.time_ns());
+  if (send_time.term_id() != term_id_) return std::nullopt;
+  return Duration(now_ns - std::min(send_time.time_ns(), now_ns));
 }
 
 void LeaseTracker::add_session(SessionId session_id) {
@@ -65,8 +82,17 @@ void LeaseTracker::add_session(SessionId session_id) {
   const Duration now = get_elapsed_time();
   leases_[session_id] = {.start = now,
                          .expiry = now + lease_duration_,
-                         .renewal_time = running_time_,
+                         .renewal_time = get_running_time(),
+                         .receipt_time = loop_.get_time(),
                          .request_deadline = loop_.get_time() + lease_duration_};
+}
+
+void LeaseTracker::inherit_session(SessionId session_id, Duration min_age) {
+  add_session(session_id);
+  const Duration age = std::min(min_age, lease_duration_ * kMaxInheritedAgePercent / 100);
+  Lease& lease = leases_.at(session_id);
+  lease.renewal_time -= age;
+  lease.request_deadline -= age;
 }
 
 void LeaseTracker::start_event_timer(SessionId session_id, uint64_t event_sequence) {
@@ -96,11 +122,13 @@ Result<void> LeaseTracker::renew(const proto::RenewSessionRequest& request,
                       "for lease_duration={}ms",
                       session_id, *stuck_inode_id, lease_duration_ / 1ms);
   }
-  const Duration delay = measure_delay(request);
-  lease.request_deadline =
-      std::max(lease.request_deadline, loop_.get_time() - delay + lease_duration_);
+  const std::optional<Duration> delay = measure_delay(request);
+  lease.receipt_time = loop_.get_time();
+  const TimePoint send_time = lease.receipt_time - delay.value_or(0s);
+  if (delay) input_watermark_ = std::max(input_watermark_, send_time);
+  lease.request_deadline = std::max(lease.request_deadline, send_time + lease_duration_);
   lease.expiry = get_elapsed_time() + lease_duration_;
-  lease.renewal_time = running_time_;
+  lease.renewal_time = get_running_time();
   lease.was_renewal_late = delay > lease_duration_ * kLateRenewalPercent / 100;
   return {};
 }
@@ -120,17 +148,28 @@ bool LeaseTracker::has_expired(const Lease& lease, Duration elapsed_time) const 
          running_time_ - lease.renewal_time >= kMaxSilentLeaseCount * lease_duration_;
 }
 
+// The queues in front of the leader keep their order. So once a later renewal of another session
+// has arrived, the missing one is not waiting in them.
+bool LeaseTracker::is_silent(const Lease& lease) const {
+  return running_time_ - lease.renewal_time >= lease_duration_ &&
+         input_watermark_ - lease.receipt_time >= lease_duration_ * kMissedRenewalPercent / 100;
+}
+
 // Real time is the fastest of the clocks, so the deadline never follows the expiry.
 bool LeaseTracker::may_propose_requests(SessionId session_id) const {
   const auto entry = leases_.find(session_id);
   return entry != leases_.end() && loop_.get_time() < entry->second.request_deadline;
 }
 
-std::vector<SessionId> LeaseTracker::list_evictable_sessions() const {
+std::vector<SessionId> LeaseTracker::list_evictable_sessions(
+    const std::function<bool(SessionId)>& is_blocking) const {
   const Duration now = get_elapsed_time();
   std::vector<SessionId> session_ids;
   for (const auto& [session_id, lease] : leases_) {
-    if (has_expired(lease, now) && !lease.is_eviction_queued) session_ids.push_back(session_id);
+    if (lease.is_eviction_queued) continue;
+    if (has_expired(lease, now) || (is_silent(lease) && is_blocking(session_id))) {
+      session_ids.push_back(session_id);
+    }
   }
   // The order of `leases_` differs between processes.
   std::ranges::sort(session_ids);

@@ -2,7 +2,9 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "base/event_loop.h"
@@ -16,7 +18,8 @@ namespace capfs::files {
 //
 // Leases expire by a clock that stops while the leader is paused or stalled, and while the renewals
 // of many clients are late. That only lengthens leases at the authority, which is safe. But a
-// session's requests are proposed only within one lease of real time after its last renewal.
+// session's requests are proposed only within one lease of real time after its last renewal. And
+// the lateness of others does not lengthen the lease of a silent session that blocks a request.
 class LeaseTracker {
  public:
   LeaseTracker(EventLoop& loop, Duration lease_duration)
@@ -26,13 +29,18 @@ class LeaseTracker {
         term_start_time_(loop.get_time()) {}
 
   static Duration get_tick_interval(Duration lease_duration) { return lease_duration / 40; }
-  // Call once per tick interval.
+  // Returns the tick interval, or less if a lease with a revoke or glimpse ends sooner.
+  Duration get_next_tick_delay() const;
+  // Call after each such delay.
   void advance_clock();
   bool are_renewals_late() const { return are_renewals_late_; }
   proto::LeaderTime get_leader_time() const;
 
   // Starts a full lease, unless the session is already known.
   void add_session(SessionId session_id);
+  // Like add_session(), for a session of an earlier term. No lease of such a term began within the
+  // last `min_age`.
+  void inherit_session(SessionId session_id, Duration min_age);
   void remove_session(SessionId session_id) { leases_.erase(session_id); }
 
   // The next six require a known session.
@@ -46,6 +54,7 @@ class LeaseTracker {
   // The current lease still runs to its end.
   void stop_renewals(SessionId session_id) { leases_.at(session_id).is_renewable = false; }
   void mark_eviction_queued(SessionId session_id) {
+    stop_renewals(session_id);
     leases_.at(session_id).is_eviction_queued = true;
   }
   // Fails with kBusy after the expiry or stop_renewals().
@@ -56,8 +65,10 @@ class LeaseTracker {
 
   // False for an unknown session. Only renew() makes it true again.
   bool may_propose_requests(SessionId session_id) const;
-  // Returns the sessions with an expired lease and no queued eviction.
-  std::vector<SessionId> list_evictable_sessions() const;
+  // Returns the sessions without a queued eviction whose lease has expired, or that satisfy
+  // `is_blocking` and have been silent for a lease.
+  std::vector<SessionId> list_evictable_sessions(
+      const std::function<bool(SessionId)>& is_blocking) const;
 
  private:
   struct Lease {
@@ -65,6 +76,7 @@ class LeaseTracker {
     Duration expiry{};
     // Of the last renewal's receipt, by `running_time_`.
     Duration renewal_time{};
+    TimePoint receipt_time;  // The same, in real time.
     bool was_renewal_late = false;
     TimePoint request_deadline;
     bool is_renewable = true;
@@ -75,9 +87,11 @@ class LeaseTracker {
 
   Duration get_clock_step() const;
   Duration get_elapsed_time() const;
-  Duration measure_delay(const proto::RenewSessionRequest& request) const;
+  Duration get_running_time() const { return running_time_ + get_clock_step(); }
+  std::optional<Duration> measure_delay(const proto::RenewSessionRequest& request) const;
   bool detect_late_renewals() const;
   bool has_expired(const Lease& lease, Duration elapsed_time) const;
+  bool is_silent(const Lease& lease) const;
 
   EventLoop& loop_;
   Duration lease_duration_;
@@ -89,6 +103,8 @@ class LeaseTracker {
   Duration running_time_{};
   Duration elapsed_time_{};
   bool are_renewals_late_ = false;
+  // A renewal that was sent at or after this time has arrived.
+  TimePoint input_watermark_ = term_start_time_;
   absl::flat_hash_map<SessionId, Lease> leases_;
 };
 

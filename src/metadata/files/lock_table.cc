@@ -273,6 +273,20 @@ SessionId LockTable::find_blocking_session(const Record& request) const {
   return conflict == nullptr ? 0 : conflict->session_id();
 }
 
+bool LockTable::is_blocking_others(SessionId session_id) const {
+  const auto usage = usage_.find(session_id);
+  if (usage == usage_.end()) return false;
+  return std::ranges::any_of(usage->second.record_counts_by_inode, [&](const auto& entry) {
+    const FileLocks& file = files_.at(entry.first);
+    std::vector<Record> own_locks;
+    std::ranges::copy_if(file.held, std::back_inserter(own_locks),
+                         [&](const Record& held) { return held.session_id() == session_id; });
+    return std::ranges::any_of(file.waiting, [&](const Record& request) {
+      return request.session_id() != session_id && find_conflict(own_locks, request) != nullptr;
+    });
+  });
+}
+
 void LockTable::save(proto::SavedFileState& state) const {
   for (const auto& [inode_id, file] : files_) {
     state.mutable_locks()->Add(file.held.begin(), file.held.end());

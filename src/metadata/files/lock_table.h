@@ -34,6 +34,8 @@ class LockTable {
   std::vector<const proto::SavedLock*> list_waiting_requests() const;
   // Returns the session of a lock that conflicts with a waiting request.
   SessionId find_blocking_session(const proto::SavedLock& request) const;
+  // True if another session waits for a lock of `session_id`.
+  bool is_blocking_others(SessionId session_id) const;
 
   void save(proto::SavedFileState& state) const;
   // Requires an empty table. Fails with kCorrupt.

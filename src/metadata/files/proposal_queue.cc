@@ -268,8 +268,10 @@ void ProposalQueue::record_application(TimePoint now, Duration apply_duration) {
 
 Duration ProposalQueue::get_batching_delay(TimePoint now) const {
   if (proposals_.empty() || proposals_.back().cost >= get_max_batch_cost()) return {};
+  // The mean lags behind a burst, and is 0 at the start of a term.
+  const Duration commit_duration = std::max(mean_commit_duration_, now - proposals_.front().time);
   const Duration congestion_delay = std::clamp<Duration>(
-      (mean_commit_duration_ - kCongestedCommitDuration) / 2, 0s, kMaxCongestionDelay);
+      (commit_duration - kCongestedCommitDuration) / 2, 0s, kMaxCongestionDelay);
   const Duration delay = proposals_.back().time + congestion_delay +
                          std::min(mean_commit_duration_ / 6, kMaxBatchingDelay) - now;
   return delay < kMinBatchingDelay ? Duration() : delay;

@@ -13,6 +13,10 @@ namespace {
 
 constexpr Duration kProposalRetryDelay = 2ms;
 constexpr Duration kSessionChangeTimeout = 30s;
+// How long the paced requests of a server's other shards wait for an election, and for the sessions
+// to attach to its winner. See journal/failover-under-overload.md.
+constexpr Duration kElectionSuspension = 1s;
+constexpr Duration kAttachmentSuspension = 700ms;
 
 // Above this, the client has ignored kOverloaded or acknowledges no events. The limit leaves room
 // for the replies of all waiting requests, and for a revoke and a glimpse per holder.
@@ -25,12 +29,13 @@ bool is_above_event_limit(const FileState& state, const Session& session) {
 }  // namespace
 
 SessionLeader::SessionLeader(ReplicaContext& context, const FileState& state, FileMetrics& metrics,
-                             NameFilterServer& name_filters)
+                             NameFilterServer& name_filters, RequestHandler admit_requests)
     : context_(context),
       state_(state),
       sessions_(state.get_tables().sessions),
       metrics_(metrics),
       name_filters_(name_filters),
+      admit_requests_(std::move(admit_requests)),
       revoke_timer_(context, state),
       lease_duration_(context.get_config().lease_duration),
       term_started_(context.get_loop()),
@@ -50,16 +55,36 @@ void SessionLeader::start_term() {
                      .credits = CreditPolicy(context_.get_loop())});
   term_->lookups = std::make_unique<LookupServer>(context_, state_, metrics_, name_filters_,
                                                   term_->credits, make_lookup_handlers());
-  for (const auto& [session_id, session] : sessions_.get_sessions()) track_session(session);
+  for (const auto& [session_id, session] : sessions_.get_sessions()) {
+    term_->leases.inherit_session(session_id, context_.get_time_since_previous_leader());
+    track_session(session);
+  }
   revoke_timer_.start_term();
   for (const auto& step : term_->lookups->get_holders().log_awaited_holders()) {
     term_->proposals.add_transaction_step(step);
     proposals_queued_.notify_all();
   }
+  // Precedes the renewals, which can then reuse it.
+  tasks_.spawn(refresh_confirmation());
   term_started_.notify_all();
+  send_election_notices(kAttachmentSuspension);
+}
+
+void SessionLeader::handle_overdue_leader() {
+  const TimePoint now = context_.get_loop().get_time();
+  if (term_ || now < overdue_notice_time_ + lease_duration_) return;
+  overdue_notice_time_ = now;
+  send_election_notices(kElectionSuspension);
+}
+
+void SessionLeader::send_election_notices(Duration suspension) {
+  proto::ElectionNotice notice;
+  notice.set_shard_id(context_.get_shard_id());
+  notice.set_is_sender_leading(term_.has_value());
+  notice.set_suspension_ms(suspension / 1ms);
   RpcEndpoint& endpoint = context_.get_endpoint();
   for (const ConnectionId connection_id : endpoint.list_client_connections()) {
-    send_renewal_hint(endpoint, connection_id, context_.get_shard_id(), /*session_id=*/0);
+    endpoint.send(connection_id, notice, {.priority = Priority::kHigh});
   }
 }
 
@@ -105,6 +130,7 @@ void SessionLeader::track_sessions(const CommandEffects& effects) {
       track_session(*session);
     } else {
       term_->leases.remove_session(session_id);
+      term_->quota.remove_session(session_id);
       term_->proposals.remove_session(session_id);
       term_->events.detach(session_id);
       term_->timed_sequences.erase(session_id);
@@ -177,9 +203,13 @@ Task<Result<proto::OpenSessionResponse>> SessionLeader::open_session(
            sessions_.get_sessions().size() >= state_.get_limits().max_session_count;
   };
   if (!is_decided() && !term_->proposals.is_full()) {
+    CAPFS_CO_RETURN_IF_ERROR(term_->quota.reserve_slot(context.connection_id));
     term_->proposals.add_open_session(identity);
     proposals_queued_.notify_all();
-    CAPFS_CO_RETURN_IF_ERROR(co_await wait_for_sessions(is_decided));
+    const Result<void> decision = co_await wait_for_sessions(is_decided);
+    if (!has_error(decision, ErrorCode::kNotLeader))
+      term_->quota.release_slot(context.connection_id);
+    CAPFS_CO_RETURN_IF_ERROR(decision);
   }
   const Session* session = sessions_.find_by_identity(identity);
   if (session == nullptr) {
@@ -188,6 +218,7 @@ Task<Result<proto::OpenSessionResponse>> SessionLeader::open_session(
                          context_.get_shard_id(), sessions_.get_sessions().size(),
                          state_.get_limits().max_session_count);
   }
+  CAPFS_CO_RETURN_IF_ERROR(term_->quota.assign_session(session->id, context.connection_id));
   proto::OpenSessionResponse response;
   response.set_session_id(session->id);
   response.set_incarnation(context_.get_incarnation());
@@ -207,12 +238,14 @@ Task<Result<proto::RenewSessionResponse>> SessionLeader::renew_session(
       make_error(ErrorCode::kBusy, "session_id={} was opened during its renewal", session_id);
   // The lease is extended at the receipt, so that a slow confirmation does not shorten it.
   if (const Result<const Session*> session = authenticate(context.peer, request.session())) {
-    term_->events.attach(**session, context.connection_id, request);
+    CAPFS_CO_RETURN_IF_ERROR(term_->quota.assign_session(session_id, context.connection_id));
+    auto resent_requests = term_->events.attach(**session, context.connection_id, request);
     if (request.has_sent_queries()) term_->credits.record_demand(session_id, /*has_backlog=*/false);
     renewal = term_->leases.renew(request, term_->proposals.list_unanswered_events(session_id));
     if (term_->leases.may_propose_requests(session_id)) {
       term_->proposals.release_held_requests(session_id);
     }
+    if (resent_requests) admit_requests_(context, *std::move(resent_requests));
     wake_senders();
   }
   const std::optional<Duration> confirmation_age =
@@ -369,7 +402,7 @@ Result<void> SessionLeader::queue_step(const proto::FileCommand::Step& step) {
 Task<> SessionLeader::run_lease_timer() {
   while (true) {
     while (!term_) co_await term_started_.wait();
-    co_await sleep_for(context_.get_loop(), LeaseTracker::get_tick_interval(lease_duration_));
+    co_await sleep_for(context_.get_loop(), term_->leases.get_next_tick_delay());
     if (!term_) continue;
     term_->leases.advance_clock();
     update_credits();
@@ -383,11 +416,12 @@ Task<> SessionLeader::run_lease_timer() {
 
 void SessionLeader::queue_evictions() {
   const CapabilityTable& capabilities = state_.get_tables().capabilities;
-  std::vector<SessionId> session_ids = term_->leases.list_evictable_sessions();
-  // The sessions that delay others go first.
-  std::ranges::partition(session_ids, [&](SessionId session_id) {
-    return !capabilities.list_outstanding_events(session_id).empty();
-  });
+  const auto is_blocking = [&](SessionId session_id) {
+    return !capabilities.list_outstanding_events(session_id).empty() ||
+           state_.get_tables().locks.is_blocking_others(session_id);
+  };
+  std::vector<SessionId> session_ids = term_->leases.list_evictable_sessions(is_blocking);
+  std::ranges::partition(session_ids, is_blocking);
   for (const SessionId session_id : session_ids) {
     spdlog::warn("shard {}: evicting session_id={} of client_name=\"{}\": its lease has expired",
                  context_.get_shard_id(), session_id,

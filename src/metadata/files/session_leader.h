@@ -10,6 +10,7 @@
 #include "metadata/files/lookup_server.h"
 #include "metadata/files/proposal_queue.h"
 #include "metadata/files/revoke_timer.h"
+#include "metadata/files/session_quota.h"
 #include "metadata/replica/replicated_service.h"
 
 namespace capfs::files {
@@ -19,11 +20,16 @@ namespace capfs::files {
 // The constructor's arguments must outlive it. Calls fail with kNotLeader outside a term.
 class SessionLeader {
  public:
+  using RequestHandler = std::function<void(const RequestContext&, proto::SessionRequests)>;
+
+  // `admit_requests` gets the requests of a renewal, and passes them to receive_requests().
   SessionLeader(ReplicaContext& context, const FileState& state, FileMetrics& metrics,
-                NameFilterServer& name_filters);
+                NameFilterServer& name_filters, RequestHandler admit_requests);
 
   void start_term();
   void end_term();
+  // Suspends the paced requests to this server for the election, at most once per lease.
+  void handle_overdue_leader();
   // Starts the timers of new sessions and events, and forgets the ended sessions. Idempotent.
   void track_sessions(const CommandEffects& effects);
   // Call after each applied command.
@@ -69,6 +75,7 @@ class SessionLeader {
     ProposalQueue proposals;
     EventSender events;
     CreditPolicy credits;
+    SessionQuota quota;
     // When the latest successful confirmation of the leadership began, and the latest of all.
     TimePoint confirmed_time = TimePoint::min();
     TimePoint confirmation_start_time;
@@ -80,6 +87,7 @@ class SessionLeader {
   Task<> run_lease_timer();
   Task<> run_proposals();
   Task<> run_event_delivery();
+  void send_election_notices(Duration suspension);
   void queue_evictions();
   LookupServer::Handlers make_lookup_handlers();
   void count_admission(ProposalQueue::Admission admission);
@@ -102,10 +110,12 @@ class SessionLeader {
   const SessionTable& sessions_;
   FileMetrics& metrics_;
   NameFilterServer& name_filters_;
+  RequestHandler admit_requests_;
   RevokeTimer revoke_timer_;
   Duration lease_duration_;
   std::optional<Term> term_;
   TimePoint term_end_time_ = TimePoint::min();
+  TimePoint overdue_notice_time_ = TimePoint::min();
   uint64_t ended_term_count_ = 0;
   Condition term_started_;
   Condition proposals_queued_;

@@ -12,7 +12,6 @@ namespace {
 // the bytes that are already in a socket buffer.
 constexpr uint32_t kControlConnectionIndex = 1;
 constexpr uint32_t kBulkConnectionIndex = 2;
-constexpr Duration kRefusalLogInterval = 10s;
 // When one store access has waited this long, a leader steps down, and another replica does not
 // campaign.
 constexpr Duration kLeaderStoreTimeout = 30s;
@@ -62,10 +61,8 @@ void NodeDriver::receive_message(const proto::ReplicationMessage& message,
   end_lost_leadership();
   if (result) return;
   components_.metrics.refused_messages.Increment();
-  if (components_.loop.get_time() < next_refusal_log_time_) return;
-  next_refusal_log_time_ = components_.loop.get_time() + kRefusalLogInterval;
-  spdlog::error("shard {}: refused a Raft message: {}", components_.options.shard_id,
-                result.error().message);
+  refusal_log_->log_warning(fmt::format("shard {}: refused a Raft message: {}",
+                                        components_.options.shard_id, result.error().message));
 }
 
 Result<void> NodeDriver::propose(Buffer command) {
@@ -126,8 +123,12 @@ Task<> NodeDriver::run_ticks() {
     if (const auto& failure = executor_.get_failure()) handle_failure(*failure);
     node_->set_state_machine_stalled(executor_.get_wait_duration() >
                                      (is_leading() ? kLeaderStoreTimeout : kFollowerStoreTimeout));
+    const bool was_leader_overdue = node_->is_leader_overdue();
     modify_node().tick();
     end_lost_leadership();
+    if (node_->is_leader_overdue() && !was_leader_overdue) {
+      components_.state_machine.handle_overdue_leader();
+    }
     components_.metrics.term.Set(static_cast<double>(node_->get_term()));
   }
 }

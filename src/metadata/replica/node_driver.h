@@ -80,7 +80,7 @@ class NodeDriver {
   Condition wakeup_;
   std::shared_ptr<Leadership> leadership_;
   std::optional<Error> failure_;
-  TimePoint next_refusal_log_time_ = TimePoint::min();
+  const std::shared_ptr<CountedLog> refusal_log_ = std::make_shared<CountedLog>(components_.loop);
   SnapshotManager snapshots_;
   TaskScope storage_tasks_;
 };

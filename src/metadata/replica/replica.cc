@@ -118,6 +118,10 @@ class ReplicaHost final : public Replica, private ReplicaContext {
     return driver_->propose(encode_command(service_id, loop_.get_wall_time_ns(), command));
   }
 
+  Duration get_time_since_previous_leader() const override {
+    return driver_->get_node().count_ticks_since_previous_leader() * raft::kTickInterval;
+  }
+
   void record_client_message() override {
     if (is_leading()) driver_->record_client_message();
   }

@@ -65,6 +65,8 @@ class ReplicaContext {
   // True from start_leading() until the leadership ends. stop_leading() follows at once, unless
   // the store is busy.
   virtual bool is_leading() const = 0;
+  // No earlier leader began a successful confirmation within this time. Valid in start_leading().
+  virtual Duration get_time_since_previous_leader() const { return 0s; }
   // As raft::Node::record_client_message().
   virtual void record_client_message() {}
   // Appends `command` to the log. It is applied in a later callback, in proposal order, unless
@@ -111,6 +113,8 @@ class ReplicatedService {
     return [this, state = std::move(state)] { return load_state(state); };
   }
 
+  // Several heartbeats are missing, so an election may follow. Must not use the store.
+  virtual void handle_overdue_leader() {}
   // This replica is the leader and has applied an entry of its own term.
   virtual void start_leading() = 0;
   virtual void stop_leading() = 0;

@@ -111,6 +111,10 @@ void StateMachine::record_snapshot(const raft::SnapshotManifest& manifest) {
   }
 }
 
+void StateMachine::handle_overdue_leader() {
+  for (const auto& [service_id, service] : services_) service->handle_overdue_leader();
+}
+
 void StateMachine::start_leading() {
   for (const auto& [service_id, service] : services_) service->start_leading();
 }

@@ -32,6 +32,7 @@ class StateMachine {
   Result<void> apply(const raft::Entry& entry);
   // `manifest` comes from Node::begin_snapshot().
   SnapshotContent capture_snapshot(raft::SnapshotManifest manifest);
+  void handle_overdue_leader();
   void start_leading();
 
   void stop_leading();

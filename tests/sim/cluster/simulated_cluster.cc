@@ -60,6 +60,7 @@ class ObservedService final : public ReplicatedService {
   StateInstaller parse_state(std::string state) override {
     return service_->parse_state(std::move(state));
   }
+  void handle_overdue_leader() override { service_->handle_overdue_leader(); }
   void start_leading() override { service_->start_leading(); }
   void stop_leading() override { service_->stop_leading(); }
 

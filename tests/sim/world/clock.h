@@ -11,7 +11,8 @@ class SimulatedClock {
       : scheduler_(scheduler), base_time_(scheduler.get_random().generate_duration({1s, 1000h})) {}
 
   TimePoint get_time() const {
-    if (readings_until_jump_ > 0 && --readings_until_jump_ == 0) base_time_ += jump_;
+    if (readings_until_jump_ == 1) base_time_ += jump_;
+    if (readings_until_jump_ > 0) --readings_until_jump_;
     const Duration elapsed = scheduler_.get_time() - base_true_time_;
     if (drift_ppm_ == 0) return base_time_ + elapsed;
     return base_time_ + Duration(__int128{elapsed.count()} * (kMillion + drift_ppm_) / kMillion);
