@@ -46,13 +46,11 @@ Result<void> configure_socket(int descriptor) {
 
 void limit_incast(int descriptor, const std::string& remote_host) {
   constexpr std::string_view kCongestionControl = "cubic";
-  constexpr int kSendBufferBytes = 128 * kKiB;  // The kernel doubles it.
   boost::system::error_code error;
   if (boost::asio::ip::make_address(remote_host, error).is_loopback()) return;
   // If the host does not permit this algorithm, its default stays.
   setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),
              kCongestionControl.size());
-  std::ignore = set_socket_option(descriptor, {SOL_SOCKET, SO_SNDBUF, kSendBufferBytes});
 }
 
 void set_receive_threshold(int descriptor, int byte_count) {

@@ -11,7 +11,7 @@
 namespace capfs {
 
 Result<void> configure_socket(int descriptor);
-// For a sender whose receiver has many other senders: bounds the bytes in flight and backs off
+// For a sender whose receiver has many other senders: selects CUBIC, which backs off
 // after a loss, so that together they do not overflow the receiver's link. Has no effect if
 // `remote_host` is a loopback address. See journal/source-selection.md.
 void limit_incast(int descriptor, const std::string& remote_host);

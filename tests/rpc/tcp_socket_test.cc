@@ -8,21 +8,18 @@
 namespace capfs {
 namespace {
 
-int measure_send_buffer(const std::string& remote_host) {
+// A fixed size would turn off the kernel's tuning, and limit the bytes per round trip.
+TEST(TcpSocketTest, IncastLimitLeavesTheSendBufferUnchanged) {
   const FileDescriptor descriptor(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  int byte_count = 32 * kKiB;
-  socklen_t size = sizeof(byte_count);
-  EXPECT_EQ(setsockopt(descriptor.get(), SOL_SOCKET, SO_SNDBUF, &byte_count, size), 0);
-  limit_incast(descriptor.get(), remote_host);
-  EXPECT_EQ(getsockopt(descriptor.get(), SOL_SOCKET, SO_SNDBUF, &byte_count, &size), 0);
-  return byte_count;
-}
-
-// No socket is connected. The kernel reports twice the size that was set.
-TEST(TcpSocketTest, IncastLimitAppliesExceptOnLoopback) {
-  EXPECT_EQ(measure_send_buffer("worker"), 256 * kKiB);
-  EXPECT_EQ(measure_send_buffer("127.0.0.1"), 64 * kKiB);
-  EXPECT_EQ(measure_send_buffer("::1"), 64 * kKiB);
+  const auto get_send_buffer_size = [&] {
+    int byte_count = 0;
+    socklen_t size = sizeof(byte_count);
+    EXPECT_EQ(getsockopt(descriptor.get(), SOL_SOCKET, SO_SNDBUF, &byte_count, &size), 0);
+    return byte_count;
+  };
+  const int initial_size = get_send_buffer_size();
+  limit_incast(descriptor.get(), "worker");
+  EXPECT_EQ(get_send_buffer_size(), initial_size);
 }
 
 }  // namespace
