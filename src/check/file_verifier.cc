@@ -78,7 +78,7 @@ class FileVerifier {
       if (evaluation.explanation == Explanation::kRecovered) {
         coverage.insert(CoverageKind::kReadAfterRecovery);
       } else if (evaluation.explanation != Explanation::kCurrent) {
-        report_stale_read(read, aspect, observation, evaluation);
+        report_violation(read, aspect, observation, evaluation);
         return false;
       }
       return true;
@@ -108,16 +108,6 @@ class FileVerifier {
       coverage.insert(CoverageKind::kSyncedRead);
     if (history_.get_operation(read.descriptor).end_time < write.start_time) {
       coverage.insert(CoverageKind::kEarlierDescriptorRead);
-    }
-  }
-
-  void report_stale_read(const Operation& read, Aspect aspect, const Assignment& observation,
-                         const Evaluation& evaluation) {
-    // The kernel gave this result without a request.
-    if (read.kind != Invocation::READ && observation.value != kCorruptBytes && read.follows_pause) {
-      ++findings_.exception_counts[ExceptionKind::kPageCacheAfterPause];
-    } else {
-      report_violation(read, aspect, observation, evaluation);
     }
   }
 

@@ -28,7 +28,6 @@ enum class ViolationKind : uint8_t {
 
 // A result that the documented limits allow.
 enum class ExceptionKind : uint8_t {
-  kPageCacheAfterPause,
   kSizeAfterLostWrite,
   kWritablePageCache,
 };

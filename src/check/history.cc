@@ -70,7 +70,6 @@ void add_completion(History& history, const proto::CheckCompletion& completion) 
   }
   operation.is_end_of_file = completion.is_end_of_file();
   operation.was_incomplete = completion.was_incomplete();
-  operation.follows_pause = completion.follows_pause();
 }
 
 void add_join(History& history, const std::string& worker_name) {
@@ -162,7 +161,6 @@ std::string History::format_operation(const Operation& operation) const {
   }
   if (operation.kind == Invocation::OPEN && operation.is_writable) text += " writable";
   if (operation.was_incomplete) text += " was_incomplete";
-  if (operation.follows_pause) text += " follows_pause";
   return text;
 }
 

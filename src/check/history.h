@@ -63,7 +63,6 @@ struct Operation {
   bool writes_zeros = false;
   bool is_end_of_file = false;
   bool was_incomplete = false;
-  bool follows_pause = false;
   uint32_t link_count = 0;
 };
 

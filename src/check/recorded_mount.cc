@@ -164,10 +164,7 @@ int RecordedMount::open_file(uint64_t name, int flags, OpenFile& file) {
   invocation.set_is_writable((flags & O_ACCMODE) != O_RDONLY);
   return run_operation(invocation, [&](Completion& completion) {
     const std::string path = format_name(name);
-    file = {.id = completion.operation_id(),
-            .name = name,
-            .is_writable = invocation.is_writable(),
-            .open_time = Clock::now()};
+    file = {.id = completion.operation_id(), .name = name, .is_writable = invocation.is_writable()};
     const int descriptor = ::openat(directory_.get(), path.c_str(), flags | O_CLOEXEC, 0666);
     if (descriptor < 0) return -1;
     file.descriptor = FileDescriptor(descriptor);
@@ -209,7 +206,6 @@ int RecordedMount::read_range(Invocation::Kind kind, OpenFile& file, uint32_t of
                               uint32_t length) {
   buffer_.resize(std::max<size_t>(buffer_.size(), length / kWordSize));
   return run_operation(make_invocation(kind, file, offset, length), [&](Completion& completion) {
-    if (kind != Invocation::READ) completion.set_follows_pause(worker_.is_resuming(file.open_time));
     if (kind == Invocation::SENDFILE) {
       struct statx attributes = {};
       if (get_cached_attributes(file, attributes) != 0) return int64_t{-1};

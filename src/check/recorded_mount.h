@@ -28,7 +28,6 @@ struct OpenFile {
   bool is_writable = false;
   // Set before the first mapped access.
   bool allows_stores = false;
-  TimePoint open_time;
   // An estimate of the size, only for the selection of offsets.
   uint32_t size_hint = 0;
   // Created by the first mapped access, and kept.

@@ -16,8 +16,7 @@ constexpr std::array kViolationNames = {
     "zeros",        "old_bytes",        "corrupt_bytes",          "short_file",      "long_file",
     "late_write",   "synced_data_lost", "synced_file_incomplete", "unreadable_file", "stale_name",
     "reused_inode", "wrong_link_count", "misplaced_directory"};
-constexpr std::array kExceptionNames = {"page_cache_after_pause", "size_after_lost_write",
-                                        "writable_page_cache"};
+constexpr std::array kExceptionNames = {"size_after_lost_write", "writable_page_cache"};
 constexpr std::array kCoverageNames = {
     "remote_read", "remote_unsynced_read", "earlier_descriptor_read",
     "remote_size", "remote_name",          "synced_read",

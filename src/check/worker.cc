@@ -15,9 +15,7 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr Duration kTickInterval = 50ms;
-constexpr Duration kMinPauseDuration = 1s;
-constexpr Duration kResumeDuration = 1s;
+constexpr Duration kPollInterval = 50ms;
 constexpr Duration kThreadExitTimeout = 3s;
 constexpr size_t kMaxThreadsPerName = 2;
 
@@ -38,9 +36,7 @@ Result<FileDescriptor> open_workload_directory(const std::filesystem::path& path
 }
 
 Worker::Worker(WorkerOptions options)
-    : options_(std::move(options)),
-      incarnation_(std::random_device()()),
-      tick_time_(Clock::now()) {}
+    : options_(std::move(options)), incarnation_(std::random_device()()) {}
 
 void Worker::stop(Result<void> result) {
   if (!is_stopped_.exchange(true)) result_.set_value(std::move(result));
@@ -56,23 +52,11 @@ Result<void> Worker::run_threads() {
     }).detach();
   }
   std::future<Result<void>> result = result_.get_future();
-  while (result.wait_for(kTickInterval) != std::future_status::ready) {
-    const TimePoint now = Clock::now();
-    if (now - tick_time_.load() > kMinPauseDuration) resume_time_ = now;
-    tick_time_ = now;
-  }
+  result.wait();
   const TimePoint deadline = Clock::now() + kThreadExitTimeout;
   while (running_thread_count_ > 0 && Clock::now() < deadline)
-    std::this_thread::sleep_for(kTickInterval);
+    std::this_thread::sleep_for(kPollInterval);
   return result.get();
-}
-
-bool Worker::is_resuming(TimePoint open_time) const {
-  const TimePoint now = Clock::now();
-  // The caller may run before the thread that detects the pause.
-  if (now - tick_time_.load() > kMinPauseDuration) return true;
-  const TimePoint resume_time = resume_time_;
-  return open_time < resume_time && now - resume_time < kResumeDuration;
 }
 
 bool Worker::try_acquire_name(uint64_t name) {

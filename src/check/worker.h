@@ -54,9 +54,6 @@ class Worker : public std::enable_shared_from_this<Worker> {
   // still blocks shortly afterwards; they keep the worker alive. Call once.
   Result<void> run_threads();
 
-  // Returns true if the process was paused after `open_time` and resumed less than 1 s ago.
-  bool is_resuming(TimePoint open_time) const;
-
   // Limits the threads that use one name, so that a blocked file leaves the others running.
   bool try_acquire_name(uint64_t name);
   void release_name(uint64_t name);
@@ -67,8 +64,6 @@ class Worker : public std::enable_shared_from_this<Worker> {
   std::atomic<bool> is_stopped_ = false;
   std::atomic<uint32_t> running_thread_count_ = 0;
   std::promise<Result<void>> result_;
-  std::atomic<TimePoint> tick_time_;
-  std::atomic<TimePoint> resume_time_;
   std::mutex mutex_;
   std::multiset<uint64_t> acquired_names_;
 };

@@ -376,14 +376,10 @@ TEST_F(VerifierTest, FindsOldEndOfFileFromSendfileOnEarlierDescriptor) {
   EXPECT_THAT(list_violations(), ElementsAre("short_file"));
 }
 
-TEST_F(VerifierTest, ExceptsOnlyPageCacheReadAfterPause) {
+TEST_F(VerifierTest, FindsOldPageInEarlierMapping) {
   write_range(writer, 0, 64);
-  Completion result = make_read_result({{synced_write, 64}});
-  result.set_follows_pause(true);
-  complete_read(Invocation::MMAP, reader, result);
-  complete_read(Invocation::READ, reader, result);
+  complete_read(Invocation::MMAP, reader, make_read_result({{synced_write, 64}}));
   EXPECT_THAT(list_violations(), ElementsAre("old_bytes"));
-  EXPECT_THAT(list_findings("exceptions"), ElementsAre("page_cache_after_pause"));
 }
 
 TEST_F(VerifierTest, ReportShowsOperationsOfViolation) {
