@@ -302,6 +302,8 @@ Task<> SystemCalls::seek_data(Descriptor descriptor, uint64_t offset) {
   constexpr uint64_t kMaxCheckedBytes = 256 * kKiB;
   Operation& operation = start_operation(kRead, descriptor, offset);
   const auto result = co_await client_.seek(descriptor.handle, offset, SeekTarget::kData);
+  // A seek that finds no data depends on the whole rest of the file.
+  if (!result) operation.size = kUnboundedEnd - offset;
   if (const uint64_t position = result.value_or(std::nullopt).value_or(offset); position > offset) {
     operation.size = std::min(position - offset, kMaxCheckedBytes);
     operation.data = Buffer::copy_from(std::string(operation.size, '\0'));
