@@ -13,8 +13,8 @@ namespace {
 
 // A smaller file saves few requests, and is more likely to be a log that somebody follows.
 constexpr uint64_t kMinCachedFileSize = 128 * kKiB;
-// A large new file is usually read once, and that pass is a fifth slower through the page cache.
-constexpr uint64_t kMaxNewCachedFileSize = 512 * kMiB;
+// A large new file is usually read once, and the page cache adds up to half to its CPU time.
+constexpr uint64_t kMaxNewCachedFileSize = 32 * kMiB;
 constexpr Duration kLargeFileSettleDuration = 30s;
 constexpr uint64_t kMinSmallReadCount = 64;
 

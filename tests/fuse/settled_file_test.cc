@@ -111,7 +111,7 @@ TEST_F(SettledFileTest, SmallAndRewrittenFilesKeepFollowingAppends) {
 }
 
 TEST_F(SettledFileTest, LargeNewFileUsesPageCacheAfterOnePassOrSmallReads) {
-  constexpr size_t kSize = 513 * kMiB;
+  constexpr size_t kSize = 33 * kMiB;
   for (const auto& [read_size, read_count] : {std::pair(kMiB, kSize / kMiB), {kPageSize, 64}}) {
     const std::string name = std::to_string(read_size);
     write_at(open_file(get_path(1, name), O_WRONLY | O_CREAT), kSize - 1, "x");

@@ -59,6 +59,13 @@ TEST(PeerScenarioTest, WarmConnectionsCarryAHandoffWithoutDuplicates) {
   }
 }
 
+TEST(PeerScenarioTest, ScanOfACommittedFileJoinsNoStripeSwarm) {
+  PeerScenario scenario{.data_server_count = 3};
+  const double request_count = run_verified(scenario).tracker_request_count;
+  scenario.stripe_count = 1000;  // The file is too small for so many.
+  EXPECT_EQ(request_count, run_verified(scenario).tracker_request_count);
+}
+
 TEST(PeerScenarioTest, FasterProcessorsUploadMore) {
   const PeerScenarioResult result = run_verified(
       {.data_server_count = 3, .file_size = 128 * kMiB, .processor_bytes_per_second = 100'000'000});

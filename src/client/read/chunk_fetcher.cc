@@ -6,6 +6,7 @@ namespace {
 constexpr uint64_t kMaxConcurrentTransfers = 32;
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kRelayPollInterval = 20ms;
+constexpr uint64_t kMaxFirstWindowBytes = 64 * kMiB;
 
 Counter& add_fetch_counter(Metrics& metrics, const std::string& source) {
   return metrics.add_counter("capfs_client_fetched_bytes_total",
@@ -17,7 +18,12 @@ void record_scan(CachedInode& inode, const proto::Extent& extent) {
   ReadState& reads = inode.reads;
   // After the grant, the application starts at offset 0 while the FileStager continues its scan.
   const bool is_catching_up = inode.is_staging() && !has_bits(inode.held_bits, kStage);
-  if (extent.offset() == 0 && !is_catching_up) reads.scanned_bytes = reads.scan_offset = 0;
+  // The first read() of a scan follows its own read-ahead.
+  const bool follows_read_ahead =
+      reads.scan_offset <= kMaxFirstWindowBytes && 2 * reads.scanned_bytes >= reads.scan_offset;
+  if (extent.offset() == 0 && !is_catching_up && !follows_read_ahead) {
+    reads.scanned_bytes = reads.scan_offset = 0;
+  }
   if (extent.offset() < reads.scan_offset) return;
   reads.scanned_bytes += extent.length();
   reads.scan_offset = extent.offset() + extent.length();
