@@ -25,12 +25,8 @@ So only a mapping that exists when a page is read can change it, and `/proc` sho
 | Remove the pages at each `fsync` | Not built. It misses reads after the `fsync`, and empties a mapped database's cache at each commit |
 | Search at most four times a second, and otherwise assume a mapping | Built and dropped: a busy mount would nearly always be over that limit |
 | Take the descriptor's mode from `/proc/PID/map_files`, and read unmapped pages with shared access | `capfs check` failed 3 of 10 runs, and the one that we read had a lost store. The link keeps the mode of an earlier mapping at the same address |
-| **`maps`, then `smaps` for a mapping without write permission; access stays exclusive** | 0 of 12 runs. A missed mapping now matters only if the client is also evicted |
-
-The search first takes the address-space lock of each process that has the file open, because an `mmap` may be between its invalidation and the insertion of its mapping.
-Taking it for every process let one hung process defeat all searches. `maps` is no snapshot, so it could miss a mapping that `mremap` moves during the file's first page read.
-
-A long transfer searches only for its first 2 MiB. After that, `cachestat` shows that the earlier pages still exist, so no `mmap` has passed them.
+| `maps`, then `smaps` for a mapping without write permission; access stays exclusive (c6da39c) | 0 of 12 runs. But `maps` is no snapshot, and an eviction lost the stores of a missed mapping silently |
+| **Assume a mapping until an invalidation; `maps` only decides when to invalidate** | [Chosen in a later review](dependency-review.md#a-search-cannot-prove-that-no-mapping-exists) |
 
 ## A store into a hole
 

@@ -167,23 +167,29 @@ class FileVerifier {
   }
 
   // Returns true if a worker had a fault while it could store to a page without a request: from a
-  // load from a mapping of a writable descriptor until its last such descriptor is closed.
+  // page read beside a writable descriptor until its last such descriptor is closed.
   bool has_lost_writable_page(const Operation& recovery) const {
     struct Writer {
       size_t descriptor_count = 0;
+      Time open_time = kNever;
       Time page_time = kNever;
     };
     std::map<uint32_t, Writer> writers;
     for (const Operation* operation : operations_) {
       if (operation->start_time > recovery.end_time) break;
       Writer& writer = writers[operation->worker_index];
-      if (operation->is_writable) ++writer.descriptor_count;
-      if (operation->descriptor == 0 || !history_.get_operation(operation->descriptor).is_writable)
-        continue;
-      if (operation->kind == Invocation::MMAP) {
+      if (operation->is_writable && writer.descriptor_count++ == 0) {
+        writer.open_time = operation->end_time;
+      }
+      if (operation->descriptor == 0 || writer.descriptor_count == 0) continue;
+      const Operation& opening = history_.get_operation(operation->descriptor);
+      // Only an earlier read-only descriptor can have found the file settled.
+      const bool may_be_settled = !opening.is_writable && opening.start_time < writer.open_time;
+      if (operation->kind == Invocation::MMAP || operation->kind == Invocation::SENDFILE ||
+          (operation->kind == Invocation::READ && may_be_settled)) {
         writer.page_time = std::min(writer.page_time, operation->start_time);
       } else if (operation->kind == Invocation::CLOSE && operation->is_successful() &&
-                 --writer.descriptor_count == 0) {
+                 opening.is_writable && --writer.descriptor_count == 0) {
         const Time page_time = std::exchange(writer.page_time, kNever);
         if (page_time != kNever && index_.has_fault(operation->worker_index, page_time,
                                                     operation->end_time + kCommitDelayAfterClose))

@@ -310,7 +310,7 @@ Task<Result<ReadResult>> Client::read(ReadRequest request) {
   const CapabilityBits bits = request.needs_exclusive_access ? kExclusiveBits : kSharedBits;
   for (bool is_first_attempt = true;; is_first_attempt = false) {
     CAPFS_CO_RETURN_IF_ERROR(co_await (
-        request.needs_exclusive_access && !request.is_unmapped
+        request.needs_exclusive_access
             ? components_->writer.prepare_mapped_writes(inode, request.offset, end, &protection)
             : acquire_bits(inode, bits, &protection)));
     CAPFS_CO_ASSIGN_OR_RETURN(const FillToken token, FillToken::issue(inode, kSharedBits));
@@ -325,9 +325,8 @@ Task<Result<ReadResult>> Client::read(ReadRequest request) {
     if (!result || !request.needs_exclusive_access) co_return result;
     // A downgrade or a local extension of the file does not make the token stale.
     if (inode->can_use(kExclusiveBits) &&
-        (request.is_unmapped ||
-         inode->writes.mapped_ranges.contains(
-             request.offset, std::max(request.offset, std::min(end, result->file_size))))) {
+        inode->writes.mapped_ranges.contains(
+            request.offset, std::max(request.offset, std::min(end, result->file_size)))) {
       co_return result;
     }
   }

@@ -58,8 +58,6 @@ struct ReadRequest {
   uint32_t size = 0;
   // For pages that a writable mapping may change without a request.
   bool needs_exclusive_access = false;
-  // No such mapping is known, so the exclusive access needs no write intent.
-  bool is_unmapped = false;
   // No KernelCache retains the result. In the mixed state it is then valid at some moment of the
   // call, and not necessarily when the caller resumes.
   bool is_uncached = false;

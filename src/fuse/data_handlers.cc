@@ -80,9 +80,7 @@ HandlerTask DataHandlers::read_pages(Request* request, NodePointer node, ReadReq
       std::exchange(node->pages.stream_end, range.end) == range.begin && range.begin > 0;
   if (!continues_stream && !node->has_pages()) node->pages.is_stream_contended = false;
   co_await context_.eviction_descriptors.open_descriptor(node->id);
-  read.is_unmapped =
-      !co_await context_.mappings.may_store_to_pages(node, range.begin, request->get_header().pid);
-  if (!read.is_unmapped) context_.mappings.track_node(node);
+  const uint32_t thread_id = request->get_header().pid;
 
   Semaphore::Permit permit;
   RevokeDelay delay;
@@ -103,8 +101,9 @@ HandlerTask DataHandlers::read_pages(Request* request, NodePointer node, ReadReq
       CAPFS_CO_ASSIGN_OR_RETURN(delay,
                                 co_await context_.client.hold_capability(node->inode_id, bits));
     }
+    if (read.needs_exclusive_access) context_.mappings.track_node(node, thread_id);
     CAPFS_CO_ASSIGN_OR_RETURN(ReadResult result, co_await context_.client.read(read));
-    if (!read.is_unmapped) context_.mappings.track_node(node);
+    if (read.needs_exclusive_access) context_.mappings.track_node(node, thread_id);
     // The result is valid only now, so each wait is followed by another read.
     if (request->is_answered() || read.needs_exclusive_access != node->is_writable()) continue;
     CAPFS_CO_ASSIGN_OR_RETURN(const bool is_admitted, co_await context_.sizes.admit_page_reply(

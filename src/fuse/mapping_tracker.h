@@ -8,22 +8,20 @@
 
 namespace capfs::fuse {
 
-// Decides which pages a mapping may change without a request. They need a
-// write intent, so an eviction makes their file incomplete. Owned by the event loop.
+// Tracks the pages that a mapping may change without a request. They need a write intent, so an
+// eviction makes their file incomplete. Owned by the event loop.
 //
-// The kernel reports no mmap(), but that of a writable descriptor removes all pages of the node. So
-// only a mapping that is older than a page's READ can change it. See journal/mapped-pages.md.
+// The kernel reports no mmap(), so every page of a writable node has an intent until an
+// invalidation has removed it. /proc only decides when to invalidate. See journal/mapped-pages.md.
 class MappingTracker {
  public:
   MappingTracker(EventLoop& loop, Client& client, SystemNodeKernel& kernel, PageCache& pages,
                  Metrics& metrics);
 
-  // Call for a deferred page READ. Returns true if in doubt.
-  Task<bool> may_store_to_pages(NodePointer node, uint64_t offset, uint32_t thread_id);
-  // Call before the client reads such pages, and when it has returned them.
-  void track_node(const NodePointer& node);
-  // Removes the pages and their intent, unless a writable mapping may exist.
-  Task<> release_if_unmapped(NodePointer node, uint32_t thread_id);
+  // Call before the client reads pages of a writable node, and when it has returned them.
+  void track_node(const NodePointer& node, uint32_t reader_id);
+  // Removes the pages and their intent, unless the caller or the last reader has a mapping.
+  Task<> release_if_unmapped(NodePointer node, uint32_t caller_id);
   // Call after the loop has stopped, before the client is destroyed.
   void cancel_tasks() { tasks_.cancel_all(); }
 
@@ -31,10 +29,9 @@ class MappingTracker {
   struct TrackedNode {
     std::weak_ptr<Node> node;
     TimePoint check_time;
-    Duration check_interval;
   };
 
-  Task<bool> has_older_pages_below(NodePointer node, uint64_t offset);
+  Task<> release_pages(NodePointer node);
   Task<> check_idle_nodes();
 
   EventLoop& loop_;

@@ -48,7 +48,10 @@ struct PageState {
   std::shared_ptr<PageInvalidation> invalidation;
   uint32_t running_removal_count = 0;  // See PageCache::remove_page().
 
-  bool may_have_stores = false;  // Maintained by the MappingTracker.
+  // Maintained by the MappingTracker.
+  bool may_have_stores = false;
+  uint32_t last_reader_id = 0;
+  Duration idle_check_interval{0};
 
   // The end of the last READ, and whether a revoke has interrupted its ascending series.
   uint64_t stream_end = 0;

@@ -12,6 +12,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/units.h"
+#include "base/whole_file.h"
 
 namespace capfs::fuse {
 namespace {
@@ -128,6 +129,20 @@ bool is_inspection_denied(uint32_t thread_id) {
   std::error_code error;
   std::ignore = std::filesystem::read_symlink(fmt::format("/proc/{}/cwd", thread_id), error);
   return error == std::errc::permission_denied || error == std::errc::operation_not_permitted;
+}
+
+// Each line is "BEGIN-END rw-s OFFSET DEVICE INODE PATH".
+bool has_mapping(uint32_t thread_id, uint64_t inode_number, MappingKind kind) {
+  constexpr size_t kMaxMapsBytes = 16 * kMiB;
+  const std::string maps =
+      read_whole_file(fmt::format("/proc/{}/maps", thread_id), kMaxMapsBytes).value_or("");
+  const std::string inode_field = fmt::format(" {} ", inode_number);
+  for (size_t index = maps.find(inode_field); index != std::string::npos;
+       index = maps.find(inode_field, index + 1)) {
+    const std::string mode = maps.substr(maps.find(' ', maps.rfind('\n', index) + 1) + 1, 4);
+    if (kind == MappingKind::kAny || (mode.ends_with('s') && mode[1] == 'w')) return true;
+  }
+  return false;
 }
 
 }  // namespace capfs::fuse

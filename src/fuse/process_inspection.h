@@ -42,6 +42,10 @@ std::string read_stable_stack(uint32_t thread_id);
 // The wait channel of such a thread always looks like that of a runnable one.
 bool is_inspection_denied(uint32_t thread_id);
 
+enum class MappingKind : uint8_t { kAny, kSharedWritable };
+// Only a hint: /proc/TID/maps is not a snapshot, and the device is not compared.
+bool has_mapping(uint32_t thread_id, uint64_t inode_number, MappingKind kind);
+
 // Returns the first 8 KiB of the file, or nothing if the thread has exited or is not visible.
 std::string read_thread_file(uint32_t thread_id, std::string_view name);
 // Returns the entries of `path` that are numbers, or nullopt if it cannot be read.

@@ -195,11 +195,6 @@ void ReaderBarrier::wait_for_file(InodeId inode_id) {
   });
 }
 
-std::vector<uint32_t> ReaderBarrier::find_holders(InodeId inode_id) {
-  return find_reading_processes(
-      [inode_id](const FileIdentity& file) { return file.inode_number == inode_id; });
-}
-
 void ReaderBarrier::wait_for_file_system(dev_t device_number) {
   // The devices of overlayfs have the major number 0.
   wait_for_readers([device_number](const FileIdentity& file) {

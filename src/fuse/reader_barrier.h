@@ -22,8 +22,6 @@ class ReaderBarrier {
  public:
   void wait_for_file(InodeId inode_id);
   void wait_for_file_system(dev_t device_number);
-  // Returns a superset of the processes that have a descriptor of the file.
-  std::vector<uint32_t> find_holders(InodeId inode_id);
   // Makes all running and later waits return.
   void cancel_waits() { is_cancelled_ = true; }
 

@@ -20,7 +20,6 @@ constexpr size_t kMaxShortCallThreads = 32;
 constexpr size_t kMaxLongCallThreads = 256;
 constexpr size_t kMaxScanThreads = 64;
 constexpr size_t kMaxTracerThreads = 256;
-constexpr Duration kBlockedScanTimeout = 100ms;
 constexpr Duration kPollInterval = 200us;
 constexpr Duration kRetryDelay = 10ms;
 
@@ -60,13 +59,12 @@ class CachedStatus {
   struct statx status_ ABSL_GUARDED_BY(mutex_) {};
 };
 
-enum class PageKind : uint8_t { kCached, kUnsaved, kUnderWriteBack };
+enum class PageKind : uint8_t { kUnsaved, kUnderWriteBack };
 
 int64_t count_pages(PageRange range, PageKind kind, int descriptor) {
   const auto pages = read_page_counts(descriptor, range.begin,
                                       range.end == kUnboundedEnd ? 0 : range.end - range.begin);
   if (!pages) return -1;
-  if (kind == PageKind::kCached) return static_cast<int64_t>(pages->cached_count);
   return static_cast<int64_t>(pages->write_back_count +
                               (kind == PageKind::kUnsaved ? pages->dirty_count : 0));
 }
@@ -167,30 +165,16 @@ Task<PageWait> SystemNodeKernel::inspect_invalidation(NodeId node_id, PageRange 
   co_return is_writing_back&& is_thread_asleep(*thread) ? PageWait::kAwaitsLock : PageWait::kNone;
 }
 
-Task<bool> SystemNodeKernel::may_have_writable_mapping(InodeId inode_id, uint32_t caller_id,
-                                                       bool was_mapped) {
-  if (!has_process_capability(CAP_SYS_PTRACE) || running_scan_count_ == kMaxScanThreads)
+Task<bool> SystemNodeKernel::may_have_mapping(uint32_t thread_id, InodeId inode_id,
+                                              MappingKind kind) {
+  if (!can_inspect_thread(thread_id, geteuid()) || running_scan_count_ == kMaxScanThreads)
     co_return true;
   ++running_scan_count_;
-  struct Scan {
-    std::atomic<uint32_t> thread_id = 0;
-    std::atomic<uint64_t> progress_count = 0;
-  };
-  const auto scan = std::make_shared<Scan>();
-  const Promise<bool> promise =
-      submit_work(*scan_pool_, [this, inode_id, caller_id, was_mapped, scan] {
-        const absl::Cleanup cleanup = [this] { --running_scan_count_; };
-        scan->thread_id = get_own_procfs_thread_id();
-        return MappingScanner::has_shared_mapping(caller_id, inode_id,
-                                                  /*needs_write_permission=*/!was_mapped) ||
-               mapping_scanner_.may_have_writable_mapping(
-                   inode_id, reader_barrier_.find_holders(inode_id), scan->progress_count);
-      });
-  while (true) {
-    const uint64_t old_count = scan->progress_count;
-    if (const auto result = co_await promise.wait_for(kBlockedScanTimeout)) co_return *result;
-    if (is_thread_asleep(scan->thread_id) && scan->progress_count == old_count) co_return true;
-  }
+  const Promise<bool> promise = submit_work(*scan_pool_, [=, this] {
+    const absl::Cleanup cleanup = [this] { --running_scan_count_; };
+    return has_mapping(thread_id, inode_id, kind) || is_inspection_denied(thread_id);
+  });
+  co_return (co_await promise.wait_for(timeout_)).value_or(true);
 }
 
 // The kernel sets the position of lseek() from the reply, under the lock that orders the writes.
@@ -235,11 +219,6 @@ Task<> SystemNodeKernel::start_write_back(NodeId node_id) {
 Task<bool> SystemNodeKernel::has_dirty_pages(NodeId node_id, PageRange range) {
   const auto action = std::bind_front(count_pages, range, PageKind::kUnsaved);
   co_return (co_await run_short_call(node_id, O_RDONLY, action)).value_or(1) > 0;
-}
-
-Task<uint64_t> SystemNodeKernel::count_cached_pages(NodeId node_id, PageRange range) {
-  const auto action = std::bind_front(count_pages, range, PageKind::kCached);
-  co_return (co_await run_short_call(node_id, O_RDONLY, action)).value_or(0);
 }
 
 // A thread that unmaps a page holds i_mmap_rwsem for reading, and mmap() takes it for writing.

@@ -2,9 +2,9 @@
 
 #include "base/async.h"
 #include "base/thread_pool.h"
-#include "fuse/mapping_scanner.h"
 #include "fuse/node_kernel.h"
 #include "fuse/node_opener.h"
+#include "fuse/process_inspection.h"
 #include "fuse/read_gate.h"
 #include "fuse/reader_barrier.h"
 
@@ -49,11 +49,8 @@ class SystemNodeKernel final : public NodeKernel {
   Task<Result<void>> enable_read_gate();
   // Resumes when the inode has at least `min_count` links. Nothing may change i_size meanwhile.
   Task<> raise_link_count(NodeId node_id, uint32_t min_count);
-  // See MappingScanner. The scan starts with `caller_id`, which may be 0. Also true if it is
-  // blocked or would miss processes. With `was_mapped`, any shared mapping of the caller counts.
-  Task<bool> may_have_writable_mapping(InodeId inode_id, uint32_t caller_id, bool was_mapped);
-  // Includes the pages of unanswered READs. Returns 0 after a failure.
-  Task<uint64_t> count_cached_pages(NodeId node_id, PageRange range);
+  // See has_mapping(). Also true if the thread is hidden or its address space stays locked.
+  Task<bool> may_have_mapping(uint32_t thread_id, InodeId inode_id, MappingKind kind);
   // Call before the reply to a thread's write(). When that call ends, and before the thread
   // continues, the position of its `descriptor` becomes `*position`, if that has a value.
   Task<> schedule_position_update(NodePointer node, uint32_t thread_id, int descriptor,
@@ -96,7 +93,6 @@ class SystemNodeKernel final : public NodeKernel {
   Counter& missed_barrier_counter_;
   bool is_gate_enabled_ = false;
   ReaderBarrier reader_barrier_;
-  MappingScanner mapping_scanner_;
   // A revoke needs the first two pools, so calls that can wait for that revoke use the third.
   std::optional<ThreadPool> invalidation_pool_;
   std::optional<ThreadPool> short_call_pool_;

@@ -18,7 +18,6 @@ class MappedPageTest : public MountTest {
   }
 
   void sync_writer() const { EXPECT_EQ(get_errno(fsync(writer.get())), 0); }
-  // The daemon assumes a mapping if another process blocks its scan.
   bool is_assumed_mapped() const {
     return cluster.get_client_metric(0, "capfs_fuse_mapped_files") > 0;
   }
@@ -34,12 +33,10 @@ class MappedPageTest : public MountTest {
 TEST_F(MappedPageTest, SyncedFileWithoutWritableMappingSurvivesItsClient) {
   const FileDescriptor reader = open_file(get_path(0), O_RDONLY);
   const Mapping mapping(reader, content.size());
-  ASSERT_TRUE(wait_until([&] {
-    if (is_assumed_mapped()) return false;
-    EXPECT_EQ(send_file_at(writer, 2 * kPageSize, 1), "x");
-    EXPECT_EQ(mapping.load(0, 1), "x");
-    return !is_assumed_mapped();
-  }));
+  EXPECT_EQ(send_file_at(writer, 2 * kPageSize, 1), "x");
+  EXPECT_EQ(mapping.load(0, 1), "x");
+  ASSERT_TRUE(wait_until([&] { return !is_assumed_mapped(); }));
+  sync_writer();
   EXPECT_TRUE(has_content(read_after_crash(), content));
 }
 
@@ -66,6 +63,44 @@ TEST_F(MappedPageTest, LostStoreAfterFsyncAndMprotectIsReported) {
   ASSERT_EQ(get_errno(mprotect(mapping.get_address(), kPageSize, PROT_READ | PROT_WRITE)), 0);
   ASSERT_TRUE(mapping.store(0, "y"));
   EXPECT_EQ(read_after_crash(), tl::unexpected(EIO));
+}
+
+// A reader of /proc/PID/maps misses a mapping that moves to a lower address between two reads.
+TEST_F(MappedPageTest, LostStoresToMappingsThatMovedDuringPageReadsAreReported) {
+  constexpr size_t kFileCount = 32;
+  constexpr size_t kPageCount = 2048;
+  const Mapping region(FileDescriptor(memfd_create("region", MFD_CLOEXEC)), kPageCount * kPageSize);
+  const auto get_page = [&](size_t index) { return region.get_address() + (index * kPageSize); };
+  for (size_t index = 0; index < kPageCount; index += 2) {
+    ASSERT_EQ(get_errno(mprotect(get_page(index), kPageSize, PROT_NONE)), 0);
+  }
+  for (size_t index = 0; index < kFileCount; ++index) {
+    const FileDescriptor file = open_file(get_path(0, std::to_string(index)), O_RDWR | O_CREAT);
+    write_at(file, 0, "x");
+    ASSERT_EQ(get_errno(fsync(file.get())), 0);
+    char* low_page = get_page(index);
+    char* high_page = get_page(kPageCount - 1 - index);
+    ASSERT_EQ(mmap(low_page, kPageSize, PROT_WRITE, MAP_SHARED | MAP_FIXED, file.get(), 0),
+              low_page);
+    {
+      const std::jthread mover([&](const std::stop_token& token) {
+        while (!token.stop_requested()) {
+          mremap(low_page, kPageSize, kPageSize, MREMAP_MAYMOVE | MREMAP_FIXED, high_page);
+          mremap(high_page, kPageSize, kPageSize, MREMAP_MAYMOVE | MREMAP_FIXED, low_page);
+        }
+      });
+      ASSERT_EQ(send_file_at(file, 0, 1), "x");
+    }
+    // No other allocation may use the gap that `region` unmaps.
+    ASSERT_EQ(mmap(high_page, kPageSize, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0),
+              high_page);
+    *low_page = 'y';
+  }
+  ASSERT_OK(cluster.restart_process("client-0"));
+  for (size_t index = 0; index < kFileCount; ++index) {
+    EXPECT_THAT(read_file(get_path(1, std::to_string(index))),
+                testing::AnyOf(ReadOutcome("y"), ReadOutcome(tl::unexpected(EIO))));
+  }
 }
 
 TEST_F(MappedPageTest, ConflictingTransfersReadManyPagesPerGrant) {
