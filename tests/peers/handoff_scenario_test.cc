@@ -50,7 +50,8 @@ TEST(PeerScenarioTest, IdleDataServersSupplyAFewReaders) {
 
 TEST(PeerScenarioTest, WarmConnectionsCarryAHandoffWithoutDuplicates) {
   for (const uint64_t file_size : {kMiB, 16 * kMiB}) {
-    PeerScenario scenario{.reader_count = 60, .file_size = file_size};
+    PeerScenario scenario{
+        .reader_count = 60, .file_size = file_size, .readers_per_data_server = 0.7};
     const PeerScenarioResult result = run_verified(scenario);
     EXPECT_LT(result.get_server_share(), 0.3);
     EXPECT_LT(result.uploaded_bytes, result.peer_bytes + kMiB);  // Piece lists are the excess.

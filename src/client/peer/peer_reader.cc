@@ -174,7 +174,7 @@ double PeerReader::estimate_completion_time(const Peer& peer, const PeerSource& 
   // Without it, all members that lack measurements would select the same source.
   const double jitter = kMaxJitter * std::ldexp(static_cast<double>(loop_.generate_random()), -64);
   return jitter + (source.needs_disk ? kDiskWeight : 0) +
-         (lag_factor * transfer_time * (1 + (kRequestWeight * peer.request_count)));
+         (lag_factor * transfer_time * (1 + source.cost + (kRequestWeight * peer.request_count)));
 }
 
 PeerReader::Selection PeerReader::select_source(const Read& read) {

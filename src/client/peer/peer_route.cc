@@ -1,5 +1,7 @@
 #include "client/peer/peer_route.h"
 
+#include <cmath>
+
 #include "protocol/limits.h"
 
 namespace capfs {
@@ -10,6 +12,11 @@ constexpr uint64_t kOriginStep = 0x9e3779b9;
 constexpr double kRingRankCount = 0x1p31;
 constexpr double kMinServerUtilization = 0.5;
 constexpr double kMaxServerUtilization = 2;
+constexpr double kMaxServerShare = 0.03;
+constexpr double kMinOptionalServerShare = 1.0 / 3;
+// Of the members of a chunk's swarm.
+constexpr double kTreeFanOut = 3;
+constexpr double kMaxPairCost = 2;
 constexpr double kRelayFraction = 0.4;
 constexpr uint64_t kMinLongReadBytes = 128 * kMiB;
 
@@ -49,24 +56,48 @@ std::vector<PeerSource> PeerRoute::list_sources() const {
   for (const SwarmPlan::Member& member : plan_->members) {
     const FetchRank rank = compute_rank(member);
     if (offset_ < member.completed_offset) {
-      sources.emplace_back(member.address, !is_relay_rank(rank));
+      sources.emplace_back(member.address, !is_relay_rank(rank), compute_source_cost(member));
     } else if (rank < rank_) {
-      sources.emplace_back(member.address);
+      sources.emplace_back(member.address, false, compute_source_cost(member));
     }
   }
   return sources;
 }
 
-bool PeerRoute::is_server_reader() const {
-  if (!plan_) return true;
+double PeerRoute::compute_source_cost(const SwarmPlan::Member& member) const {
+  if (origin_) {
+    // Both ends prefer the same few connections, because a busy one needs fewer packets for each
+    // byte. A small file would only queue behind the chunks of a large one there.
+    if (plan_->is_small_file) return 0;
+    const uint64_t hash = mix_bits(member.position ^ plan_->own_member.position);
+    return kMaxPairCost * std::ldexp(static_cast<double>(hash), -64);
+  }
+  // Earlier members would upload too many copies, and later ones would add levels.
+  const double root_count = std::max(1.0, compute_server_reader_count());
+  const double parent_index = (plan_->own_member.join_index - root_count) / kTreeFanOut;
+  return std::abs(
+      std::log2((root_count + member.join_index) / (root_count + std::max(0.0, parent_index))));
+}
+
+double PeerRoute::compute_server_reader_count() const {
   // A queue at the servers would delay every other member, so a larger swarm leaves them slack.
-  const double utilization =
-      std::max(kMinServerUtilization, plan_->server_reader_count / plan_->member_count);
-  return estimate_index(rank_) < utilization * plan_->server_reader_count;
+  const double capacity = plan_->server_reader_count;
+  return plan_->burst_reader_count +
+         std::max(capacity * std::min(1.0, capacity / plan_->member_count),
+                  std::min(kMinServerUtilization * capacity,
+                           std::max(2.0, kMaxServerShare * plan_->member_count)));
+}
+
+bool PeerRoute::is_server_reader() const {
+  return !plan_ || estimate_index(rank_) < compute_server_reader_count();
 }
 
 bool PeerRoute::is_optional_server_reader() const {
-  return origin_ && estimate_index(rank_) < kMaxServerUtilization * plan_->server_reader_count;
+  if (!origin_) return false;
+  // A smaller share would occupy the servers and save the members almost no time.
+  const double reader_count = kMaxServerUtilization * plan_->server_reader_count;
+  return reader_count > kMinOptionalServerShare * plan_->member_count &&
+         estimate_index(rank_) < reader_count;
 }
 
 bool PeerRoute::is_relay_rank(FetchRank rank) const {

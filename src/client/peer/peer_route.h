@@ -31,8 +31,11 @@ struct SwarmPlan {
   uint32_t member_count = 1;
   // Idle data servers are faster than peers for this many readers of each chunk.
   double server_reader_count = 0;
+  // They supply this many more in the time that the levels of a swarm would add.
+  double burst_reader_count = 0;
   // False while readers that started at the same time may not have joined.
   bool is_settled = true;
+  bool is_small_file = false;
   // As in JoinSwarmRequest.
   uint32_t stripe_count = 0;
   bool is_idle = false;
@@ -41,6 +44,8 @@ struct SwarmPlan {
 struct PeerSource {
   Address address;
   bool needs_disk = false;  // The member has probably released the chunk's memory.
+  // Is added to the expected completion time, in units of one transfer from this source.
+  double cost = 0;
 };
 
 // Where to fetch one chunk. Without a plan, the data servers are the only source.
@@ -70,6 +75,8 @@ class PeerRoute {
 
  private:
   FetchRank compute_rank(const SwarmPlan::Member& member) const;
+  double compute_server_reader_count() const;
+  double compute_source_cost(const SwarmPlan::Member& member) const;
   bool is_relay_rank(FetchRank rank) const;
   // Returns the expected number of members below `rank`.
   double estimate_index(FetchRank rank) const;

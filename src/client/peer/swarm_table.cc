@@ -15,7 +15,7 @@ constexpr double kMinScannedFraction = 0.25;
 // Beyond its own window, a member fetches this far for its peers. One that trails by more refuses.
 constexpr uint64_t kMaxRelayDistance = 16 * kMiB;
 // What the levels of a swarm add to a read, as the data that a link transfers in that time.
-constexpr double kSwarmDelayBytes = 2 * kMiB;
+constexpr double kSwarmDelayBytes = 6 * kMiB;
 constexpr uint64_t kServersPerChunk = 3;
 
 constexpr Duration kLongLifetime = 60s;
@@ -117,11 +117,11 @@ std::optional<uint64_t> SwarmTable::find_completed_offset(const CachedInode& ino
 }
 
 // The servers need size * reader_count / capacity, and a swarm size + kSwarmDelayBytes.
-double SwarmTable::estimate_server_reader_count(uint64_t size) const {
+void SwarmTable::estimate_server_capacity(SwarmPlan& plan, uint64_t size) const {
   const uint64_t server_count = std::min<uint64_t>(
       tracker_.list_servers().size(), kServersPerChunk * divide_rounding_up(size, kSegmentSize));
-  return options_.readers_per_data_server * static_cast<double>(server_count) *
-         (1 + (kSwarmDelayBytes / static_cast<double>(size)));
+  plan.server_reader_count = options_.readers_per_data_server * static_cast<double>(server_count);
+  plan.burst_reader_count = plan.server_reader_count * kSwarmDelayBytes / static_cast<double>(size);
 }
 
 Task<PeerRoute> SwarmTable::find_referral(const proto::Extent* extent) {
@@ -135,7 +135,7 @@ Task<PeerRoute> SwarmTable::find_referral(const proto::Extent* extent) {
       options_.peer_mode == PeerMode::kReferrals ? kLongLifetime : kShortLifetime);
   if (!response) co_return {};
   plan->apply_response(*response);
-  plan->server_reader_count = estimate_server_reader_count(extent->chunk().size());
+  estimate_server_capacity(*plan, extent->chunk().size());
   co_return PeerRoute(plan);
 }
 
@@ -158,6 +158,7 @@ std::shared_ptr<SwarmTable::FileSwarm> SwarmTable::join_file_swarm(const CachedI
 
 Task<> SwarmTable::renew_membership(std::shared_ptr<FileSwarm> swarm, uint64_t file_size) {
   SwarmPlan& plan = *swarm->plan;
+  plan.is_small_file = file_size <= kMaxSmallFileSize;
   std::optional<ServerIndex> tracker_index;
   TimePoint plan_acceptance_time = TimePoint::min();
   Duration interval = kMinRenewalInterval;
@@ -168,7 +169,7 @@ Task<> SwarmTable::renew_membership(std::shared_ptr<FileSwarm> swarm, uint64_t f
       plan_acceptance_time = loop_.get_time() + kTrackerChangeDelay;
     }
     if (response && loop_.get_time() >= plan_acceptance_time) plan.apply_response(*response);
-    plan.server_reader_count = estimate_server_reader_count(file_size);
+    estimate_server_capacity(plan, file_size);
     plan.is_settled = interval >= kSettledRenewalInterval;
     swarm->has_asked_tracker = true;
     swarm->plan_changed.notify_all();

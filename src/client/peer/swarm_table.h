@@ -10,6 +10,9 @@
 
 namespace capfs {
 
+// The fetches of a file up to this size do not queue behind those of larger files.
+inline constexpr uint64_t kMaxSmallFileSize = 16 * kMiB;
+
 // Identifies the version of the file that `inode` has.
 uint64_t compute_swarm_id(const CachedInode& inode);
 // True if the fetch at `offset` is part of a read of the whole file.
@@ -59,7 +62,7 @@ class SwarmTable {
 
   std::shared_ptr<SwarmPlan> make_plan() const { return std::make_shared<SwarmPlan>(own_member_); }
   // `size` is that of the data that the swarm reads.
-  double estimate_server_reader_count(uint64_t size) const;
+  void estimate_server_capacity(SwarmPlan& plan, uint64_t size) const;
   static Membership track_fetch(const std::shared_ptr<FileSwarm>& swarm, uint64_t offset);
   Task<PeerRoute> find_referral(const proto::Extent* extent);
   // Returns null unless this client is a member.

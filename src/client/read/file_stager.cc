@@ -31,6 +31,7 @@ FileStager::FileStager(EventLoop& loop, RpcEndpoint& endpoint, InodeTable& inode
       staged_byte_count_(metrics.add_counter("capfs_client_staged_bytes_total",
                                              "Bytes fetched while an open waited for a flush")),
       window_bytes_(loop, options.read_ahead_bytes),
+      small_file_window_bytes_(loop, options.read_ahead_bytes),
       max_unread_bytes_(std::max(options.disk_cache_bytes / 2, options.memory_cache_bytes / 4)),
       unread_bytes_(loop, max_unread_bytes_) {
   endpoint.register_message_handler<proto::StageGrant>(
@@ -102,8 +103,11 @@ void FileStager::handle_grant(const proto::StageGrant& grant) {
 Task<> FileStager::run_stage(std::shared_ptr<Stage> stage) {
   const FillToken& token = stage->token;
   CachedInode& inode = token.get_inode();
+  Semaphore& window_bytes = inode.get_content_attributes().size() <= kMaxSmallFileSize
+                                ? small_file_window_bytes_
+                                : window_bytes_;
   while (true) {
-    Semaphore::Permit permit = co_await window_bytes_.acquire(kSegmentSize);
+    Semaphore::Permit permit = co_await window_bytes.acquire(kSegmentSize);
     // A chunk that does not reach the disk would have to be fetched again.
     co_await cache_.wait_for_write_capacity();
     if (token.is_stale()) break;

@@ -68,6 +68,7 @@ class FileStager {
   Counter& staged_byte_count_;
   StagePolicy policy_;
   Semaphore window_bytes_;
+  Semaphore small_file_window_bytes_;
   const uint64_t max_unread_bytes_;
   Semaphore unread_bytes_;
   std::map<InodeId, std::shared_ptr<Stage>> stages_;
