@@ -87,9 +87,11 @@ bool is_writability_unknown(const ClusterStatus& status) {
   const auto is_silent = [](const ShardStatus& shard) {
     return is_leader_unknown(shard) || shard.is_leader_silent;
   };
+  const auto has_leader = [](const ShardStatus& shard) { return shard.leader_index.has_value(); };
   return !status.is_writable() && (!status.data || status.data->is_writable()) &&
          std::ranges::none_of(status.shards, is_shard_unavailable) &&
-         std::ranges::any_of(status.shards, is_silent);
+         (std::ranges::any_of(status.shards, is_silent) ||
+          std::ranges::all_of(status.shards, has_leader));
 }
 
 // Returns "Shard 3" or "Shards 0-5".

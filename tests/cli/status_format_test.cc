@@ -94,6 +94,12 @@ TEST_F(StatusFormatTest, MissingAnswersAreNotReportedAsAMissingLeader) {
   EXPECT_EQ(get_json()["is_healthy"], false);
 }
 
+TEST_F(StatusFormatTest, MissingDataStatusIsNotReportedAsUnwritable) {
+  status.data.reset();
+  EXPECT_THAT(get_short_text(), HasSubstr("in an unknown state"));
+  EXPECT_EQ(get_json()["is_healthy"], false);
+}
+
 TEST_F(StatusFormatTest, NamesOverloadedAndSilentLeaders) {
   status.shards[2].statistics->set_is_overloaded(true);
   status.shards[4].statistics.reset();
