@@ -1,5 +1,6 @@
 #include "client/sharded_fixture.h"
 #include "protocol/limits.h"
+#include "rpc/envelope.h"
 
 namespace capfs::sim {
 namespace {
@@ -86,13 +87,23 @@ TEST_F(SubdirectoryPrefetchTest, OwnChangesAreSeen) {
   look_up_names(33, 34);
 }
 
-TEST_F(SubdirectoryPrefetchTest, PartitionedClientStopsUsingTheListing) {
+TEST_F(SubdirectoryPrefetchTest, ListingIsNotUsedWithoutTheLeaseOfItsShard) {
   look_up_names(0, kDirectoryCount);
-  cluster->get_network().isolate_host("client-1");
-  ASSERT_OK(get_writer().run(get_writer().remove_path("/1/30", /*is_directory=*/true)));
+  const ChannelId channel = cluster->get_config().get_replica_address(0, /*shard_id=*/1).channel;
+  const auto is_for_parent_shard = [channel](const Frame& frame) {
+    return parse_envelope(frame.header.get_view()).value().channel == channel;
+  };
+  for (const std::string& server : cluster->list_metadata_hosts()) {
+    cluster->get_network().hold_frames("client-1", server, is_for_parent_shard);
+    cluster->get_network().hold_frames(server, "client-1", is_for_parent_shard);
+  }
+  ASSERT_OK(get_writer().run(rename_path(get_writer(), "/1/30", "/1/moved")));
   const auto lookup = get_reader().start(get_reader().get_client().look_up(parent_id, "30"));
   EXPECT_FALSE(get_world().run_until_complete(lookup, 5s));
-  cluster->get_network().heal_partitions();
+  for (const std::string& server : cluster->list_metadata_hosts()) {
+    cluster->get_network().release_frames("client-1", server);
+    cluster->get_network().release_frames(server, "client-1");
+  }
   ASSERT_TRUE(get_world().run_until_complete(lookup));
   EXPECT_FALSE(lookup.get_result().value().attributes);
 }

@@ -70,7 +70,7 @@ TEST(SiblingLoadTest, ShardWithManyActiveSessionsLimitsTheirPrefetches) {
     grant_count += farm.get_cluster().get_client(index).get_metric(
         "capfs_client_prefetched_siblings_total", {{"kind", "capability"}});
   }
-  // The clients' own budgets allow about 200,000.
+  // The clients' own budgets allow about 150,000.
   EXPECT_LT(grant_count, 25000);
   EXPECT_GT(grant_count, 5000);
 }
