@@ -22,9 +22,10 @@ constexpr auto kSocketOptions = std::to_array<SocketOption>({
     {SOL_SOCKET, SO_REUSEADDR, 1},
     // Keeps waiting frames in the send queue, where a kHigh frame can overtake them.
     {IPPROTO_TCP, TCP_NOTSENT_LOWAT, 512 * kKiB},
-    // Only after silence, so never on a connection that carries renewals.
+    // Only after silence, so never on a connection that carries renewals. A client keeps about 60
+    // idle connections to peers and data servers.
     {SOL_SOCKET, SO_KEEPALIVE, 1},
-    {IPPROTO_TCP, TCP_KEEPIDLE, 10s / 1s},
+    {IPPROTO_TCP, TCP_KEEPIDLE, 60s / 1s},
     {IPPROTO_TCP, TCP_KEEPINTVL, 3s / 1s},
     // Also ends a connection whose retransmission backoff would outlast a healed partition.
     {IPPROTO_TCP, TCP_USER_TIMEOUT, 20s / 1ms},

@@ -29,6 +29,9 @@ constexpr Duration kMinBatchingDelay = 50us;
 constexpr Duration kMaxBatchingDelay = 2ms;
 // A longer commit has waited in a queue, which further Raft messages would lengthen.
 constexpr Duration kCongestedCommitDuration = 20ms;
+// With this many sessions, the syncs and messages of small commands delay more than a longer wait.
+constexpr size_t kBusySessionCount = 1000;
+constexpr Duration kBusyCommitDuration = 4ms;
 constexpr Duration kMaxCongestionDelay = 50ms;
 // The fixed part of the cost of ending a session.
 constexpr size_t kSessionCostInHolders = 16;
@@ -270,8 +273,11 @@ Duration ProposalQueue::get_batching_delay(TimePoint now) const {
   if (proposals_.empty() || proposals_.back().cost >= get_max_batch_cost()) return {};
   // The mean lags behind a burst, and is 0 at the start of a term.
   const Duration commit_duration = std::max(mean_commit_duration_, now - proposals_.front().time);
+  const bool has_many_sessions =
+      state_.get_tables().sessions.get_sessions().size() >= kBusySessionCount;
   const Duration congestion_delay = std::clamp<Duration>(
-      (commit_duration - kCongestedCommitDuration) / 2, 0s, kMaxCongestionDelay);
+      (commit_duration - (has_many_sessions ? kBusyCommitDuration : kCongestedCommitDuration)) / 2,
+      0s, kMaxCongestionDelay);
   const Duration delay = proposals_.back().time + congestion_delay +
                          std::min(mean_commit_duration_ / 6, kMaxBatchingDelay) - now;
   return delay < kMinBatchingDelay ? Duration() : delay;
