@@ -39,6 +39,20 @@ On [100 machines](../docs/performance.md#farm-load), 99.2% sent no message.
   A leader that receives many client messages now waits three election timeouts for a quorum, which gave no lapse. Waiting that long always was rejected: it delays the failover from a leader that receives nothing.
 - **The benchmark showed 83%.** It looked up its absent names within a second of filling the directories, when they are contended and have no `kList`. It now waits for that second.
 
+## The filter comes with the miss
+
+The pauses between queries kept the shards stable, but 3,000 clients with 512 directories each began their load with few filters: 22% of the failed lookups were local.
+The reply to the miss now carries the filter, which costs no message, and obeys the window. The leader scans a directory of up to 200 names on its loop for that. Without that scan,
+the first filter of each directory still waited for a delayed query, and `NameFilterLoadTest` failed with a wait of 10 s.
+
+| `capfs bench opens`, saturated machine | Failed lookups without a message |
+|---|---:|
+| Queries only, 560 clients | 23% |
+| With the unlogged reply, 560 and 200 clients | 88 to 98% |
+| Also ahead of a logged reply, 3,000 clients | 99.7 to 100% |
+
+The second row lacked the directories that were still contended when the client got them: their first miss is logged, because it grants `kList`. An event must be the same on all replicas, so the filter precedes it in a message of its own.
+
 ## Safeguards
 
 Of the simulator's seeds 1 to 150, 12 fail if a filter outlives its revoke, and 1 fails if the client omits its own names. The second fault needs a revoke of `kName` without one of `kList`, so it has directed tests too.

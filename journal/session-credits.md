@@ -71,11 +71,11 @@ The hot leader's profile on a busy machine is flat: about 35% applying, of which
 Sending retained events without parsing them needs a change to `SessionEvents`, because protobuf's lite runtime hides unknown fields. That was not done.
 A larger gain needs fewer logged steps: each directory costs a client one on the parent's shard and, if it is on another shard, one there.
 
-The target of 30 s is **missed**: 8dfe8b7 was ready after 42.3 and 38.5 s, with no eviction until then. The host withheld up to 29% of the CPU time in those two runs
+[Bulk grants](subdirectory-prefetch.md) later removed those steps. Until then the target of 30 s was missed: 8dfe8b7 was ready after 42.3 and 38.5 s, with no eviction until then. The host withheld up to 29% of the CPU time in those two runs
 and almost none in the second table's, so the larger cost limit has no confirmed gain. Lapses before readiness were not counted separately.
 
 The second run continued into the load, which saturated the machine. It completed 48,281 of 60,000 opens per second at a p99 of 22.5 s, with 23,345 lapsed leases and
-579 lost sessions. The benchmark also lost 50 clients. The cause of these losses was not examined.
+579 lost sessions. The benchmark also lost 50 clients.
 
 ## Evicting later
 
@@ -98,4 +98,24 @@ That empty command advanced the replicas' clocks but not that of the simulator's
 On another idle 32-core machine, the same command was ready after 30.3 s, with about 40% of the CPU time idle. The first lease lapsed 9 s into the load.
 About 2,200 threads were then runnable. The clients' loops took 57% of the CPU time, network threads 25%, and each shard under 2%. Of the 31 lost sessions, 14 were ended by clients
 that had found themselves paused for a whole lease, and the other 17 by eviction. So here the clients starve, not the servers: the open-loop load queues work on the loop
-that also renews. Only 22% of the failed lookups were answered locally, which adds to the load. Not tried: a priority for renewals within a client's loop, and faster delivery of name filters.
+that also renews. Only 22% of the failed lookups were answered locally, which adds to the load.
+
+We blamed the client's loop, and planned a priority for renewals in it. Timestamps showed otherwise. With 200 clients on two busy cores at 30,000 opens per second, a renewal's timer was 0.7 s late at the 99th percentile,
+but its frame then waited 4.4 s for the network thread. Those few threads ran the callbacks of 50 clients [inline](inline-dispatch.md), and the leaders' windows allowed half a million replies to wait for them.
+
+| One run each, 15 s | Completed opens per second | Lapsed leases | Renewal's round trip: median; p99, s |
+|---|---:|---:|---|
+| Before | 9,829 | 3,237 | 3.2; 5.6 |
+| A local window, and no inline callbacks on a slow thread | 18,993 | 103 | 0.27; 3.8 |
+| And 64 allocator arenas instead of 4 | 24,753 | 0 | 0.25; 2.4 |
+
+The local window halves when an answer takes 500 ms longer than the leader's pacing explains. Without that exception, an overloaded leader would get the small messages that [the first table](#one-hot-shard) rejects.
+
+The last row explains the pauses of a whole lease: with 100 runnable threads per core, one that is preempted with an arena's lock stops the others for seconds. Only the benchmark has many clients in a process,
+so it now gives each its own arena. With 3,000 clients on 32 idle cores at 300,000 opens per second, 4 arenas gave 11,039 lapses and 141 lost sessions, and 64 gave 364 and none.
+
+### The 50 lost clients
+
+A process of the benchmark has 50 clients. A scaled-down run failed two reads with `needs bits=0x3, held_bits=0x13`: the lease had expired between `can_use()` and `FillToken::issue()`, in one callback.
+Three other callers took that result's value unchecked, which aborts the process, and probably did so then. The simulator's clock stands still within a callback, so no seed could find it.
+`issue()` no longer reads the clock, and `PreemptionTest` makes the lease expire at each reading of the clock in turn.
