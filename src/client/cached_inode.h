@@ -20,6 +20,9 @@
 
 namespace capfs {
 
+// Whether a file's data or a directory's entries were requested, and for whom.
+enum class PrefetchUse : uint8_t { kNone, kPrefetched, kFetchedAtLookup, kUsed };
+
 // What the client knows about a directory's entries.
 struct DirectoryState {
   // The inode of each entry or, if that is on another shard, the entry's name ID. An entry is valid
@@ -53,6 +56,11 @@ struct DirectoryState {
   TimePoint locality_deadline;
   InodeId last_opened_id = 0;
 
+  // For the TreePrefetcher.
+  PrefetchUse use = PrefetchUse::kNone;
+  bool are_entries_requested = false;  // Lookups and listings wait for that reply.
+  uint32_t used_subdirectory_count = 0;
+
   // For the SubdirectoryPrefetcher, of a parent.
   PeriodCounter cold_subdirectory_lookups;
   std::optional<TimePoint> listing_deadline;  // Set while it reads the listing.
@@ -60,8 +68,6 @@ struct DirectoryState {
   // The same, of a subdirectory.
   PeriodCounter listed_lookups;
 };
-
-enum class DataUse : uint8_t { kNone, kPrefetched, kOpened };
 
 // The committed extent map, valid under kCache, and the reads in progress.
 struct ReadState {
@@ -77,7 +83,7 @@ struct ReadState {
   std::set<uint64_t> loading_pages;
   uint64_t extent_bytes = 0;  // An estimate of the memory of `extents`.
   std::vector<std::weak_ptr<ActiveRead>> active_reads;
-  DataUse data_use = DataUse::kNone;
+  PrefetchUse data_use = PrefetchUse::kNone;
   // The bytes fetched in ascending order since the last fetch at offset 0, and where they end.
   uint64_t scanned_bytes = 0;
   uint64_t scan_offset = 0;

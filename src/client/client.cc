@@ -54,6 +54,7 @@ struct Client::Components final : SessionListener {
                peers ? peers->stripes.get() : nullptr, metrics, options),
         prefetcher(loop, inodes, reader, metrics, options),
         subdirectories(loop, inodes, metadata, metrics, options),
+        trees(loop, inodes, prefetcher, metrics, options),
         uploader(loop, *chunk_io, *cache, pieces, dirty_memory, metrics, options.compression_mode),
         flusher(loop, inodes, uploader, reader, metadata, dirty_memory, metrics, options),
         surrender(loop, inodes, flusher, uploader, kernel_cache, metrics, options),
@@ -61,8 +62,8 @@ struct Client::Components final : SessionListener {
         writer(loop, flusher, uploader, surrender, mixed, dirty_memory, options),
         batcher(loop, inodes, metrics, options),
         filters(loop, inodes, metrics, options),
-        names(loop, inodes, metadata, filters, prefetcher, subdirectories, batcher, kernel_cache,
-              metrics),
+        names(loop, inodes, metadata, filters, prefetcher, subdirectories, trees, batcher,
+              kernel_cache, metrics),
         recovery(inodes, names, surrender),
         publisher(inodes, names, batcher, writer, flusher, surrender, recovery, options),
         cold_open_count(
@@ -165,6 +166,7 @@ struct Client::Components final : SessionListener {
   FileStager stager;
   SiblingPrefetcher prefetcher;
   SubdirectoryPrefetcher subdirectories;
+  TreePrefetcher trees;
   ChunkUploader uploader;
   Flusher flusher;
   CapabilitySurrender surrender;

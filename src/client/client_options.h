@@ -58,6 +58,8 @@ struct ClientOptions {
   uint32_t sibling_count = 128;
   // This many cold lookups of a directory's subdirectories on other shards start their prefetch.
   uint32_t min_subdirectory_lookup_count = 16;
+  // The first use of this many directories within a second starts the prefetch of their neighbors.
+  uint32_t min_cold_directory_count = 32;
   // A directory's name filter is fetched once it has at most this size for each failed lookup there
   // that needed the authority. 0 disables name filters.
   uint32_t name_filter_bytes_per_miss = 16 * kKiB;

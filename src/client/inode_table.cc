@@ -24,6 +24,8 @@ void drop_listing(DirectoryState& directory) {
   directory.listing.clear();
   directory.is_listing_complete = false;
   directory.is_private = false;
+  directory.use = PrefetchUse::kNone;
+  directory.used_subdirectory_count = 0;
   directory.has_prefetched_subdirectories = false;
   directory.contention_deadline = {};
 }
@@ -242,7 +244,7 @@ void InodeTable::drop_extents(CachedInode& inode) {
   inode.reads.extents = {};
   inode.reads.loaded_pages.clear();
   inode.reads.extent_bytes = 0;
-  inode.reads.data_use = DataUse::kNone;
+  inode.reads.data_use = PrefetchUse::kNone;
 }
 
 void InodeTable::update_memory_use(CachedInode& inode) {

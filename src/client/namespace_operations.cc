@@ -88,7 +88,7 @@ std::optional<EntryResult> NamespaceOperations::find_cached_entry(const Entry& e
     return EntryResult{.is_cacheable = true};
   }
   Result<InodePointer> child = inodes_.get_inode(position->second);
-  if (child) prefetcher_.handle_lookup_hit(**child);
+  if (child) prefetcher_.handle_lookup_hit(*child);
   if (child && is_name_id((*child)->id) && (*child)->can_use(kName)) {
     child = inodes_.get_inode((*child)->attributes.named_inode_id());
   }
@@ -157,9 +157,14 @@ void NamespaceOperations::apply_lookup_reply(const Entry& entry,
 Task<Result<EntryResult>> NamespaceOperations::look_up(InodeId parent_id, std::string name) {
   CAPFS_CO_ASSIGN_OR_RETURN(const Entry entry, get_entry(parent_id, std::move(name)));
   InodeId deleted_inode_id = 0;
+  trees_.handle_use(*entry.parent, /*is_listing=*/false);
   auto& running_names = entry.parent->directory.running_lookup_names;
   for (bool may_share_lookup = true;;) {
     if (std::optional<EntryResult> cached = find_cached_entry(entry)) co_return *std::move(cached);
+    if (entry.parent->directory.are_entries_requested) {
+      co_await entry.parent->changed.wait();
+      continue;
+    }
     // Only once, because that reply may not be cacheable.
     if (std::exchange(may_share_lookup, false) && running_names.contains(entry.name)) {
       co_await entry.parent->changed.wait();
@@ -271,11 +276,21 @@ Task<Result<DirectoryPage>> NamespaceOperations::read_directory(InodeId inode_id
                                                                 std::string after_name) {
   CAPFS_CO_ASSIGN_OR_RETURN(const InodePointer directory, inodes_.get_inode(inode_id));
   prefetcher_.handle_listing(*directory);
+  trees_.handle_use(*directory, /*is_listing=*/true);
+  while (directory->directory.are_entries_requested) co_await directory->changed.wait();
+  Result<DirectoryPage> page = co_await read_page(directory, std::move(after_name));
+  if (page) trees_.handle_listed_entries(page->entries);
+  co_return page;
+}
+
+Task<Result<DirectoryPage>> NamespaceOperations::read_page(InodePointer directory,
+                                                           std::string after_name) {
   while (true) {
     CAPFS_CO_RETURN_IF_ERROR(co_await directory->session.wait_for_lease());
     // The query needs a pin. Only a bit proves one, because a revoke may have crossed its release.
     if (directory->held_bits == 0 || (after_name.empty() && !directory->can_use(kList))) {
-      const auto reply = co_await directory->session.execute(make_get_attributes_request(inode_id));
+      const auto reply =
+          co_await directory->session.execute(make_get_attributes_request(directory->id));
       if (has_error(reply, ErrorCode::kSessionFenced)) continue;
       CAPFS_CO_RETURN_IF_ERROR(reply);
     }

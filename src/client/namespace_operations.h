@@ -6,6 +6,7 @@
 #include "client/read/name_filter_fetcher.h"
 #include "client/read/sibling_prefetcher.h"
 #include "client/read/subdirectory_prefetcher.h"
+#include "client/read/tree_prefetcher.h"
 #include "client/write/create_batcher.h"
 
 namespace capfs {
@@ -16,14 +17,15 @@ class NamespaceOperations {
  public:
   NamespaceOperations(EventLoop& loop, InodeTable& inodes, MetadataFetcher& metadata,
                       NameFilterFetcher& filters, SiblingPrefetcher& prefetcher,
-                      SubdirectoryPrefetcher& subdirectories, CreateBatcher& batcher,
-                      KernelCache& kernel_cache, Metrics& metrics)
+                      SubdirectoryPrefetcher& subdirectories, TreePrefetcher& trees,
+                      CreateBatcher& batcher, KernelCache& kernel_cache, Metrics& metrics)
       : loop_(loop),
         inodes_(inodes),
         metadata_(metadata),
         filters_(filters),
         prefetcher_(prefetcher),
         subdirectories_(subdirectories),
+        trees_(trees),
         batcher_(batcher),
         kernel_cache_(kernel_cache),
         cold_failed_lookup_count_(
@@ -65,6 +67,7 @@ class NamespaceOperations {
   // Records that `reply`, from the shard of `coordinator`, has set `entry` to `inode_id` or 0.
   void record_entry(const CachedInode& coordinator, const Entry& entry,
                     const proto::OperationReply& reply, InodeId inode_id);
+  Task<Result<DirectoryPage>> read_page(InodePointer directory, std::string after_name);
   std::optional<AttributesResult> find_cached_attributes(const CachedInode& inode) const;
   // Executes a change on the shard of `inode`. `changed_entries` are not served meanwhile.
   Task<Result<proto::OperationReply>> execute_change(InodePointer inode,
@@ -78,6 +81,7 @@ class NamespaceOperations {
   NameFilterFetcher& filters_;
   SiblingPrefetcher& prefetcher_;
   SubdirectoryPrefetcher& subdirectories_;
+  TreePrefetcher& trees_;
   CreateBatcher& batcher_;
   KernelCache& kernel_cache_;
   Counter& cold_failed_lookup_count_;

@@ -8,12 +8,12 @@ namespace capfs {
 class PeriodCounter {
  public:
   // Returns the count of the current period, including this event.
-  uint32_t count_event(TimePoint now, Duration period) {
+  uint32_t count_event(TimePoint now, Duration period, uint32_t weight = 1) {
     if (now >= end_time_) {
       end_time_ = now + period;
       event_count_ = 0;
     }
-    return ++event_count_;
+    return event_count_ += weight;
   }
 
  private:

@@ -115,6 +115,8 @@ TEST_F(SiblingPrefetchTest, DirectoriesOnOtherShardsArePinnedInAdvance) {
 }
 
 TEST_F(SiblingPrefetchTest, UnusedGrantsStopThePrefetch) {
+  // The TreePrefetcher has its own budget.
+  start_cluster({.client_options = {.min_cold_directory_count = 1000}});
   create_tree(60, 100, 0);
   for (size_t index = 0; index < 60; ++index) {
     expect_content(make_path(index, 3), 0);
@@ -128,6 +130,28 @@ TEST_F(SiblingPrefetchTest, SequentialReaderFindsTheDataFetched) {
   create_tree(1, 40, kChunkFileSize);
   for (size_t index = 0; index < 40; ++index) expect_content(make_path(0, index), kChunkFileSize);
   EXPECT_EQ(get_reader().get_metric("capfs_client_used_siblings_total", {{"kind", "data"}}), 38);
+}
+
+TEST_F(SiblingPrefetchTest, LookupFetchesTheFileOnlyWhileOpensFollow) {
+  create_tree(1, 120, kChunkFileSize);
+  const auto count_fetches_of_lookups = [&](size_t first_index, size_t end_index) {
+    const auto count_fetches = [&] {
+      get_world().advance_time(100ms);
+      const double byte_count =
+          get_reader().get_metric("capfs_client_fetched_bytes_total", {{"source", "server"}});
+      return static_cast<size_t>(byte_count) / kChunkFileSize;
+    };
+    const size_t initial_count = count_fetches();
+    for (size_t index = first_index; index < end_index; ++index) {
+      EXPECT_OK(get_reader().run(get_reader().resolve_path(make_path(0, index))));
+    }
+    return count_fetches() - initial_count;
+  };
+  EXPECT_EQ(count_fetches_of_lookups(0, 10), 0);
+  for (size_t index = 10; index < 50; index += 2)
+    expect_content(make_path(0, index), kChunkFileSize);
+  EXPECT_EQ(count_fetches_of_lookups(60, 61), 1);
+  EXPECT_LT(count_fetches_of_lookups(61, 120), 8);
 }
 
 TEST_F(SiblingPrefetchTest, RemovalInNameOrderRevokesFewFilesAndSparesOpenOnes) {

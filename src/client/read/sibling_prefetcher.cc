@@ -18,6 +18,9 @@ constexpr PrefetchBudget::Parameters kDataBudget{.initial_credit = 32,
                                                  .max_credit = 128,
                                                  .hit_reward = 2,
                                                  .miss_reward = 1.0 / 32};
+// A fetch at the lookup saves only a part of a round trip, so four in five must be used.
+constexpr PrefetchBudget::Parameters kLookupFetchBudget{
+    .initial_credit = 4, .max_credit = 32, .hit_reward = 1.25, .miss_reward = 1.0 / 8};
 
 // A miss within this period of a listing or another miss in its directory is a sign of locality.
 constexpr Duration kLocalityPeriod = 10s;
@@ -27,6 +30,7 @@ constexpr Duration kSlowLookupDuration = 50ms;
 constexpr int kPauseFactor = 64;
 constexpr Duration kMaxPause = 60s;
 constexpr uint32_t kMaxUnopenedCount = 64;
+constexpr uint32_t kMaxUnopenedFetchCount = 8;
 constexpr uint64_t kMaxFetchedFileSize = 256 * kKiB;
 constexpr size_t kFollowingFileCount = 8;
 constexpr uint64_t kMaxConcurrentFetches = 32;
@@ -50,8 +54,12 @@ SiblingPrefetcher::SiblingPrefetcher(EventLoop& loop, InodeTable& inodes, FileRe
       used_fetch_count_(add_prefetch_hit_counter(metrics, "data")),
       grant_budget_(kGrantBudget),
       data_budget_(kDataBudget),
+      lookup_fetch_budget_(kLookupFetchBudget),
       remote_grant_slots_(loop, kMaxConcurrentFetches),
-      fetch_slots_(loop, kMaxConcurrentFetches) {}
+      fetch_slots_(loop, kMaxConcurrentFetches) {
+  // A client that has opened nothing fetches nothing.
+  lookup_fetch_budget_.charge_items(static_cast<size_t>(kLookupFetchBudget.initial_credit) + 1);
+}
 
 // ---- Capabilities ----
 
@@ -70,12 +78,10 @@ std::shared_ptr<void> SiblingPrefetcher::request_siblings(CachedInode& parent,
       (now < lookup_times_->pause_end_time && grant_budget_.has_deficit())) {
     return nullptr;
   }
-  proto::LookupOperation::Siblings& siblings = *lookup.mutable_siblings();
-  siblings.set_max_count(options_.sibling_count);
+  proto::LookupOperation::Siblings& siblings = *lookup.mutable_siblings() = make_sibling_request();
   // A program that has listed a large directory usually continues in that order.
   siblings.set_follow_name(directory.listing.size() > options_.sibling_count ||
                            (!directory.is_listing_complete && !directory.listing.empty()));
-  siblings.set_include_first_pages(unopened_count_ < kMaxUnopenedCount);
   return {nullptr,
           [times = lookup_times_, position = start_times.insert(now), &loop = loop_](void*) {
             const Duration duration = loop.get_time() - *position;
@@ -88,8 +94,25 @@ std::shared_ptr<void> SiblingPrefetcher::request_siblings(CachedInode& parent,
 void SiblingPrefetcher::apply_siblings(CachedInode& parent, const proto::LookupOperation& lookup,
                                        const proto::OperationReply& reply) {
   grant_budget_.record_miss();
-  ++unopened_count_;
-  if (reply.siblings().empty() && !reply.has_last_sibling()) return;
+  if (const InodePointer child = inodes_.find_inode(reply.inode_id())) handle_first_lookup(child);
+  for (const proto::DirectoryEntry* entry :
+       apply_entries(parent, lookup.siblings().follow_name() ? lookup.name() : "", reply)) {
+    grant_budget_.charge_items(1);
+    if (entry->name_id() != 0) start_remote_grant(entry->inode_id());
+  }
+}
+
+proto::LookupOperation::Siblings SiblingPrefetcher::make_sibling_request() const {
+  proto::LookupOperation::Siblings siblings;
+  siblings.set_max_count(options_.sibling_count);
+  siblings.set_include_first_pages(unopened_count_ < kMaxUnopenedCount);
+  return siblings;
+}
+
+std::vector<const proto::DirectoryEntry*> SiblingPrefetcher::apply_entries(
+    CachedInode& parent, const std::string& after_name, const proto::OperationReply& reply) {
+  std::vector<const proto::DirectoryEntry*> granted_entries;
+  if (reply.siblings().empty() && !reply.has_last_sibling()) return granted_entries;
   for (const proto::DirectoryEntry& entry : reply.siblings()) {
     const InodePointer child =
         inodes_.find_inode(entry.name_id() != 0 ? entry.name_id() : entry.inode_id());
@@ -99,13 +122,13 @@ void SiblingPrefetcher::apply_siblings(CachedInode& parent, const proto::LookupO
     }
     inodes_.record_entry(parent, entry.name(), child->id);
     child->is_grant_unused = true;
-    grant_budget_.charge_items(1);
-    granted_count_.Increment();
-    if (is_name_id(child->id)) start_remote_grant(entry.inode_id());
+    granted_entries.push_back(&entry);
   }
-  if (!has_bits(parent.held_bits, kList)) return;
-  inodes_.extend_listing(parent, lookup.siblings().follow_name() ? lookup.name() : "",
-                         reply.siblings(), reply.has_last_sibling());
+  granted_count_.Increment(static_cast<double>(granted_entries.size()));
+  if (has_bits(parent.held_bits, kList)) {
+    inodes_.extend_listing(parent, after_name, reply.siblings(), reply.has_last_sibling());
+  }
+  return granted_entries;
 }
 
 void SiblingPrefetcher::start_remote_grant(InodeId inode_id) {
@@ -116,28 +139,44 @@ void SiblingPrefetcher::start_remote_grant(InodeId inode_id) {
   }
 }
 
-void SiblingPrefetcher::handle_lookup_hit(CachedInode& child) {
-  if (!std::exchange(child.is_grant_unused, false)) return;
+void SiblingPrefetcher::handle_lookup_hit(const InodePointer& child) {
+  if (!std::exchange(child->is_grant_unused, false)) return;
   grant_budget_.record_hit();
   used_grant_count_.Increment();
-  ++unopened_count_;
+  handle_first_lookup(child);
 }
 
 // ---- Data ----
 
+// The kernel sends two more requests before the first read, which hide most of the fetch.
+void SiblingPrefetcher::handle_first_lookup(const InodePointer& inode) {
+  if (!S_ISREG(inode->attributes.mode())) return;
+  ++file_lookup_count_;
+  if (++unopened_count_ > kMaxUnopenedFetchCount || inode->reads.data_use != PrefetchUse::kNone ||
+      !lookup_fetch_budget_.can_prefetch(/*has_locality=*/true) || !start_fetch(inode)) {
+    return;
+  }
+  inode->reads.data_use = PrefetchUse::kFetchedAtLookup;
+  lookup_fetch_budget_.charge_items(1);
+}
+
 void SiblingPrefetcher::handle_open(const InodePointer& inode) {
-  const DataUse previous_use = std::exchange(inode->reads.data_use, DataUse::kOpened);
-  if (previous_use == DataUse::kOpened || options_.sibling_count == 0) return;
+  const PrefetchUse previous_use = std::exchange(inode->reads.data_use, PrefetchUse::kUsed);
+  if (previous_use == PrefetchUse::kUsed || options_.sibling_count == 0) return;
   unopened_count_ = 0;
-  if (previous_use == DataUse::kPrefetched) {
+  if (previous_use == PrefetchUse::kPrefetched) {
     data_budget_.record_hit();
     used_fetch_count_.Increment();
+  } else if (previous_use == PrefetchUse::kFetchedAtLookup) {
+    lookup_fetch_budget_.record_hit();
+    data_budget_.record_miss();
   } else if (start_fetch(inode)) {
+    lookup_fetch_budget_.record_miss();
     data_budget_.record_miss();
   } else {
     return;
   }
-  prefetch_following_files(*inode, previous_use == DataUse::kPrefetched);
+  prefetch_following_files(*inode, previous_use == PrefetchUse::kPrefetched);
 }
 
 void SiblingPrefetcher::prefetch_following_files(const CachedInode& inode, bool was_prefetched) {
@@ -155,8 +194,9 @@ void SiblingPrefetcher::prefetch_following_files(const CachedInode& inode, bool 
                          data_budget_.can_prefetch(is_sequential);
        ++count) {
     const InodePointer sibling = inodes_.find_inode(next->second);
-    if (!sibling || sibling->reads.data_use != DataUse::kNone || !start_fetch(sibling)) continue;
-    sibling->reads.data_use = DataUse::kPrefetched;
+    if (!sibling || sibling->reads.data_use != PrefetchUse::kNone || !start_fetch(sibling))
+      continue;
+    sibling->reads.data_use = PrefetchUse::kPrefetched;
     data_budget_.charge_items(1);
     fetched_count_.Increment();
   }

@@ -23,11 +23,22 @@ class SiblingPrefetcher {
   void apply_siblings(CachedInode& parent, const proto::LookupOperation& lookup,
                       const proto::OperationReply& reply);
   // Call when a lookup of `child` is served from the cache.
-  void handle_lookup_hit(CachedInode& child);
+  void handle_lookup_hit(const InodePointer& child);
   // Starts to fetch a small file, and possibly the next ones, at its first read-only open.
   void handle_open(const InodePointer& inode);
 
+  // The rest is also for the TreePrefetcher.
+  proto::LookupOperation::Siblings make_sibling_request() const;
+  // Caches the siblings in `reply`, which follow `after_name`. Returns the newly granted ones.
+  std::vector<const proto::DirectoryEntry*> apply_entries(CachedInode& parent,
+                                                          const std::string& after_name,
+                                                          const proto::OperationReply& reply);
+  // Counts the first lookup of each regular file.
+  uint64_t get_file_lookup_count() const { return file_lookup_count_; }
+
  private:
+  // Starts to fetch a small file if an open has followed most such lookups.
+  void handle_first_lookup(const InodePointer& inode);
   // For a sibling on another shard, usually a directory. The reply had only its entry.
   void start_remote_grant(InodeId inode_id);
   void prefetch_following_files(const CachedInode& inode, bool was_prefetched);
@@ -45,7 +56,9 @@ class SiblingPrefetcher {
   Counter& used_fetch_count_;
   PrefetchBudget grant_budget_;
   PrefetchBudget data_budget_;
-  // First lookups of an inode since the last first open. Programs such as find open nothing.
+  PrefetchBudget lookup_fetch_budget_;
+  uint64_t file_lookup_count_ = 0;
+  // First lookups of a file since the last first open. Programs such as find open nothing.
   uint32_t unopened_count_ = 0;
   // Of the lookups with siblings. Shared with their callers, which may outlive the prefetcher.
   struct LookupTimes {

@@ -177,7 +177,8 @@ void ProposalQueue::add_step(SessionId requesting_session_id, const proto::FileC
   std::string bytes = command.SerializeAsString();
   const proto::SessionRequest& request = command.steps(0).request().request();
   const size_t sibling_count = std::min<size_t>(
-      request.lookup().siblings().max_count() + request.grant_directories().inode_ids_size(),
+      request.lookup().siblings().max_count() + request.grant_directories().inode_ids_size() +
+          request.grant_directories().entries().max_count(),
       kMaxSiblingCount);
   steps_.push_back({.requesting_session_id = requesting_session_id,
                     .cost = 1 + (bytes.size() / kBytesPerCost) + (sibling_count / 2),

@@ -367,6 +367,9 @@ bool SessionLeader::queue_requests(const Session& session, proto::SessionRequest
       has_drop |= !term_->lookups->add_lookup(session.id, std::move(request));
       continue;
     }
+    if (request.grant_directories().has_entries() && !term_->credits.admit_sibling_lookup()) {
+      request.mutable_grant_directories()->clear_entries();
+    }
     revoke_timer_.handle_request(session.id, request);
     const Admission admission = term_->proposals.add_request(session, std::move(request));
     count_admission(admission);

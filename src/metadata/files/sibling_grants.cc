@@ -45,6 +45,7 @@ void grant_siblings(const NamespaceStore& store, const FileTables& tables, const
       return false;
     }
     *reply.add_siblings() = entry;
+    if (siblings.skip_files() && !S_ISDIR(entry.type())) return true;
     const InodeId inode_id = entry.name_id() != 0 ? entry.name_id() : entry.inode_id();
     const CapabilityBits bits = kName | (entry.name_id() != 0 ? 0 : get_shared_bits(entry.type()));
     const std::optional<Holder> holder = capabilities.find_holder(session.id, inode_id);
@@ -80,6 +81,12 @@ proto::OperationReply grant_directories(const NamespaceStore& store, FileTables&
     if (!directory) continue;
     *reply.add_inodes() = arbiter.report_inode(session, *directory, bits);
     if (tables.totals.has_unlogged_grants()) tables.scopes.add_scope(session.id, inode_id);
+  }
+  if (operation.has_entries() && !reply.inodes().empty()) {
+    proto::LookupOperation lookup;
+    lookup.set_parent_id(reply.inodes(0).attributes().inode_id());
+    *lookup.mutable_siblings() = operation.entries();
+    grant_siblings(store, tables, limits, arbiter, session, lookup, reply);
   }
   return reply;
 }

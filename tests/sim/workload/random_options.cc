@@ -33,6 +33,7 @@ ClusterOptions generate_cluster_options(uint64_t seed) {
            .read_ahead_bytes = select_bytes({0, 128 * kKiB, 32 * kMiB}),
            .sibling_count = select_one<uint32_t>(random, {0, 2, 128, 128}),
            .min_subdirectory_lookup_count = seed % 7 < 4 ? 1U : 16U,
+           .min_cold_directory_count = seed % 3 < 2 ? 1U : 32U,
            .name_filter_bytes_per_miss = seed % 5 == 4 ? 0U : 1024U,
            .inline_data_bytes = select_one<uint32_t>(random, {0, 0, 512, 8 * kKiB}),
            .mixed_write_bytes = select_bytes({0, 4 * kKiB}),
