@@ -144,8 +144,11 @@ HandlerTask AttributeHandlers::get_attributes(Request* request, NodePointer node
       node->group->running_setattr_count == 0 && context_.entries.can_cache_attributes(node->id);
   const Duration timeout = is_cacheable ? result.cache_timeout : 0s;
   if (timeout > 0s) node->has_cached_attributes = true;
-  const struct stat status = convert_to_stat(result.attributes);
-  request->reply(fuse_reply_attr, &status, convert_to_seconds(timeout));
+  context_.connection.run_reply(
+      /*size=*/0, [request = std::move(*request), status = convert_to_stat(result.attributes),
+                   timeout]() mutable {
+        request.reply(fuse_reply_attr, &status, convert_to_seconds(timeout));
+      });
   co_return {};
 }
 

@@ -70,13 +70,15 @@ void Connection::start_threads(RequestRouter* router, Watchdog* watchdog, Durati
                                const std::function<void()>& on_closed) {
   router_ = router;
   watchdog_ = watchdog;
+  if (count_usable_cores() < kMinCoreCountForPolling) poll_duration = 0s;
+  reply_threads_ = std::make_unique<ReplyThreads>(poll_duration > 0s ? get_thread_count() / 4 : 0,
+                                                  poll_duration);
   const auto process = std::bind_front(&Connection::process_message, this);
-  kernel_threads_.emplace(RequestThreads::Options{
-      .descriptor = get_device(),
-      .max_thread_count = get_thread_count(),
-      .poll_duration = count_usable_cores() >= kMinCoreCountForPolling ? poll_duration : 0s,
-      .process_message = process,
-      .on_closed = on_closed});
+  kernel_threads_.emplace(RequestThreads::Options{.descriptor = get_device(),
+                                                  .max_thread_count = get_thread_count(),
+                                                  .poll_duration = poll_duration,
+                                                  .process_message = process,
+                                                  .on_closed = on_closed});
   forwarding_threads_.emplace(
       RequestThreads::Options{.descriptor = watchdog->get_forwarding_socket(),
                               .process_message = process,
@@ -89,6 +91,7 @@ void Connection::start_threads(RequestRouter* router, Watchdog* watchdog, Durati
 void Connection::stop_threads() {
   kernel_threads_.reset();
   forwarding_threads_.reset();
+  reply_threads_.reset();
 }
 
 bool Connection::was_resent(const fuse_in_header& header) const {
@@ -126,7 +129,8 @@ ssize_t Connection::write_reply(int device, iovec* parts, int part_count, void* 
 
 void Connection::run_reply(size_t size, Callback reply) {
   const bool is_large = size >= kMinLargeTransferBytes;
-  if (RequestThreads::defer_reply(reply, is_large)) return;
+  if (!is_large && reply_threads_->try_submit(reply)) return;
+  if (size > 0 && RequestThreads::defer_reply(reply, is_large)) return;
   if (is_large) return reply_pool_->submit(std::move(reply));
   reply();
 }

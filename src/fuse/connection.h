@@ -12,6 +12,7 @@
 #include "fuse/device.h"
 #include "fuse/kernel_mount.h"
 #include "fuse/libfuse.h"
+#include "fuse/reply_threads.h"
 #include "fuse/request_threads.h"
 #include "fuse/watchdog.h"
 
@@ -46,8 +47,10 @@ class Connection {
   bool has_lost_watchdog() const { return has_lost_watchdog_; }
 
   // Runs `reply`, which copies `size` bytes and wakes the caller, outside the event loop if that is
-  // cheaper: on the calling request thread once that has left the loop, or else on a pool.
+  // cheaper: on another thread, or on the calling request thread once that has left the loop.
   void run_reply(size_t size, Callback reply);
+  // Call for each request of an application.
+  void observe_caller(uint32_t thread_id) { reply_threads_->observe_caller(thread_id); }
 
   // For libfuse callbacks.
   static RequestRouter& get_router(fuse_req_t handle);
@@ -67,7 +70,8 @@ class Connection {
   bool is_initialized_ = false;
   std::optional<RequestThreads> kernel_threads_;
   std::optional<RequestThreads> forwarding_threads_;
-  std::unique_ptr<ThreadPool> reply_pool_;
+  std::unique_ptr<ReplyThreads> reply_threads_;
+  std::unique_ptr<ThreadPool> reply_pool_;  // For large replies.
 };
 
 }  // namespace capfs::fuse

@@ -64,6 +64,15 @@ NodePointer EntryHandlers::reply_entry(Request& request, const Node& parent,
   fuse_entry_param entry = make_entry(context_.sizes, *node, *result.attributes);
   // stat() does not return this count, because it has no timeout.
   if (context_.unlinks.check_node(node->id)) ++entry.attr.st_nlink;
+  // The other replies have effects that depend on whether the kernel has taken them.
+  if (request.get_header().opcode == FUSE_LOOKUP && node->is_regular_file()) {
+    context_.connection.run_reply(
+        /*size=*/0, [this, request = std::move(request), entry]() mutable {
+          if (request.reply(fuse_reply_entry, &entry)) return;
+          context_.loop.dispatch([this, node_id = entry.ino] { forget_node(node_id, 1); });
+        });
+    return node;
+  }
   if (request.reply(fuse_reply_entry, &entry)) return node;
   forget_node(node->id, 1);
   return nullptr;

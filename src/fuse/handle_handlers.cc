@@ -11,7 +11,7 @@
 namespace capfs::fuse {
 namespace {
 
-// A smaller file saves few requests, and is more likely to be a log that somebody follows.
+// A smaller file saves requests only if it is opened repeatedly.
 constexpr uint64_t kMinCachedFileSize = 128 * kKiB;
 // A large new file is usually read once, and the page cache adds up to half to its CPU time.
 constexpr uint64_t kMaxNewCachedFileSize = 32 * kMiB;
@@ -56,7 +56,7 @@ HandlerTask HandleHandlers::open_file(Request* request, NodePointer node, int fl
 }
 
 // A file that is likely to change is read directly, because its pages would need a capability.
-bool HandleHandlers::should_use_page_cache(const Node& node, const proto::Attributes& file,
+bool HandleHandlers::should_use_page_cache(Node& node, const proto::Attributes& file,
                                            int flags) const {
   const bool may_be_single_pass =
       file.size() > std::max(kMaxNewCachedFileSize, node.direct_transfer_bytes) &&
@@ -70,8 +70,9 @@ bool HandleHandlers::should_use_page_cache(const Node& node, const proto::Attrib
   return is_settled && (flags & O_DIRECT) == 0 &&
          node.handles.total_count == node.handles.readable_count && !node.is_writable() &&
          node.handles.hidden_reader_count == 0 && file.finished_write_count() <= 1 &&
-         file.incomplete_ranges().empty() && file.size() >= kMinCachedFileSize &&
-         context_.pages.can_retain_file(file.size());
+         file.incomplete_ranges().empty() && context_.pages.can_retain_file(file.size()) &&
+         (file.size() >= kMinCachedFileSize ||
+          (!has_seen_hidden_opener_ && context_.pages.admit_small_file(node)));
 }
 
 Task<Result<fuse_file_info>> HandleHandlers::register_handle(const fuse_in_header* caller,
@@ -96,6 +97,7 @@ Task<Result<fuse_file_info>> HandleHandlers::register_handle(const fuse_in_heade
   }
   const HandleState& handle =
       handles_[file->handle] = {flags, !can_inspect_thread(caller->pid, caller->uid)};
+  has_seen_hidden_opener_ |= handle.is_opener_hidden;
   count_handle(*node, handle, 1);
   // FLUSH adds a request to every close. Without it, RELEASE ends the descriptor's locks.
   const bool needs_flush = has_write_access(flags) || context_.client.has_locks(node->inode_id);

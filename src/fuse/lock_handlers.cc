@@ -47,8 +47,10 @@ HandlerTask LockHandlers::test_lock(Request* request, NodePointer /*node*/, File
   co_return {};
 }
 
-HandlerTask LockHandlers::set_lock(Request* request, NodePointer /*node*/, FileHandle handle,
-                                   Lock lock, bool should_wait) {
+HandlerTask LockHandlers::set_lock(Request* request, NodePointer node, FileHandle handle, Lock lock,
+                                   bool should_wait) {
+  // Only a direct read is certain to fail after the loss of a lock.
+  node->pages.open_count = 0;
   const Cancellation* cancellation = co_await get_cancellation();
   const auto is_interrupted = [request, cancellation] {
     return cancellation->is_requested() || request->is_interrupted();

@@ -44,6 +44,8 @@ struct PageState {
   uint64_t accounted_bytes = 0;
   // Orders the nodes by their last page reply.
   uint64_t last_reply_sequence = 0;
+  // For a small file: the opens that could have used pages, since the last invalidation or lock.
+  uint32_t open_count = 0;
   std::map<uint64_t, DeferredRead> deferred_reads;  // By the request's `unique`.
   std::shared_ptr<PageInvalidation> invalidation;
   uint32_t running_removal_count = 0;  // See PageCache::remove_page().

@@ -23,6 +23,9 @@ namespace {
 
 // The fixed cost of invalidating a node, in the unit of the page budget.
 constexpr uint64_t kNodeCostBytes = 256 * kKiB;
+// The first page READ of a node costs about as much as three direct ones.
+constexpr uint32_t kMinOpenCount = 3;
+constexpr uint32_t kMinDisplacingOpenCount = 64;
 constexpr size_t kMaxRangesPerNode = 256;
 constexpr size_t kMaxConcurrentInvalidations = 16;
 constexpr Duration kDirtyPagePollInterval = 5ms;
@@ -54,6 +57,7 @@ Task<> PageCache::invalidate_pages(NodePointer node, PageRange range) {
   if (!has_pages()) co_return;
   const auto invalidation = std::make_shared<PageInvalidation>(loop_);
   pages.invalidation = invalidation;
+  pages.open_count = 0;
   invalidation_counter_.Increment();
   const Semaphore::Permit slot = co_await invalidation_slots_.acquire();
 
@@ -141,6 +145,13 @@ void PageCache::defer_read(Node& node, uint64_t unique, const DeferredRead& read
     start_calls(node, range);
   }
   invalidation->complete_if_idle();
+}
+
+bool PageCache::admit_small_file(Node& node) const {
+  const bool has_capacity = total_page_bytes_ < options_.budget_bytes / 2 &&
+                            nodes_with_pages_.size() < options_.max_node_count / 8 * 7;
+  return ++node.pages.open_count >=
+         (has_capacity || node.has_pages() ? kMinOpenCount : kMinDisplacingOpenCount);
 }
 
 Task<> PageCache::wait_for_page_admission(NodePointer node) {

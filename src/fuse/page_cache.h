@@ -45,6 +45,8 @@ class PageCache {
   void defer_read(Node& node, uint64_t unique, const DeferredRead& read);
   // False if a file of `size` would displace nearly all pages, or its own.
   bool can_retain_file(uint64_t size) const { return size <= options_.budget_bytes / 4 * 3; }
+  // Counts an open of a small file. Returns true if those are frequent enough to justify pages.
+  bool admit_small_file(Node& node) const;
   // Resumes when `node` has no invalidation and the kernel holds less than the page budget.
   Task<> wait_for_page_admission(NodePointer node);
   void record_page_reply(Node& node, uint64_t unique, PageRange range);

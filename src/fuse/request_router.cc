@@ -48,6 +48,7 @@ Task<> RequestRouter::run_handler(Request request, Interruption interruption,
     if (!enabling) co_return request.reply_error(enabling.error());
   }
   observe_caller(context_.sizes, *node, request.get_header());
+  context_.connection.observe_caller(request.get_header().pid);
   Cancellation cancellation([this, &request] {
     return request.is_answered() || context_.connection.was_resent(request.get_header());
   });

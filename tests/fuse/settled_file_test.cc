@@ -1,5 +1,7 @@
 // Descriptors of settled files, whose read() uses the kernel's page cache. Mount 0 reads.
 
+#include <sys/file.h>
+
 #include <csignal>
 
 #include "acceptance/acceptance_fixture.h"
@@ -94,6 +96,14 @@ TEST_P(SettledWriterTest, ReadsDuringOverwritesReturnNoOldBytes) {
   });
 }
 
+TEST_P(SettledWriterTest, RepeatedlyOpenedSmallFileUsesPagesAndFollowsChanges) {
+  save_file(1, "small");
+  const FileDescriptor reader = open_settled_file();
+  write_at(open_file(get_path(GetParam()), O_WRONLY), 2, "oother");
+  EXPECT_EQ(read_at(reader, 0, 100), "smoother");
+  EXPECT_EQ(read_at(open_file(get_path(0), O_RDONLY), 0, 100), "smoother");
+}
+
 INSTANTIATE_TEST_SUITE_P(Writer, SettledWriterTest, testing::Values(0, 1),
                          [](const auto& test) { return test.param == 0 ? "Local" : "Remote"; });
 
@@ -121,6 +131,15 @@ TEST_F(SettledFileTest, LargeNewFileUsesPageCacheAfterOnePassOrSmallReads) {
       ASSERT_TRUE(read_at(reader, index * read_size, read_size));
     }
     EXPECT_TRUE(uses_page_cache(open_file(get_path(0, name), O_RDONLY)));
+  }
+}
+
+TEST_F(SettledFileTest, SmallFileThatIsLockedAtEachOpenIsReadDirectly) {
+  save_file(1, "small");
+  for (int count = 0; count < 10; ++count) {
+    const FileDescriptor reader = open_file(get_path(0), O_RDONLY);
+    ASSERT_EQ(get_errno(flock(reader.get(), LOCK_SH)), 0);
+    EXPECT_FALSE(uses_page_cache(reader));
   }
 }
 

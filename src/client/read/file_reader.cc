@@ -155,8 +155,8 @@ Task<> FileReader::fetch_extent(FillToken token, proto::Extent extent, FetchPurp
 void FileReader::read_ahead(const FillToken& token, OpenFile& file, uint64_t offset,
                             uint32_t size) {
   const CachedInode& inode = token.get_inode();
-  // A read at the end of the file says nothing about the next one.
-  if (offset >= inode.attributes.size()) return;
+  // A read at the end of the file, or of all of it, says nothing about the next one.
+  if (offset >= inode.attributes.size() || (offset == 0 && size >= inode.attributes.size())) return;
   ReadAheadPlanner::Stream& stream =
       file.read_ahead.record_read(offset, size, inode.fill_generation);
   if (stream.byte_count > kMinReleasingStreamBytes) {
