@@ -207,6 +207,8 @@ bool SiblingPrefetcher::start_fetch(const InodePointer& inode) {
       !inode->can_use(kSharedBits)) {
     return false;
   }
+  // The content is inline in the extents that the client has.
+  if (inode->reads.extent_bytes > inode->attributes.size()) return true;
   Semaphore::Permit permit = fetch_slots_.try_acquire();
   if (!permit) return false;
   tasks_.spawn(fetch_file(FillToken::issue(inode, kSharedBits).value(), std::move(permit)));

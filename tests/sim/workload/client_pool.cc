@@ -71,6 +71,9 @@ void ClientPool::record_exit(size_t index) {
   for (const char* name : kProbedMetrics) {
     recorder_.count_probe(name, static_cast<uint64_t>(cluster_.get_client(index).get_metric(name)));
   }
+  const double directory_count = cluster_.get_client(index).get_metric(
+      "capfs_client_used_siblings_total", {{"kind", "directory"}});
+  recorder_.count_probe("used prefetched subdirectories", static_cast<uint64_t>(directory_count));
   entries_[index] = {};
 }
 
