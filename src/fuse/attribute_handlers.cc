@@ -175,7 +175,10 @@ HandlerTask AttributeHandlers::set_attributes(Request* request, NodePointer node
   ++node->running_change_count;
   const std::function<void()> interrupt = [request] { request->reply_status(EINTR); };
   if (is_truncation) node->interrupt_truncation = &interrupt;
+  std::list<PageRange>& split_pages = node->size_state.split_pages;
+  auto split_page = split_pages.end();
   const absl::Cleanup cleanup = [&] {
+    if (split_page != split_pages.end()) split_pages.erase(split_page);
     --node->group->running_setattr_count;
     --node->running_change_count;
     if (node->interrupt_truncation == &interrupt) node->interrupt_truncation = nullptr;
@@ -193,6 +196,11 @@ HandlerTask AttributeHandlers::set_attributes(Request* request, NodePointer node
     // This takes no access lock: its holder may be waiting for the node's dirty pages.
     truncated_size = values.st_size;
     delay = co_await context_.sizes.prepare_truncation(node);
+    split_page = split_pages.insert(split_pages.end(), make_page_range(values.st_size, 1));
+    if (!co_await context_.sizes.remove_split_page(
+            node, values.st_size, std::bind_front(restart_truncation, &context_.kernel, request))) {
+      co_return {};
+    }
     CAPFS_CO_ASSIGN_OR_RETURN(
         result, co_await context_.client.truncate(node->inode_id, values.st_size, handle));
   }
@@ -204,9 +212,7 @@ HandlerTask AttributeHandlers::set_attributes(Request* request, NodePointer node
     return request->reply(fuse_reply_attr, &status, 0.0);
   };
   if (node->is_regular_file()) {
-    co_return co_await context_.sizes.answer_setattr(
-        node, thread_id, truncated_size, send_reply,
-        std::bind_front(restart_truncation, &context_.kernel, request));
+    co_return co_await context_.sizes.answer_setattr(node, thread_id, truncated_size, send_reply);
   }
   send_reply(result.attributes.size());
   co_return {};

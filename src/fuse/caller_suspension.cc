@@ -12,11 +12,16 @@
 #include <cerrno>
 #include <cstddef>
 
+#include "fuse/process_inspection.h"
+
 namespace capfs::fuse {
 
-CallerSuspension::CallerSuspension(uint32_t thread_id)
-    : thread_id_(static_cast<pid_t>(thread_id)),
-      is_attached_(ptrace(PTRACE_SEIZE, thread_id_, nullptr, nullptr) == 0) {
+CallerSuspension::CallerSuspension(uint32_t thread_id, std::initializer_list<int64_t> call_numbers)
+    : thread_id_(static_cast<pid_t>(thread_id)) {
+  const std::optional<SystemCall> call = read_system_call(thread_id, /*timeout=*/5s);
+  if (!call || std::ranges::count(call_numbers, call->number) == 0) return;
+  raw_call_number_ = call->raw_number;
+  is_attached_ = ptrace(PTRACE_SEIZE, thread_id_, nullptr, nullptr) == 0;
   if (is_attached_) ptrace(PTRACE_INTERRUPT, thread_id_, nullptr, nullptr);
 }
 
@@ -42,18 +47,18 @@ bool CallerSuspension::wait_for_stop() {
 bool CallerSuspension::can_restart_call() const { return is_attached_; }
 
 // The kernel examines the result when the thread continues.
-void CallerSuspension::restart_call(int64_t call_number, std::initializer_list<int> error_numbers) {
+void CallerSuspension::restart_call(std::initializer_list<int> error_numbers) {
   constexpr int64_t kRestartResult = -513;  // -ERESTARTNOINTR
   user_regs_struct registers{};
   if (wait_for_stop() && ptrace(PTRACE_GETREGS, thread_id_, nullptr, &registers) == 0 &&
-      std::cmp_equal(registers.orig_rax, call_number) &&
+      std::cmp_equal(registers.orig_rax, raw_call_number_) &&
       std::ranges::count(error_numbers, -static_cast<int64_t>(registers.rax)) > 0) {
     ptrace(PTRACE_POKEUSER, thread_id_, offsetof(user_regs_struct, rax), kRestartResult);
   }
 }
 #else
 bool CallerSuspension::can_restart_call() const { return false; }
-void CallerSuspension::restart_call(int64_t, std::initializer_list<int>) {}
+void CallerSuspension::restart_call(std::initializer_list<int>) {}
 #endif
 
 FileDescriptor copy_caller_descriptor(uint32_t thread_id, int descriptor, InodeId inode_id) {

@@ -13,7 +13,9 @@ namespace capfs::fuse {
 // destroyed. One thread must create, use and destroy it.
 class CallerSuspension {
  public:
-  explicit CallerSuspension(uint32_t thread_id);
+  // Attaches only to a thread that sleeps in one of `call_numbers`: the caller may have been
+  // killed, and a stop would fail some calls of the next thread with its id.
+  CallerSuspension(uint32_t thread_id, std::initializer_list<int64_t> call_numbers);
   CallerSuspension(const CallerSuspension&) = delete;
   CallerSuspension& operator=(const CallerSuspension&) = delete;
   ~CallerSuspension();
@@ -23,13 +25,14 @@ class CallerSuspension {
   bool wait_for_stop();
   // False on other architectures than x86-64.
   bool can_restart_call() const;
-  // Waits for the end of the call, and makes the kernel repeat it if it has `call_number` and has
-  // failed with one of `error_numbers`.
-  void restart_call(int64_t call_number, std::initializer_list<int> error_numbers);
+  // Waits for the end of the call, and makes the kernel repeat it if it has failed with one of
+  // `error_numbers`. The first attempt must have had no effect.
+  void restart_call(std::initializer_list<int> error_numbers);
 
  private:
   const pid_t thread_id_;
-  bool is_attached_;
+  int64_t raw_call_number_ = 0;
+  bool is_attached_ = false;
   bool is_stopped_ = false;
   long intercepted_signal_ = 0;
 };

@@ -142,12 +142,13 @@ HandlerTask HandleHandlers::reply_creation(Request* request, const OpenResult* r
   const NodePointer node = context_.nodes.look_up_node(result->attributes);
   const Result<fuse_file_info> file =
       co_await register_handle(&request->get_header(), node, result, flags);
+  const Result<RevokeDelay> delay = co_await context_.sizes.prepare_creation(node);
   // The descriptor keeps the inode in the kernel, so a new node's size needs no record.
   const fuse_entry_param entry =
       node->lookup_count == 1 && SizeSynchronizer::has_size(*node, result->attributes.size())
           ? fuse_entry_param{.ino = node->id, .attr = convert_to_stat(result->attributes)}
           : make_entry(context_.sizes, *node, result->attributes);
-  if (file && request->reply(fuse_reply_create, &entry, &*file)) {
+  if (file && delay && request->reply(fuse_reply_create, &entry, &*file)) {
     co_await context_.sizes.update_gate(node);
     co_return {};
   }
@@ -155,6 +156,7 @@ HandlerTask HandleHandlers::reply_creation(Request* request, const OpenResult* r
   context_.nodes.forget_node(*node, 1);
   if (node->lookup_count == 0) context_.pages.forget_node(*node);
   CAPFS_CO_RETURN_IF_ERROR(file);
+  CAPFS_CO_RETURN_IF_ERROR(delay);
   co_return {};
 }
 

@@ -45,6 +45,8 @@ class NodeOpener {
              NodeTable& nodes)
       : device_(device), mount_point_(std::move(mount_point)), clone_(clone), nodes_(nodes) {}
 
+  // False if nodes are opened through the mount point, which can fail permanently.
+  bool has_clone() const { return clone_.is_open(); }
   // Answers `request` and returns true if it is from a ThreadScope. Call it on the event loop.
   bool answer_own_request(Request& request, const Node& node);
   // Returns attributes for a reply, and makes the kernel discard them.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <list>
 #include <map>
 #include <memory>
 #include <optional>
@@ -122,6 +123,8 @@ struct SizeState {
   // While the daemon's calls that lower the size run, the kernel may zero pages from this offset.
   uint64_t truncation_offset = kUnboundedEnd;
   uint32_t truncation_count = 0;
+  // The new last page of each running truncation. Their READs wait.
+  std::list<PageRange> split_pages;
 
   bool is_gate_closed = false;
   // copy_file_range() loads i_size before it reaches the gate. This is the lowest outdated value

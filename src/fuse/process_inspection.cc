@@ -28,6 +28,37 @@ FileDescriptor open_process_file(const std::string& path) {
   }
 }
 
+#ifdef __x86_64__
+// /proc does not name the ABI, but the 64-bit calls with these numbers neither read, write nor
+// truncate a file.
+void convert_32_bit_call(SystemCall& call) {
+  constexpr auto kNumbers = std::to_array<std::pair<int64_t, int64_t>>({{3, SYS_read},
+                                                                        {4, SYS_write},
+                                                                        {92, SYS_truncate},
+                                                                        {93, SYS_ftruncate},
+                                                                        {145, SYS_readv},
+                                                                        {146, SYS_writev},
+                                                                        {180, SYS_pread64},
+                                                                        {181, SYS_pwrite64},
+                                                                        {193, SYS_truncate},
+                                                                        {194, SYS_ftruncate},
+                                                                        {333, SYS_preadv},
+                                                                        {334, SYS_pwritev},
+                                                                        {377, SYS_copy_file_range},
+                                                                        {378, SYS_preadv2},
+                                                                        {379, SYS_pwritev2}});
+  for (const auto& [raw_number, number] : kNumbers) {
+    if (call.raw_number != raw_number) continue;
+    call.number = number;
+    for (uint64_t& argument : call.arguments) argument &= UINT32_MAX;
+    // An offset takes two registers.
+    if (number != SYS_copy_file_range) call.arguments[3] |= call.arguments[4] << 32;
+  }
+}
+#else
+void convert_32_bit_call(SystemCall& /*call*/) {}
+#endif
+
 }  // namespace
 
 std::string read_thread_file(uint32_t thread_id, std::string_view name) {
@@ -85,6 +116,8 @@ std::optional<SystemCall> read_system_call(uint32_t thread_id, Duration timeout)
   // A worker of io_uring has the registers of its creator, but no stack pointer.
   uint64_t stack_pointer = 0;
   if (!(fields >> stack_pointer) || stack_pointer == 0) return std::nullopt;
+  call.raw_number = call.number;
+  convert_32_bit_call(call);
   return call;
 }
 

@@ -72,9 +72,9 @@ ReadCall inspect_read_call(uint32_t thread_id) {
 }
 
 void restart_copy(uint32_t thread_id, absl::FunctionRef<void()> deny_call) {
-  CallerSuspension suspension(thread_id);
+  CallerSuspension suspension(thread_id, {SYS_copy_file_range});
   deny_call();
-  suspension.restart_call(SYS_copy_file_range, {EBUSY, EPERM});
+  suspension.restart_call({EBUSY, EPERM});
 }
 
 }  // namespace capfs::fuse

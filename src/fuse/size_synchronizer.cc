@@ -294,7 +294,7 @@ Task<> SizeSynchronizer::update_gate(NodePointer node) {
     } else if (result.error().code == ErrorCode::kStaleInode && node->lookup_count > 0) {
       // The caller of CREATE has not created the inode yet.
       co_await sleep_for(loop_, kPollInterval);
-    } else {
+    } else if (needs_closed_gate(*node)) {
       spdlog::warn("cannot close the read gate of inode_id={}: {}", node->inode_id,
                    result.error().format());
       break;
@@ -338,6 +338,15 @@ Task<Result<bool>> SizeSynchronizer::admit_page_reply(NodePointer node, uint64_t
                                                       Semaphore::Permit* access_permit) {
   const SizeState& state = node->size_state;
   if (node->pages.invalidation) co_return false;
+  const auto is_split = [&] {
+    return std::ranges::any_of(state.split_pages, std::bind_front(&PageRange::overlaps, range));
+  };
+  if (is_split()) {
+    delay->reset();
+    if (access_permit != nullptr) access_permit->reset();
+    while (is_split()) co_await poll_running_calls(node);
+    co_return false;
+  }
   if (!has_size(*node, file_size)) {
     delay->reset();
     CAPFS_CO_ASSIGN_OR_RETURN(
@@ -474,10 +483,32 @@ Task<RevokeDelay> SizeSynchronizer::prepare_truncation(NodePointer node) {
   co_return delay;
 }
 
+Task<bool> SizeSynchronizer::remove_split_page(NodePointer node, uint64_t size,
+                                               std::function<Task<bool>()> restart_call) {
+  const PageRange page = make_page_range(size, 1);
+  const SizeState& state = node->size_state;
+  if (page.begin == size || (state.relation != kUnknown && size >= state.size)) co_return true;
+  if (co_await pages_.remove_page(node, page)) co_return true;
+  if (!co_await restart_call()) co_return true;
+  // The repeated call should find no page.
+  while (node->pages.running_removal_count > 0 && !node->pages.has_deferred_read(page) &&
+         state.split_pages.size() == 1) {
+    co_await sleep_for(loop_, kPollInterval);
+  }
+  co_return false;
+}
+
+Task<Result<RevokeDelay>> SizeSynchronizer::prepare_creation(NodePointer node) {
+  if (!needs_closed_gate(*node)) co_return nullptr;
+  CAPFS_CO_ASSIGN_OR_RETURN(RevokeDelay delay,
+                            co_await capabilities_.hold_capability(node->inode_id, kSharedBits));
+  CAPFS_CO_RETURN_IF_ERROR(co_await try_synchronization(node, 0, delay));
+  co_return delay;
+}
+
 Task<Result<void>> SizeSynchronizer::answer_setattr(NodePointer node, uint32_t thread_id,
                                                     std::optional<uint64_t> truncated_size,
-                                                    std::function<bool(uint64_t)> send_reply,
-                                                    std::function<Task<bool>()> restart_call) {
+                                                    std::function<bool(uint64_t)> send_reply) {
   SizeState& state = node->size_state;
   // If the reply raised the size, the kernel would zero the new bytes at an unknown later time.
   if (truncated_size > state.size)
@@ -488,16 +519,7 @@ Task<Result<void>> SizeSynchronizer::answer_setattr(NodePointer node, uint32_t t
   if (truncated_size && !has_size(*node, size)) {
     // The kernel would zero the new last page in place, while a reader copies it.
     const PageRange last_page = make_page_range(size, 1);
-    if (last_page.begin != size && !co_await pages_.remove_page(node, last_page) && restart_call &&
-        co_await restart_call()) {
-      permit.reset();
-      // No size is lowered while this change runs.
-      while (node->pages.running_removal_count > 0 && !node->pages.has_deferred_read(last_page)) {
-        co_await sleep_for(loop_, kPollInterval);
-      }
-      start_synchronization(node);
-      co_return {};
-    }
+    if (last_page.begin != size) co_await pages_.remove_page(node, last_page);
     co_await pages_.wait_unless_blocked(node, pages_.invalidate_pages(node, {last_page.begin}));
     if (node->pages.ranges.overlaps(size, kUnboundedEnd)) {
       state.padding_offset = std::min(state.padding_offset, size);

@@ -92,15 +92,20 @@ class SizeSynchronizer {
   // false if the kernel has not taken the reply. `file_size` is the size after the change.
   Task<Result<void>> answer_write(NodePointer node, AnsweredCall call, uint64_t end_offset,
                                   uint64_t file_size, std::function<bool()> send_reply);
+  // Call before the reply to CREATE, and keep the result until update_gate() has returned: the gate
+  // cannot close before the kernel has the inode.
+  Task<Result<RevokeDelay>> prepare_creation(NodePointer node);
   // Call before a truncation, and keep the result until its reply. The kernel's truncation waits
   // for the deferred READs, so it should not start during a revoke, which they wait for.
   Task<RevokeDelay> prepare_truncation(NodePointer node);
+  // Call next, with the page at `size` in `split_pages`. Returns false if the removal could not get
+  // the page's lock and `restart_call` has made the caller repeat the truncation.
+  Task<bool> remove_split_page(NodePointer node, uint64_t size,
+                               std::function<Task<bool>()> restart_call);
   // As answer_write(), for SETATTR, whose reply must carry the size that `send_reply` receives.
-  // `restart_call` returns true if it has made the caller repeat the truncation instead.
   Task<Result<void>> answer_setattr(NodePointer node, uint32_t thread_id,
                                     std::optional<uint64_t> truncated_size,
-                                    std::function<bool(uint64_t size)> send_reply,
-                                    std::function<Task<bool>()> restart_call = nullptr);
+                                    std::function<bool(uint64_t size)> send_reply);
 
   // With this and the inode lock, i_size is constant.
   Task<Semaphore::Permit> lock_size(Node& node) { return acquire_lock(node.size_state.size_lock); }

@@ -187,7 +187,7 @@ Task<> SystemNodeKernel::schedule_position_update(
       if (*position) request.reply(fuse_reply_lseek, static_cast<off_t>(**position));
       request.reply_status(ENXIO);
     });
-    CallerSuspension suspension(thread_id);
+    CallerSuspension suspension(thread_id, {SYS_write, SYS_writev, SYS_pwritev2});
     // It is closed first, so that the caller's close() is the last one.
     const FileDescriptor file = copy_caller_descriptor(thread_id, descriptor, inode_id);
     loop_.post([attachment] { attachment.set_value(); });
@@ -199,12 +199,10 @@ Task<> SystemNodeKernel::schedule_position_update(
 Task<bool> SystemNodeKernel::schedule_truncation_restart(uint32_t thread_id) {
   const Promise<bool> promise(loop_);
   tracer_pool_->submit([=, this] {
-    const int64_t number = read_system_call(thread_id, timeout_).value_or(SystemCall{-1}).number;
-    std::optional<CallerSuspension> suspension;
-    if (number == SYS_truncate || number == SYS_ftruncate) suspension.emplace(thread_id);
-    const bool can_restart = suspension && suspension->can_restart_call();
+    CallerSuspension suspension(thread_id, {SYS_truncate, SYS_ftruncate});
+    const bool can_restart = suspension.can_restart_call();
     loop_.post([promise, can_restart] { promise.set_value(can_restart); });
-    if (suspension) suspension->restart_call(number, {EINTR});
+    suspension.restart_call({EINTR});
   });
   return promise.wait();
 }
@@ -351,9 +349,16 @@ Task<Result<void>> SystemNodeKernel::enable_read_gate() {
 
 Task<Result<void>> SystemNodeKernel::set_read_gate(NodeId node_id, bool is_closed) {
   if (gate_ == nullptr) co_return {};
-  CAPFS_CO_RETURN_IF_ERROR(co_await run_short_call(
-      node_id, O_PATH,
-      [this, is_closed](int descriptor) { return gate_->set_closed(descriptor, is_closed); }));
+  const auto action = [=, this](int descriptor) {
+    return gate_->set_closed(descriptor, is_closed);
+  };
+  Result<uint64_t> result = co_await run_short_call(node_id, O_PATH, action);
+  // A revoke must not complete with an open gate because descriptors or memory are exhausted.
+  while (is_closed && !result && !has_error(result, ErrorCode::kStaleInode) &&
+         opener_.has_clone() && is_connected(device_)) {
+    result = co_await run_short_call(node_id, O_PATH, action);
+  }
+  CAPFS_CO_RETURN_IF_ERROR(result);
   co_return {};
 }
 

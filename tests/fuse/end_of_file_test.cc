@@ -4,6 +4,7 @@
 #include <linux/aio_abi.h>
 #include <linux/io_uring.h>
 #include <sys/ptrace.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
@@ -125,6 +126,25 @@ TEST_P(EndOfFileTest, PreemptedCopiesSeeEveryReturnedAppend) {
     ++size;
     copy_last_byte();
   });
+}
+
+TEST_F(MountTest, SendfileSeesAppendDuringWhichTheDaemonHadNoFreeDescriptor) {
+  write_file(get_path(1), "old");
+  const FileDescriptor reader = open_file(get_path(0), O_RDONLY);
+  ASSERT_EQ(read_at(reader, 0, 3), "old");
+  // The gate opens after a delay.
+  std::this_thread::sleep_for(500ms);
+  const pid_t daemon_id = cluster.get_process_id("client-0").value();
+  rlimit old_limit{};
+  ASSERT_EQ(prlimit(daemon_id, RLIMIT_NOFILE, nullptr, &old_limit), 0);
+  const rlimit low_limit{3, old_limit.rlim_max};
+  ASSERT_EQ(prlimit(daemon_id, RLIMIT_NOFILE, &low_limit, nullptr), 0);
+  {
+    const std::jthread appender([&] { write_at(open_file(get_path(1), O_WRONLY), 3, "new"); });
+    std::this_thread::sleep_for(500ms);
+    ASSERT_EQ(prlimit(daemon_id, RLIMIT_NOFILE, &old_limit, nullptr), 0);
+  }
+  EXPECT_EQ(send_file_at(reader, 3, 100), "new");
 }
 
 // The daemon cannot restart the call of a thread that has another tracer.

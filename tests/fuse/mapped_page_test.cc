@@ -206,5 +206,28 @@ TEST_F(MappedPageTest, TruncationDuringStoresNeverZeroesSplicedPage) {
   });
 }
 
+// The stores and the write-back make the daemon restart some of the truncations.
+TEST_F(MappedPageTest, RestartedTruncationKeepsAppendThatFollowedIt) {
+  constexpr off_t kSize = 100;
+  const Mapping mapping(writer, kPageSize, PROT_READ | PROT_WRITE);
+  const FileDescriptor appender = open_file(get_path(0), O_WRONLY | O_APPEND);
+  StressThreads threads;
+  threads.add_thread([&] { ASSERT_TRUE(mapping.store(0, "x")); });
+  threads.add_thread([&] { sync_file_range(writer.get(), 0, 0, SYNC_FILE_RANGE_WRITE); });
+  threads.run_steps([&] {
+    write_at(writer, kPageSize, "x");
+    ASSERT_TRUE(mapping.store(0, "x"));
+    {
+      const std::jthread append_thread([&] {
+        std::this_thread::sleep_for(2ms);
+        EXPECT_EQ(write(appender.get(), "y", 1), 1);
+      });
+      ASSERT_EQ(get_errno(ftruncate(writer.get(), kSize)), 0);
+    }
+    const bool has_followed = lseek(appender.get(), 0, SEEK_CUR) == kSize + 1;
+    ASSERT_EQ(read_at(writer, kSize, 2), has_followed ? "y" : "");
+  });
+}
+
 }  // namespace
 }  // namespace capfs

@@ -1,0 +1,212 @@
+// Jobs on mount 0 whose calls the daemon decodes or traces after an append on mount 1.
+
+#include <linux/sched.h>
+#include <sys/epoll.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <thread>
+
+#include "acceptance/acceptance_fixture.h"
+
+namespace capfs {
+namespace {
+
+constexpr int kRoundCount = 60;
+
+// `job` returns the exit status.
+pid_t fork_job(const std::function<int()>& job) {
+  const pid_t process_id = fork();
+  // kill() would take -1 for all processes.
+  if (process_id < 0) std::abort();
+  if (process_id == 0) _exit(job());
+  return process_id;
+}
+
+int wait_for_status(pid_t process_id, int options = 0) {
+  int status = -1;
+  waitpid(process_id, &status, options);
+  return status;
+}
+
+bool wait_for_call(pid_t process_id, int call_number) {
+  return wait_until([&] {
+    return read_file(fmt::format("/proc/{}/syscall", process_id))
+        .value_or("")
+        .starts_with(fmt::format("{} ", call_number));
+  });
+}
+
+class TracedCallerTest : public MountTest {
+ public:
+  void SetUp() override {
+    MountTest::SetUp();
+    file = open_file(get_path(0), O_RDWR | O_CREAT | O_APPEND);
+    copy = open_file(get_path(0, "copy"), O_RDWR | O_CREAT);
+    remote_file = open_file(get_path(1), O_WRONLY | O_APPEND);
+  }
+
+  bool append_remotely() const { return write(remote_file.get(), "r", 1) == 1; }
+  ssize_t copy_byte(off_t offset) const {
+    return copy_file_range(file.get(), &offset, copy.get(), nullptr, 1, 0);
+  }
+  // Returns 0, or the number of the step that failed.
+  int copy_and_append() const {
+    for (off_t size = 0; size < off_t{3} * kRoundCount; size += 3) {
+      if (!append_remotely() || copy_byte(size) != 1) return 1;
+      if (!append_remotely() || write(file.get(), "a", 1) != 1) return 2;
+      if (lseek(file.get(), 0, SEEK_CUR) != size + 3) return 3;
+    }
+    return lseek(copy.get(), 0, SEEK_END) == kRoundCount ? 0 : 4;
+  }
+
+  FileDescriptor file;
+  FileDescriptor copy;
+  FileDescriptor remote_file;
+};
+
+TEST_F(TracedCallerTest, ParentSeesOnlyTheExit) {
+  EXPECT_EQ(wait_for_status(fork_job([&] { return copy_and_append(); }), WUNTRACED | WCONTINUED),
+            0);
+}
+
+TEST_F(TracedCallerTest, ParentSeesEachStopOnce) {
+  const pid_t job_id = fork_job([&] { return copy_and_append(); });
+  int status = 0;
+  while (kill(job_id, SIGSTOP) == 0) {
+    status = wait_for_status(job_id, WUNTRACED);
+    if (!WIFSTOPPED(status)) break;
+    EXPECT_EQ(WSTOPSIG(status), SIGSTOP);
+    const off_t copied_size = lseek(copy.get(), 0, SEEK_CUR);
+    std::this_thread::sleep_for(2ms);
+    EXPECT_EQ(wait_for_status(job_id, WNOHANG | WUNTRACED | WCONTINUED), -1);
+    EXPECT_EQ(lseek(copy.get(), 0, SEEK_CUR), copied_size);
+    kill(job_id, SIGCONT);
+    std::this_thread::sleep_for(1ms);
+  }
+  EXPECT_EQ(status, 0);
+}
+
+// ThreadSanitizer defers and merges signals.
+#if !defined(ABSL_HAVE_THREAD_SANITIZER)
+TEST_F(TracedCallerTest, QueuedSignalsArriveOnceAndInOrder) {
+  static std::atomic<int> received_count = 0;
+  const pid_t job_id = fork_job([&] {
+    struct sigaction action{};
+    // The kernel's own copy is interruptible. An EINTR from the daemon would not be restarted.
+    action.sa_flags = SA_SIGINFO | SA_RESTART;
+    action.sa_sigaction = [](int, siginfo_t* signal, void*) {
+      if (signal->si_int != received_count++) _exit(5);
+    };
+    sigaction(SIGRTMIN, &action, nullptr);
+    int sent_count = 0;
+    std::jthread sender([&, receiver = pthread_self()](const std::stop_token& token) {
+      for (; !token.stop_requested(); std::this_thread::sleep_for(300us)) {
+        if (pthread_sigqueue(receiver, SIGRTMIN, {sent_count}) == 0) ++sent_count;
+      }
+    });
+    const int status = copy_and_append();
+    sender = {};
+    return wait_until([&] { return received_count == sent_count; }) ? status : 6;
+  });
+  EXPECT_EQ(wait_for_status(job_id), 0);
+}
+#endif
+
+TEST_F(TracedCallerTest, ProcessWithTheIdOfAKilledCallerIsNotInterrupted) {
+  file = open_file(get_path(0), O_RDONLY);
+  // The kernel releases the appender's handle asynchronously.
+  std::this_thread::sleep_for(100ms);
+  ASSERT_TRUE(append_remotely());
+  const Pipe pipe = create_pipe().value();
+  pid_t job_id = fork_job([&] {
+    // Its FLUSH would keep the killed job waiting for the paused daemon.
+    remote_file = {};
+    char byte = 0;
+    return read(pipe.read_end.get(), &byte, 1) == 1 && copy_byte(0) == 1 ? 0 : 1;
+  });
+  EXPECT_TRUE(wait_for_call(job_id, SYS_read));
+  EXPECT_OK(cluster.pause_process("client-1"));
+  EXPECT_EQ(write(pipe.write_end.get(), "x", 1), 1);
+  EXPECT_TRUE(wait_for_call(job_id, SYS_copy_file_range));
+  std::this_thread::sleep_for(100ms);
+  kill(job_id, SIGKILL);
+  EXPECT_EQ(wait_for_status(job_id), SIGKILL);
+
+  clone_args arguments{
+      .exit_signal = SIGCHLD, .set_tid = reinterpret_cast<uintptr_t>(&job_id), .set_tid_size = 1};
+  const int64_t successor_id = syscall(SYS_clone3, &arguments, sizeof(arguments));
+  if (successor_id == 0) {
+    const int poller = epoll_create1(EPOLL_CLOEXEC);
+    epoll_event event{.events = EPOLLIN};
+    epoll_ctl(poller, EPOLL_CTL_ADD, pipe.read_end.get(), &event);
+    _exit(get_errno(epoll_pwait(poller, &event, 1, -1, nullptr)));
+  }
+  EXPECT_TRUE(successor_id < 0 || wait_for_call(job_id, SYS_epoll_pwait));
+  EXPECT_OK(cluster.resume_process("client-1"));
+  if (successor_id < 0) GTEST_SKIP() << "clone3 cannot select a process id";
+  EXPECT_EQ(send_file_at(file, 0, 1), "r");
+  std::this_thread::sleep_for(200ms);
+  EXPECT_EQ(write(pipe.write_end.get(), "x", 1), 1);
+  EXPECT_EQ(wait_for_status(job_id), 0);
+}
+
+TEST_F(TracedCallerTest, ExecAndExitOfAnotherThreadEndTheJob) {
+  for (int index = 0; index < 20; ++index) {
+    const pid_t job_id = fork_job([&] {
+      std::thread([&] {
+        while (append_remotely() && write(file.get(), "a", 1) == 1) {
+        }
+      }).detach();
+      std::this_thread::sleep_for(30ms + (1ms * index));
+      return index % 2 == 0 ? 0 : execlp("true", "true", nullptr);
+    });
+    EXPECT_EQ(wait_for_status(job_id, WUNTRACED), 0);
+  }
+}
+
+#ifdef __x86_64__
+// Each pointer must be below 4 GiB.
+int run_32_bit_call(int number, std::array<uint64_t, 6> arguments) {
+  asm volatile("mov %6, %%r8; movq %%rbp, %%xmm0; mov %%r8, %%rbp; int $0x80; movq %%xmm0, %%rbp"
+               : "+a"(number)
+               : "b"(arguments[0]), "c"(arguments[1]), "d"(arguments[2]), "S"(arguments[3]),
+                 "D"(arguments[4]), "rm"(arguments[5])
+               : "memory", "r8", "r9", "r10", "r11", "xmm0");
+  return number;
+}
+
+TEST_F(TracedCallerTest, CallsOf32BitProgramsFollowAppends) {
+  constexpr int kWrite = 4;
+  constexpr int kSchedYield = 158;
+  constexpr int kCopyFileRange = 377;
+  constexpr int kPwritev2 = 379;
+  if (wait_for_status(fork_job([] { return run_32_bit_call(kSchedYield, {}); })) != 0) {
+    GTEST_SKIP() << "the kernel has no 32-bit calls";
+  }
+  // An iovec, and then its byte.
+  auto* words = static_cast<uint32_t*>(mmap(nullptr, kPageSize, PROT_READ | PROT_WRITE,
+                                            MAP_PRIVATE | MAP_ANONYMOUS | MAP_32BIT, -1, 0));
+  const auto address = reinterpret_cast<uintptr_t>(words);
+  std::ranges::copy(std::array<uint32_t, 3>{static_cast<uint32_t>(address + 8), 1, 'a'}, words);
+  file = open_file(get_path(0), O_RDWR);
+  const auto descriptor = static_cast<uint64_t>(file.get());
+
+  ASSERT_TRUE(append_remotely());
+  EXPECT_EQ(
+      run_32_bit_call(kCopyFileRange, {descriptor, 0, static_cast<uint64_t>(copy.get()), 0, 1}), 1);
+  ASSERT_TRUE(append_remotely());
+  EXPECT_EQ(run_32_bit_call(kPwritev2, {descriptor, address, 1, 0, 0, RWF_APPEND}), 1);
+  EXPECT_EQ(read_file(get_path(0)), "rra");
+  ASSERT_EQ(fcntl(file.get(), F_SETFL, O_APPEND), 0);
+  ASSERT_TRUE(append_remotely());
+  EXPECT_EQ(run_32_bit_call(kWrite, {descriptor, address + 8, 1}), 1);
+  EXPECT_EQ(lseek(file.get(), 0, SEEK_CUR), 5);
+  munmap(words, kPageSize);
+}
+#endif
+
+}  // namespace
+}  // namespace capfs
