@@ -48,7 +48,8 @@ Task<> MappingTracker::release_if_unmapped(NodePointer node, uint32_t caller_id)
 
 Task<> MappingTracker::release_pages(NodePointer node) {
   if (node->is_writable()) co_await pages_.invalidate_pages(node);
-  if (node->is_writable() && node->has_pages()) co_return;
+  // After an abort, an invalidation neither saves nor removes a page.
+  if ((node->is_writable() && node->has_pages()) || kernel_.is_aborted()) co_return;
   node->pages.may_have_stores = false;
   client_.release_mapped_ranges(node->inode_id);
 }

@@ -38,6 +38,7 @@ class SystemNodeKernel final : public NodeKernel {
   bool is_caller_asleep(uint32_t thread_id) override;
   Task<Result<void>> set_read_gate(NodeId node_id, bool is_closed) override;
 
+  bool is_aborted() const { return !is_connected(device_); }
   // Opens the node with direct_io. After a failure, the descriptor is not open.
   Promise<SharedDescriptor> start_direct_open(NodeId node_id);
   // The last reference evicts the inode with all its pages, which can take a second.
