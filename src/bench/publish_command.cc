@@ -69,6 +69,7 @@ class PublishBenchmark {
     CAPFS_RETURN_IF_ERROR(cluster_.start(
         {{"--mounts", std::to_string(options_.client_count + 1)},
          {"--lease", format_duration(options_.lease_duration)},
+         {"--allow-ineffective-syncfs", "true"},  // The workload has no syncfs().
          {"--allow-stale-end-of-file", fmt::to_string(options_.allows_stale_end_of_file)},
          {"--cache-size", "0"},
          {"--memory-cache-size", "8MiB"}}));

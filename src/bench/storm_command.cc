@@ -101,6 +101,7 @@ class StormBenchmark {
          {"--data-servers", std::to_string(kDataServerCount)},
          {"--lease", format_duration(options_.lease_duration)},
          {"--spill-size", std::to_string(kSpillSize)},
+         {"--allow-ineffective-syncfs", "true"},  // The workload has no syncfs().
          {"--allow-stale-end-of-file", fmt::to_string(options_.allows_stale_end_of_file)},
          {"--cache-size", "0"},
          {"--memory-cache-size", "8MiB"},

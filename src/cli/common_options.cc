@@ -21,6 +21,8 @@ void add_stale_end_of_file_option(Command command, bool& is_allowed) {
 
 void add_client_options(Command command, MountProcessOptions& options) {
   add_stale_end_of_file_option(command, options.allows_stale_end_of_file);
+  command.add_flag({"--allow-ineffective-syncfs", "Mount even if syncfs() cannot save writes"},
+                   options.allows_ineffective_syncfs);
   ClientOptions& client = options.client_options;
   command.add_size({"--cache-size", "Limit of the disk cache"}, client.disk_cache_bytes);
   command.add_size({"--memory-cache-size", "Limit of the clean file data in memory"},

@@ -112,8 +112,6 @@ void add_mount_commands(Command parent) {
                  mount_options.subdirectory);
   mount.add_flag({"--read-only", "Mount read-only, as a read-only certificate always does"},
                  process_options.is_read_only);
-  mount.add_flag({"--allow-ineffective-syncfs", "Mount even if syncfs() cannot save writes"},
-                 process_options.allows_ineffective_syncfs);
   mount.add_address({"--peer-listen", "For other workers; default: a free port"},
                     process_options.peer_listen_address);
   add_metrics_option(mount, process_options.metrics_listen_address);

@@ -155,8 +155,6 @@ Result<std::vector<std::string>> DaemonDirectory::build_arguments(DaemonId id) c
   std::vector<std::string> arguments{program};
   if (is_client) {
     arguments.insert(arguments.end(), {"mount", get_mount_point(id.index)});
-    // A development cluster also runs without root. The client then logs a warning.
-    arguments.emplace_back("--allow-ineffective-syncfs");
     options = arguments_.client_options;
   } else {
     arguments.emplace_back(id.kind == DaemonKind::kData ? "data-server" : "metadata-server");

@@ -20,6 +20,7 @@ class CallerSuspension {
   CallerSuspension& operator=(const CallerSuspension&) = delete;
   ~CallerSuspension();
 
+  bool is_attached() const { return is_attached_; }
   // Blocks until the system call has ended. Returns false if the thread has exited, or cannot be
   // traced, for example because it has a tracer.
   bool wait_for_stop();

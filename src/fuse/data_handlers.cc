@@ -174,7 +174,7 @@ HandlerTask DataHandlers::write_exclusively(Request* request, NodePointer node, 
   std::erase_if(append_positions_, [](const auto& entry) { return entry.second.use_count() == 1; });
   if (placed.advanced_descriptor && placed.result.offset + size != end_offset) {
     auto& position = append_positions_[handle];
-    if (!position) position = std::make_shared<std::optional<uint64_t>>();
+    if (!position) position = std::make_shared<AppendPosition>();
     co_await context_.kernel.schedule_position_update(node, call.thread_id,
                                                       *placed.advanced_descriptor, position);
   }
@@ -183,7 +183,8 @@ HandlerTask DataHandlers::write_exclusively(Request* request, NodePointer node, 
     const auto entry = append_positions_.find(handle);
     if (entry != append_positions_.end() &&
         (placed.advanced_descriptor || end_offset == placed.result.file_size)) {
-      *entry->second = placed.result.offset + size;
+      entry->second->kernel_offset = end_offset;
+      entry->second->end_offset = placed.result.offset + size;
     }
     return true;
   };

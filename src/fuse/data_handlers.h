@@ -41,8 +41,7 @@ class DataHandlers {
 
   const MountContext context_;
   RepeatedReadDetector repeated_reads_{context_.loop};
-  // The end of the last append of each handle whose position is about to be updated.
-  std::unordered_map<FileHandle, std::shared_ptr<std::optional<uint64_t>>> append_positions_;
+  std::unordered_map<FileHandle, std::shared_ptr<AppendPosition>> append_positions_;
 };
 
 }  // namespace capfs::fuse

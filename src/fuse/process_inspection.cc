@@ -164,6 +164,13 @@ bool is_inspection_denied(uint32_t thread_id) {
   return error == std::errc::permission_denied || error == std::errc::operation_not_permitted;
 }
 
+std::optional<uint64_t> read_descriptor_position(uint32_t thread_id, int descriptor) {
+  std::istringstream fields(read_thread_file(thread_id, fmt::format("fdinfo/{}", descriptor)));
+  std::string label;
+  uint64_t position = 0;
+  return fields >> label >> position ? std::optional(position) : std::nullopt;
+}
+
 // Each line is "BEGIN-END rw-s OFFSET DEVICE INODE PATH".
 bool has_mapping(uint32_t thread_id, uint64_t inode_number, MappingKind kind) {
   constexpr size_t kMaxMapsBytes = 16 * kMiB;

@@ -49,6 +49,7 @@ enum class MappingKind : uint8_t { kAny, kSharedWritable };
 // Only a hint: /proc/TID/maps is not a snapshot, and the device is not compared.
 bool has_mapping(uint32_t thread_id, uint64_t inode_number, MappingKind kind);
 
+std::optional<uint64_t> read_descriptor_position(uint32_t thread_id, int descriptor);
 // Returns the first 8 KiB of the file, or nothing if the thread has exited or is not visible.
 std::string read_thread_file(uint32_t thread_id, std::string_view name);
 // Returns the entries of `path` that are numbers, or nullopt if it cannot be read.

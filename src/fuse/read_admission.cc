@@ -28,9 +28,8 @@ Task<Result<void>> admit_gated_read(const MountContext* context, InodeId inode_i
   CAPFS_CO_RETURN_IF_ERROR(
       co_await context->sizes.synchronize_size(node, size, /*is_exact=*/false));
   const uint64_t offset = call.offset.value_or(old_size);
-  if (offset < size &&
-      (call.kind == kHidden ||
-       (call.kind == kCopy && !SizeSynchronizer::admit_copy(*node, call.thread_id, offset)))) {
+  if (call.kind == kCopy ? !SizeSynchronizer::admit_copy(*node, call.thread_id, offset, size)
+                         : call.kind == kHidden && offset < size) {
     co_return make_error(ErrorCode::kBusy, "a read of inode_id={} may have loaded an old size",
                          inode_id);
   }

@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <bit>
 #include <cerrno>
-#include <sstream>
 
 #include "fuse/caller_suspension.h"
 #include "fuse/process_inspection.h"
@@ -29,10 +28,7 @@ std::optional<uint64_t> read_offset(uint32_t thread_id, uint64_t descriptor, uin
     const ssize_t size = process_vm_readv(static_cast<pid_t>(thread_id), &local, 1, &remote, 1, 0);
     return size == sizeof(offset) ? std::optional(offset) : std::nullopt;
   }
-  std::istringstream fields(
-      read_thread_file(thread_id, "fdinfo/" + std::to_string(static_cast<int>(descriptor))));
-  std::string label;
-  return fields >> label >> offset ? std::optional(offset) : std::nullopt;
+  return read_descriptor_position(thread_id, static_cast<int>(descriptor));
 }
 
 std::optional<uint64_t> find_source_offset(uint32_t thread_id, const SystemCall& call) {
@@ -74,7 +70,7 @@ ReadCall inspect_read_call(uint32_t thread_id) {
 void restart_copy(uint32_t thread_id, absl::FunctionRef<void()> deny_call) {
   CallerSuspension suspension(thread_id, {SYS_copy_file_range});
   deny_call();
-  suspension.restart_call({EBUSY, EPERM});
+  suspension.restart_call({ETXTBSY, EPERM});
 }
 
 }  // namespace capfs::fuse

@@ -28,9 +28,9 @@ struct ReadCall {
 bool is_in_plain_read(uint32_t thread_id);
 ReadCall inspect_read_call(uint32_t thread_id);
 
-// Calls `deny_call`, which must fail the thread's copy_file_range() with EBUSY or EPERM, and makes
-// the kernel repeat that call. The thread gets the error only if ptrace() cannot attach to it, or
-// the architecture is not x86-64. See journal/end-of-file.md.
+// Calls `deny_call`, which must fail the thread's copy_file_range() with ETXTBSY or EPERM, and
+// makes the kernel repeat that call. The thread gets the error only if ptrace() cannot attach to
+// it, or the architecture is not x86-64. See journal/end-of-file.md.
 void restart_copy(uint32_t thread_id, absl::FunctionRef<void()> deny_call);
 
 }  // namespace capfs::fuse

@@ -24,7 +24,8 @@ void send_response(const FileDescriptor& group, int descriptor, int error_number
     return write(group.get(), &response, sizeof(response)) >= 0;
   };
   // FAN_DENY_ERRNO() of Linux 6.14, which takes few values. Older kernels return EPERM.
-  const bool is_accepted = error_number == EBUSY || error_number == ENOSPC;
+  const bool is_accepted =
+      error_number == EBUSY || error_number == ETXTBSY || error_number == ENOSPC;
   const uint32_t denial = FAN_DENY | (is_accepted ? error_number : EIO) << 24;
   if (!write_response(error_number == 0 ? FAN_ALLOW : denial) && errno == EINVAL) {
     write_response(FAN_DENY);
@@ -156,12 +157,16 @@ void ReadGate::receive_events(EventLoop* loop, NodeOpener* opener) {
 
 Task<> ReadGate::admit_read(FileDescriptor file, InodeId inode_id, ReadCall call) {
   const Result<void> result = co_await admission_(inode_id, call);
-  auto answer_event = [this, file = std::move(file),
-                       error_number = result ? 0 : convert_to_errno(result.error().code)] {
+  const bool should_restart =
+      call.kind == ReadCall::Kind::kCopy && has_error(result, ErrorCode::kBusy);
+  int error_number = result ? 0 : convert_to_errno(result.error().code);
+  // If the call cannot be restarted, this error makes cp continue with read().
+  if (should_restart) error_number = ETXTBSY;
+  auto answer_event = [this, file = std::move(file), error_number] {
     send_response(event_group_, file.get(), error_number);
     --admission_count_;
   };
-  if (call.kind == ReadCall::Kind::kCopy && has_error(result, ErrorCode::kBusy)) {
+  if (should_restart) {
     inspection_pool_->submit(
         [call, deny_call = std::move(answer_event)] { restart_copy(call.thread_id, deny_call); });
   } else {

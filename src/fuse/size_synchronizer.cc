@@ -13,7 +13,7 @@ constexpr Duration kPollInterval = 1ms;
 // Each time that an idle appender follows the size, the other client must flush.
 constexpr uint32_t kMaxFollowCount = 4;
 constexpr uint32_t kMaxLockRequestCount = 4;
-constexpr size_t kMaxRefusedCopyCount = 1024;
+constexpr size_t kMaxCopyThreadCount = 1024;
 // A file that is revoked again within this time keeps its gate closed, and needs no barrier.
 constexpr Duration kCopyBarrierDelay = 100ms;
 
@@ -32,6 +32,7 @@ void add_recent_size(SizeState& state, uint64_t size) {
 void record_growth(SizeState& state, uint64_t old_size) {
   if (!state.is_gate_closed) return;
   state.min_outdated_size = std::min(state.min_outdated_size, old_size);
+  for (auto& [thread_id, size] : state.min_copy_sizes) size = std::min(size, old_size);
   state.needs_copy_barrier = true;
 }
 
@@ -255,15 +256,13 @@ bool SizeSynchronizer::needs_closed_gate(const Node& node) const {
          capabilities_.is_incomplete(node.inode_id);
 }
 
-bool SizeSynchronizer::admit_copy(Node& node, uint32_t thread_id, uint64_t offset) {
-  auto& refused_offsets = node.size_state.refused_copy_offsets;
-  const auto refusal = refused_offsets.extract(thread_id);
-  if (offset < node.size_state.min_outdated_size || (refusal && refusal.mapped() == offset)) {
-    return true;
-  }
-  if (refused_offsets.size() == kMaxRefusedCopyCount) refused_offsets.clear();
-  refused_offsets[thread_id] = offset;
-  return false;
+bool SizeSynchronizer::admit_copy(Node& node, uint32_t thread_id, uint64_t offset,
+                                  uint64_t file_size) {
+  SizeState& state = node.size_state;
+  auto& min_sizes = state.min_copy_sizes;
+  if (min_sizes.size() == kMaxCopyThreadCount && !min_sizes.contains(thread_id)) min_sizes.clear();
+  const uint64_t min_size = std::exchange(min_sizes[thread_id], std::min(file_size, state.size));
+  return offset >= file_size || offset < std::max(state.min_outdated_size, min_size);
 }
 
 Task<> SizeSynchronizer::run_copy_barrier(NodePointer node) {
@@ -287,7 +286,7 @@ Task<> SizeSynchronizer::update_gate(NodePointer node) {
       if (!std::exchange(state.is_copy_barrier_running, true)) tasks_.spawn(run_copy_barrier(node));
       break;
     }
-    state.refused_copy_offsets.clear();
+    state.min_copy_sizes.clear();
     const Result<void> result = co_await kernel_.set_read_gate(node->id, !state.is_gate_closed);
     if (result || state.is_gate_closed) {
       state.is_gate_closed = !state.is_gate_closed;

@@ -60,9 +60,9 @@ class SizeSynchronizer {
   }
   // Call for a new descriptor, and when the client loses kCache.
   Task<> update_gate(NodePointer node);
-  // Call for a copy_file_range() that waits at the gate, once i_size exceeds its `offset`. Returns
+  // Call for a copy_file_range() that waits at the gate, once i_size covers `file_size`. Returns
   // false if it may have found the end of file there. Its repetition is then admitted.
-  static bool admit_copy(Node& node, uint32_t thread_id, uint64_t offset);
+  static bool admit_copy(Node& node, uint32_t thread_id, uint64_t offset, uint64_t file_size);
   // Call just before an entry reply, which must carry the returned size.
   uint64_t prepare_entry_reply(Node& node);
   // Call just before a GETATTR reply. stat() returns `file_size` even if the kernel discards it.

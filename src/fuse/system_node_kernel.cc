@@ -88,6 +88,7 @@ SystemNodeKernel::SystemNodeKernel(EventLoop& loop, int device, NodeOpener& open
       tracer_pool_(std::in_place, "fuse-tracer", kMaxTracerThreads) {}
 
 void SystemNodeKernel::wait_for_blocking_calls() {
+  tasks_.cancel_all();
   reader_barrier_.cancel_waits();
   invalidation_pool_.reset();
   short_call_pool_.reset();
@@ -178,22 +179,52 @@ Task<bool> SystemNodeKernel::may_have_mapping(uint32_t thread_id, InodeId inode_
 }
 
 // The kernel sets the position of lseek() from the reply, under the lock that orders the writes.
-Task<> SystemNodeKernel::schedule_position_update(
-    NodePointer node, uint32_t thread_id, int descriptor,
-    std::shared_ptr<std::optional<uint64_t>> position) {
-  const Promise<> attachment(loop_);
+// For a caller that has another tracer, lseek() takes that lock, or queues for it, during the
+// write.
+Task<> SystemNodeKernel::schedule_position_update(NodePointer node, uint32_t thread_id,
+                                                  int descriptor,
+                                                  std::shared_ptr<AppendPosition> position) {
+  if (!position->thread_ids.insert(thread_id).second) co_return;
+  const Promise<uint32_t> seeker_id(loop_);
   tracer_pool_->submit([=, this, node_id = node->id, inode_id = node->inode_id] {
-    const NodeOpener::ThreadScope scope(opener_, node_id, FUSE_LSEEK, [position](Request& request) {
-      if (*position) request.reply(fuse_reply_lseek, static_cast<off_t>(**position));
-      request.reply_status(ENXIO);
+    const auto copied_descriptor = std::make_shared<std::atomic<int>>(-1);
+    const NodeOpener::ThreadScope scope(opener_, node_id, FUSE_LSEEK, [=, this](Request& request) {
+      position->thread_ids.erase(thread_id);
+      tasks_.spawn(reply_position(std::move(request), thread_id, *copied_descriptor, position));
     });
+    const absl::Cleanup cleanup = [&] {
+      loop_.post([=] { position->thread_ids.erase(thread_id); });
+    };
     CallerSuspension suspension(thread_id, {SYS_write, SYS_writev, SYS_pwritev2});
     // It is closed first, so that the caller's close() is the last one.
     const FileDescriptor file = copy_caller_descriptor(thread_id, descriptor, inode_id);
-    loop_.post([attachment] { attachment.set_value(); });
-    if (suspension.wait_for_stop()) lseek(file.get(), 0, SEEK_DATA);
+    *copied_descriptor = file.get();
+    loop_.post([seeker_id, value = suspension.is_attached() ? 0 : get_own_procfs_thread_id()] {
+      seeker_id.set_value(value);
+    });
+    suspension.wait_for_stop();
+    lseek(file.get(), 0, SEEK_DATA);
   });
-  co_await attachment.wait();
+  const uint32_t awaited_id = co_await seeker_id.wait();
+  while (awaited_id != 0 && position->thread_ids.contains(thread_id) &&
+         !is_thread_asleep(awaited_id)) {
+    co_await sleep_for(loop_, kPollInterval);
+  }
+}
+
+// write() stores the position after it has released the inode lock.
+Task<> SystemNodeKernel::reply_position(Request request, uint32_t thread_id, int descriptor,
+                                        std::shared_ptr<AppendPosition> position) {
+  const TimePoint deadline = loop_.get_time() + timeout_;
+  while (position->kernel_offset) {
+    const bool has_returned = is_caller_asleep(thread_id) || loop_.get_time() >= deadline;
+    if (read_descriptor_position(getpid(), descriptor) == position->kernel_offset) {
+      request.reply(fuse_reply_lseek, static_cast<off_t>(position->end_offset));
+    }
+    if (has_returned || request.is_answered()) break;
+    co_await sleep_for(loop_, kPollInterval);
+  }
+  request.reply_status(ENXIO);
 }
 
 Task<bool> SystemNodeKernel::schedule_truncation_restart(uint32_t thread_id) {

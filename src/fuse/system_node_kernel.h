@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "base/async.h"
 #include "base/thread_pool.h"
 #include "fuse/node_kernel.h"
@@ -11,6 +13,15 @@
 namespace capfs::fuse {
 
 using SharedDescriptor = std::shared_ptr<FileDescriptor>;
+
+// The last append of a handle whose position is about to be updated.
+struct AppendPosition {
+  // What the kernel derives from the offset of its request, and the true end of the bytes.
+  std::optional<uint64_t> kernel_offset;
+  uint64_t end_offset = 0;
+  // The callers whose update has not read the offsets yet.
+  std::set<uint32_t> thread_ids;
+};
 
 // Implements NodeKernel with notifications, and with system calls on the daemon's own mount.
 class SystemNodeKernel final : public NodeKernel {
@@ -53,9 +64,9 @@ class SystemNodeKernel final : public NodeKernel {
   // See has_mapping(). Also true if the thread is hidden or its address space stays locked.
   Task<bool> may_have_mapping(uint32_t thread_id, InodeId inode_id, MappingKind kind);
   // Call before the reply to a thread's write(). When that call ends, and before the thread
-  // continues, the position of its `descriptor` becomes `*position`, if that has a value.
+  // continues, the position of its `descriptor` is corrected.
   Task<> schedule_position_update(NodePointer node, uint32_t thread_id, int descriptor,
-                                  std::shared_ptr<std::optional<uint64_t>> position);
+                                  std::shared_ptr<AppendPosition> position);
   // If it returns true, the reply EINTR makes the thread repeat its truncate() or ftruncate().
   Task<bool> schedule_truncation_restart(uint32_t thread_id);
 
@@ -83,6 +94,8 @@ class SystemNodeKernel final : public NodeKernel {
   Promise<Result<uint64_t>> start_installation(NodeId node_id,
                                                std::function<void(struct stat&)> change_status,
                                                Callback on_return);
+  Task<> reply_position(Request request, uint32_t thread_id, int descriptor,
+                        std::shared_ptr<AppendPosition> position);
   // Runs a call that waits for no application, and repeats it after a transient failure.
   Task<Result<uint64_t>> run_short_call(NodeId node_id, int open_flags, NodeAction action);
 
@@ -102,6 +115,7 @@ class SystemNodeKernel final : public NodeKernel {
   std::optional<ThreadPool> scan_pool_;
   std::optional<ThreadPool> tracer_pool_;
   std::atomic<size_t> running_scan_count_ = 0;
+  TaskScope tasks_;
 };
 
 }  // namespace capfs::fuse

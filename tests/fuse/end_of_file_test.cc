@@ -160,7 +160,7 @@ TEST_F(MountTest, TracedCopyAtOldEndOfFileFailsOnce) {
     const auto copy_rest = [&] {
       return copy_file_range(reader.get(), nullptr, copy.get(), nullptr, 100, 0);
     };
-    _exit(get_errno(copy_rest()) == EBUSY && copy_rest() == 3 ? 0 : 1);
+    _exit(get_errno(copy_rest()) == ETXTBSY && copy_rest() == 3 ? 0 : 1);
   }
   int status = -1;
   waitpid(child_id, &status, 0);

@@ -2,6 +2,7 @@
 
 #include <linux/sched.h>
 #include <sys/epoll.h>
+#include <sys/ptrace.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <sys/wait.h>
@@ -49,6 +50,13 @@ class TracedCallerTest : public MountTest {
   }
 
   bool append_remotely() const { return write(remote_file.get(), "r", 1) == 1; }
+  // With an O_APPEND descriptor, the daemon would follow the size.
+  void outdate_kernel_size() {
+    file = open_file(get_path(0), O_RDONLY);
+    // The kernel releases the appender's handle asynchronously.
+    std::this_thread::sleep_for(100ms);
+    ASSERT_TRUE(append_remotely());
+  }
   ssize_t copy_byte(off_t offset) const {
     return copy_file_range(file.get(), &offset, copy.get(), nullptr, 1, 0);
   }
@@ -116,10 +124,7 @@ TEST_F(TracedCallerTest, QueuedSignalsArriveOnceAndInOrder) {
 #endif
 
 TEST_F(TracedCallerTest, ProcessWithTheIdOfAKilledCallerIsNotInterrupted) {
-  file = open_file(get_path(0), O_RDONLY);
-  // The kernel releases the appender's handle asynchronously.
-  std::this_thread::sleep_for(100ms);
-  ASSERT_TRUE(append_remotely());
+  outdate_kernel_size();
   const Pipe pipe = create_pipe().value();
   pid_t job_id = fork_job([&] {
     // Its FLUSH would keep the killed job waiting for the paused daemon.
@@ -150,6 +155,33 @@ TEST_F(TracedCallerTest, ProcessWithTheIdOfAKilledCallerIsNotInterrupted) {
   EXPECT_EQ(send_file_at(file, 0, 1), "r");
   std::this_thread::sleep_for(200ms);
   EXPECT_EQ(write(pipe.write_end.get(), "x", 1), 1);
+  EXPECT_EQ(wait_for_status(job_id), 0);
+}
+
+TEST_F(TracedCallerTest, PositionOfJobWithAnotherTracerFollowsAppends) {
+  const pid_t job_id = fork_job([&] {
+    ptrace(PTRACE_TRACEME, 0, nullptr, nullptr);
+    file = open_file(get_path(0), O_WRONLY | O_APPEND);
+    off_t size = 0;
+    for (int index = 0; index < kRoundCount; ++index) {
+      const std::string record(index % 20 == 19 ? 3 * kMiB : 1, 'a');
+      size += 1 + std::ssize(record);
+      if (!append_remotely() || write(file.get(), record.data(), record.size()) < 0) return 1;
+      if (lseek(file.get(), 0, SEEK_CUR) != size) return 2;
+    }
+    return 0;
+  });
+  EXPECT_EQ(wait_for_status(job_id), 0);
+}
+
+// The first call ends at the old size, and the second one has loaded the new size.
+TEST_F(TracedCallerTest, JobWithAnotherTracerCopiesAcrossTheOldEndOfFile) {
+  ASSERT_EQ(write(file.get(), "a", 1), 1);
+  outdate_kernel_size();
+  const pid_t job_id = fork_job([&] {
+    ptrace(PTRACE_TRACEME, 0, nullptr, nullptr);
+    return copy_byte(0) == 1 && copy_byte(1) == 1 && copy_byte(2) == 0 ? 0 : 1;
+  });
   EXPECT_EQ(wait_for_status(job_id), 0);
 }
 

@@ -86,7 +86,10 @@ Result<void> DevCluster::run_dev_command(const std::string& command,
 
 Result<void> DevCluster::start(const std::vector<std::string>& options) {
   std::vector<std::string> all_options = options;
-  if (geteuid() != 0) all_options.emplace_back("--allow-stale-end-of-file");
+  if (geteuid() != 0) {
+    all_options.insert(all_options.end(),
+                       {"--allow-stale-end-of-file", "--allow-ineffective-syncfs"});
+  }
   return run_dev_command("up", all_options);
 }
 
