@@ -34,7 +34,7 @@ Task<std::shared_ptr<ModelKernel::Page>> ModelKernel::get_page(uint64_t offset) 
 Task<ModelKernel::ReadOutcome> ModelKernel::read_file(uint32_t thread_id, uint64_t offset,
                                                       bool is_splice) {
   if (!is_splice) co_await stat_file(thread_id, /*has_handle=*/true);
-  if (is_splice && is_gate_closed_) co_await daemon_.admit_read();
+  if (is_splice && is_gate_closed_) co_await daemon_.admit_read(thread_id, std::nullopt);
   co_await preempt_thread();
   if (offset >= size_) co_return {};
   const PageRange range = make_page_range(offset, 1);
@@ -51,6 +51,23 @@ Task<ModelKernel::ReadOutcome> ModelKernel::read_file(uint32_t thread_id, uint64
   co_return {.byte_count = end_offset - offset,
              .has_zeros = end_offset > page->content.end_offset,
              .version = page->content.version};
+}
+
+Task<ModelKernel::ReadOutcome> ModelKernel::copy_range(uint32_t thread_id, uint64_t offset) {
+  uint64_t loaded_size = 0;
+  for (bool is_admitted = false; !is_admitted;) {
+    loaded_size = size_;
+    const auto read_id = exposed_read_ids_.insert(next_read_id_++).first;
+    co_await preempt_thread();
+    // Longer than the delay before the gate opens.
+    if (loop_.generate_random() % 20 == 0) co_await sleep_for(loop_, 200ms);
+    exposed_read_ids_.erase(read_id);
+    changed_.notify_all();
+    if (!is_gate_closed_) break;
+    is_admitted = co_await daemon_.admit_read(thread_id, offset);
+  }
+  if (offset >= loaded_size) co_return {};
+  co_return co_await read_file(thread_id, offset, /*is_splice=*/true);
 }
 
 Task<> ModelKernel::stat_file(uint32_t thread_id, bool has_handle) {

@@ -25,7 +25,8 @@ class ModelDaemon {
   virtual Task<uint64_t> get_attributes(uint32_t thread_id, bool has_handle) = 0;
   virtual Task<uint64_t> set_attributes(uint32_t thread_id, bool is_truncation) = 0;
   virtual Task<> append_bytes(uint32_t thread_id, uint64_t offset, uint64_t size) = 0;
-  virtual Task<> admit_read() = 0;
+  // Returns false if a copy from `copy_offset` must be restarted.
+  virtual Task<bool> admit_read(uint32_t thread_id, std::optional<uint64_t> copy_offset) = 0;
 };
 
 // One FUSE inode, with the steps of Linux's fs/fuse and mm/filemap.c. A thread can be preempted
@@ -51,6 +52,7 @@ class ModelKernel final : public NodeKernel {
 
   // The system calls of applications. A read ends with its page.
   Task<ReadOutcome> read_file(uint32_t thread_id, uint64_t offset, bool is_splice);
+  Task<ReadOutcome> copy_range(uint32_t thread_id, uint64_t offset);
   Task<> stat_file(uint32_t thread_id, bool has_handle);
   Task<> append_to_file(uint32_t thread_id, uint64_t size);
   Task<> change_attributes(uint32_t thread_id, bool is_truncation);
@@ -102,7 +104,7 @@ class ModelKernel final : public NodeKernel {
   uint32_t size_changer_id_ = 0;  // The thread that will apply a reply to the size.
   bool is_gate_closed_ = false;
   std::map<uint64_t, std::shared_ptr<Page>> pages_;  // By offset.
-  // The reads that hold a page and have not loaded the size.
+  // The reads that hold a page and have not loaded the size, and the copies before the gate.
   std::set<uint64_t> exposed_read_ids_;
   uint64_t next_read_id_ = 0;
   Semaphore inode_lock_{loop_, 1};

@@ -13,6 +13,7 @@ constexpr Duration kTimeout = 1s;
 
 ModelMount::ModelMount(EventLoop& loop, Options options)
     : loop_(loop),
+      uses_copies_(options.uses_copies),
       kernel_(loop, *this, options.defects),
       pages_(loop, kernel_, metrics_, {kGiB, options.max_abandoned_call_count, [](Node&) {}}),
       sizes_(loop, kernel_, pages_, metrics_, kTimeout) {
@@ -94,9 +95,10 @@ Task<uint64_t> ModelMount::get_attributes(uint32_t thread_id, bool has_handle) {
   co_return size;
 }
 
-Task<> ModelMount::admit_read() {
+Task<bool> ModelMount::admit_read(uint32_t thread_id, std::optional<uint64_t> copy_offset) {
   const uint64_t size = co_await fetch_size();
   if (!co_await sizes_.synchronize_size(node_, size, /*is_exact=*/false)) ++counts_.failure_count;
+  co_return !copy_offset || SizeSynchronizer::admit_copy(*node_, thread_id, *copy_offset, size);
 }
 
 Task<uint64_t> ModelMount::set_attributes(uint32_t thread_id, bool is_truncation) {
@@ -148,7 +150,9 @@ Task<> ModelMount::run_reader(uint32_t thread_id) {
     const uint64_t offset = visible_size_ - std::min(visible_size_, distance);
     const uint64_t min_version = version_;
     const auto min_size = min_sizes_.insert(min_sizes_.end(), visible_size_);
-    const auto outcome = co_await kernel_.read_file(thread_id, offset, draw_number(3) > 0);
+    auto call = uses_copies_ ? kernel_.copy_range(thread_id, offset)
+                             : kernel_.read_file(thread_id, offset, draw_number(3) > 0);
+    const auto outcome = co_await std::move(call);
     if (outcome.has_failed) {
       ++counts_.failure_count;
     } else if (outcome.byte_count == 0) {
@@ -176,7 +180,7 @@ Task<> ModelMount::run_local_writer(uint32_t thread_id) {
 
 Task<> ModelMount::run_remote_writer() {
   for (int index = 0; index < kChangeCount; ++index) {
-    co_await sleep_for(loop_, 1ms * (1 + draw_number(50)));
+    co_await sleep_for(loop_, 1ms * (1 + draw_number(uses_copies_ ? 300 : 50)));
     const Semaphore::Permit permit = co_await authority_lock_.acquire();
     if (is_granted_) {
       const TimePoint deadline = loop_.get_time() + kTimeout;

@@ -14,6 +14,8 @@ class ModelMount final : private ModelDaemon {
   struct Options {
     ModelKernel::Defects defects;
     size_t max_abandoned_call_count = 1024;
+    // The readers use copy_file_range(), and the remote writer pauses for longer.
+    bool uses_copies = false;
   };
   struct Counts {
     uint64_t size_change_count = 0;
@@ -36,7 +38,7 @@ class ModelMount final : private ModelDaemon {
   Task<uint64_t> get_attributes(uint32_t thread_id, bool has_handle) override;
   Task<uint64_t> set_attributes(uint32_t thread_id, bool is_truncation) override;
   Task<> append_bytes(uint32_t thread_id, uint64_t offset, uint64_t size) override;
-  Task<> admit_read() override;
+  Task<bool> admit_read(uint32_t thread_id, std::optional<uint64_t> copy_offset) override;
   Task<> serve_page(uint64_t offset, Promise<PageReply> reply);
 
   Task<Result<RevokeDelay>> hold_capability();
@@ -49,6 +51,7 @@ class ModelMount final : private ModelDaemon {
   Task<> run_remote_writer();
 
   EventLoop& loop_;
+  const bool uses_copies_;
   Metrics metrics_;
   Counts counts_;
   uint64_t file_size_ = 0;

@@ -52,6 +52,13 @@ TEST(NodeModelTest, ReadsAreCorrectAndNoCallFails) {
   }
 }
 
+TEST(NodeModelTest, PreemptedCopiesFindNoFalseEndOfFile) {
+  for (uint64_t seed = 0; seed < get_seed_count() && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    expect_correct_reads(run_model(seed, {.uses_copies = true}));
+  }
+}
+
 TEST(NodeModelTest, LimitOnInvalidationThreadsFailsReadsInsteadOfDeadlocking) {
   uint64_t failure_count = 0;
   for (uint64_t seed = 0; seed < 10; ++seed) {
