@@ -53,3 +53,72 @@ header, or RocksDB's source in versions near 7.8. The others were compared with 
 - **`LateFillTest` probes with `O_DIRECT`.** The flag bypasses only the kernel's cache, and both byte counts are still exact. The test now proves the first point: a second read must count as a cache hit.
   With `keep-late-fill.patch`, both byte counts fail in both tests.
 - **The write stall test also blocks `IO_USER`.** † RocksDB gives that priority to flushes, and to compactions, that start during a stall. The hook blocks more than before, and the assertions are the same.
+
+# The kernel interface
+
+`src/fuse` was then read for its changes since 5c73b13: pages, the read gate, appends, truncations and tracing. The changes to directory entries and cancellation were not.
+Only `fuse_file_mmap` and an older `kernel/ptrace.c` were compared as text. Other suspicions came from memory of the kernel, and were tested on real mounts with Linux 7.3, on a shared 32-core machine.
+
+| Assumption | What the kernel does | Result before the fix | Test |
+|---|---|---|---|
+| `/proc/*/maps` shows every mapping | Each `read` continues at an address | Silent loss in 5 of 32 files | `LostStoresToMappingsThatMoved…` |
+| An invalidation saves dirty pages | After an abort it does nothing | Silent loss after `umount -f` | `ForcedUnmountSaves…` |
+| A truncation can be repeated | The restart releases the inode lock | An append between the two executions was lost | `RestartedTruncation…` |
+| `/proc/TID/syscall` has 64-bit numbers | It has those of the call's ABI | `RWF_APPEND` overwrote a byte; a false end of file; a wrong position | `CallsOf32BitPrograms…` |
+| That call has caused the request | io_uring's task work runs at the end of any call | A linked read passed the gate as a plain `read`: a false end of file | `EveryRead…`, `DeferredAppend…` |
+| A caller lives until its event is answered | A fanotify wait is killable | A process with the reused id got `EINTR` from `epoll_pwait` | `ProcessWithTheIdOf…` |
+| The gate can always be closed | A mark needs a descriptor and memory | The revoke completed: a false end of file | `SendfileSeesAppendDuringWhich…` |
+| The gate is closed when `open` returns | After CREATE, the inode exists only once the caller runs | Not reproduced. A create without a capability now gets one first | None |
+
+The warning "cannot close the read gate ... Stale file handle" was harmless. It needed a lookup count of 0, so the file had been closed and forgotten while the call was queued, and the next
+`open` closes the gate before its reply. The same warning with another error is the seventh row.
+
+## A search cannot prove that no mapping exists
+
+The kernel knows the answer in `i_mmap_writable` and FUSE's `write_files`, but we found no call that reports either. The only positive evidence is that the pages are gone.
+So each page of a writable node has an intent again, and `maps` of one or two threads only decides whether to invalidate.
+
+| Median µs of a page read beside an `O_RDWR` descriptor; three alternating runs under load | `sendfile` | Private mapping | Shared mapping |
+|---|---:|---:|---:|
+| 0.2.0 | 75 to 429 | 177 to 609 | 181 to 605 |
+| Search of all processes | 45,466 to 77,787 | 64,961 to 85,521 | 832 to 1,084 |
+| **No search** | 141 to 292 | 227 to 332 | 341 to 376 |
+
+The cost: an eviction soon after such a read makes a synced file incomplete. `capfs check` counts that as `writable_page_cache`, now for a page read through any of that worker's descriptors.
+
+## Tracing ordinary jobs
+
+`TracedCallerTest` found no lost, repeated or reordered signal, no extra event for the parent, and no hang with `SIGSTOP`, or with `exec` or `exit` in another thread. The trap of `PTRACE_INTERRUPT`
+precedes the dequeuing of signals, and `__ptrace_unlink` restores a group stop, also when the tracer dies. A traced append, with its revoke, took 2.1 to 2.7 ms, against 1.7 to 1.8 ms in 0.2.0.
+
+Not run: Yama, seccomp, and a daemon that dies or stops while attached. A refused attachment takes the path for another tracer, except that Yama also refuses `pidfd_getfd`.
+
+## Jobs with another tracer
+
+One job made 200 appends, each after a remote one. Another ran `cp` of a log that grew every 20 ms. In a child PID namespace, both were always right.
+
+| | `strace`, before | After | `gdb`, before | After |
+|---|---:|---:|---:|---:|
+| Wrong positions | 198 | 0 | 198 | 0 |
+| The same, with an inherited descriptor | 198 | 0 or 1 | 198 | 191 to 195 |
+| Failed copies | 29 of 61 | 0 of 58 | 5 of 11 | 0 of 12 |
+
+- **Position.** The daemon starts its `lseek` before it answers the WRITE. If the descriptor was not shared, the caller has not taken `f_pos_lock`, so the daemon gets it and the caller's next call waits.
+  Otherwise the caller can take the mutex again first. `strace` hides that by stopping at each call.
+- **Copies.** Most refusals were needless: a thread that has passed the gate loads at least that size next time. The five that remained now have `ETXTBSY`, which this `cp` absorbs. Other programs may not.
+
+## The remaining limits
+
+A wrong result may stay only if two ways were tried, and a daemon can neither answer correctly nor refuse.
+
+| Limit | Meets that bar | Reason |
+|---|---|---|
+| Old pages in mappings while both processes are frozen or dead, and after a suspend | Yes | [Two mechanisms failed](watchdog.md#without-any-running-process). A load runs no kernel code |
+| `splice` after both were killed | Yes | `fanotify_release` allows every event, and an aborted mount takes no new mark |
+| `splice` while both are frozen | **No** | A permanent mark blocks it, at 60 times the cost of a cached read |
+| `copy_file_range` of a hidden caller | **No** | All hidden threads have the id 0, so a repetition looks like another stale call. Failing every read until the file is closed would be exact, and would fail each follower of a log |
+| The append position | **No** | `FOPEN_NONSEEKABLE` would refuse it, but must be chosen at `open`, and fails each `ftell` of a log. Not built: hold the inode lock while the client has no capability, and poll for a waiting writer |
+| Zeros in `splice` after an untraceable truncation | **No** | `EINTR` would refuse it, now without effect. But the daemon sees no pipes: `RestartedTruncation…` has none, and would fail |
+| A lagging `getcwd` | Partly | `getcwd` sends no request, so it cannot be refused. That the other client's rename cannot wait longer is [argued](moved-directories.md), not proven |
+
+The other entries are errors (`SIGBUS`, a failed change), an explicit option, or what a local file system does too (overlapping calls, loop mounts).

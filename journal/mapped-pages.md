@@ -66,7 +66,7 @@ A caller that cannot be traced gets the second row. Failing it is possible, but 
 | Fail the append | Fails every shared log |
 | **Stop the caller with `PTRACE_INTERRUPT`, then `lseek`** | Built. The LSEEK reply carries the end of the descriptor's latest append |
 
-Only an append that missed the kernel's offset is traced. A debugger cannot attach during that call. For a caller that cannot be traced, the first option still follows four revokes.
+Only an append that missed the kernel's offset is traced. A debugger cannot attach during that call. Under another tracer, the second option [was added](dependency-review.md#jobs-with-another-tracer). For other callers, the first option still follows four revokes.
 
 ## The preempted-reader stress
 

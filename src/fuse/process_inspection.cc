@@ -116,6 +116,15 @@ std::optional<SystemCall> read_system_call(uint32_t thread_id, Duration timeout)
   // A worker of io_uring has the registers of its creator, but no stack pointer.
   uint64_t stack_pointer = 0;
   if (!(fields >> stack_pointer) || stack_pointer == 0) return std::nullopt;
+  // io_uring also runs requests at the end of unrelated calls. A running thread has no stack.
+  std::string stack = read_thread_file(thread_id, "stack");
+  while (stack.empty() && can_read_stack(thread_id) &&
+         !read_thread_file(thread_id, "syscall").empty()) {
+    if (std::chrono::steady_clock::now() >= deadline) return std::nullopt;
+    std::this_thread::sleep_for(kPollInterval);
+    stack = read_thread_file(thread_id, "stack");
+  }
+  if (stack.find(" task_work_run+") != std::string::npos) return std::nullopt;
   call.raw_number = call.number;
   convert_32_bit_call(call);
   return call;

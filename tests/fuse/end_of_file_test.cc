@@ -3,6 +3,7 @@
 
 #include <linux/aio_abi.h>
 #include <linux/io_uring.h>
+#include <sys/eventfd.h>
 #include <sys/ptrace.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
@@ -31,11 +32,12 @@ ReadOutcome read_with_aio(const FileDescriptor& file, uint64_t offset, size_t si
   return convert_completion(run_aio_request(request), data);
 }
 
-ReadOutcome read_with_io_uring(const FileDescriptor& file, uint64_t offset, size_t size) {
+// With `is_deferred`, the request follows a timer, and so runs when that interrupts a read().
+// Returns nullopt if io_uring is disabled, as in most containers.
+std::optional<int> run_io_uring_request(io_uring_sqe request, bool is_deferred) {
   io_uring_params layout{};
-  const FileDescriptor ring(static_cast<int>(syscall(SYS_io_uring_setup, 1, &layout)));
-  // Container runtimes disable it.
-  if (!ring.is_open()) return read_with_aio(file, offset, size);
+  const FileDescriptor ring(static_cast<int>(syscall(SYS_io_uring_setup, 2, &layout)));
+  if (!ring.is_open()) return std::nullopt;
   const auto map_region = [&](off_t region) {
     return std::shared_ptr<char>(static_cast<char*>(mmap(nullptr, kPageSize, PROT_READ | PROT_WRITE,
                                                          MAP_SHARED, ring.get(), region)),
@@ -43,17 +45,45 @@ ReadOutcome read_with_io_uring(const FileDescriptor& file, uint64_t offset, size
   };
   const auto queues = map_region(IORING_OFF_SQ_RING);
   const auto requests = map_region(IORING_OFF_SQES);
-  std::string data(size, '\0');
-  auto& request = *reinterpret_cast<io_uring_sqe*>(requests.get());
-  request.opcode = IORING_OP_READ;
+  const FileDescriptor event(eventfd(0, EFD_CLOEXEC));
+  int event_number = event.get();
+  syscall(SYS_io_uring_register, ring.get(), IORING_REGISTER_EVENTFD, &event_number, 1);
+  const timespec delay{.tv_nsec = Duration(20ms).count()};
+  auto* entries = reinterpret_cast<io_uring_sqe*>(requests.get());
+  entries[0].opcode = IORING_OP_TIMEOUT;
+  entries[0].flags = IOSQE_IO_HARDLINK;
+  entries[0].addr = reinterpret_cast<uintptr_t>(&delay);
+  entries[0].len = 1;
+  const uint32_t count = is_deferred ? 2 : 1;
+  entries[count - 1] = request;
+  const auto get_field = [&](uint32_t offset) {
+    return std::atomic_ref(*reinterpret_cast<uint32_t*>(queues.get() + offset));
+  };
+  get_field(layout.sq_off.array + sizeof(uint32_t)) = 1;
+  get_field(layout.sq_off.tail) = count;
+  if (syscall(SYS_io_uring_enter, ring.get(), count, 0, 0, nullptr, 0) != count) return -EINVAL;
+  for (eventfd_t value = 0; get_field(layout.cq_off.tail) < count;)
+    eventfd_read(event.get(), &value);
+  return reinterpret_cast<io_uring_cqe*>(queues.get() + layout.cq_off.cqes)[count - 1].res;
+}
+
+io_uring_sqe make_transfer(uint8_t opcode, const FileDescriptor& file, uint64_t offset,
+                           std::string& data) {
+  io_uring_sqe request{};
+  request.opcode = opcode;
   request.fd = file.get();
   request.off = offset;
   request.addr = reinterpret_cast<uintptr_t>(data.data());
-  request.len = size;
-  *reinterpret_cast<uint32_t*>(queues.get() + layout.sq_off.tail) = 1;
-  EXPECT_EQ(syscall(SYS_io_uring_enter, ring.get(), 1, 1, IORING_ENTER_GETEVENTS, nullptr, 0), 1);
-  return convert_completion(reinterpret_cast<io_uring_cqe*>(queues.get() + layout.cq_off.cqes)->res,
-                            data);
+  request.len = data.size();
+  return request;
+}
+
+ReadOutcome read_with_io_uring(bool is_deferred, const FileDescriptor& file, uint64_t offset,
+                               size_t size) {
+  std::string data(size, '\0');
+  const auto result =
+      run_io_uring_request(make_transfer(IORING_OP_READ, file, offset, data), is_deferred);
+  return result ? convert_completion(*result, data) : read_with_aio(file, offset, size);
 }
 
 ReadOutcome splice_at(const FileDescriptor& file, uint64_t offset, size_t size) {
@@ -85,7 +115,8 @@ using ReadFunction = std::function<ReadOutcome(const FileDescriptor&, uint64_t, 
 std::map<std::string, ReadFunction> list_read_functions(const FileDescriptor& copy_destination) {
   return {{"AIO", read_with_aio},
           {"copy_file_range", std::bind_front(copy_range_at, std::cref(copy_destination))},
-          {"io_uring", read_with_io_uring},
+          {"io_uring", std::bind_front(read_with_io_uring, false)},
+          {"io_uring, deferred", std::bind_front(read_with_io_uring, true)},
           {"pread", read_at},
           {"sendfile", send_file_at},
           {"splice", splice_at}};
@@ -147,6 +178,19 @@ TEST_F(MountTest, SendfileSeesAppendDuringWhichTheDaemonHadNoFreeDescriptor) {
   EXPECT_EQ(send_file_at(reader, 3, 100), "new");
 }
 
+TEST_F(MountTest, DeferredAppendOfIoUringOverwritesNothing) {
+  const FileDescriptor file = open_file(get_path(0), O_WRONLY | O_CREAT | O_DIRECT);
+  write_at(open_file(get_path(1), O_WRONLY), 0, "saved");
+  std::string data = "!";
+  io_uring_sqe request = make_transfer(IORING_OP_WRITE, file, 0, data);
+  request.rw_flags = RWF_APPEND;
+  const std::optional<int> result = run_io_uring_request(request, /*is_deferred=*/true);
+  if (!result) GTEST_SKIP() << "io_uring is disabled";
+  EXPECT_EQ(result, -EBUSY);
+  EXPECT_EQ(run_io_uring_request(request, /*is_deferred=*/true), 1);
+  EXPECT_EQ(read_file(get_path(1)), "saved!");
+}
+
 // The daemon cannot restart the call of a thread that has another tracer.
 TEST_F(MountTest, TracedCopyAtOldEndOfFileFailsOnce) {
   write_file(get_path(1), "old");
@@ -185,7 +229,7 @@ TEST_F(MountTest, EveryReadPastLostEndOfFileFails) {
       EXPECT_EQ(read_file_at(*reader, kMiB + 1, 1), tl::unexpected(EIO)) << call_name;
       EXPECT_EQ(read_file_at(*reader, kLostOffset, 1), tl::unexpected(EIO)) << call_name;
       // The offset of an asynchronous read is unknown.
-      if (call_name == "AIO" || call_name == "io_uring") continue;
+      if (call_name == "AIO" || call_name.starts_with("io_uring")) continue;
       EXPECT_EQ(read_file_at(*reader, 0, 1), "x") << call_name;
     }
     for (const int whence : {SEEK_DATA, SEEK_HOLE}) {
