@@ -92,6 +92,6 @@ Four readers had each retransmitted 21,000 to 32,000 segments since their start,
 | Both | 18.0 | 280 to 430 |
 
 Both now apply to every connection to a worker, except on loopback. 1.5 GB then took 42.8 s, with 25% from the servers. The cost, which was not measured, is that one connection
-carries at most 256 KiB per round trip. A reader has up to four to each data server.
+carries at most 256 KiB per round trip. A reader has up to four to each data server. [Measured later](fan-out-rate.md#the-send-buffer), it was too high, and only CUBIC remains.
 
 Before that change, cutting off 3 readers and a data server in the middle moved the median from 53.7 to 54.4 s. Five other readers exceeded that run's timeout of 60 s, so it has no p99.

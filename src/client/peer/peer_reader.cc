@@ -36,7 +36,8 @@ constexpr int kMaxSampleFactor = 3;
 constexpr size_t kMinSampleBytes = 16 * kKiB;
 
 // The data servers count as busy, or as idle, if they take this many times as long as the peers.
-constexpr double kBusyServerFactor = 1.3;
+// A peer's time leaves out its wait for its own fetch, and the upload that it costs a reader.
+constexpr double kBusyServerFactor = 3;
 constexpr double kIdleServerFactor = 0.7;
 constexpr Duration kServerSampleLifetime = 1s;
 constexpr uint64_t kDecisionsPerProbe = 16;

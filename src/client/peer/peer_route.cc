@@ -16,7 +16,6 @@ constexpr double kMaxServerShare = 0.03;
 constexpr double kMinOptionalServerShare = 1.0 / 3;
 // Of the members of a chunk's swarm.
 constexpr double kTreeFanOut = 3;
-constexpr double kMaxPairCost = 2;
 constexpr double kRelayFraction = 0.4;
 constexpr uint64_t kMinLongReadBytes = 128 * kMiB;
 
@@ -65,13 +64,7 @@ std::vector<PeerSource> PeerRoute::list_sources() const {
 }
 
 double PeerRoute::compute_source_cost(const SwarmPlan::Member& member) const {
-  if (origin_) {
-    // Both ends prefer the same few connections, because a busy one needs fewer packets for each
-    // byte. A small file would only queue behind the chunks of a large one there.
-    if (plan_->is_small_file) return 0;
-    const uint64_t hash = mix_bits(member.position ^ plan_->own_member.position);
-    return kMaxPairCost * std::ldexp(static_cast<double>(hash), -64);
-  }
+  if (origin_) return 0;
   // Earlier members would upload too many copies, and later ones would add levels.
   const double root_count = std::max(1.0, compute_server_reader_count());
   const double parent_index = (plan_->own_member.join_index - root_count) / kTreeFanOut;

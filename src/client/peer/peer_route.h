@@ -35,7 +35,6 @@ struct SwarmPlan {
   double burst_reader_count = 0;
   // False while readers that started at the same time may not have joined.
   bool is_settled = true;
-  bool is_small_file = false;
   // As in JoinSwarmRequest.
   uint32_t stripe_count = 0;
   bool is_idle = false;

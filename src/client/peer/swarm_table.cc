@@ -16,6 +16,8 @@ constexpr double kMinScannedFraction = 0.25;
 constexpr uint64_t kMaxRelayDistance = 16 * kMiB;
 // What the levels of a swarm add to a read, as the data that a link transfers in that time.
 constexpr double kSwarmDelayBytes = 6 * kMiB;
+// Among members that also fetch a large file, the levels take at least this many times as long.
+constexpr double kBusySwarmDelayFactor = 8;
 constexpr uint64_t kServersPerChunk = 3;
 
 constexpr Duration kLongLifetime = 60s;
@@ -122,6 +124,12 @@ void SwarmTable::estimate_server_capacity(SwarmPlan& plan, uint64_t size) const 
       tracker_.list_servers().size(), kServersPerChunk * divide_rounding_up(size, kSegmentSize));
   plan.server_reader_count = options_.readers_per_data_server * static_cast<double>(server_count);
   plan.burst_reader_count = plan.server_reader_count * kSwarmDelayBytes / static_cast<double>(size);
+  const auto is_fetching_large_file = [](const auto& entry) {
+    return entry.second->is_large_file && !entry.second->pending_offsets.empty();
+  };
+  if (size <= kMaxSmallFileSize && std::ranges::any_of(file_swarms_, is_fetching_large_file)) {
+    plan.burst_reader_count *= kBusySwarmDelayFactor;
+  }
 }
 
 Task<PeerRoute> SwarmTable::find_referral(const proto::Extent* extent) {
@@ -158,7 +166,7 @@ std::shared_ptr<SwarmTable::FileSwarm> SwarmTable::join_file_swarm(const CachedI
 
 Task<> SwarmTable::renew_membership(std::shared_ptr<FileSwarm> swarm, uint64_t file_size) {
   SwarmPlan& plan = *swarm->plan;
-  plan.is_small_file = file_size <= kMaxSmallFileSize;
+  swarm->is_large_file = file_size > kMaxSmallFileSize;
   std::optional<ServerIndex> tracker_index;
   TimePoint plan_acceptance_time = TimePoint::min();
   Duration interval = kMinRenewalInterval;

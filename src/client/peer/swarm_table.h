@@ -58,6 +58,7 @@ class SwarmTable {
     uint64_t requested_offset = 0;  // The end of the furthest fetch.
     std::multiset<uint64_t> pending_offsets;
     uint64_t relayed_bytes = 0;  // Fetched because a peer asked first.
+    bool is_large_file = false;
   };
 
   std::shared_ptr<SwarmPlan> make_plan() const { return std::make_shared<SwarmPlan>(own_member_); }
