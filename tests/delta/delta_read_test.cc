@@ -1,5 +1,6 @@
 #include "client/client_fixture.h"
 #include "delta/forged_piece_log.h"
+#include "support/block_content.h"
 
 namespace capfs::sim {
 namespace {
@@ -78,6 +79,19 @@ TEST_F(DeltaReadTest, AssembledChunksAreSourcesForAnOverwrittenFile) {
   EXPECT_LT(read_new_version(), kMaxDeltaBytes);
 }
 
+TEST_F(DeltaReadTest, EncodedBlocksOnDiskAreSources) {
+  std::string kinds;
+  while (kinds.size() < kFileSize / kBlockSize) kinds += "ttrtz";
+  new_content = generate_blocks(kinds, /*last_block_size=*/1000).get_view();
+  save_file(get_writer(), "/encoded", new_content);
+  read_on_all_readers("/encoded", new_content);
+  new_content.insert(0, generate_bytes(100'001));
+  save_file(get_writer(), "/new", new_content);
+  get_world().advance_time(1s);
+  cluster->start_client(1);
+  EXPECT_LT(read_new_version(), kMaxDeltaBytes / 2);
+}
+
 TEST_F(DeltaReadTest, PeersServeListsAndRanges) {
   constexpr size_t kReaderCount = 12;
   prepare_files(
@@ -98,6 +112,12 @@ TEST_F(DeltaReadTest, PeersServeListsAndRanges) {
 TEST_F(DeltaReadTest, DamagedCacheCostsOnlyTransfers) {
   SimulatedDisk& disk = get_reader().get_host().get_disk();
   for (int count = 0; count < 4; ++count) ASSERT_TRUE(disk.flip_random_bit("cache"));
+  // The random bits may all be in index files, whose damaged slots are not counted.
+  const std::vector<std::string> file_names = disk.list_directory("cache").value();
+  for (const std::string& name : file_names) {
+    const auto file = disk.open_file("cache/" + name, OpenMode::kExisting).value();
+    if (file->get_size().value() > kMiB) disk.flip_bit("cache/" + name, /*offset=*/kMiB / 2);
+  }
   cluster->start_client(1);
   EXPECT_GT(read_new_version(), kMaxDeltaBytes);
   EXPECT_GT(get_reader().get_metric("capfs_cache_dropped_entries_total"), 0);
