@@ -58,6 +58,14 @@ void set_receive_threshold(int descriptor, int byte_count) {
   std::ignore = set_socket_option(descriptor, {SOL_SOCKET, SO_RCVLOWAT, byte_count});
 }
 
+void delay_acknowledgments(int descriptor) {
+  std::ignore = set_socket_option(descriptor, {IPPROTO_TCP, TCP_QUICKACK, 0});
+}
+
+void set_corked(int descriptor, bool is_corked) {
+  std::ignore = set_socket_option(descriptor, {IPPROTO_TCP, TCP_CORK, is_corked ? 1 : 0});
+}
+
 int take_socket_error(int descriptor) {
   int error_number = 0;
   socklen_t size = sizeof(error_number);

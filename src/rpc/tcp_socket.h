@@ -17,6 +17,11 @@ Result<void> configure_socket(int descriptor);
 void limit_incast(int descriptor, const std::string& remote_host);
 // Makes the socket readable only once it has `byte_count` bytes, or is closed.
 void set_receive_threshold(int descriptor, int byte_count);
+// Makes the socket acknowledge every second segment. After an idle period it would acknowledge
+// each. The kernel resets this once an acknowledgment has been delayed until its timer.
+void delay_acknowledgments(int descriptor);
+// A corked socket sends only full segments. Uncorking sends the remainder.
+void set_corked(int descriptor, bool is_corked);
 // Returns the errno of a finished connect(), or 0.
 int take_socket_error(int descriptor);
 // Returns the filled part of `buffer`, which may be empty. The end of the stream is an error.

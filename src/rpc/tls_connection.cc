@@ -22,6 +22,10 @@ using Socket = asio::posix::stream_descriptor;
 // The bytes of one system call, and of one turn of a connection on its thread. Small enough to stay
 // in the core's cache between the cipher and the kernel's copy.
 constexpr size_t kBatchSize = 256 * kKiB;
+// A batch may be this much larger to finish a frame. Otherwise a chunk's header would add a batch.
+constexpr size_t kMaxBatchExcess = 16 * kKiB;
+// The segment that completes a batch usually extends beyond it.
+constexpr size_t kInputBufferSize = kBatchSize + (64 * kKiB);
 
 constexpr size_t kMaxUnreportedFrameSize = 16 * kKiB;
 
@@ -200,7 +204,10 @@ class SocketConnection final : public TlsConnection,
     const int threshold = static_cast<int>(
         std::clamp(missing_size, kMaxBufferedBytes + 1, kMaxBufferedBytes + kBatchSize) -
         kMaxBufferedBytes);
-    if (std::exchange(receive_threshold_, threshold) == threshold) return;
+    if (receive_threshold_ == threshold) return;
+    if (std::exchange(receive_threshold_, threshold) == 1) {
+      delay_acknowledgments(socket_.native_handle());
+    }
     set_receive_threshold(socket_.native_handle(), threshold);
   }
 
@@ -212,10 +219,10 @@ class SocketConnection final : public TlsConnection,
   Result<void> read_batch() {
     if (!may_read()) return {};
     std::string& buffer = network_.input_buffer;
-    buffer.resize(kBatchSize);
+    buffer.resize(kInputBufferSize);
     const size_t size = receive_account_ && receive_account_->is_budget_exhausted()
                             ? std::min(kBatchSize, decoder_.get_missing_size() + kMinReadSize)
-                            : kBatchSize;
+                            : kInputBufferSize;
     const auto ciphertext = receive_bytes(socket_.native_handle(), {buffer.data(), size});
     if (ciphertext) return process_input(*ciphertext);
     return make_error(ErrorCode::kUnavailable, "{}{}", ciphertext.error().message,
@@ -312,6 +319,8 @@ class SocketConnection final : public TlsConnection,
         session_->encrypt({prefix.data(), prefix.size()});
         budget -= std::min(budget, prefix.size());
       }
+      const size_t remaining_size = unencrypted_.header.size() + unencrypted_.payload.size();
+      if (remaining_size <= budget + kMaxBatchExcess) budget = std::max(budget, remaining_size);
       for (Buffer* part : {&unencrypted_.header, &unencrypted_.payload}) {
         const std::string_view bytes = part->get_view().substr(0, budget);
         session_->encrypt(bytes);
@@ -327,7 +336,7 @@ class SocketConnection final : public TlsConnection,
     std::string& output = network_.output_buffer;
     if (output.empty()) return {};
     if (unsent_output_.empty()) {
-      CAPFS_ASSIGN_OR_RETURN(const size_t sent_size, send_bytes(socket_.native_handle(), output));
+      CAPFS_ASSIGN_OR_RETURN(const size_t sent_size, send_batch(output));
       unsent_output_.assign(output, sent_size);
       if (!unsent_output_.empty()) wait_for_output_space();
     } else {
@@ -335,6 +344,16 @@ class SocketConnection final : public TlsConnection,
     }
     output.clear();
     return {};
+  }
+
+  // The socket is corked within a frame, so that only the last batch ends in a partial segment.
+  Result<size_t> send_batch(std::string_view ciphertext) {
+    const int descriptor = socket_.native_handle();
+    const bool is_within_frame = !unencrypted_.payload.empty();
+    if (is_within_frame && !std::exchange(is_corked_, true)) set_corked(descriptor, true);
+    Result<size_t> sent_size = send_bytes(descriptor, ciphertext);
+    if (!is_within_frame && std::exchange(is_corked_, false)) set_corked(descriptor, false);
+    return sent_size;
   }
 
   void wait_for_output_space() {
@@ -345,8 +364,7 @@ class SocketConnection final : public TlsConnection,
   Result<void> resume_output() {
     {
       const std::lock_guard lock(output_mutex_);
-      CAPFS_ASSIGN_OR_RETURN(const size_t sent_size,
-                             send_bytes(socket_.native_handle(), unsent_output_));
+      CAPFS_ASSIGN_OR_RETURN(const size_t sent_size, send_batch(unsent_output_));
       unsent_output_.erase(0, sent_size);
       if (!unsent_output_.empty()) {
         wait_for_output_space();
@@ -416,6 +434,7 @@ class SocketConnection final : public TlsConnection,
   Frame unencrypted_;          // The remainder of the frame that is being written.
   std::string unsent_output_;  // Not empty exactly while resume_output() is pending.
   int receive_threshold_ = 1;
+  bool is_corked_ = false;
   bool is_established_ = false;
   bool is_waiting_for_input_ = false;
   bool is_waiting_for_budget_ = false;

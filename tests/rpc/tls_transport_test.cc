@@ -1,9 +1,11 @@
 #include <arpa/inet.h>
 #include <gmock/gmock.h>
+#include <netinet/tcp.h>
 #include <sys/socket.h>
 
 #include <condition_variable>
 #include <deque>
+#include <filesystem>
 #include <latch>
 
 #include "rpc/network_threads.h"
@@ -140,6 +142,32 @@ class TlsTransportTest : public testing::Test {
   Address address;
   Buffer megabyte = Buffer::copy_from(std::string(kMiB, 'x'));
 };
+
+// Returns the number of this process's sockets that have TCP_CORK set.
+int count_corked_sockets() {
+  int socket_count = 0;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    int is_corked = 0;
+    socklen_t size = sizeof(is_corked);
+    getsockopt(std::stoi(entry.path().filename()), IPPROTO_TCP, TCP_CORK, &is_corked, &size);
+    socket_count += is_corked;
+  }
+  return socket_count;
+}
+
+// A socket that stayed corked would delay each small frame by 200 ms.
+TEST_F(TlsTransportTest, SocketIsUncorkedAfterALargeFrame) {
+  const auto [client_id, server_id] = open_connection();
+  size_t frame_count = 0;
+  for (const size_t size : {256 * kKiB, 272 * kKiB, 300 * kKiB, kMiB}) {
+    ASSERT_OK(client->send(client_id, "large", megabyte.slice(0, size)));
+    EXPECT_EQ(server->wait_for_frames(++frame_count + 1).back().frame.payload.size(), size);
+    // The sender's network thread receives the reply after it has finished the last batch.
+    ASSERT_OK(server->send(server_id, "reply"));
+    client->wait_for_frames(frame_count);
+    EXPECT_EQ(count_corked_sockets(), 0) << "size=" << size;
+  }
+}
 
 TEST_F(TlsTransportTest, BothSidesLearnRoleAndName) {
   address.host = "localhost";
