@@ -143,6 +143,18 @@ class SystemEventLoop::State {
     schedule_callbacks(std::move(lock), /*may_run_inline=*/true);
   }
 
+  // A call of RAND_bytes() costs a system call, and source selection needs many values per chunk.
+  uint64_t generate_random() {
+    const std::lock_guard lock(mutex_);
+    if (unused_random_count_ == 0) {
+      const int status = RAND_bytes(reinterpret_cast<unsigned char*>(random_values_.data()),
+                                    sizeof(random_values_));
+      CAPFS_CHECK(status == 1, "RAND_bytes returned {}", status);
+      unused_random_count_ = random_values_.size();
+    }
+    return std::exchange(random_values_.at(--unused_random_count_), 0);
+  }
+
  private:
   // The thread that has the exclusive right to run callbacks.
   enum class Runner : uint8_t { kNone, kLoopThread, kCaller };
@@ -275,6 +287,8 @@ class SystemEventLoop::State {
   bool has_timer_expired_ = false;
   std::array<std::deque<Work>, 2> queued_work_;
   size_t running_work_count_ = 0;
+  std::array<uint64_t, 256> random_values_{};
+  size_t unused_random_count_ = 0;
 };
 
 WorkerPools::WorkerPools(size_t compute_thread_count, size_t disk_thread_count)
@@ -309,12 +323,7 @@ TimePoint SystemEventLoop::get_time() const { return read_boot_time(); }
 
 int64_t SystemEventLoop::get_wall_time_ns() const { return read_clock(CLOCK_REALTIME).count(); }
 
-uint64_t SystemEventLoop::generate_random() {
-  uint64_t value = 0;
-  const int status = RAND_bytes(reinterpret_cast<unsigned char*>(&value), sizeof(value));
-  CAPFS_CHECK(status == 1, "RAND_bytes returned {}", status);
-  return value;
-}
+uint64_t SystemEventLoop::generate_random() { return state_->generate_random(); }
 
 void SystemEventLoop::adopt_compute_work_on_this_thread() { is_adopting_thread = true; }
 

@@ -6,6 +6,7 @@
 
 #include <functional>
 #include <latch>
+#include <set>
 
 namespace capfs {
 namespace {
@@ -41,6 +42,12 @@ TEST_F(SystemEventLoopTest, CallbacksWaitForStartAndRunInOrder) {
   loop.start();
   ASSERT_TRUE(loop.run_and_wait([&] { events.push_back(3); }));
   EXPECT_THAT(events, ElementsAre(1, 2, 3));
+}
+
+TEST_F(SystemEventLoopTest, RandomValuesDoNotRepeatAcrossRefills) {
+  std::set<uint64_t> values;
+  for (int index = 0; index < 1000; ++index) values.insert(loop.generate_random());
+  EXPECT_EQ(values.size(), 1000);
 }
 
 TEST_F(SystemEventLoopTest, TimersExpireInOrderUnlessCancelled) {
