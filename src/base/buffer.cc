@@ -9,9 +9,7 @@ namespace capfs {
 
 Buffer Buffer::allocate(size_t size) {
   if (size >= BufferPool::kSlotSize / 8 * 7 && size <= BufferPool::kSlotSize) {
-    // Never destroyed, because static objects and detached threads may hold buffers.
-    static BufferPool& pool = *new BufferPool;
-    return {pool.allocate_slot(size), size};
+    return {BufferPool::get_instance().allocate_slot(size), size};
   }
   const auto storage = std::make_shared_for_overwrite<char[]>(size);
   return {std::shared_ptr<char>(storage, storage.get()), size};

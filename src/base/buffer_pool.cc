@@ -31,6 +31,12 @@ void unmap_slab(char* slab) {
 
 }  // namespace
 
+BufferPool& BufferPool::get_instance() {
+  // Never destroyed, because static objects and detached threads may hold buffers.
+  static BufferPool& pool = *new BufferPool;
+  return pool;
+}
+
 BufferPool::~BufferPool() {
   for (const auto& [slab, free_slots] : slabs_) unmap_slab(slab);
 }
@@ -65,6 +71,15 @@ void BufferPool::release_slot(char* slot) {
   slabs_.erase(slab);
   lock.unlock();
   unmap_slab(address);
+}
+
+void BufferPool::prefault_slots(size_t byte_count) {
+  std::vector<std::shared_ptr<char>> slots(
+      std::min(byte_count / kSlotSize, kMaxUnusedSlabCount * kSlotsPerSlab));
+  for (std::shared_ptr<char>& slot : slots) {
+    slot = allocate_slot(kSlotSize);
+    std::fill_n(slot.get(), kSlotSize, 0);
+  }
 }
 
 size_t BufferPool::get_mapped_bytes() const {

@@ -17,8 +17,12 @@ class BufferPool {
   // A chunk and the header of a message that carries it.
   static constexpr size_t kSlotSize = kMiB + (64 * kKiB);
   static constexpr size_t kSlabSize = 16 * kMiB;
-  // Further unused slabs are returned to the operating system.
-  static constexpr size_t kMaxUnusedSlabCount = 2;
+  // The working set of a handoff, whose first touch can cost 50 times as much as a copy. Further
+  // unused slabs are returned to the operating system. See journal/reader-cpu.md.
+  static constexpr size_t kMaxUnusedSlabCount = 8;
+
+  // Returns the pool behind Buffer::allocate().
+  static BufferPool& get_instance();
 
   BufferPool() = default;
   BufferPool(const BufferPool&) = delete;
@@ -27,6 +31,8 @@ class BufferPool {
 
   // Returns uninitialized, page-aligned storage. Requires size <= kSlotSize.
   std::shared_ptr<char> allocate_slot(size_t size);
+  // Makes free slots for `byte_count` bytes resident, so that their first use has no page fault.
+  void prefault_slots(size_t byte_count);
   size_t get_mapped_bytes() const;
 
  private:

@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "base/buffer_pool.h"
 #include "base/config_file.h"
 #include "base/posix_disk.h"
 #include "base/text.h"
@@ -90,6 +91,7 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
                                      config.lease_duration);
   fuse::SizeSynchronizer& sizes = invalidator.get_sizes();
   client_options.peer_mode = select_peer_mode(config, options.peer_mode_name);
+  const bool has_peers = client_options.peer_mode != PeerMode::kOff;
   client_options.compression_mode = select_compression_mode(config, options.compression_mode_name);
   CAPFS_ASSIGN_OR_RETURN(const PeerNetwork peer_network,
                          create_peer_network(runtime, loop, options.peer_listen_address));
@@ -121,6 +123,13 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
     watchdog.close_gate_if_aborted();
     loop.post([&] { router.start_unmount([&] { clone.request_close(); }); });
   });
+  // Otherwise the first handoff would wait for these page faults. See journal/reader-cpu.md.
+  if (const ClientOptions& limits = options.client_options; has_peers) {
+    const size_t byte_count = std::min(3 * limits.read_ahead_bytes, limits.memory_cache_bytes / 2);
+    loop.offload(
+        WorkKind::kDisk, [byte_count] { BufferPool::get_instance().prefault_slots(byte_count); },
+        [] {});
+  }
   spdlog::info("mounted on \"{}\"", escape_bytes(connection.get_mount_point().native()));
 
   wait_for_termination();

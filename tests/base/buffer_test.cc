@@ -1,7 +1,10 @@
 #include "base/buffer.h"
 
 #include <gtest/gtest.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 
@@ -27,15 +30,16 @@ TEST(BufferTest, ConcatenateCopiesOnlySeveralParts) {
 }
 
 TEST(BufferPoolTest, SlotsAreDisjointAndUnusedSlabsAreUnmapped) {
+  constexpr int kSlotCount = 160;
   BufferPool pool;
   std::vector<std::shared_ptr<char>> slots;
-  for (int index = 0; index < 64; ++index) {
+  for (int index = 0; index < kSlotCount; ++index) {
     slots.push_back(pool.allocate_slot(BufferPool::kSlotSize));
     std::memset(slots.back().get(), index, BufferPool::kSlotSize);
   }
-  for (int index = 0; index < 64; ++index) {
-    EXPECT_EQ(slots[index].get()[0], index);
-    EXPECT_EQ(slots[index].get()[BufferPool::kSlotSize - 1], index);
+  for (int index = 0; index < kSlotCount; ++index) {
+    EXPECT_EQ(slots[index].get()[0], static_cast<char>(index));
+    EXPECT_EQ(slots[index].get()[BufferPool::kSlotSize - 1], static_cast<char>(index));
   }
   const size_t peak_bytes = pool.get_mapped_bytes();
   for (std::shared_ptr<char>& slot : slots) {
@@ -44,7 +48,21 @@ TEST(BufferPoolTest, SlotsAreDisjointAndUnusedSlabsAreUnmapped) {
   }
   EXPECT_EQ(pool.get_mapped_bytes(), peak_bytes);
   slots.clear();
+  EXPECT_LT(pool.get_mapped_bytes(), peak_bytes);
   EXPECT_EQ(pool.get_mapped_bytes(), BufferPool::kMaxUnusedSlabCount * BufferPool::kSlabSize);
+}
+
+TEST(BufferPoolTest, PrefaultedSlotsAreResident) {
+  constexpr size_t kSlotCount = 60;
+  BufferPool pool;
+  pool.prefault_slots(kSlotCount * BufferPool::kSlotSize);
+  std::vector<std::shared_ptr<char>> slots(kSlotCount);
+  for (std::shared_ptr<char>& slot : slots) {
+    slot = pool.allocate_slot(kMiB);
+    std::vector<unsigned char> residency(kMiB / getpagesize());
+    ASSERT_EQ(mincore(slot.get(), kMiB, residency.data()), 0);
+    EXPECT_EQ(std::ranges::count(residency, 0), 0);
+  }
 }
 
 TEST(BufferDeathTest, SliceOutsideTheBufferAborts) {

@@ -8,6 +8,7 @@ namespace {
 // A stream beyond this size releases the memory of what it has read, except for the last bytes.
 constexpr uint64_t kMinReleasingStreamBytes = 16 * kMiB;
 constexpr uint64_t kRetainedStreamBytes = 4 * kMiB;
+constexpr size_t kMaxRelayedChunkCount = 48;
 constexpr uint64_t kMaxConcurrentWindows = 2;
 constexpr Duration kCommitPollInterval = 10ms;
 
@@ -187,8 +188,16 @@ Task<> FileReader::release_range(FillToken token, uint64_t begin, uint64_t end) 
   const auto extents = co_await metadata_.find_extents(token, begin, end);
   if (!extents) co_return;
   for (const proto::Extent& extent : *extents) {
-    if (!extent.has_chunk() || chunks_.is_relayed(token.get_inode(), extent)) continue;
-    if (const auto digest = parse_digest(extent.chunk().digest())) cache_.release_memory(*digest);
+    const Result<Digest> digest = parse_digest(extent.chunk().digest());
+    if (!digest) continue;
+    if (chunks_.is_relayed(token.get_inode(), extent)) {
+      relayed_chunks_.push_back(*digest);
+    } else {
+      cache_.release_memory(*digest);
+    }
+  }
+  for (; relayed_chunks_.size() > kMaxRelayedChunkCount; relayed_chunks_.pop_front()) {
+    cache_.release_memory(relayed_chunks_.front());
   }
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "client/client.h"
 #include "client/open_file.h"
 #include "client/read/chunk_fetcher.h"
@@ -41,6 +43,8 @@ class FileReader {
   Cache& cache_;
   const ClientOptions& options_;
   Semaphore read_ahead_bytes_;
+  // Behind a stream, but still in memory for the peers that trail it. The oldest is first.
+  std::deque<Digest> relayed_chunks_;
   TaskScope tasks_;
 };
 
