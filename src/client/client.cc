@@ -296,7 +296,8 @@ Task<Result<OpenResult>> Client::open(InodeId inode_id, bool is_writable, Opener
   const auto file = std::make_shared<OpenFile>(inode, is_writable, inode->loss_count);
   file->waiting_open = std::move(waiting_open);
   components_->open_files.emplace(handle, file);
-  co_return OpenResult{handle, mixed_attributes ? *mixed_attributes : inode->get_attributes()};
+  co_return OpenResult{handle, mixed_attributes ? *mixed_attributes : inode->get_attributes(),
+                       inode->is_staging() && inode->stage.has_scanning_reader()};
 }
 
 Task<Result<ReadResult>> Client::read(ReadRequest request) {

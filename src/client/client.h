@@ -50,6 +50,7 @@ struct Opener {
 struct OpenResult {
   FileHandle handle = 0;
   proto::Attributes attributes;  // Current at some moment of the call.
+  bool is_staged = false;        // The call has waited for a flush, and fetched during it.
 };
 
 struct ReadRequest {

@@ -56,11 +56,13 @@ HandlerTask HandleHandlers::open_file(Request* request, NodePointer node, int fl
 }
 
 // A file that is likely to change is read directly, because its pages would need a capability.
-bool HandleHandlers::should_use_page_cache(Node& node, const proto::Attributes& file,
-                                           int flags) const {
+bool HandleHandlers::should_use_page_cache(Node& node, const OpenResult& open, int flags) const {
+  const proto::Attributes& file = open.attributes;
   const bool may_be_single_pass =
       file.size() > std::max(kMaxNewCachedFileSize, node.direct_transfer_bytes) &&
       node.small_direct_read_count < kMinSmallReadCount;
+  // A flush may last longer than kLargeFileSettleDuration.
+  if (may_be_single_pass && open.is_staged) return false;
   const Duration min_age = std::max<Duration>(context_.settle_duration,
                                               may_be_single_pass ? kLargeFileSettleDuration : 0s);
   const bool is_settled =
@@ -101,7 +103,7 @@ Task<Result<fuse_file_info>> HandleHandlers::register_handle(const fuse_in_heade
   count_handle(*node, handle, 1);
   // FLUSH adds a request to every close. Without it, RELEASE ends the descriptor's locks.
   const bool needs_flush = has_write_access(flags) || context_.client.has_locks(node->inode_id);
-  co_return fuse_file_info{.direct_io = !should_use_page_cache(*node, file->attributes, flags),
+  co_return fuse_file_info{.direct_io = !should_use_page_cache(*node, *file, flags),
                            .keep_cache = 1,
                            .noflush = !needs_flush,
                            .fh = file->handle};

@@ -41,7 +41,7 @@ class HandleHandlers {
   // Prepares the kernel's inode for a new descriptor. Closes the handle if it fails.
   Task<Result<fuse_file_info>> register_handle(const fuse_in_header* caller, NodePointer node,
                                                const OpenResult* file, int flags);
-  bool should_use_page_cache(Node& node, const proto::Attributes& file, int flags) const;
+  bool should_use_page_cache(Node& node, const OpenResult& open, int flags) const;
   void count_handle(Node& node, const HandleState& handle, int increment);
 
   const MountContext context_;

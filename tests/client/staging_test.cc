@@ -48,6 +48,7 @@ class StagingTest : public ClientFixture {
     const auto open = start_open(path, {.get_program_name = [&] { return program_name; }});
     release_chunks(get_writer());
     EXPECT_TRUE(get_world().run_until_complete(open));
+    EXPECT_EQ(open.get_result()->is_staged, get_staged_bytes() > initial_bytes);
     EXPECT_OK(get_reader().run(get_reader().read_range(open.get_result()->handle, 0, read_size)));
     if (should_close) get_reader().get_client().close(open.get_result()->handle);
     return get_staged_bytes() - initial_bytes;

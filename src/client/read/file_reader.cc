@@ -53,7 +53,9 @@ FileReader::FileReader(EventLoop& loop, ChunkFetcher& chunks, MetadataFetcher& m
       cache_(cache),
       options_(options),
       read_ahead_bytes_(loop, std::min(kMaxConcurrentWindows * options.read_ahead_bytes,
-                                       options.memory_cache_bytes / 2)) {}
+                                       options.memory_cache_bytes / 2)),
+      small_file_read_ahead_bytes_(
+          loop, std::min(options.read_ahead_bytes, options.memory_cache_bytes / 8)) {}
 
 Task<Result<ReadResult>> FileReader::read(FillToken token, uint64_t offset, uint32_t size) {
   CachedInode& inode = token.get_inode();
@@ -178,6 +180,9 @@ void FileReader::read_ahead(const FillToken& token, OpenFile& file, uint64_t off
     const uint64_t begin = stream.fetched_offset;
     const uint64_t range_end = std::min(end, ((begin / kSegmentSize) + 1) * kSegmentSize);
     Semaphore::Permit permit = read_ahead_bytes_.try_acquire(range_end - begin);
+    if (!permit && inode.attributes.size() <= kMaxSmallFileSize) {
+      permit = small_file_read_ahead_bytes_.try_acquire(range_end - begin);
+    }
     if (!permit) return;
     stream.fetched_offset = range_end;
     tasks_.spawn(prefetch_range(token, begin, range_end, std::move(permit)));

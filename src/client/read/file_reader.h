@@ -43,6 +43,7 @@ class FileReader {
   Cache& cache_;
   const ClientOptions& options_;
   Semaphore read_ahead_bytes_;
+  Semaphore small_file_read_ahead_bytes_;  // For when larger files hold all of the former.
   // Behind a stream, but still in memory for the peers that trail it. The oldest is first.
   std::deque<Digest> relayed_chunks_;
   TaskScope tasks_;
