@@ -78,6 +78,6 @@ The test now preempts the reader until its stack is in `filemap_get_read_batch`,
 | Kernel | Without the barrier | With it |
 |---|---|---|
 | 6.12 with `preempt=full`, in QEMU with three emulated cores | Zeros in 16 of 16 runs, within 19 appends | None in 6 runs of 80 appends, 364 of them with such a preemption |
-| 7.3 with `preempt=none` | None in 6 runs of 200 appends, with no such preemption | None in 60,000 appends |
+| 7.3 with `preempt=none` | None in 6 runs of 200 appends, with no such preemption | None in 200,000 appends |
 
 With preemptions of at most 60 ms, an emulated remote append could outlast them, and 1 of 4 runs passed without the barrier. The first 80 now last up to 250 ms.
