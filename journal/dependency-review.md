@@ -65,7 +65,7 @@ Only `fuse_file_mmap` and an older `kernel/ptrace.c` were compared as text. Othe
 | An invalidation saves dirty pages | After an abort it does nothing | Silent loss after `umount -f` | `ForcedUnmountSaves…` |
 | A truncation can be repeated | The restart releases the inode lock | An append between the two executions was lost | `RestartedTruncation…` |
 | `/proc/TID/syscall` has 64-bit numbers | It has those of the call's ABI | `RWF_APPEND` overwrote a byte; a false end of file; a wrong position | `CallsOf32BitPrograms…` |
-| That call has caused the request | io_uring's task work runs at the end of any call | A linked read passed the gate as a plain `read`: a false end of file | `EveryRead…`, `DeferredAppend…` |
+| That call has caused the request | io_uring's task work runs at the end of any call | A linked read passed the gate as a plain `read`: a false end of file. A linked `RWF_APPEND` overwrote a byte | `EveryRead…`, `DeferredAppend…` |
 | A caller lives until its event is answered | A fanotify wait is killable | A process with the reused id got `EINTR` from `epoll_pwait` | `ProcessWithTheIdOf…` |
 | The gate can always be closed | A mark needs a descriptor and memory | The revoke completed: a false end of file | `SendfileSeesAppendDuringWhich…` |
 | The gate is closed when `open` returns | After CREATE, the inode exists only once the caller runs | Not reproduced. A create without a capability now gets one first | None |
@@ -119,6 +119,6 @@ A wrong result may stay only if two ways were tried, and a daemon can neither an
 | `copy_file_range` of a hidden caller | **No** | All hidden threads have the id 0, so a repetition looks like another stale call. Failing every read until the file is closed would be exact, and would fail each follower of a log |
 | The append position | **No** | `FOPEN_NONSEEKABLE` would refuse it, but must be chosen at `open`, and fails each `ftell` of a log. Not built: hold the inode lock while the client has no capability, and poll for a waiting writer |
 | Zeros in `splice` after an untraceable truncation | **No** | `EINTR` would refuse it, now without effect. But the daemon sees no pipes: `RestartedTruncation…` has none, and would fail |
-| A lagging `getcwd` | Partly | `getcwd` sends no request, so it cannot be refused. That the other client's rename cannot wait longer is [argued](moved-directories.md), not proven |
+| A lagging `getcwd` | Yes | It sends no request. [Unhashing failed to refuse it](moved-directories.md#getcwd), and an unbounded wait of the mover deadlocks |
 
 The other entries are errors (`SIGBUS`, a failed change), an explicit option, or what a local file system does too (overlapping calls, loop mounts).

@@ -1,5 +1,6 @@
 // The pages of a file that mount 0 has open for writing.
 
+#include <gmock/gmock.h>
 #include <sys/sendfile.h>
 
 #include "acceptance/acceptance_fixture.h"
