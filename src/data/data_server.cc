@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "data/chunk_messages.h"
+#include "data/client_counter.h"
 #include "data/healing/garbage_collector.h"
 #include "data/healing/reconciler.h"
 #include "data/healing/scrubber.h"
@@ -167,6 +168,7 @@ class DataServerImplementation final : public DataServer {
     CAPFS_CO_RETURN_IF_ERROR(co_await write_authorizer_.check_write(
         std::move(sender.peer), request.chunk().id(), request.session_key()));
     Reply<proto::WriteChunkResponse> reply;
+    reply.body.set_client_count(writers_.record_request(request.tag(), context_.loop.get_time()));
     std::optional<ChunkSlice> chunk;
     if (request.has_recipe()) {
       chunk = co_await recipes_.assemble_chunk(&request, std::move(sender.payload), &reply.body);
@@ -194,6 +196,7 @@ class DataServerImplementation final : public DataServer {
     } else {
       reply.payload = pack_slice(slice, reply.body);
     }
+    reply.body.set_client_count(readers_.record_request(request.tag(), context_.loop.get_time()));
     reply.body.set_map_version(get_map_version());
     co_return reply;
   }
@@ -289,6 +292,8 @@ class DataServerImplementation final : public DataServer {
   Reconciler reconciler_;
   GarbageCollector collector_;
   SwarmTracker tracker_;
+  ClientCounter writers_;
+  ClientCounter readers_;
   TaskScope tasks_;
 };
 

@@ -149,9 +149,10 @@ TEST(ChunkIoTest, WorkerCannotListOrFetchWithoutDigest) {
 
 TEST(ChunkIoTest, AllocatorErrorEndsTheWrite) {
   DataCluster cluster;
-  auto write = cluster.get_chunk_io().write_chunk(hash_chunk(Buffer::copy_from("x")), [] {
-    return Result<proto::ChunkId>(make_error(ErrorCode::kSessionFenced, "fenced"));
-  });
+  auto write = cluster.get_chunk_io().write_chunk(
+      hash_chunk(Buffer::copy_from("x")),
+      [] { return Result<proto::ChunkId>(make_error(ErrorCode::kSessionFenced, "fenced")); },
+      proto::TRANSFER_CLASS_BULK);
   EXPECT_ERROR(cluster.get_world().run_task(cluster.get_client_process(), std::move(write)),
                ErrorCode::kSessionFenced);
 }

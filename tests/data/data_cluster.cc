@@ -116,12 +116,15 @@ void DataCluster::restart_client() {
 Task<Result<WrittenChunk>> DataCluster::write_uncommitted(size_t size) {
   const Buffer data = Buffer::copy_from(world_.get_random().generate_bytes(size));
   std::vector<uint64_t> sequences;
-  Result<proto::ChunkReference> reference = co_await chunk_io_->write_chunk(hash_chunk(data), [&] {
-    const uint64_t sequence = sequences.emplace_back(next_sequence_++);
-    references_.reserved_sequences.insert(sequence);
-    const auto shard_id = static_cast<ShardId>(sequence % config_.shard_count);
-    return ChunkKey{0, shard_id, 1, sequence}.get_chunk_id();
-  });
+  Result<proto::ChunkReference> reference = co_await chunk_io_->write_chunk(
+      hash_chunk(data),
+      [&] {
+        const uint64_t sequence = sequences.emplace_back(next_sequence_++);
+        references_.reserved_sequences.insert(sequence);
+        const auto shard_id = static_cast<ShardId>(sequence % config_.shard_count);
+        return ChunkKey{0, shard_id, 1, sequence}.get_chunk_id();
+      },
+      proto::TRANSFER_CLASS_BULK);
   for (const uint64_t sequence : sequences) {
     if (reference && reference->id().sequence() == sequence) continue;
     references_.reserved_sequences.erase(sequence);
@@ -146,8 +149,9 @@ Task<Result<void>> DataCluster::read_and_compare(WrittenChunk chunk,
                                                  std::optional<BlockRange> blocks) {
   const uint32_t size = chunk.reference.size();
   const BlockRange range = blocks.value_or(BlockRange{0, get_block_count(size)});
-  CAPFS_CO_ASSIGN_OR_RETURN(const ChunkSlice slice,
-                            co_await chunk_io_->read_chunk(chunk.reference, range, nullptr));
+  CAPFS_CO_ASSIGN_OR_RETURN(
+      const ChunkSlice slice,
+      co_await chunk_io_->read_chunk(chunk.reference, range, nullptr, proto::TRANSFER_CLASS_BULK));
   EXPECT_TRUE(slice.data.get_view() ==
               chunk.data.get_view().substr(range.get_byte_offset(), range.get_byte_count(size)))
       << "wrong bytes in chunk=" << chunk.get_key().format();

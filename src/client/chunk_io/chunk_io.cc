@@ -25,9 +25,9 @@ class ClusterChunkIo final : public ChunkIo {
     writes_.session_keys[shard_id] = key;
   }
 
-  Task<Result<proto::ChunkReference>> write_chunk(ChunkSlice chunk,
-                                                  ChunkIdAllocator allocate_id) override {
-    return write_to_any_copyset(&writes_, std::move(chunk), std::move(allocate_id));
+  Task<Result<proto::ChunkReference>> write_chunk(ChunkSlice chunk, ChunkIdAllocator allocate_id,
+                                                  proto::TransferClass transfer_class) override {
+    return write_to_any_copyset(&writes_, std::move(chunk), std::move(allocate_id), transfer_class);
   }
 
   Task<Result<proto::ChunkReference>> write_recipe(
@@ -38,8 +38,9 @@ class ClusterChunkIo final : public ChunkIo {
   }
 
   Task<Result<ChunkSlice>> read_chunk(proto::ChunkReference chunk, BlockRange blocks,
-                                      ChunkAssembly* assembly) override {
-    return read_from_copyset(&reads_, std::move(chunk), blocks, assembly);
+                                      ChunkAssembly* assembly,
+                                      proto::TransferClass transfer_class) override {
+    return read_from_copyset(&reads_, std::move(chunk), blocks, assembly, transfer_class);
   }
 
   Task<Result<DiskSpace>> get_space() override {

@@ -8,6 +8,7 @@
 #include "base/metrics.h"
 #include "client/chunk_io/cluster_map_fetcher.h"
 #include "protocol/chunk.h"
+#include "protocol/data.pb.h"
 #include "protocol/piece.pb.h"
 #include "protocol/types.pb.h"
 #include "rpc/data_plane/data_server_caller.h"
@@ -18,7 +19,8 @@ class ChunkAssembly;
 
 // Transfers chunks to and from the data servers, and follows the cluster map. Owned by one event
 // loop. Each call ends in bounded time, and its caller may be destroyed while it waits. After
-// kUnavailable the caller waits briefly and calls again.
+// kUnavailable the caller waits briefly and calls again. A call with a `transfer_class` first waits
+// for room in the TransferWindow of that class.
 class ChunkIo {
  public:
   // Fails if the chunk is no longer needed, which ends the write with that error.
@@ -35,7 +37,8 @@ class ChunkIo {
   // failed or slow one is followed at once by one on another copyset. `allocate_id` is not called
   // after the task ends. Fails with kNoSpace if no copyset has room, or with kUnavailable.
   virtual Task<Result<proto::ChunkReference>> write_chunk(ChunkSlice chunk,
-                                                          ChunkIdAllocator allocate_id) = 0;
+                                                          ChunkIdAllocator allocate_id,
+                                                          proto::TransferClass transfer_class) = 0;
   // Like write_chunk(), but sends only `recipe` and its literal bytes. Also fails with kNotFound,
   // if the data server cannot derive `chunk` from them. It then appends the sources that the server
   // could not read to `missing_source_ids`.
@@ -48,7 +51,8 @@ class ChunkIo {
   // kUnavailable. Only ChunkFetcher calls it, because a read needs a FillToken. With `assembly`,
   // which may be null, it first asks each replica for the missing pieces only.
   virtual Task<Result<ChunkSlice>> read_chunk(proto::ChunkReference chunk, BlockRange blocks,
-                                              ChunkAssembly* assembly) = 0;
+                                              ChunkAssembly* assembly,
+                                              proto::TransferClass transfer_class) = 0;
 
   // The capacity for file data, after replication.
   virtual Task<Result<DiskSpace>> get_space() = 0;

@@ -2,6 +2,7 @@
 
 #include "base/metrics.h"
 #include "client/chunk_io/cluster_map_fetcher.h"
+#include "client/chunk_io/transfer_window.h"
 #include "rpc/data_plane/attempt_group.h"
 #include "rpc/data_plane/hedge_policy.h"
 
@@ -16,6 +17,29 @@ struct OperationContext {
                    ClusterMapFetcher& fetcher, Metrics& metrics, const std::string& operation_name,
                    Duration minimum_hedge_delay);
 
+  TransferWindow& get_window(proto::TransferClass transfer_class) {
+    return windows.try_emplace(transfer_class, loop, transfer_class).first->second;
+  }
+
+  // Sends one attempt of a transfer of `size` bytes that `window` has admitted.
+  template <typename Response, typename Request>
+  Task<Result<Reply<Response>>> call_server(ServerIndex server_index, Request request,
+                                            Buffer payload, TransferWindow* window, uint32_t size) {
+    *request.mutable_tag() = window->make_tag(size);
+    // On a busy machine, a handshake takes longer than a short transfer.
+    const bool avoids_handshake = request.tag().transfer_class() == proto::TRANSFER_CLASS_SHORT;
+    const TimePoint start_time = loop.get_time();
+    CAPFS_CO_ASSIGN_OR_RETURN(
+        auto reply, co_await caller.call<Response>(server_index, std::move(request), payload,
+                                                   kAttemptSilenceTimeout, kDataCallTimeout,
+                                                   Priority::kNormal, avoids_handshake));
+    window->record_reply(size, loop.get_time() - start_time, reply.body.client_count(),
+                         caller.get_map()->servers_size());
+    map_fetcher.observe_version(server_index, reply.body.map_version());
+    transferred_bytes.Increment(static_cast<double>(payload.size() + reply.payload.size()));
+    co_return reply;
+  }
+
   EventLoop& loop;
   DataServerCaller& caller;
   ClusterMapFetcher& map_fetcher;
@@ -25,6 +49,7 @@ struct OperationContext {
   // The unfinished writes that each server stores, as the primary or not.
   std::map<ServerIndex, uint32_t> replica_write_counts;
   std::map<ShardId, uint64_t> session_keys;
+  std::map<proto::TransferClass, TransferWindow> windows;
   Counter& attempt_count;
   Counter& failed_attempt_count;
   Counter& hedge_count;

@@ -6,46 +6,41 @@
 namespace capfs {
 namespace {
 
-Task<Result<Reply<proto::ReadChunkResponse>>> call_server(OperationContext* context,
-                                                          ServerIndex server_index,
-                                                          proto::ReadChunkRequest request) {
-  CAPFS_CO_ASSIGN_OR_RETURN(auto reply,
-                            co_await context->caller.call<proto::ReadChunkResponse>(
-                                server_index, std::move(request), {}, kAttemptSilenceTimeout));
-  context->map_fetcher.observe_version(server_index, reply.body.map_version());
-  context->transferred_bytes.Increment(static_cast<double>(reply.payload.size()));
-  co_return reply;
-}
-
-Task<Result<EncodedBlocks>> read_part(OperationContext* context, ServerIndex server_index,
-                                      proto::ReadChunkRequest request, proto::ChunkPart part) {
+Task<Result<EncodedBlocks>> read_part(OperationContext* context, TransferWindow* window,
+                                      ServerIndex server_index, proto::ReadChunkRequest request,
+                                      proto::ChunkPart part) {
   const BlockRange blocks = get_part_blocks(part);
   request.set_begin_block(blocks.begin);
   request.set_end_block(blocks.end);
+  // The window has admitted the whole chunk.
+  const uint32_t size = request.chunk().size();
   *request.mutable_part() = std::move(part);
   CAPFS_CO_ASSIGN_OR_RETURN(const auto reply,
-                            co_await call_server(context, server_index, std::move(request)));
+                            co_await context->call_server<proto::ReadChunkResponse>(
+                                server_index, std::move(request), {}, window, size));
   co_return unpack_chunk_part(reply);
 }
 
-Task<Result<ChunkSlice>> read_from_server(OperationContext* context, ServerIndex server_index,
-                                          proto::ReadChunkRequest request,
+Task<Result<ChunkSlice>> read_from_server(OperationContext* context, TransferWindow* window,
+                                          ServerIndex server_index, proto::ReadChunkRequest request,
                                           ChunkAssembly* assembly) {
   if (assembly != nullptr) {
-    CAPFS_CO_ASSIGN_OR_RETURN(
-        std::optional<ChunkSlice> chunk,
-        co_await assembly->read_chunk(std::bind_front(&read_part, context, server_index, request)));
+    CAPFS_CO_ASSIGN_OR_RETURN(std::optional<ChunkSlice> chunk,
+                              co_await assembly->read_chunk(std::bind_front(
+                                  &read_part, context, window, server_index, request)));
     if (chunk) co_return *std::move(chunk);
   }
   ChunkSlice slice{.chunk_size = request.chunk().size(),
                    .blocks = {request.begin_block(), request.end_block()}};
+  const uint32_t size = slice.blocks.get_byte_count(slice.chunk_size);
   CAPFS_CO_ASSIGN_OR_RETURN(slice.digest, parse_digest(request.chunk().digest()));
   CAPFS_CO_ASSIGN_OR_RETURN(const auto reply,
-                            co_await call_server(context, server_index, std::move(request)));
+                            co_await context->call_server<proto::ReadChunkResponse>(
+                                server_index, std::move(request), {}, window, size));
   unpack_slice(reply.body, reply.payload, slice);
-  CAPFS_CO_ASSIGN_OR_RETURN(
-      slice, co_await run_computation(&context->loop, slice.blocks.get_byte_count(slice.chunk_size),
-                                      [slice] { return decode_chunk_slice(slice); }));
+  CAPFS_CO_ASSIGN_OR_RETURN(slice, co_await run_computation(&context->loop, size, [slice] {
+                              return decode_chunk_slice(slice);
+                            }));
   co_return slice;
 }
 
@@ -63,9 +58,9 @@ std::vector<proto::CopysetMember> list_sources(const proto::Copyset& copyset) {
 // Tries each member of the copyset until it has refused once.
 class ChunkRead final : public ChunkOperation<ChunkSlice> {
  public:
-  ChunkRead(OperationContext& context, const proto::ReadChunkRequest& request,
-            ChunkAssembly* assembly)
-      : ChunkOperation(context), request_(request), assembly_(assembly) {}
+  ChunkRead(OperationContext& context, TransferWindow& window,
+            const proto::ReadChunkRequest& request, ChunkAssembly* assembly)
+      : ChunkOperation(context), window_(window), request_(request), assembly_(assembly) {}
 
  private:
   const proto::Copyset* find_chunk_copyset() const {
@@ -99,7 +94,7 @@ class ChunkRead final : public ChunkOperation<ChunkSlice> {
   }
 
   Result<Task<Result<ChunkSlice>>> make_attempt(Target target) override {
-    return read_from_server(&get_context(), target.server_index, request_, assembly_);
+    return read_from_server(&get_context(), &window_, target.server_index, request_, assembly_);
   }
 
   void record_failure(const Attempt& attempt) override {
@@ -123,6 +118,7 @@ class ChunkRead final : public ChunkOperation<ChunkSlice> {
                       request_.chunk().copyset_id(), id.shard_id(), id.session_id(), id.sequence());
   }
 
+  TransferWindow& window_;
   const proto::ReadChunkRequest& request_;
   ChunkAssembly* assembly_;
   std::map<ServerIndex, ErrorCode> failures_;
@@ -131,12 +127,16 @@ class ChunkRead final : public ChunkOperation<ChunkSlice> {
 }  // namespace
 
 Task<Result<ChunkSlice>> read_from_copyset(OperationContext* context, proto::ChunkReference chunk,
-                                           BlockRange blocks, ChunkAssembly* assembly) {
+                                           BlockRange blocks, ChunkAssembly* assembly,
+                                           proto::TransferClass transfer_class) {
+  TransferWindow& window = context->get_window(transfer_class);
+  TaskScope admission;
+  co_await window.admit_transfer(blocks.get_byte_count(chunk.size()), &admission);
   proto::ReadChunkRequest request;
   *request.mutable_chunk() = std::move(chunk);
   request.set_begin_block(blocks.begin);
   request.set_end_block(blocks.end);
-  Result<ChunkSlice> slice = co_await ChunkRead(*context, request, assembly).run_attempts();
+  Result<ChunkSlice> slice = co_await ChunkRead(*context, window, request, assembly).run_attempts();
   if (!has_error(slice, ErrorCode::kNotFound)) co_return slice;
 
   // The copyset may have new members, or repair may have moved the chunk between the attempts.
@@ -144,7 +144,7 @@ Task<Result<ChunkSlice>> read_from_copyset(OperationContext* context, proto::Chu
     co_return make_error(ErrorCode::kUnavailable, "{}, and the current map is unknown: {}",
                          slice.error().message, refresh.error().message);
   }
-  co_return co_await ChunkRead(*context, request, assembly).run_attempts();
+  co_return co_await ChunkRead(*context, window, request, assembly).run_attempts();
 }
 
 }  // namespace capfs

@@ -9,6 +9,7 @@ namespace capfs {
 
 // Implements ChunkIo::read_chunk().
 Task<Result<ChunkSlice>> read_from_copyset(OperationContext* context, proto::ChunkReference chunk,
-                                           BlockRange blocks, ChunkAssembly* assembly);
+                                           BlockRange blocks, ChunkAssembly* assembly,
+                                           proto::TransferClass transfer_class);
 
 }  // namespace capfs

@@ -13,7 +13,7 @@ constexpr uint32_t kSourceBytesPerCall = 256 * kKiB;
 
 Task<Result<proto::ChunkReference>> write_to_primary(
     OperationContext* context, ServerIndex server_index, proto::WriteChunkRequest request,
-    Buffer data, std::vector<proto::ChunkId>* missing_source_ids) {
+    Buffer data, TransferWindow* window, std::vector<proto::ChunkId>* missing_source_ids) {
   const ClusterMapPointer map = context->caller.get_map();
   const auto& members = map->copysets(request.chunk().copyset_id()).members();
   for (const auto& member : members) ++context->replica_write_counts[member.server_index()];
@@ -21,10 +21,8 @@ Task<Result<proto::ChunkReference>> write_to_primary(
     for (const auto& member : members) --context->replica_write_counts[member.server_index()];
   };
   CAPFS_CO_ASSIGN_OR_RETURN(const auto reply,
-                            co_await context->caller.call<proto::WriteChunkResponse>(
-                                server_index, request, data, kAttemptSilenceTimeout));
-  context->map_fetcher.observe_version(server_index, reply.body.map_version());
-  context->transferred_bytes.Increment(static_cast<double>(data.size()));
+                            co_await context->call_server<proto::WriteChunkResponse>(
+                                server_index, request, data, window, data.size()));
   if (reply.body.is_recipe_rejected()) {
     std::ranges::copy(reply.body.missing_source_ids(), std::back_inserter(*missing_source_ids));
     co_return make_error(ErrorCode::kNotFound, "server_index={} rejected the recipe", server_index);
@@ -36,9 +34,10 @@ Task<Result<proto::ChunkReference>> write_to_primary(
 class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
  public:
   // With `recipe`, the payload of `chunk` is its literal bytes.
-  ChunkWrite(OperationContext& context, ChunkSlice chunk, ChunkIo::ChunkIdAllocator allocate_id,
-             const proto::ChunkRecipe* recipe = nullptr)
+  ChunkWrite(OperationContext& context, TransferWindow& window, ChunkSlice chunk,
+             ChunkIo::ChunkIdAllocator allocate_id, const proto::ChunkRecipe* recipe = nullptr)
       : ChunkOperation(context),
+        window_(window),
         chunk_(std::move(chunk)),
         allocate_id_(std::move(allocate_id)),
         recipe_(recipe) {}
@@ -145,7 +144,7 @@ class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
     Buffer payload = pack_slice(chunk_, request);
     attempted_copysets_.insert(target.copyset_id);
     return write_to_primary(&get_context(), target.server_index, std::move(request),
-                            std::move(payload), &missing_source_ids_);
+                            std::move(payload), &window_, &missing_source_ids_);
   }
 
   void record_failure(const Attempt& attempt) override {
@@ -177,6 +176,7 @@ class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
                       map.copysets_size());
   }
 
+  TransferWindow& window_;
   ChunkSlice chunk_;
   ChunkIo::ChunkIdAllocator allocate_id_;
   const proto::ChunkRecipe* recipe_;
@@ -193,8 +193,13 @@ class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
 
 Task<Result<proto::ChunkReference>> write_to_any_copyset(OperationContext* context,
                                                          ChunkSlice chunk,
-                                                         ChunkIo::ChunkIdAllocator allocate_id) {
-  co_return co_await ChunkWrite(*context, std::move(chunk), std::move(allocate_id)).run_attempts();
+                                                         ChunkIo::ChunkIdAllocator allocate_id,
+                                                         proto::TransferClass transfer_class) {
+  TransferWindow& window = context->get_window(transfer_class);
+  TaskScope admission;
+  co_await window.admit_transfer(chunk.chunk_size - chunk.get_saved_bytes(), &admission);
+  co_return co_await ChunkWrite(*context, window, std::move(chunk), std::move(allocate_id))
+      .run_attempts();
 }
 
 Task<Result<proto::ChunkReference>> write_recipe_to_any_copyset(
@@ -209,7 +214,8 @@ Task<Result<proto::ChunkReference>> write_recipe_to_any_copyset(
   }
   chunk.set_payload(std::move(literal_bytes));
   chunk.block_hashes.clear();
-  ChunkWrite write(*context, std::move(chunk), std::move(allocate_id), &recipe);
+  ChunkWrite write(*context, context->get_window(proto::TRANSFER_CLASS_UNLIMITED), std::move(chunk),
+                   std::move(allocate_id), &recipe);
   Result<proto::ChunkReference> reference = co_await write.run_attempts();
   std::ranges::copy(write.get_missing_source_ids(), std::back_inserter(*missing_source_ids));
   co_return reference;

@@ -8,7 +8,8 @@ namespace capfs {
 // Implements ChunkIo::write_chunk().
 Task<Result<proto::ChunkReference>> write_to_any_copyset(OperationContext* context,
                                                          ChunkSlice chunk,
-                                                         ChunkIo::ChunkIdAllocator allocate_id);
+                                                         ChunkIo::ChunkIdAllocator allocate_id,
+                                                         proto::TransferClass transfer_class);
 
 // Implements ChunkIo::write_recipe().
 Task<Result<proto::ChunkReference>> write_recipe_to_any_copyset(

@@ -5,13 +5,11 @@
 #include <set>
 
 #include "client/cached_inode.h"
+#include "client/chunk_io/transfer_window.h"
 #include "client/client_options.h"
 #include "client/peer/tracker_client.h"
 
 namespace capfs {
-
-// The fetches of a file up to this size do not queue behind those of larger files.
-inline constexpr uint64_t kMaxSmallFileSize = 16 * kMiB;
 
 // Identifies the version of the file that `inode` has.
 uint64_t compute_swarm_id(const CachedInode& inode);

@@ -1,5 +1,7 @@
 #include "client/read/chunk_fetcher.h"
 
+#include "client/chunk_io/transfer_window.h"
+
 namespace capfs {
 namespace {
 
@@ -202,12 +204,22 @@ Task<Result<ChunkSlice>> ChunkFetcher::read_blocks(Transfer* transfer, FetchPurp
 
 Task<Result<ChunkSlice>> ChunkFetcher::read_from_servers(const Transfer* transfer,
                                                          FetchPurpose purpose) {
-  Semaphore& slots = purpose == FetchPurpose::kDemand ? demand_slots_ : read_ahead_slots_;
+  const CachedInode& inode = transfer->token.get_inode();
+  // Other readers wait for a member of a swarm, and the tracker already limits its load.
+  const proto::TransferClass transfer_class =
+      transfer->stripe_route || (peers_ != nullptr && peers_->swarms->find_completed_offset(inode))
+          ? proto::TRANSFER_CLASS_UNLIMITED
+          : classify_transfer(inode.get_content_attributes().size(),
+                              transfer->blocks.get_byte_count(transfer->extent.chunk().size()));
+  Semaphore& slots =
+      purpose == FetchPurpose::kDemand || transfer_class == proto::TRANSFER_CLASS_SHORT
+          ? demand_slots_
+          : read_ahead_slots_;
   while (true) {
     auto permit = co_await slots.acquire();
     CAPFS_CO_RETURN_IF_ERROR(transfer->token.check());
     Result<ChunkSlice> slice = co_await chunk_io_.read_chunk(
-        transfer->extent.chunk(), transfer->blocks, transfer->assembly.get());
+        transfer->extent.chunk(), transfer->blocks, transfer->assembly.get(), transfer_class);
     if (slice) co_return complete_fill(*transfer, *std::move(slice), server_byte_count_);
     CAPFS_CO_RETURN_IF_ERROR(transfer->token.check());
     if (!has_error(slice, ErrorCode::kUnavailable)) co_return tl::unexpected(slice.error());

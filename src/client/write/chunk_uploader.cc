@@ -2,13 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include "client/chunk_io/transfer_window.h"
 #include "client/delta/recipe_builder.h"
 
 namespace capfs {
 namespace {
 
 constexpr uint64_t kMaxConcurrentUploads = 32;
-constexpr uint32_t kMaxSmallChunkSize = 256 * kKiB;
 constexpr int kMaxRecipeCount = 4;
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kStallTimeout = 1s;
@@ -32,10 +32,12 @@ ChunkUploader::ChunkUploader(EventLoop& loop, ChunkIo& chunk_io, Cache& cache, P
       small_chunk_slots_(loop, kMaxConcurrentUploads),
       progress_(loop) {}
 
-void ChunkUploader::start_upload(Session& session, std::shared_ptr<DirtyChunk> chunk) {
+void ChunkUploader::start_upload(Session& session, std::shared_ptr<DirtyChunk> chunk,
+                                 uint64_t file_size) {
   chunk->watermark_hold = session.hold_watermark();
   memory_bytes_ += chunk->size;
-  tasks_.spawn(run_upload({session, session.get_generation(), std::move(chunk)}));
+  const proto::TransferClass transfer_class = classify_transfer(file_size, chunk->size);
+  tasks_.spawn(run_upload({session, session.get_generation(), std::move(chunk), transfer_class}));
 }
 
 Task<bool> ChunkUploader::wait_for_progress() { return progress_.wait_for(kRetryDelay); }
@@ -73,8 +75,13 @@ Task<> ChunkUploader::upload_chunk(const Upload* upload) {
       });
   chunk.content.assign(0, slice.data);
 
-  Semaphore& slots = chunk.size > kMaxSmallChunkSize ? large_chunk_slots_ : small_chunk_slots_;
-  Semaphore::Permit slot = slots.try_acquire();
+  Semaphore& slots = upload->transfer_class == proto::TRANSFER_CLASS_BULK ? large_chunk_slots_
+                                                                          : small_chunk_slots_;
+  // The start of a large file is short too, and must not add to the chunks that cannot spill.
+  Semaphore::Permit slot;
+  if (upload->transfer_class == proto::TRANSFER_CLASS_SHORT)
+    slot = large_chunk_slots_.try_acquire();
+  if (!slot) slot = slots.try_acquire();
   if (!slot && memory_bytes_ > memory_.get_capacity_bytes() / 2) {
     if (auto spilled_chunk = co_await cache_.spill_chunk(slice)) {
       spilled_byte_count_.Increment(chunk.size);
@@ -145,7 +152,7 @@ Task<> ChunkUploader::transfer_chunk(const Upload* upload, ChunkSlice slice) {
   while (upload->is_needed()) {
     const TimePoint start_time = loop_.get_time();
     Result<proto::ChunkReference> reference =
-        co_await chunk_io_.write_chunk(slice, upload->make_id_allocator());
+        co_await chunk_io_.write_chunk(slice, upload->make_id_allocator(), upload->transfer_class);
     if (reference) {
       compressor_.record_transfer(slice, loop_.get_time() - start_time, transfer_count_);
       upload->chunk->reference = *std::move(reference);

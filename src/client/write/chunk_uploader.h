@@ -17,7 +17,7 @@ class ChunkUploader {
                 DirtyMemory& memory, Metrics& metrics, CompressionMode compression_mode);
 
   // Retries until `chunk` has a reference, is lost, has no other owner, or the session ends.
-  void start_upload(Session& session, std::shared_ptr<DirtyChunk> chunk);
+  void start_upload(Session& session, std::shared_ptr<DirtyChunk> chunk, uint64_t file_size);
   // Resumes when an upload has ended or failed, or after a short time.
   Task<bool> wait_for_progress();
 
@@ -38,6 +38,7 @@ class ChunkUploader {
     Session& session;
     uint64_t generation;
     std::shared_ptr<DirtyChunk> chunk;
+    proto::TransferClass transfer_class;
   };
 
   Task<> run_upload(Upload upload);

@@ -72,7 +72,7 @@ void Flusher::seal_segment(CachedInode& inode, uint64_t segment_index, uint64_t 
   if (!chunk) return;
   chunk->is_inline =
       chunk->size <= std::min<size_t>(options_.inline_data_bytes, kMaxSegmentInlineBytes);
-  if (!chunk->is_inline) uploader_.start_upload(inode.session, std::move(chunk));
+  if (!chunk->is_inline) uploader_.start_upload(inode.session, std::move(chunk), inode.get_size());
 }
 
 Task<Result<void>> Flusher::flush(InodePointer inode) {
@@ -236,7 +236,7 @@ Task<Result<void>> Flusher::compact_if_needed(const Flush* flush, SegmentCommit*
   chunk->size = static_cast<uint32_t>(end - begin);
   chunk->content.overlay(0, bytes, begin, end);
   bytes.clear();
-  uploader_.start_upload(flush->inode->session, chunk);
+  uploader_.start_upload(flush->inode->session, chunk, flush->inode->get_size());
   CAPFS_CO_RETURN_IF_ERROR(co_await wait_for_chunk(flush, chunk.get()));
   if (chunk->is_lost) co_return make_error(ErrorCode::kLostWrite, "the compacted chunk is lost");
   compaction_count_.Increment();

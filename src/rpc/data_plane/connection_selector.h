@@ -21,11 +21,18 @@ class ConnectionSelector {
     return std::ranges::min_element(call_counts_) - call_counts_.begin();
   }
 
+  // Like select_connection(), among the connections that earlier calls have opened.
+  uint32_t select_used_connection() const {
+    return std::min_element(call_counts_.begin(), call_counts_.begin() + max_used_index_ + 1) -
+           call_counts_.begin();
+  }
+
   // Counts a call on `connection_index` until the result is destroyed. The selector must outlive
   // the result.
   [[nodiscard]] auto track_call(uint32_t connection_index) {
     uint32_t* call_count = &call_counts_.at(connection_index);
     ++*call_count;
+    max_used_index_ = std::max(max_used_index_, connection_index);
     return absl::Cleanup([call_count] { --*call_count; });
   }
 
@@ -33,6 +40,7 @@ class ConnectionSelector {
 
  private:
   std::array<uint32_t, kConnectionCount> call_counts_{};
+  uint32_t max_used_index_ = 0;
 };
 
 }  // namespace capfs

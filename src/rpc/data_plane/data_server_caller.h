@@ -10,6 +10,7 @@ namespace capfs {
 
 // How often a waiting operation looks for a silent server, a new map or an expired delay.
 inline constexpr Duration kDataPollInterval = 25ms;
+inline constexpr Duration kDataCallTimeout = 60s;
 
 // Sends calls to the data servers of a cluster map over parallel connections, and tells a slow
 // server from a failed one. While a call waits, the server is pinged on a connection that carries
@@ -29,13 +30,16 @@ class DataServerCaller {
 
   // Fails with the server's error, with kUnavailable if the connection fails or the server stays
   // silent for `silence_timeout`, or with kTimeout after `timeout`. A kHigh call, which must be
-  // small, uses the connection of the pings.
+  // small, uses the connection of the pings. With `avoids_handshake`, the call opens no additional
+  // connection.
   template <typename Response, typename Request>
   Task<Result<Reply<Response>>> call(ServerIndex server_index, Request request, Buffer payload,
-                                     Duration silence_timeout, Duration timeout = 60s,
-                                     Priority priority = Priority::kNormal) {
+                                     Duration silence_timeout, Duration timeout = kDataCallTimeout,
+                                     Priority priority = Priority::kNormal,
+                                     bool avoids_handshake = false) {
     Server& server = servers_.at(server_index);
-    const uint32_t connection_index = server.connections.select_connection();
+    const uint32_t connection_index = avoids_handshake ? server.connections.select_used_connection()
+                                                       : server.connections.select_connection();
     const auto tracked_call = server.connections.track_call(connection_index);
 
     const TimePoint start_time = loop_.get_time();

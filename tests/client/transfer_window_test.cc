@@ -1,0 +1,150 @@
+#include "client/chunk_io/transfer_window.h"
+
+#include "client/client_fixture.h"
+#include "data/client_counter.h"
+
+namespace capfs::sim {
+namespace {
+
+Task<Result<void>> write_and_sync(SimulatedClient* client, FileHandle handle, std::string data) {
+  CAPFS_CO_RETURN_IF_ERROR(co_await client->write_range(handle, 0, std::move(data)));
+  co_return co_await client->get_client().sync(handle);
+}
+
+// Clients with large files saturate the links of the data servers, while the writer hands small
+// files to the reader.
+class CompetingTransferTest : public ClientFixture, public testing::WithParamInterface<uint64_t> {
+ protected:
+  static constexpr size_t kBulkClientCount = 4;
+  static constexpr uint64_t kBulkSize = 48 * kMiB;
+  static constexpr uint64_t kServerBytesPerSecond = 100 * kMiB;
+
+  void SetUp() override {
+    start_cluster({.seed = GetParam(),
+                   .client_count = 2 + kBulkClientCount,
+                   .client_options = {.peer_mode = PeerMode::kOff}});
+    for (const std::string& host : cluster->list_data_hosts()) {
+      cluster->get_network().set_host_rate(host, kServerBytesPerSecond);
+    }
+    measure_small_handoff();
+  }
+
+  Duration measure_small_handoff() {
+    const Duration start_time = get_world().get_time();
+    const std::string path = fmt::format("/small-{}", start_time.count());
+    const std::string data = generate_bytes(kMiB);
+    save_file(get_writer(), path, data);
+    EXPECT_TRUE(has_content(read_file(get_reader(), path), data));
+    return get_world().get_time() - start_time;
+  }
+
+  // `transfers` have just started, and pass `link_bytes` through the link of each server.
+  template <typename T>
+  void check_latency_and_throughput(const std::vector<PendingTask<T>>& transfers,
+                                    uint64_t link_bytes) {
+    const Duration start_time = get_world().get_time();
+    const Duration link_duration(link_bytes * std::nano::den / kServerBytesPerSecond);
+    get_world().advance_time(link_duration / 4);
+    for (int round = 0; round < 3; ++round) {
+      const int64_t latency_ms = measure_small_handoff() / 1ms;
+      EXPECT_LT(latency_ms, 200) << "round=" << round;
+    }
+    for (const auto& transfer : transfers) {
+      ASSERT_TRUE(get_world().run_until_complete(transfer));
+      EXPECT_OK(transfer.get_result());
+    }
+    EXPECT_LT((get_world().get_time() - start_time) / 1ms, link_duration * 5 / 4 / 1ms);
+  }
+};
+
+TEST_P(CompetingTransferTest, SmallHandoffPassesBulkTransfersThatKeepTheLinksBusy) {
+  std::vector<FileHandle> handles;
+  for (size_t index = 0; index < kBulkClientCount; ++index) {
+    SimulatedClient& client = cluster->get_client(2 + index);
+    const std::string path = fmt::format("/large-{}", index);
+    handles.push_back(open_file(client, path, true));
+    // Otherwise the first third of the file would be a short transfer.
+    ASSERT_OK(client.run(client.truncate_path(path, kBulkSize)));
+  }
+  std::vector<PendingTask<Result<void>>> writes;
+  for (size_t index = 0; index < kBulkClientCount; ++index) {
+    SimulatedClient& client = cluster->get_client(2 + index);
+    writes.push_back(
+        client.start(write_and_sync(&client, handles[index], generate_bytes(kBulkSize))));
+  }
+  check_latency_and_throughput(writes, kBulkClientCount * kBulkSize);
+
+  std::vector<PendingTask<Result<std::string>>> reads;
+  for (size_t index = 0; index < kBulkClientCount; ++index) {
+    SimulatedClient& client = cluster->get_client(2 + index);
+    for (size_t file_index = 0; file_index < kBulkClientCount; ++file_index) {
+      if (file_index == index) continue;
+      reads.push_back(client.start(client.read_file(fmt::format("/large-{}", file_index))));
+    }
+  }
+  check_latency_and_throughput(reads, reads.size() * kBulkSize / cluster->list_data_hosts().size());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, CompetingTransferTest, testing::Values(1, 2));
+
+class TransferWindowTest : public testing::Test {
+ protected:
+  void TearDown() override { world.crash_all_processes(); }
+
+  // Returns how many of 100 transfers of 1 MiB are admitted within `duration`, if none ends.
+  size_t count_admissions(Duration duration = 1ms) {
+    TaskScope admissions;
+    TaskScope waiters;
+    for (int index = 0; index < 100; ++index)
+      waiters.spawn(window.admit_transfer(kMiB, &admissions));
+    world.advance_time(duration);
+    return 100 - waiters.get_task_count();
+  }
+
+  void record_replies(Duration latency, uint32_t client_count) {
+    for (int index = 0; index < 200; ++index)
+      window.record_reply(kMiB, latency, client_count, /*server_count=*/6);
+  }
+
+  World world{1};
+  TransferWindow window{world.get_host("client").start_process().get_loop(),
+                        proto::TRANSFER_CLASS_BULK};
+};
+
+TEST_F(TransferWindowTest, ShrinksOnlyWithBothDelayAndCompetitors) {
+  record_replies(10ms, 100);
+  EXPECT_EQ(count_admissions(), 64);
+  record_replies(1s, 1);
+  EXPECT_EQ(count_admissions(), 64);
+  record_replies(1s, 100);
+  EXPECT_EQ(count_admissions(), 2);
+  record_replies(10ms, 100);
+  EXPECT_EQ(count_admissions(), 64);
+}
+
+TEST_F(TransferWindowTest, StuckTransfersDoNotBlockLaterOnes) {
+  record_replies(10ms, 100);
+  record_replies(1s, 100);
+  EXPECT_EQ(count_admissions(600ms), 4);
+}
+
+TEST(ClientCounterTest, CountsRecentClientsOfEachClass) {
+  ClientCounter counter;
+  const auto record_request = [&](proto::TransferClass transfer_class, uint64_t client_id,
+                                  int period_index) {
+    proto::TransferTag tag;
+    tag.set_transfer_class(transfer_class);
+    tag.set_client_id(client_id);
+    return counter.record_request(tag, TimePoint(period_index * ClientCounter::kPeriod));
+  };
+  EXPECT_EQ(record_request(proto::TRANSFER_CLASS_BULK, 1, 0), 1);
+  EXPECT_EQ(record_request(proto::TRANSFER_CLASS_BULK, 1, 0), 1);
+  EXPECT_EQ(record_request(proto::TRANSFER_CLASS_SHORT, 2, 0), 1);
+  EXPECT_EQ(record_request(proto::TRANSFER_CLASS_UNLIMITED, 3, 0), 0);
+  EXPECT_EQ(record_request(proto::TRANSFER_CLASS_BULK, 4, 0), 2);
+  EXPECT_EQ(record_request(proto::TRANSFER_CLASS_BULK, 1, 1), 2);
+  EXPECT_EQ(record_request(proto::TRANSFER_CLASS_BULK, 1, 2), 1);
+}
+
+}  // namespace
+}  // namespace capfs::sim
