@@ -19,6 +19,7 @@ struct Reader {
   ReaderKind kind = ReaderKind::kOrdinary;
   std::optional<Duration> duration;
   bool has_failed = false;
+  double bytes_uploaded_before_close = 0;
 };
 
 class ScenarioRun {
@@ -199,6 +200,8 @@ class ScenarioRun {
       co_await read_segments(reader, *handle);
     }
     reader->duration = get_world().get_time() - start_time;
+    reader->bytes_uploaded_before_close =
+        reader->client->get_metric("capfs_peer_uploaded_bytes_total");
   }
 
   PeerScenarioResult collect_result() const {
@@ -224,6 +227,10 @@ class ScenarioRun {
           client.get_metric("capfs_peer_failed_requests_total", {{"cause", "refused"}});
       result.wrong_reply_count +=
           client.get_metric("capfs_peer_failed_requests_total", {{"cause", "wrong_data"}});
+      if (reader.kind == ReaderKind::kEarly) {
+        result.bytes_uploaded_after_close.push_back(uploaded_bytes -
+                                                    reader.bytes_uploaded_before_close);
+      }
       result.min_uploaded_bytes = std::min(result.min_uploaded_bytes, uploaded_bytes);
       result.max_uploaded_bytes = std::max(result.max_uploaded_bytes, uploaded_bytes);
       if (reader.kind == ReaderKind::kPartial || scenario_.max_range_block_count > 0) {

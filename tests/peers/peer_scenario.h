@@ -61,6 +61,8 @@ struct PeerScenarioResult {
   double tracker_request_count = 0;
   size_t new_connection_count = 0;  // To peers, during the reads.
   double min_uploaded_bytes = std::numeric_limits<double>::max();
+  // For each early reader, what it sent after it had closed the file.
+  std::vector<double> bytes_uploaded_after_close;
   // Maxima over the readers.
   double max_uploaded_bytes = 0;
   double max_partial_reader_bytes = 0;

@@ -3,6 +3,9 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <numeric>
+
 #include "peers/peer_scenario.h"
 
 namespace capfs::sim {
@@ -47,7 +50,12 @@ TEST_F(StripeScenarioTest, OwnersKeepServingAfterTheyCloseTheFile) {
   scenario.early_reader_count = 30;
   const PeerScenarioResult result = run_readers();
   EXPECT_LT(result.get_server_share(), 0.4);
-  EXPECT_GT(result.min_uploaded_bytes, kMiB);
+  const std::vector<double>& uploaded_bytes = result.bytes_uploaded_after_close;
+  ASSERT_EQ(uploaded_bytes.size(), scenario.early_reader_count);
+  // The random ranges decide how much one owner is asked for.
+  EXPECT_GT(std::ranges::min(uploaded_bytes), 0);
+  EXPECT_GT(std::reduce(uploaded_bytes.begin(), uploaded_bytes.end()),
+            2 * kMiB * uploaded_bytes.size());
 }
 
 TEST_F(StripeScenarioTest, SlowOwnersDoNotSetTheRateOfTheOthers) {
