@@ -53,7 +53,13 @@ HandlerTask DataHandlers::read_direct(Request* request, NodePointer node, ReadRe
   CAPFS_CO_ASSIGN_OR_RETURN(ReadResult result, co_await context_.client.read(read));
   repeated_reads_.record_reply(read, result.file_size);
   node->direct_transfer_bytes += read.size;
-  if (read.size <= kMaxSmallReadBytes) ++node->small_direct_read_count;
+  // The kernel splits a large read into an unaligned buffer into a large and a small request.
+  if (read.size <= kMaxSmallReadBytes) {
+    ++node->small_direct_read_count;
+  } else if (read.size > kMaxTransferBytes - kMaxSmallReadBytes &&
+             node->small_direct_read_count > 0) {
+    --node->small_direct_read_count;
+  }
   // The caller may go on to map the bytes that it has read. This read does not depend on i_size.
   if (result.file_size > node->size_state.size || context_.sizes.can_open_gate(*node)) {
     std::ignore =

@@ -16,6 +16,8 @@ constexpr uint64_t kMinCachedFileSize = 128 * kKiB;
 // A large new file is usually read once, and the page cache adds up to half to its CPU time.
 constexpr uint64_t kMaxNewCachedFileSize = 32 * kMiB;
 constexpr Duration kLargeFileSettleDuration = 30s;
+// Filling the page cache slows a pass, which only a further pass repays.
+constexpr uint64_t kDirectPassCount = 2;
 constexpr uint64_t kMinSmallReadCount = 64;
 
 bool has_write_access(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
@@ -59,7 +61,8 @@ HandlerTask HandleHandlers::open_file(Request* request, NodePointer node, int fl
 bool HandleHandlers::should_use_page_cache(Node& node, const OpenResult& open, int flags) const {
   const proto::Attributes& file = open.attributes;
   const bool may_be_single_pass =
-      file.size() > std::max(kMaxNewCachedFileSize, node.direct_transfer_bytes) &&
+      file.size() >
+          std::max(kMaxNewCachedFileSize, node.direct_transfer_bytes / kDirectPassCount) &&
       node.small_direct_read_count < kMinSmallReadCount;
   // A flush may last longer than kLargeFileSettleDuration.
   if (may_be_single_pass && open.is_staged) return false;

@@ -120,15 +120,15 @@ TEST_F(SettledFileTest, SmallAndRewrittenFilesKeepFollowingAppends) {
   }
 }
 
-TEST_F(SettledFileTest, LargeNewFileUsesPageCacheAfterOnePassOrSmallReads) {
+TEST_F(SettledFileTest, LargeNewFileUsesPageCacheAfterTwoPassesOrSmallReads) {
   constexpr size_t kSize = 33 * kMiB;
-  for (const auto& [read_size, read_count] : {std::pair(kMiB, kSize / kMiB), {kPageSize, 64}}) {
+  for (const auto& [read_size, read_count] : {std::pair(kMiB, 2 * kSize / kMiB), {kPageSize, 64}}) {
     const std::string name = std::to_string(read_size);
     write_at(open_file(get_path(1, name), O_WRONLY | O_CREAT), kSize - 1, "x");
     const FileDescriptor reader = open_file(get_path(0, name), O_RDONLY);
     EXPECT_FALSE(uses_page_cache(open_file(get_path(0, name), O_RDONLY)));
     for (size_t index = 0; index < read_count; ++index) {
-      ASSERT_TRUE(read_at(reader, index * read_size, read_size));
+      ASSERT_TRUE(read_at(reader, index * read_size % kSize, read_size));
     }
     EXPECT_TRUE(uses_page_cache(open_file(get_path(0, name), O_RDONLY)));
   }
@@ -141,6 +141,17 @@ TEST_F(SettledFileTest, SmallFileThatIsLockedAtEachOpenIsReadDirectly) {
     ASSERT_EQ(get_errno(flock(reader.get(), LOCK_SH)), 0);
     EXPECT_FALSE(uses_page_cache(reader));
   }
+}
+
+TEST_F(SettledFileTest, SecondPassWithAnUnalignedBufferBypassesThePageCache) {
+  constexpr size_t kSize = 80 * kMiB;
+  write_at(open_file(get_path(1, "large"), O_WRONLY | O_CREAT), kSize - 1, "x");
+  const FileDescriptor reader = open_file(get_path(0, "large"), O_RDONLY);
+  std::vector<char> buffer(kMiB + 1);
+  for (size_t offset = 0; offset < kSize; offset += kMiB) {
+    ASSERT_EQ(pread(reader.get(), &buffer[1], kMiB, static_cast<off_t>(offset)), kMiB);
+  }
+  EXPECT_FALSE(uses_page_cache(open_file(get_path(0, "large"), O_RDONLY)));
 }
 
 class ShortLeaseSettledTest : public SettledFileTest {
