@@ -71,7 +71,7 @@ capfs_add_layer(raft capfs_base)
 capfs_add_layer(metadata capfs_raft capfs_rpc absl::btree absl::flat_hash_map Boost::context
                 PkgConfig::ROCKSDB)
 capfs_add_layer(data capfs_rpc absl::btree)
-capfs_add_layer(client capfs_rpc)
+capfs_add_layer(client capfs_rpc absl::flat_hash_map)
 capfs_add_layer(fuse capfs_client PkgConfig::FUSE)
 capfs_add_layer(cli capfs_data capfs_fuse capfs_metadata absl::cleanup absl::strings CLI11::CLI11
                 nlohmann_json::nlohmann_json)
