@@ -44,7 +44,7 @@ All members see the same leaders and the same ranks, so they all chose the same 
 
 These changed nothing beyond 3%: a read-ahead of 64 MiB for 256 MB (it cost 1.15 against 1.10 for 768 MB), a stronger reaction to lag, and other weights of the requests and measurements.
 
-| Result, with `--dirty` | p99 |
+| Result, with `--dirty`, which then still synced the file, so that nothing was staged | p99 |
 |---|---|
 | 100 MB | 1.41 |
 | 32 readers, 3 servers, 37.5 MB/s: 256 MB; 768 MB | 1.21; 1.11 |

@@ -23,6 +23,11 @@ TEST(PeerScenarioTest, SimultaneousReadersRelieveTheDataServers) {
   EXPECT_LT(with_peers.max_uploaded_bytes, 1.6 * PeerScenario().file_size);
 }
 
+TEST(PeerScenarioTest, ReadersStageADirtyFileFromEachOther) {
+  const PeerScenarioResult result = run_verified({.data_server_count = 3, .is_dirty = true});
+  EXPECT_GT(result.staged_bytes, result.server_bytes);
+}
+
 TEST(PeerScenarioTest, ReferralsRelieveTheDataServers) {
   EXPECT_LT(run_verified({.peer_mode = PeerMode::kReferrals, .readers_per_data_server = 0})
                 .get_server_share(),

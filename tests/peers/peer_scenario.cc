@@ -9,7 +9,8 @@ namespace capfs::sim {
 namespace {
 
 constexpr DurationRange kLatency{900us, 1100us};
-constexpr uint64_t kKernelReadSize = 256 * kKiB;
+// A loop device sends one request of up to this size at a time.
+constexpr uint64_t kKernelReadSize = kMiB;
 constexpr Duration kWarmUpDuration = 10s;
 
 enum class ReaderKind : uint8_t { kOrdinary, kSlow, kPartial, kCorrupting, kDying, kEarly };
@@ -29,21 +30,22 @@ class ScenarioRun {
         link_time_(scenario.file_size * std::nano::den / scenario.link_bytes_per_second),
         // The simulated clients share the buffers that peers send, but not those of a disk or a
         // server.
-        cluster_(
-            {.seed = scenario.seed,
-             .data_server_count = scenario.data_server_count,
-             .client_count = scenario.reader_count + 1,
-             .client_options = {.memory_cache_bytes =
-                                    (128 * kMiB) + (scenario.peer_mode == PeerMode::kOff
-                                                        ? 0
-                                                        : 2 * scenario.file_size),
-                                .disk_cache_bytes = 0,
-                                .read_ahead_bytes = scenario.read_ahead_bytes,
-                                .peer_mode = scenario.peer_mode,
-                                .peer_upload_bytes_per_second = scenario.upload_bytes_per_second,
-                                .readers_per_data_server = scenario.readers_per_data_server,
-                                .stripe_count = scenario.stripe_count,
-                                .should_warm_connections = scenario.should_warm_connections}}),
+        cluster_({.seed = scenario.seed,
+                  .data_server_count = scenario.data_server_count,
+                  .client_count = scenario.reader_count + 1,
+                  .client_options =
+                      {.memory_cache_bytes =
+                           (128 * kMiB) +
+                           (scenario.peer_mode == PeerMode::kOff ? 0 : 2 * scenario.file_size),
+                       .disk_cache_bytes = 0,
+                       .dirty_memory_bytes = ClientOptions().dirty_memory_bytes +
+                                             (scenario.is_dirty ? 2 * scenario.file_size : 0),
+                       .read_ahead_bytes = scenario.read_ahead_bytes,
+                       .peer_mode = scenario.peer_mode,
+                       .peer_upload_bytes_per_second = scenario.upload_bytes_per_second,
+                       .readers_per_data_server = scenario.readers_per_data_server,
+                       .stripe_count = scenario.stripe_count,
+                       .should_warm_connections = scenario.should_warm_connections}}),
         content_(get_world().get_random().generate_bytes(scenario.file_size)),
         readers_(scenario.reader_count) {}
 
@@ -54,7 +56,7 @@ class ScenarioRun {
       cluster_.get_network().set_host_rate(writer.get_host().get_name(),
                                            2 * scenario_.link_bytes_per_second);
     }
-    CAPFS_CHECK(writer.run(writer.save_file("/image", content_)).has_value(), "the write failed");
+    write_file(writer);
     if (!scenario_.is_dirty) get_world().advance_time(kWarmUpDuration);
     assign_kinds();
     set_link_conditions();
@@ -77,6 +79,14 @@ class ScenarioRun {
 
  private:
   World& get_world() { return cluster_.get_world(); }
+
+  void write_file(SimulatedClient& writer) {
+    const FileHandle handle = writer.run(writer.open_path("/image", true)).value();
+    Result<void> result = writer.run(writer.write_range(handle, 0, content_));
+    if (result && !scenario_.is_dirty) result = writer.run(writer.get_client().sync(handle));
+    CAPFS_CHECK(result.has_value(), "the write failed: {}", result.error().format());
+    writer.get_client().close(handle);
+  }
 
   size_t count_connections() const {
     size_t end_count = 0;
@@ -221,6 +231,7 @@ class ScenarioRun {
       const double uploaded_bytes = client.get_metric("capfs_peer_uploaded_bytes_total");
       result.server_bytes += server_bytes;
       result.peer_bytes += peer_bytes;
+      result.staged_bytes += client.get_metric("capfs_client_staged_bytes_total");
       result.uploaded_bytes += uploaded_bytes;
       result.hedge_count += client.get_metric("capfs_peer_hedges_total");
       result.refused_request_count +=

@@ -54,6 +54,7 @@ struct PeerScenarioResult {
   // Sums over all readers.
   double server_bytes = 0;
   double peer_bytes = 0;
+  double staged_bytes = 0;
   double uploaded_bytes = 0;
   double hedge_count = 0;
   double refused_request_count = 0;
