@@ -39,6 +39,23 @@ On the cluster below at 300 Mbit/s, the `mount` of the one reader that we inspec
 staged twice and then stopped. Its p99 in the three rounds was 9.0, 5.8 and 5.5 s, of which the flush took about 4.5. The run without staging
 did not finish in the time available. A program that alternates between both kinds of read under one name is sometimes predicted wrongly.
 
+### The cost of a wrong prediction
+
+"A wrong yes uses an idle link" was a wrong guess. `peer_benchmark --readers 64 --size 400MB --dirty`, with the prediction forced; p99 in units of size / link, one seed:
+
+| Readers | Read | Staged | Not staged |
+|---|---|---:|---:|
+| Links of 37 MB/s | Whole | 1.26 | 1.71 |
+| | 6% | 0.87; 54% fetched | 0.69; 9% |
+| Links and processors of 150 MB/s | Whole | 3.00 | 3.35 |
+| | 6% | 1.92; 38% | 0.94; 11% |
+
+Both errors cost about the same. So a program's first file now decides, where two were needed, and a new program follows the last two new programs on that mount, which
+covers test binaries with changing names. The name remains the key: a program that is blocked in `open()` has shown no behaviour on this file. Returning from `open()` early
+would reveal one read, and a format probe at offset 0 looks like the start of a copy; that was not built.
+
+The first run of this table had equal columns. The simulated writer synced its file, so `--dirty` had never staged anything.
+
 ## Results
 
 "Off" is the same commit without steps. Simulated: 32 readers and a writer on links of 37 MB/s, everything dirty; p99 in units of size / link.

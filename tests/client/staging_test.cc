@@ -250,10 +250,27 @@ TEST_F(StagingTest, ProgramsThatReadLittleDoNotStage) {
   should_close = true;
   EXPECT_EQ(hand_off_to("mount", kMiB), 0);
   EXPECT_GT(hand_off_to("emulator", kMiB), 0);
-  EXPECT_GT(hand_off_to("emulator", kMiB), 0);
+  EXPECT_EQ(hand_off_to("emulator", kMiB), 0);
   EXPECT_GT(hand_off_to("cp", kFileSize), 0);
   EXPECT_EQ(hand_off_to("emulator", kFileSize), 0);
   EXPECT_GT(hand_off_to("emulator", kMiB), 0);
+}
+
+TEST_F(StagingTest, OnePartialReadDoesNotEndTheStagingOfAWholeFileReader) {
+  should_close = true;
+  for (const uint64_t read_size : {kFileSize, kMiB, kMiB}) {
+    EXPECT_GT(hand_off_to("tar", read_size), 0);
+  }
+  EXPECT_EQ(hand_off_to("tar", kMiB), 0);
+}
+
+TEST_F(StagingTest, NewProgramsFollowTheLastTwoNewPrograms) {
+  should_close = true;
+  for (int index = 0; index < 2; ++index) EXPECT_EQ(hand_off_to("mount", kMiB), 0);
+  EXPECT_GT(hand_off_to("test-1", kMiB), 0);
+  EXPECT_GT(hand_off_to("test-2", kMiB), 0);
+  EXPECT_EQ(hand_off_to("test-3", kFileSize), 0);
+  EXPECT_GT(hand_off_to("test-4", kFileSize), 0);
 }
 
 TEST_F(StagingTest, ReadsInProgressDoNotCountAsPartialReads) {

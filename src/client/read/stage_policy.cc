@@ -6,28 +6,41 @@ namespace {
 constexpr uint64_t kMinRecordedFileBytes = 8 * kMiB;
 constexpr size_t kMaxProgramCount = 1024;
 constexpr size_t kMaxOpenFileCount = 16;
+constexpr size_t kMaxClosedFileCount = 2;
 
 }  // namespace
 
 StagePolicy::StagePolicy() {
   const auto unread_file = std::make_shared<const ReadUsage>(ReadUsage{.allocated_bytes = 1});
   for (const char* name : {"mount", "losetup"}) {
-    histories_[name].closed_files = {unread_file, unread_file};
+    histories_[name].closed_files = {unread_file};
   }
 }
 
-bool StagePolicy::should_stage(const std::string& program_name) {
-  const auto entry = histories_.find(program_name);
-  if (entry == histories_.end()) return true;
-  auto& closed_files = entry->second.closed_files;
-  std::erase_if(entry->second.open_files, [&](const OpenFileUsage& file) {
+std::optional<bool> StagePolicy::History::predict_scan(size_t min_file_count) {
+  std::erase_if(open_files, [&](const OpenFileUsage& file) {
     if (!file.open.expired()) return false;
-    if (closed_files.front() != file.usage) closed_files = {file.usage, closed_files.front()};
+    if (closed_files.empty() || closed_files.back() != file.usage)
+      closed_files.push_back(file.usage);
+    if (closed_files.size() > kMaxClosedFileCount) closed_files.erase(closed_files.begin());
     return true;
   });
+  if (closed_files.size() < min_file_count) return std::nullopt;
   return std::ranges::any_of(closed_files, [](const auto& usage) {
-    return !usage || 2 * usage->read_bytes >= usage->allocated_bytes;
+    return 2 * usage->read_bytes >= usage->allocated_bytes;
   });
+}
+
+void StagePolicy::History::add_file(OpenFileUsage file) {
+  if (open_files.size() < kMaxOpenFileCount) open_files.push_back(std::move(file));
+}
+
+bool StagePolicy::should_stage(const std::string& program_name) {
+  const bool is_scan_by_default =
+      new_program_history_.predict_scan(kMaxClosedFileCount).value_or(true);
+  const auto entry = histories_.find(program_name);
+  if (entry == histories_.end()) return is_scan_by_default;
+  return entry->second.predict_scan(/*min_file_count=*/1).value_or(is_scan_by_default);
 }
 
 void StagePolicy::record_open(const std::shared_ptr<WaitingOpen>& open, CachedInode& inode) {
@@ -38,8 +51,9 @@ void StagePolicy::record_open(const std::shared_ptr<WaitingOpen>& open, CachedIn
     usage = std::make_shared<ReadUsage>(attributes.data_version(), attributes.allocated_bytes());
   }
   if (histories_.size() >= kMaxProgramCount) *this = {};
-  auto& open_files = histories_[open->program_name].open_files;
-  if (open_files.size() < kMaxOpenFileCount) open_files.emplace_back(open, usage);
+  const auto [entry, is_new_program] = histories_.try_emplace(open->program_name);
+  entry->second.add_file({open, usage});
+  if (is_new_program) new_program_history_.add_file({open, usage});
 }
 
 }  // namespace capfs

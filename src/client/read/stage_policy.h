@@ -1,7 +1,7 @@
 #pragma once
 
-#include <array>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "client/cached_inode.h"
@@ -9,7 +9,8 @@
 namespace capfs {
 
 // Predicts whether a program that waits in open() will read most of the file, from the last two
-// large files that it has waited for and closed. See journal/transfer-during-flush.md.
+// large files that it has waited for and closed. A new program is expected to behave like the last
+// two new ones. See journal/transfer-during-flush.md.
 class StagePolicy {
  public:
   StagePolicy();
@@ -26,13 +27,19 @@ class StagePolicy {
   };
 
   struct History {
-    // The newest first. Null counts as a file that was read whole.
-    std::array<std::shared_ptr<const ReadUsage>, 2> closed_files;
+    // Returns nullopt until `min_file_count` files have been closed.
+    std::optional<bool> predict_scan(size_t min_file_count);
+    void add_file(OpenFileUsage file);
+
+    // The newest last.
+    std::vector<std::shared_ptr<const ReadUsage>> closed_files;
     // A read in progress is no evidence of a partial read.
     std::vector<OpenFileUsage> open_files;
   };
 
   std::map<std::string, History> histories_;
+  // The first file of each program.
+  History new_program_history_;
 };
 
 }  // namespace capfs
