@@ -35,6 +35,15 @@ TEST(ReadAheadPlannerTest, RepeatedReadsOpenNoWindow) {
   }
 }
 
+TEST(ReadAheadPlannerTest, WindowAfterASeekOpensWhenItCoversOneRead) {
+  ReadAheadPlanner planner;
+  for (uint64_t offset = kGiB; offset < kGiB + (3 * kMiB); offset += kMiB) {
+    EXPECT_EQ(planner.record_read(offset, kMiB, 1).get_window_end(kMaxWindow), 0);
+  }
+  EXPECT_EQ(planner.record_read(kGiB + (3 * kMiB), kMiB, 1).get_window_end(kMaxWindow),
+            kGiB + (5 * kMiB));
+}
+
 TEST(ReadAheadPlannerTest, NewFillGenerationVoidsEarlierFetches) {
   ReadAheadPlanner planner;
   planner.record_read(0, kReadSize, 1).fetched_offset = kMiB;

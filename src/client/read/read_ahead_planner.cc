@@ -28,7 +28,8 @@ uint64_t ReadAheadPlanner::Stream::get_window_end(uint64_t max_window_bytes) con
   const uint64_t window =
       std::min(max_window_bytes, is_from_start ? byte_count * kWindowFactorFromStart
                                                : byte_count / kWindowDivisorAfterSeek);
-  if (window < kBlockSize) return 0;
+  // A window that is smaller than the next read saves no round trip.
+  if (window < std::max<uint64_t>(kBlockSize, std::min(max_read_size, max_window_bytes))) return 0;
   // Whole segments make fewer and larger requests, once the window is worth one.
   const uint64_t unit = window >= kSegmentSize ? kSegmentSize : kBlockSize;
   return divide_rounding_up(next_offset + window, unit) * unit;
@@ -49,6 +50,7 @@ ReadAheadPlanner::Stream& ReadAheadPlanner::record_read(uint64_t offset, uint32_
   }
   std::rotate(streams_.begin(), match, std::next(match));
   Stream& stream = streams_.front();
+  stream.max_read_size = std::max<uint64_t>(stream.max_read_size, size);
   if (offset + size > stream.next_offset) {
     stream.byte_count += offset + size - std::max(offset, stream.next_offset);
     stream.next_offset = offset + size;

@@ -18,6 +18,7 @@ class ReadAheadPlanner {
     bool is_from_start = false;
     uint64_t next_offset = 0;
     uint64_t byte_count = 0;  // Read so far, without gaps and repetitions.
+    uint64_t max_read_size = 0;
     // The caller advances these: how far fetches were started, and how far memory was released.
     uint64_t fetched_offset = 0;
     uint64_t released_offset = 0;
