@@ -7,7 +7,7 @@ namespace capfs {
 namespace {
 
 // The data servers send each chunk once to each row set. See journal/partial-read-stripes.md.
-constexpr uint32_t kRowsPerSet = 3;
+constexpr uint32_t kRowsPerSet = 16;
 
 }  // namespace
 

@@ -116,8 +116,10 @@ Result<proto::JoinSwarmResponse> SwarmTracker::join_swarm(const proto::JoinSwarm
       return make_error(ErrorCode::kOverloaded, "the tracker has member_count={}", member_count_);
     }
     ++member_count_;
+    const uint32_t join_index = request.has_join_index() ? request.join_index() : swarm.join_count;
+    swarm.join_count = std::max(swarm.join_count, join_index + 1);
     swarm.members.insert(swarm.members.begin() + static_cast<ptrdiff_t>(index), Member{position})
-        ->description.set_join_index(swarm.join_count++);
+        ->description.set_join_index(join_index);
   }
   Member& member = swarm.members[index];
   *member.description.mutable_address() =

@@ -15,7 +15,7 @@ inline constexpr uint32_t kMaxRecordSize = 8 * kMiB;
 inline constexpr uint32_t kMaxBlockCount = kMaxChunkSize / kBlockSize;
 inline constexpr uint32_t kIndexSlotSize = 120;
 inline constexpr uint32_t kVersion1IndexSlotSize = 112;
-// From this stored size on, a whole chunk or record is padded to a multiple of kDirectIoAlignment.
+// From this stored size on, an extent is padded to a multiple of kDirectIoAlignment.
 inline constexpr uint32_t kMinPaddedExtentSize = 128 * kKiB;
 inline constexpr uint32_t kMaxSlotCount = 8192;  // Per segment.
 inline constexpr uint64_t kMaxSegmentId = uint64_t{1} << 62;
@@ -46,10 +46,7 @@ struct Extent {
   uint32_t get_payload_size() const { return get_data_size(get_blocks()) - saved_bytes; }
   // Includes the header and the padding.
   uint32_t get_stored_size() const;
-  bool is_padded() const {
-    return get_data_size(get_blocks()) == total_size &&
-           get_header_size() + get_payload_size() >= kMinPaddedExtentSize;
-  }
+  bool is_padded() const { return get_header_size() + get_payload_size() >= kMinPaddedExtentSize; }
 
   EntryKey key;
   uint8_t begin_block = 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/peer/stripe_prefetcher.h"
 #include "client/read/chunk_fetcher.h"
 #include "client/read/metadata_fetcher.h"
 
@@ -32,6 +33,7 @@ class PeerServer {
   TimePoint upload_end_time_ = TimePoint::min();
   Semaphore request_slots_;
   Counter& uploaded_bytes_;
+  StripePrefetcher stripe_prefetcher_;
 };
 
 }  // namespace capfs

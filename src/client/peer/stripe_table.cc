@@ -16,6 +16,14 @@ constexpr double kPartialReadersPerScan = 4;
 constexpr uint64_t kMaxRelayedStripeCount = 2;
 constexpr size_t kMaxSwarmCount = 64;
 
+constexpr uint64_t kPrefetchedSegmentsPerMiss = 4;
+
+// A small read costs a round trip and few bytes, so it gains most from the data servers.
+constexpr uint64_t kMaxSmallReadBytes = 2 * uint64_t{kBlockSize};
+constexpr double kMaxServerShare = 0.2;
+constexpr int kDurationSampleCount = 8;
+constexpr uint64_t kDecisionsPerProbe = 16;
+
 // Above the owner that reads from the data servers, and below every other reader.
 constexpr FetchRank kOwnerRank = 2;
 
@@ -56,17 +64,19 @@ StripeTable::StripeTable(EventLoop& loop, TrackerClient& tracker, PeerTable& pee
 
 std::optional<PeerRoute> StripeTable::find_route(CachedInode& inode, const proto::Extent& extent) {
   if (!is_scattered(inode, extent, 2 * options_.read_ahead_bytes)) return std::nullopt;
+  const uint64_t read_bytes = get_extent_blocks(extent).get_byte_count(extent.chunk().size());
   if (!swarms_.contains(compute_stripe_swarm_id(inode))) {
     uint64_t& byte_count = inode.reads.scattered_bytes;
-    byte_count += get_extent_blocks(extent).get_byte_count(extent.chunk().size());
+    byte_count += read_bytes;
     if (byte_count < options_.min_peer_chunk_bytes) return std::nullopt;
     byte_count = 0;
   }
-  const StripeSwarm* const swarm = join_swarm(inode);
+  StripeSwarm* const swarm = join_swarm(inode);
   if (swarm == nullptr) return std::nullopt;
   const SwarmPlan& plan = swarm->plan;
   if (!should_use_owners(plan)) return std::nullopt;
   if (owns_offset(plan.own_member, extent.offset())) return make_owner_route(plan, extent.offset());
+  if (should_use_servers(*swarm, read_bytes)) return PeerRoute();
   for (const SwarmPlan::Member& member : plan.members) {
     if (!owns_offset(member, extent.offset())) continue;
     if (prepare_source(plan, member)) return make_direct_route(member, kLeafRank);
@@ -82,6 +92,13 @@ std::optional<PeerRoute> StripeTable::find_relay_route(const CachedInode& inode,
   const uint64_t stripe_size = inode.get_content_attributes().size() / options_.stripe_count;
   if (!swarm || swarm->relayed_bytes >= kMaxRelayedStripeCount * stripe_size) return std::nullopt;
   swarm->relayed_bytes += extent.chunk().size();
+  const uint64_t segment_count = count_stripe_segments(inode);
+  const uint64_t first_index =
+      swarm->plan.own_member.join_index / options_.stripe_count % segment_count;
+  const uint64_t index = extent.offset() / kSegmentSize / options_.stripe_count;
+  const bool is_prefetch =
+      (index + segment_count - first_index) % segment_count < swarm->prefetched_count;
+  if (!is_prefetch) swarm->max_prefetched_count += kPrefetchedSegmentsPerMiss;
   return make_owner_route(swarm->plan, extent.offset());
 }
 
@@ -96,6 +113,30 @@ std::vector<uint64_t> StripeTable::select_staged_offsets(const CachedInode& inod
     if (owns_offset(swarm->plan.own_member, offset)) owned_offsets.push_back(offset);
   }
   return owned_offsets;
+}
+
+std::optional<uint64_t> StripeTable::take_prefetch_offset(const CachedInode& inode) {
+  const auto swarm = find_swarm(inode);
+  const uint64_t segment_count = count_stripe_segments(inode);
+  if (!swarm || swarm->prefetched_count >= std::min(swarm->max_prefetched_count, segment_count)) {
+    return std::nullopt;
+  }
+  // Each row starts at another segment, so that the owners of a stripe ask different sources.
+  const uint32_t join_index = swarm->plan.own_member.join_index;
+  const uint64_t index =
+      ((join_index / options_.stripe_count) + swarm->prefetched_count++) % segment_count;
+  return ((index * options_.stripe_count) + (join_index % options_.stripe_count)) * kSegmentSize;
+}
+
+void StripeTable::record_fetch(const CachedInode& inode, FetchRank rank, uint64_t byte_count,
+                               Duration duration) {
+  const auto swarm = find_swarm(inode);
+  if (!swarm) return;
+  swarm->fetched_bytes += byte_count;
+  if (rank == kServerRank) swarm->server_bytes += byte_count;
+  if (byte_count > kMaxSmallReadBytes) return;
+  Duration& average = rank == kServerRank ? swarm->server_duration : swarm->owner_duration;
+  average += (duration - average) / kDurationSampleCount;
 }
 
 void StripeTable::record_request(const CachedInode& inode, uint64_t offset) {
@@ -115,11 +156,31 @@ bool StripeTable::should_use_owners(const SwarmPlan& plan) const {
   return plan.member_count > std::max({1.0, options_.stripe_count / 2.0, plan.server_reader_count});
 }
 
+bool StripeTable::should_use_servers(StripeSwarm& swarm, uint64_t byte_count) {
+  if (byte_count > kMaxSmallReadBytes ||
+      static_cast<double>(swarm.server_bytes + byte_count) >
+          kMaxServerShare * static_cast<double>(swarm.fetched_bytes)) {
+    return false;
+  }
+  // A probe takes the other choice, which keeps both averages current.
+  const bool is_probe = ++swarm.decision_count % kDecisionsPerProbe == 0;
+  return (swarm.server_duration < swarm.owner_duration) != is_probe;
+}
+
+uint64_t StripeTable::count_stripe_segments(const CachedInode& inode) const {
+  return divide_rounding_up(inode.get_content_attributes().size(),
+                            options_.stripe_count * kSegmentSize);
+}
+
+std::shared_ptr<StripeTable::StripeSwarm> StripeTable::find_swarm(const CachedInode& inode) const {
+  const auto entry = swarms_.find(compute_stripe_swarm_id(inode));
+  return entry != swarms_.end() && entry->second->has_plan ? entry->second : nullptr;
+}
+
 std::shared_ptr<StripeTable::StripeSwarm> StripeTable::find_owned_swarm(const CachedInode& inode,
                                                                         uint64_t offset) const {
-  const auto entry = swarms_.find(compute_stripe_swarm_id(inode));
-  if (entry == swarms_.end() || !entry->second->has_plan) return nullptr;
-  return owns_offset(entry->second->plan.own_member, offset) ? entry->second : nullptr;
+  const auto swarm = find_swarm(inode);
+  return swarm && owns_offset(swarm->plan.own_member, offset) ? swarm : nullptr;
 }
 
 StripeTable::StripeSwarm* StripeTable::join_swarm(const CachedInode& inode) {

@@ -12,7 +12,7 @@ namespace capfs {
 
 // The swarms of the large files that this client reads in part, such as mounted images. Segment i
 // belongs to stripe i mod `stripe_count`. Each member owns one stripe: it fetches those chunks
-// whole, and the others read their blocks from it. See docs/protocol/peers.md.
+// whole, and the others read their blocks from it. See docs/protocol/stripes.md.
 class StripeTable {
  public:
   StripeTable(EventLoop& loop, TrackerClient& tracker, PeerTable& peers,
@@ -28,6 +28,11 @@ class StripeTable {
   // are in this client's stripe, or none while the swarm is small.
   std::vector<uint64_t> select_staged_offsets(const CachedInode& inode,
                                               const std::set<uint64_t>& offsets, size_t max_count);
+  // Returns the next segment of this client's stripe, while the misses of peers justify a prefetch.
+  std::optional<uint64_t> take_prefetch_offset(const CachedInode& inode);
+  // Call after a fetch on a route of this table. `rank` is kServerRank if a data server replied.
+  void record_fetch(const CachedInode& inode, FetchRank rank, uint64_t byte_count,
+                    Duration duration);
   // A peer's request at `offset` extends the membership, also after the file was closed.
   void record_request(const CachedInode& inode, uint64_t offset);
 
@@ -39,12 +44,26 @@ class StripeTable {
     TimePoint last_read_time{};
     TimePoint last_use_time{};  // Requests of peers included.
     uint64_t relayed_bytes = 0;
+    // In segments. The misses of peers raise the limit.
+    uint64_t prefetched_count = 0;
+    uint64_t max_prefetched_count = 0;
+    uint64_t fetched_bytes = 0;
+    uint64_t server_bytes = 0;
+    // Of small reads. The durations are moving averages.
+    uint64_t decision_count = 0;
+    Duration owner_duration{};
+    Duration server_duration{};
   };
 
   uint64_t compute_stripe_swarm_id(const CachedInode& inode) const;
   bool owns_offset(const SwarmPlan::Member& member, uint64_t offset) const;
   // True if there are so many readers that the owners are faster than the data servers.
   bool should_use_owners(const SwarmPlan& plan) const;
+  static bool should_use_servers(StripeSwarm& swarm, uint64_t byte_count);
+  // The most segments that a stripe of the file has.
+  uint64_t count_stripe_segments(const CachedInode& inode) const;
+  // Returns null until the tracker has replied.
+  std::shared_ptr<StripeSwarm> find_swarm(const CachedInode& inode) const;
   // Returns null unless this client owns the stripe of `offset`.
   std::shared_ptr<StripeSwarm> find_owned_swarm(const CachedInode& inode, uint64_t offset) const;
   // Records a read. Returns null if the file has no stripes, or if the table is full.

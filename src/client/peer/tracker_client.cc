@@ -25,6 +25,9 @@ Task<Result<proto::JoinSwarmResponse>> TrackerClient::join_swarm(uint64_t swarm_
   request.set_completed_offset(plan->own_member.completed_offset);
   request.set_stripe_count(plan->stripe_count);
   request.set_is_idle(plan->is_idle);
+  if (plan->stripe_count > 0 && !plan->members.empty()) {
+    request.set_join_index(plan->own_member.join_index);
+  }
   for (const RingPosition position : peers_.list_connected_positions()) {
     request.add_connected_positions(position);
   }

@@ -8,6 +8,8 @@ namespace {
 constexpr uint64_t kMaxConcurrentTransfers = 32;
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kRelayPollInterval = 20ms;
+// A smaller fetch has mostly bytes that the application has not read yet.
+constexpr size_t kMinReleasedBytes = 3 * size_t{kBlockSize};
 constexpr uint64_t kMaxFirstWindowBytes = 64 * kMiB;
 
 Counter& add_fetch_counter(Metrics& metrics, const std::string& source) {
@@ -152,7 +154,19 @@ std::shared_ptr<ChunkFetcher::Transfer> ChunkFetcher::start_transfer(Transfer tr
 
 Task<> ChunkFetcher::run_transfer(std::shared_ptr<Transfer> transfer, FetchPurpose purpose) {
   const auto position = transfers_.emplace(transfer->digest, transfer);
+  const TimePoint start_time = loop_.get_time();
   transfer->result = co_await read_blocks(transfer.get(), purpose);
+  if (transfer->stripe_route && *transfer->result) {
+    const size_t byte_count = (*transfer->result)->data.size();
+    peers_->stripes->record_fetch(transfer->token.get_inode(), transfer->rank.value_or(kServerRank),
+                                  byte_count, loop_.get_time() - start_time);
+    // No peer will ask for these blocks, and fresh memory for the next ones costs more than the
+    // disk.
+    if (transfer->rank == kLeafRank && purpose == FetchPurpose::kDemand &&
+        byte_count >= kMinReleasedBytes) {
+      cache_.release_memory(transfer->digest);
+    }
+  }
   transfers_.erase(position);
   transfer->changed.notify_all();
 }
