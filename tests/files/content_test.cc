@@ -17,7 +17,8 @@ class ContentTest : public FileStateTest {
     *request.mutable_session() = first.get_handle();
     request.set_inode_id(file_id);
     request.set_page_index(page_index);
-    return read_extents(shard.get_state(), request);
+    PageGroupCache groups;
+    return read_extents(shard.get_state(), request, groups);
   }
 
   bool is_garbage(const proto::ChunkId& chunk_id) {

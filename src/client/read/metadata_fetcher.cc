@@ -1,5 +1,6 @@
 #include "client/read/metadata_fetcher.h"
 
+#include "protocol/extent_page_group.h"
 #include "protocol/limits.h"
 
 namespace capfs {
@@ -7,6 +8,12 @@ namespace {
 
 constexpr Duration kVersionRetryDelay = 10ms;
 constexpr Duration kRelayGrantTimeout = 250ms;
+// The grant has one page, and a reader of the file's end needs only one more.
+constexpr size_t kMinLoadedPageCount = 2;
+// A group is not requested again for each page that it has omitted.
+constexpr int kMaxLoadedPagesOfGroup = 4;
+// The whole map of a larger file would take much of the client's metadata memory.
+constexpr uint64_t kMaxGroupedFileSize = 32 * kGiB;
 
 std::string make_record_key(const CachedInode& inode, std::string_view record_name) {
   return fmt::format("{:x}/{:x}/{:x}/{}", inode.session.get_incarnation(), inode.id,
@@ -16,6 +23,16 @@ std::string make_record_key(const CachedInode& inode, std::string_view record_na
 bool is_current(const std::optional<FillToken>& token, uint64_t data_version) {
   return token && !token->is_stale() &&
          token->get_inode().attributes.data_version() == data_version;
+}
+
+// A writer's commits change the version, so the shard could not reuse a group.
+bool should_load_group(const CachedInode& inode, uint64_t first_page_index) {
+  const std::set<uint64_t>& pages = inode.reads.loaded_pages;
+  return !has_bits(inode.held_bits, kWrite) && inode.attributes.size() <= kMaxGroupedFileSize &&
+         pages.size() + inode.reads.loading_pages.size() >= kMinLoadedPageCount &&
+         std::distance(pages.lower_bound(first_page_index),
+                       pages.lower_bound(first_page_index + kPagesPerGroup)) <=
+             kMaxLoadedPagesOfGroup;
 }
 
 }  // namespace
@@ -67,9 +84,14 @@ Task<Result<std::vector<proto::Extent>>> MetadataFetcher::find_extents(FillToken
       ++page_index;
       continue;
     }
-    if (inode.reads.loading_pages.insert(page_index).second) {
-      const Result<void> result = co_await load_extent_page(token, page_index);
-      inode.reads.loading_pages.erase(page_index);
+    const uint64_t first_page_index = page_index / kPagesPerGroup * kPagesPerGroup;
+    const bool loads_group = !inode.reads.loading_pages.contains(page_index) &&
+                             should_load_group(inode, first_page_index);
+    const uint64_t loading_index = loads_group ? first_page_index : page_index;
+    if (inode.reads.loading_pages.insert(loading_index).second) {
+      const Result<void> result = co_await (loads_group ? load_page_group(token, page_index)
+                                                        : load_extent_page(token, page_index));
+      inode.reads.loading_pages.erase(loading_index);
       inode.changed.notify_all();
       CAPFS_CO_RETURN_IF_ERROR(result);
     } else {
@@ -121,6 +143,26 @@ Task<Result<void>> MetadataFetcher::load_extent_page(FillToken token, uint64_t p
     inodes_.install_page(inode, page_index, response->page());
   }
   co_return Result<void>();
+}
+
+Task<Result<void>> MetadataFetcher::load_page_group(FillToken token, uint64_t page_index) {
+  CachedInode& inode = token.get_inode();
+  proto::ReadExtentsRequest request;
+  request.set_page_index(page_index);
+  request.set_reads_group(true);
+  const auto response = co_await fetch_page<proto::ReadExtentsResponse>(
+      &inode, token, fmt::format("page-group/{:x}", page_index / kPagesPerGroup),
+      std::move(request));
+  CAPFS_CO_RETURN_IF_ERROR(token.check());
+  CAPFS_CO_RETURN_IF_ERROR(response);
+  if (is_current(token, response->data_version())) {
+    CAPFS_CO_ASSIGN_OR_RETURN(const auto group, decode_page_group(response->group()));
+    for (const auto& entry : group.entries()) {
+      inodes_.install_page(inode, entry.page_index(), entry.page());
+    }
+  }
+  if (inode.reads.loaded_pages.contains(page_index)) co_return {};
+  co_return co_await load_extent_page(token, page_index);
 }
 
 Task<Result<uint64_t>> MetadataFetcher::find_next_segment(FillToken token, uint64_t page_index) {

@@ -45,6 +45,8 @@ class MetadataFetcher {
 
  private:
   Task<Result<void>> load_extent_page(FillToken token, uint64_t page_index);
+  // Loads the page by itself if its group omits it.
+  Task<Result<void>> load_page_group(FillToken token, uint64_t page_index);
   // `record_name` distinguishes the pages of one version. Without a token no cache is used.
   template <typename Response, typename Request>
   Task<Result<Response>> fetch_page(CachedInode* inode, std::optional<FillToken> token,

@@ -168,7 +168,7 @@ class FileService : public ReplicatedService {
                                                          proto::ReadExtentsRequest request) {
     const auto read_page = [&]() -> Result<proto::ReadExtentsResponse> {
       CAPFS_RETURN_IF_ERROR(leader_.authenticate(caller.peer, request.session()));
-      return read_extents(state_, request);
+      return read_extents(state_, request, page_groups_);
     };
     CAPFS_CO_RETURN_IF_ERROR(leader_.check_leading());
     if (auto response = co_await context_.query_store(read_page)) co_return response;
@@ -296,6 +296,7 @@ class FileService : public ReplicatedService {
   FileState state_;
   CommandEffects effects_;  // Of the current command, so far.
   FileMetrics metrics_;
+  PageGroupCache page_groups_;
   NameFilterServer name_filters_{context_, state_};
   SessionLeader leader_;
   TransactionParticipant participant_;

@@ -35,7 +35,8 @@ void add_directory_page(const FileState& state, InodeId directory_id, std::strin
 }  // namespace
 
 Result<proto::ReadExtentsResponse> read_extents(const FileState& state,
-                                                const proto::ReadExtentsRequest& request) {
+                                                const proto::ReadExtentsRequest& request,
+                                                PageGroupCache& groups) {
   CAPFS_RETURN_IF_ERROR(check_pin(state, request.session(), request.inode_id()));
   CAPFS_ASSIGN_OR_RETURN(const proto::Attributes inode,
                          get_regular_file(state.get_namespace(), request.inode_id()));
@@ -53,6 +54,11 @@ Result<proto::ReadExtentsResponse> read_extents(const FileState& state,
           response.set_next_segment_offset(segment_index * kSegmentSize);
           return false;
         });
+    return response;
+  }
+  if (request.reads_group()) {
+    *response.mutable_group() =
+        groups.read_group(state.get_namespace(), inode, request.page_index() / kPagesPerGroup);
     return response;
   }
   *response.mutable_page() =

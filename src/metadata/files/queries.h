@@ -4,13 +4,15 @@
 // leadership. All accept untrusted requests.
 
 #include "metadata/files/file_state.h"
+#include "metadata/files/page_group_cache.h"
 #include "protocol/shard.pb.h"
 
 namespace capfs::files {
 
 // Both fail with kCapabilityNotHeld unless the request's session has pinned the inode.
 Result<proto::ReadExtentsResponse> read_extents(const FileState& state,
-                                                const proto::ReadExtentsRequest& request);
+                                                const proto::ReadExtentsRequest& request,
+                                                PageGroupCache& groups);
 Result<proto::ReadDirectoryResponse> read_directory(const FileState& state,
                                                     const proto::ReadDirectoryRequest& request);
 
