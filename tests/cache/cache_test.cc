@@ -22,7 +22,8 @@ TEST_F(CacheTest, BlocksKeepTheirEncodingAcrossExtentsAndARestart) {
   for (const BlockRange blocks : {BlockRange{2, 4}, {4, 6}, {0, 5}, chunk.blocks}) {
     insert_and_flush(chunk.slice_blocks(blocks));
   }
-  EXPECT_LT(disk.get_used_bytes(), chunk.encoded.bytes.size() + (2 * kKiB));
+  // One extent is padded.
+  EXPECT_LT(disk.get_used_bytes(), chunk.encoded.bytes.size() + (2 * kKiB) + kDirectIoAlignment);
   for (const uint64_t memory_bytes : {uint64_t{0}, 16 * kMiB}) {
     options.memory_bytes = memory_bytes;
     restart();
@@ -93,7 +94,8 @@ TEST_F(CacheTest, PartialChunksAccumulateWithoutDuplicates) {
   insert_and_flush(copy_blocks(chunk, {0, 12}));
   restart();
   EXPECT_TRUE(read_and_verify(chunk));
-  EXPECT_LT(disk.get_used_bytes(), kMiB + (4 * kKiB));
+  // All four extents are padded.
+  EXPECT_LT(disk.get_used_bytes(), kMiB + kKiB + (4 * kDirectIoAlignment));
 }
 
 TEST_F(CacheTest, SmallChunksArePacked) {

@@ -23,8 +23,7 @@ PeerServer::PeerServer(EventLoop& loop, PeerTransfer& peers, InodeTable& inodes,
       upload_bytes_per_second_(upload_bytes_per_second),
       request_slots_(loop, kMaxRequestCount),
       uploaded_bytes_(
-          metrics.add_counter("capfs_peer_uploaded_bytes_total", "Chunk bytes sent to peers")),
-      stripe_prefetcher_(loop, *peers.stripes, metadata, chunks) {
+          metrics.add_counter("capfs_peer_uploaded_bytes_total", "Chunk bytes sent to peers")) {
   endpoint_.register_call_handler<proto::ReadPeerChunkRequest, proto::ReadPeerChunkResponse>(
       {Role::kWorker}, [this](const RequestContext&, proto::ReadPeerChunkRequest request) {
         return serve_chunk(std::move(request));
@@ -63,7 +62,6 @@ Task<Result<PeerReply>> PeerServer::find_chunk(const proto::ReadPeerChunkRequest
       const BlockRange blocks{request->begin_block(), request->end_block()};
       const Result<ChunkSlice> slice = co_await chunks_.fetch_for_peer(
           relayed.token, relayed.extent, blocks, request->rank(), deadline);
-      stripe_prefetcher_.start_prefetch(inode);
       if (has_error(slice, ErrorCode::kTimeout)) {
         PeerReply reply;
         reply.body.set_is_fetching(true);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "client/peer/stripe_prefetcher.h"
 #include "client/read/chunk_fetcher.h"
 #include "client/read/metadata_fetcher.h"
 
@@ -33,7 +32,6 @@ class PeerServer {
   TimePoint upload_end_time_ = TimePoint::min();
   Semaphore request_slots_;
   Counter& uploaded_bytes_;
-  StripePrefetcher stripe_prefetcher_;
 };
 
 }  // namespace capfs

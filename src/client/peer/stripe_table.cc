@@ -16,8 +16,6 @@ constexpr double kPartialReadersPerScan = 4;
 constexpr uint64_t kMaxRelayedStripeCount = 2;
 constexpr size_t kMaxSwarmCount = 64;
 
-constexpr uint64_t kPrefetchedSegmentsPerMiss = 4;
-
 // A small read costs a round trip and few bytes, so it gains most from the data servers.
 constexpr uint64_t kMaxSmallReadBytes = 2 * uint64_t{kBlockSize};
 constexpr double kMaxServerShare = 0.2;
@@ -92,13 +90,6 @@ std::optional<PeerRoute> StripeTable::find_relay_route(const CachedInode& inode,
   const uint64_t stripe_size = inode.get_content_attributes().size() / options_.stripe_count;
   if (!swarm || swarm->relayed_bytes >= kMaxRelayedStripeCount * stripe_size) return std::nullopt;
   swarm->relayed_bytes += extent.chunk().size();
-  const uint64_t segment_count = count_stripe_segments(inode);
-  const uint64_t first_index =
-      swarm->plan.own_member.join_index / options_.stripe_count % segment_count;
-  const uint64_t index = extent.offset() / kSegmentSize / options_.stripe_count;
-  const bool is_prefetch =
-      (index + segment_count - first_index) % segment_count < swarm->prefetched_count;
-  if (!is_prefetch) swarm->max_prefetched_count += kPrefetchedSegmentsPerMiss;
   return make_owner_route(swarm->plan, extent.offset());
 }
 
@@ -113,19 +104,6 @@ std::vector<uint64_t> StripeTable::select_staged_offsets(const CachedInode& inod
     if (owns_offset(swarm->plan.own_member, offset)) owned_offsets.push_back(offset);
   }
   return owned_offsets;
-}
-
-std::optional<uint64_t> StripeTable::take_prefetch_offset(const CachedInode& inode) {
-  const auto swarm = find_swarm(inode);
-  const uint64_t segment_count = count_stripe_segments(inode);
-  if (!swarm || swarm->prefetched_count >= std::min(swarm->max_prefetched_count, segment_count)) {
-    return std::nullopt;
-  }
-  // Each row starts at another segment, so that the owners of a stripe ask different sources.
-  const uint32_t join_index = swarm->plan.own_member.join_index;
-  const uint64_t index =
-      ((join_index / options_.stripe_count) + swarm->prefetched_count++) % segment_count;
-  return ((index * options_.stripe_count) + (join_index % options_.stripe_count)) * kSegmentSize;
 }
 
 void StripeTable::record_fetch(const CachedInode& inode, FetchRank rank, uint64_t byte_count,
@@ -165,11 +143,6 @@ bool StripeTable::should_use_servers(StripeSwarm& swarm, uint64_t byte_count) {
   // A probe takes the other choice, which keeps both averages current.
   const bool is_probe = ++swarm.decision_count % kDecisionsPerProbe == 0;
   return (swarm.server_duration < swarm.owner_duration) != is_probe;
-}
-
-uint64_t StripeTable::count_stripe_segments(const CachedInode& inode) const {
-  return divide_rounding_up(inode.get_content_attributes().size(),
-                            options_.stripe_count * kSegmentSize);
 }
 
 std::shared_ptr<StripeTable::StripeSwarm> StripeTable::find_swarm(const CachedInode& inode) const {

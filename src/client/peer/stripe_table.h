@@ -28,8 +28,6 @@ class StripeTable {
   // are in this client's stripe, or none while the swarm is small.
   std::vector<uint64_t> select_staged_offsets(const CachedInode& inode,
                                               const std::set<uint64_t>& offsets, size_t max_count);
-  // Returns the next segment of this client's stripe, while the misses of peers justify a prefetch.
-  std::optional<uint64_t> take_prefetch_offset(const CachedInode& inode);
   // Call after a fetch on a route of this table. `rank` is kServerRank if a data server replied.
   void record_fetch(const CachedInode& inode, FetchRank rank, uint64_t byte_count,
                     Duration duration);
@@ -44,9 +42,6 @@ class StripeTable {
     TimePoint last_read_time{};
     TimePoint last_use_time{};  // Requests of peers included.
     uint64_t relayed_bytes = 0;
-    // In segments. The misses of peers raise the limit.
-    uint64_t prefetched_count = 0;
-    uint64_t max_prefetched_count = 0;
     uint64_t fetched_bytes = 0;
     uint64_t server_bytes = 0;
     // Of small reads. The durations are moving averages.
@@ -60,8 +55,6 @@ class StripeTable {
   // True if there are so many readers that the owners are faster than the data servers.
   bool should_use_owners(const SwarmPlan& plan) const;
   static bool should_use_servers(StripeSwarm& swarm, uint64_t byte_count);
-  // The most segments that a stripe of the file has.
-  uint64_t count_stripe_segments(const CachedInode& inode) const;
   // Returns null until the tracker has replied.
   std::shared_ptr<StripeSwarm> find_swarm(const CachedInode& inode) const;
   // Returns null unless this client owns the stripe of `offset`.
