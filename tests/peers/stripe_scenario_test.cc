@@ -61,7 +61,7 @@ TEST_F(StripeScenarioTest, OwnersKeepServingAfterTheyCloseTheFile) {
 TEST_F(StripeScenarioTest, SlowOwnersDoNotSetTheRateOfTheOthers) {
   scenario.slow_reader_count = 3;
   // Without peers, the readers take 1.2.
-  EXPECT_LT(run_readers().relative_times.back(), 1.2);
+  EXPECT_LT(run_readers().relative_times.back(), 1.0);
 }
 
 TEST_F(StripeScenarioTest, PowerLossOfOwnersAndTheTrackerCausesNoTimeoutOrStampede) {

@@ -104,6 +104,13 @@ TEST_F(SwarmTrackerTest, MembersAreBoundedAndExpire) {
   EXPECT_EQ(join(1000).member_count(), 1);
 }
 
+TEST_F(SwarmTrackerTest, MemberOfAnEarlierTrackerKeepsItsJoinIndex) {
+  proto::JoinSwarmRequest request = make_request(1);
+  request.set_join_index(7);
+  EXPECT_EQ(send(request)->join_index(), 7);
+  EXPECT_EQ(join(2).join_index(), 8);
+}
+
 TEST_F(SwarmTrackerTest, RefusesInvalidRequests) {
   EXPECT_ERROR(send(make_request(0)), ErrorCode::kInvalidArgument);
   proto::JoinSwarmRequest request = make_request(1);

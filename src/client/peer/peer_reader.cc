@@ -274,8 +274,11 @@ Task<Result<PeerReply>> PeerReader::send_request(Read* read, Address address,
     peer.lag_time = now;
   }
   if (reply.body.is_fetching()) {
-    // An early reply would make this client repeat the request in a tight loop.
-    if (now - send_time >= kMaxFetchWait / 2) read->used_sources.erase(address);
+    // An early reply would make this client repeat the request in a tight loop. A partial reader
+    // needs too few blocks to wait for a slow owner's whole chunk.
+    if (now - send_time >= kMaxFetchWait / 2 && read->route.get_rank() != kLeafRank) {
+      read->used_sources.erase(address);
+    }
     read->fetching_sources.insert(address);
     co_return make_error(ErrorCode::kNotFound, "peer={} is fetching the chunk", address.format());
   }

@@ -77,7 +77,9 @@ std::optional<PeerRoute> StripeTable::find_route(CachedInode& inode, const proto
   if (should_use_servers(*swarm, read_bytes)) return PeerRoute();
   for (const SwarmPlan::Member& member : plan.members) {
     if (!owns_offset(member, extent.offset())) continue;
-    if (prepare_source(plan, member)) return make_direct_route(member, kLeafRank);
+    if (prepare_source(member) && !is_slow(plan, *peers_.find_peer(member.address))) {
+      return make_direct_route(member, kLeafRank);
+    }
     // A handshake in progress is no reason for a second one.
     if (peers_.find_peer(member.address)->state == Peer::State::kConnecting) break;
   }
@@ -184,14 +186,14 @@ PeerRoute StripeTable::make_owner_route(const SwarmPlan& plan, uint64_t offset) 
   std::ranges::sort(owners, {}, &SwarmPlan::Member::join_index);
   const SwarmPlan::Member* const root =
       owners[offset / kSegmentSize / options_.stripe_count % owners.size()];
-  if (root == &plan.own_member || !prepare_source(plan, *root)) return {};
+  // is_slow() would compare its whole chunks with the other owners' blocks.
+  if (root == &plan.own_member || !prepare_source(*root)) return {};
   return make_direct_route(*root, kOwnerRank);
 }
 
-bool StripeTable::prepare_source(const SwarmPlan& plan, const SwarmPlan::Member& member) {
-  if (peers_.has_failed(member.address)) return false;
-  const Peer& peer = peers_.connect_peer(member.address);
-  return peer.state == Peer::State::kConnected && !is_slow(plan, peer);
+bool StripeTable::prepare_source(const SwarmPlan::Member& member) {
+  return !peers_.has_failed(member.address) &&
+         peers_.connect_peer(member.address).state == Peer::State::kConnected;
 }
 
 bool StripeTable::is_slow(const SwarmPlan& plan, const Peer& peer) {

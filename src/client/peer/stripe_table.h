@@ -62,8 +62,8 @@ class StripeTable {
   // Records a read. Returns null if the file has no stripes, or if the table is full.
   StripeSwarm* join_swarm(const CachedInode& inode);
   PeerRoute make_owner_route(const SwarmPlan& plan, uint64_t offset);
-  // Returns false if `member` has failed, is slow, or has no connection yet.
-  bool prepare_source(const SwarmPlan& plan, const SwarmPlan::Member& member);
+  // Returns false if `member` has failed, or has no connection yet.
+  bool prepare_source(const SwarmPlan::Member& member);
   bool is_slow(const SwarmPlan& plan, const Peer& peer);
   void connect_owners(const SwarmPlan& plan);
   Task<> renew_membership(std::shared_ptr<StripeSwarm> swarm);
