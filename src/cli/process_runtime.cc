@@ -1,5 +1,6 @@
 #include "cli/process_runtime.h"
 
+#include <fcntl.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
@@ -39,6 +40,10 @@ void initialize_process() {
   if (::getrlimit(RLIMIT_NOFILE, &limit) == 0) {
     limit.rlim_cur = limit.rlim_max;
     ::setrlimit(RLIMIT_NOFILE, &limit);
+    // Once there are threads, each doubling of the descriptor table waits for an RCU grace period.
+    constexpr rlim_t kInitialTableSize = 32768;
+    ::close(
+        ::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, std::min(limit.rlim_cur, kInitialTableSize) - 1));
   }
 }
 

@@ -149,6 +149,9 @@ HandlerTask AttributeHandlers::get_attributes(Request* request, NodePointer node
                    timeout]() mutable {
         request.reply(fuse_reply_attr, &status, convert_to_seconds(timeout));
       });
+  if (std::exchange(node->should_cache_entry, false)) {
+    context_.entries.start_deferred_grants(node->inode_id);
+  }
   co_return {};
 }
 

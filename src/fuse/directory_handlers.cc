@@ -39,6 +39,7 @@ HandlerTask DirectoryHandlers::open_directory(Request* request, NodePointer /*no
 
 HandlerTask DirectoryHandlers::read_directory(Request* request, NodePointer node, uint64_t handle,
                                               uint64_t offset, size_t size) {
+  node->last_listing_thread_id = request->get_header().pid;
   // Taking the listing isolates it from a later request, if this one is interrupted.
   std::unique_ptr<Listing> listing;
   if (const auto entry = listings_.find(handle); entry != listings_.end()) {

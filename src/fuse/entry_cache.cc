@@ -10,6 +10,9 @@ constexpr Duration kEntryTimeout = 60s;
 constexpr uint32_t kMinLookupCount = 3;
 constexpr size_t kLookupCountTableSize = size_t{1} << 16;
 constexpr size_t kMaxRunningGrantCount = 64;
+// A file that was looked up once gets its timeout when there has been no lookup for this long.
+constexpr Duration kDeferredGrantDelay = 20ms;
+constexpr size_t kMaxDeferredGrantCount = 4;
 constexpr size_t kMaxRunningExpiryCount = 8;
 // An expiry never times out. It checks this often whether its dentry is still hashed, and repeats a
 // failed walk after this delay.
@@ -26,6 +29,7 @@ struct EntryCache::Entry {
   DentryPin pin;
   TimePoint grant_time;
   std::list<EntryPointer>::iterator age_position;
+  std::optional<std::list<EntryPointer>::iterator> deferral_position;
   bool is_granting = false;
   // A reply has carried a timeout.
   bool has_timeout = false;
@@ -49,7 +53,10 @@ EntryCache::EntryCache(EventLoop& loop, DentryKernel& kernel, Metrics& metrics,
                                           "Directory entries expired in the kernel")),
       lookup_counts_(std::min(kLookupCountTableSize, 8 * (max_entry_count + 1))),
       fence_ended_(loop),
-      expiry_slots_(loop, kMaxRunningExpiryCount) {}
+      grants_changed_(loop),
+      expiry_slots_(loop, kMaxRunningExpiryCount) {
+  tasks_.spawn(run_deferred_grants());
+}
 
 // ---- Grants ----
 
@@ -60,6 +67,7 @@ void EntryCache::observe_directory_name(const EntryName& name, InodeId directory
 }
 
 void EntryCache::observe_lookup(const EntryName& name, const EntryTarget& target) {
+  last_lookup_time_ = loop_.get_time();
   const auto position = entries_.find(name);
   EntryPointer entry = position == entries_.end() ? nullptr : position->second;
   // The directory, or the one that the name leads to, has another node now.
@@ -69,8 +77,42 @@ void EntryCache::observe_lookup(const EntryName& name, const EntryTarget& target
     if (changing_names_.contains(name)) return;
     if (!is_worth_caching(name, target) || !kernel_.can_walk() || !reserve_entry()) return;
     entry = add_entry(name, target);
+    if (!target.is_directory) return defer_grant(entry);
   }
   if (!entry->is_granting && !entry->is_expiring) tasks_.spawn(grant_timeout(entry));
+}
+
+// A walk before the caller's GETATTR would delay that, and would need a second walk.
+void EntryCache::defer_grant(const EntryPointer& entry) {
+  entry->deferral_position = deferred_entries_.insert(deferred_entries_.end(), entry);
+  grants_changed_.notify_all();
+}
+
+void EntryCache::start_deferred_grants(InodeId inode_id) {
+  for (const EntryPointer& entry : find_covered_entries(inode_id, inode_id)) {
+    if (entry->deferral_position && running_grant_count_ < kMaxRunningGrantCount) {
+      tasks_.spawn(grant_timeout(entry));
+    }
+  }
+}
+
+Task<> EntryCache::run_deferred_grants() {
+  while (true) {
+    const Duration delay = last_lookup_time_ + kDeferredGrantDelay - loop_.get_time();
+    if (deferred_entries_.empty() || running_grant_count_ >= kMaxDeferredGrantCount) {
+      co_await grants_changed_.wait();
+    } else if (delay > 0s) {
+      co_await sleep_for(loop_, delay);
+    } else {
+      tasks_.spawn(grant_timeout(deferred_entries_.front()));
+    }
+  }
+}
+
+void EntryCache::end_deferral(Entry& entry) {
+  if (const auto position = std::exchange(entry.deferral_position, std::nullopt)) {
+    deferred_entries_.erase(*position);
+  }
 }
 
 bool EntryCache::is_worth_caching(const EntryName& name, const EntryTarget& target) {
@@ -105,6 +147,7 @@ Walk EntryCache::make_walk(const Entry& entry) const {
 }
 
 Task<> EntryCache::grant_timeout(EntryPointer entry) {
+  end_deferral(*entry);
   entry->is_granting = true;
   entry->grant_time = loop_.get_time();
   entries_by_age_.splice(entries_by_age_.end(), entries_by_age_, entry->age_position);
@@ -117,6 +160,7 @@ Task<> EntryCache::grant_timeout(EntryPointer entry) {
   }
   if (co_await pin_dentry(entry) && !entry->has_timeout) co_await pin_dentry(entry);
   --running_grant_count_;
+  grants_changed_.notify_all();
   entry->is_granting = false;
   if (!entry->has_timeout) start_expiry(entry);
 }
@@ -304,6 +348,7 @@ EntryCache::EntryPointer EntryCache::add_entry(const EntryName& name, const Entr
 
 void EntryCache::erase_entry(Entry& entry) {
   set_fence(entry, false);
+  end_deferral(entry);
   entry.is_erased = true;
   entry.pin = nullptr;
   entry.changed.notify_all();

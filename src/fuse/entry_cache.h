@@ -61,6 +61,8 @@ class EntryCache {
   // Call when an application's LOOKUP has a cacheable result, before anything suspends. The reply
   // to the application must have no entry timeout.
   void observe_lookup(const EntryName& name, const EntryTarget& target);
+  // The first lookup of a file caches its name only once the mount is idle, or at this call.
+  void start_deferred_grants(InodeId inode_id);
 
   // Call before a request changes `name` in the client. Resumes when the name is not cached.
   // `holds_lock` tells whether the request's caller has a directory node's exclusive lock right
@@ -112,6 +114,9 @@ class EntryCache {
   std::vector<EntryPointer> find_covered_entries(InodeId first_id, InodeId last_id) const;
 
   Walk make_walk(const Entry& entry) const;
+  void defer_grant(const EntryPointer& entry);
+  void end_deferral(Entry& entry);
+  Task<> run_deferred_grants();
   Task<> grant_timeout(EntryPointer entry);
   Task<bool> pin_dentry(EntryPointer entry);
 
@@ -151,7 +156,11 @@ class EntryCache {
   std::list<EntryPointer> entries_by_age_;
   // For names that are not cached, by the lower bits of their hash.
   std::vector<LookupCount> lookup_counts_;
+  // Entries of files that were looked up once, and whose grant has not started.
+  std::list<EntryPointer> deferred_entries_;
+  TimePoint last_lookup_time_;
   Condition fence_ended_;
+  Condition grants_changed_;
   Semaphore expiry_slots_;
   TaskScope tasks_;
 };

@@ -95,6 +95,7 @@ HandlerTask EntryHandlers::look_up(Request* request, NodePointer parent, std::st
   removals_.observe_lookup(*request, parent->inode_id, name);
   const NodePointer node = reply_entry(*request, *parent, name, result);
   if (node && node->is_shared() && result.is_cacheable) {
+    node->should_cache_entry = parent->last_listing_thread_id != request->get_header().pid;
     context_.entries.observe_lookup({parent->inode_id, std::move(name)},
                                     {.parent_node_id = parent->id,
                                      .node_id = node->id,

@@ -59,6 +59,9 @@ struct Node : std::enable_shared_from_this<Node> {
   // For a directory: the name in its last LOOKUP, if that was absent, and the caller.
   std::string last_absent_name;
   uint32_t last_lookup_thread_id = 0;
+  std::optional<uint32_t> last_listing_thread_id;
+  // Its last lookup was no part of a scan, so its name is likely to be used again soon.
+  bool should_cache_entry = false;
 
   bool has_cached_attributes = false;
   // Requests whose reply the kernel may cache.

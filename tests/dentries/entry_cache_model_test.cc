@@ -89,6 +89,7 @@ class Scenario {
     if (inode_id == revoked_inode_id_ || !has_lease_) return {node_id};
     entries_.observe_lookup({kDirectoryId, name}, {kDirectoryNodeId, node_id, inode_id, inode_id,
                                                    is_directory(inode_id)});
+    if (random_.generate_bool(0.8)) entries_.start_deferred_grants(inode_id);
     return {node_id, has_rule(Rule::kNoTimeoutForApplications) ? 0s : 60s};
   }
 
