@@ -21,6 +21,8 @@ These were compared by arithmetic only. A group of G readers that each need a fr
 Chosen: 40 stripes, owned by join index, and a second level in which three owners of a stripe share one copy from the servers. Only an owner's miss
 takes the second hop. The cost is that rows are never refilled.
 
+The row sets later grew to 16 rows; see [mounted images](mounted-images.md).
+
 ## Simulation
 
 `peer_benchmark --size 500MB`, 6 data servers, links of 100 MB/s, a round trip of 2 ms, no CPU costs, one seed. Cells are the p99 in units of the link's time for the

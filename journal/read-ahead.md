@@ -24,6 +24,7 @@ The changes below were measured only together.
 - A stream from offset 0 gets eight times the bytes read, so it has the full window after 4 MiB. Any other stream gets a quarter, which bounds the waste. The cost is
   that a long read from the middle of a file has the full window only after 128 MiB.
 - A handle has eight streams, because the programs on a mounted image interleave their reads.
+- A window opens only when it covers one read. See [mounted images](mounted-images.md).
 - Only new bytes count. A program that polls one block used to open the full window.
 
 An image of files far below 64 KiB cannot meet 15%, because a block is the unit of a fetch.

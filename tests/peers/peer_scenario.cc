@@ -130,9 +130,14 @@ class ScenarioRun {
         network.set_host_costs(host, {.payload_time = get_world().get_random().generate_duration(
                                           {payload_time, 2 * payload_time})});
       }
-      if (reader.kind != ReaderKind::kCorrupting) continue;
+      if (reader.kind != ReaderKind::kCorrupting && scenario_.peer_latency == 0s) continue;
       for (const Reader& other : readers_) {
-        network.get_link(host, other.client->get_host().get_name()).payload_corruption_rate = 1;
+        auto& link = network.get_link(host, other.client->get_host().get_name());
+        if (reader.kind == ReaderKind::kCorrupting) link.payload_corruption_rate = 1;
+        if (scenario_.peer_latency > 0s) {
+          link.conditions = conditions;
+          link.conditions->latency = {scenario_.peer_latency, scenario_.peer_latency};
+        }
       }
     }
   }

@@ -35,6 +35,8 @@ struct PeerScenario {
   // one block to this many.
   uint32_t max_range_block_count = 0;
   uint32_t stripe_count = ClientOptions().stripe_count;
+  // Of a packet between two readers, if not 0.
+  Duration peer_latency{};
   // They close the file after a fifth of those ranges.
   size_t early_reader_count = 0;
   // Everything that they send to a peer is corrupted.

@@ -39,6 +39,17 @@ TEST_F(StripeScenarioTest, OwnersRelieveTheDataServersOverBoundedConnections) {
   EXPECT_LT(1.4 * result.relative_times.back(), run_readers().relative_times.back());
 }
 
+TEST_F(StripeScenarioTest, FasterDataServersAnswerSmallReadsUpToALimit) {
+  scenario.data_server_count = 12;
+  scenario.readers_per_data_server = 0;
+  scenario.reader_count = 144;
+  scenario.link_bytes_per_second *= 2;
+  scenario.max_range_block_count = 1;
+  scenario.peer_latency = 10ms;
+  // Without those reads the share is 0.14, and without the limit 0.36.
+  EXPECT_NEAR(run_readers().get_server_share(), 0.205, 0.04);
+}
+
 TEST_F(StripeScenarioTest, IdleDataServersSupplyAFewReaders) {
   scenario.reader_count = 8;
   const PeerScenarioResult result = run_readers();
