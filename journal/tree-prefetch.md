@@ -30,6 +30,7 @@ One request grants a directory and its entries, so the round trips overlap and s
 
 A shard with 32 or more active sessions admits these requests within its limit for sibling lookups, 100 per second. A client sends one request first, and pauses for 30 s after a refusal.
 So a busy farm gains little from this prefetch, and pays little.
+`farm_simulation --clients 3000 --shards 4 --rate 30000 --concurrency 8 --duration 8s` gives identical figures with and without it.
 
 ## Other programs
 

@@ -37,8 +37,9 @@ class TreePrefetchTest : public ShardedFixture {
     }
     get_world().advance_time(200ms);
   }
-  double count_prefetched(const std::string& kind) {
-    return get_reader().get_metric("capfs_client_prefetched_siblings_total", {{"kind", kind}});
+  double count_prefetched(const std::string& kind, size_t client_index = 1) {
+    return cluster->get_client(client_index)
+        .get_metric("capfs_client_prefetched_siblings_total", {{"kind", kind}});
   }
   double count_cold_opens() { return get_reader().get_metric("capfs_client_cold_opens_total"); }
 };
@@ -107,6 +108,31 @@ TEST_F(TreePrefetchTest, SlowRequestPausesThePrefetch) {
   ASSERT_TRUE(get_world().run_until_complete(listing));
   for (size_t index = 3; index < 30; ++index) count_entries(fmt::format("/1/{:03}", index));
   EXPECT_EQ(count_prefetched("listing"), 1);
+}
+
+TEST_F(TreePrefetchTest, ShardsWithManyActiveSessionsStopMostPrefetches) {
+  constexpr size_t kClientCount = 100;
+  start_cluster({.client_count = kClientCount + 1, .shard_count = kShardCount});
+  add_directory("/1", 1);
+  create_tree(40, 1);
+  for (const char* path : {"/1", "/1/000", "/1/001", "/1/002", "/1/003", "/1/004", "/1/005"}) {
+    std::vector<PendingTask<Result<DirectoryPage>>> listings;
+    for (size_t index = 1; index <= kClientCount; ++index) {
+      SimulatedClient& client = cluster->get_client(index);
+      listings.push_back(client.start(client.get_client().read_directory(get_inode_id(path), "")));
+    }
+    for (const auto& listing : listings) {
+      ASSERT_TRUE(get_world().run_until_complete(listing));
+      EXPECT_FALSE(listing.get_result().value().entries.empty());
+    }
+  }
+  get_world().advance_time(1s);
+  double request_count = 0;
+  for (size_t index = 1; index <= kClientCount; ++index) {
+    request_count += count_prefetched("listing", index);
+  }
+  EXPECT_GE(request_count, kClientCount);
+  EXPECT_LT(request_count, 5 * kClientCount);
 }
 
 TEST_F(TreePrefetchTest, PrefetchedDirectoriesFollowOtherClientsChanges) {
