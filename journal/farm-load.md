@@ -48,7 +48,7 @@ connection, up to 5,000 more; these two are computed, not measured.
 ## 16 servers, after the session redesign
 
 With [shared connections](shared-connections.md), [credits](session-credits.md) and [name filters](name-filters.md), measured only together, 16 servers completed
-[77,000 cold opens per second](../docs/performance.md#farm-load), where the one-core workers saturated. Means over the servers:
+77,000 cold opens per second with three replicas and no prefetch, where the one-core workers saturated. Means over the servers:
 
 | Cold opens per second in the cluster | Packets per second | The whole machine, % of a core | capfs | Its shards' loops |
 |---|---:|---:|---:|---:|
@@ -58,13 +58,35 @@ With [shared connections](shared-connections.md), [credits](session-credits.md) 
 | 77,000 | 25,300 | 290 | 108 | 38 |
 
 At the start, every server had its 3,000 connections after 5 to 9 s. The shard of the directories' parent then ran at 42,000 to 45,000 packets and 21,000 to 31,000 logged lookups per second
-until the end, at 13 s. That shard is the next bottleneck.
+until the end, at 13 s. [Bulk grants](subdirectory-prefetch.md) removed that bottleneck.
 
 ## Default options still collapsed
 
 The benchmark turns sibling prefetch off, so that every open is cold. With it on, five replicas and 120 directories, 10,000 opens per second had a median of 19 s, and a server grew to 4.1 GB.
 No lease lapsed. The cause is inferred from the code: a reply with siblings has up to 256 KiB, and the prefetch budget is charged only when it arrives, so every lookup that was sent during the
-delay asked for siblings too. A client now asks for none while such a lookup is older than 50 ms, nor for 64 times the duration of a slow one unless its prefetches were used. The run was not repeated.
+delay asked for siblings too. A client now asks for none while such a lookup is older than 50 ms, nor for 64 times the duration of a slow one unless its prefetches were used.
+That reacts only to a queue that already exists, so a leader with many active sessions now also limits such lookups to 100 per second. In `SiblingLoadTest`, 150 clients otherwise get 153,161 grants in one second.
+With both, default options hold [60,000 opens per second](../docs/performance.md#farm-load).
+
+## Where an open's 42 ms go
+
+With `read_capabilities = "superset"`, the same load had a median of 8 to 11 ms and a p99 of 116 to 206 ms, so the commit is most of the median. We then changed one parameter at a time on a running cluster, for 16 s each.
+The rows after the first also tolerate a queueing delay of 100 ms before pacing. Ranges over the 16 leaders:
+
+| | Commands per second | Commit, ms | Open's median, ms | Server, % of a core |
+|---|---:|---:|---:|---:|
+| Unchanged | 74-460 | 10-35 | 44 | 298 |
+| Only the later pacing | 68-432 | 11-42 | 47 | 293 |
+| No inline dispatch | 86-442 | 10-28 | 42 | 271-292 |
+| No sync of the log, as a bound | 196-907 | 5-17 | 27 | 280 |
+| No longer wait for a batch after slow commits | 172-469 | 11-29 | 43 | 296 |
+| A wait of one commit, up to 12 ms | 59-115 | 8-31 | 35-39 | 268 |
+
+Fewer, larger commands won, so a shard with 1,000 sessions now waits about half a commit. The next run had medians of 41 and 47 ms on other machines, so that smaller step has no confirmed gain.
+The p99 varied from 224 to 814 ms between periods of 5 s, with no relation to the row. The slowest workers were at 100% of their core, and each is 1% of the samples. Applying a lookup takes about 55 µs on every replica there.
+
+A worker's profile is flat and mostly cache misses: no function of capfs has more than 1% of the machine. It handles about 3,500 packets per second, of which we compute 1,800 for its opens and 720 for renewals.
+Keepalives on idle connections to peers now start after 60 s instead of 10 s. Sending a renewal early, with a request, was not built: it saves packets only where a server leads a single shard.
 
 ## Wrong guesses
 

@@ -29,7 +29,7 @@ Seconds until the last client is ready. The rows are cumulative, and the changes
 |---|---:|---:|---|
 | Before | 37.3 | 30.3 | With only 120 directories: not run; 27 |
 | The listing and bulk grants | 7.0, 8.7 | | 14.3, 14.0; 18.4 |
-| The four changes below | | 10.5, 11.2, 11.2 | 10.2; not run |
+| The four changes below | | 10.5, 11.2, 11.2 | 10.2, 10.6; 11.2 |
 
 1. A client connected to the root shard's server, then to the parent's, then to the others. Each had 3,000 handshakes while most of the rest were idle. It now connects to all leaders at its start.
 2. The root's server told deferred clients to return after up to 4.1 s, from a mean of 16 handshakes that one stall distorts. The mean now has 64. With the first change, the last delays were under 1.4 s.
