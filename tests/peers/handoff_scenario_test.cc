@@ -86,6 +86,17 @@ TEST(PeerScenarioTest, SlowReadersDoNotSetTheRateOfTheOthers) {
   EXPECT_LT(result.relative_times.back(), 6);
 }
 
+TEST(PeerScenarioTest, RelayedChunksOfALongReadLeaveTheMemory) {
+  const PeerScenarioResult result = run_verified({.data_server_count = 3,
+                                                  .reader_count = 4,
+                                                  .file_size = 256 * kMiB,
+                                                  .disk_cache_bytes = kGiB,
+                                                  .readers_per_data_server = 0});
+  // A reader relays 40% of the chunks.
+  EXPECT_GT(result.max_memory_bytes, 32 * kMiB);
+  EXPECT_LT(result.max_memory_bytes, 64 * kMiB);
+}
+
 TEST(PeerScenarioTest, PartialReadersDoNotFetchForTheOthers) {
   const PeerScenario scenario{
       .reader_count = 12, .file_size = 128 * kMiB, .partial_reader_count = 4};

@@ -37,7 +37,7 @@ class ScenarioRun {
                       {.memory_cache_bytes =
                            (128 * kMiB) +
                            (scenario.peer_mode == PeerMode::kOff ? 0 : 2 * scenario.file_size),
-                       .disk_cache_bytes = 0,
+                       .disk_cache_bytes = scenario.disk_cache_bytes,
                        .dirty_memory_bytes = ClientOptions().dirty_memory_bytes +
                                              (scenario.is_dirty ? 2 * scenario.file_size : 0),
                        .read_ahead_bytes = scenario.read_ahead_bytes,
@@ -249,6 +249,8 @@ class ScenarioRun {
       }
       result.min_uploaded_bytes = std::min(result.min_uploaded_bytes, uploaded_bytes);
       result.max_uploaded_bytes = std::max(result.max_uploaded_bytes, uploaded_bytes);
+      result.max_memory_bytes =
+          std::max(result.max_memory_bytes, client.get_metric("capfs_cache_memory_bytes"));
       if (reader.kind == ReaderKind::kPartial || scenario_.max_range_block_count > 0) {
         result.max_partial_reader_bytes =
             std::max(result.max_partial_reader_bytes, server_bytes + peer_bytes);

@@ -15,6 +15,7 @@ struct PeerScenario {
   size_t data_server_count = 6;
   size_t reader_count = 24;
   uint64_t file_size = 64 * kMiB;
+  uint64_t disk_cache_bytes = 0;
   uint64_t link_bytes_per_second = 100'000'000;
   uint64_t upload_bytes_per_second = ClientOptions().peer_upload_bytes_per_second;
   double readers_per_data_server = ClientOptions().readers_per_data_server;
@@ -69,6 +70,7 @@ struct PeerScenarioResult {
   // Maxima over the readers.
   double max_uploaded_bytes = 0;
   double max_partial_reader_bytes = 0;
+  double max_memory_bytes = 0;  // Of the cache, at the end.
   size_t max_connection_count = 0;
 
   double get_server_share() const { return server_bytes / (server_bytes + peer_bytes); }

@@ -97,7 +97,8 @@ Task<std::optional<ChunkSlice>> PeerReader::read_chunk(PeerRoute route,
         return std::ranges::count(read->pending_sources, *selection.source) > 0;
       };
       while (!read->chunk && is_pending() && !admit_hedge(*read, send_time)) {
-        co_await read->changed.wait_for(kPollInterval);
+        co_await read->changed.wait_for(
+            std::max(kPollInterval, send_time + kMinHedgeDelay - loop_.get_time()));
       }
     } else if (selection.is_connecting && !read->route.is_server_reader()) {
       co_await peers_.wait_for_connection(kConnectionPollInterval);
