@@ -91,7 +91,7 @@ The cost: an eviction soon after such a read makes a synced file incomplete. `ca
 `TracedCallerTest` found no lost, repeated or reordered signal, no extra event for the parent, and no hang with `SIGSTOP`, or with `exec` or `exit` in another thread. The trap of `PTRACE_INTERRUPT`
 precedes the dequeuing of signals, and `__ptrace_unlink` restores a group stop, also when the tracer dies. A traced append, with its revoke, took 2.1 to 2.7 ms, against 1.7 to 1.8 ms in 0.2.0.
 
-Not run: Yama, seccomp, and a daemon that dies or stops while attached. A refused attachment takes the path for another tracer, except that Yama also refuses `pidfd_getfd`.
+Not run: Yama and seccomp. A daemon that dies or stops while attached was [tested later](refused-calls.md#the-daemon-dies-while-it-is-attached). A refused attachment takes the path for another tracer, except that Yama also refuses `pidfd_getfd`.
 
 ## Jobs with another tracer
 
@@ -109,7 +109,7 @@ One job made 200 appends, each after a remote one. Another ran `cp` of a log tha
 
 ## The remaining limits
 
-A wrong result may stay only if two ways were tried, and a daemon can neither answer correctly nor refuse.
+A wrong result may stay only if two ways were tried, and a daemon can neither answer correctly nor refuse. [refused-calls.md](refused-calls.md) has since replaced the fourth to sixth rows.
 
 | Limit | Meets that bar | Reason |
 |---|---|---|

@@ -33,7 +33,7 @@ or dies meanwhile, the caller gets the denial. Only a copy that starts at or pas
 
 A thread can be preempted between the load and the gate. So after a growth, the gate opens only after a reader barrier, which runs in the background and 100 ms later.
 
-One gap [remains](dependency-review.md#the-remaining-limits). A hidden caller's call is unknown, so any of its reads fails once if its admission finds the size
+One gap remained, and was [narrowed later](refused-calls.md#a-hidden-copy). A hidden caller's call is unknown, so any of its reads fails once if its admission finds the size
 outdated; that misses a size that another thread has updated first.
 
 ## `SIGBUS` past the old end of file

@@ -53,7 +53,7 @@ The test starves the daemon's invalidating threads.
 Two replies that avoid the zeroing were not built. With the old size, removed pages stay readable after the call. With a size rounded up to a page, `fuse_do_setattr` waits for
 locked pages while `FUSE_I_SIZE_UNSTABLE` keeps their READs from getting the true size.
 
-A caller that cannot be traced gets the second row. Failing it is possible, but the daemon sees no pipes, and would fail truncations that have none.
+A caller that cannot be traced got the second row, and is now [refused](refused-calls.md#a-truncation-that-cannot-be-restarted).
 
 ## The position after an append
 

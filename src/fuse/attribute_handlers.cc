@@ -4,6 +4,7 @@
 
 #include "fuse/caller_attributes.h"
 #include "fuse/read_admission.h"
+#include "fuse/refusal_log.h"
 #include "protocol/file_time.h"
 #include "protocol/limits.h"
 
@@ -48,10 +49,12 @@ proto::Attributes describe_removed_inode(const Node& node) {
   return attributes;
 }
 
-Task<bool> restart_truncation(SystemNodeKernel* kernel, Request* request) {
-  if (request->is_answered() ||
-      !co_await kernel->schedule_truncation_restart(request->get_header().pid))
-    co_return false;
+Task<bool> restart_truncation(const MountContext* context, Request* request, InodeId inode_id) {
+  if (request->is_answered()) co_return false;
+  if (!co_await context->kernel.schedule_truncation_restart(request->get_header().pid)) {
+    if (context->allows_stale_end_of_file) co_return false;
+    record_refusal(context->metrics, RefusedCall::kTruncation, inode_id);
+  }
   request->reply_status(EINTR);
   co_return true;
 }
@@ -201,7 +204,8 @@ HandlerTask AttributeHandlers::set_attributes(Request* request, NodePointer node
     delay = co_await context_.sizes.prepare_truncation(node);
     split_page = split_pages.insert(split_pages.end(), make_page_range(values.st_size, 1));
     if (!co_await context_.sizes.remove_split_page(
-            node, values.st_size, std::bind_front(restart_truncation, &context_.kernel, request))) {
+            node, values.st_size,
+            std::bind_front(restart_truncation, &context_, request, node->inode_id))) {
       co_return {};
     }
     CAPFS_CO_ASSIGN_OR_RETURN(

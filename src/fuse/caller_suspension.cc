@@ -16,12 +16,13 @@
 
 namespace capfs::fuse {
 
-CallerSuspension::CallerSuspension(uint32_t thread_id, std::initializer_list<int64_t> call_numbers)
+CallerSuspension::CallerSuspension(uint32_t thread_id, std::initializer_list<int64_t> call_numbers,
+                                   long trace_options)
     : thread_id_(static_cast<pid_t>(thread_id)) {
   const std::optional<SystemCall> call = read_system_call(thread_id, /*timeout=*/5s);
   if (!call || std::ranges::count(call_numbers, call->number) == 0) return;
   raw_call_number_ = call->raw_number;
-  is_attached_ = ptrace(PTRACE_SEIZE, thread_id_, nullptr, nullptr) == 0;
+  is_attached_ = ptrace(PTRACE_SEIZE, thread_id_, nullptr, trace_options) == 0;
   if (is_attached_) ptrace(PTRACE_INTERRUPT, thread_id_, nullptr, nullptr);
 }
 
@@ -60,6 +61,14 @@ void CallerSuspension::restart_call(std::initializer_list<int> error_numbers) {
 bool CallerSuspension::can_restart_call() const { return false; }
 void CallerSuspension::restart_call(std::initializer_list<int>) {}
 #endif
+
+bool can_suspend_caller(uint32_t thread_id) {
+  static const bool kHasSystemCalls = ptrace(PTRACE_INTERRUPT, 0, nullptr, nullptr) != 0 &&
+                                      errno == ESRCH && syscall(SYS_pidfd_getfd, -1, 0, 0) < 0 &&
+                                      errno == EBADF;
+  return kHasSystemCalls &&
+         read_thread_file(thread_id, "status").find("\nTracerPid:\t0\n") != std::string::npos;
+}
 
 FileDescriptor copy_caller_descriptor(uint32_t thread_id, int descriptor, InodeId inode_id) {
   constexpr int kThreadFlag = O_EXCL;  // PIDFD_THREAD, which Debian 12's headers lack.

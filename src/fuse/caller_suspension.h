@@ -14,8 +14,10 @@ namespace capfs::fuse {
 class CallerSuspension {
  public:
   // Attaches only to a thread that sleeps in one of `call_numbers`: the caller may have been
-  // killed, and a stop would fail some calls of the next thread with its id.
-  CallerSuspension(uint32_t thread_id, std::initializer_list<int64_t> call_numbers);
+  // killed, and a stop would fail some calls of the next thread with its id. `trace_options`
+  // are those of PTRACE_SEIZE.
+  CallerSuspension(uint32_t thread_id, std::initializer_list<int64_t> call_numbers,
+                   long trace_options = 0);
   CallerSuspension(const CallerSuspension&) = delete;
   CallerSuspension& operator=(const CallerSuspension&) = delete;
   ~CallerSuspension();
@@ -37,6 +39,9 @@ class CallerSuspension {
   bool is_stopped_ = false;
   long intercepted_signal_ = 0;
 };
+
+// False if the thread has a tracer, or a seccomp filter denies the daemon the calls of this file.
+bool can_suspend_caller(uint32_t thread_id);
 
 // Duplicates a descriptor of another thread. The result is not open unless it refers to the inode.
 FileDescriptor copy_caller_descriptor(uint32_t thread_id, int descriptor, InodeId inode_id);

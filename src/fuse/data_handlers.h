@@ -2,6 +2,7 @@
 
 #include "fuse/mount_context.h"
 #include "fuse/repeated_read_detector.h"
+#include "fuse/ring_position_guard.h"
 
 namespace capfs::fuse {
 
@@ -41,6 +42,7 @@ class DataHandlers {
 
   const MountContext context_;
   RepeatedReadDetector repeated_reads_{context_.loop};
+  RingPositionGuard ring_positions_{context_};
   std::unordered_map<FileHandle, std::shared_ptr<AppendPosition>> append_positions_;
 };
 

@@ -83,9 +83,12 @@ bool HandleHandlers::should_use_page_cache(Node& node, const OpenResult& open, i
 Task<Result<fuse_file_info>> HandleHandlers::register_handle(const fuse_in_header* caller,
                                                              NodePointer node,
                                                              const OpenResult* file, int flags) {
+  const bool is_opener_hidden = !can_inspect_thread(caller->pid, caller->uid);
   if (context_.sizes.needs_synchronization(*node, file->attributes.size())) {
+    // A hidden caller's append would be refused at a size that is too large.
+    const bool is_exact = is_opener_hidden && (flags & O_APPEND) != 0;
     const Result<RevokeDelay> result =
-        co_await context_.sizes.synchronize_size(node, file->attributes.size(), /*is_exact=*/false);
+        co_await context_.sizes.synchronize_size(node, file->attributes.size(), is_exact);
     if (!result) context_.client.close(file->handle);
     CAPFS_CO_RETURN_IF_ERROR(result);
   }
@@ -100,8 +103,7 @@ Task<Result<fuse_file_info>> HandleHandlers::register_handle(const fuse_in_heade
     co_return make_error(ErrorCode::kIoError, "cannot open inode_id={} after the unmount",
                          node->inode_id);
   }
-  const HandleState& handle =
-      handles_[file->handle] = {flags, !can_inspect_thread(caller->pid, caller->uid)};
+  const HandleState& handle = handles_[file->handle] = {flags, is_opener_hidden};
   has_seen_hidden_opener_ |= handle.is_opener_hidden;
   count_handle(*node, handle, 1);
   // FLUSH adds a request to every close. Without it, RELEASE ends the descriptor's locks.

@@ -35,6 +35,7 @@ struct MountContext {
   Metrics& metrics;
   bool should_wait_on_close;
   Duration settle_duration;
+  bool allows_stale_end_of_file;
 };
 
 using HandlerTask = Task<Result<void>>;

@@ -53,6 +53,9 @@ class NodeKernel {
   // Resumes when each reader that has taken a page of the file has also loaded the size. See
   // ReaderBarrier.
   virtual Task<> wait_for_readers(InodeId inode_id) = 0;
+  // Resumes when the admission has started for each hidden copy_file_range() that has loaded
+  // i_size, unless its thread stays preempted before the read gate.
+  virtual Task<> wait_for_hidden_copies() = 0;
 
   // Fails with kStaleInode if the kernel has no inode for the node.
   virtual Task<Result<KernelAttributes>> get_attributes(NodeId node_id) = 0;

@@ -133,6 +133,8 @@ struct SizeState {
   // A thread that has loaded such a value may not have reached the gate yet.
   bool needs_copy_barrier = false;
   bool is_copy_barrier_running = false;
+  // The daemon is raising i_size, or waits for the hidden threads that have loaded the old value.
+  bool is_growing = false;
   // By thread: the least value that its next copy can load, known from its last admission.
   std::map<uint32_t, uint64_t> min_copy_sizes;
   // The revokes since the last write after which the daemon has fetched the size for an appender.

@@ -1,5 +1,7 @@
 #include "fuse/read_admission.h"
 
+#include "fuse/refusal_log.h"
+
 namespace capfs::fuse {
 namespace {
 
@@ -21,6 +23,7 @@ Task<Result<void>> admit_gated_read(const MountContext* context, InodeId inode_i
   const NodePointer node = context->nodes.find_file_node(inode_id);
   if (!node) co_return {};
   const uint64_t old_size = node->size_state.size;
+  const bool was_growing = node->size_state.is_growing;
   CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult file,
                             co_await context->client.get_attributes(inode_id));
   CAPFS_CO_RETURN_IF_ERROR(check_end_of_file(file.attributes, call));
@@ -29,7 +32,8 @@ Task<Result<void>> admit_gated_read(const MountContext* context, InodeId inode_i
       co_await context->sizes.synchronize_size(node, size, /*is_exact=*/false));
   const uint64_t offset = call.offset.value_or(old_size);
   if (call.kind == kCopy ? !SizeSynchronizer::admit_copy(*node, call.thread_id, offset, size)
-                         : call.kind == kHidden && offset < size) {
+                         : call.kind == kHidden && (was_growing || offset < size)) {
+    if (call.kind == kHidden) record_refusal(context->metrics, RefusedCall::kRead, inode_id);
     co_return make_error(ErrorCode::kBusy, "a read of inode_id={} may have loaded an old size",
                          inode_id);
   }

@@ -1,5 +1,6 @@
 #include "fuse/read_gate.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/eventfd.h>
@@ -84,6 +85,11 @@ bool ReadGate::is_closed_for_all_nodes() const {
   return false;
 }
 
+bool ReadGate::has_unexamined_events() const {
+  pollfd source{.fd = event_group_.get(), .events = POLLIN};
+  return poll(&source, 1, /*timeout=*/0) != 0 || unexamined_count_ > 0;
+}
+
 // The kernel denies an event whose file it cannot open.
 void ReadGate::deny_next_event(Duration timeout) const {
   pollfd source{.fd = event_group_.get(), .events = POLLIN};
@@ -129,6 +135,8 @@ void ReadGate::receive_events(EventLoop* loop, NodeOpener* opener) {
       std::this_thread::sleep_for(1ms);
       continue;
     }
+    ++unexamined_count_;
+    absl::Cleanup end_examination = [this] { --unexamined_count_; };
     fanotify_event_metadata event{};
     if (read(event_group_.get(), &event, sizeof(event)) != sizeof(event)) continue;
     FileDescriptor file(event.fd);
@@ -141,6 +149,7 @@ void ReadGate::receive_events(EventLoop* loop, NodeOpener* opener) {
       send_response(event_group_, file.get(), has_status ? 0 : EIO);
     } else {
       ++admission_count_;
+      std::move(end_examination).Cancel();
       inspection_pool_->submit([this, loop, file = std::move(file), inode_id = status.stx_ino,
                                 thread_id = event.pid]() mutable {
         ReadCall call = inspect_read_call(thread_id);
@@ -156,6 +165,7 @@ void ReadGate::receive_events(EventLoop* loop, NodeOpener* opener) {
 }
 
 Task<> ReadGate::admit_read(FileDescriptor file, InodeId inode_id, ReadCall call) {
+  --unexamined_count_;
   const Result<void> result = co_await admission_(inode_id, call);
   const bool should_restart =
       call.kind == ReadCall::Kind::kCopy && has_error(result, ErrorCode::kBusy);

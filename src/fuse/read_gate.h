@@ -23,6 +23,10 @@ class ReadGate {
   // Fails without CAP_SYS_ADMIN. With `allows_hidden_copies`, the admission gets kOther in place
   // of kHidden.
   static Result<std::unique_ptr<ReadGate>> create(bool allows_hidden_copies);
+
+  bool allows_hidden_copies() const { return allows_hidden_copies_; }
+  // True if a read waits whose admission has not started.
+  bool has_unexamined_events() const;
   ~ReadGate() { stop_thread(); }
 
   // These two are thread-safe, need a ThreadScope, and return -1 and set errno on failure.
@@ -66,6 +70,8 @@ class ReadGate {
   Admission admission_;
   size_t max_admission_count_ = 0;
   std::atomic<size_t> admission_count_ = 0;
+  // The events that may have left the kernel's queue, and have not reached the event loop.
+  std::atomic<size_t> unexamined_count_ = 0;
   bool allows_hidden_copies_ = false;
   std::optional<ThreadPool> inspection_pool_;
   std::thread thread_;

@@ -36,6 +36,10 @@ void record_growth(SizeState& state, uint64_t old_size) {
   state.needs_copy_barrier = true;
 }
 
+bool may_have_hidden_copy(const Node& node) {
+  return node.size_state.is_gate_closed && node.handles.hidden_reader_count > 0;
+}
+
 // `parts` are the file's bytes from `offset` on.
 bool has_nonzero_bytes(PageRange range, uint64_t offset, const std::vector<Buffer>& parts) {
   for (const Buffer& part : parts) {
@@ -174,7 +178,10 @@ Task<Result<bool>> SizeSynchronizer::try_synchronization(NodePointer node, uint6
     if (state.answered_call) state.answered_call->final_relation = state.relation;
     if (is_growing) {
       record_growth(state, current->size);
+      state.is_growing = true;
       co_await kernel_.raise_size(node->id, size);
+      if (may_have_hidden_copy(*node)) co_await kernel_.wait_for_hidden_copies();
+      state.is_growing = false;
     } else if (size < current->size) {
       co_await lower_size(node, target, std::move(delay));
     } else {
@@ -440,6 +447,13 @@ Task<> SizeSynchronizer::wait_for_lowering(NodePointer node) {
 }
 
 Task<Result<void>> SizeSynchronizer::prepare_growth(NodePointer node, uint64_t end_offset) {
+  if (end_offset > node->size_state.size && may_have_hidden_copy(*node)) {
+    // The change would conceal that another client has made i_size outdated.
+    CAPFS_CO_ASSIGN_OR_RETURN(
+        RevokeDelay delay, co_await capabilities_.hold_capability(node->inode_id, kExclusiveBits));
+    std::ignore = co_await try_synchronization(node, 0, nullptr);
+    extend_revoke_delay(std::move(delay));
+  }
   if (end_offset <= node->size_state.padding_offset) co_return {};
   const Semaphore::Permit permit = co_await acquire_lock(node->size_state.size_lock);
   co_return co_await remove_padding(node, end_offset);

@@ -3,6 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <linux/capability.h>
+#include <linux/membarrier.h>
+#include <sys/ptrace.h>
 #include <sys/syscall.h>
 
 #include <csignal>
@@ -178,6 +180,24 @@ Task<bool> SystemNodeKernel::may_have_mapping(uint32_t thread_id, InodeId inode_
   co_return (co_await promise.wait_for(timeout_)).value_or(true);
 }
 
+Task<bool> SystemNodeKernel::can_lock_position(NodePointer node, uint32_t thread_id,
+                                               int descriptor) {
+  const Promise<bool> has_locked(loop_);
+  const auto seeker_id = std::make_shared<std::atomic<uint32_t>>(0);
+  tracer_pool_->submit([=, this, node_id = node->id, inode_id = node->inode_id] {
+    const NodeOpener::ThreadScope scope(opener_, node_id);
+    const FileDescriptor file = copy_caller_descriptor(thread_id, descriptor, inode_id);
+    *seeker_id = get_own_procfs_thread_id();
+    loop_.post(
+        [has_locked, value = lseek(file.get(), 0, SEEK_CUR) >= 0] { has_locked.set_value(value); });
+  });
+  for (Duration waited_time{0}; waited_time < timeout_; waited_time += kPollInterval) {
+    if (const auto result = co_await has_locked.wait_for(kPollInterval)) co_return *result;
+    if (read_thread_file(*seeker_id, "wchan").ends_with("fdget_pos")) break;
+  }
+  co_return false;
+}
+
 // The kernel sets the position of lseek() from the reply, under the lock that orders the writes.
 // For a caller that has another tracer, lseek() takes that lock, or queues for it, during the
 // write.
@@ -195,7 +215,9 @@ Task<> SystemNodeKernel::schedule_position_update(NodePointer node, uint32_t thr
     const absl::Cleanup cleanup = [&] {
       loop_.post([=] { position->thread_ids.erase(thread_id); });
     };
-    CallerSuspension suspension(thread_id, {SYS_write, SYS_writev, SYS_pwritev2});
+    // After the daemon's death, nothing else could keep the caller from using a wrong position.
+    CallerSuspension suspension(thread_id, {SYS_write, SYS_writev, SYS_pwritev2},
+                                PTRACE_O_EXITKILL);
     // It is closed first, so that the caller's close() is the last one.
     const FileDescriptor file = copy_caller_descriptor(thread_id, descriptor, inode_id);
     *copied_descriptor = file.get();
@@ -203,7 +225,11 @@ Task<> SystemNodeKernel::schedule_position_update(NodePointer node, uint32_t thr
       seeker_id.set_value(value);
     });
     suspension.wait_for_stop();
-    lseek(file.get(), 0, SEEK_DATA);
+    // The watchdog or an abort can fail the request. SEEK_SET needs none.
+    if (lseek(file.get(), 0, SEEK_DATA) < 0 && errno != ENXIO &&
+        std::cmp_equal(lseek(file.get(), 0, SEEK_CUR), position->kernel_offset.load())) {
+      lseek(file.get(), static_cast<off_t>(position->end_offset), SEEK_SET);
+    }
   });
   const uint32_t awaited_id = co_await seeker_id.wait();
   while (awaited_id != 0 && position->thread_ids.contains(thread_id) &&
@@ -216,9 +242,9 @@ Task<> SystemNodeKernel::schedule_position_update(NodePointer node, uint32_t thr
 Task<> SystemNodeKernel::reply_position(Request request, uint32_t thread_id, int descriptor,
                                         std::shared_ptr<AppendPosition> position) {
   const TimePoint deadline = loop_.get_time() + timeout_;
-  while (position->kernel_offset) {
+  while (position->kernel_offset != 0) {
     const bool has_returned = is_caller_asleep(thread_id) || loop_.get_time() >= deadline;
-    if (read_descriptor_position(getpid(), descriptor) == position->kernel_offset) {
+    if (read_descriptor_position(getpid(), descriptor) == position->kernel_offset.load()) {
       request.reply(fuse_reply_lseek, static_cast<off_t>(position->end_offset));
     }
     if (has_returned || request.is_answered()) break;
@@ -261,6 +287,20 @@ Task<> SystemNodeKernel::wait_for_readers(InodeId inode_id) {
     reader_barrier_.wait_for_file(inode_id);
     return std::monostate();
   }).wait();
+}
+
+Task<> SystemNodeKernel::wait_for_hidden_copies() {
+  constexpr Duration kMaxPreemptionDuration = 50ms;
+  if (gate_ == nullptr || gate_->allows_hidden_copies()) co_return;
+  co_await sleep_for(loop_, kMaxPreemptionDuration);
+  // An RCU grace period also outlasts a core that the hypervisor has stopped in the kernel.
+  co_await submit_work(*long_call_pool_, [] {
+    return syscall(SYS_membarrier, MEMBARRIER_CMD_GLOBAL, 0, 0);
+  }).wait();
+  for (Duration waited_time{0}; waited_time < timeout_ && gate_->has_unexamined_events();
+       waited_time += kPollInterval) {
+    co_await sleep_for(loop_, kPollInterval);
+  }
 }
 
 Task<Result<KernelAttributes>> SystemNodeKernel::get_attributes(NodeId node_id) {

@@ -16,9 +16,10 @@ using SharedDescriptor = std::shared_ptr<FileDescriptor>;
 
 // The last append of a handle whose position is about to be updated.
 struct AppendPosition {
-  // What the kernel derives from the offset of its request, and the true end of the bytes.
-  std::optional<uint64_t> kernel_offset;
-  uint64_t end_offset = 0;
+  // What the kernel derives from the offset of its request, and the true end of the bytes. Both
+  // are 0 before the first reply.
+  std::atomic<uint64_t> kernel_offset = 0;
+  std::atomic<uint64_t> end_offset = 0;
   // The callers whose update has not read the offsets yet.
   std::set<uint32_t> thread_ids;
 };
@@ -41,6 +42,7 @@ class SystemNodeKernel final : public NodeKernel {
   Task<bool> has_dirty_pages(NodeId node_id, PageRange range) override;
   Task<> wait_for_unmapping(NodeId node_id) override;
   Task<> wait_for_readers(InodeId inode_id) override;
+  Task<> wait_for_hidden_copies() override;
   Task<Result<KernelAttributes>> get_attributes(NodeId node_id) override;
   Task<> raise_size(NodeId node_id, uint64_t size) override;
   Task<> install_attributes(NodeId node_id, KernelAttributes attributes,
@@ -63,6 +65,9 @@ class SystemNodeKernel final : public NodeKernel {
   Task<> raise_link_count(NodeId node_id, uint32_t min_count);
   // See has_mapping(). Also true if the thread is hidden or its address space stays locked.
   Task<bool> may_have_mapping(uint32_t thread_id, InodeId inode_id, MappingKind kind);
+  // Call during a thread's write(). False if that call holds the lock of its descriptor's position,
+  // as it does for a shared one, or if the descriptor is not accessible.
+  Task<bool> can_lock_position(NodePointer node, uint32_t thread_id, int descriptor);
   // Call before the reply to a thread's write(). When that call ends, and before the thread
   // continues, the position of its `descriptor` is corrected.
   Task<> schedule_position_update(NodePointer node, uint32_t thread_id, int descriptor,

@@ -3,7 +3,9 @@
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
+#include "fuse/caller_suspension.h"
 #include "fuse/process_inspection.h"
+#include "fuse/refusal_log.h"
 
 namespace capfs::fuse {
 namespace {
@@ -57,6 +59,15 @@ std::optional<WriteCall> inspect_write_call(uint32_t thread_id, bool has_append_
   }
 }
 
+// False if an append that misses the kernel's offset would make the descriptor's position wrong.
+Task<bool> can_move_append(const MountContext* context, NodePointer node, uint32_t thread_id,
+                           std::optional<WriteCall> call) {
+  // AIO has no position, and that of io_uring is wrong at any offset.
+  if (!call) co_return can_inspect_thread(thread_id, geteuid()) && !is_inspection_denied(thread_id);
+  if (!call->descriptor || can_suspend_caller(thread_id)) co_return true;
+  co_return co_await context->kernel.can_lock_position(node, thread_id, *call->descriptor);
+}
+
 Task<Result<PlacedWrite>> write_data(Client* client, WriteRequest write, bool may_continue) {
   // SizeSynchronizer::prepare_revoke() then keeps the capability for the other requests.
   write.needs_exclusive_access = may_continue;
@@ -94,9 +105,18 @@ Task<Result<PlacedWrite>> place_write(const MountContext* context, NodePointer n
   if (write.is_append && !(call && call->is_whole)) write.required_file_size = continued_offset;
   const bool may_continue = write.is_append && may_be_full && (!call || call->may_be_split);
   const std::optional<int> descriptor = call && write.is_append ? call->descriptor : std::nullopt;
-  CAPFS_CO_ASSIGN_OR_RETURN(PlacedWrite placed,
-                            co_await write_data(&context->client, std::move(write), may_continue));
-  placed.advanced_descriptor = descriptor;
+  bool is_offset_fixed = false;
+  if (write.is_append && (!call || !write.required_file_size) &&
+      !context->allows_stale_end_of_file) {
+    is_offset_fixed = !co_await can_move_append(context, node, thread_id, call);
+  }
+  if (is_offset_fixed) write.required_file_size = write.offset;
+  Result<PlacedWrite> placed =
+      co_await write_data(&context->client, std::move(write), may_continue);
+  if (is_offset_fixed && has_error(placed, ErrorCode::kBusy)) {
+    record_refusal(context->metrics, RefusedCall::kAppend, node->inode_id);
+  }
+  if (placed) placed->advanced_descriptor = descriptor;
   co_return placed;
 }
 

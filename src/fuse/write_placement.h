@@ -19,7 +19,8 @@ struct PlacedWrite {
 
 // Writes the data of a WRITE request from `thread_id`. `write` has the request's offset, and
 // `is_append` if the descriptor has O_APPEND. Fails with kBusy, and writes nothing, if the position
-// is ambiguous or the earlier part of an append is no longer the end of the file.
+// is ambiguous, the earlier part of an append is no longer the end of the file, or the descriptor
+// would keep a wrong position.
 Task<Result<PlacedWrite>> place_write(const MountContext* context, NodePointer node,
                                       uint32_t thread_id, WriteRequest write);
 

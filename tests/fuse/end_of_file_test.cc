@@ -191,6 +191,32 @@ TEST_F(MountTest, DeferredAppendOfIoUringOverwritesNothing) {
   EXPECT_EQ(read_file(get_path(1)), "saved!");
 }
 
+TEST_F(MountTest, IoUringAtTheCurrentPositionNeverRepeatsATransfer) {
+  for (const bool is_deferred : {false, true}) {
+    for (const uint8_t opcode : {IORING_OP_READ, IORING_OP_WRITE}) {
+      write_file(get_path(0), "0123");
+      const FileDescriptor file = open_file(get_path(0), O_RDWR);
+      std::string data = "01";
+      const auto transfer_at = [&](uint64_t offset) {
+        return run_io_uring_request(make_transfer(opcode, file, offset, data), is_deferred);
+      };
+      if (!transfer_at(UINT64_MAX)) GTEST_SKIP() << "io_uring is disabled";
+      const bool has_advanced = lseek(file.get(), 0, SEEK_CUR) == 2;
+      data = "23";
+      EXPECT_EQ(transfer_at(UINT64_MAX), has_advanced ? 2 : -EOPNOTSUPP);
+      EXPECT_EQ(data, "23");
+      EXPECT_EQ(read_file(get_path(1)), "0123");
+      EXPECT_EQ(transfer_at(0), 2);
+      EXPECT_EQ(transfer_at(0), 2);
+      ASSERT_FALSE(HasFailure());
+      EXPECT_TRUE(has_advanced || wait_until([&] {
+                    return cluster.read_log("client-0").find("refused call=io_uring") !=
+                           std::string::npos;
+                  }));
+    }
+  }
+}
+
 // The daemon cannot restart the call of a thread that has another tracer.
 TEST_F(MountTest, TracedCopyAtOldEndOfFileFailsOnce) {
   write_file(get_path(1), "old");

@@ -186,13 +186,9 @@ TEST_F(MappedPageTest, TruncationDuringStoresNeverZeroesSplicedPage) {
     ASSERT_TRUE(read_file(get_path(1)));
     std::this_thread::sleep_for(1ms * generate_random(200));
   });
-  const std::string task_directory =
-      fmt::format("/proc/{}/task", cluster.get_process_id("client-0").value());
+  const pid_t daemon_id = cluster.get_process_id("client-0").value();
   threads.run_steps([&] {
-    for (const auto& task : std::filesystem::directory_iterator(task_directory)) {
-      if (read_file(task.path() / "comm") != "fuse-invalidate\n") continue;
-      threads.starve_thread(std::stoi(task.path().filename()));
-    }
+    threads.starve_threads(daemon_id, "fuse-invalidate");
     dirty_page_count = 3 - dirty_page_count;
     write_at(writer, 0, content);
     loff_t offset = kPageSize;

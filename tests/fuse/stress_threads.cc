@@ -5,6 +5,8 @@
 
 #include <random>
 
+#include "support/mount_fixture.h"
+
 namespace capfs {
 namespace {
 
@@ -66,6 +68,15 @@ void StressThreads::add_starved_thread(Operation operation) {
 
 void StressThreads::starve_thread(pid_t thread_id) const {
   set_idle_priority(thread_id, last_starved_core_);
+}
+
+void StressThreads::starve_threads(pid_t process_id, const std::string& thread_name) const {
+  for (const auto& task :
+       std::filesystem::directory_iterator(fmt::format("/proc/{}/task", process_id))) {
+    if (read_file(task.path() / "comm") == thread_name + "\n") {
+      starve_thread(std::stoi(task.path().filename()));
+    }
+  }
 }
 
 void StressThreads::run_during_starvation(const Operation& operation, Duration max_duration) const {

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <functional>
 #include <list>
+#include <string>
 #include <thread>
 
 #include "base/units.h"
@@ -24,6 +25,7 @@ class StressThreads {
   void add_starved_thread(Operation operation);
   // Gives a thread of any process the priority and the core of the last starved thread.
   void starve_thread(pid_t thread_id) const;
+  void starve_threads(pid_t process_id, const std::string& thread_name) const;
   // Runs `operation` on the calling thread, while the last starved thread's core is fully occupied
   // for up to `max_duration`.
   void run_during_starvation(const Operation& operation, Duration max_duration = 100ms) const;

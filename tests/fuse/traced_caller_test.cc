@@ -1,6 +1,8 @@
 // Jobs on mount 0 whose calls the daemon decodes or traces after an append on mount 1.
 
+#include <gmock/gmock.h>
 #include <linux/sched.h>
+#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/ptrace.h>
 #include <sys/syscall.h>
@@ -163,15 +165,37 @@ TEST_F(TracedCallerTest, PositionOfJobWithAnotherTracerFollowsAppends) {
     ptrace(PTRACE_TRACEME, 0, nullptr, nullptr);
     file = open_file(get_path(0), O_WRONLY | O_APPEND);
     off_t size = 0;
+    int refusal_count = 0;
     for (int index = 0; index < kRoundCount; ++index) {
       const std::string record(index % 20 == 19 ? 3 * kMiB : 1, 'a');
       size += 1 + std::ssize(record);
-      if (!append_remotely() || write(file.get(), record.data(), record.size()) < 0) return 1;
-      if (lseek(file.get(), 0, SEEK_CUR) != size) return 2;
+      // The inherited descriptor is shared, but pwrite() has no position.
+      if (pwrite(remote_file.get(), "r", 1, 0) != 1) return 1;
+      int error_number = get_errno(write(file.get(), record.data(), record.size()));
+      // The daemon shares the descriptor until it has closed its copy for the previous append.
+      if (error_number == EBUSY) {
+        ++refusal_count;
+        error_number = get_errno(write(file.get(), record.data(), record.size()));
+      }
+      if (error_number != 0 || lseek(file.get(), 0, SEEK_CUR) != size) return 2;
     }
-    return 0;
+    return refusal_count < kRoundCount / 2 ? 0 : 3;
   });
   EXPECT_EQ(wait_for_status(job_id), 0);
+}
+
+TEST_F(TracedCallerTest, AppendToSharedDescriptorUnderAnotherTracerFailsOnce) {
+  outdate_kernel_size();
+  file = open_file(get_path(0), O_WRONLY);
+  ASSERT_EQ(fcntl(file.get(), F_SETFL, O_APPEND), 0);
+  const pid_t job_id = fork_job([&] {
+    ptrace(PTRACE_TRACEME, 0, nullptr, nullptr);
+    if (write(file.get(), "a", 1) != 1 || !append_remotely()) return 1;
+    if (get_errno(write(file.get(), "b", 1)) != EBUSY) return 2;
+    return write(file.get(), "c", 1) == 1 && lseek(file.get(), 0, SEEK_CUR) == 4 ? 0 : 3;
+  });
+  EXPECT_EQ(wait_for_status(job_id), 0);
+  EXPECT_EQ(read_file(get_path(1)), "rarc");
 }
 
 // The first call ends at the old size, and the second one has loaded the new size.
@@ -197,6 +221,90 @@ TEST_F(TracedCallerTest, ExecAndExitOfAnotherThreadEndTheJob) {
     });
     EXPECT_EQ(wait_for_status(job_id, WUNTRACED), 0);
   }
+}
+
+class TracerFaultTest : public TracedCallerTest {
+ public:
+  static constexpr int kCallFailed = 1;
+  static constexpr int kWrongResult = 2;
+
+  std::vector<std::string> get_cluster_options() const override { return {"--lease=3s"}; }
+
+  // The job repeats `step` until that returns an exit status, or stop_job() is called. With
+  // `is_stopped`, its call has ended when the daemon is paused.
+  void pause_daemon_while_attached(bool is_stopped,
+                                   const std::function<int(off_t step_index)>& step) {
+    const pid_t daemon_id = cluster.get_process_id("client-0").value();
+    job_id = fork_job([&] {
+      pollfd stop_event{.fd = stop_pipe.read_end.get(), .events = POLLIN};
+      int status = 0;
+      for (off_t index = 0; status == 0 && poll(&stop_event, 1, 0) == 0; ++index)
+        status = step(index);
+      return status;
+    });
+    ASSERT_TRUE(wait_until([&] {
+      for (int index = 0; index < 1000; ++index) {
+        if (!is_job_traced(is_stopped)) continue;
+        kill(daemon_id, SIGSTOP);
+        EXPECT_OK(cluster.pause_process("client-0"));
+        if (is_job_traced(is_stopped)) return true;
+        EXPECT_OK(cluster.resume_process("client-0"));
+      }
+      return false;
+    }));
+  }
+  bool is_job_traced(bool is_stopped) const {
+    const std::string status = read_file(fmt::format("/proc/{}/status", job_id)).value();
+    return is_stopped ? status.find("State:\tt") != std::string::npos
+                      : status.find("TracerPid:\t0") == std::string::npos;
+  }
+  int stop_job() const {
+    EXPECT_EQ(write(stop_pipe.write_end.get(), "x", 1), 1);
+    return wait_for_status(job_id, WUNTRACED);
+  }
+  int check_append(off_t step_index) const {
+    if (!append_remotely() || write(file.get(), "a", 1) != 1) return kCallFailed;
+    return lseek(file.get(), 0, SEEK_CUR) == 2 * (step_index + 1) ? 0 : kWrongResult;
+  }
+  int check_copy(off_t step_index) const {
+    const ssize_t count = append_remotely() ? copy_byte(step_index) : -1;
+    if (count < 0) return kCallFailed;
+    return count == 1 ? 0 : kWrongResult;
+  }
+  void resume_after_lease() {
+    std::this_thread::sleep_for(4s);
+    EXPECT_OK(cluster.resume_process("client-0"));
+    EXPECT_THAT(stop_job(), testing::AnyOf(0, W_EXITCODE(kCallFailed, 0)));
+  }
+
+  const Pipe stop_pipe = create_pipe().value();
+  pid_t job_id = 0;
+};
+
+TEST_F(TracerFaultTest, AppenderDiesWithTheDaemon) {
+  pause_daemon_while_attached(/*is_stopped=*/true,
+                              [&](off_t index) { return check_append(index); });
+  EXPECT_OK(cluster.kill_process("client-0"));
+  EXPECT_EQ(stop_job(), SIGKILL);
+}
+
+TEST_F(TracerFaultTest, AppenderGetsNoWrongPositionAfterPause) {
+  pause_daemon_while_attached(/*is_stopped=*/true,
+                              [&](off_t index) { return check_append(index); });
+  resume_after_lease();
+}
+
+TEST_F(TracerFaultTest, CopyContinuesOrFailsAfterTheDaemonDies) {
+  file = open_file(get_path(0), O_RDONLY);
+  pause_daemon_while_attached(/*is_stopped=*/false, [&](off_t index) { return check_copy(index); });
+  EXPECT_OK(cluster.kill_process("client-0"));
+  EXPECT_THAT(stop_job(), testing::AnyOf(0, W_EXITCODE(kCallFailed, 0)));
+}
+
+TEST_F(TracerFaultTest, CopyFindsNoOldEndOfFileAfterPause) {
+  file = open_file(get_path(0), O_RDONLY);
+  pause_daemon_while_attached(/*is_stopped=*/false, [&](off_t index) { return check_copy(index); });
+  resume_after_lease();
 }
 
 #ifdef __x86_64__

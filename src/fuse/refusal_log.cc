@@ -1,0 +1,46 @@
+#include "fuse/refusal_log.h"
+
+#include <spdlog/spdlog.h>
+
+#include <array>
+#include <bit>
+
+namespace capfs::fuse {
+namespace {
+
+constexpr uint64_t kMaxFullyLoggedCount = 16;
+
+struct Description {
+  const char* call_name;
+  const char* cause;
+  const char* remedy =
+      "Repeat the call, run the job in the daemon's PID namespace without a tracer, or mount with "
+      "--allow-stale-end-of-file";
+};
+
+// Indexed by RefusedCall.
+constexpr auto kDescriptions = std::to_array<Description>(
+    {{"read", "a hidden caller may have loaded the old size of a file that has grown"},
+     {"truncation",
+      "it could zero a spliced page, and a hidden or traced caller cannot be restarted"},
+     {"append",
+      "another client has changed the size, and the position of a hidden caller, or of a shared "
+      "descriptor under a tracer, cannot be corrected"},
+     {"io_uring", "the kernel has not advanced the descriptor's position past the last transfer",
+      "Use explicit offsets instead of -1, or disable io_uring in the program"}});
+
+}  // namespace
+
+void record_refusal(Metrics& metrics, RefusedCall call, InodeId inode_id) {
+  const auto [call_name, cause, remedy] = kDescriptions.at(static_cast<size_t>(call));
+  Counter& counter = metrics.add_counter("capfs_fuse_refused_calls_total",
+                                         "Calls that failed because their result could be wrong",
+                                         {{"call", call_name}});
+  counter.Increment();
+  const auto count = static_cast<uint64_t>(counter.Value());
+  if (count > kMaxFullyLoggedCount && !std::has_single_bit(count)) return;
+  spdlog::warn("refused call={} inode_id={} count={}: {}. {}", call_name, inode_id, count, cause,
+               remedy);
+}
+
+}  // namespace capfs::fuse

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <vector>
+
+#include "fuse/mount_context.h"
+
+namespace capfs::fuse {
+
+// FUSE does not advance a direct_io descriptor's position after a transfer of io_uring, so the next
+// one with the offset -1 would read or overwrite the same bytes. Owned by the event loop. See
+// journal/refused-calls.md.
+class RingPositionGuard {
+ public:
+  explicit RingPositionGuard(const MountContext& context) : context_(context) {}
+
+  // Call for each direct READ or WRITE that has transferred bytes.
+  void record_transfer(FileHandle handle, uint64_t offset);
+  bool needs_check(FileHandle handle, uint64_t offset, uint32_t thread_id) const;
+  // Call if needs_check(). Fails with kNotSupported for such a transfer.
+  Task<Result<void>> check_transfer(InodeId inode_id, FileHandle handle, uint32_t thread_id);
+
+ private:
+  struct LastTransfer {
+    FileHandle handle = 0;
+    uint64_t offset = 0;
+    // A thread that has repeated an offset by other means is not inspected again.
+    uint32_t exempt_thread_id = 0;
+  };
+
+  static constexpr size_t kSlotCount = 4096;
+
+  const MountContext& context_;
+  // Indexed by the handle modulo kSlotCount.
+  std::vector<LastTransfer> transfers_ = std::vector<LastTransfer>(kSlotCount);
+};
+
+}  // namespace capfs::fuse
