@@ -42,7 +42,7 @@ By that rate, 500 readers need about 10 s of one core.
 | 2 | Row sets of 16 rows instead of 3. At the start every read misses, so the servers were saturated | 0.70 to 0.63; the servers' share 15% to 7% |
 | 3 | Large reads leave the memory cache at once, and are written with `O_DIRECT`. The mounted file system has its own copy | Not separated: with change 1, 37% less CPU time |
 | 4 | Reads of up to 128 KiB use the data servers while those are faster. They are half of the chain and a tenth of the bytes | 0.63 to 0.63; on the machines 9% of the median and 4% of the p99 |
-| 5 | The map comes in groups of 32 pages, which the leader compresses and caches | 2 or 3 queries instead of 25 |
+| 5 | The map comes in groups of 32 pages, which the leader compresses and caches | 2 or 3 queries instead of 25. Not timed by itself |
 | 6 | A reader asks the servers when an owner is still fetching after 250 ms | With 3 slow owners of 60: 1.17 to 0.83 |
 | 7 | An owner does not take its source for slow. It had compared whole chunks with single blocks | 60 readers: 0.76 to 0.70; the servers' share 29% to 26% |
 | 8 | A member keeps its number at a new tracker. One had fetched two stripes, and 15.4% of the file | Below 15% again |
