@@ -32,6 +32,7 @@ The fixed size is gone, and CUBIC stays. The first column ran on newer mounts, w
   then failed the test for a scan, so the reader joined the [stripes](partial-read-stripes.md). One round of 100 MB opened 11,099 connections and took 4.2 s, the next 8,515 and 3.6 s.
   The third was staged, opened 12 and took 3.2 s. With 6 data servers the flush is slower, so the runs with 64 readers had been staged.
 - **The page cache.** New files of up to 512 MiB were read through it. On the two readers that were profiled, the first touch of its pages took 33 and 35% of the samples. The limit is now 32 MiB.
+  A larger file also used it from an age of 30 s, so after every long flush. That probably explains much of the 26 s that 500 readers needed after the flush at 300 Mbit/s. A staged file now never counts as old.
 
 ## The data servers' share
 
@@ -66,6 +67,19 @@ Two designs were not built, because the traces bound their gain:
 
 - **A plan in the grant.** The tracker's reply arrives 2 to 10 ms after the grant with 64 readers, and 10 to 20 ms with 260 (medians).
 - **Forwarding blocks.** Readers reach their final rate about 0.1 s after the first `StageGrant`, and are then limited by their cores. A level of a 1 MB file takes 25 ms. Blocks would add messages.
+
+## 500 simulated readers
+
+`peer_benchmark` on a committed file, with 6 data servers for 64 readers and 16 for 500. `--link-rate 300000000 --processor-rate 200000000` gives 8.1 s for 500 MB and 64 readers, where the machines take 7.9.
+
+| p99 | 64 readers | 500 readers |
+|---|---|---|
+| 100 MB with those options, in s | 1.7 | 1.9 |
+| 400 MB at 300 Mbit/s, in link times, with six times faster servers | | 1.10 |
+| The same, with the servers at 300 Mbit/s too | 1.12 | 1.37, or 1.21 with a share of 1.4% |
+| That, with a read-ahead of 64 MiB | | 6.4, with 148,000 refusals |
+
+The last row is a collapse that was not investigated. The share does not adapt to servers that are no faster than a reader.
 
 ## Review
 
