@@ -38,8 +38,7 @@ class PieceTest : public testing::Test {
     PieceMatcher matcher(pieces, index.find_sources(pieces), MatchMode::kCopy);
     for (const PieceMatcher::SourceRead& read : matcher.list_source_reads()) {
       const Buffer& chunk = chunks.at(matcher.get_source(read.source_index).id().sequence());
-      matcher.add_source_data(read, chunk.slice(read.blocks.get_byte_offset(),
-                                                read.blocks.get_byte_count(chunk.size())));
+      matcher.add_source_blocks(read.source_index, hash_chunk(chunk).slice_blocks(read.blocks));
     }
     PieceMatch match = matcher.copy_pieces();
     if (!match.missing_part.ranges().empty()) {

@@ -62,7 +62,9 @@ void match_pieces(const proto::PieceSource& target, const PieceIndex& index) {
   PieceMatcher matcher(pieces, index.find_sources(pieces), MatchMode::kCopy);
   for (const PieceMatcher::SourceRead& read : matcher.list_source_reads()) {
     if (!get_chunk().blocks.contains(read.blocks)) continue;
-    matcher.add_source_data(read, get_chunk().slice_blocks(read.blocks).data);
+    ChunkSlice slice = get_chunk().slice_blocks(read.blocks);
+    slice.data = {};
+    matcher.add_source_blocks(read.source_index, slice);
   }
   const PieceMatch match = matcher.copy_pieces();
   for (const Piece& piece : pieces) {

@@ -97,7 +97,11 @@ class TieredCache final : public Cache {
 
   Task<std::optional<ChunkSlice>> peek_blocks(Digest digest, BlockRange blocks) override {
     if (!is_valid_range(blocks, kMaxBlockCount)) co_return std::nullopt;
-    co_return co_await read_entry({digest, EntryKind::kChunk}, blocks, /*is_use=*/false);
+    const EntryKey key{digest, EntryKind::kChunk};
+    std::optional<BlockRun> run = find_resident_run(key, blocks);
+    if (!run) run = co_await disk_.read_run(key, blocks, ReadStage::kChecksummed);
+    if (!run) co_return std::nullopt;
+    co_return std::move(run->slice);
   }
 
   bool contains_blocks(const Digest& digest, BlockRange blocks) const override {
@@ -194,25 +198,29 @@ class TieredCache final : public Cache {
     return missing_mask == 0 || (missing_mask & ~get_stored_mask(key)) == 0;
   }
 
-  Task<std::optional<ChunkSlice>> read_entry(EntryKey key, BlockRange blocks, bool is_use = true) {
+  std::optional<BlockRun> find_resident_run(const EntryKey& key, BlockRange blocks) {
+    const BlockRun* run = recent_runs_.find_run(key, blocks.begin);
+    if (run == nullptr) run = queued_runs_.find_run(key, blocks.begin);
+    if (run == nullptr) return std::nullopt;
+    return run->slice_blocks(blocks.begin, blocks.end);
+  }
+
+  Task<std::optional<ChunkSlice>> read_entry(EntryKey key, BlockRange blocks) {
     std::vector<ChunkSlice> parts;
     Counter* hit_counter = &memory_hits_;
     while (blocks.begin < blocks.end) {
-      const BlockRun* resident_run = recent_runs_.find_run(key, blocks.begin);
-      if (resident_run == nullptr) resident_run = queued_runs_.find_run(key, blocks.begin);
-      std::optional<BlockRun> run;
-      if (resident_run != nullptr) {
-        run = resident_run->slice_blocks(blocks.begin, blocks.end);
-      } else {
-        if (contains_entry(key, blocks)) run = co_await disk_.read_run(key, blocks);
+      std::optional<BlockRun> run = find_resident_run(key, blocks);
+      if (!run) {
+        if (contains_entry(key, blocks))
+          run = co_await disk_.read_run(key, blocks, ReadStage::kHashed);
         if (!run) {
           misses_.Increment();
           co_return std::nullopt;
         }
-        if (is_use && key.kind == EntryKind::kChunk) insert_in_memory(*run);
+        if (key.kind == EntryKind::kChunk) insert_in_memory(*run);
         hit_counter = &disk_hits_;
       }
-      if (is_use) disk_.record_hit(key, blocks.begin);
+      disk_.record_hit(key, blocks.begin);
       blocks.begin = run->slice.blocks.end;
       parts.push_back(std::move(run->slice));
     }

@@ -50,8 +50,8 @@ class Cache {
   // Returns `blocks` if all of them are cached. Does not suspend on a memory hit.
   virtual Task<std::optional<ChunkSlice>> read_blocks(Digest digest, uint32_t chunk_size,
                                                       BlockRange blocks) = 0;
-  // Like read_blocks(), but counts as no use and fills no memory, so it keeps nothing cached
-  // longer.
+  // Returns a prefix of `blocks` in its stored form, possibly without `data`. Only its CRC32C is
+  // checked, so the caller must verify what it derives. Keeps nothing cached longer.
   virtual Task<std::optional<ChunkSlice>> peek_blocks(Digest digest, BlockRange blocks) = 0;
   // Returns true if the index of either tier has all of `blocks`. A read may still miss.
   virtual bool contains_blocks(const Digest& digest, BlockRange blocks) const = 0;

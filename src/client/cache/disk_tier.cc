@@ -113,15 +113,15 @@ void DiskTier::record_hit(const EntryKey& key, uint32_t block_index) {
 }
 
 Promise<Result<ChunkSlice>> DiskTier::start_read(const Entry& entry, BlockRange blocks,
-                                                 bool is_digest_checked) {
+                                                 ReadStage stage) {
   Promise<Result<ChunkSlice>> promise(loop_);
   auto result = std::make_shared<Result<ChunkSlice>>();
   loop_.offload(
       WorkKind::kDisk,
       [result, files = log_.get_files(*entry.segment), slot = entry.make_index_slot(), blocks,
-       is_digest_checked]() mutable {
+       stage]() mutable {
         // The last close of a removed file frees its storage, which must not happen on the loop.
-        *result = std::exchange(files, nullptr)->read_blocks(slot, blocks, is_digest_checked);
+        *result = std::exchange(files, nullptr)->read_blocks(slot, blocks, stage);
       },
       [result, promise] { promise.set_value(std::move(*result)); });
   return promise;
@@ -135,7 +135,7 @@ void DiskTier::drop_entry(Entry& entry, const Error& error) {
   log_error("read", error);
 }
 
-Task<std::optional<BlockRun>> DiskTier::read_run(EntryKey key, BlockRange blocks) {
+Task<std::optional<BlockRun>> DiskTier::read_run(EntryKey key, BlockRange blocks, ReadStage stage) {
   if (overdue_read_ && overdue_read_->is_set()) overdue_read_.reset();
   // After a failure, another copy may exist: a relocated one, or one from before a restart.
   for (int attempt = 0; attempt < kMaxAttemptCount && !overdue_read_; ++attempt) {
@@ -144,14 +144,16 @@ Task<std::optional<BlockRun>> DiskTier::read_run(EntryKey key, BlockRange blocks
     const std::shared_ptr<Segment> segment = entry->segment->shared_from_this();
     const BlockRange range{blocks.begin, std::min<uint32_t>(blocks.end, entry->extent.end_block)};
     const BlockMask mask = make_block_mask(range);
-    const auto read = start_read(*entry, range, (entry->verified_blocks & mask) != mask);
+    const bool is_verified = (entry->verified_blocks & mask) == mask;
+    const auto read =
+        start_read(*entry, range, is_verified ? std::min(stage, ReadStage::kDecoded) : stage);
     std::optional<Result<ChunkSlice>> slice = co_await read.wait_for(kReadTimeout);
     if (!slice) {
       overdue_read_ = read;
     } else if (!*slice) {
       drop_entry(*entry, slice->error());
     } else {
-      entry->verified_blocks |= mask;
+      if (stage == ReadStage::kHashed) entry->verified_blocks |= mask;
       co_return BlockRun{key, **std::move(slice)};
     }
   }
@@ -162,7 +164,8 @@ Task<Result<ChunkSlice>> DiskTier::read_pinned_entry(std::shared_ptr<Pin> /*pin*
                                                      const Entry* entry) {
   // This is the only copy of dirty data, so a transient error must not lose it.
   for (int attempt = 1;; ++attempt) {
-    Result<ChunkSlice> slice = co_await start_read(*entry, entry->extent.get_blocks(), true).wait();
+    Result<ChunkSlice> slice =
+        co_await start_read(*entry, entry->extent.get_blocks(), ReadStage::kHashed).wait();
     if (slice || attempt == kMaxAttemptCount) co_return slice;
   }
 }
@@ -323,7 +326,8 @@ Task<Result<void>> DiskTier::remove_segment(std::shared_ptr<Segment> segment) {
 Task<> DiskTier::relocate_entry(Entry* entry) {
   const Extent extent = entry->extent;
   if (!log_.has_room(extent, WritePurpose::kRelocate)) co_return;
-  Result<ChunkSlice> slice = co_await start_read(*entry, extent.get_blocks(), true).wait();
+  Result<ChunkSlice> slice =
+      co_await start_read(*entry, extent.get_blocks(), ReadStage::kHashed).wait();
   if (!slice) drop_entry(*entry, slice.error());
   if (!entry->is_linked || !log_.has_room(extent, WritePurpose::kRelocate)) co_return;
   const auto written = co_await append_entry(extent, std::move(*slice), WritePurpose::kRelocate);

@@ -20,9 +20,10 @@ class DiskTier {
   // Counts a use of the block's entry, wherever it was served from, towards keeping that entry.
   void record_hit(const EntryKey& key, uint32_t block_index);
 
-  // Returns checked blocks that start at blocks.begin and may end before blocks.end. An entry that
-  // fails is dropped. Returns nullopt at once while an earlier read is past its timeout.
-  Task<std::optional<BlockRun>> read_run(EntryKey key, BlockRange blocks);
+  // Returns blocks that start at blocks.begin and may end before blocks.end. An entry that
+  // fails is dropped. Returns nullopt at once while an earlier read is past its timeout. A
+  // process hashes each block only once.
+  Task<std::optional<BlockRun>> read_run(EntryKey key, BlockRange blocks, ReadStage stage);
 
   // Resumes when the data and its index slot are written. Must not be cancelled before the loop
   // stops. For a record, `slice` has the blocks [0, 1) and no block hashes.
@@ -44,8 +45,7 @@ class DiskTier {
     std::shared_ptr<Pin> pin;
   };
 
-  Promise<Result<ChunkSlice>> start_read(const Entry& entry, BlockRange blocks,
-                                         bool is_digest_checked);
+  Promise<Result<ChunkSlice>> start_read(const Entry& entry, BlockRange blocks, ReadStage stage);
   Task<Result<ChunkSlice>> read_pinned_entry(std::shared_ptr<Pin> pin, const Entry* entry);
   void drop_entry(Entry& entry, const Error& error);
   uint32_t get_epoch() const;

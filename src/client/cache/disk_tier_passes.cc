@@ -12,7 +12,7 @@ Task<CachePassResult> DiskTier::verify_entries() {
       Entry& entry = segment->entries[index];
       if (!entry.is_linked) continue;
       const Result<ChunkSlice> slice =
-          co_await start_read(entry, entry.extent.get_blocks(), /*is_digest_checked=*/true).wait();
+          co_await start_read(entry, entry.extent.get_blocks(), ReadStage::kHashed).wait();
       if (!entry.is_linked || segment->is_being_removed) continue;
       ++result.entry_count;
       result.byte_count += entry.extent.get_stored_size();

@@ -25,7 +25,7 @@ Result<CachePassResult> scan_idle_cache(Disk& disk, CachePass pass) {
     result.byte_count += content->byte_count;
     if (pass != CachePass::kVerify) continue;
     for (const cache::IndexSlot& slot : content->slots) {
-      if (!files.read_blocks(slot, slot.extent.get_blocks(), /*is_digest_checked=*/true)) {
+      if (!files.read_blocks(slot, slot.extent.get_blocks(), cache::ReadStage::kHashed)) {
         ++result.damaged_entry_count;
       }
     }

@@ -134,7 +134,7 @@ Result<IndexSlot> SegmentFiles::write_extent(const Extent& extent, uint32_t slot
 }
 
 Result<ChunkSlice> SegmentFiles::read_blocks(const IndexSlot& slot, BlockRange blocks,
-                                             bool is_digest_checked) {
+                                             ReadStage stage) {
   const Extent& extent = slot.extent;
   ChunkSlice slice{.digest = extent.key.digest, .chunk_size = extent.total_size, .blocks = blocks};
   CAPFS_ASSIGN_OR_RETURN(DiskFile * file, open_file(kDataFileSuffix, OpenMode::kExisting));
@@ -162,10 +162,10 @@ Result<ChunkSlice> SegmentFiles::read_blocks(const IndexSlot& slot, BlockRange b
     }
   }
   slice.set_payload(payload);
-  if (!payload.sizes.empty()) {
+  if (stage >= ReadStage::kDecoded && !payload.sizes.empty()) {
     CAPFS_ASSIGN_OR_RETURN(slice.data, decode_blocks(payload, extent.get_data_size(blocks)));
   }
-  if (is_digest_checked) CAPFS_RETURN_IF_ERROR(verify_digest(extent.key, slice));
+  if (stage == ReadStage::kHashed) CAPFS_RETURN_IF_ERROR(verify_digest(extent.key, slice));
   return slice;
 }
 

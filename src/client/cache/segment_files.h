@@ -14,6 +14,9 @@ inline constexpr const char* kSegmentDirectory = "cache";
 // IDs of the others in ascending order. Blocks.
 Result<std::vector<uint64_t>> list_segments(Disk& disk, const Sha256& binding);
 
+// How far a read processes the blocks. Each stage includes the earlier ones.
+enum class ReadStage : uint8_t { kChecksummed, kDecoded, kHashed };
+
 // The data file and the index file of one segment. Each is opened at its first use and stays open
 // while this object exists. Calls block and are thread-safe. Nothing is synced.
 class SegmentFiles {
@@ -35,9 +38,8 @@ class SegmentFiles {
   Result<IndexSlot> write_extent(const Extent& extent, uint32_t slot_index, const ChunkSlice& slice,
                                  bool is_expendable);
 
-  // Reads `blocks` of the slot's extent, checks their CRC32C and decodes them. With
-  // `is_digest_checked`, also checks their hashes. Fails with kCorrupt or the disk's error.
-  Result<ChunkSlice> read_blocks(const IndexSlot& slot, BlockRange blocks, bool is_digest_checked);
+  // Reads `blocks` of the slot's extent. Fails with kCorrupt or the disk's error.
+  Result<ChunkSlice> read_blocks(const IndexSlot& slot, BlockRange blocks, ReadStage stage);
 
   // Succeeds if the files are absent.
   Result<void> remove_files();

@@ -13,6 +13,7 @@ constexpr uint64_t kMinIndexBytes = 64 * kKiB;
 constexpr uint64_t kMaxIndexBytes = 224 * kMiB;
 // After this time from the start, matching proceeds with the part of the index that has loaded.
 constexpr Duration kLoadTimeout = 2s;
+constexpr Duration kMinAppendInterval = 50ms;
 constexpr size_t kMaxUnwrittenRecordCount = 4096;
 
 uint64_t compute_index_capacity(uint64_t cache_bytes) {
@@ -82,7 +83,8 @@ Task<std::optional<PieceMatch>> PieceCache::match_pieces(std::vector<Piece> piec
   }
   co_await wait_for_all(loop_, std::move(reads));
   PieceMatch match = co_await run_offloaded(
-      loop_, WorkKind::kCompute, [matcher = std::move(matcher)] { return matcher.copy_pieces(); });
+      loop_, WorkKind::kCompute,
+      [matcher = std::move(matcher)]() mutable { return matcher.copy_pieces(); });
   if (!has_sufficient_copies(match)) co_return std::nullopt;
   co_return match;
 }
@@ -90,14 +92,10 @@ Task<std::optional<PieceMatch>> PieceCache::match_pieces(std::vector<Piece> piec
 Task<> PieceCache::read_source(PieceMatcher* matcher, PieceMatcher::SourceRead read) {
   const Digest digest = parse_digest(matcher->get_source(read.source_index).digest()).value();
   // The cache may have only some blocks, as after the reads of a mounted image.
-  for (uint32_t begin = read.blocks.begin; begin < read.blocks.end; ++begin) {
-    BlockRange blocks{begin, read.blocks.end};
-    while (blocks.end > begin && !cache_.contains_blocks(digest, blocks)) --blocks.end;
-    if (blocks.end == begin) continue;
-    if (const auto slice = co_await cache_.peek_blocks(digest, blocks)) {
-      matcher->add_source_data({read.source_index, blocks}, slice->data);
-    }
-    begin = blocks.end;
+  for (BlockRange blocks = read.blocks; blocks.begin < blocks.end;) {
+    const std::optional<ChunkSlice> slice = co_await cache_.peek_blocks(digest, blocks);
+    if (slice) matcher->add_source_blocks(read.source_index, *slice);
+    blocks.begin = slice ? slice->blocks.end : blocks.begin + 1;
   }
 }
 
@@ -125,6 +123,7 @@ Task<> PieceCache::run_log_writer() {
         });
     // The cache warns about the same disk.
     if (!result) spdlog::debug("cannot append to the piece log: {}", result.error().format());
+    co_await sleep_for(loop_, kMinAppendInterval);
   }
 }
 

@@ -71,6 +71,18 @@ void append_range(proto::ChunkPart& part, const Piece& piece) {
 
 }  // namespace
 
+void PieceMatcher::visit_blocks(size_t piece_index, const auto& visit) {
+  for (const Candidate& candidate : candidates_[piece_index]) {
+    for (const PieceCopy& copy : candidate) {
+      const BlockRange blocks =
+          get_covering_blocks(copy.source_offset, copy.source_offset + copy.size);
+      for (uint32_t index = blocks.begin; index < blocks.end; ++index) {
+        visit(sources_[copy.source_index].blocks.at(index));
+      }
+    }
+  }
+}
+
 PieceMatcher::PieceMatcher(std::vector<Piece> pieces,
                            const std::vector<proto::PieceSource>& sources, MatchMode mode,
                            const SourceFilter& is_usable)
@@ -91,7 +103,7 @@ PieceMatcher::PieceMatcher(std::vector<Piece> pieces,
     } else {
       candidates_.push_back(extend_matches(pieces_[index], previous_match, next_matches[index]));
     }
-    for (const Candidate& candidate : candidates_.back()) mark_needed_blocks(candidate);
+    visit_blocks(index, [&](SourceBlock& block) { block.last_piece_index = index; });
   }
 }
 
@@ -123,42 +135,47 @@ std::vector<PieceMatcher::Candidate> PieceMatcher::extend_matches(
   return candidates;
 }
 
-void PieceMatcher::mark_needed_blocks(const Candidate& candidate) {
-  for (const PieceCopy& copy : candidate) {
-    const BlockRange blocks =
-        get_covering_blocks(copy.source_offset, copy.source_offset + copy.size);
-    for (uint32_t index = blocks.begin; index < blocks.end; ++index) {
-      sources_[copy.source_index].needed_blocks.set(index);
-    }
-  }
-}
-
 std::vector<PieceMatcher::SourceRead> PieceMatcher::list_source_reads() const {
   std::vector<SourceRead> reads;
   for (uint32_t source_index = 0; source_index < sources_.size(); ++source_index) {
-    const auto& needed_blocks = sources_[source_index].needed_blocks;
+    const auto is_needed = [&](uint32_t index) {
+      return sources_[source_index].blocks.at(index).last_piece_index.has_value();
+    };
     for (uint32_t index = 0; index < kBlocksPerChunk; ++index) {
-      if (!needed_blocks[index]) continue;
-      if (index == 0 || !needed_blocks[index - 1]) reads.push_back({source_index, {index, index}});
+      if (!is_needed(index)) continue;
+      if (index == 0 || !is_needed(index - 1)) reads.push_back({source_index, {index, index}});
       ++reads.back().blocks.end;
     }
   }
   return reads;
 }
 
-void PieceMatcher::add_source_data(SourceRead read, const Buffer& data) {
-  for (size_t offset = 0; offset < data.size(); offset += kBlockSize) {
-    sources_[read.source_index].blocks.at(read.blocks.begin++) =
-        data.slice(offset, std::min<size_t>(kBlockSize, data.size() - offset));
+void PieceMatcher::add_source_blocks(uint32_t source_index, const ChunkSlice& slice) {
+  const EncodedBlocks payload = slice.data.empty() ? slice.encoded : EncodedBlocks{{}, slice.data};
+  for (uint32_t index = slice.blocks.begin; index < slice.blocks.end; ++index) {
+    const BlockRange range{index, index + 1};
+    SourceBlock& block = sources_[source_index].blocks.at(index);
+    block.plain_size = range.get_byte_count(slice.chunk_size);
+    block.bytes = payload.slice_blocks(range.make_relative(slice.blocks.begin)).bytes;
   }
 }
 
-bool PieceMatcher::copy_bytes(PieceCopy copy, char* chunk_data) const {
+std::string_view PieceMatcher::SourceBlock::decode_bytes() {
+  if (bytes.size() != plain_size) {
+    bytes = decode_blocks({{static_cast<uint32_t>(bytes.size())}, bytes}, plain_size)
+                .value_or(Buffer());
+    plain_size = bytes.size();
+  }
+  return bytes.get_view();
+}
+
+bool PieceMatcher::copy_bytes(PieceCopy copy, char* chunk_data) {
   while (copy.size > 0) {
-    const Buffer& block = sources_[copy.source_index].blocks.at(copy.source_offset / kBlockSize);
+    const std::string_view block =
+        sources_[copy.source_index].blocks.at(copy.source_offset / kBlockSize).decode_bytes();
     const uint32_t block_offset = copy.source_offset % kBlockSize;
     if (block.size() <= block_offset) return false;
-    const size_t size = block.get_view().copy(chunk_data + copy.offset, copy.size, block_offset);
+    const size_t size = block.copy(chunk_data + copy.offset, copy.size, block_offset);
     copy.offset += size;
     copy.source_offset += size;
     copy.size -= size;
@@ -166,7 +183,7 @@ bool PieceMatcher::copy_bytes(PieceCopy copy, char* chunk_data) const {
   return true;
 }
 
-PieceMatch PieceMatcher::copy_pieces() const {
+PieceMatch PieceMatcher::copy_pieces() {
   PieceMatch match;
   for (const Source& source : sources_) match.sources.push_back(source.chunk);
   match.data = Buffer::allocate(pieces_.back().offset + pieces_.back().size);
@@ -185,6 +202,9 @@ PieceMatch PieceMatcher::copy_pieces() const {
       return std::ranges::all_of(candidate,
                                  [&](const PieceCopy& copy) { return copy_bytes(copy, data); }) &&
              compute_piece_hash({data + piece.offset, piece.size}) == piece.hash;
+    });
+    visit_blocks(index, [&](SourceBlock& block) {
+      if (block.last_piece_index == index) block = {};
     });
     if (location == candidates_[index].end()) {
       append_range(match.missing_part, piece);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <bitset>
 #include <functional>
 #include <optional>
 
@@ -57,19 +56,27 @@ class PieceMatcher {
   const proto::ChunkReference& get_source(uint32_t index) const { return sources_[index].chunk; }
   // The blocks that may contain pieces.
   std::vector<SourceRead> list_source_reads() const;
-  // Supplies the bytes of `read`. The pieces of blocks that are not supplied are missing.
-  void add_source_data(SourceRead read, const Buffer& data);
+  // `slice` may lack its plain bytes. The pieces of blocks that are not supplied are missing.
+  void add_source_blocks(uint32_t source_index, const ChunkSlice& slice);
 
-  // Copies and hashes up to the whole chunk, so call it off the event loop.
-  PieceMatch copy_pieces() const;
+  // Decodes, copies and hashes up to the whole chunk, so call it off the event loop.
+  PieceMatch copy_pieces();
 
  private:
   static constexpr uint32_t kBlocksPerChunk = get_block_count(kMaxChunkSize);
 
+  // It is decoded at its first use and released after its last, so that a few buffers are reused.
+  struct SourceBlock {
+    // Returns no bytes if the block is absent or malformed.
+    std::string_view decode_bytes();
+
+    std::optional<size_t> last_piece_index;  // Unset if the block is not needed.
+    uint32_t plain_size = 0;                 // 0 unless the block was supplied.
+    Buffer bytes;                            // Encoded, unless it has the plain size.
+  };
   struct Source {
     proto::ChunkReference chunk;
-    std::bitset<kBlocksPerChunk> needed_blocks{};
-    std::array<Buffer, kBlocksPerChunk> blocks{};
+    std::array<SourceBlock, kBlocksPerChunk> blocks{};
   };
   // A possible location of a piece: one copy, or two if it spans the boundary between two sources.
   using Candidate = std::vector<PieceCopy>;
@@ -77,9 +84,10 @@ class PieceMatcher {
   // `previous` and `next` are the nearest listed matches.
   std::vector<Candidate> extend_matches(const Piece& piece, std::optional<PieceCopy> previous,
                                         std::optional<PieceCopy> next) const;
-  void mark_needed_blocks(const Candidate& candidate);
+  // Calls `visit` for each SourceBlock of the candidates of a piece.
+  void visit_blocks(size_t piece_index, const auto& visit);
   // Returns false if a block was not supplied.
-  bool copy_bytes(PieceCopy copy, char* chunk_data) const;
+  bool copy_bytes(PieceCopy copy, char* chunk_data);
 
   std::vector<Piece> pieces_;
   MatchMode mode_;
