@@ -189,7 +189,10 @@ TEST_F(WatchdogTest, FailedChangesOfNamesAndAttributesTakeNoEffectLater) {
   }
   write_file(get_path(1, "cold"), std::string(kFileSize, 'c'));
   const FileDescriptor cold_file = open_file(get_path(0, "cold"), O_RDONLY);
+  const Mapping cold_mapping(cold_file, kFileSize);
+  const auto has_last_page = [&] { return is_page_cached(cold_mapping, kFileSize - kPageSize); };
   ASSERT_EQ(send_file_at(cold_file, kFileSize - 1, 1), "c");
+  ASSERT_TRUE(has_last_page());
 
   // The page read blocks the invalidation. The changes wait for the third mount's capabilities, and
   // the stopped server evicts nobody.
@@ -205,7 +208,11 @@ TEST_F(WatchdogTest, FailedChangesOfNamesAndAttributesTakeNoEffectLater) {
   }
   EXPECT_EQ(blocking_read.wait_for(500ms), std::future_status::timeout);
   for (const char* name : {"metadata-0", "client-0"}) ASSERT_OK(cluster.pause_process(name));
-  EXPECT_EQ(blocking_read.wait_for(20s), std::future_status::ready);
+  // The invalidation gets there only after the watchdog has taken over the requests, and failed the
+  // read-ahead. The kernel repeats that READ, which waits for the daemon if it comes too late to
+  // block the invalidation.
+  EXPECT_TRUE(wait_until([&] { return !has_last_page(); }, 20s));
+  blocking_read.wait_for(50ms);
   for (const char* name : {"data-0", "metadata-0", "client-0"})
     ASSERT_OK(cluster.resume_process(name));
   for (const auto& error_number : error_numbers) error_number.wait();
@@ -221,6 +228,8 @@ TEST_F(WatchdogTest, FailedChangesOfNamesAndAttributesTakeNoEffectLater) {
     EXPECT_EQ(get_change_time(index), expected_times[index])
         << "index=" << index << " errno=" << error_numbers[index].get();
   }
+  const ReadOutcome outcome = blocking_read.get();
+  if (outcome != "c") EXPECT_EQ(outcome, tl::unexpected(EIO));
 }
 
 TEST_F(WatchdogTest, DaemonThatIsStoppedUnderLoadServesNoOldPage) {
