@@ -46,6 +46,15 @@ But readers with the same old version lack the same ranges. So a peer now sends 
 **List requests.** The tar file has some duplicate content, and each similar chunk allowed four more requests. A reader with an empty cache made about 395 for 792 chunks, and
 assembled about 27. The allowance is now one.
 
+**Decoding in the matcher.** Many disk threads decompressed whole source ranges at the same time, on one core. Now the one compute thread decodes each block
+when it needs it. A reader pinned to one core of a large machine showed no difference: 2.2 to 2.8 CPU-seconds against 2.5 to 2.8. With 64 readers, on a third cluster and a
+later commit, the p99 fell from 7.2 to 6.3 s and the median from 6.4 to 5.9 s. That is one run each, and from the first `write()` the gain is only 0.5 s.
+
+## What remains
+
+Decompressing the old version takes 1.1 to 1.2 of about 5 CPU-seconds, and the rest of the profile is flat. Later rebuilds avoid it, because assembled chunks are cached uncompressed.
+The slowest machine sets the p99, which varies: the rebuilt ext4 image took 7.6 s without a link limit and 6.8 s with one.
+
 ## No gain
 
 | Attempt | Result |

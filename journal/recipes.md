@@ -58,4 +58,7 @@ So the matcher also skips a source that adds little to newer ones. Shares of the
 | **1/4** | 4.17% | 4.34% | Under a quarter of the chunks |
 | 1/2 | 4.36% | 4.60% | The same |
 
+On real mounts, the 0.83 GB tar file was overwritten seven times, each with 1.5% of inserted bytes. Once versions 1 to 5 were collected, version 7 cost 850 MB before the change and 26 MB
+after it. While all versions still existed, the skipped sources raised the cost from 14 or 15 MB to 17 or 18.
+
 Readers had the corresponding fault: one cached block of each chunk of version 2 hid a completely cached version 1, and they fetched 100%. They now match only cached blocks.
