@@ -19,6 +19,10 @@ class DiskFile {
  public:
   virtual ~DiskFile() = default;
 
+  // A hint, given before other calls on this object: its large reads, and its writes whose offset
+  // and size are multiples of kDirectIoAlignment, need no copy in the page cache.
+  virtual void bypass_page_cache() {}
+
   // Returns fewer than `size` bytes only at the end of the file.
   virtual Result<Buffer> read(uint64_t offset, size_t size) = 0;
   // Writes `parts` consecutively. After an error, the content of the range is undefined.

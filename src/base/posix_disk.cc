@@ -43,11 +43,15 @@ Result<void> create_private_directories(const std::filesystem::path& directory) 
 class PosixFile final : public DiskFile {
  public:
   PosixFile(const std::filesystem::path& directory, std::string relative_path,
-            FileDescriptor descriptor, std::shared_ptr<PageCacheLimiter> limiter)
+            FileDescriptor descriptor, std::shared_ptr<PageCacheLimiter> limiter,
+            bool allows_bypass)
       : path_(directory / relative_path),
         relative_path_(std::move(relative_path)),
         descriptor_(std::move(descriptor)),
-        limiter_(std::move(limiter)) {}
+        limiter_(std::move(limiter)),
+        allows_bypass_(allows_bypass) {}
+
+  void bypass_page_cache() override { bypasses_page_cache_ = allows_bypass_; }
 
   Result<Buffer> read(uint64_t offset, size_t size) override {
     // The buffered read also reports the error of a direct one, and handles the end of the file.
@@ -66,6 +70,8 @@ class PosixFile final : public DiskFile {
   }
 
   Result<void> write(uint64_t offset, std::span<const std::string_view> parts) override {
+    // The buffered write repeats the whole range after a direct one that failed.
+    if (bypasses_page_cache_ && write_directly(offset, parts)) return {};
     std::vector<iovec> vectors;
     vectors.reserve(parts.size());
     for (const std::string_view part : parts) {
@@ -93,7 +99,7 @@ class PosixFile final : public DiskFile {
 
   Result<void> write_expendable(uint64_t offset, std::span<const std::string_view> parts) override {
     // The buffered write also reports the error of a direct one that failed.
-    return write_directly(offset, parts) ? Result<void>() : write(offset, parts);
+    return limiter_ && write_directly(offset, parts) ? Result<void>() : write(offset, parts);
   }
 
   Result<void> sync() override {
@@ -127,8 +133,10 @@ class PosixFile final : public DiskFile {
   }
 
   std::optional<Buffer> read_directly(uint64_t offset, size_t size) {
-    if (!limiter_ || !PageCacheLimiter::admit_direct_read(descriptor_, offset, size))
+    if (!(limiter_ || bypasses_page_cache_) ||
+        !PageCacheLimiter::admit_direct_read(descriptor_, offset, size)) {
       return std::nullopt;
+    }
     const FileDescriptor file = open_directly();
     const size_t prefix_size = offset % kDirectIoAlignment;
     const size_t aligned_size =
@@ -145,8 +153,9 @@ class PosixFile final : public DiskFile {
     size_t size = 0;
     for (const std::string_view part : parts) size += part.size();
     const TimePoint start_time = std::chrono::steady_clock::now();
-    if (!limiter_ || offset % kDirectIoAlignment != 0 || size % kDirectIoAlignment != 0 ||
-        size > BufferPool::kSlotSize || !limiter_->admit_direct_write(size, start_time)) {
+    if (offset % kDirectIoAlignment != 0 || size % kDirectIoAlignment != 0 ||
+        size > BufferPool::kSlotSize ||
+        (limiter_ && !limiter_->admit_direct_write(size, start_time))) {
       return false;
     }
     const FileDescriptor file = open_directly();
@@ -157,7 +166,7 @@ class PosixFile final : public DiskFile {
     for (const std::string_view part : parts)
       output = std::copy_n(part.data(), part.size(), output);
     const ssize_t count = pwrite(file.get(), buffer.data(), size, static_cast<off_t>(offset));
-    limiter_->record_direct_write(start_time, std::chrono::steady_clock::now());
+    if (limiter_) limiter_->record_direct_write(start_time, std::chrono::steady_clock::now());
     return std::cmp_equal(count, size);
   }
 
@@ -165,6 +174,8 @@ class PosixFile final : public DiskFile {
   std::string relative_path_;
   FileDescriptor descriptor_;
   std::shared_ptr<PageCacheLimiter> limiter_;
+  bool allows_bypass_;
+  bool bypasses_page_cache_ = false;
 };
 
 }  // namespace
@@ -182,9 +193,13 @@ Result<std::unique_ptr<PosixDisk>> PosixDisk::open(const std::filesystem::path& 
   return std::unique_ptr<PosixDisk>(new PosixDisk(directory, std::move(descriptor)));
 }
 
-void PosixDisk::limit_page_cache() {
+bool PosixDisk::is_on_tmpfs() const {
   struct statfs status{};
-  if (fstatfs(descriptor_.get(), &status) == 0 && status.f_type == TMPFS_MAGIC) return;
+  return fstatfs(descriptor_.get(), &status) == 0 && status.f_type == TMPFS_MAGIC;
+}
+
+void PosixDisk::limit_page_cache() {
+  if (is_on_tmpfs()) return;
   page_cache_limiter_ =
       std::make_shared<PageCacheLimiter>(open_path("", O_PATH).value_or(FileDescriptor()),
                                          get_phys_pages() * sysconf(_SC_PAGESIZE) / 16);
@@ -208,7 +223,8 @@ Result<std::shared_ptr<DiskFile>> PosixDisk::open_file(const std::string& path, 
   if (mode != OpenMode::kExisting) flags |= O_CREAT;
   if (mode == OpenMode::kCreateEmpty) flags |= O_TRUNC;
   CAPFS_ASSIGN_OR_RETURN(FileDescriptor descriptor, open_path(path, flags));
-  return std::make_shared<PosixFile>(directory_, path, std::move(descriptor), page_cache_limiter_);
+  return std::make_shared<PosixFile>(directory_, path, std::move(descriptor), page_cache_limiter_,
+                                     allows_bypass_);
 }
 
 Result<void> PosixDisk::create_directory(const std::string& path) {

@@ -21,6 +21,8 @@ class PosixDisk final : public Disk {
   // Applies a PageCacheLimiter, with a sixteenth of the machine's memory, to the files that are
   // opened afterwards.
   void limit_page_cache();
+  // Without this call, and on tmpfs, DiskFile::bypass_page_cache() has no effect.
+  void allow_page_cache_bypass() { allows_bypass_ = !is_on_tmpfs(); }
 
   Result<std::shared_ptr<DiskFile>> open_file(const std::string& path, OpenMode mode) override;
   Result<void> create_directory(const std::string& path) override;
@@ -34,6 +36,7 @@ class PosixDisk final : public Disk {
   PosixDisk(std::filesystem::path directory, FileDescriptor descriptor)
       : directory_(std::move(directory)), descriptor_(std::move(descriptor)) {}
 
+  bool is_on_tmpfs() const;
   Result<FileDescriptor> open_path(const std::string& path, int flags) const;
   Result<void> check_path_status(int status, std::string_view operation,
                                  const std::string& path) const;
@@ -41,6 +44,7 @@ class PosixDisk final : public Disk {
   std::filesystem::path directory_;
   FileDescriptor descriptor_;
   std::shared_ptr<PageCacheLimiter> page_cache_limiter_;
+  bool allows_bypass_ = false;
 };
 
 }  // namespace capfs

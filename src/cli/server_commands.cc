@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/posix_disk.h"
+#include "base/thread_pool.h"
 #include "cli/cluster_directory.h"
 #include "cli/commands.h"
 #include "cli/common_options.h"
@@ -121,6 +122,10 @@ Result<ClusterConfig> find_data_server_config(const ServerOptions& options,
 Result<void> run_data_server(const ServerOptions& options) {
   CAPFS_ASSIGN_OR_RETURN(const ServerProcess process,
                          open_server_process(options, &ClusterConfig::data_servers));
+  // More cores can afford fresh pages, which save the first readers a disk read. See
+  // journal/server-direct-io.md.
+  constexpr unsigned kMaxDirectIoCoreCount = 4;
+  if (count_usable_cores() <= kMaxDirectIoCoreCount) process.disk->allow_page_cache_bypass();
   ProcessRuntime& runtime = *process.runtime;
   CAPFS_ASSIGN_OR_RETURN(const ClusterConfig config,
                          find_data_server_config(options, runtime.get_config()));

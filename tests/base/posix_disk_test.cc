@@ -64,6 +64,22 @@ TEST_F(PosixDiskTest, UncachedRangesOfAnyAlignmentAreReadable) {
   }
 }
 
+TEST_F(PosixDiskTest, DirectAndBufferedAppendsAlternateInOneFile) {
+  disk->allow_page_cache_bypass();
+  const auto buffered_file = create_file("file", "");
+  const auto file = disk->open_file("file", OpenMode::kExisting).value();
+  file->bypass_page_cache();
+  std::string expected;
+  for (const size_t size : {kMiB, 100UL, 128 * kKiB, 5 * kKiB, 2 * kMiB, kMiB}) {
+    const std::string body(size, static_cast<char>('a' + (expected.size() % 23)));
+    expected.resize(divide_rounding_up(expected.size(), kDirectIoAlignment) * kDirectIoAlignment);
+    ASSERT_OK(file->write(expected.size(), std::array{std::string_view(body)}));
+    expected += body;
+    EXPECT_TRUE(file->read(0, expected.size())->get_view() == expected) << "size=" << size;
+    EXPECT_TRUE(buffered_file->read(0, 8 * kMiB)->get_view() == expected) << "size=" << size;
+  }
+}
+
 TEST_F(PosixDiskTest, OnlyTheOwnerHasAccess) {
   ASSERT_OK(disk->create_directory("chunks"));
   create_file("chunks/1", "");

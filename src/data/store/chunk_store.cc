@@ -178,9 +178,12 @@ Task<Result<ChunkSlice>> ChunkStore::read_chunk(ChunkKey key, std::optional<Bloc
                            "blocks=[{},{}) is empty or exceeds block_count={}", range.begin,
                            range.end, all_blocks.end);
     }
+    const PageCacheUse page_cache_use =
+        blocks ? page_cache_policy_.record_read(entry.location, range) : PageCacheUse::kBypass;
     Result<ChunkSlice> slice = co_await run_offloaded(
-        loop_, WorkKind::kDisk,
-        [&disk = disk_, entry, range] { return read_record(disk, entry, range); });
+        loop_, WorkKind::kDisk, [&disk = disk_, entry, range, page_cache_use] {
+          return read_record(disk, entry, range, page_cache_use);
+        });
     if (slice) {
       if (range.contains(all_blocks)) damaged_keys_.erase(key);
       read_bytes_.Increment(static_cast<double>(slice->get_payload().bytes.size()));

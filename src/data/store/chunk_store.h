@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/metrics.h"
+#include "data/store/page_cache_policy.h"
 #include "data/store/segment_writer.h"
 
 namespace capfs {
@@ -95,6 +96,7 @@ class ChunkStore {
   uint64_t late_segment_count_ = 0;
   std::function<void(const ChunkKey&)> insertion_handler_;
   Semaphore read_slots_;
+  PageCachePolicy page_cache_policy_;
   Gauge& chunk_count_gauge_;
   Gauge& stored_bytes_gauge_;
   Gauge& saved_bytes_gauge_;

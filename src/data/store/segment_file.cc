@@ -9,6 +9,10 @@
 namespace capfs {
 namespace {
 
+// Smaller records share one device write at the sync, which is faster than a direct write for each.
+constexpr uint32_t kMinDirectRecordSize = 128 * kKiB;
+static_assert(kRecordAlignment % kDirectIoAlignment == 0);
+
 Result<std::shared_ptr<DiskFile>> open_segment(Disk& disk, SegmentId segment_id) {
   return disk.open_file(get_segment_path(segment_id), OpenMode::kExisting);
 }
@@ -27,8 +31,14 @@ Result<void> fill_slots(DiskFile& file, std::span<const uint32_t> slot_indices, 
 
 Result<void> write_record(DiskFile& file, const SlotEntry& entry, const ChunkSlice& chunk) {
   const std::string metadata = encode_record_metadata(entry.key, chunk);
+  static constexpr std::array<char, kRecordAlignment> kPadding{};
+  const Buffer payload = chunk.get_payload().bytes;
+  const uint32_t allocated_size = entry.location.get_allocated_size();
+  const size_t padding_size =
+      allocated_size < kMinDirectRecordSize ? 0 : allocated_size - metadata.size() - payload.size();
   return file.write(entry.location.offset,
-                    std::array{std::string_view(metadata), chunk.get_payload().bytes.get_view()});
+                    std::array{std::string_view(metadata), payload.get_view(),
+                               std::string_view(kPadding.data(), padding_size)});
 }
 
 // Returns false if the record is damaged. After a failed sync the kernel marks the pages clean, so
@@ -106,6 +116,7 @@ Result<void> create_segment(Disk& disk, SegmentId segment_id) {
 Result<void> append_records(Disk& disk, std::span<const NewRecord> records, bool updates_header) {
   const RecordLocation& first = records.front().entry.location;
   CAPFS_ASSIGN_OR_RETURN(const auto file, open_segment(disk, first.segment_id));
+  file->bypass_page_cache();
   std::string slots;
   for (const auto& [entry, chunk] : records) {
     CAPFS_RETURN_IF_ERROR(write_record(*file, entry, chunk));
@@ -124,13 +135,16 @@ Result<void> append_records(Disk& disk, std::span<const NewRecord> records, bool
   return {};
 }
 
-Result<ChunkSlice> read_record(Disk& disk, const SlotEntry& entry, BlockRange blocks) {
+Result<ChunkSlice> read_record(Disk& disk, const SlotEntry& entry, BlockRange blocks,
+                               PageCacheUse page_cache_use) {
   CAPFS_ASSIGN_OR_RETURN(const auto file, open_segment(disk, entry.location.segment_id));
+  if (page_cache_use == PageCacheUse::kBypass) file->bypass_page_cache();
   return decode_record(*file, entry, blocks);
 }
 
 Result<ChunkSlice> read_whole_record(Disk& disk, const SlotEntry& entry) {
-  return read_record(disk, entry, {0, get_block_count(entry.location.chunk_size)});
+  return read_record(disk, entry, {0, get_block_count(entry.location.chunk_size)},
+                     PageCacheUse::kBypass);
 }
 
 Result<void> release_records(Disk& disk, std::span<const RecordLocation> locations) {

@@ -30,8 +30,12 @@ Result<void> create_segment(Disk& disk, SegmentId segment_id);
 // release the records and append no more to the segment.
 Result<void> append_records(Disk& disk, std::span<const NewRecord> records, bool updates_header);
 
+// Whether a read leaves the record in the kernel's page cache. Both use the pages that are there.
+enum class PageCacheUse : uint8_t { kBypass, kFill };
+
 // Fails with kCorrupt if a checksum does not match. `blocks` must be within the chunk.
-Result<ChunkSlice> read_record(Disk& disk, const SlotEntry& entry, BlockRange blocks);
+Result<ChunkSlice> read_record(Disk& disk, const SlotEntry& entry, BlockRange blocks,
+                               PageCacheUse page_cache_use);
 Result<ChunkSlice> read_whole_record(Disk& disk, const SlotEntry& entry);
 
 // Durably deletes records of one segment and frees their storage. Needs no free space. Idempotent.
