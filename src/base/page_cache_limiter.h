@@ -16,7 +16,9 @@ namespace capfs {
 class PageCacheLimiter {
  public:
   // A burst of `page_cache_bytes` may stay in the page cache. Paths are relative to `directory`.
-  PageCacheLimiter(FileDescriptor directory, uint64_t page_cache_bytes);
+  // With `vmstat_path`, the machine's dirty pages limit the burst too.
+  PageCacheLimiter(FileDescriptor directory, uint64_t page_cache_bytes,
+                   std::string vmstat_path = "");
   PageCacheLimiter(const PageCacheLimiter&) = delete;
   PageCacheLimiter& operator=(const PageCacheLimiter&) = delete;
   ~PageCacheLimiter();
@@ -31,15 +33,22 @@ class PageCacheLimiter {
   void record_buffered_write(const std::string& path, uint64_t size);
 
  private:
+  // Requires `mutex_`.
+  bool is_near_dirty_threshold(TimePoint now);
   void run_write_back();
+  // Keeps one small write in the device's queue at a time, so that other I/O passes it.
+  void write_back_file(const FileDescriptor& file, bool is_over_budget);
 
   FileDescriptor directory_;
+  std::string vmstat_path_;
   bool absorbs_bursts_;
   ByteBudget page_cache_budget_;
   ByteBudget direct_budget_;
   std::mutex mutex_;
   std::condition_variable wakeup_;
   TimePoint buffering_expiry_;
+  TimePoint dirty_sample_expiry_;
+  bool is_near_dirty_threshold_ = false;
   std::set<std::string> dirty_paths_;
   // Written since the last write-back, and the part of that beyond the budget.
   uint64_t dirty_bytes_ = 0;

@@ -200,9 +200,9 @@ bool PosixDisk::is_on_tmpfs() const {
 
 void PosixDisk::limit_page_cache() {
   if (is_on_tmpfs()) return;
-  page_cache_limiter_ =
-      std::make_shared<PageCacheLimiter>(open_path("", O_PATH).value_or(FileDescriptor()),
-                                         get_phys_pages() * sysconf(_SC_PAGESIZE) / 16);
+  page_cache_limiter_ = std::make_shared<PageCacheLimiter>(
+      open_path("", O_PATH).value_or(FileDescriptor()),
+      get_phys_pages() * sysconf(_SC_PAGESIZE) / 16, "/proc/vmstat");
 }
 
 Result<FileDescriptor> PosixDisk::open_path(const std::string& path, int flags) const {

@@ -1,6 +1,9 @@
 #include "base/page_cache_limiter.h"
 
 #include <gtest/gtest.h>
+#include <sys/mman.h>
+
+#include <fstream>
 
 namespace capfs {
 namespace {
@@ -34,6 +37,17 @@ TEST(PageCacheLimiterTest, BuffersTemporarilyAfterASlowDirectWrite) {
   limiter.record_direct_write(TimePoint(1h), TimePoint(1h + 1s));
   EXPECT_FALSE(limiter.admit_direct_write(kMiB, TimePoint(1h + 1s)));
   EXPECT_TRUE(limiter.admit_direct_write(kMiB, TimePoint(1h + 5s)));
+}
+
+TEST(PageCacheLimiterTest, StopsBufferingNearTheDirtyThresholdOfTheMachine) {
+  const FileDescriptor vmstat(memfd_create("vmstat", MFD_CLOEXEC));
+  const std::string path = fmt::format("/proc/self/fd/{}", vmstat.get());
+  PageCacheLimiter limiter({}, kGiB, path);
+  limiter.record_direct_write(TimePoint(1h - 1s), TimePoint(1h));
+  std::ofstream(path) << "nr_dirty 80\nnr_dirty_background_threshold 100\n";
+  EXPECT_TRUE(limiter.admit_direct_write(kMiB, TimePoint(1h)));
+  std::ofstream(path) << "nr_dirty 70\nnr_dirty_background_threshold 100\n";
+  EXPECT_FALSE(limiter.admit_direct_write(kMiB, TimePoint(1h + 500ms)));
 }
 
 }  // namespace
