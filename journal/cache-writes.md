@@ -35,3 +35,18 @@ No cache write was skipped, here or with four readers on tmpfs.
 
 During a handoff of a compressed tar file to 64 one-core readers, two profiles showed the disk threads at 9% and 10% of the core, and the returned pages at 6% and 5%.
 In the second, 7 of the 10 points were the first touch of huge pages. These threads now also read and decompress staged chunks, so the gain of direct writes alone was not isolated.
+
+## Sharing the disk with the servers
+
+Ten mounts and all servers on one ext4 disk of an idle machine ran the handoff, the storm and a write with `fsync`, with files of 1 GiB. Each row adds one change.
+
+| | Handoff, s | Storm, s | Write with `fsync`, MB/s |
+|---|---|---|---|
+| As above | 5.4, 6.3, 4.8 | 27.5, 32.7, 8.3 | 542, 307, 295 |
+| A direct write is slow after 5 ms instead of 100 | 5.4, 3.9, 3.7 | 26.9, 15.4, 3.8 | 399, 77, 46 |
+| Write-back in steps of 2 MiB, with pauses | 3.4, 3.7, 3.7 | 5.5, 4.2, 3.9 | 76, 64, 60 |
+| No buffering near the kernel's dirty threshold; **eight mounts on another, loaded machine** | 3.2, 3.2, 3.1 | 4.9, 6.0, 6.1 | 569, 522, 563 |
+
+Staging waits for the cache's writes, so a shared disk can keep each stream below the rate that selects buffering. Submitting a whole file's write-back at once then put gigabytes
+ahead of every sync. With both mended, the caches dirty more than the kernel's background threshold of about 12 GiB, and the kernel fills the queue itself. A budget for each mount cannot prevent that,
+so each now reads the machine's count. The last row's disk wrote 1,613 MB/s. It has no control run on its machine.
