@@ -45,7 +45,7 @@ Swarm members stay exempt: limiting them gained nothing clear, and on a slow lin
 Unlike in the simulator, large files lose 9 to 18%. In a run of an earlier version, the servers were 65% busy instead of 69%.
 
 With 1 GB files, the p99 was 967 ms (1,326) for 1 MB against 157 idle, and 1,121 ms (2,043) for 10 MB against 262. **The worst writers miss the target with 8 times
-the idle value.** The medians are 3.2 and 2.6 times. For nine of the ten small writers, the slowest round was among the first three of 14, when all large files start and
+the idle value.** The medians are 3.2 and 2.6 times. For eight of the ten small writers, the slowest round was among the first three of 14, when all large files start and
 all connections are new. A short transfer opens no additional connection, because handshakes run at a low priority; that change was not measured alone.
 
 Not tried: moving a growing file's queued chunks to the bulk class, and dividing the servers' capacity among concurrent swarms. In the earlier run, each saturated server sent
