@@ -167,12 +167,14 @@ class FileVerifier {
   }
 
   // Returns true if a worker had a fault while it could store to a page without a request: from a
-  // page read beside a writable descriptor until its last such descriptor is closed.
+  // page read beside a writable descriptor until its last such descriptor is closed. An fsync
+  // removes the pages of earlier reads, unless the worker has mapped the file.
   bool has_lost_writable_page(const Operation& recovery) const {
     struct Writer {
       size_t descriptor_count = 0;
       Time open_time = kNever;
       Time page_time = kNever;
+      Time last_page_time = 0;  // The end of the last page read; kNever after a mapping.
     };
     std::map<uint32_t, Writer> writers;
     for (const Operation* operation : operations_) {
@@ -181,20 +183,28 @@ class FileVerifier {
       if (operation->is_writable && writer.descriptor_count++ == 0) {
         writer.open_time = operation->end_time;
       }
+      if (operation->kind == Invocation::MMAP || operation->kind == Invocation::STORE) {
+        writer.last_page_time = kNever;
+      }
       if (operation->descriptor == 0 || writer.descriptor_count == 0) continue;
       const Operation& opening = history_.get_operation(operation->descriptor);
       // Only an earlier read-only descriptor can have found the file settled.
       const bool may_be_settled = !opening.is_writable && opening.start_time < writer.open_time;
+      Time release_time = kNever;
       if (operation->kind == Invocation::MMAP || operation->kind == Invocation::SENDFILE ||
           (operation->kind == Invocation::READ && may_be_settled)) {
         writer.page_time = std::min(writer.page_time, operation->start_time);
+        writer.last_page_time = std::max(writer.last_page_time, operation->end_time);
+      } else if (operation->kind == Invocation::FSYNC && operation->is_successful() &&
+                 writer.last_page_time < operation->start_time) {
+        release_time = operation->start_time;
       } else if (operation->kind == Invocation::CLOSE && operation->is_successful() &&
                  opening.is_writable && --writer.descriptor_count == 0) {
-        const Time page_time = std::exchange(writer.page_time, kNever);
-        if (page_time != kNever && index_.has_fault(operation->worker_index, page_time,
-                                                    operation->end_time + kCommitDelayAfterClose))
-          return true;
+        release_time = operation->end_time + kCommitDelayAfterClose;
       }
+      if (release_time == kNever || writer.page_time == kNever) continue;
+      const Time page_time = std::exchange(writer.page_time, kNever);
+      if (index_.has_fault(operation->worker_index, page_time, release_time)) return true;
     }
     return std::ranges::any_of(writers, [&](const auto& entry) {
       return entry.second.page_time != kNever &&
@@ -205,7 +215,7 @@ class FileVerifier {
   // The size of a file with buffered writes is not committed, so it constrains no later result.
   void verify_size(const Operation& stat) {
     // An incomplete file reports one more byte, so that the kernel does not assume its end.
-    bool is_after_lost_write = stat.size % kWordSize == 1 && may_be_incomplete(stat);
+    const bool is_after_lost_write = stat.size % kWordSize == 1 && may_be_incomplete(stat);
     const uint64_t size = std::min(stat.size - (is_after_lost_write ? 1 : 0), kEndOfRegister - 1);
     const Assignment end_of_file = {{size, size + 1}, 0};
     const Assignment last_byte = {{size == 0 ? 0 : size - 1, size}, 1};
@@ -213,10 +223,11 @@ class FileVerifier {
     for (const Assignment& observation : {end_of_file, last_byte}) {
       const Evaluation evaluation =
           model_.evaluate_observation(stat, Aspect::kExistence, observation);
-      if (evaluation.explanation == Explanation::kNone) {
+      // Without that byte, a program that reads `size` bytes would not notice the loss.
+      if (evaluation.explanation == Explanation::kNone ||
+          (evaluation.explanation == Explanation::kUnrecovered && !is_after_lost_write)) {
         return report_violation(stat, Aspect::kExistence, observation, evaluation);
       }
-      is_after_lost_write |= evaluation.explanation == Explanation::kUnrecovered;
       is_remote |= evaluation.last_change != nullptr &&
                    evaluation.last_change->worker_index != stat.worker_index;
     }

@@ -174,7 +174,7 @@ TEST_F(VerifierTest, FailedTruncationExplainsZerosOnlyUntilItSettles) {
 TEST_F(VerifierTest, AcceptsLostWriteThatFailsUntilRecovery) {
   lose_write(128);
   complete_operation(start_on_file(Invocation::READ, reader, 0, 64), EIO);
-  stat_file(reader, 64);
+  stat_file(reader, 65);
   recover_file(reader);
   read_to_end(reader, {{synced_write, 64}});
   EXPECT_THAT(list_violations(), IsEmpty());
@@ -195,6 +195,12 @@ TEST_F(VerifierTest, FindsSilentlyLostAppendInSendfile) {
   result.set_size(64);
   const uint32_t descriptor = resolve_name(reading_worker, Invocation::OPEN, kName, kInode);
   complete_operation(start_on_file(Invocation::SENDFILE, descriptor, 64, 64), 0, result);
+  EXPECT_THAT(list_violations(), ElementsAre("short_file"));
+}
+
+TEST_F(VerifierTest, FindsSilentlyLostAppendInSize) {
+  lose_write(128);
+  stat_file(reader, 64);
   EXPECT_THAT(list_violations(), ElementsAre("short_file"));
 }
 
@@ -250,6 +256,16 @@ TEST_F(VerifierTest, ExceptsRecoveryAfterMappedReadOnWritableDescriptor) {
 TEST_F(VerifierTest, FindsSyncedFileThatNeedsRecoveryAfterMappedReadOnReadOnlyDescriptor) {
   complete_read(Invocation::MMAP, reader, make_read_result({{synced_write, 64}}));
   sync_file(reader, EIO);
+  sync_file(writer, EIO);
+  recover_file(reader);
+  EXPECT_THAT(list_violations(), ElementsAre("synced_file_incomplete"));
+}
+
+TEST_F(VerifierTest, ExceptsRecoveryAfterSendfileOnlyUntilFsync) {
+  complete_read(Invocation::SENDFILE, writer, make_read_result({{synced_write, 64}}));
+  sync_file(writer);
+  stat_file(writer, 64);
+  advance_time(10 * kSecond);
   sync_file(writer, EIO);
   recover_file(reader);
   EXPECT_THAT(list_violations(), ElementsAre("synced_file_incomplete"));

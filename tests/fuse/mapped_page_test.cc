@@ -41,6 +41,13 @@ TEST_F(MappedPageTest, SyncedFileWithoutWritableMappingSurvivesItsClient) {
   EXPECT_TRUE(has_content(read_after_crash(), content));
 }
 
+TEST_F(MappedPageTest, UnmappedFileSurvivesItsClientOnceFsyncReturns) {
+  EXPECT_EQ(send_file_at(writer, 2 * kPageSize, 1), "x");
+  EXPECT_EQ(Mapping(open_file(get_path(0), O_RDONLY), content.size()).load(0, 1), "x");
+  sync_writer();
+  EXPECT_TRUE(has_content(read_after_crash(), content));
+}
+
 TEST_F(MappedPageTest, SyncedFileSurvivesItsClientAfterUnmapping) {
   ASSERT_TRUE(Mapping(writer, kPageSize, PROT_READ | PROT_WRITE).store(0, "y"));
   sync_writer();
