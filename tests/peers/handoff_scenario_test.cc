@@ -54,11 +54,15 @@ TEST(PeerScenarioTest, IdleDataServersSupplyAFewReaders) {
 }
 
 TEST(PeerScenarioTest, WarmConnectionsCarryAHandoffWithoutDuplicates) {
-  for (const uint64_t file_size : {kMiB, 16 * kMiB}) {
-    PeerScenario scenario{
-        .reader_count = 60, .file_size = file_size, .readers_per_data_server = 0.7};
+  // By default, the idle data servers supply more readers of a small file.
+  const std::vector<std::pair<PeerScenario, double>> cases{
+      {{.file_size = kMiB, .readers_per_data_server = 0.7}, 0.3},
+      {{.file_size = kMiB}, 0.5},
+      {{.file_size = 16 * kMiB}, 0.3}};
+  for (auto [scenario, max_server_share] : cases) {
+    scenario.reader_count = 60;
     const PeerScenarioResult result = run_verified(scenario);
-    EXPECT_LT(result.get_server_share(), 0.3);
+    EXPECT_LT(result.get_server_share(), max_server_share);
     EXPECT_LT(result.uploaded_bytes, result.peer_bytes + kMiB);  // Piece lists are the excess.
     scenario.should_warm_connections = false;
     EXPECT_LT(3 * result.new_connection_count, run_verified(scenario).new_connection_count);
