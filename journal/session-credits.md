@@ -113,6 +113,8 @@ The local window halves when an answer takes 500 ms longer than the leader's pac
 
 The last row explains the pauses of a whole lease: with 100 runnable threads per core, one that is preempted with an arena's lock stops the others for seconds. Only the benchmark has many clients in a process,
 so it now gives each its own arena. With 3,000 clients on 32 idle cores at 300,000 opens per second, 4 arenas gave 11,039 lapses and 141 lost sessions, and 64 gave 364 and none.
+An arena for each client did less than we expected: 4,839 lapses and 18 lost sessions on a noisier host, against 450 and none with 64 arenas as well. The network threads still share four.
+So leases still lapse when the clients get about twice the load that their CPUs can handle. A priority for renewals within the loop remains untried.
 
 ### The 50 lost clients
 
