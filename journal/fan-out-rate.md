@@ -68,6 +68,24 @@ Two designs were not built, because the traces bound their gain:
 - **A plan in the grant.** The tracker's reply arrives 2 to 10 ms after the grant with 64 readers, and 10 to 20 ms with 260 (medians).
 - **Forwarding blocks.** Readers reach their final rate about 0.1 s after the first `StageGrant`, and are then limited by their cores. A level of a 1 MB file takes 25 ms. Blocks would add messages.
 
+## Result with 64 readers
+
+These runs also include the changes to the reader's CPU time and to the data servers. The link test gave 97 MB/s. No byte was wrong.
+For the dirty file, the writer's sockets were paced with `SO_MAX_PACING_RATE` until its last `write()`.
+
+| Case | p99 | With `--peers off` |
+|---|---|---|
+| 1 MB to 1, 8 and 64 readers | 0.17, 0.20, 0.22 | 0.17, 0.25, 0.32 |
+| 100 MB to 1, 8 and 64 readers | 1.03, 1.34, 1.96 | 1.91, 1.49, 3.31 |
+| 2 GB, of which 1.95 GB were dirty | 30.4, or 1.48 link times; 3.4% from the servers | |
+| The same, while a metadata server, a data server and 3 readers lose power in the flush | 30.7 for the others | |
+| 1.5 GB with each worker at 300 Mbit/s | 48.6, or 1.22 link times, without one failed read | |
+
+The mounts without peers were newer. With 8 readers their median for 100 MB was lower: 1.05 against 1.16.
+
+The last row has two open problems. The readers ended 8 s after the flush; with 3.6% from the servers both directions of each link are full, so the lower share may cost time there.
+And one read failed, as in the run with 500 readers at that rate. Its log was lost again, so it is unknown whether the mount or the benchmark's connection to the saturated writer failed.
+
 ## 500 simulated readers
 
 `peer_benchmark` on a committed file, with 6 data servers for 64 readers and 16 for 500. `--link-rate 300000000 --processor-rate 200000000` gives 8.1 s for 500 MB and 64 readers, where the machines take 7.9.
