@@ -40,8 +40,8 @@ struct MountResources {
 
 // Returns null if the process lacks the privilege and `options` accept that.
 Result<std::unique_ptr<fuse::ReadGate>> create_read_gate(const MountProcessOptions& options) {
-  auto gate = fuse::ReadGate::create(options.allows_stale_end_of_file);
-  Result<void> result = fuse::check_process_capabilities();
+  auto gate = fuse::ReadGate::create();
+  Result<void> result = fuse::check_process_privileges();
   if (result && !gate) result = tl::unexpected(gate.error());
   if (result) return gate;
   if (!options.allows_stale_end_of_file) {
@@ -111,8 +111,7 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   fuse::RequestRouter router(
       {loop, client, connection, nodes, invalidator, kernel, eviction_descriptors,
        invalidator.get_pages(), sizes, mappings, dentries, entries, unlinks, locations, follower,
-       metrics, options.should_wait_on_close, options.settle_duration,
-       options.allows_stale_end_of_file},
+       metrics, options.should_wait_on_close, options.settle_duration},
       opener);
   runtime.start_loops();
   if (gate) {

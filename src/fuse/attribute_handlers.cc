@@ -52,7 +52,7 @@ proto::Attributes describe_removed_inode(const Node& node) {
 Task<bool> restart_truncation(const MountContext* context, Request* request, InodeId inode_id) {
   if (request->is_answered()) co_return false;
   if (!co_await context->kernel.schedule_truncation_restart(request->get_header().pid)) {
-    if (context->allows_stale_end_of_file) co_return false;
+    if (!should_refuse_untraceable_calls()) co_return false;
     record_refusal(context->metrics, RefusedCall::kTruncation, inode_id);
   }
   request->reply_status(EINTR);

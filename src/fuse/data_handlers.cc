@@ -52,12 +52,13 @@ HandlerTask DataHandlers::read_direct(Request* request, NodePointer node, ReadRe
   if (const uint32_t thread_id = request->get_header().pid;
       ring_positions_.needs_check(read.handle, read.offset, thread_id)) {
     CAPFS_CO_RETURN_IF_ERROR(
-        co_await ring_positions_.check_transfer(node->inode_id, read.handle, thread_id));
+        co_await ring_positions_.check_transfer(node->inode_id, read.offset, thread_id));
   }
   while (may_differ_from_pages(*node)) co_await context_.sizes.poll_running_calls(node);
   CAPFS_CO_ASSIGN_OR_RETURN(ReadResult result, co_await context_.client.read(read));
   repeated_reads_.record_reply(read, result.file_size);
-  if (read.offset < result.file_size) ring_positions_.record_transfer(read.handle, read.offset);
+  if (read.offset < result.file_size)
+    ring_positions_.record_transfer(read.handle, read.offset, read.size);
   node->direct_transfer_bytes += read.size;
   // The kernel splits a large read into an unaligned buffer into a large and a small request.
   if (read.size <= kMaxSmallReadBytes) {
@@ -141,15 +142,16 @@ HandlerTask DataHandlers::write_direct(Request* request, NodePointer node, Write
   const FileHandle handle = write.handle;
   if (!write.is_append && ring_positions_.needs_check(handle, write.offset, thread_id)) {
     CAPFS_CO_RETURN_IF_ERROR(
-        co_await ring_positions_.check_transfer(node->inode_id, handle, thread_id));
+        co_await ring_positions_.check_transfer(node->inode_id, write.offset, thread_id));
   }
   if (options.should_clear_privileges) {
     CAPFS_CO_RETURN_IF_ERROR(co_await clear_privileges(node->inode_id));
   }
   const uint64_t offset = write.offset;
+  const uint64_t size = write.data.size();
   const Result<void> result =
       co_await write_exclusively(request, node, std::move(write), options.should_sync);
-  if (result) ring_positions_.record_transfer(handle, offset);
+  if (result) ring_positions_.record_transfer(handle, offset, size);
   if (has_error(result, ErrorCode::kBusy)) {
     // With the current size, the position of the caller's next attempt is not ambiguous.
     context_.sizes.start_synchronization(node);

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include "fuse/caller_suspension.h"
 #include "fuse/data_handlers.h"
 #include "fuse/entry_handlers.h"
 #include "fuse/lock_handlers.h"
@@ -85,8 +86,10 @@ Task<Result<fuse_file_info>> HandleHandlers::register_handle(const fuse_in_heade
                                                              const OpenResult* file, int flags) {
   const bool is_opener_hidden = !can_inspect_thread(caller->pid, caller->uid);
   if (context_.sizes.needs_synchronization(*node, file->attributes.size())) {
-    // A hidden caller's append would be refused at a size that is too large.
-    const bool is_exact = is_opener_hidden && (flags & O_APPEND) != 0;
+    // A hidden or traced caller's append would be refused at a size that is too large.
+    const bool is_exact = (flags & O_APPEND) != 0 &&
+                          (is_opener_hidden || (node->size_state.size > file->attributes.size() &&
+                                                !can_suspend_caller(caller->pid)));
     const Result<RevokeDelay> result =
         co_await context_.sizes.synchronize_size(node, file->attributes.size(), is_exact);
     if (!result) context_.client.close(file->handle);

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 #include <linux/capability.h>
+#include <sys/stat.h>
 
 #include <array>
 #include <vector>
@@ -43,13 +44,20 @@ Result<void> check_kernel_features(const fuse_init_in& offer) {
                     offer.major, offer.minor, fmt::join(missing_names, ", "));
 }
 
-Result<void> check_process_capabilities() {
+bool is_in_initial_pid_namespace() {
+  constexpr ino_t kInitialInodeNumber = 0xEFFFFFFC;  // PROC_PID_INIT_INO
+  struct stat status{};
+  return stat("/proc/self/ns/pid", &status) == 0 && status.st_ino == kInitialInodeNumber;
+}
+
+Result<void> check_process_privileges() {
   std::vector<std::string_view> missing_names;
   for (const auto& [capability, name] : {std::pair{CAP_SYS_ADMIN, "CAP_SYS_ADMIN"},
                                          {CAP_DAC_READ_SEARCH, "CAP_DAC_READ_SEARCH"},
                                          {CAP_SYS_PTRACE, "CAP_SYS_PTRACE"}}) {
     if (!has_process_capability(capability)) missing_names.emplace_back(name);
   }
+  if (!is_in_initial_pid_namespace()) missing_names.emplace_back("the initial PID namespace");
   if (missing_names.empty()) return {};
   return make_error(ErrorCode::kNotPermitted, "the daemon lacks {}",
                     fmt::join(missing_names, ", "));

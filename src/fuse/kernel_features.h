@@ -15,8 +15,12 @@ inline constexpr uint64_t kHasResendFlag = uint64_t{1} << 39;
 // its watchdog keep the caches coherent.
 Result<void> check_kernel_features(const fuse_init_in& offer);
 
-// Fails, and names the missing capabilities, unless this process has all that the daemon uses.
-Result<void> check_process_capabilities();
+// In any other PID namespace, the kernel does not identify the callers outside of it.
+bool is_in_initial_pid_namespace();
+
+// Fails, and names what is missing, unless this process has all capabilities that the daemon uses,
+// and is in the initial PID namespace.
+Result<void> check_process_privileges();
 
 // Whether the kernel sends FUSE_SYNCFS for a mount on a block device.
 bool can_forward_syncfs(const fuse_init_in& offer);

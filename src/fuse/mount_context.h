@@ -35,7 +35,6 @@ struct MountContext {
   Metrics& metrics;
   bool should_wait_on_close;
   Duration settle_duration;
-  bool allows_stale_end_of_file;
 };
 
 using HandlerTask = Task<Result<void>>;

@@ -35,9 +35,8 @@ void send_response(const FileDescriptor& group, int descriptor, int error_number
 
 }  // namespace
 
-Result<std::unique_ptr<ReadGate>> ReadGate::create(bool allows_hidden_copies) {
+Result<std::unique_ptr<ReadGate>> ReadGate::create() {
   std::unique_ptr<ReadGate> gate(new ReadGate());
-  gate->allows_hidden_copies_ = allows_hidden_copies;
   // Each event blocks a thread, which bounds the queue, and each mark belongs to an open file.
   constexpr unsigned kFlags = FAN_CLASS_PRE_CONTENT | FAN_CLOEXEC | FAN_NONBLOCK | FAN_REPORT_TID |
                               FAN_UNLIMITED_QUEUE | FAN_UNLIMITED_MARKS;
@@ -152,10 +151,7 @@ void ReadGate::receive_events(EventLoop* loop, NodeOpener* opener) {
       std::move(end_examination).Cancel();
       inspection_pool_->submit([this, loop, file = std::move(file), inode_id = status.stx_ino,
                                 thread_id = event.pid]() mutable {
-        ReadCall call = inspect_read_call(thread_id);
-        if (call.kind == ReadCall::Kind::kHidden && allows_hidden_copies_) {
-          call.kind = ReadCall::Kind::kOther;
-        }
+        const ReadCall call = inspect_read_call(thread_id);
         loop->post([this, file = std::move(file), inode_id, call]() mutable {
           tasks_.spawn(admit_read(std::move(file), inode_id, call));
         });

@@ -20,11 +20,9 @@ class ReadGate {
   // except that kBusy restarts a copy_file_range().
   using Admission = std::function<Task<Result<void>>(InodeId, ReadCall)>;
 
-  // Fails without CAP_SYS_ADMIN. With `allows_hidden_copies`, the admission gets kOther in place
-  // of kHidden.
-  static Result<std::unique_ptr<ReadGate>> create(bool allows_hidden_copies);
+  // Fails without CAP_SYS_ADMIN.
+  static Result<std::unique_ptr<ReadGate>> create();
 
-  bool allows_hidden_copies() const { return allows_hidden_copies_; }
   // True if a read waits whose admission has not started.
   bool has_unexamined_events() const;
   ~ReadGate() { stop_thread(); }
@@ -72,7 +70,6 @@ class ReadGate {
   std::atomic<size_t> admission_count_ = 0;
   // The events that may have left the kernel's queue, and have not reached the event loop.
   std::atomic<size_t> unexamined_count_ = 0;
-  bool allows_hidden_copies_ = false;
   std::optional<ThreadPool> inspection_pool_;
   std::thread thread_;
   TaskScope tasks_;

@@ -1,9 +1,12 @@
 #include "fuse/refusal_log.h"
 
+#include <linux/capability.h>
 #include <spdlog/spdlog.h>
 
 #include <array>
 #include <bit>
+
+#include "fuse/process_inspection.h"
 
 namespace capfs::fuse {
 namespace {
@@ -14,8 +17,7 @@ struct Description {
   const char* call_name;
   const char* cause;
   const char* remedy =
-      "Repeat the call, run the job in the daemon's PID namespace without a tracer, or mount with "
-      "--allow-stale-end-of-file";
+      "Repeat the call, or run the job in the daemon's PID namespace without a tracer";
 };
 
 // Indexed by RefusedCall.
@@ -24,9 +26,10 @@ constexpr auto kDescriptions = std::to_array<Description>(
      {"truncation",
       "it could zero a spliced page, and a hidden or traced caller cannot be restarted"},
      {"append",
-      "another client has changed the size, and the position of a hidden caller, or of a shared "
-      "descriptor under a tracer, cannot be corrected"},
-     {"io_uring", "the kernel has not advanced the descriptor's position past the last transfer",
+      "another client has changed the size, and the position of a hidden or traced caller "
+      "cannot be corrected"},
+     {"io_uring",
+      "the kernel may not have advanced the descriptor's position past the last transfer",
       "Use explicit offsets instead of -1, or disable io_uring in the program"}});
 
 }  // namespace
@@ -42,5 +45,7 @@ void record_refusal(Metrics& metrics, RefusedCall call, InodeId inode_id) {
   spdlog::warn("refused call={} inode_id={} count={}: {}. {}", call_name, inode_id, count, cause,
                remedy);
 }
+
+bool should_refuse_untraceable_calls() { return has_process_capability(CAP_SYS_PTRACE); }
 
 }  // namespace capfs::fuse

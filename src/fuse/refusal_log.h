@@ -11,4 +11,7 @@ enum class RefusedCall : uint8_t { kRead, kTruncation, kAppend, kRingTransfer };
 // Counts the refusal, and logs its cause and remedy if that count is small or a power of two.
 void record_refusal(Metrics& metrics, RefusedCall call, InodeId inode_id);
 
+// False without CAP_SYS_PTRACE: the calls of all jobs could then be refused.
+bool should_refuse_untraceable_calls();
+
 }  // namespace capfs::fuse

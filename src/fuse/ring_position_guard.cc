@@ -33,48 +33,75 @@ std::vector<io_uring_sqe> read_submissions(uint32_t thread_id, const std::string
   return entries;
 }
 
-bool is_ring_transfer_at_position(uint32_t thread_id, InodeId inode_id) {
+bool refers_to_inode(uint32_t thread_id, int descriptor, InodeId inode_id) {
+  return read_thread_file(thread_id, fmt::format("fdinfo/{}", descriptor))
+             .find(fmt::format("\nino:\t{}\n", inode_id)) != std::string::npos;
+}
+
+bool is_transfer_of_inode(uint32_t thread_id, const io_uring_sqe& entry, InodeId inode_id) {
+  constexpr std::array kOpcodes{IORING_OP_READ,  IORING_OP_READV,  IORING_OP_READ_FIXED,
+                                IORING_OP_WRITE, IORING_OP_WRITEV, IORING_OP_WRITE_FIXED};
+  return std::ranges::count(kOpcodes, entry.opcode) > 0 &&
+         ((entry.flags & IOSQE_FIXED_FILE) != 0 || refers_to_inode(thread_id, entry.fd, inode_id));
+}
+
+// Also true if the thread has no descriptor of the inode, as for a file that only a ring refers to.
+bool may_have_position(uint32_t thread_id, InodeId inode_id, uint64_t offset) {
+  bool has_descriptor = false;
+  for (const uint32_t number : list_numbered_entries(fmt::format("/proc/{}/fdinfo", thread_id))
+                                   .value_or(std::vector<uint32_t>())) {
+    const auto descriptor = static_cast<int>(number);
+    if (!refers_to_inode(thread_id, descriptor, inode_id)) continue;
+    if (read_descriptor_position(thread_id, descriptor) == offset) return true;
+    has_descriptor = true;
+  }
+  return !has_descriptor;
+}
+
+bool may_be_ring_transfer_at_position(uint32_t thread_id, InodeId inode_id, uint64_t offset) {
   const std::optional<SystemCall> call = read_system_call(thread_id, /*timeout=*/5s);
   if (call && call->number != SYS_io_uring_enter) return false;
-  const auto uses_position = [&](const io_uring_sqe& entry) {
-    constexpr std::array kOpcodes{IORING_OP_READ,  IORING_OP_READV,  IORING_OP_READ_FIXED,
-                                  IORING_OP_WRITE, IORING_OP_WRITEV, IORING_OP_WRITE_FIXED};
-    return entry.off == UINT64_MAX && std::ranges::count(kOpcodes, entry.opcode) > 0 &&
-           ((entry.flags & IOSQE_FIXED_FILE) != 0 ||
-            read_thread_file(thread_id, fmt::format("fdinfo/{}", entry.fd))
-                    .find(fmt::format("\nino:\t{}\n", inode_id)) != std::string::npos);
-  };
+  bool has_explicit_entry = false;
   std::ifstream maps(fmt::format("/proc/{}/maps", thread_id));
   for (std::string line; std::getline(maps, line);) {
-    if (std::ranges::any_of(read_submissions(thread_id, line), uses_position)) return true;
+    for (const io_uring_sqe& entry : read_submissions(thread_id, line)) {
+      if (entry.off != UINT64_MAX && entry.off != offset) continue;
+      if (!is_transfer_of_inode(thread_id, entry, inode_id)) continue;
+      if (entry.off == UINT64_MAX) return true;
+      has_explicit_entry = true;
+    }
   }
-  return false;
+  if (has_explicit_entry) return false;
+  // The entry is unreadable or reused, or the caller is a kernel thread, as for a loop device.
+  return (call ||
+          read_thread_file(thread_id, "stack").find("io_issue_sqe+") != std::string::npos) &&
+         may_have_position(thread_id, inode_id, offset);
 }
 
 }  // namespace
 
-void RingPositionGuard::record_transfer(FileHandle handle, uint64_t offset) {
-  LastTransfer& last = transfers_[handle % kSlotCount];
-  last = {handle, offset, last.handle == handle ? last.exempt_thread_id : 0};
+void RingPositionGuard::record_transfer(FileHandle handle, uint64_t offset, uint64_t size) {
+  RequestSequence& sequence = sequences_[handle % kSlotCount];
+  const bool is_adjacent = sequence.handle == handle && sequence.end_offset == offset;
+  sequence = {handle, is_adjacent ? sequence.first_offset : offset, offset, offset + size};
 }
 
 bool RingPositionGuard::needs_check(FileHandle handle, uint64_t offset, uint32_t thread_id) const {
-  const LastTransfer& last = transfers_[handle % kSlotCount];
-  return last.handle == handle && last.offset == offset && last.exempt_thread_id != thread_id &&
-         can_inspect_thread(thread_id, geteuid());
+  const RequestSequence& sequence = sequences_[handle % kSlotCount];
+  return sequence.handle == handle && sequence.first_offset <= offset &&
+         offset <= sequence.last_offset && can_inspect_thread(thread_id, geteuid());
 }
 
-Task<Result<void>> RingPositionGuard::check_transfer(InodeId inode_id, FileHandle handle,
-                                                     uint32_t thread_id) {
-  if (!co_await run_offloaded(context_.loop, WorkKind::kDisk,
-                              std::bind_front(is_ring_transfer_at_position, thread_id, inode_id))) {
-    LastTransfer& last = transfers_[handle % kSlotCount];
-    if (last.handle == handle) last.exempt_thread_id = thread_id;
+Task<Result<void>> RingPositionGuard::check_transfer(InodeId inode_id, uint64_t offset,
+                                                     uint32_t thread_id) const {
+  if (!co_await run_offloaded(
+          context_.loop, WorkKind::kDisk,
+          std::bind_front(may_be_ring_transfer_at_position, thread_id, inode_id, offset))) {
     co_return {};
   }
   record_refusal(context_.metrics, RefusedCall::kRingTransfer, inode_id);
   co_return make_error(ErrorCode::kNotSupported,
-                       "io_uring has not advanced the position in inode_id={}", inode_id);
+                       "io_uring may not have advanced the position in inode_id={}", inode_id);
 }
 
 }  // namespace capfs::fuse

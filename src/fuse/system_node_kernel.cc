@@ -180,27 +180,8 @@ Task<bool> SystemNodeKernel::may_have_mapping(uint32_t thread_id, InodeId inode_
   co_return (co_await promise.wait_for(timeout_)).value_or(true);
 }
 
-Task<bool> SystemNodeKernel::can_lock_position(NodePointer node, uint32_t thread_id,
-                                               int descriptor) {
-  const Promise<bool> has_locked(loop_);
-  const auto seeker_id = std::make_shared<std::atomic<uint32_t>>(0);
-  tracer_pool_->submit([=, this, node_id = node->id, inode_id = node->inode_id] {
-    const NodeOpener::ThreadScope scope(opener_, node_id);
-    const FileDescriptor file = copy_caller_descriptor(thread_id, descriptor, inode_id);
-    *seeker_id = get_own_procfs_thread_id();
-    loop_.post(
-        [has_locked, value = lseek(file.get(), 0, SEEK_CUR) >= 0] { has_locked.set_value(value); });
-  });
-  for (Duration waited_time{0}; waited_time < timeout_; waited_time += kPollInterval) {
-    if (const auto result = co_await has_locked.wait_for(kPollInterval)) co_return *result;
-    if (read_thread_file(*seeker_id, "wchan").ends_with("fdget_pos")) break;
-  }
-  co_return false;
-}
-
 // The kernel sets the position of lseek() from the reply, under the lock that orders the writes.
-// For a caller that has another tracer, lseek() takes that lock, or queues for it, during the
-// write.
+// If the daemon cannot attach, lseek() takes that lock, or queues for it, during the write.
 Task<> SystemNodeKernel::schedule_position_update(NodePointer node, uint32_t thread_id,
                                                   int descriptor,
                                                   std::shared_ptr<AppendPosition> position) {
@@ -291,7 +272,7 @@ Task<> SystemNodeKernel::wait_for_readers(InodeId inode_id) {
 
 Task<> SystemNodeKernel::wait_for_hidden_copies() {
   constexpr Duration kMaxPreemptionDuration = 50ms;
-  if (gate_ == nullptr || gate_->allows_hidden_copies()) co_return;
+  if (gate_ == nullptr) co_return;
   co_await sleep_for(loop_, kMaxPreemptionDuration);
   // An RCU grace period also outlasts a core that the hypervisor has stopped in the kernel.
   co_await submit_work(*long_call_pool_, [] {

@@ -65,9 +65,6 @@ class SystemNodeKernel final : public NodeKernel {
   Task<> raise_link_count(NodeId node_id, uint32_t min_count);
   // See has_mapping(). Also true if the thread is hidden or its address space stays locked.
   Task<bool> may_have_mapping(uint32_t thread_id, InodeId inode_id, MappingKind kind);
-  // Call during a thread's write(). False if that call holds the lock of its descriptor's position,
-  // as it does for a shared one, or if the descriptor is not accessible.
-  Task<bool> can_lock_position(NodePointer node, uint32_t thread_id, int descriptor);
   // Call before the reply to a thread's write(). When that call ends, and before the thread
   // continues, the position of its `descriptor` is corrected.
   Task<> schedule_position_update(NodePointer node, uint32_t thread_id, int descriptor,

@@ -60,12 +60,10 @@ std::optional<WriteCall> inspect_write_call(uint32_t thread_id, bool has_append_
 }
 
 // False if an append that misses the kernel's offset would make the descriptor's position wrong.
-Task<bool> can_move_append(const MountContext* context, NodePointer node, uint32_t thread_id,
-                           std::optional<WriteCall> call) {
+bool can_move_append(uint32_t thread_id, const std::optional<WriteCall>& call) {
   // AIO has no position, and that of io_uring is wrong at any offset.
-  if (!call) co_return can_inspect_thread(thread_id, geteuid()) && !is_inspection_denied(thread_id);
-  if (!call->descriptor || can_suspend_caller(thread_id)) co_return true;
-  co_return co_await context->kernel.can_lock_position(node, thread_id, *call->descriptor);
+  if (!call) return can_inspect_thread(thread_id, geteuid()) && !is_inspection_denied(thread_id);
+  return !call->descriptor || can_suspend_caller(thread_id);
 }
 
 Task<Result<PlacedWrite>> write_data(Client* client, WriteRequest write, bool may_continue) {
@@ -105,11 +103,9 @@ Task<Result<PlacedWrite>> place_write(const MountContext* context, NodePointer n
   if (write.is_append && !(call && call->is_whole)) write.required_file_size = continued_offset;
   const bool may_continue = write.is_append && may_be_full && (!call || call->may_be_split);
   const std::optional<int> descriptor = call && write.is_append ? call->descriptor : std::nullopt;
-  bool is_offset_fixed = false;
-  if (write.is_append && (!call || !write.required_file_size) &&
-      !context->allows_stale_end_of_file) {
-    is_offset_fixed = !co_await can_move_append(context, node, thread_id, call);
-  }
+  const bool is_offset_fixed = write.is_append && (!call || !write.required_file_size) &&
+                               should_refuse_untraceable_calls() &&
+                               !can_move_append(thread_id, call);
   if (is_offset_fixed) write.required_file_size = write.offset;
   Result<PlacedWrite> placed =
       co_await write_data(&context->client, std::move(write), may_continue);

@@ -12,7 +12,7 @@ class FaultBenchmarkTest : public DevClusterTest, public testing::WithParamInter
     const std::filesystem::path& directory = cluster.get_temporary_directory();
     arguments.insert(arguments.begin(),
                      {"env", "TMPDIR=" + directory.native(), get_capfs_path(), "bench"});
-    const ProgramResult result = run_program(std::move(arguments));
+    const ProgramResult result = run_program(add_namespace_option(std::move(arguments)));
     EXPECT_OK(result.check_success());
     EXPECT_TRUE(std::filesystem::is_empty(directory));
     return nlohmann::json::parse(result.output);

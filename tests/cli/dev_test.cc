@@ -84,7 +84,7 @@ TEST_F(DevTest, WorksAfterDirectoryIsMovedToPathWithSpecialCharacters) {
   ASSERT_OK(cluster.stop());
   const fs::path directory = cluster.get_temporary_directory() / "moved, \"$x\" \\ \xff";
   fs::rename(cluster.get_directory(), directory);
-  ASSERT_OK(run_capfs({"dev", "up", directory}).check_success());
+  ASSERT_OK(run_capfs(add_namespace_option({"dev", "up", directory})).check_success());
   EXPECT_EQ(read_text(directory / "mnt/0/file"), "content");
   EXPECT_OK(run_capfs({"dev", "down", directory}).check_success());
   expect_nothing_running(cluster.get_temporary_directory());
@@ -93,7 +93,7 @@ TEST_F(DevTest, WorksAfterDirectoryIsMovedToPathWithSpecialCharacters) {
 TEST_F(DevTest, FailedUpReportsLogAndCleansUp) {
   fs::create_directories(cluster.get_directory() / "state");
   write_text(cluster.get_state_directory("data-1"), "a file");
-  const ProgramResult result = run_dev("up");
+  const ProgramResult result = run_dev("up", add_namespace_option({}));
   EXPECT_TRUE(has_failed_with(result, kFailureStatus, "data-1 exited with status 1"));
   EXPECT_THAT(result.error_output, HasSubstr("state/data-1"));
   expect_nothing_running(cluster.get_directory());
@@ -104,8 +104,8 @@ TEST_F(DevTest, UpReportsBusyMountPointAndLeavesItMounted) {
   if (::mount("none", cluster.get_mount_path(1).c_str(), "tmpfs", 0, nullptr) != 0) {
     GTEST_SKIP() << "mounting tmpfs needs root";
   }
-  EXPECT_TRUE(
-      has_failed_with(run_dev("up"), kFailureStatus, "is busy: a file system of type tmpfs"));
+  EXPECT_TRUE(has_failed_with(run_dev("up", add_namespace_option({})), kFailureStatus,
+                              "is busy: a file system of type tmpfs"));
   EXPECT_EQ(::umount(cluster.get_mount_path(1).c_str()), 0);
   expect_nothing_running(cluster.get_directory());
 }

@@ -26,7 +26,7 @@ class HandoffTest : public DevClusterTest {
                                            std::vector<std::string> options) const {
     options.insert(options.begin(), {"env", "TMPDIR=" + bench_directory.native(), get_capfs_path(),
                                      "bench", command, "--cluster", cluster.get_cluster_file()});
-    return options;
+    return command == "handoff" ? add_namespace_option(options) : options;
   }
 
   ProgramResult run_handoff(std::vector<std::string> options) const {

@@ -173,7 +173,8 @@ TEST_F(InitTest, EachMachineNeedsOnlyItsOwnFiles) {
 
   EXPECT_TRUE(wait_until(
       [&] { return run_capfs({"status", "--cluster", administrator_file}).exit_status == 0; }));
-  EXPECT_OK(run_capfs({"bench", "handoff", "--cluster", worker_file, "--size=1MB", "--rounds=1"})
+  EXPECT_OK(run_capfs(add_namespace_option({"bench", "handoff", "--cluster", worker_file,
+                                            "--size=1MB", "--rounds=1"}))
                 .check_success());
   for (Process& server : servers) {
     server.send_signal(SIGTERM);

@@ -79,8 +79,9 @@ TEST_F(InspectionCommandsTest, NamesStayTextInReportsAndLogs) {
   const fs::path mount_point = cluster.get_temporary_directory() / "mount";
   fs::create_directory(mount_point);
   auto mount = std::async(std::launch::async, [&] {
-    return run_capfs({"mount", mount_point, "--cluster", cluster.get_cluster_file(), "--name",
-                      kRawName, "--cache-directory", cluster.get_temporary_directory() / kRawName});
+    return run_capfs(add_namespace_option(
+        {"mount", mount_point, "--cluster", cluster.get_cluster_file(), "--name", kRawName,
+         "--cache-directory", cluster.get_temporary_directory() / kRawName}));
   });
   const absl::Cleanup unmount = [&] {
     EXPECT_OK(fuse::detach_mount(fuse::open_mount_point(mount_point), mount_point));

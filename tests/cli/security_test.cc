@@ -42,15 +42,9 @@ class SecurityTest : public DevClusterTest {
                                                 const std::string& option) const {
     const std::string path = get_mount_path(name);
     fs::create_directory(path);
-    return {"mount",
-            path,
-            "--cluster",
-            cluster.get_cluster_file(),
-            "--cache-directory",
-            path + ".cache",
-            "--credentials",
-            get_credentials_file(name),
-            option};
+    return add_namespace_option({"mount", path, "--cluster", cluster.get_cluster_file(),
+                                 "--cache-directory", path + ".cache", "--credentials",
+                                 get_credentials_file(name), option});
   }
   fs::path start_mount(const std::string& name, const std::string& option = "--name=test") {
     const fs::path path = get_mount_path(name);
@@ -230,7 +224,8 @@ TEST_F(CertificateCommandTest, ServersRunAsAnUnprivilegedUser) {
   ASSERT_TRUE(wait_until([&] {
     return run_capfs({"status", "--cluster", cluster_file}).exit_status == 0;
   })) << read_text(directory / "log");
-  EXPECT_OK(run_capfs({"bench", "handoff", "--cluster", cluster_file, "--size=3MB", "--rounds=1"})
+  EXPECT_OK(run_capfs(add_namespace_option({"bench", "handoff", "--cluster", cluster_file,
+                                            "--size=3MB", "--rounds=1"}))
                 .check_success());
   for (Process& server : servers) {
     server.send_signal(SIGTERM);

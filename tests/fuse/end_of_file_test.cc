@@ -33,18 +33,36 @@ ReadOutcome read_with_aio(const FileDescriptor& file, uint64_t offset, size_t si
 }
 
 // With `is_deferred`, the request follows a timer, and so runs when that interrupts a read().
+// With `has_user_memory`, the ring is in anonymous memory, where the daemon cannot find it.
 // Returns nullopt if io_uring is disabled, as in most containers.
-std::optional<int> run_io_uring_request(io_uring_sqe request, bool is_deferred) {
-  io_uring_params layout{};
-  const FileDescriptor ring(static_cast<int>(syscall(SYS_io_uring_setup, 2, &layout)));
-  if (!ring.is_open()) return std::nullopt;
-  const auto map_region = [&](off_t region) {
+std::optional<int> run_io_uring_request(io_uring_sqe request, bool is_deferred,
+                                        bool has_user_memory = false) {
+  const auto map_region = [](int descriptor, off_t region) {
+    const int flags = MAP_SHARED | (descriptor < 0 ? MAP_ANONYMOUS : 0);
     return std::shared_ptr<char>(static_cast<char*>(mmap(nullptr, kPageSize, PROT_READ | PROT_WRITE,
-                                                         MAP_SHARED, ring.get(), region)),
+                                                         flags, descriptor, region)),
                                  [](char* address) { munmap(address, kPageSize); });
   };
-  const auto queues = map_region(IORING_OFF_SQ_RING);
-  const auto requests = map_region(IORING_OFF_SQES);
+  auto queues = map_region(-1, 0);
+  auto requests = map_region(-1, 0);
+  io_uring_params layout{};
+  if (has_user_memory) {
+    // Debian 12's headers lack IORING_SETUP_NO_MMAP, and `user_addr`, which is the last field.
+    layout.flags = 1U << 14;
+    const auto set_user_address = [](auto& offsets, const char* memory) {
+      const auto address = reinterpret_cast<uint64_t>(memory);
+      std::memcpy(reinterpret_cast<char*>(&offsets + 1) - sizeof(address), &address,
+                  sizeof(address));
+    };
+    set_user_address(layout.cq_off, queues.get());
+    set_user_address(layout.sq_off, requests.get());
+  }
+  const FileDescriptor ring(static_cast<int>(syscall(SYS_io_uring_setup, 2, &layout)));
+  if (!ring.is_open()) return std::nullopt;
+  if (!has_user_memory) {
+    queues = map_region(ring.get(), IORING_OFF_SQ_RING);
+    requests = map_region(ring.get(), IORING_OFF_SQES);
+  }
   const FileDescriptor event(eventfd(0, EFD_CLOEXEC));
   int event_number = event.get();
   syscall(SYS_io_uring_register, ring.get(), IORING_REGISTER_EVENTFD, &event_number, 1);
@@ -213,6 +231,29 @@ TEST_F(MountTest, IoUringAtTheCurrentPositionNeverRepeatsATransfer) {
                     return cluster.read_log("client-0").find("refused call=io_uring") !=
                            std::string::npos;
                   }));
+    }
+  }
+}
+
+TEST_F(MountTest, UnreadableRingNeverOverwritesItsPreviousTransfer) {
+  for (const bool is_deferred : {false, true}) {
+    // The kernel splits the larger transfer into several requests.
+    for (const int size : {2, 3 << 20}) {
+      const FileDescriptor file = open_file(get_path(0), O_WRONLY | O_CREAT | O_TRUNC);
+      // Repeating an offset by other means does not exempt the thread.
+      write_at(file, 1, "x");
+      write_at(file, 1, "x");
+      const auto write_bytes = [&](uint64_t offset, char value) {
+        std::string data(size, value);
+        return run_io_uring_request(make_transfer(IORING_OP_WRITE, file, offset, data), is_deferred,
+                                    /*has_user_memory=*/true);
+      };
+      if (!write_bytes(UINT64_MAX, 'a')) GTEST_SKIP() << "io_uring is disabled";
+      const int expected = lseek(file.get(), 0, SEEK_CUR) == size ? size : -EOPNOTSUPP;
+      EXPECT_EQ(write_bytes(UINT64_MAX, 'b'), expected) << "is_deferred=" << is_deferred;
+      EXPECT_EQ(write_bytes(size, 'c'), size);
+      EXPECT_EQ(write_bytes(size, 'd'), size);
+      EXPECT_TRUE(read_file(get_path(1)) == std::string(size, 'a') + std::string(size, 'd'));
     }
   }
 }

@@ -148,8 +148,8 @@ TEST_F(InterruptTest, SignalEndsCallFromOutsideTheDaemonsPidNamespace) {
   if (geteuid() != 0) GTEST_SKIP() << "requires root";
   ASSERT_OK(cluster.resume_process("metadata-0"));
   const std::filesystem::path mount_point = cluster.get_temporary_directory() / "mount";
-  const Result<Process> daemon =
-      spawn_mount(mount_point, {"unshare", "--pid", "--fork", "--kill-child"});
+  const Result<Process> daemon = spawn_mount(
+      mount_point, {"unshare", "--pid", "--fork", "--kill-child"}, {"--allow-stale-end-of-file"});
   ASSERT_OK(daemon);
   const absl::Cleanup kill_daemon = [&] { daemon->send_signal(SIGKILL); };
   const FileDescriptor root = open_file(mount_point, O_RDONLY);

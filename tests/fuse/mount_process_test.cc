@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "fuse/control.h"
+#include "fuse/kernel_features.h"
 #include "fuse/mount_point.h"
 #include "support/mount_fixture.h"
 
@@ -75,6 +76,7 @@ TEST_F(MountProcessTest, NamesMissingDeviceInMountNamespace) {
 
 TEST_F(MountProcessTest, NamesMissingCapability) {
   if (geteuid() != 0) GTEST_SKIP() << "requires root";
+  if (!fuse::is_in_initial_pid_namespace()) GTEST_SKIP() << "requires the initial PID namespace";
   std::filesystem::create_directory(mount_point);
   for (const std::string name : {"SYS_ADMIN", "DAC_READ_SEARCH", "SYS_PTRACE"}) {
     EXPECT_THAT(
@@ -86,6 +88,16 @@ TEST_F(MountProcessTest, NamesMissingCapability) {
                            cluster.get_directory()})
                   .error_output,
               HasSubstr("lacks CAP_SYS_PTRACE;"));
+}
+
+TEST_F(MountProcessTest, RefusesToMountInChildPidNamespace) {
+  if (geteuid() != 0) GTEST_SKIP() << "requires root";
+  if (!fuse::is_in_initial_pid_namespace()) GTEST_SKIP() << "requires the initial PID namespace";
+  std::filesystem::create_directory(mount_point);
+  EXPECT_THAT(
+      get_mount_error(mount_point, {"timeout", "--signal=KILL", "20", "unshare", "--pid", "--fork",
+                                    "--kill-child"}),
+      testing::ContainsRegex("lacks the initial PID namespace;.*--allow-stale-end-of-file"));
 }
 
 TEST_F(MountProcessTest, TerminationCommitsWritesOfOpenDescriptorsAndMappings) {

@@ -51,7 +51,9 @@ TEST_F(MovedDirectoryTest, ParentIsCurrentWhenTheMoveReturns) {
 
 TEST_F(MovedDirectoryTest, ParentIsCurrentForCallerWithUnreadableStack) {
   const std::filesystem::path root = cluster.get_temporary_directory() / "mount";
-  const Process daemon = spawn_mount(root, {"unshare", "--pid", "--fork", "--kill-child"}).value();
+  const Process daemon = spawn_mount(root, {"unshare", "--pid", "--fork", "--kill-child"},
+                                     {"--allow-stale-end-of-file"})
+                             .value();
   const absl::Cleanup kill_daemon = [&] { daemon.send_signal(SIGKILL); };
   directory = open_file(root / "old/directory", O_PATH);
   std::array<std::string, 2> parents{"old", "new"};

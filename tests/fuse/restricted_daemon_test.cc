@@ -12,7 +12,6 @@ namespace {
 struct Restriction {
   std::string name;
   std::vector<std::string> command_prefix;
-  std::vector<std::string> options;
   bool can_inspect_callers = true;
 };
 
@@ -23,7 +22,6 @@ std::ostream& operator<<(std::ostream& stream, const Restriction& restriction) {
 Restriction make_namespace_restriction() {
   return {"OwnPidNamespace",
           {"unshare", "--pid", "--fork", "--kill-child"},
-          {},
           /*can_inspect_callers=*/false};
 }
 
@@ -33,7 +31,7 @@ class RestrictedDaemonTest : public MountTest, public testing::WithParamInterfac
     if (geteuid() != 0) GTEST_SKIP() << "requires root";
     MountTest::SetUp();
     Result<Process> process =
-        spawn_mount(mount_point, GetParam().command_prefix, GetParam().options);
+        spawn_mount(mount_point, GetParam().command_prefix, {"--allow-stale-end-of-file"});
     ASSERT_OK(process);
     daemon.emplace(*std::move(process));
   }
@@ -78,7 +76,7 @@ TEST_P(RestrictedDaemonTest, CopyReportsNoOldEndOfFile) {
     return copy_file_range(reader.get(), &offset, copy.get(), nullptr, 100, 0);
   };
   const int first_error = get_errno(copy_rest());
-  if (GetParam().options.empty()) EXPECT_EQ(first_error, EBUSY);
+  if (!GetParam().can_inspect_callers) EXPECT_EQ(first_error, EBUSY);
   EXPECT_EQ(get_errno(copy_rest()), 0);
   EXPECT_EQ(read_file(get_path(1, "copy")), "new");
 }
@@ -96,8 +94,7 @@ INSTANTIATE_TEST_SUITE_P(
     , RestrictedDaemonTest,
     testing::Values(make_namespace_restriction(),
                     Restriction{"FewerCapabilities",
-                                {"setpriv", "--bounding-set=-dac_read_search,-sys_ptrace"},
-                                {"--allow-stale-end-of-file"}}),
+                                {"setpriv", "--bounding-set=-dac_read_search,-sys_ptrace"}}),
     testing::PrintToStringParamName());
 
 class HiddenCallerTest : public RestrictedDaemonTest {

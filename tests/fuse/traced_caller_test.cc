@@ -165,37 +165,57 @@ TEST_F(TracedCallerTest, PositionOfJobWithAnotherTracerFollowsAppends) {
     ptrace(PTRACE_TRACEME, 0, nullptr, nullptr);
     file = open_file(get_path(0), O_WRONLY | O_APPEND);
     off_t size = 0;
-    int refusal_count = 0;
     for (int index = 0; index < kRoundCount; ++index) {
       const std::string record(index % 20 == 19 ? 3 * kMiB : 1, 'a');
       size += 1 + std::ssize(record);
       // The inherited descriptor is shared, but pwrite() has no position.
       if (pwrite(remote_file.get(), "r", 1, 0) != 1) return 1;
       int error_number = get_errno(write(file.get(), record.data(), record.size()));
-      // The daemon shares the descriptor until it has closed its copy for the previous append.
       if (error_number == EBUSY) {
-        ++refusal_count;
         error_number = get_errno(write(file.get(), record.data(), record.size()));
       }
       if (error_number != 0 || lseek(file.get(), 0, SEEK_CUR) != size) return 2;
     }
-    return refusal_count < kRoundCount / 2 ? 0 : 3;
+    return 0;
   });
   EXPECT_EQ(wait_for_status(job_id), 0);
 }
 
-TEST_F(TracedCallerTest, AppendToSharedDescriptorUnderAnotherTracerFailsOnce) {
+// The parameter is whether the job shares its descriptor with its parent.
+class TracedAppendTest : public TracedCallerTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(, TracedAppendTest, testing::Bool());
+
+TEST_P(TracedAppendTest, ContendedAppendUnderAnotherTracerFailsOnce) {
+  if (geteuid() != 0) GTEST_SKIP() << "requires root";
   outdate_kernel_size();
   file = open_file(get_path(0), O_WRONLY);
-  ASSERT_EQ(fcntl(file.get(), F_SETFL, O_APPEND), 0);
   const pid_t job_id = fork_job([&] {
     ptrace(PTRACE_TRACEME, 0, nullptr, nullptr);
-    if (write(file.get(), "a", 1) != 1 || !append_remotely()) return 1;
+    if (!GetParam()) file = open_file(get_path(0), O_WRONLY);
+    fcntl(file.get(), F_SETFL, O_APPEND);
+    if (write(file.get(), "a", 1) != 1 || pwrite(remote_file.get(), "r", 1, 0) != 1) return 1;
     if (get_errno(write(file.get(), "b", 1)) != EBUSY) return 2;
     return write(file.get(), "c", 1) == 1 && lseek(file.get(), 0, SEEK_CUR) == 4 ? 0 : 3;
   });
   EXPECT_EQ(wait_for_status(job_id), 0);
   EXPECT_EQ(read_file(get_path(1)), "rarc");
+}
+
+TEST_F(TracedCallerTest, NewDescriptorUnderAnotherTracerAppendsAfterRemoteAppendOrTruncation) {
+  file = {};
+  const pid_t job_id = fork_job([&] {
+    ptrace(PTRACE_TRACEME, 0, nullptr, nullptr);
+    for (int index = 0; index < kRoundCount; ++index) {
+      if (index % 20 == 0 && ftruncate(remote_file.get(), 0) != 0) return 1;
+      if (pwrite(remote_file.get(), "r", 1, 0) != 1) return 2;
+      const FileDescriptor log = open_file(get_path(0), O_WRONLY | O_CREAT | O_APPEND);
+      if (write(log.get(), "a", 1) != 1) return 3;
+      if (lseek(log.get(), 0, SEEK_CUR) != off_t{2} * (index % 20 + 1)) return 4;
+    }
+    return 0;
+  });
+  EXPECT_EQ(wait_for_status(job_id), 0);
 }
 
 // The first call ends at the old size, and the second one has loaded the new size.

@@ -64,12 +64,10 @@ inline std::vector<std::string> make_hostile_mount_command(const DevCluster& clu
                                                            const Address& metrics_address) {
   const std::filesystem::path& directory = cluster.get_temporary_directory();
   std::filesystem::create_directory(directory / "hostile");
-  return {get_capfs_path(),           "mount",
-          directory / "hostile",      "--cluster",
-          cluster.get_cluster_file(), "--cache-directory",
-          directory / "cache",        "--name",
-          std::string(kHostileName),  "--metrics-listen",
-          metrics_address.format()};
+  return add_namespace_option({get_capfs_path(), "mount", directory / "hostile", "--cluster",
+                               cluster.get_cluster_file(), "--cache-directory", directory / "cache",
+                               "--name", std::string(kHostileName), "--metrics-listen",
+                               metrics_address.format()});
 }
 
 }  // namespace capfs

@@ -20,11 +20,12 @@ class InstallTest : public DevClusterTest {
 
   // `program` starts the daemons and runs the benchmark.
   void expect_handoff(const fs::path& program) const {
-    ASSERT_OK(
-        run_program({program, "dev", "up", cluster.get_directory(), "--mounts=2"}).check_success());
+    ASSERT_OK(run_program(add_namespace_option(
+                              {program, "dev", "up", cluster.get_directory(), "--mounts=2"}))
+                  .check_success());
     const ProgramResult result =
-        run_program({program, "bench", "handoff", "--cluster", cluster.get_cluster_file(),
-                     "--size=5MB", "--rounds=1"});
+        run_program(add_namespace_option({program, "bench", "handoff", "--cluster",
+                                          cluster.get_cluster_file(), "--size=5MB", "--rounds=1"}));
     EXPECT_OK(result.check_success());
     EXPECT_THAT(result.output, HasSubstr("1 verified, 0 wrong"));
     EXPECT_OK(run_program({program, "dev", "down", cluster.get_directory()}).check_success());

@@ -85,7 +85,7 @@ Result<void> DevCluster::run_dev_command(const std::string& command,
 }
 
 Result<void> DevCluster::start(const std::vector<std::string>& options) {
-  std::vector<std::string> all_options = options;
+  std::vector<std::string> all_options = add_namespace_option(options);
   if (geteuid() != 0) {
     all_options.insert(all_options.end(),
                        {"--allow-stale-end-of-file", "--allow-ineffective-syncfs"});

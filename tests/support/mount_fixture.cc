@@ -151,10 +151,9 @@ void MountTest::SetUp() {
 
 std::vector<std::string> MountTest::make_mount_arguments(
     const std::filesystem::path& mount_point) const {
-  return {get_capfs_path(),    "mount",
-          "--cluster",         cluster.get_cluster_file(),
-          "--cache-directory", cluster.get_temporary_directory() / "cache",
-          mount_point};
+  return add_namespace_option({get_capfs_path(), "mount", "--cluster", cluster.get_cluster_file(),
+                               "--cache-directory", cluster.get_temporary_directory() / "cache",
+                               mount_point});
 }
 
 Result<Process> MountTest::find_watchdog() const {

@@ -7,6 +7,7 @@
 
 #include "base/whole_file.h"
 #include "dev/process.h"
+#include "fuse/kernel_features.h"
 
 namespace capfs {
 namespace {
@@ -44,6 +45,11 @@ ProgramResult run_program(std::vector<std::string> arguments, const ProgramOptio
 }
 
 std::string get_capfs_path() { return CAPFS_PROGRAM_PATH; }
+
+std::vector<std::string> add_namespace_option(std::vector<std::string> arguments) {
+  if (!fuse::is_in_initial_pid_namespace()) arguments.emplace_back("--allow-stale-end-of-file");
+  return arguments;
+}
 
 ProgramResult run_capfs(std::vector<std::string> arguments, const ProgramOptions& options) {
   arguments.insert(arguments.begin(), get_capfs_path());

@@ -29,6 +29,8 @@ ProgramResult run_program(std::vector<std::string> arguments, const ProgramOptio
 
 // Returns the path of the built `capfs`.
 std::string get_capfs_path();
+// Appends the option that a command which mounts needs if the tests run in a child PID namespace.
+std::vector<std::string> add_namespace_option(std::vector<std::string> arguments);
 ProgramResult run_capfs(std::vector<std::string> arguments, const ProgramOptions& options = {});
 
 // Polls `is_done`. Returns false if `timeout` expires first.
