@@ -116,8 +116,8 @@ kept that one open until the daemon had exited. Under load this took 1 of 14 kil
 
 ## 54 mounts
 
-The earlier runs had 12 workers and no images: 1,666,356 checked operations on 9a7d5b6 and 234,594 on 91e62ed, without a violation. The run on b0dfe99 in
-`docs/consistency.md` had four. Three local runs of 170 s with 12 mounts, kills and pauses had none. The causes below come from the history and the logs; only the first is reproduced.
+The earlier runs had 12 workers and no images: 1,666,356 checked operations on 9a7d5b6 and 234,594 on 91e62ed, without a violation. A run of 450 s on b0dfe99
+had four in 612,173. Three local runs of 170 s with 12 mounts, kills and pauses had none. The causes below come from the history and the logs; only the first is reproduced.
 
 | Finding | Cause | Fix |
 |---|---|---|
@@ -125,3 +125,23 @@ The earlier runs had 12 workers and no images: 1,666,356 checked operations on 9
 | `short_file` | An incomplete file reports one failing byte after the saved ones. The kernel answers a `sendfile` that starts after that byte by itself | Not built: keep the read gate closed. Its events have no offset, so every `sendfile` of the file would fail |
 | `synced_file_incomplete` | The creator kept its synced descriptor, and mapped the file through a read-only one. Both share one page cache | [Search for writable mappings](mapped-pages.md) |
 | Reads of 156 to 182 s | Unknown. All five were `sendfile` or `mmap` of one image that had several writers, and they ended within 0.5 s of each other | [Found later](mapped-pages.md#transfers-that-took-minutes) |
+
+## Narrower exceptions
+
+| Exception | It excused | Now |
+|---|---|---|
+| `size_after_lost_write` | Any size from before a lost write, although `tar` would then copy a short file without an error | Only a size with the failing extra byte |
+| `writable_page_cache` | Any page read since the first writable descriptor was opened | Not a read that an `fsync` followed, unless the worker has mapped the file |
+
+The second permits only `EIO`, never wrong bytes. It is still wider than the kernel requires. It ignores the removal of idle pages, whose interval the history
+does not show, and it accepts a read-only mapping, whose pages the daemon keeps by choice. A stall of 0.5 s counts as a fault, because the checker does not know the lease.
+
+## 64 mounts
+
+The run on 33ee3d4 in `docs/consistency.md` passed with these exceptions, which it used 1,305 times and twice. The verdict did not show these results:
+
+| Finding | Evidence |
+|---|---|
+| Two of four mounts hung when daemon, watchdog and jobs were killed together | After 241 s, a `fuse-invalidate` thread still waited for a page lock in `fuse_reverse_inval_inode`. That wait is not killable, and the thread keeps `/dev/fuse` open, so the kernel never aborts the request that holds the lock. We had assumed that the death of both processes always aborts the connection |
+| Five reads of one contended file took 73 to 87 s | The file never stopped for more than 11 s, but it stopped for over 4 s ten times. The longest read returned writes from different times in its successive megabytes, so it probably queued for each. Not reproduced |
+| No partition cut an image's flush | No partitioned worker had announced an image in the 3 s before. Kills and pauses follow the announcement, but partitions followed a schedule |
