@@ -145,3 +145,6 @@ The run on 33ee3d4 in `docs/consistency.md` passed with these exceptions, which 
 | Two of four mounts hung when daemon, watchdog and jobs were killed together | After 241 s, a `fuse-invalidate` thread still waited for a page lock in `fuse_reverse_inval_inode`. That wait is not killable, and the thread keeps `/dev/fuse` open, so the kernel never aborts the request that holds the lock. We had assumed that the death of both processes always aborts the connection |
 | Five reads of one contended file took 73 to 87 s | The file never stopped for more than 11 s, but it stopped for over 4 s ten times. The longest read returned writes from different times in its successive megabytes, so it probably queued for each. Not reproduced |
 | No partition cut an image's flush | No partitioned worker had announced an image in the 3 s before. Kills and pauses follow the announcement, but partitions followed a schedule |
+
+The next mount now aborts such a connection, if the cache directory stays locked for a lease and the recorded daemon is a zombie. Until then, calls still hang.
+A paused data server did not reproduce the hang, because an invalidation skips the reads that the daemon knows. The test stops the daemon at random times until a thread is inside one.

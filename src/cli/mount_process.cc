@@ -23,12 +23,14 @@ namespace {
 
 // Returns the lock that excludes the previous mount with `cache_directory` and its watchdog.
 Result<fuse::MountLock> claim_cache_directory(const std::filesystem::path& cache_directory,
+                                              const std::filesystem::path& mount_point,
                                               const ClusterConfig& config) {
   // This creates the directory. It is busy while a killed daemon waits for its watchdog.
   const auto disk = PosixDisk::open(cache_directory);
   if (!disk && disk.error().code != ErrorCode::kBusy) return tl::unexpected(disk.error());
   CAPFS_ASSIGN_OR_RETURN(std::string instance_id, make_instance_id(cache_directory));
-  return fuse::MountLock::acquire(cache_directory, std::move(instance_id), config.lease_duration);
+  return fuse::MountLock::acquire(cache_directory, mount_point, std::move(instance_id),
+                                  config.lease_duration);
 }
 
 struct MountResources {
@@ -170,8 +172,8 @@ Result<std::string> make_instance_id(const std::filesystem::path& cache_director
 
 Result<void> run_mount_process(const MountProcessOptions& options) {
   CAPFS_ASSIGN_OR_RETURN(const ClusterConfig config, read_cluster_config(options.cluster_file));
-  CAPFS_ASSIGN_OR_RETURN(fuse::MountLock lock,
-                         claim_cache_directory(options.cache_directory, config));
+  CAPFS_ASSIGN_OR_RETURN(fuse::MountLock lock, claim_cache_directory(options.cache_directory,
+                                                                     options.mount_point, config));
   CAPFS_ASSIGN_OR_RETURN(const std::filesystem::path mount_point,
                          fuse::prepare_mount_point(options.mount_point));
   // Before the mount appears, which its caller takes as success.

@@ -8,36 +8,72 @@
 #include <thread>
 
 #include "base/text.h"
+#include "fuse/mount_point.h"
 #include "fuse/page_eviction.h"
+#include "fuse/process_inspection.h"
 
 namespace capfs::fuse {
+namespace {
+
+struct MountRecord {
+  dev_t device_number = 0;
+  uint32_t daemon_id = 0;  // Release 0.2.0 does not write it.
+};
+
+std::optional<MountRecord> read_record(const std::filesystem::path& path,
+                                       const std::string& instance_id) {
+  std::string recorded_instance_id;  // Differs after a reboot.
+  MountRecord record;
+  std::ifstream(path) >> recorded_instance_id >> record.device_number >> record.daemon_id;
+  if (recorded_instance_id != instance_id) return std::nullopt;
+  return record;
+}
+
+bool wait_for_lock(const FileDescriptor& file, Duration timeout) {
+  constexpr Duration kPollInterval = 10ms;
+  for (Duration elapsed{0}; flock(file.get(), LOCK_EX | LOCK_NB) != 0; elapsed += kPollInterval) {
+    if (elapsed >= timeout) return false;
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return true;
+}
+
+// A killed thread can wait in an invalidation for the page lock of an unanswered request. It keeps
+// /dev/fuse open, so the kernel never fails that request.
+bool abort_mount_of_killed_daemon(const std::filesystem::path& mount_point,
+                                  const std::optional<MountRecord>& record) {
+  return record &&
+         read_thread_file(record->daemon_id, "status").find("\nState:\tZ") != std::string::npos &&
+         abort_mount(mount_point, record->device_number);
+}
+
+}  // namespace
 
 Result<MountLock> MountLock::acquire(const std::filesystem::path& cache_directory,
+                                     const std::filesystem::path& mount_point,
                                      std::string instance_id, Duration lease_duration) {
-  constexpr Duration kPollInterval = 10ms;
   MountLock lock;
   lock.path_ = cache_directory / "watchdog.lock";
   lock.instance_id_ = std::move(instance_id);
   lock.file_ =
       FileDescriptor(open(lock.path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
   CAPFS_RETURN_IF_ERROR(check_system_call(lock.file_.get(), "open", lock.path_));
-  for (Duration elapsed{0}; flock(lock.file_.get(), LOCK_EX | LOCK_NB) != 0;
-       elapsed += kPollInterval) {
-    if (elapsed >= lease_duration + 2s) {
-      return make_error(ErrorCode::kBusy,
-                        "cache directory \"{}\" is in use by another mount or its watchdog",
-                        escape_bytes(cache_directory.native()));
-    }
-    std::this_thread::sleep_for(kPollInterval);
+  const Duration timeout = lease_duration + 2s;
+  bool is_locked = wait_for_lock(lock.file_, timeout);
+  if (!is_locked &&
+      abort_mount_of_killed_daemon(mount_point, read_record(lock.path_, lock.instance_id_))) {
+    is_locked = wait_for_lock(lock.file_, timeout);
+  }
+  if (!is_locked) {
+    return make_error(ErrorCode::kBusy,
+                      "cache directory \"{}\" is in use by another mount or its watchdog",
+                      escape_bytes(cache_directory.native()));
   }
 
-  std::string recorded_instance_id;  // Differs after a reboot.
-  dev_t device_number = 0;
-  std::ifstream(lock.path_) >> recorded_instance_id >> device_number;
-  if (recorded_instance_id == lock.instance_id_) {
+  if (const auto record = read_record(lock.path_, lock.instance_id_)) {
     spdlog::warn(
         "waiting for one lease, because the previous mount has left the kernel's caches valid");
-    evict_cached_pages(device_number);
+    evict_cached_pages(record->device_number);
     std::this_thread::sleep_for(lease_duration);
     lock.record_invalidation();
   }
@@ -45,7 +81,7 @@ Result<MountLock> MountLock::acquire(const std::filesystem::path& cache_director
 }
 
 Result<void> MountLock::record_mount(dev_t device_number) const {
-  const std::string text = fmt::format("{} {}\n", instance_id_, device_number);
+  const std::string text = fmt::format("{} {} {}\n", instance_id_, device_number, getpid());
   return check_system_call(pwrite(file_.get(), text.data(), text.size(), 0), "write", path_);
 }
 

@@ -12,12 +12,14 @@ namespace capfs::fuse {
 
 // A lock in the cache directory that a daemon shares with its watchdog. A new daemon ends its
 // predecessor's sessions at once, so the kernel must no longer serve what it cached under them.
-// The file begins with "INSTANCE_ID DEVICE_NUMBER" while those caches may be valid.
+// The file begins with "INSTANCE_ID DEVICE_NUMBER DAEMON_ID" while those caches may be valid.
 class MountLock {
  public:
   // Waits until the previous holders have exited, or fails with kBusy after about `lease_duration`.
   // If they have not invalidated the kernel's caches, it also waits until these have expired.
+  // If a killed daemon has not exited by then, it aborts that daemon's mount on `mount_point`.
   static Result<MountLock> acquire(const std::filesystem::path& cache_directory,
+                                   const std::filesystem::path& mount_point,
                                    std::string instance_id, Duration lease_duration);
 
   int get_descriptor() const { return file_.get(); }

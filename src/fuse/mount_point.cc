@@ -7,6 +7,7 @@
 #include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
+#include <sys/sysmacros.h>
 #include <sys/wait.h>
 
 #include <array>
@@ -112,6 +113,18 @@ Result<void> detach_mount(const FileDescriptor& root, const std::filesystem::pat
   }
   return make_system_error(error_number,
                            fmt::format("cannot unmount \"{}\"", escape_bytes(path.native())));
+}
+
+bool abort_mount(const std::filesystem::path& path, dev_t device_number) {
+  const FileDescriptor root = open_mount_point(path);
+  struct statx status{};
+  if (statx(root.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &status) != 0 ||
+      makedev(status.stx_dev_major, status.stx_dev_minor) != device_number) {
+    return false;
+  }
+  spdlog::warn("aborting the connection of the mount \"{}\"", escape_bytes(path.native()));
+  // `root` keeps the mount busy.
+  return umount2(get_descriptor_path(root).c_str(), MNT_FORCE) == 0 || errno == EBUSY;
 }
 
 Result<std::filesystem::path> prepare_mount_point(const std::filesystem::path& path) {

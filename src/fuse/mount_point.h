@@ -31,6 +31,10 @@ std::string get_descriptor_path(const FileDescriptor& descriptor);
 Result<void> detach_mount(const FileDescriptor& root, const std::filesystem::path& path,
                           bool should_abort = false);
 
+// Fails every request of the mount on `path` and leaves it mounted. Returns false if its device is
+// not `device_number`, or the caller lacks the privilege.
+bool abort_mount(const std::filesystem::path& path, dev_t device_number);
+
 // Checks that FUSE is available and that `path` is a directory with at most a guard on it, after
 // it has removed a capfs mount whose daemon is dead. Returns the canonical path.
 Result<std::filesystem::path> prepare_mount_point(const std::filesystem::path& path);

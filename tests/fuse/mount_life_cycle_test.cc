@@ -1,5 +1,6 @@
 // What jobs observe when a mount ends, is aborted or is replaced, and what syncfs() saves before.
 
+#include <absl/strings/str_split.h>
 #include <gmock/gmock.h>
 #include <sys/mount.h>
 
@@ -7,6 +8,7 @@
 #include <list>
 
 #include "fuse/mount_point.h"
+#include "fuse/process_inspection.h"
 #include "fuse/stress_threads.h"
 #include "support/mount_fixture.h"
 
@@ -188,6 +190,61 @@ TEST_F(MountLifeCycleTest, RestartAfterDeathOfDaemonAndWatchdogServesNoOldBytes)
     kill_daemon_and_watchdog();
     ASSERT_OK(cluster.start_process("client-0"));
   });
+}
+
+TEST_F(MountLifeCycleTest, RestartEndsMountWhoseProcessesWereKilledDuringInvalidation) {
+  constexpr uint64_t kFileSize = 64 * kMiB;
+  const FileDescriptor writer = open_file(get_path(1), O_WRONLY | O_CREAT);
+  write_at(writer, kFileSize - 1, "x");
+  write_file(get_path(1, "other"), "content");
+  const Mapping mapping(open_file(get_path(0), O_RDONLY), kFileSize);
+  const pid_t daemon_id = cluster.get_process_id("client-0").value();
+  std::vector<std::string> arguments =
+      absl::StrSplit(fuse::read_thread_file(daemon_id, "cmdline"), '\0', absl::SkipEmpty());
+  std::erase(arguments, "--ready-fd=3");
+  const Process watchdog = find_watchdog().value();
+  StressThreads threads;
+  for (int index = 0; index < 4; ++index) {
+    threads.add_thread([&] { std::ignore = mapping.load(generate_random(kFileSize), 1); });
+  }
+  threads.add_thread([&] {
+    write_at(writer, 0, "n");
+    std::this_thread::sleep_for(10ms);
+  });
+  const auto list_threads = [&] {
+    return fuse::list_numbered_entries(fmt::format("/proc/{}/task", daemon_id))
+        .value_or(std::vector<uint32_t>());
+  };
+  const auto waits_for_page = [](uint32_t thread_id) {
+    const std::string stack = fuse::read_stable_stack(thread_id);
+    return stack.find("fuse_reverse_inval_inode") != std::string::npos;
+  };
+  EXPECT_TRUE(wait_until([&] {
+    for (int attempt = 0; attempt < 20; ++attempt) {
+      kill(daemon_id, SIGCONT);
+      std::this_thread::sleep_for(1us * generate_random(30000));
+      kill(daemon_id, SIGSTOP);
+      std::this_thread::sleep_for(10ms);
+      if (std::ranges::any_of(list_threads(), waits_for_page)) return true;
+    }
+    return false;
+  }));
+  watchdog.send_signal(SIGKILL);
+  kill(daemon_id, SIGKILL);
+
+  const Process successor =
+      Process::spawn(
+          {.arguments = arguments, .output_file = cluster.get_temporary_directory() / "mount.log"})
+          .value();
+  EXPECT_TRUE(wait_until([&] { return !successor.is_running() || list_threads().size() <= 1; }));
+  EXPECT_TRUE(successor.is_running());
+  if (HasFailure()) {
+    unmount_client(MNT_FORCE | MNT_DETACH);
+  } else {
+    EXPECT_TRUE(wait_until([&] { return read_file(get_path(0, "other")) == "content"; }));
+  }
+  successor.send_signal(SIGTERM);
+  EXPECT_TRUE(wait_until([&] { return !successor.is_running(); }));
 }
 
 TEST_F(MountLifeCycleTest, ForcedUnmountSavesBufferedWritesAndReportsLostStores) {
