@@ -46,6 +46,27 @@ Two seconds of one reader's core during the rebuilt ext4 image:
 Each byte is read from the cache, decompressed, hashed and written again uncompressed. Not tried: caching an assembled chunk as references to its sources,
 reading sources with `O_DIRECT`, and a deeper window for the idle time.
 
-## Not measured
+## Not measured in that run
 
 Power loss during the 4 GB handoff, twenty concurrent writers, `--peers off` with 500 readers, and real files at 300 Mbit/s.
+
+## The second run
+
+Commit cc6ccb5 added the changes of [the fan-out rate](fan-out-rate.md), [the reader's CPU](reader-cpu.md) and [mounted images](mounted-images.md). It ran on a new cluster whose
+metadata servers had two cores. The old commit did not run beside it, so the gain of each change comes only from those entries' smaller runs.
+
+| p99, s | First run | Second run | Median `open()`, first; second |
+|---|---:|---:|---:|
+| 1 MB | 0.98 | 0.75 | 0.26; 0.20 |
+| 100 MB, by round | 5.0, 3.7, 4.0 | 2.7, 2.1, 2.1 | 1.25; 0.35 |
+| 4 GB | 85.5, with 0.6 GB dirty | 58.8, with 3.9 GB dirty | 3.0; 9.8 |
+| 2 GB, mounted | 14.5 | 8.5 | 1.0; 0.7 |
+| 4 GB at 300 Mbit/s | 143.8 | 133.6 | 110.7; 111.0 |
+
+- **Wrong guess: the first run's link test was poor.** Our own limit on the send buffer had slowed it, and every transfer with it.
+- **Wrong guess: direct cache reads would remove the time after the grant at 300 Mbit/s.** It fell only from 26 to 22 s. The median and the p99 are 0.4 s apart, although the
+  machines differ in speed. That suggests that the swarm lags the flush, rather than a cost in each reader. It was not profiled; the staged bytes at the grant would tell.
+- No read failed at 300 Mbit/s. The one failure of the first run, and one in a later run with 64 readers, remain unexplained.
+- **The power loss missed the leader.** We assumed that the first server leads a new cluster's only shard, but the second had won the election 20 s earlier. Ask `capfs status` first.
+- With twenty writers, the small files' medians were 0.45 and 0.63 s, but their p99s 2.4 and 4.1 s. The median `open()` took under 0.2 s, so the typical flush is not the cause.
+- Without peers, a reader of 1 MB among 500 received up to four copies. With peers it was two.
