@@ -27,6 +27,13 @@ class WatchdogTest : public MountTest {
 
   void overwrite_file() { write_at(open_file(get_path(1), O_WRONLY), 0, "new"); }
 
+  // Without the fsync(), an open on mount 0 could fetch the content during the flush.
+  void create_cold_file() {
+    const FileDescriptor file = open_file(get_path(1, "cold"), O_WRONLY | O_CREAT);
+    write_at(file, 0, std::string(kFileSize, 'c'));
+    EXPECT_EQ(get_errno(fsync(file.get())), 0);
+  }
+
   // mincore() sends no request.
   static bool is_page_cached(const Mapping& target, size_t offset = 0) {
     unsigned char residency = 0;
@@ -102,7 +109,7 @@ TEST_F(WatchdogTest, ReadThatWaitsAtTheGateFailsWhenTheDaemonIsKilled) {
 
 TEST_F(WatchdogTest, ReadsThatTheStoppedDaemonHasReceivedDoNotBlockTheInvalidation) {
   // The invalidation reaches the locked first page before the cached last page.
-  write_file(get_path(1, "cold"), std::string(kFileSize, 'c'));
+  create_cold_file();
   const FileDescriptor cold_file = open_file(get_path(0, "cold"), O_RDONLY);
   const Mapping cold_mapping(cold_file, kFileSize);
   EXPECT_EQ(cold_mapping.load(kFileSize - 1, 1), "c");
@@ -134,7 +141,7 @@ TEST_F(WatchdogTest, ChangesThatTheWatchdogHasFailedTakeNoEffectLater) {
     running_files.push_back(open_file(get_path(1, std::to_string(index)), O_RDWR | O_CREAT));
     stopped_files.push_back(open_file(get_path(0, std::to_string(index)), O_WRONLY));
   }
-  write_file(get_path(1, "cold"), std::string(kFileSize, 'c'));
+  create_cold_file();
   const FileDescriptor cold_file = open_file(get_path(0, "cold"), O_RDONLY);
 
   // The changes wait for the other mount's flush, and the page read blocks the invalidation.
@@ -187,7 +194,7 @@ TEST_F(WatchdogTest, FailedChangesOfNamesAndAttributesTakeNoEffectLater) {
     get_status(holder_path / name);
     directories.push_back(open_file(get_path(0, name), O_RDONLY));
   }
-  write_file(get_path(1, "cold"), std::string(kFileSize, 'c'));
+  create_cold_file();
   const FileDescriptor cold_file = open_file(get_path(0, "cold"), O_RDONLY);
   const Mapping cold_mapping(cold_file, kFileSize);
   const auto has_last_page = [&] { return is_page_cached(cold_mapping, kFileSize - kPageSize); };
