@@ -164,6 +164,8 @@ TEST_F(WatchdogTest, ChangesThatTheWatchdogHasFailedTakeNoEffectLater) {
     write_at(stopped_files[index], 3, "!");
     EXPECT_EQ(read_at(running_files[index], 0, 4), "new!") << "index=" << index;
   }
+  const ReadOutcome outcome = blocking_read.get();
+  if (outcome != "c") EXPECT_EQ(outcome, tl::unexpected(EIO));
 }
 
 TEST_F(WatchdogTest, FailedChangesOfNamesAndAttributesTakeNoEffectLater) {
