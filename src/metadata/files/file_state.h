@@ -18,7 +18,7 @@
 namespace capfs::files {
 
 // Covers commands, the saved state and the records in the store.
-inline constexpr uint32_t kFormatVersion = 4;
+inline constexpr uint32_t kFormatVersion = 5;
 // Still readable. In its commands, neither a loss nor a recovery sets a file's modification time.
 inline constexpr uint32_t kOldestFormatVersion = 2;
 
