@@ -18,6 +18,8 @@ packages=(
   e2fsprogs erofs-utils gcc libclang-rt-19-dev libgmock-dev libgtest-dev llvm-19 spin squashfs-tools
   # The programs that tests/tools runs on mounts
   attr ccache fio git libc6-dev lmdb-utils make rsync sqlite3
+  # tests/reproductions
+  cpio g++ iproute2 iptables nftables python3
   # scripts/check-safeguards.sh
   patch
   # scripts/package.sh
@@ -25,7 +27,7 @@ packages=(
   # tests/formats
   xz-utils
   # Lint
-  clang-format-19 clang-tidy-19 shellcheck
+  clang-format-19 clang-tidy-19 pyflakes3 shellcheck
 )
 if [[ $(uname -m) == x86_64 ]]; then packages+=(libipsec-mb-dev); fi
 if [[ ${1:-} == --monitoring-tests ]]; then packages+=(chromium prometheus); fi

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: scripts/lint.sh [FILE...]
-# Runs clang-format, clang-tidy and shellcheck on the named files, or on all code, tests and
-# scripts. Needs the generated headers of a build in build/. CAPFS_JOBS limits the parallelism.
+# Runs clang-format, clang-tidy, shellcheck and pyflakes on the named files, or on all code, tests
+# and scripts. Needs the generated headers of a build in build/. CAPFS_JOBS limits the parallelism.
 set -euo pipefail
 # shellcheck source=scripts/common.sh
 source "$(dirname "$0")/common.sh"
@@ -27,6 +27,7 @@ export -f run_clang_tidy
 exit_status=0
 select_files '\.(cc|h)$' | xargs -r clang-format-19 --dry-run --Werror || exit_status=1
 select_files '\.(sh|bash)$|^\.ci/run$|/(mount\.capfs|postinst)$' | xargs -r shellcheck --external-sources || exit_status=1
+select_files '\.py$' | xargs -r pyflakes3 || exit_status=1
 # shellcheck disable=SC2016  # The inner shell expands $1.
 select_files '\.cc$' |
   xargs -r -n 1 -P "$job_count" bash -c 'run_clang_tidy "$1"' clang-tidy || exit_status=1

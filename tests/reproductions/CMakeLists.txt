@@ -1,0 +1,3 @@
+# scripts/test.sh runs the scripts themselves after CTest, because they depend on real timeouts.
+add_test(NAME ReproductionRunnerTest COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/run_all_test.py)
+set_tests_properties(ReproductionRunnerTest PROPERTIES LABELS reproductions)
