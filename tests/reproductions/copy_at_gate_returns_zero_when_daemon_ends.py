@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Expected failure: KB75
-"""Copy_file_range does not report an old end of file while the daemon ends.
+"""copy_file_range does not report an old end of file while the daemon ends.
 
 A job on mount 1 has a file open. Mount 0 appends and syncs, which closes mount 1's read gate. Then mount 1's daemon
 gets SIGKILL or SIGTERM, and the job copies from the old end of file. The watchdog gets no signal. The job's call starts

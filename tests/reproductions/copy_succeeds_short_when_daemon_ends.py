@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Expected failure: KB75
-"""Copy_file_range never reports an old end of file, and calls fail once the daemon has ended.
+"""copy_file_range never reports an old end of file, and calls fail once the daemon has ended.
 
 A job copies a file that another mount has appended to and synced. The copy waits, because the metadata servers are paused
 for 2 s. Meanwhile the daemon of the job's mount, but not its watchdog, gets SIGKILL or SIGTERM.

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Expected failure: KB83
-"""Ioctl(FIONREAD) on an open file must count the bytes that another mount has appended and synced.
+"""ioctl(FIONREAD) on an open file must count the bytes that another mount has appended and synced.
 
 std::ifstream::readsome() and in_avail() of libstdc++ rely on it, so such a follower never reads the new bytes.
 Correct: within 3 s the follower reads the second record, and FIONREAD gives its size or an error.

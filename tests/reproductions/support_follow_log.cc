@@ -15,6 +15,6 @@ int main(int, char** arguments) {
       text.assign(buffer, log.readsome(buffer, sizeof(buffer)));
       if (text.empty()) std::this_thread::sleep_for(std::chrono::milliseconds(100));
     }
-    std::cout << text << std::endl;
+    std::cout << text << '\n' << std::flush;
   }
 }

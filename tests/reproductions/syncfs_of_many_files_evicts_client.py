@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Expected failure: KB119
-"""Syncfs() of many dirty files with extended attributes within the limit does not evict a healthy client.
+"""syncfs() of many dirty files with extended attributes within the limit does not evict a healthy client.
 
 48,000 open files have 4 KiB of attributes and one buffered byte each. Another process keeps writing a log.
 Correct: the mount keeps its session, no call fails and the log is intact.
