@@ -149,8 +149,16 @@ class DataServerImplementation final : public DataServer {
     co_return Reply<proto::HeartbeatResponse>{.body = std::move(response)};
   }
 
-  HandlerTask<proto::PingDataServerResponse> answer_ping(proto::PingDataServerRequest, Buffer) {
-    co_return Reply<proto::PingDataServerResponse>{};
+  HandlerTask<proto::PingDataServerResponse> answer_ping(proto::PingDataServerRequest request,
+                                                         Buffer) {
+    Reply<proto::PingDataServerResponse> reply;
+    if (request.includes_file_system()) {
+      reply.body.set_root_incarnation(identity_->find_incarnation(kRootShardId).value_or(0));
+      for (const ServerConfig& server : config_.metadata_servers) {
+        *reply.body.add_metadata_servers() = encode_server(server);
+      }
+    }
+    co_return reply;
   }
 
   HandlerTask<proto::GetClusterMapResponse> get_map(proto::GetClusterMapRequest request, Buffer) {

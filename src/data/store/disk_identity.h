@@ -19,6 +19,7 @@ class DiskIdentity {
 
   uint64_t get_disk_id() const { return state_.disk_id(); }
   uint64_t get_fence_map_version() const { return state_.fence_map_version(); }
+  std::optional<uint64_t> find_incarnation(ShardId shard_id) const;
 
   // Succeeds once the disk is durably bound to `incarnation`. Fails with kInvalidArgument if it is
   // bound to another one.
@@ -35,7 +36,6 @@ class DiskIdentity {
   DiskIdentity(EventLoop& loop, Disk& disk, proto::DataDiskIdentity state)
       : loop_(loop), disk_(disk), state_(std::move(state)), update_lock_(loop, 1) {}
 
-  std::optional<uint64_t> find_incarnation(ShardId shard_id) const;
   // True if the disk is bound to a root shard other than that of `root_incarnation`.
   bool has_other_root(uint64_t root_incarnation) const {
     return find_incarnation(kRootShardId).value_or(root_incarnation) != root_incarnation;
