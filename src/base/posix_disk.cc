@@ -25,7 +25,8 @@ namespace {
 constexpr mode_t kFileMode = S_IRUSR | S_IWUSR;
 constexpr mode_t kDirectoryMode = S_IRWXU;
 
-// Syncs the parent of each directory that it creates, so that a power loss cannot remove the name.
+// Syncs the parent of each component, so that a power loss cannot remove the name. Whoever created
+// an existing directory may not have synced it.
 Result<void> create_private_directories(const std::filesystem::path& directory) {
   std::filesystem::path parent = ".";
   for (const std::filesystem::path& component : directory) {
@@ -34,6 +35,9 @@ Result<void> create_private_directories(const std::filesystem::path& directory) 
       CAPFS_RETURN_IF_ERROR(sync_directory_path(parent));
     } else if (errno != EEXIST) {
       return check_system_call(-1, "mkdir", path);
+    } else {
+      // An ancestor may be unreadable, or on a file system without fsync().
+      std::ignore = sync_directory_path(path / "..");
     }
     parent = path;
   }
