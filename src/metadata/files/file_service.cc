@@ -42,6 +42,7 @@ class FileService : public ReplicatedService {
     register_call(kOperatorRoles, this, &FileService::serve_garbage_chunks);
     register_call(kOperatorRoles, this, &FileService::serve_live_chunks);
     register_call(kOperatorRoles, this, &FileService::serve_record_list);
+    register_call(kOperatorRoles, this, &FileService::serve_file_chunks);
     register_call(kOperatorRoles, this, &FileService::serve_directory_scan);
     register_call(kOperatorRoles, this, &FileService::serve_inodes);
     register_call(kAllRoles, this, &FileService::serve_statistics);
@@ -235,6 +236,7 @@ class FileService : public ReplicatedService {
   // Garbage stays garbage, so the answer of an old leader is safe.
   Task<Result<proto::FindGarbageChunksResponse>> serve_garbage_chunks(
       RequestContext /*caller*/, proto::FindGarbageChunksRequest request) {
+    if (request.confirms_pause()) CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
     CAPFS_CO_RETURN_IF_ERROR(leader_.check_leading());
     CAPFS_CO_ASSIGN_OR_RETURN(auto response, co_await context_.query_store([&] {
       return find_garbage_candidates(state_, request);
@@ -250,6 +252,7 @@ class FileService : public ReplicatedService {
     // A backup that began before the snapshot may need a chunk that the snapshot lacks.
     if (state_.get_tables().totals.administration().is_collection_paused()) {
       response.clear_garbage_indices();
+      response.set_is_collection_paused(true);
     }
     response.set_incarnation(context_.get_incarnation());
     co_return response;
@@ -260,6 +263,13 @@ class FileService : public ReplicatedService {
     CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
     co_return co_await query_namespace_snapshot<proto::ListLiveChunksResponse>(
         [request](const NamespaceStore& store) { return list_live_chunks(store, request); });
+  }
+
+  Task<Result<proto::ListFileChunksResponse>> serve_file_chunks(
+      RequestContext /*caller*/, proto::ListFileChunksRequest request) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
+    co_return co_await query_namespace_snapshot<proto::ListFileChunksResponse>(
+        [request](const NamespaceStore& store) { return list_file_chunks(store, request); });
   }
 
   Task<Result<proto::ListRecordsResponse>> serve_record_list(RequestContext /*caller*/,

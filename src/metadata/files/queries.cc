@@ -108,6 +108,37 @@ proto::ListRecordsResponse list_records(const FileState& state,
   return response;
 }
 
+proto::ListFileChunksResponse list_file_chunks(const NamespaceStore& store,
+                                               const proto::ListFileChunksRequest& request) {
+  proto::ListFileChunksResponse response;
+  int record_count = 0;
+  // Returns false, and sets the next request, if the page is full.
+  const auto count_record = [&](InodeId inode_id, uint64_t segment_index) {
+    if (++record_count <= kMaxListedRecordCount) return true;
+    response.mutable_next_request()->set_inode_id(inode_id);
+    response.mutable_next_request()->set_segment_index(segment_index);
+    return false;
+  };
+  const auto add_file = [&](const proto::Attributes& inode) {
+    const InodeId inode_id = inode.inode_id();
+    const uint64_t first_index = inode_id == request.inode_id() ? request.segment_index() : 0;
+    if (!count_record(inode_id, first_index)) return false;
+    proto::ListFileChunksResponse::File& file = *response.add_files();
+    file.set_inode_id(inode_id);
+    store.scan_segments(inode_id, first_index, kUnboundedEnd,
+                        [&](uint64_t segment_index, const proto::ExtentPage& segment) {
+                          if (!count_record(inode_id, segment_index)) return false;
+                          for (const proto::Extent& extent : segment.extents()) {
+                            if (extent.has_chunk()) *file.add_chunk_ids() = extent.chunk().id();
+                          }
+                          return true;
+                        });
+    return !response.has_next_request();
+  };
+  store.scan_inodes(add_file, std::max<InodeId>(request.inode_id(), 1) - 1);
+  return response;
+}
+
 proto::ScanDirectoryResponse scan_directory(const FileState& state,
                                             const proto::ScanDirectoryRequest& request) {
   proto::ScanDirectoryResponse response;

@@ -18,6 +18,8 @@ Result<proto::ReadDirectoryResponse> read_directory(const FileState& state,
 
 proto::ListRecordsResponse list_records(const FileState& state,
                                         const proto::ListRecordsRequest& request);
+proto::ListFileChunksResponse list_file_chunks(const NamespaceStore& store,
+                                               const proto::ListFileChunksRequest& request);
 proto::ScanDirectoryResponse scan_directory(const FileState& state,
                                             const proto::ScanDirectoryRequest& request);
 Result<proto::ReadInodesResponse> read_inodes(const FileState& state,
