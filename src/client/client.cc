@@ -459,6 +459,11 @@ Result<void> Client::check_handle(FileHandle handle) const {
   return file->check_for_lost_writes();
 }
 
+Result<void> Client::check_locks(FileHandle handle) const {
+  CAPFS_ASSIGN_OR_RETURN(const auto file, components_->get_file(handle));
+  return file->check_for_lost_locks();
+}
+
 void Client::close(FileHandle handle) {
   const auto node = components_->open_files.extract(handle);
   if (!node) return;

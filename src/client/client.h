@@ -203,6 +203,8 @@ class Client {
   void release_mapped_ranges(InodeId inode_id);
   // Fails with kLostWrite, for good, once writes were lost while this writable handle was open.
   Result<void> check_handle(FileHandle handle) const;
+  // Fails with kLostLock, for good, once a lock of `handle` has ended with its session.
+  Result<void> check_locks(FileHandle handle) const;
   // After the last writable handle, starts the write-back and does not wait for it. Operations
   // that are still running on the handle complete normally.
   void close(FileHandle handle);

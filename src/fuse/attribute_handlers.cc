@@ -3,8 +3,10 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "fuse/caller_attributes.h"
+#include "fuse/program_guard.h"
 #include "fuse/read_admission.h"
 #include "fuse/refusal_log.h"
+#include "fuse/truncation_origin.h"
 #include "protocol/file_time.h"
 #include "protocol/limits.h"
 
@@ -161,13 +163,15 @@ HandlerTask AttributeHandlers::get_attributes(Request* request, NodePointer node
 HandlerTask AttributeHandlers::set_attributes(Request* request, NodePointer node,
                                               struct stat values, int fields, FileHandle handle) {
   const uint32_t thread_id = request->get_header().pid;
-  // After a failed asynchronous write, the kernel truncates the file to its cached size. That would
-  // destroy what other clients have appended.
-  if (std::exchange(node->failed_writer_id, std::nullopt) == thread_id &&
-      node->size_state.may_have_loaded(values.st_size)) {
-    fields &= ~FUSE_SET_ATTR_SIZE;
+  if (fields == FUSE_SET_ATTR_SIZE && handle != 0) {
+    CAPFS_CO_ASSIGN_OR_RETURN(const bool is_admitted,
+                              co_await admit_truncation(&context_, request, node, values.st_size));
+    if (!is_admitted) co_return {};
   }
   const bool is_truncation = (fields & FUSE_SET_ATTR_SIZE) != 0;
+  if (is_truncation) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await check_program_use(&context_.loop, request, node, O_TRUNC));
+  }
   // A truncation sets the modification time by itself.
   if (is_truncation && (fields & FUSE_SET_ATTR_MTIME_NOW) != 0) fields &= ~FUSE_SET_ATTR_MTIME;
   // So does the write-back of earlier stores to a mapping.

@@ -119,6 +119,10 @@ HandlerTask DataHandlers::read_pages(Request* request, NodePointer node, ReadReq
     if (read.needs_exclusive_access) context_.mappings.track_node(node, thread_id);
     // The result is valid only now, so each wait is followed by another read.
     if (request->is_answered() || read.needs_exclusive_access != node->is_writable()) continue;
+    // A mapping whose descriptor has lost a lock could store to a cached page without a request.
+    for (const FileHandle handle : node->read_write_handles) {
+      CAPFS_CO_RETURN_IF_ERROR(context_.client.check_locks(handle));
+    }
     CAPFS_CO_ASSIGN_OR_RETURN(const bool is_admitted, co_await context_.sizes.admit_page_reply(
                                                           node, unique, range, &result.parts,
                                                           result.file_size, &delay, &permit));
@@ -138,7 +142,6 @@ HandlerTask DataHandlers::write_direct(Request* request, NodePointer node, Write
   context_.sizes.observe_write(*node, thread_id, write.offset);
   ++node->running_change_count;
   const absl::Cleanup cleanup = [&] { --node->running_change_count; };
-  node->failed_writer_id = thread_id;
   const FileHandle handle = write.handle;
   if (!write.is_append && ring_positions_.needs_check(handle, write.offset, thread_id)) {
     CAPFS_CO_RETURN_IF_ERROR(
@@ -152,13 +155,14 @@ HandlerTask DataHandlers::write_direct(Request* request, NodePointer node, Write
   const Result<void> result =
       co_await write_exclusively(request, node, std::move(write), options.should_sync);
   if (result) ring_positions_.record_transfer(handle, offset, size);
-  if (has_error(result, ErrorCode::kBusy)) {
-    // With the current size, the position of the caller's next attempt is not ambiguous.
-    context_.sizes.start_synchronization(node);
-    std::ignore = co_await context_.sizes.try_synchronization(node, offset, nullptr);
-  }
+  if (has_error(result, ErrorCode::kBusy)) co_await context_.sizes.prepare_repetition(node, offset);
   auto& call = node->size_state.answered_call;
-  if (result || !call || !call->is_suspended) co_return result;
+  if (result) co_return result;
+  if (!call || !call->is_suspended) {
+    if (!has_error(result, ErrorCode::kBusy)) co_return result;
+    if (request->reply(fuse_reply_err, EBUSY)) node->size_state.discard_replaced_sizes();
+    co_return {};
+  }
   // The kernel raises its size to the end of the earlier requests, if it was one call.
   CAPFS_CO_RETURN_IF_ERROR(co_await context_.sizes.answer_write(
       node, {.thread_id = thread_id}, offset, offset,
@@ -210,7 +214,6 @@ HandlerTask DataHandlers::write_exclusively(Request* request, NodePointer node, 
   };
   CAPFS_CO_RETURN_IF_ERROR(co_await context_.sizes.answer_write(
       node, call, end_offset, placed.result.file_size, send_reply));
-  node->failed_writer_id.reset();
   node->direct_transfer_bytes += size;
   co_return {};
 }

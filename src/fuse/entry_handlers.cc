@@ -128,8 +128,19 @@ HandlerTask EntryHandlers::link_inode(Request* request, NodePointer parent, std:
   operation.set_inode_id(source->inode_id);
   CAPFS_CO_ASSIGN_OR_RETURN(const EntryResult result,
                             co_await context_.client.link(std::move(operation)));
-  reply_entry(*request, *parent, name, result);
-  co_return {};
+  const auto send_reply = [&](uint64_t /*size*/) {
+    return reply_entry(*request, *parent, name, result) != nullptr;
+  };
+  if (!source->is_regular_file()) {
+    send_reply(0);
+    co_return {};
+  }
+  // As for SETATTR, the caller holds the inode lock, and assigns the reply's size whenever it runs.
+  const uint32_t thread_id = request->get_header().pid;
+  if (!request->is_answered()) {
+    context_.sizes.observe_request(*source, thread_id, /*holds_inode_lock=*/true);
+  }
+  co_return co_await context_.sizes.answer_setattr(source, thread_id, std::nullopt, send_reply);
 }
 
 HandlerTask EntryHandlers::run_unlink(NodePointer parent, std::string name, HandlerTask change) {

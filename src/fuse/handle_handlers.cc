@@ -7,6 +7,7 @@
 #include "fuse/entry_handlers.h"
 #include "fuse/lock_handlers.h"
 #include "fuse/process_inspection.h"
+#include "fuse/program_guard.h"
 #include "protocol/file_time.h"
 
 namespace capfs::fuse {
@@ -39,6 +40,21 @@ bool is_open_permitted(const fuse_in_header& caller, const proto::Attributes& fi
          (granted_bits & required_bits) == required_bits;
 }
 
+// Resumes when the caller of CREATE has applied the reply's attributes. It holds the directory's
+// lock until then, and sleeps only afterwards, such as for a page whose READ waits for this call.
+Task<> wait_for_creator(const MountContext* context, const fuse_in_header* caller,
+                        NodePointer node) {
+  // The barrier can queue behind a call that waits for this one.
+  constexpr Duration kCreatorTimeout = 30s;
+  const TimePoint deadline = context->loop.get_time() + kCreatorTimeout;
+  const Promise<> barrier = context->dentries.start_lock_barrier(caller->nodeid);
+  const bool is_hidden = !can_inspect_thread(caller->pid, caller->uid);
+  while (!co_await barrier.wait_for(1ms) && context->loop.get_time() < deadline) {
+    if (context->kernel.is_caller_asleep(caller->pid)) break;
+    if (is_hidden && !node->pages.deferred_reads.empty()) break;
+  }
+}
+
 }  // namespace
 
 HandlerTask HandleHandlers::open_file(Request* request, NodePointer node, int flags) {
@@ -48,7 +64,7 @@ HandlerTask HandleHandlers::open_file(Request* request, NodePointer node, int fl
       const OpenResult result,
       co_await context_.client.open(node->inode_id, has_write_access(flags), opener));
   CAPFS_CO_ASSIGN_OR_RETURN(const fuse_file_info file,
-                            co_await register_handle(&request->get_header(), node, &result, flags));
+                            co_await register_handle(request, node, &result, flags));
   co_await context_.sizes.update_gate(node);
   context_.connection.run_reply(/*size=*/0, [this, request = std::move(*request), file,
                                              node_id = node->id]() mutable {
@@ -81,9 +97,9 @@ bool HandleHandlers::should_use_page_cache(Node& node, const OpenResult& open, i
           (!has_seen_hidden_opener_ && context_.pages.admit_small_file(node)));
 }
 
-Task<Result<fuse_file_info>> HandleHandlers::register_handle(const fuse_in_header* caller,
-                                                             NodePointer node,
+Task<Result<fuse_file_info>> HandleHandlers::register_handle(Request* request, NodePointer node,
                                                              const OpenResult* file, int flags) {
+  const fuse_in_header* caller = &request->get_header();
   const bool is_opener_hidden = !can_inspect_thread(caller->pid, caller->uid);
   if (context_.sizes.needs_synchronization(*node, file->attributes.size())) {
     // A hidden or traced caller's append would be refused at a size that is too large.
@@ -95,25 +111,30 @@ Task<Result<fuse_file_info>> HandleHandlers::register_handle(const fuse_in_heade
     if (!result) context_.client.close(file->handle);
     CAPFS_CO_RETURN_IF_ERROR(result);
   }
+  Result<void> use = co_await check_program_use(&context_.loop, request, node, flags);
   // Pages that were read without exclusive access must not become dirty.
-  if ((flags & O_ACCMODE) == O_RDWR && !node->is_writable() && node->has_pages()) {
+  if (use && (flags & O_ACCMODE) == O_RDWR && !node->is_writable() && node->has_pages()) {
     const Semaphore::Permit permit =
         co_await lock_access(&context_.loop, node, /*is_exclusive=*/true);
     co_await context_.pages.invalidate_pages(node);
+    // A program may have started meanwhile. `permit` keeps new pages out.
+    use = co_await check_program_use(&context_.loop, request, node, flags);
   }
+  if (!use) context_.client.close(file->handle);
+  CAPFS_CO_RETURN_IF_ERROR(use);
   if (is_opening_stopped_) {
     context_.client.close(file->handle);
     co_return make_error(ErrorCode::kIoError, "cannot open inode_id={} after the unmount",
                          node->inode_id);
   }
+  if (node->handles.writable_count == 0) node->size_state.discard_replaced_sizes();
+  if ((flags & O_ACCMODE) == O_RDWR) node->read_write_handles.insert(file->handle);
   const HandleState& handle = handles_[file->handle] = {flags, is_opener_hidden};
   has_seen_hidden_opener_ |= handle.is_opener_hidden;
   count_handle(*node, handle, 1);
-  // FLUSH adds a request to every close. Without it, RELEASE ends the descriptor's locks.
-  const bool needs_flush = has_write_access(flags) || context_.client.has_locks(node->inode_id);
+  // Each close() needs a FLUSH, which ends the locks that the process has taken on any descriptor.
   co_return fuse_file_info{.direct_io = !should_use_page_cache(*node, *file, flags),
                            .keep_cache = 1,
-                           .noflush = !needs_flush,
                            .fh = file->handle};
 }
 
@@ -123,6 +144,8 @@ void HandleHandlers::count_handle(Node& node, const HandleState& handle, int inc
   counts.total_count += increment;
   if (access_mode != O_WRONLY) counts.readable_count += increment;
   if (access_mode != O_WRONLY && handle.is_opener_hidden) counts.hidden_reader_count += increment;
+  if (access_mode != O_RDONLY) counts.writable_count += increment;
+  if ((handle.flags & kExecutionFlag) != 0) counts.program_count += increment;
   if (access_mode == O_RDWR) counts.read_write_count += increment;
   if (access_mode != O_RDONLY && (handle.flags & O_APPEND) != 0) counts.append_count += increment;
   context_.nodes.update_watchdog(node);
@@ -136,8 +159,10 @@ bool HandleHandlers::is_writable(FileHandle handle) const {
 HandlerTask HandleHandlers::create_file(Request* request, NodePointer parent, std::string name,
                                         mode_t mode, int flags) {
   const auto change = co_await begin_entry_change(context_.entries, request, *parent, name);
+  bool is_existing = false;
   const Result<OpenResult> result = co_await create_and_open(
-      request, make_create_operation(*request, *parent, std::move(name), mode), flags);
+      request, make_create_operation(*request, *parent, std::move(name), mode), flags,
+      &is_existing);
   if (has_error(result, ErrorCode::kAlreadyExists) && (flags & O_EXCL) == 0) {
     // The kernel repeats the lookup, and checks the permissions of the file that it finds.
     context_.nodes.request_retry(*request);
@@ -145,20 +170,25 @@ HandlerTask HandleHandlers::create_file(Request* request, NodePointer parent, st
   }
   context_.nodes.end_retry(request->get_header().pid);
   if (!result) co_return tl::unexpected(result.error());
-  co_return co_await reply_creation(request, &*result, flags);
+  co_return co_await reply_creation(request, &*result, flags, is_existing);
 }
 
-HandlerTask HandleHandlers::reply_creation(Request* request, const OpenResult* result, int flags) {
+HandlerTask HandleHandlers::reply_creation(Request* request, const OpenResult* result, int flags,
+                                           bool is_existing) {
   const NodePointer node = context_.nodes.look_up_node(result->attributes);
-  const Result<fuse_file_info> file =
-      co_await register_handle(&request->get_header(), node, result, flags);
+  const Result<fuse_file_info> file = co_await register_handle(request, node, result, flags);
   const Result<RevokeDelay> delay = co_await context_.sizes.prepare_creation(node);
+  // The caller assigns the reply's size to an inode that others may already use.
+  Semaphore::Permit size_permit;
+  if (is_existing || node->lookup_count > 1) size_permit = co_await context_.sizes.lock_size(*node);
   // The descriptor keeps the inode in the kernel, so a new node's size needs no record.
   const fuse_entry_param entry =
       node->lookup_count == 1 && SizeSynchronizer::has_size(*node, result->attributes.size())
           ? fuse_entry_param{.ino = node->id, .attr = convert_to_stat(result->attributes)}
           : make_entry(context_.sizes, *node, result->attributes);
   if (file && delay && request->reply(fuse_reply_create, &entry, &*file)) {
+    if (size_permit) co_await wait_for_creator(&context_, &request->get_header(), node);
+    size_permit.reset();
     co_await context_.sizes.update_gate(node);
     co_return {};
   }
@@ -172,7 +202,7 @@ HandlerTask HandleHandlers::reply_creation(Request* request, const OpenResult* r
 
 Task<Result<OpenResult>> HandleHandlers::create_and_open(Request* request,
                                                          proto::CreateOperation operation,
-                                                         int flags) {
+                                                         int flags, bool* is_existing) {
   while (true) {
     const Result<EntryResult> created = co_await context_.client.create(operation);
     if (created) {
@@ -191,13 +221,19 @@ Task<Result<OpenResult>> HandleHandlers::create_and_open(Request* request,
     if (!is_open_permitted(request->get_header(), *existing.attributes, flags)) {
       co_return tl::unexpected(created.error());
     }
-    Result<OpenResult> result = co_await open_existing(existing.attributes->inode_id(), flags);
+    *is_existing = true;
+    Result<OpenResult> result =
+        co_await open_existing(request, existing.attributes->inode_id(), flags);
     if (!has_error(result, ErrorCode::kStaleInode)) co_return result;
   }
 }
 
-Task<Result<OpenResult>> HandleHandlers::open_existing(InodeId inode_id, int flags) {
+Task<Result<OpenResult>> HandleHandlers::open_existing(Request* request, InodeId inode_id,
+                                                       int flags) {
   if ((flags & O_TRUNC) != 0) {
+    if (const NodePointer node = context_.nodes.find_file_node(inode_id)) {
+      CAPFS_CO_RETURN_IF_ERROR(co_await check_program_use(&context_.loop, request, node, flags));
+    }
     CAPFS_CO_RETURN_IF_ERROR(co_await context_.client.truncate(inode_id, 0));
     for (const NodePointer& node : context_.nodes.get_inode_nodes(inode_id)) {
       co_await context_.pages.invalidate_pages(node);
@@ -231,6 +267,7 @@ void HandleHandlers::release_file(NodeId node_id, FileHandle handle) {
   const auto entry = handles_.extract(handle);
   if (!entry) return;
   if (const NodePointer node = context_.nodes.find_node(node_id)) {
+    node->read_write_handles.erase(handle);
     count_handle(*node, entry.mapped(), -1);
     context_.sizes.observe_release(node);
   }

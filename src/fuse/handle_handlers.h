@@ -34,12 +34,14 @@ class HandleHandlers {
     bool is_opener_hidden = false;
   };
 
+  // Sets `is_existing` if it may have opened a file that another call has created.
   Task<Result<OpenResult>> create_and_open(Request* request, proto::CreateOperation operation,
-                                           int flags);
-  Task<Result<OpenResult>> open_existing(InodeId inode_id, int flags);
-  HandlerTask reply_creation(Request* request, const OpenResult* result, int flags);
+                                           int flags, bool* is_existing);
+  Task<Result<OpenResult>> open_existing(Request* request, InodeId inode_id, int flags);
+  HandlerTask reply_creation(Request* request, const OpenResult* result, int flags,
+                             bool is_existing);
   // Prepares the kernel's inode for a new descriptor. Closes the handle if it fails.
-  Task<Result<fuse_file_info>> register_handle(const fuse_in_header* caller, NodePointer node,
+  Task<Result<fuse_file_info>> register_handle(Request* request, NodePointer node,
                                                const OpenResult* file, int flags);
   bool should_use_page_cache(Node& node, const OpenResult& open, int flags) const;
   void count_handle(Node& node, const HandleState& handle, int increment);

@@ -8,6 +8,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "base/async.h"
 #include "fuse/device.h"
@@ -70,6 +71,9 @@ struct HandleCounts {
   // O_RDWR, so a mapping can make pages dirty.
   int read_write_count = 0;
   int append_count = 0;
+  int writable_count = 0;
+  // Opened by execve().
+  int program_count = 0;
 };
 
 // How the kernel's i_size relates to SizeState::size.
@@ -103,7 +107,11 @@ struct AnsweredCall {
 struct SizeState {
   // True if the holder of the inode lock may have found `value` in i_size.
   bool may_have_loaded(uint64_t value) const {
-    return value == size || recent_sizes.overlaps({value, value + 1});
+    return value == size || replaced_sizes.contains(value);
+  }
+  // Call when no writer has the inode lock, or its holder loads i_size no more.
+  void discard_replaced_sizes() {
+    if (relation == SizeRelation::kEqual) replaced_sizes.clear();
   }
 
   // i_size, once the kernel has applied every reply and notification.
@@ -111,8 +119,9 @@ struct SizeState {
   SizeRelation relation = SizeRelation::kEqual;
   std::optional<AnsweredCall> answered_call;
   uint32_t lock_request_count = 0;  // The daemon's waiting requests for the inode lock.
-  // Other values of i_size that a write may have loaded whose request has not arrived yet.
-  PageRange recent_sizes{0, 0};
+  // The values of i_size that the daemon has replaced since it last knew the inode lock's holder.
+  // A write loads i_size under that lock, so no later holder can have them.
+  std::set<uint64_t> replaced_sizes;
   // A late entry reply with another size can create the inode again after its eviction.
   std::optional<uint64_t> first_entry_size;
   bool has_other_entry_size = false;

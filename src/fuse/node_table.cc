@@ -1,6 +1,7 @@
 #include "fuse/node_table.h"
 
 #include <algorithm>
+#include <random>
 
 namespace capfs::fuse {
 namespace {
@@ -10,6 +11,12 @@ constexpr uint64_t kStatBlockSize = 512;
 
 timespec convert_to_timespec(const proto::FileTime& time) {
   return {.tv_sec = time.seconds(), .tv_nsec = time.nanoseconds()};
+}
+
+// A handle of name_to_handle_at() contains the node ID, and can outlive the daemon.
+NodeId generate_first_node_id() {
+  std::random_device source;
+  return std::uniform_int_distribution<NodeId>(FUSE_ROOT_ID + 1, NodeId{1} << 62)(source);
 }
 
 }  // namespace
@@ -46,7 +53,8 @@ NodeTable::NodeTable(Watchdog& watchdog, Metrics& metrics, InodeId root_inode_id
     : watchdog_(watchdog),
       node_gauge_(metrics.add_gauge("capfs_fuse_nodes", "Kernel inodes of the mount")),
       retry_counter_(metrics.add_counter("capfs_fuse_path_retries_total",
-                                         "Path operations that the kernel was told to repeat")) {
+                                         "Path operations that the kernel was told to repeat")),
+      next_node_id_(generate_first_node_id()) {
   proto::Attributes root;
   root.set_inode_id(root_inode_id);
   root.set_mode(S_IFDIR);

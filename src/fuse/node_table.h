@@ -70,6 +70,7 @@ struct Node : std::enable_shared_from_this<Node> {
 
   // The rest is for regular files.
   HandleCounts handles;
+  std::set<uint64_t> read_write_handles;
   PageState pages;
   SizeState size_state;
   // Evidence that the page cache would be worth its cost.
@@ -79,8 +80,6 @@ struct Node : std::enable_shared_from_this<Node> {
   std::unique_ptr<Semaphore> access_lock;
   // Set while a truncation is unanswered, and fails it. The kernel then writes no dirty page back.
   const std::function<void()>* interrupt_truncation = nullptr;
-  // The thread of the last WRITE, if that has failed.
-  std::optional<uint32_t> failed_writer_id;
 };
 
 inline double convert_to_seconds(Duration timeout) {
@@ -147,7 +146,7 @@ class NodeTable {
   std::function<void(std::vector<NodeId>)> prune_;
   std::function<void(const Node&)> cache_change_handler_;
   NodeId next_pruning_node_id_ = 0;
-  NodeId next_node_id_ = FUSE_ROOT_ID + 1;
+  NodeId next_node_id_;
   // A retry that ends in an error leaves its entry.
   std::unordered_map<uint32_t, Retry> retrying_threads_;
   uint64_t retry_count_ = 0;

@@ -28,6 +28,11 @@ FileDescriptor open_process_file(const std::string& path) {
   }
 }
 
+bool is_thread_alive(uint32_t thread_id) {
+  const std::string status = read_thread_file(thread_id, "status");
+  return !status.empty() && status.find("\nState:\tZ") == std::string::npos;
+}
+
 #ifdef __x86_64__
 // /proc does not name the ABI, but the 64-bit calls with these numbers neither read, write nor
 // truncate a file.
@@ -42,6 +47,7 @@ void convert_32_bit_call(SystemCall& call) {
                                                                         {181, SYS_pwrite64},
                                                                         {193, SYS_truncate},
                                                                         {194, SYS_ftruncate},
+                                                                        {248, SYS_io_submit},
                                                                         {333, SYS_preadv},
                                                                         {334, SYS_pwritev},
                                                                         {377, SYS_copy_file_range},
@@ -165,6 +171,26 @@ std::string read_stable_stack(uint32_t thread_id) {
   std::string stack = read_thread_file(thread_id, "stack");
   if (read_thread_file(thread_id, "schedstat") != statistics) return {};
   return stack;
+}
+
+std::string read_request_stack(uint32_t thread_id) {
+  if (!can_read_stack(thread_id)) return {};
+  // The thread sends its request before it sleeps.
+  const auto deadline = std::chrono::steady_clock::now() + 60s;
+  do {
+    std::string stack = read_stable_stack(thread_id);
+    if (has_stack_frame(stack, "fuse_") || has_stack_frame(stack, "request_wait_answer")) {
+      return stack;
+    }
+    // It sleeps elsewhere, so the watchdog or a signal has ended the request.
+    if (!stack.empty()) break;
+    std::this_thread::sleep_for(kPollInterval);
+  } while (std::chrono::steady_clock::now() < deadline && is_thread_alive(thread_id));
+  return {};
+}
+
+bool has_stack_frame(std::string_view stack, std::string_view name_prefix) {
+  return stack.find(fmt::format("] {}", name_prefix)) != std::string_view::npos;
 }
 
 bool is_inspection_denied(uint32_t thread_id) {

@@ -42,6 +42,11 @@ std::optional<Duration> read_process_cpu_time(uint32_t process_id);
 bool can_read_stack(uint32_t thread_id);
 // Returns the kernel stack of a thread that sleeps during the whole call, and otherwise nothing.
 std::string read_stable_stack(uint32_t thread_id);
+// Returns the kernel stack of a thread that waits for the daemon, once it sleeps. Returns nothing
+// unless can_read_stack().
+std::string read_request_stack(uint32_t thread_id);
+// A `name_prefix` that ends with "+" is a whole function name.
+bool has_stack_frame(std::string_view stack, std::string_view name_prefix);
 // The wait channel of such a thread always looks like that of a runnable one.
 bool is_inspection_denied(uint32_t thread_id);
 

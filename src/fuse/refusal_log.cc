@@ -30,7 +30,10 @@ constexpr auto kDescriptions = std::to_array<Description>(
       "cannot be corrected"},
      {"io_uring",
       "the kernel may not have advanced the descriptor's position past the last transfer",
-      "Use explicit offsets instead of -1, or disable io_uring in the program"}});
+      "Use explicit offsets instead of -1, or disable io_uring in the program"},
+     {"truncation",
+      "a hidden caller's truncation to an outdated size may be the kernel's own, after a failed "
+      "asynchronous write"}});
 
 }  // namespace
 

@@ -24,11 +24,6 @@ bool may_have_entry_size(const Node& node) {
          (state.has_other_entry_size || state.first_entry_size.value_or(state.size) != state.size);
 }
 
-void add_recent_size(SizeState& state, uint64_t size) {
-  PageRange& sizes = state.recent_sizes;
-  sizes = {sizes.end == 0 ? size : std::min(sizes.begin, size), std::max(sizes.end, size + 1)};
-}
-
 void record_growth(SizeState& state, uint64_t old_size) {
   if (!state.is_gate_closed) return;
   state.min_outdated_size = std::min(state.min_outdated_size, old_size);
@@ -142,6 +137,11 @@ void SizeSynchronizer::start_synchronization(const NodePointer& node) {
   }
 }
 
+Task<> SizeSynchronizer::prepare_repetition(NodePointer node, uint64_t file_size) {
+  start_synchronization(node);
+  std::ignore = co_await try_synchronization(node, file_size, nullptr);
+}
+
 Task<Result<bool>> SizeSynchronizer::try_synchronization(NodePointer node, uint64_t file_size,
                                                          RevokeDelay delay) {
   SizeState& state = node->size_state;
@@ -172,7 +172,7 @@ Task<Result<bool>> SizeSynchronizer::try_synchronization(NodePointer node, uint6
     const bool is_growing = current->size < size;
     if (is_growing) CAPFS_CO_RETURN_IF_ERROR(co_await remove_padding(node, size));
     resize_counter_.Increment();
-    for (const uint64_t old_size : {current->size, state.size}) add_recent_size(state, old_size);
+    state.replaced_sizes.insert({current->size, state.size, size});
     state.size = size;
     state.relation = current->size <= size ? kAtMost : kUnknown;
     if (state.answered_call) state.answered_call->final_relation = state.relation;
@@ -194,6 +194,8 @@ Task<Result<bool>> SizeSynchronizer::try_synchronization(NodePointer node, uint6
   node->has_unconfirmed_permissions = current->permissions != node->permissions;
   if (state.answered_call) state.answered_call->final_relation = kEqual;
   set_relation(*node, kEqual);
+  if (node->handles.writable_count == 0) state.discard_replaced_sizes();
+  if (!state.replaced_sizes.empty() && state.lock_request_count == 0) lock_inode(node);
   co_return *current == target;
 }
 
@@ -422,7 +424,10 @@ Promise<InodeLock> SizeSynchronizer::lock_inode(const NodePointer& node) {
   kernel_.lock_inode(node->id, [this, weak_node = std::weak_ptr(node), promise](InodeLock lock) {
     if (const NodePointer locked_node = weak_node.lock()) {
       --locked_node->size_state.lock_request_count;
-      if (lock) end_answered_call(*locked_node);
+      if (lock) {
+        end_answered_call(*locked_node);
+        locked_node->size_state.discard_replaced_sizes();
+      }
     }
     promise.set_value(std::move(lock));
   });
@@ -476,7 +481,7 @@ Task<Result<void>> SizeSynchronizer::answer_write(NodePointer node, AnsweredCall
   state.answered_call = call;
   state.follow_count = 0;
   // The next write loads i_size after this one has returned.
-  if (call.final_relation == kEqual) state.recent_sizes = {0, 0};
+  if (call.final_relation == kEqual) state.replaced_sizes.clear();
   if (end_offset > state.size) {
     record_growth(state, state.size);
     state.size = end_offset;
@@ -544,6 +549,7 @@ Task<Result<void>> SizeSynchronizer::answer_setattr(NodePointer node, uint32_t t
     co_return {};
   }
   state.answered_call = {.thread_id = thread_id, .assigns_size = true};
+  state.replaced_sizes.clear();
   if (!has_size(*node, size)) {
     if (size > state.size) record_growth(state, state.size);
     state.answered_call->zeroed_bytes = {std::min(state.size, size)};

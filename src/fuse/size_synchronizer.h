@@ -17,7 +17,8 @@ using RevokeDelay = std::shared_ptr<void>;
 // 1. A page READ is answered with data only while i_size equals the file's size.
 // 2. i_size grows only after each page with zero padding is removed, and released by its readers.
 // 3. No GETATTR or entry reply to an application changes i_size, because that thread would
-//    truncate the pages at an unknown later time.
+//    truncate the pages at an unknown later time. The kernel cannot discard a reply to LINK or
+//    CREATE, so i_size stays constant until their caller has applied it.
 // 4. No page READ is answered with data that an unfinished call may still zero.
 // 5. While a readable descriptor is open and the file may exceed i_size, the read gate is closed.
 //    That includes an incomplete file.
@@ -52,6 +53,9 @@ class SizeSynchronizer {
                                              Semaphore::Permit* access_permit = nullptr);
   // Synchronizes under the inode lock, so that a series of writes cannot delay it.
   void start_synchronization(const NodePointer& node);
+  // Call before a change is refused because i_size is outdated, so that its repetition finds the
+  // current size. The caller holds the inode lock. `file_size` counts if no size is cached.
+  Task<> prepare_repetition(NodePointer node, uint64_t file_size);
   // One attempt, which waits for no application. Returns false if it must be repeated.
   Task<Result<bool>> try_synchronization(NodePointer node, uint64_t file_size, RevokeDelay delay);
   bool can_open_gate(const Node& node) const {
@@ -102,7 +106,8 @@ class SizeSynchronizer {
   // the page's lock and `restart_call` has made the caller repeat the truncation.
   Task<bool> remove_split_page(NodePointer node, uint64_t size,
                                std::function<Task<bool>()> restart_call);
-  // As answer_write(), for SETATTR, whose reply must carry the size that `send_reply` receives.
+  // As answer_write(), for SETATTR or LINK, whose reply must carry the size that `send_reply`
+  // receives.
   Task<Result<void>> answer_setattr(NodePointer node, uint32_t thread_id,
                                     std::optional<uint64_t> truncated_size,
                                     std::function<bool(uint64_t size)> send_reply);

@@ -19,9 +19,10 @@ namespace {
 
 constexpr size_t kMaxAwaitedInvalidationThreads = 64;
 constexpr size_t kMaxShortCallThreads = 32;
-constexpr size_t kMaxLongCallThreads = 256;
 constexpr size_t kMaxScanThreads = 64;
-constexpr size_t kMaxTracerThreads = 256;
+// A call that waits for an inode lock must not keep that lock's holder from getting a thread. The
+// blocked callers and the open files bound these calls.
+constexpr size_t kUnlimitedThreads = std::numeric_limits<size_t>::max();
 constexpr Duration kPollInterval = 200us;
 constexpr Duration kRetryDelay = 10ms;
 
@@ -85,9 +86,9 @@ SystemNodeKernel::SystemNodeKernel(EventLoop& loop, int device, NodeOpener& open
       invalidation_pool_(std::in_place, "fuse-invalidate",
                          kMaxAbandonedCallCount + kMaxAwaitedInvalidationThreads),
       short_call_pool_(std::in_place, "fuse-node", kMaxShortCallThreads),
-      long_call_pool_(std::in_place, "fuse-node-wait", kMaxLongCallThreads),
+      long_call_pool_(std::in_place, "fuse-node-wait", kUnlimitedThreads),
       scan_pool_(std::in_place, "fuse-mappings", kMaxScanThreads),
-      tracer_pool_(std::in_place, "fuse-tracer", kMaxTracerThreads) {}
+      tracer_pool_(std::in_place, "fuse-tracer", kUnlimitedThreads) {}
 
 void SystemNodeKernel::wait_for_blocking_calls() {
   tasks_.cancel_all();
@@ -139,6 +140,17 @@ Task<Result<uint64_t>> SystemNodeKernel::run_short_call(NodeId node_id, int open
       co_return *std::move(result);
     }
     co_await sleep_for(loop_, kRetryDelay);
+  }
+}
+
+Task<Result<uint64_t>> SystemNodeKernel::run_required_call(NodeId node_id, int open_flags,
+                                                           NodeAction action) {
+  while (true) {
+    Result<uint64_t> result = co_await run_short_call(node_id, open_flags, action);
+    if (result || has_error(result, ErrorCode::kStaleInode) || !opener_.has_clone() ||
+        is_aborted()) {
+      co_return result;
+    }
   }
 }
 
@@ -259,7 +271,7 @@ Task<bool> SystemNodeKernel::has_dirty_pages(NodeId node_id, PageRange range) {
 
 // A thread that unmaps a page holds i_mmap_rwsem for reading, and mmap() takes it for writing.
 Task<> SystemNodeKernel::wait_for_unmapping(NodeId node_id) {
-  const Result<uint64_t> result = co_await run_short_call(node_id, O_RDONLY, map_and_unmap);
+  const Result<uint64_t> result = co_await run_required_call(node_id, O_RDONLY, map_and_unmap);
   if (!result && result.error().code != ErrorCode::kStaleInode) missed_barrier_counter_.Increment();
 }
 
@@ -404,11 +416,12 @@ Task<Result<void>> SystemNodeKernel::set_read_gate(NodeId node_id, bool is_close
   const auto action = [=, this](int descriptor) {
     return gate_->set_closed(descriptor, is_closed);
   };
-  Result<uint64_t> result = co_await run_short_call(node_id, O_PATH, action);
-  // A revoke must not complete with an open gate because descriptors or memory are exhausted.
-  while (is_closed && !result && !has_error(result, ErrorCode::kStaleInode) &&
-         opener_.has_clone() && is_connected(device_)) {
-    result = co_await run_short_call(node_id, O_PATH, action);
+  auto call = is_closed ? run_required_call(node_id, O_PATH, action)
+                        : run_short_call(node_id, O_PATH, action);
+  const Result<uint64_t> result = co_await std::move(call);
+  // The kernel sends no FORGET then, so kStaleInode would look like an unfinished CREATE for ever.
+  if (!result && is_aborted()) {
+    co_return make_error(ErrorCode::kIoError, "the connection of node_id={} is aborted", node_id);
   }
   CAPFS_CO_RETURN_IF_ERROR(result);
   co_return {};

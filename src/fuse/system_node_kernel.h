@@ -100,6 +100,9 @@ class SystemNodeKernel final : public NodeKernel {
                         std::shared_ptr<AppendPosition> position);
   // Runs a call that waits for no application, and repeats it after a transient failure.
   Task<Result<uint64_t>> run_short_call(NodeId node_id, int open_flags, NodeAction action);
+  // Repeats it while it can still succeed. A revoke must not complete without such a call because
+  // descriptors or memory are exhausted.
+  Task<Result<uint64_t>> run_required_call(NodeId node_id, int open_flags, NodeAction action);
 
   EventLoop& loop_;
   const int device_;

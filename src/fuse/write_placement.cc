@@ -11,6 +11,7 @@ namespace capfs::fuse {
 namespace {
 
 constexpr uint64_t kNoAppendFlag = 0x20;  // RWF_NOAPPEND, which Debian 12's headers lack.
+constexpr int64_t kFirstX32CallNumber = 0x40000000;
 // A full request has 256 pages, each with at least one byte.
 constexpr uint64_t kMinSplitBytes = 256;
 // Each vector can touch two more pages than its size needs.
@@ -31,7 +32,11 @@ struct WriteCall {
 std::optional<WriteCall> inspect_write_call(uint32_t thread_id, bool has_append_flag,
                                             uint64_t size) {
   const std::optional<SystemCall> call = read_system_call(thread_id, /*timeout=*/5s);
-  if (!call) return std::nullopt;
+  // A thread of the kernel, such as that of a loop device, passes no flags.
+  if (!call && has_stack_frame(read_request_stack(thread_id), "kthread+")) {
+    return WriteCall{has_append_flag};
+  }
+  if (!call || call->number >= kFirstX32CallNumber) return std::nullopt;
   const uint64_t count = call->arguments[2];
   const bool may_split_vectors = count > kMaxUnsplitVectorCount || size > kMaxUnsplitVectorBytes;
   const bool uses_position = call->number == SYS_write || call->number == SYS_writev ||

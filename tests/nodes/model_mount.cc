@@ -18,8 +18,10 @@ ModelMount::ModelMount(EventLoop& loop, Options options)
       pages_(loop, kernel_, metrics_, {kGiB, options.max_abandoned_call_count, [](Node&) {}}),
       sizes_(loop, kernel_, pages_, metrics_, kTimeout) {
   node_->lookup_count = 1;
-  node_->handles = {
-      .total_count = 2, .readable_count = 1, .append_count = static_cast<int>(draw_number(2))};
+  node_->handles = {.total_count = 2,
+                    .readable_count = 1,
+                    .append_count = static_cast<int>(draw_number(2)),
+                    .writable_count = 1};
   sizes_.set_capabilities({[this](InodeId, CapabilityBits) {
                              return is_granted_ ? std::optional(file_size_) : std::nullopt;
                            },

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB52
 """RWF_APPEND overwrites nothing, also in a 32-bit program that uses AIO.
 
 Correct: the append lands after the other mount's synced bytes, or fails without changing the file.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB49
 """A refused call succeeds on repetition. An AIO or io_uring write fails only at the old end of the file, once.
 
 Another mount appends twice, and the writer calls fstat after each append. With no further change, the writer overwrites

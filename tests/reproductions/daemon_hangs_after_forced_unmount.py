@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB126
 """After `umount -f`, the daemon commits its buffered writes and exits, and the worker can mount again.
 
 A job has an input and an output file open, so `umount -f` aborts the connection and fails with EBUSY. The job then

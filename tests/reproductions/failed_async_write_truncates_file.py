@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB46
 """A failed AIO or io_uring append on one mount does not remove another mount's synced append.
 
 Mount 0 has a log open for appending and no unsaved write. Its daemon is paused past its lease while a job submits an

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB86
 """A handle from name_to_handle_at() opens its own file or fails, also after the daemon has restarted.
 
 NFS exports and overlayfs (its index and origin attributes) store such handles.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB46
 """SIGKILL for a job that appends with AIO does not remove another mount's synced appends.
 
 A process on mount 1 appends numbered records to a shared log, and syncs each. Jobs on mount 0 append with AIO, and each

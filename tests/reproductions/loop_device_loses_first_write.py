@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB49
 """`truncate -s`, `losetup` and `dd` to the device, all on one mount, must put dd's bytes into the image.
 
 No other client uses the file meanwhile. Correct: dd succeeds and the other mount reads its bytes.

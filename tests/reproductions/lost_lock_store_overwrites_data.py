@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB51
 """After an eviction, a store through the mapping of a descriptor that has lost its lock changes no data.
 
 A job on mount 0 locks and maps a file, and its daemon is paused past the lease. A job on mount 1 gets the lock, writes

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB121
 """Appends to a shared log keep making progress when one mount has 400 appending threads.
 
 Mount 1 appends to the same file with one thread. No fault is injected.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB121
 """A mount keeps working while it and another mount each append to 300 shared logs.
 
 Each log has one appending thread on each mount. No fault is injected. After a stall, the script also reports whether

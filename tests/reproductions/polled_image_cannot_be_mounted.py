@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB49
 """A finished ext4 image can be loop-mounted, also if the mounting worker saw it grow.
 
 One mount writes the image in four parts, calls fsync() and closes it. The other calls stat() after each part, as a job

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB48
 """On a healthy cluster, no call deadlocks and no mount loses its buffered writes. No fault.
 
 On one mount, a job stores to the mapped header of a file, and extends the file with AIO, which can get the documented

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB81
 """As on a local file system, opening a program for writing fails with ETXTBSY while it runs from the same mount.
 
 Otherwise `cp -f` and the mold linker overwrite the running code instead of replacing the file.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB47
 """A truncation that has returned 0 is visible to every later read and stat.
 
 A thread's write fails, and the same thread then truncates the file. The write fails in three ways:
