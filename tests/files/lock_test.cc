@@ -60,6 +60,20 @@ TEST_F(LockTableTest, RandomRequestsMatchAModelOfEachByte) {
   }
 }
 
+// The shard checks after each step that every waiter has a conflict.
+TEST_F(LockTableTest, RandomWaitersRunAsSoonAsTheyCan) {
+  const std::array sessions{&first, &second, &third};
+  sim::Random random(1);
+  for (uint64_t step = 1; step <= 500; ++step) {
+    const uint64_t begin = random.generate_below(12);
+    const auto type = static_cast<Lock::Type>(random.generate_below(3));
+    TestSession& session = *sessions[random.generate_below(3)];
+    session.submit(make_lock(type, begin, begin + 1 + random.generate_below(6), step));
+    session.receive_events();
+    ASSERT_OK(shard.get_state().get_tables().locks.check_invariants()) << "step=" << step;
+  }
+}
+
 TEST_F(LockTableTest, ReportsMergedConflictAndHidesRemoteProcessId) {
   ASSERT_TRUE(is_granted(first, make_lock(Lock::EXCLUSIVE, 10, 20)));
   ASSERT_TRUE(is_granted(first, make_lock(Lock::EXCLUSIVE, 20, 30)));

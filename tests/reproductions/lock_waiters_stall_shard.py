@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB91
 """Record locks and waiters within the limit of 16,384 per file do not stop the other files of the shard.
 
 An ordinary user holds 12,000 one-byte locks on its own file, and 1,500 of its threads wait for the last of them.

@@ -32,15 +32,27 @@ bool overlaps(const Lock& left, const Lock& right) {
   return left.begin() < right.end() && right.begin() < left.end();
 }
 
-const Record* find_conflict(const std::vector<Record>& held, const Record& request) {
+bool is_conflicting(const Record& held, const Record& request) {
   const Lock& lock = request.lock();
-  if (lock.type() == Lock::NONE) return nullptr;
-  const auto conflict = std::ranges::find_if(held, [&](const Record& other) {
-    return other.lock().is_flock() == lock.is_flock() && !has_same_owner(other, request) &&
-           overlaps(other.lock(), lock) &&
-           (lock.type() == Lock::EXCLUSIVE || other.lock().type() == Lock::EXCLUSIVE);
-  });
+  return overlaps(held.lock(), lock) && held.lock().is_flock() == lock.is_flock() &&
+         !has_same_owner(held, request) &&
+         (lock.type() == Lock::EXCLUSIVE || held.lock().type() == Lock::EXCLUSIVE);
+}
+
+const Record* find_conflict(const std::vector<Record>& held, const Record& request) {
+  if (request.lock().type() == Lock::NONE) return nullptr;
+  const auto conflict = std::ranges::find_if(
+      held, [&](const Record& other) { return is_conflicting(other, request); });
   return conflict == held.end() ? nullptr : &*conflict;
+}
+
+// True if `request` would remove or downgrade a lock of its owner.
+bool weakens_lock(const std::vector<Record>& held, const Record& request) {
+  const Lock& lock = request.lock();
+  return lock.type() != Lock::EXCLUSIVE && std::ranges::any_of(held, [&](const Record& other) {
+           return has_same_owner(other, request) && overlaps(other.lock(), lock) &&
+                  other.lock().type() != lock.type();
+         });
 }
 
 Record make_record(SessionId session_id, uint64_t request_sequence, const Operation& operation) {
@@ -125,9 +137,10 @@ LockTable::Replies LockTable::execute(SessionId session_id, uint64_t request_seq
       if (conflict->session_id() != session_id) reported.clear_process_id();
     }
   } else if (conflict == nullptr) {
+    const bool may_unblock = !file.waiting.empty() && weakens_lock(file.held, request);
     const Result<void> result = assign_range(file, request);
     add_reply(file.held, request, result, replies);
-    grant_waiters(file, replies);
+    if (may_unblock) grant_waiters(file, request.lock().begin(), request.lock().end(), replies);
   } else if (operation.wait_id() == 0) {
     add_reply(file.held, request,
               make_error(ErrorCode::kWouldBlock, "inode_id={} is locked by session_id={}",
@@ -137,11 +150,12 @@ LockTable::Replies LockTable::execute(SessionId session_id, uint64_t request_seq
     add_reply(file.held, request, capacity, replies);
   } else {
     // Otherwise two holders of a shared flock() that both convert it would deadlock.
-    if (request.lock().is_flock()) {
-      extract_records(file.held, [&](const Record& held) { return has_same_owner(held, request); });
-    }
+    const bool has_released =
+        request.lock().is_flock() && !extract_records(file.held, [&](const Record& held) {
+                                        return has_same_owner(held, request);
+                                      }).empty();
     add_record(file.waiting, request);
-    grant_waiters(file, replies);
+    if (has_released) grant_waiters(file, 0, kUnboundedEnd, replies);
   }
   erase_if_unused(operation.inode_id());
   return replies;
@@ -197,17 +211,24 @@ Result<void> LockTable::check_capacity(const FileLocks& file, SessionId session_
                     session_lock_count, kMaxSessionLocks, file_lock_count, kMaxFileLocks);
 }
 
-void LockTable::grant_waiters(FileLocks& file, Replies& replies) {
+void LockTable::grant_waiters(FileLocks& file, uint64_t begin, uint64_t end, Replies& replies) {
+  // Many waiters usually wait for one lock, so the last conflict is tested first.
+  const Record* conflict = nullptr;
   for (size_t index = 0; index < file.waiting.size();) {
-    if (find_conflict(file.held, file.waiting[index]) != nullptr) {
+    const Record& candidate = file.waiting[index];
+    if (candidate.lock().end() <= begin || candidate.lock().begin() >= end) {
       ++index;
       continue;
     }
-    const Record waiter = file.waiting[index];
-    const bool may_downgrade = waiter.lock().type() == Lock::SHARED &&
-                               std::ranges::any_of(file.held, [&](const Record& held) {
-                                 return has_same_owner(held, waiter);
-                               });
+    if (conflict == nullptr || !is_conflicting(*conflict, candidate)) {
+      conflict = find_conflict(file.held, candidate);
+    }
+    if (conflict != nullptr) {
+      ++index;
+      continue;
+    }
+    const Record waiter = candidate;
+    const bool may_downgrade = weakens_lock(file.held, waiter);
     extract_records(file.waiting, [&](const Record& other) {
       return other.session_id() == waiter.session_id() &&
              other.request_sequence() == waiter.request_sequence();
@@ -215,7 +236,10 @@ void LockTable::grant_waiters(FileLocks& file, Replies& replies) {
     const Result<void> result = assign_range(file, waiter);
     add_reply(file.held, waiter, result, replies);
     // A downgrade may unblock an earlier waiter.
-    if (may_downgrade) index = 0;
+    if (!may_downgrade) continue;
+    index = 0;
+    begin = std::min(begin, waiter.lock().begin());
+    end = std::max(end, waiter.lock().end());
   }
 }
 
@@ -244,7 +268,7 @@ LockTable::Replies LockTable::remove_session(SessionId session_id) {
     FileLocks& file = files_.at(inode_id);
     extract_records(file.waiting, belongs_to_session);
     extract_records(file.held, belongs_to_session);
-    grant_waiters(file, replies);
+    grant_waiters(file, 0, kUnboundedEnd, replies);
     erase_if_unused(inode_id);
   }
   return replies;

@@ -61,7 +61,8 @@ class LockTable {
   void add_record(std::vector<Record>& records, Record record);
   template <typename Predicate>
   std::vector<Record> extract_records(std::vector<Record>& records, Predicate matches);
-  void grant_waiters(FileLocks& file, Replies& replies);
+  // Requires that no lock outside [begin, end) was removed or weakened since the last call.
+  void grant_waiters(FileLocks& file, uint64_t begin, uint64_t end, Replies& replies);
   void erase_if_unused(InodeId inode_id);
 
   std::map<InodeId, FileLocks> files_;
