@@ -48,6 +48,8 @@ void add_client_options(Command command, MountProcessOptions& options) {
                        client.min_hold_time);
   command.add_flag({"--wait-on-close", "Make close() of a writable descriptor wait like fsync()"},
                    options.should_wait_on_close);
+  command.add_flag({"--batch-creates", "Return from a burst of creates before they are saved"},
+                   client.batches_creates);
   command.add_choice({"--compression", "Whether to compress the file data that this mount writes"},
                      options.compression_mode_name, kCompressionModeNames);
   command.add_choice({"--peers", "Whether to exchange file data with other workers"},

@@ -229,8 +229,8 @@ struct CachedInode {
 
   // The cached entries that name this inode, as parent and name.
   std::set<std::pair<InodeId, std::string>> cached_links;
-  // The entry through which it was last found. Set only with ClientOptions::sends_link_hints.
-  std::unique_ptr<proto::LinkHint> link_hint;
+  // The entries through which it was found, the latest last. Only with sends_link_hints.
+  std::vector<proto::LinkHint> link_hints;
   DirectoryState directory;
   ReadState reads;
   StageState stage;

@@ -47,6 +47,10 @@ struct ClientOptions {
   // A flush that readers wait for commits its durable segments this often at first. The interval
   // grows with the duration of the flush, up to 12 times this value.
   Duration flush_step_interval = 20ms;
+  // Makes a burst of creates in a new directory 3 to 4 times as fast. It is off because a create
+  // that has returned is lost if the client dies, and its name then reads as absent. Turn it on for
+  // scratch trees that a failed job removes whole. See journal/kb009-lost-batched-creates.md.
+  bool batches_creates = false;
   // Creates are batched from this many on, while each follows the last within the timeout. A
   // timeout of 0 disables batching.
   uint32_t min_burst_create_count = 8;

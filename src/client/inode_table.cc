@@ -4,6 +4,7 @@
 
 #include "protocol/limits.h"
 #include "protocol/request_access.h"
+#include "protocol/session_limits.h"
 
 namespace capfs {
 namespace {
@@ -14,7 +15,8 @@ constexpr uint64_t kBytesPerName = 192;
 
 constexpr size_t kMaxAbsentNames = 8192;
 constexpr size_t kMaxCachedListingEntries = 65536;
-constexpr size_t kMaxLostInodeCount = 65536;
+// Leaves room for the pins that are taken between two rounds of releases.
+constexpr size_t kMaxShardInodeCount = kMaxSessionPinCount / 8 * 7;
 // A pin outlives the last use by this much, so that the open that follows a lookup finds the inode
 // even if another client has replaced it in between.
 constexpr Duration kPinGracePeriod = 2s;
@@ -28,6 +30,10 @@ void drop_listing(DirectoryState& directory) {
   directory.used_subdirectory_count = 0;
   directory.has_prefetched_subdirectories = false;
   directory.contention_deadline = {};
+}
+
+bool is_hint_of_entry(InodeId parent_id, const std::string& name, const proto::LinkHint& hint) {
+  return hint.parent_id() == parent_id && hint.name() == name;
 }
 
 }  // namespace
@@ -79,6 +85,10 @@ Result<InodePointer> InodeTable::get_inode(InodeId inode_id) {
   } else {
     inode = std::make_shared<CachedInode>(loop_, inode_id, sessions_.get_session(shard_id));
     inodes_.emplace(inode_id, inode);
+    ++shard_inode_counts_[shard_id];
+    if (const auto hints = lost_link_hints_.find(inode_id); hints != lost_link_hints_.end()) {
+      inode->link_hints = hints->second;
+    }
     inode->recency_position = recency_.insert(recency_.end(), inode_id);
     mark_for_release(inode_id);
   }
@@ -188,10 +198,19 @@ void InodeTable::record_link_hint(InodeId parent_id, const std::string& name,
   const Result<InodePointer> inode =
       get_inode(is_name_id(child.id) ? child.attributes.named_inode_id() : child.id);
   if (!inode) return;
-  proto::LinkHint& hint = *((*inode)->link_hint = std::make_unique<proto::LinkHint>());
+  std::vector<proto::LinkHint>& hints = (*inode)->link_hints;
+  if (std::ranges::any_of(hints, std::bind_front(is_hint_of_entry, parent_id, name))) return;
+  // The first name is the likeliest to outlast the others.
+  if (hints.size() == kMaxLinkHintCount) hints.erase(hints.begin() + 1);
+  proto::LinkHint& hint = hints.emplace_back();
   hint.set_inode_id((*inode)->id);
   hint.set_parent_id(parent_id);
   hint.set_name(name);
+}
+
+void InodeTable::forget_link_hint(InodeId parent_id, const std::string& name, InodeId inode_id) {
+  const InodePointer inode = find_inode(inode_id);
+  if (inode) std::erase_if(inode->link_hints, std::bind_front(is_hint_of_entry, parent_id, name));
 }
 
 void InodeTable::add_link_hints(proto::SessionRequest& request) const {
@@ -199,7 +218,8 @@ void InodeTable::add_link_hints(proto::SessionRequest& request) const {
   const RequestAccess access = get_request_access(request).value_or(RequestAccess());
   for (const InodeId inode_id : access.inode_ids) {
     const InodePointer inode = find_inode(inode_id);
-    if (inode && inode->link_hint) *request.add_link_hints() = *inode->link_hint;
+    if (inode)
+      request.mutable_link_hints()->Add(inode->link_hints.rbegin(), inode->link_hints.rend());
   }
 }
 
@@ -236,8 +256,13 @@ void InodeTable::install_page(CachedInode& inode, uint64_t page_index,
 void InodeTable::record_loss(CachedInode& inode) {
   ++inode.loss_count;
   has_unreported_loss_ = true;
-  if (lost_inode_ids_.size() == kMaxLostInodeCount) lost_inode_ids_.erase(lost_inode_ids_.begin());
   lost_inode_ids_.insert(inode.id);
+  if (!inode.link_hints.empty()) lost_link_hints_[inode.id] = inode.link_hints;
+}
+
+void InodeTable::forget_loss(InodeId inode_id) {
+  lost_inode_ids_.erase(inode_id);
+  lost_link_hints_.erase(inode_id);
 }
 
 void InodeTable::drop_extents(CachedInode& inode) {
@@ -272,14 +297,23 @@ std::vector<InodePointer> InodeTable::select_for_release(size_t max_count) {
 
   size_t remaining_count = inodes_.size() - selected.size();
   uint64_t remaining_bytes = memory_bytes_;
+  std::map<ShardId, size_t> excess_counts;
+  for (const auto& [shard_id, count] : shard_inode_counts_) {
+    if (count > kMaxShardInodeCount) excess_counts[shard_id] = count - kMaxShardInodeCount;
+  }
   for (auto next = recency_.begin(); next != recency_.end() && selected.size() < max_count;
        ++next) {
     const bool exceeds_memory = remaining_bytes > options_.metadata_memory_bytes;
-    if (remaining_count <= options_.max_cached_inodes && !exceeds_memory) break;
+    const auto excess = excess_counts.find(get_shard_id(*next));
+    if (remaining_count <= options_.max_cached_inodes && !exceeds_memory) {
+      if (excess_counts.empty()) break;
+      if (excess == excess_counts.end()) continue;
+    }
     const InodePointer& inode = inodes_.at(*next);
     if (inode.use_count() == 1) {
       selected.push_back(inode);
       --remaining_count;
+      if (excess != excess_counts.end() && --excess->second == 0) excess_counts.erase(excess);
       remaining_bytes -= inode->accounted_bytes;
     } else if (exceeds_memory) {
       remaining_bytes -= inode->accounted_bytes;
@@ -300,6 +334,7 @@ void InodeTable::erase_inode(const CachedInode& inode) {
   }
   memory_bytes_ -= inode.accounted_bytes;
   recency_.erase(inode.recency_position);
+  --shard_inode_counts_[get_shard_id(inode.id)];
   inodes_.erase(inode.id);
 }
 

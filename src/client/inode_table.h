@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <list>
+#include <map>
 #include <set>
 #include <vector>
 
@@ -44,6 +45,7 @@ class InodeTable {
   void record_entry(CachedInode& parent, const std::string& name, InodeId child_id);
   // Remembers that `name` in `parent_id` names `child`, for add_link_hints().
   void record_link_hint(InodeId parent_id, const std::string& name, const CachedInode& child);
+  void forget_link_hint(InodeId parent_id, const std::string& name, InodeId inode_id);
   void add_link_hints(proto::SessionRequest& request) const;
   // Adds committed extents to a loaded page, or loads a page with them.
   void install_extent(CachedInode& inode, const proto::Extent& extent);
@@ -56,7 +58,7 @@ class InodeTable {
 
   // Call when this client may have lost writes to a file, or creates in a directory.
   void record_loss(CachedInode& inode);
-  void forget_loss(InodeId inode_id) { lost_inode_ids_.erase(inode_id); }
+  void forget_loss(InodeId inode_id);
   // Returns true once after any number of calls of record_loss().
   bool take_unreported_loss() { return std::exchange(has_unreported_loss_, false); }
   // The IDs outlive the release of their inodes.
@@ -82,6 +84,9 @@ class InodeTable {
   std::list<InodeId> recency_;  // The least recently used first.
   std::set<InodeId> marked_inode_ids_;
   std::set<InodeId> lost_inode_ids_;
+  // A subtree's shard reports an unpinned file without a hint as removed.
+  std::map<InodeId, std::vector<proto::LinkHint>> lost_link_hints_;
+  std::map<ShardId, size_t> shard_inode_counts_;
   bool has_unreported_loss_ = false;
   uint64_t memory_bytes_ = 0;
 };

@@ -71,6 +71,9 @@ void NamespaceOperations::record_entry(const CachedInode& coordinator, const Ent
     inodes_.record_entry(*entry.parent, entry.name, name == nullptr ? inode_id : name->inode_id());
     return;
   }
+  if (const InodePointer child = inodes_.find_inode(inode_id)) {
+    inodes_.record_link_hint(entry.parent->id, entry.name, *child);
+  }
   // The parent's shard has revoked what covered the entry, and may since have granted it again.
   kernel_cache_.invalidate_attributes(entry.parent->id);
 }
@@ -329,6 +332,7 @@ Task<Result<proto::OperationReply>> NamespaceOperations::execute_change(
   for (const Entry& entry : changed_entries) {
     auto& names = entry.parent->directory.changing_names;
     names.erase(names.find(entry.name));
+    if (!reply) batcher_.handle_failed_change(*entry.parent);
   }
   co_return reply;
 }
@@ -347,6 +351,7 @@ Task<Result<AttributesResult>> NamespaceOperations::set_attributes(
   // A later flush must not overwrite this time with that of an earlier write.
   const bool sets_time = operation.has_modification_time();
   if (sets_time) inode->writes.is_modification_time_sent = true;
+  operation.set_revokes_name(true);
   proto::SessionRequest request;
   *request.mutable_set_attributes() = std::move(operation);
   CAPFS_CO_RETURN_IF_ERROR(co_await execute_change(
@@ -405,7 +410,9 @@ Task<Result<void>> NamespaceOperations::remove(proto::RemoveOperation operation)
   proto::SessionRequest request;
   *request.mutable_remove() = std::move(operation);
   CAPFS_CO_RETURN_IF_ERROR(co_await execute_change(
-      entry.parent, std::move(request), {entry}, [this, &entry](const proto::OperationReply&) {
+      entry.parent, std::move(request), {entry},
+      [this, &entry](const proto::OperationReply& answer) {
+        inodes_.forget_link_hint(entry.parent->id, entry.name, answer.inode_id());
         inodes_.record_entry(*entry.parent, entry.name, 0);
       }));
   co_return Result<void>();
@@ -422,6 +429,8 @@ Task<Result<void>> NamespaceOperations::rename(proto::RenameOperation operation)
   const auto handle_success = [&](const proto::OperationReply& answer) {
     // Renaming one link of an inode over another changes nothing.
     if (answer.inode_id() == answer.replaced_inode_id()) return;
+    inodes_.forget_link_hint(source.parent->id, source.name, answer.inode_id());
+    inodes_.forget_link_hint(destination.parent->id, destination.name, answer.replaced_inode_id());
     record_entry(*source.parent, source, answer, is_exchange ? answer.replaced_inode_id() : 0);
     record_entry(*source.parent, destination, answer, answer.inode_id());
   };
@@ -452,6 +461,20 @@ Task<Result<void>> NamespaceOperations::clear_incomplete_ranges(InodePointer ino
   proto::SessionRequest request;
   request.mutable_recover()->set_inode_id(inode->id);
   CAPFS_CO_RETURN_IF_ERROR(co_await execute_change(inode, std::move(request), {}));
+  co_return Result<void>();
+}
+
+Task<Result<void>> NamespaceOperations::record_sync(InodePointer file) {
+  // Only a truncation, which revokes kCache, resets the field.
+  if (file->attributes.allocated_bytes() > 0 || file->attributes.is_synced()) {
+    co_return Result<void>();
+  }
+  proto::SessionRequest request;
+  request.mutable_set_attributes()->set_inode_id(file->id);
+  request.mutable_set_attributes()->set_marks_synced(true);
+  const auto reply = co_await file->session.execute(std::move(request));
+  // A client that may not change the file has written nothing to it.
+  if (!has_error(reply, ErrorCode::kPermissionDenied)) CAPFS_CO_RETURN_IF_ERROR(reply);
   co_return Result<void>();
 }
 

@@ -45,6 +45,8 @@ class NamespaceOperations {
   Task<> announce_move(InodeId directory_id, std::string name);
   void request_move_announcement(InodeId directory_id);
   Task<Result<void>> clear_incomplete_ranges(InodePointer inode);
+  // Call after the flush of an fsync. Keeps a recovery from removing a file that has no extent.
+  Task<Result<void>> record_sync(InodePointer file);
 
  private:
   struct Entry {

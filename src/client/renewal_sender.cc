@@ -142,10 +142,7 @@ void RenewalSender::send_round(Priority priority, bool is_leader_silent) {
     search_due_time_ = TimePoint::max();
   }
   request.set_accepts_earlier_confirmation(priority == Priority::kDeferred || announced_address);
-  if (last_response_) {
-    proto::LeaderTime& time = *request.mutable_earliest_send_time() = last_response_->reply_time();
-    time.set_time_ns(time.time_ns() + (now - response_time_).count());
-  }
+  if (const auto time = estimate_leader_time()) *request.mutable_earliest_send_time() = *time;
   std::vector<Address> addresses{leader_address_};
   if (is_leader_silent && priority == Priority::kDeferred) handlers_.handle_missing_leader();
   if (now >= search_due_time_ || is_leader_silent ||
@@ -183,6 +180,13 @@ Task<> RenewalSender::call_replica(Address address, proto::RenewSessionRequest r
   } else if (round.number > answered_round_number_) {
     record_failure(address, round);
   }
+}
+
+std::optional<proto::LeaderTime> RenewalSender::estimate_leader_time() const {
+  if (!last_response_) return std::nullopt;
+  proto::LeaderTime time = last_response_->reply_time();
+  time.set_time_ns(time.time_ns() + (loop_.get_time() - response_time_).count());
+  return time;
 }
 
 void RenewalSender::record_answer(const Address& address, Round round,

@@ -49,6 +49,8 @@ class RenewalSender {
   void record_events() { request_probe_time_ = TimePoint::max(); }
   // Returns how long an answer may take before it counts as overdue.
   Duration get_answer_timeout() const;
+  // Returns a lower bound of the clock of the leader that has answered last, if any has.
+  std::optional<proto::LeaderTime> estimate_leader_time() const;
 
  private:
   // The calls that were started together.

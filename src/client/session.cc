@@ -106,6 +106,7 @@ Task<> Session::run_sessions() {
     co_await stop_serving();
     co_await close_session(handle_);
     handle_.Clear();
+    state_changed_.notify_all();
   }
   is_closed_ = true;
   state_changed_.notify_all();

@@ -139,24 +139,35 @@ Task<Result<proto::OperationReply>> Session::submit_unless_cancelled(proto::Sess
   if (cancellation == nullptr) co_return co_await reply;
 
   pending_replies_.at(last_request_sequence_).cancellation = cancellation;
-  cancellation->set_pending_change(
-      [this, session_id = handle_.session_id(), sequence = last_request_sequence_] {
-        if (!is_request_pending(session_id, sequence)) return;
-        proto::SessionRequest withdrawal;
-        withdrawal.mutable_cancel_change()->set_request_sequence(sequence);
-        post(std::move(withdrawal));
-      });
+  const SessionId session_id = handle_.session_id();
+  cancellation->set_pending_change([this, session_id, sequence = last_request_sequence_] {
+    if (!is_request_pending(session_id, sequence)) return;
+    proto::SessionRequest withdrawal;
+    withdrawal.mutable_cancel_change()->set_request_sequence(sequence);
+    post(std::move(withdrawal));
+  });
   Result<proto::OperationReply> result = co_await reply;
+  // The shard can execute the change until it has ended the session too.
+  while (has_error(result, ErrorCode::kSessionFenced) && handle_.session_id() == session_id) {
+    co_await state_changed_.wait();
+  }
   cancellation->set_pending_change(nullptr);
   co_return result;
 }
 
 // The sequence must stay in the stream. A shard that has the original drops this as a duplicate.
+// A change that is not cancelled yet gets its send time, by which the leader refuses a late copy.
 void Session::refuse_if_cancelled(proto::SessionRequest& request) const {
   const auto pending = pending_replies_.find(request.sequence());
   if (pending == pending_replies_.end()) return;
   const Cancellation* cancellation = pending->second.cancellation;
-  if (cancellation == nullptr || !cancellation->is_requested()) return;
+  if (cancellation == nullptr) return;
+  if (!cancellation->is_requested()) {
+    *request.mutable_earliest_send_time() =
+        renewals_.estimate_leader_time().value_or(proto::LeaderTime());
+    return;
+  }
+  request.clear_earliest_send_time();
   request.mutable_refusal()->set_error_code(static_cast<uint32_t>(ErrorCode::kInterrupted));
   request.mutable_refusal()->set_error_message("the change was cancelled before it was sent");
 }

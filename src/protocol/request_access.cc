@@ -26,6 +26,10 @@ std::optional<RequestAccess> get_request_access(const proto::SessionRequest& req
       return RequestAccess{.inode_ids = {inode_ids.begin(), inode_ids.begin() + inode_count}};
     }
     case Request::kLock:
+      // An unlock affects only what the session holds, and its sender ignores the reply.
+      if (request.lock().lock().type() == proto::FileLock::NONE && !request.lock().is_test()) {
+        return RequestAccess();
+      }
       return RequestAccess{.inode_ids = {request.lock().inode_id()}};
     case Request::kAcquire:
       return RequestAccess{.inode_ids = {request.acquire().inode_id()},

@@ -138,6 +138,23 @@ TEST_F(SubtreeTest, OpenFileSurvivesTheEndOfTheSession) {
   EXPECT_TRUE(has_content(run(get_member().read_range(handle, 0, 99)), "/1/team/inside"));
 }
 
+TEST_F(SubtreeTest, FileIsLinkedAgainAfterItsOtherNamesWereRemoved) {
+  ASSERT_OK(read_file(get_member(), "/inside"));
+  for (int index = 0; index < 20; ++index) {
+    ASSERT_OK(run(link_path(get_member(), "/1/team/inside", fmt::format("/1/team/{}", index))));
+    ASSERT_OK(run(get_member().remove_path(fmt::format("/{}", index))));
+  }
+}
+
+TEST_F(SubtreeTest, DirectoryWithLostWriteIsNotRenamedAfterTheFileWasReleased) {
+  const FileHandle handle = open_file(get_member(), "/jobs/output", true);
+  write_range(get_member(), handle, 0, "lost");
+  get_client().abandon_sessions("test");
+  get_client().close(handle);
+  get_world().advance_time(10s);
+  EXPECT_ERROR(run(get_member().rename_path("/jobs", "/published")), ErrorCode::kLostWrite);
+}
+
 TEST_F(SubtreeTest, HardLinkInsideGivesAccess) {
   ASSERT_OK(get_writer().run(link_path(get_writer(), "/1/team-other/secret", "/1/team/shared")));
   EXPECT_TRUE(has_content(read_file(get_member(), "/shared"), "/1/team-other/secret"));

@@ -33,6 +33,14 @@ class CancellationTest : public ShardedFixture, public testing::WithParamInterfa
     EXPECT_OK(get_writer().run(get_writer().get_client().remove(operation)));
   }
 
+  void hold_requests() {
+    for (const std::string& name : cluster->list_metadata_hosts())
+      cluster->get_network().hold_frames("client-0", name);
+  }
+  void release_requests() {
+    for (const std::string& name : cluster->list_metadata_hosts())
+      cluster->get_network().release_frames("client-0", name);
+  }
   void crash_metadata_servers() {
     for (const std::string& name : cluster->list_metadata_hosts())
       get_world().get_host(name).crash_processes();
@@ -42,10 +50,9 @@ class CancellationTest : public ShardedFixture, public testing::WithParamInterfa
       cluster->start_metadata_server(index);
     }
   }
-
- private:
   Task<> record_result(Task<Result<void>> change) { result_ = co_await change; }
 
+ private:
   Cancellation cancellation_;
   Result<void> result_;
 };
@@ -66,6 +73,25 @@ TEST_P(CancellationTest, ChangeThatWaitsForALeaseIsNotSent) {
         get_world().advance_time(20s);
       },
       [&] { start_metadata_servers(); });
+}
+
+TEST_P(CancellationTest, ChangeFailsOnlyWhenTheShardHasEndedItsSession) {
+  add_file("/1/file", GetParam());
+  ASSERT_OK(read_file(get_reader(), "/1/file"));
+  get_reader().get_process().pause();
+  Cancellation cancellation;
+  Task<Result<void>> removal = get_writer().remove_path("/1/file");
+  removal.set_cancellation(&cancellation);
+  const auto pending = get_writer().start(record_result(std::move(removal)));
+  get_world().advance_time(500ms);
+  hold_requests();
+  get_writer().get_client().abandon_sessions("test");
+  get_world().advance_time(500ms);
+  // The removal still waits in the shard, and runs now.
+  EXPECT_FALSE(pending.is_complete());
+  get_reader().get_process().resume();
+  release_requests();
+  EXPECT_TRUE(get_world().run_until_complete(pending));
 }
 
 INSTANTIATE_TEST_SUITE_P(Shards, CancellationTest, testing::Values(1, 2));

@@ -13,7 +13,9 @@ using testing::Contains;
 class CreateBatchTest : public ClientFixture {
  protected:
   void SetUp() override {
-    start_cluster({.client_options = {.min_burst_create_count = 2, .create_batch_timeout = 1s}});
+    start_cluster(
+        {.client_options = {
+             .batches_creates = true, .min_burst_create_count = 2, .create_batch_timeout = 1s}});
     ASSERT_OK(get_writer().run(get_writer().create_path("/output", S_IFDIR | 0755)));
     write_file("/output/first");
     write_file("/output/second");
@@ -199,6 +201,23 @@ TEST_F(CreateBatchTest, RenameFailsAboveDirectoryWithLostCreate) {
   get_world().advance_time(2 * cluster->get_config().lease_duration);
   release_requests();
   EXPECT_ERROR(writer.run(writer.rename_path("/staging", "/published")), ErrorCode::kLostWrite);
+}
+
+// The change may have left a lock on its entry, for which the shard would refuse a batched create.
+TEST_F(CreateBatchTest, FailedChangeEndsBatchingInItsDirectory) {
+  write_file("/output/third");
+  EXPECT_ERROR(get_writer().run(get_writer().remove_path("/output/absent")), ErrorCode::kNotFound);
+  for (int index = 0; index < 10; ++index) write_file(fmt::format("/output/{}", index));
+  EXPECT_EQ(count_batched_creates(), 1);
+}
+
+TEST_F(CreateBatchTest, ByDefaultEveryCreateThatHasReturnedSurvivesItsClient) {
+  constexpr size_t kFileCount = 50;
+  start_cluster({});
+  ASSERT_OK(get_writer().run(get_writer().create_path("/output", S_IFDIR | 0755)));
+  for (size_t index = 0; index < kFileCount; ++index) write_file(fmt::format("/output/{}", index));
+  expect_complete_directory("/output");
+  EXPECT_EQ(get_reader().run(get_reader().list_directory("/output")).value().size(), kFileCount);
 }
 
 TEST_F(CreateBatchTest, BatchEndsWhenIdle) {

@@ -33,6 +33,18 @@ class CrossShardTest : public ShardedFixture {
   }
 };
 
+TEST_F(CrossShardTest, LowBitsOfInodeIdsDifferAcrossShards) {
+  std::set<uint32_t> low_bits;
+  for (ShardId shard_id = 0; shard_id < kShardCount; ++shard_id) {
+    for (int index = 0; index < 5; ++index) {
+      const std::string path = fmt::format("/file-{}-{}", shard_id, index);
+      add_file(path, shard_id);
+      EXPECT_TRUE(low_bits.insert(static_cast<uint32_t>(get_inode_id(path))).second) << path;
+    }
+  }
+  check_shards();
+}
+
 TEST_F(CrossShardTest, DirectoriesSpreadAndFilesStayWithTheirDirectory) {
   SimulatedClient& writer = get_writer();
   std::set<ShardId> shard_ids;

@@ -8,7 +8,7 @@ namespace {
 class DirectoryRenameTest : public ShardedFixture {
  protected:
   void SetUp() override {
-    start_sharded_cluster({.client_options = {.write_back_delay = 1h}});
+    start_sharded_cluster({.client_options = {.write_back_delay = 1h, .batches_creates = true}});
     add_directory("/1/staging", /*shard_id=*/2);
     add_directory("/1/staging/nested", /*shard_id=*/3);
     data = generate_bytes(100 * kKiB);

@@ -201,6 +201,7 @@ TEST_F(FailedLookupTest, FiltersCountTowardsTheMemoryLimit) {
 }
 
 TEST_F(FailedLookupTest, IncompleteDirectoryGetsNoFilter) {
+  start_with_options({.batches_creates = true});
   add_directory("/1/batch", 1);
   for (int index = 0; index < 20; ++index) {
     open_file(get_writer(), fmt::format("/1/batch/{}", index), /*is_writable=*/true);

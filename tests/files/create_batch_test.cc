@@ -38,6 +38,17 @@ TEST_F(BatchedCreateTest, NeedsTheBitAndTheNextReservedId) {
   EXPECT_GE(second.get_inode_id(make_create(kRoot, "other")), ids.end());
 }
 
+TEST_F(BatchedCreateTest, IsAcceptedAtThePinLimit) {
+  TestShard limited_shard({.max_session_pin_count = 3});
+  TestSession& session = limited_shard.open_session();
+  directory_id = session.get_inode_id(make_create(kRoot, "directory", kDirectoryMode));
+  Request start = make_create(directory_id, "start");
+  start.mutable_create()->set_starts_batch(true);
+  const InodeId inode_id = session.execute(start).reserved_inode_ids().begin();
+  EXPECT_EQ(session.get_error(make_create(directory_id, "unbatched")), ErrorCode::kOverloaded);
+  EXPECT_EQ(session.get_inode_id(make_batched_create("batched", inode_id)), inode_id);
+}
+
 TEST_F(BatchedCreateTest, PinOfAnotherSessionPreventsTheBatch) {
   second.execute(make_lookup(kRoot, "directory"));
   second.submit(make_downgrade(directory_id, 0));

@@ -14,6 +14,7 @@ class BackupTest : public OperationsFixture {
     start_administered_cluster({.seed = seed,
                                 .client_count = 3,
                                 .shard_count = kShardCount,
+                                .client_options = {.batches_creates = true},
                                 .data_server_options = {.garbage_retention = 0s}});
     for (ShardId shard_id = 1; shard_id < kShardCount; ++shard_id)
       add_directory(fmt::format("/{}", shard_id), shard_id);

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB84
 """A cpio archive (newc, the initramfs format) of a new tree with hard links must have each file's own content.
 
 The format keeps the low 32 bits of st_ino. Correct: the extracted files equal their sources, as with a source tree

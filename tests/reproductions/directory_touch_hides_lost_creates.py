@@ -45,4 +45,4 @@ def check_behavior(cluster):
     return Result(actual["has_marker"] and actual["rename"] == "EIO", {"has_marker": True, "rename": "EIO"}, actual)
 
 
-run_reproduction(check_behavior, "--shards", "1", "--data-servers", "1", "--data-replicas", "1")
+run_reproduction(check_behavior, "--batch-creates", "--shards", "1", "--data-servers", "1", "--data-replicas", "1")

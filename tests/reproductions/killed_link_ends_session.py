@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB117
 """A job fills a new directory. Its hard link to a file on another shard is killed, and it copies the file instead.
 
 The link waits because the file's other reader is paused, for far less than a lease. No client is evicted. The race
@@ -75,4 +74,4 @@ def check_behavior(cluster):
     return compare_values(expected, actual)
 
 
-run_reproduction(check_behavior, "--shards", "2", "--data-servers", "1", "--data-replicas", "1")
+run_reproduction(check_behavior, "--batch-creates", "--shards", "2", "--data-servers", "1", "--data-replicas", "1")

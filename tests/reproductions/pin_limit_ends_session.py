@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB117
 """A mount with --max-cached-inodes above 1,048,576 creates that many empty files on one shard. No fault occurs.
 
 Promises: F15 (beyond 1,048,576 pins the shard answers kOverloaded, which slows a client), F6 (overload evicts no
@@ -47,7 +46,7 @@ def check_behavior(cluster):
     return Result(actual == expected, expected, actual | {"jobs": outcomes})
 
 
-run_reproduction(check_behavior, "--shards", "1", "--mounts", "1", "--metadata-servers", "1", "--data-servers", "1",
+run_reproduction(check_behavior, "--batch-creates", "--shards", "1", "--mounts", "1", "--metadata-servers", "1", "--data-servers", "1",
                  "--data-replicas", "1", "--max-kernel-inodes", "100000", "--metadata-memory-size", "1GiB",
                  "--max-cached-inodes",
                  "900000" if os.environ.get("WITHOUT_TRIGGER") else "2000000", timeout_seconds=480)

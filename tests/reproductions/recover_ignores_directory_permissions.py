@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB93
 """`capfs recover` by an ordinary user removes no name that the same user's unlink() may not remove.
 
 Root owns an incomplete file with mode 0666 in a directory with mode 0755, and another in a sticky directory.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB94
 """Under root squash, what root creates belongs to 65534, and nothing can be given to group 0.
 
 The directory belongs to user 1000 and group 0, as after `mkdir team; chown 1000 team`. The squashed mount sets its

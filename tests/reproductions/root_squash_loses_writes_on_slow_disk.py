@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB116
 """One metadata disk read of 1 s ends no session and loses no buffered write of a root squash mount.
 
 The mount creates a file, writes it, sets its mode and closes it, as tar, cp -p and install do. It also has buffered

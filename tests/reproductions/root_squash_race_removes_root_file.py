@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB56
 """A root squash mount never removes or replaces root's file in a sticky directory of root, also under contention.
 
 Root on the squashed mount keeps creating and removing its own file "name", or renames its own file to that name. On an

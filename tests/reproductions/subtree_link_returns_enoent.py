@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB85
 """Under a subtree certificate, link() of an existing file succeeds after or while its other names are removed.
 
 All names are inside the subtree, and the source is never changed. Correct: every link() succeeds.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB125
 """A flock ends with its descriptor, also under a subtree certificate and during a metadata disk read of 1 s.
 
 Correct: another mount gets the lock within 40 s (four leases) after the holder has closed its only descriptor.

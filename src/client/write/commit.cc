@@ -60,6 +60,8 @@ bool buffer_attribute_change(CachedInode& inode, const proto::SetAttributesOpera
                           inode.running_attribute_change_count == 0;
   // A commit would raise the change time to a modification time in the future.
   if (!is_covered || operation.has_extended_attribute() || operation.mode() > ACCESSPERMS ||
+      (operation.has_caller() && operation.caller().uid() != inode.attributes.uid()) ||
+      (operation.clears_set_id_bits() && (inode.attributes.mode() & (S_ISUID | S_ISGID)) != 0) ||
       (operation.has_uid() && operation.uid() != inode.attributes.uid()) ||
       (operation.has_gid() && operation.gid() != inode.attributes.gid()) ||
       !is_valid_time(operation.access_time()) || !is_valid_time(operation.modification_time()) ||

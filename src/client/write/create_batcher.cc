@@ -22,8 +22,15 @@ CreateBatcher::CreateBatcher(EventLoop& loop, InodeTable& inodes, Metrics& metri
       batch_ended_(loop) {}
 
 void CreateBatcher::handle_new_directory(CachedInode& directory) {
-  directory.directory.is_private = directory.directory.is_listing_complete;
+  directory.directory.is_private =
+      options_.batches_creates && directory.directory.is_listing_complete;
   directory.directory.batch_deadline = loop_.get_time() + options_.create_batch_timeout;
+}
+
+void CreateBatcher::handle_failed_change(CachedInode& directory) {
+  directory.directory.is_private = false;
+  const auto position = batches_.find(directory.id);
+  if (position != batches_.end()) end_batch(*position->second);
 }
 
 InodePointer CreateBatcher::try_create(const InodePointer& parent,
@@ -112,7 +119,8 @@ void CreateBatcher::start_batch(const InodePointer& parent, const proto::CreateO
   if (batch) return;
   parent->held_bits |= kCreate;
   batch = std::make_shared<Batch>(parent, operation.uid(), operation.gid());
-  if (suspension_.use_count() > 1 || burst_create_count_ < options_.min_burst_create_count) {
+  if (suspension_.use_count() > 1 || !parent->directory.is_private ||
+      burst_create_count_ < options_.min_burst_create_count) {
     end_batch(*batch);
   }
   if (tasks_.get_task_count() == 0) tasks_.spawn(end_idle_batches());

@@ -24,6 +24,9 @@ class CreateBatcher {
                    const proto::OperationReply& reply);
   // Call for a directory that this client has just made.
   void handle_new_directory(CachedInode& directory);
+  // Ends batching in `directory` for good. A transaction's lock can outlast its failure, and the
+  // shard refuses a batched create of a locked entry.
+  void handle_failed_change(CachedInode& directory);
 
   // Ends the burst, and at once the batches on one shard or on all. The task resumes when they
   // have ended, with all their creates logged, or their session has.

@@ -3,6 +3,8 @@
 #include <sys/stat.h>
 
 #include "metadata/access/root_squash.h"
+#include "protocol/request_access.h"
+#include "protocol/session_limits.h"
 
 namespace capfs::files {
 namespace {
@@ -27,7 +29,7 @@ Authorizer::Authorizer(ReplicaContext& context, const FileState& state, SessionL
       subtrees_(context.get_loop(), records_),
       refusal_count_(context.get_metrics().add_counter(
           "capfs_shard_unauthorized_requests_total",
-          "Requests refused for a subtree, read-only or root squash restriction",
+          "Requests refused for a subtree or read-only restriction",
           {{"shard", std::to_string(context.get_shard_id())}})) {
   RpcEndpoint& endpoint = context.get_endpoint();
   endpoint.register_call_handler<proto::CheckSessionRequest, proto::CheckSessionResponse>(
@@ -132,8 +134,8 @@ Task<Result<void>> Authorizer::authorize_request(const AccessScope* scope, Sessi
       CAPFS_CO_RETURN_IF_ERROR(co_await check_inode(scope, session_id, inode_id, request));
     }
   }
-  if (!access->is_write || !scope->squashes_root) co_return {};
-  co_return co_await apply_root_squash(&records_, &*access, request);
+  if (access->is_write && scope->squashes_root) apply_root_squash(*request);
+  co_return {};
 }
 
 // Only a directory records its parent. Any other inode needs a pin, which an authorized request
@@ -145,17 +147,23 @@ Task<Result<void>> Authorizer::check_inode(const AccessScope* scope, SessionId s
   if (!request->has_link() && state_.get_tables().capabilities.find_holder(session_id, inode_id)) {
     co_return {};
   }
-  const auto& hints = request->link_hints();
-  const auto hint = std::ranges::find(hints, inode_id, &proto::LinkHint::inode_id);
-  if (hint != hints.end()) {
-    CAPFS_CO_RETURN_IF_ERROR(co_await subtrees_.check_directory(scope->subtree, hint->parent_id()));
+  // This code makes the kernel look the path up again.
+  Result<void> refusal = make_error(
+      ErrorCode::kStaleInode, "inode_id={} has no known link in the {}", inode_id, scope->format());
+  size_t hint_count = 0;
+  for (const proto::LinkHint& hint : request->link_hints()) {
+    if (hint.inode_id() != inode_id || ++hint_count > kMaxLinkHintCount) continue;
+    const Result<void> access =
+        co_await subtrees_.check_directory(scope->subtree, hint.parent_id());
+    if (!access) {
+      if (!has_error(refusal, ErrorCode::kOverloaded)) refusal = access;
+      continue;
+    }
     CAPFS_CO_ASSIGN_OR_RETURN(const auto entry,
-                              co_await records_.read_entry(hint->parent_id(), hint->name()));
+                              co_await records_.read_entry(hint.parent_id(), hint.name()));
     if (entry.inode_id() == inode_id) co_return {};
   }
-  // This code makes the kernel look the path up again.
-  co_return make_error(ErrorCode::kStaleInode, "inode_id={} has no known link in the {}", inode_id,
-                       scope->format());
+  co_return refusal;
 }
 
 Task<Result<Reply<proto::CheckSessionResponse>>> Authorizer::check_session(

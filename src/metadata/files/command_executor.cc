@@ -4,6 +4,7 @@
 
 #include "metadata/files/create_batches.h"
 #include "metadata/files/file_content.h"
+#include "metadata/files/permission_check.h"
 #include "metadata/files/sibling_grants.h"
 #include "protocol/file_time.h"
 #include "protocol/limits.h"
@@ -182,6 +183,7 @@ Result<void> CommandExecutor::commit(const Session& session, const Request& requ
         "commit rejected: session_id={} has bits={:#x} on inode_id={}, without kWrite", session.id,
         holder.bits, inode_id);
   }
+  CAPFS_RETURN_IF_ERROR(check_commit_permissions(store_, request));
   CAPFS_ASSIGN_OR_RETURN(const proto::Attributes inode,
                          apply_commit(store_, session.id, session.chunk_watermark, operation));
   tables_.capabilities.set_intent(session.id, inode_id, RangeSet(operation.intent()));

@@ -21,6 +21,7 @@ class CommandExecutor {
         limits_(limits),
         time_(time),
         sets_loss_times_(format_version > kOldestFormatVersion),
+        format_version_(format_version),
         effects_(effects),
         arbiter_(store, tables, effects) {}
 
@@ -91,6 +92,7 @@ class CommandExecutor {
   const FileLimits& limits_;
   const proto::FileTime& time_;
   const bool sets_loss_times_;
+  const uint32_t format_version_;
   CommandEffects& effects_;
   CapabilityArbiter arbiter_;
 };

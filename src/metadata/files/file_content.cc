@@ -149,6 +149,7 @@ Result<proto::Attributes> apply_commit(NamespaceStore& store, SessionId session_
                            change);
     }
     inode.set_size(size);
+    if (size == 0) inode.clear_is_synced();
     RangeSet incomplete_ranges(inode.incomplete_ranges());
     incomplete_ranges.remove(size, kUnboundedEnd);
     *inode.mutable_incomplete_ranges() = incomplete_ranges.serialize();

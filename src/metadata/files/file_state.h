@@ -14,6 +14,7 @@
 #include "metadata/files/session_table.h"
 #include "metadata/files/transaction_table.h"
 #include "metadata/files/wait_queue.h"
+#include "protocol/session_limits.h"
 
 namespace capfs::files {
 
@@ -27,7 +28,7 @@ struct FileLimits {
   size_t max_session_count = 65536;
   // At either limit, a session's operations other than commits fail with kOverloaded.
   size_t max_retained_event_bytes = 32 * kMiB;
-  size_t max_session_pin_count = size_t{1} << 20;
+  size_t max_session_pin_count = kMaxSessionPinCount;
   // Dropping a holder blocks every replica's loop for about 1 us, so the leader ends sessions one
   // command at a time. A command ends at least one. See journal/shard-scale.md.
   size_t max_ended_holders_per_command = 4096;

@@ -147,6 +147,11 @@ std::optional<InodeId> NamespaceStore::reserve_inode_ids(uint64_t count) {
   return first_id;
 }
 
+void NamespaceStore::skip_to_shard_offset() {
+  totals_.set_last_inode_sequence(
+      std::max<uint64_t>(totals_.last_inode_sequence(), __builtin_bitreverse32(shard_id_)));
+}
+
 InodeId NamespaceStore::allocate_name_id() {
   totals_.set_last_name_sequence(totals_.last_name_sequence() + 1);
   return make_inode_id(shard_id_, kMaxInodeSequence + totals_.last_name_sequence());

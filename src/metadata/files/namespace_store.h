@@ -42,6 +42,9 @@ class NamespaceStore final : public NamespaceView {
   InodeId reserve_inode_id();
   // Consumes `count` consecutive IDs and returns the first, if that many are left.
   std::optional<InodeId> reserve_inode_ids(uint64_t count);
+  // Skips the IDs below an offset that depends on the shard, so that the low 32 bits of the IDs of
+  // N shards differ until one has used about 2^32 / N. Some programs keep only those bits.
+  void skip_to_shard_offset();
   InodeId allocate_name_id();
   // An inode without links is also recorded as an orphan.
   void put_inode(const proto::Attributes& inode);

@@ -8,10 +8,12 @@
 
 #include "base/text.h"
 #include "metadata/files/file_content.h"
+#include "metadata/files/permission_check.h"
 #include "protocol/entry_name.h"
 #include "protocol/extended_attributes.h"
 #include "protocol/limits.h"
 #include "protocol/new_inode.h"
+#include "protocol/set_id_bits.h"
 
 namespace capfs::files {
 namespace {
@@ -82,7 +84,7 @@ class Planner {
       case Request::kSetAttributes:
         return add_set_attributes(request.set_attributes());
       case Request::kCreate:
-        return add_create(request.create());
+        return add_create(request.create(), request.squashes_root());
       case Request::kLink:
         return add_link(request.link());
       case Request::kRemove:
@@ -148,11 +150,18 @@ class Planner {
 
   Result<void> add_set_attributes(const proto::SetAttributesOperation& operation) {
     CAPFS_ASSIGN_OR_RETURN(Attributes inode, store_.get_inode(operation.inode_id()));
+    if (operation.marks_synced()) {
+      inode.set_is_synced(true);
+      add_subject({.attributes = std::move(inode), .is_modified = true});
+      return {};
+    }
     if (operation.mode() > ALLPERMS) {
       return make_error(ErrorCode::kInvalidArgument, "mode={:#o} has more than permission bits",
                         operation.mode());
     }
     if (operation.has_mode()) inode.set_mode((inode.mode() & S_IFMT) | operation.mode());
+    if (operation.clears_set_id_bits()) inode.set_mode(clear_set_id_bits(inode.mode()));
+    const std::pair old_owner(inode.uid(), inode.gid());
     if (operation.has_uid()) inode.set_uid(operation.uid());
     if (operation.has_gid()) inode.set_gid(operation.gid());
     if (operation.has_extended_attribute()) {
@@ -165,7 +174,10 @@ class Planner {
       CAPFS_ASSIGN_OR_RETURN(*inode.mutable_modification_time(),
                              validate_time(operation.modification_time()));
     }
-    add_subject(make_change(std::move(inode), Access::kChangeAttributes));
+    const bool revokes_name =
+        operation.revokes_name() && old_owner != std::pair(inode.uid(), inode.gid());
+    add_subject(make_change(std::move(inode),
+                            revokes_name ? Access::kChangeLinks : Access::kChangeAttributes));
     return {};
   }
 
@@ -180,7 +192,7 @@ class Planner {
     return {};
   }
 
-  Result<void> add_create(const proto::CreateOperation& create) {
+  Result<void> add_create(const proto::CreateOperation& create, bool squashes_root) {
     CAPFS_RETURN_IF_ERROR(validate_new_inode(create));
     CAPFS_ASSIGN_OR_RETURN(const Location location,
                            resolve_entry(create.parent_id(), create.name()));
@@ -192,7 +204,9 @@ class Planner {
     if (inode_id == 0) {
       CAPFS_ASSIGN_OR_RETURN(inode_id, store_.get_new_inode_id(shard_id));
     }
-    const Attributes inode = make_new_inode(inode_id, create, location.parent, time_);
+    Attributes parent = location.parent;
+    if (squashes_root && parent.gid() == 0) parent.set_mode(parent.mode() & ~uint32_t{S_ISGID});
+    const Attributes inode = make_new_inode(inode_id, create, parent, time_);
     CAPFS_RETURN_IF_ERROR(set_entry(location, &inode));
     const CapabilityBits bits =
         S_ISREG(inode.mode()) ? kExclusiveBits : get_shared_bits(inode.mode());
@@ -397,7 +411,9 @@ Result<OperationPlan> plan_operation(const NamespaceView& store,
                                      const proto::FileTime& time) {
   Planner planner(store, time);
   CAPFS_RETURN_IF_ERROR(planner.add_operation(request));
-  return planner.take_plan();
+  OperationPlan plan = planner.take_plan();
+  CAPFS_RETURN_IF_ERROR(check_permissions(store, request, plan));
+  return plan;
 }
 
 void record_entry_change(std::string_view name, const proto::FileTime& time, Attributes& parent) {

@@ -1,0 +1,107 @@
+#include "fuse/caller_rights.h"
+
+#include <linux/capability.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <iterator>
+#include <sstream>
+
+#include "fuse/process_inspection.h"
+
+namespace capfs::fuse {
+namespace {
+
+// Returns the rest of the line of /proc/TID/status that starts with `label`.
+std::istringstream read_status_field(uint32_t thread_id, std::string_view label) {
+  if (!can_inspect_thread(thread_id, geteuid())) return {};
+  std::istringstream status(read_thread_file(thread_id, "status"));
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with(label)) return std::istringstream(line.substr(label.size()));
+  }
+  return {};
+}
+
+// A capability applies only to the owners that the thread's user namespace maps.
+proto::Caller read_overridden_owners(uint32_t thread_id, uint64_t capability_mask) {
+  proto::Caller caller;
+  uint64_t capabilities = 0;
+  read_status_field(thread_id, "CapEff:") >> std::hex >> capabilities;
+  if ((capabilities & capability_mask) == 0) return caller;
+  const std::string map = read_thread_file(thread_id, "uid_map");
+  // The second column has the reader's IDs, unless the thread is in the reader's namespace.
+  const bool is_own_namespace = map == read_thread_file(get_own_procfs_thread_id(), "uid_map");
+  std::istringstream fields(map);
+  for (uint32_t inner_uid = 0, outer_uid = 0, count = 0;
+       fields >> inner_uid >> outer_uid >> count;) {
+    proto::Caller::UserRange& range = *caller.add_overridden_owners();
+    range.set_first_uid(is_own_namespace ? inner_uid : outer_uid);
+    range.set_count(count);
+  }
+  return caller;
+}
+
+bool has_supplementary_group(uint32_t thread_id, uint32_t gid) {
+  std::istringstream groups = read_status_field(thread_id, "Groups:");
+  return std::count(std::istream_iterator<uint32_t>(groups), {}, gid) > 0;
+}
+
+}  // namespace
+
+template <typename Operation, typename Value>
+Task<Result<Value>> CallerRights::execute_change(Task<Result<Value>> (Client::*execute)(Operation),
+                                                 Operation operation,
+                                                 uint64_t capability_mask) const {
+  if (header_.uid == 0) co_return co_await (client_.*execute)(std::move(operation));
+  operation.mutable_caller()->set_uid(header_.uid);
+  Result<Value> result = co_await (client_.*execute)(operation);
+  if (!has_error(result, ErrorCode::kNotPermitted)) co_return result;
+  const proto::Caller privileges =
+      co_await run_offloaded(loop_, WorkKind::kCompute,
+                             std::bind_front(read_overridden_owners, header_.pid, capability_mask));
+  if (privileges.overridden_owners().empty()) co_return result;
+  operation.mutable_caller()->MergeFrom(privileges);
+  co_return co_await (client_.*execute)(std::move(operation));
+}
+
+Task<Result<AttributesResult>> CallerRights::set_attributes(
+    proto::SetAttributesOperation operation) const {
+  const bool changes_owner = operation.has_uid() || operation.has_gid();
+  const bool changes_time = operation.has_access_time() || operation.has_modification_time();
+  if (!changes_owner && !changes_time && !operation.has_mode()) {
+    return client_.set_attributes(std::move(operation));
+  }
+  uint64_t capability_mask = changes_owner ? CAP_TO_MASK(CAP_CHOWN) : CAP_TO_MASK(CAP_FOWNER);
+  if (operation.accepts_writer()) capability_mask |= CAP_TO_MASK(CAP_DAC_OVERRIDE);
+  return execute_change(&Client::set_attributes, std::move(operation), capability_mask);
+}
+
+Task<Result<void>> CallerRights::remove_entry(proto::RemoveOperation operation) const {
+  return execute_change(&Client::remove, std::move(operation), CAP_TO_MASK(CAP_FOWNER));
+}
+
+Task<Result<void>> CallerRights::rename_entry(proto::RenameOperation operation) const {
+  return execute_change(&Client::rename, std::move(operation), CAP_TO_MASK(CAP_FOWNER));
+}
+
+Task<Result<bool>> CallerRights::can_remove_entry(InodeId parent_id, InodeId inode_id) const {
+  if (header_.uid == 0) co_return true;
+  CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult parent,
+                            co_await client_.get_attributes(parent_id));
+  CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult child,
+                            co_await client_.get_attributes(inode_id));
+  const proto::Attributes& directory = parent.attributes;
+  uint32_t required_bits = S_IWUSR | S_IXUSR;
+  if (directory.uid() != header_.uid) {
+    if ((directory.mode() & S_ISVTX) != 0 && child.attributes.uid() != header_.uid) co_return false;
+    const bool is_member = directory.gid() == header_.gid ||
+                           co_await run_offloaded(loop_, WorkKind::kCompute,
+                                                  std::bind_front(has_supplementary_group,
+                                                                  header_.pid, directory.gid()));
+    required_bits = is_member ? S_IWGRP | S_IXGRP : S_IWOTH | S_IXOTH;
+  }
+  co_return (directory.mode() & required_bits) == required_bits;
+}
+
+}  // namespace capfs::fuse

@@ -1,0 +1,36 @@
+#pragma once
+
+// The kernel checks ownership against the owner that it has cached, and before the change waits at
+// its shard. These functions name the caller, so that the shard repeats the check.
+
+#include "client/client.h"
+#include "fuse/request.h"
+
+namespace capfs::fuse {
+
+class CallerRights {
+ public:
+  // `request` must outlive the tasks.
+  CallerRights(EventLoop& loop, Client& client, const Request& request)
+      : loop_(loop), client_(client), header_(request.get_header()) {}
+
+  // With accepts_writer in `operation`, CAP_DAC_OVERRIDE suffices too.
+  Task<Result<AttributesResult>> set_attributes(proto::SetAttributesOperation operation) const;
+  Task<Result<void>> remove_entry(proto::RemoveOperation operation) const;
+  Task<Result<void>> rename_entry(proto::RenameOperation operation) const;
+  // For a removal that the kernel has not checked. Considers no capability except that of user 0.
+  Task<Result<bool>> can_remove_entry(InodeId parent_id, InodeId inode_id) const;
+
+ private:
+  // Reads the caller's capabilities only after a refusal, and repeats the change if it has one of
+  // `capability_mask`.
+  template <typename Operation, typename Value>
+  Task<Result<Value>> execute_change(Task<Result<Value>> (Client::*execute)(Operation),
+                                     Operation operation, uint64_t capability_mask) const;
+
+  EventLoop& loop_;
+  Client& client_;
+  const fuse_in_header& header_;
+};
+
+}  // namespace capfs::fuse
