@@ -116,6 +116,46 @@ TEST(MapPlannerTest, PossibleLastCopyIsReplacedOnlyOnceItIsAbandoned) {
   EXPECT_EQ(planned.count_copysets(0), 0);
 }
 
+TEST(MapPlannerTest, NewCopysetWaitsForAServerInEachDomain) {
+  for (const ServerVerdict& unavailable :
+       {ServerVerdict{.state = State::kUp, .boot_id = 1, .is_full = true},
+        ServerVerdict{.state = State::kDown}}) {
+    PlannedMap planned(3, 3);
+    planned.verdicts[2] = unavailable;
+    planned.config.data_servers.push_back({"data-3", {"host", 3}, "rack-0"});
+    planned.apply_plan();
+    planned.verdicts.push_back({.state = State::kUp, .boot_id = 1});
+    planned.apply_plan();
+    EXPECT_EQ(planned.count_copysets(3), 0);
+    planned.verdicts[2] = {.state = State::kUp, .boot_id = 1};
+    planned.apply_plan();
+    EXPECT_EQ(planned.count_copysets(3), 1);
+    planned.expect_distinct_domains();
+  }
+}
+
+TEST(MapPlannerTest, SpareHasRoomAndIsReplacedOnceItIsFull) {
+  PlannedMap planned(6, 6);
+  std::vector<ServerIndex> outsiders;
+  for (ServerIndex index = 0; index < 6; ++index) {
+    planned.verdicts[index].available_bytes = kGiB;
+    if (find_member(planned.map.copysets(0), index) == nullptr) {
+      outsiders.push_back(index);
+      planned.verdicts[index].available_bytes = kMiB;
+    } else {
+      planned.verdicts[index].copyset_bytes[0] = 100 * kMiB;
+    }
+  }
+  planned.verdicts[planned.map.copysets(0).members(0).server_index()] = {.state = State::kDown,
+                                                                         .is_replaceable = true};
+  for (const ServerIndex spare : outsiders) {
+    planned.verdicts[spare].available_bytes = kGiB;
+    planned.apply_plan();
+    EXPECT_EQ(planned.map.copysets(0).members(0).server_index(), spare);
+    planned.verdicts[spare].is_full = true;
+  }
+}
+
 TEST(MapPlannerTest, InvalidMapsAreRefused) {
   proto::ClusterMap map = PlannedMap(3, 3).map;
   EXPECT_ERROR(validate_cluster_map(map, "other"), ErrorCode::kInvalidArgument);

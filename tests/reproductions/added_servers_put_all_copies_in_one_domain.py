@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB58
 """The members of a copyset are in different failure domains as far as the configuration allows.
 
 Three data servers in three failure domains are full. The operator adds two servers to the first domain, such as two

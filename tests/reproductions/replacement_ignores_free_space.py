@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB112
 """A dead data server is replaced, or else can be drained, while enough servers have room for its data.
 
 Of six data servers, one has 2 MiB left and the others have about 250 MiB each. data-0, which stores 120 MiB, dies.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB58
 """The members of a copyset are in different failure domains as far as the configuration allows.
 
 Three racks have two data servers each. One server of the first rack is down for long enough to be replaced. It

@@ -66,14 +66,19 @@ class MapBuilder {
     for (const CopysetId copyset_id : copysets_by_server_[server_index]) {
       assign_member(copyset_id, server_index, server_index);
     }
-    if (!is_up) return;
-    if (is_in_service(server)) undo_replacements(server_index);
-    if (copysets_by_server_[server_index].empty()) unplaced_servers_.push_back(server_index);
+    if (is_up && is_in_service(server)) undo_replacements(server_index);
   }
 
+  // Replaces a server that is down, or a full one in the copysets in which it is an unfilled spare.
   void replace_server(ServerIndex server_index) {
     std::erase_if(copysets_by_server_[server_index], [&](CopysetId copyset_id) {
       const proto::Copyset& copyset = map_.copysets(copyset_id);
+      const proto::CopysetMember& old_member = *find_member(copyset, server_index);
+      if (is_active(old_member) &&
+          (!old_member.has_replaced_server_index() || is_complete(old_member, copyset_id) ||
+           count_missing_bytes(server_index, copyset_id) == 0)) {
+        return false;
+      }
       // A copyset with no source left waits for one of its members to return.
       if (count_active_members(copyset) == 0) return false;
       if (const proto::CopysetMember* incoming = find_incoming_member(copyset);
@@ -84,11 +89,13 @@ class MapBuilder {
       if (!verdicts_[server_index].is_abandoned && !has_complete_member(copyset_id)) return false;
       ServerSet members = get_member_set(copyset);
       members.erase(server_index);
-      const std::optional<ServerIndex> spare = select_server(members, /*requires_up=*/true);
+      const std::optional<ServerIndex> spare = select_server(members, copyset_id);
       if (!spare || !can_substitute(copyset, server_index, *spare)) return false;
+      if (is_active(old_member) && !has_room(*spare, copyset_id)) return false;
       proto::CopysetMember& member = assign_member(copyset_id, server_index, *spare);
       // The predecessor of a spare that was never filled has more of the chunks.
       if (!member.has_replaced_server_index()) member.set_replaced_server_index(server_index);
+      if (member.replaced_server_index() == *spare) member.set_replaced_server_index(server_index);
       copysets_by_server_[*spare].push_back(copyset_id);
       return true;
     });
@@ -126,6 +133,12 @@ class MapBuilder {
 
   // Gives copysets to new servers, and to those that return after their replacement.
   void add_copysets(size_t replica_count) {
+    for (int index = 0; index < map_.servers_size(); ++index) {
+      if (map_.servers(index).is_up() && is_in_service(map_.servers(index)) &&
+          copysets_by_server_[index].empty() && std::ranges::count(unplaced_servers_, index) == 0) {
+        unplaced_servers_.push_back(index);
+      }
+    }
     if (unplaced_servers_.empty()) return;
     replica_count = std::min<size_t>(replica_count, map_.servers_size());
     std::set<ServerSet> existing_sets;
@@ -139,8 +152,11 @@ class MapBuilder {
         }
         ServerSet members{server_index};
         while (members.size() < replica_count) {
-          const std::optional<ServerIndex> next = select_server(members, /*requires_up=*/false);
-          if (!next) break;
+          const std::optional<ServerIndex> next = select_server(members);
+          // A copyset keeps its members, so it waits for a server in the best failure domain.
+          if (!next || count_same_domain(map_, *next, members) > count_min_same_domain(members)) {
+            break;
+          }
           members.insert(*next);
         }
         if (members.size() == replica_count && existing_sets.insert(members).second) {
@@ -213,28 +229,65 @@ class MapBuilder {
     }
   }
 
-  // Returns the best server to add to `members`. One that has never been up may be chosen unless
-  // `requires_up` is set, because the first copysets are made before any server has started.
-  std::optional<ServerIndex> select_server(const ServerSet& members, bool requires_up) const {
+  // The fewest `members` in the failure domain of any other server, available or not.
+  int count_min_same_domain(const ServerSet& members) const {
+    int min_count = static_cast<int>(members.size());
+    for (int index = 0; index < map_.servers_size(); ++index) {
+      if (members.contains(index) || !is_in_service(map_.servers(index))) continue;
+      min_count = std::min(min_count, count_same_domain(map_, index, members));
+    }
+    return min_count;
+  }
+
+  // What `server_index` has yet to copy in order to match the largest member of the copyset.
+  uint64_t count_missing_bytes(ServerIndex server_index, CopysetId copyset_id) const {
+    uint64_t size = 0;
+    for (const proto::CopysetMember& member : map_.copysets(copyset_id).members()) {
+      size = std::max(size, get_stored_bytes(member.server_index(), copyset_id));
+    }
+    return size - std::min(size, get_stored_bytes(server_index, copyset_id));
+  }
+
+  uint64_t get_stored_bytes(ServerIndex server_index, CopysetId copyset_id) const {
+    if (server_index >= verdicts_.size()) return 0;
+    const auto& copyset_bytes = verdicts_[server_index].copyset_bytes;
+    const auto entry = copyset_bytes.find(copyset_id);
+    return entry == copyset_bytes.end() ? 0 : entry->second;
+  }
+
+  // Also counts the backfills of the server's own copysets. Requires that the server is up.
+  bool has_room(ServerIndex server_index, CopysetId copyset_id) const {
+    uint64_t byte_count = count_missing_bytes(server_index, copyset_id);
+    for (const CopysetId own_id : copysets_by_server_[server_index]) {
+      byte_count += count_missing_bytes(server_index, own_id);
+    }
+    return byte_count < verdicts_[server_index].available_bytes;
+  }
+
+  // Returns the best server to add to `members`, as a spare in `copyset_id` or for a new copyset.
+  // The latter may never have been up: the first copysets are made before any server has started.
+  std::optional<ServerIndex> select_server(
+      const ServerSet& members, std::optional<CopysetId> copyset_id = std::nullopt) const {
     std::vector<int> shared_counts(map_.servers_size());
     for (const ServerIndex server_index : members) {
-      for (const CopysetId copyset_id : copysets_by_server_[server_index]) {
-        for (const auto& member : map_.copysets(copyset_id).members()) {
+      for (const CopysetId shared_id : copysets_by_server_[server_index]) {
+        for (const auto& member : map_.copysets(shared_id).members()) {
           ++shared_counts[member.server_index()];
         }
       }
     }
-    std::optional<std::tuple<int, size_t, int, ServerIndex>> best;
+    std::optional<std::tuple<int, bool, size_t, int, ServerIndex>> best;
     for (ServerIndex index = 0; index < shared_counts.size(); ++index) {
       const proto::DataServerEntry& server = map_.servers(index);
-      const bool is_available = server.is_up() || (!requires_up && server.boot_id() == 0);
+      const bool is_available = server.is_up() || (!copyset_id && server.boot_id() == 0);
       if (members.contains(index) || !is_available || server.is_full() || !is_in_service(server))
         continue;
       const std::tuple cost{count_same_domain(map_, index, members),
+                            copyset_id && !has_room(index, *copyset_id),
                             copysets_by_server_[index].size(), shared_counts[index], index};
       if (!best || cost < *best) best = cost;
     }
-    return best ? std::optional(std::get<3>(*best)) : std::nullopt;
+    return best ? std::optional(std::get<4>(*best)) : std::nullopt;
   }
 
   proto::ClusterMap& map_;
@@ -272,7 +325,7 @@ std::optional<proto::ClusterMap> plan_cluster_map(const proto::ClusterMap& map,
   builder.apply_config(config);
   for (ServerIndex index = 0; index < verdicts.size(); ++index) builder.apply_verdict(index);
   for (ServerIndex index = 0; index < verdicts.size(); ++index) {
-    if (verdicts[index].is_replaceable) builder.replace_server(index);
+    if (verdicts[index].is_replaceable || verdicts[index].is_full) builder.replace_server(index);
   }
   builder.finish_replacements();
   move_copysets(next, config.rebalance_generation, verdicts);
