@@ -51,6 +51,7 @@ class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
     bool has_silent_member = false;
     int attempt_count = 0;
     bool is_degraded = false;
+    int pending_member_count = 0;  // Any member may be the one that delays a pending attempt.
     bool has_penalized_member = false;
     uint32_t write_count = 0;
 
@@ -66,6 +67,12 @@ class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
     for (const proto::CopysetMember& member : copyset.members()) {
       if (!is_active(member)) continue;
       cost.has_silent_member |= caller.is_silent(member.server_index());
+      for (const Attempt& attempt : get_attempts().get_pending_attempts()) {
+        const proto::Copyset& pending_copyset = map.copysets(attempt.copyset_id);
+        if (find_member(pending_copyset, member.server_index()) != nullptr) {
+          ++cost.pending_member_count;
+        }
+      }
       cost.has_penalized_member |= is_penalized(member.server_index());
       cost.write_count += get_context().replica_write_counts[member.server_index()];
     }
