@@ -132,6 +132,7 @@ class DataServerImplementation final : public DataServer {
   HandlerTask<proto::HeartbeatResponse> answer_heartbeat(proto::HeartbeatRequest request, Buffer) {
     CAPFS_CO_RETURN_IF_ERROR(co_await accept_heartbeat(std::move(request)));
     store_->refresh_space();
+    store_->request_disk_probe();
     reconciler_.request_pass();
 
     const DiskSpace space = store_->get_space(WritePurpose::kNewData);
@@ -263,6 +264,7 @@ class DataServerImplementation final : public DataServer {
     Reply<proto::ListChunksResponse> reply;
     append_chunk_ids(keys, *reply.body.mutable_chunk_ids());
     reply.body.set_is_last_page(keys.size() < kMaxListedChunks);
+    reply.body.set_coverage(reconciler_.get_coverage(request.copyset_id()));
     co_return reply;
   }
 

@@ -54,12 +54,23 @@ class WriteCoordinator::Write {
       return make_error(ErrorCode::kBusy, "copyset_id={} has active_count={} of {} members",
                         key_.copyset_id, count_active_members(copyset), copyset.members_size());
     }
+    // While a member is likely to refuse, the others store nothing. Each refused write would
+    // otherwise leave garbage on them.
+    bool has_pending_suspect = false;
+    for (const proto::CopysetMember& member : copyset.members()) {
+      if (!is_active(member)) continue;
+      MemberProgress& progress = members_[member.server_index()];
+      // The member may have rejoined with another disk, and listed the others before they stored.
+      if (progress.stored_epoch && *progress.stored_epoch < member.join_epoch()) progress = {};
+      has_pending_suspect |= !progress.stored_epoch && is_likely_to_refuse(member.server_index());
+    }
     bool is_durable = true;
     for (const proto::CopysetMember& member : copyset.members()) {
       if (!is_active(member)) continue;
       MemberProgress& progress = members_[member.server_index()];
-      if (!progress.stored_epoch) {
-        CAPFS_RETURN_IF_ERROR(advance_member(member.server_index(), progress));
+      if (!progress.stored_epoch &&
+          (!has_pending_suspect || is_likely_to_refuse(member.server_index()))) {
+        CAPFS_RETURN_IF_ERROR(advance_member(member, progress));
       }
       // A copy from a later epoch may have missed that epoch's reconciliation, so the write must
       // wait for the newer map and reach its members too.
@@ -69,7 +80,14 @@ class WriteCoordinator::Write {
     return is_durable;
   }
 
-  Result<void> advance_member(ServerIndex server_index, MemberProgress& progress) {
+  bool is_likely_to_refuse(ServerIndex server_index) const {
+    return context_.caller.get_map()->servers(server_index).is_full() ||
+           coordinator_.refusing_servers_.contains(server_index) ||
+           (server_index != context_.own_index && context_.caller.is_silent(server_index));
+  }
+
+  Result<void> advance_member(const proto::CopysetMember& member, MemberProgress& progress) {
+    const ServerIndex server_index = member.server_index();
     const bool is_local = server_index == context_.own_index;
     if (!is_local && context_.caller.is_silent(server_index)) {
       const Result<void> check =
@@ -85,8 +103,9 @@ class WriteCoordinator::Write {
       return {};
     }
     progress.send_time = now;
-    attempts_.start_attempt(server_index, key_.copyset_id,
-                            is_local ? store_locally() : forward_chunk(server_index));
+    attempts_.start_attempt(
+        server_index, key_.copyset_id,
+        is_local ? store_locally() : forward_chunk(server_index, member.join_epoch()));
     return {};
   }
 
@@ -95,11 +114,13 @@ class WriteCoordinator::Write {
     const Result<uint64_t>& result = *attempt.result;
     MemberProgress& progress = members_[attempt.server_index];
     if (result) {
+      coordinator_.refusing_servers_.erase(attempt.server_index);
       coordinator_.hedge_policy_.record_latency(now - attempt.start_time);
       progress.stored_epoch = std::max(progress.stored_epoch.value_or(0), *result);
       return {};
     }
     if (progress.stored_epoch) return {};
+    coordinator_.refusing_servers_.insert(attempt.server_index);
     if (has_error(result, ErrorCode::kNoSpace) || has_error(result, ErrorCode::kAlreadyExists)) {
       return tl::unexpected(result.error());
     }
@@ -119,12 +140,13 @@ class WriteCoordinator::Write {
     co_return context_.get_epoch(key_.copyset_id);
   }
 
-  Task<Result<uint64_t>> forward_chunk(ServerIndex server_index) {
+  Task<Result<uint64_t>> forward_chunk(ServerIndex server_index, uint64_t join_epoch) {
     CAPFS_CO_ASSIGN_OR_RETURN(
         const auto reply,
         co_await context_.caller.call<proto::ReplicateChunkResponse>(
             server_index, request_, chunk_.get_payload().bytes, kMemberFailureTimeout));
-    co_return reply.body.epoch();
+    // The process that joined in `join_epoch` has stored the chunk, even if its map is older.
+    co_return std::max(reply.body.epoch(), join_epoch);
   }
 
   WriteCoordinator& coordinator_;

@@ -24,6 +24,7 @@ class WriteCoordinator {
   ServerContext& context_;
   Semaphore admitted_bytes_;
   HedgePolicy hedge_policy_;
+  std::set<ServerIndex> refusing_servers_;  // Those whose last attempt to store a chunk failed.
   Counter& degraded_write_count_;
 };
 

@@ -231,6 +231,135 @@ TEST(HealingTest, SegmentThatIsUnreadableAtStartIsLoadedAndReplicatedLater) {
   EXPECT_TRUE(cluster.wait_until([&] { return cluster.count_replicas(*uncommitted) == 3; }));
 }
 
+TEST(HealingTest, FailedDiskIsNoReplicaAndIsReplacedWithoutAnyWrite) {
+  DataCluster cluster({.data_server_count = 4});
+  const auto chunks = cluster.write_chunks(20, 1000);
+  cluster.get_disk(0).set_conditions(
+      {.read_error_rate = 1, .write_error_rate = 1, .sync_error_rate = 1});
+  ASSERT_TRUE(cluster.wait_until([&] { return !cluster.get_status().is_fully_replicated(); }, 6s));
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  EXPECT_EQ(cluster.get_status().servers(0).state(), proto::DataServerStatus::STATE_DOWN);
+  expect_replica_count(cluster, chunks, 3);
+}
+
+TEST(HealingTest, ServerThatIsExcludedRepeatedlyIsReplaced) {
+  DataCluster cluster({.data_server_count = 4, .map_options = {}});
+  cluster.get_network().partition_hosts({"data-0"}, {"data-1", "data-2", "data-3"});
+  EXPECT_TRUE(cluster.wait_until(
+      [&] {
+        std::ignore = cluster.write_chunk(1000);
+        return cluster.get_status().servers(0).copyset_count() == 0;
+      },
+      200s));
+}
+
+TEST(HealingTest, DiskThatTakesNoWritesReturnsTheOnlyCopy) {
+  DataCluster cluster;
+  const auto chunks = cluster.write_chunks(5, 1000);
+  cluster.get_disk(0).set_conditions({.write_error_rate = 1, .sync_error_rate = 1});
+  ASSERT_TRUE(cluster.wait_until([&] { return !cluster.get_map().servers(0).is_up(); }));
+  for (const size_t index : {1, 2}) restart_with_empty_disk(cluster, index);
+  EXPECT_TRUE(cluster.wait_until(
+      [&] { return get_chunk_count(cluster, 1) == 5 && get_chunk_count(cluster, 2) == 5; }));
+}
+
+TEST(HealingTest, MemberWithTheLastCopyOfAnUncommittedChunkIsNotReplaced) {
+  DataCluster cluster;
+  cluster.get_host(2).crash_processes();
+  const auto chunk =
+      cluster.get_world().run_task(cluster.get_client_process(), cluster.write_uncommitted(1000));
+  ASSERT_OK(chunk);
+  for (const size_t index : {0, 1}) cluster.get_host(index).crash_processes();
+  for (const size_t index : {3, 4}) {
+    cluster.add_server_to_config();
+    ASSERT_OK(cluster.restart_server(index));
+  }
+  cluster.restart_metadata_server(0);
+  ASSERT_OK(cluster.restart_server(2));
+  EXPECT_FALSE(cluster.wait_until_replicated());
+  EXPECT_NE(find_member(cluster.get_map().copysets(chunk->reference.copyset_id()), 0), nullptr);
+
+  ASSERT_OK(cluster.restart_server(0));
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  EXPECT_EQ(cluster.count_replicas(*chunk), 3);
+}
+
+TEST(HealingTest, MajorityThatRestartsReplacesTheThirdMember) {
+  DataCluster cluster({.data_server_count = 4});
+  const auto chunks = cluster.write_chunks(20, 1000);
+  for (size_t index = 0; index < 4; ++index) cluster.get_host(index).cut_power();
+  for (size_t index = 1; index < 4; ++index) ASSERT_OK(cluster.restart_server(index));
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  expect_replica_count(cluster, chunks, 3);
+}
+
+TEST(HealingTest, CopyOnAPreviousDiskDoesNotCountForAWrite) {
+  DataCluster cluster;
+  cluster.get_network().partition_hosts({"client"}, {"data-1", "data-2"});
+  cluster.write_chunks(1, 1000);
+  cluster.get_network().hold_frames("data-0", "data-1",
+                                    [](const Frame& frame) { return !frame.payload.empty(); });
+  // The listing of data-0 misses the chunk too.
+  cluster.get_disk(0).set_conditions({.operation_delay = {600ms, 600ms}});
+  const auto write = cluster.get_client_process().start_task(cluster.write_uncommitted(1000));
+  cluster.get_world().advance_time(100ms);
+  ASSERT_EQ(get_chunk_count(cluster, 2), 2);
+  cluster.get_disk(0).set_conditions({});
+  restart_with_empty_disk(cluster, 2);
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  cluster.get_network().release_frames("data-0", "data-1");
+  ASSERT_TRUE(cluster.get_world().run_until_complete(write));
+  ASSERT_OK(write.get_result());
+  cluster.get_network().heal_partitions();
+  EXPECT_EQ(cluster.count_replicas(*write.get_result()), 3);
+}
+
+TEST(ScrubTest, SteadyWriterDoesNotKeepTheScrubFromOldChunks) {
+  DataCluster cluster({.server_options = {.scrub_interval = 20s}});
+  cluster.write_chunks(1, 1000);
+  cluster.write_chunks(99, 1000);
+  std::vector<WrittenChunk> recent_chunks;
+  for (int step = 0; step < 90; ++step) {
+    if (step == 10) damage_first_chunk(cluster, 0);
+    for (const WrittenChunk& chunk : std::exchange(recent_chunks, cluster.write_chunks(100, 10))) {
+      cluster.unreference_chunk(chunk);
+    }
+    cluster.get_world().advance_time(500ms);
+  }
+  EXPECT_EQ(cluster.get_metrics(0).get_value("capfs_data_damaged_chunks_total"), 1);
+}
+
+TEST(ScrubTest, ScrubbingRepairsSlotsAndIdentityFiles) {
+  DataCluster cluster({.server_options = {.scrub_interval = 5s}});
+  const auto chunks = cluster.write_chunks(1, 1000);
+  for (size_t index = 0; index < 3; ++index) {
+    cluster.get_disk(index).flip_bit(get_segment_path(1), kSlotSize + 40);
+  }
+  for (const char* path : {"identity.0", "identity.1"}) {
+    cluster.get_disk(0).flip_bit(path, 20);
+    cluster.get_world().advance_time(12s);
+  }
+  for (size_t index = 0; index < 3; ++index) cluster.get_host(index).cut_power();
+  for (size_t index = 0; index < 3; ++index) ASSERT_OK(cluster.restart_server(index));
+  expect_replica_count(cluster, chunks, 3);
+}
+
+TEST(ScrubTest, KnownDamageSurvivesARestart) {
+  DataCluster cluster;
+  const WrittenChunk chunk = cluster.write_chunks(1, 1000).at(0);
+  // The first restart seals the segment, so the second one verifies no record.
+  for (size_t index = 0; index < 3; ++index) {
+    ASSERT_OK(cluster.restart_server(index));
+    damage_first_chunk(cluster, index);
+  }
+  cluster.get_world().advance_time(2s);
+  EXPECT_EQ(cluster.count_replicas(chunk), 0);
+  cluster.get_world().advance_time(1s);
+  for (size_t index = 0; index < 3; ++index) ASSERT_OK(cluster.restart_server(index));
+  EXPECT_FALSE(cluster.wait_until_replicated(10s));
+  EXPECT_EQ(cluster.get_status().lost_chunk_count(), 1);
+}
+
 TEST(ScrubTest, ScrubbingRepairsBitRotThatNoClientReads) {
   DataCluster cluster({.server_options = {.scrub_interval = 20s}});
   const auto first_chunk = cluster.write_chunks(1, 200 * kKiB);
@@ -358,6 +487,18 @@ TEST(FullDiskTest, LostRequestDoesNotDelayTheRefusal) {
   const Duration start_time = cluster.get_world().get_time();
   EXPECT_ERROR(cluster.write_chunk(1000), ErrorCode::kNoSpace);
   EXPECT_LT((cluster.get_world().get_time() - start_time) / 1ms, 1000);
+}
+
+TEST(FullDiskTest, RefusedWritesStoreNothingOnTheOtherMembers) {
+  DataCluster cluster;
+  cluster.get_disk(1).set_conditions({.capacity_bytes = 100 * kKiB});
+  cluster.get_world().advance_time(2s);
+  for (int count = 0; count < 10; ++count) {
+    EXPECT_ERROR(cluster.write_chunk(1000), ErrorCode::kNoSpace);
+  }
+  for (const size_t index : {0, 2}) {
+    EXPECT_EQ(cluster.get_metrics(index).get_value("capfs_data_written_bytes_total"), 0);
+  }
 }
 
 TEST(FullDiskTest, WritesGoToTheCopysetsThatHaveRoom) {

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB61
 """A data server whose disk has failed is replaced after 30 s, as docs/protocol/data.md states.
 
 The file system of one of five data servers fails every access with EIO, and its process keeps running. A job keeps

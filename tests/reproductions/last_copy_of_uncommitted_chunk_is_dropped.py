@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB59
 """A member that may have the last copy of a chunk is kept, and `status` reports the chunk as missing.
 
 Every crash keeps its disk. A job writes while data-2 is down. data-0 and data-1 then crash, data-2 returns, and the

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB95
 """Damage that a read has found counts in `capfs status` and `capfs fsck` until it is repaired.
 
 All three copies of a chunk are damaged, a read fails, and `status` and `fsck` report it. The data servers then restart

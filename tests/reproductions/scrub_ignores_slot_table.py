@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB62
 """The scrub finds and repairs damage to what a data server needs in order to find a chunk.
 
 On one data server at a time, one byte of the slot of a chunk is damaged, and five scrub intervals pass, after which

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB61
 """`capfs status` does not count a data server with a failed disk as a replica.
 
 The file system of data-0 fails every access with EIO, and its process keeps running. A job saves and removes one

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB60
 """Once `capfs status` reports full replication, one surviving data server has every saved chunk.
 
 The syncs of data-0 and data-1 take about 3 s while files are being saved. Meanwhile data-2 restarts with an empty disk.

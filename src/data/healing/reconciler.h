@@ -2,6 +2,7 @@
 
 #include "data/healing/chunk_copier.h"
 #include "data/healing/shard_queries.h"
+#include "protocol/data.pb.h"
 
 namespace capfs {
 
@@ -16,13 +17,17 @@ class Reconciler {
   void request_pass();
   // True if this server has copied the chunks of every member of the current epoch.
   bool is_reconciled(CopysetId copyset_id) const;
+  proto::ReplicaCoverage get_coverage(CopysetId copyset_id) const;
   void append_reports(proto::HeartbeatResponse& response) const;
 
  private:
   struct CopysetProgress {
     uint64_t reconciled_epoch = 0;
     uint64_t lost_chunk_count = 0;
-    // While chunks are lost, the search is repeated with a growing delay.
+    bool lacks_sources = false;
+    // The latest `reconciled_epoch` for which no source was lacking.
+    uint64_t covered_epoch = 0;
+    // While chunks are lost or sources are lacking, the search is repeated with a growing delay.
     TimePoint retry_time;
     Duration retry_delay{};
   };
@@ -32,7 +37,8 @@ class Reconciler {
   Task<Result<void>> reconcile_copyset(CopysetId copyset_id);
   // Each returns the number of chunks that are needed but have no intact copy.
   Task<Result<uint64_t>> copy_from_member(CopysetId copyset_id, uint64_t epoch,
-                                          ServerIndex server_index);
+                                          ServerIndex server_index,
+                                          proto::ReplicaCoverage* coverage);
   Task<Result<uint64_t>> copy_referenced_chunks(CopysetId copyset_id, ShardId shard_id);
   Task<> run_damage_repair();
 

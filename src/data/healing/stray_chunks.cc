@@ -46,7 +46,12 @@ Task<Result<void>> transfer_copyset(ServerContext* context, ShardQueries* querie
                                     CopysetId copyset_id) {
   const ClusterMapPointer map = context->caller.get_map();
   const proto::Copyset* copyset = find_copyset(*map, copyset_id);
-  if (copyset == nullptr || find_member(*copyset, *context->own_index) != nullptr) co_return {};
+  if (copyset == nullptr) co_return {};
+  // Nobody lists a member whose disk takes no writes, although it may have the last copy.
+  if (const proto::CopysetMember* member = find_member(*copyset, *context->own_index);
+      member != nullptr && (is_active(*member) || !context->store.is_disk_failing())) {
+    co_return {};
+  }
   const std::vector<ServerIndex> members = context->list_active_peers(copyset_id);
 
   for (ChunkKey cursor{copyset_id};;) {

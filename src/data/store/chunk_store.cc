@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "data/store/damage_list.h"
+
 namespace capfs {
 namespace {
 
@@ -11,6 +13,7 @@ namespace {
 constexpr uint64_t kMaxConcurrentReads = 20;
 constexpr uint64_t kMaxReserveDivisor = 16;
 constexpr Duration kSegmentRetryDelay = 2s;
+constexpr Duration kDamageListWriteInterval = 500ms;
 
 tl::unexpected<Error> make_not_found_error(const ChunkKey& key) {
   return make_error(ErrorCode::kNotFound, "chunk={} is not stored on this server", key.format());
@@ -22,6 +25,7 @@ ChunkStore::ChunkStore(EventLoop& loop, Disk& disk, Metrics& metrics, uint64_t r
     : loop_(loop),
       disk_(disk),
       reserved_bytes_(reserved_bytes),
+      damage_changed_(loop),
       append_finished_(loop),
       read_slots_(loop, kMaxConcurrentReads),
       chunk_count_gauge_(metrics.add_gauge("capfs_data_chunks", "Stored chunks")),
@@ -64,6 +68,9 @@ Result<void> ChunkStore::load_index() {
       }
     }
   }
+  CAPFS_ASSIGN_OR_RETURN(damaged_keys_, read_damage_list(disk_));
+  std::erase_if(damaged_keys_, [&](const ChunkKey& key) { return !has_chunk(key); });
+  tasks_.spawn(persist_damaged_keys());
   update_gauges();
   tasks_.spawn(retry_segments(std::move(unreadable_ids)));
   return {};
@@ -109,7 +116,29 @@ void ChunkStore::release_entry(const SlotEntry& entry) {
   copyset_bytes_[entry.key.copyset_id] -= entry.location.get_data_size();
   saved_bytes_ -= entry.location.saved_bytes;
   writer_.release_record(entry.location);
-  damaged_keys_.erase(entry.key);
+  clear_damage(entry.key);
+}
+
+void ChunkStore::mark_damaged(const ChunkKey& key, const Error& error) {
+  if (!damaged_keys_.insert(key).second) return;
+  spdlog::warn("chunk={} is damaged: {}", key.format(), error.message);
+  damage_count_.Increment();
+  damage_changed_.notify_all();
+}
+
+void ChunkStore::clear_damage(const ChunkKey& key) {
+  if (damaged_keys_.erase(key) != 0) damage_changed_.notify_all();
+}
+
+Task<> ChunkStore::persist_damaged_keys() {
+  for (std::set<ChunkKey> stored_keys = damaged_keys_;;) {
+    while (stored_keys == damaged_keys_) co_await damage_changed_.wait();
+    std::set<ChunkKey> keys = damaged_keys_;
+    const Result<void> result = co_await run_offloaded(
+        loop_, WorkKind::kDisk, [&disk = disk_, keys] { return write_damage_list(disk, keys); });
+    if (result) stored_keys = std::move(keys);
+    co_await sleep_for(loop_, kDamageListWriteInterval);
+  }
 }
 
 void ChunkStore::update_gauges() {
@@ -128,6 +157,11 @@ Task<Result<void>> ChunkStore::put_chunk(ChunkKey key, ChunkSlice chunk, WritePu
     }
     if (!damaged_keys_.contains(key)) co_return {};
   }
+  co_return co_await append_chunk(key, std::move(chunk), purpose);
+}
+
+// Requires that `key` is not in `appending_keys_`.
+Task<Result<void>> ChunkStore::append_chunk(ChunkKey key, ChunkSlice chunk, WritePurpose purpose) {
   if (const uint64_t available_bytes = get_space(purpose).available_bytes;
       available_bytes < kMaxChunkSize) {
     co_return make_error(ErrorCode::kNoSpace, "the disk is full: available_bytes={}",
@@ -166,6 +200,24 @@ Task<Result<ChunkSlice>> ChunkStore::read_whole_chunk(ChunkKey key) {
   return read_chunk(key, std::nullopt);
 }
 
+Task<Result<ChunkSlice>> ChunkStore::scrub_chunk(ChunkKey key) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const ChunkSlice chunk, co_await read_whole_chunk(key));
+  auto stored = index_.find(key);
+  if (stored == index_.end()) co_return chunk;
+  const SlotEntry entry{key, stored->second};
+  const Result<void> slot = co_await run_offloaded(
+      loop_, WorkKind::kDisk, [&disk = disk_, entry] { return verify_slot(disk, entry); });
+  stored = index_.find(key);
+  if (slot || stored == index_.end() || stored->second != entry.location ||
+      appending_keys_.contains(key)) {
+    co_return chunk;
+  }
+  // The next start would discard the record. A new one also avoids an unreadable sector.
+  mark_damaged(key, slot.error());
+  CAPFS_CO_RETURN_IF_ERROR(co_await append_chunk(key, chunk, WritePurpose::kRepair));
+  co_return chunk;
+}
+
 Task<Result<ChunkSlice>> ChunkStore::read_chunk(ChunkKey key, std::optional<BlockRange> blocks) {
   const Semaphore::Permit permit = co_await read_slots_.acquire();
   // Repeats only if the record was replaced or removed during the read.
@@ -185,16 +237,13 @@ Task<Result<ChunkSlice>> ChunkStore::read_chunk(ChunkKey key, std::optional<Bloc
           return read_record(disk, entry, range, page_cache_use);
         });
     if (slice) {
-      if (range.contains(all_blocks)) damaged_keys_.erase(key);
+      if (range.contains(all_blocks)) clear_damage(key);
       read_bytes_.Increment(static_cast<double>(slice->get_payload().bytes.size()));
       co_return slice;
     }
     stored = index_.find(key);
     if (stored == index_.end() || stored->second != entry.location) continue;
-    if (damaged_keys_.insert(key).second) {
-      spdlog::warn("chunk={} is damaged: {}", key.format(), slice.error().message);
-      damage_count_.Increment();
-    }
+    mark_damaged(key, slice.error());
     co_return make_error(ErrorCode::kCorrupt, "{}", slice.error().message);
   }
   co_return make_not_found_error(key);
@@ -210,6 +259,14 @@ void ChunkStore::remove_chunk(const ChunkKey& key) {
 
 std::optional<ChunkKey> ChunkStore::find_next_key(const ChunkKey& first_key) const {
   const auto stored = index_.lower_bound(first_key);
+  return stored == index_.end() ? std::nullopt : std::optional(stored->first);
+}
+
+std::optional<ChunkKey> ChunkStore::find_next_key(const ChunkKey& first_key,
+                                                  const AppendPosition& position) const {
+  const auto stored =
+      std::find_if(index_.lower_bound(first_key), index_.end(),
+                   [&](const auto& entry) { return position.is_after(entry.second); });
   return stored == index_.end() ? std::nullopt : std::optional(stored->first);
 }
 

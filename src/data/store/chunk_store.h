@@ -34,6 +34,9 @@ class ChunkStore {
   Task<Result<ChunkSlice>> read_blocks(ChunkKey key, Digest digest, BlockRange blocks);
   // Like read_blocks(), for repair and scrubbing. A success clears the mark.
   Task<Result<ChunkSlice>> read_whole_chunk(ChunkKey key);
+  // Like read_whole_chunk(), but also verifies the slot, and stores the chunk again if only that is
+  // damaged.
+  Task<Result<ChunkSlice>> scrub_chunk(ChunkKey key);
 
   // The chunk disappears at once, and its space is freed in the background. A crash may restore it.
   void remove_chunk(const ChunkKey& key);
@@ -48,6 +51,10 @@ class ChunkStore {
   }
   // Returns the lowest key that is not below `first_key`.
   std::optional<ChunkKey> find_next_key(const ChunkKey& first_key) const;
+  // The same among the chunks that were stored before `position`.
+  std::optional<ChunkKey> find_next_key(const ChunkKey& first_key,
+                                        const AppendPosition& position) const;
+  AppendPosition get_append_position() const { return writer_.get_append_position(); }
   // Returns up to `max_count` keys of the copyset of `first_key` that are not below it, ascending.
   std::vector<ChunkKey> list_keys(const ChunkKey& first_key, size_t max_count) const;
   // Requires index < get_chunk_count(). Takes linear time.
@@ -70,6 +77,7 @@ class ChunkStore {
   // `available_bytes` excludes the part of the reserve that `purpose` may not use.
   DiskSpace get_space(WritePurpose purpose) const;
   void refresh_space() { writer_.refresh_space(); }
+  void request_disk_probe() { writer_.request_probe(); }
   bool is_disk_failing() const { return writer_.is_failing(); }
 
  private:
@@ -81,6 +89,10 @@ class ChunkStore {
   void insert_entry(const SlotEntry& entry);
   void release_entry(const SlotEntry& entry);
   void update_gauges();
+  Task<Result<void>> append_chunk(ChunkKey key, ChunkSlice chunk, WritePurpose purpose);
+  void mark_damaged(const ChunkKey& key, const Error& error);
+  void clear_damage(const ChunkKey& key);
+  Task<> persist_damaged_keys();
   Task<Result<ChunkSlice>> read_chunk(ChunkKey key, std::optional<BlockRange> blocks);
 
   EventLoop& loop_;
@@ -88,6 +100,7 @@ class ChunkStore {
   uint64_t reserved_bytes_;
   absl::btree_map<ChunkKey, RecordLocation> index_;
   std::set<ChunkKey> damaged_keys_;
+  Condition damage_changed_;
   std::set<ChunkKey> appending_keys_;
   Condition append_finished_;
   uint64_t stored_bytes_ = 0;

@@ -155,6 +155,14 @@ Task<Result<void>> DiskIdentity::raise_fence(uint64_t map_version) {
   co_return co_await store_state(std::move(state));
 }
 
+Task<Result<void>> DiskIdentity::scrub_copies() {
+  const Semaphore::Permit lock = co_await update_lock_.acquire();
+  const auto copies =
+      co_await run_offloaded(loop_, WorkKind::kDisk, [&disk = disk_] { return read_copies(disk); });
+  if (copies && copies->size() == kIdentityPaths.size()) co_return {};
+  co_return co_await store_state(state_);
+}
+
 Task<Result<void>> DiskIdentity::store_state(proto::DataDiskIdentity state) {
   state.set_revision(state.revision() + 1);
   CAPFS_CO_RETURN_IF_ERROR(co_await run_offloaded(

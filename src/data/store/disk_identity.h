@@ -31,6 +31,8 @@ class DiskIdentity {
                                     uint64_t root_incarnation, uint32_t shard_count);
   // Succeeds once a fence of at least `map_version` is durable.
   Task<Result<void>> raise_fence(uint64_t map_version);
+  // Rewrites the stored copies unless all are intact.
+  Task<Result<void>> scrub_copies();
 
  private:
   DiskIdentity(EventLoop& loop, Disk& disk, proto::DataDiskIdentity state)

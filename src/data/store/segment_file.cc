@@ -147,6 +147,16 @@ Result<ChunkSlice> read_whole_record(Disk& disk, const SlotEntry& entry) {
                      PageCacheUse::kBypass);
 }
 
+Result<void> verify_slot(Disk& disk, const SlotEntry& entry) {
+  const RecordLocation& location = entry.location;
+  CAPFS_ASSIGN_OR_RETURN(const auto file, open_segment(disk, location.segment_id));
+  CAPFS_ASSIGN_OR_RETURN(const Buffer bytes,
+                         file->read(uint64_t{location.slot_index} * kSlotSize, kSlotSize));
+  if (bytes.get_view() == encode_slot(entry)) return {};
+  return make_error(ErrorCode::kCorrupt, "slot_index={} of segment_id={} differs from the index",
+                    location.slot_index, location.segment_id);
+}
+
 Result<void> release_records(Disk& disk, std::span<const RecordLocation> locations) {
   CAPFS_ASSIGN_OR_RETURN(const auto file, open_segment(disk, locations.front().segment_id));
   std::vector<RecordLocation> sorted_locations(locations.begin(), locations.end());

@@ -12,9 +12,6 @@ constexpr uint64_t kMaxBatchBytes = 8 * kMiB;
 constexpr uint64_t kHeaderUpdateBytes = 16 * kMiB;
 constexpr size_t kMaxReleaseJobCount = 2;
 constexpr Duration kReleaseRetryDelay = 1s;
-constexpr size_t kFailingBatchCount = 2;
-constexpr Duration kFailingDuration = 5s;
-constexpr Duration kStuckBatchTimeout = 30s;
 
 uint32_t get_allocated_size(const ChunkSlice& chunk) {
   return RecordLocation::describe_chunk(chunk).get_allocated_size();
@@ -53,12 +50,19 @@ DiskSpace SegmentWriter::get_space() const {
 }
 
 bool SegmentWriter::is_failing() const {
-  const TimePoint now = loop_.get_time();
-  return (consecutive_failure_count_ >= kFailingBatchCount &&
-          now - failure_time_ < kFailingDuration) ||
-         std::ranges::any_of(streams_, [&](const Stream& stream) {
-           return now - stream.batch_start_time.value_or(now) > kStuckBatchTimeout;
+  return monitor_.is_failing() || std::ranges::any_of(streams_, [&](const Stream& stream) {
+           return stream.batch_start_time && monitor_.is_stuck(*stream.batch_start_time);
          });
+}
+
+AppendPosition SegmentWriter::get_append_position() const {
+  AppendPosition position{.next_segment_id = next_segment_id_};
+  for (const Stream& stream : streams_) {
+    const auto segment = stream.segment_id ? segments_.find(*stream.segment_id) : segments_.end();
+    if (segment == segments_.end()) continue;
+    position.next_slot_indices[segment->first] = segment->second.next_slot_index;
+  }
+  return position;
 }
 
 // Deferred, so that the changes of one callback form one batch.
@@ -70,12 +74,16 @@ Task<> SegmentWriter::start_jobs() {
   co_await yield_to_loop(loop_);
   is_start_scheduled_ = false;
   // Deletions go first, because a busy stream would otherwise never leave its segment idle.
-  for (auto id = releasable_segment_ids_.begin();
-       id != releasable_segment_ids_.end() && release_job_count_ < kMaxReleaseJobCount;) {
+  // The order is round-robin, so that segments whose deletions always fail starve no others.
+  auto id = releasable_segment_ids_.upper_bound(last_released_segment_id_);
+  for (size_t count = releasable_segment_ids_.size();
+       count > 0 && release_job_count_ < kMaxReleaseJobCount; --count) {
+    if (id == releasable_segment_ids_.end()) id = releasable_segment_ids_.begin();
     if (segments_.at(*id).is_busy) {
       ++id;
       continue;
     }
+    last_released_segment_id_ = *id;
     tasks_.spawn(release_batch(*id));
     id = releasable_segment_ids_.erase(id);
   }
@@ -128,16 +136,11 @@ Task<> SegmentWriter::write_batch(Stream* stream) {
   const uint64_t batch_bytes = segment.next_offset - start_offset;
   unfinished_bytes_ -= batch_bytes;
   space_.available_bytes -= std::min(space_.available_bytes, batch_bytes);
-  if (result) {
-    consecutive_failure_count_ = 0;
-  } else {
+  monitor_.record_append(result);
+  if (!result) {
     spdlog::warn("append to segment_id={} failed: {}", segment_id, result.error().message);
     segment.next_slot_index = kSlotCount;
     for (const NewRecord& record : *records) release_record(record.entry.location);
-    if (result.error().code != ErrorCode::kNoSpace) {
-      ++consecutive_failure_count_;
-      failure_time_ = loop_.get_time();
-    }
   }
   for (size_t index = 0; index < handlers.size(); ++index) {
     handlers[index](result ? Result<RecordLocation>((*records)[index].entry.location)

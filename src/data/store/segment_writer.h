@@ -7,9 +7,22 @@
 #include <set>
 
 #include "base/async.h"
+#include "data/store/disk_monitor.h"
 #include "data/store/segment_file.h"
 
 namespace capfs {
+
+// Separates the records that exist at one time from all later ones.
+struct AppendPosition {
+  bool is_after(const RecordLocation& location) const {
+    const auto entry = next_slot_indices.find(location.segment_id);
+    return location.segment_id < next_segment_id &&
+           (entry == next_slot_indices.end() || location.slot_index < entry->second);
+  }
+
+  SegmentId next_segment_id = 0;
+  std::map<SegmentId, uint32_t> next_slot_indices;  // Of the segments that take appends.
+};
 
 // Makes every change to the segment files: appends records with group commit, and frees deleted
 // ones in the background. Owned by one event loop.
@@ -18,7 +31,7 @@ class SegmentWriter {
   // Runs on the loop, with the location of the durable record or the error.
   using AppendHandler = std::function<void(Result<RecordLocation>)>;
 
-  SegmentWriter(EventLoop& loop, Disk& disk) : loop_(loop), disk_(disk) {}
+  SegmentWriter(EventLoop& loop, Disk& disk) : loop_(loop), disk_(disk), monitor_(loop, disk) {}
 
   // Registers a file that exists at start-up; call it for each before append_record(). A
   // `record_count` of nullopt only reserves the ID of an unreadable file, until a second call.
@@ -33,8 +46,10 @@ class SegmentWriter {
   void set_space(DiskSpace space) { space_ = space; }
   // The last sample, less the unfinished appends.
   DiskSpace get_space() const;
-  // True if appends have just failed repeatedly with I/O errors, or if one is stuck.
+  void request_probe() { monitor_.request_probe(); }
+  // True if the DiskMonitor says so, or if an append is stuck.
   bool is_failing() const;
+  AppendPosition get_append_position() const;
 
  private:
   struct Append {
@@ -73,12 +88,12 @@ class SegmentWriter {
   std::deque<Append> appends_;
   uint64_t unfinished_bytes_ = 0;
   std::set<SegmentId> releasable_segment_ids_;
+  SegmentId last_released_segment_id_ = 0;
   size_t release_job_count_ = 0;
   bool is_start_scheduled_ = false;
   DiskSpace space_;
   bool is_sampling_space_ = false;
-  size_t consecutive_failure_count_ = 0;
-  TimePoint failure_time_;
+  DiskMonitor monitor_;
   TaskScope tasks_;
 };
 

@@ -62,7 +62,8 @@ CopysetHealth assess_copyset(const proto::Copyset& copyset, CopysetId copyset_id
     const proto::CopysetReport& report = find_report(*response, copyset_id);
     health.lost_chunk_count = std::max(health.lost_chunk_count, report.lost_chunk_count());
     const bool is_replica = report.reconciled_epoch() >= member.join_epoch() &&
-                            report.damaged_chunk_count() == 0 && report.lost_chunk_count() == 0;
+                            report.damaged_chunk_count() == 0 && report.lost_chunk_count() == 0 &&
+                            !report.lacks_sources();
     health.replica_count += is_replica ? 1 : 0;
     health.stopping_replica_count += is_replica && is_stopping[member.server_index()] ? 1 : 0;
     if (is_replica && report.reconciled_epoch() >= latest_join_epoch) {

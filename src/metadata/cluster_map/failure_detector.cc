@@ -16,6 +16,10 @@ constexpr int kDownFailureCount = 2;
 // This many data servers, each with this long a silence, exclude a server that the leader reaches.
 constexpr size_t kExcludingReporterCount = 2;
 constexpr Duration kExcludingSilence = 2s;
+constexpr Duration kDiskExclusionDuration = 5s;
+// An exclusion that starts within this time of the previous one's end lasts twice as long.
+constexpr Duration kExclusionRecurrenceWindow = 1min;
+constexpr Duration kMaxExclusionDuration = 10min;
 
 }  // namespace
 
@@ -66,9 +70,33 @@ void FailureDetector::handle_suspicion(const proto::SuspectDataServer& report, R
       is_writable_without(server_index)) {
     spdlog::warn("excluding server={}, which other data servers cannot reach",
                  map_.servers(server_index).name());
-    server.excluded_until = now + options_.exclusion_duration;
+    exclude_server(server, options_.exclusion_duration);
     publish_verdicts();
   }
+}
+
+// A fault that shows only under load recurs after each exclusion. The growing duration reaches
+// `replacement_delay`, and then the time that a backfill needs.
+void FailureDetector::exclude_server(Server& server, Duration min_duration) {
+  const TimePoint now = loop_.get_time();
+  const bool has_recurred = now - kExclusionRecurrenceWindow < server.excluded_until;
+  server.exclusion_duration =
+      std::max(min_duration,
+               has_recurred ? std::min(2 * server.exclusion_duration, kMaxExclusionDuration) : 0ns);
+  server.excluded_until = now + server.exclusion_duration;
+}
+
+Duration FailureDetector::get_down_duration(const Server& server) const {
+  return server.down_since ? loop_.get_time() - *server.down_since : 0ns;
+}
+
+bool FailureDetector::has_only_abandoned_down_members(CopysetId copyset_id) const {
+  const proto::Copyset* copyset = find_copyset(map_, copyset_id);
+  return copyset != nullptr && is_degraded(*copyset) &&
+         std::ranges::all_of(copyset->members(), [&](const proto::CopysetMember& member) {
+           return is_active(member) ||
+                  get_down_duration(servers_[member.server_index()]) >= options_.abandonment_delay;
+         });
 }
 
 bool FailureDetector::is_down(const Server& server) const {
@@ -88,11 +116,10 @@ bool FailureDetector::is_writable_without(ServerIndex server_index) const {
 
 std::vector<ServerVerdict> FailureDetector::get_verdicts() const {
   std::vector<ServerVerdict> verdicts;
-  const TimePoint now = loop_.get_time();
   for (const Server& server : servers_) {
     ServerVerdict& verdict = verdicts.emplace_back();
     if (is_down(server)) {
-      const Duration down_time = now - server.down_since.value_or(now);
+      const Duration down_time = get_down_duration(server);
       verdict = {.state = ServerVerdict::State::kDown,
                  .is_replaceable = down_time >= options_.replacement_delay,
                  .is_abandoned = down_time >= options_.abandonment_delay};
@@ -108,6 +135,8 @@ std::vector<ServerVerdict> FailureDetector::get_verdicts() const {
         if (report.damaged_chunk_count() != 0)
           verdict.damaged_copyset_ids.insert(report.copyset_id());
         if (report.reconciled_epoch() == 0 || report.lost_chunk_count() != 0) continue;
+        if (report.lacks_sources() && !has_only_abandoned_down_members(report.copyset_id()))
+          continue;
         verdict.complete_epochs[report.copyset_id()] = report.reconciled_epoch();
       }
     }
@@ -125,6 +154,13 @@ std::vector<const proto::HeartbeatResponse*> FailureDetector::get_responses(uint
 }
 
 void FailureDetector::publish_verdicts() {
+  // An exclusion ends early if other servers have failed since, and none can do without this one.
+  for (ServerIndex index = 0; index < servers_.size(); ++index) {
+    Server& server = servers_[index];
+    if (loop_.get_time() < server.excluded_until && !is_writable_without(index)) {
+      server.excluded_until = loop_.get_time();
+    }
+  }
   for (Server& server : servers_) {
     if (!is_down(server)) {
       server.down_since.reset();
@@ -193,6 +229,11 @@ Task<> FailureDetector::send_heartbeat(ServerIndex server_index) {
   const bool has_changed = has_returned || server.response->is_full() != response.is_full() ||
                            server.response->is_disk_failing() != response.is_disk_failing();
   const bool needs_map = !sends_map && response.map_version() < map_.version();
+  if (server.response && server.response->boot_id() != response.boot_id()) {
+    server.excluded_until = TimePoint::min();
+  } else if (response.is_disk_failing() && !is_down(server)) {
+    exclude_server(server, kDiskExclusionDuration);
+  }
   server.response_time = loop_.get_time();
   if (has_returned) server.responsive_since = server.response_time;
   server.latency = server.response_time - send_time;

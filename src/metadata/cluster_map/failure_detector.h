@@ -46,10 +46,14 @@ class FailureDetector {
     // The last time at which each data server reported a long silence.
     std::map<std::string, TimePoint> silence_report_times;
     TimePoint excluded_until = TimePoint::min();
+    Duration exclusion_duration{};  // Of the last exclusion.
   };
 
   bool is_down(const Server& server) const;
   bool is_writable_without(ServerIndex server_index) const;
+  bool has_only_abandoned_down_members(CopysetId copyset_id) const;
+  Duration get_down_duration(const Server& server) const;
+  void exclude_server(Server& server, Duration min_duration);
   void publish_verdicts();
   Task<> run_heartbeats();
   Task<> send_heartbeat(ServerIndex server_index);
