@@ -40,20 +40,17 @@ HandlerTask DirectoryHandlers::open_directory(Request* request, NodePointer /*no
 HandlerTask DirectoryHandlers::read_directory(Request* request, NodePointer node, uint64_t handle,
                                               uint64_t offset, size_t size) {
   node->last_listing_thread_id = request->get_header().pid;
-  // Taking the listing isolates it from a later request, if this one is interrupted.
-  std::unique_ptr<Listing> listing;
-  if (const auto entry = listings_.find(handle); entry != listings_.end()) {
-    listing = std::move(entry->second);
+  const auto entry = listings_.find(handle);
+  if (entry == listings_.end()) {
+    co_return make_error(ErrorCode::kInvalidArgument, "handle={} is not an open directory", handle);
   }
-  if (!listing || offset == 0) listing = std::make_unique<Listing>();
+  if (!entry->second || offset == 0) entry->second = std::make_shared<Listing>();
+  const std::shared_ptr<Listing> listing = entry->second;
   // The first reply includes real entries, to save a request.
   while (!listing->is_complete && listing->entries.size() <= std::max<uint64_t>(offset, 2)) {
     CAPFS_CO_RETURN_IF_ERROR(co_await extend_listing(node->inode_id, listing.get()));
   }
-  if (request->reply(reply_entries, &listing->entries, offset, size) &&
-      listings_.contains(handle)) {
-    listings_[handle] = std::move(listing);
-  }
+  request->reply(reply_entries, &listing->entries, offset, size);
   co_return {};
 }
 
@@ -62,15 +59,19 @@ HandlerTask DirectoryHandlers::sync_directory(Request* /*request*/, NodePointer 
 }
 
 Task<Result<void>> DirectoryHandlers::extend_listing(InodeId inode_id, Listing* listing) {
+  // After each wait, another request may have extended the listing.
   if (listing->entries.empty()) {
     CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult directory,
                               co_await context_.client.get_attributes(inode_id));
+    if (!listing->entries.empty()) co_return {};
     const InodeId parent_id =
         inode_id == kRootInodeId ? inode_id : directory.attributes.parent_id();
     listing->entries = {make_directory_entry(".", inode_id), make_directory_entry("..", parent_id)};
   }
+  const size_t entry_count = listing->entries.size();
   CAPFS_CO_ASSIGN_OR_RETURN(DirectoryPage page,
                             co_await context_.client.read_directory(inode_id, listing->last_name));
+  if (listing->is_complete || listing->entries.size() != entry_count) co_return {};
   listing->is_complete = page.is_last_page || page.entries.empty();
   if (!page.entries.empty()) listing->last_name = page.entries.back().name();
   std::ranges::move(page.entries, std::back_inserter(listing->entries));

@@ -32,8 +32,8 @@ class DirectoryHandlers {
 
   const MountContext context_;
   uint64_t next_handle_ = kInternalHandle + 1;
-  // Null before the first READDIR, and while one is in progress.
-  std::unordered_map<uint64_t, std::unique_ptr<Listing>> listings_;
+  // Null before the first READDIR. The handler of an interrupted request may still share one.
+  std::unordered_map<uint64_t, std::shared_ptr<Listing>> listings_;
 };
 
 }  // namespace capfs::fuse
