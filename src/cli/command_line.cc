@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <charconv>
 #include <cstdio>
+#include <iostream>
 #include <utility>
 
 #include "base/text.h"
@@ -40,6 +41,15 @@ int report_usage_error(const CLI::App& root, std::string cause) {
   return kUsageExitStatus;
 }
 
+// Returns the exit status of a command that has succeeded, which is 1 if its output was lost.
+int finish_output() {
+  std::cout.flush();
+  if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return 0;
+  fmt::print(stderr, "capfs: {}\n",
+             make_system_error(errno, "write to the standard output").value().message);
+  return 1;
+}
+
 }  // namespace
 
 std::vector<std::string> format_arguments(const OptionValues& values) {
@@ -71,6 +81,8 @@ void Command::add_flag(const OptionDescription& option, bool& target) {
 
 void Command::add_text(const OptionDescription& option, std::string& target) {
   add_option(option, "TEXT", target, [&target](std::string_view text) -> Result<void> {
+    // An unset shell variable must not select the default, or the root directory.
+    if (text.empty()) return make_error(ErrorCode::kInvalidArgument, "the value is empty");
     target = text;
     return {};
   });
@@ -160,9 +172,10 @@ int run_command_line(int argument_count, char** arguments, void (*add_commands)(
   add_commands(Command(root));
   try {
     root.parse(argument_count, arguments);
-    return 0;
+    return finish_output();
   } catch (const CLI::Success& request) {
-    return root.exit(request);
+    root.exit(request);
+    return finish_output();
   } catch (const CLI::RuntimeError& error) {
     std::fflush(stdout);
     fmt::print(stderr, "capfs: {}\n", error.what());
@@ -170,6 +183,9 @@ int run_command_line(int argument_count, char** arguments, void (*add_commands)(
   } catch (const CLI::ParseError& error) {
     if (error.get_exit_code() == 0) return root.exit(error);  // --version
     return report_usage_error(root, error.what());
+  } catch (const std::system_error& error) {  // From fmt::print(), beyond the stream's buffer.
+    fmt::print(stderr, "capfs: {}\n", error.what());
+    return 1;
   }
 }
 

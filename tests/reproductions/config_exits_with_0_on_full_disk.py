@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB98
 """`capfs config > current.toml && mv current.toml farm/cluster.toml` never installs a truncated file.
 
 That line is from "Drain and remove servers". The administrator's directory is on a full disk.

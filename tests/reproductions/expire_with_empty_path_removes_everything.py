@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB66
 """`capfs expire PATH` removes files only below PATH, and an invalid argument gives exit status 2.
 
 capfs-expire@.service passes `-- ${DIRECTORY}`, which is an empty argument if the environment file omits or misspells
