@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB136
 """`capfs expire` removes the files below PATH whose mtime and ctime are both older than --older-than.
 
 An old file has four names below PATH, as after `cp -al`. Nothing else changes it.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB65
 """`capfs expire PATH` removes only files below PATH, and keeps a file that is renamed during the command.
 
 While `capfs expire /artifacts` runs, a job promotes builds with `mv /artifacts/build-N /releases/`. Each file that

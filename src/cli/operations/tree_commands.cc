@@ -98,6 +98,12 @@ Result<void> run_usage(const TreeOptions& options) {
   return {};
 }
 
+using ChangeTime = std::pair<int64_t, uint32_t>;
+
+ChangeTime get_change_time(const proto::Attributes& inode) {
+  return {inode.change_time().seconds(), inode.change_time().nanoseconds()};
+}
+
 class Expiry {
  public:
   Expiry(const TreeOptions& options, SystemEventLoop& loop, Client& client)
@@ -107,17 +113,15 @@ class Expiry {
         cutoff_seconds_((Duration(loop.get_wall_time_ns()) - *options.minimum_age) / 1s) {}
 
   Task<Result<void>> expire_entries(std::string root_path, std::vector<ScannedEntry> entries) {
-    std::vector<Task<>> removals;
+    std::map<InodeId, std::vector<const ScannedEntry*>> links_by_inode;
     for (const ScannedEntry& entry : entries) {
-      const proto::Attributes& inode = entry.attributes;
-      // The change time is that of the file's arrival, also if an archive gave it an older one.
-      if (S_ISDIR(inode.mode()) ||
-          std::max(inode.change_time().seconds(), inode.modification_time().seconds()) >=
-              cutoff_seconds_) {
-        continue;
-      }
-      removals.push_back(expire_entry(root_path + entry.directory_path + "/" + entry.name, &entry));
+      if (is_expired(entry.attributes))
+        links_by_inode[entry.attributes.inode_id()].push_back(&entry);
     }
+    std::vector<Task<>> removals;
+    removals.reserve(links_by_inode.size());
+    for (auto& [inode_id, links] : links_by_inode)
+      removals.push_back(expire_links(&root_path, std::move(links)));
     co_await wait_for_all(loop_, std::move(removals));
     co_return result_;
   }
@@ -125,32 +129,83 @@ class Expiry {
   const Usage& get_expired_usage() const { return expired_usage_; }
 
  private:
-  Task<> expire_entry(std::string path, const ScannedEntry* entry) {
+  // A removal can be a transaction, of which a shard runs a limited number for all clients.
+  static constexpr uint64_t kMaxConcurrentRemovalCount = 256;
+
+  bool is_expired(const proto::Attributes& inode) const {
+    const auto own_change = own_change_times_.find(inode.inode_id());
+    if (own_change != own_change_times_.end()) return own_change->second == get_change_time(inode);
+    // The change time is that of the file's arrival, also if an archive gave it an older one.
+    return !S_ISDIR(inode.mode()) &&
+           std::max(inode.change_time().seconds(), inode.modification_time().seconds()) <
+               cutoff_seconds_;
+  }
+
+  // `links` name one inode, whose change time each removal sets.
+  Task<> expire_links(const std::string* root_path, std::vector<const ScannedEntry*> links) {
+    const Semaphore::Permit permit = co_await removal_slots_.acquire();
+    std::optional<proto::Attributes> inode = links.front()->attributes;
+    for (const ScannedEntry* link : links) {
+      if (!inode) co_return;
+      if (!co_await expire_entry(*root_path, link, *inode) || options_.is_dry_run) continue;
+      own_change_times_.erase(inode->inode_id());
+      inode = co_await read_unlinked_inode(*inode);
+      if (inode) own_change_times_[inode->inode_id()] = get_change_time(*inode);
+    }
+  }
+
+  // Returns nothing if the inode has no link left, or has changed in more than the loss of one.
+  Task<std::optional<proto::Attributes>> read_unlinked_inode(proto::Attributes previous) {
+    if (previous.link_count() == 1) co_return std::nullopt;
+    const auto result = co_await client_.get_attributes(previous.inode_id());
+    if (!result && !has_error(result, ErrorCode::kStaleInode))
+      result_ = tl::unexpected(result.error());
+    const auto get_state = [](const proto::Attributes& inode) {
+      return std::tuple(inode.data_version(), inode.mode(), inode.uid(), inode.gid(),
+                        inode.modification_time().SerializeAsString());
+    };
+    if (!result || result->attributes.link_count() != previous.link_count() - 1 ||
+        get_state(result->attributes) != get_state(previous)) {
+      co_return std::nullopt;
+    }
+    co_return result->attributes;
+  }
+
+  // Returns whether it has removed the entry.
+  Task<bool> expire_entry(std::string root_path, const ScannedEntry* entry,
+                          proto::Attributes inode) {
+    const std::string path = root_path + entry->directory_path + "/" + entry->name;
     if (!options_.is_dry_run) {
       proto::RemoveOperation operation;
       operation.set_parent_id(entry->directory_id);
       operation.set_name(entry->name);
-      *operation.mutable_unchanged_inode() = entry->attributes;
+      operation.set_required_path(root_path);
+      *operation.mutable_unchanged_inode() = std::move(inode);
       const Result<void> removal = co_await client_.remove(std::move(operation));
-      // The file has changed or gone since the scan.
+      // The file has changed, moved or gone since the scan.
       for (const ErrorCode code :
            {ErrorCode::kBusy, ErrorCode::kNotFound, ErrorCode::kStaleInode}) {
-        if (has_error(removal, code)) co_return;
+        if (has_error(removal, code)) co_return false;
       }
       if (!removal) {
         result_ = make_error(removal.error().code, "remove {}: {}", escape_bytes(path),
                              removal.error().message);
-        co_return;
+        co_return false;
       }
     }
     expired_usage_.add_file(entry->attributes);
-    fmt::print("{}\n", escape_bytes(path));
+    // This thread must not throw. The command fails at its end if the stream has an error.
+    std::fputs((escape_bytes(path) + "\n").c_str(), stdout);
+    co_return true;
   }
 
   const TreeOptions& options_;
   SystemEventLoop& loop_;
   Client& client_;
   const int64_t cutoff_seconds_;
+  Semaphore removal_slots_{loop_, kMaxConcurrentRemovalCount};
+  // Of the expired inodes that still have links, after this command's last removal of one.
+  std::map<InodeId, ChangeTime> own_change_times_;
   Usage expired_usage_;
   Result<void> result_;
 };

@@ -4,9 +4,9 @@
 
 #include <algorithm>
 #include <array>
-#include <set>
 
 #include "base/text.h"
+#include "metadata/files/ancestry.h"
 #include "metadata/files/file_content.h"
 #include "metadata/files/permission_check.h"
 #include "protocol/entry_name.h"
@@ -235,6 +235,7 @@ class Planner {
     CAPFS_ASSIGN_OR_RETURN(const Location location, resolve(remove.parent_id(), remove.name()));
     CAPFS_RETURN_IF_ERROR(location.require_present());
     CAPFS_RETURN_IF_ERROR(location.require_inode(remove.expected_inode_id()));
+    CAPFS_RETURN_IF_ERROR(check_required_path(store_, remove));
     const auto get_version = [](const proto::Attributes& inode) {
       return std::tuple(inode.inode_id(), inode.data_version(), inode.change_time().seconds(),
                         inode.change_time().nanoseconds());
@@ -312,16 +313,7 @@ class Planner {
 
   Result<bool> is_below(const Location& location, const Attributes& inode) const {
     if (!is_directory(inode)) return false;
-    std::set<InodeId> visited_ids;
-    for (Attributes ancestor = location.parent; ancestor.inode_id() != inode.inode_id();) {
-      if (ancestor.inode_id() == kRootInodeId) return false;
-      // Records that were read from several shards at different times may show a cycle.
-      if (!visited_ids.insert(ancestor.inode_id()).second) {
-        return location.make_failure(ErrorCode::kCorrupt, "is below a cycle of directories");
-      }
-      CAPFS_ASSIGN_OR_RETURN(ancestor, store_.get_inode(ancestor.parent_id()));
-    }
-    return true;
+    return is_in_subtree(store_, location.parent, inode.inode_id());
   }
 
   // Does not read the child, which may be on another shard.

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "metadata/files/ancestry.h"
+
 namespace capfs::files {
 namespace {
 
@@ -88,18 +90,28 @@ Task<> TransactionCoordinator::run_transaction(proto::SavedTransaction transacti
   running_transaction_tickets_.erase(ticket);
 }
 
-Task<TransactionPlan> TransactionCoordinator::read_and_plan(proto::SessionRequest request,
-                                                            InodeId reserved_inode_id) {
+template <typename Value>
+Task<Value> TransactionCoordinator::read_and_evaluate(
+    std::function<Value(const RecordSet&)> evaluate, InodeId reserved_inode_id) {
   RecordSet records(context_.get_config().shard_count, reserved_inode_id);
   while (true) {
-    TransactionPlan plan = plan_transaction(records, request);
+    Value value = evaluate(records);
     const std::optional<RecordSet::MissingRecord> missing = records.take_missing_record();
-    if (!missing) co_return plan;
+    if (!missing) co_return value;
     records.add_record(missing->request,
                        co_await call_shard<proto::ReadRecordResponse, proto::ReadRecordRequest>(
                            missing->shard_id, missing->request, Priority::kNormal,
                            std::bind_front(&TransactionParticipant::read_record, &participant_)));
   }
+}
+
+Task<TransactionPlan> TransactionCoordinator::read_and_plan(proto::SessionRequest request,
+                                                            InodeId reserved_inode_id) {
+  return read_and_evaluate<TransactionPlan>(
+      [request = std::move(request)](const RecordSet& records) {
+        return plan_transaction(records, request);
+      },
+      reserved_inode_id);
 }
 
 Task<std::optional<proto::OperationReply>> TransactionCoordinator::run_attempt(
@@ -116,7 +128,8 @@ Task<std::optional<proto::OperationReply>> TransactionCoordinator::run_attempt(
     if (locked_plan.shards.empty()) reply = locked_plan.reply;
     const Semaphore::Permit permit = co_await decision_gate_.acquire();
     if (has_equal_locks(plan, locked_plan) &&
-        co_await decide_transaction(&attempt, std::move(locked_plan))) {
+        co_await decide_transaction(&attempt, std::move(locked_plan),
+                                    &transaction->request().remove())) {
       co_await finish_transaction(transaction->ticket(), {});
     }
   }
@@ -158,7 +171,11 @@ Task<bool> TransactionCoordinator::acquire_locks(Attempt* attempt, const Transac
   co_return true;
 }
 
-Task<bool> TransactionCoordinator::decide_transaction(Attempt* attempt, TransactionPlan plan) {
+Task<bool> TransactionCoordinator::decide_transaction(Attempt* attempt, TransactionPlan plan,
+                                                      const proto::RemoveOperation* remove) {
+  // No lock keeps the ancestors of a removal in place. So they are read again once no client can
+  // see the entry, and a later move of one is concurrent with the removal.
+  const bool checks_ancestors = !remove->required_path().empty();
   const Ticket ticket = attempt->transaction_ticket;
   proto::FileCommand::Step step;
   step.mutable_decide()->set_ticket(ticket);
@@ -179,6 +196,7 @@ Task<bool> TransactionCoordinator::decide_transaction(Attempt* attempt, Transact
     proto::ReleaseLockRequest commit = make_release_request(lock.ticket);
     *commit.mutable_changes() = changes;
     if (lock.shard_id == context_.get_shard_id()) {
+      if (checks_ancestors) freezes.push_back(freeze_lock(lock, &is_lock_lost));
       *decision.mutable_local_commit() = std::move(commit);
       continue;
     }
@@ -191,6 +209,12 @@ Task<bool> TransactionCoordinator::decide_transaction(Attempt* attempt, Transact
   }
   co_await wait_for_all(context_.get_loop(), std::move(freezes));
   if (is_lock_lost) co_return false;
+  if (checks_ancestors &&
+      !co_await read_and_evaluate<Result<void>>(
+          [remove](const RecordSet& records) { return check_required_path(records, *remove); },
+          /*reserved_inode_id=*/0)) {
+    co_return false;
+  }
 
   co_await apply_step(std::move(step), [this, ticket] {
     const proto::SavedTransaction* transaction = table_.find_transaction(ticket);

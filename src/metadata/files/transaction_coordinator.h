@@ -40,13 +40,18 @@ class TransactionCoordinator {
 
   Task<> start_transactions();
   Task<> run_transaction(proto::SavedTransaction transaction);
+  // Repeats `evaluate`, and reads the records that it needs, until none is missing.
+  template <typename Value>
+  Task<Value> read_and_evaluate(std::function<Value(const RecordSet&)> evaluate,
+                                InodeId reserved_inode_id);
   Task<TransactionPlan> read_and_plan(proto::SessionRequest request, InodeId reserved_inode_id);
   // Returns the reply of an operation that fails or changes nothing under the locks.
   Task<std::optional<proto::OperationReply>> run_attempt(const proto::SavedTransaction* transaction,
                                                          TransactionPlan plan);
   // Both return false if the transaction was aborted meanwhile.
   Task<bool> acquire_locks(Attempt* attempt, const TransactionPlan* plan, SessionId session_id);
-  Task<bool> decide_transaction(Attempt* attempt, TransactionPlan plan);
+  Task<bool> decide_transaction(Attempt* attempt, TransactionPlan plan,
+                                const proto::RemoveOperation* remove);
   Task<> freeze_lock(HeldLock lock, bool* is_lost);
   // Commits the decision, if there is one, and replies. `reply` is for the other case.
   Task<> finish_transaction(Ticket ticket, proto::OperationReply reply);
