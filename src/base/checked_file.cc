@@ -55,7 +55,7 @@ Result<void> write_checked_file(Disk& disk, const std::string& path, uint32_t ma
 
 Result<std::string> read_checked_file(Disk& disk, const std::string& path, uint32_t magic,
                                       uint32_t format_version) {
-  CAPFS_ASSIGN_OR_RETURN(const auto file, disk.open_file(path, OpenMode::kExisting));
+  CAPFS_ASSIGN_OR_RETURN(const auto file, disk.open_file(path, OpenMode::kReadOnly));
   CAPFS_ASSIGN_OR_RETURN(const uint64_t file_size, file->get_size());
   CAPFS_ASSIGN_OR_RETURN(const Buffer header_bytes, file->read(0, sizeof(FileHeader)));
   if (header_bytes.size() < sizeof(FileHeader)) {

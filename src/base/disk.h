@@ -42,7 +42,8 @@ class DiskFile {
   virtual Result<uint64_t> get_size() = 0;
 };
 
-enum class OpenMode : uint8_t { kExisting, kCreateIfMissing, kCreateEmpty };
+// kReadOnly opens an existing file, also on a read-only file system. Changes to it fail.
+enum class OpenMode : uint8_t { kReadOnly, kExisting, kCreateIfMissing, kCreateEmpty };
 
 struct DiskSpace {
   uint64_t total_bytes = 0;

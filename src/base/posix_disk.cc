@@ -223,9 +223,9 @@ Result<void> PosixDisk::check_path_status(int status, std::string_view operation
 }
 
 Result<std::shared_ptr<DiskFile>> PosixDisk::open_file(const std::string& path, OpenMode mode) {
-  int flags = O_RDWR;
-  if (mode != OpenMode::kExisting) flags |= O_CREAT;
-  if (mode == OpenMode::kCreateEmpty) flags |= O_TRUNC;
+  int flags = mode == OpenMode::kReadOnly ? O_RDONLY : O_RDWR;
+  if (mode == OpenMode::kCreateIfMissing) flags |= O_CREAT;
+  if (mode == OpenMode::kCreateEmpty) flags |= O_CREAT | O_TRUNC;
   CAPFS_ASSIGN_OR_RETURN(FileDescriptor descriptor, open_path(path, flags));
   return std::make_shared<PosixFile>(directory_, path, std::move(descriptor), page_cache_limiter_,
                                      allows_bypass_);

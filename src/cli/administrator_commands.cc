@@ -3,6 +3,7 @@
 #include "cli/cluster_status.h"
 #include "cli/commands.h"
 #include "cli/common_options.h"
+#include "cli/operations/administrator_session.h"
 #include "metadata/fsck/file_system_check.h"
 
 namespace capfs {
@@ -24,19 +25,19 @@ Result<void> run_status(const StatusOptions& options) {
   return make_error(ErrorCode::kUnavailable, "the cluster is not healthy");
 }
 
-struct FsckOptions {
-  ClusterAccess access;
-  Duration timeout = 30s;
-};
-
-Result<void> run_fsck(const FsckOptions& options) {
-  CAPFS_ASSIGN_OR_RETURN(const std::unique_ptr<RpcCaller> caller,
-                         RpcCaller::create(options.access, Role::kAdministrator));
-  CAPFS_ASSIGN_OR_RETURN(
-      const FileSystemReport report,
-      run_task_and_wait(caller->get_loop(),
-                        check_file_system(&caller->get_loop(), &caller->get_endpoint(),
-                                          &caller->get_config(), options.timeout)));
+Result<void> run_fsck(const AdministratorOptions& options) {
+  CAPFS_ASSIGN_OR_RETURN(const auto session, AdministratorSession::open(options));
+  RpcCaller& caller = session->get_caller();
+  const uint32_t shard_count = session->get_config().shard_count;
+  CAPFS_ASSIGN_OR_RETURN(const FileSystemReport report,
+                         session->run(check_file_system(&caller.get_loop(), &caller.get_endpoint(),
+                                                        &caller.get_config(), options.timeout)));
+  CAPFS_RETURN_IF_ERROR(session->run(session->get_administrator().refresh_topology()));
+  if (session->get_config().shard_count != shard_count) {
+    return make_error(ErrorCode::kStaleEpoch,
+                      "shard_count rose from {} to {} during the check; run it again", shard_count,
+                      session->get_config().shard_count);
+  }
   for (const std::string& fault : report.faults) fmt::print("{}\n", fault);
   fmt::print("Checked {} inodes, {} entries and {} chunks.\n", report.inode_count,
              report.entry_count, report.chunk_count);
@@ -88,9 +89,7 @@ void add_administrator_commands(Command parent) {
 
   Command fsck =
       parent.add_subcommand("fsck", "Check the namespace and the chunks of a running cluster");
-  FsckOptions& fsck_options = fsck.set_action(run_fsck);
-  add_cluster_options(fsck, fsck_options.access);
-  fsck.add_duration({"--timeout", "How long a failed request is repeated"}, fsck_options.timeout);
+  add_administrator_options(fsck, fsck.set_action(run_fsck));
 
   Command override_wait = parent.add_subcommand(
       "override-restart-wait",

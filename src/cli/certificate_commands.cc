@@ -10,6 +10,7 @@
 #include "cli/access_calls.h"
 #include "cli/cluster_directory.h"
 #include "cli/common_options.h"
+#include "cli/operations/administrator_session.h"
 #include "rpc/revocation_list.h"
 
 namespace capfs {
@@ -109,17 +110,18 @@ Result<proto::Revocation> make_revocation(const RevokeOptions& options,
 }
 
 Result<void> run_revoke(const RevokeOptions& options) {
-  CAPFS_ASSIGN_OR_RETURN(const std::unique_ptr<RpcCaller> caller,
-                         RpcCaller::create(options.access, Role::kAdministrator));
+  CAPFS_ASSIGN_OR_RETURN(const auto session,
+                         AdministratorSession::open({options.access, options.timeout}));
+  RpcCaller& caller = session->get_caller();
   CAPFS_ASSIGN_OR_RETURN(const proto::Revocation revocation,
-                         make_revocation(options, caller->get_config()));
-  CAPFS_RETURN_IF_ERROR(add_revocation(*caller, revocation, options.timeout));
+                         make_revocation(options, caller.get_config()));
+  CAPFS_RETURN_IF_ERROR(add_revocation(caller, revocation, options.timeout));
   fmt::print("Revoked {} certificate of {}.\n",
              options.is_superseded_only ? "every superseded" : "every", revocation.name());
   if (!is_existing_path(get_credentials_path(options.access.cluster_file, options.name))) {
     fmt::print("Check the spelling: credentials/ has no file with that name.\n");
   }
-  const std::vector<std::string> names = wait_for_enforcement(*caller, revocation, options.timeout);
+  const std::vector<std::string> names = wait_for_enforcement(caller, revocation, options.timeout);
   if (names.empty()) {
     fmt::print("Every shard and data server enforces it.\n");
     return {};

@@ -117,9 +117,11 @@ class DataServerImplementation final : public DataServer {
         co_return make_error(ErrorCode::kInvalidArgument,
                              "the metadata was restored; restart server={}", name_);
       }
+      const uint32_t restored_shard_count = request.restore().shard_count();
       CAPFS_CO_RETURN_IF_ERROR(co_await identity_->accept_restore(
           request.restore().origin_incarnation(), request.restore().time_ns(),
-          request.incarnation(), request.shard_count()));
+          request.incarnation(),
+          restored_shard_count != 0 ? restored_shard_count : request.shard_count()));
     }
     CAPFS_CO_RETURN_IF_ERROR(co_await identity_->bind_shard(kRootShardId, request.incarnation()));
     if (request.map_version() < identity_->get_fence_map_version()) {
@@ -271,8 +273,8 @@ class DataServerImplementation final : public DataServer {
   HandlerTask<proto::FindMissingChunksResponse> find_missing_chunks(
       proto::FindMissingChunksRequest request, Buffer) {
     const CopysetId copyset_id = request.copyset_id();
-    if (context_.get_epoch(copyset_id) != request.epoch() ||
-        !reconciler_.is_reconciled(copyset_id)) {
+    if (!request.accepts_any_server() && (context_.get_epoch(copyset_id) != request.epoch() ||
+                                          !reconciler_.is_reconciled(copyset_id))) {
       co_return make_error(ErrorCode::kBusy, "copyset_id={} is not reconciled here in epoch={}",
                            copyset_id, request.epoch());
     }

@@ -144,6 +144,7 @@ TEST_F(FileSystemCheckTest, FindsAMissingChunk) {
     cluster->start_data_server(index);
   }
   expect_one_fault("is missing");
+  expect_one_fault(R"(path="/2/file" path="/3/link")");
 }
 
 TEST_F(FileSystemCheckTest, FailsIfNoDataServerAnswers) {

@@ -151,6 +151,63 @@ TEST_F(BackupTest, SecondRestoreOfOneBackupReusesNoId) {
   }
 }
 
+TEST_F(BackupTest, RestoreWithASlowClockReusesNoId) {
+  start_backed_up_cluster();
+  const auto manifest = run(create_backup(&*administrator, get_backup_disk()));
+  ASSERT_OK(manifest);
+  InodeId later_inode_id = 0;
+  for (int index = 0; index < 20; ++index) {
+    later_inode_id =
+        get_writer()
+            .run(get_writer().create_path(fmt::format("/later-{}", index), S_IFREG | 0644))
+            .value();
+  }
+  erase_metadata();
+  SimulatedClock& clock = get_world().get_host("administrator").get_clock();
+  clock.step_wall_clock(Duration(manifest->wall_time_ns() - clock.get_wall_time_ns()) + 20us);
+  ASSERT_OK(run(restore_backup(&*administrator, get_backup_disk())));
+  restart_data_servers_and_clients();
+  save_file(get_writer(), "/new", "new");
+  EXPECT_GT(get_inode_id("/new"), later_inode_id);
+}
+
+TEST_F(BackupTest, RefusedRestoreChangesNoShard) {
+  start_backed_up_cluster();
+  ASSERT_OK(run(create_backup(&*administrator, get_backup_disk())));
+  save_file(get_writer(), "/1/later", "later");
+  for (size_t index = 0; index < 3; ++index) {
+    SimulatedClient& client = cluster->get_client(index);
+    ASSERT_OK(client.run(client.get_client().shut_down()));
+  }
+  EXPECT_ERROR(run(restore_backup(&*administrator, get_backup_disk())), ErrorCode::kNotPermitted);
+  const auto statistics = run(administrator->call_shard<proto::GetShardStatisticsResponse>(
+      kRootShardId, proto::GetShardStatisticsRequest()));
+  ASSERT_FALSE(statistics.value().is_restoring());
+  cluster->start_client(1);
+  EXPECT_TRUE(has_content(read_file(get_reader(), "/1/later"), "later"));
+}
+
+TEST_F(BackupTest, PauseCoversRetainedGarbageAndLaterShards) {
+  start_administered_cluster({.data_server_options = {.garbage_retention = 20s}});
+  const auto add_garbage = [this](const std::string& path) {
+    save_file(get_writer(), path, generate_bytes(500 * kKiB));
+    ASSERT_OK(get_writer().run(get_writer().remove_path(path)));
+    get_world().advance_time(10s);
+  };
+  add_garbage("/retained");
+  ASSERT_GT(cluster->sum_data_metric("capfs_data_retained_garbage_bytes"), 0);
+  ASSERT_OK(run(set_collection_paused(&*administrator, true)));
+  ASSERT_OK(set_shard_count(2));
+  get_world().advance_time(15s);
+  add_directory("/added", /*shard_id=*/1);
+  add_garbage("/added/file");
+  get_world().advance_time(60s);
+  EXPECT_EQ(count_chunks(), 3 * 2);
+  ASSERT_OK(run(set_collection_paused(&*administrator, false)));
+  get_world().advance_time(60s);
+  EXPECT_EQ(count_chunks(), 0);
+}
+
 TEST_F(BackupTest, ChunksThatMovedAfterTheBackupAreFound) {
   start_backed_up_cluster();
   hand_off_files(30);

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB72
 """`backup create` refuses a directory that already has a backup.
 
 An administrator without root has removed the write permission from a backup's files, and later repeats

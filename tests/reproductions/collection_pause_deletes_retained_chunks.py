@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB68
 """No chunk is collected after `collection pause` until `collection resume`.
 
 After a backup, a file is removed by mistake. The operator runs `collection pause` within --garbage-retention, while

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB68
 """No chunk is collected after `collection pause` until `collection resume`, also if shards are added.
 
 The operator pauses the collection, adds a shard, and makes a backup. A file on the new shard is removed, and the

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB70
 """Step 5 of "Restore the metadata" is "Run `capfs fsck`, and remove the files that it reports".
 
 One file was removed after the backup, and its chunks were collected. Correct: the report identifies that file by its

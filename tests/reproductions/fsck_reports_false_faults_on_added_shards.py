@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB96
 """`capfs fsck` reports no false fault, and an old cluster.toml works.
 
 Shards were added with `set-shards`, which does not update cluster.toml. After an outage, the operator starts

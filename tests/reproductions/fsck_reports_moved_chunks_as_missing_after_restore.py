@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB70
 """`fsck` reports no intact file after a restore, because step 5 removes the files that it reports.
 
 The data servers were replaced after the backup, and the file has not changed. The operator runs steps 1 to 5.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB72
 """`backup verify` and `backup restore` accept an intact backup on a read-only file system.
 
 The backup is on a read-only mount, like a snapshot or an archive. Correct: both commands exit with 0.

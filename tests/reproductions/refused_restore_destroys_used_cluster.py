@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB67
 """`backup restore` refuses a cluster that has had a file, and so leaves its saved files readable.
 
 The cluster has 8 shards and a few directories, none of which is on shard 0. Its workers are unmounted, as for an

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB89
 """The commands of "Drain and remove servers" succeed when a script runs them in sequence.
 
 Correct: after `server remove NAME` has returned, `certificate revoke NAME` exits with 0.

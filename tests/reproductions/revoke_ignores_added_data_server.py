@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB89
 """`certificate revoke` exits with 0 only once every data server enforces it, also with an old cluster.toml.
 
 data-3 was added with `server add`, and is paused. After an outage, the command starts one second before the metadata

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB102
 """After step 6 of a restore, the chunks of files that the restore has undone are deleted.
 
 The operator restores an older backup, a job writes a file, and the operator then restores a newer backup, which

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB102
 """After a restore, no inode, session or chunk ID is used again.
 
 A shard is added after a backup. The operator restores with the cluster.toml that was kept with the backup, so the

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB99
 """`--wait` prints the progress until nothing remains.
 
 Shard 1 has no leader, because two of its three servers are down, so it cannot gain a replica. The operator runs

@@ -27,6 +27,7 @@ class AdministratorSession {
 
   // Its tasks must be passed to run().
   Administrator& get_administrator() { return administrator_; }
+  RpcCaller& get_caller() { return *caller_; }
   const ClusterConfig& get_config() const { return administrator_.get_config(); }
 
   template <typename T>

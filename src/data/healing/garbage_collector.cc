@@ -23,6 +23,7 @@ GarbageCollector::GarbageCollector(ServerContext& context, ShardQueries& queries
       garbage_(context) {
   context.store.set_insertion_handler([this](const ChunkKey& key) { record_new_chunk(key); });
   tasks_.spawn(start_collections());
+  tasks_.spawn(run_expiry());
 }
 
 // The first scan of a new shard covers the chunks that were stored before.
@@ -33,7 +34,18 @@ Task<> GarbageCollector::start_collections() {
       tasks_.spawn(run_collection(shards_.size() - 1));
     }
     co_await sleep_for(context_.loop, context_.options.collection_interval);
-    garbage_.delete_expired_garbage();
+  }
+}
+
+Task<> GarbageCollector::run_expiry() {
+  while (true) {
+    co_await sleep_for(context_.loop, context_.options.collection_interval);
+    if (!context_.own_index) continue;
+    std::ignore = co_await queries_.renew_collection_lease();  // The next round asks again.
+    if (queries_.take_withheld_garbage()) {
+      for (ShardProgress& shard : shards_) shard.has_dropped_new_keys = true;
+    }
+    if (queries_.has_collection_lease()) garbage_.delete_expired_garbage();
   }
 }
 

@@ -29,6 +29,7 @@ class GarbageCollector {
   bool append_keys(ShardId shard_id, const proto::ChunkRange* range, ChunkKey& cursor,
                    std::vector<ChunkKey>& keys) const;
   Task<> start_collections();
+  Task<> run_expiry();
   Task<> run_collection(ShardId shard_id);
   Task<Result<void>> collect_shard(ShardId shard_id);
   Task<Result<void>> collect_candidates(ShardId shard_id);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "data/chunk_messages.h"
+#include "protocol/collection_lease.h"
 
 namespace capfs {
 namespace {
@@ -15,20 +16,43 @@ LeaderClient& ShardQueries::get_leader(ShardId shard_id) {
   return leaders_.try_emplace(shard_id, context_.endpoint, context_.config, shard_id).first->second;
 }
 
+Task<Result<proto::FindGarbageChunksResponse>> ShardQueries::query_garbage(
+    ShardId shard_id, proto::FindGarbageChunksRequest request) {
+  CAPFS_CO_ASSIGN_OR_RETURN(auto reply,
+                            co_await get_leader(shard_id).call<proto::FindGarbageChunksResponse>(
+                                std::move(request), {.timeout = kQueryTimeout}));
+  CAPFS_CO_RETURN_IF_ERROR(
+      co_await context_.identity.bind_shard(shard_id, reply.body.incarnation()));
+  co_return std::move(reply.body);
+}
+
+Task<Result<void>> ShardQueries::renew_collection_lease() {
+  const TimePoint end_time = context_.loop.get_time() + kCollectionLeaseDuration;
+  proto::FindGarbageChunksRequest request;
+  request.set_confirms_pause(true);
+  CAPFS_CO_ASSIGN_OR_RETURN(const auto response, co_await query_garbage(kRootShardId, request));
+  lease_end_time_ =
+      response.is_collection_paused() ? TimePoint() : std::max(lease_end_time_, end_time);
+  co_return {};
+}
+
 Task<Result<ShardQueries::GarbageReport>> ShardQueries::find_garbage(
     ShardId shard_id, std::vector<ChunkKey> keys, std::optional<uint64_t> after_generation) {
   proto::FindGarbageChunksRequest request;
   if (after_generation) request.set_after_generation(*after_generation);
   append_chunk_ids(keys, *request.mutable_chunk_ids());
-  CAPFS_CO_ASSIGN_OR_RETURN(const auto reply,
-                            co_await get_leader(shard_id).call<proto::FindGarbageChunksResponse>(
-                                std::move(request), {.timeout = kQueryTimeout}));
-  CAPFS_CO_RETURN_IF_ERROR(
-      co_await context_.identity.bind_shard(shard_id, reply.body.incarnation()));
-  GarbageReport report{.garbage_generation = reply.body.garbage_generation(),
-                       .candidate_ranges = {reply.body.candidate_ranges().begin(),
-                                            reply.body.candidate_ranges().end()}};
-  for (const uint32_t index : reply.body.garbage_indices()) {
+  CAPFS_CO_ASSIGN_OR_RETURN(auto response, co_await query_garbage(shard_id, std::move(request)));
+  if (!response.garbage_indices().empty() && !has_collection_lease()) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await renew_collection_lease());
+    if (!has_collection_lease()) {
+      response.clear_garbage_indices();
+      has_withheld_garbage_ = true;
+    }
+  }
+  GarbageReport report{
+      .garbage_generation = response.garbage_generation(),
+      .candidate_ranges = {response.candidate_ranges().begin(), response.candidate_ranges().end()}};
+  for (const uint32_t index : response.garbage_indices()) {
     if (index >= keys.size()) {
       co_return make_error(ErrorCode::kCorrupt, "garbage_index={} is not below chunk_count={}",
                            index, keys.size());

@@ -27,6 +27,14 @@ class ShardQueries {
   // the one that the disk is bound to.
   Task<Result<GarbageReport>> find_garbage(ShardId shard_id, std::vector<ChunkKey> keys,
                                            std::optional<uint64_t> after_generation = {});
+  // Asks the root shard whether collection is paused.
+  Task<Result<void>> renew_collection_lease();
+  // Garbage may be deleted only while this holds. Otherwise find_garbage() reports none.
+  bool has_collection_lease() const { return context_.loop.get_time() < lease_end_time_; }
+  // Returns true once if collection runs again after find_garbage() has withheld garbage.
+  bool take_withheld_garbage() {
+    return has_collection_lease() && std::exchange(has_withheld_garbage_, false);
+  }
   // Returns `keys` without the garbage. It keeps those of a shard that does not answer.
   Task<std::vector<ChunkKey>> exclude_garbage(std::vector<ChunkKey> keys);
   // Lists the referenced chunks of the copyset and shard of `after_key` that follow it.
@@ -34,9 +42,13 @@ class ShardQueries {
 
  private:
   LeaderClient& get_leader(ShardId shard_id);
+  Task<Result<proto::FindGarbageChunksResponse>> query_garbage(
+      ShardId shard_id, proto::FindGarbageChunksRequest request);
 
   ServerContext& context_;
   std::map<ShardId, LeaderClient> leaders_;
+  TimePoint lease_end_time_;
+  bool has_withheld_garbage_ = false;
 };
 
 }  // namespace capfs

@@ -102,8 +102,10 @@ Task<Result<ChangeProgress>> Administrator::get_progress() {
     const ShardSurvey& survey = surveys[shard_id];
     const ShardPlacement& placement = config.shard_placements[shard_id];
     // A shard that only gains replicas has no leaving server.
+    if (!survey.leader_index)
+      progress.obstacles.push_back(fmt::format("shard {} has no leader", shard_id));
     const bool lacks_voters =
-        survey.leader_index &&
+        !survey.leader_index ||
         std::cmp_less(std::ranges::count_if(survey.get_leader().members(),
                                             &proto::ReplicaMemberStatus::is_voter),
                       placement.server_indices.size());

@@ -33,6 +33,7 @@ class Administrator {
       : loop_(loop), endpoint_(endpoint), config_(config), timeout_(timeout) {}
 
   EventLoop& get_loop() { return loop_; }
+  RpcEndpoint& get_endpoint() { return endpoint_; }
   const ClusterConfig& get_config() const { return config_; }
 
   // Installs the newest topology, and after a success the one with the change.

@@ -28,6 +28,13 @@ Result<void> check_counters(const proto::ShardCounters& counters) {
       kMaxRestoredCounter);
 }
 
+tl::unexpected<Error> make_used_shard_error(ShardId shard_id) {
+  return make_error(ErrorCode::kNotPermitted,
+                    "shard_id={} has had files, or has a mounted client; a restore needs metadata "
+                    "servers that started with empty state directories",
+                    shard_id);
+}
+
 Result<void> check_request(const Request& request, const NamespaceStore& store,
                            const FileTables& tables) {
   const proto::ShardAdministrationState& state = tables.totals.administration();
@@ -47,10 +54,7 @@ Result<void> check_request(const Request& request, const NamespaceStore& store,
       tables.sessions.get_sessions().empty()) {
     return {};
   }
-  return make_error(ErrorCode::kNotPermitted,
-                    "shard_id={} has had files, or has a mounted client; a restore needs metadata "
-                    "servers that started with empty state directories",
-                    store.get_shard_id());
+  return make_used_shard_error(store.get_shard_id());
 }
 
 void raise_counters(const proto::ShardCounters& counters, NamespaceStore& store,
@@ -139,6 +143,13 @@ Task<Result<proto::AdministerShardResponse>> ShardAdministration::administer_sha
                          kMaxRequestBytes);
   }
   CAPFS_CO_RETURN_IF_ERROR(check_request(request, state_.get_namespace(), state_.get_tables()));
+  // An entry for another shard's inode raises only this counter. check_request() must not test it,
+  // because the logs of release 0.3.0 replay through that function.
+  if (request.has_begin_restore() && state_.get_tables().totals.administration().backup_id() == 0 &&
+      state_.get_namespace().get_totals().last_name_sequence() != 0) {
+    co_return make_used_shard_error(context_.get_shard_id());
+  }
+  if (request.is_dry_run()) co_return proto::AdministerShardResponse();
   EventLoop& loop = context_.get_loop();
   const uint64_t nonce = loop.generate_random() | 1;
   request.set_nonce(nonce);

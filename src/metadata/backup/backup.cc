@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/text.h"
+#include "protocol/collection_lease.h"
+#include "rpc/revocation_list.h"
 
 namespace capfs {
 namespace {
@@ -15,9 +17,14 @@ constexpr uint32_t kPageMagic = 0x50424643;      // "CFBP"
 constexpr uint32_t kBackupFormatVersion = 1;
 constexpr int kMaxAttemptCount = 5;
 constexpr Duration kRetryDelay = 1s;
-// A restore skips the IDs that a shard could have assigned since the backup at this average rate,
-// 250,000 per second. See journal/metadata-backup.md.
-constexpr Duration kTimePerSkippedId = 4us;
+constexpr Duration kDataServerTimeout = 5s;
+
+// A restore must skip the IDs that were assigned after the backup, also after earlier restores. So
+// it derives them from the time, at a rate that no shard sustains. See docs/protocol/backup.md.
+uint64_t compute_counter_floor(int64_t wall_time_ns) {
+  constexpr Duration kEpoch = 1'577'836'800s;  // 2020-01-01
+  return std::max(Duration(wall_time_ns) - kEpoch, Duration(0)) / 16us;
+}
 
 std::string get_page_path(ShardId shard_id, uint64_t page_index) {
   return fmt::format("shard-{}-{}", shard_id, page_index);
@@ -152,12 +159,15 @@ class BackupRestorer {
   Task<Result<void>> restore_cluster() {
     CAPFS_CO_RETURN_IF_ERROR(co_await administrator_.refresh_topology());
     CAPFS_CO_RETURN_IF_ERROR(check_cluster());
-    // The root shard begins first and finishes last. So a cluster that is in use is refused before
-    // anything changes, and no client mounts a part of the file system.
-    CAPFS_CO_RETURN_IF_ERROR(co_await begin_shard(kRootShardId));
+    const uint32_t shard_count = administrator_.get_config().shard_count;
     CAPFS_CO_RETURN_IF_ERROR(
-        co_await administrator_.run_on_shards(std::bind_front(&BackupRestorer::fill_shard, this)));
-    for (const proto::Revocation& revocation : manifest_.revocations().entries()) {
+        co_await administrator_.run_on_shards(std::bind_front(&BackupRestorer::check_shard, this)));
+    // The root shard begins first and finishes last, so no client mounts a part of the file system.
+    CAPFS_CO_RETURN_IF_ERROR(co_await begin_shard(kRootShardId));
+    CAPFS_CO_RETURN_IF_ERROR(co_await administrator_.run_on_shards(
+        std::bind_front(&BackupRestorer::fill_shard, this), shard_count));
+    const proto::Revocations revocations = co_await collect_revocations();
+    for (const proto::Revocation& revocation : revocations.entries()) {
       proto::AddRevocationRequest request;
       *request.mutable_revocation() = revocation;
       CAPFS_CO_RETURN_IF_ERROR(
@@ -166,9 +176,10 @@ class BackupRestorer {
     proto::RestoreClusterMapRequest request;
     *request.mutable_map() = manifest_.map();
     request.set_restore_time_ns(wall_time_ns_);
+    request.set_shard_count(shard_count);
     CAPFS_CO_RETURN_IF_ERROR(co_await administrator_.call_shard<proto::RestoreClusterMapResponse>(
         kRootShardId, std::move(request)));
-    for (ShardId shard_id = administrator_.get_config().shard_count; shard_id-- > 0;) {
+    for (ShardId shard_id = shard_count; shard_id-- > 0;) {
       proto::AdministerShardRequest finish = make_request();
       finish.mutable_finish_restore();
       CAPFS_CO_RETURN_IF_ERROR(
@@ -197,6 +208,29 @@ class BackupRestorer {
     return {};
   }
 
+  // The data servers' copies of the list also have the revocations since the backup.
+  Task<proto::Revocations> collect_revocations() {
+    RevocationList list;
+    list.merge(manifest_.revocations());
+    std::vector<Task<>> queries;
+    for (const ServerConfig& server : administrator_.get_config().data_servers) {
+      if (!server.is_removed()) queries.push_back(merge_revocations(server, &list));
+    }
+    co_await wait_for_all(administrator_.get_loop(), std::move(queries));
+    co_return list.list_entries();
+  }
+
+  Task<> merge_revocations(ServerConfig server, RevocationList* list) {
+    const auto reply = co_await administrator_.get_endpoint().call<proto::Revocations>(
+        server.address, proto::GetRevocationsRequest(), {.timeout = kDataServerTimeout});
+    if (reply) {
+      list->merge(reply->body);
+    } else {
+      spdlog::warn("cannot read the revocations of server={}: {}", server.name,
+                   reply.error().message);
+    }
+  }
+
   const proto::BackupManifest::Shard& get_shard(ShardId shard_id) const {
     return std::cmp_less(shard_id, manifest_.shards_size())
                ? manifest_.shards(static_cast<int>(shard_id))
@@ -209,16 +243,27 @@ class BackupRestorer {
     return request;
   }
 
-  Task<Result<void>> begin_shard(ShardId shard_id) {
-    const uint64_t skipped_count =
-        Duration(wall_time_ns_ - manifest_.wall_time_ns()) / kTimePerSkippedId;
+  // A counter above the floor of the backup's time stems from a restore by release 0.3.0.
+  uint64_t raise_counter(uint64_t saved_counter) const {
+    const uint64_t saved_floor = compute_counter_floor(manifest_.wall_time_ns());
+    return compute_counter_floor(wall_time_ns_) +
+           (std::max(saved_counter, saved_floor) - saved_floor);
+  }
+
+  Task<Result<void>> begin_shard(ShardId shard_id, bool is_dry_run = false) {
     const proto::ShardCounters& saved = get_shard(shard_id).counters();
     proto::AdministerShardRequest request = make_request();
+    request.set_is_dry_run(is_dry_run);
     proto::ShardCounters& counters = *request.mutable_begin_restore();
-    counters.set_last_session_id(saved.last_session_id() + skipped_count);
-    counters.set_last_inode_sequence(saved.last_inode_sequence() + skipped_count);
-    counters.set_last_name_sequence(saved.last_name_sequence() + skipped_count);
+    counters.set_last_session_id(raise_counter(saved.last_session_id()));
+    counters.set_last_inode_sequence(raise_counter(saved.last_inode_sequence()));
+    counters.set_last_name_sequence(raise_counter(saved.last_name_sequence()));
     return administer_shard(&administrator_, shard_id, std::move(request));
+  }
+
+  Task<Result<void>> check_shard(ShardId shard_id) {
+    const Result<void> result = co_await begin_shard(shard_id, /*is_dry_run=*/true);
+    co_return has_error(result, ErrorCode::kAlreadyExists) ? Result<void>() : result;
   }
 
   Task<Result<void>> fill_shard(ShardId shard_id) {
@@ -245,7 +290,8 @@ class BackupRestorer {
 }  // namespace
 
 Task<Result<proto::BackupManifest>> create_backup(Administrator* administrator, Disk* disk) {
-  if (disk->open_file(kManifestPath, OpenMode::kExisting)) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const std::vector<std::string> names, disk->list_directory(""));
+  if (std::ranges::count(names, kManifestPath) != 0) {
     co_return make_error(ErrorCode::kAlreadyExists, "the directory already has a backup");
   }
   for (int attempt_count = 1;; ++attempt_count) {
@@ -281,8 +327,21 @@ Task<Result<void>> set_collection_paused(Administrator* administrator, bool is_p
   CAPFS_CO_RETURN_IF_ERROR(co_await administrator->refresh_topology());
   proto::AdministerShardRequest request;
   request.set_pause_collection(is_paused);
-  co_return co_await administrator->run_on_shards(
-      [&](ShardId shard_id) { return administer_shard(administrator, shard_id, request); });
+  const auto change_other_shard = [&](ShardId shard_id) -> Task<Result<void>> {
+    if (shard_id == kRootShardId) co_return {};
+    co_return co_await administer_shard(administrator, shard_id, request);
+  };
+  // The data servers obey the root shard, so it pauses first and resumes last. A shard that has not
+  // formed yet is covered by that.
+  const uint32_t shard_count = administrator->get_config().get_placement_shard_count();
+  if (!is_paused) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await administrator->run_on_shards(change_other_shard));
+    co_return co_await administer_shard(administrator, kRootShardId, request);
+  }
+  CAPFS_CO_RETURN_IF_ERROR(co_await administer_shard(administrator, kRootShardId, request));
+  CAPFS_CO_RETURN_IF_ERROR(co_await administrator->run_on_shards(change_other_shard, shard_count));
+  co_await sleep_for(administrator->get_loop(), kCollectionLeaseDuration * 5 / 4);  // For drift.
+  co_return {};
 }
 
 }  // namespace capfs

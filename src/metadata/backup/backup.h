@@ -19,7 +19,7 @@ Result<proto::BackupManifest> verify_backup(Disk& disk);
 // Fills a cluster whose shards were never used. After a failure it may be called again.
 Task<Result<proto::BackupManifest>> restore_backup(Administrator* administrator, Disk* disk);
 
-// While collection is paused, no chunk is declared garbage.
+// After a pause has returned, no chunk is deleted as garbage, whenever it became garbage.
 Task<Result<void>> set_collection_paused(Administrator* administrator, bool is_paused);
 
 }  // namespace capfs

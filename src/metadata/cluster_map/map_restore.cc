@@ -48,6 +48,7 @@ Result<proto::ClusterMap> plan_restored_map(const proto::ClusterMap& map,
   proto::ClusterMap next = map;
   next.set_version(map.version() + 1);
   next.mutable_restore()->set_time_ns(request.restore_time_ns());
+  next.mutable_restore()->set_shard_count(request.shard_count());
   next.mutable_restore()->set_origin_incarnation(
       saved_map.has_restore() ? saved_map.restore().origin_incarnation() : saved_map.incarnation());
   for (int copyset_id = 0; copyset_id < saved_map.copysets_size(); ++copyset_id) {

@@ -1,9 +1,12 @@
 #include "metadata/fsck/file_system_check.h"
 
+#include <sys/stat.h>
+
 #include <deque>
 #include <map>
 #include <set>
 
+#include "metadata/fsck/path_index.h"
 #include "protocol/data.pb.h"
 #include "protocol/shard.pb.h"
 #include "protocol/tree_checker.h"
@@ -23,6 +26,18 @@ struct TreeScan {
   std::vector<TreeFault> faults;
   // Differs between two scans if a link of the inode has changed.
   std::map<InodeId, std::pair<int64_t, uint32_t>> change_times;
+};
+
+using ChunkName = std::tuple<ShardId, SessionId, uint64_t>;
+
+ChunkName get_chunk_name(const proto::ChunkId& id) {
+  return {id.shard_id(), id.session_id(), id.sequence()};
+}
+
+struct ChunkSearch {
+  ChunkIds missing_ids;
+  // Servers outside the copyset that did not answer. After a restore they may have the chunks.
+  std::vector<std::string> silent_server_names;
 };
 
 class FileSystemCheck {
@@ -59,7 +74,7 @@ class FileSystemCheck {
         CAPFS_CO_RETURN_IF_ERROR(co_await check_copyset(copyset_id, shard_id));
       }
     }
-    co_return Result<void>();
+    co_return co_await report_damaged_files();
   }
 
   FileSystemReport take_report() { return std::move(report_); }
@@ -82,9 +97,19 @@ class FileSystemCheck {
     TreeScan scan;
     TreeChecker checker;
     report_.entry_count = 0;
+    const auto add_page = [&](const proto::ListRecordsResponse& page) {
+      for (const proto::Attributes& inode : page.inodes()) {
+        checker.add_inode(inode);
+        scan.change_times[inode.inode_id()] = {inode.change_time().seconds(),
+                                               inode.change_time().nanoseconds()};
+      }
+      for (const proto::ListRecordsResponse::Entry& record : page.entries())
+        checker.add_entry(record.parent_id(), record.entry());
+      report_.entry_count += page.entries_size();
+    };
     for (const bool lists_entries : {false, true}) {
       for (ShardId shard_id = 0; shard_id < config_.shard_count; ++shard_id) {
-        CAPFS_CO_RETURN_IF_ERROR(co_await scan_shard(shard_id, lists_entries, &checker, &scan));
+        CAPFS_CO_RETURN_IF_ERROR(co_await scan_shard(shard_id, lists_entries, add_page));
       }
     }
     report_.inode_count = scan.change_times.size();
@@ -92,25 +117,20 @@ class FileSystemCheck {
     co_return scan;
   }
 
-  Task<Result<void>> scan_shard(ShardId shard_id, bool lists_entries, TreeChecker* checker,
-                                TreeScan* scan) {
+  Task<Result<void>> scan_shard(ShardId shard_id, bool lists_entries,
+                                std::function<void(const proto::ListRecordsResponse&)> visit_page) {
     proto::ListRecordsRequest request;
     request.set_lists_entries(lists_entries);
     while (true) {
       CAPFS_CO_ASSIGN_OR_RETURN(const auto page,
                                 co_await call_shard<proto::ListRecordsResponse>(shard_id, request));
-      if (page.inodes().empty() && page.entries().empty()) co_return Result<void>();
-      for (const proto::Attributes& inode : page.inodes()) {
-        checker->add_inode(inode);
-        scan->change_times[inode.inode_id()] = {inode.change_time().seconds(),
-                                                inode.change_time().nanoseconds()};
-        request.set_after_inode_id(inode.inode_id());
-      }
-      for (const proto::ListRecordsResponse::Entry& record : page.entries()) {
-        checker->add_entry(record.parent_id(), record.entry());
-        ++report_.entry_count;
-        request.set_after_inode_id(record.parent_id());
-        request.set_after_name(record.entry().name());
+      if (lists_entries ? page.entries().empty() : page.inodes().empty()) co_return Result<void>();
+      visit_page(page);
+      if (lists_entries) {
+        request.set_after_inode_id(page.entries().rbegin()->parent_id());
+        request.set_after_name(page.entries().rbegin()->entry().name());
+      } else {
+        request.set_after_inode_id(page.inodes().rbegin()->inode_id());
       }
     }
   }
@@ -134,14 +154,14 @@ class FileSystemCheck {
       report_.chunk_count += page.chunk_ids_size();
       *request.mutable_after_id() = *page.chunk_ids().rbegin();
       const TimePoint deadline = loop_.get_time() + timeout_;
-      Result<ChunkIds> missing_ids = co_await find_missing_chunks(copyset_id, page.chunk_ids());
-      while (!missing_ids && loop_.get_time() < deadline) {
+      Result<ChunkSearch> search = co_await search_chunks(copyset_id, page.chunk_ids());
+      while (!search && loop_.get_time() < deadline) {
         co_await sleep_for(loop_, kRetryDelay);
         CAPFS_CO_RETURN_IF_ERROR(co_await fetch_map());
-        missing_ids = co_await find_missing_chunks(copyset_id, page.chunk_ids());
+        search = co_await search_chunks(copyset_id, page.chunk_ids());
       }
-      CAPFS_CO_RETURN_IF_ERROR(missing_ids);
-      CAPFS_CO_RETURN_IF_ERROR(co_await report_missing_chunks(copyset_id, shard_id, *missing_ids));
+      CAPFS_CO_RETURN_IF_ERROR(search);
+      record_missing_chunks(copyset_id, *search);
       if (page.is_last_page()) co_return Result<void>();
     }
   }
@@ -175,22 +195,81 @@ class FileSystemCheck {
     co_return request.chunk_ids();
   }
 
-  // Omits the chunks that have become garbage since they were listed.
-  Task<Result<void>> report_missing_chunks(CopysetId copyset_id, ShardId shard_id,
-                                           ChunkIds chunk_ids) {
-    if (chunk_ids.empty()) co_return Result<void>();
-    proto::FindGarbageChunksRequest request;
-    *request.mutable_chunk_ids() = chunk_ids;
-    CAPFS_CO_ASSIGN_OR_RETURN(
-        const auto response,
-        co_await call_shard<proto::FindGarbageChunksResponse>(shard_id, request));
-    const std::set<int> garbage_indices(response.garbage_indices().begin(),
-                                        response.garbage_indices().end());
-    for (int index = 0; index < chunk_ids.size(); ++index) {
-      if (garbage_indices.contains(index)) continue;
-      report_.faults.push_back(fmt::format(
-          "chunk={}.{}.{} is missing: no member of copyset_id={} has an intact copy", shard_id,
-          chunk_ids[index].session_id(), chunk_ids[index].sequence(), copyset_id));
+  // A former member may still have chunks, which it deletes only after it has sent them to the
+  // members. So the members are asked both before and after the other servers.
+  Task<Result<ChunkSearch>> search_chunks(CopysetId copyset_id, ChunkIds chunk_ids) {
+    ChunkSearch search;
+    proto::FindMissingChunksRequest request;
+    request.set_copyset_id(copyset_id);
+    request.set_accepts_any_server(true);
+    CAPFS_CO_ASSIGN_OR_RETURN(*request.mutable_chunk_ids(),
+                              co_await find_missing_chunks(copyset_id, std::move(chunk_ids)));
+    for (const proto::DataServerEntry& server : map_.servers()) {
+      if (request.chunk_ids().empty()) co_return search;
+      if (server.state() == proto::TopologyServer::REMOVED) continue;
+      const auto reply = co_await endpoint_.call<proto::FindMissingChunksResponse>(
+          get_server_address(server), request, {.timeout = kCallTimeout});
+      if (reply) {
+        *request.mutable_chunk_ids() = reply->body.chunk_ids();
+      } else {
+        search.silent_server_names.push_back(server.name());
+      }
+    }
+    CAPFS_CO_ASSIGN_OR_RETURN(search.missing_ids,
+                              co_await find_missing_chunks(copyset_id, request.chunk_ids()));
+    co_return search;
+  }
+
+  void record_missing_chunks(CopysetId copyset_id, const ChunkSearch& search) {
+    const std::string problem =
+        search.silent_server_names.empty()
+            ? fmt::format("is missing: no data server has an intact copy for copyset_id={}",
+                          copyset_id)
+            : fmt::format("is unavailable: only {} may have a copy, and did not answer",
+                          fmt::join(search.silent_server_names, " or "));
+    for (const proto::ChunkId& id : search.missing_ids)
+      chunk_problems_[get_chunk_name(id)] = problem;
+  }
+
+  // Omits the chunks that no file references any longer.
+  Task<Result<void>> report_damaged_files() {
+    std::map<InodeId, std::set<ChunkName>> chunks_by_file;
+    for (ShardId shard_id = 0; shard_id < config_.shard_count; ++shard_id) {
+      const auto first_problem = chunk_problems_.lower_bound({shard_id, 0, 0});
+      if (first_problem == chunk_problems_.end() || std::get<0>(first_problem->first) != shard_id)
+        continue;
+      proto::ListFileChunksResponse page;
+      do {
+        CAPFS_CO_ASSIGN_OR_RETURN(page, co_await call_shard<proto::ListFileChunksResponse>(
+                                            shard_id, page.next_request()));
+        for (const proto::ListFileChunksResponse::File& file : page.files()) {
+          for (const proto::ChunkId& id : file.chunk_ids()) {
+            if (chunk_problems_.contains(get_chunk_name(id)))
+              chunks_by_file[file.inode_id()].insert(get_chunk_name(id));
+          }
+        }
+      } while (page.has_next_request());
+    }
+    if (chunks_by_file.empty()) co_return Result<void>();
+    // The paths are read last, because an operator removes files by them.
+    PathIndex paths;
+    for (ShardId shard_id = 0; shard_id < config_.shard_count; ++shard_id) {
+      CAPFS_CO_RETURN_IF_ERROR(co_await scan_shard(
+          shard_id, /*lists_entries=*/true, [&](const proto::ListRecordsResponse& page) {
+            for (const proto::ListRecordsResponse::Entry& record : page.entries()) {
+              const proto::DirectoryEntry& entry = record.entry();
+              if (S_ISDIR(entry.type()) || chunks_by_file.contains(entry.inode_id()))
+                paths.add_entry(record.parent_id(), entry);
+            }
+          }));
+    }
+    for (const auto& [inode_id, chunks] : chunks_by_file) {
+      const std::string description = paths.describe_inode(inode_id);
+      for (const auto& [shard_id, session_id, sequence] : chunks) {
+        report_.faults.push_back(fmt::format("{}: chunk={}.{}.{} {}", description, shard_id,
+                                             session_id, sequence,
+                                             chunk_problems_.at({shard_id, session_id, sequence})));
+      }
     }
     co_return Result<void>();
   }
@@ -201,6 +280,7 @@ class FileSystemCheck {
   Duration timeout_;
   std::deque<LeaderClient> shards_;
   proto::ClusterMap map_;
+  std::map<ChunkName, std::string> chunk_problems_;
   FileSystemReport report_;
 };
 

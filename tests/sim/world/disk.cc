@@ -141,12 +141,12 @@ Result<NameChange> SimulatedDisk::find_binding(std::string_view path) const {
 }
 
 Result<std::shared_ptr<DiskFile>> SimulatedDisk::open_file(const std::string& path, OpenMode mode) {
-  CAPFS_RETURN_IF_ERROR(begin_operation(path, mode == OpenMode::kExisting
-                                                  ? conditions_.read_error_rate
-                                                  : conditions_.write_error_rate));
+  const bool must_exist = mode == OpenMode::kReadOnly || mode == OpenMode::kExisting;
+  CAPFS_RETURN_IF_ERROR(begin_operation(
+      path, must_exist ? conditions_.read_error_rate : conditions_.write_error_rate));
   CAPFS_ASSIGN_OR_RETURN(NameChange binding, find_binding(path));
   if (!binding.node) {
-    if (mode == OpenMode::kExisting) return make_disk_error(ENOENT, path);
+    if (must_exist) return make_disk_error(ENOENT, path);
     binding.node = make_node(false);
     tree_.apply_name_changes({binding});
   } else if (binding.node->is_directory) {

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "base/ids.h"
+#include "protocol/types.pb.h"
+
+namespace capfs {
+
+// Finds the paths of inodes from their entries and those of their ancestors.
+class PathIndex {
+ public:
+  void add_entry(InodeId parent_id, const proto::DirectoryEntry& entry) {
+    links_.emplace(entry.inode_id(), Link{parent_id, entry.name()});
+  }
+  // Returns the inode's ID and each of its paths, as text. An unlinked file has no path.
+  std::string describe_inode(InodeId inode_id) const;
+
+ private:
+  struct Link {
+    InodeId parent_id = 0;
+    std::string name;
+  };
+
+  std::optional<std::string> find_path(const Link& link) const;
+
+  std::multimap<InodeId, Link> links_;
+};
+
+}  // namespace capfs
