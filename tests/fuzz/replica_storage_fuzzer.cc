@@ -45,6 +45,7 @@ std::string create_state(Disk& disk, const std::string& checkpoint_suffix) {
     write_bytes(disk, directory + "/entries", /*offset=*/16, checkpoint_suffix);
     return result;
   };
+  content.verify_checkpoint = opened.state.store->get_checkpoint_verifier();
   content.manifest.mutable_position()->set_term(1);
   content.manifest.mutable_position()->set_index(kSnapshotIndex);
   proto::RaftMember& member = *content.manifest.mutable_membership()->add_members();

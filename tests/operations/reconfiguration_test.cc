@@ -190,6 +190,53 @@ TEST_F(ReconfigurationTest, RollingRestartWaitsUntilEachStopIsSafe) {
   expect_no_lost_session();
 }
 
+// The file lists only metadata-0, but the root shard has three replicas.
+class OutdatedFileTest : public OperationsFixture {
+ protected:
+  void SetUp() override {
+    start_administered_cluster({.metadata_server_count = 1});
+    for (int index = 0; index < 2; ++index) add_server(/*is_metadata_server=*/true);
+    Change request;
+    request.mutable_set_shards()->set_replica_count(3);
+    ASSERT_OK(run(administrator->change_topology(request)));
+    finish_changes();
+    hand_off_file();
+    get_world().advance_time(5s);
+  }
+
+  void erase_first_server() {
+    get_world().get_host("metadata-0").crash_processes();
+    get_world().get_host("metadata-0").get_disk().erase_all();
+    cluster->start_metadata_server(0);
+  }
+};
+
+TEST_F(OutdatedFileTest, EmptyServerFindsItsClusterThroughTheDataServers) {
+  const uint64_t incarnation = cluster->find_replica(0)->get_status().incarnation();
+  erase_first_server();
+  get_world().advance_time(10s);
+  EXPECT_EQ(cluster->find_replica(0)->get_status().incarnation(), incarnation);
+  expect_all_files(cluster->start_client(1));
+}
+
+TEST_F(OutdatedFileTest, SecondFileSystemOpensAndEndsNoSession) {
+  const uint64_t incarnation = cluster->find_replica(0)->get_status().incarnation();
+  for (const std::string& name : cluster->list_metadata_hosts()) {
+    get_world().get_host(name).crash_processes();
+  }
+  erase_first_server();
+  cluster->start_client(1);
+  const auto save = get_reader().start(get_reader().save_file("/lost", "lost"));
+  EXPECT_FALSE(get_world().run_until_complete(save, 20s));
+  ASSERT_NE(cluster->find_replica(0)->get_status().incarnation(), incarnation);
+
+  for (size_t index = 1; index < 3; ++index) cluster->start_metadata_server(index);
+  get_world().advance_time(1s);
+  erase_first_server();
+  get_world().advance_time(10s);
+  EXPECT_EQ(get_writer().get_metric("capfs_client_lost_sessions_total"), 0);
+}
+
 using ClientEvictionTest = OperationsFixture;
 
 TEST_F(ClientEvictionTest, CapabilitiesPassOnOnlyAfterTheLeaseHasEnded) {

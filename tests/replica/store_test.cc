@@ -1,5 +1,7 @@
 #include <rocksdb/perf_context.h>
 
+#include "base/checksum.h"
+#include "base/whole_file.h"
 #include "metadata/store/empty_range_cache.h"
 #include "metadata/store/record_cache.h"
 #include "replica/store_fixture.h"
@@ -124,6 +126,37 @@ TEST_F(RocksDbStoreTest, CheckpointFailsIfALaterMemtableMayHaveBeenFlushed) {
   ASSERT_OK(store.begin_checkpoint()("exact"));
   ASSERT_OK(open_store("exact"));
   EXPECT_EQ(read_all_entries(store).size(), 201);
+}
+
+TEST_F(RocksDbStoreTest, VerifierDetectsDamageInTablesAndInTheManifest) {
+  ASSERT_OK(open_store());
+  for (uint64_t number = 0; number < 20; ++number) store.put(format_key(number), "value");
+  ASSERT_OK(store.begin_checkpoint()("checkpoint"));
+  const auto verify_checkpoint = store.get_checkpoint_verifier();
+  std::map<std::string, std::string> contents;
+  CheckpointStore::FileChecksums checksums;
+  const std::vector<std::string> names = disk->list_directory("checkpoint").value();
+  for (const std::string& name : names) {
+    contents[name] = read_whole_file(directory.get_path() / "checkpoint" / name).value();
+    checksums[name] = compute_crc32c(contents[name]);
+  }
+  ASSERT_OK(verify_checkpoint("checkpoint", checksums));
+  EXPECT_EQ(disk->list_directory("checkpoint").value().size(), names.size());
+
+  for (const auto& [name, content] : contents) {
+    if (name.starts_with("OPTIONS")) continue;  // No store reads it.
+    const auto file = disk->open_file("checkpoint/" + name, OpenMode::kExisting).value();
+    for (size_t offset = 0; offset < content.size(); offset += name.ends_with(".sst") ? 7 : 1) {
+      std::string damaged = content;
+      damaged[offset] ^= 0x10;
+      ASSERT_OK(file->write(0, std::array<std::string_view, 1>{damaged}));
+      checksums[name] = compute_crc32c(damaged);
+      ASSERT_TRUE(has_error(verify_checkpoint("checkpoint", checksums), ErrorCode::kCorrupt))
+          << name << " offset=" << offset;
+    }
+    ASSERT_OK(file->write(0, std::array<std::string_view, 1>{content}));
+    checksums[name] = compute_crc32c(content);
+  }
 }
 
 TEST_F(RocksDbStoreTest, ScansPassEachTombstoneAConstantNumberOfTimes) {

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB64
 """A metadata server with an empty disk rejoins its cluster, also with an old cluster.toml.
 
 A cluster starts with one metadata server and grows to three replicas with `server add` and `set-shards --replicas 3`.

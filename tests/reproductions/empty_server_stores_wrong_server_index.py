@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB110
 """Servers start in any order, and a metadata server with an empty disk rejoins its shards.
 
 Of five metadata servers, the operator replaces metadata-0 by metadata-5 as in "Drain and remove servers", which ends with `capfs config`.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB71
 """A metadata server refuses a state directory that is not its own, and deletes nothing.
 
 To change the address of metadata-0, the operator adds it under a new name, as docs/operations.md says. The operator

@@ -194,6 +194,10 @@ Task<Result<proto::OpenSessionResponse>> SessionLeader::open_session(
     RequestContext context, proto::OpenSessionRequest request) {
   CAPFS_CO_RETURN_IF_ERROR(check_leading());
   CAPFS_CO_RETURN_IF_ERROR(check_client_name(request.client_name()));
+  if (state_.get_tables().totals.last_session_id() == 0) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await first_session_guard_.check_data_servers());
+    CAPFS_CO_RETURN_IF_ERROR(check_leading());
+  }
   SessionIdentity identity;
   identity.set_key(request.key());
   identity.set_peer_name(context.peer.name);
@@ -234,6 +238,11 @@ Task<Result<proto::RenewSessionResponse>> SessionLeader::renew_session(
   }
   CAPFS_CO_RETURN_IF_ERROR(check_leading());
   const SessionId session_id = request.session().session_id();
+  // The session may live on in the file system beside which this one was formed by mistake.
+  if (state_.get_tables().totals.last_session_id() == 0) {
+    co_return make_error(ErrorCode::kNotLeader, "shard_id={} of this server has had no session",
+                         context_.get_shard_id());
+  }
   Result<void> renewal =
       make_error(ErrorCode::kBusy, "session_id={} was opened during its renewal", session_id);
   // The lease is extended at the receipt, so that a slow confirmation does not shorten it.

@@ -12,6 +12,7 @@
 #include "metadata/files/revoke_timer.h"
 #include "metadata/files/session_quota.h"
 #include "metadata/replica/replicated_service.h"
+#include "metadata/topology/data_server_survey.h"
 
 namespace capfs::files {
 
@@ -112,6 +113,7 @@ class SessionLeader {
   NameFilterServer& name_filters_;
   RequestHandler admit_requests_;
   RevokeTimer revoke_timer_;
+  FirstSessionGuard first_session_guard_{context_};
   Duration lease_duration_;
   std::optional<Term> term_;
   TimePoint term_end_time_ = TimePoint::min();

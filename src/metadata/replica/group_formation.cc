@@ -34,7 +34,6 @@ bool is_initial_member(const proto::ReplicaGroup& group, uint32_t server_index,
 
 Task<proto::ReplicaGroup> GroupFormation::find_or_form_group(raft::ReplicaId replica_id,
                                                              bool is_empty) {
-  const uint32_t server_index = components_.options.server_index;
   spdlog::info("shard {}: waiting for a leader, or for each of its servers to start empty",
                components_.options.shard_id);
   for (;; co_await sleep_for(components_.loop, kProbeInterval)) {
@@ -49,16 +48,24 @@ Task<proto::ReplicaGroup> GroupFormation::find_or_form_group(raft::ReplicaId rep
     const uint64_t initial_epoch = probe_epoch_;
     const ProbeResponses responses = co_await probe_servers(components_, list_other_servers());
     if (probe_epoch_ != initial_epoch) continue;
-    // A replica that neither leads nor names this one may have a disk of an earlier file system.
     for (const proto::ProbeReplicaResponse& response : responses) {
-      if (response.group().incarnation() != 0 &&
-          (response.is_leader() || is_initial_member(response.group(), server_index, replica_id))) {
-        co_return response.group();
-      }
+      if (can_join_group(response, replica_id)) co_return response.group();
     }
     if (!is_empty || !is_forming_server()) continue;
     if (auto group = co_await try_form_group(replica_id, responses)) co_return std::move(*group);
   }
+}
+
+bool GroupFormation::can_join_group(const proto::ProbeReplicaResponse& response,
+                                    raft::ReplicaId replica_id) const {
+  const ReplicaOptions& options = components_.options;
+  const uint64_t incarnation = response.group().incarnation();
+  if (incarnation == 0) return false;
+  if (is_initial_member(response.group(), options.server_index, replica_id)) return true;
+  // The server index becomes permanent, and that of cluster.toml may differ from the topology's.
+  if (options.config.topology_version == 0 && response.topology_version() != 0) return false;
+  // Any other replica may have a disk of an earlier file system.
+  return response.is_leader() || incarnation == options.get_placement().incarnation;
 }
 
 // Two rounds with the same runs prove that all servers were empty at one instant between them. The

@@ -154,6 +154,7 @@ class ReplicaHost final : public Replica, private ReplicaContext {
   }
 
   Task<Result<OpenedReplica>> open_state() {
+    storage_.set_config(options_.config);
     const OpenSeeds seeds{generate_identifier(loop_), loop_.generate_random()};
     CAPFS_CO_ASSIGN_OR_RETURN(
         OpenedReplica opened,
@@ -261,6 +262,7 @@ class ReplicaHost final : public Replica, private ReplicaContext {
     response.set_is_empty(is_empty_);
     *response.mutable_group() = identity_.group();
     response.set_is_leader(is_leading());
+    response.set_topology_version(options_.config.topology_version);
     return response;
   }
 

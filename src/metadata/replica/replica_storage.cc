@@ -16,6 +16,26 @@ constexpr size_t kMinServerCountForReplacement = 3;
 
 }  // namespace
 
+Result<void> check_replica_identity(const proto::ReplicaIdentity& identity,
+                                    const std::string& cluster_id, ShardId shard_id,
+                                    uint32_t server_index) {
+  if (identity.cluster_id() == cluster_id && identity.shard_id() == shard_id &&
+      (identity.server_index() == server_index || !identity.has_group())) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{} belongs to cluster_id={} shard_id={} server_index={}, but this replica has "
+                    "cluster_id={} shard_id={} server_index={}; use another state directory",
+                    get_replica_directory(shard_id), escape_bytes(identity.cluster_id()),
+                    identity.shard_id(), identity.server_index(), cluster_id, shard_id,
+                    server_index);
+}
+
+Result<proto::ReplicaIdentity> read_replica_identity(Disk& disk, ShardId shard_id) {
+  return read_message_file<proto::ReplicaIdentity>(
+      disk, get_replica_directory(shard_id) + "/identity", kIdentityMagic);
+}
+
 ReplicaStorage::ReplicaStorage(Disk& disk, ReplicaOptions options)
     : disk_(disk),
       options_(std::move(options)),
@@ -64,10 +84,11 @@ Result<RestoredState> ReplicaStorage::restore_state(
 }
 
 Result<proto::ReplicaIdentity> ReplicaStorage::open_identity() const {
-  auto stored =
-      read_message_file<proto::ReplicaIdentity>(disk_, get_path("identity"), kIdentityMagic);
+  auto stored = read_replica_identity(disk_, options_.shard_id);
   if (stored) {
-    CAPFS_RETURN_IF_ERROR(check_identity(*stored));
+    CAPFS_RETURN_IF_ERROR(check_replica_identity(*stored, options_.config.cluster_id,
+                                                 options_.shard_id, options_.server_index));
+    stored->set_server_index(options_.server_index);  // Stored together with the group.
     return stored;
   }
   if (!has_error(stored, ErrorCode::kNotFound) && !has_error(stored, ErrorCode::kCorrupt)) {
@@ -86,20 +107,6 @@ Result<proto::ReplicaIdentity> ReplicaStorage::open_identity() const {
   }
   CAPFS_RETURN_IF_ERROR(write_identity(identity));
   return identity;
-}
-
-Result<void> ReplicaStorage::check_identity(const proto::ReplicaIdentity& identity) const {
-  if (identity.cluster_id() == options_.config.cluster_id &&
-      identity.shard_id() == options_.shard_id &&
-      identity.server_index() == options_.server_index) {
-    return {};
-  }
-  return make_error(ErrorCode::kInvalidArgument,
-                    "{} belongs to cluster_id={} shard_id={} server_index={}, but this replica has "
-                    "cluster_id={} shard_id={} server_index={}; use another state directory",
-                    directory_, escape_bytes(identity.cluster_id()), identity.shard_id(),
-                    identity.server_index(), options_.config.cluster_id, options_.shard_id,
-                    options_.server_index);
 }
 
 Result<OpenedReplica> ReplicaStorage::open_state(const OpenSeeds& seeds) {
@@ -123,7 +130,13 @@ Result<OpenedReplica> ReplicaStorage::open_state(const OpenSeeds& seeds) {
   OpenedReplica opened{.replica_id = log.log.replica_id, .log_store = std::move(log.store)};
   CAPFS_ASSIGN_OR_RETURN(opened.node,
                          raft::Node::create(raft_options, std::move(log.log), manifest));
-  CAPFS_ASSIGN_OR_RETURN(opened.state, restore_state(std::move(manifest)));
+  CAPFS_ASSIGN_OR_RETURN(opened.state, restore_state(manifest));
+  // Releases before 0.4.0 published snapshots without this check.
+  if (manifest) {
+    CAPFS_RETURN_IF_ERROR(opened.state.store->get_checkpoint_verifier()(
+        snapshots_.get_snapshot_path(manifest->position().index()),
+        list_file_checksums(*manifest)));
+  }
   return opened;
 }
 

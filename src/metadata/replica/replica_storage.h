@@ -35,12 +35,22 @@ struct OpenSeeds {
   uint64_t node_seed = 0;
 };
 
+// Fails with kInvalidArgument if the replica in the directory of `shard_id` belongs to another
+// cluster, shard or server. A replica without a group belongs to no server index yet.
+Result<void> check_replica_identity(const proto::ReplicaIdentity& identity,
+                                    const std::string& cluster_id, ShardId shard_id,
+                                    uint32_t server_index);
+// Blocks. Fails with kNotFound or kCorrupt.
+Result<proto::ReplicaIdentity> read_replica_identity(Disk& disk, ShardId shard_id);
+
 // The directory of one replica; see docs/formats/metadata-replica.md. Calls block. Those that open
 // a store must not run concurrently with each other.
 class ReplicaStorage {
  public:
   ReplicaStorage(Disk& disk, ReplicaOptions options);
 
+  // Call before open() if the topology has changed.
+  void set_config(ClusterConfig config) { options_.config = std::move(config); }
   // Creates the directory if it is missing. What it returns is durable. Damaged state is moved
   // aside and replaced by a new identity, if the group is large enough to admit one. Fails as
   // Replica::start() does.
@@ -55,7 +65,6 @@ class ReplicaStorage {
 
  private:
   Result<proto::ReplicaIdentity> open_identity() const;
-  Result<void> check_identity(const proto::ReplicaIdentity& identity) const;
   Result<OpenedReplica> open_state(const OpenSeeds& seeds);
   Result<void> check_replaceable(const Error& damage) const;
   Result<void> move_state_aside() const;

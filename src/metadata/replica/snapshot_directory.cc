@@ -87,6 +87,7 @@ Result<void> write_content(Disk& disk, const std::string& directory, SnapshotCon
     CAPFS_RETURN_IF_ERROR(file->sync());
   }
   CAPFS_ASSIGN_OR_RETURN(const auto names, disk.list_directory(directory));
+  CheckpointStore::FileChecksums new_checksums;
   for (const std::string& name : names) {
     proto::RaftSnapshotFile& description = *content.manifest.add_files();
     if (const auto entry = content.unchanged_files.find(name);
@@ -98,11 +99,22 @@ Result<void> write_content(Disk& disk, const std::string& directory, SnapshotCon
                            disk.open_file(join_path(directory, name), OpenMode::kExisting));
     CAPFS_ASSIGN_OR_RETURN(description, describe_file(*file, name));
     CAPFS_RETURN_IF_ERROR(file->sync());
+    new_checksums[name] = description.crc32c();
   }
+  // Otherwise the manifest would certify damage that occurred since the store wrote a file.
+  CAPFS_RETURN_IF_ERROR(content.verify_checkpoint(directory, new_checksums));
   return write_manifest(disk, directory, content.manifest);
 }
 
 }  // namespace
+
+CheckpointStore::FileChecksums list_file_checksums(const raft::SnapshotManifest& manifest) {
+  CheckpointStore::FileChecksums checksums;
+  for (const proto::RaftSnapshotFile& file : manifest.files()) {
+    checksums[file.name()] = file.crc32c();
+  }
+  return checksums;
+}
 
 std::string SnapshotDirectory::get_snapshot_path(raft::LogIndex index) const {
   return fmt::format("{}/{:020}", path_, index);
@@ -200,12 +212,15 @@ Result<void> SnapshotDirectory::write_chunk(const raft::SnapshotStep& step) cons
   return file->write(step.file_offset, std::array{step.data.get_view()});
 }
 
-Result<void> SnapshotDirectory::finish_reception(const raft::SnapshotManifest& manifest) const {
+Result<void> SnapshotDirectory::finish_reception(
+    const raft::SnapshotManifest& manifest,
+    const CheckpointStore::CheckpointVerifier& verify_checkpoint) const {
   for (const proto::RaftSnapshotFile& description : manifest.files()) {
     CAPFS_ASSIGN_OR_RETURN(const auto file,
                            open_verified_file(*disk_, get_reception_path(), description));
     CAPFS_RETURN_IF_ERROR(file->sync());
   }
+  CAPFS_RETURN_IF_ERROR(verify_checkpoint(get_reception_path(), list_file_checksums(manifest)));
   return write_manifest(*disk_, get_reception_path(), manifest);
 }
 

@@ -18,10 +18,13 @@ using ServiceStates = std::map<ServiceId, std::string>;
 struct SnapshotContent {
   raft::SnapshotManifest manifest;  // Without files.
   CheckpointStore::CheckpointWriter write_checkpoint;
+  CheckpointStore::CheckpointVerifier verify_checkpoint;
   std::map<ServiceId, StateWriter> state_writers;
   // Files that are unchanged since the previous snapshot, and are therefore not read again.
   std::map<std::string, proto::RaftSnapshotFile> unchanged_files;
 };
+
+CheckpointStore::FileChecksums list_file_checksums(const raft::SnapshotManifest& manifest);
 
 enum class SnapshotOrigin : uint8_t { kCreated, kReceived };
 
@@ -38,7 +41,8 @@ class SnapshotDirectory {
   Result<std::optional<raft::SnapshotManifest>> recover_newest_snapshot() const;
   Result<ServiceStates> read_service_states(const raft::SnapshotManifest& manifest) const;
 
-  // Writes and syncs the files of a snapshot, and returns its manifest.
+  // Writes and syncs the files of a snapshot, and returns its manifest. Fails with kCorrupt if the
+  // store's files are damaged.
   Result<raft::SnapshotManifest> write_snapshot(SnapshotContent content) const;
   // Atomically and durably adds the snapshot that write_snapshot() or finish_reception() completed.
   // After a failure it may or may not exist.
@@ -53,7 +57,8 @@ class SnapshotDirectory {
   Result<void> begin_reception(const raft::SnapshotManifest& manifest) const;
   Result<void> write_chunk(const raft::SnapshotStep& step) const;
   // Verifies and syncs the received files.
-  Result<void> finish_reception(const raft::SnapshotManifest& manifest) const;
+  Result<void> finish_reception(const raft::SnapshotManifest& manifest,
+                                const CheckpointStore::CheckpointVerifier& verify_checkpoint) const;
 
  private:
   std::string get_staging_path(SnapshotOrigin origin) const;

@@ -13,6 +13,7 @@ SnapshotManager::SnapshotManager(const ReplicaComponents& components, raft::Node
                                  Handlers handlers)
     : components_(components),
       directory_(components.storage.get_snapshots()),
+      verify_checkpoint_(components.state_machine.get_executor().get_checkpoint_verifier()),
       node_(node),
       handlers_(std::move(handlers)) {
   if (const raft::LogIndex index = node_.get_status().snapshot_index) {
@@ -51,6 +52,8 @@ Task<> SnapshotManager::create_snapshot() {
   if (!manifest) {
     report_error("create", manifest.error());
     next_creation_time_ = components_.loop.get_time() + kRetryDelay;
+    // The previous snapshot and the log replace the damaged store.
+    if (has_error(manifest, ErrorCode::kCorrupt)) handlers_.handle_failure(manifest.error());
   } else if (Result<void> result = co_await publish_created_snapshot(std::move(*manifest));
              !result) {
     handlers_.handle_failure(std::move(result.error()));
@@ -112,11 +115,12 @@ Task<> SnapshotManager::read_chunk(raft::SnapshotRead read) {
 
 Task<> SnapshotManager::execute_step(raft::SnapshotStep step) {
   using Kind = raft::SnapshotStep::Kind;
-  const Result<void> result =
-      co_await run_offloaded(components_.loop, WorkKind::kDisk, [directory = directory_, step] {
+  const Result<void> result = co_await run_offloaded(
+      components_.loop, WorkKind::kDisk,
+      [directory = directory_, verify_checkpoint = verify_checkpoint_, step] {
         if (step.kind == Kind::kBegin) return directory.begin_reception(*step.manifest);
         if (step.kind == Kind::kWrite) return directory.write_chunk(step);
-        return directory.finish_reception(*step.manifest);
+        return directory.finish_reception(*step.manifest, verify_checkpoint);
       });
   if (!result) {
     report_error("receive", result.error());

@@ -42,6 +42,7 @@ class SnapshotManager {
 
   ReplicaComponents components_;
   const SnapshotDirectory& directory_;
+  const CheckpointStore::CheckpointVerifier verify_checkpoint_;
   raft::Node& node_;
   Handlers handlers_;
   std::set<raft::LogIndex> published_indices_;

@@ -98,6 +98,7 @@ SnapshotContent StateMachine::capture_snapshot(raft::SnapshotManifest manifest) 
     content.state_writers[service_id] = service->capture_state();
   }
   content.write_checkpoint = executor_.begin_checkpoint();
+  content.verify_checkpoint = executor_.get_checkpoint_verifier();
   for (const proto::RaftSnapshotFile& file : newest_snapshot_.files()) {
     if (executor_.is_immutable_file(file.name()))
       content.unchanged_files.emplace(file.name(), file);

@@ -3,6 +3,7 @@
 #include <absl/functional/any_invocable.h>
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -39,6 +40,13 @@ class CheckpointStore : public StoreReader {
   // After a failure, remove the directory and begin another checkpoint.
   using CheckpointWriter = absl::AnyInvocable<Result<void>(const std::string& directory)>;
 
+  // The CRC32C of whole files, by name.
+  using FileChecksums = std::map<std::string, uint32_t>;
+  // Fails with kCorrupt unless `directory` has a complete checkpoint, whose files in `checksums`
+  // have the content that a store wrote. Blocks, may run on any thread and may outlive the store.
+  using CheckpointVerifier =
+      std::function<Result<void>(const std::string& directory, const FileChecksums& checksums)>;
+
   // Erases `key` if `value` is unset. Even with kBlocking, a long write stall ends a call with
   // kWouldBlock, and then the caller repeats it.
   virtual Result<void> write(std::string_view key, std::optional<std::string_view> value,
@@ -50,6 +58,10 @@ class CheckpointStore : public StoreReader {
   // True if a file of this name has the same content in every checkpoint of this store, and in the
   // checkpoint from which it was opened. Thread-safe.
   virtual bool is_immutable_file(std::string_view name) const = 0;
+  // The default suits a store that writes every file of a checkpoint from its memory.
+  virtual CheckpointVerifier get_checkpoint_verifier() const {
+    return [](const std::string&, const FileChecksums&) { return Result<void>(); };
+  }
 };
 
 // Paths on a Disk.

@@ -1,10 +1,13 @@
 #include "metadata/store/rocksdb_database.h"
 
+#include <rocksdb/convenience.h>
 #include <rocksdb/utilities/checkpoint.h>
 #include <spdlog/spdlog.h>
 
 #include <atomic>
+#include <boost/endian/conversion.hpp>
 #include <limits>
+#include <set>
 #include <thread>
 
 #include "base/check.h"
@@ -20,6 +23,8 @@ using Properties = rocksdb::DB::Properties;
 constexpr Duration kPollInterval = 1ms;
 // Of compactions that lack space, while one write is stalled.
 constexpr int kMaxStalledRetryCount = 8;
+// The lowest max_open_files that RocksDB accepts.
+constexpr int kMinOpenFileCount = 20;
 
 // RocksDB's own logger writes to a file, at times under the database's mutex, and fails an
 // assertion after ENOSPC. Errors reach the server's log as results, or through ErrorListener.
@@ -29,7 +34,63 @@ class NullLogger final : public rocksdb::Logger {
   void Logv(const char* /*format*/, va_list /*arguments*/) override {}
 };
 
+// RocksDB computes the checksum of a table while it writes the table, and keeps it in the MANIFEST.
+rocksdb::Status verify_table(const rocksdb::Options& options, const fs::path& path,
+                             const rocksdb::LiveFileMetaData& table, uint32_t crc32c) {
+  // The tables of releases before 0.4.0 have only the checksums of their blocks.
+  if (table.file_checksum.size() != sizeof(crc32c)) {
+    return rocksdb::VerifySstFileChecksum(options, rocksdb::EnvOptions(), path);
+  }
+  const uint32_t expected_crc32c = boost::endian::load_big_u32(
+      reinterpret_cast<const unsigned char*>(table.file_checksum.data()));
+  if (crc32c == expected_crc32c) return rocksdb::Status::OK();
+  return rocksdb::Status::Corruption(fmt::format("{} has crc32c={:#x}, but was written with {:#x}",
+                                                 table.relative_filename, crc32c, expected_crc32c));
+}
+
+rocksdb::Status verify_tables(rocksdb::Env& environment, const fs::path& directory,
+                              const CheckpointStore::FileChecksums& checksums) {
+  rocksdb::Options options;
+  options.env = &environment;
+  options.info_log = std::make_shared<NullLogger>();
+  // The opening is to read the MANIFEST, and not every table.
+  options.max_open_files = kMinOpenFileCount;
+  options.max_file_opening_threads = 1;
+  options.skip_stats_update_on_db_open = true;
+  rocksdb::DB* pointer = nullptr;
+  rocksdb::Status status = rocksdb::DB::OpenForReadOnly(options, directory, &pointer);
+  const std::unique_ptr<rocksdb::DB> handle(pointer);
+  if (!status.ok()) return status;
+  std::vector<rocksdb::LiveFileMetaData> tables;
+  handle->GetLiveFilesMetaData(&tables);
+  std::set<std::string> table_names;
+  for (const rocksdb::LiveFileMetaData& table : tables) {
+    table_names.insert(table.relative_filename);
+    const auto checksum = checksums.find(table.relative_filename);
+    if (checksum == checksums.end()) continue;
+    status = verify_table(options, directory / table.relative_filename, table, checksum->second);
+    if (!status.ok()) return status;
+  }
+  // RocksDB takes a damaged length in the MANIFEST for a torn write, and omits the later records.
+  for (const auto& [name, crc32c] : checksums) {
+    if (is_table_file(name) && !table_names.contains(name)) {
+      return rocksdb::Status::Corruption(fmt::format("the MANIFEST does not list {}", name));
+    }
+  }
+  return rocksdb::Status::OK();
+}
+
 }  // namespace
+
+Result<void> verify_rocksdb_checkpoint(rocksdb::Env& environment, const fs::path& directory,
+                                       const CheckpointStore::FileChecksums& checksums) {
+  const rocksdb::Status status = verify_tables(environment, directory, checksums);
+  if (status.ok()) return {};
+  const bool is_transient = status.IsIOError() && !status.IsPathNotFound();
+  return make_error(is_transient ? ErrorCode::kIoError : ErrorCode::kCorrupt,
+                    "RocksDB checkpoint {}: {}", escape_bytes(directory.native()),
+                    escape_bytes(status.ToString()));
+}
 
 class RocksDbDatabase::ErrorListener final : public rocksdb::EventListener {
  public:

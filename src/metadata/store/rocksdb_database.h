@@ -11,6 +11,11 @@ namespace capfs {
 
 inline bool is_table_file(std::string_view name) { return name.ends_with(".sst"); }
 
+// As CheckpointStore::CheckpointVerifier.
+Result<void> verify_rocksdb_checkpoint(rocksdb::Env& environment,
+                                       const std::filesystem::path& directory,
+                                       const CheckpointStore::FileChecksums& checksums);
+
 // A RocksDB database without a write-ahead log, which is deleted when it is closed. A store shares
 // it with its snapshots and checkpoint writers. Thread-safe once it is open.
 //
@@ -29,6 +34,7 @@ class RocksDbDatabase {
 
   // For reads.
   rocksdb::DB& get_handle() { return *handle_; }
+  const std::shared_ptr<rocksdb::Env>& get_environment() const { return environment_; }
   Result<void> convert_status(const rocksdb::Status& status, std::string_view operation) const;
 
   // As CheckpointStore::write().

@@ -1,4 +1,5 @@
 #include <rocksdb/cache.h>
+#include <rocksdb/file_checksum.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/perf_context.h>
 #include <rocksdb/snapshot.h>
@@ -41,6 +42,7 @@ rocksdb::Options make_database_options(const RocksDbOptions& store_options) {
   rocksdb::Options options;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
   options.compression = rocksdb::kLZ4Compression;
+  options.file_checksum_gen_factory = rocksdb::GetFileChecksumGenCrc32cFactory();
   options.write_buffer_size = get_buffer_bytes(store_options);
   options.memtable_whole_key_filtering = true;
   options.memtable_prefix_bloom_size_ratio = 0.02;
@@ -200,6 +202,13 @@ class RocksDbStore final : public CheckpointStore {
   }
 
   bool is_immutable_file(std::string_view name) const override { return is_table_file(name); }
+
+  CheckpointVerifier get_checkpoint_verifier() const override {
+    return [environment = database_->get_environment(), disk_directory = disk_directory_](
+               const std::string& directory, const FileChecksums& checksums) {
+      return verify_rocksdb_checkpoint(*environment, disk_directory / directory, checksums);
+    };
+  }
 
  private:
   fs::path disk_directory_;

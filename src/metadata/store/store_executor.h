@@ -47,6 +47,9 @@ class StoreExecutor final : public KeyValueStore {
   void scan(std::string_view begin, std::string_view end, const Visitor& visitor) override;
   CheckpointStore::CheckpointWriter begin_checkpoint();
   bool is_immutable_file(std::string_view name) const { return store_->is_immutable_file(name); }
+  CheckpointStore::CheckpointVerifier get_checkpoint_verifier() const {
+    return store_->get_checkpoint_verifier();
+  }
 
  private:
   Task<Semaphore::Permit> acquire_store();

@@ -7,6 +7,8 @@
 #include "base/shard_placement.h"
 #include "base/text.h"
 #include "metadata/replica/disk_files.h"
+#include "metadata/replica/replica_storage.h"
+#include "metadata/topology/data_server_survey.h"
 
 namespace capfs {
 namespace {
@@ -21,12 +23,57 @@ constexpr Duration kConfirmationLifetime = 2s;
 constexpr Duration kMaxWaitDuration = 10s;
 constexpr Duration kRetryDelay = 1s;
 
-// The rename makes the deletion of each directory atomic.
-Result<void> delete_replica_directories(Disk& disk, const std::set<std::string>& directories) {
-  CAPFS_RETURN_IF_ERROR(remove_tree(disk, kTrashPath));
+// Returns those of `shard_ids` that have a directory.
+Result<std::vector<ShardId>> list_stored_shards(Disk& disk, std::vector<ShardId> shard_ids) {
   CAPFS_ASSIGN_OR_RETURN(const std::vector<std::string> names, disk.list_directory(""));
-  for (const std::string& name : names) {
-    if (!directories.contains(name)) continue;
+  const std::set<std::string> name_set(names.begin(), names.end());
+  std::erase_if(shard_ids,
+                [&](ShardId id) { return !name_set.contains(get_replica_directory(id)); });
+  return shard_ids;
+}
+
+// Fails with kInvalidArgument if one of the replicas belongs to another server.
+Result<void> check_replica_owner(Disk& disk, const ClusterConfig& config, uint32_t server_index,
+                                 const std::vector<ShardId>& shard_ids) {
+  CAPFS_ASSIGN_OR_RETURN(const auto stored_ids, list_stored_shards(disk, shard_ids));
+  for (const ShardId shard_id : stored_ids) {
+    if (const auto identity = read_replica_identity(disk, shard_id)) {
+      CAPFS_RETURN_IF_ERROR(
+          check_replica_identity(*identity, config.cluster_id, shard_id, server_index));
+    }
+  }
+  return {};
+}
+
+// The topology says that a replica is superfluous only if it belongs to the topology's group.
+Result<bool> is_replica_deletable(Disk& disk, const ClusterConfig& config, ShardId shard_id) {
+  const auto identity = read_replica_identity(disk, shard_id);
+  if (identity) {
+    return !identity->has_group() ||
+           identity->group().incarnation() == get_shard_placement(config, shard_id).incarnation;
+  }
+  if (has_error(identity, ErrorCode::kCorrupt)) return false;
+  if (!has_error(identity, ErrorCode::kNotFound)) return tl::unexpected(identity.error());
+  CAPFS_ASSIGN_OR_RETURN(const auto names, disk.list_directory(get_replica_directory(shard_id)));
+  return std::ranges::all_of(names, [](const auto& name) { return name.starts_with("identity"); });
+}
+
+// The rename makes the deletion of each directory atomic.
+Result<void> delete_replica_directories(Disk& disk, const ClusterConfig& config,
+                                        uint32_t server_index,
+                                        const std::vector<ShardId>& shard_ids) {
+  CAPFS_RETURN_IF_ERROR(remove_tree(disk, kTrashPath));
+  CAPFS_RETURN_IF_ERROR(check_replica_owner(disk, config, server_index, shard_ids));
+  CAPFS_ASSIGN_OR_RETURN(const auto stored_ids, list_stored_shards(disk, shard_ids));
+  for (const ShardId shard_id : stored_ids) {
+    const std::string name = get_replica_directory(shard_id);
+    CAPFS_ASSIGN_OR_RETURN(const bool is_deletable, is_replica_deletable(disk, config, shard_id));
+    if (!is_deletable) {
+      spdlog::warn(
+          "keeping the unassigned {}, because its identity is damaged or of another file system",
+          name);
+      continue;
+    }
     spdlog::info("deleting {}, because the shard has moved to other servers", name);
     CAPFS_RETURN_IF_ERROR(disk.rename(name, kTrashPath));
     CAPFS_RETURN_IF_ERROR(disk.sync_directory(""));
@@ -59,6 +106,9 @@ Task<Result<void>> ReplicaSupervisor::start() {
   if (config_.topology_version == 0 || !find_server_index()) {
     std::ignore = co_await fetch_topology(&loop_, &endpoint_, &config_, kPollTimeout);
   }
+  if (config_.topology_version == 0) {
+    co_await fetch_topology_through_data_servers(&loop_, &endpoint_, &config_, kPollTimeout);
+  }
   if (!find_server_index()) co_await confirm_topology();
   const std::optional<uint32_t> server_index = find_server_index();
   if (!server_index) {
@@ -66,6 +116,14 @@ Task<Result<void>> ReplicaSupervisor::start() {
                          "\"{}\" is not a metadata server of the file or of the running cluster; "
                          "run `capfs server add` first",
                          escape_bytes(server_name_));
+  }
+  if (config_.topology_version != 0) {
+    const Result<void> ownership = co_await run_offloaded(
+        loop_, WorkKind::kDisk,
+        [disk = &disk_, config = config_, index = *server_index, ids = list_unassigned_shards()] {
+          return check_replica_owner(*disk, config, index, ids);
+        });
+    if (has_error(ownership, ErrorCode::kInvalidArgument)) co_return ownership;
   }
   address_ = config_.metadata_servers[*server_index].address;
   CAPFS_CO_RETURN_IF_ERROR(endpoint_.listen(address_));
@@ -121,6 +179,7 @@ bool ReplicaSupervisor::is_current() const {
 }
 
 Task<Result<void>> ReplicaSupervisor::start_assigned_replicas() {
+  stop_replicas_with_other_index();
   Result<void> result;
   std::vector<Task<>> starts;
   for (ShardId shard_id = 0; shard_id < config_.shard_count; ++shard_id) {
@@ -142,17 +201,34 @@ Task<> ReplicaSupervisor::start_replica(ShardId shard_id, Result<void>* result) 
   }
 }
 
-Task<Result<void>> ReplicaSupervisor::delete_unassigned_replicas() {
-  std::set<std::string> directories;
-  for (ShardId shard_id = 0; shard_id < config_.shard_count; ++shard_id) {
-    if (is_assigned(shard_id)) continue;
-    if (running_shard_ids_.erase(shard_id) != 0) launcher_.stop_replica(shard_id);
-    directories.insert(get_replica_directory(shard_id));
+// A replica that was started without a topology has the server index of the file.
+void ReplicaSupervisor::stop_replicas_with_other_index() {
+  if (find_server_index() == running_server_index_) return;
+  for (const ShardId shard_id : std::exchange(running_shard_ids_, {})) {
+    launcher_.stop_replica(shard_id);
   }
-  if (directories.empty()) co_return {};
-  co_return co_await run_offloaded(loop_, WorkKind::kDisk, [disk = &disk_, directories] {
-    return delete_replica_directories(*disk, directories);
-  });
+  running_server_index_ = find_server_index();
+}
+
+std::vector<ShardId> ReplicaSupervisor::list_unassigned_shards() const {
+  std::vector<ShardId> shard_ids;
+  for (ShardId shard_id = 0; shard_id < config_.shard_count; ++shard_id) {
+    if (!is_assigned(shard_id)) shard_ids.push_back(shard_id);
+  }
+  return shard_ids;
+}
+
+Task<Result<void>> ReplicaSupervisor::delete_unassigned_replicas() {
+  const std::optional<uint32_t> server_index = find_server_index();
+  const std::vector<ShardId> shard_ids = list_unassigned_shards();
+  if (!server_index || shard_ids.empty()) co_return {};
+  for (const ShardId shard_id : shard_ids) {
+    if (running_shard_ids_.erase(shard_id) != 0) launcher_.stop_replica(shard_id);
+  }
+  co_return co_await run_offloaded(
+      loop_, WorkKind::kDisk, [disk = &disk_, config = config_, index = *server_index, shard_ids] {
+        return delete_replica_directories(*disk, config, index, shard_ids);
+      });
 }
 
 Task<bool> ReplicaSupervisor::confirm_topology() {
@@ -201,6 +277,7 @@ Task<> ReplicaSupervisor::run_reconciliation() {
     // A replica reports only a stored version, so a restart cannot take that report back.
     Result<void> result = co_await store_topology();
     const uint64_t version = config_.topology_version;
+    stop_replicas_with_other_index();
     if (result && version != 0) launcher_.install_topology(encode_topology(config_));
     if (auto start_result = co_await start_assigned_replicas(); !start_result)
       result = start_result;

@@ -45,6 +45,8 @@ class ReplicaSupervisor {
   Task<Result<void>> store_topology();
   Task<Result<void>> start_assigned_replicas();
   Task<> start_replica(ShardId shard_id, Result<void>* result);
+  void stop_replicas_with_other_index();
+  std::vector<ShardId> list_unassigned_shards() const;
   Task<Result<void>> delete_unassigned_replicas();
   Task<bool> confirm_topology();
   Task<> run_polls();
@@ -64,6 +66,7 @@ class ReplicaSupervisor {
   LeaderClient root_shard_;
   Address address_;
   std::set<ShardId> running_shard_ids_;
+  std::optional<uint32_t> running_server_index_;
   uint64_t stored_version_ = 0;
   // The last version that the root shard's leader has confirmed to this process, and when.
   uint64_t confirmed_version_ = 0;

@@ -1,0 +1,25 @@
+# KB64: an empty metadata server formed a second file system
+
+**Found by** an independent test of the operator's tools, run by a model.
+
+**Symptom.** A cluster had grown from one metadata server to three. The first lost its disk and restarted with the original `cluster.toml`.
+New mounts saw an empty tree and saved files in it, and a running mount lost its session.
+
+**Cause.** The server asked only the servers of its file, found "all" of them empty, and formed a root shard.
+
+**Fix.** The data servers outlive that disk, so they are asked twice:
+
+1. A server without a topology also asks the metadata servers that its data servers know. It then finds the running cluster and rejoins.
+2. If none of those answers, it still forms a group, because a restore needs that. But a shard that has had no session and no restore opens
+   none while half of the answering data servers are bound to another file system, and the root shard needs at least one answer. Such a shard
+   also ends no session: it answers renewals with `kNotLeader`.
+
+A one-time flag for the first start was rejected, because it breaks every documented way to start a cluster and can be left in a unit file.
+Refusing to form whenever a data server is bound was rejected, because that is also the state before a restore.
+
+**Cost.** The first mount of a new file system waits for a data server. A start without a topology takes up to 2 s longer if hosts drop packets.
+
+**Limits.** In case 2 the operator must empty that server again; its log says so. If the only data servers that answer have lost their disks
+too, nothing shows that a file system exists.
+
+**Tests.** `empty_server_forms_second_file_system.py`, and `OutdatedFileTest.*` for both cases.
