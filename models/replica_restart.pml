@@ -4,8 +4,8 @@
  * Each leader appends one entry, so a log is the set of the terms of its entries, and the greater
  * bit mask is the more up-to-date log. A request and its durable reply are one step, but quorums
  * are collected one replica at a time, and one reply at a time may stay in the network for any
- * length of time. A replica restarts with its own disk or with an older state of it. Only one disk
- * is old at a time, until its replica has caught up.
+ * length of time. A replica restarts with its own disk or with an older state of it. A disk is old
+ * until its replica has caught up, and at most MAX_OLD_DISK_COUNT are old at a time.
  *
  * Checked: one leader per term; every leader has the entries committed in earlier terms; no replica
  * waits forever. Each WITHOUT_ macro removes one safeguard, and must violate one of these.
@@ -18,12 +18,19 @@
 #ifndef CANDIDATE_COUNT
 #define CANDIDATE_COUNT REPLICA_COUNT
 #endif
-/* The set of replicas that may restart and whose replies may be delayed, as a bit mask. */
+/* The set of replicas that may restart, as a bit mask. */
 #ifndef RESTARTABLE_SET
 #define RESTARTABLE_SET 255
 #endif
 #ifndef MAX_RESTART_COUNT
 #define MAX_RESTART_COUNT 1
+#endif
+#ifndef MAX_OLD_DISK_COUNT
+#define MAX_OLD_DISK_COUNT 1
+#endif
+/* The set of replicas whose replies may be delayed, as a bit mask. */
+#ifndef DELAYED_SET
+#define DELAYED_SET RESTARTABLE_SET
 #endif
 #ifndef MAX_TERM
 #define MAX_TERM 2
@@ -46,8 +53,12 @@
 
 #ifdef WITHOUT_EXCLUDING_SELF
 #define has_enough_answers(replica) is_majority(answers[replica] | bit_of(replica))
-#else
+#elif REPLICA_COUNT <= 4 || defined(WITHOUT_VERIFIED_ANSWERS)
 #define has_enough_answers(replica) is_majority(answers[replica])
+#else
+#define has_enough_answers(replica)                                  \
+  (is_majority(answers[replica] & ~unverified_answers[replica]) || \
+   count_members(answers[replica]) == REPLICA_COUNT - 1)
 #endif
 
 #ifdef WITHOUT_ANSWERS_WHILE_WAITING
@@ -68,6 +79,10 @@ byte quorum[REPLICA_COUNT];
 byte changed_epochs[REPLICA_COUNT];
 bool is_waiting[REPLICA_COUNT];
 byte answers[REPLICA_COUNT];
+/* The answers of replicas that had not caught up. */
+byte unverified_answers[REPLICA_COUNT];
+/* The peers that have restarted since this replica began its query round. */
+byte restarted_peers[REPLICA_COUNT];
 byte min_log[REPLICA_COUNT];
 /* The replica does not vote in its current term. */
 bool is_abstaining[REPLICA_COUNT];
@@ -78,7 +93,7 @@ byte delayed_recipient = NOBODY;
 /* Limits and history. */
 byte restart_count;
 byte remaining_campaign_count = MAX_CAMPAIGN_COUNT;
-byte old_disk_replica = NOBODY;
+byte old_disks;
 byte leader_entries[MAX_TERM + 1];
 byte committed_terms;
 hidden byte scratch_index;
@@ -141,7 +156,7 @@ inline update_restart_state(replica) {
   if
   :: !is_waiting[replica] && entries[replica] >= min_log[replica] ->
     min_log[replica] = 0;
-    old_disk_replica = (old_disk_replica == replica -> NOBODY : old_disk_replica)
+    old_disks = old_disks & ~bit_of(replica)
   :: else
   fi
 }
@@ -184,11 +199,42 @@ inline handle_request(replica, collector) {
   fi
 }
 
+inline forget_answers(replica) {
+  answers[replica] = 0;
+  unverified_answers[replica] = 0;
+  restarted_peers[replica] = 0
+}
+
+/* The first answer of a new process begins a query round, which outdates the unverified answers. */
+inline record_answer(replica, peer) {
+#if REPLICA_COUNT > 4
+  if
+  :: contains(restarted_peers[replica], peer) ->
+    answers[replica] = answers[replica] & ~unverified_answers[replica];
+    unverified_answers[replica] = 0;
+    restarted_peers[replica] = 0
+  :: else
+  fi;
+  unverified_answers[replica] =
+      unverified_answers[replica] | (has_caught_up(peer) -> 0 : bit_of(peer));
+#endif
+  answers[replica] = answers[replica] | bit_of(peer)
+}
+
 inline restart(replica) {
   restart_count++;
   set_role(replica, FOLLOWER);
   change_epoch(replica);
-  answers[replica] = 0;
+  forget_answers(replica);
+#if REPLICA_COUNT > 4
+  for (scratch_index : 0 .. REPLICA_COUNT - 1) {
+    if
+    :: unverified_answers[scratch_index] != 0 ->
+      restarted_peers[scratch_index] = restarted_peers[scratch_index] | bit_of(replica)
+    :: else
+    fi
+  }
+#endif
   min_log[replica] = 0;
   is_abstaining[replica] = false;
 #ifndef WITHOUT_QUERY
@@ -211,7 +257,7 @@ end:
       fi
     }
   :: d_step {
-      can_reply(replica, peer) && delayed_sender == NOBODY && contains(RESTARTABLE_SET, replica) &&
+      can_reply(replica, peer) && delayed_sender == NOBODY && contains(DELAYED_SET, replica) &&
           !contains(changed_epochs[peer], replica) ->
       handle_request(replica, peer);
       delayed_sender = replica;
@@ -226,14 +272,14 @@ end:
       is_waiting[replica] && !contains(answers[replica], peer) && can_answer(peer) ->
       change_epoch(peer);
       adopt_term(replica, term[peer]);
-      answers[replica] = answers[replica] | bit_of(peer);
+      record_answer(replica, peer);
 #ifndef WITHOUT_MIN_LOG
       min_log[replica] = (entries[peer] > min_log[replica] -> entries[peer] : min_log[replica]);
 #endif
       if
       :: has_enough_answers(replica) ->
         is_waiting[replica] = false;
-        answers[replica] = 0;
+        forget_answers(replica);
 #ifndef WITHOUT_ABSTENTION
         is_abstaining[replica] = true;
 #endif
@@ -244,13 +290,24 @@ end:
   od
 }
 
+/*
+ * With FAULTS_AFTER_COMMIT, the first leader commits its entry undisturbed, and a restarted replica
+ * has an old disk from before that term. That keeps the search with several old disks small.
+ */
+#ifdef FAULTS_AFTER_COMMIT
+#define is_fault_allowed (committed_terms != 0)
+#else
+#define is_fault_allowed true
+#endif
+
 /* With a limit, the candidates are interchangeable, so replica 0 is the first. */
 #define can_campaign(replica) \
   (MAX_CAMPAIGN_COUNT == 0 || \
-   (remaining_campaign_count > 0 && (replica == 0 || remaining_campaign_count < MAX_CAMPAIGN_COUNT)))
+   (remaining_campaign_count > 0 && \
+    (remaining_campaign_count == MAX_CAMPAIGN_COUNT -> replica == 0 : is_fault_allowed)))
 
 #define can_restart(replica) \
-  (contains(RESTARTABLE_SET, replica) && restart_count < MAX_RESTART_COUNT)
+  (contains(RESTARTABLE_SET, replica) && restart_count < MAX_RESTART_COUNT && is_fault_allowed)
 
 proctype run_replica(byte replica) {
 end:
@@ -263,17 +320,24 @@ end:
       voted_for[replica] = replica;
       set_role(replica, CANDIDATE)
     }
+#ifndef FAULTS_AFTER_COMMIT
   :: d_step { can_restart(replica) -> restart(replica) }
+#endif
   :: atomic {
-      can_restart(replica) && (old_disk_replica == NOBODY || old_disk_replica == replica) ->
-      old_disk_replica = replica;
+      can_restart(replica) && count_members(old_disks | bit_of(replica)) <= MAX_OLD_DISK_COUNT ->
+      old_disks = old_disks | bit_of(replica);
       voted_for[replica] = NOBODY;
+#ifdef FAULTS_AFTER_COMMIT
+      term[replica] = 0;
+      entries[replica] = 0;
+#else
       /* Forget any number of terms, with their entries, and possibly the entry of the last one. */
       do
       :: term[replica] > 0 -> term[replica]--
       :: entries[replica] = entries[replica] & (bit_of(term[replica] + 1) - 1); break
       :: entries[replica] = entries[replica] & (bit_of(term[replica]) - 1); break
       od;
+#endif
       d_step { restart(replica) }
     }
   od

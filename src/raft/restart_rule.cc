@@ -36,16 +36,30 @@ std::set<ServerIndex> RestartRule::list_servers_to_query() const {
 
 std::vector<ServerIndex> RestartRule::list_unanswered_servers() const {
   std::vector<ServerIndex> servers;
-  if (restart_state_ != RestartState::kWaiting) return servers;
+  if (restart_state_ != RestartState::kWaiting) return list_silent_servers_with_newer_log();
   const Answer newest = find_newest_answer(/*is_voter_required=*/false);
   for (const ServerIndex server_index : list_servers_to_query()) {
     const auto answer = answers_.find(server_index);
     // A new identity on the server cannot answer for a voter whose disk is gone.
-    const auto is_replaced_voter = [&](const Member& member) {
-      return member.is_voter && member.server_index == server_index &&
-             member.replica_id != answer->second.replica_id;
+    const auto is_missing_voter = [&](const Member& member) {
+      if (!member.is_voter || member.server_index != server_index) return false;
+      return member.replica_id != answer->second.replica_id ||
+             (tolerates_other_old_disk(newest.membership) && !has_current_answer(member));
     };
-    if (answer == answers_.end() || std::ranges::any_of(newest.membership, is_replaced_voter)) {
+    if (answer == answers_.end() || std::ranges::any_of(newest.membership, is_missing_voter)) {
+      servers.push_back(server_index);
+    }
+  }
+  return servers;
+}
+
+// This replica refuses every candidate that lacks the entries of such a server.
+std::vector<ServerIndex> RestartRule::list_silent_servers_with_newer_log() const {
+  std::vector<ServerIndex> servers;
+  if (restart_state_ != RestartState::kCatchingUp || has_leader_) return servers;
+  for (const auto& [server_index, answer] : answers_) {
+    if (answer.position >= min_candidate_position_ &&
+        tick_count_ - answer.receipt_tick > state_.options.max_election_ticks) {
       servers.push_back(server_index);
     }
   }
@@ -59,16 +73,16 @@ bool RestartRule::permits_vote(Term term, LogPosition last_position) const {
 
 void RestartRule::tick(bool has_leader) {
   if (restart_state_ == RestartState::kComplete) return;
-  if (ticks_with_unverified_quorum_ > 0) ++ticks_with_unverified_quorum_;
+  has_leader_ = has_leader;
   update_state();
   // A reported log may have been truncated since, so a replica without a leader asks again.
   const bool needs_answers = restart_state_ == RestartState::kWaiting ||
                              (restart_state_ == RestartState::kCatchingUp && !has_leader);
   if (tick_count_++ % state_.options.heartbeat_ticks != 0 || !needs_answers) return;
   for (const ServerIndex server_index : list_servers_to_query()) {
-    state_.add_message({.server_index = server_index}, 0)
-        .mutable_restart_query()
-        ->set_query_id(query_id_);
+    auto& query = *state_.add_message({.server_index = server_index}, 0).mutable_restart_query();
+    query.set_query_id(query_id_);
+    query.set_query_round(query_round_);
   }
 }
 
@@ -85,6 +99,8 @@ bool RestartRule::answer_query(const proto::RaftMessage& message) {
   const Answer answer = get_own_answer();
   proto::RaftRestartReply& reply = *state_.add_reply(message).mutable_restart_reply();
   reply.set_query_id(query_id);
+  reply.set_query_round(message.restart_query().query_round());
+  reply.set_responder_query_id(query_id_);
   encode_position(answer.position, *reply.mutable_durable_position());
   *reply.mutable_membership() = encode_membership(answer.membership);
   *reply.mutable_previous_membership() = encode_membership(answer.previous_membership);
@@ -95,12 +111,16 @@ bool RestartRule::answer_query(const proto::RaftMessage& message) {
 void RestartRule::receive_answer(const proto::RaftMessage& message) {
   const proto::RaftRestartReply& reply = message.restart_reply();
   if (restart_state_ == RestartState::kComplete || reply.query_id() != query_id_) return;
-  answers_[message.from_server_index()] = {
-      .replica_id = message.from_replica_id(),
-      .position = decode_position(reply.durable_position()),
-      .membership = decode_membership(reply.membership()),
-      .previous_membership = decode_membership(reply.previous_membership()),
-      .is_unverified = reply.is_unverified()};
+  Answer& answer = answers_[message.from_server_index()];
+  if (answer.responder_query_id != reply.responder_query_id()) ++query_round_;
+  answer = {.replica_id = message.from_replica_id(),
+            .position = decode_position(reply.durable_position()),
+            .membership = decode_membership(reply.membership()),
+            .previous_membership = decode_membership(reply.previous_membership()),
+            .is_unverified = reply.is_unverified(),
+            .responder_query_id = reply.responder_query_id(),
+            .query_round = reply.query_round(),
+            .receipt_tick = tick_count_};
   update_state();
 }
 
@@ -131,18 +151,39 @@ bool RestartRule::lacks_other_majority(const Membership& membership) const {
   return count_voters(membership) <= 2 && is_voter(membership, state_.replica_id);
 }
 
-RestartRule::Coverage RestartRule::compute_coverage(const Answer& answer) const {
-  const Coverage coverage = compute_coverage(answer.membership);
+// If this replica's disk is the only old one, every answer is true. If it is not old, this replica
+// needs no answer.
+bool RestartRule::tolerates_other_old_disk(const Membership& membership) const {
+  constexpr size_t kMinOtherVoterCount = 4;
+  return count_voters(membership) - (is_voter(membership, state_.replica_id) ? 1 : 0) >=
+         kMinOtherVoterCount;
+}
+
+bool RestartRule::has_verified_answer(const Member& member) const {
+  const auto answer = answers_.find(member.server_index);
+  return answer != answers_.end() && answer->second.replica_id == member.replica_id &&
+         !answer->second.is_unverified;
+}
+
+// A new identity on the member's server counts: its empty disk is one of the tolerated old ones.
+bool RestartRule::has_current_answer(const Member& member) const {
+  const auto answer = answers_.find(member.server_index);
+  return has_verified_answer(member) ||
+         (answer != answers_.end() && answer->second.query_round == query_round_);
+}
+
+bool RestartRule::is_covered(const Answer& answer) const {
   // While a removal is uncommitted, the removed voter can be elected with this replica's vote. Only
   // a full majority of the smaller membership is certain to intersect that quorum.
   if (lacks_other_majority(answer.membership) &&
-      count_voters(answer.previous_membership) > count_voters(answer.membership)) {
-    return std::min(coverage, compute_coverage(answer.previous_membership));
+      count_voters(answer.previous_membership) > count_voters(answer.membership) &&
+      !is_covered(answer.previous_membership)) {
+    return false;
   }
-  return coverage;
+  return is_covered(answer.membership);
 }
 
-RestartRule::Coverage RestartRule::compute_coverage(const Membership& membership) const {
+bool RestartRule::is_covered(const Membership& membership) const {
   const auto find_answer = [&](const Member& member) -> const Answer* {
     const auto answer = answers_.find(member.server_index);
     if (answer == answers_.end()) return nullptr;
@@ -155,20 +196,15 @@ RestartRule::Coverage RestartRule::compute_coverage(const Membership& membership
   };
   // The other voters are no majority here, so the group may have grown without their knowledge.
   // It can only have promoted one of these learners.
-  if (lacks_other_majority(membership)) {
-    return std::ranges::all_of(membership, is_own_or_answered) ? Coverage::kSufficient
-                                                               : Coverage::kInsufficient;
-  }
-  if (!has_quorum(membership, has_answered)) return Coverage::kInsufficient;
-  const auto is_verified = [&](const Member& member) {
-    return has_answered(member) && !find_answer(member)->is_unverified;
-  };
+  if (lacks_other_majority(membership)) return std::ranges::all_of(membership, is_own_or_answered);
+  if (!has_quorum(membership, has_answered)) return false;
   const auto is_missing_voter = [&](const Member& member) {
-    return member.is_voter && !is_own_or_answered(member);
+    return member.is_voter && member.server_index != state_.options.server_index &&
+           !has_current_answer(member);
   };
-  return has_quorum(membership, is_verified) || std::ranges::none_of(membership, is_missing_voter)
-             ? Coverage::kSufficient
-             : Coverage::kNeedsUnverifiedAnswers;
+  return !tolerates_other_old_disk(membership) ||
+         has_quorum(membership, std::bind_front(&RestartRule::has_verified_answer, this)) ||
+         std::ranges::none_of(membership, is_missing_voter);
 }
 
 void RestartRule::update_state() {
@@ -176,19 +212,12 @@ void RestartRule::update_state() {
   // Only a voter's log sets the limit for candidates: a learner may hold an uncommitted entry that
   // no voter has, and then nobody could be elected. Its membership must be covered nevertheless.
   const Answer newest_voter = find_newest_answer(/*is_voter_required=*/true);
-  const Coverage coverage =
-      std::min(compute_coverage(newest_voter),
-               compute_coverage(find_newest_answer(/*is_voter_required=*/false)));
-  if (coverage != Coverage::kInsufficient) min_candidate_position_ = newest_voter.position;
+  const bool has_enough_answers =
+      is_covered(newest_voter) && is_covered(find_newest_answer(/*is_voter_required=*/false));
+  if (has_enough_answers) min_candidate_position_ = newest_voter.position;
 
   if (restart_state_ == RestartState::kWaiting) {
-    if (coverage == Coverage::kInsufficient) return;
-    // Other restarted replicas may have old disks too, so the remaining voters get time to answer.
-    if (coverage == Coverage::kNeedsUnverifiedAnswers &&
-        ticks_with_unverified_quorum_ <= state_.options.min_election_ticks) {
-      ticks_with_unverified_quorum_ = std::max<uint64_t>(ticks_with_unverified_quorum_, 1);
-      return;
-    }
+    if (!has_enough_answers) return;
     end_wait();
   }
   if (state_.log.get_durable_state().last_position >= min_candidate_position_) override_wait();

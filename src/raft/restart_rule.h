@@ -16,6 +16,10 @@ namespace capfs::raft {
 // majority cannot report a quorum that is still being collected, with a forgotten vote or
 // acknowledgement in it. So answering a query changes the responder's restart epoch, and a
 // collector that sees any epoch change starts again.
+//
+// A group of five or more tolerates several old disks, so another restarted replica may have
+// forgotten the same entry. Its answer counts only together with those of all other voters, from
+// processes that ran at one time: the disks that were old at that time are a minority.
 class RestartRule {
  public:
   RestartRule(ReplicaState& state, bool is_restarted);
@@ -43,16 +47,21 @@ class RestartRule {
     Membership membership;
     Membership previous_membership;
     bool is_unverified = false;
+    uint64_t responder_query_id = 0;
+    uint64_t query_round = 0;
+    uint64_t receipt_tick = 0;
   };
-
-  enum class Coverage : uint8_t { kInsufficient, kNeedsUnverifiedAnswers, kSufficient };
 
   Answer get_own_answer() const;
   // Includes this replica's own log.
   Answer find_newest_answer(bool is_voter_required) const;
   bool lacks_other_majority(const Membership& membership) const;
-  Coverage compute_coverage(const Membership& membership) const;
-  Coverage compute_coverage(const Answer& answer) const;
+  bool tolerates_other_old_disk(const Membership& membership) const;
+  bool has_verified_answer(const Member& member) const;
+  bool has_current_answer(const Member& member) const;
+  bool is_covered(const Membership& membership) const;
+  bool is_covered(const Answer& answer) const;
+  std::vector<ServerIndex> list_silent_servers_with_newer_log() const;
   std::set<ServerIndex> list_servers_to_query() const;
   void end_wait();
 
@@ -60,7 +69,8 @@ class RestartRule {
   RestartState restart_state_;
   const uint64_t query_id_;
   uint64_t tick_count_ = 0;
-  uint64_t ticks_with_unverified_quorum_ = 0;
+  uint64_t query_round_ = 0;
+  bool has_leader_ = false;
   std::map<ServerIndex, Answer> answers_;
   LogPosition min_candidate_position_;
   Term min_vote_term_ = 0;

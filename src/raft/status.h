@@ -34,7 +34,8 @@ struct Status {
   Term term = 0;
   std::optional<ServerIndex> leader_server_index;
   RestartState restart_state = RestartState::kComplete;
-  // In RestartState::kWaiting, the servers that have not answered.
+  // In RestartState::kWaiting, the servers that have not answered. In kCatchingUp without a leader,
+  // those that have reported the newest log and are now silent.
   std::vector<ServerIndex> unanswered_servers;
 
   LogIndex snapshot_index = 0;

@@ -22,3 +22,9 @@ foreach(safeguard EPOCHS ROUNDS)
 endforeach()
 add_restart_model_test(FailsWithout_ANSWERS_WHILE_WAITING "assertion violated.*is_waiting"
                        ${three_replicas} -DWITHOUT_ANSWERS_WHILE_WAITING)
+
+set(two_old_disks -DREPLICA_COUNT=5 -DCANDIDATE_COUNT=2 -DMAX_CAMPAIGN_COUNT=2 -DRESTARTABLE_SET=12
+                  -DMAX_RESTART_COUNT=2 -DMAX_OLD_DISK_COUNT=2 -DDELAYED_SET=0 -DFAULTS_AFTER_COMMIT)
+add_restart_model_test(TwoOldDisks "errors: 0" ${two_old_disks})
+add_restart_model_test(FailsWithout_VERIFIED_ANSWERS ${safety_violation} ${two_old_disks}
+                       -DWITHOUT_VERIFIED_ANSWERS)

@@ -22,13 +22,16 @@ using EventCounts = std::map<std::string, uint64_t>;
 
 class RandomRun {
  public:
-  RandomRun(uint64_t seed, EventCounts& event_counts)
+  // With a `max_old_disk_count` of 2, the group has at least five voters at all times.
+  RandomRun(uint64_t seed, size_t max_old_disk_count, EventCounts& event_counts)
       : random_(seed),
-        voter_count_(std::array{1, 2, 3, 3, 3, 4, 5, 5, 5}[draw_below(9)]),
+        max_old_disk_count_(max_old_disk_count),
+        voter_count_(max_old_disk_count > 1 ? 5
+                                            : std::array{1, 2, 3, 3, 3, 4, 5, 5, 5}[draw_below(9)]),
         cluster_(voter_count_, draw_options(), draw_below(3)),
         event_counts_(event_counts),
         // Nothing can protect a group of one voter from an old disk.
-        has_old_disks_(voter_count_ > 1 && draw_below(4) != 0),
+        has_old_disks_(max_old_disk_count > 1 || (voter_count_ > 1 && draw_below(4) != 0)),
         has_targeted_faults_(draw_below(2) == 0) {}
 
   void run_faults() {
@@ -291,15 +294,15 @@ class RandomRun {
     return is_running(index) && cluster_.get_status(index).restart_state == RestartState::kComplete;
   }
 
-  // The restart rule tolerates one old disk at a time.
+  // A disk is old until its replica has caught up.
   bool restore_disk(ServerIndex index) {
-    if (old_disk_index_ && has_completed_restart(*old_disk_index_)) old_disk_index_.reset();
+    std::erase_if(old_disk_indices_, [&](ServerIndex old) { return has_completed_restart(old); });
     if (!has_old_disks_ || !can_restart() || !disk_copies_.contains(index) ||
-        old_disk_index_.value_or(index) != index)
+        (!old_disk_indices_.contains(index) && old_disk_indices_.size() == max_old_disk_count_))
       return false;
     cluster_.restart_server(index, disk_copies_[index]);
-    old_disk_index_ = index;
-    ++event_counts_["old disks"];
+    old_disk_indices_.insert(index);
+    if (old_disk_indices_.size() == max_old_disk_count_) ++event_counts_["old disks"];
     return true;
   }
 
@@ -313,7 +316,7 @@ class RandomRun {
 
   void erase_disk() {
     const std::optional<ServerIndex> leader = cluster_.find_leader();
-    if (!leader || lost_replica_id_ != 0) return;
+    if (!leader || lost_replica_id_ != 0 || max_old_disk_count_ > 1) return;
     const Membership membership = cluster_.get_status(*leader).membership;
     for (ServerIndex index = 0; index < cluster_.get_server_count(); ++index) {
       if (!has_completed_restart(index) || cluster_.get_status(index).membership != membership)
@@ -337,7 +340,8 @@ class RandomRun {
     const ReplicaId replica_id = cluster_.get_replica_id(index_);
     Node* leader = select_leader();
     if (leader == nullptr || lost_replica_id_ != 0) return;
-    if (has_old_disks_ && count_voters(leader->get_status().membership) <= 2) return;
+    const size_t min_voter_count = max_old_disk_count_ > 1 ? 5 : 2;
+    if (has_old_disks_ && count_voters(leader->get_status().membership) <= min_voter_count) return;
     record_change(leader->remove_member(replica_id));
   }
 
@@ -374,6 +378,7 @@ class RandomRun {
   }
 
   std::mt19937_64 random_;
+  const size_t max_old_disk_count_;
   const size_t voter_count_;
   TestCluster cluster_;
   EventCounts& event_counts_;
@@ -387,7 +392,7 @@ class RandomRun {
   uint64_t slow_disk_bits_ = 0;
   std::vector<Message> delayed_messages_;
   std::map<ServerIndex, DiskContent> disk_copies_;
-  std::optional<ServerIndex> old_disk_index_;
+  std::set<ServerIndex> old_disk_indices_;
   // An erased identity whose removal is not yet durably committed.
   ReplicaId lost_replica_id_ = 0;
   size_t voter_count_at_loss_ = 0;
@@ -399,25 +404,36 @@ uint64_t read_environment_number(const char* name, uint64_t default_value) {
   return value == nullptr ? default_value : std::stoull(value);
 }
 
-class RandomClusterTest : public testing::TestWithParam<uint64_t> {};
-
-TEST_P(RandomClusterTest, IsSafeUnderFaultsAndProgressesAfterThem) {
+void run_seeds(uint64_t shard_index, size_t max_old_disk_count,
+               const std::vector<const char*>& expected_events) {
   const uint64_t first_seed = read_environment_number("CAPFS_RAFT_FIRST_SEED", 0);
   const uint64_t seed_count = read_environment_number("CAPFS_RAFT_SEED_COUNT", kDefaultSeedCount);
   EventCounts event_counts;
-  for (uint64_t offset = GetParam(); offset < seed_count; offset += kShardCount) {
+  for (uint64_t offset = shard_index; offset < seed_count; offset += kShardCount) {
     SCOPED_TRACE(fmt::format("seed={}", first_seed + offset));
-    RandomRun run(first_seed + offset, event_counts);
+    RandomRun run(first_seed + offset, max_old_disk_count, event_counts);
     run.run_faults();
     if (!HasFailure()) run.expect_progress();
     if (HasFailure()) return;
   }
   if (seed_count < kDefaultSeedCount) return;
-  for (const char* name : {"applied entries", "installations", "crashes before a sync", "old disks",
-                           "empty disks", "membership changes"}) {
+  for (const char* name : expected_events) {
     EXPECT_GT(event_counts[name], 0) << name;
     fmt::print("{}: {}\n", name, event_counts[name]);
   }
+}
+
+class RandomClusterTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(RandomClusterTest, IsSafeUnderFaultsAndProgressesAfterThem) {
+  run_seeds(GetParam(), /*max_old_disk_count=*/1,
+            {"applied entries", "installations", "crashes before a sync", "old disks",
+             "empty disks", "membership changes"});
+}
+
+TEST_P(RandomClusterTest, IsSafeWithTwoOldDisks) {
+  run_seeds(GetParam(), /*max_old_disk_count=*/2,
+            {"applied entries", "old disks", "membership changes"});
 }
 
 INSTANTIATE_TEST_SUITE_P(Shards, RandomClusterTest, testing::Range<uint64_t>(0, kShardCount));

@@ -87,20 +87,100 @@ TEST(RestartRuleTest, GroupRecoversFromTotalPowerLoss) {
     ASSERT_TRUE(cluster.elect_leader(0));
     const LogIndex index = cluster.replicate_command(0);
     for (ServerIndex server = 0; server < voter_count; ++server) cluster.restart_server(server);
-    if (voter_count == 5) cluster.crash_server(0);
     EXPECT_TRUE(cluster.run_until([&] { return cluster.get_host(1).applied_index > index; }));
   }
 }
 
-TEST(RestartRuleTest, UnverifiedAnswersAreUsedOnlyAfterDelay) {
+// Commits an entry on servers 0, 1 and 2 of five, and returns the earlier disks of all servers.
+std::vector<DiskContent> commit_on_bare_majority(TestCluster& cluster) {
+  EXPECT_TRUE(cluster.elect_leader(0));
+  std::vector<DiskContent> old_disks;
+  old_disks.reserve(5);
+  for (ServerIndex index = 0; index < 5; ++index)
+    old_disks.push_back(cluster.get_server(index).disk);
+  cluster.should_drop = [](const Message& message) {
+    return involves_server(message, 3) || involves_server(message, 4);
+  };
+  const LogIndex index = cluster.replicate_command(0);
+  EXPECT_EQ(cluster.get_applied_index(), index);
+  return old_disks;
+}
+
+TEST(RestartRuleTest, TwoOldDisksDoNotConfirmEachOther) {
   TestCluster cluster(5);
-  cluster.crash_server(4);
-  cluster.restart_server(0);
-  cluster.restart_server(1);
+  const std::vector<DiskContent> old_disks = commit_on_bare_majority(cluster);
+  const LogIndex index = cluster.get_applied_index();
+  cluster.isolate_server(0);
+  for (const ServerIndex server : {1, 2}) cluster.restart_server(server, old_disks[server]);
+  cluster.run_ticks(kRecoveryTicks);
+  for (const ServerIndex server : {1, 2}) {
+    EXPECT_EQ(get_restart_state(cluster, server), RestartState::kWaiting);
+    EXPECT_EQ(cluster.get_status(server).unanswered_servers, std::vector<ServerIndex>{0});
+  }
+  cluster.should_drop = nullptr;
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.get_host(1).applied_index > index; }));
+}
+
+// Three disks are old in turn, but never more than two at a time.
+TEST(RestartRuleTest, AnswerDoesNotCountTogetherWithThatOfLaterProcess) {
+  TestCluster cluster(5);
+  const std::vector<DiskContent> old_disks = commit_on_bare_majority(cluster);
+  const auto is_query_of = [](const Message& message, ServerIndex index) {
+    return (message.has_restart_query() && message.from_server_index() == index) ||
+           (message.has_restart_reply() && message.to_server_index() == index);
+  };
+  cluster.should_drop = [&](const Message& message) {
+    return !is_query_of(message, 1) || involves_server(message, 0);
+  };
+  for (const ServerIndex server : {1, 2}) cluster.restart_server(server, old_disks[server]);
   cluster.run_ticks(Options().min_election_ticks / 2);
-  EXPECT_EQ(get_restart_state(cluster, 0), RestartState::kWaiting);
-  EXPECT_TRUE(
-      cluster.run_until([&] { return get_restart_state(cluster, 0) == RestartState::kComplete; }));
+
+  cluster.should_drop = [&](const Message& message) {
+    return !is_between(message, 0, 2) && !is_query_of(message, 2);
+  };
+  ASSERT_TRUE(
+      cluster.run_until([&] { return get_restart_state(cluster, 2) == RestartState::kComplete; }));
+  cluster.isolate_server(2);
+  cluster.restart_server(0, old_disks[0]);
+  cluster.run_ticks(kRecoveryTicks);
+  EXPECT_EQ(get_restart_state(cluster, 1), RestartState::kWaiting);
+  EXPECT_EQ(cluster.get_status(1).unanswered_servers, std::vector<ServerIndex>{2});
+}
+
+TEST(RestartRuleTest, FourRestartedReplicasNameTheFifthAndObeyTheOverride) {
+  TestCluster cluster(5);
+  ASSERT_TRUE(cluster.elect_leader(0));
+  const LogIndex index = cluster.replicate_command(0);
+  cluster.crash_server(0);
+  for (ServerIndex server = 1; server < 5; ++server) cluster.restart_server(server);
+  cluster.run_ticks(kRecoveryTicks);
+  EXPECT_FALSE(cluster.find_leader());
+  for (ServerIndex server = 1; server < 5; ++server) {
+    EXPECT_EQ(cluster.get_status(server).unanswered_servers, std::vector<ServerIndex>{0});
+    cluster.get_node(server).override_restart_wait();
+  }
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.get_host(1).applied_index > index; }));
+}
+
+TEST(RestartRuleTest, FiveReplicasRecoverFromTotalPowerLossWithOneEmptyDisk) {
+  TestCluster cluster(5);
+  ASSERT_TRUE(cluster.elect_leader(0));
+  const LogIndex index = cluster.replicate_command(0);
+  cluster.restart_server(0, cluster.make_empty_disk());
+  for (ServerIndex server = 1; server < 5; ++server) cluster.restart_server(server);
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.get_host(1).applied_index > index; }));
+}
+
+TEST(RestartRuleTest, ReplicaNamesTheSilentServerWithTheNewestLog) {
+  TestCluster cluster(3);
+  roll_back_follower(cluster);
+  cluster.should_drop = [](const Message& message) { return !is_restart_message(message); };
+  cluster.run_ticks(kRecoveryTicks);
+  ASSERT_EQ(get_restart_state(cluster, 1), RestartState::kCatchingUp);
+  EXPECT_EQ(cluster.get_status(1).unanswered_servers, std::vector<ServerIndex>{});
+  cluster.isolate_server(0);
+  cluster.run_ticks(kRecoveryTicks);
+  EXPECT_EQ(cluster.get_status(1).unanswered_servers, std::vector<ServerIndex>{0});
 }
 
 TEST(RestartRuleTest, AnswersToEarlierProcessAreIgnored) {

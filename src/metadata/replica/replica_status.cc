@@ -40,7 +40,8 @@ proto::GetReplicaStatusResponse encode_node_status(const raft::Status& status, b
   response.set_applied_index(status.applied_index);
   response.set_snapshot_index(status.snapshot_index);
   response.set_is_leading(is_leading);
-  response.set_is_waiting_after_restart(status.restart_state == raft::RestartState::kWaiting);
+  response.set_is_waiting_after_restart(status.restart_state == raft::RestartState::kWaiting ||
+                                        !status.unanswered_servers.empty());
   response.mutable_unanswered_server_indices()->Add(status.unanswered_servers.begin(),
                                                     status.unanswered_servers.end());
   size_t caught_up_voter_count = 0;
