@@ -424,6 +424,31 @@ TEST_F(LeaderTest, NewLeaderRestartsLeasesAndResendsRevokes) {
   EXPECT_EQ(get_statistics().revoke_count(), 1);
 }
 
+class ChangedLeaseTest : public LeaderTest {
+ protected:
+  void fail_over_to_lease(Duration lease_duration) {
+    follower->process.crash();
+    follower = std::make_unique<SimulatedReplica>(world, "replica-2", FileLimits(),
+                                                  ClusterConfig{.lease_duration = lease_duration});
+    fail_over();
+  }
+};
+
+TEST_F(ChangedLeaseTest, LeaderWithShorterLeaseWaitsForTheEarlierOne) {
+  writer.process.crash();
+  fail_over_to_lease(kLease / 5);
+  EXPECT_EQ(Duration(reader.renew().value().lease_duration_ns()), kLease / 5);
+  expect_eviction_after(kLease, reader.submit(make_acquire(file_id, kSharedBits)));
+}
+
+TEST_F(ChangedLeaseTest, OnlyNewSessionsGetLongerLease) {
+  fail_over_to_lease(2 * kLease);
+  EXPECT_EQ(Duration(reader.renew().value().lease_duration_ns()), kLease);
+  SimulatedClient& client = add_client("new");
+  ASSERT_OK(client.open_session());
+  EXPECT_EQ(Duration(client.renew().value().lease_duration_ns()), 2 * kLease);
+}
+
 // The parameter is the time without a leader, in seconds.
 class InheritedLeaseTest : public LeaderTest, public testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(Outages, InheritedLeaseTest, testing::Values(1, 60));

@@ -8,9 +8,10 @@
 namespace capfs::files {
 
 SimulatedReplica::SimulatedReplica(sim::World& world, const std::string& host_name,
-                                   const FileLimits& limits)
+                                   const FileLimits& limits, ClusterConfig config)
     : address{host_name, 7000},
       process(world.get_host(host_name).start_process()),
+      config_(std::move(config)),
       endpoint_(process.get_loop(), process.get_transport()),
       service_(create_service(*this, limits)) {
   EXPECT_OK(endpoint_.listen(address));

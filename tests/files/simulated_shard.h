@@ -15,7 +15,8 @@ namespace capfs::files {
 // A file service whose log is under the test's control.
 class SimulatedReplica : public ReplicaContext {
  public:
-  SimulatedReplica(sim::World& world, const std::string& host_name, const FileLimits& limits);
+  SimulatedReplica(sim::World& world, const std::string& host_name, const FileLimits& limits,
+                   ClusterConfig config = {});
   ~SimulatedReplica() override { endpoint_.cancel_handlers(); }
 
   EventLoop& get_loop() override { return process.get_loop(); }

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB79
 """No cache serves old bytes, also while lease_duration is changed with a rolling restart.
 
 The operator lowers lease_duration in cluster.toml and restarts the metadata servers one at a time, each after

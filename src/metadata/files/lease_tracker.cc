@@ -87,12 +87,16 @@ void LeaseTracker::add_session(SessionId session_id) {
                          .request_deadline = loop_.get_time() + lease_duration_};
 }
 
-void LeaseTracker::inherit_session(SessionId session_id, Duration min_age) {
+void LeaseTracker::inherit_session(SessionId session_id, Duration min_age,
+                                   Duration max_lease_duration) {
   add_session(session_id);
   const Duration age = std::min(min_age, lease_duration_ * kMaxInheritedAgePercent / 100);
   Lease& lease = leases_.at(session_id);
   lease.renewal_time -= age;
   lease.request_deadline -= age;
+  if (max_lease_duration > lease_duration_) {
+    lease.min_end_time = get_running_time() + max_lease_duration;
+  }
 }
 
 void LeaseTracker::start_event_timer(SessionId session_id, uint64_t event_sequence) {
@@ -144,6 +148,7 @@ Result<void> LeaseTracker::check_renewable(SessionId session_id) const {
 }
 
 bool LeaseTracker::has_expired(const Lease& lease, Duration elapsed_time) const {
+  if (running_time_ < lease.min_end_time) return false;
   return elapsed_time >= lease.expiry ||
          running_time_ - lease.renewal_time >= kMaxSilentLeaseCount * lease_duration_;
 }
@@ -151,7 +156,8 @@ bool LeaseTracker::has_expired(const Lease& lease, Duration elapsed_time) const 
 // The queues in front of the leader keep their order. So once a later renewal of another session
 // has arrived, the missing one is not waiting in them.
 bool LeaseTracker::is_silent(const Lease& lease) const {
-  return running_time_ - lease.renewal_time >= lease_duration_ &&
+  return running_time_ >= lease.min_end_time &&
+         running_time_ - lease.renewal_time >= lease_duration_ &&
          input_watermark_ - lease.receipt_time >= lease_duration_ * kMissedRenewalPercent / 100;
 }
 

@@ -39,8 +39,8 @@ class LeaseTracker {
   // Starts a full lease, unless the session is already known.
   void add_session(SessionId session_id);
   // Like add_session(), for a session of an earlier term. No lease of such a term began within the
-  // last `min_age`.
-  void inherit_session(SessionId session_id, Duration min_age);
+  // last `min_age`, or is longer than `max_lease_duration`.
+  void inherit_session(SessionId session_id, Duration min_age, Duration max_lease_duration);
   void remove_session(SessionId session_id) { leases_.erase(session_id); }
 
   // The next six require a known session.
@@ -60,7 +60,9 @@ class LeaseTracker {
   // Fails with kBusy after the expiry or stop_renewals().
   Result<void> check_renewable(SessionId session_id) const;
   Duration get_remaining_lease(SessionId session_id) const {
-    return std::max(leases_.at(session_id).expiry - get_elapsed_time(), Duration(0));
+    const Lease& lease = leases_.at(session_id);
+    return std::max(
+        {lease.expiry - get_elapsed_time(), lease.min_end_time - get_running_time(), Duration(0)});
   }
 
   // False for an unknown session. Only renew() makes it true again.
@@ -77,6 +79,8 @@ class LeaseTracker {
     // Of the last renewal's receipt, by `running_time_`.
     Duration renewal_time{};
     TimePoint receipt_time;  // The same, in real time.
+    // By `running_time_`. The lease does not end earlier, whatever the other fields say.
+    Duration min_end_time{};
     bool was_renewal_late = false;
     TimePoint request_deadline;
     bool is_renewable = true;

@@ -56,7 +56,8 @@ void SessionLeader::start_term() {
   term_->lookups = std::make_unique<LookupServer>(context_, state_, metrics_, name_filters_,
                                                   term_->credits, make_lookup_handlers());
   for (const auto& [session_id, session] : sessions_.get_sessions()) {
-    term_->leases.inherit_session(session_id, context_.get_time_since_previous_leader());
+    term_->leases.inherit_session(session_id, context_.get_time_since_previous_leader(),
+                                  get_max_lease_duration(session));
     track_session(session);
   }
   revoke_timer_.start_term();
@@ -202,6 +203,7 @@ Task<Result<proto::OpenSessionResponse>> SessionLeader::open_session(
   identity.set_key(request.key());
   identity.set_peer_name(context.peer.name);
   identity.set_client_name(request.client_name());
+  identity.set_max_lease_duration_ns(lease_duration_.count());
   const auto is_decided = [&] {
     return sessions_.find_by_identity(identity) != nullptr ||
            sessions_.get_sessions().size() >= state_.get_limits().max_session_count;
@@ -291,12 +293,19 @@ std::optional<Duration> SessionLeader::reuse_confirmation() {
   return now - term_->confirmed_time;
 }
 
+// The leaders of a session may have different values in their cluster.toml.
+Duration SessionLeader::get_max_lease_duration(const Session& session) const {
+  const Duration duration(session.identity.max_lease_duration_ns());
+  return duration > 0s ? duration : lease_duration_;
+}
+
 proto::RenewSessionResponse SessionLeader::make_renewal_response(const Session& session) const {
   const size_t session_count = sessions_.get_sessions().size();
   proto::RenewSessionResponse response;
   response.set_session_count(session_count);
   response.set_topology_version(context_.get_config().topology_version);
-  response.set_lease_duration_ns(lease_duration_.count());
+  response.set_lease_duration_ns(
+      std::min(lease_duration_, get_max_lease_duration(session)).count());
   response.set_accepted_request_sequence(session.accepted_request_sequence);
   response.set_received_request_sequence(term_->proposals.get_received_sequence(session));
   response.set_has_queued_requests(term_->proposals.has_queued_requests(session.id));

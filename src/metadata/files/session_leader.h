@@ -100,6 +100,7 @@ class SessionLeader {
   void wake_senders();
   // Returns false if the client should renew, because something before `message` is missing.
   bool queue_requests(const Session& session, proto::SessionRequests message);
+  Duration get_max_lease_duration(const Session& session) const;
   proto::RenewSessionResponse make_renewal_response(const Session& session) const;
   void track_session(const Session& session);
   // Waits until `is_done`, which is tested after each applied opening or end of a session. Fails
