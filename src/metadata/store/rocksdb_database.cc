@@ -3,6 +3,7 @@
 #include <rocksdb/convenience.h>
 #include <rocksdb/utilities/checkpoint.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <atomic>
 #include <boost/endian/conversion.hpp>
@@ -13,6 +14,7 @@
 #include "base/check.h"
 #include "base/text.h"
 #include "base/units.h"
+#include "base/whole_file.h"
 
 namespace capfs {
 namespace {
@@ -72,12 +74,14 @@ rocksdb::Status verify_tables(rocksdb::Env& environment, const fs::path& directo
     if (!status.ok()) return status;
   }
   // RocksDB takes a damaged length in the MANIFEST for a torn write, and omits the later records.
-  for (const auto& [name, crc32c] : checksums) {
+  std::vector<std::string> names;
+  status = environment.GetChildren(directory, &names);
+  for (const std::string& name : names) {
     if (is_table_file(name) && !table_names.contains(name)) {
       return rocksdb::Status::Corruption(fmt::format("the MANIFEST does not list {}", name));
     }
   }
-  return rocksdb::Status::OK();
+  return status;
 }
 
 }  // namespace
@@ -152,7 +156,9 @@ Result<void> RocksDbDatabase::restore_checkpoint(const fs::path& source) {
     if (is_table_file(name)) {
       fs::create_hard_link(entry->path(), directory_ / name, error);
     } else if (name == "CURRENT" || name.starts_with("MANIFEST-")) {
-      fs::copy_file(entry->path(), directory_ / name, error);
+      // fs::copy_file() of libstdc++ 12 reports success after a short write to a full disk.
+      CAPFS_ASSIGN_OR_RETURN(const std::string content, read_whole_file(entry->path(), kGiB));
+      CAPFS_RETURN_IF_ERROR(write_whole_file(directory_ / name, content, S_IRUSR | S_IWUSR));
     }
     if (!error) entry.increment(error);
   }
