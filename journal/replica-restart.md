@@ -79,9 +79,7 @@ consequences, to detect that one. The evidence for the others is the model and t
 
 ## Limits
 
-- One old disk at a time is tolerated, until its replica has caught up. Two can confirm each other's
-  loss, which is the price of recovering from a total power loss. To make that unlikely, a majority
-  that needs a restarted replica's answer is used only after the other voters have had 500 ms to answer.
+- This rule tolerated one old disk at a time: two could confirm each other's loss. [KB2](kb002-two-old-disks.md) extends it to two of five.
 - A group of one voter has no protection, nor has a disk copy from the time when it had one member.
 - With up to four voters, a restart waits while another voter is down or has lost its disk. The status
   names the missing servers, and `Node::override_restart_wait()` ends the wait at the risk of loss. A

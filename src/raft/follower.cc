@@ -108,6 +108,7 @@ void Follower::send_reply() {
   reply.set_received_index(verified_index_);
   reply.set_durable_index(std::min(verified_index_, state_.log.get_durable_index()));
   reply.set_read_id(read_id_);
+  reply.set_declines_leadership(state_.declines_leadership);
 }
 
 }  // namespace capfs::raft

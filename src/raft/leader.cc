@@ -59,7 +59,8 @@ std::vector<FollowerStatus> Leader::list_followers() const {
                          .match_index = replicator.get_match_index(),
                          .is_active = replicator.is_active(),
                          .is_caught_up = is_caught_up(replicator),
-                         .is_receiving_snapshot = replicator.get_snapshot_index() != 0});
+                         .is_receiving_snapshot = replicator.get_snapshot_index() != 0,
+                         .declines_leadership = replicator.declines_leadership()});
   }
   return followers;
 }

@@ -142,7 +142,10 @@ void Node::tick() {
     leader_->tick();
     if (!leader_->has_quorum_contact() || is_disk_stalled()) step_down();
   } else {
-    election_.tick(can_campaign());
+    const bool defers_campaign =
+        state_.declines_leadership &&
+        election_.count_leaderless_ticks() < uint64_t{2} * state_.options.max_election_ticks;
+    election_.tick(can_campaign() && !defers_campaign);
     advance_election();
   }
   compact_log();

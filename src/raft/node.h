@@ -46,6 +46,10 @@ class Node {
   // to another identity.
   Result<void> receive(const proto::RaftMessage& message);
 
+  // For a replica that could not serve as the leader at once. It tells the leader, and campaigns
+  // only after the others have had time to win. It still obeys a transfer of the leadership.
+  void set_declines_leadership(bool declines) { state_.declines_leadership = declines; }
+
   bool has_output() const;
   Output take_output();
   void complete_log_write();

@@ -28,6 +28,7 @@ struct ReplicaState {
   std::shared_ptr<const SnapshotManifest> snapshot;
   LogIndex commit_index = 0;
   LogIndex applied_index = 0;
+  bool declines_leadership = false;
   ReadId last_read_id = 0;
   uint64_t last_snapshot_read_sequence = 0;
   // See the fields of the same names in RaftMessage.

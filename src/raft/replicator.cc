@@ -54,6 +54,7 @@ Result<void> Replicator::receive_reply(const proto::RaftAppendReply& reply) {
                       reply.received_index(), reply.durable_index(), reply.read_id(),
                       state_.log.get_last_index());
   }
+  declines_leadership_ = reply.declines_leadership();
   read_id_ = std::max(read_id_, reply.read_id());
   match_index_ = std::max(match_index_, reply.durable_index());
   has_progressed_ |= reply.received_index() > received_index_;

@@ -18,6 +18,7 @@ class Replicator {
 
   LogIndex get_match_index() const { return match_index_; }
   ReadId get_read_id() const { return read_id_; }
+  bool declines_leadership() const { return declines_leadership_; }
   bool is_active() const { return has_replied_ && !has_timed_out(); }
   // Counts from the last reply, or from the construction.
   bool has_timed_out(uint64_t timeout_count = 1) const {
@@ -62,6 +63,7 @@ class Replicator {
   std::optional<SnapshotSender> snapshot_sender_;
 
   ReadId read_id_ = 0;
+  bool declines_leadership_ = false;
   bool has_replied_ = false;
   uint64_t silent_ticks_ = 0;
 };

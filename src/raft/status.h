@@ -26,6 +26,8 @@ struct FollowerStatus {
   // Is active and has stored what was committed an election timeout ago. Required for promotion.
   bool is_caught_up = false;
   bool is_receiving_snapshot = false;
+  // See Node::set_declines_leadership().
+  bool declines_leadership = false;
 };
 
 struct Status {

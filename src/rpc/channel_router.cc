@@ -72,6 +72,7 @@ class ChannelRouter::ChannelTransport final : public Transport {
   void release(ConnectionId connection_id) override {
     if (!is_incoming(connection_id)) outgoing_.close(connection_id);
   }
+  bool has_handshake_backlog() override { return router_.listener_.has_handshake_backlog(); }
 
   // The remaining methods are thread-safe.
   Result<void> dispatch_frame(std::shared_ptr<Stream> stream, Priority priority, Frame frame) {

@@ -126,6 +126,7 @@ class RpcEndpoint : private TransportHandler {
 
   // Returns the connections that have delivered a frame from a worker or an administrator.
   std::vector<ConnectionId> list_client_connections() const;
+  bool has_handshake_backlog() const { return transport_.has_handshake_backlog(); }
 
   // `handler` runs when a connection to `address`, opened by this endpoint, has failed, once for
   // each channel that was used on it, and when nothing listens on such a channel.

@@ -27,7 +27,14 @@ std::optional<Duration> HandshakeAdmission::admit_handshake(const std::string& h
   const Duration min_delay = release_interval_ * static_cast<int64_t>(queued_count_) / 2;
   last_retry_time_ = std::max(last_retry_time_, now + min_delay) + release_interval_;
   if (last_retry_time_ > now + kMaxRetryDelay) last_retry_time_ = now + kMaxRetryDelay / 2;
+  deferral_end_time_ = std::max(deferral_end_time_, last_retry_time_ + kMaxQueueDelay);
   return last_retry_time_ - now;
+}
+
+bool HandshakeAdmission::has_backlog(TimePoint now) const {
+  const Duration queue_delay =
+      std::max(now - interval_start_time_, release_interval_ * static_cast<int64_t>(queued_count_));
+  return now < deferral_end_time_ || (queued_count_ > 0 && queue_delay > kMaxQueueDelay / 2);
 }
 
 void HandshakeAdmission::release_handshake(const std::string& host, TimePoint now) {

@@ -21,6 +21,8 @@ class HandshakeAdmission {
   std::optional<Duration> admit_handshake(const std::string& host, TimePoint now);
   // Reports that the first step of an admitted handshake has run or was dropped.
   void release_handshake(const std::string& host, TimePoint now);
+  // True while a host that wants a connection may be waiting for this listener.
+  bool has_backlog(TimePoint now) const;
 
  private:
   size_t queued_count_ = 0;
@@ -29,6 +31,8 @@ class HandshakeAdmission {
   Duration release_interval_ = 4ms;
   TimePoint interval_start_time_;
   TimePoint last_retry_time_;
+  // When every deferred host has returned, and has passed the queue.
+  TimePoint deferral_end_time_ = TimePoint::min();
 };
 
 }  // namespace capfs

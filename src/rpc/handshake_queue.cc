@@ -19,6 +19,11 @@ std::optional<Duration> HandshakeQueue::admit_step(const std::string& host, Call
   return std::nullopt;
 }
 
+bool HandshakeQueue::has_backlog() {
+  const MutexLock lock(mutex_);
+  return admission_.has_backlog(std::chrono::steady_clock::now());
+}
+
 void HandshakeQueue::submit_step(bool is_first, Callback step) {
   {
     const MutexLock lock(mutex_);

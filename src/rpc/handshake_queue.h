@@ -20,6 +20,8 @@ class HandshakeQueue {
   // retry.
   std::optional<Duration> admit_step(const std::string& host, Callback step);
   void submit_step(bool is_first, Callback step);
+  // As HandshakeAdmission::has_backlog().
+  bool has_backlog();
 
  private:
   Callback take_step();

@@ -51,6 +51,7 @@ class NetworkThreads::Implementation {
   // Returns the contexts in rotation. Thread-safe.
   NetworkContext& select_context();
   HostResolver& get_resolver() { return resolver_; }
+  HandshakeQueues& get_handshake_queues() { return handshake_queues_; }
 
  private:
   struct Worker {

@@ -369,6 +369,11 @@ class SocketTransport final : public TlsTransport {
 
   void close(ConnectionId connection_id) override { table_->close_connection(connection_id); }
 
+  bool has_handshake_backlog() override {
+    HandshakeQueues& queues = threads_->get_implementation().get_handshake_queues();
+    return queues.select_queue(/*is_incoming=*/true, /*is_reserved=*/false).has_backlog();
+  }
+
  private:
   std::shared_ptr<NetworkThreads> threads_;
   std::shared_ptr<ConnectionTable> table_;

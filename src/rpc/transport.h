@@ -92,6 +92,8 @@ class Transport {
   virtual void close(ConnectionId connection_id) = 0;
   // Replaces close() when the handler is being destroyed. A shared connection stays open.
   virtual void release(ConnectionId connection_id) { close(connection_id); }
+  // True while the listener defers or delays the handshakes of workers, which then cannot be heard.
+  virtual bool has_handshake_backlog() { return false; }
 };
 
 }  // namespace capfs

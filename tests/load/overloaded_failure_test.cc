@@ -137,6 +137,19 @@ TEST_P(OverloadedFailoverTest, CrashOfLeaderHolderAndClientsKeepsBothBounds) {
   expect_bounded_delays([](SimulatedHost& host) { host.crash_processes(); });
 }
 
+using SlowHandshakeTest = OverloadTest;
+
+TEST_P(SlowHandshakeTest, RestartedServersEvictNoClientWhoseHandshakeTheyDefer) {
+  HostCosts costs;
+  costs.handshake_time = 200ms;  // All clients then need three leases to connect to one server.
+  farm.set_server_costs(costs);
+  for (size_t index = 0; index < 3; ++index) cluster.start_metadata_server(index);
+  cluster.get_world().advance_time(120s);
+  EXPECT_GT(farm.get_processors().back()->get_deferred_handshake_count(), 0);
+  EXPECT_EQ(count_evictions(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SlowHandshakeTest, testing::Values(1));
 INSTANTIATE_TEST_SUITE_P(Seeds, OverloadedFailoverTest, testing::Values(1, 2));
 INSTANTIATE_TEST_SUITE_P(Seeds, OverloadedWriterTest, testing::Values(1, 2));
 

@@ -237,6 +237,47 @@ TEST_F(OutdatedFileTest, SecondFileSystemOpensAndEndsNoSession) {
   EXPECT_EQ(get_writer().get_metric("capfs_client_lost_sessions_total"), 0);
 }
 
+class UnreachableLeaderTest : public OperationsFixture {
+ protected:
+  void SetUp() override {
+    start_administered_cluster({.client_count = 3, .shard_count = 3});
+    for (size_t index = 0; index < 3; ++index) {
+      save_file(cluster->get_client(index), fmt::format("/file-{}", index), "saved");
+    }
+    get_world().advance_time(20s);
+    leader_name = cluster->find_leader_host()->get_name();
+  }
+
+  void cut_off_client(size_t index) {
+    cluster->get_network().partition_hosts({cluster->get_client(index).get_host().get_name()},
+                                           {leader_name});
+  }
+
+  std::string leader_name;
+};
+
+TEST_F(UnreachableLeaderTest, LeaderThatNoClientReachesHandsOverAndDoesNotReturn) {
+  for (size_t index = 0; index < 3; ++index) cut_off_client(index);
+  get_world().advance_time(cluster->get_config().lease_duration);
+  for (int count = 0; count < 60; ++count) {
+    ASSERT_NE(cluster->find_leader_host(), nullptr);
+    ASSERT_NE(cluster->find_leader_host()->get_name(), leader_name);
+    get_world().advance_time(1s);
+  }
+  save_file(get_writer(), "/file-0", "changed");
+  EXPECT_EQ(cluster->sum_metadata_metric("capfs_shard_evictions_total"), 0);
+}
+
+TEST_F(UnreachableLeaderTest, OneClientKeepsItsSessionUntilItBlocksAnother) {
+  cut_off_client(2);
+  get_world().advance_time(60s);
+  EXPECT_EQ(cluster->find_leader_host()->get_name(), leader_name);
+  EXPECT_EQ(cluster->sum_metadata_metric("capfs_shard_evictions_total"), 0);
+  const auto save = get_writer().start(get_writer().save_file("/file-2", "changed"));
+  ASSERT_TRUE(get_world().run_until_complete(save, cluster->get_config().lease_duration));
+  EXPECT_OK(save.get_result());
+}
+
 using ClientEvictionTest = OperationsFixture;
 
 TEST_F(ClientEvictionTest, CapabilitiesPassOnOnlyAfterTheLeaseHasEnded) {

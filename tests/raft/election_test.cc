@@ -193,5 +193,22 @@ TEST(TransferTest, LeaderResumesWhenTargetIsDown) {
   EXPECT_OK(cluster.get_node(0).propose({}));
 }
 
+TEST(ElectionTest, ReplicaThatDeclinesTheLeadershipWinsOnlyIfNoOtherCan) {
+  TestCluster cluster(3);
+  ASSERT_TRUE(cluster.elect_leader(0));
+  cluster.get_node(1).set_declines_leadership(true);
+  cluster.run_ticks(Options().heartbeat_ticks);
+  for (const FollowerStatus& follower : cluster.get_status(0).followers) {
+    EXPECT_EQ(follower.declines_leadership, follower.member.server_index == 1);
+  }
+  cluster.isolate_server(0);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.find_leader().value_or(0) != 0; }));
+  EXPECT_EQ(cluster.find_leader(), 2);
+  cluster.should_drop = nullptr;
+  cluster.run_ticks(kRecoveryTicks);
+  cluster.isolate_server(2);
+  EXPECT_TRUE(cluster.elect_leader(1));
+}
+
 }  // namespace
 }  // namespace capfs::raft

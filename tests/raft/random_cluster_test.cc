@@ -413,8 +413,8 @@ void run_seeds(uint64_t shard_index, size_t max_old_disk_count,
     SCOPED_TRACE(fmt::format("seed={}", first_seed + offset));
     RandomRun run(first_seed + offset, max_old_disk_count, event_counts);
     run.run_faults();
-    if (!HasFailure()) run.expect_progress();
-    if (HasFailure()) return;
+    if (!testing::Test::HasFailure()) run.expect_progress();
+    if (testing::Test::HasFailure()) return;
   }
   if (seed_count < kDefaultSeedCount) return;
   for (const char* name : expected_events) {

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB140
 """A restart of the metadata servers under overload delays clients, but ends no session.
 
 As in docs/failures.md, the three metadata servers share one core under `capfs bench opens`, here with 1,000 clients. Four

@@ -18,6 +18,10 @@ constexpr size_t kMinSilentSessionCount = 16;
 constexpr int kMissedRenewalPercent = 30;
 // Of the lease. The rest remains for finding the new leader, however long the outage was.
 constexpr int kMaxInheritedAgePercent = 20;
+// Anybody who reaches the port can cause a backlog of handshakes, so its effect has a limit.
+constexpr int kMaxDisconnectedLeaseCount = 30;
+// Of the lease. Three regular renewals are missing then, and no session has been evicted yet.
+constexpr int kUnreachablePercent = 70;
 
 }  // namespace
 
@@ -84,6 +88,7 @@ void LeaseTracker::add_session(SessionId session_id) {
                          .expiry = now + lease_duration_,
                          .renewal_time = get_running_time(),
                          .receipt_time = loop_.get_time(),
+                         .contact_time = get_running_time(),
                          .request_deadline = loop_.get_time() + lease_duration_};
 }
 
@@ -99,6 +104,41 @@ void LeaseTracker::inherit_session(SessionId session_id, Duration min_age,
   }
 }
 
+void LeaseTracker::postpone_disconnected_sessions(
+    const std::function<bool(SessionId)>& is_connected) {
+  for (auto& [session_id, lease] : leases_) {
+    if (is_live(lease) && !is_connected(session_id) &&
+        running_time_ - lease.renewal_time < kMaxDisconnectedLeaseCount * lease_duration_) {
+      lease.min_end_time = std::max(lease.min_end_time, running_time_ + (lease_duration_ / 2));
+    }
+  }
+}
+
+void LeaseTracker::record_misdirected_renewal(SessionId session_id) {
+  const auto entry = leases_.find(session_id);
+  if (entry == leases_.end() || !is_live(entry->second)) return;
+  // A client also asks the other replicas if one reply is slow, and its renewal then arrives here
+  // too. A stuck session is refused, not unheard.
+  Lease& lease = entry->second;
+  if (running_time_ - lease.contact_time > lease_duration_ * kMissedRenewalPercent / 100) {
+    lease.misdirection_end_time = running_time_ + lease_duration_;
+  }
+}
+
+bool LeaseTracker::is_leader_unreachable() const {
+  size_t unreachable_count = 0;
+  for (const auto& [session_id, lease] : leases_) {
+    const Duration silence = running_time_ - lease.contact_time;
+    if (silence < lease_duration_ * kUnreachablePercent / 100) {
+      // An overloaded leader would be followed by an overloaded successor.
+      if (are_renewals_late_ && lease.was_renewal_late) return false;
+    } else if (lease.misdirection_end_time > running_time_ + (lease_duration_ / 2)) {
+      ++unreachable_count;
+    }
+  }
+  return unreachable_count > 0 && 2 * unreachable_count >= leases_.size();
+}
+
 void LeaseTracker::start_event_timer(SessionId session_id, uint64_t event_sequence) {
   leases_.at(session_id).progress_times.emplace(event_sequence, get_elapsed_time());
 }
@@ -109,6 +149,7 @@ Result<void> LeaseTracker::renew(const proto::RenewSessionRequest& request,
   const Duration now = get_elapsed_time();
   CAPFS_RETURN_IF_ERROR(check_renewable(session_id));
   Lease& lease = leases_.at(session_id);
+  lease.contact_time = get_running_time();
   const std::set<InodeId> progressing_ids(request.progressing_inode_ids().begin(),
                                           request.progressing_inode_ids().end());
   const auto old_times = std::exchange(lease.progress_times, {});
@@ -139,16 +180,17 @@ Result<void> LeaseTracker::renew(const proto::RenewSessionRequest& request,
 
 Result<void> LeaseTracker::check_renewable(SessionId session_id) const {
   const auto entry = leases_.find(session_id);
-  if (entry != leases_.end() && entry->second.is_renewable &&
-      !has_expired(entry->second, get_elapsed_time())) {
-    return {};
-  }
+  if (entry != leases_.end() && is_live(entry->second)) return {};
   return make_error(ErrorCode::kBusy, "session_id={} has an expired lease or is about to end",
                     session_id);
 }
 
+bool LeaseTracker::is_live(const Lease& lease) const {
+  return lease.is_renewable && !has_expired(lease, get_elapsed_time());
+}
+
 bool LeaseTracker::has_expired(const Lease& lease, Duration elapsed_time) const {
-  if (running_time_ < lease.min_end_time) return false;
+  if (running_time_ < std::max(lease.min_end_time, lease.misdirection_end_time)) return false;
   return elapsed_time >= lease.expiry ||
          running_time_ - lease.renewal_time >= kMaxSilentLeaseCount * lease_duration_;
 }

@@ -42,6 +42,14 @@ class LeaseTracker {
   // last `min_age`, or is longer than `max_lease_duration`.
   void inherit_session(SessionId session_id, Duration min_age, Duration max_lease_duration);
   void remove_session(SessionId session_id) { leases_.erase(session_id); }
+  // Call at each tick while the server delays handshakes. Lengthens the leases of the sessions
+  // without a connection, whose renewals may be waiting for one.
+  void postpone_disconnected_sessions(const std::function<bool(SessionId)>& is_connected);
+  // Another replica has received a renewal of the session. While such reports continue, the session
+  // ends only if it blocks a request. Ignores an unknown session.
+  void record_misdirected_renewal(SessionId session_id);
+  // True if at least half of the sessions reach another replica, but not this one.
+  bool is_leader_unreachable() const;
 
   // The next six require a known session.
 
@@ -79,8 +87,12 @@ class LeaseTracker {
     // Of the last renewal's receipt, by `running_time_`.
     Duration renewal_time{};
     TimePoint receipt_time;  // The same, in real time.
+    // Like `renewal_time`, but also of a refused renewal.
+    Duration contact_time{};
     // By `running_time_`. The lease does not end earlier, whatever the other fields say.
     Duration min_end_time{};
+    // By `running_time_`, one lease after the last misdirected renewal.
+    Duration misdirection_end_time{};
     bool was_renewal_late = false;
     TimePoint request_deadline;
     bool is_renewable = true;
@@ -95,6 +107,7 @@ class LeaseTracker {
   std::optional<Duration> measure_delay(const proto::RenewSessionRequest& request) const;
   bool detect_late_renewals() const;
   bool has_expired(const Lease& lease, Duration elapsed_time) const;
+  bool is_live(const Lease& lease) const;
   bool is_silent(const Lease& lease) const;
 
   EventLoop& loop_;

@@ -1,5 +1,6 @@
 #include "metadata/files/session_leader.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -38,6 +39,10 @@ SessionLeader::SessionLeader(ReplicaContext& context, const FileState& state, Fi
       admit_requests_(std::move(admit_requests)),
       revoke_timer_(context, state),
       lease_duration_(context.get_config().lease_duration),
+      renewal_relay_(context,
+                     [this](SessionId session_id) {
+                       if (term_) term_->leases.record_misdirected_renewal(session_id);
+                     }),
       term_started_(context.get_loop()),
       proposals_queued_(context.get_loop()),
       events_scheduled_(context.get_loop()),
@@ -178,14 +183,18 @@ Result<void> SessionLeader::check_leading() const {
                     context_.get_shard_id());
 }
 
+const Session* SessionLeader::find_own_session(const PeerIdentity& peer,
+                                               const proto::SessionHandle& handle) const {
+  const Session* session = sessions_.find(handle.session_id());
+  const bool is_owner = session != nullptr && session->identity.key() == handle.key() &&
+                        session->identity.peer_name() == peer.name;
+  return is_owner ? session : nullptr;
+}
+
 Result<const Session*> SessionLeader::authenticate(const PeerIdentity& peer,
                                                    const proto::SessionHandle& handle) const {
   CAPFS_RETURN_IF_ERROR(check_leading());
-  const Session* session = sessions_.find(handle.session_id());
-  if (session != nullptr && session->identity.key() == handle.key() &&
-      session->identity.peer_name() == peer.name) {
-    return session;
-  }
+  if (const Session* session = find_own_session(peer, handle)) return session;
   return make_error(ErrorCode::kSessionFenced,
                     "session_id={} of shard_id={} has ended or does not belong to peer={}",
                     handle.session_id(), context_.get_shard_id(), escape_bytes(peer.name));
@@ -233,6 +242,9 @@ Task<Result<proto::OpenSessionResponse>> SessionLeader::open_session(
 
 Task<Result<proto::RenewSessionResponse>> SessionLeader::renew_session(
     RequestContext context, proto::RenewSessionRequest request) {
+  if (!term_ && find_own_session(context.peer, request.session()) != nullptr) {
+    renewal_relay_.report_renewal(request.session().session_id());
+  }
   // The client has lost its leader and asks every replica. Waiting for the election spares it the
   // polling. But the last leader is asked first, and must not delay the search.
   if (!term_ && context_.get_loop().get_time() >= term_end_time_ + lease_duration_) {
@@ -425,7 +437,12 @@ Task<> SessionLeader::run_lease_timer() {
     while (!term_) co_await term_started_.wait();
     co_await sleep_for(context_.get_loop(), term_->leases.get_next_tick_delay());
     if (!term_) continue;
+    const bool has_handshake_backlog = context_.get_endpoint().has_handshake_backlog();
+    if (has_handshake_backlog) postpone_disconnected_sessions();
     term_->leases.advance_clock();
+    if (!has_handshake_backlog && term_->leases.is_leader_unreachable()) {
+      context_.give_up_leadership();
+    }
     update_credits();
     metrics_.set_overloaded(is_overloaded());
     revoke_timer_.publish_oldest_age();
@@ -433,6 +450,14 @@ Task<> SessionLeader::run_lease_timer() {
     term_->events.schedule_retries();
     if (term_->events.has_scheduled_sessions()) events_scheduled_.notify_all();
   }
+}
+
+void SessionLeader::postpone_disconnected_sessions() {
+  const std::vector<ConnectionId> list = context_.get_endpoint().list_client_connections();
+  const absl::flat_hash_set<ConnectionId> connection_ids(list.begin(), list.end());
+  term_->leases.postpone_disconnected_sessions([&](SessionId session_id) {
+    return connection_ids.contains(find_connection(session_id).value_or(0));
+  });
 }
 
 void SessionLeader::queue_evictions() {

@@ -9,6 +9,7 @@
 #include "metadata/files/lease_tracker.h"
 #include "metadata/files/lookup_server.h"
 #include "metadata/files/proposal_queue.h"
+#include "metadata/files/renewal_relay.h"
 #include "metadata/files/revoke_timer.h"
 #include "metadata/files/session_quota.h"
 #include "metadata/replica/replicated_service.h"
@@ -85,10 +86,13 @@ class SessionLeader {
     std::unique_ptr<LookupServer> lookups;
   };
 
+  const Session* find_own_session(const PeerIdentity& peer,
+                                  const proto::SessionHandle& handle) const;
   Task<> run_lease_timer();
   Task<> run_proposals();
   Task<> run_event_delivery();
   void send_election_notices(Duration suspension);
+  void postpone_disconnected_sessions();
   void queue_evictions();
   LookupServer::Handlers make_lookup_handlers();
   void count_admission(ProposalQueue::Admission admission);
@@ -116,6 +120,7 @@ class SessionLeader {
   RevokeTimer revoke_timer_;
   FirstSessionGuard first_session_guard_{context_};
   Duration lease_duration_;
+  RenewalRelay renewal_relay_;
   std::optional<Term> term_;
   TimePoint term_end_time_ = TimePoint::min();
   TimePoint overdue_notice_time_ = TimePoint::min();

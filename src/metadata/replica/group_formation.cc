@@ -49,7 +49,7 @@ Task<proto::ReplicaGroup> GroupFormation::find_or_form_group(raft::ReplicaId rep
     const ProbeResponses responses = co_await probe_servers(components_, list_other_servers());
     if (probe_epoch_ != initial_epoch) continue;
     for (const proto::ProbeReplicaResponse& response : responses) {
-      if (can_join_group(response, replica_id)) co_return response.group();
+      if (can_join_group(response, responses, replica_id)) co_return response.group();
     }
     if (!is_empty || !is_forming_server()) continue;
     if (auto group = co_await try_form_group(replica_id, responses)) co_return std::move(*group);
@@ -57,6 +57,7 @@ Task<proto::ReplicaGroup> GroupFormation::find_or_form_group(raft::ReplicaId rep
 }
 
 bool GroupFormation::can_join_group(const proto::ProbeReplicaResponse& response,
+                                    const ProbeResponses& responses,
                                     raft::ReplicaId replica_id) const {
   const ReplicaOptions& options = components_.options;
   const uint64_t incarnation = response.group().incarnation();
@@ -64,8 +65,11 @@ bool GroupFormation::can_join_group(const proto::ProbeReplicaResponse& response,
   if (is_initial_member(response.group(), options.server_index, replica_id)) return true;
   // The server index becomes permanent, and that of cluster.toml may differ from the topology's.
   if (options.config.topology_version == 0 && response.topology_version() != 0) return false;
-  // Any other replica may have a disk of an earlier file system.
-  return response.is_leader() || incarnation == options.get_placement().incarnation;
+  // A minority without a leader may have the disks of an earlier file system. A majority may need
+  // this replica's answer to a restart query before it can elect a leader.
+  const size_t member_count = std::ranges::count(
+      responses, incarnation, [](const auto& other) { return other.group().incarnation(); });
+  return response.is_leader() || 2 * member_count > options.get_placement().server_indices.size();
 }
 
 // Two rounds with the same runs prove that all servers were empty at one instant between them. The

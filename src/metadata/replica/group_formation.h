@@ -28,7 +28,7 @@ class GroupFormation {
  private:
   Task<std::optional<proto::ReplicaGroup>> try_form_group(raft::ReplicaId replica_id,
                                                           ProbeResponses first_responses);
-  bool can_join_group(const proto::ProbeReplicaResponse& response,
+  bool can_join_group(const proto::ProbeReplicaResponse& response, const ProbeResponses& responses,
                       raft::ReplicaId replica_id) const;
   bool is_forming_server() const;
   std::vector<uint32_t> list_other_servers() const;

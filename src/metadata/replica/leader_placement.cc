@@ -26,7 +26,7 @@ Task<> balance_leadership(ReplicaComponents components, NodeDriver* driver) {
     const raft::Status status = driver->get_node().get_status();
     const auto preferred = std::ranges::find_if(status.followers, [&](const auto& follower) {
       return follower.member.server_index == preferred_index && follower.member.is_voter &&
-             follower.is_caught_up;
+             follower.is_caught_up && !follower.declines_leadership;
     });
     healthy_check_count = preferred == status.followers.end() ? 0 : healthy_check_count + 1;
     if (healthy_check_count < kHealthyChecksBeforeTransfer) continue;

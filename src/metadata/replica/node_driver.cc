@@ -16,6 +16,10 @@ constexpr uint32_t kBulkConnectionIndex = 2;
 // campaign.
 constexpr Duration kLeaderStoreTimeout = 30s;
 constexpr Duration kFollowerStoreTimeout = 400ms;
+// A replica whose committed entries have waited this long declines the leadership.
+constexpr Duration kMaxApplyDelay = 1s;
+// Each new attempt of an unreachable server to lead stops its shard for most of a lease.
+constexpr Duration kUnreachableDeclineDuration = 10min;
 
 }  // namespace
 
@@ -87,15 +91,39 @@ raft::Status NodeDriver::get_status() const {
   return status;
 }
 
-bool NodeDriver::start_leadership_transfer() {
+std::optional<raft::FollowerStatus> NodeDriver::find_successor() const {
+  const auto get_rank = [](const raft::FollowerStatus& follower) {
+    return std::pair(!follower.declines_leadership, follower.match_index);
+  };
   std::optional<raft::FollowerStatus> successor;
   for (const raft::FollowerStatus& follower : node_->get_status().followers) {
     if (follower.member.is_voter && follower.is_caught_up &&
-        (!successor || follower.match_index > successor->match_index)) {
+        (!successor || get_rank(follower) > get_rank(*successor))) {
       successor = follower;
     }
   }
+  return successor;
+}
+
+bool NodeDriver::start_leadership_transfer() {
+  const std::optional<raft::FollowerStatus> successor = find_successor();
   return successor && modify_node().transfer_leadership(successor->member.replica_id);
+}
+
+void NodeDriver::give_up_leadership() {
+  const std::optional<raft::FollowerStatus> successor = find_successor();
+  if (!successor || successor->declines_leadership || !start_leadership_transfer()) return;
+  decline_end_time_ = components_.loop.get_time() + kUnreachableDeclineDuration;
+  spdlog::warn(
+      "shard {}: its clients cannot reach this server; transferring the leadership to "
+      "server_index={}",
+      components_.options.shard_id, successor->member.server_index);
+}
+
+bool NodeDriver::declines_leadership() const {
+  const TimePoint now = components_.loop.get_time();
+  return now < decline_end_time_ || components_.endpoint.has_handshake_backlog() ||
+         (!apply_queue_times_.empty() && now - apply_queue_times_.front() > kMaxApplyDelay);
 }
 
 raft::Node& NodeDriver::modify_node() {
@@ -123,6 +151,7 @@ Task<> NodeDriver::run_ticks() {
     if (const auto& failure = executor_.get_failure()) handle_failure(*failure);
     node_->set_state_machine_stalled(executor_.get_wait_duration() >
                                      (is_leading() ? kLeaderStoreTimeout : kFollowerStoreTimeout));
+    node_->set_declines_leadership(declines_leadership());
     const bool was_leader_overdue = node_->is_leader_overdue();
     modify_node().tick();
     end_lost_leadership();
@@ -157,6 +186,7 @@ Task<> NodeDriver::apply_entries(std::vector<raft::Entry> entries) {
   for (const raft::Entry& entry : entries) byte_count += sizeof(entry) + entry.data.size();
   if (unapplied_bytes_ == 0) applied_index_ = entries.front().index - 1;
   unapplied_bytes_ += byte_count;
+  apply_queue_times_.push_back(components_.loop.get_time());
   co_await run_job([&] {
     for (const raft::Entry& entry : entries) {
       if (entry.type == raft::EntryType::kCommand) {
@@ -171,6 +201,7 @@ Task<> NodeDriver::apply_entries(std::vector<raft::Entry> entries) {
     }
   });
   unapplied_bytes_ -= byte_count;
+  apply_queue_times_.pop_front();
 }
 
 Task<> NodeDriver::start_services(std::shared_ptr<Leadership> leadership) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <optional>
 
@@ -36,6 +37,8 @@ class NodeDriver {
 
   // Returns false if this replica does not lead, or if no other voter is caught up.
   bool start_leadership_transfer();
+  // As in ReplicaContext.
+  void give_up_leadership();
 
   const raft::Node& get_node() const { return *node_; }
   void record_client_message() { node_->record_client_message(); }
@@ -60,6 +63,8 @@ class NodeDriver {
   Task<> apply_entries(std::vector<raft::Entry> entries);
   Task<> start_services(std::shared_ptr<Leadership> leadership);
   Task<> run_job(Callback job);
+  std::optional<raft::FollowerStatus> find_successor() const;
+  bool declines_leadership() const;
   Task<> run_ticks();
   Task<> write_log(raft::LogWrite log_write);
   void execute_output(raft::Output output);
@@ -77,6 +82,9 @@ class NodeDriver {
   raft::LogIndex applied_index_ = 0;  // Valid while `unapplied_bytes_` is not 0.
   // Of the entries in jobs.
   uint64_t unapplied_bytes_ = 0;
+  // When each of those jobs was queued.
+  std::deque<TimePoint> apply_queue_times_;
+  TimePoint decline_end_time_ = TimePoint::min();
   Condition wakeup_;
   std::shared_ptr<Leadership> leadership_;
   std::optional<Error> failure_;

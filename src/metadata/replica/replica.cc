@@ -122,6 +122,14 @@ class ReplicaHost final : public Replica, private ReplicaContext {
     return driver_->get_node().count_ticks_since_previous_leader() * raft::kTickInterval;
   }
 
+  std::optional<uint32_t> find_leader_server_index() const override {
+    return driver_ ? driver_->get_node().get_leader_server_index() : std::nullopt;
+  }
+
+  void give_up_leadership() override {
+    if (is_leading()) driver_->give_up_leadership();
+  }
+
   void record_client_message() override {
     if (is_leading()) driver_->record_client_message();
   }

@@ -67,6 +67,10 @@ class ReplicaContext {
   virtual bool is_leading() const = 0;
   // No earlier leader began a successful confirmation within this time. Valid in start_leading().
   virtual Duration get_time_since_previous_leader() const { return 0s; }
+  virtual std::optional<uint32_t> find_leader_server_index() const { return std::nullopt; }
+  // For a leader that its clients cannot reach. Starts a transfer of the leadership, if another
+  // replica is ready for it, and declines the leadership for some minutes.
+  virtual void give_up_leadership() {}
   // As raft::Node::record_client_message().
   virtual void record_client_message() {}
   // Appends `command` to the log. It is applied in a later callback, in proposal order, unless

@@ -46,6 +46,9 @@ class HostProcessor {
 
   // The time that a packet would wait now.
   Duration get_queue_delay() const { return std::max(end_time_ - scheduler_.get_time(), 0ns); }
+  bool has_handshake_backlog() const {
+    return admission_.has_backlog(TimePoint(scheduler_.get_time()));
+  }
   // Sent and received.
   uint64_t get_packet_count() const { return packet_count_; }
   uint64_t get_handshake_count() const { return executed_step_count_ / 2; }

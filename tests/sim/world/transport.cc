@@ -208,6 +208,11 @@ void SimulatedTransport::run_handshake_steps(const SocketPointer& socket, const 
   });
 }
 
+bool SimulatedTransport::has_handshake_backlog() {
+  const HostProcessor* processor = network_.find_processor(host_);
+  return processor != nullptr && processor->has_handshake_backlog();
+}
+
 Result<void> SimulatedTransport::send(ConnectionId connection_id, Frame frame, Priority priority) {
   if (frame.header.size() > kMaxFrameHeaderSize || frame.payload.size() > kMaxFramePayloadSize) {
     return make_error(ErrorCode::kInvalidArgument,

@@ -18,6 +18,7 @@ class SimulatedTransport final : public Transport {
   bool is_open(ConnectionId connection_id) override { return sockets_.contains(connection_id); }
   void set_receiving(ConnectionId connection_id, bool is_enabled) override;
   void close(ConnectionId connection_id) override;
+  bool has_handshake_backlog() override;
 
   const std::string& get_host() const { return host_; }
   size_t get_connection_count() const { return sockets_.size(); }

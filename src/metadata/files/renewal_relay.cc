@@ -1,0 +1,40 @@
+#include "metadata/files/renewal_relay.h"
+
+#include "protocol/replica.pb.h"
+
+namespace capfs::files {
+
+RenewalRelay::RenewalRelay(ReplicaContext& context, std::function<void(SessionId)> handle_report)
+    : context_(context) {
+  context.get_endpoint().register_message_handler<proto::MisdirectedRenewals>(
+      {Role::kServer}, [&context, handle_report = std::move(handle_report)](
+                           const RequestContext&, const proto::MisdirectedRenewals& message) {
+        if (message.incarnation() != context.get_incarnation()) return;
+        for (const SessionId session_id : message.session_ids()) handle_report(session_id);
+      });
+}
+
+void RenewalRelay::report_renewal(SessionId session_id) {
+  if (!context_.find_leader_server_index()) return;
+  const bool is_first = unreported_session_ids_.empty();
+  unreported_session_ids_.insert(session_id);
+  if (is_first) tasks_.spawn(send_report());
+}
+
+Task<> RenewalRelay::send_report() {
+  const ClusterConfig& config = context_.get_config();
+  co_await sleep_for(context_.get_loop(), config.lease_duration / 20);
+  proto::MisdirectedRenewals message;
+  message.set_incarnation(context_.get_incarnation());
+  message.mutable_session_ids()->Assign(unreported_session_ids_.begin(),
+                                        unreported_session_ids_.end());
+  unreported_session_ids_.clear();
+  const std::optional<uint32_t> leader_index = context_.find_leader_server_index();
+  if (context_.is_leading() || !leader_index || *leader_index >= config.metadata_servers.size()) {
+    co_return;
+  }
+  context_.get_endpoint().send(config.get_replica_address(*leader_index, context_.get_shard_id()),
+                               message, {.priority = Priority::kHigh});
+}
+
+}  // namespace capfs::files
