@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "metadata/files/change_expiry.h"
 #include "protocol/client_name.h"
 #include "protocol/renewal.h"
 
@@ -400,6 +401,7 @@ bool SessionLeader::queue_requests(const Session& session, proto::SessionRequest
     if (request.grant_directories().has_entries() && !term_->credits.admit_sibling_lookup()) {
       request.mutable_grant_directories()->clear_entries();
     }
+    refuse_expired_change(term_->leases.get_leader_time(), request);
     revoke_timer_.handle_request(session.id, request);
     const Admission admission = term_->proposals.add_request(session, std::move(request));
     count_admission(admission);
