@@ -3,12 +3,14 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "fuse/caller_attributes.h"
+#include "fuse/caller_rights.h"
 #include "fuse/program_guard.h"
 #include "fuse/read_admission.h"
 #include "fuse/refusal_log.h"
 #include "fuse/truncation_origin.h"
 #include "protocol/file_time.h"
 #include "protocol/limits.h"
+#include "protocol/set_id_bits.h"
 
 namespace capfs::fuse {
 namespace {
@@ -39,6 +41,33 @@ proto::SetAttributesOperation make_operation(InodeId inode_id, const struct stat
         (fields & FUSE_SET_ATTR_MTIME_NOW) != 0 ? now : convert_to_file_time(values.st_mtim);
   }
   return operation;
+}
+
+// To clear the set-ID bits, the kernel sends the whole mode that it has read earlier. That would
+// undo another client's chmod, and the caller need not be the owner.
+Task<Result<AttributesResult>> change_attributes(const MountContext* context,
+                                                 const Request* request, NodePointer node,
+                                                 struct stat values, int fields) {
+  const proto::FileTime now = make_file_time(context->loop.get_wall_time_ns());
+  proto::SetAttributesOperation operation = make_operation(node->inode_id, values, fields, now);
+  const bool changes_owner = operation.has_uid() || operation.has_gid();
+  bool clears_bits = (changes_owner && !S_ISDIR(node->permissions.mode)) ||
+                     (operation.has_mode() && (fields & FUSE_SET_ATTR_SIZE) != 0);
+  // The request for fallocate() looks like a chmod.
+  if (!clears_bits && operation.has_mode() && node->handles.writable_count > 0 &&
+      clear_set_id_bits(node->permissions.mode) != node->permissions.mode) {
+    CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult file,
+                              co_await context->client.get_attributes(node->inode_id));
+    const uint32_t mode = file.attributes.mode() & ALLPERMS;
+    clears_bits = operation.mode() != mode && operation.mode() == clear_set_id_bits(mode);
+  }
+  if (clears_bits) operation.clear_mode();
+  operation.set_clears_set_id_bits(clears_bits);
+  constexpr int kTouchFields = FUSE_SET_ATTR_ATIME_NOW | FUSE_SET_ATTR_MTIME_NOW;
+  operation.set_accepts_writer((fields & kTouchFields) == kTouchFields && !changes_owner &&
+                               !operation.has_mode());
+  const CallerRights caller(context->loop, context->client, *request);
+  co_return co_await caller.set_attributes(std::move(operation));
 }
 
 // Only a regular file is kept while it is open. A removed working directory is not.
@@ -196,9 +225,8 @@ HandlerTask AttributeHandlers::set_attributes(Request* request, NodePointer node
   AttributesResult result;
   // The mode goes first, because the kernel clears the set-user-ID bit with a truncation.
   if (!is_truncation || (fields & kNonSizeFields) != 0) {
-    const proto::FileTime now = make_file_time(context_.loop.get_wall_time_ns());
-    CAPFS_CO_ASSIGN_OR_RETURN(result, co_await context_.client.set_attributes(
-                                          make_operation(node->inode_id, values, fields, now)));
+    CAPFS_CO_ASSIGN_OR_RETURN(result,
+                              co_await change_attributes(&context_, request, node, values, fields));
   }
   std::optional<uint64_t> truncated_size;
   RevokeDelay delay;

@@ -2,6 +2,8 @@
 
 #include <cstdio>
 
+#include "fuse/caller_rights.h"
+
 namespace capfs::fuse {
 namespace {
 
@@ -89,11 +91,24 @@ Task<Result<EntryResult>> EntryHandlers::resolve_name(NodePointer parent, std::s
 }
 
 HandlerTask EntryHandlers::look_up(Request* request, NodePointer parent, std::string name) {
-  CAPFS_CO_ASSIGN_OR_RETURN(const EntryResult result, co_await resolve_name(parent, name));
+  CAPFS_CO_ASSIGN_OR_RETURN(EntryResult result, co_await resolve_name(parent, name));
+  bool should_record_name = true;
+  for (InodeId checked_id = 0;
+       rename_lookups_.needs_check(*request, parent->inode_id, name, result) &&
+       checked_id != result.attributes->inode_id();) {
+    checked_id = result.attributes->inode_id();
+    should_record_name =
+        co_await rename_lookups_.check_lookup(request, {parent->inode_id, name}, checked_id);
+    if (request->is_answered()) co_return {};
+    // A result is valid only until the next wait.
+    CAPFS_CO_ASSIGN_OR_RETURN(result, co_await resolve_name(parent, name));
+  }
   parent->last_absent_name = result.attributes ? "" : name;
   parent->last_lookup_thread_id = request->get_header().pid;
   removals_.observe_lookup(*request, parent->inode_id, name);
   const NodePointer node = reply_entry(*request, *parent, name, result);
+  if (node && should_record_name)
+    rename_lookups_.record_name(node->inode_id, parent->inode_id, name);
   if (node && node->is_shared() && result.is_cacheable) {
     node->should_cache_entry = parent->last_listing_thread_id != request->get_header().pid;
     context_.entries.observe_lookup({parent->inode_id, std::move(name)},
@@ -170,14 +185,15 @@ HandlerTask EntryHandlers::remove_entry(Request* request, NodePointer parent, st
   operation.set_parent_id(parent->inode_id);
   operation.set_name(name);
   operation.set_is_directory(is_directory);
+  const CallerRights caller(context_.loop, context_.client, *request);
   if (!is_directory) {
-    co_return co_await run_unlink(parent, name, context_.client.remove(std::move(operation)));
+    co_return co_await run_unlink(parent, name, caller.remove_entry(std::move(operation)));
   }
   const DentryLocation location = make_location(*parent, name);
   const std::optional<InodeId> expected_id = removals_.admit_removal(*request, {location});
   if (!expected_id) co_return co_await removals_.request_retry(request, {location});
   operation.set_expected_inode_id(*expected_id);
-  const Result<void> result = co_await context_.client.remove(std::move(operation));
+  const Result<void> result = co_await caller.remove_entry(std::move(operation));
   if (has_error(result, ErrorCode::kBusy))
     co_return co_await removals_.request_retry(request, {location});
   CAPFS_CO_RETURN_IF_ERROR(result);
@@ -194,6 +210,7 @@ HandlerTask EntryHandlers::rename_entry(Request* request, NodePointer parent, st
   const auto destination_change =
       co_await begin_entry_change(context_.entries, request, *new_parent, new_name);
   const DentryLocation source = make_location(*parent, name);
+  rename_lookups_.end_retry(request->get_header().pid);
   const DentryLocation destination = make_location(*new_parent, new_name);
   // The kernel has looked the destination up. Repeating that for an absent name may need a server.
   const bool is_replacing = mode == proto::RenameOperation::REPLACE &&
@@ -212,6 +229,11 @@ HandlerTask EntryHandlers::rename_entry(Request* request, NodePointer parent, st
     CAPFS_CO_ASSIGN_OR_RETURN(exchanged, co_await find_renamed_directory(destination));
   }
 
+  CAPFS_CO_RETURN_IF_ERROR(co_await rename_lookups_.forget_entry(source.entry));
+  if (mode == proto::RenameOperation::EXCHANGE) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await rename_lookups_.forget_entry(destination.entry));
+  }
+
   proto::RenameOperation operation;
   operation.set_source_parent_id(parent->inode_id);
   operation.set_source_name(std::move(name));
@@ -219,7 +241,8 @@ HandlerTask EntryHandlers::rename_entry(Request* request, NodePointer parent, st
   operation.set_destination_name(new_name);
   operation.set_mode(mode);
   operation.set_expected_destination_id(*expected_id);
-  HandlerTask change = context_.client.rename(std::move(operation));
+  const CallerRights caller(context_.loop, context_.client, *request);
+  HandlerTask change = caller.rename_entry(std::move(operation));
   if (is_replacing) change = run_unlink(new_parent, new_name, std::move(change));
   const Result<void> result = co_await change;
   if (has_error(result, ErrorCode::kBusy))
@@ -273,6 +296,7 @@ void EntryHandlers::forget_node(NodeId node_id, uint64_t lookup_count) {
   if (!node) return;
   context_.nodes.forget_node(*node, lookup_count);
   if (node->lookup_count > 0) return;
+  rename_lookups_.forget_name(node->inode_id);
   context_.pages.forget_node(*node);
   context_.entries.forget_directory(node_id);
   context_.unlinks.forget_node(node_id);

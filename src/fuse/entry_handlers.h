@@ -4,6 +4,7 @@
 
 #include "fuse/mount_context.h"
 #include "fuse/removal_guard.h"
+#include "fuse/rename_lookup_guard.h"
 
 namespace capfs::fuse {
 
@@ -51,6 +52,7 @@ class EntryHandlers {
 
   const MountContext context_;
   RemovalGuard removals_{context_.nodes, context_.entries, context_.locations};
+  RenameLookupGuard rename_lookups_{context_};
 };
 
 }  // namespace capfs::fuse

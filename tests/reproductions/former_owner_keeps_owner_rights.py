@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB87
 """After another mount's chown has returned, the former owner has no owner's rights, and the new owner has them.
 
 Correct: each call has the result that it has on a local file system; a refusal may have any errno.

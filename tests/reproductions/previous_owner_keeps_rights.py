@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB87
 """After chown() has returned on one mount, the other mount must decide by the new owner.
 
 The second mount has looked each file up before the chown(). Correct: as on a local file system, the previous owner's

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB80
 """Rename is atomic across mounts, and one that has returned 0 has taken effect. No fault.
 
 - claim: two workers claim each job with rename("queue/JOB", "running/JOB"). Correct: at most one call returns 0.

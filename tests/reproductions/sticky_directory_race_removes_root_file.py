@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB56
 """In a sticky directory, an ordinary user never removes or replaces root's file, also under contention.
 
 The user keeps creating and removing its own file "name" on one mount, or renames its own file to that name. On another

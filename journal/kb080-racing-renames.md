@@ -1,0 +1,15 @@
+# KB80: two mounts rename one name and both succeed
+
+**Found by:** An independent check of recorded histories, run by a model.
+
+**Symptom:** Both workers claimed 18 of 600 jobs, and 10 of 600 pairs of exchanges returned 0 twice and exchanged once.
+
+**Cause:** The other mount moved the source between the two lookups of the kernel. Both then gave one inode, for which `vfs_rename` returns 0 without a request.
+
+**Fix:** If a lookup finds a file that the kernel knows under another name, the daemon reads the stack of the caller. In a rename it answers `ESTALE`, and the kernel repeats both lookups. In that repetition the daemon sees the source, and refuses only if that has moved again.
+
+**Cost:** A stack read for the first lookup of a new or renamed file, and a hash for each kernel inode. A rename that loses the race in its repetition fails with `ESTALE`.
+
+**Tests:** `racing_renames_both_succeed.py`.
+
+**Remains:** a caller whose stack the daemon cannot read, and a race in which another process of the same mount looks the destination up between the two lookups.

@@ -1,0 +1,15 @@
+# KB87: the former owner keeps its rights after another mount's chown
+
+**Found by:** Three independent tests, run by a model.
+
+**Symptom:** The former owner's `chmod`, `utimensat` and `unlink` succeeded, and the new owner's failed, until something ran `stat`.
+
+**Cause:** `setattr_prepare` and `check_sticky` read the cached owner without a `GETATTR`, and nothing else checked.
+
+**Fix:** The shard compares the caller with the owner, as for [KB56](kb056-sticky-directory-race.md). A change of owner or group also revokes `kName`, so the next path walk installs the new owner.
+
+**Cost:** A `chown` waits for every client that has cached the name.
+
+**Tests:** `former_owner_keeps_owner_rights.py`, `previous_owner_keeps_rights.py`, `callers_without_ownership_keep_rights.py`, `CallerPermissionTest.OnlyTheOwner*`.
+
+**Remains:** through a descriptor that was open before the `chown`, the new owner's `fchmod` gets `EPERM` until an `fstat`. The kernel refuses it without a request.

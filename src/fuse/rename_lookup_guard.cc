@@ -1,0 +1,85 @@
+#include "fuse/rename_lookup_guard.h"
+
+#include <absl/hash/hash.h>
+
+#include <algorithm>
+
+#include "fuse/process_inspection.h"
+
+namespace capfs::fuse {
+namespace {
+
+// A repeated call that ends in the kernel leaves its record for this long.
+constexpr Duration kRetryTimeout = 2s;
+constexpr size_t kMaxRetryCount = 256;
+
+}  // namespace
+
+RenameLookupGuard::Retry* RenameLookupGuard::find_retry(uint32_t thread_id) {
+  while (!retries_.empty() && retries_.front().deadline <= context_.loop.get_time()) {
+    retries_.pop_front();
+  }
+  const auto retry = std::ranges::find(retries_, thread_id, &Retry::thread_id);
+  return retry == retries_.end() ? nullptr : &*retry;
+}
+
+void RenameLookupGuard::end_retry(uint32_t thread_id) {
+  std::erase_if(retries_, [thread_id](const Retry& retry) { return retry.thread_id == thread_id; });
+}
+
+void RenameLookupGuard::record_name(InodeId inode_id, InodeId parent_id, const std::string& name) {
+  name_hashes_[inode_id] = absl::HashOf(parent_id, name);
+}
+
+Task<Result<void>> RenameLookupGuard::forget_entry(EntryName entry) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const EntryResult result,
+                            co_await context_.client.look_up(entry.directory_id, entry.name));
+  if (result.attributes) forget_name(result.attributes->inode_id());
+  co_return Result<void>();
+}
+
+bool RenameLookupGuard::needs_check(const Request& request, InodeId parent_id,
+                                    const std::string& name, const EntryResult& result) {
+  if (!result.attributes) end_retry(request.get_header().pid);
+  // A directory that is found under another parent gets a new node.
+  if (!result.attributes || S_ISDIR(result.attributes->mode())) return false;
+  const InodeId inode_id = result.attributes->inode_id();
+  if (Retry* retry = find_retry(request.get_header().pid)) {
+    const EntryName entry{parent_id, name};
+    if (retry->lookups[0].first != entry) retry->lookups[1] = retry->lookups[0];
+    retry->lookups[0] = {entry, inode_id};
+    return retry->lookups[1].second == inode_id;
+  }
+  const std::vector<NodePointer> nodes = context_.nodes.get_inode_nodes(inode_id);
+  if (nodes.empty() || nodes.back()->lookup_count == 0) return false;
+  const auto hash = name_hashes_.find(inode_id);
+  return hash == name_hashes_.end() || hash->second != absl::HashOf(parent_id, name);
+}
+
+Task<bool> RenameLookupGuard::check_lookup(Request* request, EntryName entry, InodeId inode_id) {
+  const uint32_t thread_id = request->get_header().pid;
+  const std::string stack = co_await run_offloaded(context_.loop, WorkKind::kCompute,
+                                                   std::bind_front(read_request_stack, thread_id));
+  if (!has_stack_frame(stack, "filename_renameat2") && !has_stack_frame(stack, "do_renameat2")) {
+    co_return true;
+  }
+  if (has_stack_frame(stack, "fuse_dentry_revalidate")) co_return false;
+  if (const Retry* retry = find_retry(thread_id)) {
+    // The repetition has revalidated its source, which is thus known. It may be a hard link.
+    const EntryName source = retry->lookups[1].first;
+    end_retry(thread_id);
+    const auto current = co_await context_.client.look_up(source.directory_id, source.name);
+    if (current && current->attributes && current->attributes->inode_id() == inode_id) {
+      co_return true;
+    }
+    request->reply_status(ESTALE);
+    co_return true;
+  }
+  if (retries_.size() == kMaxRetryCount) retries_.pop_front();
+  retries_.push_back({thread_id, context_.loop.get_time() + kRetryTimeout});
+  record_name(inode_id, entry.directory_id, entry.name);
+  request->reply_status(ESTALE);
+  co_return true;
+}
+
+}  // namespace capfs::fuse

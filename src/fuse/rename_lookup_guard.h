@@ -1,0 +1,48 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <unordered_map>
+
+#include "fuse/mount_context.h"
+
+namespace capfs::fuse {
+
+// A rename whose two lookups give the same inode returns 0 without a request. That happens if
+// another client moves the source to the destination between them. This answers such a lookup with
+// ESTALE, after which the kernel repeats both once. See journal/kb080-racing-renames.md.
+class RenameLookupGuard {
+ public:
+  explicit RenameLookupGuard(const MountContext& context) : context_(context) {}
+
+  // True if the LOOKUP of `name` must pass check_lookup() before `result` is its reply.
+  bool needs_check(const Request& request, InodeId parent_id, const std::string& name,
+                   const EntryResult& result);
+  // May answer `request`. Returns false if it was a rename's revalidation, which the kernel follows
+  // with another LOOKUP if the inode differs, so that record_name() must not be called.
+  Task<bool> check_lookup(Request* request, EntryName entry, InodeId inode_id);
+  // Call when the kernel has received this name of the inode.
+  void record_name(InodeId inode_id, InodeId parent_id, const std::string& name);
+  // Call when the kernel may have the inode under any name, or has forgotten it.
+  void forget_name(InodeId inode_id) { name_hashes_.erase(inode_id); }
+  // forget_name() for the inode of `entry`, which the kernel is about to rename.
+  Task<Result<void>> forget_entry(EntryName entry);
+  // Call when the thread's rename has passed its lookups.
+  void end_retry(uint32_t thread_id);
+
+ private:
+  struct Retry {
+    uint32_t thread_id = 0;
+    TimePoint deadline;
+    // The thread's last two lookups, the latest first. An inode_id of 0 means none.
+    std::array<std::pair<EntryName, InodeId>, 2> lookups{};
+  };
+
+  Retry* find_retry(uint32_t thread_id);
+
+  const MountContext& context_;
+  std::unordered_map<InodeId, size_t> name_hashes_;
+  std::deque<Retry> retries_;  // By ascending deadline.
+};
+
+}  // namespace capfs::fuse
