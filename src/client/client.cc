@@ -65,7 +65,7 @@ struct Client::Components final : SessionListener {
         names(loop, inodes, metadata, filters, prefetcher, subdirectories, trees, batcher,
               kernel_cache, metrics),
         recovery(inodes, names, surrender),
-        publisher(inodes, names, batcher, writer, flusher, surrender, recovery, options),
+        publisher(inodes, names, batcher, writer, flusher, surrender, options),
         cold_open_count(
             metrics.add_counter("capfs_client_cold_opens_total",
                                 "Opens whose lookup or capability needed the authority")) {
@@ -240,13 +240,11 @@ Task<Result<EntryResult>> Client::create(proto::CreateOperation operation) {
   if (S_ISDIR(operation.mode()) && !operation.has_shard_id() && shard_count > 1) {
     operation.set_shard_id(static_cast<ShardId>(components_->next_directory_index++ % shard_count));
   }
-  co_return co_await components_->recovery.add_entry(
-      operation.parent_id(), [&] { return components_->names.create(operation); });
+  co_return co_await components_->names.create(std::move(operation));
 }
 
 Task<Result<EntryResult>> Client::link(proto::LinkOperation operation) {
-  co_return co_await components_->recovery.add_entry(
-      operation.parent_id(), [&] { return components_->names.link(operation); });
+  return components_->names.link(std::move(operation));
 }
 
 Task<Result<void>> Client::remove(proto::RemoveOperation operation) {
@@ -372,6 +370,7 @@ Task<Result<std::optional<uint64_t>>> Client::seek(FileHandle handle, uint64_t o
 std::optional<uint64_t> Client::get_cached_size(InodeId inode_id, CapabilityBits bits) const {
   const InodePointer inode = components_->inodes.find_inode(inode_id);
   if (!inode || !inode->can_use(bits)) return std::nullopt;
+  if (has_bits(bits, kBuffer) && inode->releasing_write_count > 0) return std::nullopt;
   return inode->get_reported_size();
 }
 
@@ -424,6 +423,7 @@ Task<Result<void>> Client::sync(FileHandle handle) {
   Result<void> result = file->check_for_lost_writes();
   if (result) result = check_complete(inode->attributes);
   co_await batch_ends;
+  if (result) result = co_await components_->names.record_sync(inode);
   co_return result;
 }
 
@@ -437,8 +437,15 @@ Task<Result<void>> Client::sync_all() {
   co_await components_->batcher.end_batches();
   CAPFS_CO_RETURN_IF_ERROR(
       co_await components_->flusher.flush_files(components_->writer.list_written_files()));
-  if (!components_->inodes.take_unreported_loss()) co_return Result<void>();
-  co_return make_error(ErrorCode::kLostWrite, "buffered writes were lost since the previous sync");
+  if (components_->inodes.take_unreported_loss()) {
+    co_return make_error(ErrorCode::kLostWrite,
+                         "buffered writes were lost since the previous sync");
+  }
+  // The caller that got that error may have been another job than the writer.
+  CAPFS_CO_ASSIGN_OR_RETURN(const bool has_loss,
+                            co_await components_->publisher.has_remaining_loss());
+  if (!has_loss) co_return Result<void>();
+  co_return make_error(ErrorCode::kLostWrite, "a file is still incomplete after a lost write");
 }
 
 std::vector<InodeId> Client::list_mapped_inodes() const {

@@ -73,7 +73,9 @@ Task<Result<std::optional<WriteResult>>> MixedAccess::write(std::shared_ptr<Open
                                                             OperationProtection* protection) {
   const InodePointer& inode = file->inode;
   protection->reset();
+  ++inode->releasing_write_count;
   co_await surrender_.release_bits(inode, kExclusiveBits);
+  --inode->releasing_write_count;
   CAPFS_CO_RETURN_IF_ERROR(co_await inode->session.wait_for_lease());
   // No suspension separates this check from the request, so a lost lock fences the write.
   CAPFS_CO_RETURN_IF_ERROR(file->check_for_lost_writes());

@@ -99,7 +99,7 @@ TEST_F(CreateBatchTest, LostCreateFailsCopiesAndRenamesUntilItsMarkerIsRecovered
   EXPECT_OK(reader.run(reader.rename_path("/output", "/published")));
 }
 
-// The kernel takes no part in the removal that precedes a create.
+// The kernel takes no part in the removal that precedes an rmdir.
 TEST_F(CreateBatchTest, KernelMayNotCacheTheMarker) {
   SimulatedClient& reader = get_reader();
   lose_create();
@@ -111,7 +111,7 @@ TEST_F(CreateBatchTest, KernelMayNotCacheTheMarker) {
 }
 
 // An open with O_CREAT would otherwise read the lost file as empty.
-TEST_F(CreateBatchTest, NoClientAddsANameUntilAnOutputIsRemoved) {
+TEST_F(CreateBatchTest, NoClientAddsANameWhileTheMarkerExists) {
   SimulatedClient& reader = get_reader();
   lose_create();
   save_file(reader, "/temporary", "other");
@@ -123,34 +123,21 @@ TEST_F(CreateBatchTest, NoClientAddsANameUntilAnOutputIsRemoved) {
   EXPECT_ERROR(reader.run(reader.rename_path("/output", "/published")), ErrorCode::kLostWrite);
 }
 
-TEST_F(CreateBatchTest, JobRunsAgainInDirectoryWithOnlyTheMarker) {
-  for (const char* path : {"/output/first", "/output/second"}) {
-    ASSERT_OK(get_writer().run(get_writer().remove_path(path)));
-  }
-  lose_create();
-  EXPECT_ERROR(read_file(get_reader(), marker_path), ErrorCode::kLostWrite);
-  save_file(get_reader(), "/output/lost", "again");
-}
-
-TEST_F(CreateBatchTest, ParallelJobRunsAgainInDirectoryWithLostCreate) {
+TEST_F(CreateBatchTest, OnlyRemovalOfTheMarkerEndsTheIncompleteState) {
   SimulatedClient& reader = get_reader();
   lose_create();
-  ASSERT_OK(reader.run(reader.remove_path("/output/first")));
-  const auto other_save = reader.start(reader.save_file("/output/other", "other"));
+  save_file(reader, "/temporary", "again");
+  for (const char* path : {"/output/first", "/output/second"}) {
+    ASSERT_OK(reader.run(reader.remove_path(path)));
+    EXPECT_ERROR(reader.run(reader.save_file("/output/lost", "again")), ErrorCode::kLostWrite);
+    EXPECT_ERROR(reader.run(reader.rename_path("/temporary", "/output/lost")),
+                 ErrorCode::kLostWrite);
+    EXPECT_ERROR(reader.run(reader.rename_path("/output", "/published")), ErrorCode::kLostWrite);
+  }
+  ASSERT_OK(reader.run(reader.remove_path(marker_path)));
   save_file(reader, "/output/lost", "again");
-  ASSERT_TRUE(get_world().run_until_complete(other_save));
-  EXPECT_OK(other_save.get_result());
-  ASSERT_OK(reader.run(reader.rename_path("/output", "/published")));
-  EXPECT_THAT(reader.run(reader.list_directory("/published")).value(),
-              testing::ElementsAre("lost", "other", "second"));
-}
-
-TEST_F(CreateBatchTest, FileIsRenamedIntoDirectoryWithLostCreate) {
-  lose_create();
-  ASSERT_OK(get_reader().run(get_reader().remove_path("/output/first")));
-  save_file(get_reader(), "/temporary", "again");
-  EXPECT_OK(get_reader().run(get_reader().rename_path("/temporary", "/output/lost")));
-  EXPECT_ERROR(read_file(get_reader(), marker_path), ErrorCode::kNotFound);
+  EXPECT_OK(reader.run(reader.rename_path("/temporary", "/output/other")));
+  EXPECT_OK(reader.run(reader.rename_path("/output", "/published")));
 }
 
 TEST_F(CreateBatchTest, MarkerAloneDoesNotPreventRemovalOfItsDirectory) {
@@ -182,11 +169,11 @@ TEST_F(CreateBatchTest, CreatorLearnsOfItsLostCreate) {
   release_requests();
   EXPECT_ERROR(writer.run(writer.get_client().sync_directory(directory_id)), ErrorCode::kLostWrite);
   EXPECT_ERROR(sync_file(writer, handle), ErrorCode::kLostWrite);
-  // The same job must not continue, but one that follows a removal of its outputs may.
+  // The same job must not continue, but one that follows a removal of the marker may.
   EXPECT_ERROR(writer.run(writer.save_file("/output/next", "")), ErrorCode::kLostWrite);
   EXPECT_ERROR(read_file(writer, marker_path), ErrorCode::kLostWrite);
-  ASSERT_OK(get_reader().run(get_reader().remove_path("/output/first")));
-  save_file(writer, "/output/first", "again");
+  ASSERT_OK(get_reader().run(get_reader().remove_path(marker_path)));
+  save_file(writer, "/output/next", "again");
 }
 
 TEST_F(CreateBatchTest, RenameFailsAboveDirectoryWithLostCreate) {

@@ -26,6 +26,17 @@ TEST_F(LostWriteTest, SyncOfAllFilesReportsALossOnceAndSavesLaterWrites) {
   EXPECT_TRUE(has_content(read_file(get_reader(), "/next"), "saved"));
 }
 
+TEST_F(LostWriteTest, SyncOfAllFilesFailsUntilTheIncompleteFileIsRemoved) {
+  Client& client = get_writer().get_client();
+  write_range(get_writer(), open_file(get_writer(), "/file", true), 0, "lost");
+  client.abandon_sessions("test");
+  EXPECT_ERROR(read_file(get_reader(), "/file"), ErrorCode::kLostWrite);
+  EXPECT_ERROR(get_writer().run(client.sync_all()), ErrorCode::kLostWrite);
+  EXPECT_ERROR(get_writer().run(client.sync_all()), ErrorCode::kLostWrite);
+  ASSERT_OK(get_reader().run(get_reader().remove_path("/file")));
+  EXPECT_OK(get_writer().run(client.sync_all()));
+}
+
 TEST_F(LostWriteTest, LostOverwriteChangesTheModificationTime) {
   save_file(get_writer(), "/file", "first");
   const proto::Attributes before = get_reader().run(get_reader().stat_path("/file")).value();

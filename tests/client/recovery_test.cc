@@ -29,8 +29,20 @@ class RecoveryTest : public ShardedFixture {
 TEST_F(RecoveryTest, RemovesNewFile) { expect_removal(lose_write(0, "lost")); }
 
 TEST_F(RecoveryTest, RemovesFileOfWhichOnlyTheSizeWasSaved) {
-  save_file(get_writer(), path, "");
+  get_writer().get_client().close(open_file(get_writer(), path, true));
   ASSERT_OK(get_writer().run(get_writer().truncate_path(path, 4)));
+  expect_removal(lose_write(0, "lost"));
+}
+
+TEST_F(RecoveryTest, KeepsFileThatWasSyncedWhileEmpty) {
+  save_file(get_writer(), path, "");
+  EXPECT_FALSE(recover_file(lose_write(0, "lost")).value().is_removed);
+  EXPECT_TRUE(has_content(read_file(get_reader(), path), ""));
+}
+
+TEST_F(RecoveryTest, RemovesSyncedEmptyFileThatWasTruncatedAgain) {
+  save_file(get_writer(), path, "");
+  ASSERT_OK(get_writer().run(get_writer().truncate_path(path, 0)));
   expect_removal(lose_write(0, "lost"));
 }
 

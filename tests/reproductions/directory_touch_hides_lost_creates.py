@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB55
 """A worker dies together with the leader during a burst of creates. Later a job sets the directory's times.
 
 `touch`, `cp -a`, `tar -x` and `rsync -a` all do that. No entry is removed.

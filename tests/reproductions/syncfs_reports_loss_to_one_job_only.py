@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB53
 """Two jobs share a mount. One writes and closes a file, and the worker is then paused past its lease.
 
 Both jobs opened their directory before the loss. Correct: syncfs() of the job that lost its write fails, as on a local

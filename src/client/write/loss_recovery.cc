@@ -7,7 +7,7 @@ namespace {
 
 // A linker sets the size before it writes, so the size alone is no saved data.
 bool has_saved_data(const proto::Attributes& file) {
-  return file.allocated_bytes() > 0 ||
+  return file.allocated_bytes() > 0 || file.is_synced() ||
          !RangeSet(file.incomplete_ranges()).contains(0, std::max<uint64_t>(file.size(), 1));
 }
 
@@ -61,21 +61,6 @@ Task<Result<void>> LossRecovery::remove_unchanged_file(InodeId parent_id, std::s
   // The kernel took no part in the removal, and may have the entry.
   if (name_holder) co_await surrender_.release_bits(name_holder, kName);
   co_return Result<void>();
-}
-
-Task<bool> LossRecovery::is_directory_cleaned(InodeId directory_id) {
-  // A client that lost the creates itself may still run the same job.
-  if (!inodes_.get_lost_inode_ids().contains(directory_id) &&
-      co_await has_only_marker(directory_id)) {
-    co_return true;
-  }
-  const auto marker = co_await names_.look_up(directory_id, std::string(kLostCreatesName));
-  const auto directory = co_await names_.get_attributes(directory_id);
-  if (!marker || !directory) co_return false;
-  // The marker has the modification time that its directory had at the loss.
-  co_return !marker->attributes ||
-      marker->attributes->modification_time().SerializeAsString() !=
-          directory->attributes.modification_time().SerializeAsString();
 }
 
 Task<bool> LossRecovery::has_only_marker(InodeId directory_id) {

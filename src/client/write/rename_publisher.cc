@@ -17,8 +17,7 @@ Task<Result<void>> RenamePublisher::rename(proto::RenameOperation operation) {
     CAPFS_CO_RETURN_IF_ERROR(
         co_await save_entry(operation.destination_parent_id(), operation.destination_name()));
   }
-  co_return co_await recovery_.add_entry(operation.destination_parent_id(),
-                                         [&] { return names_.rename(operation); });
+  co_return co_await names_.rename(std::move(operation));
 }
 
 Task<Result<void>> RenamePublisher::save_entry(InodeId parent_id, std::string name) {
@@ -79,12 +78,19 @@ Task<Result<bool>> RenamePublisher::confirm_loss(InodeId inode_id) {
   co_return is_incomplete;
 }
 
-Task<Result<void>> RenamePublisher::check_losses(InodeId directory_id) {
+Task<Result<bool>> RenamePublisher::has_remaining_loss() {
   const std::set<InodeId>& lost_ids = inodes_.get_lost_inode_ids();
-  for (bool has_loss = false; !has_loss;) {
-    if (lost_ids.empty()) co_return Result<void>();
-    CAPFS_CO_ASSIGN_OR_RETURN(has_loss, co_await confirm_loss(*lost_ids.begin()));
+  while (!lost_ids.empty()) {
+    CAPFS_CO_ASSIGN_OR_RETURN(const bool is_lost, co_await confirm_loss(*lost_ids.begin()));
+    if (is_lost) co_return true;
   }
+  co_return false;
+}
+
+Task<Result<void>> RenamePublisher::check_losses(InodeId directory_id) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const bool has_loss, co_await has_remaining_loss());
+  if (!has_loss) co_return Result<void>();
+  const std::set<InodeId>& lost_ids = inodes_.get_lost_inode_ids();
   // The cached names have ended with the session, so only the listings show where a loss is.
   std::vector<std::pair<InodeId, std::string>> unread_pages{{directory_id, ""}};
   while (!unread_pages.empty()) {

@@ -2,7 +2,6 @@
 
 #include "client/namespace_operations.h"
 #include "client/write/file_writer.h"
-#include "client/write/loss_recovery.h"
 
 namespace capfs {
 
@@ -12,18 +11,19 @@ class RenamePublisher {
  public:
   RenamePublisher(InodeTable& inodes, NamespaceOperations& names, CreateBatcher& batcher,
                   const FileWriter& writer, Flusher& flusher, CapabilitySurrender& surrender,
-                  LossRecovery& recovery, const ClientOptions& options)
+                  const ClientOptions& options)
       : inodes_(inodes),
         names_(names),
         batcher_(batcher),
         writer_(writer),
         flusher_(flusher),
         surrender_(surrender),
-        recovery_(recovery),
         options_(options) {}
 
   // Fails without an effect with kNoSpace, or with kLostWrite if such a write or create is lost.
   Task<Result<void>> rename(proto::RenameOperation operation);
+  // True while an inode is incomplete after a loss of this client.
+  Task<Result<bool>> has_remaining_loss();
 
  private:
   Task<Result<void>> save_entry(InodeId parent_id, std::string name);
@@ -43,7 +43,6 @@ class RenamePublisher {
   const FileWriter& writer_;
   Flusher& flusher_;
   CapabilitySurrender& surrender_;
-  LossRecovery& recovery_;
   const ClientOptions& options_;
 };
 

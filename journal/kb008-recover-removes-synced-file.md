@@ -1,0 +1,15 @@
+# KB8: recover removes a file that was synced while empty
+
+**Found by:** The project's own notes, from reading the code.
+
+**Symptom:** Reproduced in the simulator: create, `fsync`, a lost write and `capfs recover` left no file.
+
+**Cause:** The shard could not tell such a file from an output that was never saved.
+
+**Fix:** The `fsync` of a file without extents sets `Attributes.is_synced`, and a truncation to size 0 clears it. `recover` keeps a file that has it.
+
+**Cost:** One more round trip for the first `fsync` of an empty file.
+
+**Tests:** `RecoveryTest.KeepsFileThatWasSyncedWhileEmpty`, `RemovesSyncedEmptyFileThatWasTruncatedAgain`.
+
+The report also names the modification time in 1970. That stays: no synced byte changes, the lost write has already replaced the synced time, and with a current time `make` would accept a partial output.
