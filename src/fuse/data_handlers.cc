@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
+#include <poll.h>
 
 #include <algorithm>
 #include <climits>
@@ -43,20 +44,14 @@ void DataHandlers::reply_data(Request& request, std::vector<Buffer> parts) const
                                 });
 }
 
-HandlerTask DataHandlers::read_direct(Request* request, NodePointer node, ReadRequest read) {
+HandlerTask DataHandlers::read_direct(Request* request, NodePointer node, ReadRequest read,
+                                      bool is_nonblocking) {
   context_.sizes.observe_request(*node, request->get_header().pid, /*holds_inode_lock=*/false);
-  if (co_await repeated_reads_.is_repetition(read, request->get_header().pid)) {
-    request->reply_status(EIO);
-    co_return {};
-  }
-  if (const uint32_t thread_id = request->get_header().pid;
-      ring_positions_.needs_check(read.handle, read.offset, thread_id)) {
-    CAPFS_CO_RETURN_IF_ERROR(
-        co_await ring_positions_.check_transfer(node->inode_id, read.offset, thread_id));
-  }
+  CAPFS_CO_RETURN_IF_ERROR(co_await ring_positions_.check_transfer(
+      node, {.handle = read.handle, .offset = read.offset, .is_nonblocking = is_nonblocking},
+      request->get_header().pid));
   while (may_differ_from_pages(*node)) co_await context_.sizes.poll_running_calls(node);
   CAPFS_CO_ASSIGN_OR_RETURN(ReadResult result, co_await context_.client.read(read));
-  repeated_reads_.record_reply(read, result.file_size);
   if (read.offset < result.file_size)
     ring_positions_.record_transfer(read.handle, read.offset, read.size);
   node->direct_transfer_bytes += read.size;
@@ -72,6 +67,8 @@ HandlerTask DataHandlers::read_direct(Request* request, NodePointer node, ReadRe
     std::ignore =
         co_await context_.sizes.synchronize_size(node, result.file_size, /*is_exact=*/false);
   }
+  CAPFS_CO_RETURN_IF_ERROR(
+      co_await mapped_buffers_.store_reply(request, node->inode_id, read.offset, &result.parts));
   reply_data(*request, std::move(result.parts));
   co_return {};
 }
@@ -131,6 +128,7 @@ HandlerTask DataHandlers::read_pages(Request* request, NodePointer node, ReadReq
     if (node->pages.is_stream_contended) context_.sizes.extend_revoke_delay(std::move(delay));
     // The allocated blocks include the pages of writable mappings.
     if (read.needs_exclusive_access) context_.invalidator.invalidate_attributes(node->inode_id);
+    if (read.needs_exclusive_access) mapped_buffers_.track_node(node->id);
     reply_data(*request, std::move(result.parts));
   }
   co_return {};
@@ -143,10 +141,8 @@ HandlerTask DataHandlers::write_direct(Request* request, NodePointer node, Write
   ++node->running_change_count;
   const absl::Cleanup cleanup = [&] { --node->running_change_count; };
   const FileHandle handle = write.handle;
-  if (!write.is_append && ring_positions_.needs_check(handle, write.offset, thread_id)) {
-    CAPFS_CO_RETURN_IF_ERROR(
-        co_await ring_positions_.check_transfer(node->inode_id, write.offset, thread_id));
-  }
+  CAPFS_CO_RETURN_IF_ERROR(co_await ring_positions_.check_transfer(
+      node, {handle, write.offset, write.is_append, options.is_nonblocking}, thread_id));
   if (options.should_clear_privileges) {
     CAPFS_CO_RETURN_IF_ERROR(co_await clear_privileges(node->inode_id));
   }
@@ -274,6 +270,21 @@ HandlerTask DataHandlers::allocate_range(Request* request, NodePointer node, Fil
   }
   co_return co_await context_.sizes.answer_write(node, call, end_offset, file_size,
                                                  [&] { return request->reply(fuse_reply_err, 0); });
+}
+
+HandlerTask DataHandlers::answer_ring_probe(Request* request, NodePointer node, FileHandle handle) {
+  // The page cache advances the offset.
+  const bool is_ready = !handles_.has_direct_io(handle);
+  if (!is_ready) {
+    co_await ring_positions_.observe_probe(node->inode_id, handle, request->get_header().pid);
+  }
+  request->reply(fuse_reply_poll, is_ready ? POLLIN | POLLOUT : 0);
+  co_return {};
+}
+
+void DataHandlers::release_handle(NodeId node_id, FileHandle handle) {
+  ring_positions_.release_handle(handle);
+  mapped_buffers_.observe_release(node_id);
 }
 
 HandlerTask DataHandlers::seek_file(Request* request, NodePointer /*node*/, FileHandle handle,

@@ -1,7 +1,8 @@
 #pragma once
 
+#include "fuse/handle_handlers.h"
+#include "fuse/mapped_buffer_writer.h"
 #include "fuse/mount_context.h"
-#include "fuse/repeated_read_detector.h"
 #include "fuse/ring_position_guard.h"
 
 namespace capfs::fuse {
@@ -13,15 +14,18 @@ Task<Semaphore::Permit> lock_access(EventLoop* loop, NodePointer node, bool is_e
 struct WriteOptions {
   bool should_sync = false;
   bool should_clear_privileges = false;
+  bool is_nonblocking = false;
 };
 
 // READ and WRITE. A write bypasses the page cache, and first invalidates the pages that it changes.
 class DataHandlers {
  public:
-  explicit DataHandlers(const MountContext& context) : context_(context) {}
+  DataHandlers(const MountContext& context, const HandleHandlers& handles)
+      : context_(context), handles_(handles) {}
 
   // For read() and its relatives. The kernel keeps nothing.
-  HandlerTask read_direct(Request* request, NodePointer node, ReadRequest read);
+  HandlerTask read_direct(Request* request, NodePointer node, ReadRequest read,
+                          bool is_nonblocking);
   // For mappings, splice() and descriptors without direct_io.
   HandlerTask read_pages(Request* request, NodePointer node, ReadRequest read);
   HandlerTask write_direct(Request* request, NodePointer node, WriteRequest write,
@@ -33,6 +37,10 @@ class DataHandlers {
                              off_t offset, off_t size);
   HandlerTask seek_file(Request* request, NodePointer node, FileHandle handle, off_t offset,
                         int whence);
+  // See RingPositionGuard::is_probe().
+  HandlerTask answer_ring_probe(Request* request, NodePointer node, FileHandle handle);
+  // Call after HandleHandlers::release_file().
+  void release_handle(NodeId node_id, FileHandle handle);
 
  private:
   Task<Result<void>> clear_privileges(InodeId inode_id);
@@ -41,7 +49,8 @@ class DataHandlers {
   void reply_data(Request& request, std::vector<Buffer> parts) const;
 
   const MountContext context_;
-  RepeatedReadDetector repeated_reads_{context_.loop};
+  const HandleHandlers& handles_;
+  MappedBufferWriter mapped_buffers_{context_};
   RingPositionGuard ring_positions_{context_};
   std::unordered_map<FileHandle, std::shared_ptr<AppendPosition>> append_positions_;
 };

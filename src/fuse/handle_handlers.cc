@@ -129,13 +129,12 @@ Task<Result<fuse_file_info>> HandleHandlers::register_handle(Request* request, N
   }
   if (node->handles.writable_count == 0) node->size_state.discard_replaced_sizes();
   if ((flags & O_ACCMODE) == O_RDWR) node->read_write_handles.insert(file->handle);
-  const HandleState& handle = handles_[file->handle] = {flags, is_opener_hidden};
+  HandleState& handle = handles_[file->handle] = {flags, is_opener_hidden};
   has_seen_hidden_opener_ |= handle.is_opener_hidden;
   count_handle(*node, handle, 1);
+  handle.has_direct_io = !should_use_page_cache(*node, *file, flags);
   // Each close() needs a FLUSH, which ends the locks that the process has taken on any descriptor.
-  co_return fuse_file_info{.direct_io = !should_use_page_cache(*node, *file, flags),
-                           .keep_cache = 1,
-                           .fh = file->handle};
+  co_return fuse_file_info{.direct_io = handle.has_direct_io, .keep_cache = 1, .fh = file->handle};
 }
 
 void HandleHandlers::count_handle(Node& node, const HandleState& handle, int increment) {
@@ -154,6 +153,11 @@ void HandleHandlers::count_handle(Node& node, const HandleState& handle, int inc
 bool HandleHandlers::is_writable(FileHandle handle) const {
   const auto entry = handles_.find(handle);
   return entry != handles_.end() && has_write_access(entry->second.flags);
+}
+
+bool HandleHandlers::has_direct_io(FileHandle handle) const {
+  const auto entry = handles_.find(handle);
+  return entry != handles_.end() && entry->second.has_direct_io;
 }
 
 HandlerTask HandleHandlers::create_file(Request* request, NodePointer parent, std::string name,

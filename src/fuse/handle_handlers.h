@@ -25,6 +25,7 @@ class HandleHandlers {
   void release_file(NodeId node_id, FileHandle handle);
 
   bool is_writable(FileHandle handle) const;
+  bool has_direct_io(FileHandle handle) const;
   // Resumes when no file is open. Each later open fails.
   Task<> stop_opening_files();
 
@@ -32,6 +33,7 @@ class HandleHandlers {
   struct HandleState {
     int flags = 0;
     bool is_opener_hidden = false;
+    bool has_direct_io = true;
   };
 
   // Sets `is_existing` if it may have opened a file that another call has created.

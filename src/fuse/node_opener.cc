@@ -2,6 +2,10 @@
 
 #include <fcntl.h>
 
+#include <thread>
+
+#include "fuse/file_leases.h"
+
 namespace capfs::fuse {
 
 NodeOpener::ThreadScope::ThreadScope(NodeOpener& opener, NodeId node_id, uint32_t hooked_opcode,
@@ -18,6 +22,17 @@ NodeOpener::ThreadScope::~ThreadScope() {
 
 Result<FileDescriptor> NodeOpener::ThreadScope::open_node(int flags) const {
   if (!opener_.clone_.is_open()) return open_through_mount_point(flags);
+  // An open waits for 45 s for an application's write lease, and so would a revoke.
+  constexpr Duration kLeaseBreakDuration = 100ms;
+  // A read of /proc/locks can miss a lease while other locks change.
+  constexpr int kMaxAttemptCount = 20;
+  for (int attempt_count = 0; flags != O_PATH && attempt_count < kMaxAttemptCount;
+       ++attempt_count) {
+    FileDescriptor file = opener_.clone_.open_node(node_id_, flags | O_NONBLOCK);
+    if (file.is_open() || errno != EWOULDBLOCK) return check_descriptor(std::move(file));
+    std::this_thread::sleep_for(kLeaseBreakDuration);
+    remove_breaking_leases(opener_.clone_.open_node(node_id_, O_PATH));
+  }
   return check_descriptor(opener_.clone_.open_node(node_id_, flags));
 }
 

@@ -4,8 +4,10 @@
 #include <fcntl.h>
 #include <linux/capability.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 
 #include <algorithm>
+#include <bit>
 #include <memory>
 #include <sstream>
 #include <thread>
@@ -18,15 +20,6 @@ namespace capfs::fuse {
 namespace {
 
 constexpr Duration kPollInterval = 50us;
-
-// A lack of descriptors or memory must not look like the exit of a thread.
-FileDescriptor open_process_file(const std::string& path) {
-  while (true) {
-    FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-    if (file.is_open() || (errno != EMFILE && errno != ENFILE && errno != ENOMEM)) return file;
-    std::this_thread::sleep_for(1ms);
-  }
-}
 
 bool is_thread_alive(uint32_t thread_id) {
   const std::string status = read_thread_file(thread_id, "status");
@@ -66,6 +59,14 @@ void convert_32_bit_call(SystemCall& /*call*/) {}
 #endif
 
 }  // namespace
+
+FileDescriptor open_process_file(const std::string& path) {
+  while (true) {
+    FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    if (file.is_open() || (errno != EMFILE && errno != ENFILE && errno != ENOMEM)) return file;
+    std::this_thread::sleep_for(1ms);
+  }
+}
 
 std::string read_thread_file(uint32_t thread_id, std::string_view name) {
   const FileDescriptor file =
@@ -189,14 +190,28 @@ std::string read_request_stack(uint32_t thread_id) {
   return {};
 }
 
-bool has_stack_frame(std::string_view stack, std::string_view name_prefix) {
-  return stack.find(fmt::format("] {}", name_prefix)) != std::string_view::npos;
+bool has_stack_frame(std::string_view stack, std::string_view name_part) {
+  return stack.find(name_part) != std::string_view::npos;
 }
 
 bool is_inspection_denied(uint32_t thread_id) {
   std::error_code error;
   std::ignore = std::filesystem::read_symlink(fmt::format("/proc/{}/cwd", thread_id), error);
   return error == std::errc::permission_denied || error == std::errc::operation_not_permitted;
+}
+
+bool read_caller_memory(uint32_t thread_id, uint64_t address, void* destination, size_t size) {
+  const iovec local{destination, size};
+  const iovec remote{std::bit_cast<void*>(address), size};
+  return std::cmp_equal(process_vm_readv(static_cast<pid_t>(thread_id), &local, 1, &remote, 1, 0),
+                        size);
+}
+
+std::vector<uint64_t> read_caller_words(uint32_t thread_id, bool is_32_bit, uint64_t address,
+                                        size_t count) {
+  if (!is_32_bit) return read_caller_array<uint64_t>(thread_id, address, count);
+  const std::vector words = read_caller_array<uint32_t>(thread_id, address, count);
+  return {words.begin(), words.end()};
 }
 
 std::optional<uint64_t> read_descriptor_position(uint32_t thread_id, int descriptor) {

@@ -9,11 +9,14 @@
 #include <string>
 #include <vector>
 
+#include "base/file_descriptor.h"
 #include "base/units.h"
 
 namespace capfs::fuse {
 
 struct SystemCall {
+  bool is_32_bit() const { return raw_number != number; }
+
   int64_t number = 0;
   std::array<uint64_t, 6> arguments{};
   // Differs from `number` for a 32-bit call.
@@ -45,8 +48,8 @@ std::string read_stable_stack(uint32_t thread_id);
 // Returns the kernel stack of a thread that waits for the daemon, once it sleeps. Returns nothing
 // unless can_read_stack().
 std::string read_request_stack(uint32_t thread_id);
-// A `name_prefix` that ends with "+" is a whole function name.
-bool has_stack_frame(std::string_view stack, std::string_view name_prefix);
+// Kernel versions and compilers add prefixes and suffixes to a function's name. "+" ends a name.
+bool has_stack_frame(std::string_view stack, std::string_view name_part);
 // The wait channel of such a thread always looks like that of a runnable one.
 bool is_inspection_denied(uint32_t thread_id);
 
@@ -54,7 +57,22 @@ enum class MappingKind : uint8_t { kAny, kSharedWritable };
 // Only a hint: /proc/TID/maps is not a snapshot, and the device is not compared.
 bool has_mapping(uint32_t thread_id, uint64_t inode_number, MappingKind kind);
 
+// Returns false unless all `size` bytes at the thread's `address` are readable. It may fault.
+bool read_caller_memory(uint32_t thread_id, uint64_t address, void* destination, size_t size);
+// Returns no element after a failure.
+template <typename Element>
+std::vector<Element> read_caller_array(uint32_t thread_id, uint64_t address, size_t count) {
+  std::vector<Element> elements(count);
+  if (!read_caller_memory(thread_id, address, elements.data(), count * sizeof(Element))) return {};
+  return elements;
+}
+// The same for pointers or sizes.
+std::vector<uint64_t> read_caller_words(uint32_t thread_id, bool is_32_bit, uint64_t address,
+                                        size_t count);
+
 std::optional<uint64_t> read_descriptor_position(uint32_t thread_id, int descriptor);
+// Waits while descriptors or memory are exhausted, which must not look like the exit of a thread.
+FileDescriptor open_process_file(const std::string& path);
 // Returns the first 8 KiB of the file, or nothing if the thread has exited or is not visible.
 std::string read_thread_file(uint32_t thread_id, std::string_view name);
 // Returns the entries of `path` that are numbers, or nullopt if it cannot be read.

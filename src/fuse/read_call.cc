@@ -1,11 +1,9 @@
 #include "fuse/read_call.h"
 
 #include <sys/syscall.h>
-#include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <bit>
 #include <cerrno>
 
 #include "fuse/caller_suspension.h"
@@ -23,12 +21,26 @@ bool is_plain_read(const SystemCall& call) {
 std::optional<uint64_t> read_offset(uint32_t thread_id, uint64_t descriptor, uint64_t address = 0) {
   uint64_t offset = 0;
   if (address != 0) {
-    const iovec local{&offset, sizeof(offset)};
-    const iovec remote{std::bit_cast<void*>(address), sizeof(offset)};
-    const ssize_t size = process_vm_readv(static_cast<pid_t>(thread_id), &local, 1, &remote, 1, 0);
-    return size == sizeof(offset) ? std::optional(offset) : std::nullopt;
+    if (!read_caller_memory(thread_id, address, &offset, sizeof(offset))) return std::nullopt;
+    return offset;
   }
   return read_descriptor_position(thread_id, static_cast<int>(descriptor));
+}
+
+}  // namespace
+
+std::vector<iocb> list_aio_reads(uint32_t thread_id, const SystemCall& call) {
+  constexpr uint64_t kMaxRequestCount = 65536;
+  std::vector<iocb> reads;
+  for (const uint64_t address : read_caller_words(thread_id, call.is_32_bit(), call.arguments[2],
+                                                  std::min(call.arguments[1], kMaxRequestCount))) {
+    std::ranges::copy_if(read_caller_array<iocb>(thread_id, address, 1), std::back_inserter(reads),
+                         [](const iocb& request) {
+                           return request.aio_lio_opcode == IOCB_CMD_PREAD ||
+                                  request.aio_lio_opcode == IOCB_CMD_PREADV;
+                         });
+  }
+  return reads;
 }
 
 std::optional<uint64_t> find_source_offset(uint32_t thread_id, const SystemCall& call) {
@@ -46,12 +58,15 @@ std::optional<uint64_t> find_source_offset(uint32_t thread_id, const SystemCall&
     case SYS_splice:
     case SYS_copy_file_range:
       return read_offset(thread_id, arguments[0], arguments[1]);
+    case SYS_io_submit: {
+      const std::vector<iocb> reads = list_aio_reads(thread_id, call);
+      if (reads.empty()) return std::nullopt;
+      return std::ranges::max(reads, {}, &iocb::aio_offset).aio_offset;
+    }
     default:
       return std::nullopt;
   }
 }
-
-}  // namespace
 
 bool is_in_plain_read(uint32_t thread_id) {
   const std::optional<SystemCall> call = read_system_call(thread_id, /*timeout=*/200us);

@@ -4,9 +4,12 @@
 // inspects the waiting thread. Each function may block.
 
 #include <absl/functional/function_ref.h>
+#include <linux/aio_abi.h>
 
 #include <cstdint>
 #include <optional>
+
+#include "fuse/process_inspection.h"
 
 namespace capfs::fuse {
 
@@ -20,12 +23,17 @@ struct ReadCall {
 
   uint32_t thread_id = 0;
   Kind kind = Kind::kOther;
-  // Unknown for AIO, io_uring and the kernel's own reads.
+  // Unknown for io_uring and the kernel's own reads.
   std::optional<uint64_t> offset;
 };
 
 // Also false if the thread does not sleep at once.
 bool is_in_plain_read(uint32_t thread_id);
+// Returns the reads among the requests of the thread's io_submit().
+std::vector<iocb> list_aio_reads(uint32_t thread_id, const SystemCall& call);
+// Returns the offset at which the thread's `call` has started to read. For AIO, that is the
+// highest offset of its reads.
+std::optional<uint64_t> find_source_offset(uint32_t thread_id, const SystemCall& call);
 ReadCall inspect_read_call(uint32_t thread_id);
 
 // Calls `deny_call`, which must fail the thread's copy_file_range() with ETXTBSY or EPERM, and

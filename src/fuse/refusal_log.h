@@ -11,7 +11,9 @@ enum class RefusedCall : uint8_t {
   kTruncation,
   kAppend,
   kRingTransfer,
-  kAmbiguousTruncation
+  kAmbiguousTruncation,
+  kNonblockingRingTransfer,
+  kMappedBuffer
 };
 
 // Counts the refusal, and logs its cause and remedy if that count is small or a power of two.

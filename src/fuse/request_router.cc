@@ -1,6 +1,7 @@
 #include "fuse/request_router.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/file.h>
 #include <sys/xattr.h>
 
@@ -28,7 +29,7 @@ RequestRouter::RequestRouter(const MountContext& context, NodeOpener& opener)
       entries_(context),
       directories_(context),
       handles_(context),
-      data_(context),
+      data_(context, handles_),
       control_(context, handles_),
       interrupt_monitor_(context.loop) {}
 
@@ -122,7 +123,8 @@ struct RequestRouter::Callbacks {
                            .is_uncached = file->lock_owner != 0};
     if (file->lock_owner == 0)
       return submit(handle, kOnFatalSignal, &DataHandlers::read_pages, read);
-    submit(handle, kOnFatalSignal, &DataHandlers::read_direct, read);
+    submit(handle, kOnFatalSignal, &DataHandlers::read_direct, read,
+           (file->flags & O_NONBLOCK) != 0);
   }
 
   static void write_file(fuse_req_t handle, fuse_ino_t, const char* data, size_t size, off_t offset,
@@ -139,7 +141,17 @@ struct RequestRouter::Callbacks {
         get_arguments<fuse_write_in>(RequestThreads::get_current_message()).write_flags;
     submit(handle, kOnFatalSignal, &DataHandlers::write_direct, std::move(write),
            {.should_sync = (file->flags & O_DSYNC) != 0,
-            .should_clear_privileges = (flags & FUSE_WRITE_KILL_SUIDGID) != 0});
+            .should_clear_privileges = (flags & FUSE_WRITE_KILL_SUIDGID) != 0,
+            .is_nonblocking = (file->flags & O_NONBLOCK) != 0});
+  }
+
+  static void poll_file(fuse_req_t handle, fuse_ino_t, fuse_file_info* file,
+                        fuse_pollhandle* notification) {
+    if (notification != nullptr) fuse_pollhandle_destroy(notification);
+    if (RingPositionGuard::is_probe(file->poll_events)) {
+      return submit(handle, kOnFatalSignal, &DataHandlers::answer_ring_probe, file->fh);
+    }
+    fuse_reply_poll(handle, POLLIN | POLLOUT | POLLRDNORM | POLLWRNORM);
   }
 
   static void add_entry_operations(fuse_lowlevel_ops& operations) {
@@ -233,6 +245,7 @@ struct RequestRouter::Callbacks {
     };
     operations.read = read_file;
     operations.write = write_file;
+    operations.poll = poll_file;
     operations.flush = [](fuse_req_t handle, fuse_ino_t, fuse_file_info* file) {
       submit(handle, kOnFatalSignal, &HandleHandlers::flush_file, file->fh, file->lock_owner);
     };
@@ -242,6 +255,7 @@ struct RequestRouter::Callbacks {
     operations.release = [](fuse_req_t handle, fuse_ino_t node_id, fuse_file_info* file) {
       submit_action(handle, [node_id, file_handle = file->fh](RequestRouter& router) {
         router.handles_.release_file(node_id, file_handle);
+        router.data_.release_handle(node_id, file_handle);
       });
       fuse_reply_err(handle, 0);
     };

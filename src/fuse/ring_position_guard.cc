@@ -1,84 +1,96 @@
 #include "fuse/ring_position_guard.h"
 
-#include <linux/io_uring.h>
-#include <sys/syscall.h>
+#include <poll.h>
 #include <sys/uio.h>
 
 #include <algorithm>
-#include <bit>
-#include <fstream>
-#include <sstream>
 
 #include "fuse/process_inspection.h"
 #include "fuse/refusal_log.h"
+#include "fuse/ring_entries.h"
 
 namespace capfs::fuse {
 namespace {
 
-// `mapping` is a line of /proc/TID/maps. An entry stays in its ring until the slot is reused.
-std::vector<io_uring_sqe> read_submissions(uint32_t thread_id, const std::string& mapping) {
-  if (!mapping.ends_with(" anon_inode:[io_uring]")) return {};
-  constexpr uint64_t kMaxEntryCount = 65536;
-  uint64_t begin = 0;
-  uint64_t end = 0;
-  uint64_t offset = 0;
-  char separator = 0;
-  std::string mode;
-  std::istringstream(mapping) >> std::hex >> begin >> separator >> end >> mode >> offset;
-  if (offset != IORING_OFF_SQES) return {};
-  std::vector<io_uring_sqe> entries(std::min((end - begin) / sizeof(io_uring_sqe), kMaxEntryCount));
-  const iovec local{entries.data(), entries.size() * sizeof(io_uring_sqe)};
-  const iovec remote{std::bit_cast<void*>(begin), local.iov_len};
-  if (process_vm_readv(static_cast<pid_t>(thread_id), &local, 1, &remote, 1, 0) < 0) return {};
+using Entry = RingPositionGuard::Entry;
+using Transfer = RingPositionGuard::Transfer;
+
+constexpr uint64_t kCurrentPosition = UINT64_MAX;
+constexpr size_t kMaxEntriesPerHandle = 1024;
+
+std::set<Entry> list_entries(uint32_t thread_id, InodeId inode_id) {
+  std::set<Entry> entries;
+  for (const io_uring_sqe& entry : list_ring_transfers(thread_id, inode_id)) {
+    entries.insert({entry.off, (entry.rw_flags & RWF_APPEND) != 0});
+  }
   return entries;
 }
 
-bool refers_to_inode(uint32_t thread_id, int descriptor, InodeId inode_id) {
-  return read_thread_file(thread_id, fmt::format("fdinfo/{}", descriptor))
-             .find(fmt::format("\nino:\t{}\n", inode_id)) != std::string::npos;
-}
-
-bool is_transfer_of_inode(uint32_t thread_id, const io_uring_sqe& entry, InodeId inode_id) {
-  constexpr std::array kOpcodes{IORING_OP_READ,  IORING_OP_READV,  IORING_OP_READ_FIXED,
-                                IORING_OP_WRITE, IORING_OP_WRITEV, IORING_OP_WRITE_FIXED};
-  return std::ranges::count(kOpcodes, entry.opcode) > 0 &&
-         ((entry.flags & IOSQE_FIXED_FILE) != 0 || refers_to_inode(thread_id, entry.fd, inode_id));
-}
-
-// Also true if the thread has no descriptor of the inode, as for a file that only a ring refers to.
-bool may_have_position(uint32_t thread_id, InodeId inode_id, uint64_t offset) {
-  bool has_descriptor = false;
-  for (const uint32_t number : list_numbered_entries(fmt::format("/proc/{}/fdinfo", thread_id))
-                                   .value_or(std::vector<uint32_t>())) {
-    const auto descriptor = static_cast<int>(number);
-    if (!refers_to_inode(thread_id, descriptor, inode_id)) continue;
-    if (read_descriptor_position(thread_id, descriptor) == offset) return true;
-    has_descriptor = true;
+// Returns nothing for the probes of a repeated attempt, which are nearly all.
+std::set<Entry> list_submitted_entries(uint32_t thread_id, InodeId inode_id) {
+  const std::string stack = read_request_stack(thread_id);
+  if (!has_stack_frame(stack, "io_submit_sqe") && !has_stack_frame(stack, "io_wq_submit_work")) {
+    return {};
   }
-  return !has_descriptor;
+  return list_entries(thread_id, inode_id);
 }
 
-bool may_be_ring_transfer_at_position(uint32_t thread_id, InodeId inode_id, uint64_t offset) {
-  const std::optional<SystemCall> call = read_system_call(thread_id, /*timeout=*/5s);
-  if (call && call->number != SYS_io_uring_enter) return false;
+struct Inspection {
+  uint32_t thread_id = 0;
+  InodeId inode_id = 0;
+  Transfer transfer;
+  // The kernel may have taken the offset from i_size.
+  bool is_at_end = false;
+  bool may_be_repetition = false;
+  std::set<Entry> entries;
+};
+
+bool may_use_position(const Inspection& inspection) {
+  const uint64_t offset = inspection.transfer.offset;
+  bool has_position_entry = false;
   bool has_explicit_entry = false;
-  std::ifstream maps(fmt::format("/proc/{}/maps", thread_id));
-  for (std::string line; std::getline(maps, line);) {
-    for (const io_uring_sqe& entry : read_submissions(thread_id, line)) {
-      if (entry.off != UINT64_MAX && entry.off != offset) continue;
-      if (!is_transfer_of_inode(thread_id, entry, inode_id)) continue;
-      if (entry.off == UINT64_MAX) return true;
-      has_explicit_entry = true;
-    }
+  for (const Entry& entry : inspection.entries) {
+    const bool may_be_append =
+        inspection.transfer.is_append || (entry.has_append_flag && inspection.is_at_end);
+    if (entry.offset == kCurrentPosition && may_be_append) return true;
+    has_position_entry |= entry.offset == kCurrentPosition;
+    has_explicit_entry |= entry.offset == offset || may_be_append;
   }
-  if (has_explicit_entry) return false;
-  // The entry is unreadable or reused, or the caller is a kernel thread, as for a loop device.
-  return (call ||
-          read_thread_file(thread_id, "stack").find("io_issue_sqe+") != std::string::npos) &&
-         may_have_position(thread_id, inode_id, offset);
+  if (has_explicit_entry && !has_position_entry) return false;
+  // A file that only a ring refers to has no descriptor, and usually the position 0.
+  const std::set<uint64_t> positions =
+      list_descriptor_positions(inspection.thread_id, inspection.inode_id);
+  if (positions.empty()) return offset == 0 || has_position_entry || inspection.may_be_repetition;
+  return positions.contains(offset) || (has_position_entry && offset == 0);
+}
+
+std::optional<RefusedCall> inspect_transfer(Inspection inspection) {
+  if (!is_ring_caller(inspection.thread_id)) return std::nullopt;
+  if (inspection.transfer.is_nonblocking) return RefusedCall::kNonblockingRingTransfer;
+  inspection.entries.merge(list_entries(inspection.thread_id, inspection.inode_id));
+  if (may_use_position(inspection)) return RefusedCall::kRingTransfer;
+  return std::nullopt;
 }
 
 }  // namespace
+
+bool RingPositionGuard::is_probe(uint32_t poll_events) {
+  return poll_events == POLLIN || poll_events == POLLOUT;
+}
+
+Task<> RingPositionGuard::observe_probe(InodeId inode_id, FileHandle handle, uint32_t thread_id) {
+  submitted_entries_.try_emplace(handle);
+  std::set<Entry> new_entries = co_await run_offloaded(
+      context_.loop, WorkKind::kDisk, std::bind_front(list_submitted_entries, thread_id, inode_id));
+  const auto position = submitted_entries_.find(handle);
+  if (position == submitted_entries_.end()) co_return;
+  std::set<Entry>& entries = position->second;
+  entries.merge(new_entries);
+  // Only an offset that equals a position needs its entry, and that is usually low.
+  while (entries.size() > kMaxEntriesPerHandle) {
+    entries.erase(std::prev(entries.lower_bound({kCurrentPosition})));
+  }
+}
 
 void RingPositionGuard::record_transfer(FileHandle handle, uint64_t offset, uint64_t size) {
   RequestSequence& sequence = sequences_[handle % kSlotCount];
@@ -86,22 +98,36 @@ void RingPositionGuard::record_transfer(FileHandle handle, uint64_t offset, uint
   sequence = {handle, is_adjacent ? sequence.first_offset : offset, offset, offset + size};
 }
 
-bool RingPositionGuard::needs_check(FileHandle handle, uint64_t offset, uint32_t thread_id) const {
-  const RequestSequence& sequence = sequences_[handle % kSlotCount];
-  return sequence.handle == handle && sequence.first_offset <= offset &&
-         offset <= sequence.last_offset && can_inspect_thread(thread_id, geteuid());
+bool RingPositionGuard::may_repeat_transfer(const Transfer& transfer) const {
+  const RequestSequence& sequence = sequences_[transfer.handle % kSlotCount];
+  return sequence.handle == transfer.handle && !transfer.is_append &&
+         sequence.first_offset <= transfer.offset && transfer.offset <= sequence.last_offset;
 }
 
-Task<Result<void>> RingPositionGuard::check_transfer(InodeId inode_id, uint64_t offset,
-                                                     uint32_t thread_id) const {
-  if (!co_await run_offloaded(
-          context_.loop, WorkKind::kDisk,
-          std::bind_front(may_be_ring_transfer_at_position, thread_id, inode_id, offset))) {
+Task<Result<void>> RingPositionGuard::check_transfer(NodePointer node, Transfer transfer,
+                                                     uint32_t thread_id) {
+  const auto submitted = submitted_entries_.find(transfer.handle);
+  const bool is_probed = submitted != submitted_entries_.end();
+  const bool may_be_repetition = !is_probed && may_repeat_transfer(transfer);
+  if ((!is_probed && !may_be_repetition && !transfer.is_nonblocking) ||
+      !can_inspect_thread(thread_id, geteuid())) {
     co_return {};
   }
-  record_refusal(context_.metrics, RefusedCall::kRingTransfer, inode_id);
+  const Inspection inspection{.thread_id = thread_id,
+                              .inode_id = node->inode_id,
+                              .transfer = transfer,
+                              .is_at_end = node->size_state.may_have_loaded(transfer.offset),
+                              .may_be_repetition = may_be_repetition,
+                              .entries = is_probed ? submitted->second : std::set<Entry>()};
+  const std::optional<RefusedCall> refusal = co_await run_offloaded(
+      context_.loop, WorkKind::kDisk, std::bind_front(inspect_transfer, inspection));
+  if (!refusal) co_return {};
+  // Further transfers at the position then find no explicit entry either.
+  if (submitted_entries_.contains(transfer.handle)) submitted_entries_[transfer.handle].clear();
+  record_refusal(context_.metrics, *refusal, node->inode_id);
   co_return make_error(ErrorCode::kNotSupported,
-                       "io_uring may not have advanced the position in inode_id={}", inode_id);
+                       "an io_uring transfer at offset={} of inode_id={} could have a wrong result",
+                       transfer.offset, node->inode_id);
 }
 
 }  // namespace capfs::fuse

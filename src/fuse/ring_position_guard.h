@@ -1,23 +1,49 @@
 #pragma once
 
+#include <set>
+#include <unordered_map>
 #include <vector>
 
 #include "fuse/mount_context.h"
 
 namespace capfs::fuse {
 
-// FUSE does not advance a direct_io descriptor's position after a transfer of io_uring, so the next
-// one with the offset -1 would read or overwrite the same bytes. Owned by the event loop. See
-// journal/refused-calls.md.
+// FUSE does not advance the offset of an io_uring transfer on a direct_io descriptor. So the
+// position is wrong after a transfer at the offset -1, which this refuses. And a non-blocking
+// attempt repeats the rest of a short transfer at the first offset, so none may take place. Owned
+// by the event loop. See journal/kb001-io-uring-position.md.
 class RingPositionGuard {
  public:
+  // A direct READ or WRITE.
+  struct Transfer {
+    FileHandle handle = 0;
+    uint64_t offset = 0;
+    // The descriptor has O_APPEND, and this is a write.
+    bool is_append = false;
+    // It has O_NONBLOCK, with which io_uring sends no probe.
+    bool is_nonblocking = false;
+  };
+  // The part of a ring's entry that determines where its transfer starts.
+  struct Entry {
+    auto operator<=>(const Entry&) const = default;
+
+    uint64_t offset = 0;
+    bool has_append_flag = false;
+  };
+
   explicit RingPositionGuard(const MountContext& context) : context_(context) {}
 
+  // Before each non-blocking attempt, io_uring polls for exactly POLLIN or POLLOUT. The other
+  // callers of poll add more events.
+  static bool is_probe(uint32_t poll_events);
+  // Call for a probe of a direct_io handle, and then report that it is not ready. io_uring finally
+  // passes the transfer to a blocking worker.
+  Task<> observe_probe(InodeId inode_id, FileHandle handle, uint32_t thread_id);
+  // Fails with kNotSupported if the result of `transfer` could be wrong.
+  Task<Result<void>> check_transfer(NodePointer node, Transfer transfer, uint32_t thread_id);
   // Call for each direct READ or WRITE that has transferred bytes.
   void record_transfer(FileHandle handle, uint64_t offset, uint64_t size);
-  bool needs_check(FileHandle handle, uint64_t offset, uint32_t thread_id) const;
-  // Call if needs_check(). Fails with kNotSupported if it may be such a transfer.
-  Task<Result<void>> check_transfer(InodeId inode_id, uint64_t offset, uint32_t thread_id) const;
+  void release_handle(FileHandle handle) { submitted_entries_.erase(handle); }
 
  private:
   // The last adjacent requests of a handle. Any of them may have been the first of a transfer.
@@ -30,7 +56,12 @@ class RingPositionGuard {
 
   static constexpr size_t kSlotCount = 4096;
 
+  // No probe passes through overlayfs, and older kernels send none.
+  bool may_repeat_transfer(const Transfer& transfer) const;
+
   const MountContext& context_;
+  // For each probed handle, the entries at the time of their submission. A ring may have lost them.
+  std::unordered_map<FileHandle, std::set<Entry>> submitted_entries_;
   // Indexed by the handle modulo kSlotCount.
   std::vector<RequestSequence> sequences_ = std::vector<RequestSequence>(kSlotCount);
 };

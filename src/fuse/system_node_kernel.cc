@@ -192,6 +192,13 @@ Task<bool> SystemNodeKernel::may_have_mapping(uint32_t thread_id, InodeId inode_
   co_return (co_await promise.wait_for(timeout_)).value_or(true);
 }
 
+Task<> SystemNodeKernel::access_caller(Callback work) {
+  co_await submit_work(*tracer_pool_, [work = std::move(work)]() mutable {
+    work();
+    return std::monostate();
+  }).wait();
+}
+
 // The kernel sets the position of lseek() from the reply, under the lock that orders the writes.
 // If the daemon cannot attach, lseek() takes that lock, or queues for it, during the write.
 Task<> SystemNodeKernel::schedule_position_update(NodePointer node, uint32_t thread_id,

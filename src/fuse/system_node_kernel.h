@@ -65,6 +65,8 @@ class SystemNodeKernel final : public NodeKernel {
   Task<> raise_link_count(NodeId node_id, uint32_t min_count);
   // See has_mapping(). Also true if the thread is hidden or its address space stays locked.
   Task<bool> may_have_mapping(uint32_t thread_id, InodeId inode_id, MappingKind kind);
+  // Runs `work`, which may fault on the mount in another process's memory.
+  Task<> access_caller(Callback work);
   // Call before the reply to a thread's write(). When that call ends, and before the thread
   // continues, the position of its `descriptor` is corrected.
   Task<> schedule_position_update(NodePointer node, uint32_t thread_id, int descriptor,

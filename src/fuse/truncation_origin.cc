@@ -15,7 +15,7 @@ TruncationOrigin inspect_truncation(uint32_t thread_id) {
   using enum TruncationOrigin;
   const std::string stack = read_request_stack(thread_id);
   if (has_stack_frame(stack, "notify_change+")) return kApplication;
-  if (has_stack_frame(stack, "fuse_direct_IO+")) return kKernel;
+  if (has_stack_frame(stack, "fuse_direct_IO")) return kKernel;
   const std::optional<SystemCall> call = read_system_call(thread_id, /*timeout=*/5s);
   return call && call->number == SYS_ftruncate ? kApplication : kUnknown;
 }

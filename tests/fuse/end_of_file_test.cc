@@ -209,33 +209,35 @@ TEST_F(MountTest, DeferredAppendOfIoUringOverwritesNothing) {
   EXPECT_EQ(read_file(get_path(1)), "saved!");
 }
 
-TEST_F(MountTest, IoUringAtTheCurrentPositionNeverRepeatsATransfer) {
+TEST_F(MountTest, IoUringAtTheCurrentPositionFailsWithoutAnEffect) {
   for (const bool is_deferred : {false, true}) {
     for (const uint8_t opcode : {IORING_OP_READ, IORING_OP_WRITE}) {
       write_file(get_path(0), "0123");
       const FileDescriptor file = open_file(get_path(0), O_RDWR);
-      std::string data = "01";
+      std::string data = "ab";
       const auto transfer_at = [&](uint64_t offset) {
         return run_io_uring_request(make_transfer(opcode, file, offset, data), is_deferred);
       };
-      if (!transfer_at(UINT64_MAX)) GTEST_SKIP() << "io_uring is disabled";
-      const bool has_advanced = lseek(file.get(), 0, SEEK_CUR) == 2;
-      data = "23";
-      EXPECT_EQ(transfer_at(UINT64_MAX), has_advanced ? 2 : -EOPNOTSUPP);
-      EXPECT_EQ(data, "23");
-      EXPECT_EQ(read_file(get_path(1)), "0123");
+      for (int attempt_count = 0; attempt_count < 2; ++attempt_count) {
+        const std::optional<int> result = transfer_at(UINT64_MAX);
+        if (!result) GTEST_SKIP() << "io_uring is disabled";
+        ASSERT_EQ(result, -EOPNOTSUPP) << "is_deferred=" << is_deferred;
+        EXPECT_EQ(lseek(file.get(), 0, SEEK_CUR), 0);
+        EXPECT_EQ(data, "ab");
+        EXPECT_EQ(read_file(get_path(1)), "0123");
+      }
       EXPECT_EQ(transfer_at(0), 2);
       EXPECT_EQ(transfer_at(0), 2);
-      ASSERT_FALSE(HasFailure());
-      EXPECT_TRUE(has_advanced || wait_until([&] {
-                    return cluster.read_log("client-0").find("refused call=io_uring") !=
-                           std::string::npos;
-                  }));
+      EXPECT_EQ(read_file(get_path(1)), data + "23");
+      EXPECT_EQ(data, opcode == IORING_OP_READ ? "01" : "ab");
     }
   }
+  EXPECT_TRUE(wait_until([&] {
+    return cluster.read_log("client-0").find("refused call=io_uring") != std::string::npos;
+  }));
 }
 
-TEST_F(MountTest, UnreadableRingNeverOverwritesItsPreviousTransfer) {
+TEST_F(MountTest, UnreadableRingNeverWritesAtTheCurrentPosition) {
   for (const bool is_deferred : {false, true}) {
     // The kernel splits the larger transfer into several requests.
     for (const int size : {2, 3 << 20}) {
@@ -248,12 +250,15 @@ TEST_F(MountTest, UnreadableRingNeverOverwritesItsPreviousTransfer) {
         return run_io_uring_request(make_transfer(IORING_OP_WRITE, file, offset, data), is_deferred,
                                     /*has_user_memory=*/true);
       };
-      if (!write_bytes(UINT64_MAX, 'a')) GTEST_SKIP() << "io_uring is disabled";
-      const int expected = lseek(file.get(), 0, SEEK_CUR) == size ? size : -EOPNOTSUPP;
-      EXPECT_EQ(write_bytes(UINT64_MAX, 'b'), expected) << "is_deferred=" << is_deferred;
+      const std::optional<int> result = write_bytes(UINT64_MAX, 'a');
+      if (!result) GTEST_SKIP() << "io_uring is disabled";
+      EXPECT_EQ(result, -EOPNOTSUPP) << "is_deferred=" << is_deferred;
+      EXPECT_EQ(write_bytes(UINT64_MAX, 'b'), -EOPNOTSUPP) << "is_deferred=" << is_deferred;
       EXPECT_EQ(write_bytes(size, 'c'), size);
       EXPECT_EQ(write_bytes(size, 'd'), size);
-      EXPECT_TRUE(read_file(get_path(1)) == std::string(size, 'a') + std::string(size, 'd'));
+      std::string expected_content = std::string(size, '\0') + std::string(size, 'd');
+      expected_content[1] = 'x';
+      EXPECT_TRUE(read_file(get_path(1)) == expected_content);
     }
   }
 }

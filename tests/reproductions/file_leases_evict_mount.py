@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB90
 """An ordinary user's F_SETLEASE on its own files neither blocks the mount nor costs other users' writes.
 
 The user takes write leases on 40 files and reads each with sendfile(), which returns at once on a local file system.

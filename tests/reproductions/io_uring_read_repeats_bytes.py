@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB73
 """An io_uring read with an explicit offset returns the file's bytes, and no more than the file has.
 
 Each case reads a whole synced file at offset 0 into a buffer that is larger than the file. No client changes the file.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB45
 """One process fills a shared mapping of a 2,200 MiB file with pread(); nothing else uses the cluster.
 
 The file is larger than the limit of the kernel's page cache. Correct: after msync() and fsync(), the other mount reads

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB45
 """Bytes that read() has stored in a shared mapping of a capfs file are saved after msync and fsync.
 
 A job copies a capfs file with pread(source, mapping of the output). Each case has one ordinary event during the copy.

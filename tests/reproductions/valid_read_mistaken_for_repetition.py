@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB73
 """On a healthy cluster, a read inside an unchanged file returns all requested bytes.
 
 After one pread that reaches the end of the file, the same descriptor reads the file again with its exact size, with pread

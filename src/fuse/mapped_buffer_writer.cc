@@ -1,0 +1,94 @@
+#include "fuse/mapped_buffer_writer.h"
+
+#include "fuse/refusal_log.h"
+
+namespace capfs::fuse {
+namespace {
+
+bool store_buffers(const Connection& connection, const fuse_in_header& caller,
+                   const std::vector<MappedBuffer>& buffers, const Buffer& reply) {
+  constexpr int kMaxFailureCount = 100;
+  for (const MappedBuffer& buffer : buffers) {
+    uint64_t stored_size = 0;
+    for (int failure_count = 0; stored_size < buffer.size;) {
+      // After the watchdog has failed the READ, its caller may use the buffer for other data.
+      if (failure_count == kMaxFailureCount || connection.was_resent(caller)) return false;
+      const size_t size = store_in_mapping(
+          caller.pid, buffer.address + stored_size,
+          {reply.data() + buffer.reply_offset + stored_size, buffer.size - stored_size});
+      stored_size += size;
+      failure_count = size == 0 ? failure_count + 1 : 0;
+    }
+  }
+  return true;
+}
+
+}  // namespace
+
+void MappedBufferWriter::track_node(NodeId node_id) {
+  if (mapped_node_ids_.insert(node_id).second) update_announcement();
+}
+
+void MappedBufferWriter::observe_release(NodeId node_id) {
+  const NodePointer node = context_.nodes.find_node(node_id);
+  if ((!node || !node->is_writable()) && mapped_node_ids_.erase(node_id) > 0) update_announcement();
+}
+
+void MappedBufferWriter::update_announcement() const {
+  const struct flock lock{
+      .l_type = static_cast<int16_t>(mapped_node_ids_.empty() ? F_UNLCK : F_RDLCK),
+      .l_start = static_cast<off_t>(get_device_number()),
+      .l_len = 1};
+  fcntl(announcements_.get(), F_OFD_SETLK, &lock);
+}
+
+bool MappedBufferWriter::has_announcement(std::optional<dev_t> device_number) const {
+  struct flock lock{.l_type = F_WRLCK,
+                    .l_start = static_cast<off_t>(device_number.value_or(0)),
+                    .l_len = device_number ? 1 : 0};
+  return fcntl(announcements_.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+}
+
+bool MappedBufferWriter::is_in_capfs_file(const MappedBuffer& buffer, bool is_exact) const {
+  if (has_announcement(buffer.device_number)) return true;
+  // overlayfs reports another device. A needless store is harmless, unlike a refusal.
+  const NodePointer node = context_.nodes.find_file_node(buffer.inode_number);
+  return node && mapped_node_ids_.contains(node->id) &&
+         (is_exact || buffer.device_number == get_device_number());
+}
+
+Task<Result<void>> MappedBufferWriter::store_reply(const Request* request, InodeId inode_id,
+                                                   uint64_t offset,
+                                                   const std::vector<Buffer>* parts) {
+  const fuse_in_header caller = request->get_header();
+  if ((mapped_node_ids_.empty() && !has_announcement(std::nullopt)) || parts->empty() ||
+      !can_inspect_thread(caller.pid, caller.uid)) {
+    co_return {};
+  }
+  uint64_t size = 0;
+  for (const Buffer& part : *parts) size += part.size();
+  const auto destination = std::make_shared<ReadDestination>();
+  co_await context_.kernel.access_caller(
+      [=] { *destination = find_read_destination(caller.pid, inode_id, offset, size); });
+  std::erase_if(destination->mapped_buffers, [&](const MappedBuffer& buffer) {
+    return !is_in_capfs_file(buffer, destination->is_exact);
+  });
+  if (destination->mapped_buffers.empty() || request->is_answered()) co_return {};
+  if (!destination->is_exact) {
+    record_refusal(context_.metrics, RefusedCall::kMappedBuffer, inode_id);
+    co_return make_error(ErrorCode::kNotSupported,
+                         "a read of inode_id={} may have its buffer in a mapping", inode_id);
+  }
+  const auto is_stored = std::make_shared<bool>();
+  co_await context_.kernel.access_caller(
+      [=, connection = &context_.connection, reply = Buffer::concatenate(*parts)] {
+        *is_stored = store_buffers(*connection, caller, destination->mapped_buffers, reply);
+      });
+  if (*is_stored) co_return {};
+  co_return make_error(ErrorCode::kIoError,
+                       "the caller's mapping does not keep size={} bytes from offset={} of "
+                       "inode_id={}",
+                       size, offset, inode_id);
+}
+
+}  // namespace capfs::fuse

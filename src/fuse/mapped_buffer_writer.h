@@ -1,0 +1,43 @@
+#pragma once
+
+#include <fcntl.h>
+
+#include <unordered_set>
+
+#include "fuse/mount_context.h"
+#include "fuse/read_destination.h"
+
+namespace capfs::fuse {
+
+// The kernel pins the destination pages of a direct READ before it sends the request, and copies
+// the reply into them even if an invalidation has removed them from their file. So if they belong
+// to a shared mapping of a capfs file, the daemon stores the bytes there first. Owned by the event
+// loop. See journal/kb045-read-into-mapping.md.
+class MappedBufferWriter {
+ public:
+  explicit MappedBufferWriter(const MountContext& context) : context_(context) {}
+
+  // Call before a page READ of a writable node is answered.
+  void track_node(NodeId node_id);
+  // Call after a handle of the node has been released.
+  void observe_release(NodeId node_id);
+  // Call before a direct READ of `inode_id` at `offset` is answered with `parts`.
+  Task<Result<void>> store_reply(const Request* request, InodeId inode_id, uint64_t offset,
+                                 const std::vector<Buffer>* parts);
+
+ private:
+  dev_t get_device_number() const { return context_.connection.get_mount().get_device_number(); }
+  void update_announcement() const;
+  // Without `device_number`, true if any other mount has an announcement.
+  bool has_announcement(std::optional<dev_t> device_number) const;
+  bool is_in_capfs_file(const MappedBuffer& buffer, bool is_exact) const;
+
+  const MountContext& context_;
+  // A daemon with `mapped_node_ids_` announces that to the machine's other daemons: it locks the
+  // byte of this file whose offset is its device number.
+  const FileDescriptor announcements_{open("/dev/fuse", O_RDONLY | O_CLOEXEC)};
+  // A pin can outlast the invalidation of its page, but not the mapping's descriptor.
+  std::unordered_set<NodeId> mapped_node_ids_;
+};
+
+}  // namespace capfs::fuse

@@ -1,0 +1,143 @@
+#include "fuse/read_destination.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/ioctl.h>
+#include <sys/syscall.h>
+#include <sys/sysmacros.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <bit>
+#include <climits>
+
+#include "base/file_descriptor.h"
+#include "fuse/process_inspection.h"
+#include "fuse/read_call.h"
+#include "fuse/ring_entries.h"
+
+namespace capfs::fuse {
+namespace {
+
+// struct procmap_query, which Debian 12's headers lack.
+struct MappingQuery {
+  static constexpr uint64_t kWritable = 0x02;
+  static constexpr uint64_t kShared = 0x08;
+  static constexpr uint64_t kCoveringOrNext = 0x10;
+  static constexpr uint64_t kFileBacked = 0x20;
+
+  uint64_t size = sizeof(MappingQuery);
+  uint64_t query_flags = kWritable | kShared | kCoveringOrNext | kFileBacked;
+  uint64_t query_address = 0;
+  uint64_t begin = 0;
+  uint64_t end = 0;
+  std::array<uint64_t, 3> unused_mapping_fields{};
+  uint64_t inode_number = 0;
+  uint32_t major_number = 0;
+  uint32_t minor_number = 0;
+  std::array<uint64_t, 3> unused_name_fields{};
+};
+constexpr unsigned long kQueryCommand = _IOWR('f', 17, MappingQuery);
+
+struct MemoryRange {
+  uint64_t address = 0;
+  uint64_t size = 0;
+};
+
+// The memory of a thread in a system call.
+struct CallerMemory {
+  // With `is_vectored`, `address` and `count` describe an array of iovec.
+  void add_buffers(uint64_t address, uint64_t count, bool is_vectored) {
+    if (!is_vectored) return buffers.push_back({address, count});
+    const std::vector words =
+        read_caller_words(thread_id, is_32_bit, address, 2 * std::min<uint64_t>(count, IOV_MAX));
+    for (size_t index = 0; index < words.size(); index += 2) {
+      buffers.push_back({words[index], words[index + 1]});
+    }
+  }
+
+  void add_aio_buffers(const SystemCall& call, uint64_t offset) {
+    for (const iocb& request : list_aio_reads(thread_id, call)) {
+      if (std::cmp_greater(request.aio_offset, offset)) continue;
+      add_buffers(request.aio_buf, request.aio_nbytes, request.aio_lio_opcode == IOCB_CMD_PREADV);
+    }
+  }
+
+  // The kernel does not register a writable mapping of a file as a fixed buffer.
+  void add_ring_buffers(InodeId inode_id, uint64_t offset) {
+    for (const io_uring_sqe& entry : list_ring_transfers(thread_id, inode_id)) {
+      const bool is_vectored = entry.opcode == IORING_OP_READV;
+      if ((is_vectored || entry.opcode == IORING_OP_READ) && entry.off <= offset) {
+        add_buffers(entry.addr, entry.len, is_vectored);
+      }
+    }
+  }
+
+  uint32_t thread_id = 0;
+  bool is_32_bit = false;
+  std::vector<MemoryRange> buffers{};
+};
+
+// `reply_offset` of each result counts from the start of the first buffer.
+std::vector<MappedBuffer> find_mapped_buffers(const CallerMemory& memory) {
+  if (memory.buffers.empty()) return {};
+  const FileDescriptor maps = open_process_file(fmt::format("/proc/{}/maps", memory.thread_id));
+  std::vector<MappedBuffer> mapped_buffers;
+  uint64_t buffer_offset = 0;
+  for (const auto [address, size] : memory.buffers) {
+    MappingQuery query{.query_address = address};
+    while (query.query_address < address + size && ioctl(maps.get(), kQueryCommand, &query) == 0 &&
+           query.begin < address + size) {
+      const uint64_t begin = std::max(query.begin, address);
+      mapped_buffers.push_back(
+          {begin, std::min(query.end, address + size) - begin, buffer_offset + begin - address,
+           makedev(query.major_number, query.minor_number), query.inode_number});
+      query = {.query_address = query.end};
+    }
+    buffer_offset += size;
+  }
+  return mapped_buffers;
+}
+
+}  // namespace
+
+ReadDestination find_read_destination(uint32_t thread_id, InodeId inode_id, uint64_t offset,
+                                      uint64_t size) {
+  const std::optional<SystemCall> call = read_system_call(thread_id, /*timeout=*/60s);
+  CallerMemory memory{thread_id, call && call->is_32_bit()};
+  const int64_t number = call ? call->number : SYS_io_uring_enter;
+  const bool is_vectored = number == SYS_readv || number == SYS_preadv || number == SYS_preadv2;
+  if (!is_vectored && number != SYS_read && number != SYS_pread64) {
+    if (number == SYS_io_submit) memory.add_aio_buffers(*call, offset);
+    if (number == SYS_io_uring_enter) memory.add_ring_buffers(inode_id, offset);
+    return {find_mapped_buffers(memory), /*is_exact=*/false};
+  }
+  memory.add_buffers(call->arguments[1], call->arguments[2], is_vectored);
+  ReadDestination destination{find_mapped_buffers(memory)};
+  if (destination.mapped_buffers.empty()) return destination;
+  const std::optional<uint64_t> call_offset = find_source_offset(thread_id, *call);
+  destination.is_exact = call_offset && *call_offset <= offset;
+  if (!destination.is_exact) return destination;
+  // The kernel splits a large call into several requests.
+  const uint64_t skipped_size = offset - *call_offset;
+  for (MappedBuffer& buffer : destination.mapped_buffers) {
+    const uint64_t begin = std::clamp(buffer.reply_offset, skipped_size, skipped_size + size);
+    const uint64_t end = std::clamp(buffer.reply_offset + buffer.size, begin, skipped_size + size);
+    buffer = {buffer.address + begin - buffer.reply_offset, end - begin, begin - skipped_size,
+              buffer.device_number, buffer.inode_number};
+  }
+  std::erase_if(destination.mapped_buffers,
+                [](const MappedBuffer& part) { return part.size == 0; });
+  return destination;
+}
+
+size_t store_in_mapping(uint32_t thread_id, uint64_t address, std::string_view data) {
+  const iovec local{const_cast<char*>(data.data()), data.size()};
+  const iovec remote{std::bit_cast<void*>(address), data.size()};
+  const ssize_t size = process_vm_writev(static_cast<pid_t>(thread_id), &local, 1, &remote, 1, 0);
+  // This store has pinned its pages too. The second access finds only pages of the file.
+  const std::vector copy = read_caller_array<char>(thread_id, address, std::max<ssize_t>(size, 0));
+  return std::ranges::mismatch(copy, data).in1 - copy.begin();
+}
+
+}  // namespace capfs::fuse

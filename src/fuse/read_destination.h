@@ -1,0 +1,40 @@
+#pragma once
+
+// Where in its caller's memory the kernel will store the reply to a direct READ. Each function may
+// block, also on a page fault in this mount.
+
+#include <sys/types.h>
+
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+
+namespace capfs::fuse {
+
+// A part of a read's buffer that lies in a shared writable mapping of a file.
+struct MappedBuffer {
+  uint64_t address = 0;
+  uint64_t size = 0;
+  // Of the part's first byte, in the reply.
+  uint64_t reply_offset = 0;
+  dev_t device_number = 0;
+  uint64_t inode_number = 0;
+};
+
+struct ReadDestination {
+  std::vector<MappedBuffer> mapped_buffers;
+  // False for AIO and io_uring, whose buffers may belong to another of the caller's reads.
+  bool is_exact = true;
+};
+
+// For the thread's unanswered READ of `inode_id`, whose reply has `size` bytes from `offset`. Finds
+// nothing for a hidden thread, and before Linux 6.11.
+ReadDestination find_read_destination(uint32_t thread_id, InodeId inode_id, uint64_t offset,
+                                      uint64_t size);
+
+// Stores `data` at the thread's `address`, and returns the size of the prefix that is still there
+// afterwards. Those bytes are in a dirty page of the mapped file, or have been written back.
+size_t store_in_mapping(uint32_t thread_id, uint64_t address, std::string_view data);
+
+}  // namespace capfs::fuse

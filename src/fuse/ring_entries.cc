@@ -1,0 +1,85 @@
+#include "fuse/ring_entries.h"
+
+#include <fmt/format.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+#include <map>
+#include <sstream>
+
+#include "fuse/process_inspection.h"
+
+namespace capfs::fuse {
+namespace {
+
+// `mapping` is a line of /proc/TID/maps.
+std::vector<io_uring_sqe> read_submissions(uint32_t thread_id, const std::string& mapping) {
+  if (!mapping.ends_with(" anon_inode:[io_uring]")) return {};
+  constexpr uint64_t kMaxEntryCount = 65536;
+  uint64_t begin = 0;
+  uint64_t end = 0;
+  uint64_t offset = 0;
+  char separator = 0;
+  std::string mode;
+  std::istringstream(mapping) >> std::hex >> begin >> separator >> end >> mode >> offset;
+  if (offset != IORING_OFF_SQES) return {};
+  return read_caller_array<io_uring_sqe>(
+      thread_id, begin, std::min((end - begin) / sizeof(io_uring_sqe), kMaxEntryCount));
+}
+
+bool refers_to_inode(uint32_t thread_id, int descriptor, InodeId inode_id) {
+  return read_thread_file(thread_id, fmt::format("fdinfo/{}", descriptor))
+             .find(fmt::format("\nino:\t{}\n", inode_id)) != std::string::npos;
+}
+
+}  // namespace
+
+bool is_ring_caller(uint32_t thread_id) {
+  if (const std::string stack = read_request_stack(thread_id); !stack.empty()) {
+    return has_stack_frame(stack, "io_issue_sqe") ? !has_stack_frame(stack, "splice")
+                                                  : has_stack_frame(stack, "io_wq_");
+  }
+  if (!can_inspect_thread(thread_id, geteuid()) || is_inspection_denied(thread_id)) return false;
+  // A thread of the kernel has no address space.
+  const std::optional<SystemCall> call = read_system_call(thread_id, /*timeout=*/60s);
+  return call ? call->number == SYS_io_uring_enter : !read_thread_file(thread_id, "maps").empty();
+}
+
+std::vector<io_uring_sqe> list_ring_transfers(uint32_t thread_id, InodeId inode_id) {
+  // Debian 12's headers lack IORING_OP_READV_FIXED and IORING_OP_WRITEV_FIXED.
+  constexpr auto kOpcodes =
+      std::to_array<uint8_t>({IORING_OP_READ, IORING_OP_READV, IORING_OP_READ_FIXED,
+                              IORING_OP_WRITE, IORING_OP_WRITEV, IORING_OP_WRITE_FIXED, 60, 61});
+  std::map<int, bool> descriptor_matches;
+  const auto is_transfer_of_inode = [&](const io_uring_sqe& entry) {
+    if (std::ranges::count(kOpcodes, entry.opcode) == 0) return false;
+    if ((entry.flags & IOSQE_FIXED_FILE) != 0) return true;
+    const auto [match, is_new] = descriptor_matches.try_emplace(entry.fd);
+    if (is_new) match->second = refers_to_inode(thread_id, entry.fd, inode_id);
+    return match->second;
+  };
+  std::vector<io_uring_sqe> transfers;
+  std::ifstream maps(fmt::format("/proc/{}/maps", thread_id));
+  for (std::string line; std::getline(maps, line);) {
+    std::ranges::copy_if(read_submissions(thread_id, line), std::back_inserter(transfers),
+                         is_transfer_of_inode);
+  }
+  return transfers;
+}
+
+std::set<uint64_t> list_descriptor_positions(uint32_t thread_id, InodeId inode_id) {
+  std::set<uint64_t> positions;
+  for (const uint32_t number : list_numbered_entries(fmt::format("/proc/{}/fdinfo", thread_id))
+                                   .value_or(std::vector<uint32_t>())) {
+    const auto descriptor = static_cast<int>(number);
+    if (!refers_to_inode(thread_id, descriptor, inode_id)) continue;
+    if (const auto position = read_descriptor_position(thread_id, descriptor)) {
+      positions.insert(*position);
+    }
+  }
+  return positions;
+}
+
+}  // namespace capfs::fuse

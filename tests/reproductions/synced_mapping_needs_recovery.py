@@ -1,0 +1,24 @@
+#!/usr/bin/env python3
+# Expected failure: KB17
+"""A file whose mapped stores are all synced stays readable when its mount dies."""
+import mmap
+import os
+import signal
+
+from harness import Cluster, Result, compare_values, describe_content, run_reproduction, write_synced
+
+CONTENT = b"x" * 8192
+
+
+def check_behavior(cluster: Cluster) -> Result:
+    write_synced(cluster.mounts[0] / "file", bytes(len(CONTENT)))
+    descriptor = os.open(cluster.mounts[0] / "file", os.O_RDWR)
+    mapping = mmap.mmap(descriptor, 0)
+    mapping[:] = CONTENT
+    mapping.flush()
+    os.fsync(descriptor)
+    cluster.send_signal("client-0", signal.SIGKILL)
+    return compare_values("intact", describe_content(cluster.mounts[1] / "file", CONTENT))
+
+
+run_reproduction(check_behavior, "--shards", "1", "--lease", "3s")
