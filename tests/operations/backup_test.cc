@@ -349,6 +349,19 @@ TEST_F(BackupTest, RecordsSpanPagesAndAnInterruptedRestoreContinues) {
   check_shards();
 }
 
+TEST_F(BackupTest, RestoreWaitsForTheLeaseOfTheBackup) {
+  start_backed_up_cluster();
+  ASSERT_OK(run(create_backup(&*administrator, get_backup_disk())));
+  erase_metadata();
+  ClusterConfig config = cluster->get_config();
+  config.lease_duration = 1s;
+  Administrator restorer(administrator->get_loop(), get_endpoint(), config, 30s);
+  const auto restore = start(restore_backup(&restorer, get_backup_disk()));
+  EXPECT_FALSE(get_world().run_until_complete(restore, cluster->get_config().lease_duration));
+  ASSERT_TRUE(get_world().run_until_complete(restore));
+  EXPECT_OK(restore.get_result());
+}
+
 TEST_F(BackupTest, DamagedOrMisplacedFilesAreDetected) {
   start_backed_up_cluster();
   Disk& disk = *get_backup_disk();

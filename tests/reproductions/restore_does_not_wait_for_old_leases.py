@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB79
 """After a restore, an old mount serves no bytes that a write to the restored file system has replaced.
 
 A script runs "Restore the metadata" within the lease of 30 s. One worker's daemon is paused meanwhile; its watchdog

@@ -14,7 +14,9 @@ using Control = proto::ControlExportRequest;
 constexpr const char* kManifestPath = "manifest";
 constexpr uint32_t kManifestMagic = 0x4d424643;  // "CFBM"
 constexpr uint32_t kPageMagic = 0x50424643;      // "CFBP"
-constexpr uint32_t kBackupFormatVersion = 1;
+constexpr uint32_t kBackupFormatVersion = 2;
+// Its manifest lacks the shards' leases.
+constexpr uint32_t kOldestBackupFormatVersion = 1;
 constexpr int kMaxAttemptCount = 5;
 constexpr Duration kRetryDelay = 1s;
 constexpr Duration kDataServerTimeout = 5s;
@@ -32,10 +34,14 @@ std::string get_page_path(ShardId shard_id, uint64_t page_index) {
 
 template <typename Message>
 Result<Message> read_backup_file(Disk& disk, const std::string& path, uint32_t magic) {
-  CAPFS_ASSIGN_OR_RETURN(const std::string content,
-                         read_checked_file(disk, path, magic, kBackupFormatVersion));
+  Result<std::string> content = read_checked_file(disk, path, magic, kBackupFormatVersion);
+  if (has_error(content, ErrorCode::kNotSupported)) {
+    auto old_content = read_checked_file(disk, path, magic, kOldestBackupFormatVersion);
+    if (!has_error(old_content, ErrorCode::kNotSupported)) content = std::move(old_content);
+  }
+  CAPFS_RETURN_IF_ERROR(content);
   Message message;
-  if (message.ParseFromString(content)) return message;
+  if (message.ParseFromString(*content)) return message;
   return make_error(ErrorCode::kCorrupt, "{}: malformed {}", path, message.GetTypeName());
 }
 
@@ -159,6 +165,7 @@ class BackupRestorer {
   Task<Result<void>> restore_cluster() {
     CAPFS_CO_RETURN_IF_ERROR(co_await administrator_.refresh_topology());
     CAPFS_CO_RETURN_IF_ERROR(check_cluster());
+    const TimePoint start_time = administrator_.get_loop().get_time();
     const uint32_t shard_count = administrator_.get_config().shard_count;
     CAPFS_CO_RETURN_IF_ERROR(
         co_await administrator_.run_on_shards(std::bind_front(&BackupRestorer::check_shard, this)));
@@ -179,6 +186,7 @@ class BackupRestorer {
     request.set_shard_count(shard_count);
     CAPFS_CO_RETURN_IF_ERROR(co_await administrator_.call_shard<proto::RestoreClusterMapResponse>(
         kRootShardId, std::move(request)));
+    co_await wait_for_old_leases(start_time);
     for (ShardId shard_id = shard_count; shard_id-- > 0;) {
       proto::AdministerShardRequest finish = make_request();
       finish.mutable_finish_restore();
@@ -206,6 +214,19 @@ class BackupRestorer {
                         "this machine's clock is behind the time of the backup");
     }
     return {};
+  }
+
+  // A client of the old servers, which stopped before `start_time`, uses its caches until then.
+  Task<> wait_for_old_leases(TimePoint start_time) {
+    Duration lease_duration = administrator_.get_config().lease_duration;
+    for (const proto::BackupManifest::Shard& shard : manifest_.shards()) {
+      lease_duration = std::max(lease_duration, Duration(shard.counters().max_lease_duration_ns()));
+    }
+    EventLoop& loop = administrator_.get_loop();
+    const Duration delay = start_time + lease_duration - loop.get_time();
+    if (delay <= 0s) co_return;
+    spdlog::info("waiting {} ms for the leases of the earlier mounts to end", delay / 1ms);
+    co_await sleep_for(loop, delay);
   }
 
   // The data servers' copies of the list also have the revocations since the backup.

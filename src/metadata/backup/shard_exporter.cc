@@ -198,6 +198,11 @@ void ShardExporter::begin_export(Export& current) {
   counters.set_last_session_id(tables.totals.last_session_id());
   counters.set_last_inode_sequence(state_.get_namespace().get_totals().last_inode_sequence());
   counters.set_last_name_sequence(state_.get_namespace().get_totals().last_name_sequence());
+  uint64_t max_lease_ns = context_.get_config().lease_duration.count();
+  for (const auto& [session_id, session] : tables.sessions.get_sessions()) {
+    max_lease_ns = std::max(max_lease_ns, session.identity.max_lease_duration_ns());
+  }
+  counters.set_max_lease_duration_ns(max_lease_ns);
   current.intents = tables.capabilities.merge_intents();
   current.batch_directory_ids = tables.capabilities.list_batch_directories();
 }
