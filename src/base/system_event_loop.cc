@@ -15,6 +15,7 @@
 
 #include "base/check.h"
 #include "base/file_descriptor.h"
+#include "base/thread_start.h"
 
 namespace capfs {
 namespace {
@@ -59,7 +60,7 @@ class SystemEventLoop::State {
   void start() {
     const std::lock_guard lock(lifecycle_mutex_);
     CAPFS_CHECK(!thread_.joinable(), "loop={} is already started", name_);
-    thread_ = std::thread([this] { run_thread(); });
+    thread_ = start_thread_with_retries([this] { run_thread(); });
   }
 
   void stop() {

@@ -3,7 +3,10 @@
 #include <pthread.h>
 #include <sched.h>
 
+#include <set>
+
 #include "base/check.h"
+#include "base/thread_start.h"
 
 namespace capfs {
 
@@ -18,12 +21,77 @@ unsigned count_usable_cores() {
   return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
 }
 
+// All pools of the process, and the thread that repeats their failed starts. Its lock precedes
+// those of the pools.
+class ThreadPool::Registry {
+ public:
+  // Never destroyed, because its thread runs until the process exits.
+  static Registry& get_instance() {
+    static Registry* instance = [] {
+      // A forked child lacks the thread, which may hold the lock.
+      pthread_atfork(nullptr, nullptr, [] { instance = new Registry(); });
+      return new Registry();
+    }();
+    return *instance;
+  }
+
+  void add_pool(ThreadPool* pool) {
+    const std::lock_guard lock(mutex_);
+    pools_.insert(pool);
+  }
+
+  void remove_pool(ThreadPool* pool) {
+    const std::lock_guard lock(mutex_);
+    pools_.erase(pool);
+  }
+
+  void reserve_threads() {
+    const std::lock_guard lock(mutex_);
+    start_retry_thread();
+    for (ThreadPool* pool : pools_) pool->reserve_threads(1);
+  }
+
+  void schedule_retry() {
+    const std::lock_guard lock(mutex_);
+    start_retry_thread();
+    needs_retry_ = true;
+    retry_needed_.notify_one();
+  }
+
+ private:
+  void start_retry_thread() {
+    if (std::exchange(has_retry_thread_, true)) return;
+    start_detached_thread_without_signals([this] { repeat_failed_starts(); });
+  }
+
+  [[noreturn]] void repeat_failed_starts() {
+    set_thread_name("thread-starter");
+    while (true) {
+      std::this_thread::sleep_for(kThreadStartRetryDelay);
+      std::unique_lock lock(mutex_);
+      retry_needed_.wait(lock, [this] { return needs_retry_; });
+      needs_retry_ = false;
+      for (ThreadPool* pool : pools_) needs_retry_ |= !pool->start_missing_workers();
+    }
+  }
+
+  std::mutex mutex_;
+  std::condition_variable retry_needed_;
+  std::set<ThreadPool*> pools_;
+  bool has_retry_thread_ = false;
+  bool needs_retry_ = false;
+};
+
 ThreadPool::ThreadPool(std::string name, size_t max_thread_count)
     : name_(std::move(name)), max_thread_count_(max_thread_count) {
   CAPFS_CHECK(max_thread_count > 0, "pool={} max_thread_count={}", name_, max_thread_count);
+  Registry::get_instance().add_pool(this);
 }
 
 ThreadPool::~ThreadPool() {
+  // A running job may wait for a queued one.
+  while (!start_missing_workers()) std::this_thread::sleep_for(kThreadStartRetryDelay);
+  Registry::get_instance().remove_pool(this);
   {
     const std::lock_guard lock(mutex_);
     is_stopping_ = true;
@@ -41,10 +109,43 @@ void ThreadPool::submit(Callback job) {
     worker->is_idle = false;
     lock.unlock();
     worker->wakeup.notify_one();
-  } else if (workers_.size() < max_thread_count_ && !is_stopping_) {
-    Worker& worker = workers_.emplace_back();
-    worker.thread = std::thread([this, &worker] { run_jobs(worker); });
+  } else if (workers_.size() < max_thread_count_ && !is_stopping_ && !try_start_worker()) {
+    ++failed_start_count_;
+    pthread_sigmask(SIG_SETMASK, nullptr, &submitter_signal_mask_);
+    lock.unlock();
+    Registry::get_instance().schedule_retry();
   }
+}
+
+void ThreadPool::reserve_threads(size_t thread_count) {
+  std::unique_lock lock(mutex_);
+  while (workers_.size() < std::min(thread_count, max_thread_count_)) {
+    if (try_start_worker()) continue;
+    lock.unlock();
+    std::this_thread::sleep_for(kThreadStartRetryDelay);
+    lock.lock();
+  }
+}
+
+void ThreadPool::reserve_threads_of_all_pools() { Registry::get_instance().reserve_threads(); }
+
+bool ThreadPool::try_start_worker(std::optional<sigset_t> signal_mask) {
+  Worker& worker = workers_.emplace_back();
+  worker.thread = try_start_thread([this, &worker, signal_mask] {
+    if (signal_mask) pthread_sigmask(SIG_SETMASK, &*signal_mask, nullptr);
+    run_jobs(worker);
+  });
+  if (worker.thread.joinable()) return true;
+  workers_.pop_back();
+  return false;
+}
+
+bool ThreadPool::start_missing_workers() {
+  const std::lock_guard lock(mutex_);
+  failed_start_count_ =
+      std::min({failed_start_count_, jobs_.size(), max_thread_count_ - workers_.size()});
+  while (failed_start_count_ > 0 && try_start_worker(submitter_signal_mask_)) --failed_start_count_;
+  return failed_start_count_ == 0;
 }
 
 void ThreadPool::run_jobs(Worker& worker) {

@@ -1,8 +1,6 @@
 #include "cli/process_runtime.h"
 
 #include <fcntl.h>
-#include <spdlog/cfg/env.h>
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -13,6 +11,7 @@
 #include <utility>
 
 #include "base/config_file.h"
+#include "base/log.h"
 #include "base/text.h"
 #include "rpc/credentials_watcher.h"
 
@@ -30,10 +29,6 @@ sigset_t get_termination_signals() {
 }  // namespace
 
 void initialize_process() {
-  spdlog::set_default_logger(spdlog::stderr_logger_mt("capfs"));
-  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %v", spdlog::pattern_time_type::utc);
-  spdlog::cfg::load_env_levels();
-
   std::signal(SIGPIPE, SIG_IGN);
 
   rlimit limit{};
@@ -45,6 +40,7 @@ void initialize_process() {
     ::close(
         ::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, std::min(limit.rlim_cur, kInitialTableSize) - 1));
   }
+  initialize_log();
 }
 
 void block_termination_signals() {
@@ -144,6 +140,7 @@ void ProcessRuntime::remove_loop(const NetworkLoop* network_loop) {
 }
 
 void ProcessRuntime::start_loops() {
+  ThreadPool::reserve_threads_of_all_pools();
   for (const auto& network_loop : loops_) network_loop->loop->start();
   if (credentials_.file.empty()) return;
   credentials_watcher_ =

@@ -1,5 +1,7 @@
 #include "cli/threaded_replica_launcher.h"
 
+#include "base/thread_pool.h"
+
 namespace capfs {
 namespace {
 
@@ -62,13 +64,12 @@ void ThreadedReplicaLauncher::stop_replica(ShardId shard_id) {
 }
 
 void ThreadedReplicaLauncher::transfer_leaderships() {
-  // The destructor of each future waits for its transfer.
-  std::vector<std::future<void>> transfers;
-  transfers.reserve(replicas_.size());
+  // The destructor waits for the transfers.
+  ThreadPool transfers("transfer", std::max<size_t>(replicas_.size(), 1));
   for (const auto& [shard_id, hosted] : replicas_) {
-    transfers.push_back(std::async(std::launch::async, [&hosted] {
+    transfers.submit([&hosted] {
       run_task_and_wait(*hosted.network->loop, hosted.replica->transfer_leadership());
-    }));
+    });
   }
 }
 

@@ -8,6 +8,7 @@
 #include "base/buffer.h"
 #include "base/file_descriptor.h"
 #include "base/text.h"
+#include "base/thread_start.h"
 #include "cli/commands.h"
 #include "cli/mounted_files.h"
 #include "cli/progress_bar.h"
@@ -85,7 +86,7 @@ void read_files(const std::vector<ListedFile>& files, uint64_t cache_bytes, Warm
   std::atomic<size_t> next_index = 0;
   std::vector<std::jthread> threads(std::min(kThreadCount, files.size()));
   for (std::jthread& thread : threads) {
-    thread = std::jthread([&] {
+    thread = start_thread_with_retries<std::jthread>([&] {
       Buffer buffer = Buffer::allocate(kReadSize);
       for (size_t index = next_index++; index < files.size(); index = next_index++) {
         const Result<void> result = read_file(files[index], buffer, progress, totals);

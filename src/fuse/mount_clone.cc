@@ -13,6 +13,7 @@
 #include <fstream>
 #include <limits>
 
+#include "base/thread_start.h"
 #include "fuse/mount_point.h"
 #include "fuse/process_inspection.h"
 
@@ -103,7 +104,7 @@ MountClone::MountClone(int device, const std::filesystem::path& mount_point)
       device_number_(tree_ ? read_device_number(get_descriptor_path(*tree_)) : "") {}
 
 void MountClone::start_thread(std::function<void()> on_unmounted) {
-  thread_ = std::thread([this, on_unmounted = std::move(on_unmounted)] {
+  thread_ = start_thread_with_retries([this, on_unmounted = std::move(on_unmounted)] {
     const Result<void> result = open_root();
     is_opening_ = false;
     if (result) open_private_symlink();

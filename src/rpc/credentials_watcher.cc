@@ -7,6 +7,7 @@
 
 #include "base/text.h"
 #include "base/thread_pool.h"
+#include "base/thread_start.h"
 #include "base/whole_file.h"
 
 namespace capfs {
@@ -66,7 +67,11 @@ void poll_credentials(const std::stop_token& stop_token, Credentials current,
 
 std::jthread watch_credentials(Credentials credentials,
                                std::function<void(const Credentials&)> handle_renewal) {
-  return std::jthread(poll_credentials, std::move(credentials), std::move(handle_renewal));
+  return start_thread_with_retries<std::jthread>(
+      [credentials = std::move(credentials),
+       handle_renewal = std::move(handle_renewal)](const std::stop_token& stop_token) {
+        poll_credentials(stop_token, credentials, handle_renewal);
+      });
 }
 
 }  // namespace capfs

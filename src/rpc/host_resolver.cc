@@ -10,6 +10,7 @@
 #include "base/mutex.h"
 #include "base/text.h"
 #include "base/thread_pool.h"
+#include "base/thread_start.h"
 
 namespace capfs {
 namespace {
@@ -52,8 +53,16 @@ class HostResolver::State : public std::enable_shared_from_this<State> {
     entry.refresh_time = TimePoint::max();
     queued_hosts_.push_back(host);
     if (thread_count_ == kMaxThreadCount) return;
-    ++thread_count_;
-    std::thread(&State::run_lookups, shared_from_this()).detach();
+    std::thread thread = try_start_thread([state = shared_from_this()] { state->run_lookups(); });
+    if (thread.joinable()) {
+      ++thread_count_;
+      thread.detach();
+    } else if (thread_count_ == 0) {
+      queued_hosts_.pop_back();
+      store_result(entry,
+                   make_error(ErrorCode::kUnavailable, "cannot start a thread to resolve host={}",
+                              escape_bytes(host)));
+    }
   }
 
   void drop_requests() {
@@ -89,7 +98,10 @@ class HostResolver::State : public std::enable_shared_from_this<State> {
 
   void finish_lookup(const std::string& host, const ResolvedHost& result) {
     const MutexLock lock(mutex_);
-    Entry& entry = entries_[host];
+    store_result(entries_[host], result);
+  }
+
+  void store_result(Entry& entry, const ResolvedHost& result) const {
     if (result) entry.addresses = *result;
     entry.refresh_time = entry.addresses.empty()
                              ? TimePoint()

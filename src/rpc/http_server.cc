@@ -15,6 +15,7 @@
 
 #include "base/config_file.h"
 #include "base/thread_pool.h"
+#include "base/thread_start.h"
 #include "rpc/tcp_listener.h"
 
 namespace capfs {
@@ -168,7 +169,7 @@ class HttpServer::Implementation {
         listener_, TcpListener::open(context_, address, [this](FileDescriptor socket, const auto&) {
           add_connection(std::move(socket));
         }));
-    thread_ = std::jthread([this] {
+    thread_ = start_thread_with_retries<std::jthread>([this] {
       set_thread_name("http");
       context_.run();
     });

@@ -5,6 +5,7 @@
 #include <future>
 
 #include "base/system_event_loop.h"
+#include "base/thread_start.h"
 
 namespace capfs {
 namespace {
@@ -55,14 +56,17 @@ NetworkContext& NetworkThreads::Implementation::select_context() {
   const std::lock_guard lock(mutex_);
   if (workers_.size() < thread_count_) {
     const auto context = std::make_shared<NetworkContext>(handshake_queues_, resolver_);
-    workers_.push_back({context, std::thread([context] {
-                          set_thread_name("network");
-                          SystemEventLoop::adopt_compute_work_on_this_thread();
-                          const auto guard = boost::asio::make_work_guard(context->io_context);
-                          context->io_context.run();
-                        })});
+    const auto run_context = [context] {
+      set_thread_name("network");
+      SystemEventLoop::adopt_compute_work_on_this_thread();
+      const auto guard = boost::asio::make_work_guard(context->io_context);
+      context->io_context.run();
+    };
+    std::thread thread =
+        workers_.empty() ? start_thread_with_retries(run_context) : try_start_thread(run_context);
+    if (thread.joinable()) workers_.push_back({context, std::move(thread)});
   }
-  return *workers_[selection_count_++ % thread_count_].context;
+  return *workers_[selection_count_++ % workers_.size()].context;
 }
 
 }  // namespace capfs
