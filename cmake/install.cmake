@@ -3,7 +3,7 @@ include(GNUInstallDirs)
 
 install(TARGETS capfs)
 install(PROGRAMS packaging/mount.capfs TYPE SBIN)
-# umount(8) looks for the helper of the type in the mount table.
+# umount(8) looks for the helper of the type in the mount table, if the mount has an entry in utab.
 foreach(type fuse fuseblk)
   file(CREATE_LINK mount.capfs ${CMAKE_BINARY_DIR}/umount.${type}.capfs SYMBOLIC)
   install(FILES ${CMAKE_BINARY_DIR}/umount.${type}.capfs TYPE SBIN)

@@ -1,6 +1,7 @@
 #include <fmt/ranges.h>
 
 #include "base/text.h"
+#include "base/whole_file.h"
 #include "cli/access_calls.h"
 #include "cli/commands.h"
 #include "cli/common_options.h"
@@ -17,6 +18,7 @@ struct MountOptions {
   ClusterAccess access;
   MountProcessOptions process_options;
   std::string subdirectory;
+  std::filesystem::path result_file;
 };
 
 // Its threads have ended when it returns, as run_mount_process() requires.
@@ -43,7 +45,11 @@ Result<void> run_mount(const MountOptions& options) {
                          find_mount_root(options, process_options.credentials.identity.scope));
   std::string& client_name = process_options.client_options.client_name;
   if (client_name.empty()) client_name = get_host_name();
-  return run_mount_process(process_options);
+  const Result<void> result = run_mount_process(process_options);
+  if (options.result_file.empty()) return result;
+  const Result<void> report =
+      write_whole_file(options.result_file, result ? "" : result.error().message + "\n", 0644);
+  return result ? report : result;
 }
 
 struct RecoverOptions {
@@ -114,6 +120,8 @@ void add_mount_commands(Command parent) {
                  process_options.is_read_only);
   mount.add_address({"--peer-listen", "For other workers; default: a free port"},
                     process_options.peer_listen_address);
+  mount.add_path({"--result-file", "Receives the error at the exit, or becomes empty"},
+                 mount_options.result_file);
   add_metrics_option(mount, process_options.metrics_listen_address);
   add_client_options(mount, process_options);
 

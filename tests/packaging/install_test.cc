@@ -88,7 +88,7 @@ TEST_F(InstallTest, MountHelperMountsAndItsUnmountCommits) {
     EXPECT_OK(run_program({"umount", mount_point}).check_success());
     run_program({"chattr", "-i", mount_point});
     run_program({"sh", "-c",
-                 R"(rm -f /run/capfs/*"$0"-mount-point.* /var/log/capfs/*"$0"-mount-point.*)",
+                 R"(rm -f /run/capfs/*"$0"-mount-point:* /var/log/capfs/*"$0"-mount-point:*)",
                  name_suffix});
   };
   constexpr int kMountFailureStatus = 32;
@@ -113,7 +113,7 @@ TEST_F(InstallTest, MountHelperMountsAndItsUnmountCommits) {
             kill -KILL "${process#/proc/}"
           fi
         done
-        flock --shared /run/capfs/*"$0"-mount-point.lock true)sh",
+        flock --shared /run/capfs/*"$0"-mount-point:*.lock true)sh",
                         name_suffix, prefix / "bin/capfs"})
         .check_success();
   };

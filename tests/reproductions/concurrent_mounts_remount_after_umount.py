@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB128
 """A repeated `mount` starts no second daemon, and `umount` returns and leaves the directory unmounted.
 
 Two `mount` commands for one mount point start together, without systemd, as from two jobs' start scripts.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB135
 """A mount point with another file system is refused; only the directory below a capfs mount is immutable.
 
 The operator runs `mount -t capfs` on a directory where another file system is mounted, such as a data server's disk.

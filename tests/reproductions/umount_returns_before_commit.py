@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB69
 """`umount` returns after the daemon has committed its buffered writes and exited.
 
 The file system is mounted as in the SYNOPSIS of mount.capfs(8), without `_netdev`. A job writes a file while the data
