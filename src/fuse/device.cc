@@ -88,6 +88,8 @@ void fail_request(int device, const fuse_in_header& header, int error_number) {
       header.opcode == FUSE_INTERRUPT) {
     return;
   }
+  // After any other error of a revalidation, the kernel detaches the mounts below the name.
+  if (header.opcode == FUSE_LOOKUP && error_number == EIO) error_number = EINTR;
   send_message(device, header.unique, -error_number);
 }
 

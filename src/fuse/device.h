@@ -59,7 +59,7 @@ bool resend_requests(int device);
 bool is_resent(const fuse_in_header& header);
 // The kernel numbers its requests in ascending order. A resent request keeps its number.
 uint64_t get_request_number(const fuse_in_header& header);
-// Has no effect on a request that takes no reply.
+// Has no effect on a request that takes no reply. A LOOKUP gets EINTR in place of EIO.
 void fail_request(int device, const fuse_in_header& header, int error_number);
 // Answers the GETATTR of a directory with attributes that the kernel discards.
 void send_discarded_attributes(int device, const fuse_in_header& header);

@@ -29,6 +29,7 @@ constexpr uint32_t kMinDisplacingOpenCount = 64;
 constexpr size_t kMaxRangesPerNode = 256;
 constexpr size_t kMaxConcurrentInvalidations = 16;
 constexpr Duration kDirtyPagePollInterval = 5ms;
+constexpr Duration kWriteBackInterval = 50ms;
 
 Task<> signal_completion(Task<> task, Promise<> completion) {
   co_await task;
@@ -48,7 +49,8 @@ PageCache::PageCache(EventLoop& loop, NodeKernel& kernel, Metrics& metrics, Opti
       split_counter_(metrics.add_counter("capfs_fuse_invalidation_splits_total",
                                          "Invalidation calls restarted around a deferred READ")),
       invalidation_ended_(loop),
-      invalidation_slots_(loop, kMaxConcurrentInvalidations) {}
+      invalidation_slots_(loop, kMaxConcurrentInvalidations),
+      writable_invalidation_slots_(loop, kMaxConcurrentInvalidations) {}
 
 Task<> PageCache::invalidate_pages(NodePointer node, PageRange range) {
   PageState& pages = node->pages;
@@ -59,7 +61,8 @@ Task<> PageCache::invalidate_pages(NodePointer node, PageRange range) {
   pages.invalidation = invalidation;
   pages.open_count = 0;
   invalidation_counter_.Increment();
-  const Semaphore::Permit slot = co_await invalidation_slots_.acquire();
+  Semaphore& slots = node->is_writable() ? writable_invalidation_slots_ : invalidation_slots_;
+  const Semaphore::Permit slot = co_await slots.acquire();
 
   if (node->is_writable()) {
     // wait_for_unmapping() requires that no dirty page remains.
@@ -68,7 +71,10 @@ Task<> PageCache::invalidate_pages(NodePointer node, PageRange range) {
   }
   start_calls(*node, range);
   invalidation->complete_if_idle();
-  co_await invalidation->completion.wait();
+  // The invalidation itself writes back one page at a time, and a job may keep storing.
+  while (!co_await invalidation->completion.wait_for(kWriteBackInterval)) {
+    if (node->is_writable()) co_await kernel_.start_write_back(node->id);
+  }
   // A mapping keeps its descriptor open.
   if (node->handles.readable_count > 0) co_await kernel_.wait_for_unmapping(node->id);
 

@@ -70,6 +70,8 @@ class PageCache {
   size_t abandoned_call_count_ = 0;
   Condition invalidation_ended_;
   Semaphore invalidation_slots_;
+  // These may wait for dirty memory, which must not delay the invalidation of clean pages.
+  Semaphore writable_invalidation_slots_;
   TaskScope tasks_;
 };
 

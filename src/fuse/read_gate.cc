@@ -5,17 +5,24 @@
 #include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/fanotify.h>
+#include <sys/ioctl.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <fstream>
 
+#include "base/thread_start.h"
+
 namespace capfs::fuse {
 namespace {
 
-int mark_object(const FileDescriptor& group, unsigned flags, int descriptor) {
+constexpr unsigned kIgnoringFlags = FAN_MARK_IGNORED_MASK | FAN_MARK_IGNORED_SURV_MODIFY;
+
+int mark_object(const FileDescriptor& group, unsigned flags, int descriptor,
+                uint64_t mask = FAN_ACCESS_PERM) {
   // fanotify_mark() takes no O_PATH descriptor.
   const std::string path = fmt::format("/proc/self/fd/{}", descriptor);
-  return fanotify_mark(group.get(), flags, FAN_ACCESS_PERM, AT_FDCWD, path.c_str());
+  return fanotify_mark(group.get(), flags, mask, AT_FDCWD, path.c_str());
 }
 
 // An `error_number` of 0 allows the read.
@@ -59,8 +66,7 @@ Result<std::unique_ptr<ReadGate>> ReadGate::create() {
 
 int ReadGate::enable_events(int root_descriptor) const {
   constexpr unsigned kFlags = FAN_MARK_ADD | FAN_MARK_FILESYSTEM;
-  constexpr unsigned kIgnoringFlags = kFlags | FAN_MARK_IGNORED_MASK | FAN_MARK_IGNORED_SURV_MODIFY;
-  if (mark_object(enabling_group_, kIgnoringFlags, root_descriptor) != 0) return -1;
+  if (mark_object(enabling_group_, kFlags | kIgnoringFlags, root_descriptor) != 0) return -1;
   return mark_object(enabling_group_, kFlags, root_descriptor);
 }
 
@@ -68,18 +74,27 @@ int ReadGate::set_closed(int node_descriptor, bool is_closed) const {
   return mark_object(event_group_, is_closed ? FAN_MARK_ADD : FAN_MARK_REMOVE, node_descriptor);
 }
 
-int ReadGate::close_all_nodes(int root_descriptor) const {
-  return mark_object(event_group_, FAN_MARK_ADD | FAN_MARK_FILESYSTEM, root_descriptor);
+// A waiting event keeps a destroyed mark in the kernel's list, and then all events of the file
+// system pass. An ignored event that nobody requests keeps the mark alive.
+int ReadGate::close_all_nodes(int descriptor) const {
+  constexpr unsigned kFlags = FAN_MARK_ADD | FAN_MARK_FILESYSTEM;
+  if (mark_object(event_group_, kFlags | kIgnoringFlags, descriptor, FAN_OPEN_EXEC) != 0) return -1;
+  return mark_object(event_group_, kFlags, descriptor);
 }
 
-void ReadGate::reopen_all_nodes() const {
-  fanotify_mark(event_group_.get(), FAN_MARK_FLUSH | FAN_MARK_FILESYSTEM, 0, AT_FDCWD, nullptr);
+void ReadGate::reopen_all_nodes(const FileDescriptor& link) const {
+  if (link.is_open()) {
+    mark_object(event_group_, FAN_MARK_REMOVE | FAN_MARK_FILESYSTEM, link.get());
+  } else {
+    fanotify_mark(event_group_.get(), FAN_MARK_FLUSH | FAN_MARK_FILESYSTEM, 0, AT_FDCWD, nullptr);
+  }
 }
 
 bool ReadGate::is_closed_for_all_nodes() const {
   std::ifstream marks(fmt::format("/proc/self/fdinfo/{}", event_group_.get()));
   for (std::string line; std::getline(marks, line);) {
-    if (line.starts_with("fanotify sdev:")) return true;
+    if (line.starts_with("fanotify sdev:") && line.find(" mask:0 ") == std::string::npos)
+      return true;
   }
   return false;
 }
@@ -106,13 +121,26 @@ void ReadGate::deny_received_events() const {
   }
 }
 
+// Without a free descriptor, the kernel cannot open the file, and sends no request.
+void ReadGate::deny_queued_events() const {
+  int byte_count = 0;
+  ioctl(event_group_.get(), FIONREAD, &byte_count);
+  rlimit limit{};
+  if (byte_count == 0 || getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  const rlimit zero_limit{.rlim_cur = 0, .rlim_max = limit.rlim_max};
+  if (setrlimit(RLIMIT_NOFILE, &zero_limit) != 0) return;
+  for (size_t index = 0; index < byte_count / FAN_EVENT_METADATA_LEN; ++index) deny_next_event(0s);
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
 void ReadGate::start_thread(EventLoop* loop, NodeOpener* opener, Admission admission,
                             size_t max_admission_count) {
   max_admission_count_ = max_admission_count;
   admission_ = std::move(admission);
   constexpr size_t kMaxInspectionThreadCount = 16;
   inspection_pool_.emplace("fuse-read-call", kMaxInspectionThreadCount);
-  thread_ = std::thread(&ReadGate::receive_events, this, loop, opener);
+  inspection_pool_->reserve_threads(1);
+  thread_ = start_thread_with_retries([=, this] { receive_events(loop, opener); });
 }
 
 void ReadGate::stop_thread() {

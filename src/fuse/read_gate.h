@@ -34,11 +34,12 @@ class ReadGate {
   int set_closed(int node_descriptor, bool is_closed) const;
 
   // For the watchdog, which shares both descriptors. They act on all nodes, and independently of
-  // set_closed(). Closing sends a GETATTR if the root's attributes have expired.
+  // set_closed(). `descriptor` may cause a GETATTR unless it is a symbolic link of the mount.
   int get_descriptor() const { return event_group_.get(); }
   int get_enabling_descriptor() const { return enabling_group_.get(); }
-  int close_all_nodes(int root_descriptor) const;
-  void reopen_all_nodes() const;
+  int close_all_nodes(int descriptor) const;
+  // If `link` is not open, reads pass all gates until the waiting ones are answered.
+  void reopen_all_nodes(const FileDescriptor& link) const;
 
   // False again once the kernel has destroyed the file system.
   bool is_closed_for_all_nodes() const;
@@ -46,6 +47,9 @@ class ReadGate {
   void deny_next_event(Duration timeout) const;
   // Denies the events that the daemon had received and not answered when it exited.
   void deny_received_events() const;
+  bool has_received_events() const { return admission_count_ > 0; }
+  // Denies the events that nobody has received. Meanwhile no thread can open a descriptor.
+  void deny_queued_events() const;
 
   // Each running admission has a descriptor. Above `max_admission_count`, events wait in the
   // kernel.

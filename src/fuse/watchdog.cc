@@ -5,6 +5,7 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <thread>
 
 #include "fuse/read_gate.h"
 #include "fuse/watchdog_process.h"
@@ -13,7 +14,7 @@ namespace capfs::fuse {
 
 Result<std::unique_ptr<Watchdog>> Watchdog::start(int device, const KernelMount& mount,
                                                   const ReadGate* gate, MountLock lock,
-                                                  uint32_t shard_count) {
+                                                  uint32_t shard_count, Duration lease_duration) {
   CAPFS_RETURN_IF_ERROR(lock.record_mount(mount.get_device_number()));
   std::unique_ptr<Watchdog> watchdog(
       new Watchdog(device, mount.get_device_number(), gate, std::move(lock)));
@@ -23,6 +24,7 @@ Result<std::unique_ptr<Watchdog>> Watchdog::start(int device, const KernelMount&
   // The pages are zero, and a constructor would make all of them resident.
   watchdog->state_ = static_cast<WatchdogState*>(memory);
   watchdog->state_->shard_count = shard_count;
+  watchdog->state_->lease_duration = lease_duration;
   for (ShardId shard_id = 0; shard_id < shard_count; ++shard_id) {
     watchdog->set_deadline(shard_id, TimePoint::max());
   }
@@ -45,6 +47,13 @@ Result<std::unique_ptr<Watchdog>> Watchdog::start(int device, const KernelMount&
                           .forwarding_socket = child_socket.get(),
                           .lock = &watchdog->lock_});
   }
+  while (!watchdog->state_->is_ready) {
+    if (waitpid(watchdog->process_id_, nullptr, WNOHANG) != 0) {
+      watchdog->process_id_ = -1;
+      return make_error(ErrorCode::kIoError, "the watchdog process has died during its start");
+    }
+    std::this_thread::sleep_for(1ms);
+  }
   return watchdog;
 }
 
@@ -53,6 +62,11 @@ Watchdog::~Watchdog() {
       gate_ != nullptr && !is_connected(device_) && gate_->is_closed_for_all_nodes();
   if (process_id_ > 0 && !keeps_gate_closed) {
     invalidate_file_sizes(device_, device_number_, *state_);
+    if (gate_ != nullptr) {
+      // Closing the group would allow them.
+      if (gate_->has_received_events()) gate_->deny_received_events();
+      gate_->deny_queued_events();
+    }
     kill(process_id_, SIGKILL);
     waitpid(process_id_, nullptr, 0);
   }
@@ -80,6 +94,8 @@ std::optional<Watchdog::Slot> Watchdog::add_node(NodeId node_id) {
 void Watchdog::close_gate_if_aborted() const {
   if (!is_connected(device_)) close_gate_after_abort(gate_, getpid(), device_number_);
 }
+
+void Watchdog::record_write_back(uint64_t byte_count) { state_->record_write_back(byte_count); }
 
 void Watchdog::record_discarded_pages() { state_->has_discarded_pages = true; }
 

@@ -24,10 +24,11 @@ class Watchdog {
  public:
   using Slot = uint32_t;
 
-  // Forks. The process must have one thread, which must live as long as the mount.
+  // Forks. The process may have no other thread than those of base/, and the calling thread must
+  // live as long as the mount.
   static Result<std::unique_ptr<Watchdog>> start(int device, const KernelMount& mount,
                                                  const ReadGate* gate, MountLock lock,
-                                                 uint32_t shard_count);
+                                                 uint32_t shard_count, Duration lease_duration);
   // Ends the process, so the kernel's caches must be invalid. After an abort, the process stays to
   // keep the read gate closed.
   ~Watchdog();
@@ -50,6 +51,8 @@ class Watchdog {
   // Thread-safe, and blocks. See close_gate_after_abort().
   void close_gate_if_aborted() const;
 
+  // Thread-safe. The watchdog fails no request while write-backs of pages make progress.
+  void record_write_back(uint64_t byte_count);
   // Thread-safe. Call before failing the write-back of a dirty page.
   void record_discarded_pages();
   // Returns true once after that call, or after the watchdog has failed such a write-back.

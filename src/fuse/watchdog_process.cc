@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
-#include <sys/socket.h>
 #include <sys/timerfd.h>
 #include <unistd.h>
 
@@ -14,10 +13,12 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/log.h"
 #include "base/thread_pool.h"
 #include "fuse/page_eviction.h"
 #include "fuse/read_gate.h"
 #include "fuse/reader_barrier.h"
+#include "fuse/request_forwarder.h"
 
 namespace capfs::fuse {
 namespace {
@@ -28,6 +29,9 @@ constexpr int kDaemonDeathSignal = SIGUSR1;
 constexpr Duration kMaxSleepDuration = 100ms;
 // How long an invalidation may take before the watchdog assumes that a request blocks it.
 constexpr Duration kBlockedInvalidationDelay = 20ms;
+// A daemon that receives dirty pages at this rate removes them no slower than failing them would.
+constexpr uint64_t kMinWriteBackBytesPerMillisecond = 16 * kKiB;
+constexpr int kMaxWriteBackLeaseCount = 3;
 constexpr Duration kBlockedGateDelay = 500ms;
 constexpr Duration kResendInterval = 200ms;
 constexpr Duration kReceiveTimeout = 2ms;
@@ -64,24 +68,32 @@ bool can_block_invalidation(std::string_view message) {
 class WatchdogProcess {
  public:
   explicit WatchdogProcess(const WatchdogResources& resources)
-      : resources_(resources), handled_deadlines_(resources.state->shard_count, TimePoint::max()) {}
+      : resources_(resources), handled_deadlines_(resources.state->shard_count, TimePoint::max()) {
+    pool_.reserve_threads(kInvalidationThreadCount);
+    resources_.state->is_ready = true;
+  }
 
   void run() {
     while (!wait_for_daemon_death(get_sleep_duration())) {
+      forwarder_.send_backlog();
       reopen_gate_unless_expired();
       close_gate_if_aborted();
       if (!take_expired_deadlines()) continue;
+      start_invalidation();
+      const bool is_gate_closed = close_gate_through_link();
       spdlog::warn(
           "the mount daemon has missed a lease deadline: invalidating the kernel's caches");
-      invalidate_nodes();
-      close_gate();
+      wait_for_invalidation();
+      if (!is_gate_closed && has_expired_deadline()) close_gate_through_mount_point();
     }
+    start_invalidation();
     if (is_connected(resources_.device))
       spdlog::warn("the mount daemon has died: invalidating the kernel's caches");
-    invalidate_nodes();
+    wait_for_invalidation();
     // The daemon's remaining threads may wait for requests, and may still send replies.
     while (getppid() == resources_.daemon_id) receive_request();
-    invalidate_nodes();
+    start_invalidation();
+    wait_for_invalidation();
     invalidate_file_sizes(resources_.device, resources_.mount->get_device_number(),
                           *resources_.state);
     if (is_connected(resources_.device)) resources_.lock->record_invalidation();
@@ -102,9 +114,12 @@ class WatchdogProcess {
   // The kernel opens the gate when this process exits. The next mount does not wait for that.
   void deny_reads_until_unmounted() const {
     const ReadGate* gate = resources_.gate;
-    if (gate == nullptr || is_connected(resources_.device)) return;
-    close_other_descriptors({gate->get_descriptor(), gate->get_enabling_descriptor()});
+    if (gate == nullptr) return;
+    // These calls have loaded an old size.
     gate->deny_received_events();
+    gate->deny_queued_events();
+    if (is_connected(resources_.device)) return;
+    close_other_descriptors({gate->get_descriptor(), gate->get_enabling_descriptor()});
     while (gate->is_closed_for_all_nodes()) gate->deny_next_event(kMaxSleepDuration);
   }
 
@@ -116,6 +131,16 @@ class WatchdogProcess {
       if (deadline != handled_deadlines_[index]) wake_time = std::min(wake_time, deadline);
     }
     return std::max(wake_time, now) - now;
+  }
+
+  // The daemon removes an expired deadline after it has invalidated the shard's nodes and closed
+  // their gates.
+  bool has_expired_deadline() const {
+    const TimePoint now = read_boot_time();
+    for (size_t index = 0; index < handled_deadlines_.size(); ++index) {
+      if (resources_.state->deadlines[index].load() <= now) return true;
+    }
+    return false;
   }
 
   bool take_expired_deadlines() {
@@ -135,41 +160,81 @@ class WatchdogProcess {
     // Unlike the timeout of poll(), the timer counts a suspend, and so expires on the resume.
     const itimerspec expiry{.it_value = {.tv_nsec = timeout.count()}};
     timerfd_settime(timer_.get(), 0, &expiry, nullptr);
-    std::array<pollfd, 2> events{
-        {{.fd = death_signal_.get(), .events = POLLIN}, {.fd = timer_.get(), .events = POLLIN}}};
+    std::array<pollfd, 3> events{
+        {{.fd = death_signal_.get(), .events = POLLIN},
+         {.fd = timer_.get(), .events = POLLIN},
+         {.fd = forwarder_.has_backlog() ? resources_.forwarding_socket : -1, .events = POLLOUT}}};
     ppoll(events.data(), events.size(), &expiry.it_value, nullptr);
     is_daemon_dead_ = events[0].revents != 0;
     return is_daemon_dead_;
   }
 
-  // Fails only the requests that may block it, and only if it is blocked or the daemon is dead.
-  void invalidate_nodes() {
-    std::atomic<uint32_t> next_slot = 0;
-    std::atomic<size_t> running_count = kInvalidationThreadCount;
-    std::vector<std::jthread> threads;
-    threads.reserve(kInvalidationThreadCount);
-    while (threads.size() < kInvalidationThreadCount) {
-      threads.emplace_back([&] {
-        for (uint32_t slot = next_slot++; slot < resources_.state->used_slot_count;
-             slot = next_slot++) {
+  // The jobs of an earlier call may still wait for a page that the daemon has not answered.
+  void start_invalidation() {
+    next_slot_ = 0;
+    running_job_count_ += kInvalidationThreadCount;
+    for (size_t index = 0; index < kInvalidationThreadCount; ++index) {
+      pool_.submit([this] {
+        for (uint32_t slot = next_slot_++; slot < resources_.state->used_slot_count;
+             slot = next_slot_++) {
           const NodeId node_id = resources_.state->node_ids[slot];
           if (node_id != 0) invalidate_node_pages(resources_.device, node_id, {});
         }
-        --running_count;
+        --running_job_count_;
       });
     }
-    const TimePoint blocked_time = read_boot_time() + kBlockedInvalidationDelay;
-    while (running_count > 0 && read_boot_time() < blocked_time) std::this_thread::sleep_for(1ms);
-    while (running_count > 0) receive_request();
+  }
+
+  // Returns the time until which dirty pages explain an unfinished invalidation.
+  TimePoint get_write_back_deadline(TimePoint start_time, uint64_t start_bytes) const {
+    const WatchdogState& state = *resources_.state;
+    const Duration max_interval = state.lease_duration / 10;
+    const std::chrono::milliseconds transfer_duration((state.write_back_bytes - start_bytes) /
+                                                      kMinWriteBackBytesPerMillisecond);
+    return std::min({state.last_write_back_time.load() + max_interval,
+                     start_time + max_interval + transfer_duration,
+                     start_time + (kMaxWriteBackLeaseCount * state.lease_duration)});
+  }
+
+  // Fails only the requests that may block it, and only if it is blocked or the daemon is dead.
+  // Returns early if the daemon has finished its own invalidation.
+  void wait_for_invalidation() {
+    const TimePoint start_time = read_boot_time();
+    const uint64_t start_bytes = resources_.state->write_back_bytes;
+    while (running_job_count_ > 0) {
+      const bool is_dead = wait_for_daemon_death(0s);
+      if (!is_dead && !has_expired_deadline()) break;
+      if (take_expired_deadlines()) start_invalidation();
+      if (is_dead ||
+          read_boot_time() >= std::max(start_time + kBlockedInvalidationDelay,
+                                       get_write_back_deadline(start_time, start_bytes))) {
+        receive_request();
+      } else {
+        forwarder_.send_backlog();
+        std::this_thread::sleep_for(1ms);
+      }
+    }
     if (!is_connected(resources_.device)) evict_cached_pages(resources_.mount->get_device_number());
   }
 
+  // See close_gate_after_abort(). A descriptor that stayed open would outlast an unmount.
+  FileDescriptor find_link() const {
+    return find_open_symlink(resources_.daemon_id, resources_.mount->get_device_number());
+  }
+
   // The daemon cannot close the gates of its nodes, so their readers wait until it continues.
-  void close_gate() {
+  // Returns false if the gate is still open.
+  bool close_gate_through_link() {
     if (resources_.gate == nullptr || has_seen_abort_ || std::exchange(is_gate_closed_, true))
-      return;
+      return true;
+    const FileDescriptor link = find_link();
+    return link.is_open() && resources_.gate->close_all_nodes(link.get()) == 0;
+  }
+
+  // For a daemon without the privileges for a link. The kernel sends a GETATTR for the root.
+  void close_gate_through_mount_point() {
     std::atomic<bool> is_running = true;
-    const std::jthread thread([&] {
+    pool_.submit([&] {
       gate_thread_id_ = gettid();
       if (resources_.gate->close_all_nodes(resources_.mount->open_root().get()) != 0) {
         spdlog::warn("cannot close the read gate: the mount point does not lead to the mount");
@@ -181,14 +246,9 @@ class WatchdogProcess {
     gate_thread_id_ = -1;
   }
 
-  // The daemon removes an expired deadline after it has closed the gates of the shard's nodes.
   void reopen_gate_unless_expired() {
-    if (!is_gate_closed_ || !is_connected(resources_.device)) return;
-    const TimePoint now = read_boot_time();
-    for (size_t index = 0; index < handled_deadlines_.size(); ++index) {
-      if (resources_.state->deadlines[index].load() <= now) return;
-    }
-    resources_.gate->reopen_all_nodes();
+    if (!is_gate_closed_ || !is_connected(resources_.device) || has_expired_deadline()) return;
+    resources_.gate->reopen_all_nodes(find_link());
     is_gate_closed_ = false;
   }
 
@@ -198,6 +258,7 @@ class WatchdogProcess {
       resend_requests(resources_.device);
       next_resend_time_ = read_boot_time() + kResendInterval;
     }
+    forwarder_.send_backlog();
     const std::string_view message = read_message();
     if (message.empty()) return;
     const fuse_in_header& header = get_header(message);
@@ -208,12 +269,17 @@ class WatchdogProcess {
     const bool is_dead = wait_for_daemon_death(0s);
     // A server may have a resent change, and only the daemon can tell when that has ended.
     const bool is_failed_early = is_resent(header) && !is_metadata_change(message);
-    if (is_dead || is_failed_early || (is_blocked && can_block_invalidation(message)) ||
-        send(resources_.forwarding_socket, message.data(), message.size(),
-             MSG_DONTWAIT | MSG_NOSIGNAL) < 0) {
-      if (is_page_write_back(message)) resources_.state->has_discarded_pages = true;
-      fail_request(resources_.device, header, is_dead ? ENOTCONN : EIO);
+    if (is_dead || is_failed_early || (is_blocked && can_block_invalidation(message))) {
+      fail_message(message);
+    } else {
+      forwarder_.forward_request(message);
     }
+  }
+
+  void fail_message(std::string_view message) {
+    if (is_page_write_back(message)) resources_.state->has_discarded_pages = true;
+    fail_request(resources_.device, get_header(message),
+                 wait_for_daemon_death(0s) ? ENOTCONN : EIO);
   }
 
   // Returns nothing after kReceiveTimeout.
@@ -235,9 +301,19 @@ class WatchdogProcess {
   bool is_gate_closed_ = false;
   bool has_seen_abort_ = false;
   std::atomic<pid_t> gate_thread_id_ = -1;
+  RequestForwarder forwarder_{resources_.forwarding_socket,
+                              std::bind_front(&WatchdogProcess::fail_message, this)};
+  std::atomic<uint32_t> next_slot_ = 0;
+  std::atomic<size_t> running_job_count_ = 0;
+  ThreadPool pool_{"capfs-watchdog", kInvalidationThreadCount};
 };
 
 }  // namespace
+
+void WatchdogState::record_write_back(uint64_t byte_count) {
+  write_back_bytes += byte_count;
+  last_write_back_time = read_boot_time();
+}
 
 void WatchdogState::record_resent_request(const fuse_in_header& header) {
   const uint64_t number = get_request_number(header);
@@ -254,8 +330,11 @@ void invalidate_file_sizes(int device, dev_t device_number, const WatchdogState&
   std::erase_if(node_ids, [](NodeId node_id) { return node_id == 0 || node_id == FUSE_ROOT_ID; });
   if (node_ids.empty() || !is_connected(device)) return;
   // A reader that still holds a last page would copy its padding.
-  ReaderBarrier().wait_for_file_system(device_number);
+  ReaderBarrier barrier;
+  barrier.wait_for_file_system(device_number);
   for (const NodeId node_id : node_ids) raise_node_size(device, node_id, kUnreachableSize);
+  // copy_file_range() loads the size before it reaches the gate.
+  barrier.wait_for_file_system(device_number);
 }
 
 // A mark needs read permission for some inode, which the kernel checks with a request unless it is
@@ -279,7 +358,10 @@ void run_watchdog_process(const WatchdogResources& resources) {
        resources.lock->get_descriptor(),
        resources.gate == nullptr ? -1 : resources.gate->get_descriptor(),
        resources.gate == nullptr ? -1 : resources.gate->get_enabling_descriptor()});
-  WatchdogProcess(resources).run();
+  initialize_log();
+  WatchdogProcess process(resources);
+  process.run();
+  flush_log();
   _exit(0);
 }
 

@@ -20,7 +20,15 @@ struct WatchdogState {
   // Either process calls it before it fails a resent request.
   void record_resent_request(const fuse_in_header& header);
 
+  // The daemon calls it for each write-back of pages that it receives.
+  void record_write_back(uint64_t byte_count);
+
   uint32_t shard_count;
+  Duration lease_duration;
+  // True once the watchdog has all its threads.
+  std::atomic<bool> is_ready;
+  std::atomic<uint64_t> write_back_bytes;
+  std::atomic<TimePoint> last_write_back_time;
   // Either process sets it before it fails the write-back of a dirty page.
   std::atomic<bool> has_discarded_pages;
   // The unanswered requests up to this number were resent, so their callers get an error.
@@ -44,6 +52,7 @@ struct WatchdogResources {
 
 // Makes splice() and asynchronous reads fail after the connection has ended, instead of reporting
 // an old end of file. The nodes must have no pages, and no request may be answered any more.
+// Afterwards, each call that has loaded an old size has ended or waits at the read gate.
 void invalidate_file_sizes(int device, dev_t device_number, const WatchdogState& state);
 
 // Makes every read fail, because no size can be changed after an abort. Has no effect if `gate` is

@@ -74,8 +74,9 @@ TEST_F(WatchdogTest, StoppedDaemonReportsNoOldEndOfFile) {
   // The watchdog's mark on the file system would slow down every read.
   const std::string directory = fmt::format("/proc/{}/fdinfo", find_watchdog().value().get_id());
   EXPECT_TRUE(wait_until([&] {
-    return run_program({"grep", "-r", "fanotify sdev:.* ignored_mask:0", directory}).exit_status ==
-           1;
+    return run_program(
+               {"grep", "-rP", "fanotify sdev:.* mask:20000 ignored_mask:(?!20000)", directory})
+               .exit_status == 1;
   }));
 }
 

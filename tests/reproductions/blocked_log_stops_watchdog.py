@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB77
 """The kernel's pages are invalid after the lease, also if the mount's log cannot be written.
 
 The mount's stderr is a pipe that is full, as if its log collector had stalled. A job has a file mapped. The watchdog

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB75
 """copy_file_range does not report an old end of file while the daemon ends.
 
 A job on mount 1 has a file open. Mount 0 appends and syncs, which closes mount 1's read gate. Then mount 1's daemon

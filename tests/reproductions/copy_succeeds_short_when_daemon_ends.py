@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB75
 """copy_file_range never reports an old end of file, and calls fail once the daemon has ended.
 
 A job copies a file that another mount has appended to and synced. The copy waits, because the metadata servers are paused

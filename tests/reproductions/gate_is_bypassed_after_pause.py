@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB74
 """After a paused daemon has continued, sendfile and copy_file_range do not report an old end of file.
 
 Mount 1's daemon is paused past its lease, and mount 0 appends to a log and syncs it. A first job on mount 1 starts a

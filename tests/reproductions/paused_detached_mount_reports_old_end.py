@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB76
 """With a stopped daemon, sendfile and copy_file_range do not report an old end of file.
 
 A job has a file open on mount 1, which is then detached with `umount -l`. Its daemon, which keeps serving the open

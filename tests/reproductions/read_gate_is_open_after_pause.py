@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB74
 """After a daemon's pause, sendfile, AIO and io_uring see another client's synced append.
 
 The reader's daemon is paused past its lease, and a job calls sendfile on one file meanwhile. That call still waits after

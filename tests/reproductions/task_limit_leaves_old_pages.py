@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB78
 """A mount whose container has reached its task limit serves no old page.
 
 The daemon, its watchdog and a job share a new cgroup with pids.max, as in a container or a systemd slice. The job

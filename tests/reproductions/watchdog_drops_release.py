@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB124
 """A descriptor that is closed while the daemon is paused releases its flock, and lets the daemon exit.
 
 The daemon is paused until its watchdog acts, at 80% of the lease, and continues before the lease ends. During the
