@@ -1,13 +1,17 @@
 #include "fuse/system_dentry_kernel.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/resource.h>
+
+#include "fuse/lock_barrier_probe.h"
 
 namespace capfs::fuse {
 namespace {
 
 constexpr size_t kMaxLockFreeThreadCount = 32;
 constexpr size_t kMaxLockingThreadCount = 16;
+constexpr int kMaxProbeCount = 3;
 constexpr rlim_t kMaxPinCount = 32768;
 
 int get_descriptor(const DentryPin& pin) { return static_cast<FileDescriptor*>(pin.get())->get(); }
@@ -22,7 +26,29 @@ SystemDentryKernel::SystemDentryKernel(EventLoop& loop, int device, const MountC
       nodes_(nodes),
       opener_(opener),
       lock_free_pool_(std::make_unique<ThreadPool>("fuse-expire", kMaxLockFreeThreadCount)),
-      locking_pool_(std::make_unique<ThreadPool>("fuse-walk", kMaxLockingThreadCount)) {}
+      locking_pool_(std::make_unique<ThreadPool>("fuse-walk", kMaxLockingThreadCount)) {
+  tasks_.spawn(check_lock_barrier());
+}
+
+Task<> SystemDentryKernel::check_lock_barrier() {
+  do {
+    co_await sleep_for(loop_, 1ms);
+  } while (clone_.is_opening());
+  for (int attempt_count = 0; attempt_count < kMaxProbeCount; ++attempt_count) {
+    if (!clone_.is_open()) co_return;
+    Walk walk{.parent_id = FUSE_ROOT_ID,
+              .name = fmt::format(".capfs-probe-{:016x}", loop_.generate_random())};
+    walk.answer_lookup = [this] {
+      has_lock_barrier_ = probe_lock_barrier(*locking_pool_, device_, FUSE_ROOT_ID);
+      return LookupReply();
+    };
+    co_await start_walk(std::move(walk)).wait();
+    if (has_lock_barrier_) co_return;
+  }
+  spdlog::warn(
+      "the kernel caches no directory entries, because its entry invalidation does not wait for "
+      "the directory's lock, as in Linux 6.19 to 7.1");
+}
 
 size_t SystemDentryKernel::get_pin_limit() {
   rlimit limit{};

@@ -21,7 +21,7 @@ class SystemDentryKernel final : public DentryKernel {
   // Returns how many pins leave enough descriptors to the rest of the process.
   static size_t get_pin_limit();
 
-  bool can_walk() const override { return clone_.is_open(); }
+  bool can_walk() const override { return has_lock_barrier_ && clone_.is_open(); }
   bool is_aborted() const override { return !is_connected(device_); }
   Promise<DentryPin> start_walk(Walk walk) override;
   bool is_created_by_only_lookup(NodeId node_id) const override;
@@ -39,6 +39,7 @@ class SystemDentryKernel final : public DentryKernel {
   const MountClone& get_clone() const { return clone_; }
 
  private:
+  Task<> check_lock_barrier();
   FileDescriptor run_walk(const std::shared_ptr<const Walk>& walk, FileDescriptor parent);
   std::shared_ptr<const Walk> find_walk(uint32_t thread_id) const;
   void answer_lookup(Request& request, const std::optional<LookupReply>& reply,
@@ -56,6 +57,9 @@ class SystemDentryKernel final : public DentryKernel {
   std::unordered_map<uint32_t, std::shared_ptr<const Walk>> running_walks_ ABSL_GUARDED_BY(mutex_);
   std::unique_ptr<ThreadPool> lock_free_pool_;
   std::unique_ptr<ThreadPool> locking_pool_;
+  // Without the barrier, a slow caller could move a dentry after a walk has given it a timeout.
+  bool has_lock_barrier_ = false;
+  TaskScope tasks_;
 };
 
 }  // namespace capfs::fuse
