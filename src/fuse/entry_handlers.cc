@@ -36,6 +36,12 @@ fuse_entry_param make_entry(SizeSynchronizer& sizes, Node& node,
   return entry;
 }
 
+void record_creation(SystemDentryKernel& dentries, const fuse_in_header& caller, Node& node) {
+  SizeSynchronizer::record_creation(node, caller.pid, [&dentries, parent_id = caller.nodeid] {
+    return dentries.start_lock_barrier(parent_id);
+  });
+}
+
 proto::CreateOperation make_create_operation(const Request& request, const Node& parent,
                                              std::string name, mode_t mode) {
   proto::CreateOperation operation;
@@ -129,7 +135,12 @@ HandlerTask EntryHandlers::create_inode(Request* request, NodePointer parent, st
   operation.set_symlink_target(std::move(symlink_target));
   CAPFS_CO_ASSIGN_OR_RETURN(const EntryResult result,
                             co_await context_.client.create(std::move(operation)));
-  reply_entry(*request, *parent, name, result);
+  Semaphore::Permit size_permit;
+  const NodePointer known_node = context_.nodes.find_file_node(result.attributes->inode_id());
+  if (known_node) size_permit = co_await context_.sizes.lock_size(*known_node);
+  const NodePointer node = reply_entry(*request, *parent, name, result);
+  if (node && node->is_regular_file())
+    record_creation(context_.dentries, request->get_header(), *node);
   co_return {};
 }
 

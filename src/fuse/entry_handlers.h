@@ -13,6 +13,9 @@ namespace capfs::fuse {
 fuse_entry_param make_entry(SizeSynchronizer& sizes, Node& node,
                             const proto::Attributes& attributes);
 
+// See SizeSynchronizer::record_creation(). `caller` is the header of the answered request.
+void record_creation(SystemDentryKernel& dentries, const fuse_in_header& caller, Node& node);
+
 proto::CreateOperation make_create_operation(const Request& request, const Node& parent,
                                              std::string name, mode_t mode);
 

@@ -40,21 +40,6 @@ bool is_open_permitted(const fuse_in_header& caller, const proto::Attributes& fi
          (granted_bits & required_bits) == required_bits;
 }
 
-// Resumes when the caller of CREATE has applied the reply's attributes. It holds the directory's
-// lock until then, and sleeps only afterwards, such as for a page whose READ waits for this call.
-Task<> wait_for_creator(const MountContext* context, const fuse_in_header* caller,
-                        NodePointer node) {
-  // The barrier can queue behind a call that waits for this one.
-  constexpr Duration kCreatorTimeout = 30s;
-  const TimePoint deadline = context->loop.get_time() + kCreatorTimeout;
-  const Promise<> barrier = context->dentries.start_lock_barrier(caller->nodeid);
-  const bool is_hidden = !can_inspect_thread(caller->pid, caller->uid);
-  while (!co_await barrier.wait_for(1ms) && context->loop.get_time() < deadline) {
-    if (context->kernel.is_caller_asleep(caller->pid)) break;
-    if (is_hidden && !node->pages.deferred_reads.empty()) break;
-  }
-}
-
 }  // namespace
 
 HandlerTask HandleHandlers::open_file(Request* request, NodePointer node, int flags) {
@@ -129,12 +114,19 @@ Task<Result<fuse_file_info>> HandleHandlers::register_handle(Request* request, N
   }
   if (node->handles.writable_count == 0) node->size_state.discard_replaced_sizes();
   if ((flags & O_ACCMODE) == O_RDWR) node->read_write_handles.insert(file->handle);
+  if ((flags & O_ACCMODE) != O_WRONLY)
+    context_.kernel.add_reader(node->inode_id, file->handle, caller->pid);
   HandleState& handle = handles_[file->handle] = {flags, is_opener_hidden};
   has_seen_hidden_opener_ |= handle.is_opener_hidden;
   count_handle(*node, handle, 1);
   handle.has_direct_io = !should_use_page_cache(*node, *file, flags);
-  // Each close() needs a FLUSH, which ends the locks that the process has taken on any descriptor.
-  co_return fuse_file_info{.direct_io = handle.has_direct_io, .keep_cache = 1, .fh = file->handle};
+  // FLUSH makes a close wait for the daemon and the inode lock. Without it, RELEASE ends the
+  // descriptor's locks.
+  const bool needs_flush = has_write_access(flags) || context_.client.has_locks(node->inode_id);
+  co_return fuse_file_info{.direct_io = handle.has_direct_io,
+                           .keep_cache = 1,
+                           .noflush = !needs_flush,
+                           .fh = file->handle};
 }
 
 void HandleHandlers::count_handle(Node& node, const HandleState& handle, int increment) {
@@ -163,10 +155,8 @@ bool HandleHandlers::has_direct_io(FileHandle handle) const {
 HandlerTask HandleHandlers::create_file(Request* request, NodePointer parent, std::string name,
                                         mode_t mode, int flags) {
   const auto change = co_await begin_entry_change(context_.entries, request, *parent, name);
-  bool is_existing = false;
   const Result<OpenResult> result = co_await create_and_open(
-      request, make_create_operation(*request, *parent, std::move(name), mode), flags,
-      &is_existing);
+      request, make_create_operation(*request, *parent, std::move(name), mode), flags);
   if (has_error(result, ErrorCode::kAlreadyExists) && (flags & O_EXCL) == 0) {
     // The kernel repeats the lookup, and checks the permissions of the file that it finds.
     context_.nodes.request_retry(*request);
@@ -174,24 +164,22 @@ HandlerTask HandleHandlers::create_file(Request* request, NodePointer parent, st
   }
   context_.nodes.end_retry(request->get_header().pid);
   if (!result) co_return tl::unexpected(result.error());
-  co_return co_await reply_creation(request, &*result, flags, is_existing);
+  co_return co_await reply_creation(request, &*result, flags);
 }
 
-HandlerTask HandleHandlers::reply_creation(Request* request, const OpenResult* result, int flags,
-                                           bool is_existing) {
+HandlerTask HandleHandlers::reply_creation(Request* request, const OpenResult* result, int flags) {
   const NodePointer node = context_.nodes.look_up_node(result->attributes);
   const Result<fuse_file_info> file = co_await register_handle(request, node, result, flags);
   const Result<RevokeDelay> delay = co_await context_.sizes.prepare_creation(node);
-  // The caller assigns the reply's size to an inode that others may already use.
   Semaphore::Permit size_permit;
-  if (is_existing || node->lookup_count > 1) size_permit = co_await context_.sizes.lock_size(*node);
+  if (node->lookup_count > 1) size_permit = co_await context_.sizes.lock_size(*node);
   // The descriptor keeps the inode in the kernel, so a new node's size needs no record.
   const fuse_entry_param entry =
       node->lookup_count == 1 && SizeSynchronizer::has_size(*node, result->attributes.size())
           ? fuse_entry_param{.ino = node->id, .attr = convert_to_stat(result->attributes)}
           : make_entry(context_.sizes, *node, result->attributes);
   if (file && delay && request->reply(fuse_reply_create, &entry, &*file)) {
-    if (size_permit) co_await wait_for_creator(&context_, &request->get_header(), node);
+    record_creation(context_.dentries, request->get_header(), *node);
     size_permit.reset();
     co_await context_.sizes.update_gate(node);
     co_return {};
@@ -206,7 +194,7 @@ HandlerTask HandleHandlers::reply_creation(Request* request, const OpenResult* r
 
 Task<Result<OpenResult>> HandleHandlers::create_and_open(Request* request,
                                                          proto::CreateOperation operation,
-                                                         int flags, bool* is_existing) {
+                                                         int flags) {
   while (true) {
     const Result<EntryResult> created = co_await context_.client.create(operation);
     if (created) {
@@ -225,7 +213,6 @@ Task<Result<OpenResult>> HandleHandlers::create_and_open(Request* request,
     if (!is_open_permitted(request->get_header(), *existing.attributes, flags)) {
       co_return tl::unexpected(created.error());
     }
-    *is_existing = true;
     Result<OpenResult> result =
         co_await open_existing(request, existing.attributes->inode_id(), flags);
     if (!has_error(result, ErrorCode::kStaleInode)) co_return result;
@@ -270,6 +257,7 @@ Task<> HandleHandlers::stop_opening_files() {
 void HandleHandlers::release_file(NodeId node_id, FileHandle handle) {
   const auto entry = handles_.extract(handle);
   if (!entry) return;
+  context_.kernel.remove_reader(handle);
   if (const NodePointer node = context_.nodes.find_node(node_id)) {
     node->read_write_handles.erase(handle);
     count_handle(*node, entry.mapped(), -1);

@@ -36,12 +36,10 @@ class HandleHandlers {
     bool has_direct_io = true;
   };
 
-  // Sets `is_existing` if it may have opened a file that another call has created.
   Task<Result<OpenResult>> create_and_open(Request* request, proto::CreateOperation operation,
-                                           int flags, bool* is_existing);
+                                           int flags);
   Task<Result<OpenResult>> open_existing(Request* request, InodeId inode_id, int flags);
-  HandlerTask reply_creation(Request* request, const OpenResult* result, int flags,
-                             bool is_existing);
+  HandlerTask reply_creation(Request* request, const OpenResult* result, int flags);
   // Prepares the kernel's inode for a new descriptor. Closes the handle if it fails.
   Task<Result<fuse_file_info>> register_handle(Request* request, NodePointer node,
                                                const OpenResult* file, int flags);

@@ -44,6 +44,9 @@ struct PageState {
   // An upper bound of their bytes, and what they count against the page budget.
   uint64_t answered_bytes = 0;
   uint64_t accounted_bytes = 0;
+  // The two newest generations of answered pages, while the node is writable.
+  RangeSet newest_ranges;
+  RangeSet recent_ranges;
   // Orders the nodes by their last page reply.
   uint64_t last_reply_sequence = 0;
   // For a small file: the opens that could have used pages, since the last invalidation or lock.
@@ -103,6 +106,16 @@ struct AnsweredCall {
   bool has_applied_size = false;
 };
 
+// An answered CREATE or MKNOD. Whenever its caller next runs, it assigns `size` to i_size, even if
+// a lookup of another name has created the inode first.
+struct AnsweredCreation {
+  uint32_t thread_id = 0;
+  uint64_t size = 0;
+  // Starts to wait for the directory's lock, which the caller holds until then.
+  std::function<Promise<>()> start_barrier;
+  std::optional<Promise<>> barrier{};
+};
+
 // Maintained by the SizeSynchronizer.
 struct SizeState {
   // True if the holder of the inode lock may have found `value` in i_size.
@@ -118,6 +131,7 @@ struct SizeState {
   uint64_t size = 0;
   SizeRelation relation = SizeRelation::kEqual;
   std::optional<AnsweredCall> answered_call;
+  std::list<AnsweredCreation> answered_creations;
   uint32_t lock_request_count = 0;  // The daemon's waiting requests for the inode lock.
   // The values of i_size that the daemon has replaced since it last knew the inode lock's holder.
   // A write loads i_size under that lock, so no later holder can have them.

@@ -172,12 +172,19 @@ std::vector<uint32_t> ReaderBarrier::find_reading_processes(const FileFilter& is
   return process_ids;
 }
 
-void ReaderBarrier::wait_for_readers(const FileFilter& is_selected) {
+void ReaderBarrier::wait_for_readers(const FileFilter& is_selected,
+                                     std::set<uint32_t> process_ids) {
+  std::ranges::copy(find_reading_processes(is_selected),
+                    std::inserter(process_ids, process_ids.end()));
   std::vector<RunnableThread> threads;
-  for (const uint32_t process_id : find_reading_processes(is_selected)) {
+  // The directory of any thread lists all threads of its process.
+  std::set<uint32_t> checked_ids;
+  for (const uint32_t process_id : process_ids) {
+    if (checked_ids.contains(process_id)) continue;
     const auto thread_ids = list_numbered_entries(fmt::format("/proc/{}/task", process_id));
     for (const uint32_t thread_id : thread_ids.value_or(std::vector<uint32_t>())) {
-      if (!is_thread_asleep(thread_id)) threads.emplace_back(thread_id);
+      if (checked_ids.insert(thread_id).second && !is_thread_asleep(thread_id))
+        threads.emplace_back(thread_id);
     }
   }
   for (Duration interval = kMinPollInterval; !is_cancelled_;
@@ -188,11 +195,13 @@ void ReaderBarrier::wait_for_readers(const FileFilter& is_selected) {
   }
 }
 
-void ReaderBarrier::wait_for_file(InodeId inode_id) {
+void ReaderBarrier::wait_for_file(InodeId inode_id, const std::set<uint32_t>& opener_ids) {
   // overlayfs reports another device, and may change the high bits of the inode number.
-  wait_for_readers([inode_id](const FileIdentity& file) {
-    return static_cast<uint32_t>(file.inode_number) == static_cast<uint32_t>(inode_id);
-  });
+  wait_for_readers(
+      [inode_id](const FileIdentity& file) {
+        return static_cast<uint32_t>(file.inode_number) == static_cast<uint32_t>(inode_id);
+      },
+      opener_ids);
 }
 
 void ReaderBarrier::wait_for_file_system(dev_t device_number) {

@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/ids.h"
@@ -20,7 +21,9 @@ namespace capfs::fuse {
 // exited or run far longer than the steps take. Thread-safe.
 class ReaderBarrier {
  public:
-  void wait_for_file(InodeId inode_id);
+  // Also checks the processes of the threads `opener_ids`: a descriptor may be closed during a
+  // read, or be in a thread's own table.
+  void wait_for_file(InodeId inode_id, const std::set<uint32_t>& opener_ids);
   void wait_for_file_system(dev_t device_number);
   // Makes all running and later waits return.
   void cancel_waits() { is_cancelled_ = true; }
@@ -42,7 +45,7 @@ class ReaderBarrier {
   void scan_processes() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Concurrent callers share a scan that starts after their calls.
   std::vector<uint32_t> find_reading_processes(const FileFilter& is_selected);
-  void wait_for_readers(const FileFilter& is_selected);
+  void wait_for_readers(const FileFilter& is_selected, std::set<uint32_t> process_ids = {});
 
   std::atomic<bool> is_cancelled_ = false;
   std::atomic<uint64_t> scan_count_ = 0;

@@ -31,6 +31,14 @@ void record_growth(SizeState& state, uint64_t old_size) {
   state.needs_copy_barrier = true;
 }
 
+// Call for a request of an application.
+void end_creations(Node& node, uint32_t thread_id) {
+  // After only one reply, the creator has made the inode.
+  std::erase_if(node.size_state.answered_creations, [&](const AnsweredCreation& creation) {
+    return node.lookup_count == 1 || (thread_id != 0 && thread_id == creation.thread_id);
+  });
+}
+
 bool may_have_hidden_copy(const Node& node) {
   return node.size_state.is_gate_closed && node.handles.hidden_reader_count > 0;
 }
@@ -164,6 +172,7 @@ Task<Result<bool>> SizeSynchronizer::try_synchronization(NodePointer node, uint6
     co_return true;
   }
   CAPFS_CO_RETURN_IF_ERROR(current);
+  if (may_restore_size(*node, size)) co_return false;
   if (*current != target || state.size != size) {
     // The answered call could undo the change.
     if (is_size_pending && (!call || call->assigns_size || size < state.size)) co_return false;
@@ -197,6 +206,31 @@ Task<Result<bool>> SizeSynchronizer::try_synchronization(NodePointer node, uint6
   if (node->handles.writable_count == 0) state.discard_replaced_sizes();
   if (!state.replaced_sizes.empty() && state.lock_request_count == 0) lock_inode(node);
   co_return *current == target;
+}
+
+bool SizeSynchronizer::may_restore_size(Node& node, uint64_t size) {
+  if (node.lookup_count <= 1) return false;
+  std::list<AnsweredCreation>& creations = node.size_state.answered_creations;
+  // The caller does not sleep between the reply and the assignment.
+  std::erase_if(creations, [&](const AnsweredCreation& creation) {
+    return creation.size != size && ((creation.barrier && creation.barrier->is_set()) ||
+                                     kernel_.is_caller_asleep(creation.thread_id));
+  });
+  bool has_other_size = false;
+  for (AnsweredCreation& creation : creations) {
+    if (creation.size == size) continue;
+    if (!creation.barrier) creation.barrier = creation.start_barrier();
+    has_other_size = true;
+  }
+  return has_other_size;
+}
+
+Task<Result<void>> SizeSynchronizer::wait_for_creators(NodePointer node, uint64_t size) {
+  for (Duration waited_time{0}; may_restore_size(*node, size); waited_time += kPollInterval) {
+    if (waited_time >= timeout_) co_return make_timeout_error(*node, "the size change");
+    co_await sleep_for(loop_, kPollInterval);
+  }
+  co_return {};
 }
 
 // The kernel's truncation waits for the deferred READs, so `delay` keeps their capability usable.
@@ -312,7 +346,8 @@ Task<> SizeSynchronizer::update_gate(NodePointer node) {
 
 uint64_t SizeSynchronizer::prepare_entry_reply(Node& node) {
   SizeState& state = node.size_state;
-  if (state.relation != kEqual || may_have_entry_size(node)) kernel_.invalidate_attributes(node.id);
+  if (state.relation != kEqual || may_have_entry_size(node) || node.pages.may_have_stores)
+    kernel_.invalidate_attributes(node.id);
   if (!state.first_entry_size) state.first_entry_size = state.size;
   state.has_other_entry_size |= state.first_entry_size != state.size;
   return state.size;
@@ -384,6 +419,7 @@ Task<Result<bool>> SizeSynchronizer::admit_page_reply(NodePointer node, uint64_t
 }
 
 void SizeSynchronizer::observe_request(Node& node, uint32_t thread_id, bool holds_inode_lock) {
+  end_creations(node, thread_id);
   const auto& call = node.size_state.answered_call;
   if (call && (holds_inode_lock || (thread_id != 0 && thread_id == call->thread_id))) {
     end_answered_call(node);
@@ -391,6 +427,7 @@ void SizeSynchronizer::observe_request(Node& node, uint32_t thread_id, bool hold
 }
 
 void SizeSynchronizer::observe_write(Node& node, uint32_t thread_id, uint64_t offset) {
+  end_creations(node, thread_id);
   auto& call = node.size_state.answered_call;
   if (call && call->thread_id == thread_id && call->write_end_offset == offset) {
     call->is_suspended = true;
@@ -452,6 +489,8 @@ Task<> SizeSynchronizer::wait_for_lowering(NodePointer node) {
 }
 
 Task<Result<void>> SizeSynchronizer::prepare_growth(NodePointer node, uint64_t end_offset) {
+  CAPFS_CO_RETURN_IF_ERROR(
+      co_await wait_for_creators(node, std::max(node->size_state.size, end_offset)));
   if (end_offset > node->size_state.size && may_have_hidden_copy(*node)) {
     // The change would conceal that another client has made i_size outdated.
     CAPFS_CO_ASSIGN_OR_RETURN(
@@ -472,6 +511,7 @@ Task<Result<void>> SizeSynchronizer::answer_write(NodePointer node, AnsweredCall
     std::ignore = co_await try_synchronization(node, file_size, nullptr);
   }
   const Semaphore::Permit permit = co_await acquire_lock(state.size_lock);
+  CAPFS_CO_RETURN_IF_ERROR(co_await wait_for_creators(node, std::max(state.size, end_offset)));
   CAPFS_CO_RETURN_IF_ERROR(co_await remove_padding(node, end_offset));
   if (!send_reply()) {
     start_synchronization(node);
@@ -543,6 +583,7 @@ Task<Result<void>> SizeSynchronizer::answer_setattr(NodePointer node, uint32_t t
       state.padding_offset = std::min(state.padding_offset, size);
     }
   }
+  CAPFS_CO_RETURN_IF_ERROR(co_await wait_for_creators(node, size));
   CAPFS_CO_RETURN_IF_ERROR(co_await remove_padding(node, size));
   if (!send_reply(size)) {
     if (truncated_size) start_synchronization(node);

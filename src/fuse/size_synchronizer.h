@@ -71,7 +71,9 @@ class SizeSynchronizer {
   uint64_t prepare_entry_reply(Node& node);
   // Call just before a GETATTR reply. stat() returns `file_size` even if the kernel discards it.
   void prepare_attribute_reply(const Node& node, uint64_t file_size) {
-    if (!has_size(node, file_size)) kernel_.invalidate_attributes(node.id);
+    // For a new modification time, the kernel would remove the pages, even those that a read pins.
+    if (!has_size(node, file_size) || node.pages.may_have_stores)
+      kernel_.invalidate_attributes(node.id);
   }
 
   // Call after PageCache::defer_read(). Such a READ needs no data, because i_size hides its pages.
@@ -99,6 +101,13 @@ class SizeSynchronizer {
   // Call before the reply to CREATE, and keep the result until update_gate() has returned: the gate
   // cannot close before the kernel has the inode.
   Task<Result<RevokeDelay>> prepare_creation(NodePointer node);
+  // Call after the reply to CREATE or MKNOD, whose size was SizeState::size. If others may use the
+  // node, send that reply under lock_size().
+  static void record_creation(Node& node, uint32_t thread_id,
+                              std::function<Promise<>()> start_barrier) {
+    node.size_state.answered_creations.push_back(
+        {thread_id, node.size_state.size, std::move(start_barrier)});
+  }
   // Call before a truncation, and keep the result until its reply. The kernel's truncation waits
   // for the deferred READs, so it should not start during a revoke, which they wait for.
   Task<RevokeDelay> prepare_truncation(NodePointer node);
@@ -128,6 +137,9 @@ class SizeSynchronizer {
     return capabilities_.get_cached_size(node.inode_id, bits);
   }
   bool needs_closed_gate(const Node& node) const;
+  // True if the caller of an answered creation may still replace `size` in i_size.
+  bool may_restore_size(Node& node, uint64_t size);
+  Task<Result<void>> wait_for_creators(NodePointer node, uint64_t size);
   Task<> run_copy_barrier(NodePointer node);
   Task<Semaphore::Permit> acquire_lock(std::unique_ptr<Semaphore>& lock);
   Task<> lower_size(NodePointer node, KernelAttributes attributes, RevokeDelay delay);

@@ -283,8 +283,13 @@ Task<> SystemNodeKernel::wait_for_unmapping(NodeId node_id) {
 }
 
 Task<> SystemNodeKernel::wait_for_readers(InodeId inode_id) {
-  co_await submit_work(*long_call_pool_, [this, inode_id] {
-    reader_barrier_.wait_for_file(inode_id);
+  std::set<uint32_t> opener_ids;
+  for (const auto& [handle, opener] : openers_) {
+    if (opener.first == inode_id && can_inspect_thread(opener.second, geteuid()))
+      opener_ids.insert(opener.second);
+  }
+  co_await submit_work(*long_call_pool_, [this, inode_id, opener_ids] {
+    reader_barrier_.wait_for_file(inode_id, opener_ids);
     return std::monostate();
   }).wait();
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <set>
+#include <unordered_map>
 
 #include "base/async.h"
 #include "base/thread_pool.h"
@@ -52,6 +53,11 @@ class SystemNodeKernel final : public NodeKernel {
   Task<Result<void>> set_read_gate(NodeId node_id, bool is_closed) override;
 
   bool is_aborted() const { return !is_connected(device_); }
+  // wait_for_readers() includes the process of `opener_id`, even if /proc shows no descriptor.
+  void add_reader(InodeId inode_id, uint64_t handle, uint32_t opener_id) {
+    openers_[handle] = {inode_id, opener_id};
+  }
+  void remove_reader(uint64_t handle) { openers_.erase(handle); }
   // Opens the node with direct_io. After a failure, the descriptor is not open.
   Promise<SharedDescriptor> start_direct_open(NodeId node_id);
   // The last reference evicts the inode with all its pages, which can take a second.
@@ -114,6 +120,8 @@ class SystemNodeKernel final : public NodeKernel {
   Counter& missed_barrier_counter_;
   bool is_gate_enabled_ = false;
   ReaderBarrier reader_barrier_;
+  // The inode and the opening thread of each readable handle.
+  std::unordered_map<uint64_t, std::pair<InodeId, uint32_t>> openers_;
   // A revoke needs the first two pools, so calls that can wait for that revoke use the third.
   std::optional<ThreadPool> invalidation_pool_;
   std::optional<ThreadPool> short_call_pool_;

@@ -1,0 +1,18 @@
+#!/usr/bin/env python3
+# Serial: a real-time process occupies a core
+"""R2: the kernel's size does not grow while a thread that has opened the file is preempted inside a cached read.
+
+Such a thread could copy the padding of the old last page. Its descriptor is not in /proc/PID/fd.
+"""
+import os
+
+from harness import Cluster, Result, compare_values, run_reproduction
+from support_preempted_reader import check_reader, create_cached_file
+
+
+def check_behavior(cluster: Cluster) -> Result:
+    path = create_cached_file(cluster)
+    return compare_values(True, check_reader(cluster, lambda: os.open(path, os.O_RDONLY), lambda: None))
+
+
+run_reproduction(check_behavior, "--shards", "1")
