@@ -10,6 +10,7 @@
 #include "fuse/late_zeroing.h"
 #include "fuse/process_inspection.h"
 #include "fuse/write_placement.h"
+#include "protocol/set_id_bits.h"
 
 namespace capfs::fuse {
 namespace {
@@ -185,9 +186,16 @@ HandlerTask DataHandlers::write_exclusively(Request* request, NodePointer node, 
       const PlacedWrite placed,
       co_await place_write(&context_, node, call.thread_id, std::move(write)));
   context_.invalidator.invalidate_attributes(node->inode_id);
-  if (should_sync) {
+  // In the mixed state, a write that the shard has not executed is saved before it returns too.
+  if (should_sync || (context_.client.is_mixed(node->inode_id) &&
+                      context_.client.get_cached_size(node->inode_id, kBuffer))) {
     permit.reset();
-    CAPFS_CO_RETURN_IF_ERROR(co_await context_.client.sync(handle));
+    Result<void> saving = co_await context_.client.sync(handle);
+    // Another writer's loss fails a sync, but not a plain write.
+    if (!should_sync && has_error(saving, ErrorCode::kLostWrite)) {
+      saving = context_.client.check_handle(handle);
+    }
+    CAPFS_CO_RETURN_IF_ERROR(saving);
   }
   if (placed.may_continue) call.append_end_offset = placed.result.offset + size;
   // The kernel derives the descriptor's position from the offset of its request.
@@ -218,11 +226,10 @@ Task<Result<void>> DataHandlers::clear_privileges(InodeId inode_id) {
   CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult file,
                             co_await context_.client.get_attributes(inode_id));
   const uint32_t mode = file.attributes.mode();
-  const uint32_t privilege_bits = (mode & S_IXGRP) != 0 ? S_ISUID | S_ISGID : S_ISUID;
-  if ((mode & privilege_bits) == 0) co_return {};
+  if (clear_set_id_bits(mode) == mode) co_return {};
   proto::SetAttributesOperation operation;
   operation.set_inode_id(inode_id);
-  operation.set_mode(mode & ALLPERMS & ~privilege_bits);
+  operation.set_clears_set_id_bits(true);
   CAPFS_CO_RETURN_IF_ERROR(co_await context_.client.set_attributes(std::move(operation)));
   co_return {};
 }

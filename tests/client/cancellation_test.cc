@@ -75,6 +75,29 @@ TEST_P(CancellationTest, ChangeThatWaitsForALeaseIsNotSent) {
       [&] { start_metadata_servers(); });
 }
 
+TEST_P(CancellationTest, DelayedChangeIsRefused) {
+  check_cancelled_removal([&] { hold_requests(); },
+                          [&] {
+                            // The caller waits for 3 s after the cancellation.
+                            get_world().advance_time(2s);
+                            release_requests();
+                          });
+}
+
+TEST_P(CancellationTest, DelayedChangeIsRepeatedWhileItsCallerWaits) {
+  add_file("/1/file", GetParam());
+  ASSERT_OK(read_file(get_writer(), "/1/file"));
+  Cancellation cancellation;
+  Task<Result<void>> removal = get_writer().remove_path("/1/file");
+  removal.set_cancellation(&cancellation);
+  hold_requests();
+  const auto pending = get_writer().start(record_result(std::move(removal)));
+  get_world().advance_time(4s);
+  release_requests();
+  ASSERT_TRUE(get_world().run_until_complete(pending));
+  EXPECT_ERROR(read_file(get_reader(), "/1/file"), ErrorCode::kNotFound);
+}
+
 TEST_P(CancellationTest, ChangeFailsOnlyWhenTheShardHasEndedItsSession) {
   add_file("/1/file", GetParam());
   ASSERT_OK(read_file(get_reader(), "/1/file"));

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB54
 """An appender and a follower keep a log in the mixed state. The appender writes a record above 4 KiB, and is killed.
 
 Correct: the follower reads every record whose write has returned.

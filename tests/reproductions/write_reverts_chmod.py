@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB88
 """A write that clears the set-user-ID bit does not undo another mount's chmod.
 
 An ordinary user keeps writing to root's file through an open descriptor. On another mount, root sets the mode 4777 and

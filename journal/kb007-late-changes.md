@@ -1,0 +1,16 @@
+# KB7: a failed or cancelled change takes effect later
+
+**Found by:** The project's own notes.
+
+**Symptom:** Reproduced in the simulator in two ways. A removal that the network held for 4 s ran after its caller had been killed. A removal that waited in the shard ran after the client had ended its session and failed the call.
+
+**Cause:** A killed caller waits only 3 s for the answer, and a leader accepted a request of any age. A client that ended its session failed the pending changes before the shard knew.
+
+**Fix:** A cancellable change carries a lower bound of the leader's clock at its sending. The leader refuses it if that is over 2.5 s ago or of another term, and a caller that still waits repeats it. A pending change fails only after the shard has ended the session.
+
+**Cost:** Changes make no progress while requests take over 2.5 s to reach the leader, and one that is resent to a new leader takes another round trip.
+
+**Tests:** `CancellationTest.DelayedChange*`, `ChangeFailsOnlyWhenTheShardHasEndedItsSession`.
+
+**Remains:** a change that the leader accepted in time can commit, or end its wait, after a killed caller's 3 s, if the shard has no quorum or the cancellation cannot reach it.
+The client cannot recall it, so the only alternative is a process that cannot be killed during an outage.
