@@ -267,6 +267,15 @@ TEST(ChunkStoreTest, ChunkThatIsRecoveredAfterAFailedSyncSurvivesPowerLoss) {
   EXPECT_GT(recovery_count, 20);
 }
 
+TEST(ChunkStoreTest, SegmentThatCannotBeRecoveredServesReads) {
+  SimulatedStore disk;
+  disk.put_chunks(1, 100);
+  disk.host.get_disk().set_conditions({.write_error_rate = 1});
+  disk.restart_process();
+  EXPECT_EQ(disk.store->get_chunk_count(), 0);
+  EXPECT_OK(disk.read_chunk(0, 100));
+}
+
 TEST(DiskIdentityTest, ReadErrorIsNotReportedAsDamage) {
   SimulatedStore disk;
   const auto open = [&] {

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB113
 """A read needs one member with the chunk.
 
 The file system of data-0 becomes read-only, as ext4 does after an error with errors=remount-ro. Its chunks are intact.

@@ -56,6 +56,10 @@ Result<void> ChunkStore::load_index() {
       spdlog::error("cannot load segment_id={}: {}", segment_id, entries.error().message);
       writer_.add_existing_segment(segment_id, std::nullopt);
       unreadable_ids.push_back(segment_id);
+      for (const SlotEntry& entry :
+           read_slot_table(disk_, segment_id).value_or(std::vector<SlotEntry>())) {
+        unrecovered_index_.insert_or_assign(entry.key, entry.location);
+      }
       continue;
     }
     writer_.add_existing_segment(segment_id, entries->size());
@@ -100,6 +104,7 @@ Task<> ChunkStore::retry_segments(std::deque<SegmentId> segment_ids) {
     update_gauges();
     ++late_segment_count_;
   }
+  unrecovered_index_.clear();
 }
 
 void ChunkStore::insert_entry(const SlotEntry& entry) {
@@ -188,11 +193,29 @@ Task<Result<void>> ChunkStore::append_chunk(ChunkKey key, ChunkSlice chunk, Writ
 
 Task<Result<ChunkSlice>> ChunkStore::read_blocks(ChunkKey key, Digest digest, BlockRange blocks) {
   const auto stored = index_.find(key);
-  if (stored == index_.end() || stored->second.digest_prefix != get_digest_prefix(digest)) {
+  const bool is_stored = stored != index_.end();
+  if (is_stored && stored->second.digest_prefix != get_digest_prefix(digest)) {
     co_return make_not_found_error(key);
   }
-  Result<ChunkSlice> slice = co_await read_chunk(key, blocks);
+  auto read = is_stored ? read_chunk(key, blocks) : read_unrecovered_chunk(key, blocks);
+  Result<ChunkSlice> slice = co_await read;
   if (slice && slice->digest != digest) co_return make_not_found_error(key);
+  co_return slice;
+}
+
+Task<Result<ChunkSlice>> ChunkStore::read_unrecovered_chunk(ChunkKey key, BlockRange blocks) {
+  const auto stored = unrecovered_index_.find(key);
+  if (stored == unrecovered_index_.end() || blocks.begin >= blocks.end ||
+      blocks.end > get_block_count(stored->second.chunk_size)) {
+    co_return make_not_found_error(key);
+  }
+  const SlotEntry entry{key, stored->second};
+  const Semaphore::Permit permit = co_await read_slots_.acquire();
+  Result<ChunkSlice> slice =
+      co_await run_offloaded(loop_, WorkKind::kDisk, [&disk = disk_, entry, blocks] {
+        return read_record(disk, entry, blocks, PageCacheUse::kBypass);
+      });
+  if (!slice) co_return make_error(ErrorCode::kCorrupt, "{}", slice.error().message);
   co_return slice;
 }
 

@@ -93,12 +93,16 @@ class ChunkStore {
   void mark_damaged(const ChunkKey& key, const Error& error);
   void clear_damage(const ChunkKey& key);
   Task<> persist_damaged_keys();
+  Task<Result<ChunkSlice>> read_unrecovered_chunk(ChunkKey key, BlockRange blocks);
   Task<Result<ChunkSlice>> read_chunk(ChunkKey key, std::optional<BlockRange> blocks);
 
   EventLoop& loop_;
   Disk& disk_;
   uint64_t reserved_bytes_;
   absl::btree_map<ChunkKey, RecordLocation> index_;
+  // The records of segments whose recovery has failed, as on a read-only file system. They serve
+  // read_blocks(), but count as no replica.
+  absl::btree_map<ChunkKey, RecordLocation> unrecovered_index_;
   std::set<ChunkKey> damaged_keys_;
   Condition damage_changed_;
   std::set<ChunkKey> appending_keys_;

@@ -13,8 +13,9 @@ namespace {
 constexpr uint32_t kMinDirectRecordSize = 128 * kKiB;
 static_assert(kRecordAlignment % kDirectIoAlignment == 0);
 
-Result<std::shared_ptr<DiskFile>> open_segment(Disk& disk, SegmentId segment_id) {
-  return disk.open_file(get_segment_path(segment_id), OpenMode::kExisting);
+Result<std::shared_ptr<DiskFile>> open_segment(Disk& disk, SegmentId segment_id,
+                                               OpenMode mode = OpenMode::kExisting) {
+  return disk.open_file(get_segment_path(segment_id), mode);
 }
 
 Result<void> write_slots(DiskFile& file, uint32_t first_slot_index, std::string_view bytes) {
@@ -50,6 +51,14 @@ Result<bool> rewrite_intact_record(Disk& disk, DiskFile& file, const SlotEntry& 
   CAPFS_RETURN_IF_ERROR(write_record(file, entry, *chunk));
   CAPFS_RETURN_IF_ERROR(write_slots(file, entry.location.slot_index, encode_slot(entry)));
   return true;
+}
+
+Result<std::vector<std::string>> list_or_create_directory(Disk& disk) {
+  Result<std::vector<std::string>> names = disk.list_directory(kSegmentDirectory);
+  if (names && !names->empty()) return names;
+  CAPFS_RETURN_IF_ERROR(disk.create_directory(kSegmentDirectory));
+  CAPFS_RETURN_IF_ERROR(disk.sync_directory(""));
+  return disk.list_directory(kSegmentDirectory);
 }
 
 struct FileRange {
@@ -89,9 +98,8 @@ std::string get_segment_path(SegmentId segment_id) {
 }
 
 Result<std::vector<SegmentId>> list_segments(Disk& disk) {
-  CAPFS_RETURN_IF_ERROR(disk.create_directory(kSegmentDirectory));
-  CAPFS_RETURN_IF_ERROR(disk.sync_directory(""));
-  CAPFS_ASSIGN_OR_RETURN(const auto names, disk.list_directory(kSegmentDirectory));
+  // Segments exist only in a durable directory, and a disk that takes no writes must list them.
+  CAPFS_ASSIGN_OR_RETURN(const auto names, list_or_create_directory(disk));
   std::vector<SegmentId> segment_ids;
   for (const std::string& name : names) {
     SegmentId segment_id = 0;
@@ -137,7 +145,8 @@ Result<void> append_records(Disk& disk, std::span<const NewRecord> records, bool
 
 Result<ChunkSlice> read_record(Disk& disk, const SlotEntry& entry, BlockRange blocks,
                                PageCacheUse page_cache_use) {
-  CAPFS_ASSIGN_OR_RETURN(const auto file, open_segment(disk, entry.location.segment_id));
+  CAPFS_ASSIGN_OR_RETURN(const auto file,
+                         open_segment(disk, entry.location.segment_id, OpenMode::kReadOnly));
   if (page_cache_use == PageCacheUse::kBypass) file->bypass_page_cache();
   return decode_record(*file, entry, blocks);
 }
@@ -149,7 +158,8 @@ Result<ChunkSlice> read_whole_record(Disk& disk, const SlotEntry& entry) {
 
 Result<void> verify_slot(Disk& disk, const SlotEntry& entry) {
   const RecordLocation& location = entry.location;
-  CAPFS_ASSIGN_OR_RETURN(const auto file, open_segment(disk, location.segment_id));
+  CAPFS_ASSIGN_OR_RETURN(const auto file,
+                         open_segment(disk, location.segment_id, OpenMode::kReadOnly));
   CAPFS_ASSIGN_OR_RETURN(const Buffer bytes,
                          file->read(uint64_t{location.slot_index} * kSlotSize, kSlotSize));
   if (bytes.get_view() == encode_slot(entry)) return {};
@@ -171,6 +181,19 @@ Result<void> release_records(Disk& disk, std::span<const RecordLocation> locatio
     ranges.back().end = location.get_end_offset();
   }
   return free_slots(*file, slot_indices, ranges);
+}
+
+Result<std::vector<SlotEntry>> read_slot_table(Disk& disk, SegmentId segment_id) {
+  CAPFS_ASSIGN_OR_RETURN(const auto file, open_segment(disk, segment_id, OpenMode::kReadOnly));
+  CAPFS_ASSIGN_OR_RETURN(const Buffer table, file->read(0, kSlotTableSize));
+  std::vector<SlotEntry> entries;
+  for (uint32_t index = 1; index < table.size() / kSlotSize; ++index) {
+    if (const auto entry =
+            decode_slot(segment_id, index, table.get_view().substr(index * kSlotSize))) {
+      entries.push_back(*entry);
+    }
+  }
+  return entries;
 }
 
 Result<std::vector<SlotEntry>> recover_segment(Disk& disk, SegmentId segment_id) {

@@ -43,6 +43,10 @@ Result<void> verify_slot(Disk& disk, const SlotEntry& entry);
 // Durably deletes records of one segment and frees their storage. Needs no free space. Idempotent.
 Result<void> release_records(Disk& disk, std::span<const RecordLocation> locations);
 
+// Returns the valid slots without changing the segment. Their records may be neither intact nor
+// durable.
+Result<std::vector<SlotEntry>> read_slot_table(Disk& disk, SegmentId segment_id);
+
 // Returns the entries whose records are complete and durable, and frees what an interrupted append
 // or deletion left behind. The caller must append no more to the segment.
 Result<std::vector<SlotEntry>> recover_segment(Disk& disk, SegmentId segment_id);
