@@ -261,9 +261,11 @@ std::string format_metadata_summary(const ClusterStatus& status, const MetadataS
 
 std::string format_data_summary(const ClusterConfig& config,
                                 const proto::GetDataStatusResponse& data) {
-  std::string text = fmt::format("\nData: {} of each chunk, on {}.\n",
-                                 format_count(config.data_replica_count, "replica"),
-                                 format_count(data.servers_size(), "server"));
+  const uint32_t replica_count =
+      data.replica_count() == 0 ? config.data_replica_count : data.replica_count();
+  std::string text =
+      fmt::format("\nData: {} of each chunk, on {}.\n", format_count(replica_count, "replica"),
+                  format_count(data.servers_size(), "server"));
   if (data.lost_chunk_count() > 0) {
     text += "  Some chunks have no intact replica; see `capfs fsck`.\n";
   } else if (data.tolerated_failure_count() == 0) {

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB97
 """`capfs status` states the number of replicas that the chunks really have.
 
 A cluster was created with one replica of each chunk. The operator raises data_replica_count to 3 in cluster.toml,

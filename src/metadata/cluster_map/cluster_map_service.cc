@@ -124,9 +124,8 @@ class ClusterMapService final : public ReplicatedService {
 
   Task<Result<Reply<proto::GetDataSpaceResponse>>> get_space() {
     CAPFS_CO_RETURN_IF_ERROR(check_leading());
-    CAPFS_CO_ASSIGN_OR_RETURN(
-        auto space,
-        compute_data_space(detector_->get_responses(), context_.get_config().data_replica_count));
+    CAPFS_CO_ASSIGN_OR_RETURN(auto space, compute_data_space(detector_->get_responses(),
+                                                             std::max(count_replicas(map_), 1U)));
     co_return Reply<proto::GetDataSpaceResponse>{.body = std::move(space)};
   }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <optional>
 
+#include "metadata/cluster_map/map_planner.h"
+
 namespace capfs {
 namespace {
 
@@ -135,6 +137,7 @@ proto::GetDataStatusResponse compute_data_status(const proto::ClusterMap& map,
     minimum_replica_count =
         std::min(minimum_replica_count.value_or(health.replica_count), health.replica_count);
   }
+  status.set_replica_count(count_replicas(map));
   status.set_copyset_count(map.copysets_size());
   status.set_is_fully_replicated(!map.copysets().empty() && status.degraded_copyset_count() == 0);
   status.set_tolerated_failure_count(std::max(minimum_replica_count.value_or(0) - 1, 0));

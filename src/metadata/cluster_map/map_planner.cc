@@ -304,6 +304,16 @@ ServerSet get_member_set(const proto::Copyset& copyset) {
   return servers;
 }
 
+uint32_t count_replicas(const proto::ClusterMap& map) {
+  std::optional<uint32_t> min_count;
+  for (const proto::Copyset& copyset : map.copysets()) {
+    const uint32_t count =
+        copyset.members_size() - (find_incoming_member(copyset) != nullptr ? 1 : 0);
+    min_count = std::min(min_count.value_or(count), count);
+  }
+  return min_count.value_or(0);
+}
+
 int count_same_domain(const proto::ClusterMap& map, ServerIndex server_index,
                       const ServerSet& members) {
   const std::string& domain = map.servers(server_index).failure_domain();
@@ -333,7 +343,7 @@ std::optional<proto::ClusterMap> plan_cluster_map(const proto::ClusterMap& map,
   // New servers take over existing copysets first, and get empty ones only to fill their share.
   if (next.balanced_generation() != map.balanced_generation()) builder.mark_all_servers_unplaced();
   if (map.copysets().empty() || next.balanced_generation() >= config.rebalance_generation) {
-    builder.add_copysets(config.data_replica_count);
+    builder.add_copysets(std::max(config.data_replica_count, count_replicas(map)));
   }
   if (map.copysets().empty()) builder.duplicate_copysets(min_copyset_count);
 

@@ -38,6 +38,8 @@ struct ServerVerdict {
 using ServerSet = std::set<ServerIndex>;
 
 ServerSet get_member_set(const proto::Copyset& copyset);
+// The fewest members of any copyset, without the additional one of a move. 0 if there is none.
+uint32_t count_replicas(const proto::ClusterMap& map);
 // Counts the `members` in the failure domain of `server_index`.
 int count_same_domain(const proto::ClusterMap& map, ServerIndex server_index,
                       const ServerSet& members);
