@@ -31,9 +31,13 @@ class FillToken {
   static FillToken issue_for_mixed_read(InodePointer inode, const proto::OperationReply& reply) {
     CAPFS_CHECK(reply.has_mixed_access() && reply.inode_id() == inode->id,
                 "the reply is no mixed read of inode_id={}", inode->id);
-    return FillToken(std::move(inode));
+    FillToken token(std::move(inode));
+    token.data_version_.reset();
+    return token;
   }
 
+  // True if a commit may have replaced a chunk that was found under this token.
+  bool may_cover_garbage() const { return data_version_ != inode_->attributes.data_version(); }
   bool is_stale() const {
     if (has_bits(inode_->held_bits, kStage) && !inode_->can_stage()) return true;
     return generation_ != inode_->fill_generation;
@@ -47,7 +51,9 @@ class FillToken {
 
  private:
   explicit FillToken(InodePointer inode)
-      : inode_(std::move(inode)), generation_(inode_->fill_generation) {}
+      : inode_(std::move(inode)),
+        generation_(inode_->fill_generation),
+        data_version_(inode_->attributes.data_version()) {}
 
   static tl::unexpected<Error> make_not_held_error(const CachedInode& inode, CapabilityBits bits) {
     return make_error(ErrorCode::kCapabilityNotHeld,
@@ -57,6 +63,7 @@ class FillToken {
 
   InodePointer inode_;
   uint64_t generation_;
+  std::optional<uint64_t> data_version_;  // Unset if other clients can commit.
 };
 
 // Counts the replies that were discarded because their token was stale.

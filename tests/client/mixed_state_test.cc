@@ -57,6 +57,26 @@ class MixedStateTest : public ClientFixture {
   uint64_t read_offset = 0;
 };
 
+TEST_F(MixedStateTest, ReadOfACollectedChunkDoesNotWaitForADeadServer) {
+  SimulatedClient& client = cluster->get_client(2);
+  const FileHandle handle = open_file(client, "/log", false);
+  append_line(32 * kKiB);
+  enter_mixed_state();
+  get_world().get_host("data-0").crash_processes();
+  for (const char* server : {"data-1", "data-2"}) {
+    cluster->get_network().hold_frames(client.get_host().get_name(), server);
+  }
+  const auto read = client.start(client.read_range(handle, 0, 100));
+  ASSERT_FALSE(get_world().run_until_complete(read, 100ms));
+  ASSERT_OK(get_writer().run(get_writer().truncate_path("/log", 0)));
+  save_file(get_writer(), "/log", "fresh");
+  get_world().advance_time(5s);
+  ASSERT_GT(cluster->sum_data_metric("capfs_data_collected_chunks_total"), 0);
+  release_chunks(client);
+  ASSERT_TRUE(get_world().run_until_complete(read, 20s));
+  EXPECT_TRUE(has_content(read.get_result(), "fresh"));
+}
+
 TEST_F(MixedStateTest, WriteAndReadTakeOneRequestEachAndNoRevoke) {
   enter_mixed_state();
   const double revoke_count = cluster->sum_metadata_metric("capfs_shard_revokes_total");

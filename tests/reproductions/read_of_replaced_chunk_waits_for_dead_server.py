@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB127
 """With one of three data servers dead, reads of current data finish.
 
 Two clients keep overwriting parts of a 48 KiB file, which therefore is in the mixed state. A third keeps reading it,

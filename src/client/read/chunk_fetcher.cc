@@ -239,6 +239,11 @@ Task<Result<ChunkSlice>> ChunkFetcher::read_from_servers(const Transfer* transfe
     if (!has_error(slice, ErrorCode::kUnavailable)) co_return tl::unexpected(slice.error());
     permit.reset();
     co_await sleep_for(loop_, kRetryDelay);
+    // The servers that are up may have collected the chunk. The caller finds the current one.
+    if (transfer->token.may_cover_garbage()) {
+      co_return make_error(ErrorCode::kStaleFill, "inode_id={} may have changed during a fetch: {}",
+                           inode.id, slice.error().message);
+    }
   }
 }
 

@@ -22,7 +22,8 @@ class ChunkFetcher {
 
   // Returns the bytes of `extent`, which has a source. Waits for unreachable servers. Fails with
   // kNotFound if no replica has the chunk, and with kStaleFill if `token` is or becomes stale; a
-  // reply is then discarded and enters no cache.
+  // reply is then discarded and enters no cache. Also fails with kStaleFill instead of waiting for
+  // a chunk that may have been replaced.
   Task<Result<Buffer>> fetch_extent(FillToken token, proto::Extent extent, FetchPurpose purpose);
 
   // Splits `extent` where its blocks change between cached, being fetched and missing, so that the
