@@ -409,12 +409,14 @@ Task<Result<void>> NamespaceOperations::remove(proto::RemoveOperation operation)
   if (suspension) co_await batcher_.end_batches();
   proto::SessionRequest request;
   *request.mutable_remove() = std::move(operation);
-  CAPFS_CO_RETURN_IF_ERROR(co_await execute_change(
-      entry.parent, std::move(request), {entry},
-      [this, &entry](const proto::OperationReply& answer) {
-        inodes_.forget_link_hint(entry.parent->id, entry.name, answer.inode_id());
-        inodes_.record_entry(*entry.parent, entry.name, 0);
-      }));
+  auto change =
+      execute_change(entry.parent, std::move(request), {entry},
+                     [this, &entry](const proto::OperationReply& answer) {
+                       inodes_.forget_link_hint(entry.parent->id, entry.name, answer.inode_id());
+                       inodes_.record_entry(*entry.parent, entry.name, 0);
+                     });
+  CAPFS_CO_RETURN_IF_ERROR(co_await removals_.run_removal(
+      get_shard_id(entry.parent->id), entry.parent->id, entry.name, std::move(change)));
   co_return Result<void>();
 }
 
@@ -424,6 +426,7 @@ Task<Result<void>> NamespaceOperations::rename(proto::RenameOperation operation)
   CAPFS_CO_ASSIGN_OR_RETURN(const Entry destination, get_entry(operation.destination_parent_id(),
                                                                operation.destination_name()));
   const bool is_exchange = operation.mode() == proto::RenameOperation::EXCHANGE;
+  const bool may_replace = operation.mode() == proto::RenameOperation::REPLACE;
   proto::SessionRequest request;
   *request.mutable_rename() = std::move(operation);
   const auto handle_success = [&](const proto::OperationReply& answer) {
@@ -434,8 +437,13 @@ Task<Result<void>> NamespaceOperations::rename(proto::RenameOperation operation)
     record_entry(*source.parent, source, answer, is_exchange ? answer.replaced_inode_id() : 0);
     record_entry(*source.parent, destination, answer, answer.inode_id());
   };
-  CAPFS_CO_RETURN_IF_ERROR(co_await execute_change(source.parent, std::move(request),
-                                                   {source, destination}, handle_success));
+  auto change =
+      execute_change(source.parent, std::move(request), {source, destination}, handle_success);
+  auto monitored_change =
+      may_replace ? removals_.run_removal(get_shard_id(source.parent->id), destination.parent->id,
+                                          destination.name, std::move(change))
+                  : std::move(change);
+  CAPFS_CO_RETURN_IF_ERROR(co_await monitored_change);
   co_return Result<void>();
 }
 

@@ -8,6 +8,7 @@
 #include "client/read/subdirectory_prefetcher.h"
 #include "client/read/tree_prefetcher.h"
 #include "client/write/create_batcher.h"
+#include "client/write/removal_monitor.h"
 
 namespace capfs {
 
@@ -28,6 +29,10 @@ class NamespaceOperations {
         trees_(trees),
         batcher_(batcher),
         kernel_cache_(kernel_cache),
+        removals_(loop, inodes,
+                  [this](InodeId parent_id, std::string name) {
+                    return look_up(parent_id, std::move(name));
+                  }),
         cold_failed_lookup_count_(
             metrics.add_counter("capfs_client_cold_failed_lookups_total",
                                 "Lookups of an absent name that needed the authority")) {}
@@ -86,6 +91,7 @@ class NamespaceOperations {
   TreePrefetcher& trees_;
   CreateBatcher& batcher_;
   KernelCache& kernel_cache_;
+  RemovalMonitor removals_;
   Counter& cold_failed_lookup_count_;
 };
 

@@ -58,8 +58,7 @@ Session::Session(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics,
       attachment_ended_(loop),
       window_(loop),
       query_lock_(loop, 1),
-      request_slots_(loop, kMaxWaitingRequests),
-      held_sequences_(std::make_shared<std::multiset<uint64_t>>()) {
+      request_slots_(loop, kMaxWaitingRequests) {
   tasks_.spawn(watch_lease());
   // After a restart of all clients, the ends of sessions take seconds, and few requests need them.
   tasks_.spawn(close_session(std::move(previous_handle)));
@@ -286,20 +285,11 @@ Task<> Session::close() {
 
 // ---- Chunk identifiers ----
 
-uint64_t Session::get_chunk_watermark() const {
-  return held_sequences_->empty() ? next_chunk_sequence_ : *held_sequences_->begin();
-}
-
-Session::WatermarkHold Session::hold_watermark() {
-  const auto position = held_sequences_->insert(next_chunk_sequence_);
-  return {nullptr, [sequences = held_sequences_, position](void*) { sequences->erase(position); }};
-}
-
-proto::ChunkId Session::allocate_chunk_id() {
+proto::ChunkId Session::allocate_chunk_id(std::vector<ChunkSequences::Hold>& holds) {
   proto::ChunkId chunk_id;
   chunk_id.set_shard_id(shard_id_);
   chunk_id.set_session_id(handle_.session_id());
-  chunk_id.set_sequence(next_chunk_sequence_++);
+  chunk_id.set_sequence(*holds.emplace_back(chunk_sequences_.allocate_sequence()));
   return chunk_id;
 }
 

@@ -10,6 +10,7 @@
 
 #include "base/cancellation.h"
 #include "base/metrics.h"
+#include "client/chunk_sequences.h"
 #include "client/renewal_sender.h"
 #include "client/request_window.h"
 #include "client/stream_attachment.h"
@@ -47,8 +48,6 @@ class Session {
  public:
   // Runs while the reply is processed: after its reports, and before any later event.
   using ReplyHandler = std::function<void(const proto::OperationReply&)>;
-  // Keeps the chunk watermark at or below every sequence that is allocated during its lifetime.
-  using WatermarkHold = std::shared_ptr<void>;
 
   // Also closes `previous_handle`, a session that an earlier process left open, unless it is
   // empty.
@@ -119,8 +118,8 @@ class Session {
     co_return make_fenced_error();
   }
 
-  WatermarkHold hold_watermark();
-  proto::ChunkId allocate_chunk_id();
+  // The chunk can be committed only while the element that is appended to `holds` exists.
+  proto::ChunkId allocate_chunk_id(std::vector<ChunkSequences::Hold>& holds);
 
   // Ends the current session, which loses its buffered writes.
   void abandon(std::string_view reason);
@@ -169,7 +168,6 @@ class Session {
   static bool is_transient(const Error& error);
   tl::unexpected<Error> make_fenced_error() const;
   Backoff make_backoff() const;
-  uint64_t get_chunk_watermark() const;
   bool was_paused() const;
 
   Task<> run_sessions();
@@ -263,10 +261,8 @@ class Session {
   uint64_t acknowledged_event_sequence_ = 0;
   TimePoint acknowledgement_time_;
 
-  uint64_t next_chunk_sequence_ = 1;
+  ChunkSequences chunk_sequences_;
   uint64_t posted_watermark_ = 1;
-  // Shared with the holds, which may outlive the session object.
-  std::shared_ptr<std::multiset<uint64_t>> held_sequences_;
 
   TaskScope tasks_;
 };

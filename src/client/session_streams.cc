@@ -29,7 +29,7 @@ void Session::append_request(proto::SessionRequest request, Semaphore::Permit cr
   if (!is_open_) return;
   acknowledged_event_sequence_ = processed_event_sequence_;
   acknowledgement_time_ = loop_.get_time();
-  posted_watermark_ = get_chunk_watermark();
+  posted_watermark_ = chunk_sequences_.get_watermark();
   request.set_sequence(++last_request_sequence_);
   request.set_acknowledged_event_sequence(acknowledged_event_sequence_);
   request.set_chunk_watermark(posted_watermark_);
@@ -215,8 +215,11 @@ void Session::update_streams(const Address& leader_address, TimePoint renewal_se
   // An acknowledgement costs a log step, and the next request carries one anyway.
   if ((processed_event_sequence_ != acknowledged_event_sequence_ &&
        loop_.get_time() >= acknowledgement_time_ + lease_duration_) ||
-      get_chunk_watermark() != posted_watermark_) {
-    post({});
+      chunk_sequences_.get_watermark() != posted_watermark_ ||
+      chunk_sequences_.has_released_ranges()) {
+    proto::SessionRequest request;
+    *request.mutable_released_chunk_ranges() = chunk_sequences_.take_released_ranges();
+    post(std::move(request));
   }
   if (delayed_send_time_ == TimePoint::max()) send_requests();
 }

@@ -74,6 +74,40 @@ TEST_F(FullServersTest, RemovedFileKeepsItsDataWhileItIsOpenForReading) {
   EXPECT_TRUE(has_content(writer.run(writer.read_range(read_handle, 0, data.size())), data));
 }
 
+TEST_F(FullServersTest, RemovalFreesSpaceWhileAnOlderChunkIsUncommitted) {
+  SimulatedClient& writer = get_writer();
+  set_data_disk_conditions({.capacity_bytes = 16 * kMiB});
+  get_world().advance_time(2s);
+  data = generate_bytes(kMiB + (100 * kKiB));
+  write_range(writer, handle, 0, data);
+  save_file(writer, "/large", generate_bytes(8 * kMiB));
+  set_data_disk_conditions({.capacity_bytes = 10 * kMiB});
+  get_world().advance_time(1s);
+  EXPECT_ERROR(sync_file(writer, handle), ErrorCode::kNoSpace);
+  EXPECT_OK(writer.run(writer.remove_path("/large")));
+  get_world().advance_time(10s);
+  EXPECT_OK(sync_file(writer, handle));
+  EXPECT_TRUE(has_content(read_file(get_reader(), "/file"), data));
+}
+
+TEST_F(FullServersTest, RemovedFileKeepsItsDataWhileAnotherClientHasItOpen) {
+  SimulatedClient& writer = get_writer();
+  SimulatedClient& reader = get_reader();
+  set_data_disk_conditions({});
+  get_world().advance_time(2s);
+  const FileHandle read_handle = open_file(reader, "/file", false);
+  set_data_disk_conditions({.capacity_bytes = 0});
+  get_world().advance_time(2s);
+  data = generate_bytes(data.size());
+  write_range(writer, handle, 0, data);
+  writer.get_client().close(handle);
+  ASSERT_OK(writer.run(writer.remove_path("/file")));
+  get_world().advance_time(30s);
+  set_data_disk_conditions({});
+  get_world().advance_time(2s);
+  EXPECT_TRUE(has_content(reader.run(reader.read_range(read_handle, 0, data.size())), data));
+}
+
 TEST_F(FullServersTest, ShutdownWaitsForSpace) {
   const auto shutdown = get_writer().start(get_writer().get_client().shut_down());
   EXPECT_FALSE(get_world().run_until_complete(shutdown, 30s));

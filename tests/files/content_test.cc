@@ -237,6 +237,25 @@ TEST_F(ContentTest, MergedIncompleteRangesStillCoverEveryLostByte) {
   }
 }
 
+TEST_F(ContentTest, ReleasedChunkAboveTheWatermarkIsGarbageAndUncommittable) {
+  const auto get_id = [&](uint64_t sequence) { return make_chunk_id(first.get_id(), sequence); };
+  first.get_report(make_commit(file_id, {make_extent(0, 10, 2)}));
+  Request release = make_watermark(1);
+  proto::ByteRange& range = *release.add_released_chunk_ranges();
+  range.set_begin(2);
+  range.set_end(4);
+  EXPECT_TRUE(is_garbage_announced(release));
+  for (uint64_t sequence = 1; sequence <= 4; ++sequence) {
+    EXPECT_EQ(is_garbage(get_id(sequence)), sequence == 3) << sequence;
+  }
+  first.submit(make_commit(file_id, {make_extent(10, 10, 3)}));
+  EXPECT_EQ(shard.get_inode(file_id)->size(), 10);
+  EXPECT_TRUE(is_garbage_announced(make_truncate(file_id, 0)));
+  EXPECT_TRUE(is_garbage(get_id(2)));
+  first.get_report(make_commit(file_id, {make_extent(0, 10, 1), make_extent(10, 10, 4)}));
+  EXPECT_EQ(shard.get_inode(file_id)->size(), 20);
+}
+
 TEST_F(ContentTest, ChunkIsGarbageOnlyWhenUnreferencedAndUncommittable) {
   const auto get_id = [&](uint64_t sequence) { return make_chunk_id(first.get_id(), sequence); };
   Request commit = make_commit(file_id, {make_extent(0, 10, 0), make_extent(10, 10, 1)});

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB105
 """A file is moved to a directory of another shard while it is open, and then fills the data servers.
 
 The job closes the file and removes it, on the mount that wrote it. Correct: the removal returns, and another worker

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB103
 """A cluster is writable again once its one full data server has free space.
 
 Another program fills the disk of data-0 while a job has 4 MiB of buffered writes, and deletes its file after 40 s.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB104
 """On full data servers, the removal of a file restores writability.
 
 Two jobs on one mount fill the disks. The first writes `first` and keeps it open. The second saves `second`, of 200 MiB.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB104
 """One job has 1.5 MiB buffered while another job of the same worker fills the data servers.
 
 The large file is then removed. Correct: within 60 s its chunks are deleted, the small file is saved, and another

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB103
 """After a data server has filled up, the removal of a file restores writability.
 
 data-0 has a disk of 256 MiB, and the other two of 1 GiB. `old` has 60 MiB. A job writes until it gets ENOSPC, with

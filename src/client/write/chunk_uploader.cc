@@ -34,7 +34,6 @@ ChunkUploader::ChunkUploader(EventLoop& loop, ChunkIo& chunk_io, Cache& cache, P
 
 void ChunkUploader::start_upload(Session& session, std::shared_ptr<DirtyChunk> chunk,
                                  uint64_t file_size) {
-  chunk->watermark_hold = session.hold_watermark();
   memory_bytes_ += chunk->size;
   const proto::TransferClass transfer_class = classify_transfer(file_size, chunk->size);
   tasks_.spawn(run_upload({session, session.get_generation(), std::move(chunk), transfer_class}));
@@ -122,9 +121,16 @@ Task<> ChunkUploader::upload_chunk(const Upload* upload) {
 
 ChunkIo::ChunkIdAllocator ChunkUploader::Upload::make_id_allocator() const {
   return [this]() -> Result<proto::ChunkId> {
-    if (is_needed()) return session.allocate_chunk_id();
+    if (is_needed()) return session.allocate_chunk_id(chunk->sequence_holds);
     return make_error(ErrorCode::kSessionFenced, "the chunk is no longer needed");
   };
+}
+
+void ChunkUploader::Upload::finish_write(const Result<proto::ChunkReference>& reference) const {
+  if (reference) chunk->reference = *reference;
+  std::erase_if(chunk->sequence_holds, [&](const ChunkSequences::Hold& sequence) {
+    return !reference || *sequence != reference->id().sequence();
+  });
 }
 
 Task<> ChunkUploader::transfer_recipe(const Upload* upload, const ChunkSlice* slice) {
@@ -137,10 +143,10 @@ Task<> ChunkUploader::transfer_recipe(const Upload* upload, const ChunkSlice* sl
                                 Compression::kNone);
     const size_t missing_count = missing_source_ids.size();
     ++transfer_count_;
-    Result<proto::ChunkReference> reference = co_await chunk_io_.write_recipe(
+    const Result<proto::ChunkReference> reference = co_await chunk_io_.write_recipe(
         *slice, *std::move(recipe), upload->make_id_allocator(), &missing_source_ids);
     --transfer_count_;
-    if (reference) upload->chunk->reference = *std::move(reference);
+    upload->finish_write(reference);
     progress_.notify_all();
     if (upload->chunk->reference || missing_source_ids.size() == missing_count) co_return;
   }
@@ -151,11 +157,11 @@ Task<> ChunkUploader::transfer_chunk(const Upload* upload, ChunkSlice slice) {
   bool is_refused = false;
   while (upload->is_needed()) {
     const TimePoint start_time = loop_.get_time();
-    Result<proto::ChunkReference> reference =
+    const Result<proto::ChunkReference> reference =
         co_await chunk_io_.write_chunk(slice, upload->make_id_allocator(), upload->transfer_class);
+    upload->finish_write(reference);
     if (reference) {
       compressor_.record_transfer(slice, loop_.get_time() - start_time, transfer_count_);
-      upload->chunk->reference = *std::move(reference);
       break;
     }
     if (has_error(reference, ErrorCode::kNoSpace) && !std::exchange(is_refused, true)) {

@@ -34,6 +34,8 @@ class ChunkUploader {
       return chunk.use_count() > 1 && !chunk->is_lost && session.get_generation() == generation;
     }
     ChunkIo::ChunkIdAllocator make_id_allocator() const;
+    // Also releases the sequences of the other attempts, whose copies then become garbage.
+    void finish_write(const Result<proto::ChunkReference>& reference) const;
 
     Session& session;
     uint64_t generation;

@@ -104,4 +104,12 @@ Task<> widen_intent(InodePointer inode, uint64_t begin, uint64_t end) {
   std::ignore = co_await submit_commit(inode, {}, std::move(intent));
 }
 
+Task<bool> query_other_pins(InodePointer inode) {
+  proto::SessionRequest request;
+  request.mutable_get_attributes()->set_inode_id(inode->id);
+  request.mutable_get_attributes()->set_reports_other_pins(true);
+  const auto reply = co_await inode->session.execute(std::move(request));
+  co_return !reply || reply->has_other_pins();
+}
+
 }  // namespace capfs

@@ -33,4 +33,7 @@ bool is_covered_by_intent(const CachedInode& inode, uint64_t begin, uint64_t end
 // resumes when the inode has changed. Requires kWrite. The caller checks again.
 Task<> widen_intent(InodePointer inode, uint64_t begin, uint64_t end);
 
+// Asks the shard whether another client may have the file open. Returns true after an error.
+Task<bool> query_other_pins(InodePointer inode);
+
 }  // namespace capfs

@@ -25,7 +25,8 @@ struct DirtyChunk {
   std::shared_ptr<SpilledChunk> spilled_chunk;
   std::optional<proto::ChunkReference> reference;
   bool is_lost = false;
-  Session::WatermarkHold watermark_hold;
+  // Of `reference`, or else of the attempts of the running write.
+  std::vector<ChunkSequences::Hold> sequence_holds;
 };
 
 // A range of buffered bytes: part of one write, or once sealed, part of a chunk.

@@ -171,13 +171,22 @@ Task<> Flusher::prepare_segment(const Flush* flush, SegmentCommit* segment) {
   segment->result = co_await build_extents(flush, segment);
 }
 
+Task<bool> Flusher::check_unreachable(const Flush* flush) {
+  const auto is_closed = [&] { return flush->inode->handle_count == 0; };
+  if (!flush->is_file_unreachable && flush->inode->attributes.link_count() == 0 && is_closed() &&
+      !co_await query_other_pins(flush->inode)) {
+    flush->is_file_unreachable = is_closed();
+  }
+  co_return flush->is_file_unreachable;
+}
+
 Task<Result<void>> Flusher::wait_for_chunk(const Flush* flush, DirtyChunk* chunk) {
   while (!chunk->is_ready_to_commit()) {
     CAPFS_CO_RETURN_IF_ERROR(flush->check_session());
     if (!uploader_.is_out_of_space()) {
       co_await uploader_.wait_for_progress();
-    } else if (flush->inode->attributes.link_count() == 0 && flush->inode->handle_count == 0) {
-      // Nobody can open a removed file again, so its writes must not keep the servers full.
+    } else if (co_await check_unreachable(flush)) {
+      // Writes that nobody can read must not keep the servers full.
       chunk->is_lost = true;
     } else {
       co_return make_error(ErrorCode::kNoSpace, "the data servers have no space for inode_id={}",
@@ -294,7 +303,8 @@ void Flusher::apply_commit(CachedInode& inode, std::span<const SegmentCommit> se
       if (!removed_chunks.insert(piece.value.chunk.get()).second) continue;
       inode.writes.dirty_data.remove_chunk(segment.segment_index, piece.value.chunk.get());
     }
-    if (!segment.lost_ranges.empty()) inodes_.record_loss(inode);
+    const bool is_in_use = inode.attributes.link_count() > 0 || inode.handle_count > 0;
+    if (!segment.lost_ranges.empty() && is_in_use) inodes_.record_loss(inode);
   }
   inode.writes.forget_sent_modification_time();
 }

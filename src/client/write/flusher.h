@@ -55,6 +55,7 @@ class Flusher {
     uint64_t session_generation;
     TimePoint next_step_time{};
     std::optional<TimePoint> first_step_time{};
+    mutable bool is_file_unreachable = false;  // Caches a true check_unreachable().
   };
 
   // Waits until all of `segments` are durable or a step is due. Moves those to commit to the front,
@@ -63,6 +64,8 @@ class Flusher {
   Task<Result<void>> commit_step(const Flush* flush, std::span<SegmentCommit> segments);
   Task<> prepare_segment(const Flush* flush, SegmentCommit* segment);
   Task<Result<void>> build_extents(const Flush* flush, SegmentCommit* segment);
+  // True if the file is removed and no client has it open. Nobody can then open it again.
+  static Task<bool> check_unreachable(const Flush* flush);
   Task<Result<void>> wait_for_chunk(const Flush* flush, DirtyChunk* chunk);
   // Replaces the segment's extents with one if the commit would exceed the segment limits.
   Task<Result<void>> compact_if_needed(const Flush* flush, SegmentCommit* segment);

@@ -30,7 +30,7 @@ Result<proto::FindGarbageChunksResponse> find_garbage_candidates(
     const Session* session = tables.sessions.find(id.session_id());
     // A higher ID may belong to a session that a newer leader has opened.
     const bool can_be_committed = session != nullptr
-                                      ? id.sequence() >= session->chunk_watermark
+                                      ? session->can_commit_chunk(id.sequence())
                                       : id.session_id() > tables.totals.last_session_id();
     if (!can_be_committed) response.add_garbage_indices(index);
   }

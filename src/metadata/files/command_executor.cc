@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metadata/files/chunk_release.h"
 #include "metadata/files/create_batches.h"
 #include "metadata/files/file_content.h"
 #include "metadata/files/permission_check.h"
@@ -104,7 +105,7 @@ void CommandExecutor::accept_request(const proto::FileCommand::Request& logged) 
                                                "the request has size={}, above the limit of {}",
                                                logged.oversized_bytes(), kMaxRequestBytes);
   if (!result) send_error(session->id, request.sequence(), result.error());
-  raise_watermark(*session, request.chunk_watermark());
+  release_chunks(store_, *session, request);
 }
 
 Result<void> CommandExecutor::start_operation(const Session& session, const Request& request) {
@@ -163,15 +164,6 @@ Result<void> CommandExecutor::start_operation(const Session& session, const Requ
       {.ticket = tables_.totals.last_ticket(), .session_id = session.id, .request = request});
 }
 
-void CommandExecutor::raise_watermark(Session& session, uint64_t chunk_watermark) {
-  if (chunk_watermark <= session.chunk_watermark) return;
-  if (store_.count_live_chunks(session.id, session.chunk_watermark, chunk_watermark) !=
-      chunk_watermark - session.chunk_watermark) {
-    store_.get_garbage_log().add_range(session.id, session.chunk_watermark, chunk_watermark);
-  }
-  session.chunk_watermark = chunk_watermark;
-}
-
 Result<void> CommandExecutor::commit(const Session& session, const Request& request) {
   const proto::CommitOperation& operation = request.commit();
   const InodeId inode_id = operation.inode_id();
@@ -184,6 +176,7 @@ Result<void> CommandExecutor::commit(const Session& session, const Request& requ
         holder.bits, inode_id);
   }
   CAPFS_RETURN_IF_ERROR(check_commit_permissions(store_, request));
+  CAPFS_RETURN_IF_ERROR(check_unreleased_chunks(session, operation));
   CAPFS_ASSIGN_OR_RETURN(const proto::Attributes inode,
                          apply_commit(store_, session.id, session.chunk_watermark, operation));
   tables_.capabilities.set_intent(session.id, inode_id, RangeSet(operation.intent()));
@@ -350,6 +343,12 @@ void CommandExecutor::execute_plan(const Waiter& waiter, const OperationPlan& pl
       whole_file.add(0, kUnboundedEnd);
       tables_.capabilities.set_intent(session.id, inode_id, std::move(whole_file));
     }
+  }
+  if (const auto& query = waiter.request.get_attributes(); query.reports_other_pins()) {
+    reply.set_has_other_pins(
+        !tables_.capabilities
+             .find_holders(query.inode_id(), {.excluded_session_id = session.id, .max_count = 1})
+             .empty());
   }
   if (waiter.request.create().starts_batch()) start_create_batch(session.id, reply);
   if (const auto& lookup = waiter.request.lookup(); lookup.has_siblings() && !plan.error) {

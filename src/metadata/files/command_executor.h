@@ -34,7 +34,6 @@ class CommandExecutor {
   void accept_request(const proto::FileCommand::Request& logged);
   // An error is the reply.
   Result<void> start_operation(const Session& session, const proto::SessionRequest& request);
-  void raise_watermark(Session& session, uint64_t chunk_watermark);
 
   Result<void> commit(const Session& session, const proto::SessionRequest& request);
   void answer_glimpse(const Session& session, const proto::GlimpseAnswer& answer);

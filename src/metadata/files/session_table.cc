@@ -19,6 +19,7 @@ void save_session(const Session& session, proto::SavedSession& saved) {
   *saved.mutable_identity() = session.identity;
   saved.set_accepted_request_sequence(session.accepted_request_sequence);
   saved.set_chunk_watermark(session.chunk_watermark);
+  *saved.mutable_released_chunk_ranges() = session.released_chunk_sequences.serialize();
   *saved.mutable_reserved_inode_ids() = session.reserved_inode_ids;
   uint64_t sequence = session.events.get_acknowledged_sequence();
   saved.set_acknowledged_event_sequence(sequence);
@@ -108,6 +109,7 @@ Result<void> SessionTable::load(const proto::SavedFileState& state) {
     if (is_valid) {
       session->accepted_request_sequence = saved.accepted_request_sequence();
       session->chunk_watermark = saved.chunk_watermark();
+      session->released_chunk_sequences = RangeSet(saved.released_chunk_ranges());
       session->reserved_inode_ids = saved.reserved_inode_ids();
       session->events = EventStream(saved.acknowledged_event_sequence());
       for (const proto::SessionEvent& event : saved.events()) {

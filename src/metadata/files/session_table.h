@@ -57,10 +57,16 @@ class EventStream {
 };
 
 struct Session {
+  bool can_commit_chunk(uint64_t sequence) const {
+    return sequence >= chunk_watermark &&
+           !released_chunk_sequences.overlaps(sequence, sequence + 1);
+  }
+
   SessionId id = 0;
   SessionIdentity identity;
   uint64_t accepted_request_sequence = 0;
   uint64_t chunk_watermark = 0;
+  RangeSet released_chunk_sequences;  // Those above the watermark.
   proto::InodeIdRange reserved_inode_ids;
   EventStream events;
 };

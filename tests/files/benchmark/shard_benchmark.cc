@@ -229,12 +229,12 @@ class Benchmark {
 
   static Task<> commit_chunks(Worker* worker, BareSession* client, InodeId inode_id,
                               uint64_t chunk_count) {
-    const Session::WatermarkHold hold = client->session.hold_watermark();
+    std::vector<ChunkSequences::Hold> holds;
     std::vector<proto::Extent> extents;
     for (uint64_t index = 0; index < chunk_count; ++index) {
-      proto::Extent& extent = extents.emplace_back(
-          make_chunk_extent(index * kSegmentSize, chunk_count == 1 ? kSmallFileSize : kSegmentSize,
-                            client->session.allocate_chunk_id(), worker->random() % kCopysetCount));
+      proto::Extent& extent = extents.emplace_back(make_chunk_extent(
+          index * kSegmentSize, chunk_count == 1 ? kSmallFileSize : kSegmentSize,
+          client->session.allocate_chunk_id(holds), worker->random() % kCopysetCount));
       // A constant digest would compress.
       std::ranges::generate(*extent.mutable_chunk()->mutable_digest(), std::ref(worker->random));
     }

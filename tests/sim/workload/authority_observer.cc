@@ -5,6 +5,7 @@
 
 #include <boost/endian/conversion.hpp>
 
+#include "metadata/files/collection_queries.h"
 #include "metadata/files/command_executor.h"
 #include "metadata/files/invariants.h"
 #include "protocol/entry_name.h"
@@ -109,6 +110,20 @@ void AuthorityObserver::observe_command(const CommittedCommand& command) {
   }
 }
 
+void AuthorityObserver::check_committed_chunks(const proto::SessionRequest& request) {
+  if (!request.released_chunk_ranges().empty()) recorder_.count_probe("released chunk ranges");
+  for (const proto::Extent& extent : request.commit().extents()) {
+    if (!extent.has_chunk()) continue;
+    proto::FindGarbageChunksRequest query;
+    *query.add_chunk_ids() = extent.chunk().id();
+    const auto response = files::find_garbage_candidates(state_, query);
+    if (response && response->garbage_indices().empty()) continue;
+    recorder_.report_violation(make_error(
+        ErrorCode::kCorrupt, "session_id={} commits the chunk with sequence={}, which is garbage",
+        extent.chunk().id().session_id(), extent.chunk().id().sequence()));
+  }
+}
+
 void AuthorityObserver::apply_step(const proto::FileCommand::Step& step, int64_t wall_time_ns) {
   History& history = recorder_.get_history();
   if (spdlog::should_log(spdlog::level::debug)) {
@@ -123,6 +138,9 @@ void AuthorityObserver::apply_step(const proto::FileCommand::Step& step, int64_t
   if (is_open && step.has_end_session()) {
     expected_incomplete_ids_ = undo_unlogged_changes(session_id);
     record_session_end(session_id);
+  }
+  if (is_open && request.sequence() == session->accepted_request_sequence + 1) {
+    check_committed_chunks(request);
   }
   if (is_open && request.sequence() == session->accepted_request_sequence + 1 &&
       !request.commit().lost_ranges().empty()) {

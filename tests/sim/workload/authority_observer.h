@@ -39,6 +39,8 @@ class AuthorityObserver final : private KeyValueStore {
   void scan(std::string_view begin, std::string_view end, const Visitor& visitor) override;
 
   void apply_step(const proto::FileCommand::Step& step, int64_t wall_time_ns);
+  // Requires that the data servers may not have deleted a chunk that `request` commits.
+  void check_committed_chunks(const proto::SessionRequest& request);
   // Call after each step, before its replies can be acknowledged.
   void record_mixed_writes();
   void record_stage_holders();

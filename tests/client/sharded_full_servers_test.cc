@@ -1,0 +1,54 @@
+#include "base/cancellation.h"
+#include "client/sharded_fixture.h"
+
+namespace capfs::sim {
+namespace {
+
+// The file "/2/file" is on shard 1, and has a buffered write for which the servers have no space.
+class ShardedFullServersTest : public ShardedFixture {
+ protected:
+  void SetUp() override {
+    ShardedFixture::SetUp();
+    add_file("/2/file", 1);
+    add_file("/2/other", 2);
+    set_data_disk_conditions({.capacity_bytes = 0});
+    data = generate_bytes(100 * kKiB);
+    handle = open_file(get_writer(), "/2/file", true);
+    write_range(get_writer(), handle, 0, data);
+  }
+
+  Result<void> run_change(Task<Result<void>> change) {
+    change.set_cancellation(&cancellation);
+    return get_writer().run(std::move(change));
+  }
+
+  std::string data;
+  FileHandle handle = 0;
+  Cancellation cancellation;
+};
+
+TEST_F(ShardedFullServersTest, WriterRemovesItsClosedFile) {
+  get_writer().get_client().close(handle);
+  EXPECT_OK(run_change(get_writer().remove_path("/2/file")));
+  EXPECT_ERROR(read_file(get_reader(), "/2/file"), ErrorCode::kNotFound);
+  check_shards();
+}
+
+TEST_F(ShardedFullServersTest, WriterReplacesItsClosedFile) {
+  get_writer().get_client().close(handle);
+  EXPECT_OK(run_change(rename_path(get_writer(), "/2/other", "/2/file")));
+  EXPECT_TRUE(has_content(read_file(get_reader(), "/2/file"), "/2/other"));
+  check_shards();
+}
+
+TEST_F(ShardedFullServersTest, RemovalOfAnOpenFileFailsAndKeepsItsWrites) {
+  EXPECT_ERROR(run_change(get_writer().remove_path("/2/file")), ErrorCode::kNoSpace);
+  set_data_disk_conditions({});
+  get_world().advance_time(5s);
+  EXPECT_OK(sync_file(get_writer(), handle));
+  EXPECT_TRUE(has_content(read_file(get_reader(), "/2/file"), data));
+  check_shards();
+}
+
+}  // namespace
+}  // namespace capfs::sim
