@@ -1,0 +1,18 @@
+# KB1: io_uring at the offset -1 does not advance the position
+
+**Found by:** The project itself; see [refused calls](refused-calls.md).
+
+**Symptom:** The next `write` overwrote the transfer's bytes, and the next `read` repeated them. Only a second ring transfer was refused, and the tests accepted that.
+
+**Cause:** `fuse_direct_IO` advances a copy of the offset. The request does not say that it is from io_uring, or that the offset was -1.
+
+**Fix:** A design review by a model found that io_uring polls for exactly `POLLIN` or `POLLOUT` before each non-blocking attempt. That marks the handle before any effect, and each of its transfers is then compared with the ring's entries.
+The entries are also copied at the submission's probe: the delay makes it likely that a slot is reused, which would refuse an explicit offset 0. A descriptor with `O_NONBLOCK` gets no probe, so its callers' stacks are read, and io_uring is refused.
+
+**Cost:** 30 ms for each direct io_uring transfer at a load average near 100 on 32 cores. The review measured 11 ms without the stack reads of the probes, and 55 to 430 µs before. Each direct transfer with `O_NONBLOCK`, which Go sets, needs a stack read. Each `poll` is a request.
+
+**Tests:** `MountTest.IoUringAtTheCurrentPositionFailsWithoutAnEffect` and `UnreadableRingNeverWritesAtTheCurrentPosition`, which replace two weaker tests, and `io_uring_position_is_not_advanced.py`.
+
+**Wrong guess:** that the stack has the frame `fuse_direct_IO`. Linux 7.3 calls it `__fuse_direct_IO`, and nothing was refused.
+
+**Still open:** a deferred entry whose slot is reused before its first probe, if it is an append or another entry has the position as its offset; `linked_io_uring_write_keeps_position.py` shows it. Only the kernel then has the offset. Refusing every transfer at the position would be exact, but would refuse the explicit offset 0. Hidden callers and the first transfer through overlayfs are not checked.
