@@ -19,7 +19,7 @@ namespace capfs::fuse {
 CallerSuspension::CallerSuspension(uint32_t thread_id, std::initializer_list<int64_t> call_numbers,
                                    long trace_options)
     : thread_id_(static_cast<pid_t>(thread_id)) {
-  const std::optional<SystemCall> call = read_system_call(thread_id, /*timeout=*/5s);
+  const std::optional<SystemCall> call = read_system_call(thread_id, /*timeout=*/60s);
   if (!call || std::ranges::count(call_numbers, call->number) == 0) return;
   raw_call_number_ = call->raw_number;
   is_attached_ = ptrace(PTRACE_SEIZE, thread_id_, nullptr, trace_options) == 0;

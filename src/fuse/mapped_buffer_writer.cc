@@ -1,5 +1,6 @@
 #include "fuse/mapped_buffer_writer.h"
 
+#include "fuse/caller_inspection.h"
 #include "fuse/refusal_log.h"
 
 namespace capfs::fuse {
@@ -67,24 +68,21 @@ Task<Result<void>> MappedBufferWriter::store_reply(const Request* request, Inode
   }
   uint64_t size = 0;
   for (const Buffer& part : *parts) size += part.size();
-  const auto destination = std::make_shared<ReadDestination>();
-  co_await context_.kernel.access_caller(
-      [=] { *destination = find_read_destination(caller.pid, inode_id, offset, size); });
-  std::erase_if(destination->mapped_buffers, [&](const MappedBuffer& buffer) {
-    return !is_in_capfs_file(buffer, destination->is_exact);
+  ReadDestination destination = co_await inspect_caller(
+      &context_.kernel, std::bind_front(find_read_destination, caller.pid, inode_id, offset, size));
+  std::erase_if(destination.mapped_buffers, [&](const MappedBuffer& buffer) {
+    return !is_in_capfs_file(buffer, destination.is_exact);
   });
-  if (destination->mapped_buffers.empty() || request->is_answered()) co_return {};
-  if (!destination->is_exact) {
+  if (destination.mapped_buffers.empty() || request->is_answered()) co_return {};
+  if (!destination.is_exact) {
     record_refusal(context_.metrics, RefusedCall::kMappedBuffer, inode_id);
     co_return make_error(ErrorCode::kNotSupported,
                          "a read of inode_id={} may have its buffer in a mapping", inode_id);
   }
-  const auto is_stored = std::make_shared<bool>();
-  co_await context_.kernel.access_caller(
-      [=, connection = &context_.connection, reply = Buffer::concatenate(*parts)] {
-        *is_stored = store_buffers(*connection, caller, destination->mapped_buffers, reply);
-      });
-  if (*is_stored) co_return {};
+  const bool is_stored = co_await inspect_caller(
+      &context_.kernel, std::bind_front(store_buffers, std::cref(context_.connection), caller,
+                                        destination.mapped_buffers, Buffer::concatenate(*parts)));
+  if (is_stored) co_return {};
   co_return make_error(ErrorCode::kIoError,
                        "the caller's mapping does not keep size={} bytes from offset={} of "
                        "inode_id={}",

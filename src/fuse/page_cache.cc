@@ -27,6 +27,9 @@ constexpr uint64_t kNodeCostBytes = 256 * kKiB;
 constexpr uint32_t kMinOpenCount = 3;
 constexpr uint32_t kMinDisplacingOpenCount = 64;
 constexpr size_t kMaxRangesPerNode = 256;
+constexpr uint64_t kGenerationsPerBudget = 8;
+// Each gap between them takes one invalidation call.
+constexpr size_t kMaxRangesPerGeneration = 16;
 constexpr size_t kMaxConcurrentInvalidations = 16;
 constexpr Duration kDirtyPagePollInterval = 5ms;
 constexpr Duration kWriteBackInterval = 50ms;
@@ -57,32 +60,67 @@ Task<> PageCache::invalidate_pages(NodePointer node, PageRange range) {
   const auto has_pages = [&] { return pages.ranges.overlaps(range.begin, range.end); };
   while (pages.invalidation && has_pages()) co_await invalidation_ended_.wait();
   if (!has_pages()) co_return;
-  const auto invalidation = std::make_shared<PageInvalidation>(loop_);
-  pages.invalidation = invalidation;
   pages.open_count = 0;
+  const Semaphore::Permit slot = co_await begin_invalidation(node);
+  // wait_for_unmapping() requires that no dirty page remains.
+  if (node->is_writable()) range = {};
+  RangeSet ranges;
+  ranges.add(range.begin, range.end);
+  co_await run_calls(node, ranges);
+  // A mapping keeps its descriptor open.
+  if (node->handles.readable_count > 0) co_await kernel_.wait_for_unmapping(node->id);
+
+  pages.ranges.remove(range.begin, range.end);
+  if (node->lookup_count > 0) pages.ranges.add(pages.invalidation->answered_ranges);
+  if (!node->has_pages()) pages.newest_ranges = pages.recent_ranges = {};
+  end_invalidation(*node);
+}
+
+// A read into a mapping pins the pages that it has just faulted in, and would lose its bytes.
+Task<bool> PageCache::evict_old_pages(NodePointer node) {
+  PageState& pages = node->pages;
+  RangeSet kept_ranges = pages.recent_ranges;
+  kept_ranges.add(pages.newest_ranges);
+  if (!node->is_writable() || pages.invalidation ||
+      pages.answered_bytes <= kept_ranges.get_byte_count()) {
+    co_return false;
+  }
+  RangeSet old_ranges;
+  old_ranges.add(0, kUnboundedEnd);
+  for (const proto::ByteRange& bytes : kept_ranges.serialize())
+    old_ranges.remove(bytes.begin(), bytes.end());
+  const Semaphore::Permit slot = co_await begin_invalidation(node);
+  co_await run_calls(node, old_ranges);
+  // `ranges` keeps these pages, so that the next invalidation of one runs the mapping barrier.
+  kept_ranges.add(pages.invalidation->answered_ranges);
+  pages.answered_bytes = std::min(pages.answered_bytes, kept_ranges.get_byte_count());
+  end_invalidation(*node);
+  co_return true;
+}
+
+Task<Semaphore::Permit> PageCache::begin_invalidation(NodePointer node) {
+  node->pages.invalidation = std::make_shared<PageInvalidation>(loop_);
   invalidation_counter_.Increment();
   Semaphore& slots = node->is_writable() ? writable_invalidation_slots_ : invalidation_slots_;
-  const Semaphore::Permit slot = co_await slots.acquire();
+  co_return co_await slots.acquire();
+}
 
-  if (node->is_writable()) {
-    // wait_for_unmapping() requires that no dirty page remains.
-    range = {};
-    co_await kernel_.start_write_back(node->id);
-  }
-  start_calls(*node, range);
+Task<> PageCache::run_calls(NodePointer node, RangeSet ranges) {
+  const std::shared_ptr<PageInvalidation> invalidation = node->pages.invalidation;
+  if (node->is_writable()) co_await kernel_.start_write_back(node->id);
+  for (const proto::ByteRange& bytes : ranges.serialize())
+    start_calls(*node, {bytes.begin(), bytes.end()});
   invalidation->complete_if_idle();
   // The invalidation itself writes back one page at a time, and a job may keep storing.
   while (!co_await invalidation->completion.wait_for(kWriteBackInterval)) {
     if (node->is_writable()) co_await kernel_.start_write_back(node->id);
   }
-  // A mapping keeps its descriptor open.
-  if (node->handles.readable_count > 0) co_await kernel_.wait_for_unmapping(node->id);
+}
 
-  pages.ranges.remove(range.begin, range.end);
-  if (node->lookup_count > 0) pages.ranges.add(invalidation->answered_ranges);
-  update_accounting(*node);
-  options_.on_pages_removed(*node);
-  pages.invalidation = nullptr;
+void PageCache::end_invalidation(Node& node) {
+  update_accounting(node);
+  options_.on_pages_removed(node);
+  node.pages.invalidation = nullptr;
   invalidation_ended_.notify_all();
 }
 
@@ -166,7 +204,8 @@ Task<> PageCache::wait_for_page_admission(NodePointer node) {
     if (node->pages.invalidation) {
       co_await invalidation_ended_.wait();
     } else {
-      co_await invalidate_pages(nodes_with_pages_.begin()->second);
+      const NodePointer victim = nodes_with_pages_.begin()->second;
+      if (!co_await evict_old_pages(victim)) co_await invalidate_pages(victim);
     }
   }
 }
@@ -184,6 +223,13 @@ void PageCache::record_page_reply(Node& node, uint64_t unique, PageRange range) 
     pages.ranges.coarsen(kMaxRangesPerNode / 2);
   }
   pages.answered_bytes += range.end - range.begin;
+  if (node.is_writable()) {
+    if (pages.newest_ranges.get_byte_count() >= options_.budget_bytes / kGenerationsPerBudget) {
+      pages.recent_ranges = std::exchange(pages.newest_ranges, {});
+    }
+    pages.newest_ranges.add(range.begin, range.end);
+    pages.newest_ranges.coarsen(kMaxRangesPerGeneration);
+  }
   const uint64_t old_sequence = std::exchange(pages.last_reply_sequence, ++page_reply_count_);
   nodes_with_pages_.emplace(pages.last_reply_sequence, node.shared_from_this());
   nodes_with_pages_.erase(old_sequence);

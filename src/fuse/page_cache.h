@@ -54,6 +54,11 @@ class PageCache {
   void forget_node(Node& node);
 
  private:
+  // Removes all but the newest pages of a writable node. Returns false if it has no others.
+  Task<bool> evict_old_pages(NodePointer node);
+  Task<Semaphore::Permit> begin_invalidation(NodePointer node);
+  Task<> run_calls(NodePointer node, RangeSet ranges);
+  void end_invalidation(Node& node);
   void start_calls(Node& node, PageRange range);
   void update_accounting(Node& node);
 

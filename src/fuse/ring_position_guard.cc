@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "fuse/caller_inspection.h"
 #include "fuse/process_inspection.h"
 #include "fuse/refusal_log.h"
 #include "fuse/ring_entries.h"
@@ -80,8 +81,8 @@ bool RingPositionGuard::is_probe(uint32_t poll_events) {
 
 Task<> RingPositionGuard::observe_probe(InodeId inode_id, FileHandle handle, uint32_t thread_id) {
   submitted_entries_.try_emplace(handle);
-  std::set<Entry> new_entries = co_await run_offloaded(
-      context_.loop, WorkKind::kDisk, std::bind_front(list_submitted_entries, thread_id, inode_id));
+  std::set<Entry> new_entries = co_await inspect_caller(
+      &context_.kernel, std::bind_front(list_submitted_entries, thread_id, inode_id));
   const auto position = submitted_entries_.find(handle);
   if (position == submitted_entries_.end()) co_return;
   std::set<Entry>& entries = position->second;
@@ -119,8 +120,8 @@ Task<Result<void>> RingPositionGuard::check_transfer(NodePointer node, Transfer 
                               .is_at_end = node->size_state.may_have_loaded(transfer.offset),
                               .may_be_repetition = may_be_repetition,
                               .entries = is_probed ? submitted->second : std::set<Entry>()};
-  const std::optional<RefusedCall> refusal = co_await run_offloaded(
-      context_.loop, WorkKind::kDisk, std::bind_front(inspect_transfer, inspection));
+  const std::optional<RefusedCall> refusal =
+      co_await inspect_caller(&context_.kernel, std::bind_front(inspect_transfer, inspection));
   if (!refusal) co_return {};
   // Further transfers at the position then find no explicit entry either.
   if (submitted_entries_.contains(transfer.handle)) submitted_entries_[transfer.handle].clear();

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <sys/syscall.h>
 
+#include "fuse/caller_inspection.h"
 #include "fuse/process_inspection.h"
 #include "fuse/refusal_log.h"
 
@@ -52,9 +53,8 @@ HandlerTask answer_ambiguous_truncation(const MountContext* context, Request* re
 
 Task<Result<bool>> admit_truncation(const MountContext* context, Request* request, NodePointer node,
                                     uint64_t size) {
-  const TruncationOrigin origin =
-      co_await run_offloaded(context->loop, WorkKind::kDisk,
-                             std::bind_front(inspect_truncation, request->get_header().pid));
+  const TruncationOrigin origin = co_await inspect_caller(
+      &context->kernel, std::bind_front(inspect_truncation, request->get_header().pid));
   if (origin == TruncationOrigin::kKernel) request->reply_status(EBUSY);
   if (request->is_answered()) co_return false;
   const SizeState& state = node->size_state;

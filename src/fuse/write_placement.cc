@@ -3,6 +3,7 @@
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
+#include "fuse/caller_inspection.h"
 #include "fuse/caller_suspension.h"
 #include "fuse/process_inspection.h"
 #include "fuse/refusal_log.h"
@@ -28,10 +29,16 @@ struct WriteCall {
   std::optional<int> descriptor = std::nullopt;
 };
 
-// Returns nullopt if the flags are not in the caller's registers.
-std::optional<WriteCall> inspect_write_call(uint32_t thread_id, bool has_append_flag,
-                                            uint64_t size) {
-  const std::optional<SystemCall> call = read_system_call(thread_id, /*timeout=*/5s);
+// Returns nullopt if the flags are not in the caller's registers. Fails with kBusy if the caller
+// gets no CPU time to go to sleep.
+Result<std::optional<WriteCall>> inspect_write_call(uint32_t thread_id, bool has_append_flag,
+                                                    uint64_t size) {
+  constexpr Duration kSleepTimeout = 60s;
+  const auto deadline = std::chrono::steady_clock::now() + kSleepTimeout;
+  const std::optional<SystemCall> call = read_system_call(thread_id, kSleepTimeout);
+  if (!call && std::chrono::steady_clock::now() >= deadline) {
+    return make_error(ErrorCode::kBusy, "the write of thread_id={} cannot be inspected", thread_id);
+  }
   // A thread of the kernel, such as that of a loop device, passes no flags.
   if (!call && has_stack_frame(read_request_stack(thread_id), "kthread+")) {
     return WriteCall{has_append_flag};
@@ -100,9 +107,11 @@ Task<Result<PlacedWrite>> place_write(const MountContext* context, NodePointer n
     if (!has_error(result, ErrorCode::kBusy)) co_return result;
     write.required_file_size.reset();
   }
-  const std::optional<WriteCall> call = co_await run_offloaded(
-      context->loop, WorkKind::kDisk,
-      std::bind_front(inspect_write_call, thread_id, write.is_append, write.data.size()));
+  CAPFS_CO_ASSIGN_OR_RETURN(
+      const std::optional<WriteCall> call,
+      co_await inspect_caller(
+          &context->kernel,
+          std::bind_front(inspect_write_call, thread_id, write.is_append, write.data.size())));
   if (!call && !write.is_append) write.required_file_size = write.offset;
   write.is_append = call ? call->is_append : write.is_append && may_be_append;
   if (write.is_append && !(call && call->is_whole)) write.required_file_size = continued_offset;
