@@ -76,12 +76,19 @@ TEST_P(CancellationTest, ChangeThatWaitsForALeaseIsNotSent) {
 }
 
 TEST_P(CancellationTest, DelayedChangeIsRefused) {
-  check_cancelled_removal([&] { hold_requests(); },
-                          [&] {
-                            // The caller waits for 3 s after the cancellation.
-                            get_world().advance_time(2s);
-                            release_requests();
-                          });
+  check_cancelled_removal(
+      [&] {
+        // Without a holder to wait for, the removal would run before the shard sees its
+        // cancellation.
+        get_reader().get_client().abandon_sessions("test");
+        get_world().advance_time(500ms);
+        hold_requests();
+      },
+      [&] {
+        // The caller waits for 3 s after the cancellation.
+        get_world().advance_time(2s);
+        release_requests();
+      });
 }
 
 TEST_P(CancellationTest, DelayedChangeIsRepeatedWhileItsCallerWaits) {
