@@ -135,6 +135,26 @@ TEST_F(MixedStateTest, DeadFollowerDelaysNoWriteAndDeadWriterLosesNothing) {
   EXPECT_LT(get_world().get_time() - start_time, 100ms);
 }
 
+TEST_F(MixedStateTest, AppendBeyondTheInlineLimitIsSaved) {
+  enter_mixed_state();
+  alternate((kMaxSegmentInlineBytes - content.size()) / 1000, 1000);
+  append_line(1000);
+  get_writer().get_host().crash_processes();
+  EXPECT_TRUE(has_content(read_file(cluster->get_client(2), "/log"), content));
+}
+
+TEST_F(MixedStateTest, DeathDuringCompactionLeavesTheLogComplete) {
+  enter_mixed_state();
+  alternate((kMaxSegmentInlineBytes - content.size()) / 1000, 1000);
+  hold_chunks(get_writer());
+  const std::string line = generate_bytes(1000);
+  const auto write = get_writer().start(append(get_writer(), writer_handle, line));
+  get_world().advance_time(200ms);
+  ASSERT_FALSE(write.is_complete());
+  get_writer().get_host().crash_processes();
+  EXPECT_TRUE(has_content(read_file(cluster->get_client(2), "/log"), content));
+}
+
 TEST_F(MixedStateTest, ConcurrentAppendsGetDistinctOffsets) {
   const FileHandle other_handle = open_file(get_reader(), "/log", true);
   for (size_t index = 0; index < 100; ++index) {

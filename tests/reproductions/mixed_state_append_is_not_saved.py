@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB54
 """An appender and a follower keep a log in the mixed state, and the appender's worker is killed.
 
 docs/shared-logs.md: "Each write is saved when it returns, so a dead appender leaves no incomplete file". The kill

@@ -16,6 +16,15 @@ constexpr uint64_t kBytesPerWrite = 320;
 // A write that reaches the end of a segment starts the upload if this much of it is unsealed.
 constexpr uint64_t kMinEarlyUploadBytes = kSegmentSize / 4;
 constexpr Duration kMemoryPollInterval = 20ms;
+// Other appenders can fill the segment again between a compaction and the next attempt.
+constexpr int kMaxMixedWriteAttempts = 4;
+
+// False if the shard would grant the bits instead, or their release would remove mapped pages.
+bool can_write_mixed(const CachedInode& inode) {
+  return inode.is_mixed && inode.writes.mapped_ranges.empty() &&
+         inode.attributes.incomplete_ranges().empty() &&
+         find_extended_attribute(inode.attributes, kFileCapabilitiesName) == nullptr;
+}
 
 // The kernel does this before a truncation, but not before a direct write.
 Task<Result<void>> remove_file_capabilities(InodePointer inode) {
@@ -39,6 +48,10 @@ Task<Result<WriteResult>> FileWriter::write(std::shared_ptr<OpenFile> file, Writ
   if (request.is_page_writeback) co_return co_await write_back_page(file, std::move(request));
   const InodePointer& inode = file->inode;
   const uint64_t size = request.data.size();
+  const bool is_small =
+      size > 0 && size <= std::min(options_.mixed_write_bytes, kMaxMixedWriteBytes);
+  const bool needs_bits = !is_small || request.needs_exclusive_access || request.required_file_size;
+  int mixed_attempt_count = 0;
   OperationProtection protection;
   while (true) {
     CAPFS_CO_RETURN_IF_ERROR(check_accepting_writes());
@@ -47,15 +60,20 @@ Task<Result<WriteResult>> FileWriter::write(std::shared_ptr<OpenFile> file, Writ
     if (has_bits(inode->held_bits, kBuffer) && uploader_.is_out_of_space()) {
       co_return make_error(ErrorCode::kNoSpace, "the data servers have no space");
     }
-    if (!inode->can_use(kExclusiveBits)) {
-      const bool is_small =
-          size > 0 && size <= std::min(options_.mixed_write_bytes, kMaxMixedWriteBytes);
-      if (is_small && inode->is_mixed && !request.needs_exclusive_access &&
-          !request.required_file_size) {
-        CAPFS_CO_ASSIGN_OR_RETURN(const auto result,
-                                  co_await mixed_.write(file, request, &protection));
-        if (result) co_return *result;
+    if (!needs_bits && can_write_mixed(*inode) && mixed_attempt_count < kMaxMixedWriteAttempts) {
+      // The shard has granted the bits instead, because the segment has no room for inline data.
+      if (mixed_attempt_count++ > 0) {
+        const uint64_t offset = request.is_append ? inode->get_size() : request.offset;
+        const Result<void> compaction =
+            co_await flusher_.compact_segment(inode, offset / kSegmentSize);
+        if (has_error(compaction, ErrorCode::kNoSpace)) CAPFS_CO_RETURN_IF_ERROR(compaction);
       }
+      CAPFS_CO_ASSIGN_OR_RETURN(const auto result,
+                                co_await mixed_.write(file, request, &protection));
+      if (result) co_return *result;
+      continue;
+    }
+    if (!inode->can_use(kExclusiveBits)) {
       CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(inode, kExclusiveBits, &protection, is_small));
       continue;
     }

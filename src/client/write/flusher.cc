@@ -223,7 +223,8 @@ Task<Result<void>> Flusher::build_extents(const Flush* flush, SegmentCommit* seg
 }
 
 Task<Result<void>> Flusher::compact_if_needed(const Flush* flush, SegmentCommit* segment) {
-  if (segment->extents.empty() || segment->extents.front().length() == kSegmentSize) {
+  if (!segment->must_compact &&
+      (segment->extents.empty() || segment->extents.front().length() == kSegmentSize)) {
     co_return Result<void>();
   }
   const uint64_t segment_begin = segment->segment_index * kSegmentSize;
@@ -234,7 +235,10 @@ Task<Result<void>> Flusher::compact_if_needed(const Flush* flush, SegmentCommit*
   ExtentMap merged;
   for (const proto::Extent& extent : committed_extents) merged.overlay(extent);
   for (const proto::Extent& extent : segment->extents) merged.overlay(extent);
-  if (merged.is_segment_within_limits(segment->segment_index)) co_return Result<void>();
+  if (segment->must_compact ? committed_extents.empty()
+                            : merged.is_segment_within_limits(segment->segment_index)) {
+    co_return Result<void>();
+  }
 
   std::vector<proto::Extent> extents = merged.find_extents(segment_begin, segment_end);
   const uint64_t begin = extents.front().offset();
@@ -252,6 +256,16 @@ Task<Result<void>> Flusher::compact_if_needed(const Flush* flush, SegmentCommit*
   segment->extents = {make_extent(begin, end, *chunk, 0)};
   segment->compacted_chunk = chunk;
   co_return Result<void>();
+}
+
+Task<Result<void>> Flusher::compact_segment(InodePointer inode, uint64_t segment_index) {
+  const Flush flush{inode, inode->session.get_generation()};
+  const auto lock = co_await inode->flush_lock.acquire();
+  if (!flush.check_session() || !inode->can_use(kExclusiveBits)) co_return Result<void>();
+  SegmentCommit segment{.segment_index = segment_index, .must_compact = true};
+  CAPFS_CO_RETURN_IF_ERROR(co_await compact_if_needed(&flush, &segment));
+  if (!segment.compacted_chunk) co_return Result<void>();
+  co_return co_await commit_segments(&flush, std::span(&segment, 1));
 }
 
 Task<Result<void>> Flusher::commit_segments(const Flush* flush, std::span<SegmentCommit> segments) {

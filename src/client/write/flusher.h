@@ -36,6 +36,9 @@ class Flusher {
   // lost.
   Task<Result<void>> punch_hole(InodePointer inode, uint64_t begin, uint64_t end,
                                 uint64_t minimum_size);
+  // Rewrites the committed content of a segment as one chunk, which needs no intent. Has no effect
+  // without kWrite or if it fails.
+  Task<Result<void>> compact_segment(InodePointer inode, uint64_t segment_index);
 
  private:
   // The sealed pieces of one segment when the flush began, and what to commit for them.
@@ -46,6 +49,7 @@ class Flusher {
     std::shared_ptr<DirtyChunk> compacted_chunk;
     RangeSet lost_ranges;
     Result<void> result;
+    bool must_compact = false;
   };
 
   struct Flush {

@@ -1,0 +1,18 @@
+# KB54: some appends to a shared log are only buffered
+
+**Found by:** An independent test of the client's data path, run by a model.
+
+**Symptom:** An appender that was killed after the write that exceeded 32 KiB of inline data left an incomplete log.
+
+**Cause:** The shard grants the exclusive bits when a segment has no room. The client then buffered that write and all later ones.
+
+**Fix:** The client compacts the segment, which changes no byte and needs no intent, gives the bits up, and sends the write to the shard again. A flush before the return would have been simpler, but a death during it leaves the log incomplete.
+A write that the shard cannot execute, such as one above 4 KiB, is flushed before it returns while the file is mixed.
+
+**Cost:** The write that compacts waits for the data servers, and so does a large write to a mixed file.
+
+**Tests:** `mixed_state_append_is_not_saved.py`, `MixedStateTest.AppendBeyond*`, `DeathDuringCompaction*`, `large_append_to_mixed_log_is_not_saved.py`.
+
+**Remains:** a death in the middle of such a flushed write, before it has returned, makes the file incomplete.
+
+**Failed attempts:** with that flush inside `Client::write`, 2 of 60 simulator seeds failed, because a write must take effect when it returns; it is now in the FUSE layer. And the first release of the bits waited for the inode lock, which the writing call itself holds, until the mixed state had expired.
