@@ -8,11 +8,12 @@
 
 **Fix:** A design review by a model found that io_uring polls for exactly `POLLIN` or `POLLOUT` before each non-blocking attempt. That marks the handle before any effect, and each of its transfers is then compared with the ring's entries.
 The entries are also copied at the submission's probe: the delay makes it likely that a slot is reused, which would refuse an explicit offset 0. A descriptor with `O_NONBLOCK` gets no probe, so its callers' stacks are read, and io_uring is refused.
+A worker sends no probe for the next entry of a chain, or through overlayfs. The first version missed those. The daemon now recognizes a worker by its thread's name, which replaces the table of repeated offsets.
 
-**Cost:** 30 ms for each direct io_uring transfer at a load average near 100 on 32 cores. The review measured 11 ms without the stack reads of the probes, and 55 to 430 µs before. Each direct transfer with `O_NONBLOCK`, which Go sets, needs a stack read. Each `poll` is a request.
+**Cost:** 23 ms for each direct io_uring transfer, and 1.4 ms with `IOSQE_ASYNC`, in one run at a load average near 60 on 32 cores. fio made 36 transfers per second. The review measured 11 ms without the stack reads of the probes, and 55 to 430 µs before. Each direct transfer with `O_NONBLOCK`, which Go sets, needs a stack read: 103 instead of 23 µs for 4 KiB. Each `poll` is a request.
 
 **Tests:** `MountTest.IoUringAtTheCurrentPositionFailsWithoutAnEffect` and `UnreadableRingNeverWritesAtTheCurrentPosition`, which replace two weaker tests, and `io_uring_position_is_not_advanced.py`.
 
 **Wrong guess:** that the stack has the frame `fuse_direct_IO`. Linux 7.3 calls it `__fuse_direct_IO`, and nothing was refused.
 
-**Still open:** a deferred entry whose slot is reused before its first probe, if it is an append or another entry has the position as its offset; `linked_io_uring_write_keeps_position.py` shows it. Only the kernel then has the offset. Refusing every transfer at the position would be exact, but would refuse the explicit offset 0. Hidden callers and the first transfer through overlayfs are not checked.
+**Still open:** a deferred entry whose slot is reused before its first probe, if it is an append or another entry has the position as its offset; `linked_io_uring_write_keeps_position.py` shows it. Only the kernel then has the offset. Refusing every transfer at the position would be exact, but would refuse the explicit offset 0. Hidden callers are not checked.

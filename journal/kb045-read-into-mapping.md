@@ -9,7 +9,7 @@
 **Fix:** As a design review by a model proposed, the daemon finds the caller's buffer, stores the reply there with `process_vm_writev` until it reads back the same bytes, and only then replies. AIO and io_uring reads into such a mapping are refused.
 A lock on `/dev/fuse` tells the machine's other daemons that a mount has such pages. For other sources, the budget now evicts only the old pages of a writable file, and [`fstat` removes none](kb151-fstat-removes-pinned-pages.md).
 
-**Cost:** While any mount of the machine has such pages, each direct read is inspected. The review measured 170 instead of 43 µs for 4 KiB.
+**Cost:** While any mount of the machine has such pages, each direct read is inspected. One run on a loaded machine measured 119 instead of 23 µs for 4 KiB.
 
 **Tests:** `blocked_read_into_mapping_loses_data.py`, which is deterministic, `read_into_mapping_loses_data.py`, `read_into_large_mapping_loses_bytes.py` and `device_read_into_large_mapping_loses_data.py`.
 

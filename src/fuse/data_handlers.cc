@@ -53,8 +53,6 @@ HandlerTask DataHandlers::read_direct(Request* request, NodePointer node, ReadRe
       request->get_header().pid));
   while (may_differ_from_pages(*node)) co_await context_.sizes.poll_running_calls(node);
   CAPFS_CO_ASSIGN_OR_RETURN(ReadResult result, co_await context_.client.read(read));
-  if (read.offset < result.file_size)
-    ring_positions_.record_transfer(read.handle, read.offset, read.size);
   node->direct_transfer_bytes += read.size;
   // The kernel splits a large read into an unaligned buffer into a large and a small request.
   if (read.size <= kMaxSmallReadBytes) {
@@ -148,10 +146,8 @@ HandlerTask DataHandlers::write_direct(Request* request, NodePointer node, Write
     CAPFS_CO_RETURN_IF_ERROR(co_await clear_privileges(node->inode_id));
   }
   const uint64_t offset = write.offset;
-  const uint64_t size = write.data.size();
   const Result<void> result =
       co_await write_exclusively(request, node, std::move(write), options.should_sync);
-  if (result) ring_positions_.record_transfer(handle, offset, size);
   if (has_error(result, ErrorCode::kBusy)) co_await context_.sizes.prepare_repetition(node, offset);
   auto& call = node->size_state.answered_call;
   if (result) co_return result;

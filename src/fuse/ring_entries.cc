@@ -30,8 +30,14 @@ std::vector<io_uring_sqe> read_submissions(uint32_t thread_id, const std::string
 }
 
 bool refers_to_inode(uint32_t thread_id, int descriptor, InodeId inode_id) {
-  return read_thread_file(thread_id, fmt::format("fdinfo/{}", descriptor))
-             .find(fmt::format("\nino:\t{}\n", inode_id)) != std::string::npos;
+  constexpr std::string_view kLabel = "\nino:\t";
+  // overlayfs may change the highest bits.
+  constexpr uint64_t kComparedBits = (uint64_t{1} << 56) - 1;
+  const std::string text = read_thread_file(thread_id, fmt::format("fdinfo/{}", descriptor));
+  const size_t index = text.find(kLabel);
+  return index != std::string::npos &&
+         ((std::strtoull(text.c_str() + index + kLabel.size(), nullptr, 10) ^ inode_id) &
+          kComparedBits) == 0;
 }
 
 }  // namespace

@@ -42,7 +42,6 @@ struct Inspection {
   Transfer transfer;
   // The kernel may have taken the offset from i_size.
   bool is_at_end = false;
-  bool may_be_repetition = false;
   std::set<Entry> entries;
 };
 
@@ -61,7 +60,7 @@ bool may_use_position(const Inspection& inspection) {
   // A file that only a ring refers to has no descriptor, and usually the position 0.
   const std::set<uint64_t> positions =
       list_descriptor_positions(inspection.thread_id, inspection.inode_id);
-  if (positions.empty()) return offset == 0 || has_position_entry || inspection.may_be_repetition;
+  if (positions.empty()) return offset == 0 || has_position_entry;
   return positions.contains(offset) || (has_position_entry && offset == 0);
 }
 
@@ -93,32 +92,31 @@ Task<> RingPositionGuard::observe_probe(InodeId inode_id, FileHandle handle, uin
   }
 }
 
-void RingPositionGuard::record_transfer(FileHandle handle, uint64_t offset, uint64_t size) {
-  RequestSequence& sequence = sequences_[handle % kSlotCount];
-  const bool is_adjacent = sequence.handle == handle && sequence.end_offset == offset;
-  sequence = {handle, is_adjacent ? sequence.first_offset : offset, offset, offset + size};
-}
-
-bool RingPositionGuard::may_repeat_transfer(const Transfer& transfer) const {
-  const RequestSequence& sequence = sequences_[transfer.handle % kSlotCount];
-  return sequence.handle == transfer.handle && !transfer.is_append &&
-         sequence.first_offset <= transfer.offset && transfer.offset <= sequence.last_offset;
+bool RingPositionGuard::is_worker(uint32_t thread_id) {
+  constexpr Duration kPlainThreadLifetime = 20ms;
+  if (const TimePoint now = context_.loop.get_time(); now >= plain_thread_expiry_) {
+    plain_thread_ids_.clear();
+    plain_thread_expiry_ = now + kPlainThreadLifetime;
+  }
+  if (plain_thread_ids_.contains(thread_id)) return false;
+  if (read_thread_file(thread_id, "comm").starts_with("iou-wrk-")) return true;
+  plain_thread_ids_.insert(thread_id);
+  return false;
 }
 
 Task<Result<void>> RingPositionGuard::check_transfer(NodePointer node, Transfer transfer,
                                                      uint32_t thread_id) {
   const auto submitted = submitted_entries_.find(transfer.handle);
   const bool is_probed = submitted != submitted_entries_.end();
-  const bool may_be_repetition = !is_probed && may_repeat_transfer(transfer);
-  if ((!is_probed && !may_be_repetition && !transfer.is_nonblocking) ||
-      !can_inspect_thread(thread_id, geteuid())) {
+  if (!can_inspect_thread(thread_id, geteuid()) ||
+      (!is_probed && !transfer.is_nonblocking && !is_worker(thread_id))) {
     co_return {};
   }
   const Inspection inspection{.thread_id = thread_id,
                               .inode_id = node->inode_id,
                               .transfer = transfer,
                               .is_at_end = node->size_state.may_have_loaded(transfer.offset),
-                              .may_be_repetition = may_be_repetition,
+
                               .entries = is_probed ? submitted->second : std::set<Entry>()};
   const std::optional<RefusedCall> refusal =
       co_await inspect_caller(&context_.kernel, std::bind_front(inspect_transfer, inspection));

@@ -2,7 +2,6 @@
 
 #include <set>
 #include <unordered_map>
-#include <vector>
 
 #include "fuse/mount_context.h"
 
@@ -41,29 +40,18 @@ class RingPositionGuard {
   Task<> observe_probe(InodeId inode_id, FileHandle handle, uint32_t thread_id);
   // Fails with kNotSupported if the result of `transfer` could be wrong.
   Task<Result<void>> check_transfer(NodePointer node, Transfer transfer, uint32_t thread_id);
-  // Call for each direct READ or WRITE that has transferred bytes.
-  void record_transfer(FileHandle handle, uint64_t offset, uint64_t size);
   void release_handle(FileHandle handle) { submitted_entries_.erase(handle); }
 
  private:
-  // The last adjacent requests of a handle. Any of them may have been the first of a transfer.
-  struct RequestSequence {
-    FileHandle handle = 0;
-    uint64_t first_offset = 0;
-    uint64_t last_offset = 0;
-    uint64_t end_offset = 0;
-  };
-
-  static constexpr size_t kSlotCount = 4096;
-
-  // No probe passes through overlayfs, and older kernels send none.
-  bool may_repeat_transfer(const Transfer& transfer) const;
+  // A worker sends no probe for a linked entry, through overlayfs, or on an older kernel.
+  bool is_worker(uint32_t thread_id);
 
   const MountContext& context_;
   // For each probed handle, the entries at the time of their submission. A ring may have lost them.
   std::unordered_map<FileHandle, std::set<Entry>> submitted_entries_;
-  // Indexed by the handle modulo kSlotCount.
-  std::vector<RequestSequence> sequences_ = std::vector<RequestSequence>(kSlotCount);
+  // Threads that are no workers. They expire before the kernel can reuse an ID.
+  std::set<uint32_t> plain_thread_ids_;
+  TimePoint plain_thread_expiry_{};
 };
 
 }  // namespace capfs::fuse

@@ -3,17 +3,19 @@ import struct
 
 from support_io_uring import Ring, convert_result, get_address, run_system_call
 
-IORING_OP_TIMEOUT, IOSQE_IO_HARDLINK, IOSQE_ASYNC = 11, 8, 16
+IORING_OP_FSYNC, IORING_OP_TIMEOUT, IOSQE_IO_HARDLINK, IOSQE_ASYNC = 3, 11, 8, 16
 CURRENT_POSITION = (1 << 64) - 1
 
 
 class BatchRing(Ring):
-    def add_entry(self, opcode: int, descriptor: int, buffer: bytearray, size: int, offset: int, flags: int = 0) -> int:
+    def add_entry(self, opcode: int, descriptor: int, buffer: bytearray | None, size: int, offset: int,
+                  flags: int = 0) -> int:
         """Returns the entry's identifier."""
         identifier = self.submission_count
         index = identifier % self.ENTRY_COUNT
         self.entries[64 * index:64 * index + 64] = struct.pack(
-            "BBHiQQIIQ24x", opcode, flags, 0, descriptor, offset, get_address(buffer), size, 0, identifier)
+            "BBHiQQIIQ24x", opcode, flags, 0, descriptor, offset, get_address(buffer) if buffer else 0, size, 0,
+            identifier)
         struct.pack_into("I", self.rings, self.sq_array + 4 * index, index)
         self.submission_count += 1
         struct.pack_into("I", self.rings, self.sq_tail, self.submission_count)
