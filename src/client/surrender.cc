@@ -22,6 +22,13 @@ void add_release_item(const CachedInode& inode, proto::SessionRequest& request) 
   item.set_retains_pin(inode.is_pinned);
 }
 
+// Not positive once a revoke may proceed.
+Duration get_remaining_hold_time(const CachedInode& inode, const ClientOptions& options,
+                                 TimePoint now) {
+  return has_bits(inode.held_bits, kBuffer) ? inode.buffer_grant_time + options.min_hold_time - now
+                                            : 0s;
+}
+
 }  // namespace
 
 CapabilitySurrender::CapabilitySurrender(EventLoop& loop, InodeTable& inodes, Flusher& flusher,
@@ -129,8 +136,8 @@ Task<> CapabilitySurrender::run_revoke(InodePointer inode, uint64_t event_sequen
   if (!revoke.announced_name().empty()) {
     co_await kernel_cache_.follow_move(inode->id, &revoke.announced_name());
   }
-  const Duration hold_time = inode->buffer_grant_time + options_.min_hold_time - loop_.get_time();
-  if (hold_time > 0s && has_bits(inode->held_bits, kBuffer)) co_await sleep_for(loop_, hold_time);
+  const Duration hold_time = get_remaining_hold_time(*inode, options_, loop_.get_time());
+  if (hold_time > 0s) co_await sleep_for(loop_, hold_time);
   if (generation == inode->session.get_generation() &&
       co_await surrender_bits(inode, retained_bits)) {
     proto::SessionRequest request;
@@ -148,7 +155,8 @@ std::vector<InodeId> CapabilitySurrender::find_progressing_revokes(ShardId shard
     if (get_shard_id(inode_id) != shard_id) continue;
     const bool is_flushing = inode->flush_lock.get_used_count() > 0 && !uploader_.is_stalled();
     if (std::exchange(inode->writes.has_recent_writeback, false) || is_flushing ||
-        inode->is_waiting_for_space) {
+        inode->is_waiting_for_space ||
+        get_remaining_hold_time(*inode, options_, loop_.get_time()) > 0s) {
       inode_ids.push_back(inode_id);
     }
   }

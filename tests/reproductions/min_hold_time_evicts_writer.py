@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB118
 """A mount that accepts --min-hold-time 30s is not evicted when another mount reads a file that it is writing.
 
 Correct: the mount refuses the option, or it keeps its sessions, every write and the fsync succeed and the file is intact.

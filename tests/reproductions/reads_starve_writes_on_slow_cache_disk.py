@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB123
 """On a worker whose cache disk writes 40 MB/s, one job keeps reading images while another writes 400 MiB.
 
 The servers are healthy, and the cache disk never stalls. C10: "uploads wait for it at most 1 s".

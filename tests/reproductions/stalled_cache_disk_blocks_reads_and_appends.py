@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB123
 """The cache disk stalls while jobs read cached images. Other jobs then append to a log and read 4 bytes twice.
 
 C10 limits the wait for a stalled cache disk to 1 s for uploads and 10 s for reads. Correct: the readers finish, and the

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB115
 """The writer's cache disk stalls (fsfreeze) while it writes an image, which another client then reads.
 
 C10: "uploads wait for a stalled cache disk at most 1 s". The servers are healthy and the writer has every byte in

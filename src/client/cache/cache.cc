@@ -135,8 +135,11 @@ class TieredCache final : public Cache {
   }
 
   Task<> wait_for_write_capacity() override {
+    // Fetches do not wait, so they can keep the queue of a slow disk above the bound.
+    const TimePoint start_time = loop_.get_time();
     while (get_queued_bytes() > memory_bytes_ / kWriteWaitDivisor) {
-      const Duration remaining = last_progress_time_ + kWriteStallTimeout - loop_.get_time();
+      const Duration remaining =
+          std::min(start_time, last_progress_time_) + kWriteStallTimeout - loop_.get_time();
       if (remaining <= 0ns) break;
       co_await write_completed_.wait_for(remaining);
     }

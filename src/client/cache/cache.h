@@ -60,11 +60,13 @@ class Cache {
   // Frees the memory of a chunk that is unlikely to be read soon, if the disk tier has it.
   virtual void release_memory(const Digest& digest) = 0;
   // Resumes when the memory that background disk writes hold is below its bound. The uploader
-  // awaits it; fetches never do. It does not wait for a disk that has stopped making progress.
+  // awaits it; fetches never do. It waits for at most 1 s, and not for a disk that has stopped
+  // making progress.
   virtual Task<> wait_for_write_capacity() = 0;
 
   // Writes the whole `chunk` to disk and retains no memory. Fails with kNoSpace beyond
-  // `spill_bytes`, or with the disk's error; the caller then keeps the chunk in memory.
+  // `spill_bytes`, or with the disk's error; the caller then keeps the chunk in memory. The task
+  // may be destroyed while it waits.
   virtual Task<Result<std::unique_ptr<SpilledChunk>>> spill_chunk(ChunkSlice chunk) = 0;
 
   // Metadata records of up to 8 MiB, on disk only. The value of a key never changes.

@@ -7,6 +7,10 @@ namespace {
 
 // Leaves most of the disk threads to reads when the kernel throttles writers.
 constexpr uint64_t kMaxConcurrentWriteCount = 8;
+// A stalled disk keeps these threads, and calls that need no cache use the same pool.
+constexpr uint64_t kMaxConcurrentReadCount = 16;
+// A spill keeps its chunk in memory until it ends, also if its caller has stopped waiting.
+constexpr uint64_t kMaxConcurrentSpillCount = 2 * kMaxConcurrentWriteCount;
 constexpr Duration kReadTimeout = 10s;
 constexpr int kMaxAttemptCount = 3;
 constexpr Duration kLogInterval = 10s;
@@ -74,6 +78,8 @@ DiskTier::DiskTier(EventLoop& loop, Disk& disk, Metrics& metrics, const Sha256& 
     : loop_(loop),
       log_(loop, disk, binding, limits),
       start_time_(loop.get_time()),
+      read_slots_(loop, kMaxConcurrentReadCount),
+      spill_slots_(loop, kMaxConcurrentSpillCount),
       write_slots_(loop, kMaxConcurrentWriteCount),
       admission_mutex_(loop, 1),
       space_changed_(loop),
@@ -115,16 +121,19 @@ void DiskTier::record_hit(const EntryKey& key, uint32_t block_index) {
 Promise<Result<ChunkSlice>> DiskTier::start_read(const Entry& entry, BlockRange blocks,
                                                  ReadStage stage) {
   Promise<Result<ChunkSlice>> promise(loop_);
-  auto result = std::make_shared<Result<ChunkSlice>>();
-  loop_.offload(
-      WorkKind::kDisk,
-      [result, files = log_.get_files(*entry.segment), slot = entry.make_index_slot(), blocks,
+  tasks_.spawn(run_read(
+      [files = log_.get_files(*entry.segment), slot = entry.make_index_slot(), blocks,
        stage]() mutable {
         // The last close of a removed file frees its storage, which must not happen on the loop.
-        *result = std::exchange(files, nullptr)->read_blocks(slot, blocks, stage);
+        return std::exchange(files, nullptr)->read_blocks(slot, blocks, stage);
       },
-      [result, promise] { promise.set_value(std::move(*result)); });
+      promise));
   return promise;
+}
+
+Task<> DiskTier::run_read(ReadWork work, Promise<Result<ChunkSlice>> promise) {
+  const Semaphore::Permit slot = co_await read_slots_.acquire();
+  promise.set_value(co_await run_offloaded(loop_, WorkKind::kDisk, std::move(work)));
 }
 
 void DiskTier::drop_entry(Entry& entry, const Error& error) {
@@ -177,6 +186,7 @@ Task<Result<void>> DiskTier::write_slice(EntryKind kind, ChunkSlice slice) {
 }
 
 Task<Result<std::unique_ptr<SpilledChunk>>> DiskTier::spill_chunk(ChunkSlice chunk) {
+  Semaphore::Permit slot = co_await spill_slots_.acquire();
   if (spilled_bytes_ + chunk.chunk_size > log_.get_limits().spill_bytes) {
     co_return make_error(ErrorCode::kNoSpace,
                          "cannot spill chunk_size={}: spilled_bytes={} spill_bytes={}",
@@ -184,11 +194,11 @@ Task<Result<std::unique_ptr<SpilledChunk>>> DiskTier::spill_chunk(ChunkSlice chu
   }
   // The write runs in tasks_, because its accounting must finish even if the caller is destroyed.
   const SpillPromise promise(loop_);
-  tasks_.spawn(run_spill(std::move(chunk), promise));
+  tasks_.spawn(run_spill(std::move(chunk), promise, std::move(slot)));
   co_return co_await promise.wait();
 }
 
-Task<> DiskTier::run_spill(ChunkSlice chunk, SpillPromise promise) {
+Task<> DiskTier::run_spill(ChunkSlice chunk, SpillPromise promise, Semaphore::Permit /*slot*/) {
   // A cached copy may be damaged, so a spill always writes a new one.
   const Extent extent = make_extent(EntryKind::kChunk, chunk);
   spilled_bytes_ += extent.total_size;

@@ -37,6 +37,7 @@ class DiskTier {
  private:
   class Pin;
   class PinnedChunk;
+  using ReadWork = absl::AnyInvocable<Result<ChunkSlice>()>;
   using SpillPromise = Promise<Result<std::unique_ptr<SpilledChunk>>>;
 
   // `pin` is set for WritePurpose::kSpill.
@@ -46,11 +47,12 @@ class DiskTier {
   };
 
   Promise<Result<ChunkSlice>> start_read(const Entry& entry, BlockRange blocks, ReadStage stage);
+  Task<> run_read(ReadWork work, Promise<Result<ChunkSlice>> promise);
   Task<Result<ChunkSlice>> read_pinned_entry(std::shared_ptr<Pin> pin, const Entry* entry);
   void drop_entry(Entry& entry, const Error& error);
   uint32_t get_epoch() const;
 
-  Task<> run_spill(ChunkSlice chunk, SpillPromise promise);
+  Task<> run_spill(ChunkSlice chunk, SpillPromise promise, Semaphore::Permit slot);
   Task<Result<WrittenEntry>> write_entry(Extent extent, ChunkSlice slice, WritePurpose purpose);
   Task<Result<void>> wait_for_room(Extent extent, WritePurpose purpose);
   Task<Result<WrittenEntry>> append_entry(Extent extent, ChunkSlice slice, WritePurpose purpose);
@@ -73,6 +75,8 @@ class DiskTier {
   uint64_t inserted_bytes_ = 0;
   uint64_t spilled_bytes_ = 0;
   std::optional<Promise<Result<ChunkSlice>>> overdue_read_;
+  Semaphore read_slots_;
+  Semaphore spill_slots_;
   Semaphore write_slots_;
   Semaphore admission_mutex_;
   // The write that holds admission_mutex_ and waits for room.

@@ -81,15 +81,12 @@ Task<> ChunkUploader::upload_chunk(const Upload* upload) {
   if (upload->transfer_class == proto::TRANSFER_CLASS_SHORT)
     slot = large_chunk_slots_.try_acquire();
   if (!slot) slot = slots.try_acquire();
-  if (!slot && memory_bytes_ > memory_.get_capacity_bytes() / 2) {
-    if (auto spilled_chunk = co_await cache_.spill_chunk(slice)) {
-      spilled_byte_count_.Increment(chunk.size);
-      chunk.spilled_chunk = *std::move(spilled_chunk);
-      slice = {};
-      release_memory(chunk);
-    }
+  if (!slot) {
+    // A spill that has not ended by then is cancelled, so a stalled disk delays no upload.
+    TaskScope spill;
+    if (memory_bytes_ > memory_.get_capacity_bytes() / 2) spill.spawn(spill_chunk(&chunk, &slice));
+    slot = co_await slots.acquire();
   }
-  if (!slot) slot = co_await slots.acquire();
   if (!upload->is_needed()) co_return;
 
   if (chunk.spilled_chunk) {
@@ -117,6 +114,15 @@ Task<> ChunkUploader::upload_chunk(const Upload* upload) {
   cache_.insert_blocks(std::move(slice));
   // A full chunk is part of a large file, which would otherwise displace the whole memory cache.
   if (chunk.size == kMaxChunkSize) cache_.release_memory(digest);
+}
+
+Task<> ChunkUploader::spill_chunk(DirtyChunk* chunk, ChunkSlice* slice) {
+  auto spilled_chunk = co_await cache_.spill_chunk(*slice);
+  if (!spilled_chunk) co_return;
+  spilled_byte_count_.Increment(chunk->size);
+  chunk->spilled_chunk = *std::move(spilled_chunk);
+  *slice = {};
+  release_memory(*chunk);
 }
 
 ChunkIo::ChunkIdAllocator ChunkUploader::Upload::make_id_allocator() const {

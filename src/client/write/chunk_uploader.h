@@ -45,6 +45,8 @@ class ChunkUploader {
 
   Task<> run_upload(Upload upload);
   Task<> upload_chunk(const Upload* upload);
+  // Frees the memory of `chunk` and of its `slice` if the cache disk takes it.
+  Task<> spill_chunk(DirtyChunk* chunk, ChunkSlice* slice);
   // Sends a recipe if stored chunks have enough pieces of `slice`, and another one if some of those
   // chunks were collected.
   Task<> transfer_recipe(const Upload* upload, const ChunkSlice* slice);
