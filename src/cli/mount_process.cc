@@ -10,6 +10,7 @@
 #include "base/posix_disk.h"
 #include "base/text.h"
 #include "base/whole_file.h"
+#include "cli/daemon_supervisor.h"
 #include "cli/monitoring/metrics_server.h"
 #include "cli/peer_network.h"
 #include "cli/process_runtime.h"
@@ -171,6 +172,7 @@ Result<std::string> make_instance_id(const std::filesystem::path& cache_director
 }
 
 Result<void> run_mount_process(const MountProcessOptions& options) {
+  CAPFS_RETURN_IF_ERROR(supervise_daemon_in_container());
   CAPFS_ASSIGN_OR_RETURN(const ClusterConfig config, read_cluster_config(options.cluster_file));
   CAPFS_ASSIGN_OR_RETURN(fuse::MountLock lock, claim_cache_directory(options.cache_directory,
                                                                      options.mount_point, config));

@@ -59,6 +59,14 @@ bool is_daemon_dead(const std::filesystem::path& path) {
   return false;
 }
 
+// The table also lists a mount that a later one on a parent directory has covered. Sends no request
+// to the mount on `path`.
+bool is_mount_covered(const std::filesystem::path& path) {
+  struct statx status{};
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &status) != 0) return errno == ENOENT;
+  return (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0;
+}
+
 std::optional<std::string> find_mount_type(const std::filesystem::path& path) {
   std::optional<std::string> type;
   const std::unique_ptr<FILE, decltype(&endmntent)> table(setmntent("/proc/self/mounts", "re"),
@@ -66,7 +74,7 @@ std::optional<std::string> find_mount_type(const std::filesystem::path& path) {
   while (const mntent* entry = table ? getmntent(table.get()) : nullptr) {
     if (path.native() == entry->mnt_dir) type = entry->mnt_type;
   }
-  return type;
+  return type && is_mount_covered(path) ? std::nullopt : type;
 }
 
 }  // namespace

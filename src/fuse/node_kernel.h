@@ -74,6 +74,8 @@ class NodeKernel {
   virtual bool is_caller_asleep(uint32_t thread_id) = 0;
   // While the gate is closed, each read waits for the daemon before it loads i_size.
   virtual Task<Result<void>> set_read_gate(NodeId node_id, bool is_closed) = 0;
+  // Frees an open gate, which keeps the inode in the kernel. The node must have no reader.
+  virtual Task<> remove_read_gate(NodeId node_id) = 0;
 };
 
 }  // namespace capfs::fuse

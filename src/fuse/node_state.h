@@ -150,6 +150,8 @@ struct SizeState {
   std::list<PageRange> split_pages;
 
   bool is_gate_closed = false;
+  // From the first closing until NodeKernel::remove_read_gate().
+  bool has_gate = false;
   // copy_file_range() loads i_size before it reaches the gate. This is the lowest outdated value
   // that it may have found on a descriptor that is still open.
   uint64_t min_outdated_size = kUnboundedEnd;

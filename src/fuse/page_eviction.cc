@@ -8,6 +8,7 @@
 #include <sys/sysmacros.h>
 
 #include <fstream>
+#include <iterator>
 #include <sstream>
 #include <vector>
 
@@ -73,11 +74,37 @@ void visit_open_files(pid_t process_id, const FileDescriptor& process, dev_t dev
   }
 }
 
-// Returns no descriptor if /proc belongs to another PID namespace, and so names other processes.
-FileDescriptor open_process(pid_t process_id) {
-  std::error_code error;
-  if (std::filesystem::read_symlink("/proc/self", error) != std::to_string(getpid())) return {};
+FileDescriptor open_local_process(pid_t process_id) {
   return FileDescriptor(static_cast<int>(syscall(SYS_pidfd_open, process_id, 0)));
+}
+
+// Returns the numbers on the line of the file at `path` that starts with `label`.
+std::vector<pid_t> read_process_ids(const std::string& path, std::string_view label) {
+  std::ifstream file(path);
+  for (std::string line; std::getline(file, line);) {
+    if (!line.starts_with(label)) continue;
+    std::istringstream numbers(line.substr(label.size()));
+    return {std::istream_iterator<pid_t>(numbers), std::istream_iterator<pid_t>()};
+  }
+  return {};
+}
+
+// /proc may belong to an ancestor of this process's PID namespace, and then has other IDs.
+pid_t get_procfs_id(const FileDescriptor& process) {
+  const auto ids = read_process_ids(fmt::format("/proc/self/fdinfo/{}", process.get()), "Pid:");
+  return ids.empty() ? -1 : ids.front();
+}
+
+// Returns no descriptor for a process outside this process's PID namespace.
+FileDescriptor open_process(pid_t procfs_id) {
+  for (const pid_t process_id :
+       read_process_ids(fmt::format("/proc/{}/status", procfs_id), "NSpid:")) {
+    if (FileDescriptor process = open_local_process(process_id);
+        get_procfs_id(process) == procfs_id) {
+      return process;
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -89,7 +116,8 @@ int map_and_unmap(int descriptor) {
 
 FileDescriptor find_open_symlink(pid_t process_id, dev_t device_number) {
   FileDescriptor link;
-  visit_open_files(process_id, open_process(process_id), device_number, S_IFLNK,
+  const FileDescriptor process = open_local_process(process_id);
+  visit_open_files(get_procfs_id(process), process, device_number, S_IFLNK,
                    [&](FileDescriptor file) { link = std::move(file); });
   return link;
 }

@@ -25,6 +25,12 @@ int mark_object(const FileDescriptor& group, unsigned flags, int descriptor,
   return fanotify_mark(group.get(), flags, mask, AT_FDCWD, path.c_str());
 }
 
+// A thread that has not returned from its event keeps a destroyed mark in the kernel's list, and
+// then all events that meet the mark pass. An ignored event that nobody requests keeps it alive.
+int change_mark_retention(const FileDescriptor& group, unsigned flags, int descriptor) {
+  return mark_object(group, flags | kIgnoringFlags, descriptor, FAN_OPEN_EXEC);
+}
+
 // An `error_number` of 0 allows the read.
 void send_response(const FileDescriptor& group, int descriptor, int error_number) {
   const auto write_response = [&](uint32_t value) {
@@ -71,14 +77,18 @@ int ReadGate::enable_events(int root_descriptor) const {
 }
 
 int ReadGate::set_closed(int node_descriptor, bool is_closed) const {
+  if (!is_closed && change_mark_retention(event_group_, FAN_MARK_ADD, node_descriptor) != 0)
+    return -1;
   return mark_object(event_group_, is_closed ? FAN_MARK_ADD : FAN_MARK_REMOVE, node_descriptor);
 }
 
-// A waiting event keeps a destroyed mark in the kernel's list, and then all events of the file
-// system pass. An ignored event that nobody requests keeps the mark alive.
+int ReadGate::remove_mark(int node_descriptor) const {
+  return change_mark_retention(event_group_, FAN_MARK_REMOVE, node_descriptor);
+}
+
 int ReadGate::close_all_nodes(int descriptor) const {
   constexpr unsigned kFlags = FAN_MARK_ADD | FAN_MARK_FILESYSTEM;
-  if (mark_object(event_group_, kFlags | kIgnoringFlags, descriptor, FAN_OPEN_EXEC) != 0) return -1;
+  if (change_mark_retention(event_group_, kFlags, descriptor) != 0) return -1;
   return mark_object(event_group_, kFlags, descriptor);
 }
 

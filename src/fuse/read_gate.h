@@ -27,11 +27,13 @@ class ReadGate {
   bool has_unexamined_events() const;
   ~ReadGate() { stop_thread(); }
 
-  // These two are thread-safe, need a ThreadScope, and return -1 and set errno on failure.
+  // These three are thread-safe, need a ThreadScope, and return -1 and set errno on failure.
   //
   // Call once for the mount, before a file is opened: open() selects the events of a descriptor.
   int enable_events(int root_descriptor) const;
   int set_closed(int node_descriptor, bool is_closed) const;
+  // Call for an open gate, once no thread can be in a read of the node.
+  int remove_mark(int node_descriptor) const;
 
   // For the watchdog, which shares both descriptors. They act on all nodes, and independently of
   // set_closed(). `descriptor` may cause a GETATTR unless it is a symbolic link of the mount.

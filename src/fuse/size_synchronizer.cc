@@ -333,6 +333,7 @@ Task<> SizeSynchronizer::update_gate(NodePointer node) {
     const Result<void> result = co_await kernel_.set_read_gate(node->id, !state.is_gate_closed);
     if (result || state.is_gate_closed) {
       state.is_gate_closed = !state.is_gate_closed;
+      state.has_gate = true;
     } else if (result.error().code == ErrorCode::kStaleInode && node->lookup_count > 0) {
       // The caller of CREATE has not created the inode yet.
       co_await sleep_for(loop_, kPollInterval);
@@ -341,6 +342,10 @@ Task<> SizeSynchronizer::update_gate(NodePointer node) {
                    result.error().format());
       break;
     }
+  }
+  if (node->handles.readable_count == 0 && !state.is_gate_closed &&
+      std::exchange(state.has_gate, false)) {
+    co_await kernel_.remove_read_gate(node->id);
   }
 }
 
@@ -445,7 +450,7 @@ void SizeSynchronizer::observe_release(const NodePointer& node) {
     node->size_state.min_outdated_size = kUnboundedEnd;
     node->size_state.needs_copy_barrier = false;
   }
-  if (node->size_state.is_gate_closed && !needs_closed_gate(*node)) tasks_.spawn(update_gate(node));
+  if (node->size_state.has_gate && !needs_closed_gate(*node)) tasks_.spawn(update_gate(node));
 }
 
 void SizeSynchronizer::end_answered_call(Node& node) {

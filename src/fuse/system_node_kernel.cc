@@ -423,6 +423,12 @@ Task<Result<void>> SystemNodeKernel::enable_read_gate() {
   co_return {};
 }
 
+Task<> SystemNodeKernel::remove_read_gate(NodeId node_id) {
+  if (gate_ == nullptr) co_return;
+  std::ignore =
+      co_await run_short_call(node_id, O_PATH, std::bind_front(&ReadGate::remove_mark, gate_));
+}
+
 Task<Result<void>> SystemNodeKernel::set_read_gate(NodeId node_id, bool is_closed) {
   if (gate_ == nullptr) co_return {};
   const auto action = [=, this](int descriptor) {

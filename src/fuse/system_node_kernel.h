@@ -51,6 +51,7 @@ class SystemNodeKernel final : public NodeKernel {
   void lock_inode(NodeId node_id, absl::AnyInvocable<void(InodeLock)> on_locked) override;
   bool is_caller_asleep(uint32_t thread_id) override;
   Task<Result<void>> set_read_gate(NodeId node_id, bool is_closed) override;
+  Task<> remove_read_gate(NodeId node_id) override;
 
   bool is_aborted() const { return !is_connected(device_); }
   // wait_for_readers() includes the process of `opener_id`, even if /proc shows no descriptor.

@@ -1,0 +1,77 @@
+#!/usr/bin/env python3
+# Expected failure: KB154 (race)
+"""K8, C4, B8: when the daemon's memory cgroup runs out of memory, mappings do not keep old bytes.
+
+The daemon runs in a version 1 memory cgroup, in which another process fills a tmpfs up to the limit. Mount 0 then
+overwrites and syncs files that a job outside the cgroup has mapped.
+Correct: each mapping shows the new bytes or the access fails.
+WITHOUT_TRIGGER=1 kills the daemon with SIGKILL instead.
+"""
+import contextlib
+import mmap
+import os
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from harness import (ChildCall, Cluster, Result, compare_values, require_condition, run_command, run_reproduction,
+                     wait_until)
+
+HAS_TRIGGER = os.environ.get("WITHOUT_TRIGGER") != "1"
+FILE_COUNT, SIZE = 500, 1 << 20
+OFFSET = SIZE - 4096
+MEMORY_LIMIT = 256 << 20
+
+
+@contextlib.contextmanager
+def create_memory_cgroup() -> Iterator[Path]:
+    """Yields a new child of this process's version 1 memory cgroup."""
+    rows = [line.split(":") for line in Path("/proc/self/cgroup").read_text().splitlines()]
+    parents = [row[2] for row in rows if row[1] == "memory"]
+    require_condition(bool(parents), "the version 1 memory controller is not mounted")
+    cgroup = Path(f"/sys/fs/cgroup/memory{parents[0]}/capfs-test-{os.getpid()}")
+    cgroup.mkdir()
+    try:
+        (cgroup / "memory.limit_in_bytes").write_text(str(MEMORY_LIMIT))
+        yield cgroup
+    finally:
+        wait_until(lambda: not (cgroup / "tasks").read_text())
+        cgroup.rmdir()
+
+
+def write_markers(cluster: Cluster, marker: bytes) -> None:
+    for index in range(FILE_COUNT):
+        descriptor = os.open(cluster.mounts[0] / f"image-{index}", os.O_WRONLY | os.O_CREAT)
+        os.pwrite(descriptor, marker.ljust(SIZE - OFFSET, b"."), OFFSET)
+        os.fsync(descriptor)
+        os.close(descriptor)
+
+
+def check_behavior(cluster: Cluster) -> Result:
+    write_markers(cluster, b"old")
+    mount_point, scratch = cluster.make_local_directory("mount"), cluster.make_local_directory("scratch")
+    run_command("mount", "-t", "tmpfs", "tmpfs", scratch)
+    with create_memory_cgroup() as cgroup:
+        enter_cgroup = ["sh", "-c", 'echo $$ > "$0/cgroup.procs" && exec "$@"', cgroup]
+        daemon = cluster.start_mount("worker", mount_point, enter_cgroup)
+        require_condition(daemon is not None, "the client has not mounted")
+        try:
+            mappings = [mmap.mmap(os.open(mount_point / f"image-{index}", os.O_RDONLY), SIZE, prot=mmap.PROT_READ)
+                        for index in range(FILE_COUNT)]
+            require_condition(all(mapping.find(b"old") == OFFSET for mapping in mappings), "a first read is wrong")
+            if HAS_TRIGGER:
+                run_command(*enter_cgroup, "dd", "if=/dev/zero", f"of={scratch}/filler", "bs=64k",
+                            f"count={2 * MEMORY_LIMIT >> 16}", check=False)
+            else:
+                daemon.kill()
+            write_markers(cluster, b"new")
+            time.sleep(1)
+            outcomes = [ChildCall(mapping.__getitem__, slice(OFFSET, OFFSET + 3)).wait_for_outcome(5) for mapping in mappings]
+            print(f"daemon_status={daemon.poll()}", (cgroup / "memory.oom_control").read_text().splitlines()[-1])
+        finally:
+            (scratch / "filler").unlink(missing_ok=True)
+            daemon.kill()
+    return compare_values({"old_mappings": 0}, {"old_mappings": outcomes.count(b"old")})
+
+
+run_reproduction(check_behavior, "--shards", "1", "--lease", "3s", "--mounts", "1")
