@@ -132,7 +132,10 @@ class DataServerImplementation final : public DataServer {
   }
 
   HandlerTask<proto::HeartbeatResponse> answer_heartbeat(proto::HeartbeatRequest request, Buffer) {
+    const uint64_t current_version = request.map_version();
     CAPFS_CO_RETURN_IF_ERROR(co_await accept_heartbeat(std::move(request)));
+    if (current_version == get_map_version())
+      context_.map_confirmation_time = context_.loop.get_time();
     store_->refresh_space();
     store_->request_disk_probe();
     reconciler_.request_pass();

@@ -48,6 +48,8 @@ struct ServerContext {
   // Set once a map names this process's boot ID. That map is newer than every fence that an earlier
   // process set, even if the disk is an old copy. Until then, the server only serves reads.
   std::optional<ServerIndex> own_index;
+  // When a heartbeat last showed that this server has the root shard's current map.
+  TimePoint map_confirmation_time{};
 };
 
 }  // namespace capfs

@@ -12,6 +12,9 @@ constexpr Duration kMemberFailureTimeout = 2s;
 constexpr Duration kResendDelay = 100ms;
 constexpr Duration kMinHedgeDelay = 1s;
 constexpr Duration kWriteTimeout = 55s;
+// Less than ClusterMapOptions::abandonment_delay. Until then, no majority of a copyset is replaced
+// unless one of its members has learned of a later epoch.
+constexpr Duration kDegradedMapLifetime = 30min;
 
 }  // namespace
 
@@ -53,6 +56,12 @@ class WriteCoordinator::Write {
     if (!is_writable(copyset)) {
       return make_error(ErrorCode::kBusy, "copyset_id={} has active_count={} of {} members",
                         key_.copyset_id, count_active_members(copyset), copyset.members_size());
+    }
+    if (const Duration map_age = context_.loop.get_time() - context_.map_confirmation_time;
+        is_degraded(copyset) && map_age > kDegradedMapLifetime) {
+      return make_error(ErrorCode::kBusy,
+                        "copyset_id={} is degraded in a map of age={}s, above the limit of {}s",
+                        key_.copyset_id, map_age / 1s, kDegradedMapLifetime / 1s);
     }
     // While a member is likely to refuse, the others store nothing. Each refused write would
     // otherwise leave garbage on them.

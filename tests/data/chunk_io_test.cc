@@ -332,6 +332,19 @@ TEST(PartitionTest, WritesUseThePrimaryThatReachesBothOtherMembers) {
   }
 }
 
+TEST(PartitionTest, LeaderThatReachesTooFewDataServersTransfersItsRole) {
+  for (size_t index = 0; index < 3; ++index) {
+    DataCluster cluster({.metadata_server_count = 3, .shard_count = 2});
+    cluster.get_world().advance_time(10s);
+    cluster.get_network().partition_hosts({cluster.get_metadata_host(index).get_name()},
+                                          {"data-0", "data-1"});
+    cluster.get_world().advance_time(20s);
+    cluster.restart_client();
+    cluster.read_chunks(cluster.write_chunks(4, 1000));
+    EXPECT_TRUE(cluster.get_status().is_fully_replicated());
+  }
+}
+
 TEST(PartitionTest, ServerThatOnlyTheLeaderReachesIsExcluded) {
   DataCluster cluster;
   cluster.get_network().partition_hosts({"data-0"}, {"data-1", "data-2", "client"});

@@ -284,6 +284,27 @@ TEST(HealingTest, MemberWithTheLastCopyOfAnUncommittedChunkIsNotReplaced) {
   EXPECT_EQ(cluster.count_replicas(*chunk), 3);
 }
 
+TEST(HealingTest, ReplacedMembersAcknowledgeNoWrite) {
+  DataCluster cluster({.data_server_count = 5});
+  for (const size_t index : {2, 3, 4}) cluster.get_host(index).crash_processes();
+  for (const WrittenChunk& chunk : cluster.write_chunks(4, 1000)) cluster.unreference_chunk(chunk);
+  cluster.get_world().advance_time(2s);
+  for (const WrittenChunk& chunk : cluster.write_chunks(4, 1000)) cluster.unreference_chunk(chunk);
+  cluster.get_network().partition_hosts({"data-0", "data-1"},
+                                        {"metadata-0", "data-2", "data-3", "data-4"});
+  cluster.get_network().partition_hosts({"client"}, {"metadata-0", "data-2", "data-3", "data-4"});
+  for (const size_t index : {2, 3, 4}) ASSERT_OK(cluster.restart_server(index));
+  const auto count_memberships = [&] {
+    const auto status = cluster.get_status();
+    return status.servers(0).copyset_count() + status.servers(1).copyset_count();
+  };
+  cluster.get_world().advance_time(1min);
+  EXPECT_GT(count_memberships(), 0);
+  cluster.get_world().advance_time(1h);
+  ASSERT_EQ(count_memberships(), 0);
+  EXPECT_FALSE(cluster.write_chunk(1000));
+}
+
 TEST(HealingTest, MajorityThatRestartsReplacesTheThirdMember) {
   DataCluster cluster({.data_server_count = 4});
   const auto chunks = cluster.write_chunks(20, 1000);

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB108
 """Writes are available while a majority of some copyset is up, also if one metadata server has a network fault.
 
 The leader of shard 0 cannot reach the data servers. Every other connection works. A worker then mounts and saves a

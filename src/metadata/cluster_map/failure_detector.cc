@@ -16,6 +16,9 @@ constexpr int kDownFailureCount = 2;
 // This many data servers, each with this long a silence, exclude a server that the leader reaches.
 constexpr size_t kExcludingReporterCount = 2;
 constexpr Duration kExcludingSilence = 2s;
+constexpr Duration kMaxRefusalLatency = 500ms;
+// How long a leader tries to transfer its role before it makes the last copyset unwritable.
+constexpr Duration kLeadershipTransferTimeout = 2s;
 constexpr Duration kDiskExclusionDuration = 5s;
 // An exclusion that starts within this time of the previous one's end lasts twice as long.
 constexpr Duration kExclusionRecurrenceWindow = 1min;
@@ -86,6 +89,15 @@ void FailureDetector::exclude_server(Server& server, Duration min_duration) {
   server.excluded_until = now + server.exclusion_duration;
 }
 
+// A leader that is cut off from the data servers must not stop the clients that reach them.
+bool FailureDetector::may_be_leader_fault(ServerIndex server_index) const {
+  const Server& server = servers_[server_index];
+  const proto::DataServerEntry& entry = map_.servers(server_index);
+  return server.is_unresponsive && !server.is_refusing && entry.is_up() && !is_removed(entry) &&
+         get_down_duration(server) < kLeadershipTransferTimeout &&
+         !is_writable_without(server_index);
+}
+
 Duration FailureDetector::get_down_duration(const Server& server) const {
   return server.down_since ? loop_.get_time() - *server.down_since : 0ns;
 }
@@ -118,6 +130,7 @@ std::vector<ServerVerdict> FailureDetector::get_verdicts() const {
   std::vector<ServerVerdict> verdicts;
   for (const Server& server : servers_) {
     ServerVerdict& verdict = verdicts.emplace_back();
+    if (may_be_leader_fault(verdicts.size() - 1)) continue;
     if (is_down(server)) {
       const Duration down_time = get_down_duration(server);
       verdict = {.state = ServerVerdict::State::kDown,
@@ -184,6 +197,11 @@ Task<> FailureDetector::run_heartbeats() {
     }
     publish_verdicts();
     poll_servers();
+    for (ServerIndex index = 0; index < servers_.size(); ++index) {
+      if (!may_be_leader_fault(index)) continue;
+      context_.give_up_leadership();
+      break;
+    }
   }
 }
 
@@ -209,6 +227,7 @@ Task<> FailureDetector::send_heartbeat(ServerIndex server_index) {
       get_server_address(map_.servers(server_index)), std::move(request),
       {.timeout = kHeartbeatCallTimeout, .priority = Priority::kHigh});
   if (sequence < server.response_sequence) co_return;
+  server.is_refusing = !reply && loop_.get_time() - send_time < kMaxRefusalLatency;
   if (!reply) {
     server.failure_sequence = std::max(server.failure_sequence, sequence);
     if (server.is_unresponsive) co_return;

@@ -41,6 +41,7 @@ class FailureDetector {
     Duration latency{};
     int consecutive_failure_count = 0;
     bool is_unresponsive = false;
+    bool is_refusing = false;  // The last heartbeat failed quickly, as when the process is gone.
     std::optional<TimePoint> down_since;
     bool is_suspected = false;
     // The last time at which each data server reported a long silence.
@@ -51,6 +52,7 @@ class FailureDetector {
 
   bool is_down(const Server& server) const;
   bool is_writable_without(ServerIndex server_index) const;
+  bool may_be_leader_fault(ServerIndex server_index) const;
   bool has_only_abandoned_down_members(CopysetId copyset_id) const;
   Duration get_down_duration(const Server& server) const;
   void exclude_server(Server& server, Duration min_duration);
