@@ -15,3 +15,7 @@ the map by about 2 s for each.
 
 **Failed attempt.** The first version only left the map unchanged. That does not help a leader that reaches a minority, and no
 restarted server could join.
+
+**Elsewhere.** A data server asked only a shard's leader to confirm a new session, so the same partition of any other shard's leader
+stopped that session's writes. A follower now confirms too (`DataFaultTest.ShardLeaderThatNoDataServerReachesStopsNoNewSession`).
+Collection and reconciliation still need each shard's leader, and wait for the end of such a partition.

@@ -18,6 +18,8 @@ constexpr size_t kExtentFramingBytes = 4;
 // Readers lag behind the writer by one step, and each step costs a message to each of them.
 constexpr int kElapsedTimePerStepInterval = 16;
 constexpr int kMaxStepIntervalFactor = 12;
+constexpr Duration kCompactionTimeout = 60s;
+constexpr Duration kCompactionRetryDelay = 1s;
 
 proto::Extent make_extent(uint64_t begin, uint64_t end, const DirtyChunk& chunk,
                           uint32_t chunk_offset) {
@@ -207,11 +209,18 @@ Task<Result<void>> Flusher::build_extents(const Flush* flush, SegmentCommit* seg
     }
   }
   Result<void> result;
-  do {
+  while (true) {
     result = co_await compact_if_needed(flush, segment);
     CAPFS_CO_RETURN_IF_ERROR(flush->check_session());
-  } while (has_error(result, ErrorCode::kStaleFill));
-  if (result || has_error(result, ErrorCode::kNoSpace)) co_return result;
+    if (result || has_error(result, ErrorCode::kNoSpace)) co_return result;
+    if (has_error(result, ErrorCode::kStaleFill)) continue;
+    // Every replica may fail a read for a short time.
+    const TimePoint now = loop_.get_time();
+    flush->compaction_deadline = flush->compaction_deadline.value_or(now + kCompactionTimeout);
+    if (now >= *flush->compaction_deadline) break;
+    co_await sleep_for(loop_, kCompactionRetryDelay);
+    CAPFS_CO_RETURN_IF_ERROR(flush->check_session());
+  }
 
   spdlog::error("cannot compact segment_index={} of inode_id={}: {}", segment->segment_index,
                 inode.id, result.error().format());

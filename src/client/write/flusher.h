@@ -60,6 +60,8 @@ class Flusher {
     TimePoint next_step_time{};
     std::optional<TimePoint> first_step_time{};
     mutable bool is_file_unreachable = false;  // Caches a true check_unreachable().
+    // Until when compactions are retried, from the first one that could not read its segment.
+    mutable std::optional<TimePoint> compaction_deadline{};
   };
 
   // Waits until all of `segments` are durable or a step is due. Moves those to commit to the front,

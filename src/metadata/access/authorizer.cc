@@ -169,7 +169,8 @@ Task<Result<void>> Authorizer::check_inode(const AccessScope* scope, SessionId s
 Task<Result<Reply<proto::CheckSessionResponse>>> Authorizer::check_session(
     RequestContext /*caller*/, proto::CheckSessionRequest request) {
   const PeerIdentity owner{.name = request.peer_name()};
-  if (!leader_.authenticate(owner, request.session())) {
+  // A follower also confirms, because the data server may not reach the leader.
+  if (leader_.find_own_session(owner, request.session()) == nullptr) {
     CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
     CAPFS_CO_RETURN_IF_ERROR(leader_.authenticate(owner, request.session()));
   }

@@ -70,6 +70,9 @@ class SessionLeader {
   // report kSessionFenced only after confirming the leadership.
   Result<const Session*> authenticate(const PeerIdentity& peer,
                                       const proto::SessionHandle& handle) const;
+  // Searches the applied state, also on a follower. Returns null if `peer` has no such session.
+  const Session* find_own_session(const PeerIdentity& peer,
+                                  const proto::SessionHandle& handle) const;
 
  private:
   struct Term {
@@ -86,8 +89,6 @@ class SessionLeader {
     std::unique_ptr<LookupServer> lookups;
   };
 
-  const Session* find_own_session(const PeerIdentity& peer,
-                                  const proto::SessionHandle& handle) const;
   Task<> run_lease_timer();
   Task<> run_proposals();
   Task<> run_event_delivery();
