@@ -11,4 +11,4 @@
 
 **Cost:** A script that passed an empty value to get the default must omit the option.
 
-**Test:** `expire_with_empty_path_removes_everything.py`.
+**Test:** `expire_with_empty_path_removes_everything.py`, `empty_subtree_issues_unrestricted_certificate.py`.

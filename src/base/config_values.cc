@@ -95,6 +95,11 @@ Result<uint64_t> parse_size(std::string_view text) {
 }
 
 Result<Duration> parse_duration(std::string_view text) {
+  if (trim_whitespace(text).ends_with('M')) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the unit of \"{}\" can mean months or minutes: use d or min",
+                      escape_bytes(text));
+  }
   CAPFS_ASSIGN_OR_RETURN(
       const int64_t count,
       parse_quantity(text, kDurationUnits, "duration",

@@ -6,17 +6,21 @@
 namespace capfs {
 namespace {
 
+constexpr int kMaxVisitCount = 10;
+
 // Returns the number of errors, which it prints. A path that `is_listed` may have been removed or
 // replaced.
 size_t visit_tree(const std::filesystem::path& path, bool is_directory, bool is_listed,
                   const FileVisitor& visit_file) {
   const auto has_vanished = [is_listed](int error_number) {
     return is_listed &&
-           (error_number == ENOENT || error_number == ESTALE || error_number == ENOTDIR ||
-            error_number == convert_to_errno(ErrorCode::kBusy));
+           (error_number == ENOENT || error_number == ESTALE || error_number == ENOTDIR);
   };
   if (!is_directory) {
-    const Result<void> result = visit_file(path);
+    Result<void> result = visit_file(path);
+    // The file was changed or replaced during the visit.
+    for (int count = 1; count < kMaxVisitCount && has_error(result, ErrorCode::kBusy); ++count)
+      result = visit_file(path);
     if (result || has_vanished(convert_to_errno(result.error().code))) return 0;
     fmt::print(stderr, "capfs: {}\n", result.error().message);
     return 1;

@@ -2,6 +2,7 @@
 #include <sys/stat.h>
 
 #include <atomic>
+#include <mutex>
 #include <thread>
 #include <vector>
 
@@ -34,6 +35,38 @@ struct WarmTotals {
   std::atomic<uint64_t> error_count = 0;
 };
 
+// The client skips a cache write if its queue is long, so the readers wait for the cache disk.
+class CacheWritePacer {
+ public:
+  explicit CacheWritePacer(std::filesystem::path path) : path_(std::move(path)) {}
+
+  // Blocks every caller while the queue is long.
+  void add_bytes(uint64_t byte_count) {
+    const std::scoped_lock lock(mutex_);
+    unchecked_bytes_ += byte_count;
+    if (unchecked_bytes_ < kCheckIntervalBytes) return;
+    unchecked_bytes_ = 0;
+    wait_for_queue();
+  }
+
+ private:
+  static constexpr uint64_t kCheckIntervalBytes = 8 * kMiB;
+  static constexpr double kMaxQueuedBytes = 16 * kMiB;
+
+  // Other jobs can keep the queue long, and the disk can stall, so the wait is bounded.
+  void wait_for_queue() const {
+    const auto deadline = std::chrono::steady_clock::now() + 2s;
+    while (read_mount_metric(path_, "capfs_cache_queued_bytes").value_or(0) > kMaxQueuedBytes &&
+           std::chrono::steady_clock::now() < deadline) {
+      std::this_thread::sleep_for(10ms);
+    }
+  }
+
+  const std::filesystem::path path_;
+  std::mutex mutex_;
+  uint64_t unchecked_bytes_ = 0;
+};
+
 Result<void> list_file(const std::filesystem::path& path, std::vector<ListedFile>& files) {
   struct stat status{};
   if (stat(path.c_str(), &status) != 0) {
@@ -47,7 +80,7 @@ Result<void> list_file(const std::filesystem::path& path, std::vector<ListedFile
 
 // Reads the data that `file` had when it was listed, and no hole.
 Result<void> read_file(const ListedFile& file, Buffer& buffer, ProgressBar& progress,
-                       WarmTotals& totals) {
+                       CacheWritePacer& pacer, WarmTotals& totals) {
   // O_DIRECT keeps a settled file out of the kernel's page cache.
   const FileDescriptor descriptor(
       open(file.path.c_str(), O_RDONLY | O_DIRECT | O_NONBLOCK | O_CLOEXEC));
@@ -70,12 +103,14 @@ Result<void> read_file(const ListedFile& file, Buffer& buffer, ProgressBar& prog
     offset += count;
     totals.byte_count += count;
     progress.add_bytes(count);
+    pacer.add_bytes(count);
   }
   ++totals.file_count;
   return {};
 }
 
-void read_files(const std::vector<ListedFile>& files, uint64_t cache_bytes, WarmTotals& totals) {
+void read_files(const std::vector<ListedFile>& files, uint64_t cache_bytes, CacheWritePacer& pacer,
+                WarmTotals& totals) {
   uint64_t total_bytes = 0;
   for (const ListedFile& file : files) total_bytes += file.allocated_bytes;
   if (total_bytes > cache_bytes) {
@@ -89,7 +124,7 @@ void read_files(const std::vector<ListedFile>& files, uint64_t cache_bytes, Warm
     thread = start_thread_with_retries<std::jthread>([&] {
       Buffer buffer = Buffer::allocate(kReadSize);
       for (size_t index = next_index++; index < files.size(); index = next_index++) {
-        const Result<void> result = read_file(files[index], buffer, progress, totals);
+        const Result<void> result = read_file(files[index], buffer, progress, pacer, totals);
         if (result) continue;
         ++totals.error_count;
         progress.print_line("capfs: " + result.error().message);
@@ -105,7 +140,19 @@ Result<void> run_warm(const std::filesystem::path& path) {
   Result<void> listing = visit_mounted_files(
       path, "listed", [&](const std::filesystem::path& file) { return list_file(file, files); });
   WarmTotals totals;
-  read_files(files, static_cast<uint64_t>(cache_bytes), totals);
+  const auto count_skipped_writes = [&path] {
+    return read_mount_metric(path, "capfs_cache_skipped_writes_total").value_or(0);
+  };
+  const double initial_skipped_count = count_skipped_writes();
+  CacheWritePacer pacer(path);
+  read_files(files, static_cast<uint64_t>(cache_bytes), pacer, totals);
+  if (const double skipped_count = count_skipped_writes() - initial_skipped_count;
+      skipped_count > 0) {
+    fmt::print(stderr,
+               "capfs: warning: {} cache writes of this mount did not reach its disk, which is "
+               "slow, full or failing\n",
+               skipped_count);
+  }
   fmt::print("Warmed {} {}, {}.\n", totals.file_count.load(),
              totals.file_count == 1 ? "file" : "files", format_bytes(totals.byte_count));
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB100
 """`capfs cache verify` exits with 1 if an entry of the disk cache is damaged.
 
 One bit of an entry's index slot is flipped in an unused cache directory. Correct: exit status 1.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB101
 """`capfs warm` fetches an image of 600 MiB into an empty 10 GiB cache whose disk writes 40 MB/s.
 
 Correct: if it exits with 0 and prints no warning, a read after the next mount fetches at most 5% of the image from the

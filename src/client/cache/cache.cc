@@ -80,6 +80,8 @@ class TieredCache final : public Cache {
                                             "Cache insertions that did not reach the disk")),
         memory_gauge_(metrics.add_gauge("capfs_cache_memory_bytes",
                                         "Memory of cached blocks and queued cache writes")),
+        queued_gauge_(
+            metrics.add_gauge("capfs_cache_queued_bytes", "Memory of queued cache writes")),
         disk_(loop, disk, metrics, binding_,
               {.disk_bytes = options.disk_bytes,
                .spill_bytes = options.spill_bytes,
@@ -244,6 +246,7 @@ class TieredCache final : public Cache {
   void enforce_memory_limit() {
     recent_runs_.evict_down_to(memory_bytes_ - std::min(memory_bytes_, get_queued_bytes()));
     memory_gauge_.Set(recent_runs_.get_used_bytes() + get_queued_bytes());
+    queued_gauge_.Set(get_queued_bytes());
   }
 
   void queue_write(BlockRun run) {
@@ -284,6 +287,7 @@ class TieredCache final : public Cache {
   Counter& misses_;
   Counter& skipped_writes_;
   Gauge& memory_gauge_;
+  Gauge& queued_gauge_;
   DiskTier disk_;
   TaskScope tasks_;
 };

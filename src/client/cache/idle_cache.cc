@@ -24,6 +24,8 @@ Result<CachePassResult> scan_idle_cache(Disk& disk, CachePass pass) {
     result.entry_count += content->slots.size();
     result.byte_count += content->byte_count;
     if (pass != CachePass::kVerify) continue;
+    result.entry_count += content->omitted_slot_count;
+    result.damaged_entry_count += content->omitted_slot_count;
     for (const cache::IndexSlot& slot : content->slots) {
       if (!files.read_blocks(slot, slot.extent.get_blocks(), cache::ReadStage::kHashed)) {
         ++result.damaged_entry_count;

@@ -87,20 +87,25 @@ Result<SegmentFiles::Content> SegmentFiles::load_index() {
   CAPFS_ASSIGN_OR_RETURN(
       const Buffer bytes,
       index_file_->read(0, std::min<uint64_t>(index_size, kMaxSlotCount * kIndexSlotSize)));
+  bool has_format = false;
   // A segment has one format version, and the checksums fail at the slot size of the other.
   for (const size_t slot_size : {kIndexSlotSize, kVersion1IndexSlotSize}) {
-    if (!content.slots.empty()) break;
+    if (has_format) break;
+    size_t written_count = 0;
     content.slots.reserve(bytes.size() / slot_size);
     for (size_t offset = 0; offset + slot_size <= bytes.size(); offset += slot_size) {
-      const auto slot =
-          decode_index_slot(bytes.get_view().substr(offset, slot_size), segment_name_);
+      const std::string_view encoded_slot = bytes.get_view().substr(offset, slot_size);
+      if (encoded_slot.find_first_not_of('\0') != std::string_view::npos) ++written_count;
+      const auto slot = decode_index_slot(encoded_slot, segment_name_);
       if (!slot) continue;
+      has_format = true;
       const Extent& extent = slot->extent;
       if (uint64_t{extent.file_offset} + extent.get_header_size() + extent.get_payload_size() <=
           data_size) {
         content.slots.push_back(*slot);
       }
     }
+    content.omitted_slot_count = written_count - content.slots.size();
   }
   return content;
 }

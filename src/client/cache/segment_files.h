@@ -24,6 +24,7 @@ class SegmentFiles {
   struct Content {
     uint64_t byte_count = 0;  // Of both files.
     std::vector<IndexSlot> slots;
+    size_t omitted_slot_count = 0;  // Without those that were never written.
   };
 
   SegmentFiles(Disk& disk, std::string segment_name)
