@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Serial: its load needs nine cores
 """A restart of the metadata servers under overload delays clients, but ends no session.
 
 As in docs/failures.md, the three metadata servers share one core under `capfs bench opens`, here with 1,000 clients. Four

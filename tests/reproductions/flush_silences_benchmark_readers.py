@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Slow: it takes minutes
 # Expected failure: KB142
 """O31 (KB25): `capfs bench handoff --listen` must not report a failed read when every mount reads correctly.
 

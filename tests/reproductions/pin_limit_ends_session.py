@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Slow: it takes minutes
 """A mount with --max-cached-inodes above 1,048,576 creates that many empty files on one shard. No fault occurs.
 
 Promises: F15 (beyond 1,048,576 pins the shard answers kOverloaded, which slows a client), F6 (overload evicts no

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Slow: it takes minutes
 """The scrub reads all chunks once per --scrub-interval, also while a client keeps writing.
 
 One job keeps replacing 128 small files, with fsync. A byte of an older file is damaged on one data server at a time,
