@@ -6,12 +6,13 @@ keeps running. A new mount overwrites a file that the paused worker has mapped.
 Correct: after that write and its fsync have returned, the old mount gives the new bytes, blocks or fails.
 WITHOUT_TRIGGER=1 waits for one lease before the restore.
 """
+import mmap
+import os
 import shutil
 import signal
 import time
 
-from harness import Result, run_reproduction, write_synced
-from support_mapped_reader import MappedReader
+from harness import ChildCall, Result, require_condition, run_reproduction, write_synced
 from support_operations import (HAS_TRIGGER, list_process_names, run_administrator_command, start_processes,
                                 stop_processes)
 
@@ -26,7 +27,8 @@ def check_behavior(cluster):
     stop_processes(cluster, ["client-0"])
     backup_directory = cluster.base_directory / "backup"
     run_administrator_command(cluster, "backup", "create", backup_directory)
-    reader = MappedReader(reader_mount / "file", OLD_CONTENT)
+    mapping = mmap.mmap(os.open(reader_mount / "file", os.O_RDONLY), 0, prot=mmap.PROT_READ)
+    require_condition(mapping[:] == OLD_CONTENT, "the first read differs from OLD_CONTENT")
 
     cluster.send_signal("client-1", signal.SIGSTOP)
     pause_time = time.monotonic()
@@ -43,11 +45,11 @@ def check_behavior(cluster):
         start_processes(cluster, [*data_names, "client-0"])
         write_synced(writer_mount / "file", NEW_CONTENT, flags=0)
         write_seconds = time.monotonic() - pause_time
-        outcomes = reader.read_again()
+        outcome = ChildCall(lambda: mapping[:4]).wait_for_outcome(2)
     finally:
         cluster.send_signal("client-1", signal.SIGCONT)
-    return Result(OLD_CONTENT[:4] not in outcomes.values(), "new bytes, a blocked read or an error",
-                  f"{outcomes}; fsync returned {write_seconds:.1f} s after the pause")
+    return Result(outcome != OLD_CONTENT[:4], "new bytes, a blocked read or an error",
+                  f"{outcome}; fsync returned {write_seconds:.1f} s after the pause")
 
 
 run_reproduction(check_behavior, "--lease", f"{LEASE_SECONDS}s")
