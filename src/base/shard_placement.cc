@@ -141,6 +141,11 @@ std::vector<Address> list_replica_addresses(const ClusterConfig& config, ShardId
   return addresses;
 }
 
+bool is_shard_unformed(const ClusterConfig& config, ShardId shard_id) {
+  return shard_id < config.shard_placements.size() &&
+         config.shard_placements[shard_id].incarnation == 0;
+}
+
 void place_shards(ClusterConfig& config) {
   // Processes without a topology compute the first placement, so it is not balanced any further.
   const bool is_first_placement = config.shard_placements.empty();

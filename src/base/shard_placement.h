@@ -24,4 +24,7 @@ std::vector<Address> list_replica_addresses(const ClusterConfig& config, ShardId
 // replica becomes a leaving server of that shard.
 void place_shards(ClusterConfig& config);
 
+// True if the topology has the shard but has not chosen its group, so that it has no state.
+bool is_shard_unformed(const ClusterConfig& config, ShardId shard_id);
+
 }  // namespace capfs

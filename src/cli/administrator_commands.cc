@@ -28,15 +28,18 @@ Result<void> run_status(const StatusOptions& options) {
 Result<void> run_fsck(const AdministratorOptions& options) {
   CAPFS_ASSIGN_OR_RETURN(const auto session, AdministratorSession::open(options));
   RpcCaller& caller = session->get_caller();
-  const uint32_t shard_count = session->get_config().shard_count;
+  // The other shards are still forming, and have no inode.
+  ClusterConfig config = session->get_config();
+  const uint32_t shard_count = config.get_placement_shard_count();
+  config.shard_count = shard_count;
   CAPFS_ASSIGN_OR_RETURN(const FileSystemReport report,
                          session->run(check_file_system(&caller.get_loop(), &caller.get_endpoint(),
-                                                        &caller.get_config(), options.timeout)));
+                                                        &config, options.timeout)));
   CAPFS_RETURN_IF_ERROR(session->run(session->get_administrator().refresh_topology()));
-  if (session->get_config().shard_count != shard_count) {
+  if (session->get_config().get_placement_shard_count() != shard_count) {
     return make_error(ErrorCode::kStaleEpoch,
                       "shard_count rose from {} to {} during the check; run it again", shard_count,
-                      session->get_config().shard_count);
+                      session->get_config().get_placement_shard_count());
   }
   for (const std::string& fault : report.faults) fmt::print("{}\n", fault);
   fmt::print("Checked {} inodes, {} entries and {} chunks.\n", report.inode_count,

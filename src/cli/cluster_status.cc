@@ -91,7 +91,7 @@ bool ClusterStatus::is_writable() const {
 }
 
 ClusterStatus query_cluster_status(RpcCaller& caller, Duration timeout) {
-  std::ignore = caller.refresh_config();  // Without a topology, the file's servers are reported.
+  std::ignore = caller.reload_config();  // Without a topology, the file's servers are reported.
   StatusQuery query(caller, timeout);
   return run_task_and_wait(caller.get_loop(), query.query_cluster());
 }

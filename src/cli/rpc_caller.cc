@@ -3,6 +3,11 @@
 #include "rpc/topology/topology.h"
 
 namespace capfs {
+namespace {
+
+constexpr Duration kTopologyTimeout = 2s;
+
+}  // namespace
 
 Result<std::unique_ptr<RpcCaller>> RpcCaller::create(const ClusterAccess& access, Role role,
                                                      Role listener_role) {
@@ -29,8 +34,24 @@ RpcCaller::RpcCaller(std::unique_ptr<ProcessRuntime> runtime, NetworkLoop& netwo
 }
 
 Result<void> RpcCaller::refresh_config() {
-  constexpr Duration kTimeout = 2s;
-  return run_task_and_wait(loop_, fetch_topology(&loop_, &endpoint_, &config_, kTimeout));
+  return run_task_and_wait(loop_, fetch_topology(&loop_, &endpoint_, &config_, kTopologyTimeout));
+}
+
+Result<void> RpcCaller::reload_config() {
+  ClusterConfig config = runtime_->get_config();
+  std::vector<ServerConfig>& servers = config.metadata_servers;
+  for (const ServerConfig& server : config_.metadata_servers) {
+    if (std::ranges::count(servers, server.address, &ServerConfig::address) == 0) {
+      servers.push_back(server);
+    }
+  }
+  CAPFS_RETURN_IF_ERROR(
+      run_task_and_wait(loop_, fetch_topology(&loop_, &endpoint_, &config, kTopologyTimeout)));
+  if (config.root_incarnation != config_.root_incarnation ||
+      config.topology_version > config_.topology_version) {
+    config_ = std::move(config);
+  }
+  return {};
 }
 
 }  // namespace capfs

@@ -25,6 +25,8 @@ class RpcCaller {
   ClusterConfig& get_mutable_config() { return config_; }
   // Fails if no listed server has reported a topology so far.
   Result<void> refresh_config();
+  // Like refresh_config(), but also adopts the topology of a restored or new file system.
+  Result<void> reload_config();
 
   SystemEventLoop& get_loop() { return loop_; }
   // For use on get_loop() only.

@@ -101,14 +101,22 @@ Result<void> run_metadata_server(const ServerOptions& options) {
   return {};
 }
 
-// Returns the file's configuration or, if it does not list the data server, the cluster's.
+// Returns the file's configuration or, if it does not list the data server at its present address,
+// the cluster's.
 Result<ClusterConfig> find_data_server_config(const ServerOptions& options,
                                               const ClusterConfig& config) {
-  if (find_server_index(config.data_servers, options.name)) return config;
   CAPFS_ASSIGN_OR_RETURN(auto runtime,
                          ProcessRuntime::create(options.access, Role::kServer, options.name));
   CAPFS_ASSIGN_OR_RETURN(NetworkLoop* const network, runtime->add_loop("topology"));
   RpcCaller caller(std::move(runtime), *network);
+  if (const auto listed_index = find_server_index(config.data_servers, options.name)) {
+    std::ignore = caller.refresh_config();  // The file must suffice while the cluster is down.
+    const std::vector<ServerConfig>& servers = caller.get_config().data_servers;
+    const auto index = find_server_index(servers, options.name);
+    const bool has_moved =
+        index && servers[*index].address != config.data_servers[*listed_index].address;
+    return has_moved ? caller.get_config() : config;
+  }
   // The metadata servers may be starting at the same time.
   const TimePoint deadline = caller.get_loop().get_time() + kTopologyTimeout;
   while (!(caller.refresh_config() &&

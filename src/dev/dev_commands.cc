@@ -139,11 +139,36 @@ void update_settings(const UpOptions& options, DevSettings& settings) {
   }
 }
 
+bool has_server(const ClusterConfig& config, DaemonId id) {
+  const auto& servers =
+      id.kind == DaemonKind::kData ? config.data_servers : config.metadata_servers;
+  return std::ranges::any_of(servers, [&](const ServerConfig& server) {
+    return server.name == id.get_name() && !server.is_removed();
+  });
+}
+
+// A server that is not in cluster.toml was added or removed, which only the topology tells. So this
+// may start the metadata servers.
+Result<std::vector<DaemonId>> list_present_servers(const DevCluster& cluster,
+                                                   DaemonDirectory& daemons, RpcCaller& caller) {
+  std::vector<DaemonId> ids = cluster.list_servers();
+  if (std::ranges::all_of(ids, [&](DaemonId id) { return has_server(cluster.config, id); })) {
+    return ids;
+  }
+  std::vector<DaemonId> metadata_ids = ids;
+  std::erase_if(metadata_ids, [](DaemonId id) { return id.kind != DaemonKind::kMetadata; });
+  CAPFS_RETURN_IF_ERROR(daemons.start_daemons(metadata_ids));
+  if (!caller.refresh_config()) return ids;
+  std::erase_if(ids, [&](DaemonId id) { return !has_server(caller.get_config(), id); });
+  return ids;
+}
+
 Result<void> start_servers(const DevCluster& cluster, DaemonDirectory& daemons) {
   CAPFS_ASSIGN_OR_RETURN(const std::unique_ptr<RpcCaller> caller,
                          RpcCaller::create({cluster.get_cluster_file()}, Role::kAdministrator));
+  CAPFS_ASSIGN_OR_RETURN(const auto ids, list_present_servers(cluster, daemons, *caller));
   const TimePoint health_deadline = Clock::now() + kHealthTimeout;
-  return daemons.start_daemons(cluster.list_servers(), [&]() -> Result<void> {
+  return daemons.start_daemons(ids, [&]() -> Result<void> {
     const ClusterStatus status = query_cluster_status(*caller);
     const std::vector<std::string> problems = status.list_problems();
     if (problems.empty()) return {};

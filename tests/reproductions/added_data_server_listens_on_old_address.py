@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB137
 """An old cluster.toml works, and a server that `server add` has accepted joins the cluster.
 
 data-0 is drained and removed, and its name is added again with another address. cluster.toml is the old one.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB138
 """`dev up` restarts a dev cluster after the procedure "Drain and remove servers".
 
 Correct: `dev up` exits with 0, and the file is intact. WITHOUT_TRIGGER=1 only drains the server.

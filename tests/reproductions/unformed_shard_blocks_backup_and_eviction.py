@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB111
 """Changes may overlap, and a minority's outage stops neither a backup, an eviction nor a repair.
 
 One of three metadata servers is down when the operator runs `set-shards`. The new shard waits for that server, as

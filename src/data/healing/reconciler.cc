@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/shard_placement.h"
 #include "data/chunk_messages.h"
 
 namespace capfs {
@@ -133,6 +134,7 @@ Task<Result<void>> Reconciler::reconcile_copyset(CopysetId copyset_id) {
   uint64_t missing_count = 0;
   for (ShardId shard_id = 0; may_lack_referenced_chunks && shard_id < context_.config.shard_count;
        ++shard_id) {
+    if (is_shard_unformed(context_.config, shard_id)) continue;
     CAPFS_CO_ASSIGN_OR_RETURN(const uint64_t shard_missing_count,
                               co_await copy_referenced_chunks(copyset_id, shard_id));
     missing_count += shard_missing_count;

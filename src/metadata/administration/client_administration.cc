@@ -1,5 +1,6 @@
 #include "metadata/administration/client_administration.h"
 
+#include "base/shard_placement.h"
 #include "base/text.h"
 
 namespace capfs {
@@ -11,6 +12,7 @@ using ClientTable = std::map<std::pair<std::string, std::string>, ClientSessions
 
 Task<Result<void>> list_shard_sessions(Administrator* administrator, ShardId shard_id,
                                        ClientTable* clients) {
+  if (is_shard_unformed(administrator->get_config(), shard_id)) co_return {};
   for (proto::ListSessionsRequest request;;) {
     CAPFS_CO_ASSIGN_OR_RETURN(
         const auto page,

@@ -76,7 +76,9 @@ class BackupWriter {
 
   Task<Result<proto::BackupManifest>> write_backup() {
     CAPFS_CO_RETURN_IF_ERROR(co_await administrator_.refresh_topology());
-    while (std::cmp_less(manifest_.shards_size(), administrator_.get_config().shard_count))
+    // The other shards are still forming, and have no inode.
+    while (std::cmp_less(manifest_.shards_size(),
+                         administrator_.get_config().get_placement_shard_count()))
       manifest_.add_shards();
     const Result<void> result = co_await export_shards();
     std::ignore = co_await control_shards(Control::END);  // An export also ends by itself.
@@ -100,7 +102,8 @@ class BackupWriter {
       CAPFS_CO_RETURN_IF_ERROR(co_await control_shards(step));
     }
     CAPFS_CO_RETURN_IF_ERROR(co_await administrator_.refresh_topology());
-    if (std::cmp_not_equal(manifest_.shards_size(), administrator_.get_config().shard_count)) {
+    if (std::cmp_not_equal(manifest_.shards_size(),
+                           administrator_.get_config().get_placement_shard_count())) {
       co_return make_error(ErrorCode::kStaleEpoch, "shards were added during the backup");
     }
     co_return co_await administrator_.run_on_shards(

@@ -55,9 +55,12 @@ Result<void> validate_topology(const proto::ClusterTopology& topology,
   return {};
 }
 
-// Returns whether the server's topology is current.
+// Returns whether the server's topology is current. The first topology fixes the incarnation, and a
+// server from before a restore has another one. So unless it is current, it goes to `unconfirmed`,
+// which may be null.
 Task<Result<bool>> poll_server(RpcEndpoint* endpoint, ClusterConfig* config, Address address,
-                               Duration poll_duration, Duration reply_timeout) {
+                               Duration poll_duration, Duration reply_timeout,
+                               ClusterConfig* unconfirmed = nullptr) {
   proto::GetTopologyRequest request;
   request.set_known_version(config->topology_version);
   request.set_wait_ms(poll_duration / 1ms);
@@ -65,8 +68,10 @@ Task<Result<bool>> poll_server(RpcEndpoint* endpoint, ClusterConfig* config, Add
                                                   std::move(address), std::move(request),
                                                   {.timeout = poll_duration + reply_timeout,
                                                    .priority = Priority::kHigh}));
-  if (reply.body.has_topology()) {
-    CAPFS_CO_RETURN_IF_ERROR(install_topology(reply.body.topology(), *config));
+  ClusterConfig* destination =
+      config->topology_version != 0 || reply.body.is_current() ? config : unconfirmed;
+  if (reply.body.has_topology() && destination != nullptr) {
+    CAPFS_CO_RETURN_IF_ERROR(install_topology(reply.body.topology(), *destination));
   }
   co_return reply.body.is_current();
 }
@@ -184,13 +189,18 @@ Task<Result<void>> fetch_topology(EventLoop* loop, RpcEndpoint* endpoint, Cluste
   std::erase_if(servers, std::mem_fn(&ServerConfig::is_removed));
   size_t remaining_count = servers.size();
   const Promise<> completion(*loop);
+  ClusterConfig unconfirmed = *config;
   TaskScope polls;
   for (const ServerConfig& server : servers) {
-    polls.spawn(report_poll(poll_server(endpoint, config, server.address, 0s, timeout),
-                            &remaining_count, completion));
+    polls.spawn(
+        report_poll(poll_server(endpoint, config, server.address, 0s, timeout, &unconfirmed),
+                    &remaining_count, completion));
   }
   co_await completion.wait();
   if (config->topology_version != 0) co_return {};
+  if (unconfirmed.topology_version != 0) {
+    co_return install_topology(encode_topology(unconfirmed), *config);
+  }
   co_return make_error(ErrorCode::kUnavailable,
                        "none of the {} listed metadata servers has reported the topology",
                        servers.size());
