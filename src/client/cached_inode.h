@@ -204,6 +204,8 @@ struct CachedInode {
   // Mixed writes that are giving up the bits. The KernelCache must not wait for their calls.
   uint32_t releasing_write_count = 0;
   TimePoint buffer_grant_time;
+  // The ranges [first, second) of the calls that wait in widen_intent().
+  std::list<std::pair<uint64_t, uint64_t>> awaited_intents;
   // Granted as the sibling of another entry, and not looked up since.
   bool is_grant_unused = false;
   // Increases to invalidate every FillToken of this inode.

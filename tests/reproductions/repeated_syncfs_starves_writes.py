@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB122
 """With default options, one job overwrites a synced file while two other jobs keep calling syncfs().
 
 A commit takes 10 ms, and there is no fault. Correct: 20 writes of 3 bytes, each with an fsync, end within 30 s (they

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB122
 """A mount whose --write-back-delay (1 ms) is below the latency of a commit (10 ms) overwrites a synced file.
 
 There is no other client and no fault. Correct: 20 writes of 3 bytes, each with an fsync, end within 30 s (they need

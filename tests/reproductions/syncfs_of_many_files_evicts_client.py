@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB119
 """syncfs() of many dirty files with extended attributes within the limit does not evict a healthy client.
 
 48,000 open files have 4 KiB of attributes and one buffered byte each. Another process keeps writing a log.

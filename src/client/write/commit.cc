@@ -1,5 +1,7 @@
 #include "client/write/commit.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "protocol/file_time.h"
 #include "protocol/limits.h"
 
@@ -95,6 +97,8 @@ bool is_covered_by_intent(const CachedInode& inode, uint64_t begin, uint64_t end
 
 Task<> widen_intent(InodePointer inode, uint64_t begin, uint64_t end) {
   std::tie(begin, end) = get_affected_range(begin, end, inode->get_size());
+  const auto position = inode->awaited_intents.emplace(inode->awaited_intents.end(), begin, end);
+  const absl::Cleanup cleanup = [&] { inode->awaited_intents.erase(position); };
   RangeSet intent = inode->writes.sent_intent;
   if (intent.contains(begin, end)) co_return co_await inode->changed.wait();
   const bool is_sequential = begin > 0 && intent.contains(begin - 1, begin);

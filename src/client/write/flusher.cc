@@ -12,6 +12,9 @@ namespace capfs {
 namespace {
 
 constexpr size_t kMaxConcurrentSegments = 16;
+// For each shard. It retains a reply, with the file's extended attributes, until a later request
+// acknowledges it, and evicts a session whose retained replies are above a limit.
+constexpr uint64_t kMaxUnansweredCommits = 1024;
 // A commit is closed at this size. One more segment still fits in kMaxRequestBytes.
 constexpr size_t kTargetCommitBytes = kMaxRequestBytes * 3 / 4;
 constexpr size_t kExtentFramingBytes = 4;
@@ -40,6 +43,16 @@ proto::Extent make_extent(uint64_t begin, uint64_t end, const DirtyChunk& chunk,
 void add_affected_range(uint64_t begin, uint64_t end, uint64_t committed_size, RangeSet& ranges) {
   const auto [affected_begin, affected_end] = get_affected_range(begin, end, committed_size);
   ranges.add(affected_begin, affected_end);
+}
+
+// Returns the intent that remains once all buffered writes are committed. Withdrawing that of a
+// waiting write would make it ask again, unless a revoke has already stopped it.
+RangeSet get_retained_intent(const CachedInode& inode) {
+  RangeSet intent = inode.writes.mapped_ranges;
+  if (!has_bits(inode.suspended_bits, kWrite)) {
+    for (const auto& [begin, end] : inode.awaited_intents) intent.add(begin, end);
+  }
+  return intent;
 }
 
 Task<> record_lack_of_space(Task<Result<void>> flush, Result<void>* result) {
@@ -83,7 +96,7 @@ Task<Result<void>> Flusher::flush(InodePointer inode) {
   const auto lock = co_await inode->flush_lock.acquire();
   CAPFS_CO_RETURN_IF_ERROR(flush.check_session());
   const WriteState& writes = inode->writes;
-  if (writes.dirty_data.empty() && writes.sent_intent == writes.mapped_ranges) {
+  if (writes.dirty_data.empty() && writes.sent_intent == get_retained_intent(*inode)) {
     co_return Result<void>();
   }
 
@@ -278,8 +291,11 @@ Task<Result<void>> Flusher::compact_segment(InodePointer inode, uint64_t segment
 }
 
 Task<Result<void>> Flusher::commit_segments(const Flush* flush, std::span<SegmentCommit> segments) {
-  CAPFS_CO_RETURN_IF_ERROR(flush->check_session());
   CachedInode& inode = *flush->inode;
+  Semaphore& slots =
+      commit_slots_.try_emplace(get_shard_id(inode.id), loop_, kMaxUnansweredCommits).first->second;
+  const Semaphore::Permit slot = co_await slots.acquire();
+  CAPFS_CO_RETURN_IF_ERROR(flush->check_session());
   WriteState& writes = inode.writes;
   const uint64_t previous_size = inode.attributes.size();
 
@@ -300,7 +316,7 @@ Task<Result<void>> Flusher::commit_segments(const Flush* flush, std::span<Segmen
   writes.add_unsent_modification_time(commit);
   if (writes.is_content_final) commit.set_final_size(inode.get_size());
 
-  RangeSet intent = writes.mapped_ranges;
+  RangeSet intent = get_retained_intent(inode);
   for (const auto& [begin, end, piece] : writes.dirty_data.find_pieces(0, kUnboundedEnd)) {
     if (!committed_chunks.contains(piece.chunk.get())) add_affected_range(begin, end, size, intent);
   }

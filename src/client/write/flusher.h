@@ -87,6 +87,7 @@ class Flusher {
   DirtyMemory& memory_;
   const ClientOptions& options_;
   Counter& compaction_count_;
+  std::map<ShardId, Semaphore> commit_slots_;
 };
 
 }  // namespace capfs
