@@ -102,8 +102,10 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   Client client(loop, *network->transport, *resources.disk, metrics, abort_barrier, config,
                 std::move(client_options), peer_network);
   abort_barrier.set_client(&client);
-  invalidator.set_page_loss_handler(
-      [&client] { client.abandon_sessions("the watchdog has discarded dirty mapped pages"); });
+  invalidator.set_page_loss_handler([&client](std::optional<InodeId> inode_id) {
+    if (inode_id) return client.record_lost_pages(*inode_id);
+    client.abandon_sessions("the watchdog has discarded dirty mapped pages");
+  });
   sizes.set_capabilities({std::bind_front(&Client::get_cached_size, &client),
                           std::bind_front(&Client::hold_capability, &client),
                           std::bind_front(&Client::is_mixed, &client),

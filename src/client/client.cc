@@ -461,6 +461,11 @@ void Client::release_mapped_ranges(InodeId inode_id) {
   if (inode) components_->writer.release_mapped_ranges(inode);
 }
 
+void Client::record_lost_pages(InodeId inode_id) {
+  const InodePointer inode = components_->inodes.find_inode(inode_id);
+  if (inode) components_->writer.record_lost_pages(inode);
+}
+
 Result<void> Client::check_handle(FileHandle handle) const {
   CAPFS_ASSIGN_OR_RETURN(const auto file, components_->get_file(handle));
   return file->check_for_lost_writes();

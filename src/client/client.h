@@ -201,6 +201,9 @@ class Client {
   std::vector<InodeId> list_mapped_inodes() const;
   // Call when the KernelCache has no page of the file. The next commit drops the pages' intent.
   void release_mapped_ranges(InodeId inode_id);
+  // Call when the KernelCache has discarded dirty pages of the file, also during an invalidation.
+  // All its mapped ranges fail from now on, and become incomplete with the next commit.
+  void record_lost_pages(InodeId inode_id);
   // Fails with kLostWrite, for good, once writes were lost while this writable handle was open.
   Result<void> check_handle(FileHandle handle) const;
   // Fails with kLostLock, for good, once a lock of `handle` has ended with its session.

@@ -86,7 +86,10 @@ void CacheInvalidator::set_lease_deadline(ShardId shard_id, TimePoint deadline) 
 }
 
 void CacheInvalidator::report_page_loss() {
-  if (watchdog_.take_discarded_pages()) page_loss_handler_();
+  for (const NodeId node_id : watchdog_.take_discarded_nodes()) {
+    const NodePointer node = nodes_.find_node(node_id);
+    page_loss_handler_(node ? std::optional(node->inode_id) : std::nullopt);
+  }
 }
 
 // A needless invalidation would discard the reply to a waiting GETATTR.

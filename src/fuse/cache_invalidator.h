@@ -37,8 +37,9 @@ class CacheInvalidator final : public KernelCache {
 
   // Set it before the loop starts.
   void set_follower(DirectoryFollower* follower) { follower_ = follower; }
-  // `handler` must turn the write intents into incomplete ranges. Set it before the loop starts.
-  void set_page_loss_handler(std::function<void()> handler) {
+  // `handler` must turn the file's mapped ranges into incomplete ones, or those of all files if it
+  // gets nullopt. Set it before the loop starts.
+  void set_page_loss_handler(std::function<void(std::optional<InodeId>)> handler) {
     page_loss_handler_ = std::move(handler);
   }
   // Runs that handler if dirty pages were discarded. Call it before anything that could read the
@@ -56,7 +57,7 @@ class CacheInvalidator final : public KernelCache {
   EntryCache& entries_;
   Watchdog& watchdog_;
   DirectoryFollower* follower_ = nullptr;
-  std::function<void()> page_loss_handler_;
+  std::function<void(std::optional<InodeId>)> page_loss_handler_;
   PageCache pages_;
   SizeSynchronizer sizes_;
 };

@@ -102,7 +102,7 @@ void Connection::process_message(std::string_view message) {
   // The watchdog requeued it after this process had received it: it must not execute twice.
   if (is_resent(get_header(message))) {
     watchdog_->record_resent_request(get_header(message));
-    if (is_page_write_back(message)) watchdog_->record_discarded_pages();
+    if (is_page_write_back(message)) watchdog_->record_discarded_pages(get_header(message).nodeid);
     if (is_metadata_change(message)) return router_->fail_resent_request(get_header(message));
     return fail_request(get_device(), get_header(message), EIO);
   }

@@ -97,9 +97,17 @@ void Watchdog::close_gate_if_aborted() const {
 
 void Watchdog::record_write_back(uint64_t byte_count) { state_->record_write_back(byte_count); }
 
-void Watchdog::record_discarded_pages() { state_->has_discarded_pages = true; }
+void Watchdog::record_discarded_pages(NodeId node_id) { state_->record_discarded_pages(node_id); }
 
-bool Watchdog::take_discarded_pages() { return state_->has_discarded_pages.exchange(false); }
+std::vector<NodeId> Watchdog::take_discarded_nodes() {
+  std::vector<NodeId> node_ids;
+  if (!state_->has_discarded_pages.exchange(false)) return node_ids;
+  for (std::atomic<NodeId>& slot : state_->discarded_node_ids) {
+    if (const NodeId node_id = slot.exchange(0); node_id != 0) node_ids.push_back(node_id);
+  }
+  if (state_->has_unlisted_discarded_pages.exchange(false)) node_ids.push_back(0);
+  return node_ids;
+}
 
 void Watchdog::record_resent_request(const fuse_in_header& header) {
   state_->record_resent_request(header);

@@ -54,9 +54,10 @@ class Watchdog {
   // Thread-safe. The watchdog fails no request while write-backs of pages make progress.
   void record_write_back(uint64_t byte_count);
   // Thread-safe. Call before failing the write-back of a dirty page.
-  void record_discarded_pages();
-  // Returns true once after that call, or after the watchdog has failed such a write-back.
-  bool take_discarded_pages();
+  void record_discarded_pages(NodeId node_id);
+  // Returns each node once after that call, or after the watchdog has failed such a write-back. The
+  // ID 0 stands for the nodes that did not fit the table.
+  std::vector<NodeId> take_discarded_nodes();
 
   // Thread-safe. See WatchdogState.
   void record_resent_request(const fuse_in_header& header);

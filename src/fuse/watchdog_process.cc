@@ -277,7 +277,9 @@ class WatchdogProcess {
   }
 
   void fail_message(std::string_view message) {
-    if (is_page_write_back(message)) resources_.state->has_discarded_pages = true;
+    if (is_page_write_back(message)) {
+      resources_.state->record_discarded_pages(get_header(message).nodeid);
+    }
     fail_request(resources_.device, get_header(message),
                  wait_for_daemon_death(0s) ? ENOTCONN : EIO);
   }
@@ -309,6 +311,15 @@ class WatchdogProcess {
 };
 
 }  // namespace
+
+void WatchdogState::record_discarded_pages(NodeId node_id) {
+  const auto try_store = [node_id](std::atomic<NodeId>& slot) {
+    NodeId old_id = 0;
+    return slot.compare_exchange_strong(old_id, node_id) || old_id == node_id;
+  };
+  if (std::ranges::none_of(discarded_node_ids, try_store)) has_unlisted_discarded_pages = true;
+  has_discarded_pages = true;
+}
 
 void WatchdogState::record_write_back(uint64_t byte_count) {
   write_back_bytes += byte_count;

@@ -20,6 +20,8 @@ struct WatchdogState {
   // Either process calls it before it fails a resent request.
   void record_resent_request(const fuse_in_header& header);
 
+  // Either process calls it before it fails the write-back of a dirty page.
+  void record_discarded_pages(NodeId node_id);
   // The daemon calls it for each write-back of pages that it receives.
   void record_write_back(uint64_t byte_count);
 
@@ -29,8 +31,11 @@ struct WatchdogState {
   std::atomic<bool> is_ready;
   std::atomic<uint64_t> write_back_bytes;
   std::atomic<TimePoint> last_write_back_time;
-  // Either process sets it before it fails the write-back of a dirty page.
+  // Set after each change of the next two members.
   std::atomic<bool> has_discarded_pages;
+  // A free slot is 0.
+  std::array<std::atomic<NodeId>, 1024> discarded_node_ids;
+  std::atomic<bool> has_unlisted_discarded_pages;
   // The unanswered requests up to this number were resent, so their callers get an error.
   std::atomic<uint64_t> max_resent_number;
   // On CLOCK_BOOTTIME, by shard.

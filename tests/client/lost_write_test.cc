@@ -5,6 +5,33 @@ namespace {
 
 using LostWriteTest = ClientFixture;
 
+// The mapped range crosses a segment boundary.
+TEST_F(LostWriteTest, LostPagesFailTheirMappedRangeAndKeepOtherWrites) {
+  save_file(get_writer(), "/mapped", generate_bytes(3 * kMiB));
+  Client& client = get_writer().get_client();
+  const FileHandle mapped = open_file(get_writer(), "/mapped", true);
+  const ReadRequest page_read{.handle = mapped,
+                              .offset = kMiB - (4 * kKiB),
+                              .size = 8 * kKiB,
+                              .needs_exclusive_access = true};
+  ASSERT_OK(get_writer().run(client.read(page_read)));
+  const FileHandle other = open_file(get_writer(), "/other", true);
+  write_range(get_writer(), other, 0, "kept");
+
+  client.record_lost_pages(get_writer().run(get_writer().resolve_path("/mapped")).value());
+  EXPECT_ERROR(get_writer().run(client.read(page_read)), ErrorCode::kLostWrite);
+  EXPECT_ERROR(sync_file(get_writer(), mapped), ErrorCode::kLostWrite);
+  EXPECT_OK(sync_file(get_writer(), other));
+  client.close(mapped);
+  EXPECT_TRUE(has_content(read_file(get_reader(), "/other"), "kept"));
+  const FileHandle reader = open_file(get_reader(), "/mapped", false);
+  for (const uint64_t offset : {kMiB - 1, kMiB}) {
+    EXPECT_ERROR(get_reader().run(get_reader().read_range(reader, offset, 1)),
+                 ErrorCode::kLostWrite);
+  }
+  EXPECT_OK(get_reader().run(get_reader().read_range(reader, 2 * kMiB, kKiB)));
+}
+
 TEST_F(LostWriteTest, MappedStoreSurvivesAnEarlierLossOfItsHandle) {
   const FileHandle handle = lose_write_during_pause();
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB20
 """F6: a daemon that continues within its lease keeps the buffered writes of files that no job has mapped.
 
 The daemon is stopped while one file has a dirty mapped page and another a buffered write. It continues as soon as the

@@ -1,5 +1,7 @@
 #include "client/write/file_writer.h"
 
+#include <spdlog/spdlog.h>
+
 #include <ranges>
 
 #include "base/cancellation.h"
@@ -113,6 +115,11 @@ Task<Result<WriteResult>> FileWriter::write_back_page(std::shared_ptr<OpenFile> 
          !uploader_.is_out_of_space()) {
     inode->writes.has_recent_writeback |= !uploader_.is_stalled();
     co_await memory_.wait_for_release(kMemoryPollInterval);
+  }
+  // A newer version of the page may be lost, and these bytes must not replace that record.
+  if (const Result<void> check = co_await check_not_cancelled(); !check) {
+    record_lost_pages(inode);
+    co_return tl::unexpected(check.error());
   }
   // The store has already returned, so earlier losses of the handle must not discard it too.
   if (!has_bits(inode->held_bits, kExclusiveBits)) {
@@ -234,6 +241,16 @@ std::vector<InodePointer> FileWriter::list_mapped_files() const {
     if (!file->writes.mapped_ranges.empty()) files.push_back(file);
   }
   return files;
+}
+
+void FileWriter::record_lost_pages(const InodePointer& inode) {
+  if (!has_bits(inode->held_bits, kWrite)) return;
+  spdlog::error("inode_id={} has lost dirty mapped pages", inode->id);
+  for (const proto::ByteRange& range : inode->writes.mapped_ranges.serialize()) {
+    inode->writes.dirty_data.mark_as_lost(range.begin(), std::min(range.end(), inode->get_size()));
+  }
+  inode->invalidate_fills(kSharedBits);
+  schedule_write_back(inode, /*is_urgent=*/true);
 }
 
 void FileWriter::release_mapped_ranges(const InodePointer& inode) {

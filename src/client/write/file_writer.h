@@ -40,6 +40,8 @@ class FileWriter {
   std::vector<InodePointer> list_mapped_files() const;
   void release_mapped_ranges(const InodePointer& inode);
   std::vector<InodePointer> list_written_files() const;
+  // See Client::record_lost_pages().
+  void record_lost_pages(const InodePointer& inode);
   // Later writes fail, except page write-back.
   void stop_accepting_writes() { is_accepting_writes_ = false; }
   Result<void> check_accepting_writes() const;
