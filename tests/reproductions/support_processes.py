@@ -1,0 +1,19 @@
+"""Inspects the processes of a mount."""
+import contextlib
+from pathlib import Path
+
+from harness import SetupError, list_processes
+
+
+def read_process_file(process_id: int, name: str) -> str:
+    """Returns the content of /proc/`process_id`/`name`, or "" if the process has exited."""
+    with contextlib.suppress(OSError):
+        return Path(f"/proc/{process_id}/{name}").read_text()
+    return ""
+
+
+def find_watchdog(daemon_id: int) -> int:
+    for process_id, parent_id, _ in list_processes():
+        if parent_id == daemon_id and read_process_file(process_id, "comm") == "capfs-watchdog\n":
+            return process_id
+    raise SetupError(f"daemon_id={daemon_id} has no watchdog")
