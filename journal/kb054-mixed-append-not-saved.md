@@ -9,7 +9,7 @@
 **Fix:** The client compacts the segment, which changes no byte and needs no intent, gives the bits up, and sends the write to the shard again. A flush before the return would have been simpler, but a death during it leaves the log incomplete.
 A write that the shard cannot execute, such as one above 4 KiB, is flushed before it returns while the file is mixed.
 
-**Cost:** The write that compacts waits for the data servers, and so does a large write to a mixed file.
+**Cost:** The write that compacts waits for the data servers, and so does a large write to a mixed file. In one run of `capfs bench log` each, a single unpaced appender with two followers wrote 950 instead of 2,882 records per second, because it no longer buffers; three appenders wrote 1,530 instead of 1,270.
 
 **Tests:** `mixed_state_append_is_not_saved.py`, `MixedStateTest.AppendBeyond*`, `DeathDuringCompaction*`, `large_append_to_mixed_log_is_not_saved.py`.
 

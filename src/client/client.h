@@ -195,7 +195,7 @@ class Client {
   // Returns once all earlier creates in the directory are logged. Fails if it is incomplete.
   Task<Result<void>> sync_directory(InodeId inode_id);
   // Commits every buffered write and batched create, without a call of the KernelCache. Fails with
-  // kNoSpace, or with kLostWrite if any was lost since the previous call.
+  // kNoSpace, or with kLostWrite if any was lost since the previous call or is not yet recovered.
   Task<Result<void>> sync_all();
   // The files whose pages a writable mapping may have changed.
   std::vector<InodeId> list_mapped_inodes() const;
