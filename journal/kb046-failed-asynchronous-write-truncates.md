@@ -11,6 +11,6 @@ A hidden caller's truncation to the file's current size succeeds without an effe
 
 **Cost:** One stack read for each `ftruncate`. A hidden caller's can fail once with `EBUSY`, and does not set the modification time if it keeps the size.
 
-**Tests:** `failed_async_write_truncates_file.py`, `killed_aio_appender_truncates_log.py`.
+**Tests:** `failed_async_write_truncates_file.py`, `killed_aio_appender_truncates_log.py`, `hidden_failed_aio_write_truncates_file.py`.
 
 **Wrong guess:** two reports proposed to test `FATTR_MTIME`. A design review found the fields of both requests identical.
