@@ -278,6 +278,16 @@ TEST_F(UnreachableLeaderTest, OneClientKeepsItsSessionUntilItBlocksAnother) {
   EXPECT_OK(save.get_result());
 }
 
+TEST_F(UnreachableLeaderTest, LeaderHandsOverForClientsThatHaveNoSessionYet) {
+  for (size_t index = 0; index < 3; ++index) cluster->get_client(index).get_process().crash();
+  get_world().advance_time(2 * cluster->get_config().lease_duration);
+  cut_off_client(0);
+  SimulatedClient& client = cluster->start_client(0);
+  const auto save = client.start(client.save_file("/new", "new"));
+  ASSERT_TRUE(get_world().run_until_complete(save, 3 * cluster->get_config().lease_duration));
+  EXPECT_OK(save.get_result());
+}
+
 using ClientEvictionTest = OperationsFixture;
 
 TEST_F(ClientEvictionTest, CapabilitiesPassOnOnlyAfterTheLeaseHasEnded) {

@@ -22,6 +22,9 @@ constexpr int kMaxInheritedAgePercent = 20;
 constexpr int kMaxDisconnectedLeaseCount = 30;
 // Of the lease. Three regular renewals are missing then, and no session has been evicted yet.
 constexpr int kUnreachablePercent = 70;
+constexpr size_t kMaxMisdirectedOpeningCount = 16'384;
+// A client repeats an opening after at most one call timeout for each replica.
+constexpr Duration kMisdirectedOpeningLifetime = 60s;
 
 }  // namespace
 
@@ -51,6 +54,9 @@ void LeaseTracker::advance_clock() {
   running_time_ += get_clock_step();
   advance_time_ = loop_.get_time();
   are_renewals_late_ = detect_late_renewals();
+  absl::erase_if(misdirected_openings_, [&](const auto& entry) {
+    return running_time_ - entry.second.last > kMisdirectedOpeningLifetime;
+  });
 }
 
 bool LeaseTracker::detect_late_renewals() const {
@@ -125,8 +131,18 @@ void LeaseTracker::record_misdirected_renewal(SessionId session_id) {
   }
 }
 
+void LeaseTracker::record_misdirected_opening(uint64_t key) {
+  if (misdirected_openings_.size() >= kMaxMisdirectedOpeningCount) return;
+  misdirected_openings_.try_emplace(key, ReportTimes{.first = running_time_}).first->second.last =
+      running_time_;
+}
+
 bool LeaseTracker::is_leader_unreachable() const {
-  size_t unreachable_count = 0;
+  // A single report is normal: a new client does not know which replica leads.
+  const size_t opening_count = std::ranges::count_if(misdirected_openings_, [&](const auto& entry) {
+    return entry.second.last - entry.second.first >= lease_duration_ * kUnreachablePercent / 100;
+  });
+  size_t unreachable_count = opening_count;
   for (const auto& [session_id, lease] : leases_) {
     const Duration silence = running_time_ - lease.contact_time;
     if (silence < lease_duration_ * kUnreachablePercent / 100) {
@@ -136,7 +152,7 @@ bool LeaseTracker::is_leader_unreachable() const {
       ++unreachable_count;
     }
   }
-  return unreachable_count > 0 && 2 * unreachable_count >= leases_.size();
+  return unreachable_count > 0 && 2 * unreachable_count >= leases_.size() + opening_count;
 }
 
 void LeaseTracker::start_event_timer(SessionId session_id, uint64_t event_sequence) {

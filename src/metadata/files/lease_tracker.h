@@ -48,7 +48,10 @@ class LeaseTracker {
   // Another replica has received a renewal of the session. While such reports continue, the session
   // ends only if it blocks a request. Ignores an unknown session.
   void record_misdirected_renewal(SessionId session_id);
-  // True if at least half of the sessions reach another replica, but not this one.
+  // Another replica, or this one, has received a request to open the session with `key`.
+  void record_misdirected_opening(uint64_t key);
+  void record_opening(uint64_t key) { misdirected_openings_.erase(key); }
+  // True if at least half of the sessions and openings reach another replica, but not this one.
   bool is_leader_unreachable() const;
 
   // The next six require a known session.
@@ -101,6 +104,12 @@ class LeaseTracker {
     std::map<uint64_t, Duration> progress_times;
   };
 
+  // By `running_time_`.
+  struct ReportTimes {
+    Duration first{};
+    Duration last{};
+  };
+
   Duration get_clock_step() const;
   Duration get_elapsed_time() const;
   Duration get_running_time() const { return running_time_ + get_clock_step(); }
@@ -123,6 +132,7 @@ class LeaseTracker {
   // A renewal that was sent at or after this time has arrived.
   TimePoint input_watermark_ = term_start_time_;
   absl::flat_hash_map<SessionId, Lease> leases_;
+  absl::flat_hash_map<uint64_t, ReportTimes> misdirected_openings_;
 };
 
 }  // namespace capfs::files

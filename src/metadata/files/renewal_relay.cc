@@ -1,23 +1,28 @@
 #include "metadata/files/renewal_relay.h"
 
-#include "protocol/replica.pb.h"
-
 namespace capfs::files {
 
-RenewalRelay::RenewalRelay(ReplicaContext& context, std::function<void(SessionId)> handle_report)
+RenewalRelay::RenewalRelay(ReplicaContext& context,
+                           std::function<void(const proto::MisdirectedRenewals&)> handle_report)
     : context_(context) {
   context.get_endpoint().register_message_handler<proto::MisdirectedRenewals>(
       {Role::kServer}, [&context, handle_report = std::move(handle_report)](
                            const RequestContext&, const proto::MisdirectedRenewals& message) {
-        if (message.incarnation() != context.get_incarnation()) return;
-        for (const SessionId session_id : message.session_ids()) handle_report(session_id);
+        if (message.incarnation() == context.get_incarnation()) handle_report(message);
       });
 }
 
 void RenewalRelay::report_renewal(SessionId session_id) {
-  if (!context_.find_leader_server_index()) return;
-  const bool is_first = unreported_session_ids_.empty();
-  unreported_session_ids_.insert(session_id);
+  add_to_report(unreported_session_ids_, session_id);
+}
+
+void RenewalRelay::report_opening(uint64_t key) { add_to_report(unreported_opening_keys_, key); }
+
+void RenewalRelay::add_to_report(std::set<uint64_t>& values, uint64_t value) {
+  constexpr size_t kMaxValueCount = 16'384;
+  if (!context_.find_leader_server_index() || values.size() >= kMaxValueCount) return;
+  const bool is_first = unreported_session_ids_.empty() && unreported_opening_keys_.empty();
+  values.insert(value);
   if (is_first) tasks_.spawn(send_report());
 }
 
@@ -28,7 +33,10 @@ Task<> RenewalRelay::send_report() {
   message.set_incarnation(context_.get_incarnation());
   message.mutable_session_ids()->Assign(unreported_session_ids_.begin(),
                                         unreported_session_ids_.end());
+  message.mutable_opening_keys()->Assign(unreported_opening_keys_.begin(),
+                                         unreported_opening_keys_.end());
   unreported_session_ids_.clear();
+  unreported_opening_keys_.clear();
   const std::optional<uint32_t> leader_index = context_.find_leader_server_index();
   if (context_.is_leading() || !leader_index || *leader_index >= config.metadata_servers.size()) {
     co_return;

@@ -4,24 +4,30 @@
 
 #include "base/async.h"
 #include "metadata/replica/replicated_service.h"
+#include "protocol/replica.pb.h"
 
 namespace capfs::files {
 
-// Tells the leader which sessions have sent their renewals to a follower. The leader could
-// otherwise not tell a dead client from one that cannot reach it. `context` must outlive it.
+// Tells the leader which sessions have sent their renewals or openings to a follower. The leader
+// could otherwise not tell a dead client from one that cannot reach it. `context` must outlive it.
 class RenewalRelay {
  public:
-  // `handle_report` runs for each session that another replica reports.
-  RenewalRelay(ReplicaContext& context, std::function<void(SessionId)> handle_report);
+  // `handle_report` runs for each report of another replica.
+  RenewalRelay(ReplicaContext& context,
+               std::function<void(const proto::MisdirectedRenewals&)> handle_report);
 
   // Requires an open session.
   void report_renewal(SessionId session_id);
+  // `key` is that of an OpenSessionRequest.
+  void report_opening(uint64_t key);
 
  private:
+  void add_to_report(std::set<uint64_t>& values, uint64_t value);
   Task<> send_report();
 
   ReplicaContext& context_;
   std::set<SessionId> unreported_session_ids_;
+  std::set<uint64_t> unreported_opening_keys_;
   TaskScope tasks_;
 };
 

@@ -41,8 +41,14 @@ SessionLeader::SessionLeader(ReplicaContext& context, const FileState& state, Fi
       revoke_timer_(context, state),
       lease_duration_(context.get_config().lease_duration),
       renewal_relay_(context,
-                     [this](SessionId session_id) {
-                       if (term_) term_->leases.record_misdirected_renewal(session_id);
+                     [this](const proto::MisdirectedRenewals& report) {
+                       if (!term_) return;
+                       for (const SessionId session_id : report.session_ids()) {
+                         term_->leases.record_misdirected_renewal(session_id);
+                       }
+                       for (const uint64_t key : report.opening_keys()) {
+                         term_->leases.record_misdirected_opening(key);
+                       }
                      }),
       term_started_(context.get_loop()),
       proposals_queued_(context.get_loop()),
@@ -199,6 +205,14 @@ Result<const Session*> SessionLeader::authenticate(const PeerIdentity& peer,
   return make_error(ErrorCode::kSessionFenced,
                     "session_id={} of shard_id={} has ended or does not belong to peer={}",
                     handle.session_id(), context_.get_shard_id(), escape_bytes(peer.name));
+}
+
+void SessionLeader::record_opening(uint64_t key) {
+  if (term_) {
+    term_->leases.record_opening(key);
+  } else {
+    renewal_relay_.report_opening(key);
+  }
 }
 
 Task<Result<proto::OpenSessionResponse>> SessionLeader::open_session(

@@ -37,6 +37,8 @@ class SessionLeader {
   // Call after each applied command.
   void handle_effects(const CommandEffects& effects, Duration apply_duration);
 
+  // Call for each OpenSessionRequest, also if it is refused, and also outside a term.
+  void record_opening(uint64_t key);
   Task<Result<proto::OpenSessionResponse>> open_session(RequestContext context,
                                                         proto::OpenSessionRequest request);
   Task<Result<proto::RenewSessionResponse>> renew_session(RequestContext context,
