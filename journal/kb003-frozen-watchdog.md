@@ -4,7 +4,8 @@
 
 **Effect.** A mapping and `sendfile` return old bytes after another mount's synced overwrite.
 
-**Cause.** A load from a mapped page runs no kernel code, so only a running process can end it. Closing a fanotify group allows its events.
+**Cause.** A load from a mapped page runs no kernel code, so only a running process can end it. Closing a fanotify group allows its events: `fanotify_release`
+calls `finish_permission_event` with `FAN_ALLOW` for each, and has no option to deny.
 
 **Changes.** Single faults no longer stop both processes through a blocked log (KB77), a task limit (KB78) or the exit of a container's process 1 (KB146).
 The OOM killer still can (KB154).

@@ -13,3 +13,7 @@ the socket takes a request of the largest size. Only a WRITE above a backlog of 
 **Cost.** Up to 256 MiB in the watchdog while the daemon is stopped.
 
 **Test.** `watchdog_drops_release.py` and `RequestForwarderTest.*`.
+
+The first version left resent requests in the queue once the invalidation had ended, so they waited for the daemon; the old draining had failed them as a
+side effect. `WatchdogTest.ChangesThatTheWatchdogHasFailedTakeNoEffectLater` failed in 3 of 18 runs. The watchdog now reads the remaining resent requests,
+and the test passed 18 of 18.

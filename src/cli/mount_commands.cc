@@ -45,7 +45,7 @@ Result<void> run_mount(const MountOptions& options) {
                          find_mount_root(options, process_options.credentials.identity.scope));
   std::string& client_name = process_options.client_options.client_name;
   if (client_name.empty()) client_name = get_host_name();
-  const Result<void> result = run_mount_process(process_options);
+  Result<void> result = run_mount_process(process_options);
   if (options.result_file.empty()) return result;
   const Result<void> report =
       write_whole_file(options.result_file, result ? "" : result.error().message + "\n", 0644);

@@ -214,6 +214,8 @@ class WatchdogProcess {
         std::this_thread::sleep_for(1ms);
       }
     }
+    // The other resent requests are at the head of the queue, and must not wait for the daemon.
+    while (may_have_resent_requests_) receive_request(/*is_blocked=*/false);
     if (!is_connected(resources_.device)) evict_cached_pages(resources_.mount->get_device_number());
   }
 
@@ -260,6 +262,7 @@ class WatchdogProcess {
     }
     forwarder_.send_backlog();
     const std::string_view message = read_message();
+    may_have_resent_requests_ = !message.empty() && is_resent(get_header(message));
     if (message.empty()) return;
     const fuse_in_header& header = get_header(message);
     if (std::cmp_equal(header.pid, gate_thread_id_.load()) && header.opcode == FUSE_GETATTR) {
@@ -299,6 +302,7 @@ class WatchdogProcess {
   std::vector<TimePoint> handled_deadlines_;
   Buffer buffer_ = Buffer::allocate(kMaxMessageBytes);
   TimePoint next_resend_time_;
+  bool may_have_resent_requests_ = false;
   bool is_daemon_dead_ = false;
   bool is_gate_closed_ = false;
   bool has_seen_abort_ = false;
