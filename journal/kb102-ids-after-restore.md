@@ -16,3 +16,6 @@ refuses that restore for good.
 **Cost:** Session IDs have 14 digits after a restore. A restore is refused from the year 2055 on, when half of the inode IDs would be skipped.
 
 **Test:** `second_restore_never_collects_chunks.py`, `shard_added_after_restore_reuses_ids.py`.
+
+**Found in the fix:** an independent test, run by a model, showed that one floor for all shards makes the low 32 bits of their inode numbers collide, which is KB84.
+The inode counter now includes the shard's offset; `cpio_merges_files_after_restore.py` tests it.

@@ -24,6 +24,11 @@ constexpr InodeId make_inode_id(ShardId shard_id, uint64_t sequence) {
   return (uint64_t{shard_id} << kInodeSequenceBits) | sequence;
 }
 
+// Keeps the low 32 bits of different shards' inode IDs apart, for formats such as cpio.
+constexpr uint64_t get_sequence_offset(ShardId shard_id) {
+  return __builtin_bitreverse32(shard_id);
+}
+
 // The higher sequences are name IDs. Each identifies an entry whose inode is on another shard, and
 // takes the role of an inode ID in that entry's capabilities.
 inline constexpr uint64_t kMaxInodeSequence = (uint64_t{1} << (kInodeSequenceBits - 1)) - 1;

@@ -268,9 +268,9 @@ class BackupRestorer {
   }
 
   // A counter above the floor of the backup's time stems from a restore by release 0.3.0.
-  uint64_t raise_counter(uint64_t saved_counter) const {
-    const uint64_t saved_floor = compute_counter_floor(manifest_.wall_time_ns());
-    return compute_counter_floor(wall_time_ns_) +
+  uint64_t raise_counter(uint64_t saved_counter, uint64_t offset = 0) const {
+    const uint64_t saved_floor = compute_counter_floor(manifest_.wall_time_ns()) + offset;
+    return compute_counter_floor(wall_time_ns_) + offset +
            (std::max(saved_counter, saved_floor) - saved_floor);
   }
 
@@ -280,7 +280,8 @@ class BackupRestorer {
     request.set_is_dry_run(is_dry_run);
     proto::ShardCounters& counters = *request.mutable_begin_restore();
     counters.set_last_session_id(raise_counter(saved.last_session_id()));
-    counters.set_last_inode_sequence(raise_counter(saved.last_inode_sequence()));
+    counters.set_last_inode_sequence(
+        raise_counter(saved.last_inode_sequence(), get_sequence_offset(shard_id)));
     counters.set_last_name_sequence(raise_counter(saved.last_name_sequence()));
     return administer_shard(&administrator_, shard_id, std::move(request));
   }
@@ -351,19 +352,20 @@ Task<Result<void>> set_collection_paused(Administrator* administrator, bool is_p
   CAPFS_CO_RETURN_IF_ERROR(co_await administrator->refresh_topology());
   proto::AdministerShardRequest request;
   request.set_pause_collection(is_paused);
-  const auto change_other_shard = [&](ShardId shard_id) -> Task<Result<void>> {
-    if (shard_id == kRootShardId) co_return {};
-    co_return co_await administer_shard(administrator, shard_id, request);
+  const auto change_other_shard = [&](ShardId index) {
+    return administer_shard(administrator, index + 1, request);
   };
   // The data servers obey the root shard, so it pauses first and resumes last. A shard that has not
   // formed yet is covered by that.
-  const uint32_t shard_count = administrator->get_config().get_placement_shard_count();
+  const ClusterConfig& config = administrator->get_config();
   if (!is_paused) {
-    CAPFS_CO_RETURN_IF_ERROR(co_await administrator->run_on_shards(change_other_shard));
+    CAPFS_CO_RETURN_IF_ERROR(
+        co_await administrator->run_on_shards(change_other_shard, config.shard_count - 1));
     co_return co_await administer_shard(administrator, kRootShardId, request);
   }
   CAPFS_CO_RETURN_IF_ERROR(co_await administer_shard(administrator, kRootShardId, request));
-  CAPFS_CO_RETURN_IF_ERROR(co_await administrator->run_on_shards(change_other_shard, shard_count));
+  CAPFS_CO_RETURN_IF_ERROR(co_await administrator->run_on_shards(
+      change_other_shard, std::max(config.get_placement_shard_count(), 1U) - 1));
   co_await sleep_for(administrator->get_loop(), kCollectionLeaseDuration * 5 / 4);  // For drift.
   co_return {};
 }

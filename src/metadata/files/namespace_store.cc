@@ -149,7 +149,7 @@ std::optional<InodeId> NamespaceStore::reserve_inode_ids(uint64_t count) {
 
 void NamespaceStore::skip_to_shard_offset() {
   totals_.set_last_inode_sequence(
-      std::max<uint64_t>(totals_.last_inode_sequence(), __builtin_bitreverse32(shard_id_)));
+      std::max(totals_.last_inode_sequence(), get_sequence_offset(shard_id_)));
 }
 
 InodeId NamespaceStore::allocate_name_id() {
