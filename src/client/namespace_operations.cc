@@ -480,9 +480,16 @@ Task<Result<void>> NamespaceOperations::record_sync(InodePointer file) {
   proto::SessionRequest request;
   request.mutable_set_attributes()->set_inode_id(file->id);
   request.mutable_set_attributes()->set_marks_synced(true);
-  const auto reply = co_await file->session.execute(std::move(request));
-  // A client that may not change the file has written nothing to it.
-  if (!has_error(reply, ErrorCode::kPermissionDenied)) CAPFS_CO_RETURN_IF_ERROR(reply);
+  Result<proto::OperationReply> reply;
+  do {
+    reply = co_await file->session.execute(request);
+  } while (has_error(reply, ErrorCode::kSessionFenced));
+  // A client that may not change the file has written nothing to it, and nobody recovers a file
+  // that was removed.
+  if (!has_error(reply, ErrorCode::kPermissionDenied) &&
+      !has_error(reply, ErrorCode::kStaleInode)) {
+    CAPFS_CO_RETURN_IF_ERROR(reply);
+  }
   co_return Result<void>();
 }
 
