@@ -49,15 +49,19 @@ Task<> LookupServer::serve_queued_lookups() {
   while (true) {
     co_await (queued_lookups_.empty() ? lookups_queued_.wait()
                                       : yield_to_loop(context_.get_loop()));
-    if (!co_await context_.run_with_store([this] { serve_slice(); })) co_return;
+    // A lookup that arrives while the store is busy must follow the commands that wait for it.
+    const size_t lookup_count = std::min<size_t>(queued_lookups_.size(), kSliceLookupCount);
+    if (!co_await context_.run_with_store([this, lookup_count] { serve_slice(lookup_count); })) {
+      co_return;
+    }
     if (!unconfirmed_replies_.empty()) {
       tasks_.spawn(send_after_confirmation(std::exchange(unconfirmed_replies_, {})));
     }
   }
 }
 
-void LookupServer::serve_slice() {
-  for (size_t count = 0; count < kSliceLookupCount && !queued_lookups_.empty(); ++count) {
+void LookupServer::serve_slice(size_t lookup_count) {
+  for (size_t count = 0; count < lookup_count; ++count) {
     auto& [session_id, request] = queued_lookups_.front();
     if (const Session* session = state_.get_tables().sessions.find(session_id)) {
       serve_lookup(*session, std::move(request));

@@ -37,7 +37,7 @@ class LookupServer {
   using Reply = std::pair<SessionId, proto::UnloggedReply>;
 
   Task<> serve_queued_lookups();
-  void serve_slice();
+  void serve_slice(size_t lookup_count);
   void serve_lookup(const Session& session, proto::SessionRequest request);
   bool grant_unlogged(const Session& session, const proto::SessionRequest& request);
   bool can_fail_unlogged(const Session& session, const proto::SessionRequest& request) const;
