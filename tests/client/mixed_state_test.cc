@@ -62,11 +62,14 @@ TEST_F(MixedStateTest, ReadOfACollectedChunkDoesNotWaitForADeadServer) {
   const FileHandle handle = open_file(client, "/log", false);
   append_line(32 * kKiB);
   enter_mixed_state();
+  // Tells the client that the file is mixed.
+  ASSERT_OK(client.run(client.stat_path("/log")));
   get_world().get_host("data-0").crash_processes();
   for (const char* server : {"data-1", "data-2"}) {
     cluster->get_network().hold_frames(client.get_host().get_name(), server);
   }
-  const auto read = client.start(client.read_range(handle, 0, 100));
+  const auto read =
+      client.start(client.get_client().read({.handle = handle, .size = 100, .is_uncached = true}));
   ASSERT_FALSE(get_world().run_until_complete(read, 100ms));
   ASSERT_OK(get_writer().run(get_writer().truncate_path("/log", 0)));
   save_file(get_writer(), "/log", "fresh");
@@ -74,7 +77,8 @@ TEST_F(MixedStateTest, ReadOfACollectedChunkDoesNotWaitForADeadServer) {
   ASSERT_GT(cluster->sum_data_metric("capfs_data_collected_chunks_total"), 0);
   release_chunks(client);
   ASSERT_TRUE(get_world().run_until_complete(read, 20s));
-  EXPECT_TRUE(has_content(read.get_result(), "fresh"));
+  ASSERT_OK(read.get_result());
+  EXPECT_EQ(Buffer::concatenate(read.get_result()->parts).get_view(), "fresh");
 }
 
 TEST_F(MixedStateTest, WriteAndReadTakeOneRequestEachAndNoRevoke) {

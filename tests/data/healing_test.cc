@@ -234,11 +234,11 @@ TEST(HealingTest, SegmentThatIsUnreadableAtStartIsLoadedAndReplicatedLater) {
 TEST(HealingTest, FailedDiskIsNoReplicaAndIsReplacedWithoutAnyWrite) {
   DataCluster cluster({.data_server_count = 4});
   const auto chunks = cluster.write_chunks(20, 1000);
-  cluster.get_disk(0).set_conditions(
-      {.read_error_rate = 1, .write_error_rate = 1, .sync_error_rate = 1});
+  cluster.get_disk(0).set_conditions({.write_error_rate = 1, .sync_error_rate = 1});
   ASSERT_TRUE(cluster.wait_until([&] { return !cluster.get_status().is_fully_replicated(); }, 6s));
   ASSERT_TRUE(cluster.wait_until_replicated());
   EXPECT_EQ(cluster.get_status().servers(0).state(), proto::DataServerStatus::STATE_DOWN);
+  cluster.get_host(0).crash_processes();
   expect_replica_count(cluster, chunks, 3);
 }
 
