@@ -12,10 +12,6 @@ quorum, or one of them is complete. Otherwise it reports `lacks_sources`, and no
 **Cost.** If a majority of a copyset is down and the rest has restarted, the replacement waits for one of them, or for one hour
 instead of 30 s.
 
-**Tests.** `last_copy_of_uncommitted_chunk_is_dropped.py`, `HealingTest.MemberWithTheLastCopyOfAnUncommittedChunkIsNotReplaced`.
+**Tests.** `last_copy_of_uncommitted_chunk_is_dropped.py`, `UncommittedChunkTest`.
 
-**Failed attempt.** The first version did not count a member with a newly formatted disk as a source. That delayed the repair by
-an hour after one lost disk, one dead server and one restart, which
-`HealingTest.ReadWaitsForTheMembersThatAreDownInsteadOfTheirSpares` forbids. So an uncommitted chunk that was written while one
-member was down still goes unnoticed if one of its two disks is emptied and the other stays down. It is restored if that server
-returns.
+KB166 extends the rule to empty disks.

@@ -263,7 +263,28 @@ TEST(HealingTest, DiskThatTakesNoWritesReturnsTheOnlyCopy) {
       [&] { return get_chunk_count(cluster, 1) == 5 && get_chunk_count(cluster, 2) == 5; }));
 }
 
-TEST(HealingTest, MemberWithTheLastCopyOfAnUncommittedChunkIsNotReplaced) {
+TEST(HealingTest, MembersThatAllTakeNoWritesSendTheirChunksToASpare) {
+  for (const uint32_t replica_count : {1, 3}) {
+    DataCluster cluster(
+        {.data_server_count = 2 * size_t{replica_count}, .replica_count = replica_count});
+    const WrittenChunk chunk = cluster.write_chunks(1, 1000).at(0);
+    const proto::Copyset copyset = cluster.get_map().copysets(chunk.reference.copyset_id());
+    for (const auto& member : copyset.members()) {
+      cluster.get_disk(member.server_index())
+          .set_conditions({.write_error_rate = 1, .sync_error_rate = 1});
+    }
+    cluster.get_world().advance_time(2min);
+    for (const auto& member : copyset.members())
+      cluster.get_host(member.server_index()).cut_power();
+    EXPECT_GE(cluster.count_replicas(chunk), 1);
+  }
+}
+
+// The parameter selects whether a second member returns, with an empty disk.
+class UncommittedChunkTest : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(, UncommittedChunkTest, testing::Bool());
+
+TEST_P(UncommittedChunkTest, MemberWithTheLastCopyIsNotReplaced) {
   DataCluster cluster;
   cluster.get_host(2).crash_processes();
   const auto chunk =
@@ -276,6 +297,7 @@ TEST(HealingTest, MemberWithTheLastCopyOfAnUncommittedChunkIsNotReplaced) {
   }
   cluster.restart_metadata_server(0);
   ASSERT_OK(cluster.restart_server(2));
+  if (GetParam()) restart_with_empty_disk(cluster, 1);
   EXPECT_FALSE(cluster.wait_until_replicated());
   EXPECT_NE(find_member(cluster.get_map().copysets(chunk->reference.copyset_id()), 0), nullptr);
 

@@ -72,8 +72,8 @@ proto::ReplicaCoverage Reconciler::get_coverage(CopysetId copyset_id) const {
   if (member->join_epoch() <= std::max<uint64_t>(covered_epoch, 1)) {
     return proto::REPLICA_COVERAGE_ALL;
   }
-  const bool is_new_member =
-      member->has_replaced_server_index() || member->has_source_server_index();
+  const bool is_new_member = member->has_replaced_server_index() ||
+                             member->has_source_server_index() || context_.identity.is_new_disk();
   return is_new_member && covered_epoch == 0 ? proto::REPLICA_COVERAGE_NONE
                                              : proto::REPLICA_COVERAGE_OWN_WRITES;
 }

@@ -38,6 +38,7 @@ FailureDetector::FailureDetector(ReplicaContext& context, const ClusterMapOption
 
 void FailureDetector::handle_map_change() {
   servers_.resize(map_.servers_size(), {.response_time = loop_.get_time()});
+  coverage_.record_map(map_);
   poll_servers();
 }
 
@@ -102,9 +103,15 @@ Duration FailureDetector::get_down_duration(const Server& server) const {
   return server.down_since ? loop_.get_time() - *server.down_since : 0ns;
 }
 
-bool FailureDetector::has_only_abandoned_down_members(CopysetId copyset_id) const {
-  const proto::Copyset* copyset = find_copyset(map_, copyset_id);
-  return copyset != nullptr && is_degraded(*copyset) &&
+bool FailureDetector::can_omit_down_members(const proto::CopysetReport& report) const {
+  const proto::Copyset* copyset = find_copyset(map_, report.copyset_id());
+  if (copyset == nullptr) return false;
+  // A minority of old disks would pass for current ones, so a majority must have been listed.
+  if (is_writable(*copyset) && report.reconciled_epoch() >= get_latest_join_epoch(*copyset) &&
+      coverage_.is_covered(map_, report.copyset_id())) {
+    return true;
+  }
+  return is_degraded(*copyset) &&
          std::ranges::all_of(copyset->members(), [&](const proto::CopysetMember& member) {
            return is_active(member) ||
                   get_down_duration(servers_[member.server_index()]) >= options_.abandonment_delay;
@@ -136,6 +143,9 @@ std::vector<ServerVerdict> FailureDetector::get_verdicts() const {
       verdict = {.state = ServerVerdict::State::kDown,
                  .is_replaceable = down_time >= options_.replacement_delay,
                  .is_abandoned = down_time >= options_.abandonment_delay};
+      verdict.can_send_chunks = !server.is_unresponsive && server.response &&
+                                server.response->is_disk_failing() &&
+                                server.response->chunk_count() != 0;
     } else if (server.response) {
       verdict = {.state = ServerVerdict::State::kUp,
                  .boot_id = server.response->boot_id(),
@@ -148,8 +158,7 @@ std::vector<ServerVerdict> FailureDetector::get_verdicts() const {
         if (report.damaged_chunk_count() != 0)
           verdict.damaged_copyset_ids.insert(report.copyset_id());
         if (report.reconciled_epoch() == 0 || report.lost_chunk_count() != 0) continue;
-        if (report.lacks_sources() && !has_only_abandoned_down_members(report.copyset_id()))
-          continue;
+        if (report.lacks_sources() && !can_omit_down_members(report)) continue;
         verdict.complete_epochs[report.copyset_id()] = report.reconciled_epoch();
       }
     }
@@ -257,6 +266,7 @@ Task<> FailureDetector::send_heartbeat(ServerIndex server_index) {
   if (has_returned) server.responsive_since = server.response_time;
   server.latency = server.response_time - send_time;
   server.response_sequence = sequence;
+  coverage_.record_response(map_, server_index, response);
   server.response = std::move(reply->body);
   server.consecutive_failure_count = 0;
   server.is_unresponsive = false;

@@ -6,6 +6,7 @@
 
 #include "metadata/cluster_map/cluster_map_service.h"
 #include "metadata/cluster_map/map_planner.h"
+#include "metadata/cluster_map/write_coverage.h"
 
 namespace capfs {
 
@@ -53,7 +54,8 @@ class FailureDetector {
   bool is_down(const Server& server) const;
   bool is_writable_without(ServerIndex server_index) const;
   bool may_be_leader_fault(ServerIndex server_index) const;
-  bool has_only_abandoned_down_members(CopysetId copyset_id) const;
+  // True if the members that are down need not be sources for `report`.
+  bool can_omit_down_members(const proto::CopysetReport& report) const;
   Duration get_down_duration(const Server& server) const;
   void exclude_server(Server& server, Duration min_duration);
   void publish_verdicts();
@@ -67,6 +69,7 @@ class FailureDetector {
   const proto::ClusterMap& map_;
   std::function<void()> change_handler_;
   std::deque<Server> servers_;  // A deque, because suspended tasks refer to its elements.
+  WriteCoverage coverage_;
   uint64_t next_sequence_ = 1;
   TaskScope tasks_;
 };

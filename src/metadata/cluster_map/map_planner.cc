@@ -79,14 +79,19 @@ class MapBuilder {
            count_missing_bytes(server_index, copyset_id) == 0)) {
         return false;
       }
+      const bool are_all_sending = std::ranges::all_of(copyset.members(), [&](const auto& member) {
+        return verdicts_[member.server_index()].can_send_chunks;
+      });
       // A copyset with no source left waits for one of its members to return.
-      if (count_active_members(copyset) == 0) return false;
+      if (count_active_members(copyset) == 0 && !are_all_sending) return false;
       if (const proto::CopysetMember* incoming = find_incoming_member(copyset);
           incoming != nullptr && (incoming->server_index() == server_index ||
                                   incoming->source_server_index() == server_index)) {
         return false;
       }
-      if (!verdicts_[server_index].is_abandoned && !has_complete_member(copyset_id)) return false;
+      if (!verdicts_[server_index].is_abandoned && !are_all_sending &&
+          !has_complete_member(copyset_id))
+        return false;
       ServerSet members = get_member_set(copyset);
       members.erase(server_index);
       const std::optional<ServerIndex> spare = select_server(members, copyset_id);
@@ -105,9 +110,12 @@ class MapBuilder {
   void finish_replacements() {
     for (int copyset_id = 0; copyset_id < map_.copysets_size(); ++copyset_id) {
       for (proto::CopysetMember& member : *map_.mutable_copysets(copyset_id)->mutable_members()) {
-        if (member.has_replaced_server_index() &&
-            (is_complete(member, copyset_id) ||
-             verdicts_[member.replaced_server_index()].is_abandoned)) {
+        if (!member.has_replaced_server_index()) continue;
+        const ServerVerdict& replaced = verdicts_[member.replaced_server_index()];
+        // A sole member cannot tell which uncommitted chunks it has yet to receive.
+        const bool is_receiving =
+            replaced.can_send_chunks && map_.copysets(copyset_id).members_size() == 1;
+        if (replaced.is_abandoned || (is_complete(member, copyset_id) && !is_receiving)) {
           member.clear_replaced_server_index();
         }
       }

@@ -33,6 +33,8 @@ struct ServerVerdict {
   bool is_replaceable = false;
   // Only for kDown: it has been down for so long that even its last copies are given up.
   bool is_abandoned = false;
+  // Only for kDown: its disk is failing, but it runs and has chunks, which it sends to the members.
+  bool can_send_chunks = false;
 };
 
 using ServerSet = std::set<ServerIndex>;
