@@ -22,6 +22,8 @@ class DiskFile {
   // A hint, given before other calls on this object: its large reads, and its writes whose offset
   // and size are multiples of kDirectIoAlignment, need no copy in the page cache.
   virtual void bypass_page_cache() {}
+  // Makes later reads ignore the page cache, if the file system supports that.
+  virtual void require_device_reads() {}
 
   // Returns fewer than `size` bytes only at the end of the file.
   virtual Result<Buffer> read(uint64_t offset, size_t size) = 0;

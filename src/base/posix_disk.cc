@@ -56,10 +56,16 @@ class PosixFile final : public DiskFile {
         allows_bypass_(allows_bypass) {}
 
   void bypass_page_cache() override { bypasses_page_cache_ = allows_bypass_; }
+  void require_device_reads() override { requires_device_reads_ = true; }
 
   Result<Buffer> read(uint64_t offset, size_t size) override {
     // The buffered read also reports the error of a direct one, and handles the end of the file.
-    if (std::optional<Buffer> bytes = read_directly(offset, size)) return *std::move(bytes);
+    if (requires_device_reads_ ||
+        ((limiter_ || bypasses_page_cache_) &&
+         PageCacheLimiter::admit_direct_read(descriptor_, offset, size))) {
+      Result<Buffer> bytes = read_directly(offset, size);
+      if (bytes || (requires_device_reads_ && has_error(bytes, ErrorCode::kIoError))) return bytes;
+    }
     Buffer buffer = Buffer::allocate(size);
     size_t read_size = 0;
     while (read_size < size) {
@@ -136,11 +142,8 @@ class PosixFile final : public DiskFile {
                                O_RDWR | O_DIRECT | O_CLOEXEC));
   }
 
-  std::optional<Buffer> read_directly(uint64_t offset, size_t size) {
-    if (!(limiter_ || bypasses_page_cache_) ||
-        !PageCacheLimiter::admit_direct_read(descriptor_, offset, size)) {
-      return std::nullopt;
-    }
+  // Fails with kIoError only for an error of the device.
+  Result<Buffer> read_directly(uint64_t offset, size_t size) {
     const FileDescriptor file = open_directly();
     const size_t prefix_size = offset % kDirectIoAlignment;
     const size_t aligned_size =
@@ -149,7 +152,11 @@ class PosixFile final : public DiskFile {
     const size_t padding_size = -reinterpret_cast<uintptr_t>(buffer.data()) % kDirectIoAlignment;
     const ssize_t count = pread(file.get(), buffer.get_mutable_data() + padding_size, aligned_size,
                                 static_cast<off_t>(offset - prefix_size));
-    if (std::cmp_less(count, prefix_size + size)) return std::nullopt;
+    if (count < 0 && errno == EIO) CAPFS_RETURN_IF_ERROR(check_system_call(count, "read", path_));
+    if (std::cmp_less(count, prefix_size + size)) {
+      return make_error(ErrorCode::kNotSupported, "a direct read of size={} returned {}", size,
+                        count);
+    }
     return buffer.slice(padding_size + prefix_size, size);
   }
 
@@ -180,6 +187,7 @@ class PosixFile final : public DiskFile {
   std::shared_ptr<PageCacheLimiter> limiter_;
   bool allows_bypass_;
   bool bypasses_page_cache_ = false;
+  bool requires_device_reads_ = false;
 };
 
 }  // namespace

@@ -224,19 +224,21 @@ Task<Result<ChunkSlice>> ChunkStore::read_whole_chunk(ChunkKey key) {
 }
 
 Task<Result<ChunkSlice>> ChunkStore::scrub_chunk(ChunkKey key) {
-  CAPFS_CO_ASSIGN_OR_RETURN(const ChunkSlice chunk, co_await read_whole_chunk(key));
-  auto stored = index_.find(key);
-  if (stored == index_.end()) co_return chunk;
-  const SlotEntry entry{key, stored->second};
-  const Result<void> slot = co_await run_offloaded(
-      loop_, WorkKind::kDisk, [&disk = disk_, entry] { return verify_slot(disk, entry); });
-  stored = index_.find(key);
-  if (slot || stored == index_.end() || stored->second != entry.location ||
-      appending_keys_.contains(key)) {
-    co_return chunk;
+  if (!has_chunk(key)) co_return make_not_found_error(key);
+  const SlotEntry entry{key, index_.at(key)};
+  const auto is_current = [&] { return has_chunk(key) && index_.at(key) == entry.location; };
+  const Result<ChunkSlice> stored_chunk = co_await run_offloaded(
+      loop_, WorkKind::kDisk, [&disk = disk_, entry] { return verify_stored_entry(disk, entry); });
+  if (stored_chunk) {
+    if (is_current()) clear_damage(key);
+    read_bytes_.Increment(entry.location.get_data_size());
+    co_return stored_chunk;
   }
-  // The next start would discard the record. A new one also avoids an unreadable sector.
-  mark_damaged(key, slot.error());
+  // Succeeds if only the slot is damaged, or the page cache has the record.
+  CAPFS_CO_ASSIGN_OR_RETURN(const ChunkSlice chunk, co_await read_whole_chunk(key));
+  if (!is_current() || appending_keys_.contains(key)) co_return chunk;
+  // A new record also avoids an unreadable sector.
+  mark_damaged(key, stored_chunk.error());
   CAPFS_CO_RETURN_IF_ERROR(co_await append_chunk(key, chunk, WritePurpose::kRepair));
   co_return chunk;
 }

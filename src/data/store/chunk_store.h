@@ -34,8 +34,8 @@ class ChunkStore {
   Task<Result<ChunkSlice>> read_blocks(ChunkKey key, Digest digest, BlockRange blocks);
   // Like read_blocks(), for repair and scrubbing. A success clears the mark.
   Task<Result<ChunkSlice>> read_whole_chunk(ChunkKey key);
-  // Like read_whole_chunk(), but also verifies the slot, and stores the chunk again if only that is
-  // damaged.
+  // Like read_whole_chunk(), but verifies the slot and the record on the device. Stores the chunk
+  // again if they are damaged but it can still be read.
   Task<Result<ChunkSlice>> scrub_chunk(ChunkKey key);
 
   // The chunk disappears at once, and its space is freed in the background. A crash may restore it.

@@ -156,15 +156,18 @@ Result<ChunkSlice> read_whole_record(Disk& disk, const SlotEntry& entry) {
                      PageCacheUse::kBypass);
 }
 
-Result<void> verify_slot(Disk& disk, const SlotEntry& entry) {
+Result<ChunkSlice> verify_stored_entry(Disk& disk, const SlotEntry& entry) {
   const RecordLocation& location = entry.location;
   CAPFS_ASSIGN_OR_RETURN(const auto file,
                          open_segment(disk, location.segment_id, OpenMode::kReadOnly));
+  file->require_device_reads();
   CAPFS_ASSIGN_OR_RETURN(const Buffer bytes,
                          file->read(uint64_t{location.slot_index} * kSlotSize, kSlotSize));
-  if (bytes.get_view() == encode_slot(entry)) return {};
-  return make_error(ErrorCode::kCorrupt, "slot_index={} of segment_id={} differs from the index",
-                    location.slot_index, location.segment_id);
+  if (bytes.get_view() != encode_slot(entry)) {
+    return make_error(ErrorCode::kCorrupt, "slot_index={} of segment_id={} differs from the index",
+                      location.slot_index, location.segment_id);
+  }
+  return decode_record(*file, entry, {0, get_block_count(location.chunk_size)});
 }
 
 Result<void> release_records(Disk& disk, std::span<const RecordLocation> locations) {

@@ -37,8 +37,9 @@ enum class PageCacheUse : uint8_t { kBypass, kFill };
 Result<ChunkSlice> read_record(Disk& disk, const SlotEntry& entry, BlockRange blocks,
                                PageCacheUse page_cache_use);
 Result<ChunkSlice> read_whole_record(Disk& disk, const SlotEntry& entry);
-// Fails with kCorrupt if the stored slot differs from `entry`.
-Result<void> verify_slot(Disk& disk, const SlotEntry& entry);
+// Reads the slot and the record from the device, not the page cache. Fails with kCorrupt if the
+// slot differs from `entry`, or the record is damaged.
+Result<ChunkSlice> verify_stored_entry(Disk& disk, const SlotEntry& entry);
 
 // Durably deletes records of one segment and frees their storage. Needs no free space. Idempotent.
 Result<void> release_records(Disk& disk, std::span<const RecordLocation> locations);
