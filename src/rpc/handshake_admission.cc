@@ -31,10 +31,15 @@ std::optional<Duration> HandshakeAdmission::admit_handshake(const std::string& h
   return last_retry_time_ - now;
 }
 
-bool HandshakeAdmission::has_backlog(TimePoint now) const {
-  const Duration queue_delay =
-      std::max(now - interval_start_time_, release_interval_ * static_cast<int64_t>(queued_count_));
-  return now < deferral_end_time_ || (queued_count_ > 0 && queue_delay > kMaxQueueDelay / 2);
+HandshakeAdmission::Backlog HandshakeAdmission::get_backlog() const {
+  constexpr Duration kMaxNormalDelay = kMaxQueueDelay / 2;
+  Backlog backlog{.deferral_end_time = deferral_end_time_};
+  if (release_interval_ * static_cast<int64_t>(queued_count_) > kMaxNormalDelay) {
+    backlog.overdue_time = TimePoint::min();
+  } else if (queued_count_ > 0) {
+    backlog.overdue_time = interval_start_time_ + kMaxNormalDelay;
+  }
+  return backlog;
 }
 
 void HandshakeAdmission::release_handshake(const std::string& host, TimePoint now) {

@@ -21,8 +21,16 @@ class HandshakeAdmission {
   std::optional<Duration> admit_handshake(const std::string& host, TimePoint now);
   // Reports that the first step of an admitted handshake has run or was dropped.
   void release_handshake(const std::string& host, TimePoint now);
-  // True while a host that wants a connection may be waiting for this listener.
-  bool has_backlog(TimePoint now) const;
+
+  // The times at which a host that wants a connection may be waiting for this listener.
+  struct Backlog {
+    bool contains(TimePoint time) const { return time < deferral_end_time || time > overdue_time; }
+
+    TimePoint deferral_end_time = TimePoint::min();
+    TimePoint overdue_time = TimePoint::max();  // Of the queued handshakes.
+  };
+  // Valid until the next admission or release.
+  Backlog get_backlog() const;
 
  private:
   size_t queued_count_ = 0;

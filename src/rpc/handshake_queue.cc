@@ -9,19 +9,27 @@ std::optional<Duration> HandshakeQueue::admit_step(const std::string& host, Call
   {
     const MutexLock lock(mutex_);
     const auto retry_delay = admission_.admit_handshake(host, std::chrono::steady_clock::now());
+    publish_backlog();
     if (retry_delay) return retry_delay;
   }
   submit_step(/*is_first=*/true, [this, host, step = std::move(step)]() mutable {
     step();
     const MutexLock lock(mutex_);
     admission_.release_handshake(host, std::chrono::steady_clock::now());
+    publish_backlog();
   });
   return std::nullopt;
 }
 
-bool HandshakeQueue::has_backlog() {
-  const MutexLock lock(mutex_);
-  return admission_.has_backlog(std::chrono::steady_clock::now());
+bool HandshakeQueue::has_backlog() const {
+  return HandshakeAdmission::Backlog{deferral_end_time_, overdue_time_}.contains(
+      std::chrono::steady_clock::now());
+}
+
+void HandshakeQueue::publish_backlog() {
+  const HandshakeAdmission::Backlog backlog = admission_.get_backlog();
+  deferral_end_time_ = backlog.deferral_end_time;
+  overdue_time_ = backlog.overdue_time;
 }
 
 void HandshakeQueue::submit_step(bool is_first, Callback step) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 
 #include "base/mutex.h"
@@ -20,17 +21,20 @@ class HandshakeQueue {
   // retry.
   std::optional<Duration> admit_step(const std::string& host, Callback step);
   void submit_step(bool is_first, Callback step);
-  // As HandshakeAdmission::has_backlog().
-  bool has_backlog();
+  // See HandshakeAdmission::Backlog. Takes no lock, which a thread of low priority could hold.
+  bool has_backlog() const;
 
  private:
   Callback take_step();
+  void publish_backlog() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const int niceness_;
   Mutex mutex_;
   HandshakeAdmission admission_ ABSL_GUARDED_BY(mutex_);
   std::deque<Callback> first_steps_ ABSL_GUARDED_BY(mutex_);
   std::deque<Callback> later_steps_ ABSL_GUARDED_BY(mutex_);
+  std::atomic<TimePoint> deferral_end_time_ = TimePoint::min();
+  std::atomic<TimePoint> overdue_time_ = TimePoint::max();
   ThreadPool pool_;
 };
 

@@ -16,7 +16,7 @@ constexpr size_t kReservedThreadCount = 2;
 }  // namespace
 
 HandshakeQueues::HandshakeQueues(size_t thread_count)
-    : queues_{{{"connect", thread_count, kWorkerHandshakeNiceness},
+    : queues_{{{"connect", thread_count, 0},
                {"accept", thread_count, kWorkerHandshakeNiceness},
                {"connect-server", kReservedThreadCount, 0},
                {"accept-server", kReservedThreadCount, 0}}} {}

@@ -16,8 +16,10 @@
 
 namespace capfs {
 
-// Workers' handshakes run on threads of lower priority, so that a burst of them does not delay the
-// established connections. Those of servers and administrators have reserved threads.
+// Workers' incoming handshakes run on threads of lower priority, so that a burst of them does not
+// delay the established connections. Those of servers and administrators have reserved threads.
+// Outgoing ones have the normal priority: on a busy worker, a preempted thread of lower priority
+// would hold the locks of the allocator and of OpenSSL for longer than a lease.
 class HandshakeQueues {
  public:
   explicit HandshakeQueues(size_t thread_count);

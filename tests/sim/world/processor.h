@@ -47,7 +47,7 @@ class HostProcessor {
   // The time that a packet would wait now.
   Duration get_queue_delay() const { return std::max(end_time_ - scheduler_.get_time(), 0ns); }
   bool has_handshake_backlog() const {
-    return admission_.has_backlog(TimePoint(scheduler_.get_time()));
+    return admission_.get_backlog().contains(TimePoint(scheduler_.get_time()));
   }
   // Sent and received.
   uint64_t get_packet_count() const { return packet_count_; }
