@@ -19,7 +19,8 @@ Refusing to form whenever a data server is bound was rejected, because that is a
 
 **Cost.** The first mount of a new file system waits for a data server. A start without a topology takes up to 2 s longer if hosts drop packets.
 
-**Limits.** In case 2 the operator must empty that server again; its log says so. If the only data servers that answer have lost their disks
-too, nothing shows that a file system exists.
+**Limits.** In case 2 the operator must empty that server again; its log says so. A second independent test also emptied the only data server
+of the file (`empty_machine_forms_second_file_system.py`), so the shard now also refuses while a leader of another incarnation sends it heartbeats.
+That data server may be bound to the wrong file system by then, and must be emptied again too. If the other metadata servers are down as well, nothing shows that a file system exists.
 
 **Tests.** `empty_server_forms_second_file_system.py`, and `OutdatedFileTest.*` for both cases.

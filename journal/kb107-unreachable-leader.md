@@ -6,7 +6,7 @@
 
 **Cause.** The leader could not tell a dead client from one that does not reach it, although each client was sending its renewals to the followers.
 
-**Fix.** Followers report those sessions to the leader. A reported session ends only if it blocks a request. If at least half of the sessions are
+**Fix.** Followers report those sessions to the leader. A reported session ends only if it blocks a request or has a lock (KB169). If at least half of the sessions are
 reported and have been unheard for 70% of a lease, the leader hands over. It then declines the leadership for 10 minutes; otherwise the preferred leader would
 return after 5 s, and the short terms would keep a dead holder from being evicted. A leader that sees late renewals is overloaded, and does not hand over.
 

@@ -30,7 +30,7 @@ std::string describe_restart_wait(const ClusterConfig& config, uint32_t server_i
     }
   }
   return fmt::format(
-      "has restarted, and does not vote until a majority of the group, itself excluded, has "
+      "has restarted, and does not vote until enough other replicas have "
       "answered (no answer from: {}). Start those servers. If they are lost and this disk is not "
       "an old copy, run `capfs override-restart-wait --name {}`",
       fmt::join(names, ", "), config.metadata_servers[server_index].name);

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Serial: its load saturates nine cores
 # Serial: its load needs nine cores
 """A restart of the metadata servers under overload delays clients, but ends no session.
 

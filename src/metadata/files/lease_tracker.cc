@@ -120,7 +120,7 @@ void LeaseTracker::postpone_disconnected_sessions(
   }
 }
 
-void LeaseTracker::record_misdirected_renewal(SessionId session_id) {
+void LeaseTracker::record_misdirected_renewal(SessionId session_id, bool has_locks) {
   const auto entry = leases_.find(session_id);
   if (entry == leases_.end() || !is_live(entry->second)) return;
   // A client also asks the other replicas if one reply is slow, and its renewal then arrives here
@@ -128,6 +128,7 @@ void LeaseTracker::record_misdirected_renewal(SessionId session_id) {
   Lease& lease = entry->second;
   if (running_time_ - lease.contact_time > lease_duration_ * kMissedRenewalPercent / 100) {
     lease.misdirection_end_time = running_time_ + lease_duration_;
+    lease.has_locks = has_locks;
   }
 }
 
@@ -206,7 +207,10 @@ bool LeaseTracker::is_live(const Lease& lease) const {
 }
 
 bool LeaseTracker::has_expired(const Lease& lease, Duration elapsed_time) const {
-  if (running_time_ < std::max(lease.min_end_time, lease.misdirection_end_time)) return false;
+  if (running_time_ < lease.min_end_time ||
+      (running_time_ < lease.misdirection_end_time && !lease.has_locks)) {
+    return false;
+  }
   return elapsed_time >= lease.expiry ||
          running_time_ - lease.renewal_time >= kMaxSilentLeaseCount * lease_duration_;
 }

@@ -46,8 +46,9 @@ class LeaseTracker {
   // without a connection, whose renewals may be waiting for one.
   void postpone_disconnected_sessions(const std::function<bool(SessionId)>& is_connected);
   // Another replica has received a renewal of the session. While such reports continue, the session
-  // ends only if it blocks a request. Ignores an unknown session.
-  void record_misdirected_renewal(SessionId session_id);
+  // ends only if it blocks a request or `has_locks`: a lock also fails requests that do not wait.
+  // Ignores an unknown session.
+  void record_misdirected_renewal(SessionId session_id, bool has_locks);
   // Another replica, or this one, has received a request to open the session with `key`.
   void record_misdirected_opening(uint64_t key);
   void record_opening(uint64_t key) { misdirected_openings_.erase(key); }
@@ -96,6 +97,7 @@ class LeaseTracker {
     Duration min_end_time{};
     // By `running_time_`, one lease after the last misdirected renewal.
     Duration misdirection_end_time{};
+    bool has_locks = false;  // As of that renewal.
     bool was_renewal_late = false;
     TimePoint request_deadline;
     bool is_renewable = true;

@@ -36,6 +36,11 @@ class LockTable {
   SessionId find_blocking_session(const proto::SavedLock& request) const;
   // True if another session waits for a lock of `session_id`.
   bool is_blocking_others(SessionId session_id) const;
+  // Includes waiting requests.
+  bool has_records(SessionId session_id) const {
+    const auto usage = usage_.find(session_id);
+    return usage != usage_.end() && usage->second.record_count > 0;
+  }
 
   void save(proto::SavedFileState& state) const;
   // Requires an empty table. Fails with kCorrupt.

@@ -44,7 +44,8 @@ SessionLeader::SessionLeader(ReplicaContext& context, const FileState& state, Fi
                      [this](const proto::MisdirectedRenewals& report) {
                        if (!term_) return;
                        for (const SessionId session_id : report.session_ids()) {
-                         term_->leases.record_misdirected_renewal(session_id);
+                         term_->leases.record_misdirected_renewal(
+                             session_id, state_.get_tables().locks.has_records(session_id));
                        }
                        for (const uint64_t key : report.opening_keys()) {
                          term_->leases.record_misdirected_opening(key);

@@ -20,6 +20,8 @@ constexpr Duration kFollowerStoreTimeout = 400ms;
 constexpr Duration kMaxApplyDelay = 1s;
 // Each new attempt of an unreachable server to lead stops its shard for most of a lease.
 constexpr Duration kUnreachableDeclineDuration = 10min;
+// Covers an election of the other group.
+constexpr Duration kForeignLeaderLifetime = 5s;
 
 }  // namespace
 
@@ -257,16 +259,19 @@ Result<void> NodeDriver::deliver_message(const proto::ReplicationMessage& messag
     return make_error(ErrorCode::kNotSupported, "format_version={}, but this program reads {}",
                       message.format_version(), kReplicaFormatVersion);
   }
-  if (message.incarnation() != incarnation_) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "its incarnation={:x} differs from the local incarnation={:x}; one of the "
-                      "two state directories belongs to another file system",
-                      message.incarnation(), incarnation_);
-  }
   proto::RaftMessage raft_message;
   if (compute_crc32c(payload) != message.payload_crc32c() ||
       !raft_message.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
     return make_error(ErrorCode::kCorrupt, "the payload of size={} is damaged", payload.size());
+  }
+  if (message.incarnation() != incarnation_) {
+    if (raft_message.has_heartbeat()) {
+      foreign_leader_end_time_ = components_.loop.get_time() + kForeignLeaderLifetime;
+    }
+    return make_error(ErrorCode::kInvalidArgument,
+                      "its incarnation={:x} differs from the local incarnation={:x}; one of the "
+                      "two state directories belongs to another file system",
+                      message.incarnation(), incarnation_);
   }
   // Bounds the log of a follower whose store is slow. The leader sends the entries again.
   if (raft_message.has_append_request() &&

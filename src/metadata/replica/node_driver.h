@@ -39,6 +39,7 @@ class NodeDriver {
   bool start_leadership_transfer();
   // As in ReplicaContext.
   void give_up_leadership();
+  bool has_foreign_leader() const { return components_.loop.get_time() < foreign_leader_end_time_; }
 
   const raft::Node& get_node() const { return *node_; }
   void record_client_message() { node_->record_client_message(); }
@@ -85,6 +86,7 @@ class NodeDriver {
   // When each of those jobs was queued.
   std::deque<TimePoint> apply_queue_times_;
   TimePoint decline_end_time_ = TimePoint::min();
+  TimePoint foreign_leader_end_time_ = TimePoint::min();
   Condition wakeup_;
   std::shared_ptr<Leadership> leadership_;
   std::optional<Error> failure_;

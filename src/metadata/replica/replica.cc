@@ -126,6 +126,8 @@ class ReplicaHost final : public Replica, private ReplicaContext {
     return driver_ ? driver_->get_node().get_leader_server_index() : std::nullopt;
   }
 
+  bool has_foreign_leader() const override { return driver_ && driver_->has_foreign_leader(); }
+
   void give_up_leadership() override {
     if (is_leading()) driver_->give_up_leadership();
   }

@@ -68,6 +68,8 @@ class ReplicaContext {
   // No earlier leader began a successful confirmation within this time. Valid in start_leading().
   virtual Duration get_time_since_previous_leader() const { return 0s; }
   virtual std::optional<uint32_t> find_leader_server_index() const { return std::nullopt; }
+  // True if the leader of another incarnation has lately taken this server for one of its members.
+  virtual bool has_foreign_leader() const { return false; }
   // For a leader that its clients cannot reach. Starts a transfer of the leadership, if another
   // replica is ready for it, and declines the leadership for some minutes.
   virtual void give_up_leadership() {}

@@ -89,13 +89,15 @@ Task<Result<void>> FirstSessionGuard::compare_incarnations() {
     return response.root_incarnation() != 0 && response.root_incarnation() != incarnation;
   });
   // A data server may have lost its disk too, or have the disk of an earlier file system.
-  if (2 * foreign_count < responses.size()) co_return {};
+  if (2 * foreign_count < responses.size() && !context_.has_foreign_leader()) co_return {};
   Result<void> refusal = make_error(
       ErrorCode::kNotLeader,
-      "shard_id={} belongs to a new file system with incarnation={:x}, but {} of {} data servers "
-      "belong to another one; run `capfs backup restore`, or start this metadata server with an "
-      "empty state directory and a cluster.toml that lists the other metadata servers",
-      context_.get_shard_id(), incarnation, foreign_count, responses.size());
+      "shard_id={} belongs to a new file system with incarnation={:x}, but another one exists: "
+      "foreign_data_server_count={} of {}, has_foreign_leader={}; run `capfs backup restore`, or "
+      "start this metadata server with an empty state directory and a cluster.toml that lists the "
+      "other metadata servers",
+      context_.get_shard_id(), incarnation, foreign_count, responses.size(),
+      context_.has_foreign_leader());
   if (loop.get_time() >= next_log_time_) {
     next_log_time_ = loop.get_time() + kErrorLogInterval;
     spdlog::error("{}", refusal.error().message);
