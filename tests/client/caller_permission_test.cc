@@ -130,6 +130,18 @@ TEST_P(CallerPermissionTest, SquashedWorkerMakesNoSetGroupIdFileOfGroupZero) {
   EXPECT_ERROR(run_change(client, operation), kNotPermitted);
 }
 
+TEST_P(CallerPermissionTest, SquashedWorkerMovesNoDirectoryOfRootToAnotherParent) {
+  add_directory("/team", GetParam());
+  set_permissions("/team", 0755, kUserId);
+  add_directory("/team/of-root", GetParam());
+  SimulatedClient& client = start_restricted_client({.squashes_root = true});
+  EXPECT_OK(client.run(client.rename_path("/team/of-root", "/team/renamed")));
+  EXPECT_ERROR(client.run(client.rename_path("/team/renamed", "/moved")),
+               ErrorCode::kPermissionDenied);
+  set_permissions("/team/renamed", 0777, 0);
+  EXPECT_OK(client.run(client.rename_path("/team/renamed", "/moved")));
+}
+
 INSTANTIATE_TEST_SUITE_P(Shards, CallerPermissionTest, testing::Values(0, 2));
 
 }  // namespace

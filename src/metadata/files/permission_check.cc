@@ -71,6 +71,17 @@ Result<void> check_entry_change(const NamespaceView& store, const proto::Session
   return check_owner(*caller, child);
 }
 
+// A move to another parent changes the directory's "..", for which Linux requires write permission.
+Result<void> check_squashed_moves(const NamespaceView& store, const OperationPlan& plan) {
+  for (const PlannedInode& planned : plan.inodes) {
+    CAPFS_ASSIGN_OR_RETURN(const Attributes inode, store.get_inode(planned.attributes.inode_id()));
+    if (inode.parent_id() != planned.attributes.parent_id()) {
+      CAPFS_RETURN_IF_ERROR(check_squashed_write(inode));
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<void> check_permissions(const NamespaceView& store, const proto::SessionRequest& request,
@@ -88,6 +99,7 @@ Result<void> check_permissions(const NamespaceView& store, const proto::SessionR
   }
   const std::optional<RequestAccess> access = get_request_access(request);
   if (!request.squashes_root() || !access) return {};
+  if (plan.moves_directory) CAPFS_RETURN_IF_ERROR(check_squashed_moves(store, plan));
   for (const InodeId inode_id : access->inode_ids) {
     CAPFS_ASSIGN_OR_RETURN(const Attributes inode, store.get_inode(inode_id));
     CAPFS_RETURN_IF_ERROR(check_squashed_change(change, inode));
