@@ -13,3 +13,6 @@
 **Tests:** `former_owner_keeps_owner_rights.py`, `previous_owner_keeps_rights.py`, `callers_without_ownership_keep_rights.py`, `CallerPermissionTest.OnlyTheOwner*`.
 
 **Remains:** through a descriptor that was open before the `chown`, the new owner's `fchmod` gets `EPERM` until an `fstat`. The kernel refuses it without a request.
+
+**A first version was incomplete:** the new owner of a directory still got `EPERM` in a fifth of the tries. Its lookup started the daemon's walk that caches the name, and the kernel then
+seems to have discarded the lookup's attributes. A directory with unconfirmed permissions is now cached only after a `GETATTR`. `new_owner_is_refused_during_entry_caching.py` tests that.

@@ -1,6 +1,6 @@
 # KB163: a squashed worker moves root's directory
 
-**Found by:** An independent test of the fix of KB56, run by a model.
+**Found by:** An independent test of the operator's tools and of restricted certificates, run by a model.
 
 **Symptom:** A squashed worker renamed root's directory of mode 0755 into another parent.
 

@@ -115,7 +115,10 @@ HandlerTask EntryHandlers::look_up(Request* request, NodePointer parent, std::st
   const NodePointer node = reply_entry(*request, *parent, name, result);
   if (node && should_record_name)
     rename_lookups_.record_name(node->inode_id, parent->inode_id, name);
-  if (node && node->is_shared() && result.is_cacheable) {
+  // The walk that caches the name could make the kernel discard the new owner in this reply.
+  const bool has_new_permissions =
+      node && S_ISDIR(node->permissions.mode) && node->has_unconfirmed_permissions;
+  if (node && node->is_shared() && result.is_cacheable && !has_new_permissions) {
     node->should_cache_entry = parent->last_listing_thread_id != request->get_header().pid;
     context_.entries.observe_lookup({parent->inode_id, std::move(name)},
                                     {.parent_node_id = parent->id,
