@@ -23,6 +23,7 @@ form a majority of that group.
 
 **Tests.** `two_old_disks_lose_synced_file.py`, `RestartRuleTest.TwoOldDisksDoNotConfirmEachOther`,
 `RestartRuleTest.AnswerDoesNotCountTogetherWithThatOfLaterProcess` and `RandomClusterTest.IsSafeWithTwoOldDisks`.
+The random test missed the bug in 400 seeds with independent faults, and finds it with a directed one.
 The Spin model has no violation with two old disks (2,564,562 states), and finds one under the old rule. It injects the faults only after the
 first commit: without that limit, the search passed 4 GB and was stopped. It has the query rounds, but its two restarts do not need them.
 

@@ -11,4 +11,4 @@ copy. RocksDB took the truncated file for an older version, missed its tables, a
 
 **Cost.** Four more syncs when a store is opened.
 
-**Tests.** `full_disk_discards_metadata_replicas.py` and `RocksDbStoreTest.ShortCopyOfTheManifestIsAnError`.
+**Test.** `full_disk_discards_metadata_replicas.py`. A unit test with `RLIMIT_FSIZE` in place of a full disk passed without the fix, and was dropped.

@@ -137,19 +137,19 @@ TEST_P(OverloadedFailoverTest, CrashOfLeaderHolderAndClientsKeepsBothBounds) {
   expect_bounded_delays([](SimulatedHost& host) { host.crash_processes(); });
 }
 
-using SlowHandshakeTest = OverloadTest;
-
-TEST_P(SlowHandshakeTest, RestartedServersEvictNoClientWhoseHandshakeTheyDefer) {
-  HostCosts costs;
-  costs.handshake_time = 200ms;  // All clients then need three leases to connect to one server.
-  farm.set_server_costs(costs);
+TEST(SlowHandshakeTest, RestartedServersEvictNoClientWhoseHandshakeTheyDefer) {
+  SimulatedFarm farm({.client_count = kClientCount}, make_cold_step(1, 10));
+  SimulatedCluster& cluster = farm.get_cluster();
+  ASSERT_OK(farm.prepare_files());
+  // All clients then need three leases to connect to one server.
+  farm.set_server_costs({.handshake_time = 200ms});
   for (size_t index = 0; index < 3; ++index) cluster.start_metadata_server(index);
   cluster.get_world().advance_time(120s);
   EXPECT_GT(farm.get_processors().back()->get_deferred_handshake_count(), 0);
-  EXPECT_EQ(count_evictions(), 0);
+  EXPECT_NE(cluster.find_leader_host(), nullptr);
+  EXPECT_EQ(cluster.sum_metadata_metric("capfs_shard_evictions_total"), 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, SlowHandshakeTest, testing::Values(1));
 INSTANTIATE_TEST_SUITE_P(Seeds, OverloadedFailoverTest, testing::Values(1, 2));
 INSTANTIATE_TEST_SUITE_P(Seeds, OverloadedWriterTest, testing::Values(1, 2));
 

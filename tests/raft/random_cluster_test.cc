@@ -63,6 +63,7 @@ class RandomRun {
         target_.reset();
         blocked_links_.clear();
       }
+      if (max_old_disk_count_ > 1) advance_double_rollback(step);
       index_ = draw_below(cluster_.get_server_count());
       (this->*actions[distribution(random_)].first)();
       if (!is_running(index_)) continue;
@@ -111,6 +112,12 @@ class RandomRun {
     ServerIndex replier = 0;
     LogIndex last_index = 0;
     bool has_forgotten = false;
+  };
+
+  struct DoubleRollback {
+    ServerIndex leader = 0;
+    std::array<ServerIndex, 2> followers{};
+    LogIndex last_index = 0;
   };
 
   uint64_t draw_below(uint64_t limit) { return random_() % limit; }
@@ -184,12 +191,42 @@ class RandomRun {
     }
   }
 
+  // A directed fault too. The leader commits with only two followers. Both then forget that, and
+  // the leader is cut off.
+  void advance_double_rollback(int step) {
+    constexpr int kPeriodStepCount = 3000;
+    const std::optional<ServerIndex> leader = cluster_.find_leader();
+    if (step % kPeriodStepCount == 0) {
+      rollback_.reset();
+      blocked_links_.clear();
+    } else if (step % kPeriodStepCount == kPeriodStepCount / 3 && leader) {
+      const ServerIndex count = cluster_.get_server_count();
+      rollback_ = {.leader = *leader,
+                   .followers = {(*leader + 1) % count, (*leader + 2) % count},
+                   .last_index = cluster_.get_status(*leader).last_index};
+      for (const ServerIndex index : rollback_->followers) {
+        disk_copies_[index] = cluster_.get_server(index).disk;
+      }
+      block_links(*leader, [&](ServerIndex other) {
+        return std::ranges::count(rollback_->followers, other) == 0;
+      });
+    } else if (rollback_ && cluster_.get_applied_index() > rollback_->last_index) {
+      for (const ServerIndex index : rollback_->followers) restore_disk(index);
+      block_links(rollback_->leader, [](ServerIndex) { return true; });
+      rollback_.reset();
+    }
+  }
+
   void block_collector(const std::function<bool(ServerIndex)>& is_blocked) {
+    block_links(target_->collector, is_blocked);
+  }
+
+  void block_links(ServerIndex index, const std::function<bool(ServerIndex)>& is_blocked) {
     blocked_links_.clear();
     for (ServerIndex other = 0; other < cluster_.get_server_count(); ++other) {
       if (!is_blocked(other)) continue;
-      blocked_links_.emplace(target_->collector, other);
-      blocked_links_.emplace(other, target_->collector);
+      blocked_links_.emplace(index, other);
+      blocked_links_.emplace(other, index);
     }
   }
 
@@ -389,6 +426,7 @@ class RandomRun {
   ServerIndex index_ = 0;
   std::set<std::pair<ServerIndex, ServerIndex>> blocked_links_;
   std::optional<Target> target_;
+  std::optional<DoubleRollback> rollback_;
   uint64_t slow_disk_bits_ = 0;
   std::vector<Message> delayed_messages_;
   std::map<ServerIndex, DiskContent> disk_copies_;

@@ -1,13 +1,9 @@
 #include <rocksdb/perf_context.h>
-#include <sys/resource.h>
-
-#include <csignal>
 
 #include "base/checksum.h"
 #include "base/whole_file.h"
 #include "metadata/store/empty_range_cache.h"
 #include "metadata/store/record_cache.h"
-#include "metadata/store/rocksdb_database.h"
 #include "replica/store_fixture.h"
 
 namespace capfs {
@@ -165,23 +161,6 @@ TEST_F(RocksDbStoreTest, VerifierDetectsDamageInTablesAndInTheManifest) {
     ASSERT_OK(file->write(0, std::array<std::string_view, 1>{content}));
     checksums[name] = compute_crc32c(content);
   }
-}
-
-TEST_F(RocksDbStoreTest, ShortCopyOfTheManifestIsAnError) {
-  ASSERT_OK(open_store());
-  store.put("key", "value");
-  ASSERT_OK(store.begin_checkpoint()("checkpoint"));
-  close_store();
-  RocksDbDatabase database(directory.get_path() / "copy", /*environment=*/nullptr);
-  rlimit previous_limit{};
-  ASSERT_EQ(getrlimit(RLIMIT_FSIZE, &previous_limit), 0);
-  const rlimit limit{.rlim_cur = 32, .rlim_max = previous_limit.rlim_max};
-  const auto previous_handler = std::signal(SIGXFSZ, SIG_IGN);
-  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &limit), 0);
-  const Result<void> result = database.restore_checkpoint(directory.get_path() / "checkpoint");
-  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &previous_limit), 0);
-  std::ignore = std::signal(SIGXFSZ, previous_handler);
-  EXPECT_FALSE(result);
 }
 
 TEST_F(RocksDbStoreTest, ScansPassEachTombstoneAConstantNumberOfTimes) {
