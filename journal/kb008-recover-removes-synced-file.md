@@ -13,3 +13,5 @@
 **Tests:** `RecoveryTest.KeepsFileThatWasSyncedWhileEmpty`, `RemovesSyncedEmptyFileThatWasTruncatedAgain`.
 
 The report also names the modification time in 1970. That stays: no synced byte changes, the lost write has already replaced the synced time, and with a current time `make` would accept a partial output.
+
+**Still open:** only `fsync` sets the field, so `recover` removes an empty file that `syncfs` or `rename` had saved (`recover_removes_file_saved_by_syncfs.py`).

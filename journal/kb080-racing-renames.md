@@ -13,3 +13,9 @@
 **Tests:** `racing_renames_both_succeed.py`.
 
 **Remains:** a caller whose stack the daemon cannot read, and a race in which another process of the same mount looks the destination up between the two lookups.
+
+**A second test, run by a model,** found three faults in the first version:
+
+- The record of a repetition that had ended in the kernel failed the thread's next rename with `ESTALE`. Each refusal now starts a record of its own, and `RENAME_NOREPLACE` is not checked (`rename_after_refused_rename_gets_estale.py`).
+- A file that had once been seen under the destination's name escaped the check. A rename's revalidation is now refused if another name is on record (`racing_renames_of_requeued_file_both_succeed.py`).
+- **Still open:** two mounts that rename one directory within its parent can both get 0 (`racing_directory_renames_both_succeed.py`). The kernel repeats a call only once, and the renames of directories already need that repetition for other races. No fix was attempted.

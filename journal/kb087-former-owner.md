@@ -16,3 +16,5 @@
 
 **A first version was incomplete:** the new owner of a directory still got `EPERM` in a fifth of the tries. Its lookup started the daemon's walk that caches the name, and the kernel then
 seems to have discarded the lookup's attributes. A directory with unconfirmed permissions is now cached only after a `GETATTR`. `new_owner_is_refused_during_entry_caching.py` tests that.
+
+**Still open:** the root of a mount or bind mount is not looked up again, so its new owner gets `EPERM` until a `stat` (`new_owner_of_bind_mount_gets_eperm.py`).

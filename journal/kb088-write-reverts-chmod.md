@@ -13,3 +13,5 @@
 **Tests:** `write_reverts_chmod.py`, `CallerPermissionTest.ClearingOfSetIdBits*`.
 
 **Remains:** the kernel's request for `fallocate` looks like a `chmod`. If another mount's `chmod` completes between the kernel's `GETATTR` and that request, the owner's `fallocate` still sets the old bits, and another user's fails with `EPERM`.
+
+A first version also gave `EPERM` if another mount had only cleared the bits meanwhile; `fallocate_of_set_id_file_gets_eperm.py` tests that.

@@ -59,7 +59,8 @@ Task<Result<AttributesResult>> change_attributes(const MountContext* context,
     CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult file,
                               co_await context->client.get_attributes(node->inode_id));
     const uint32_t mode = file.attributes.mode() & ALLPERMS;
-    clears_bits = operation.mode() != mode && operation.mode() == clear_set_id_bits(mode);
+    // Another client may have cleared the bits since the kernel has read them.
+    clears_bits = operation.mode() == clear_set_id_bits(mode);
   }
   if (clears_bits) operation.clear_mode();
   operation.set_clears_set_id_bits(clears_bits);

@@ -98,13 +98,11 @@ Task<Result<EntryResult>> EntryHandlers::resolve_name(NodePointer parent, std::s
 
 HandlerTask EntryHandlers::look_up(Request* request, NodePointer parent, std::string name) {
   CAPFS_CO_ASSIGN_OR_RETURN(EntryResult result, co_await resolve_name(parent, name));
-  bool should_record_name = true;
   for (InodeId checked_id = 0;
        rename_lookups_.needs_check(*request, parent->inode_id, name, result) &&
        checked_id != result.attributes->inode_id();) {
     checked_id = result.attributes->inode_id();
-    should_record_name =
-        co_await rename_lookups_.check_lookup(request, {parent->inode_id, name}, checked_id);
+    co_await rename_lookups_.check_lookup(request, {parent->inode_id, name}, checked_id);
     if (request->is_answered()) co_return {};
     // A result is valid only until the next wait.
     CAPFS_CO_ASSIGN_OR_RETURN(result, co_await resolve_name(parent, name));
@@ -113,8 +111,7 @@ HandlerTask EntryHandlers::look_up(Request* request, NodePointer parent, std::st
   parent->last_lookup_thread_id = request->get_header().pid;
   removals_.observe_lookup(*request, parent->inode_id, name);
   const NodePointer node = reply_entry(*request, *parent, name, result);
-  if (node && should_record_name)
-    rename_lookups_.record_name(node->inode_id, parent->inode_id, name);
+  if (node) rename_lookups_.record_name(node->inode_id, parent->inode_id, name);
   // The walk that caches the name could make the kernel discard the new owner in this reply.
   const bool has_new_permissions =
       node && S_ISDIR(node->permissions.mode) && node->has_unconfirmed_permissions;

@@ -1,8 +1,10 @@
 #include "fuse/rename_lookup_guard.h"
 
 #include <absl/hash/hash.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
+#include <cstdio>
 
 #include "fuse/process_inspection.h"
 
@@ -12,6 +14,22 @@ namespace {
 // A repeated call that ends in the kernel leaves its record for this long.
 constexpr Duration kRetryTimeout = 2s;
 constexpr size_t kMaxRetryCount = 256;
+
+enum class LookupOrigin : uint8_t { kOther, kRenameRevalidation, kRename };
+
+LookupOrigin inspect_lookup(uint32_t thread_id) {
+  const std::string stack = read_request_stack(thread_id);
+  if (!has_stack_frame(stack, "filename_renameat2") && !has_stack_frame(stack, "do_renameat2")) {
+    return LookupOrigin::kOther;
+  }
+  // This kind of rename fails if its destination exists.
+  const std::optional<SystemCall> call = read_system_call(thread_id, /*timeout=*/5s);
+  const bool keeps_destination =
+      call && call->number == SYS_renameat2 && (call->arguments[4] & RENAME_NOREPLACE) != 0;
+  if (keeps_destination) return LookupOrigin::kOther;
+  return has_stack_frame(stack, "fuse_dentry_revalidate") ? LookupOrigin::kRenameRevalidation
+                                                          : LookupOrigin::kRename;
+}
 
 }  // namespace
 
@@ -56,30 +74,31 @@ bool RenameLookupGuard::needs_check(const Request& request, InodeId parent_id,
   return hash == name_hashes_.end() || hash->second != absl::HashOf(parent_id, name);
 }
 
-Task<bool> RenameLookupGuard::check_lookup(Request* request, EntryName entry, InodeId inode_id) {
+Task<> RenameLookupGuard::check_lookup(Request* request, EntryName entry, InodeId inode_id) {
   const uint32_t thread_id = request->get_header().pid;
-  const std::string stack = co_await run_offloaded(context_.loop, WorkKind::kCompute,
-                                                   std::bind_front(read_request_stack, thread_id));
-  if (!has_stack_frame(stack, "filename_renameat2") && !has_stack_frame(stack, "do_renameat2")) {
-    co_return true;
+  const LookupOrigin origin = co_await run_offloaded(context_.loop, WorkKind::kCompute,
+                                                     std::bind_front(inspect_lookup, thread_id));
+  if (origin == LookupOrigin::kOther) co_return;
+  if (origin == LookupOrigin::kRenameRevalidation) {
+    // With another name on record, this may be an old dentry of the destination. The error only
+    // makes the kernel drop that and look the name up.
+    if (name_hashes_.contains(inode_id)) request->reply_status(ESTALE);
+    co_return;
   }
-  if (has_stack_frame(stack, "fuse_dentry_revalidate")) co_return false;
   if (const Retry* retry = find_retry(thread_id)) {
     // The repetition has revalidated its source, which is thus known. It may be a hard link.
     const EntryName source = retry->lookups[1].first;
     end_retry(thread_id);
     const auto current = co_await context_.client.look_up(source.directory_id, source.name);
     if (current && current->attributes && current->attributes->inode_id() == inode_id) {
-      co_return true;
+      co_return;
     }
-    request->reply_status(ESTALE);
-    co_return true;
+    // The record may also be of an earlier call, so this one gets its own repetition.
   }
   if (retries_.size() == kMaxRetryCount) retries_.pop_front();
   retries_.push_back({thread_id, context_.loop.get_time() + kRetryTimeout});
   record_name(inode_id, entry.directory_id, entry.name);
   request->reply_status(ESTALE);
-  co_return true;
 }
 
 }  // namespace capfs::fuse

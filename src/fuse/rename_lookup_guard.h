@@ -18,9 +18,8 @@ class RenameLookupGuard {
   // True if the LOOKUP of `name` must pass check_lookup() before `result` is its reply.
   bool needs_check(const Request& request, InodeId parent_id, const std::string& name,
                    const EntryResult& result);
-  // May answer `request`. Returns false if it was a rename's revalidation, which the kernel follows
-  // with another LOOKUP if the inode differs, so that record_name() must not be called.
-  Task<bool> check_lookup(Request* request, EntryName entry, InodeId inode_id);
+  // May answer `request`.
+  Task<> check_lookup(Request* request, EntryName entry, InodeId inode_id);
   // Call when the kernel has received this name of the inode.
   void record_name(InodeId inode_id, InodeId parent_id, const std::string& name);
   // Call when the kernel may have the inode under any name, or has forgotten it.
