@@ -31,22 +31,25 @@ Task<Result<void>> RenamePublisher::save_entry(InodeId parent_id, std::string na
 
 Task<Result<void>> RenamePublisher::save_file(InodePointer file) {
   const uint64_t loss_count = file->loss_count;
+  const bool is_mapped = !file->writes.mapped_ranges.empty();
   CAPFS_CO_RETURN_IF_ERROR(co_await flusher_.flush(file));
-  co_await save_mapped_pages(file);
+  if (is_mapped) co_await save_mapped_pages(file);
   co_return file->check_loss_count(loss_count);
 }
 
 Task<> RenamePublisher::save_mapped_pages(InodePointer file) {
   // Only the loss of kBuffer writes them back and removes them from the intent.
-  if (!file->writes.mapped_ranges.empty()) co_await surrender_.release_bits(file, kWriteBits);
+  co_await surrender_.release_bits(file, kWriteBits);
 }
 
 Task<Result<void>> RenamePublisher::save_directory(InodeId directory_id) {
   std::vector<InodePointer> files = writer_.list_written_files();
   std::erase_if(files,
                 [&](const InodePointer& file) { return !may_be_below(*file, directory_id); });
+  // During the flush, a concurrent surrender may turn mapped pages into buffered writes.
+  const std::vector<InodePointer> mapped_files = writer_.list_mapped_files();
   CAPFS_CO_RETURN_IF_ERROR(co_await flusher_.flush_files(std::move(files)));
-  for (const InodePointer& file : writer_.list_mapped_files()) {
+  for (const InodePointer& file : mapped_files) {
     if (may_be_below(*file, directory_id)) co_await save_mapped_pages(file);
   }
   co_return co_await check_losses(directory_id);
