@@ -97,8 +97,9 @@ Result<void> run_local(const CheckOptions& options) {
 void add_verifier_options(Command command, CheckOptions& options) {
   command.add_count({"--min-operations", "The fewest checked operations that pass"},
                     options.verifier.min_operation_count, 0, UINT32_MAX);
-  command.add_duration({"--settle-time", "How long a failed change may still take effect"},
-                       options.verifier.settle_time);
+  command.add_duration(
+      {"--settle-time", "How long a change may take effect late, or a last call may block"},
+      options.verifier.settle_time);
   command.add_flag({"--json", "Print the report as JSON"}, options.is_json);
 }
 

@@ -40,8 +40,12 @@ class FileVerifier {
 
  private:
   void start_operation(const Operation& operation) {
-    const bool has_io_error = operation.error_number == EIO ||
-                              (operation.error_number == EFAULT && !may_fault_past_end(operation));
+    const bool has_bus_error = operation.error_number == EFAULT && !may_fault_past_end(operation);
+    if (has_bus_error && operation.is_past_cached_size) {
+      ++findings_.exception_counts[ExceptionKind::kSigbusPastCachedSize];
+    }
+    const bool has_io_error =
+        operation.error_number == EIO || (has_bus_error && !operation.is_past_cached_size);
     if (operation.is_file_change()) model_.start_change(operation);
     if (operation.is_read() && operation.is_complete()) verify_read(operation);
     if (operation.is_stat() && operation.is_successful()) verify_size(operation);
@@ -254,11 +258,9 @@ class FileVerifier {
       last_change = operation;
     }
     if (last_change == nullptr) return;
-    if (has_lost_writable_page(recovery)) {
-      ++findings_.exception_counts[ExceptionKind::kWritablePageCache];
-      return;
-    }
-    findings_.add_violation(ViolationKind::kSyncedFileIncomplete,
+    findings_.add_violation(has_lost_writable_page(recovery)
+                                ? ViolationKind::kSyncedCachedFileIncomplete
+                                : ViolationKind::kSyncedFileIncomplete,
                             "the file was incomplete although all its writes were synced", recovery,
                             {last_change->id}, operations_);
   }

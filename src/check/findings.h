@@ -24,12 +24,15 @@ enum class ViolationKind : uint8_t {
   kReusedInode,
   kWrongLinkCount,
   kMisplacedDirectory,
+  kSyncedCachedFileIncomplete,
+  kHungCall,
+  kUnresponsiveMount,
 };
 
 // A result that the documented limits allow.
 enum class ExceptionKind : uint8_t {
   kSizeAfterLostWrite,
-  kWritablePageCache,
+  kSigbusPastCachedSize,
 };
 
 // A situation that tests a promise.
@@ -72,6 +75,8 @@ class Findings {
   std::map<ViolationKind, uint64_t> violation_counts;
   std::map<ExceptionKind, uint64_t> exception_counts;
   std::map<CoverageKind, uint64_t> coverage_counts;
+  // Reasons for the verdict "inconclusive".
+  std::vector<std::string> shortcomings;
 
  private:
   const History* history_;

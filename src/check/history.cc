@@ -32,11 +32,8 @@ bool is_name_operation(Invocation::Kind kind) {
          kind == Invocation::MOVE || kind == Invocation::TRAVERSE;
 }
 
-Result<void> add_invocation(History& history, const Invocation& invocation, uint32_t join_index) {
+void add_invocation(History& history, const Invocation& invocation, uint32_t join_index) {
   const uint32_t descriptor = invocation.descriptor_id();
-  if (join_index >= history.joins.size()) {
-    return make_error(ErrorCode::kCorrupt, "invalid join_index={}", join_index);
-  }
   history.operations.push_back({
       .id = static_cast<uint32_t>(history.operations.size() + 1),
       .kind = invocation.kind(),
@@ -52,7 +49,6 @@ Result<void> add_invocation(History& history, const Invocation& invocation, uint
       .is_writable = invocation.is_writable() || invocation.kind() == Invocation::CREATE,
       .writes_zeros = invocation.writes_zeros(),
   });
-  return {};
 }
 
 void add_completion(History& history, const proto::CheckCompletion& completion) {
@@ -70,6 +66,7 @@ void add_completion(History& history, const proto::CheckCompletion& completion) 
   }
   operation.is_end_of_file = completion.is_end_of_file();
   operation.was_incomplete = completion.was_incomplete();
+  operation.is_past_cached_size = completion.is_past_cached_size();
 }
 
 void add_join(History& history, const std::string& worker_name) {
@@ -125,9 +122,15 @@ Result<void> History::add_record(const proto::CheckRecord& record) {
                       record.delay_microseconds());
   }
   CAPFS_RETURN_IF_ERROR(validate_record(record, operations.size()));
+  if ((record.has_invocation() || record.has_session_loss()) &&
+      record.join_index() >= joins.size()) {
+    return make_error(ErrorCode::kCorrupt, "invalid join_index={}", record.join_index());
+  }
   end_time += record.delay_microseconds();
-  if (record.has_invocation()) {
-    return add_invocation(*this, record.invocation(), record.join_index());
+  if (record.has_invocation()) add_invocation(*this, record.invocation(), record.join_index());
+  if (record.has_session_loss()) {
+    const Time age = std::min(end_time, record.session_loss().poll_age_microseconds());
+    session_losses.push_back({joins[record.join_index()].worker_index, end_time - age, end_time});
   }
   if (record.has_completion()) add_completion(*this, record.completion());
   if (record.has_join()) add_join(*this, record.join().worker_name());
@@ -160,6 +163,7 @@ std::string History::format_operation(const Operation& operation) const {
     text += fmt::format(" size={} link_count={}", operation.size, operation.link_count);
   }
   if (operation.kind == Invocation::OPEN && operation.is_writable) text += " writable";
+  if (operation.is_past_cached_size) text += " past_cached_size";
   if (operation.was_incomplete) text += " was_incomplete";
   return text;
 }
@@ -216,6 +220,7 @@ Result<History> read_history(const std::filesystem::path& path) {
                       escape_bytes(path.native()), kMinFormatVersion, kFormatVersion);
   }
   History history;
+  history.format_version = record.format_version();
   while (read_record()) {
     convert_references(record, history.operations.size());
     CAPFS_RETURN_IF_ERROR(history.add_record(record));

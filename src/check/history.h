@@ -16,9 +16,10 @@
 
 namespace capfs::check {
 
-inline constexpr uint32_t kFormatVersion = 3;
-// A history file of this version differs only in having no write of zeros.
+inline constexpr uint32_t kFormatVersion = 4;
+// Version 3 added writes of zeros, and version 4 session losses.
 inline constexpr uint32_t kMinFormatVersion = 2;
+inline constexpr uint32_t kSessionLossFormatVersion = 4;
 
 // Microseconds on the recorder's monotonic clock. No two records have the same time.
 using Time = uint64_t;
@@ -63,6 +64,7 @@ struct Operation {
   bool writes_zeros = false;
   bool is_end_of_file = false;
   bool was_incomplete = false;
+  bool is_past_cached_size = false;
   uint32_t link_count = 0;
 };
 
@@ -70,6 +72,13 @@ struct Operation {
 struct Join {
   uint32_t worker_index = 0;
   Time time = 0;
+};
+
+// The mount of a worker lost a session between the two times.
+struct SessionLoss {
+  uint32_t worker_index = 0;
+  Time begin_time = 0;
+  Time end_time = 0;
 };
 
 struct History {
@@ -83,6 +92,8 @@ struct History {
   std::vector<Operation> operations;  // Ordered by ID and by start time.
   std::vector<std::string> worker_names;
   std::vector<Join> joins;
+  std::vector<SessionLoss> session_losses;
+  uint32_t format_version = kFormatVersion;
   Time workload_end_time = kNever;
   Time end_time = 0;
   bool is_finished = false;

@@ -7,7 +7,7 @@ namespace {
 
 // Shorter than any practical lease, so a pause or partition that evicts a client is a stall.
 constexpr Time kMinStallDuration = kSecond / 2;
-// The time that a worker may need to notice that its mount was restarted.
+// The time that a worker may need to notice that its mount was restarted or has lost a session.
 constexpr Time kFaultDetectionDelay = 5 * kSecond;
 
 // SIGBUS also follows a truncation by another client.
@@ -64,10 +64,11 @@ HistoryIndex::HistoryIndex(const History& history, Time settle_time)
   find_faults();
 }
 
-void HistoryIndex::find_faults() {
+std::vector<std::vector<HistoryIndex::Interval>> HistoryIndex::find_symptoms() const {
+  std::vector<std::vector<Interval>> symptoms(history_.worker_names.size());
   std::vector<Time> last_start_times(history_.joins.size(), kNever);
   for (const Operation& operation : history_.operations) {
-    std::vector<Interval>& faults = faults_[operation.worker_index];
+    std::vector<Interval>& faults = symptoms[operation.worker_index];
     const Time start_time = operation.start_time;
     const Time end_time = std::min(operation.end_time, restart_times_[operation.join_index]);
     const Time previous_time = std::exchange(last_start_times[operation.join_index], start_time);
@@ -83,17 +84,48 @@ void HistoryIndex::find_faults() {
   // A worker that is not running cannot report a fault of its mount.
   for (size_t index = 0; index < history_.joins.size(); ++index) {
     if (last_start_times[index] == kNever) continue;
-    faults_[history_.joins[index].worker_index].push_back(
+    symptoms[history_.joins[index].worker_index].push_back(
         {last_start_times[index], restart_times_[index]});
   }
-  for (std::vector<Interval>& faults : faults_) {
-    std::ranges::sort(faults, {}, &Interval::begin);
-    std::vector<Interval> merged;
-    for (const Interval& fault : faults) {
-      if (merged.empty() || fault.begin > merged.back().end) merged.push_back(fault);
-      merged.back().end = std::max(merged.back().end, fault.end);
+  return symptoms;
+}
+
+std::vector<std::vector<HistoryIndex::Interval>> HistoryIndex::find_fault_evidence() const {
+  std::vector<std::vector<Interval>> evidence(history_.worker_names.size());
+  for (const SessionLoss& loss : history_.session_losses) {
+    evidence[loss.worker_index].push_back({loss.begin_time, loss.end_time});
+  }
+  for (const Operation& operation : history_.operations) {
+    if (operation.error_number != ENOTCONN && operation.error_number != ECONNABORTED) continue;
+    evidence[operation.worker_index].push_back({operation.start_time, operation.end_time});
+  }
+  std::vector<bool> has_joined(history_.worker_names.size());
+  for (const Join& join : history_.joins) {
+    if (has_joined[join.worker_index])
+      evidence[join.worker_index].push_back({join.time, join.time});
+    has_joined[join.worker_index] = true;
+  }
+  return evidence;
+}
+
+void HistoryIndex::find_faults() {
+  std::vector<std::vector<Interval>> symptoms = find_symptoms();
+  const std::vector<std::vector<Interval>> evidence = find_fault_evidence();
+  for (size_t index = 0; index < faults_.size(); ++index) {
+    std::ranges::copy(evidence[index], std::back_inserter(symptoms[index]));
+    std::ranges::sort(symptoms[index], {}, &Interval::begin);
+    std::vector<Interval>& faults = faults_[index];
+    for (const Interval& symptom : symptoms[index]) {
+      if (faults.empty() || symptom.begin > faults.back().end) faults.push_back(symptom);
+      faults.back().end = std::max(faults.back().end, symptom.end);
     }
-    faults = std::move(merged);
+    if (history_.format_version < kSessionLossFormatVersion) continue;
+    std::erase_if(faults, [&](const Interval& fault) {
+      return std::ranges::none_of(evidence[index], [&](const Interval& event) {
+        return fault.begin <= event.end &&
+               event.begin - std::min(event.begin, kFaultDetectionDelay) <= fault.end;
+      });
+    });
   }
 }
 

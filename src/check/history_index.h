@@ -41,8 +41,8 @@ class HistoryIndex {
   Time get_durable_time(const Operation& change) const;
   bool is_durable(const Operation& change) const { return get_durable_time(change) != kNever; }
 
-  // Returns true if the worker had an error, a stall or a restart between the two times. Only such
-  // a worker may have lost writes.
+  // Returns true if the worker had an outage between the two times: errors or stalls around a lost
+  // session, a dead mount or its own restart. Only such a worker may have lost writes.
   bool has_fault(uint32_t worker_index, Time begin, Time end) const;
 
  private:
@@ -51,6 +51,9 @@ class HistoryIndex {
     Time end = 0;
   };
 
+  // Both return a list for each worker.
+  std::vector<std::vector<Interval>> find_symptoms() const;
+  std::vector<std::vector<Interval>> find_fault_evidence() const;
   void find_faults();
 
   const History& history_;

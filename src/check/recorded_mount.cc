@@ -65,16 +65,9 @@ int get_cached_attributes(const OpenFile& file, struct statx& attributes) {
                  STATX_INO | STATX_SIZE, &attributes);
 }
 
-// A page fault compares its offset with the kernel's cached size, without a request. So if that
-// size is less than `end_offset`, this updates it. Any later SIGBUS then needs a truncation or a
-// fault.
-int update_short_cached_size(const OpenFile& file, uint64_t end_offset) {
-  struct statx cached = {};
-  if (get_cached_attributes(file, cached) != 0) return -1;
-  struct stat current = {};
-  return cached.stx_size > (end_offset - 1) / getpagesize() * getpagesize()
-             ? 0
-             : ::fstat(file.descriptor.get(), &current);
+// A page fault compares its offset with the kernel's cached size, without a request.
+bool is_page_past_size(uint64_t offset, uint64_t cached_size) {
+  return offset / getpagesize() * getpagesize() >= cached_size;
 }
 
 uint32_t convert_to_size_hint(uint64_t size) { return std::min<uint64_t>(size, kMaxFileSize); }
@@ -118,6 +111,15 @@ std::optional<Receipt> RecordedMount::poll_images(uint64_t written_name) {
   proto::CheckRecord record;
   record.mutable_image_poll()->set_written_name(written_name);
   return exchange_record(record);
+}
+
+void RecordedMount::report_lost_sessions(bool is_required) {
+  worker_.poll_lost_sessions(is_required, [&](TimePoint previous_poll_time) {
+    proto::CheckRecord record;
+    record.mutable_session_loss()->set_poll_age_microseconds((Clock::now() - previous_poll_time) /
+                                                             1us);
+    exchange_record(record);
+  });
 }
 
 Result<void> RecordedMount::open_directory() {
@@ -195,7 +197,7 @@ int64_t RecordedMount::read_once(Invocation::Kind kind, OpenFile& file, uint32_t
     return count <= 0 ? count : ::pread(sendfile_target_.get(), target, count, 0);
   }
   const uint64_t* mapping = map_file(file);
-  if (mapping == nullptr || update_short_cached_size(file, file_offset + length) != 0) return -1;
+  if (mapping == nullptr) return -1;
   const size_t word_count = copy_mapped_words(mapping + (file_offset / kWordSize),
                                               &buffer_[position / kWordSize], length / kWordSize);
   errno = EFAULT;
@@ -206,11 +208,10 @@ int RecordedMount::read_range(Invocation::Kind kind, OpenFile& file, uint32_t of
                               uint32_t length) {
   buffer_.resize(std::max<size_t>(buffer_.size(), length / kWordSize));
   return run_operation(make_invocation(kind, file, offset, length), [&](Completion& completion) {
-    if (kind == Invocation::SENDFILE) {
-      struct statx attributes = {};
-      if (get_cached_attributes(file, attributes) != 0) return int64_t{-1};
-      completion.set_size(attributes.stx_size);
-    }
+    struct statx attributes = {};
+    if (kind != Invocation::READ && get_cached_attributes(file, attributes) != 0)
+      return int64_t{-1};
+    if (kind == Invocation::SENDFILE) completion.set_size(attributes.stx_size);
     size_t position = 0;
     int64_t count = 1;
     while (position < length && count > 0) {
@@ -218,6 +219,9 @@ int RecordedMount::read_range(Invocation::Kind kind, OpenFile& file, uint32_t of
       if (count > 0) position += count;
     }
     const int error_number = errno;
+    completion.set_is_past_cached_size(kind == Invocation::MMAP && count < 0 &&
+                                       error_number == EFAULT &&
+                                       is_page_past_size(offset + position, attributes.stx_size));
     for (const ContentRun& run : decode_content(*run_id_, offset, buffer_, position)) {
       completion.add_runs(run.write_id);
       completion.add_runs(run.length);
@@ -257,11 +261,15 @@ int RecordedMount::store_range(OpenFile& file, uint32_t offset, uint32_t length)
       make_invocation(Invocation::STORE, file, offset, length), [&](Completion& completion) {
         generate_content(*run_id_, completion.operation_id(), offset, words);
         uint64_t* mapping = map_file(file);
-        if (mapping == nullptr || update_short_cached_size(file, offset + length) != 0) return -1;
+        struct statx attributes = {};
+        if (mapping == nullptr || get_cached_attributes(file, attributes) != 0) return -1;
         const size_t word_count =
             copy_mapped_words(words.data(), mapping + (offset / kWordSize), words.size());
+        if (word_count == words.size()) return 0;
+        completion.set_is_past_cached_size(
+            is_page_past_size(offset + (word_count * kWordSize), attributes.stx_size));
         errno = EFAULT;
-        return word_count == words.size() ? 0 : -1;
+        return -1;
       });
 }
 
@@ -386,6 +394,8 @@ int RecordedMount::unlink_name(uint64_t name) {
 }
 
 void RecordedMount::report_final_read(uint64_t name) {
+  // The run may end with this record.
+  report_lost_sessions(/*is_required=*/true);
   run_operation(make_invocation(Invocation::FINAL_READ, name), [](Completion&) { return 0; });
 }
 

@@ -44,6 +44,8 @@ class RecordedMount {
   std::optional<Receipt> poll_recorder();
   // Also returns the state of the images. `written_name` is 0 or the image to announce.
   std::optional<Receipt> poll_images(uint64_t written_name = 0);
+  // Reports a session that the mount has lost; see Worker::poll_lost_sessions().
+  void report_lost_sessions(bool is_required);
   // Opens the directory of the run, again after an error that suggests a remount. Call after
   // poll_recorder(), and run no operation if it fails.
   Result<void> open_directory();

@@ -58,13 +58,14 @@ class Recording {
       receipt.set_operation_id(operation_count_);
     } else if (record.has_completion()) {
       append_record(record);
-      if (const auto entry = final_read_names_.extract(record.completion().operation_id())) {
-        unread_names_.erase(entry.mapped());
-      }
+      complete_call(record.completion().operation_id(), *join_index);
+    } else if (record.has_session_loss()) {
+      record.set_join_index(*join_index);
+      append_record(record);
     } else if (record.has_image_poll()) {
       answer_image_poll(record.image_poll(), receipt);
     } else {
-      receipt.set_sample_name(select_sample_name());
+      receipt.set_sample_name(select_sample_name(*join_index));
       const size_t quota = kInitialWriteOnceQuota + (get_phase_age() / kWriteOnceInterval);
       receipt.set_has_write_once_quota(write_once_names_.size() < quota);
     }
@@ -82,7 +83,7 @@ class Recording {
     if (phase_ == Receipt::WORKLOAD && get_phase_age() >= options_.duration) {
       start_phase(Receipt::FINAL_READS);
     } else if (phase_ == Receipt::FINAL_READS &&
-               (unread_names_.empty() || get_phase_age() >= options_.timeout)) {
+               (are_final_reads_complete() || get_phase_age() >= options_.timeout)) {
       start_phase(Receipt::FINISHED);
       CAPFS_RETURN_IF_ERROR(writer_->close());
       return true;
@@ -98,6 +99,26 @@ class Recording {
   }
 
  private:
+  struct JoinState {
+    std::set<uint32_t> pending_operation_ids;
+    bool has_final_read = false;
+  };
+
+  bool are_final_reads_complete() const {
+    return unread_names_.empty() && std::ranges::all_of(last_join_indexes_, [&](const auto& entry) {
+             const JoinState& join = joins_[entry.second];
+             return join.has_final_read && join.pending_operation_ids.empty();
+           });
+  }
+
+  void complete_call(uint32_t operation_id, uint32_t join_index) {
+    joins_[join_index].pending_operation_ids.erase(operation_id);
+    if (const auto entry = final_read_names_.extract(operation_id)) {
+      unread_names_.erase(entry.mapped());
+      joins_[join_index].has_final_read = true;
+    }
+  }
+
   Duration get_phase_age() const { return Clock::now() - phase_start_time_; }
 
   void append_record(proto::CheckRecord record) {
@@ -127,14 +148,18 @@ class Recording {
     }
     const auto [entry, is_new] =
         join_indexes_.try_emplace({join.worker_name(), join.incarnation()}, join_indexes_.size());
-    if (is_new) append_record(record);
+    if (is_new) {
+      append_record(record);
+      joins_.emplace_back();
+      last_join_indexes_[join.worker_name()] = entry->second;
+    }
     return entry->second;
   }
 
   void add_invocation(const proto::CheckRecord& record) {
     const Invocation& invocation = record.invocation();
     append_record(record);
-    ++operation_count_;
+    joins_[record.join_index()].pending_operation_ids.insert(++operation_count_);
     const uint64_t name = invocation.name();
     if (invocation.kind() == Invocation::FINAL_READ) final_read_names_[operation_count_] = name;
     if (invocation.kind() == Invocation::CREATE || invocation.kind() == Invocation::RENAME ||
@@ -156,12 +181,14 @@ class Recording {
     receipt.set_last_image_name(last_image_name_);
   }
 
-  uint64_t select_sample_name() {
+  uint64_t select_sample_name(uint32_t join_index) {
     if (phase_ == Receipt::WORKLOAD) {
       return write_once_names_.empty() ? 0
                                        : write_once_names_[random_() % write_once_names_.size()];
     }
-    if (unread_names_.empty()) return 0;
+    if (unread_names_.empty()) {
+      return joins_[join_index].has_final_read ? 0 : make_name(NameClass::kContended, 0);
+    }
     const auto next = unread_names_.upper_bound(last_sample_name_);
     last_sample_name_ = next == unread_names_.end() ? *unread_names_.begin() : *next;
     return last_sample_name_;
@@ -179,6 +206,8 @@ class Recording {
   Time last_time_ = 0;
   uint32_t operation_count_ = 0;
   std::map<std::pair<std::string, uint64_t>, uint32_t> join_indexes_;
+  std::vector<JoinState> joins_;
+  std::map<std::string, uint32_t> last_join_indexes_;  // By worker name.
   std::vector<uint64_t> write_once_names_;
   std::set<uint64_t> unread_names_;
   std::map<uint32_t, uint64_t> final_read_names_;  // By operation ID, until the completion.

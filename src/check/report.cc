@@ -6,17 +6,30 @@
 
 #include "base/text.h"
 #include "check/file_verifier.h"
+#include "check/liveness_verifier.h"
 #include "check/name_verifier.h"
 
 namespace capfs::check {
 namespace {
 
 // In the order of the enumerators.
-constexpr std::array kViolationNames = {
-    "zeros",        "old_bytes",        "corrupt_bytes",          "short_file",      "long_file",
-    "late_write",   "synced_data_lost", "synced_file_incomplete", "unreadable_file", "stale_name",
-    "reused_inode", "wrong_link_count", "misplaced_directory"};
-constexpr std::array kExceptionNames = {"size_after_lost_write", "writable_page_cache"};
+constexpr std::array kViolationNames = {"zeros",
+                                        "old_bytes",
+                                        "corrupt_bytes",
+                                        "short_file",
+                                        "long_file",
+                                        "late_write",
+                                        "synced_data_lost",
+                                        "synced_file_incomplete",
+                                        "unreadable_file",
+                                        "stale_name",
+                                        "reused_inode",
+                                        "wrong_link_count",
+                                        "misplaced_directory",
+                                        "synced_cached_file_incomplete",
+                                        "hung_call",
+                                        "unresponsive_mount"};
+constexpr std::array kExceptionNames = {"size_after_lost_write", "sigbus_past_cached_size"};
 constexpr std::array kCoverageNames = {
     "remote_read", "remote_unsynced_read", "earlier_descriptor_read",
     "remote_size", "remote_name",          "synced_read",
@@ -104,6 +117,8 @@ void add_statistics(const History& history, Report& report) {
   for (uint32_t index = 0; index < history.worker_names.size(); ++index) {
     report["workers"][escape_bytes(history.worker_names[index])] = {
         {"start_count", std::ranges::count(history.joins, index, &Join::worker_index)},
+        {"session_loss_count",
+         std::ranges::count(history.session_losses, index, &SessionLoss::worker_index)},
         {"operation_count", worker_activities[index].operation_count},
         {"active_percent", get_active_percent(worker_activities[index])}};
   }
@@ -157,10 +172,12 @@ std::string format_fields(const Report& fields) {
 }  // namespace
 
 Report verify_history(const History& history, const VerifierOptions& options) {
-  const HistoryIndex index(history, options.settle_time / std::chrono::microseconds(1));
+  const Time settle_time = options.settle_time / std::chrono::microseconds(1);
+  const HistoryIndex index(history, settle_time);
   Findings findings(history);
   verify_names(index, findings);
   verify_files(index, findings);
+  verify_liveness(history, settle_time, findings);
 
   Report report;
   add_statistics(history, report);
@@ -174,6 +191,7 @@ Report verify_history(const History& history, const VerifierOptions& options) {
                                     {"excerpt", violation.excerpt}});
   }
   report["shortcomings"] = find_shortcomings(history, options, report);
+  for (const std::string& reason : findings.shortcomings) report["shortcomings"].push_back(reason);
   report["verdict"] = report["shortcomings"].empty() ? "pass" : "inconclusive";
   if (!findings.violations.empty()) report["verdict"] = "violations";
   return report;

@@ -9,6 +9,7 @@
 
 #include "base/text.h"
 #include "check/workload.h"
+#include "fuse/control.h"
 
 namespace capfs::check {
 namespace {
@@ -17,6 +18,7 @@ using Clock = std::chrono::steady_clock;
 
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kThreadExitTimeout = 3s;
+constexpr Duration kMetricsPollInterval = 250ms;
 constexpr size_t kMaxThreadsPerName = 2;
 
 }  // namespace
@@ -69,6 +71,22 @@ bool Worker::try_acquire_name(uint64_t name) {
 void Worker::release_name(uint64_t name) {
   const std::scoped_lock lock(mutex_);
   acquired_names_.erase(acquired_names_.find(name));
+}
+
+void Worker::poll_lost_sessions(bool is_required,
+                                const std::function<void(TimePoint)>& report_loss) {
+  const auto lock =
+      is_required ? std::unique_lock(poll_mutex_) : std::unique_lock(poll_mutex_, std::try_to_lock);
+  const TimePoint start_time = Clock::now();
+  if (!lock || (!is_required && start_time < poll_time_ + kMetricsPollInterval)) return;
+  const Result<double> count =
+      read_mount_metric(options_.directory, "capfs_client_lost_sessions_total");
+  // A dead mount is evident in the errors of its calls.
+  if (!count) return;
+  // A restarted daemon counts from 0.
+  if (*count != 0 && *count != lost_session_count_.value_or(*count)) report_loss(poll_time_);
+  lost_session_count_ = *count;
+  poll_time_ = start_time;
 }
 
 }  // namespace capfs::check

@@ -4,9 +4,11 @@
 
 #include <atomic>
 #include <filesystem>
+#include <functional>
 #include <future>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -58,6 +60,10 @@ class Worker : public std::enable_shared_from_this<Worker> {
   bool try_acquire_name(uint64_t name);
   void release_name(uint64_t name);
 
+  // Reads the mount's count of lost sessions. If it has risen, calls `report_loss` with the time of
+  // the previous poll. Unless `is_required`, skips the poll during or shortly after another.
+  void poll_lost_sessions(bool is_required, const std::function<void(TimePoint)>& report_loss);
+
  private:
   const WorkerOptions options_;
   const uint64_t incarnation_;
@@ -66,6 +72,9 @@ class Worker : public std::enable_shared_from_this<Worker> {
   std::promise<Result<void>> result_;
   std::mutex mutex_;
   std::multiset<uint64_t> acquired_names_;
+  std::mutex poll_mutex_;
+  std::optional<double> lost_session_count_;
+  TimePoint poll_time_;
 };
 
 }  // namespace capfs::check

@@ -44,6 +44,7 @@ class Workload {
     while (const std::optional<Receipt> receipt = mount_.poll_recorder()) {
       const uint64_t previous_count = mount_.get_operation_count();
       if (open_directory()) {
+        mount_.report_lost_sessions(/*is_required=*/false);
         if (receipt->phase() != Receipt::WORKLOAD) {
           run_final_read(receipt->sample_name());
         } else if (uses_images) {

@@ -8,6 +8,7 @@
 
 #include "base/config_file.h"
 #include "check/connection.h"
+#include "check/history.h"
 #include "support/dev_cluster.h"
 #include "support/temporary_directory.h"
 
@@ -31,6 +32,18 @@ json expect_pass(const ProgramResult& result) {
   json report = parse_report(result);
   EXPECT_EQ(report["verdict"], "pass") << result.output;
   EXPECT_EQ(result.exit_status, 0);
+  return report;
+}
+
+// A client's eviction can cause the known issue KB17, which synced_mapping_needs_recovery.py shows.
+json expect_pass_except_for_cached_files(const ProgramResult& result) {
+  json report = parse_report(result);
+  if (report["violation_counts"]["synced_cached_file_incomplete"] == 0) return expect_pass(result);
+  for (const json& violation : report["violations"]) {
+    EXPECT_EQ(violation["kind"], "synced_cached_file_incomplete") << result.output;
+  }
+  EXPECT_EQ(report["shortcomings"], json::array());
+  EXPECT_EQ(result.exit_status, 1);
   return report;
 }
 
@@ -90,10 +103,11 @@ class ClusterCheckTest : public DevClusterTest {
   }
 
   // `arguments` are those of `capfs check run` or `capfs check record`.
-  void start_recorder(std::vector<std::string> arguments, Duration duration) {
+  void start_recorder(std::vector<std::string> arguments, Duration duration,
+                      Duration timeout = 120s) {
     arguments.insert(arguments.end(),
                      {"--history", cluster.get_temporary_directory() / "history", "--duration",
-                      format_duration(duration), "--timeout=120s", "--json"});
+                      format_duration(duration), "--timeout", format_duration(timeout), "--json"});
     recorder_result = std::async(std::launch::async, [=] { return run_capfs(arguments); });
   }
 
@@ -108,7 +122,7 @@ class ClusterCheckTest : public DevClusterTest {
 
   // Returns the report of the run, and requires an intact file system after it.
   json finish_check() {
-    json report = expect_pass(recorder_result.get());
+    json report = expect_pass_except_for_cached_files(recorder_result.get());
     EXPECT_OK(cluster.wait_until_healthy());
     EXPECT_OK(run_capfs({"fsck", "--cluster", cluster.get_cluster_file()}).check_success());
     return report;
@@ -149,13 +163,14 @@ class ClusterCheckTest : public DevClusterTest {
 TEST_F(ClusterCheckTest, PassesWithoutFaultsOrErrors) {
   start_local_check(4s);
   json report = finish_check();
+  EXPECT_EQ(report["verdict"], "pass");
   EXPECT_EQ(report["exceptions"]["size_after_lost_write"], 0);
   expect_no_io_errors(report);
   for (const auto& [kind, counts] : report["operations"].items()) {
     for (const auto& [outcome, count] : counts.items()) {
       // Without a truncation below the page, it also counts as a read error.
       if (kind == "mmap" && outcome == "SIGBUS") continue;
-      EXPECT_THAT(outcome, AnyOf("ok", "ENOENT", "EEXIST", "unreported")) << kind;
+      EXPECT_THAT(outcome, AnyOf("ok", "ENOENT", "EEXIST")) << kind;
     }
   }
 }
@@ -187,6 +202,7 @@ TEST_F(ClusterCheckTest, PassesWhileClientsAreKilledAndPaused) {
   pause_past_lease("client-1");
   json report = finish_check();
   EXPECT_GT(cluster.get_client_metric(1, "capfs_client_lost_sessions_total"), initial_count);
+  EXPECT_GT(report["workers"]["mount-1"]["session_loss_count"], 0);
   // The watchdog may fail the waiting calls before the lease ends, which splits their stall.
   EXPECT_GT(report["longest_stalls"][0]["seconds"], kLease / 2 / 1s);
 }
@@ -196,6 +212,27 @@ TEST_F(ClusterCheckTest, PassesWhileClientsReturnWithEmptyOrOldCache) {
   restart_with_old_state("client-0");
   restart_with_empty_state("client-1");
   finish_check();
+}
+
+TEST_F(ClusterCheckTest, FailsIfOneMountHangs) {
+  std::vector<std::string> arguments = {"check", "run", "--rate=1000", "--settle-time=2s"};
+  for (size_t index = 0; index < 2; ++index) {
+    arguments.push_back("--mount=" + cluster.get_mount_path(index).native());
+  }
+  start_recorder(arguments, 8s, /*timeout=*/4s);
+  const std::filesystem::path history_file = cluster.get_temporary_directory() / "history";
+  ASSERT_TRUE(wait_until([&] { return !std::filesystem::is_empty(cluster.get_mount_path(0)); }));
+  run_workload_briefly();
+  ASSERT_OK(cluster.pause_process("client-1"));
+  // The recorder's process cannot exit while it has files open on the paused mount.
+  EXPECT_TRUE(wait_until([&] {
+    const Result<History> history = read_history(history_file);
+    return history && history->is_finished;
+  }));
+  ASSERT_OK(cluster.resume_process("client-1"));
+  const ProgramResult result = recorder_result.get();
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(result.output, HasSubstr("worker mount-1 read no file"));
 }
 
 TEST_F(ClusterCheckTest, PassesWhileSeparateWorkerIsKilledWithItsMount) {

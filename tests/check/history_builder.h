@@ -26,6 +26,13 @@ class HistoryBuilder {
     return history.joins.size() - 1;
   }
 
+  void lose_session(uint32_t worker) {
+    proto::CheckRecord record;
+    record.set_join_index(worker);
+    record.mutable_session_loss();
+    add_record(record);
+  }
+
   void advance_time(Time duration) { history.end_time += duration; }
 
   void start_phase(Receipt::Phase phase) {

@@ -42,8 +42,13 @@ class VerifierTest : public testing::Test, public HistoryBuilder {
   // Returns a write of [0, `length`) whose writer is then evicted.
   uint32_t lose_write(uint32_t length = 64) {
     const uint32_t id = write_range(writer, 0, length);
-    sync_file(writer, EIO);
+    evict_writer();
     return id;
+  }
+
+  void evict_writer() {
+    sync_file(writer, EIO);
+    lose_session(writing_worker);
   }
 
   uint32_t create_other_file(uint64_t name) {
@@ -211,9 +216,45 @@ TEST_F(VerifierTest, FindsRecoveryThatDropsWriteOfHealthyWorker) {
   EXPECT_THAT(list_violations(), ElementsAre("old_bytes"));
 }
 
+TEST_F(VerifierTest, SlowCallExcusesLostWriteOnlyIfTheSessionIsLost) {
+  write_range(writer, 0, 128);
+  const uint32_t slow_call = start_on_file(Invocation::FSTAT, writer);
+  advance_time(20 * kSecond);
+  stat_file(reader, 65);
+  recover_file(reader);
+  read_prefix(reader, {{synced_write, 64}});
+  complete_operation(slow_call, EIO);
+  EXPECT_THAT(list_violations(), ElementsAre("old_bytes", "short_file"));
+  lose_session(writing_worker);
+  EXPECT_THAT(list_violations(), IsEmpty());
+}
+
+TEST_F(VerifierTest, LaterSessionLossDoesNotExcuseLostWrite) {
+  write_range(writer, 0, 64);
+  sync_file(writer, EIO);
+  recover_file(reader);
+  read_prefix(reader, {{synced_write, 64}});
+  for (int step = 0; step < 100; ++step) {
+    advance_time(kSecond / 10);
+    resolve_name(writing_worker, Invocation::OPEN, kName, kInode);
+  }
+  lose_session(writing_worker);
+  EXPECT_THAT(list_violations(), ElementsAre("old_bytes"));
+}
+
+TEST_F(VerifierTest, CountsBusErrorPastCachedSizeAsException) {
+  Completion result;
+  result.set_is_past_cached_size(true);
+  complete_operation(start_on_file(Invocation::MMAP, reader, 4096, 8), EFAULT, result);
+  EXPECT_THAT(list_findings("exceptions"), IsEmpty());
+  write_range(writer, 4096, 8);
+  complete_operation(start_on_file(Invocation::MMAP, reader, 4096, 8), EFAULT, result);
+  EXPECT_THAT(list_findings("exceptions"), ElementsAre("sigbus_past_cached_size"));
+}
+
 TEST_F(VerifierTest, FindsRecoveryThatDropsWriteThatAnotherWorkerRead) {
   read_prefix(reader, {{write_range(writer, 0, 64), 64}});
-  sync_file(writer, EIO);
+  evict_writer();
   recover_file(reader);
   read_prefix(reader, {{synced_write, 64}});
   EXPECT_THAT(list_violations(), ElementsAre("old_bytes"));
@@ -231,6 +272,7 @@ TEST_F(VerifierTest, FindsRecoveryThatLosesSyncedWrite) {
   write_range(writer, 0, 64);
   sync_file(writer);
   complete_operation(start_on_file(Invocation::WRITE, writer, 64, 64), EIO);
+  lose_session(writing_worker);
   recover_file(reader);
   read_prefix(reader, {{synced_write, 64}});
   read_to_end(reader, {});
@@ -243,30 +285,30 @@ TEST_F(VerifierTest, FindsSyncedFileThatNeedsRecovery) {
   EXPECT_THAT(list_violations(), ElementsAre("synced_file_incomplete"));
 }
 
-TEST_F(VerifierTest, ExceptsRecoveryAfterMappedReadOnWritableDescriptor) {
+TEST_F(VerifierTest, FindsSyncedFileThatNeedsRecoveryAfterMappedReadOnWritableDescriptor) {
   complete_read(Invocation::MMAP, writer, make_read_result({{synced_write, 64}}));
-  sync_file(writer, EIO);
+  evict_writer();
   recover_file(reader);
-  EXPECT_THAT(list_violations(), IsEmpty());
-  EXPECT_THAT(list_findings("exceptions"), ElementsAre("writable_page_cache"));
+  EXPECT_THAT(list_violations(), ElementsAre("synced_cached_file_incomplete"));
   read_to_end(reader, {});
-  EXPECT_THAT(list_violations(), ElementsAre("synced_data_lost"));
+  EXPECT_THAT(list_violations(), ElementsAre("synced_data_lost", "synced_cached_file_incomplete"));
 }
 
 TEST_F(VerifierTest, FindsSyncedFileThatNeedsRecoveryAfterMappedReadOnReadOnlyDescriptor) {
   complete_read(Invocation::MMAP, reader, make_read_result({{synced_write, 64}}));
   sync_file(reader, EIO);
-  sync_file(writer, EIO);
+  lose_session(reading_worker);
+  evict_writer();
   recover_file(reader);
   EXPECT_THAT(list_violations(), ElementsAre("synced_file_incomplete"));
 }
 
-TEST_F(VerifierTest, ExceptsRecoveryAfterSendfileOnlyUntilFsync) {
+TEST_F(VerifierTest, PagesOfSendfileExplainRecoveryOnlyUntilFsync) {
   complete_read(Invocation::SENDFILE, writer, make_read_result({{synced_write, 64}}));
   sync_file(writer);
   stat_file(writer, 64);
   advance_time(10 * kSecond);
-  sync_file(writer, EIO);
+  evict_writer();
   recover_file(reader);
   EXPECT_THAT(list_violations(), ElementsAre("synced_file_incomplete"));
 }
@@ -417,15 +459,48 @@ class VerdictTest : public VerifierTest {
 
   Report finish_run(uint32_t min_operation_count = 0) {
     start_phase(Receipt::FINAL_READS);
-    complete_operation(start_on_name(reading_worker, Invocation::FINAL_READ, kName));
+    for (const uint32_t worker : final_readers) {
+      complete_operation(start_on_name(worker, Invocation::FINAL_READ, kName));
+    }
+    advance_time(final_phase_duration);
     start_phase(Receipt::FINISHED);
     return verify_history(history, {.min_operation_count = min_operation_count});
   }
+
+  std::vector<uint32_t> final_readers = {writing_worker, reading_worker};
+  Time final_phase_duration = 0;
 };
 
 TEST_F(VerdictTest, PassesOnlyFinishedRun) {
   EXPECT_EQ(verify_history(history, {.min_operation_count = 0})["verdict"], "inconclusive");
   EXPECT_EQ(finish_run()["verdict"], "pass");
+}
+
+TEST_F(VerdictTest, FindsCallThatNeverReturns) {
+  start_on_file(Invocation::FSTAT, reader);
+  final_phase_duration = 30 * kSecond;
+  EXPECT_EQ(finish_run()["verdict"], "violations");
+  EXPECT_THAT(list_violations(), ElementsAre("hung_call"));
+}
+
+TEST_F(VerdictTest, RejectsRunThatEndsDuringRecentCall) {
+  start_on_file(Invocation::FSTAT, reader);
+  EXPECT_EQ(finish_run()["verdict"], "inconclusive");
+}
+
+TEST_F(VerdictTest, AcceptsUnreportedCallOfRestartedWorker) {
+  start_on_file(Invocation::FSTAT, reader);
+  final_readers = {writing_worker, join_worker("reader")};
+  final_phase_duration = 30 * kSecond;
+  EXPECT_EQ(finish_run()["verdict"], "pass");
+}
+
+TEST_F(VerdictTest, FindsRestartedWorkerWhoseMountHangs) {
+  join_worker("reader");
+  final_readers = {writing_worker};
+  final_phase_duration = 30 * kSecond;
+  EXPECT_EQ(finish_run()["verdict"], "violations");
+  EXPECT_THAT(list_violations(), ElementsAre("unresponsive_mount"));
 }
 
 TEST_F(VerdictTest, RejectsTooFewOperations) {

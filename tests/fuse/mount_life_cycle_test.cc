@@ -310,16 +310,17 @@ TEST_F(MountLifeCycleTest, WritableMountWithoutSyncfsRequiresTheOption) {
 }
 
 TEST_F(MountLifeCycleTest, UnprivilegedMountLeavesItsDirectoryInaccessible) {
+  const ProgramResult access = run_program(
+      {"setpriv", "--reuid=65534", "--regid=65534", "--clear-groups", "sh", "-c", ": <>/dev/fuse"});
+  if (!access.check_success()) {
+    GTEST_SKIP() << "user_id=65534 may not open /dev/fuse: " << access.error_output;
+  }
   write_file(get_path(1), "content");
-  // The private /dev has the usual mode of /dev/fuse.
   constexpr const char* kSetupScript = R"(cd "$0"
     mkdir -p user/mount
     cp "$1" user/capfs
     find cluster -mindepth 1 -maxdepth 1 ! -name mnt ! -name state -exec cp -r {} user ';'
     chown -R "$2" user
-    mount -t tmpfs none /dev
-    mknod -m 666 /dev/null c 1 3
-    mknod -m 666 /dev/fuse c 10 229
     cd user
     exec setpriv --reuid "$2" --regid "$2" --clear-groups sh -ec "$3")";
   constexpr const char* kUserScript = R"(for signal in TERM KILL TERM; do
