@@ -112,12 +112,18 @@ class WatchdogProcess {
   }
 
   // The kernel opens the gate when this process exits. The next mount does not wait for that.
-  void deny_reads_until_unmounted() const {
+  void deny_reads_until_unmounted() {
     const ReadGate* gate = resources_.gate;
     if (gate == nullptr) return;
-    // These calls have loaded an old size.
-    gate->deny_received_events();
-    gate->deny_queued_events();
+    // These calls have loaded an old size. The event of a killed caller can be the last reference
+    // to a detached mount, and its denial then waits for the reply to a DESTROY.
+    std::atomic<bool> is_running = true;
+    pool_.submit([&] {
+      gate->deny_received_events();
+      gate->deny_queued_events();
+      is_running = false;
+    });
+    while (is_running) receive_request();
     if (is_connected(resources_.device)) return;
     close_other_descriptors({gate->get_descriptor(), gate->get_enabling_descriptor()});
     while (gate->is_closed_for_all_nodes()) gate->deny_next_event(kMaxSleepDuration);
