@@ -187,8 +187,10 @@ HandlerTask DataHandlers::write_exclusively(Request* request, NodePointer node, 
                       context_.client.get_cached_size(node->inode_id, kBuffer))) {
     permit.reset();
     Result<void> saving = co_await context_.client.sync(handle);
-    // Another writer's loss fails a sync, but not a plain write.
-    if (!should_sync && has_error(saving, ErrorCode::kLostWrite)) {
+    // Another writer's loss fails a sync, but not a plain write. Nor does a lack of space: the
+    // write stays buffered, so its caller must not repeat it.
+    if (!should_sync &&
+        (has_error(saving, ErrorCode::kLostWrite) || has_error(saving, ErrorCode::kNoSpace))) {
       saving = context_.client.check_handle(handle);
     }
     CAPFS_CO_RETURN_IF_ERROR(saving);
