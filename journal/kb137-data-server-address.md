@@ -6,8 +6,10 @@
 
 **Cause.** A data server asked for the topology only if the file lacked its name.
 
-**Fix.** It always asks once, and prefers the topology's address.
+**Fix.** It always asks once. If the topology has another address, it also listens there if it can, and logs both.
+Listening only there was tried first, and broke servers behind a proxy, as in `LateFillTest`. Asking only a server's copy of the topology
+failed once, probably because that copy lags by up to 250 ms; the root shard's leader is asked too.
 
-**Cost.** A start takes up to 2 s longer while the root shard is unreachable. If no metadata server answers then, the file's address is still used until the next start.
+**Cost.** A start takes up to 3 s longer while the root shard is unreachable. If no metadata server answers then, the file's address is still used until the next start.
 
 **Test.** `added_data_server_listens_on_old_address.py`.
