@@ -16,4 +16,4 @@ A worker sends no probe for the next entry of a chain, or through overlayfs. The
 
 **Wrong guess:** that the stack has the frame `fuse_direct_IO`. Linux 7.3 calls it `__fuse_direct_IO`, and nothing was refused.
 
-**Still open:** a deferred entry whose slot is reused before its first probe, if it is an append or another entry has the position as its offset; `linked_io_uring_write_keeps_position.py` shows it. Only the kernel then has the offset. Refusing every transfer at the position would be exact, but would refuse the explicit offset 0. Hidden callers are not checked.
+**Still open:** a deferred entry whose slot is reused before its first probe, if it is an append or an explicit entry covers the position; `linked_io_uring_write_keeps_position.py` shows it. Only the kernel then has the offset. Refusing every transfer at the position would be exact, but would refuse the explicit offset 0. Hidden callers are not checked.

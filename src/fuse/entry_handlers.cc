@@ -26,6 +26,31 @@ DentryLocation make_location(const Node& parent, const std::string& name) {
   return {parent.id, {parent.inode_id, name}};
 }
 
+// See AnsweredCreation::has_assigned_size. The creator holds the directory's lock until then. The
+// lock's next holder may wait for the size change, so the creator's CPU time is a proof too.
+struct CreatorProbe {
+  bool operator()() {
+    // The assignment follows the reply within microseconds.
+    constexpr Duration kProgressCpuTime = 20ms;
+    const bool is_visible = can_inspect_thread(thread_id, geteuid());
+    if (is_visible && !is_thread_alive(thread_id)) return true;
+    const Duration cpu_time(
+        is_visible ? std::strtoll(read_thread_file(thread_id, "schedstat").c_str(), nullptr, 10)
+                   : 0);
+    if (!barrier) {
+      barrier = dentries->start_lock_barrier(directory_id);
+      first_cpu_time = cpu_time;
+    }
+    return barrier->is_set() || cpu_time - first_cpu_time >= kProgressCpuTime;
+  }
+
+  SystemDentryKernel* dentries = nullptr;
+  NodeId directory_id = 0;
+  uint32_t thread_id = 0;
+  std::optional<Promise<>> barrier{};
+  Duration first_cpu_time{0};
+};
+
 }  // namespace
 
 fuse_entry_param make_entry(SizeSynchronizer& sizes, Node& node,
@@ -37,9 +62,8 @@ fuse_entry_param make_entry(SizeSynchronizer& sizes, Node& node,
 }
 
 void record_creation(SystemDentryKernel& dentries, const fuse_in_header& caller, Node& node) {
-  SizeSynchronizer::record_creation(node, caller.pid, [&dentries, parent_id = caller.nodeid] {
-    return dentries.start_lock_barrier(parent_id);
-  });
+  SizeSynchronizer::record_creation(node, caller.pid,
+                                    CreatorProbe{&dentries, caller.nodeid, caller.pid});
 }
 
 proto::CreateOperation make_create_operation(const Request& request, const Node& parent,

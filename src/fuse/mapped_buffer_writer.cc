@@ -12,8 +12,11 @@ bool store_buffers(const Connection& connection, const fuse_in_header& caller,
   for (const MappedBuffer& buffer : buffers) {
     uint64_t stored_size = 0;
     for (int failure_count = 0; stored_size < buffer.size;) {
-      // After the watchdog has failed the READ, its caller may use the buffer for other data.
-      if (failure_count == kMaxFailureCount || connection.was_resent(caller)) return false;
+      // After the watchdog or an abort has failed the READ, `buffers` may belong to another call.
+      if (failure_count == kMaxFailureCount || connection.was_resent(caller) ||
+          !is_connected(connection.get_device())) {
+        return false;
+      }
       const size_t size = store_in_mapping(
           caller.pid, buffer.address + stored_size,
           {reply.data() + buffer.reply_offset + stored_size, buffer.size - stored_size});

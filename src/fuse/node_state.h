@@ -111,9 +111,8 @@ struct AnsweredCall {
 struct AnsweredCreation {
   uint32_t thread_id = 0;
   uint64_t size = 0;
-  // Starts to wait for the directory's lock, which the caller holds until then.
-  std::function<Promise<>()> start_barrier;
-  std::optional<Promise<>> barrier{};
+  // Poll it for proof that the caller has done so.
+  std::function<bool()> has_assigned_size;
 };
 
 // Maintained by the SizeSynchronizer.

@@ -21,11 +21,6 @@ namespace {
 
 constexpr Duration kPollInterval = 50us;
 
-bool is_thread_alive(uint32_t thread_id) {
-  const std::string status = read_thread_file(thread_id, "status");
-  return !status.empty() && status.find("\nState:\tZ") == std::string::npos;
-}
-
 #ifdef __x86_64__
 // /proc does not name the ABI, but the 64-bit calls with these numbers neither read, write nor
 // truncate a file.
@@ -144,6 +139,11 @@ uint32_t get_own_procfs_thread_id() {
     return std::strtoul(path.filename().c_str(), nullptr, 10);
   }();
   return kThreadId;
+}
+
+bool is_thread_alive(uint32_t thread_id) {
+  const std::string status = read_thread_file(thread_id, "status");
+  return !status.empty() && status.find("\nState:\tZ") == std::string::npos;
 }
 
 bool is_thread_asleep(uint32_t thread_id) {

@@ -56,10 +56,17 @@ struct CallerMemory {
     }
   }
 
+  // For a read from `first_offset` that may be the one with the request at `offset`.
+  void add_candidate(uint64_t first_offset, uint64_t offset, MemoryRange buffer, bool is_vectored) {
+    if (first_offset <= offset && (is_vectored || offset - first_offset < buffer.size)) {
+      add_buffers(buffer.address, buffer.size, is_vectored);
+    }
+  }
+
   void add_aio_buffers(const SystemCall& call, uint64_t offset) {
     for (const iocb& request : list_aio_reads(thread_id, call)) {
-      if (std::cmp_greater(request.aio_offset, offset)) continue;
-      add_buffers(request.aio_buf, request.aio_nbytes, request.aio_lio_opcode == IOCB_CMD_PREADV);
+      add_candidate(request.aio_offset, offset, {request.aio_buf, request.aio_nbytes},
+                    request.aio_lio_opcode == IOCB_CMD_PREADV);
     }
   }
 
@@ -67,8 +74,8 @@ struct CallerMemory {
   void add_ring_buffers(InodeId inode_id, uint64_t offset) {
     for (const io_uring_sqe& entry : list_ring_transfers(thread_id, inode_id)) {
       const bool is_vectored = entry.opcode == IORING_OP_READV;
-      if ((is_vectored || entry.opcode == IORING_OP_READ) && entry.off <= offset) {
-        add_buffers(entry.addr, entry.len, is_vectored);
+      if (is_vectored || entry.opcode == IORING_OP_READ) {
+        add_candidate(entry.off, offset, {entry.addr, entry.len}, is_vectored);
       }
     }
   }
@@ -136,7 +143,11 @@ size_t store_in_mapping(uint32_t thread_id, uint64_t address, std::string_view d
   const iovec remote{std::bit_cast<void*>(address), data.size()};
   const ssize_t size = process_vm_writev(static_cast<pid_t>(thread_id), &local, 1, &remote, 1, 0);
   // This store has pinned its pages too. The second access finds only pages of the file.
-  const std::vector copy = read_caller_array<char>(thread_id, address, std::max<ssize_t>(size, 0));
+  // Unlike process_vm_readv(), this can also read a mapping without PROT_READ.
+  const FileDescriptor memory = open_process_file(fmt::format("/proc/{}/mem", thread_id));
+  std::vector<char> copy(std::max<ssize_t>(size, 0));
+  copy.resize(std::max<ssize_t>(
+      pread(memory.get(), copy.data(), copy.size(), static_cast<off_t>(address)), 0));
   return std::ranges::mismatch(copy, data).in1 - copy.begin();
 }
 

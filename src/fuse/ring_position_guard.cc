@@ -22,7 +22,10 @@ constexpr size_t kMaxEntriesPerHandle = 1024;
 std::set<Entry> list_entries(uint32_t thread_id, InodeId inode_id) {
   std::set<Entry> entries;
   for (const io_uring_sqe& entry : list_ring_transfers(thread_id, inode_id)) {
-    entries.insert({entry.off, (entry.rw_flags & RWF_APPEND) != 0});
+    const bool is_vectored = entry.opcode == IORING_OP_READV || entry.opcode == IORING_OP_WRITEV;
+    const uint32_t size = is_vectored ? UINT32_MAX : entry.len;
+    entries.insert(
+        {entry.off, (entry.rw_flags & RWF_APPEND) != 0, entry.off == kCurrentPosition ? 0 : size});
   }
   return entries;
 }
@@ -54,7 +57,8 @@ bool may_use_position(const Inspection& inspection) {
         inspection.transfer.is_append || (entry.has_append_flag && inspection.is_at_end);
     if (entry.offset == kCurrentPosition && may_be_append) return true;
     has_position_entry |= entry.offset == kCurrentPosition;
-    has_explicit_entry |= entry.offset == offset || may_be_append;
+    has_explicit_entry |=
+        (entry.offset <= offset && offset - entry.offset < entry.size) || may_be_append;
   }
   if (has_explicit_entry && !has_position_entry) return false;
   // A file that only a ring refers to has no descriptor, and usually the position 0.

@@ -28,6 +28,8 @@ class RingPositionGuard {
 
     uint64_t offset = 0;
     bool has_append_flag = false;
+    // An upper bound, with an explicit `offset`. The kernel splits a large transfer.
+    uint32_t size = 0;
   };
 
   explicit RingPositionGuard(const MountContext& context) : context_(context) {}

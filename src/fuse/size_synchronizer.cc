@@ -213,16 +213,11 @@ bool SizeSynchronizer::may_restore_size(Node& node, uint64_t size) {
   std::list<AnsweredCreation>& creations = node.size_state.answered_creations;
   // The caller does not sleep between the reply and the assignment.
   std::erase_if(creations, [&](const AnsweredCreation& creation) {
-    return creation.size != size && ((creation.barrier && creation.barrier->is_set()) ||
-                                     kernel_.is_caller_asleep(creation.thread_id));
+    return creation.size != size &&
+           (kernel_.is_caller_asleep(creation.thread_id) || creation.has_assigned_size());
   });
-  bool has_other_size = false;
-  for (AnsweredCreation& creation : creations) {
-    if (creation.size == size) continue;
-    if (!creation.barrier) creation.barrier = creation.start_barrier();
-    has_other_size = true;
-  }
-  return has_other_size;
+  return std::ranges::any_of(
+      creations, [&](const AnsweredCreation& creation) { return creation.size != size; });
 }
 
 Task<Result<void>> SizeSynchronizer::wait_for_creators(NodePointer node, uint64_t size) {

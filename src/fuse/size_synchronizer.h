@@ -104,9 +104,9 @@ class SizeSynchronizer {
   // Call after the reply to CREATE or MKNOD, whose size was SizeState::size. If others may use the
   // node, send that reply under lock_size().
   static void record_creation(Node& node, uint32_t thread_id,
-                              std::function<Promise<>()> start_barrier) {
+                              std::function<bool()> has_assigned_size) {
     node.size_state.answered_creations.push_back(
-        {thread_id, node.size_state.size, std::move(start_barrier)});
+        {thread_id, node.size_state.size, std::move(has_assigned_size)});
   }
   // Call before a truncation, and keep the result until its reply. The kernel's truncation waits
   // for the deferred READs, so it should not start during a revoke, which they wait for.
