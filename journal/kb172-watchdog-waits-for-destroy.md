@@ -9,3 +9,5 @@
 **Fix:** A pool thread denies the events, while the main thread fails requests. It has no cost.
 
 **Test:** `watchdog_hangs_on_last_mount_reference.py`.
+
+**Elsewhere:** At its shutdown, the daemon denied the events after it had stopped its request threads. It now does so before. That case was only read: the script with `SIGTERM` passed before the change too, because closing the sessions answers the waiting event first.

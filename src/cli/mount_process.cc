@@ -152,6 +152,7 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   eviction_descriptors.close_all();
   dentries.stop_threads();
   clone.stop_thread();
+  watchdog.deny_waiting_reads();
   connection.stop_threads();
   if (result && connection.has_lost_watchdog()) {
     return make_error(ErrorCode::kIoError, "unmounted because the watchdog process has died");

@@ -62,16 +62,18 @@ Watchdog::~Watchdog() {
       gate_ != nullptr && !is_connected(device_) && gate_->is_closed_for_all_nodes();
   if (process_id_ > 0 && !keeps_gate_closed) {
     invalidate_file_sizes(device_, device_number_, *state_);
-    if (gate_ != nullptr) {
-      // Closing the group would allow them.
-      if (gate_->has_received_events()) gate_->deny_received_events();
-      gate_->deny_queued_events();
-    }
     kill(process_id_, SIGKILL);
     waitpid(process_id_, nullptr, 0);
   }
   lock_.record_invalidation();
   if (state_ != nullptr) munmap(state_, sizeof(WatchdogState));
+}
+
+void Watchdog::deny_waiting_reads() const {
+  if (gate_ == nullptr) return;
+  invalidate_file_sizes(device_, device_number_, *state_);
+  if (gate_->has_received_events()) gate_->deny_received_events();
+  gate_->deny_queued_events();
 }
 
 void Watchdog::set_deadline(ShardId shard_id, TimePoint deadline) {

@@ -33,6 +33,11 @@ class Watchdog {
   // keep the read gate closed.
   ~Watchdog();
 
+  // Fails the calls that have loaded an old size, which closing the gate's group would allow. Call
+  // it at the shutdown, while a thread fails all requests: a denial can drop the last reference to
+  // the mount, and then waits for the reply to a DESTROY.
+  void deny_waiting_reads() const;
+
   // See WatchdogCgroups.
   void leave_daemon_cgroup() { cgroups_.emplace(process_id_); }
 
