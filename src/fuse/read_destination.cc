@@ -106,9 +106,15 @@ std::vector<MappedBuffer> find_mapped_buffers(const CallerMemory& memory) {
   return mapped_buffers;
 }
 
-}  // namespace
+// True if the READ fills the page cache of a file system whose image is the inode, such as EROFS.
+bool is_nested_read(uint32_t thread_id) {
+  constexpr std::array kNameParts{"erofs", "filemap_", "readahead", "read_folio", "read_cache"};
+  return std::ranges::any_of(kNameParts,
+                             std::bind_front(has_stack_frame, read_request_stack(thread_id)));
+}
 
-ReadDestination find_read_destination(uint32_t thread_id, InodeId inode_id, uint64_t offset,
+// As find_read_destination(), if the request transfers bytes of the thread's system call.
+ReadDestination find_call_destination(uint32_t thread_id, InodeId inode_id, uint64_t offset,
                                       uint64_t size) {
   const std::optional<SystemCall> call = read_system_call(thread_id, /*timeout=*/60s);
   CallerMemory memory{thread_id, call && call->is_32_bit()};
@@ -121,7 +127,10 @@ ReadDestination find_read_destination(uint32_t thread_id, InodeId inode_id, uint
   }
   memory.add_buffers(call->arguments[1], call->arguments[2], is_vectored);
   ReadDestination destination{find_mapped_buffers(memory)};
-  if (destination.mapped_buffers.empty()) return destination;
+  if (destination.mapped_buffers.empty() ||
+      !refers_to_inode(thread_id, static_cast<int>(call->arguments[0]), inode_id)) {
+    return {};
+  }
   const std::optional<uint64_t> call_offset = find_source_offset(thread_id, *call);
   destination.is_exact = call_offset && *call_offset <= offset;
   if (!destination.is_exact) return destination;
@@ -135,6 +144,15 @@ ReadDestination find_read_destination(uint32_t thread_id, InodeId inode_id, uint
   }
   std::erase_if(destination.mapped_buffers,
                 [](const MappedBuffer& part) { return part.size == 0; });
+  return destination;
+}
+
+}  // namespace
+
+ReadDestination find_read_destination(uint32_t thread_id, InodeId inode_id, uint64_t offset,
+                                      uint64_t size) {
+  ReadDestination destination = find_call_destination(thread_id, inode_id, offset, size);
+  if (destination.mapped_buffers.empty() || is_nested_read(thread_id)) return {};
   return destination;
 }
 

@@ -29,6 +29,8 @@ std::vector<io_uring_sqe> read_submissions(uint32_t thread_id, const std::string
       thread_id, begin, std::min((end - begin) / sizeof(io_uring_sqe), kMaxEntryCount));
 }
 
+}  // namespace
+
 bool refers_to_inode(uint32_t thread_id, int descriptor, InodeId inode_id) {
   constexpr std::string_view kLabel = "\nino:\t";
   // overlayfs may change the highest bits.
@@ -39,8 +41,6 @@ bool refers_to_inode(uint32_t thread_id, int descriptor, InodeId inode_id) {
          ((std::strtoull(text.c_str() + index + kLabel.size(), nullptr, 10) ^ inode_id) &
           kComparedBits) == 0;
 }
-
-}  // namespace
 
 bool is_ring_caller(uint32_t thread_id) {
   if (const std::string stack = read_request_stack(thread_id); !stack.empty()) {
