@@ -4,14 +4,12 @@ Found by an independent test of the client, run by a model. `unlink` hung, and s
 
 **Cause.** The transaction revokes the remover's own write bits, and that flush waited for the space that the removal would free.
 
-**Fix.** `RemovalMonitor` watches a removal or a replacing rename that has run for 1 s. If it waits for such a flush, and no
-handle, link or other client reaches the file, the buffered writes are discarded. Otherwise the removal is cancelled after 5 s and
-fails with `ENOSPC`; the writer can then truncate or close the file.
+**Fix.** `RemovalMonitor` watches a removal or a replacing rename that has run for 1 s. If it waits for such a flush, the client,
+which has suspended all its bits, permits the lock without its acknowledgement. The flush then treats the file like any removed
+one. If an earlier revoke or lock prevents that, the removal fails with `ENOSPC` after 10 s, and the writer can truncate the file.
 
-**Cost.** If the removal is interrupted after the discard, the file stays, marked as incomplete. The next `syncfs` reports the
-discarded writes.
+**Cost.** Such a removal takes a second.
 
 **Tests.** `moved_file_cannot_be_removed_on_full_servers.py`, `ShardedFullServersTest`.
 
-**Rejected.** Exempting the remover's session on the file's shard would leave its cached link count stale, because only the
-coordinator replies.
+**Failed attempt.** The first version discarded the writes before the transaction was decided; see KB173.

@@ -31,6 +31,8 @@ TEST_F(ShardedFullServersTest, WriterRemovesItsClosedFile) {
   get_writer().get_client().close(handle);
   EXPECT_OK(run_change(get_writer().remove_path("/2/file")));
   EXPECT_ERROR(read_file(get_reader(), "/2/file"), ErrorCode::kNotFound);
+  get_world().advance_time(2s);
+  EXPECT_OK(get_writer().run(get_writer().get_client().sync_all()));
   check_shards();
 }
 
@@ -41,7 +43,27 @@ TEST_F(ShardedFullServersTest, WriterReplacesItsClosedFile) {
   check_shards();
 }
 
-TEST_F(ShardedFullServersTest, RemovalOfAnOpenFileFailsAndKeepsItsWrites) {
+TEST_F(ShardedFullServersTest, RemovedFileKeepsItsWritesWhileItIsOpen) {
+  EXPECT_OK(run_change(get_writer().remove_path("/2/file")));
+  set_data_disk_conditions({});
+  EXPECT_TRUE(has_content(get_writer().run(get_writer().read_range(handle, 0, data.size())), data));
+  check_shards();
+}
+
+TEST_F(ShardedFullServersTest, FailedRenameKeepsTheWritesOfItsDestination) {
+  get_writer().get_client().close(handle);
+  const auto rename = get_writer().start(rename_path(get_writer(), "/2/other", "/2/file"));
+  get_world().advance_time(400ms);
+  ASSERT_OK(get_reader().run(get_reader().remove_path("/2/other")));
+  ASSERT_TRUE(get_world().run_until_complete(rename));
+  EXPECT_ERROR(rename.get_result(), ErrorCode::kNotFound);
+  set_data_disk_conditions({});
+  EXPECT_TRUE(has_content(read_file(get_reader(), "/2/file"), data));
+  check_shards();
+}
+
+TEST_F(ShardedFullServersTest, RemovalBehindAnotherRevokeFailsAndKeepsTheWrites) {
+  EXPECT_ERROR(read_file(get_reader(), "/2/file"), ErrorCode::kNoSpace);
   EXPECT_ERROR(run_change(get_writer().remove_path("/2/file")), ErrorCode::kNoSpace);
   set_data_disk_conditions({});
   get_world().advance_time(5s);

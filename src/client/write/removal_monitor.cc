@@ -1,7 +1,6 @@
 #include "client/write/removal_monitor.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <spdlog/spdlog.h>
 
 #include "client/write/commit.h"
 
@@ -9,15 +8,8 @@ namespace capfs {
 namespace {
 
 constexpr Duration kPollInterval = 1s;
-// The kernel releases a handle asynchronously, and space may return.
-constexpr int kMaxBlockedPollCount = 5;
-
-void discard_buffered_writes(CachedInode& inode) {
-  spdlog::warn("discarding the buffered writes of inode_id={}, which is being removed", inode.id);
-  for (const DirtyData::Piece& piece : inode.writes.dirty_data.find_pieces(0, kUnboundedEnd)) {
-    if (piece.value.chunk) piece.value.chunk->is_lost = true;
-  }
-}
+// Longer than the interval at which the requests that are queued before the removal fail.
+constexpr int kMaxBlockedPollCount = 10;
 
 }  // namespace
 
@@ -31,10 +23,13 @@ Task<Result<proto::OperationReply>> RemovalMonitor::run_removal(
   TaskScope timer;
   timer.spawn(start_monitoring(removal));
   Result<proto::OperationReply> reply = co_await change;
+  removal->is_finished = true;
+  // The reply reports the new link count, by which the flush discards unreachable writes.
+  if (removal->file) co_await query_other_pins(removal->file);
   if (!removal->is_refused || !has_error(reply, ErrorCode::kInterrupted)) co_return reply;
   co_return make_error(ErrorCode::kNoSpace,
                        "the data servers have no space for the buffered writes of a file in "
-                       "parent_id={}, which is open or has another link",
+                       "parent_id={}",
                        parent_id);
 }
 
@@ -53,11 +48,14 @@ Task<> RemovalMonitor::monitor_removal(std::shared_ptr<Removal> removal) {
     if (!inode || !inode->is_waiting_for_space || get_shard_id(inode->id) == removal->shard_id) {
       continue;
     }
-    const bool has_other_pins = co_await query_other_pins(inode);
-    if (removal->is_finished || !inode->is_waiting_for_space) continue;
-    if (inode->attributes.link_count() <= 1 && inode->handle_count == 0 && !has_other_pins) {
-      discard_buffered_writes(*inode);
-    } else if (++blocked_count >= kMaxBlockedPollCount && removal->cancellation != nullptr) {
+    if (inode->suspended_bits == kAllBits) {
+      removal->file = inode;
+      proto::SessionRequest request;
+      request.mutable_report_no_space()->set_inode_id(inode->id);
+      request.mutable_report_no_space()->set_permits_lock(true);
+      inode->session.post(std::move(request));
+    }
+    if (++blocked_count >= kMaxBlockedPollCount && removal->cancellation != nullptr) {
       removal->is_refused = true;
       removal->cancellation->request_cancellation();
     }

@@ -17,8 +17,8 @@ class RemovalMonitor {
       : loop_(loop), inodes_(inodes), resolve_entry_(std::move(resolve_entry)) {}
 
   // Runs `change`, with which `shard_id` removes or replaces `name` in `parent_id`. If the flush of
-  // that file waits for space, this discards its buffered writes, or fails with kNoSpace if they
-  // would stay reachable through a handle or another link.
+  // that file waits for space, this lets the transaction proceed without it. Fails with kNoSpace,
+  // without any effect, if the removal stays blocked.
   Task<Result<proto::OperationReply>> run_removal(ShardId shard_id, InodeId parent_id,
                                                   std::string name,
                                                   Task<Result<proto::OperationReply>> change);
@@ -29,6 +29,7 @@ class RemovalMonitor {
     InodeId parent_id = 0;
     std::string name;
     Cancellation* cancellation = nullptr;  // May be null. Dangles once `is_finished` is set.
+    InodePointer file{};                   // Set once its shard has been permitted to lock it.
     bool is_finished = false;
     bool is_refused = false;
   };

@@ -134,7 +134,11 @@ Result<void> CommandExecutor::start_operation(const Session& session, const Requ
     if (request.has_answer_glimpse()) answer_glimpse(session, request.answer_glimpse());
     if (request.has_cancel_change())
       cancel_change(session.id, request.cancel_change().request_sequence());
-    if (request.has_report_no_space()) fail_waiters(session.id, request.report_no_space());
+    if (request.report_no_space().permits_lock()) {
+      exempt_holder_from_lock(session.id, request.report_no_space().inode_id());
+    } else if (request.has_report_no_space()) {
+      fail_waiters(session.id, request.report_no_space());
+    }
     for (const proto::ReleaseOperation::Item& item : request.release().items()) {
       arbiter_.release(session.id, request.acknowledged_event_sequence(), item);
       if (tables_.totals.has_unlogged_grants() && !item.retains_pin()) {

@@ -38,6 +38,8 @@ class CommandExecutor {
   Result<void> commit(const Session& session, const proto::SessionRequest& request);
   void answer_glimpse(const Session& session, const proto::GlimpseAnswer& answer);
   void fail_waiters(SessionId holder_id, const proto::NoSpaceReport& report);
+  // Grants a lock that waits only for the revoke of all the bits of `holder_id` on `inode_id`.
+  void exempt_holder_from_lock(SessionId holder_id, InodeId inode_id);
   void cancel_change(SessionId session_id, uint64_t request_sequence);
   // Validates the request of `waiter`, which is not queued, and then executes or queues it.
   Result<void> run_or_enqueue(Waiter waiter);

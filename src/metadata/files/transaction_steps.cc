@@ -97,6 +97,28 @@ void CommandExecutor::grant_or_enqueue(Lock lock) {
   tables_.waiters.add(std::move(waiter));
 }
 
+void CommandExecutor::exempt_holder_from_lock(SessionId holder_id, InodeId inode_id) {
+  const auto holder = tables_.capabilities.find_holder(holder_id, inode_id);
+  const std::set<Ticket> tickets = tables_.waiters.get_tickets({inode_id, Access::kChangeLinks});
+  if (!holder || !holder->revoke || holder->get_retained_bits() != 0 || tickets.empty()) return;
+  const Ticket ticket = *tickets.begin();
+  const Lock* found = tables_.transactions.find_lock(ticket);
+  if (found == nullptr || found->session_id() != 0) return;
+  for (const Claim& claim : tables_.waiters.get_waiters().at(ticket).claims) {
+    const SessionId exempt_id = claim.inode_id == inode_id ? holder_id : 0;
+    if (is_claim_blocked(tables_, exempt_id, ticket, claim)) return;
+  }
+  const Lock original = *found;
+  Lock exempting = original;
+  exempting.set_session_id(holder_id);
+  arbiter_.remove_waiter(ticket);
+  grant_or_enqueue(std::move(exempting));
+  if (!tables_.waiters.get_waiters().contains(ticket)) return;
+  // During a further wait, the holder could obtain bits that it would not have suspended.
+  arbiter_.remove_waiter(ticket);
+  grant_or_enqueue(original);
+}
+
 void CommandExecutor::freeze_lock(Ticket ticket) {
   const Lock* found = tables_.transactions.find_lock(ticket);
   if (found == nullptr || found->state() != Lock::GRANTED) return;
