@@ -66,8 +66,8 @@ HandlerTask DataHandlers::read_direct(Request* request, NodePointer node, ReadRe
     std::ignore =
         co_await context_.sizes.synchronize_size(node, result.file_size, /*is_exact=*/false);
   }
-  CAPFS_CO_RETURN_IF_ERROR(
-      co_await mapped_buffers_.store_reply(request, node->inode_id, read.offset, &result.parts));
+  CAPFS_CO_RETURN_IF_ERROR(co_await mapped_buffers_.store_reply(
+      request, node->inode_id, read.handle, read.offset, &result.parts));
   reply_data(*request, std::move(result.parts));
   co_return {};
 }
@@ -281,7 +281,9 @@ HandlerTask DataHandlers::answer_ring_probe(Request* request, NodePointer node, 
   // The page cache advances the offset.
   const bool is_ready = !handles_.has_direct_io(handle);
   if (!is_ready) {
-    co_await ring_positions_.observe_probe(node->inode_id, handle, request->get_header().pid);
+    const uint32_t thread_id = request->get_header().pid;
+    auto entries = co_await ring_positions_.observe_probe(node->inode_id, handle, thread_id);
+    co_await mapped_buffers_.record_submission(handle, thread_id, std::move(entries));
   }
   request->reply(fuse_reply_poll, is_ready ? POLLIN | POLLOUT : 0);
   co_return {};
@@ -289,7 +291,7 @@ HandlerTask DataHandlers::answer_ring_probe(Request* request, NodePointer node, 
 
 void DataHandlers::release_handle(NodeId node_id, FileHandle handle) {
   ring_positions_.release_handle(handle);
-  mapped_buffers_.observe_release(node_id);
+  mapped_buffers_.observe_release(node_id, handle);
 }
 
 HandlerTask DataHandlers::seek_file(Request* request, NodePointer /*node*/, FileHandle handle,

@@ -2,6 +2,7 @@
 
 #include "fuse/caller_inspection.h"
 #include "fuse/refusal_log.h"
+#include "fuse/ring_entries.h"
 
 namespace capfs::fuse {
 namespace {
@@ -33,9 +34,47 @@ void MappedBufferWriter::track_node(NodeId node_id) {
   if (mapped_node_ids_.insert(node_id).second) update_announcement();
 }
 
-void MappedBufferWriter::observe_release(NodeId node_id) {
+void MappedBufferWriter::observe_release(NodeId node_id, FileHandle handle) {
+  submitted_buffers_.erase(handle);
   const NodePointer node = context_.nodes.find_node(node_id);
   if ((!node || !node->is_writable()) && mapped_node_ids_.erase(node_id) > 0) update_announcement();
+}
+
+Task<> MappedBufferWriter::record_submission(FileHandle handle, uint32_t thread_id,
+                                             std::vector<io_uring_sqe> entries) {
+  constexpr size_t kMaxBuffersPerHandle = 4096;
+  if (entries.empty()) co_return;
+  submitted_buffers_.try_emplace(handle);
+  const std::vector<MappedBuffer> new_buffers = co_await inspect_caller(
+      &context_.kernel, std::bind_front(find_ring_buffers, thread_id, std::move(entries)));
+  const auto position = submitted_buffers_.find(handle);
+  if (position == submitted_buffers_.end()) co_return;
+  std::deque<MappedBuffer>& buffers = position->second;
+  for (const MappedBuffer& buffer : new_buffers) {
+    if (std::ranges::count(buffers, buffer) == 0) buffers.push_back(buffer);
+    if (buffers.size() > kMaxBuffersPerHandle) buffers.pop_front();
+  }
+}
+
+Task<bool> MappedBufferWriter::take_submitted_buffers(FileHandle handle, uint32_t thread_id,
+                                                      PageRange range) {
+  const auto is_destination = [&](const MappedBuffer& buffer) {
+    return range.overlaps({buffer.reply_offset, buffer.reply_offset + buffer.size}) &&
+           is_in_capfs_file(buffer, /*is_exact=*/false);
+  };
+  if (!submitted_buffers_.contains(handle) ||
+      std::ranges::none_of(submitted_buffers_.at(handle), is_destination)) {
+    co_return false;
+  }
+  if (!co_await inspect_caller(&context_.kernel, std::bind_front(is_ring_caller, thread_id)))
+    co_return false;
+  // Another read of the range may still be waiting, so this ends only one record.
+  if (submitted_buffers_.contains(handle)) {
+    std::deque<MappedBuffer>& buffers = submitted_buffers_.at(handle);
+    const auto buffer = std::ranges::find(buffers, range.begin, &MappedBuffer::reply_offset);
+    if (buffer != buffers.end()) buffers.erase(buffer);
+  }
+  co_return true;
 }
 
 void MappedBufferWriter::update_announcement() const {
@@ -62,7 +101,7 @@ bool MappedBufferWriter::is_in_capfs_file(const MappedBuffer& buffer, bool is_ex
 }
 
 Task<Result<void>> MappedBufferWriter::store_reply(const Request* request, InodeId inode_id,
-                                                   uint64_t offset,
+                                                   FileHandle handle, uint64_t offset,
                                                    const std::vector<Buffer>* parts) {
   const fuse_in_header caller = request->get_header();
   if ((mapped_node_ids_.empty() && !has_announcement(std::nullopt)) || parts->empty() ||
@@ -76,8 +115,11 @@ Task<Result<void>> MappedBufferWriter::store_reply(const Request* request, Inode
   std::erase_if(destination.mapped_buffers, [&](const MappedBuffer& buffer) {
     return !is_in_capfs_file(buffer, destination.is_exact);
   });
-  if (destination.mapped_buffers.empty() || request->is_answered()) co_return {};
-  if (!destination.is_exact) {
+  const bool was_submitted =
+      co_await take_submitted_buffers(handle, caller.pid, {offset, offset + size});
+  if ((destination.mapped_buffers.empty() && !was_submitted) || request->is_answered())
+    co_return {};
+  if (was_submitted || !destination.is_exact) {
     record_refusal(context_.metrics, RefusedCall::kMappedBuffer, inode_id);
     co_return make_error(ErrorCode::kNotSupported,
                          "a read of inode_id={} may have its buffer in a mapping", inode_id);

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <deque>
+#include <unordered_map>
 #include <unordered_set>
 
 #include "fuse/mount_context.h"
@@ -20,10 +22,13 @@ class MappedBufferWriter {
   // Call before a page READ of a writable node is answered.
   void track_node(NodeId node_id);
   // Call after a handle of the node has been released.
-  void observe_release(NodeId node_id);
+  void observe_release(NodeId node_id, FileHandle handle);
+  // Call with the entries of an io_uring submission, whose slots may be reused before their reads.
+  Task<> record_submission(FileHandle handle, uint32_t thread_id,
+                           std::vector<io_uring_sqe> entries);
   // Call before a direct READ of `inode_id` at `offset` is answered with `parts`.
-  Task<Result<void>> store_reply(const Request* request, InodeId inode_id, uint64_t offset,
-                                 const std::vector<Buffer>* parts);
+  Task<Result<void>> store_reply(const Request* request, InodeId inode_id, FileHandle handle,
+                                 uint64_t offset, const std::vector<Buffer>* parts);
 
  private:
   dev_t get_device_number() const { return context_.connection.get_mount().get_device_number(); }
@@ -31,6 +36,9 @@ class MappedBufferWriter {
   // Without `device_number`, true if any other mount has an announcement.
   bool has_announcement(std::optional<dev_t> device_number) const;
   bool is_in_capfs_file(const MappedBuffer& buffer, bool is_exact) const;
+  // True if the caller is io_uring, and a submitted read of the range had its buffer in a capfs
+  // file.
+  Task<bool> take_submitted_buffers(FileHandle handle, uint32_t thread_id, PageRange range);
 
   const MountContext& context_;
   // A daemon with `mapped_node_ids_` announces that to the machine's other daemons: it locks the
@@ -38,6 +46,7 @@ class MappedBufferWriter {
   const FileDescriptor announcements_{open("/dev/fuse", O_RDONLY | O_CLOEXEC)};
   // A pin can outlast the invalidation of its page, but not the mapping's descriptor.
   std::unordered_set<NodeId> mapped_node_ids_;
+  std::unordered_map<FileHandle, std::deque<MappedBuffer>> submitted_buffers_;
 };
 
 }  // namespace capfs::fuse

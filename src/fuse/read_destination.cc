@@ -156,6 +156,21 @@ ReadDestination find_read_destination(uint32_t thread_id, InodeId inode_id, uint
   return destination;
 }
 
+std::vector<MappedBuffer> find_ring_buffers(uint32_t thread_id,
+                                            const std::vector<io_uring_sqe>& entries) {
+  std::vector<MappedBuffer> mapped_buffers;
+  for (const io_uring_sqe& entry : entries) {
+    if (entry.opcode != IORING_OP_READ && entry.opcode != IORING_OP_READV) continue;
+    CallerMemory memory{thread_id};
+    memory.add_buffers(entry.addr, entry.len, entry.opcode == IORING_OP_READV);
+    for (MappedBuffer& buffer : find_mapped_buffers(memory)) {
+      buffer.reply_offset += entry.off;
+      mapped_buffers.push_back(buffer);
+    }
+  }
+  return mapped_buffers;
+}
+
 size_t store_in_mapping(uint32_t thread_id, uint64_t address, std::string_view data) {
   const iovec local{const_cast<char*>(data.data()), data.size()};
   const iovec remote{std::bit_cast<void*>(address), data.size()};

@@ -3,6 +3,7 @@
 // Where in its caller's memory the kernel will store the reply to a direct READ. Each function may
 // block, also on a page fault in this mount.
 
+#include <linux/io_uring.h>
 #include <sys/types.h>
 
 #include <string_view>
@@ -14,6 +15,8 @@ namespace capfs::fuse {
 
 // A part of a read's buffer that lies in a shared writable mapping of a file.
 struct MappedBuffer {
+  bool operator==(const MappedBuffer&) const = default;
+
   uint64_t address = 0;
   uint64_t size = 0;
   // Of the part's first byte, in the reply.
@@ -32,6 +35,10 @@ struct ReadDestination {
 // nothing for a hidden thread, and before Linux 6.11.
 ReadDestination find_read_destination(uint32_t thread_id, InodeId inode_id, uint64_t offset,
                                       uint64_t size);
+
+// For the reads among the thread's `entries`. `reply_offset` is the offset in the source file.
+std::vector<MappedBuffer> find_ring_buffers(uint32_t thread_id,
+                                            const std::vector<io_uring_sqe>& entries);
 
 // Stores `data` at the thread's `address`, and returns the size of the prefix that is still there
 // afterwards. Those bytes are in a dirty page of the mapped file, or have been written back.

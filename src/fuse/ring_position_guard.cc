@@ -19,9 +19,9 @@ using Transfer = RingPositionGuard::Transfer;
 constexpr uint64_t kCurrentPosition = UINT64_MAX;
 constexpr size_t kMaxEntriesPerHandle = 1024;
 
-std::set<Entry> list_entries(uint32_t thread_id, InodeId inode_id) {
+std::set<Entry> convert_entries(const std::vector<io_uring_sqe>& transfers) {
   std::set<Entry> entries;
-  for (const io_uring_sqe& entry : list_ring_transfers(thread_id, inode_id)) {
+  for (const io_uring_sqe& entry : transfers) {
     const bool is_vectored = entry.opcode == IORING_OP_READV || entry.opcode == IORING_OP_WRITEV;
     const uint32_t size = is_vectored ? UINT32_MAX : entry.len;
     entries.insert(
@@ -31,12 +31,12 @@ std::set<Entry> list_entries(uint32_t thread_id, InodeId inode_id) {
 }
 
 // Returns nothing for the probes of a repeated attempt, which are nearly all.
-std::set<Entry> list_submitted_entries(uint32_t thread_id, InodeId inode_id) {
+std::vector<io_uring_sqe> list_submitted_entries(uint32_t thread_id, InodeId inode_id) {
   const std::string stack = read_request_stack(thread_id);
   if (!has_stack_frame(stack, "io_submit_sqe") && !has_stack_frame(stack, "io_wq_submit_work")) {
     return {};
   }
-  return list_entries(thread_id, inode_id);
+  return list_ring_transfers(thread_id, inode_id);
 }
 
 struct Inspection {
@@ -71,7 +71,8 @@ bool may_use_position(const Inspection& inspection) {
 std::optional<RefusedCall> inspect_transfer(Inspection inspection) {
   if (!is_ring_caller(inspection.thread_id)) return std::nullopt;
   if (inspection.transfer.is_nonblocking) return RefusedCall::kNonblockingRingTransfer;
-  inspection.entries.merge(list_entries(inspection.thread_id, inspection.inode_id));
+  inspection.entries.merge(
+      convert_entries(list_ring_transfers(inspection.thread_id, inspection.inode_id)));
   if (may_use_position(inspection)) return RefusedCall::kRingTransfer;
   return std::nullopt;
 }
@@ -82,18 +83,21 @@ bool RingPositionGuard::is_probe(uint32_t poll_events) {
   return poll_events == POLLIN || poll_events == POLLOUT;
 }
 
-Task<> RingPositionGuard::observe_probe(InodeId inode_id, FileHandle handle, uint32_t thread_id) {
+Task<std::vector<io_uring_sqe>> RingPositionGuard::observe_probe(InodeId inode_id,
+                                                                 FileHandle handle,
+                                                                 uint32_t thread_id) {
   submitted_entries_.try_emplace(handle);
-  std::set<Entry> new_entries = co_await inspect_caller(
+  std::vector<io_uring_sqe> transfers = co_await inspect_caller(
       &context_.kernel, std::bind_front(list_submitted_entries, thread_id, inode_id));
   const auto position = submitted_entries_.find(handle);
-  if (position == submitted_entries_.end()) co_return;
+  if (position == submitted_entries_.end()) co_return {};
   std::set<Entry>& entries = position->second;
-  entries.merge(new_entries);
+  entries.merge(convert_entries(transfers));
   // Only an offset that equals a position needs its entry, and that is usually low.
   while (entries.size() > kMaxEntriesPerHandle) {
     entries.erase(std::prev(entries.lower_bound({kCurrentPosition})));
   }
+  co_return transfers;
 }
 
 bool RingPositionGuard::is_worker(uint32_t thread_id) {

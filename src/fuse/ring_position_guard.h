@@ -1,7 +1,10 @@
 #pragma once
 
+#include <linux/io_uring.h>
+
 #include <set>
 #include <unordered_map>
+#include <vector>
 
 #include "fuse/mount_context.h"
 
@@ -38,8 +41,9 @@ class RingPositionGuard {
   // callers of poll add more events.
   static bool is_probe(uint32_t poll_events);
   // Call for a probe of a direct_io handle, and then report that it is not ready. io_uring finally
-  // passes the transfer to a blocking worker.
-  Task<> observe_probe(InodeId inode_id, FileHandle handle, uint32_t thread_id);
+  // passes the transfer to a blocking worker. Returns the entries if this is a submission.
+  Task<std::vector<io_uring_sqe>> observe_probe(InodeId inode_id, FileHandle handle,
+                                                uint32_t thread_id);
   // Fails with kNotSupported if the result of `transfer` could be wrong.
   Task<Result<void>> check_transfer(NodePointer node, Transfer transfer, uint32_t thread_id);
   void release_handle(FileHandle handle) { submitted_entries_.erase(handle); }
