@@ -85,6 +85,11 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, ClientPool& clients, Rec
   kinds_.push_back(select_one(random_, {all_kinds[5], all_kinds[9]}));
 }
 
+void FaultInjector::add_full_data_servers() {
+  kinds_.insert(kinds_.end(), 1 + (kinds_.size() / 3),
+                {"full disks", &FaultInjector::fill_data_disks, false});
+}
+
 void FaultInjector::inject_fault() {
   const FaultKind& kind = kinds_[random_.generate_below(kinds_.size())];
   Host& host = select_host();
@@ -423,6 +428,10 @@ Callback FaultInjector::flip_bits(Host& host) {
     host.simulated->get_disk().flip_random_bit();
   }
   return [] {};
+}
+
+Callback FaultInjector::fill_data_disks(Host& /*host*/) {
+  return fill_disks(*std::ranges::find(hosts_, HostKind::kData, &Host::kind));
 }
 
 Callback FaultInjector::fill_disks(Host& host) {

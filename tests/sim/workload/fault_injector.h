@@ -17,6 +17,8 @@ class FaultInjector {
 
   // Does nothing if the selected host already has a fault of its process or disk.
   void inject_fault();
+  // Adds full data servers to the kinds of faults, as about a quarter of all.
+  void add_full_data_servers();
   size_t get_fault_count() const { return fault_count_; }
   void end_all_faults();
   // Restarts the processes that have exited by themselves.
@@ -68,6 +70,7 @@ class FaultInjector {
   Callback slow_disk(Host& host);
   Callback flip_bits(Host& host);
   Callback fill_disks(Host& host);
+  Callback fill_data_disks(Host& host);
 
   Host& select_host();
   bool is_running(const Host& host);

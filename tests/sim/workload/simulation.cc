@@ -67,6 +67,10 @@ class Simulation {
         workload_(world_.get_random(), shard_count > 1, /*has_shifted_content=*/seed % 7 == 5),
         clients_(cluster_, workload_, recorder_),
         faults_(cluster_, clients_, recorder_) {
+    if (seed % 11 == 7) {
+      workload_.add_temporary_files();
+      faults_.add_full_data_servers();
+    }
     recorder_.set_world(world_);
     spdlog::set_formatter(std::make_unique<SimulatedTimeFormatter>(world_));
   }

@@ -82,6 +82,10 @@ Workload::Workload(Random& random, bool has_many_shards, bool has_shifted_conten
   add_action(&Workload::read_shifted_content, 8, 0);
 }
 
+void Workload::add_temporary_files() {
+  actions_.insert(actions_.end(), actions_.size() / 16, &Workload::write_temporary_file);
+}
+
 Task<> Workload::run_application(SystemCalls* calls) {
   Application application{.calls = *calls};
   while (!is_stopping_) {
@@ -429,6 +433,18 @@ Task<> Workload::remove_all_files(Application* application) {
     if (name.starts_with("file"))
       co_await application->calls.remove_entry({directory_id, name}, false);
   }
+}
+
+Task<> Workload::write_temporary_file(Application* application) {
+  SystemCalls& calls = application->calls;
+  const EntryName entry{co_await select_directory(application),
+                        fmt::format("temporary-{}", random_.generate_below(16))};
+  const InodeId inode_id = co_await calls.create_inode(entry, S_IFREG | 0644);
+  const auto descriptor = inode_id == 0 ? std::nullopt : co_await calls.open_file(inode_id, true);
+  if (!descriptor) co_return;
+  co_await calls.write_direct(*descriptor, 0, generate_data(10 * kKiB));
+  co_await calls.close_file(*descriptor);
+  co_await calls.remove_entry(entry, false);
 }
 
 Task<> Workload::recover_directory(Application* application) {

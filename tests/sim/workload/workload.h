@@ -16,6 +16,8 @@ class Workload {
 
   // Runs one application until stop_applications(), and then closes its files.
   Task<> run_application(SystemCalls* calls);
+  // Adds files that are written, closed and removed at once. Full servers discard their writes.
+  void add_temporary_files();
   void stop_applications() { is_stopping_ = true; }
 
  private:
@@ -54,6 +56,7 @@ class Workload {
   Task<> fill_new_directory(Application* application);
   Task<> read_all_files(Application* application);
   Task<> remove_all_files(Application* application);
+  Task<> write_temporary_file(Application* application);
   Task<> recover_directory(Application* application);
 
   Task<InodeId> select_directory(Application* application);
