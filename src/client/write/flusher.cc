@@ -230,7 +230,7 @@ Task<Result<void>> Flusher::build_extents(const Flush* flush, SegmentCommit* seg
     // Every replica may fail a read for a short time.
     const TimePoint now = loop_.get_time();
     flush->compaction_deadline = flush->compaction_deadline.value_or(now + kCompactionTimeout);
-    if (now >= *flush->compaction_deadline) break;
+    if (now >= *flush->compaction_deadline || flush->is_file_unreachable) break;
     co_await sleep_for(loop_, kCompactionRetryDelay);
     CAPFS_CO_RETURN_IF_ERROR(flush->check_session());
   }
