@@ -28,7 +28,7 @@ ClusterOptions generate_cluster_options(uint64_t seed) {
            .compression_mode = seed % 3 == 0 ? CompressionMode::kAdaptive : CompressionMode::kOn,
            .write_back_delay = select_duration({10ms, 500ms, 5s}),
            .flush_step_interval = seed % 3 == 0 ? 20ms : 100us,
-           .batches_creates = true,
+           .batches_creates = seed < 1'000'000,
            .min_burst_create_count = select_one<uint32_t>(random, {1, 1, 3}),
            .create_batch_timeout = select_duration({0ms, 100ms, 1s, 1s}),
            .read_ahead_bytes = select_bytes({0, 128 * kKiB, 32 * kMiB}),
