@@ -1,5 +1,7 @@
 #include "client/client.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <map>
 
 #include "client/file_locks.h"
@@ -272,6 +274,9 @@ Task<Result<OpenResult>> Client::open(InodeId inode_id, bool is_writable, Opener
   if (std::exchange(inode->has_cold_lookup, false) || !inode->can_use(kSharedBits)) {
     components_->cold_open_count.Increment();
   }
+  // Counted while it waits, so that a flush keeps the writes of a file that is removed meanwhile.
+  ++inode->handle_count;
+  absl::Cleanup uncount_handle = [&inode] { --inode->handle_count; };
   OperationProtection protection;
   CAPFS_CO_ASSIGN_OR_RETURN(
       const auto mixed_attributes,
@@ -283,7 +288,7 @@ Task<Result<OpenResult>> Client::open(InodeId inode_id, bool is_writable, Opener
     CAPFS_CO_ASSIGN_OR_RETURN(waiting_open, co_await components_->stager.acquire_for_open(
                                                 inode, std::move(opener), &protection));
   }
-  ++inode->handle_count;
+  std::move(uncount_handle).Cancel();
   if (is_writable) {
     ++inode->writable_handle_count;
     inode->is_writer_closed = false;
