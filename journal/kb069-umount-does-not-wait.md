@@ -16,3 +16,6 @@ text, or if the daemon was killed while it waited.
 **Test.** `umount_returns_before_commit.py` and `umount_hides_daemon_failure.py`, both through umount(8).
 
 The kernel's own unmount cannot wait instead: the daemon's detached copy of the mount keeps the superblock alive.
+
+The first version of `umount_hides_daemon_failure.py` timed out in 3 of 14 runs: it stopped the data servers before the file system's first session, which
+waits for one of them. It now lists the mount first.

@@ -24,6 +24,8 @@ def check_behavior(cluster: Cluster) -> Result:
     mount_point = cluster.make_local_directory("mount")
     run_command("mount", "-t", "capfs", "capfs", mount_point, "-o", f"_netdev,cluster={cluster.cluster_file}")
     try:
+        # The first session of a file system needs a data server, and `mount` does not wait for it.
+        os.listdir(mount_point)
         signal_data_servers(cluster, signal.SIGSTOP)
         (mount_point / "output").write_bytes(os.urandom(4 << 20))
         unmount = subprocess.Popen(["umount", mount_point])
