@@ -141,7 +141,8 @@ HandlerTask DataHandlers::write_direct(Request* request, NodePointer node, Write
   const absl::Cleanup cleanup = [&] { --node->running_change_count; };
   const FileHandle handle = write.handle;
   CAPFS_CO_RETURN_IF_ERROR(co_await ring_positions_.check_transfer(
-      node, {handle, write.offset, write.is_append, options.is_nonblocking}, thread_id));
+      node, {handle, write.offset, write.is_append, options.is_nonblocking, /*is_write=*/true},
+      thread_id));
   if (options.should_clear_privileges) {
     CAPFS_CO_RETURN_IF_ERROR(co_await clear_privileges(node->inode_id));
   }

@@ -54,10 +54,9 @@ bool is_ring_caller(uint32_t thread_id) {
 }
 
 std::vector<io_uring_sqe> list_ring_transfers(uint32_t thread_id, InodeId inode_id) {
-  // Debian 12's headers lack IORING_OP_READV_FIXED and IORING_OP_WRITEV_FIXED.
-  constexpr auto kOpcodes =
-      std::to_array<uint8_t>({IORING_OP_READ, IORING_OP_READV, IORING_OP_READ_FIXED,
-                              IORING_OP_WRITE, IORING_OP_WRITEV, IORING_OP_WRITE_FIXED, 60, 61});
+  constexpr auto kOpcodes = std::to_array<uint8_t>(
+      {IORING_OP_READ, IORING_OP_READV, IORING_OP_READ_FIXED, IORING_OP_WRITE, IORING_OP_WRITEV,
+       IORING_OP_WRITE_FIXED, kFixedVectorRead, kFixedVectorWrite});
   std::map<int, bool> descriptor_matches;
   const auto is_transfer_of_inode = [&](const io_uring_sqe& entry) {
     if (std::ranges::count(kOpcodes, entry.opcode) == 0) return false;

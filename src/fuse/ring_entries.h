@@ -11,6 +11,10 @@
 
 namespace capfs::fuse {
 
+// IORING_OP_READV_FIXED and IORING_OP_WRITEV_FIXED, which Debian 12's headers lack.
+inline constexpr uint8_t kFixedVectorRead = 60;
+inline constexpr uint8_t kFixedVectorWrite = 61;
+
 // Compares only the inode number, so that it also holds through overlayfs.
 bool refers_to_inode(uint32_t thread_id, int descriptor, InodeId inode_id);
 

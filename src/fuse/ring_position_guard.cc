@@ -22,10 +22,14 @@ constexpr size_t kMaxEntriesPerHandle = 1024;
 std::set<Entry> convert_entries(const std::vector<io_uring_sqe>& transfers) {
   std::set<Entry> entries;
   for (const io_uring_sqe& entry : transfers) {
-    const bool is_vectored = entry.opcode == IORING_OP_READV || entry.opcode == IORING_OP_WRITEV;
+    const bool is_vectored = entry.opcode == IORING_OP_READV || entry.opcode == IORING_OP_WRITEV ||
+                             entry.opcode == kFixedVectorRead || entry.opcode == kFixedVectorWrite;
+    const bool is_write = entry.opcode == IORING_OP_WRITE || entry.opcode == IORING_OP_WRITEV ||
+                          entry.opcode == IORING_OP_WRITE_FIXED ||
+                          entry.opcode == kFixedVectorWrite;
     const uint32_t size = is_vectored ? UINT32_MAX : entry.len;
-    entries.insert(
-        {entry.off, (entry.rw_flags & RWF_APPEND) != 0, entry.off == kCurrentPosition ? 0 : size});
+    entries.insert({entry.off, (entry.rw_flags & RWF_APPEND) != 0,
+                    entry.off == kCurrentPosition ? 0 : size, is_write});
   }
   return entries;
 }
@@ -53,6 +57,7 @@ bool may_use_position(const Inspection& inspection) {
   bool has_position_entry = false;
   bool has_explicit_entry = false;
   for (const Entry& entry : inspection.entries) {
+    if (entry.is_write != inspection.transfer.is_write) continue;
     const bool may_be_append =
         inspection.transfer.is_append || (entry.has_append_flag && inspection.is_at_end);
     if (entry.offset == kCurrentPosition && may_be_append) return true;

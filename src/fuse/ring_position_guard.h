@@ -24,6 +24,7 @@ class RingPositionGuard {
     bool is_append = false;
     // It has O_NONBLOCK, with which io_uring sends no probe.
     bool is_nonblocking = false;
+    bool is_write = false;
   };
   // The part of a ring's entry that determines where its transfer starts.
   struct Entry {
@@ -33,6 +34,7 @@ class RingPositionGuard {
     bool has_append_flag = false;
     // An upper bound, with an explicit `offset`. The kernel splits a large transfer.
     uint32_t size = 0;
+    bool is_write = false;
   };
 
   explicit RingPositionGuard(const MountContext& context) : context_(context) {}

@@ -2,13 +2,13 @@
 # Expected failure: KB1 (race)
 """K15: an io_uring write at the offset -1 advances the position or has no effect.
 
-It is linked behind a timer, its slot is erased before it starts, and another entry has the position as its offset.
+It is linked behind a timer, its slot is erased before it starts, and another write has the position as its offset.
 """
 import os
 import struct
 
 from harness import Cluster, Result, run_reproduction
-from support_io_uring import IORING_OP_READ, IORING_OP_WRITE
+from support_io_uring import IORING_OP_WRITE
 from support_ring_batch import CURRENT_POSITION, IORING_OP_TIMEOUT, IOSQE_IO_HARDLINK, BatchRing
 
 
@@ -19,8 +19,7 @@ def check_behavior(cluster: Cluster) -> Result:
     identifier = ring.add_entry(IORING_OP_WRITE, descriptor, buffer, len(buffer), CURRENT_POSITION)
     ring.submit_entries()
     ring.erase_entries()
-    read_buffer = bytearray(1)
-    ring.add_entry(IORING_OP_READ, descriptor, read_buffer, 1, 0)
+    ring.add_entry(IORING_OP_WRITE, descriptor, buffer, 1, 0)
     ring.submit_entries()
     state = (ring.wait_for_result(identifier), os.lseek(descriptor, 0, os.SEEK_CUR))
     return Result(state in ((4, 4), ("ENOTSUP", 0)), "(4, 4) or ('ENOTSUP', 0)", state)
