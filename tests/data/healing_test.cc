@@ -280,6 +280,21 @@ TEST(HealingTest, MembersThatAllTakeNoWritesSendTheirChunksToASpare) {
   }
 }
 
+TEST(HealingTest, LastMemberThatTakesNoWritesSendsItsChunksToASpare) {
+  DataCluster cluster({.data_server_count = 6});
+  const WrittenChunk chunk = cluster.write_chunks(1, 1000).at(0);
+  const auto members = cluster.get_map().copysets(chunk.reference.copyset_id()).members();
+  cluster.get_disk(members[0].server_index())
+      .set_conditions({.write_error_rate = 1, .sync_error_rate = 1});
+  cluster.get_world().advance_time(6s);
+  for (const int position : {1, 2}) cluster.get_host(members[position].server_index()).cut_power();
+  cluster.get_world().advance_time(1min);
+  cluster.get_host(members[0].server_index()).cut_power();
+  EXPECT_EQ(cluster.count_replicas(chunk), 1);
+  cluster.restart_client();
+  EXPECT_OK(cluster.read_chunk(chunk));
+}
+
 // The parameter selects whether a second member returns, with an empty disk.
 class UncommittedChunkTest : public testing::TestWithParam<bool> {};
 INSTANTIATE_TEST_SUITE_P(, UncommittedChunkTest, testing::Bool());

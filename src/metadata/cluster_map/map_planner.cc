@@ -79,17 +79,16 @@ class MapBuilder {
            count_missing_bytes(server_index, copyset_id) == 0)) {
         return false;
       }
-      const bool are_all_sending = std::ranges::all_of(copyset.members(), [&](const auto& member) {
-        return verdicts_[member.server_index()].can_send_chunks;
-      });
-      // A copyset with no source left waits for one of its members to return.
-      if (count_active_members(copyset) == 0 && !are_all_sending) return false;
+      // A copyset with no source left waits for one of its members to return. A member whose disk
+      // is failing is a source, and needs a receiver.
+      const bool has_active_member = count_active_members(copyset) > 0;
+      if (!has_active_member && !verdicts_[server_index].can_send_chunks) return false;
       if (const proto::CopysetMember* incoming = find_incoming_member(copyset);
           incoming != nullptr && (incoming->server_index() == server_index ||
                                   incoming->source_server_index() == server_index)) {
         return false;
       }
-      if (!verdicts_[server_index].is_abandoned && !are_all_sending &&
+      if (!verdicts_[server_index].is_abandoned && has_active_member &&
           !has_complete_member(copyset_id))
         return false;
       ServerSet members = get_member_set(copyset);
