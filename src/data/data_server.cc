@@ -128,6 +128,7 @@ class DataServerImplementation final : public DataServer {
       co_return make_error(ErrorCode::kStaleEpoch, "map_version={} is below this disk's fence={}",
                            request.map_version(), identity_->get_fence_map_version());
     }
+    context_.announced_shard_count = request.shard_count();
     co_return request.has_map() ? install_map(std::move(*request.mutable_map())) : Result<void>();
   }
 

@@ -50,6 +50,8 @@ struct ServerContext {
   std::optional<ServerIndex> own_index;
   // When a heartbeat last showed that this server has the root shard's current map.
   TimePoint map_confirmation_time{};
+  // From the last heartbeat. `config` has fewer shards until the topology arrives.
+  uint32_t announced_shard_count = 0;
 };
 
 }  // namespace capfs

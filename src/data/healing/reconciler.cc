@@ -131,6 +131,10 @@ Task<Result<void>> Reconciler::reconcile_copyset(CopysetId copyset_id) {
     lost_count = std::max(lost_count, damaged_count);
   }
   // The members that are up may all have lost a chunk. Only the metadata can tell.
+  if (may_lack_referenced_chunks && context_.config.shard_count < context_.announced_shard_count) {
+    co_return make_error(ErrorCode::kBusy, "the topology has shard_count={} here, expected {}",
+                         context_.config.shard_count, context_.announced_shard_count);
+  }
   uint64_t missing_count = 0;
   for (ShardId shard_id = 0; may_lack_referenced_chunks && shard_id < context_.config.shard_count;
        ++shard_id) {
