@@ -66,8 +66,8 @@ HandlerTask DataHandlers::read_direct(Request* request, NodePointer node, ReadRe
     std::ignore =
         co_await context_.sizes.synchronize_size(node, result.file_size, /*is_exact=*/false);
   }
-  CAPFS_CO_RETURN_IF_ERROR(co_await mapped_buffers_.store_reply(
-      request, node->inode_id, read.handle, read.offset, &result.parts));
+  CAPFS_CO_RETURN_IF_ERROR(
+      co_await mapped_buffers_.store_reply(request, node->inode_id, read, &result.parts));
   reply_data(*request, std::move(result.parts));
   co_return {};
 }

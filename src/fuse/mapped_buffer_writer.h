@@ -26,11 +26,20 @@ class MappedBufferWriter {
   // Call with the entries of an io_uring submission, whose slots may be reused before their reads.
   Task<> record_submission(FileHandle handle, uint32_t thread_id,
                            std::vector<io_uring_sqe> entries);
-  // Call before a direct READ of `inode_id` at `offset` is answered with `parts`.
-  Task<Result<void>> store_reply(const Request* request, InodeId inode_id, FileHandle handle,
-                                 uint64_t offset, const std::vector<Buffer>* parts);
+  // Call before the direct `read` of `inode_id` is answered with `parts`.
+  Task<Result<void>> store_reply(Request* request, InodeId inode_id, ReadRequest read,
+                                 const std::vector<Buffer>* parts);
 
  private:
+  // A call whose next request is expected.
+  struct SplitCall {
+    uint64_t call_offset = 0;
+    uint64_t next_offset = 0;
+  };
+
+  // Reduces `destination` to the `size` bytes of the reply to `read`.
+  void select_reply_buffers(ReadDestination& destination, const ReadRequest& read, uint64_t size,
+                            uint32_t thread_id);
   dev_t get_device_number() const { return context_.connection.get_mount().get_device_number(); }
   void update_announcement() const;
   // Without `device_number`, true if any other mount has an announcement.
@@ -47,6 +56,8 @@ class MappedBufferWriter {
   // A pin can outlast the invalidation of its page, but not the mapping's descriptor.
   std::unordered_set<NodeId> mapped_node_ids_;
   std::unordered_map<FileHandle, std::deque<MappedBuffer>> submitted_buffers_;
+  // By handle and thread.
+  std::unordered_map<FileHandle, std::unordered_map<uint32_t, SplitCall>> split_calls_;
 };
 
 }  // namespace capfs::fuse

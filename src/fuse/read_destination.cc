@@ -44,6 +44,10 @@ struct MemoryRange {
   uint64_t size = 0;
 };
 
+bool may_read_inode(uint32_t thread_id, int descriptor, InodeId inode_id) {
+  return refers_to_inode(thread_id, descriptor, inode_id) || is_overlay_reader(thread_id);
+}
+
 // The memory of a thread in a system call.
 struct CallerMemory {
   // With `is_vectored`, `address` and `count` describe an array of iovec.
@@ -63,8 +67,9 @@ struct CallerMemory {
     }
   }
 
-  void add_aio_buffers(const SystemCall& call, uint64_t offset) {
+  void add_aio_buffers(const SystemCall& call, InodeId inode_id, uint64_t offset) {
     for (const iocb& request : list_aio_reads(thread_id, call)) {
+      if (!may_read_inode(thread_id, static_cast<int>(request.aio_fildes), inode_id)) continue;
       add_candidate(request.aio_offset, offset, {request.aio_buf, request.aio_nbytes},
                     request.aio_lio_opcode == IOCB_CMD_PREADV);
     }
@@ -114,46 +119,40 @@ bool is_nested_read(uint32_t thread_id) {
 }
 
 // As find_read_destination(), if the request transfers bytes of the thread's system call.
-ReadDestination find_call_destination(uint32_t thread_id, InodeId inode_id, uint64_t offset,
-                                      uint64_t size) {
+ReadDestination find_call_destination(uint32_t thread_id, InodeId inode_id, uint64_t offset) {
   const std::optional<SystemCall> call = read_system_call(thread_id, /*timeout=*/60s);
   CallerMemory memory{thread_id, call && call->is_32_bit()};
   const int64_t number = call ? call->number : SYS_io_uring_enter;
   const bool is_vectored = number == SYS_readv || number == SYS_preadv || number == SYS_preadv2;
   if (!is_vectored && number != SYS_read && number != SYS_pread64) {
-    if (number == SYS_io_submit) memory.add_aio_buffers(*call, offset);
+    if (number == SYS_io_submit) memory.add_aio_buffers(*call, inode_id, offset);
     if (number == SYS_io_uring_enter) memory.add_ring_buffers(inode_id, offset);
     return {find_mapped_buffers(memory), /*is_exact=*/false};
   }
   memory.add_buffers(call->arguments[1], call->arguments[2], is_vectored);
   ReadDestination destination{find_mapped_buffers(memory)};
-  if (destination.mapped_buffers.empty() ||
-      !refers_to_inode(thread_id, static_cast<int>(call->arguments[0]), inode_id)) {
-    return {};
-  }
-  const std::optional<uint64_t> call_offset = find_source_offset(thread_id, *call);
-  destination.is_exact = call_offset && *call_offset <= offset;
-  if (!destination.is_exact) return destination;
-  // The kernel splits a large call into several requests.
-  const uint64_t skipped_size = offset - *call_offset;
-  for (MappedBuffer& buffer : destination.mapped_buffers) {
-    const uint64_t begin = std::clamp(buffer.reply_offset, skipped_size, skipped_size + size);
-    const uint64_t end = std::clamp(buffer.reply_offset + buffer.size, begin, skipped_size + size);
-    buffer = {buffer.address + begin - buffer.reply_offset, end - begin, begin - skipped_size,
-              buffer.device_number, buffer.inode_number};
-  }
-  std::erase_if(destination.mapped_buffers,
-                [](const MappedBuffer& part) { return part.size == 0; });
+  if (destination.mapped_buffers.empty()) return {};
+  destination.is_exact = may_read_inode(thread_id, static_cast<int>(call->arguments[0]), inode_id);
+  for (const MemoryRange& buffer : memory.buffers) destination.call_size += buffer.size;
+  destination.call_offset = find_source_offset(thread_id, *call);
+  destination.uses_position =
+      number == SYS_read || number == SYS_readv || call->arguments[3] == UINT64_MAX;
   return destination;
 }
 
 }  // namespace
 
-ReadDestination find_read_destination(uint32_t thread_id, InodeId inode_id, uint64_t offset,
-                                      uint64_t size) {
-  ReadDestination destination = find_call_destination(thread_id, inode_id, offset, size);
+ReadDestination find_read_destination(uint32_t thread_id, InodeId inode_id, uint64_t offset) {
+  ReadDestination destination = find_call_destination(thread_id, inode_id, offset);
   if (destination.mapped_buffers.empty() || is_nested_read(thread_id)) return {};
   return destination;
+}
+
+bool is_still_mapped(uint32_t thread_id, const MappedBuffer& buffer) {
+  const CallerMemory memory{.thread_id = thread_id, .buffers = {{buffer.address, buffer.size}}};
+  return std::ranges::any_of(find_mapped_buffers(memory), [&](const MappedBuffer& part) {
+    return part.inode_number == buffer.inode_number;
+  });
 }
 
 std::vector<MappedBuffer> find_ring_buffers(uint32_t thread_id,

@@ -6,6 +6,7 @@
 #include <linux/io_uring.h>
 #include <sys/types.h>
 
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -19,7 +20,7 @@ struct MappedBuffer {
 
   uint64_t address = 0;
   uint64_t size = 0;
-  // Of the part's first byte, in the reply.
+  // Of the part's first byte, in the call's buffer or the reply.
   uint64_t reply_offset = 0;
   dev_t device_number = 0;
   uint64_t inode_number = 0;
@@ -27,14 +28,21 @@ struct MappedBuffer {
 
 struct ReadDestination {
   std::vector<MappedBuffer> mapped_buffers;
-  // False for AIO and io_uring, whose buffers may belong to another of the caller's reads.
+  // False for AIO and io_uring, whose buffers may belong to another of the caller's reads, and
+  // if the call's descriptor has been closed or replaced.
   bool is_exact = true;
+  // The rest is set if `is_exact`. The kernel splits a large call into several requests.
+  uint64_t call_size = 0;
+  std::optional<uint64_t> call_offset{};
+  // `call_offset` is from a descriptor, which another thread may have replaced.
+  bool uses_position = false;
 };
 
-// For the thread's unanswered READ of `inode_id`, whose reply has `size` bytes from `offset`. Finds
-// nothing for a hidden thread, and before Linux 6.11.
-ReadDestination find_read_destination(uint32_t thread_id, InodeId inode_id, uint64_t offset,
-                                      uint64_t size);
+// For the thread's unanswered READ of `inode_id` at `offset`. Returns the parts of its whole call.
+// Finds nothing for a hidden thread, and before Linux 6.11.
+ReadDestination find_read_destination(uint32_t thread_id, InodeId inode_id, uint64_t offset);
+
+bool is_still_mapped(uint32_t thread_id, const MappedBuffer& buffer);
 
 // For the reads among the thread's `entries`. `reply_offset` is the offset in the source file.
 std::vector<MappedBuffer> find_ring_buffers(uint32_t thread_id,

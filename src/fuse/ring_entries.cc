@@ -42,6 +42,12 @@ bool refers_to_inode(uint32_t thread_id, int descriptor, InodeId inode_id) {
           kComparedBits) == 0;
 }
 
+bool is_overlay_reader(uint32_t thread_id) {
+  const std::string stack = read_request_stack(thread_id);
+  return has_stack_frame(stack, "ovl_read_iter") ||
+         has_stack_frame(stack, "backing_file_read_iter");
+}
+
 bool is_ring_caller(uint32_t thread_id) {
   if (const std::string stack = read_request_stack(thread_id); !stack.empty()) {
     return has_stack_frame(stack, "io_issue_sqe") ? !has_stack_frame(stack, "splice")
@@ -58,11 +64,13 @@ std::vector<io_uring_sqe> list_ring_transfers(uint32_t thread_id, InodeId inode_
       {IORING_OP_READ, IORING_OP_READV, IORING_OP_READ_FIXED, IORING_OP_WRITE, IORING_OP_WRITEV,
        IORING_OP_WRITE_FIXED, kFixedVectorRead, kFixedVectorWrite});
   std::map<int, bool> descriptor_matches;
+  std::vector<io_uring_sqe> other_transfers;
   const auto is_transfer_of_inode = [&](const io_uring_sqe& entry) {
     if (std::ranges::count(kOpcodes, entry.opcode) == 0) return false;
     if ((entry.flags & IOSQE_FIXED_FILE) != 0) return true;
     const auto [match, is_new] = descriptor_matches.try_emplace(entry.fd);
     if (is_new) match->second = refers_to_inode(thread_id, entry.fd, inode_id);
+    if (!match->second) other_transfers.push_back(entry);
     return match->second;
   };
   std::vector<io_uring_sqe> transfers;
@@ -71,6 +79,8 @@ std::vector<io_uring_sqe> list_ring_transfers(uint32_t thread_id, InodeId inode_
     std::ranges::copy_if(read_submissions(thread_id, line), std::back_inserter(transfers),
                          is_transfer_of_inode);
   }
+  if (transfers.empty() && !other_transfers.empty() && is_overlay_reader(thread_id))
+    return other_transfers;
   return transfers;
 }
 

@@ -18,6 +18,9 @@ inline constexpr uint8_t kFixedVectorWrite = 61;
 // Compares only the inode number, so that it also holds through overlayfs.
 bool refers_to_inode(uint32_t thread_id, int descriptor, InodeId inode_id);
 
+// True if the thread reads through overlayfs, which can report the inode number of another layer.
+bool is_overlay_reader(uint32_t thread_id);
+
 // True if the unanswered READ or WRITE of the thread is a transfer of io_uring. False for a hidden
 // thread.
 bool is_ring_caller(uint32_t thread_id);
