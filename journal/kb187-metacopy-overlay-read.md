@@ -10,4 +10,4 @@
 
 **Cost:** A read into a mapping fails if another thread closes its descriptor meanwhile.
 
-**Tests:** `metacopy_overlay_read_into_mapping_loses_data.py`. AIO and io_uring through such a layer have no test.
+**Tests:** `metacopy_overlay_read_into_mapping_loses_data.py`, and `metacopy_overlay_refuses_ring_read.py` for io_uring's entries. AIO through such a layer has no test.
