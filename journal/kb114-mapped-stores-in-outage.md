@@ -13,9 +13,13 @@ leases. Failing the pages would remove them no sooner. It also stops failing req
 nodes have their own invalidation slots, so they cannot delay clean pages.
 
 **Cost.** If the daemon stops during such a write-back, the watchdog takes over up to a tenth of the lease later. A write-back that outlasts the lease
-leaves the rest of that file's pages mapped until it ends, as it did before; their ranges are incomplete for other clients after an eviction.
+leaves the rest of that file's pages mapped until it ends, as it did before; that is KB193.
 
 **Test.** `metadata_outage_loses_mapped_stores.py`.
 
 The first design let the daemon extend its deadline. It was dropped before it was built: another shard's requests queue behind the dirty pages, so
 that shard would still have missed its own deadline.
+
+A later test, run by a model, added jobs that keep resizing the mapped files. Each truncation blocked one page's write-back for 250 ms, so the daemon missed its
+deadline in 5 of 5 runs, and only the watchdog's new wait saved the stores. After the first 250 ms, the daemon now interrupts such truncations every 2 ms, and
+missed no deadline in 4 runs. `outage_with_truncation_loses_mapped_stores.py` fails on 0.3.0; it also passed before this last change.

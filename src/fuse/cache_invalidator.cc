@@ -12,6 +12,7 @@ namespace {
 // The kernel invalidates 4 to 6 GiB per second, and has a fifth of the lease for it.
 constexpr uint64_t kPageBytesPerLeaseSecond = 200 * kMiB;
 constexpr Duration kBlockingTruncationTimeout = 250ms;
+constexpr Duration kBlockingTruncationPollInterval = 2ms;
 
 }  // namespace
 
@@ -116,8 +117,9 @@ Task<> CacheInvalidator::revoke_nodes(std::vector<NodePointer> nodes, Capability
 // Without a lease, the truncation waits for the invalidation, that for the dirty pages, and those
 // for the truncation.
 Task<> CacheInvalidator::fail_blocking_truncations(NodePointer node) {
-  while (true) {
-    co_await sleep_for(loop_, kBlockingTruncationTimeout);
+  // Each further truncation can block the write-back of another page.
+  for (Duration delay = kBlockingTruncationTimeout;; delay = kBlockingTruncationPollInterval) {
+    co_await sleep_for(loop_, delay);
     if (node->interrupt_truncation != nullptr && node->has_pages()) (*node->interrupt_truncation)();
   }
 }
