@@ -15,3 +15,5 @@ watchdog starts its invalidation before it logs. A failed check ends its process
 
 spdlog's asynchronous logger was not used: its destructor joins a blocked thread, and a crash loses the lines that explain it. So a caller waits for
 its line, but for at most 50 ms at a time and 1% of the elapsed time. A fixed timeout for each line would let a slow reader stall the event loop.
+
+The log's thread first made the watchdog a child of a process with two threads, which ThreadSanitizer refuses. It now stops for that `fork`.

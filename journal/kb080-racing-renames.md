@@ -8,7 +8,7 @@
 
 **Fix:** If a lookup finds a file that the kernel knows under another name, the daemon reads the stack of the caller. In a rename it answers `ESTALE`, and the kernel repeats both lookups. In that repetition the daemon sees the source, and refuses only if that has moved again.
 
-**Cost:** A stack read for the first lookup of a new or renamed file, and a hash for each kernel inode. A rename that loses the race in its repetition fails with `ESTALE`.
+**Cost:** A stack read for the first lookup of a new or renamed file, and a hash for each kernel inode. A rename that loses the race in its repetition is restarted (KB196), or fails with `ESTALE` if its caller cannot be traced.
 
 **Tests:** `racing_renames_both_succeed.py`.
 

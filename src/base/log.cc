@@ -47,10 +47,19 @@ class LogBacklog {
     changed_.wait_for(lock, timeout, [this] { return lines_.empty(); });
   }
 
-  [[noreturn]] void write_lines() {
+  // Makes write_lines() return, if it is idle.
+  bool stop_writing() {
+    const std::lock_guard lock(mutex_);
+    should_stop_ = lines_.empty();
+    changed_.notify_all();
+    return should_stop_;
+  }
+
+  void write_lines() {
     std::unique_lock lock(mutex_);
     while (true) {
-      changed_.wait(lock, [this] { return !lines_.empty(); });
+      changed_.wait(lock, [this] { return should_stop_ || !lines_.empty(); });
+      if (std::exchange(should_stop_, false)) return;
       const std::string& line = lines_.front();
       lock.unlock();
       write_to_stderr(line);
@@ -66,16 +75,28 @@ class LogBacklog {
   std::condition_variable changed_;
   std::deque<std::string> lines_;
   size_t byte_count_ = 0;
+  bool should_stop_ = false;
 };
 
 // spdlog's asynchronous logger would block the exit, and lose the lines before a crash.
 class NonBlockingSink final : public spdlog::sinks::base_sink<std::mutex> {
  public:
-  NonBlockingSink() {
-    start_detached_thread_without_signals([backlog = backlog_] {
+  NonBlockingSink() { start_thread(); }
+  ~NonBlockingSink() override {
+    if (thread_.joinable()) thread_.detach();
+  }
+
+  void start_thread() {
+    if (thread_.joinable()) return;
+    thread_ = start_thread_without_signals([backlog = backlog_] {
       set_thread_name("log");
       backlog->write_lines();
     });
+  }
+
+  void try_stop_thread() {
+    flush();
+    if (backlog_->stop_writing()) thread_.join();
   }
 
  protected:
@@ -110,6 +131,7 @@ class NonBlockingSink final : public spdlog::sinks::base_sink<std::mutex> {
   }
 
   const std::shared_ptr<LogBacklog> backlog_ = std::make_shared<LogBacklog>();
+  std::thread thread_;
   uint64_t dropped_line_count_ = 0;
   Duration wait_budget_ = kMaxWriteWait;
   Clock::time_point last_wait_time_ = Clock::now();
@@ -123,6 +145,17 @@ void initialize_log() {
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %v", spdlog::pattern_time_type::utc);
   spdlog::cfg::load_env_levels();
   std::ignore = std::atexit(flush_log);
+}
+
+pid_t fork_without_log_thread() {
+  const auto sink =
+      std::dynamic_pointer_cast<NonBlockingSink>(spdlog::default_logger_raw()->sinks().front());
+  if (sink) sink->try_stop_thread();
+  const pid_t process_id = fork();
+  const int error_number = errno;
+  if (sink && process_id != 0) sink->start_thread();
+  errno = error_number;
+  return process_id;
 }
 
 void flush_log() { spdlog::default_logger_raw()->flush(); }

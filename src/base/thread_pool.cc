@@ -61,7 +61,7 @@ class ThreadPool::Registry {
  private:
   void start_retry_thread() {
     if (std::exchange(has_retry_thread_, true)) return;
-    start_detached_thread_without_signals([this] { repeat_failed_starts(); });
+    start_thread_without_signals([this] { repeat_failed_starts(); }).detach();
   }
 
   [[noreturn]] void repeat_failed_starts() {

@@ -35,13 +35,14 @@ Thread start_thread_with_retries(const Function& function) {
 // For a thread that runs until the process exits. It may start before a daemon blocks the signals
 // that it waits for, and must not receive them.
 template <typename Function>
-void start_detached_thread_without_signals(const Function& function) {
+std::thread start_thread_without_signals(const Function& function) {
   sigset_t all_signals;
   sigset_t old_signals;
   sigfillset(&all_signals);
   pthread_sigmask(SIG_SETMASK, &all_signals, &old_signals);
-  start_thread_with_retries(function).detach();
+  std::thread thread = start_thread_with_retries(function);
   pthread_sigmask(SIG_SETMASK, &old_signals, nullptr);
+  return thread;
 }
 
 }  // namespace capfs

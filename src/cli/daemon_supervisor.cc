@@ -53,7 +53,7 @@ Result<void> supervise_daemon_in_container() {
   std::signal(SIGCHLD, SIG_DFL);
   pthread_sigmask(SIG_BLOCK, &signals, &old_signals);
   prctl(PR_SET_CHILD_SUBREAPER, 1);
-  const pid_t daemon_id = fork();
+  const pid_t daemon_id = fork_without_log_thread();
   if (daemon_id < 0) return make_system_error(errno, "cannot fork the daemon");
   if (daemon_id > 0) run_supervisor(daemon_id, signals);
   prctl(PR_SET_PDEATHSIG, SIGKILL);

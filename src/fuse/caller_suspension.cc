@@ -16,7 +16,7 @@
 
 namespace capfs::fuse {
 
-CallerSuspension::CallerSuspension(uint32_t thread_id, std::initializer_list<int64_t> call_numbers,
+CallerSuspension::CallerSuspension(uint32_t thread_id, const std::vector<int64_t>& call_numbers,
                                    long trace_options)
     : thread_id_(static_cast<pid_t>(thread_id)) {
   const std::optional<SystemCall> call = read_system_call(thread_id, /*timeout=*/60s);

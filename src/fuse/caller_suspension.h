@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <initializer_list>
+#include <vector>
 
 #include "base/file_descriptor.h"
 #include "base/ids.h"
@@ -16,7 +17,7 @@ class CallerSuspension {
   // Attaches only to a thread that sleeps in one of `call_numbers`: the caller may have been
   // killed, and a stop would fail some calls of the next thread with its id. `trace_options`
   // are those of PTRACE_SEIZE.
-  CallerSuspension(uint32_t thread_id, std::initializer_list<int64_t> call_numbers,
+  CallerSuspension(uint32_t thread_id, const std::vector<int64_t>& call_numbers,
                    long trace_options = 0);
   CallerSuspension(const CallerSuspension&) = delete;
   CallerSuspension& operator=(const CallerSuspension&) = delete;

@@ -254,12 +254,18 @@ Task<> SystemNodeKernel::reply_position(Request request, uint32_t thread_id, int
 }
 
 Task<bool> SystemNodeKernel::schedule_truncation_restart(uint32_t thread_id) {
+  return schedule_call_restart(thread_id, {SYS_truncate, SYS_ftruncate}, EINTR);
+}
+
+Task<bool> SystemNodeKernel::schedule_call_restart(uint32_t thread_id,
+                                                   std::vector<int64_t> call_numbers,
+                                                   int error_number) {
   const Promise<bool> promise(loop_);
   tracer_pool_->submit([=, this] {
-    CallerSuspension suspension(thread_id, {SYS_truncate, SYS_ftruncate});
+    CallerSuspension suspension(thread_id, call_numbers);
     const bool can_restart = suspension.can_restart_call();
     loop_.post([promise, can_restart] { promise.set_value(can_restart); });
-    suspension.restart_call({EINTR});
+    suspension.restart_call({error_number});
   });
   return promise.wait();
 }

@@ -80,6 +80,9 @@ class SystemNodeKernel final : public NodeKernel {
                                   std::shared_ptr<AppendPosition> position);
   // If it returns true, the reply EINTR makes the thread repeat its truncate() or ftruncate().
   Task<bool> schedule_truncation_restart(uint32_t thread_id);
+  // The same for any of `call_numbers` that fails with `error_number`.
+  Task<bool> schedule_call_restart(uint32_t thread_id, std::vector<int64_t> call_numbers,
+                                   int error_number);
 
   // Blocks until the threads have left the kernel. Call it after the loop has stopped, while
   // requests are still answered.

@@ -7,6 +7,7 @@
 #include <csignal>
 #include <thread>
 
+#include "base/log.h"
 #include "fuse/read_gate.h"
 #include "fuse/watchdog_process.h"
 
@@ -36,7 +37,7 @@ Result<std::unique_ptr<Watchdog>> Watchdog::start(int device, const KernelMount&
   watchdog->forwarding_socket_ = FileDescriptor(sockets[0]);
   const FileDescriptor child_socket(sockets[1]);
   const pid_t daemon_id = getpid();
-  watchdog->process_id_ = fork();
+  watchdog->process_id_ = fork_without_log_thread();
   if (watchdog->process_id_ < 0) return make_system_error(errno, "cannot fork the watchdog");
   if (watchdog->process_id_ == 0) {
     run_watchdog_process({.state = watchdog->state_,

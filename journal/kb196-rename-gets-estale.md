@@ -1,0 +1,13 @@
+# KB196: A contended rename failed with `ESTALE`
+
+**Found by:** `MixedStressTest` under AddressSanitizer, which slows the daemons.
+
+**How it showed:** One rename among four mounts failed with `ESTALE`.
+
+**Cause:** The fix of KB80 refuses a lookup so that the kernel repeats the call, but the kernel does that only once.
+
+**Fix:** Before a second refusal, the daemon attaches to the caller, and restarts the call if it ends with `ESTALE`, as it does for a truncation.
+
+**Cost:** Such a caller is traced for a moment. One that has a debugger still gets the error.
+
+**Test:** `MixedStressTest.ContendedOperationsFailOnlyAsOnLocalFileSystem`, and `contended_exchange_gets_estale.py`.
