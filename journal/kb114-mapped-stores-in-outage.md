@@ -1,25 +1,22 @@
-# KB114: an outage of the metadata servers lost the stores to a large mapping
+# KB114: an outage of the metadata servers loses the stores to a large mapping
 
-**Found by** an independent test of the client's data path, run by a model.
+**Status:** partly fixed. **Found by** an independent test of the client's data path, run by a model.
 
 **Effect.** One second after the lease had lapsed, the watchdog discarded the dirty pages of a running job, and the client ended all its sessions.
 
-**Cause.** The job dirtied its pages again after the one write-back that preceded the invalidation, which then wrote them back 4 KiB at a time. After
-20 ms, the watchdog took the running daemon for blocked.
+**Cause.** The daemon has a tenth of the lease to remove its pages. The job dirtied them again after the one write-back that preceded the invalidation, which
+then wrote them back 4 KiB at a time. Jobs that kept resizing the file blocked one page's write-back for 250 ms each.
 
-**Fix.** The daemon repeats the write-back, in large requests, during the invalidation. The watchdog still invalidates and closes the gate at its
-deadline. But it fails no request while the daemon receives dirty pages at 16 MB/s or more, with no gap above a tenth of the lease, for up to three
-leases. Failing the pages would remove them no sooner. It also stops failing requests once the daemon has finished its own invalidation. Writable
-nodes have their own invalidation slots, so they cannot delay clean pages.
+**Changes.** The daemon repeats the write-back, in large requests, during the invalidation. After the first 250 ms it interrupts blocking truncations every
+2 ms. Writable nodes have their own invalidation slots. The watchdog stops failing requests once the daemon has finished, and a discarded page costs only its
+own file (KB20).
 
-**Cost.** If the daemon stops during such a write-back, the watchdog takes over up to a tenth of the lease later. A write-back that outlasts the lease
-leaves the rest of that file's pages mapped until it ends, as it did before; that is KB193.
+**Still open.** Dirty pages that take longer than that tenth are lost, with `EIO` and `SIGBUS`. With the default lease, 200 MiB passed 2 of 2 runs, and 600 MiB
+failed 2 of 2. Pages behind a truncation can also be lost with a lease of 2.5 s or less.
 
-**Test.** `metadata_outage_loses_mapped_stores.py`.
+**Failed attempt.** The watchdog waited for a daemon that kept receiving dirty pages. That saved mappings of up to 1,800 MiB, but served old bytes, and was
+undone; see [KB194](kb194-watchdog-waits-beyond-eviction.md).
 
-The first design let the daemon extend its deadline. It was dropped before it was built: another shard's requests queue behind the dirty pages, so
-that shard would still have missed its own deadline.
+**Left to try.** Limit the pages of writable nodes to what fits that tenth of the lease, which would also fix KB193.
 
-A later test, run by a model, added jobs that keep resizing the mapped files. Each truncation blocked one page's write-back for 250 ms, so the daemon missed its
-deadline in 5 of 5 runs, and only the watchdog's new wait saved the stores. After the first 250 ms, the daemon now interrupts such truncations every 2 ms, and
-missed no deadline in 4 runs. `outage_with_truncation_loses_mapped_stores.py` fails on 0.3.0; it also passed before this last change.
+**Test.** `metadata_outage_loses_mapped_stores.py`, an expected failure, and `outage_with_truncation_loses_mapped_stores.py`.

@@ -106,7 +106,6 @@ void Connection::process_message(std::string_view message) {
     if (is_metadata_change(message)) return router_->fail_resent_request(get_header(message));
     return fail_request(get_device(), get_header(message), EIO);
   }
-  if (is_page_write_back(message)) watchdog_->record_write_back(get_transfer_size(message));
   if (get_header(message).opcode == FUSE_DESTROY) has_received_destroy_ = true;
   // libfuse 3.14 lacks SYNCFS. The callback for STATFS finds the opcode in the current message.
   fuse_in_header header = get_header(message);

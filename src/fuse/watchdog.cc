@@ -15,7 +15,7 @@ namespace capfs::fuse {
 
 Result<std::unique_ptr<Watchdog>> Watchdog::start(int device, const KernelMount& mount,
                                                   const ReadGate* gate, MountLock lock,
-                                                  uint32_t shard_count, Duration lease_duration) {
+                                                  uint32_t shard_count) {
   CAPFS_RETURN_IF_ERROR(lock.record_mount(mount.get_device_number()));
   std::unique_ptr<Watchdog> watchdog(
       new Watchdog(device, mount.get_device_number(), gate, std::move(lock)));
@@ -25,7 +25,6 @@ Result<std::unique_ptr<Watchdog>> Watchdog::start(int device, const KernelMount&
   // The pages are zero, and a constructor would make all of them resident.
   watchdog->state_ = static_cast<WatchdogState*>(memory);
   watchdog->state_->shard_count = shard_count;
-  watchdog->state_->lease_duration = lease_duration;
   for (ShardId shard_id = 0; shard_id < shard_count; ++shard_id) {
     watchdog->set_deadline(shard_id, TimePoint::max());
   }
@@ -97,8 +96,6 @@ std::optional<Watchdog::Slot> Watchdog::add_node(NodeId node_id) {
 void Watchdog::close_gate_if_aborted() const {
   if (!is_connected(device_)) close_gate_after_abort(gate_, getpid(), device_number_);
 }
-
-void Watchdog::record_write_back(uint64_t byte_count) { state_->record_write_back(byte_count); }
 
 void Watchdog::record_discarded_pages(NodeId node_id) { state_->record_discarded_pages(node_id); }
 

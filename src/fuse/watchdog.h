@@ -28,7 +28,7 @@ class Watchdog {
   // live as long as the mount.
   static Result<std::unique_ptr<Watchdog>> start(int device, const KernelMount& mount,
                                                  const ReadGate* gate, MountLock lock,
-                                                 uint32_t shard_count, Duration lease_duration);
+                                                 uint32_t shard_count);
   // Ends the process, so the kernel's caches must be invalid. After an abort, the process stays to
   // keep the read gate closed.
   ~Watchdog();
@@ -56,8 +56,6 @@ class Watchdog {
   // Thread-safe, and blocks. See close_gate_after_abort().
   void close_gate_if_aborted() const;
 
-  // Thread-safe. The watchdog fails no request while write-backs of pages make progress.
-  void record_write_back(uint64_t byte_count);
   // Thread-safe. Call before failing the write-back of a dirty page.
   void record_discarded_pages(NodeId node_id);
   // Returns each node once after that call, or after the watchdog has failed such a write-back. The

@@ -29,9 +29,6 @@ constexpr int kDaemonDeathSignal = SIGUSR1;
 constexpr Duration kMaxSleepDuration = 100ms;
 // How long an invalidation may take before the watchdog assumes that a request blocks it.
 constexpr Duration kBlockedInvalidationDelay = 20ms;
-// A daemon that receives dirty pages at this rate removes them no slower than failing them would.
-constexpr uint64_t kMinWriteBackBytesPerMillisecond = 16 * kKiB;
-constexpr int kMaxWriteBackLeaseCount = 3;
 constexpr Duration kBlockedGateDelay = 500ms;
 constexpr Duration kResendInterval = 200ms;
 constexpr Duration kReceiveTimeout = 2ms;
@@ -191,29 +188,15 @@ class WatchdogProcess {
     }
   }
 
-  // Returns the time until which dirty pages explain an unfinished invalidation.
-  TimePoint get_write_back_deadline(TimePoint start_time, uint64_t start_bytes) const {
-    const WatchdogState& state = *resources_.state;
-    const Duration max_interval = state.lease_duration / 10;
-    const std::chrono::milliseconds transfer_duration((state.write_back_bytes - start_bytes) /
-                                                      kMinWriteBackBytesPerMillisecond);
-    return std::min({state.last_write_back_time.load() + max_interval,
-                     start_time + max_interval + transfer_duration,
-                     start_time + (kMaxWriteBackLeaseCount * state.lease_duration)});
-  }
-
   // Fails only the requests that may block it, and only if it is blocked or the daemon is dead.
   // Returns early if the daemon has finished its own invalidation.
   void wait_for_invalidation() {
-    const TimePoint start_time = read_boot_time();
-    const uint64_t start_bytes = resources_.state->write_back_bytes;
+    const TimePoint blocked_time = read_boot_time() + kBlockedInvalidationDelay;
     while (running_job_count_ > 0) {
       const bool is_dead = wait_for_daemon_death(0s);
       if (!is_dead && !has_expired_deadline()) break;
       if (take_expired_deadlines()) start_invalidation();
-      if (is_dead ||
-          read_boot_time() >= std::max(start_time + kBlockedInvalidationDelay,
-                                       get_write_back_deadline(start_time, start_bytes))) {
+      if (is_dead || read_boot_time() >= blocked_time) {
         receive_request();
       } else {
         forwarder_.send_backlog();
@@ -329,11 +312,6 @@ void WatchdogState::record_discarded_pages(NodeId node_id) {
   };
   if (std::ranges::none_of(discarded_node_ids, try_store)) has_unlisted_discarded_pages = true;
   has_discarded_pages = true;
-}
-
-void WatchdogState::record_write_back(uint64_t byte_count) {
-  write_back_bytes += byte_count;
-  last_write_back_time = read_boot_time();
 }
 
 void WatchdogState::record_resent_request(const fuse_in_header& header) {

@@ -22,15 +22,10 @@ struct WatchdogState {
 
   // Either process calls it before it fails the write-back of a dirty page.
   void record_discarded_pages(NodeId node_id);
-  // The daemon calls it for each write-back of pages that it receives.
-  void record_write_back(uint64_t byte_count);
 
   uint32_t shard_count;
-  Duration lease_duration;
   // True once the watchdog has all its threads.
   std::atomic<bool> is_ready;
-  std::atomic<uint64_t> write_back_bytes;
-  std::atomic<TimePoint> last_write_back_time;
   // Set after each change of the next two members.
   std::atomic<bool> has_discarded_pages;
   // A free slot is 0.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Serial: the pages must be removed within a fraction of the lease
 """An outage of the metadata servers alone loses no store to a mapping while jobs also resize the file.
 
 In each of several files, workers keep storing to their own pages, and other processes resize the part beyond the mapping.
