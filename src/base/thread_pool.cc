@@ -25,7 +25,7 @@ unsigned count_usable_cores() {
 // those of the pools.
 class ThreadPool::Registry {
  public:
-  // Never destroyed, because its thread runs until the process exits.
+  // Never destroyed, because its thread may run until the process exits.
   static Registry& get_instance() {
     static Registry* instance = [] {
       // A forked child lacks the thread, which may hold the lock.
@@ -40,9 +40,15 @@ class ThreadPool::Registry {
     pools_.insert(pool);
   }
 
+  // The thread ends with the last pool, so that the process can then fork.
   void remove_pool(ThreadPool* pool) {
-    const std::lock_guard lock(mutex_);
+    std::unique_lock lock(mutex_);
     pools_.erase(pool);
+    if (!pools_.empty() || !retry_thread_.joinable()) return;
+    std::thread thread = std::move(retry_thread_);
+    retry_needed_.notify_all();
+    lock.unlock();
+    thread.join();
   }
 
   void reserve_threads() {
@@ -60,16 +66,20 @@ class ThreadPool::Registry {
 
  private:
   void start_retry_thread() {
-    if (std::exchange(has_retry_thread_, true)) return;
-    start_thread_without_signals([this] { repeat_failed_starts(); }).detach();
+    if (retry_thread_.joinable()) return;
+    retry_thread_ = start_thread_without_signals([this] { repeat_failed_starts(); });
   }
 
-  [[noreturn]] void repeat_failed_starts() {
+  void repeat_failed_starts() {
+    const auto should_stop = [this] {
+      return retry_thread_.get_id() != std::this_thread::get_id();
+    };
     set_thread_name("thread-starter");
     while (true) {
       std::this_thread::sleep_for(kThreadStartRetryDelay);
       std::unique_lock lock(mutex_);
-      retry_needed_.wait(lock, [this] { return needs_retry_; });
+      retry_needed_.wait(lock, [&] { return needs_retry_ || should_stop(); });
+      if (should_stop()) return;
       needs_retry_ = false;
       for (ThreadPool* pool : pools_) needs_retry_ |= !pool->start_missing_workers();
     }
@@ -78,7 +88,7 @@ class ThreadPool::Registry {
   std::mutex mutex_;
   std::condition_variable retry_needed_;
   std::set<ThreadPool*> pools_;
-  bool has_retry_thread_ = false;
+  std::thread retry_thread_;
   bool needs_retry_ = false;
 };
 

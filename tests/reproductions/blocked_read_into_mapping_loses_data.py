@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B7, R1: each kind of read from a capfs file into a shared mapping saves its bytes, or fails.
+"""Each kind of read from a capfs file into a shared mapping saves its bytes, or fails.
 
 The source is on the mapping's mount or on another one. Its data is delayed until the mapping has been invalidated.
 Correct: read, pread and preadv store their bytes. AIO and io_uring do so or fail.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""K4: after the daemon ends, no call reaches the local directory, also if an earlier guard mount is covered.
+"""After the daemon ends, no call reaches the local directory, also if an earlier guard mount is covered.
 
 A client mounts on disk/mount and ends, which leaves its guard. A scratch file system is then mounted on disk, and the
 client mounts on the new disk/mount and ends again.

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Serial: a real-time process occupies a core
-"""R3, B7, D1: a slow open(O_CREAT) of a new file does not restore the size 0 in the kernel.
+"""A slow open(O_CREAT) of a new file does not restore the size 0 in the kernel.
 
 A process on mount 1 creates a file and gets no CPU time for up to 0.5 s after the reply, because a real-time process
 has its core. (A pause of mount 0 for 50 ms orders these steps.) Meanwhile mount 0 moves the file to another

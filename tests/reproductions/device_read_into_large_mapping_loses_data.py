@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B7, R1: one process fills a shared mapping that exceeds the page budget with O_DIRECT reads from a loop device.
+"""One process fills a shared mapping that exceeds the page budget with O_DIRECT reads from a loop device.
 
 Nothing else uses the cluster. Correct: after msync and fsync, the other mount reads the device's bytes.
 """

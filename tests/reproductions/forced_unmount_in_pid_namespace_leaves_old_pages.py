@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""K10, C4, B8, B9: after `umount -f`, a mount whose daemon has its own PID namespace does not serve old bytes.
+"""After `umount -f`, a mount whose daemon has its own PID namespace does not serve old bytes.
 
 The daemon runs under `unshare --pid --fork`, so its /proc is that of the parent namespace. A job has a file mapped.
 `umount -f` aborts the connection, and mount 0 overwrites and syncs the file.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R2, C4, K7: sendfile does not report an old end of file while the daemon is paused and another job is frozen.
+"""Sendfile does not report an old end of file while the daemon is paused and another job is frozen.
 
 A first job on mount 1 waits at the read gate of a log, and is frozen there, as by `docker pause`. The daemon admits the
 call and opens the gate. Later, the daemon is paused past its lease, and mount 0 appends to the log and syncs it.

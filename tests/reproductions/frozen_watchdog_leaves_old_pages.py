@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Expected failure: KB3
-"""C4, B8, B9: a mount whose daemon and watchdog are both stopped serves no old page.
+"""A mount whose daemon and watchdog are both stopped serves no old page.
 
 A suspend or the pause of a virtual machine has the same effect until the watchdog runs again (KB4).
 Correct: after another mount's synced overwrite, a load from a mapping and sendfile return the new bytes, block or fail.

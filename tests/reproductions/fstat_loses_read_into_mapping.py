@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B7, D1, R3: fstat of a mapped output does not lose the bytes that pread stores into the mapping.
+"""Fstat of a mapped output does not lose the bytes that pread stores into the mapping.
 
 One job on one mount copies a file with pread into a shared mapping, and calls msync after every 8 MiB. Another thread
 only calls fstat on the output. Correct: after msync and fsync, another mount reads the copy, unless a call has failed.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""D2, F10: a full disk must not make a metadata server discard its intact replica.
+"""A full disk must not make a metadata server discard its intact replica.
 
 The three metadata servers restart on ext4 disks that have 84 KiB left.
 Any call may block or fail while the disks are full. After space is freed, a synced file must be intact.

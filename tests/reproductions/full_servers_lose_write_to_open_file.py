@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""D8, N5: full data servers cost no buffered write of a file that is still open, also if it is open on another mount.
+"""Full data servers cost no buffered write of a file that is still open, also if it is open on another mount.
 
 A consumer on mount 1 has a file open. While the data servers are full, a producer on mount 0 writes, closes and removes it.
 Correct: after space is freed, the consumer reads every write that had returned. WITHOUT_TRIGGER=1 leaves the servers with space.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Expected failure: KB133
+# Expected failure: KB133 (race)
 """Futexes in a shared mapping work while another process on the same mount maps the file.
 
 Correct: within 90 s, no futex() call fails and no user of a process-shared pthread mutex is aborted by glibc.

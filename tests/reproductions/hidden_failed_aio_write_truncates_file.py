@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B7, R1: a hidden caller's failed AIO write removes no append of another mount, and its ftruncate takes effect or fails.
+"""A hidden caller's failed AIO write removes no append of another mount, and its ftruncate takes effect or fails.
 
 The daemon has its own PID namespace, so it can inspect no caller. Each case starts with an outdated size in the kernel.
 Correct: the record stays after the failed write. A truncation to the outdated size succeeds at its second attempt or earlier.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N1, R1, K13: a refused append of one hidden caller does not cancel another process's truncation.
+"""A refused append of one hidden caller does not cancel another process's truncation.
 
 The daemon has its own PID namespace, so every request has pid=0. A job's append is refused with EBUSY, because mount 0
 has appended since its open. Another job then empties the file with O_TRUNC and syncs it.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""K15: an io_uring write at the offset -1 advances the position or has no effect, and one at the offset 0 succeeds.
+"""An io_uring write at the offset -1 advances the position or has no effect, and one at the offset 0 succeeds.
 
 The slot of each entry in CASES is erased as soon as it has been submitted. With O_NONBLOCK or IOSQE_ASYNC, the offset 0 may fail too.
 """

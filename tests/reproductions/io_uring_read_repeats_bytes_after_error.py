@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""K15, R2, R14, B12: an io_uring read inside a file returns the file's bytes or an error, also if a later part of it fails.
+"""An io_uring read inside a file returns the file's bytes or an error, also if a later part of it fails.
 
 Each case reads a synced file of 2 MiB with one request of exactly that size, whose second mebibyte meets a fault:
 its chunk is damaged on the only data server, the reader's daemon is paused past its lease, or a writer dies.

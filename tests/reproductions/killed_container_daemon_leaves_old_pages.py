@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""K8, C4, B8, B9: after the daemon of a container is killed, a mapping outside it does not serve old bytes.
+"""After the daemon of a container is killed, a mapping outside it does not serve old bytes.
 
 `capfs mount` is process 1 of a PID namespace, as a container's entry point is. Only the daemon, which is the parent of
 the watchdog, gets SIGKILL. Mount 0 then overwrites and syncs 500 files that a job outside the namespace has mapped.

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Expected failure: KB146 (race)
-"""K8, C4, B8, B9: after the daemon of a container is killed, a mapping outside it does not serve old bytes.
+"""After the daemon of a container is killed, a mapping outside it does not serve old bytes.
 
 The daemon is process 1 of a PID namespace, as a container's entry point is. Only the daemon gets SIGKILL. Mount 0 then
 overwrites and syncs 500 files that a job outside the namespace has mapped and read.

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Expected failure: KB154 (race)
-"""K8, C4, B8: when the daemon's memory cgroup runs out of memory, mappings do not keep old bytes.
+"""When the daemon's memory cgroup runs out of memory, mappings do not keep old bytes.
 
 The daemon runs in a version 1 memory cgroup, in which another process fills a tmpfs up to the limit. Mount 0 then
 overwrites and syncs files that a job outside the cgroup has mapped.

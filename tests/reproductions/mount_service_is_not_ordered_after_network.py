@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""O34: under systemd, the daemon's service stops before the network, also if network-online.target is inactive.
+"""Under systemd, the daemon's service stops before the network, also if network-online.target is inactive.
 
 systemd orders nothing through an inactive unit, and only network.target is active whenever the network is. A mock of
 systemd-run records the arguments of the mount helper.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N1: the new owner's first call after another mount's chown races with the daemon's walk that caches the name.
+"""The new owner's first call after another mount's chown races with the daemon's walk that caches the name.
 
 Correct: the new owner's chmod succeeds in every round, for directories and for files.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""O25: after a restore, an old metadata server is fenced, so it does not disturb the restored cluster.
+"""After a restore, an old metadata server is fenced, so it does not disturb the restored cluster.
 
 metadata-0 returns with its state directory from before the restore, as after a reboot with an old disk. Each data
 server is then restarted in turn. The other two metadata servers are a majority.

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Expected failure: KB11
-"""N1: closing any descriptor of a file releases the process's record locks, also one that is older than the lock."""
+"""Closing any descriptor of a file releases the process's record locks, also one that is older than the lock."""
 import fcntl
 import os
 

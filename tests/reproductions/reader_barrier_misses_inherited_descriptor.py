@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # Expected failure: KB5 (race)
 # Serial: a real-time process occupies a core
-"""R2: the kernel's size does not grow while a thread that has inherited a descriptor is preempted inside a cached read.
+"""The kernel's size does not grow while a thread that has inherited a descriptor is preempted inside a cached read.
 
 Such a thread could copy the padding of the old last page. Its descriptor is not in /proc/PID/fd.
 """

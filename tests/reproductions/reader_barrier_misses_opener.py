@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Serial: a real-time process occupies a core
-"""R2: the kernel's size does not grow while a thread that has opened the file is preempted inside a cached read.
+"""The kernel's size does not grow while a thread that has opened the file is preempted inside a cached read.
 
 Such a thread could copy the padding of the old last page. Its descriptor is not in /proc/PID/fd.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Expected failure: KB82
+# Expected failure: KB82 (race)
 """A mount on a capfs directory stays when that directory's parent is renamed.
 
 Mount 0 has a tmpfs on job/scratch, as a container has /proc or a volume below its root. The same mount or another one

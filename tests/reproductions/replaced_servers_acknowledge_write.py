@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""D1, D5: a saved write is on the current members of its copyset, not only on servers that have been replaced.
+"""A saved write is on the current members of its copyset, not only on servers that have been replaced.
 
 Three of five data servers are down, and a worker learns that. They return while the other two are cut off from all servers,
 but not from the worker. After 50 s, or once `capfs status` reports full replication, the idle worker saves a file. If the two

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Expected failure: KB132
+# Expected failure: KB132 (race)
 """A store to a shared mapping must not get SIGBUS at an offset that is always inside the file.
 
 On each mount, one process stores to the first 200,000 bytes of a file, and two others call ftruncate() with sizes from

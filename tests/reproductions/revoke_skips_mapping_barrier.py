@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C3: a revoke does not complete without its mapping barrier while the daemon has no free descriptor.
+"""A revoke does not complete without its mapping barrier while the daemon has no free descriptor.
 
 Correct: the daemon counts no missed barrier, and the mapping has the other mount's bytes.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""S7: under root squash, a directory of root that only root may write to cannot be moved to another parent.
+"""Under root squash, a directory of root that only root may write to cannot be moved to another parent.
 
 rename(2) needs write permission on a directory whose `..` changes, so no user but root can make this move.
 Correct: the rename fails. WITHOUT_TRIGGER=1 makes the call as user 65534 on an unrestricted mount.

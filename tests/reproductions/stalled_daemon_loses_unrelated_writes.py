@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""F6: a daemon that continues within its lease keeps the buffered writes of files that no job has mapped.
+"""A daemon that continues within its lease keeps the buffered writes of files that no job has mapped.
 
 The daemon is stopped while one file has a dirty mapped page and another a buffered write. It continues as soon as the
 watchdog has removed the page, at 80% of the lease.

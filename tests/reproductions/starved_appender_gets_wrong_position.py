@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Serial: a real-time process occupies a core
-"""K12: the position after an append is the end of its bytes, also if the caller gets no CPU time for over 5 s.
+"""The position after an append is the end of its bytes, also if the caller gets no CPU time for over 5 s.
 
 A SCHED_IDLE job on mount 1 appends to a log that mount 0 has extended. It shares a core with a busy process of nice
 -20, and a handled signal makes it runnable during the call. (A pause of the daemon for 0.2 s orders these steps.)

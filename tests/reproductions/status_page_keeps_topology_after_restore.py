@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""O4, O32: the status page shows what `capfs status` prints, also after a restore.
+"""The status page shows what `capfs status` prints, also after a restore.
 
 `capfs status-page` keeps running during a restore, whose steps do not mention it. Afterwards the operator adds a
 metadata server, which takes a replica, and that server dies.
