@@ -12,5 +12,5 @@ mount; new lock files have the mode 0600.
 
 **Cost.** None.
 
-**Test.** `mount_service_is_not_ordered_after_network.py` checks the helper's arguments. The tester's script, which boots systemd in private
+**Test.** `mount_service_is_not_ordered_after_network.py` checks the helper's arguments. The finder's script, which boots systemd in private
 namespaces, was run once with the fix.

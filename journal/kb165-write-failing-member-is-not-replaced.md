@@ -14,3 +14,5 @@ a source for readers until it has sent all.
 `MembersThatAllTakeNoWritesSendTheirChunksToASpare`, `LastMemberThatTakesNoWritesSendsItsChunksToASpare`.
 
 **Failed attempt.** The first version required every member to be running, and so missed the case with two dead ones.
+
+**Still open:** with two dead members the data gets only one healthy copy until the abandonment after an hour, because of the fix of KB59. `last_copy_on_failing_disk_stays_single.py` requires full replication, as 0.3.0 gave it, and is an expected failure.
