@@ -236,7 +236,7 @@ Task<bool> ReplicaSupervisor::confirm_topology() {
   request.set_accepts_follower(true);
   // A follower's reply raises the version, so the loop ends.
   for (bool is_confirmed = false; !is_confirmed;) {
-    request.set_known_version(config_.topology_version);
+    request.set_known_version(request.accepts_follower() ? config_.topology_version : 0);
     const auto reply = co_await root_shard_.call_hedged<proto::GetTopologyResponse>(
         &loop_, request, {.timeout = kPollTimeout, .priority = Priority::kHigh});
     if (!reply) co_return false;
@@ -247,6 +247,11 @@ Task<bool> ReplicaSupervisor::confirm_topology() {
         co_await sleep_for(loop_, kMaxWaitDuration);  // Limits the rate of that message.
         co_return false;
       }
+    } else if (is_confirmed && request.accepts_follower() && !is_current()) {
+      // A version says nothing about the incarnation, which a restore changes. So the first
+      // confirmation after a start or an outage needs the leader's whole topology.
+      request.set_accepts_follower(false);
+      is_confirmed = false;
     }
   }
   confirmed_version_ = config_.topology_version;
