@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-# Expected failure: KB120
+# Expected failure: KB120 (race)
 """26 MiB of scattered 512-byte writes to 100 files of 16 MiB, then syncfs(), with the default memory limits.
 
 The options allow 768 MiB (docs/sizing.md). Correct: the daemon's peak resident memory stays below 1,024 MiB.
+The peak varies between runs, from 994 to 1,030 MiB, so a run can stay below that limit.
 WITHOUT_TRIGGER=1 makes the same writes adjacent, so that no segment needs a compaction.
 """
 import os
