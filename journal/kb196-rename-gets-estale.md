@@ -6,8 +6,12 @@
 
 **Cause:** The fix of KB80 refuses a lookup so that the kernel repeats the call, but the kernel does that only once.
 
-**Fix:** Before a second refusal, the daemon attaches to the caller, and restarts the call if it ends with `ESTALE`, as it does for a truncation.
+**Fix:** Before each refusal, the daemon attaches to the caller, and restarts the call if it ends with `ESTALE`, as it does for a truncation.
+
+**Failed attempt:** The first fix attached only before a second refusal on record. The record can end early, and another `ESTALE` can use the kernel's
+repetition. The two stress tests still failed in 7 of 12 runs.
 
 **Cost:** Such a caller is traced for a moment. One that has a debugger still gets the error.
 
-**Test:** `MixedStressTest.ContendedOperationsFailOnlyAsOnLocalFileSystem`, and `contended_exchange_gets_estale.py`.
+**Test:** `MixedStressTest.ContendedOperationsFailOnlyAsOnLocalFileSystem`, `NamespaceStressTest.ConcurrentChangesFailOnlyAsOnLocalFileSystem`,
+and `contended_exchange_gets_estale.py`.

@@ -93,15 +93,15 @@ Task<> RenameLookupGuard::check_lookup(Request* request, EntryName entry, InodeI
     if (current && current->attributes && current->attributes->inode_id() == inode_id) {
       co_return;
     }
-    // The record may also be of an earlier call, so this one gets its own repetition. If it
-    // is not, the kernel has used up its only one.
-    std::vector<int64_t> call_numbers{SYS_renameat, SYS_renameat2};
-#ifdef SYS_rename
-    call_numbers.push_back(SYS_rename);
-#endif
-    if (!request->is_answered())
-      co_await context_.kernel.schedule_call_restart(thread_id, std::move(call_numbers), ESTALE);
   }
+  // The kernel repeats a call only once. Whether another ESTALE has used that repetition, or will
+  // need it, is unknown, so the call is restarted if it ends with ESTALE.
+  std::vector<int64_t> call_numbers{SYS_renameat, SYS_renameat2};
+#ifdef SYS_rename
+  call_numbers.push_back(SYS_rename);
+#endif
+  if (!request->is_answered())
+    co_await context_.kernel.schedule_call_restart(thread_id, std::move(call_numbers), ESTALE);
   if (retries_.size() == kMaxRetryCount) retries_.pop_front();
   retries_.push_back({thread_id, context_.loop.get_time() + kRetryTimeout});
   record_name(inode_id, entry.directory_id, entry.name);
