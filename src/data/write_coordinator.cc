@@ -70,7 +70,11 @@ class WriteCoordinator::Write {
       if (!is_active(member)) continue;
       MemberProgress& progress = members_[member.server_index()];
       // The member may have rejoined with another disk, and listed the others before they stored.
-      if (progress.stored_epoch && *progress.stored_epoch < member.join_epoch()) progress = {};
+      // An attempt may still be pending, and its hedge delay counts from `send_time`.
+      if (progress.stored_epoch && *progress.stored_epoch < member.join_epoch()) {
+        progress.stored_epoch.reset();
+        progress.first_failure_time.reset();
+      }
       has_pending_suspect |= !progress.stored_epoch && is_likely_to_refuse(member.server_index());
     }
     bool is_durable = true;
