@@ -28,6 +28,9 @@ std::optional<struct statx> read_mount_status(const FileDescriptor& root) {
 
 Result<std::unique_ptr<KernelMount>> KernelMount::create(const Options& options) {
   std::unique_ptr<KernelMount> mount(new KernelMount(options));
+  constexpr const char* kNamespacePath = "/proc/self/ns/mnt";
+  mount->mount_namespace_ = FileDescriptor(open(kNamespacePath, O_RDONLY | O_CLOEXEC));
+  CAPFS_RETURN_IF_ERROR(check_system_call(mount->mount_namespace_.get(), "open", kNamespacePath));
   CAPFS_RETURN_IF_ERROR(mount->mount_file_system());
   return mount;
 }

@@ -36,6 +36,8 @@ class KernelMount {
   const std::filesystem::path& get_mount_point() const { return options_.mount_point; }
   // The `st_dev` of the files.
   dev_t get_device_number() const { return device_number_; }
+  // Each process that has the FUSE descriptor must keep this one open too. See `mount_namespace_`.
+  int get_namespace_descriptor() const { return mount_namespace_.get(); }
   // Returns no descriptor unless the mount point leads to this mount.
   FileDescriptor open_root() const;
   bool is_attached() const { return open_root().is_open(); }
@@ -53,6 +55,9 @@ class KernelMount {
   Result<void> record_identity(const FileDescriptor& root);
 
   const Options options_;
+  // The last process of a mount namespace unmounts it before the kernel releases its descriptors,
+  // and would wait for its own reply to FUSE_DESTROY. This reference defers that until after them.
+  FileDescriptor mount_namespace_;
   FileDescriptor device_;
   std::string init_request_;
   dev_t device_number_ = 0;

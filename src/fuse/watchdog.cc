@@ -61,7 +61,6 @@ Watchdog::~Watchdog() {
   const bool keeps_gate_closed =
       gate_ != nullptr && !is_connected(device_) && gate_->is_closed_for_all_nodes();
   if (process_id_ > 0 && !keeps_gate_closed) {
-    invalidate_file_sizes(device_, device_number_, *state_);
     kill(process_id_, SIGKILL);
     waitpid(process_id_, nullptr, 0);
   }
@@ -70,8 +69,8 @@ Watchdog::~Watchdog() {
 }
 
 void Watchdog::deny_waiting_reads() const {
-  if (gate_ == nullptr) return;
   invalidate_file_sizes(device_, device_number_, *state_);
+  if (gate_ == nullptr) return;
   if (gate_->has_received_events()) gate_->deny_received_events();
   gate_->deny_queued_events();
 }

@@ -33,9 +33,9 @@ class Watchdog {
   // keep the read gate closed.
   ~Watchdog();
 
-  // Fails the calls that have loaded an old size, which closing the gate's group would allow. Call
-  // it at the shutdown, while a thread fails all requests: a denial can drop the last reference to
-  // the mount, and then waits for the reply to a DESTROY.
+  // Invalidates the file sizes, and fails the calls that have loaded an old one, which closing the
+  // gate's group would allow. Call it at the shutdown, while a thread fails all requests: it can
+  // drop the last reference to the mount, and then waits for the reply to a DESTROY.
   void deny_waiting_reads() const;
 
   // See WatchdogCgroups.

@@ -91,13 +91,26 @@ class WatchdogProcess {
     while (getppid() == resources_.daemon_id) receive_request();
     start_invalidation();
     wait_for_invalidation();
-    invalidate_file_sizes(resources_.device, resources_.mount->get_device_number(),
-                          *resources_.state);
+    run_while_failing_requests([this] {
+      invalidate_file_sizes(resources_.device, resources_.mount->get_device_number(),
+                            *resources_.state);
+    });
     if (is_connected(resources_.device)) resources_.lock->record_invalidation();
     deny_reads_until_unmounted();
   }
 
  private:
+  // For a `job` that may drop the last reference to a detached mount, and then waits for the reply
+  // to a DESTROY. Even a statx() of another process's descriptor holds such a reference.
+  void run_while_failing_requests(const std::function<void()>& job) {
+    std::atomic<bool> is_running = true;
+    pool_.submit([&] {
+      job();
+      is_running = false;
+    });
+    while (is_running) receive_request();
+  }
+
   void close_gate_if_aborted() {
     if (resources_.gate == nullptr || is_connected(resources_.device)) return;
     if (!std::exchange(has_seen_abort_, true)) {
@@ -112,15 +125,11 @@ class WatchdogProcess {
   void deny_reads_until_unmounted() {
     const ReadGate* gate = resources_.gate;
     if (gate == nullptr) return;
-    // These calls have loaded an old size. The event of a killed caller can be the last reference
-    // to a detached mount, and its denial then waits for the reply to a DESTROY.
-    std::atomic<bool> is_running = true;
-    pool_.submit([&] {
+    // These calls have loaded an old size. The event of a killed caller refers to the mount.
+    run_while_failing_requests([gate] {
       gate->deny_received_events();
       gate->deny_queued_events();
-      is_running = false;
     });
-    while (is_running) receive_request();
     if (is_connected(resources_.device)) return;
     close_other_descriptors({gate->get_descriptor(), gate->get_enabling_descriptor()});
     while (gate->is_closed_for_all_nodes()) gate->deny_next_event(kMaxSleepDuration);
@@ -213,13 +222,20 @@ class WatchdogProcess {
     return find_open_symlink(resources_.daemon_id, resources_.mount->get_device_number());
   }
 
+  // If the daemon has died meanwhile, `link` can be the last reference to the mount.
+  void close_link(FileDescriptor link) {
+    pool_.submit([link = std::move(link)] {});
+  }
+
   // The daemon cannot close the gates of its nodes, so their readers wait until it continues.
   // Returns false if the gate is still open.
   bool close_gate_through_link() {
     if (resources_.gate == nullptr || has_seen_abort_ || std::exchange(is_gate_closed_, true))
       return true;
-    const FileDescriptor link = find_link();
-    return link.is_open() && resources_.gate->close_all_nodes(link.get()) == 0;
+    FileDescriptor link = find_link();
+    const bool is_closed = link.is_open() && resources_.gate->close_all_nodes(link.get()) == 0;
+    close_link(std::move(link));
+    return is_closed;
   }
 
   // For a daemon without the privileges for a link. The kernel sends a GETATTR for the root.
@@ -239,7 +255,9 @@ class WatchdogProcess {
 
   void reopen_gate_unless_expired() {
     if (!is_gate_closed_ || !is_connected(resources_.device) || has_expired_deadline()) return;
-    resources_.gate->reopen_all_nodes(find_link());
+    FileDescriptor link = find_link();
+    resources_.gate->reopen_all_nodes(link);
+    close_link(std::move(link));
     is_gate_closed_ = false;
   }
 
@@ -354,12 +372,14 @@ void run_watchdog_process(const WatchdogResources& resources) {
   set_thread_name("capfs-watchdog");
   close_other_descriptors(
       {STDERR_FILENO, resources.device, resources.forwarding_socket,
-       resources.lock->get_descriptor(),
+       resources.lock->get_descriptor(), resources.mount->get_namespace_descriptor(),
        resources.gate == nullptr ? -1 : resources.gate->get_descriptor(),
        resources.gate == nullptr ? -1 : resources.gate->get_enabling_descriptor()});
   initialize_log();
   WatchdogProcess process(resources);
   process.run();
+  // A thread that waits for the reply to a DESTROY would keep all descriptors open.
+  close(resources.device);
   flush_log();
   _exit(0);
 }
