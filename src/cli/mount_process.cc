@@ -201,7 +201,8 @@ Result<void> run_mount_process(const MountProcessOptions& options) {
   CAPFS_ASSIGN_OR_RETURN(
       resources.watchdog,
       fuse::Watchdog::start(resources.connection->get_device(), resources.connection->get_mount(),
-                            resources.gate.get(), std::move(lock), kMaxShardCount));
+                            resources.gate.get(), std::move(lock), kMaxShardCount,
+                            config.lease_duration));
   if (!options.should_share_cgroup) resources.watchdog->leave_daemon_cgroup();
   return serve_mount(options, config, resources);
 }

@@ -44,6 +44,8 @@ class NodeKernel {
                                               InvalidationThread thread) = 0;
   // An invalidation would write each dirty page with its own synchronous request.
   virtual Task<> start_write_back(NodeId node_id) = 0;
+  // Also starts the write-back. Skips the pages that are dirty, mapped, locked or pinned.
+  virtual Task<> evict_clean_pages(NodeId node_id) = 0;
   // Also true while a page is being written back.
   virtual Task<bool> has_dirty_pages(NodeId node_id, PageRange range) = 0;
   // Resumes when each thread that has unmapped a page has also flushed the TLBs. An invalidation

@@ -111,9 +111,10 @@ Task<> PageCache::run_calls(NodePointer node, RangeSet ranges) {
   for (const proto::ByteRange& bytes : ranges.serialize())
     start_calls(*node, {bytes.begin(), bytes.end()});
   invalidation->complete_if_idle();
-  // The invalidation itself writes back one page at a time, and a job may keep storing.
+  // The invalidation itself writes back one page at a time. A job can keep storing to the pages in
+  // front of it, until it reaches one that is evicted.
   while (!co_await invalidation->completion.wait_for(kWriteBackInterval)) {
-    if (node->is_writable()) co_await kernel_.start_write_back(node->id);
+    if (node->is_writable()) co_await kernel_.evict_clean_pages(node->id);
   }
 }
 

@@ -277,6 +277,13 @@ Task<> SystemNodeKernel::start_write_back(NodeId node_id) {
   co_await submit_call(*long_call_pool_, {node_id, O_RDONLY, action}).wait_for(timeout_);
 }
 
+Task<> SystemNodeKernel::evict_clean_pages(NodeId node_id) {
+  const auto action = [](int descriptor) {
+    return posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
+  };
+  co_await submit_call(*long_call_pool_, {node_id, O_RDONLY, action}).wait_for(timeout_);
+}
+
 Task<bool> SystemNodeKernel::has_dirty_pages(NodeId node_id, PageRange range) {
   const auto action = std::bind_front(count_pages, range, PageKind::kUnsaved);
   co_return (co_await run_short_call(node_id, O_RDONLY, action)).value_or(1) > 0;

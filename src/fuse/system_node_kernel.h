@@ -40,6 +40,7 @@ class SystemNodeKernel final : public NodeKernel {
   Task<PageWait> inspect_invalidation(NodeId node_id, PageRange page,
                                       InvalidationThread thread) override;
   Task<> start_write_back(NodeId node_id) override;
+  Task<> evict_clean_pages(NodeId node_id) override;
   Task<bool> has_dirty_pages(NodeId node_id, PageRange range) override;
   Task<> wait_for_unmapping(NodeId node_id) override;
   Task<> wait_for_readers(InodeId inode_id) override;

@@ -15,7 +15,7 @@ namespace capfs::fuse {
 
 Result<std::unique_ptr<Watchdog>> Watchdog::start(int device, const KernelMount& mount,
                                                   const ReadGate* gate, MountLock lock,
-                                                  uint32_t shard_count) {
+                                                  uint32_t shard_count, Duration lease_duration) {
   CAPFS_RETURN_IF_ERROR(lock.record_mount(mount.get_device_number()));
   std::unique_ptr<Watchdog> watchdog(
       new Watchdog(device, mount.get_device_number(), gate, std::move(lock)));
@@ -45,7 +45,8 @@ Result<std::unique_ptr<Watchdog>> Watchdog::start(int device, const KernelMount&
                           .mount = &mount,
                           .gate = gate,
                           .forwarding_socket = child_socket.get(),
-                          .lock = &watchdog->lock_});
+                          .lock = &watchdog->lock_,
+                          .lease_duration = lease_duration});
   }
   while (!watchdog->state_->is_ready) {
     if (waitpid(watchdog->process_id_, nullptr, WNOHANG) != 0) {

@@ -28,7 +28,7 @@ class Watchdog {
   // live as long as the mount.
   static Result<std::unique_ptr<Watchdog>> start(int device, const KernelMount& mount,
                                                  const ReadGate* gate, MountLock lock,
-                                                 uint32_t shard_count);
+                                                 uint32_t shard_count, Duration lease_duration);
   // Ends the process, so the kernel's caches must be invalid. After an abort, the process stays to
   // keep the read gate closed.
   ~Watchdog();

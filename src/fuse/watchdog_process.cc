@@ -15,6 +15,7 @@
 #include "base/buffer.h"
 #include "base/log.h"
 #include "base/thread_pool.h"
+#include "fuse/dirty_page_limit.h"
 #include "fuse/page_eviction.h"
 #include "fuse/read_gate.h"
 #include "fuse/reader_barrier.h"
@@ -67,12 +68,14 @@ class WatchdogProcess {
   explicit WatchdogProcess(const WatchdogResources& resources)
       : resources_(resources), handled_deadlines_(resources.state->shard_count, TimePoint::max()) {
     pool_.reserve_threads(kInvalidationThreadCount);
+    dirty_page_limit_.refresh_limit(read_boot_time());
     resources_.state->is_ready = true;
   }
 
   void run() {
     while (!wait_for_daemon_death(get_sleep_duration())) {
       forwarder_.send_backlog();
+      dirty_page_limit_.refresh_limit(read_boot_time());
       reopen_gate_unless_expired();
       close_gate_if_aborted();
       if (!take_expired_deadlines()) continue;
@@ -183,6 +186,7 @@ class WatchdogProcess {
 
   // The jobs of an earlier call may still wait for a page that the daemon has not answered.
   void start_invalidation() {
+    dirty_page_limit_.throttle_stores();
     next_slot_ = 0;
     running_job_count_ += kInvalidationThreadCount;
     for (size_t index = 0; index < kInvalidationThreadCount; ++index) {
@@ -306,6 +310,8 @@ class WatchdogProcess {
   const WatchdogResources resources_;
   const FileDescriptor death_signal_ = open_signal_descriptor(kDaemonDeathSignal);
   const FileDescriptor timer_{timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC)};
+  DirtyPageLimit dirty_page_limit_{resources_.mount->get_device_number(),
+                                   resources_.lease_duration};
   std::vector<TimePoint> handled_deadlines_;
   Buffer buffer_ = Buffer::allocate(kMaxMessageBytes);
   TimePoint next_resend_time_;

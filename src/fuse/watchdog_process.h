@@ -48,6 +48,7 @@ struct WatchdogResources {
   const ReadGate* gate;  // May be null.
   int forwarding_socket;
   const MountLock* lock;  // Held until the process exits.
+  Duration lease_duration;
 };
 
 // Makes splice() and asynchronous reads fail after the connection has ended, instead of reporting

@@ -67,6 +67,7 @@ class ModelKernel final : public NodeKernel {
     co_return PageWait::kNone;
   }
   Task<> start_write_back(NodeId /*node_id*/) override { co_return; }
+  Task<> evict_clean_pages(NodeId /*node_id*/) override { co_return; }
   Task<bool> has_dirty_pages(NodeId /*node_id*/, PageRange /*range*/) override { co_return false; }
   Task<> wait_for_unmapping(NodeId /*node_id*/) override { return preempt_thread(); }
   Task<> wait_for_hidden_copies() override { co_return; }
