@@ -309,5 +309,36 @@ TEST_F(CrossShardTest, ConcurrentRenamesOntoOneNameAllSucceed) {
   EXPECT_EQ(list_names(get_reader(), "/2"), Names{});
 }
 
+// Renames `source` to `destination` and back until `*is_stopped`.
+Task<Result<void>> repeat_renames(SimulatedClient* client, std::string source,
+                                  std::string destination, const bool* is_stopped) {
+  while (!*is_stopped) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await client->rename_path(source, destination));
+    std::swap(source, destination);
+  }
+  co_return Result<void>();
+}
+
+// Some entry of the directory is frozen at nearly every time.
+TEST_F(CrossShardTest, ListingDoesNotWaitForTransactionsThatStartLater) {
+  constexpr int kWorkerCount = 200;
+  for (int index = 0; index < kWorkerCount; ++index)
+    save_file(get_writer(), fmt::format("/1/{}", index), "content");
+  bool is_stopped = false;
+  std::vector<PendingTask<Result<void>>> workers;
+  for (int index = 0; index < kWorkerCount; ++index) {
+    workers.push_back(get_writer().start(repeat_renames(&get_writer(), fmt::format("/1/{}", index),
+                                                        fmt::format("/2/{}", index), &is_stopped)));
+    get_world().advance_time(1ms);
+  }
+  const auto listing = get_reader().start(get_reader().list_directory("/2"));
+  EXPECT_TRUE(get_world().run_until_complete(listing, 1s));
+  is_stopped = true;
+  for (const auto& worker : workers) {
+    ASSERT_TRUE(get_world().run_until_complete(worker));
+    EXPECT_OK(worker.get_result());
+  }
+}
+
 }  // namespace
 }  // namespace capfs::sim

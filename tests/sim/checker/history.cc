@@ -13,6 +13,13 @@ constexpr std::array kKindNames{
     "punch_hole", "zero_range", "lock", "unlock", "sync",          "recover"};
 static_assert(kKindNames.size() == static_cast<size_t>(OperationKind::kRecover) + 1);
 
+void set_child(Timeline<Listing>& timeline, Tick tick, const std::string& name, InodeId inode_id) {
+  Listing listing = timeline.get_latest();
+  listing[name] = inode_id;
+  if (inode_id == 0) listing.erase(name);
+  timeline.set_value(tick, std::move(listing));
+}
+
 }  // namespace
 
 InodeId find_child(const Listing& listing, const std::string& name) {
@@ -60,11 +67,12 @@ std::string Operation::format() const {
 }
 
 void History::set_entry(const EntryName& entry, InodeId inode_id) {
-  Timeline<Listing>& timeline = inodes[entry.parent_id].listing;
-  Listing listing = timeline.get_latest();
-  listing[entry.name] = inode_id;
-  if (inode_id == 0) listing.erase(entry.name);
-  timeline.set_value(advance_tick(), std::move(listing));
+  decide_entry(entry, inode_id);
+  set_child(inodes[entry.parent_id].stored_listing, last_tick, entry.name, inode_id);
+}
+
+void History::decide_entry(const EntryName& entry, InodeId inode_id) {
+  set_child(inodes[entry.parent_id].listing, advance_tick(), entry.name, inode_id);
 }
 
 const InodeRecord& History::get_inode(InodeId inode_id) const {

@@ -167,7 +167,10 @@ struct InodeRecord {
   };
 
   Timeline<InodeState> state;
+  // A transaction changes `listing` at its decision, and `stored_listing` when the directory's
+  // shard applies it.
   Timeline<Listing> listing;
+  Timeline<Listing> stored_listing;
   Timeline<Duration> directory_modification_time;
   Timeline<bool> has_write_intent;
   std::vector<Loss> losses;
@@ -198,6 +201,8 @@ struct History {
   Tick advance_tick() { return ++last_tick; }
   // Changes the listing at a new tick. An `inode_id` of 0 removes the name.
   void set_entry(const EntryName& entry, InodeId inode_id);
+  // The same for a transaction's decision, which does not change the stored listing yet.
+  void decide_entry(const EntryName& entry, InodeId inode_id);
   // Returns an empty record for an unknown inode.
   const InodeRecord& get_inode(InodeId inode_id) const;
   bool has_fault(FaultEffect effect, size_t client_index, Tick start, Tick end) const;

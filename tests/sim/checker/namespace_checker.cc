@@ -54,6 +54,23 @@ Result<void> check_source_is_saved(const History& history, const Operation& rena
   return {};
 }
 
+// A listing may lack transactions that were decided after its start and that its shard had not yet
+// applied. It must still be one state of that shard, with every change from before its start.
+bool is_current_stored_listing(const History& history, const Operation& operation) {
+  const InodeRecord& directory = history.get_inode(operation.inode_id);
+  const auto has_stale_name = [&](const Listing& listing) {
+    return std::ranges::any_of(listing, [&](const auto& entry) {
+      return !history.find_children({operation.inode_id, entry.first}, operation)
+                  .contains(find_child(operation.listing, entry.first));
+    });
+  };
+  return directory.stored_listing.has_value_during(
+             operation.start, operation.end,
+             [&](const Listing& listing) { return listing == operation.listing; }) &&
+         !has_stale_name(operation.listing) &&
+         !directory.listing.has_value_during(operation.start, operation.end, has_stale_name);
+}
+
 Result<void> check_result(const History& history, const Operation& operation) {
   const InodeRecord& inode = history.get_inode(operation.inode_id);
   const auto had_value = [&](const auto& timeline, auto predicate) {
@@ -85,7 +102,8 @@ Result<void> check_result(const History& history, const Operation& operation) {
       return make_violation("an incomplete file was renamed", operation);
     case OperationKind::kList:
       if (had_value(inode.listing,
-                    [&](const Listing& other) { return other == operation.listing; })) {
+                    [&](const Listing& other) { return other == operation.listing; }) ||
+          is_current_stored_listing(history, operation)) {
         break;
       }
       return make_violation("stale listing", operation);

@@ -290,8 +290,7 @@ void AuthorityObserver::record_decision(const proto::Decision& decision) {
   recorder_.count_probe(
       fmt::format("transactions on {} shards", decision.remote_commits_size() + 1));
   for (const auto& change : changes.entries()) {
-    recorder_.get_history().set_entry({change.parent_id(), change.entry().name()},
-                                      change.entry().inode_id());
+    history.decide_entry({change.parent_id(), change.entry().name()}, change.entry().inode_id());
   }
   for (const auto& change : changes.inodes()) {
     Timeline<InodeState>& timeline = history.inodes[change.inode_id()].state;

@@ -317,6 +317,73 @@ TEST_F(CheckerTest, RejectsAStaleListing) {
   expect_violation("stale listing");
 }
 
+// Two concurrent operations add the names "first" and "second", in this order.
+class ConcurrentListingTest : public CheckerTest {
+ protected:
+  ConcurrentListingTest() { history.set_entry(entry, kFileId); }
+
+  // Runs `list` and then applies both changes, all during the two operations.
+  void add_links(const std::function<void()>& list) {
+    add_operation({.kind = kLink, .entry = first}, [&] {
+      add_operation({.kind = kLink, .entry = second}, [&] {
+        list();
+        history.set_entry(first, kFileId);
+        history.set_entry(second, kFileId);
+      });
+    });
+  }
+  void add_listing_without_first(const std::function<void()>& change_log) {
+    add_operation({.kind = kList,
+                   .client_index = kReader,
+                   .inode_id = kRootInodeId,
+                   .listing = {{entry.name, kFileId}, {second.name, kFileId}}},
+                  change_log);
+  }
+
+  const EntryName first{kRootInodeId, "first"};
+  const EntryName second{kRootInodeId, "second"};
+};
+
+TEST_F(ConcurrentListingTest, MayLackAnUnappliedTransactionThatWasDecidedAfterItsStart) {
+  add_links([&] {
+    add_listing_without_first([&] {
+      history.decide_entry(first, kFileId);
+      history.set_entry(second, kFileId);
+    });
+  });
+  EXPECT_OK(check_history(history));
+}
+
+TEST_F(ConcurrentListingTest, NeedsATransactionThatWasDecidedBeforeItsStart) {
+  add_links([&] {
+    history.decide_entry(first, kFileId);
+    add_listing_without_first([&] { history.set_entry(second, kFileId); });
+  });
+  expect_violation("stale listing");
+}
+
+TEST_F(ConcurrentListingTest, NeedsAChangeThatItsShardAppliedBeforeAListedOne) {
+  add_links([&] {
+    add_listing_without_first([&] {
+      history.set_entry(first, kFileId);
+      history.set_entry(second, kFileId);
+    });
+  });
+  expect_violation("stale listing");
+}
+
+TEST_F(ConcurrentListingTest, RejectsANameWhoseRemovalWasDecidedBeforeItsStart) {
+  add_operation({.kind = kRemove, .entry = entry}, [&] {
+    history.decide_entry(entry, 0);
+    add_operation({.kind = kList,
+                   .client_index = kReader,
+                   .inode_id = kRootInodeId,
+                   .listing = {{entry.name, kFileId}}});
+    history.set_entry(entry, 0);
+  });
+  expect_violation("stale listing");
+}
+
 TEST_F(CheckerTest, RejectsAStaleMode) {
   add_stat(kOldBytes.size(), S_IFREG | 0600);
   expect_violation("stale attributes");
