@@ -25,6 +25,7 @@ Result<std::unique_ptr<Watchdog>> Watchdog::start(int device, const KernelMount&
   // The pages are zero, and a constructor would make all of them resident.
   watchdog->state_ = static_cast<WatchdogState*>(memory);
   watchdog->state_->shard_count = shard_count;
+  watchdog->state_->exit_detector.initialize_mutex();
   for (ShardId shard_id = 0; shard_id < shard_count; ++shard_id) {
     watchdog->set_deadline(shard_id, TimePoint::max());
   }
@@ -48,6 +49,7 @@ Result<std::unique_ptr<Watchdog>> Watchdog::start(int device, const KernelMount&
                           .lock = &watchdog->lock_,
                           .lease_duration = lease_duration});
   }
+  watchdog->state_->exit_detector.watch_current_thread();
   while (!watchdog->state_->is_ready) {
     if (waitpid(watchdog->process_id_, nullptr, WNOHANG) != 0) {
       watchdog->process_id_ = -1;
@@ -66,7 +68,9 @@ Watchdog::~Watchdog() {
     waitpid(process_id_, nullptr, 0);
   }
   lock_.record_invalidation();
-  if (state_ != nullptr) munmap(state_, sizeof(WatchdogState));
+  if (state_ == nullptr) return;
+  state_->exit_detector.stop_watching();
+  munmap(state_, sizeof(WatchdogState));
 }
 
 void Watchdog::deny_waiting_reads() const {

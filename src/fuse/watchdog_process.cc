@@ -180,7 +180,7 @@ class WatchdogProcess {
          {.fd = timer_.get(), .events = POLLIN},
          {.fd = forwarder_.has_backlog() ? resources_.forwarding_socket : -1, .events = POLLOUT}}};
     ppoll(events.data(), events.size(), &expiry.it_value, nullptr);
-    is_daemon_dead_ = events[0].revents != 0;
+    is_daemon_dead_ = events[0].revents != 0 || resources_.state->exit_detector.detect_exit();
     return is_daemon_dead_;
   }
 

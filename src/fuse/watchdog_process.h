@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "fuse/device.h"
+#include "fuse/exit_detector.h"
 #include "fuse/kernel_mount.h"
 #include "fuse/mount_lock.h"
 
@@ -23,6 +24,8 @@ struct WatchdogState {
   // Either process calls it before it fails the write-back of a dirty page.
   void record_discarded_pages(NodeId node_id);
 
+  // The daemon's main thread may wait for a FLUSH of this mount before it sends its death signal.
+  ExitDetector exit_detector;
   uint32_t shard_count;
   // True once the watchdog has all its threads.
   std::atomic<bool> is_ready;

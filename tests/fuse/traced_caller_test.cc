@@ -4,6 +4,7 @@
 #include <linux/sched.h>
 #include <poll.h>
 #include <sys/epoll.h>
+#include <sys/mount.h>
 #include <sys/ptrace.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -252,8 +253,9 @@ class TracerFaultTest : public TracedCallerTest {
 
   // The job repeats `step` until that returns an exit status, or stop_job() is called. With
   // `is_stopped`, its call has ended when the daemon is paused.
-  void pause_daemon_while_attached(bool is_stopped,
-                                   const std::function<int(off_t step_index)>& step) {
+  void pause_daemon_while_attached(
+      bool is_stopped, const std::function<int(off_t step_index)>& step,
+      const std::function<bool()>& is_expected_state = [] { return true; }) {
     const pid_t daemon_id = cluster.get_process_id("client-0").value();
     job_id = fork_job([&] {
       pollfd stop_event{.fd = stop_pipe.read_end.get(), .events = POLLIN};
@@ -264,19 +266,37 @@ class TracerFaultTest : public TracedCallerTest {
     });
     ASSERT_TRUE(wait_until([&] {
       for (int index = 0; index < 1000; ++index) {
-        if (!is_job_traced(is_stopped)) continue;
+        if (!is_job_traced(daemon_id, is_stopped)) continue;
         kill(daemon_id, SIGSTOP);
         EXPECT_OK(cluster.pause_process("client-0"));
-        if (is_job_traced(is_stopped)) return true;
+        if (is_job_traced(daemon_id, is_stopped) && is_expected_state()) return true;
         EXPECT_OK(cluster.resume_process("client-0"));
       }
       return false;
     }));
   }
-  bool is_job_traced(bool is_stopped) const {
+  // The daemon of mount 1 traces the job too.
+  bool is_job_traced(pid_t daemon_id, bool is_stopped) const {
+    constexpr std::string_view kTracerField = "TracerPid:";
     const std::string status = read_file(fmt::format("/proc/{}/status", job_id)).value();
-    return is_stopped ? status.find("State:\tt") != std::string::npos
-                      : status.find("TracerPid:\t0") == std::string::npos;
+    const pid_t tracer_id =
+        std::stoi(status.substr(status.find(kTracerField) + kTracerField.size()));
+    return std::filesystem::exists(fmt::format("/proc/{}/task/{}", daemon_id, tracer_id)) &&
+           (!is_stopped || status.find("State:\tt") != std::string::npos);
+  }
+  // True if the daemon has the file open, and none of its threads waits for a request.
+  bool has_idle_descriptor(pid_t daemon_id) const {
+    using std::filesystem::directory_iterator;
+    std::error_code error;
+    return std::ranges::any_of(directory_iterator(fmt::format("/proc/{}/fd", daemon_id)),
+                               [&](const auto& entry) {
+                                 return read_symlink(entry.path(), error) == get_path(0);
+                               }) &&
+           std::ranges::all_of(
+               directory_iterator(fmt::format("/proc/{}/task", daemon_id)), [](const auto& entry) {
+                 return read_file(entry.path() / "status").value().find("State:\tT") !=
+                        std::string::npos;
+               });
   }
   int stop_job() const {
     EXPECT_EQ(write(stop_pipe.write_end.get(), "x", 1), 1);
@@ -305,6 +325,25 @@ TEST_F(TracerFaultTest, AppenderDiesWithTheDaemon) {
   pause_daemon_while_attached(/*is_stopped=*/true,
                               [&](off_t index) { return check_append(index); });
   EXPECT_OK(cluster.kill_process("client-0"));
+  EXPECT_EQ(stop_job(), SIGKILL);
+}
+
+// The last thread closes the daemon's copy of the job's descriptor, and waits for that FLUSH.
+TEST_F(TracerFaultTest, KilledDaemonExitsIfItsMainThreadIsTheLast) {
+  const Process daemon = Process::open(cluster.get_process_id("client-0").value()).value();
+  pause_daemon_while_attached(/*is_stopped=*/true, [&](off_t index) { return check_append(index); },
+                              [&] { return has_idle_descriptor(daemon.get_id()); });
+  ASSERT_EQ(ptrace(PTRACE_SEIZE, daemon.get_id(), nullptr, PTRACE_O_TRACEEXIT), 0);
+  wait_for_status(daemon.get_id(), __WALL);
+  daemon.send_signal(SIGKILL);
+  EXPECT_EQ(wait_for_status(daemon.get_id(), __WALL), W_STOPCODE(SIGTRAP | PTRACE_EVENT_EXIT << 8));
+  const std::string status_path = fmt::format("/proc/{}/status", daemon.get_id());
+  EXPECT_TRUE(wait_until(
+      [&] { return read_file(status_path).value().find("Threads:\t1\n") != std::string::npos; }));
+  EXPECT_EQ(ptrace(PTRACE_DETACH, daemon.get_id(), nullptr, nullptr), 0);
+  const bool has_exited = daemon.wait_for_exit(20s);
+  EXPECT_TRUE(has_exited);
+  if (!has_exited) umount2(cluster.get_mount_path(0).c_str(), MNT_FORCE);
   EXPECT_EQ(stop_job(), SIGKILL);
 }
 
