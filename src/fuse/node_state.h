@@ -149,6 +149,7 @@ struct SizeState {
   std::list<PageRange> split_pages;
 
   bool is_gate_closed = false;
+  bool is_size_polled = false;
   // From the first closing until NodeKernel::remove_read_gate().
   bool has_gate = false;
   // copy_file_range() loads i_size before it reaches the gate. This is the lowest outdated value

@@ -314,6 +314,23 @@ Task<> SizeSynchronizer::run_copy_barrier(NodePointer node) {
   co_await update_gate(node);
 }
 
+// FIONREAD and a page fault use i_size, and reach neither the daemon nor the gate.
+Task<> SizeSynchronizer::poll_size(std::weak_ptr<Node> weak_node) {
+  constexpr Duration kSizePollInterval = 5s;
+  while (true) {
+    co_await sleep_for(loop_, kSizePollInterval);
+    const NodePointer node = weak_node.lock();
+    if (!node) co_return;
+    SizeState& state = node->size_state;
+    state.is_size_polled = state.is_gate_closed && node->handles.readable_count > 0;
+    if (!state.is_size_polled) co_return;
+    const Result<uint64_t> size = co_await capabilities_.fetch_size(node->inode_id);
+    if (size && node->handles.readable_count > 0 && needs_synchronization(*node, *size)) {
+      std::ignore = co_await synchronize_size(node, *size, /*is_exact=*/false);
+    }
+  }
+}
+
 Task<> SizeSynchronizer::update_gate(NodePointer node) {
   SizeState& state = node->size_state;
   if (!state.gate_lock && !needs_closed_gate(*node)) co_return;
@@ -329,6 +346,10 @@ Task<> SizeSynchronizer::update_gate(NodePointer node) {
     if (result || state.is_gate_closed) {
       state.is_gate_closed = !state.is_gate_closed;
       state.has_gate = true;
+      if (state.is_gate_closed && capabilities_.fetch_size &&
+          !std::exchange(state.is_size_polled, true)) {
+        tasks_.spawn(poll_size(node));
+      }
     } else if (result.error().code == ErrorCode::kStaleInode && node->lookup_count > 0) {
       // The caller of CREATE has not created the inode yet.
       co_await sleep_for(loop_, kPollInterval);

@@ -30,6 +30,8 @@ class SizeSynchronizer {
     std::function<Task<Result<RevokeDelay>>(InodeId, CapabilityBits)> hold_capability;
     std::function<bool(InodeId)> is_mixed;
     std::function<bool(InodeId)> is_incomplete;
+    // The size from get_attributes(). Without it, an idle reader's i_size does not follow the file.
+    std::function<Task<Result<uint64_t>>(InodeId)> fetch_size = nullptr;
   };
 
   // `timeout` bounds each wait for a system call of an application.
@@ -141,6 +143,7 @@ class SizeSynchronizer {
   bool may_restore_size(Node& node, uint64_t size);
   Task<Result<void>> wait_for_creators(NodePointer node, uint64_t size);
   Task<> run_copy_barrier(NodePointer node);
+  Task<> poll_size(std::weak_ptr<Node> weak_node);
   Task<Semaphore::Permit> acquire_lock(std::unique_ptr<Semaphore>& lock);
   Task<> lower_size(NodePointer node, KernelAttributes attributes, RevokeDelay delay);
   Task<> wait_for_truncation(NodePointer node, Promise<> completion, RevokeDelay delay);
