@@ -14,4 +14,5 @@ instead of 30 s.
 
 **Tests.** `last_copy_of_uncommitted_chunk_is_dropped.py`, `UncommittedChunkTest`.
 
-KB166 extends the rule to empty disks.
+KB166 extended the rule to empty disks. It still failed for old disks, and in some runs of
+`status_misses_uncommitted_chunk_on_dead_server.py`. The fix of KB170 replaces it, and removes the cost above.

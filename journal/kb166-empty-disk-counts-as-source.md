@@ -15,4 +15,5 @@ hour.
 **Tests.** `empty_disk_counts_as_source.py`, `UncommittedChunkTest`.
 
 **Failed attempt.** Without the override, `HealingTest.ReadWaitsForTheMembersThatAreDownInsteadOfTheirSpares` waited for that
-hour. An old copy of a disk, or an empty one whose server restarts again before it is complete, still counts as a source.
+hour. An old copy of a disk, or an empty one whose server restarts again before it is complete, still counted as a source.
+The fix of KB170 replaces this one.

@@ -1,15 +1,27 @@
-# KB170: an old disk counts as a source of uncommitted chunks (open)
+# KB170: an old disk counted as a source of uncommitted chunks
 
-Found by a review of the fix of KB166, by a model. A chunk is written while one member is down, and is not yet committed. One of
-its two servers returns with an old copy of its disk, and the other stays down for 30 s. That one is replaced, `fsync` succeeds,
-and `status` is healthy. Reads fail until it returns, and the chunk is lost if it is removed.
+Found by a review of the fix of KB166, by a model. A chunk was written while one member was down, and was not yet committed. One of
+its two servers returned with an old copy of its disk, and the other stayed down for 30 s. That one was replaced, `fsync` succeeded,
+and `status` was healthy. An independent test, run by a model, showed the same with an emptied disk whose server restarted again.
 
-**Cause.** Nothing tells an old disk from a current one: it has the same disk ID, and the shards list only committed chunks.
+**Cause.** Nothing tells an old disk from a current one, and the shards list only committed chunks. The fixes of KB59 and KB166
+guessed from a quorum of the members that had returned.
 
-**Fix.** None yet. Counting no restarted member as a source closes it, but delays every replacement after a power loss by an hour,
-which `HealingTest.ReadWaitsForTheMembersThatAreDownInsteadOfTheirSpares` forbids. A counter of each server's writes in the map,
-or clients that list their uncommitted chunks, could close it.
+**Fix.** The guess is gone, with the leader's record of disks and the flag for a new disk. A member that cannot list a complete
+member, or every server, waits until each session has committed or dropped the chunks that it sent under older maps. The shards'
+lists are then exhaustive. Renewals carry the oldest such map version, and the version that the shard requires.
 
-**Cost.** None.
+**Cost.** If no member of a copyset has stayed up and one is down, as after a power loss, the others count as replicas only after a
+few renewals and the clients' write-back delay, or one lease for a dead client. A client that cannot commit delays the replacement
+by up to an hour.
 
-**Tests.** `old_disk_counts_as_source.py`, an expected failure.
+**Tests.** `old_disk_counts_as_source.py`, `restarted_empty_disk_counts_as_source.py`, `UncommittedChunkTest`, `UncommittedCopyTest`.
+The case of `UncommittedChunkTest` with a member that stays down expected a replacement while the chunk was uncommitted. The servers
+cannot tell that from this bug, so it now expects the replacement after the commit.
+
+**Failed attempts.** Counting no restarted member as a source, without the renewals, delays every replacement after a power loss by an
+hour. The first version also waited for the clients if a replaced server was up, which `RandomFaultTest` found. That server is now listed.
+
+**Limit.** A shard's leader keeps the required version in memory. After an election, a client that has lost all its sessions and cannot
+reach the root shard could still write to two replaced members that are cut off from it too, for the 30 minutes of KB156. They send the
+chunk to the members when they return. This was read, not run.

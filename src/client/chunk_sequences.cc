@@ -7,9 +7,9 @@ constexpr int kMaxRangesPerRequest = 4096;
 
 }  // namespace
 
-ChunkSequences::Hold ChunkSequences::allocate_sequence() {
-  const auto position = state_->held_sequences.insert(state_->next_sequence++).first;
-  return {&*position, [state = state_, position](const uint64_t* sequence) {
+ChunkSequences::Hold ChunkSequences::allocate_sequence(uint64_t map_version) {
+  const auto position = state_->held_sequences.emplace(state_->next_sequence++, map_version).first;
+  return {&position->first, [state = state_, position](const uint64_t* sequence) {
             state->released_sequences.add(*sequence, *sequence + 1);
             state->held_sequences.erase(position);
             state->released_sequences.remove(0, state->get_watermark());

@@ -1,7 +1,8 @@
 #pragma once
 
+#include <map>
 #include <memory>
-#include <set>
+#include <optional>
 
 #include "protocol/range_set.h"
 
@@ -14,7 +15,13 @@ class ChunkSequences {
   // one until the chunk's commit has been submitted.
   using Hold = std::shared_ptr<const uint64_t>;
 
-  Hold allocate_sequence();
+  // `map_version` is that of the cluster map under which the chunk is sent. It never decreases.
+  Hold allocate_sequence(uint64_t map_version);
+  // The lowest `map_version` of a sequence that is not released.
+  std::optional<uint64_t> get_oldest_map_version() const {
+    if (state_->held_sequences.empty()) return std::nullopt;
+    return state_->held_sequences.begin()->second;
+  }
   // Every lower sequence is released.
   uint64_t get_watermark() const { return state_->get_watermark(); }
   bool has_released_ranges() const { return !state_->released_sequences.empty(); }
@@ -24,11 +31,11 @@ class ChunkSequences {
  private:
   struct State {
     uint64_t get_watermark() const {
-      return held_sequences.empty() ? next_sequence : *held_sequences.begin();
+      return held_sequences.empty() ? next_sequence : held_sequences.begin()->first;
     }
 
     uint64_t next_sequence = 1;
-    std::set<uint64_t> held_sequences;
+    std::map<uint64_t, uint64_t> held_sequences;  // With their map versions.
     RangeSet released_sequences;
   };
 

@@ -130,6 +130,8 @@ struct Client::Components final : SessionListener {
     kernel_cache.set_lease_deadline(shard_id, deadline);
   }
   void request_topology() override { topology.request_refresh(); }
+  uint64_t get_map_version() const override { return chunk_io->get_caller().get_map()->version(); }
+  void request_cluster_map() override { chunk_io->get_map_fetcher().request_refresh(); }
   Task<> invalidate_shard(ShardId shard_id) override {
     stager.handle_lease_lapse(shard_id);
     return kernel_cache.invalidate_shard(shard_id);

@@ -177,6 +177,8 @@ proto::RenewSessionRequest Session::make_renewal(bool is_for_new_leader) {
   }
   request.set_has_sent_queries(std::exchange(has_sent_queries_, false));
   request.set_attachment_epoch(attachment_.get_epoch());
+  request.set_oldest_map_version(
+      chunk_sequences_.get_oldest_map_version().value_or(listener_.get_map_version()));
   if (is_for_new_leader) add_outstanding_requests(request);
   return request;
 }
@@ -193,6 +195,8 @@ void Session::handle_renewal(const Address& leader_address, TimePoint send_time,
     if (response->topology_version() > leader_.get_config().topology_version) {
       listener_.request_topology();
     }
+    required_map_version_ = std::max(required_map_version_, response->required_map_version());
+    if (!has_required_map()) listener_.request_cluster_map();
     connect_to_followers(response->session_count());
     // The streams do not need a lease, and an invalidation may be waiting for them.
     update_streams(leader_address, send_time, *response);
@@ -289,7 +293,8 @@ proto::ChunkId Session::allocate_chunk_id(std::vector<ChunkSequences::Hold>& hol
   proto::ChunkId chunk_id;
   chunk_id.set_shard_id(shard_id_);
   chunk_id.set_session_id(handle_.session_id());
-  chunk_id.set_sequence(*holds.emplace_back(chunk_sequences_.allocate_sequence()));
+  chunk_id.set_sequence(
+      *holds.emplace_back(chunk_sequences_.allocate_sequence(listener_.get_map_version())));
   return chunk_id;
 }
 

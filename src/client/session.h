@@ -40,6 +40,9 @@ class SessionListener {
   virtual Task<> invalidate_shard(ShardId shard_id) = 0;
   // A leader has a newer topology, or no leader answers.
   virtual void request_topology() = 0;
+  // The version of the client's cluster map, and a request for a newer one.
+  virtual uint64_t get_map_version() const = 0;
+  virtual void request_cluster_map() = 0;
 };
 
 // The client's connection to one shard: the request and event streams of session.proto, and the
@@ -118,6 +121,8 @@ class Session {
     co_return make_fenced_error();
   }
 
+  // False while the shard requires a newer cluster map for new chunks.
+  bool has_required_map() const { return listener_.get_map_version() >= required_map_version_; }
   // The chunk can be committed only while the element that is appended to `holds` exists.
   proto::ChunkId allocate_chunk_id(std::vector<ChunkSequences::Hold>& holds);
 
@@ -263,6 +268,7 @@ class Session {
 
   ChunkSequences chunk_sequences_;
   uint64_t posted_watermark_ = 1;
+  uint64_t required_map_version_ = 0;
 
   TaskScope tasks_;
 };

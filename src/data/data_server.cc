@@ -270,7 +270,7 @@ class DataServerImplementation final : public DataServer {
     Reply<proto::ListChunksResponse> reply;
     append_chunk_ids(keys, *reply.body.mutable_chunk_ids());
     reply.body.set_is_last_page(keys.size() < kMaxListedChunks);
-    reply.body.set_coverage(reconciler_.get_coverage(request.copyset_id()));
+    reply.body.set_has_all_writes(reconciler_.has_all_writes(request.copyset_id()));
     co_return reply;
   }
 

@@ -14,6 +14,11 @@ constexpr Duration kOperationTimeout = 300s;
 
 Task<> start_replica(Replica* replica) { EXPECT_OK(co_await replica->start()); }
 
+Task<> refresh_map(ChunkIo* chunk_io) {
+  chunk_io->get_map_fetcher().request_refresh();
+  co_return;
+}
+
 }  // namespace
 
 DataCluster::DataCluster(const DataClusterOptions& options)
@@ -28,6 +33,12 @@ DataCluster::DataCluster(const DataClusterOptions& options)
                               administrator_process_.get_transport()) {
   spdlog::set_level(spdlog::level::off);
   spdlog::cfg::load_env_levels();
+  references_.require_cluster_map = [this](uint64_t map_version) {
+    if (!chunk_io_) return false;
+    client_process_->spawn_task(refresh_map(chunk_io_.get()));
+    return !references_.reserved_sequences.empty() ||
+           chunk_io_->get_caller().get_map()->version() < map_version;
+  };
   for (size_t index = 0; index < options.metadata_server_count; ++index) {
     const std::string name = fmt::format("metadata-{}", index);
     config_.metadata_servers.push_back({name, {name, kPort}, name});

@@ -290,17 +290,22 @@ TEST(HealingTest, LastMemberThatTakesNoWritesSendsItsChunksToASpare) {
   for (const int position : {1, 2}) cluster.get_host(members[position].server_index()).cut_power();
   cluster.get_world().advance_time(1min);
   cluster.get_host(members[0].server_index()).cut_power();
-  EXPECT_EQ(cluster.count_replicas(chunk), 1);
+  EXPECT_EQ(cluster.count_replicas(chunk), 3);
   cluster.restart_client();
   EXPECT_OK(cluster.read_chunk(chunk));
 }
 
-// The parameter selects whether a second member returns, with an empty disk.
-class UncommittedChunkTest : public testing::TestWithParam<bool> {};
-INSTANTIATE_TEST_SUITE_P(, UncommittedChunkTest, testing::Bool());
+// Whether and how the second member that has stored the chunk returns.
+enum class SecondCopy : uint8_t { kDown, kEmptyDisk, kEmptyDiskAndRestart, kOldDisk };
+
+class UncommittedChunkTest : public testing::TestWithParam<SecondCopy> {};
+INSTANTIATE_TEST_SUITE_P(, UncommittedChunkTest,
+                         testing::Values(SecondCopy::kDown, SecondCopy::kEmptyDisk,
+                                         SecondCopy::kEmptyDiskAndRestart, SecondCopy::kOldDisk));
 
 TEST_P(UncommittedChunkTest, MemberWithTheLastCopyIsNotReplaced) {
   DataCluster cluster;
+  const sim::DiskImage old_image = cluster.get_disk(1).copy_image();
   cluster.get_host(2).crash_processes();
   const auto chunk =
       cluster.get_world().run_task(cluster.get_client_process(), cluster.write_uncommitted(1000));
@@ -312,11 +317,21 @@ TEST_P(UncommittedChunkTest, MemberWithTheLastCopyIsNotReplaced) {
   }
   cluster.restart_metadata_server(0);
   ASSERT_OK(cluster.restart_server(2));
-  if (GetParam()) restart_with_empty_disk(cluster, 1);
+  if (GetParam() == SecondCopy::kOldDisk) {
+    cluster.get_disk(1).restore_image(old_image);
+  } else if (GetParam() != SecondCopy::kDown) {
+    restart_with_empty_disk(cluster, 1);
+  }
+  if (GetParam() >= SecondCopy::kEmptyDiskAndRestart) ASSERT_OK(cluster.restart_server(1));
   EXPECT_FALSE(cluster.wait_until_replicated());
   EXPECT_NE(find_member(cluster.get_map().copysets(chunk->reference.copyset_id()), 0), nullptr);
 
   ASSERT_OK(cluster.restart_server(0));
+  if (GetParam() == SecondCopy::kDown) {
+    // To the servers, this is the case of kOldDisk with the two roles exchanged.
+    EXPECT_FALSE(cluster.wait_until_replicated());
+    cluster.commit_chunk(*chunk);
+  }
   ASSERT_TRUE(cluster.wait_until_replicated());
   EXPECT_EQ(cluster.count_replicas(*chunk), 3);
 }

@@ -21,6 +21,9 @@ class ReferenceService final : public ReplicatedService {
             {Role::kServer}, [this](auto, auto request) { return find_garbage(request); });
     endpoint.register_call_handler<proto::ListLiveChunksRequest, proto::ListLiveChunksResponse>(
         {Role::kServer}, [this](auto, auto request) { return list_live_chunks(request); });
+    endpoint
+        .register_call_handler<proto::RequireClusterMapRequest, proto::RequireClusterMapResponse>(
+            {Role::kServer}, [this](auto, auto request) { return require_cluster_map(request); });
     endpoint.register_call_handler<proto::CheckSessionRequest, proto::CheckSessionResponse>(
         {Role::kServer}, [](auto, auto) { return confirm_session(); });
   }
@@ -64,6 +67,14 @@ class ReferenceService final : public ReplicatedService {
       *reply.body.add_chunk_ids() = key->get_chunk_id();
     }
     reply.body.set_is_last_page(key == end);
+    co_return reply;
+  }
+
+  Task<Result<Reply<proto::RequireClusterMapResponse>>> require_cluster_map(
+      proto::RequireClusterMapRequest request) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
+    Reply<proto::RequireClusterMapResponse> reply;
+    reply.body.set_has_older_chunks(table_.require_cluster_map(request.map_version()));
     co_return reply;
   }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <set>
 
 #include "data/store/chunk_key.h"
@@ -13,9 +14,11 @@ struct ReferenceTable {
   std::set<ChunkKey> committed_keys;
   std::set<uint64_t> reserved_sequences;
   uint64_t garbage_generation = 1;
+  // Stands in for the client's renewals. Returns RequireClusterMapResponse.has_older_chunks.
+  std::function<bool(uint64_t map_version)> require_cluster_map;
 };
 
-// Serves FindGarbageChunks and ListLiveChunks from `table`, in place of the file service.
+// Serves the queries of data servers from `table`, in place of the file service.
 std::unique_ptr<ReplicatedService> create_reference_service(ReplicaContext& context,
                                                             const ReferenceTable& table);
 

@@ -2,8 +2,8 @@
 """The last copy of a chunk is copied to spare servers, also if its disk is readable but fails every write.
 
 The disk of data-0 starts to fail its syncs with EIO while a job writes. data-1 and data-2 are lost afterwards, and the
-operator adds three servers. Correct: within 60 s they have every chunk, so the file survives the loss of data-0. Full
-replication waits for an hour, because the lost servers may have the only copies of uncommitted chunks.
+operator adds three servers. Correct: the data is fully replicated again within 60 s, and the file survives the loss
+of data-0.
 WITHOUT_TRIGGER=1 leaves the disk of data-0 intact.
 """
 import os
@@ -13,7 +13,7 @@ import time
 from pathlib import Path
 
 from harness import ChildCall, Cluster, Result, compare_values, describe_content, run_command, run_reproduction, wait_until, write_synced
-from support_data import HAS_TRIGGER, MIB, get_data_servers, run_capfs, wait_until_healthy
+from support_data import HAS_TRIGGER, MIB, describe_servers, get_status, run_capfs, wait_until_healthy
 
 TIMEOUT_SECONDS = 60
 CONTENT = os.urandom(32 * MIB)
@@ -38,13 +38,8 @@ def check_behavior(cluster: Cluster) -> Result:
         run_capfs(cluster, "server", "add", f"data-{index}", "--role", "data", "--address", f"{host}:{9120 + index}",
                   "--failure-domain", f"data-{index}")
         cluster.start_process(f"data-{index}")
-
-    def has_copies() -> bool:
-        time.sleep(1)
-        return sum(server["stored_bytes"] for name, server in get_data_servers(cluster).items() if name != "data-0") >= len(CONTENT)
-
-    wait_until(has_copies, TIMEOUT_SECONDS)
-    time.sleep(3)
+    if not wait_until(lambda: time.sleep(1) or get_status(cluster)["data"]["is_fully_replicated"], TIMEOUT_SECONDS):
+        return Result(False, f"full replication within {TIMEOUT_SECONDS} s", describe_servers(cluster))
     cluster.stop_process("data-0", signal.SIGKILL)
     return compare_values("intact", ChildCall(describe_content, cluster.mounts[1] / "image", CONTENT).wait_for_outcome(20))
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB170
 """A member that may have the last copy of a chunk is kept, also if the other copy's disk was reverted to an old state.
 
 As empty_disk_counts_as_source.py, but data-1 restarts with a copy of its state directory from before the write.

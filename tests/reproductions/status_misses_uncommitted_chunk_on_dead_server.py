@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB59 (race)
 # Slow: a dead data server is replaced after 30 s
 """A job writes while data-2 is down. Before its fsync, data-0 loses its disk, and data-1 crashes and is replaced.
 

@@ -127,8 +127,11 @@ Task<> ChunkUploader::spill_chunk(DirtyChunk* chunk, ChunkSlice* slice) {
 
 ChunkIo::ChunkIdAllocator ChunkUploader::Upload::make_id_allocator() const {
   return [this]() -> Result<proto::ChunkId> {
-    if (is_needed()) return session.allocate_chunk_id(chunk->sequence_holds);
-    return make_error(ErrorCode::kSessionFenced, "the chunk is no longer needed");
+    if (!is_needed()) return make_error(ErrorCode::kSessionFenced, "the chunk is no longer needed");
+    if (!session.has_required_map()) {
+      return make_error(ErrorCode::kUnavailable, "the shard requires a newer cluster map");
+    }
+    return session.allocate_chunk_id(chunk->sequence_holds);
   };
 }
 

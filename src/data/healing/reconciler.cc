@@ -21,28 +21,6 @@ Duration increase_retry_delay(Duration delay) {
   return std::clamp(2 * delay, kMinLostRetryDelay, kMaxLostRetryDelay);
 }
 
-using CoverageMap = std::map<ServerIndex, proto::ReplicaCoverage>;
-
-// True if the members in `sources` together have every acknowledged chunk that any member has.
-bool covers_all_writes(const proto::ClusterMap& map, CopysetId copyset_id,
-                       const CoverageMap& sources) {
-  int member_count = 0;
-  int uncovered_count = 0;
-  bool has_unlisted_member = false;
-  for (const proto::CopysetMember& member : map.copysets(copyset_id).members()) {
-    const auto source = sources.find(member.server_index());
-    const bool is_listed = source != sources.end();
-    if (is_listed && source->second == proto::REPLICA_COVERAGE_ALL) return true;
-    if (member.has_source_server_index()) continue;
-    ++member_count;
-    if (map.servers(member.server_index()).boot_id() == 0) continue;
-    has_unlisted_member |= !is_listed;
-    if (!is_listed || source->second == proto::REPLICA_COVERAGE_NONE) ++uncovered_count;
-  }
-  // The uncovered members must not form a write quorum.
-  return !has_unlisted_member || 2 * uncovered_count <= member_count;
-}
-
 }  // namespace
 
 Reconciler::Reconciler(ServerContext& context, ShardQueries& queries)
@@ -63,19 +41,12 @@ bool Reconciler::is_reconciled(CopysetId copyset_id) const {
              get_latest_join_epoch(context_.caller.get_map()->copysets(copyset_id));
 }
 
-proto::ReplicaCoverage Reconciler::get_coverage(CopysetId copyset_id) const {
+bool Reconciler::has_all_writes(CopysetId copyset_id) const {
   const proto::CopysetMember* member = context_.find_own_membership(copyset_id);
-  if (member == nullptr) return proto::REPLICA_COVERAGE_NONE;
   const auto progress = progress_.find(copyset_id);
   // Epoch 1 has no earlier writes.
   const uint64_t covered_epoch = progress == progress_.end() ? 0 : progress->second.covered_epoch;
-  if (member->join_epoch() <= std::max<uint64_t>(covered_epoch, 1)) {
-    return proto::REPLICA_COVERAGE_ALL;
-  }
-  const bool is_new_member = member->has_replaced_server_index() ||
-                             member->has_source_server_index() || context_.identity.is_new_disk();
-  return is_new_member && covered_epoch == 0 ? proto::REPLICA_COVERAGE_NONE
-                                             : proto::REPLICA_COVERAGE_OWN_WRITES;
+  return member != nullptr && member->join_epoch() <= std::max<uint64_t>(covered_epoch, 1);
 }
 
 bool Reconciler::needs_reconciliation(CopysetId copyset_id) const {
@@ -119,17 +90,30 @@ Task<Result<void>> Reconciler::reconcile_copyset(CopysetId copyset_id) {
   CopysetProgress& progress = progress_[copyset_id];
   const ClusterMapPointer map = context_.caller.get_map();
   const uint64_t epoch = get_latest_join_epoch(map->copysets(copyset_id));
-  const bool may_lack_referenced_chunks =
-      progress.lost_chunk_count != 0 ||
-      progress.reconciled_epoch < context_.find_own_membership(copyset_id)->join_epoch();
+  if (std::exchange(progress.copyset_epoch, map->copysets(copyset_id).epoch()) !=
+      map->copysets(copyset_id).epoch()) {
+    progress.map_version = map->version();
+  }
+  const bool was_covered = has_all_writes(copyset_id);
+  const uint64_t join_epoch = context_.find_own_membership(copyset_id)->join_epoch();
 
   uint64_t lost_count = 0;
-  CoverageMap sources{{*context_.own_index, get_coverage(copyset_id)}};
+  bool lacks_sources = !was_covered;
   for (const ServerIndex peer : context_.list_active_peers(copyset_id)) {
-    CAPFS_CO_ASSIGN_OR_RETURN(const uint64_t damaged_count,
-                              co_await copy_from_member(copyset_id, epoch, peer, &sources[peer]));
-    lost_count = std::max(lost_count, damaged_count);
+    CAPFS_CO_ASSIGN_OR_RETURN(const Listing listing,
+                              co_await copy_from_member(copyset_id, epoch, peer));
+    lost_count = std::max(lost_count, listing.damaged_count);
+    if (listing.has_all_writes) lacks_sources = false;
   }
+  if (lacks_sources) lacks_sources = !co_await check_other_servers(map, copyset_id);
+  // The shards list only committed chunks, so their lists replace the missing sources only once the
+  // clients have committed or dropped what those may have acknowledged.
+  if (lacks_sources) {
+    CAPFS_CO_ASSIGN_OR_RETURN(lacks_sources, co_await query_older_chunks(progress.map_version));
+  }
+  const bool may_lack_referenced_chunks = progress.lost_chunk_count != 0 ||
+                                          progress.reconciled_epoch < join_epoch ||
+                                          (!was_covered && !lacks_sources);
   // The members that are up may all have lost a chunk. Only the metadata can tell.
   if (may_lack_referenced_chunks && context_.config.shard_count < context_.announced_shard_count) {
     co_return make_error(ErrorCode::kBusy, "the topology has shard_count={} here, expected {}",
@@ -149,41 +133,67 @@ Task<Result<void>> Reconciler::reconcile_copyset(CopysetId copyset_id) {
     spdlog::warn("copyset_id={} has lost_chunk_count={} on the members that are up", copyset_id,
                  lost_count);
   }
-  // The shards list only committed chunks, and a client may still commit an acknowledged one.
-  const bool lacks_sources = !covers_all_writes(*map, copyset_id, sources);
   const Duration delay =
       lost_count == 0 && !lacks_sources ? 0ns : increase_retry_delay(progress.retry_delay);
   progress = {.reconciled_epoch = epoch,
               .lost_chunk_count = lost_count,
               .lacks_sources = lacks_sources,
               .covered_epoch = lacks_sources ? progress.covered_epoch : epoch,
+              .copyset_epoch = progress.copyset_epoch,
+              .map_version = progress.map_version,
               .retry_time = context_.loop.get_time() + delay,
               .retry_delay = delay};
   co_return {};
 }
 
-Task<Result<uint64_t>> Reconciler::copy_from_member(CopysetId copyset_id, uint64_t epoch,
-                                                    ServerIndex server_index,
-                                                    proto::ReplicaCoverage* coverage) {
+Task<Result<bool>> Reconciler::query_older_chunks(uint64_t map_version) {
+  bool has_older_chunks = false;
+  for (ShardId shard_id = 0; shard_id < context_.config.shard_count; ++shard_id) {
+    if (is_shard_unformed(context_.config, shard_id)) continue;
+    CAPFS_CO_ASSIGN_OR_RETURN(const auto response,
+                              co_await queries_.require_cluster_map(shard_id, map_version));
+    has_older_chunks |= response.has_older_chunks();
+  }
+  co_return has_older_chunks;
+}
+
+// Any member that has rejoined may have an old disk, so no quorum makes up for a missing server.
+Task<bool> Reconciler::check_other_servers(ClusterMapPointer map, CopysetId copyset_id) {
+  const proto::Copyset& copyset = *find_copyset(*map, copyset_id);
+  for (const proto::CopysetMember& member : copyset.members()) {
+    if (!is_active(member) && map->servers(member.server_index()).boot_id() != 0) co_return false;
+    if (!member.has_replaced_server_index()) continue;
+    const ServerIndex replaced_index = member.replaced_server_index();
+    if (replaced_index == context_.own_index) continue;
+    if (!map->servers(replaced_index).is_up()) co_return false;
+    // That server sends the chunks that the members lack.
+    const auto listing = co_await copy_from_member(copyset_id, copyset.epoch(), replaced_index);
+    if (!listing || listing->has_absent_chunk) co_return false;
+  }
+  co_return true;
+}
+
+Task<Result<Reconciler::Listing>> Reconciler::copy_from_member(CopysetId copyset_id, uint64_t epoch,
+                                                               ServerIndex server_index) {
   proto::ListChunksRequest request;
   request.set_copyset_id(copyset_id);
   request.set_epoch(epoch);
-  for (uint64_t lost_count = 0;;) {
+  for (Listing listing;;) {
     CAPFS_CO_ASSIGN_OR_RETURN(const auto page, co_await call_peer<proto::ListChunksResponse>(
                                                    &context_, server_index, request));
     CAPFS_CO_ASSIGN_OR_RETURN(std::vector<ChunkKey> keys,
                               parse_chunk_keys(copyset_id, page.body.chunk_ids()));
-    *coverage =
-        request.has_first_id() ? std::min(*coverage, page.body.coverage()) : page.body.coverage();
-    if (keys.empty()) co_return lost_count;
+    listing.has_all_writes &= page.body.has_all_writes();
+    if (keys.empty()) co_return listing;
     *request.mutable_first_id() = keys.back().get_successor().get_chunk_id();
     std::erase_if(keys, [&](const ChunkKey& key) { return context_.store.has_chunk(key); });
-    // A listed chunk that is absent by now was garbage.
+    // A chunk that an active member has listed and that is absent by now was garbage.
     CAPFS_CO_ASSIGN_OR_RETURN(
         const auto failures,
         co_await copier_.copy_chunks(co_await queries_.exclude_garbage(std::move(keys))));
-    lost_count += failures.damaged_keys.size();
-    if (page.body.is_last_page()) co_return lost_count;
+    listing.damaged_count += failures.damaged_keys.size();
+    listing.has_absent_chunk |= !failures.absent_keys.empty();
+    if (page.body.is_last_page()) co_return listing;
   }
 }
 

@@ -88,4 +88,14 @@ Task<Result<ShardQueries::LivePage>> ShardQueries::list_live_chunks(ChunkKey aft
   co_return LivePage{std::move(keys), is_last_page};
 }
 
+Task<Result<proto::RequireClusterMapResponse>> ShardQueries::require_cluster_map(
+    ShardId shard_id, uint64_t map_version) {
+  proto::RequireClusterMapRequest request;
+  request.set_map_version(map_version);
+  CAPFS_CO_ASSIGN_OR_RETURN(auto reply,
+                            co_await get_leader(shard_id).call<proto::RequireClusterMapResponse>(
+                                std::move(request), {.timeout = kQueryTimeout}));
+  co_return std::move(reply.body);
+}
+
 }  // namespace capfs

@@ -39,6 +39,8 @@ class ShardQueries {
   Task<std::vector<ChunkKey>> exclude_garbage(std::vector<ChunkKey> keys);
   // Lists the referenced chunks of the copyset and shard of `after_key` that follow it.
   Task<Result<LivePage>> list_live_chunks(ChunkKey after_key);
+  Task<Result<proto::RequireClusterMapResponse>> require_cluster_map(ShardId shard_id,
+                                                                     uint64_t map_version);
 
  private:
   LeaderClient& get_leader(ShardId shard_id);

@@ -93,8 +93,7 @@ Result<std::unique_ptr<DiskIdentity>> DiskIdentity::open(EventLoop& loop, Disk& 
       std::ignore = write_copies(disk, state);
     }
   }
-  return std::unique_ptr<DiskIdentity>(
-      new DiskIdentity(loop, disk, std::move(state), copies.empty()));
+  return std::unique_ptr<DiskIdentity>(new DiskIdentity(loop, disk, std::move(state)));
 }
 
 std::optional<uint64_t> DiskIdentity::find_incarnation(ShardId shard_id) const {

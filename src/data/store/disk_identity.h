@@ -20,8 +20,6 @@ class DiskIdentity {
   uint64_t get_disk_id() const { return state_.disk_id(); }
   uint64_t get_fence_map_version() const { return state_.fence_map_version(); }
   std::optional<uint64_t> find_incarnation(ShardId shard_id) const;
-  // True if open() found the disk empty.
-  bool is_new_disk() const { return is_new_disk_; }
 
   // Succeeds once the disk is durably bound to `incarnation`. Fails with kInvalidArgument if it is
   // bound to another one.
@@ -37,12 +35,8 @@ class DiskIdentity {
   Task<Result<void>> scrub_copies();
 
  private:
-  DiskIdentity(EventLoop& loop, Disk& disk, proto::DataDiskIdentity state, bool is_new_disk)
-      : loop_(loop),
-        disk_(disk),
-        state_(std::move(state)),
-        is_new_disk_(is_new_disk),
-        update_lock_(loop, 1) {}
+  DiskIdentity(EventLoop& loop, Disk& disk, proto::DataDiskIdentity state)
+      : loop_(loop), disk_(disk), state_(std::move(state)), update_lock_(loop, 1) {}
 
   // True if the disk is bound to a root shard other than that of `root_incarnation`.
   bool has_other_root(uint64_t root_incarnation) const {
@@ -54,7 +48,6 @@ class DiskIdentity {
   EventLoop& loop_;
   Disk& disk_;
   proto::DataDiskIdentity state_;
-  bool is_new_disk_;
   Semaphore update_lock_;
 };
 

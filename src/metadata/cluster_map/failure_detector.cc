@@ -38,7 +38,6 @@ FailureDetector::FailureDetector(ReplicaContext& context, const ClusterMapOption
 
 void FailureDetector::handle_map_change() {
   servers_.resize(map_.servers_size(), {.response_time = loop_.get_time()});
-  coverage_.record_map(map_);
   poll_servers();
 }
 
@@ -106,11 +105,6 @@ Duration FailureDetector::get_down_duration(const Server& server) const {
 bool FailureDetector::can_omit_down_members(const proto::CopysetReport& report) const {
   const proto::Copyset* copyset = find_copyset(map_, report.copyset_id());
   if (copyset == nullptr) return false;
-  // A minority of old disks would pass for current ones, so a majority must have been listed.
-  if (is_writable(*copyset) && report.reconciled_epoch() >= get_latest_join_epoch(*copyset) &&
-      coverage_.is_covered(map_, report.copyset_id())) {
-    return true;
-  }
   return is_degraded(*copyset) &&
          std::ranges::all_of(copyset->members(), [&](const proto::CopysetMember& member) {
            return is_active(member) ||
@@ -266,7 +260,6 @@ Task<> FailureDetector::send_heartbeat(ServerIndex server_index) {
   if (has_returned) server.responsive_since = server.response_time;
   server.latency = server.response_time - send_time;
   server.response_sequence = sequence;
-  coverage_.record_response(map_, server_index, response);
   server.response = std::move(reply->body);
   server.consecutive_failure_count = 0;
   server.is_unresponsive = false;

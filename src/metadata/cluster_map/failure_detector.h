@@ -6,7 +6,6 @@
 
 #include "metadata/cluster_map/cluster_map_service.h"
 #include "metadata/cluster_map/map_planner.h"
-#include "metadata/cluster_map/write_coverage.h"
 
 namespace capfs {
 
@@ -69,7 +68,6 @@ class FailureDetector {
   const proto::ClusterMap& map_;
   std::function<void()> change_handler_;
   std::deque<Server> servers_;  // A deque, because suspended tasks refer to its elements.
-  WriteCoverage coverage_;
   uint64_t next_sequence_ = 1;
   TaskScope tasks_;
 };

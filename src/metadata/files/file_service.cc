@@ -46,6 +46,7 @@ class FileService : public ReplicatedService {
     register_call(kOperatorRoles, this, &FileService::serve_directory_scan);
     register_call(kOperatorRoles, this, &FileService::serve_inodes);
     register_call(kAllRoles, this, &FileService::serve_statistics);
+    register_call(kServerRoles, &leader_, &SessionLeader::require_cluster_map);
     register_call(kServerRoles, this, &FileService::serve_record);
     register_call(kServerRoles, this, &FileService::serve_lock);
     register_call(kServerRoles, this, &FileService::serve_freeze);

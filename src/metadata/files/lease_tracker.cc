@@ -156,6 +156,12 @@ bool LeaseTracker::is_leader_unreachable() const {
   return unreachable_count > 0 && 2 * unreachable_count >= leases_.size() + opening_count;
 }
 
+bool LeaseTracker::require_map_version(uint64_t map_version) {
+  required_map_version_ = std::max(required_map_version_, map_version);
+  return std::ranges::any_of(
+      leases_, [&](const auto& entry) { return entry.second.oldest_map_version < map_version; });
+}
+
 void LeaseTracker::start_event_timer(SessionId session_id, uint64_t event_sequence) {
   leases_.at(session_id).progress_times.emplace(event_sequence, get_elapsed_time());
 }
@@ -167,6 +173,7 @@ Result<void> LeaseTracker::renew(const proto::RenewSessionRequest& request,
   CAPFS_RETURN_IF_ERROR(check_renewable(session_id));
   Lease& lease = leases_.at(session_id);
   lease.contact_time = get_running_time();
+  lease.oldest_map_version = std::max(lease.oldest_map_version, request.oldest_map_version());
   const std::set<InodeId> progressing_ids(request.progressing_inode_ids().begin(),
                                           request.progressing_inode_ids().end());
   const auto old_times = std::exchange(lease.progress_times, {});

@@ -55,6 +55,11 @@ class LeaseTracker {
   // True if at least half of the sessions and openings reach another replica, but not this one.
   bool is_leader_unreachable() const;
 
+  // Returns true if a session may commit a chunk that it sends under a map below `map_version`.
+  bool require_map_version(uint64_t map_version);
+  // The highest such version of this term, which renewals pass on to the clients.
+  uint64_t get_required_map_version() const { return required_map_version_; }
+
   // The next six require a known session.
 
   // Starts the timer of a revoke or glimpse. That of an older one runs from add_session().
@@ -102,6 +107,7 @@ class LeaseTracker {
     TimePoint request_deadline;
     bool is_renewable = true;
     bool is_eviction_queued = false;
+    uint64_t oldest_map_version = 0;  // As in RenewSessionRequest.
     // When each revoke or glimpse was sent or last reported as progressing, by event sequence.
     std::map<uint64_t, Duration> progress_times;
   };
@@ -131,6 +137,7 @@ class LeaseTracker {
   Duration running_time_{};
   Duration elapsed_time_{};
   bool are_renewals_late_ = false;
+  uint64_t required_map_version_ = 0;
   // A renewal that was sent at or after this time has arrived.
   TimePoint input_watermark_ = term_start_time_;
   absl::flat_hash_map<SessionId, Lease> leases_;

@@ -300,6 +300,15 @@ Task<Result<proto::RenewSessionResponse>> SessionLeader::renew_session(
   co_return response;
 }
 
+Task<Result<proto::RequireClusterMapResponse>> SessionLeader::require_cluster_map(
+    RequestContext /*context*/, proto::RequireClusterMapRequest request) {
+  CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
+  CAPFS_CO_RETURN_IF_ERROR(check_leading());
+  proto::RequireClusterMapResponse response;
+  response.set_has_older_chunks(term_->leases.require_map_version(request.map_version()));
+  co_return response;
+}
+
 Task<Result<void>> SessionLeader::confirm_term() {
   const TimePoint start_time = term_->confirmation_start_time = context_.get_loop().get_time();
   CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_quorum());
@@ -331,6 +340,7 @@ proto::RenewSessionResponse SessionLeader::make_renewal_response(const Session& 
   const size_t session_count = sessions_.get_sessions().size();
   proto::RenewSessionResponse response;
   response.set_session_count(session_count);
+  response.set_required_map_version(term_->leases.get_required_map_version());
   response.set_topology_version(context_.get_config().topology_version);
   response.set_lease_duration_ns(
       std::min(lease_duration_, get_max_lease_duration(session)).count());

@@ -45,6 +45,8 @@ class SessionLeader {
                                                           proto::RenewSessionRequest request);
   Task<Result<proto::CloseSessionResponse>> close_session(RequestContext context,
                                                           proto::CloseSessionRequest request);
+  Task<Result<proto::RequireClusterMapResponse>> require_cluster_map(
+      RequestContext context, proto::RequireClusterMapRequest request);
   void receive_requests(const RequestContext& context, proto::SessionRequests message);
 
   // Lets an open session's lease run out. Returns false if it was not renewable.

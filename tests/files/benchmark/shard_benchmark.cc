@@ -74,6 +74,8 @@ class BareSession final : private SessionListener {
   void handle_report(const proto::InodeReport&, TimePoint) override {}
   void handle_glimpse(uint64_t, const proto::Glimpse&) override {}
   std::vector<InodeId> find_progressing_revokes(ShardId) override { return {}; }
+  uint64_t get_map_version() const override { return 0; }
+  void request_cluster_map() override {}
   void add_link_hints(Request&) override {}
   void handle_session_end(ShardId) override {}
   void handle_lease_extension(ShardId, TimePoint) override {}
