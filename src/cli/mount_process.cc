@@ -1,11 +1,13 @@
 #include "cli/mount_process.h"
 
+#include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include <csignal>
 
 #include "base/buffer_pool.h"
+#include "base/checksum.h"
 #include "base/config_file.h"
 #include "base/posix_disk.h"
 #include "base/text.h"
@@ -32,6 +34,26 @@ Result<fuse::MountLock> claim_cache_directory(const std::filesystem::path& cache
   CAPFS_ASSIGN_OR_RETURN(std::string instance_id, make_instance_id(cache_directory));
   return fuse::MountLock::acquire(cache_directory, mount_point, std::move(instance_id),
                                   config.lease_duration);
+}
+
+// If the disk of `options.cache_directory` is read-only, full or broken, it changes `options` so
+// that only the lock and the small records are stored, in /run. That gives the mount another
+// instance ID, so it ends no sessions whose record in the lock file it could not update.
+Result<fuse::MountLock> claim_usable_cache_directory(MountProcessOptions& options,
+                                                     const ClusterConfig& config) {
+  Result<fuse::MountLock> lock =
+      claim_cache_directory(options.cache_directory, options.mount_point, config);
+  if (!has_error(lock, ErrorCode::kIoError) && !has_error(lock, ErrorCode::kNoSpace)) return lock;
+  std::error_code ignored_error;
+  const Sha256 path_hash =
+      compute_sha256(std::filesystem::absolute(options.cache_directory, ignored_error).native());
+  options.cache_directory =
+      "/run/capfs/cache-" + absl::BytesToHexString({path_hash.data(), path_hash.size() / 2});
+  options.client_options.disk_cache_bytes = 0;
+  options.client_options.spill_bytes = 0;
+  spdlog::warn("caching in memory only, with the lock in \"{}\": {}",
+               options.cache_directory.native(), lock.error().message);
+  return claim_cache_directory(options.cache_directory, options.mount_point, config);
 }
 
 struct MountResources {
@@ -174,11 +196,10 @@ Result<std::string> make_instance_id(const std::filesystem::path& cache_director
                      status.st_ino);
 }
 
-Result<void> run_mount_process(const MountProcessOptions& options) {
+Result<void> run_mount_process(MountProcessOptions options) {
   CAPFS_RETURN_IF_ERROR(supervise_daemon_in_container());
   CAPFS_ASSIGN_OR_RETURN(const ClusterConfig config, read_cluster_config(options.cluster_file));
-  CAPFS_ASSIGN_OR_RETURN(fuse::MountLock lock, claim_cache_directory(options.cache_directory,
-                                                                     options.mount_point, config));
+  CAPFS_ASSIGN_OR_RETURN(fuse::MountLock lock, claim_usable_cache_directory(options, config));
   CAPFS_ASSIGN_OR_RETURN(const std::filesystem::path mount_point,
                          fuse::prepare_mount_point(options.mount_point));
   // Before the mount appears, which its caller takes as success.

@@ -54,6 +54,6 @@ Result<std::string> make_instance_id(const std::filesystem::path& cache_director
 // Call it before the process starts any thread: it forks the watchdog, a process named
 // "capfs-watchdog" that exits with the mount, and it installs its own signal handling. The mount
 // appears in /proc/self/mountinfo, with the source "capfs", before the servers have answered.
-Result<void> run_mount_process(const MountProcessOptions& options);
+Result<void> run_mount_process(MountProcessOptions options);
 
 }  // namespace capfs

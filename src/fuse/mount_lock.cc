@@ -75,8 +75,10 @@ Result<MountLock> MountLock::acquire(const std::filesystem::path& cache_director
         "waiting for one lease, because the previous mount has left the kernel's caches valid");
     evict_cached_pages(record->device_number);
     std::this_thread::sleep_for(lease_duration);
-    lock.record_invalidation();
   }
+  // On a full or broken disk, record_mount() would fail only after the mount has appeared.
+  CAPFS_RETURN_IF_ERROR(
+      check_system_call(pwrite(lock.file_.get(), "-", 1, 0), "write", lock.path_));
   return lock;
 }
 

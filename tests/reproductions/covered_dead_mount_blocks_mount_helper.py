@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB195
 """`mount -t capfs` mounts on a free directory, although the mount table lists a covered dead mount with the same path.
 
 The daemon is killed, a tmpfs is mounted on the parent of its mount point, and the directory is created again.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB134
 """A worker mounts again after its cache disk has become read-only, as ext4 does after an I/O error.
 
 docs/formats/disk-cache.md: "Unusable at mount: the client caches in memory only until it restarts".
