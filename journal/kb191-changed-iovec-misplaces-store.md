@@ -6,8 +6,18 @@
 
 **Cause:** The kernel copies the array at the start of the call. The daemon can read only the caller's.
 
-**Fix:** None. The kernel's copy is not visible. Refusing each vectored read into a mapping would prevent it, but would fail ordinary programs, such as those that call Python's `os.preadv`. Undoing the fix of KB45 would lose their data.
+**Fix:** The daemon reads the array once, when the call's first request arrives, instead of before each reply. That precedes the first byte in the buffer, which is the only sign outside `/proc` that the kernel has its copy.
+Pinning a page for a read makes it dirty. So in a process with several threads, the daemon also skips a part of the array that is in a file of its mount, and has no page that is dirty or has been written back.
 
-**Cost:** A program must leave the array unchanged until the call returns.
+**Cost:** One `cachestat` for each such part until its first write-back.
 
-**Tests:** `changed_iovec_misplaces_read.py`, an expected failure.
+**Tests:** `changed_iovec_misplaces_read.py`, `changed_call_misplaces_later_request.py`.
+
+**Still open:** an array that changes before the first request arrives, and then points at pages that have been stored to, or at another mount's; `early_iovec_change_misplaces_read.py` pauses the daemon for that.
+A local file system can store there too, if the reader is preempted before the kernel's copy. The kernel shows neither its copy nor a page's pins, so these options remain, and none was built:
+
+| Option | Result |
+|---|---|
+| Refuse each vectored read into a mapping by a process with several threads | Exact, but it fails ordinary programs, such as those that call Python's `os.preadv` |
+| Restart the call with `ptrace`, and compare the array before and after | The read then goes to the new address, so the mapping still changes |
+| Store nothing, and fail if the mapping lacks the bytes after the reply | Each invalidation during a correct read fails it, and the caller has already returned |

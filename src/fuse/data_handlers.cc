@@ -1,5 +1,3 @@
-#include "fuse/data_handlers.h"
-
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <poll.h>
@@ -7,6 +5,7 @@
 #include <algorithm>
 #include <climits>
 
+#include "fuse/data_handlers.h"
 #include "fuse/late_zeroing.h"
 #include "fuse/process_inspection.h"
 #include "fuse/write_placement.h"
@@ -47,10 +46,13 @@ void DataHandlers::reply_data(Request& request, std::vector<Buffer> parts) const
 
 HandlerTask DataHandlers::read_direct(Request* request, NodePointer node, ReadRequest read,
                                       bool is_nonblocking) {
-  context_.sizes.observe_request(*node, request->get_header().pid, /*holds_inode_lock=*/false);
+  const fuse_in_header caller = request->get_header();
+  context_.sizes.observe_request(*node, caller.pid, /*holds_inode_lock=*/false);
+  CAPFS_CO_ASSIGN_OR_RETURN(std::vector<MappedBuffer> buffers,
+                            co_await mapped_buffers_.find_buffers(caller, node->inode_id, read));
   CAPFS_CO_RETURN_IF_ERROR(co_await ring_positions_.check_transfer(
       node, {.handle = read.handle, .offset = read.offset, .is_nonblocking = is_nonblocking},
-      request->get_header().pid));
+      caller.pid));
   while (may_differ_from_pages(*node)) co_await context_.sizes.poll_running_calls(node);
   CAPFS_CO_ASSIGN_OR_RETURN(ReadResult result, co_await context_.client.read(read));
   node->direct_transfer_bytes += read.size;
@@ -67,7 +69,7 @@ HandlerTask DataHandlers::read_direct(Request* request, NodePointer node, ReadRe
         co_await context_.sizes.synchronize_size(node, result.file_size, /*is_exact=*/false);
   }
   CAPFS_CO_RETURN_IF_ERROR(
-      co_await mapped_buffers_.store_reply(request, node->inode_id, read, &result.parts));
+      co_await mapped_buffers_.store_reply(request, std::move(buffers), &result.parts));
   reply_data(*request, std::move(result.parts));
   co_return {};
 }
@@ -141,7 +143,9 @@ HandlerTask DataHandlers::write_direct(Request* request, NodePointer node, Write
   const absl::Cleanup cleanup = [&] { --node->running_change_count; };
   const FileHandle handle = write.handle;
   CAPFS_CO_RETURN_IF_ERROR(co_await ring_positions_.check_transfer(
-      node, {handle, write.offset, write.is_append, options.is_nonblocking, /*is_write=*/true},
+      node,
+      {handle, write.offset, write.is_append, options.is_nonblocking,
+       /*is_write=*/true},
       thread_id));
   if (options.should_clear_privileges) {
     CAPFS_CO_RETURN_IF_ERROR(co_await clear_privileges(node->inode_id));
@@ -235,6 +239,7 @@ Task<Result<void>> DataHandlers::clear_privileges(InodeId inode_id) {
 
 HandlerTask DataHandlers::write_pages(Request* request, NodePointer node, WriteRequest write) {
   const size_t size = write.data.size();
+  mapped_buffers_.observe_write_back(node->id, make_page_range(write.offset, size));
   co_await apply_late_zeroing(&context_, node, &write);
   CAPFS_CO_RETURN_IF_ERROR(co_await context_.client.write(std::move(write)));
   context_.invalidator.invalidate_attributes(node->inode_id);

@@ -1,5 +1,7 @@
 #include "fuse/mapped_buffer_writer.h"
 
+#include <csignal>
+
 #include "fuse/caller_inspection.h"
 #include "fuse/process_inspection.h"
 #include "fuse/refusal_log.h"
@@ -16,7 +18,7 @@ bool store_buffers(const Connection& connection, const fuse_in_header& caller,
     for (int failure_count = 0; stored_size < buffer.size;) {
       // After the watchdog or an abort has failed the READ, `buffers` may belong to another call.
       if (failure_count == kMaxFailureCount || connection.was_resent(caller) ||
-          !is_connected(connection.get_device())) {
+          !is_connected(connection.get_device()) || !has_same_mapping(caller.pid, buffer)) {
         return false;
       }
       const size_t size = store_in_mapping(
@@ -29,17 +31,48 @@ bool store_buffers(const Connection& connection, const fuse_in_header& caller,
   return true;
 }
 
+// Reduces `buffers` to the `size` bytes from the `reply_offset` `skipped_size` on.
+void select_buffers(std::vector<MappedBuffer>& buffers, uint64_t skipped_size, uint64_t size) {
+  for (MappedBuffer& buffer : buffers) {
+    const uint64_t begin = std::clamp(buffer.reply_offset, skipped_size, skipped_size + size);
+    const uint64_t end = std::clamp(buffer.reply_offset + buffer.size, begin, skipped_size + size);
+    buffer.address += begin - buffer.reply_offset;
+    buffer.file_offset += begin - buffer.reply_offset;
+    buffer.size = end - begin;
+    buffer.reply_offset = begin - skipped_size;
+  }
+  std::erase_if(buffers, [](const MappedBuffer& part) { return part.size == 0; });
+}
+
+// True if `destination`, which has a mapped buffer, determines the address of the byte at `offset`.
+bool has_known_address(const ReadDestination& destination, uint64_t offset) {
+  const std::optional<DirectReadCall>& call = destination.call;
+  if (!destination.is_exact || !call || call->first_offset > offset) return false;
+  // Each request with a page of the mapping has been inspected.
+  return !call->may_have_earlier_request ||
+         !call->can_fill_request(destination.mapped_buffers.front().reply_offset);
+}
+
 }  // namespace
 
 void MappedBufferWriter::track_node(NodeId node_id) {
-  if (mapped_node_ids_.insert(node_id).second) update_announcement();
+  if (mapped_nodes_.try_emplace(node_id).second) update_announcement();
+}
+
+void MappedBufferWriter::observe_write_back(NodeId node_id, PageRange range) {
+  constexpr size_t kMaxRangeCount = 256;
+  const auto position = mapped_nodes_.find(node_id);
+  if (position == mapped_nodes_.end()) return;
+  RangeSet& ranges = position->second;
+  ranges.add(range.begin, range.end);
+  if (ranges.get_range_count() > kMaxRangeCount) ranges.coarsen(kMaxRangeCount / 2);
 }
 
 void MappedBufferWriter::observe_release(NodeId node_id, FileHandle handle) {
   submitted_buffers_.erase(handle);
-  split_calls_.erase(handle);
+  previous_reads_.erase(handle);
   const NodePointer node = context_.nodes.find_node(node_id);
-  if ((!node || !node->is_writable()) && mapped_node_ids_.erase(node_id) > 0) update_announcement();
+  if ((!node || !node->is_writable()) && mapped_nodes_.erase(node_id) > 0) update_announcement();
 }
 
 Task<> MappedBufferWriter::record_submission(FileHandle handle, uint32_t thread_id,
@@ -79,44 +112,48 @@ Task<bool> MappedBufferWriter::take_submitted_buffers(FileHandle handle, uint32_
   co_return false;
 }
 
-void MappedBufferWriter::select_reply_buffers(ReadDestination& destination, const ReadRequest& read,
-                                              uint64_t size, uint32_t thread_id) {
-  std::vector<MappedBuffer>& buffers = destination.mapped_buffers;
-  const auto split_call = split_calls_[read.handle].extract(thread_id);
-  uint64_t call_offset = destination.call_offset.value_or(UINT64_MAX);
-  // If the buffer starts in a mapping, each earlier request of the call has been here.
-  if (destination.uses_position && call_offset != read.offset &&
-      buffers.front().reply_offset == 0) {
-    const bool is_continued = split_call && split_call.mapped().next_offset == read.offset;
-    call_offset = is_continued ? split_call.mapped().call_offset : read.offset;
+void MappedBufferWriter::record_read(uint32_t thread_id, const ReadRequest& read,
+                                     std::optional<DirectReadCall> call) {
+  constexpr size_t kThreadsPerSweep = 1024;
+  auto& reads = previous_reads_[read.handle];
+  const bool is_new =
+      reads.insert_or_assign(thread_id, PreviousRead{read.offset + read.size, std::move(call)})
+          .second;
+  if (!is_new || reads.size() % kThreadsPerSweep != 0) return;
+  std::erase_if(reads, [](const auto& entry) {
+    return kill(static_cast<pid_t>(entry.first), 0) != 0 && errno == ESRCH;
+  });
+}
+
+Task<bool> MappedBufferWriter::may_be_pinned(MappedBuffer buffer) {
+  const NodePointer node = context_.nodes.find_file_node(buffer.inode_number);
+  if (!node || buffer.device_number != get_device_number()) co_return true;
+  const PageRange range = make_page_range(buffer.file_offset, buffer.size);
+  // Before Linux 6.16, a page looks clean while its WRITE is queued. The OPEN of the second query
+  // follows that WRITE.
+  for (int query_count = 0;; ++query_count) {
+    const auto position = mapped_nodes_.find(node->id);
+    if (position == mapped_nodes_.end() || position->second.overlaps(range.begin, range.end)) {
+      co_return true;
+    }
+    if (query_count == 2) co_return false;
+    if (co_await context_.kernel.has_dirty_pages(node->id, range)) co_return true;
   }
-  destination.is_exact = call_offset <= read.offset;
-  if (!destination.is_exact) return;
-  const uint64_t skipped_size = read.offset - call_offset;
-  if (size == read.size && skipped_size + size < destination.call_size) {
-    split_calls_[read.handle][thread_id] = {call_offset, read.offset + size};
-  }
-  for (MappedBuffer& buffer : buffers) {
-    const uint64_t begin = std::clamp(buffer.reply_offset, skipped_size, skipped_size + size);
-    const uint64_t end = std::clamp(buffer.reply_offset + buffer.size, begin, skipped_size + size);
-    buffer = {buffer.address + begin - buffer.reply_offset, end - begin, begin - skipped_size,
-              buffer.device_number, buffer.inode_number};
-  }
-  std::erase_if(buffers, [](const MappedBuffer& part) { return part.size == 0; });
 }
 
 void MappedBufferWriter::update_announcement() const {
-  const struct flock lock{
-      .l_type = static_cast<int16_t>(mapped_node_ids_.empty() ? F_UNLCK : F_RDLCK),
-      .l_start = static_cast<off_t>(get_device_number()),
-      .l_len = 1};
+  const struct flock lock {
+    .l_type = static_cast<int16_t>(mapped_nodes_.empty() ? F_UNLCK : F_RDLCK),
+    .l_start = static_cast<off_t>(get_device_number()), .l_len = 1
+  };
   fcntl(announcements_.get(), F_OFD_SETLK, &lock);
 }
 
 bool MappedBufferWriter::has_announcement(std::optional<dev_t> device_number) const {
-  struct flock lock{.l_type = F_WRLCK,
-                    .l_start = static_cast<off_t>(device_number.value_or(0)),
-                    .l_len = device_number ? 1 : 0};
+  struct flock lock {
+    .l_type = F_WRLCK, .l_start = static_cast<off_t>(device_number.value_or(0)),
+    .l_len = device_number ? 1 : 0
+  };
   return fcntl(announcements_.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
 }
 
@@ -124,40 +161,57 @@ bool MappedBufferWriter::is_in_capfs_file(const MappedBuffer& buffer, bool is_ex
   if (has_announcement(buffer.device_number)) return true;
   // overlayfs reports another device. A needless store is harmless, unlike a refusal.
   const NodePointer node = context_.nodes.find_file_node(buffer.inode_number);
-  return node && mapped_node_ids_.contains(node->id) &&
+  return node && mapped_nodes_.contains(node->id) &&
          (is_exact || buffer.device_number == get_device_number());
 }
 
-Task<Result<void>> MappedBufferWriter::store_reply(Request* request, InodeId inode_id,
-                                                   ReadRequest read,
-                                                   const std::vector<Buffer>* parts) {
-  const fuse_in_header caller = request->get_header();
-  const uint64_t offset = read.offset;
-  if ((mapped_node_ids_.empty() && !has_announcement(std::nullopt)) || parts->empty() ||
-      !can_inspect_thread(caller.pid, caller.uid)) {
-    co_return {};
+Task<Result<std::vector<MappedBuffer>>> MappedBufferWriter::find_buffers(fuse_in_header caller,
+                                                                         InodeId inode_id,
+                                                                         ReadRequest read) {
+  if (!can_inspect_thread(caller.pid, caller.uid)) co_return std::vector<MappedBuffer>();
+  if (mapped_nodes_.empty() && !has_announcement(std::nullopt)) {
+    record_read(caller.pid, read, std::nullopt);
+    co_return std::vector<MappedBuffer>();
   }
-  uint64_t size = 0;
-  for (const Buffer& part : *parts) size += part.size();
+  std::optional<PreviousRead> previous;
+  if (const auto entry = previous_reads_[read.handle].extract(caller.pid))
+    previous = entry.mapped();
   ReadDestination destination = co_await inspect_caller(
-      &context_.kernel, std::bind_front(find_read_destination, caller.pid, inode_id, offset));
-  std::erase_if(destination.mapped_buffers, [&](const MappedBuffer& buffer) {
+      &context_.kernel,
+      std::bind_front(find_read_destination, caller.pid, inode_id, read.offset, previous));
+  if (previous_reads_.contains(read.handle)) record_read(caller.pid, read, destination.call);
+  std::vector<MappedBuffer>& buffers = destination.mapped_buffers;
+  std::erase_if(buffers, [&](const MappedBuffer& buffer) {
     return !is_in_capfs_file(buffer, destination.is_exact);
   });
-  if (destination.is_exact && !destination.mapped_buffers.empty() && !request->is_answered()) {
-    select_reply_buffers(destination, read, size, caller.pid);
-  }
-  const bool was_submitted =
-      co_await take_submitted_buffers(read.handle, caller.pid, {offset, offset + size});
-  if ((destination.mapped_buffers.empty() && !was_submitted) || request->is_answered())
-    co_return {};
-  if (was_submitted || !destination.is_exact) {
+  const bool was_submitted = co_await take_submitted_buffers(
+      read.handle, caller.pid, {read.offset, read.offset + read.size});
+  if (was_submitted || (!buffers.empty() && !has_known_address(destination, read.offset))) {
     record_refusal(context_.metrics, RefusedCall::kMappedBuffer, inode_id);
     co_return make_error(ErrorCode::kNotSupported,
                          "a read of inode_id={} may have its buffer in a mapping", inode_id);
   }
+  if (buffers.empty() || !destination.call) co_return buffers;
+  select_buffers(buffers, read.offset - destination.call->first_offset, read.size);
+  if (!destination.call->is_vectored || !has_other_threads(caller.pid)) co_return buffers;
+  // Another thread may have changed the iovec array between the kernel's copy and this one.
+  std::vector<MappedBuffer> pinned_buffers;
+  for (const MappedBuffer& buffer : buffers) {
+    if (co_await may_be_pinned(buffer)) pinned_buffers.push_back(buffer);
+  }
+  co_return pinned_buffers;
+}
+
+Task<Result<void>> MappedBufferWriter::store_reply(Request* request,
+                                                   std::vector<MappedBuffer> buffers,
+                                                   const std::vector<Buffer>* parts) {
+  uint64_t size = 0;
+  for (const Buffer& part : *parts) size += part.size();
+  select_buffers(buffers, 0, size);
+  if (buffers.empty() || request->is_answered()) co_return {};
+  const fuse_in_header caller = request->get_header();
   // A signal can still end the call while these faults wait for a server.
-  co_await context_.kernel.access_caller([caller, buffers = destination.mapped_buffers] {
+  co_await context_.kernel.access_caller([caller, buffers] {
     for (const MappedBuffer& buffer : buffers)
       read_caller_array<char>(caller.pid, buffer.address, buffer.size);
   });
@@ -166,13 +220,11 @@ Task<Result<void>> MappedBufferWriter::store_reply(Request* request, InodeId ino
   Request held_request(std::move(*request));
   const bool is_stored = co_await inspect_caller(
       &context_.kernel, std::bind_front(store_buffers, std::cref(context_.connection), caller,
-                                        destination.mapped_buffers, Buffer::concatenate(*parts)));
+                                        buffers, Buffer::concatenate(*parts)));
   std::construct_at(request, std::move(held_request));
   if (is_stored) co_return {};
   co_return make_error(ErrorCode::kIoError,
-                       "the caller's mapping does not keep size={} bytes from offset={} of "
-                       "inode_id={}",
-                       size, offset, inode_id);
+                       "the mapping of thread_id={} does not keep size={} bytes", caller.pid, size);
 }
 
 }  // namespace capfs::fuse

@@ -4,7 +4,6 @@
 
 #include <deque>
 #include <unordered_map>
-#include <unordered_set>
 
 #include "fuse/mount_context.h"
 #include "fuse/read_destination.h"
@@ -21,25 +20,25 @@ class MappedBufferWriter {
 
   // Call before a page READ of a writable node is answered.
   void track_node(NodeId node_id);
+  // Call for the WRITE of dirty pages.
+  void observe_write_back(NodeId node_id, PageRange range);
   // Call after a handle of the node has been released.
   void observe_release(NodeId node_id, FileHandle handle);
   // Call with the entries of an io_uring submission, whose slots may be reused before their reads.
   Task<> record_submission(FileHandle handle, uint32_t thread_id,
                            std::vector<io_uring_sqe> entries);
-  // Call before the direct `read` of `inode_id` is answered with `parts`.
-  Task<Result<void>> store_reply(Request* request, InodeId inode_id, ReadRequest read,
+  // Call when the direct `read` of `inode_id` arrives. Returns the parts of its buffer that need
+  // a store. Fails with kNotSupported if it may have such a part at an unknown address.
+  Task<Result<std::vector<MappedBuffer>>> find_buffers(fuse_in_header caller, InodeId inode_id,
+                                                       ReadRequest read);
+  // Call with those `buffers` before the READ is answered with `parts`.
+  Task<Result<void>> store_reply(Request* request, std::vector<MappedBuffer> buffers,
                                  const std::vector<Buffer>* parts);
 
  private:
-  // A call whose next request is expected.
-  struct SplitCall {
-    uint64_t call_offset = 0;
-    uint64_t next_offset = 0;
-  };
-
-  // Reduces `destination` to the `size` bytes of the reply to `read`.
-  void select_reply_buffers(ReadDestination& destination, const ReadRequest& read, uint64_t size,
-                            uint32_t thread_id);
+  void record_read(uint32_t thread_id, const ReadRequest& read, std::optional<DirectReadCall> call);
+  // False if the kernel cannot have pinned `buffer` for a read, which makes its pages dirty.
+  Task<bool> may_be_pinned(MappedBuffer buffer);
   dev_t get_device_number() const { return context_.connection.get_mount().get_device_number(); }
   void update_announcement() const;
   // Without `device_number`, true if any other mount has an announcement.
@@ -50,14 +49,15 @@ class MappedBufferWriter {
   Task<bool> take_submitted_buffers(FileHandle handle, uint32_t thread_id, PageRange range);
 
   const MountContext& context_;
-  // A daemon with `mapped_node_ids_` announces that to the machine's other daemons: it locks the
+  // A daemon with `mapped_nodes_` announces that to the machine's other daemons: it locks the
   // byte of this file whose offset is its device number.
   const FileDescriptor announcements_{open("/dev/fuse", O_RDONLY | O_CLOEXEC)};
-  // A pin can outlast the invalidation of its page, but not the mapping's descriptor.
-  std::unordered_set<NodeId> mapped_node_ids_;
+  // A pin can outlast the invalidation of its page, but not the mapping's descriptor. The
+  // values cover the pages that have been written back.
+  std::unordered_map<NodeId, RangeSet> mapped_nodes_;
   std::unordered_map<FileHandle, std::deque<MappedBuffer>> submitted_buffers_;
   // By handle and thread.
-  std::unordered_map<FileHandle, std::unordered_map<uint32_t, SplitCall>> split_calls_;
+  std::unordered_map<FileHandle, std::unordered_map<uint32_t, PreviousRead>> previous_reads_;
 };
 
 }  // namespace capfs::fuse

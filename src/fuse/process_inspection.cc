@@ -3,6 +3,7 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <linux/capability.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
@@ -139,6 +140,12 @@ uint32_t get_own_procfs_thread_id() {
     return std::strtoul(path.filename().c_str(), nullptr, 10);
   }();
   return kThreadId;
+}
+
+bool has_other_threads(uint32_t thread_id) {
+  // The directory has two links, and one for each thread.
+  struct stat status {};
+  return stat(fmt::format("/proc/{}/task", thread_id).c_str(), &status) == 0 && status.st_nlink > 3;
 }
 
 bool is_thread_alive(uint32_t thread_id) {

@@ -36,6 +36,8 @@ std::optional<SystemCall> read_system_call(uint32_t thread_id, Duration timeout)
 
 // Differs from gettid() if /proc belongs to an ancestor of the PID namespace.
 uint32_t get_own_procfs_thread_id();
+// True if the process of the thread has more than one.
+bool has_other_threads(uint32_t thread_id);
 // False for a zombie.
 bool is_thread_alive(uint32_t thread_id);
 // True if the thread is off the run queue. One that is preempted just before it sleeps is not.

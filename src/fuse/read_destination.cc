@@ -12,6 +12,7 @@
 #include <climits>
 
 #include "base/file_descriptor.h"
+#include "fuse/device.h"
 #include "fuse/process_inspection.h"
 #include "fuse/read_call.h"
 #include "fuse/ring_entries.h"
@@ -31,18 +32,14 @@ struct MappingQuery {
   uint64_t query_address = 0;
   uint64_t begin = 0;
   uint64_t end = 0;
-  std::array<uint64_t, 3> unused_mapping_fields{};
+  std::array<uint64_t, 2> unused_mapping_fields{};
+  uint64_t file_offset = 0;
   uint64_t inode_number = 0;
   uint32_t major_number = 0;
   uint32_t minor_number = 0;
   std::array<uint64_t, 3> unused_name_fields{};
 };
 constexpr unsigned long kQueryCommand = _IOWR('f', 17, MappingQuery);
-
-struct MemoryRange {
-  uint64_t address = 0;
-  uint64_t size = 0;
-};
 
 bool may_read_inode(uint32_t thread_id, int descriptor, InodeId inode_id) {
   return refers_to_inode(thread_id, descriptor, inode_id) || is_overlay_reader(thread_id);
@@ -101,9 +98,10 @@ std::vector<MappedBuffer> find_mapped_buffers(const CallerMemory& memory) {
     while (query.query_address < address + size && ioctl(maps.get(), kQueryCommand, &query) == 0 &&
            query.begin < address + size) {
       const uint64_t begin = std::max(query.begin, address);
-      mapped_buffers.push_back(
-          {begin, std::min(query.end, address + size) - begin, buffer_offset + begin - address,
-           makedev(query.major_number, query.minor_number), query.inode_number});
+      mapped_buffers.push_back({begin, std::min(query.end, address + size) - begin,
+                                buffer_offset + begin - address,
+                                makedev(query.major_number, query.minor_number), query.inode_number,
+                                query.file_offset + begin - query.begin});
       query = {.query_address = query.end};
     }
     buffer_offset += size;
@@ -118,8 +116,46 @@ bool is_nested_read(uint32_t thread_id) {
                              std::bind_front(has_stack_frame, read_request_stack(thread_id)));
 }
 
+std::string read_call_count(uint32_t thread_id) {
+  const std::string text = read_thread_file(thread_id, "io");
+  const size_t begin = text.find("syscr:");
+  return begin == std::string::npos ? "" : text.substr(begin, text.find('\n', begin) - begin);
+}
+
+// True if the request at `offset`, which follows one of `call`, belongs to that call too.
+bool continues_call(const DirectReadCall& call, const std::string& read_count, uint64_t offset) {
+  if (!read_count.empty()) return read_count == call.read_count;
+  uint64_t end_offset = call.first_offset;
+  for (const MemoryRange& buffer : call.buffers) end_offset += buffer.size;
+  return offset < end_offset;
+}
+
+DirectReadCall inspect_direct_call(uint32_t thread_id, const SystemCall& call, uint64_t offset,
+                                   const std::optional<PreviousRead>& previous) {
+  const bool is_adjacent = previous && previous->end_offset == offset;
+  DirectReadCall result{read_call_count(thread_id)};
+  if (is_adjacent && previous->call && continues_call(*previous->call, result.read_count, offset)) {
+    return *previous->call;
+  }
+  result.is_vectored = call.number != SYS_read && call.number != SYS_pread64;
+  CallerMemory memory{thread_id, call.is_32_bit()};
+  memory.add_buffers(call.arguments[1], call.arguments[2], result.is_vectored);
+  result.buffers = std::move(memory.buffers);
+  const bool uses_position =
+      call.number == SYS_read || call.number == SYS_readv || call.arguments[3] == UINT64_MAX;
+  result.first_offset = uses_position ? offset : call.arguments[3];
+  if (!uses_position || !is_adjacent || previous->call) return result;
+  // Another thread could have replaced the descriptor by one with another position.
+  const std::optional<uint64_t> position =
+      has_other_threads(thread_id) ? std::nullopt : find_source_offset(thread_id, call);
+  result.first_offset = position.value_or(offset);
+  result.may_have_earlier_request = !position;
+  return result;
+}
+
 // As find_read_destination(), if the request transfers bytes of the thread's system call.
-ReadDestination find_call_destination(uint32_t thread_id, InodeId inode_id, uint64_t offset) {
+ReadDestination find_call_destination(uint32_t thread_id, InodeId inode_id, uint64_t offset,
+                                      const std::optional<PreviousRead>& previous) {
   const std::optional<SystemCall> call = read_system_call(thread_id, /*timeout=*/60s);
   CallerMemory memory{thread_id, call && call->is_32_bit()};
   const int64_t number = call ? call->number : SYS_io_uring_enter;
@@ -129,23 +165,46 @@ ReadDestination find_call_destination(uint32_t thread_id, InodeId inode_id, uint
     if (number == SYS_io_uring_enter) memory.add_ring_buffers(inode_id, offset);
     return {find_mapped_buffers(memory), /*is_exact=*/false};
   }
-  memory.add_buffers(call->arguments[1], call->arguments[2], is_vectored);
-  ReadDestination destination{find_mapped_buffers(memory)};
-  if (destination.mapped_buffers.empty()) return {};
+  DirectReadCall direct_call = inspect_direct_call(thread_id, *call, offset, previous);
+  memory.buffers = direct_call.buffers;
+  ReadDestination destination{.mapped_buffers = find_mapped_buffers(memory),
+                              .call = std::move(direct_call)};
+  if (destination.mapped_buffers.empty()) return destination;
   destination.is_exact = may_read_inode(thread_id, static_cast<int>(call->arguments[0]), inode_id);
-  for (const MemoryRange& buffer : memory.buffers) destination.call_size += buffer.size;
-  destination.call_offset = find_source_offset(thread_id, *call);
-  destination.uses_position =
-      number == SYS_read || number == SYS_readv || call->arguments[3] == UINT64_MAX;
   return destination;
 }
 
 }  // namespace
 
-ReadDestination find_read_destination(uint32_t thread_id, InodeId inode_id, uint64_t offset) {
-  ReadDestination destination = find_call_destination(thread_id, inode_id, offset);
-  if (destination.mapped_buffers.empty() || is_nested_read(thread_id)) return {};
+bool DirectReadCall::can_fill_request(uint64_t size) const {
+  uint64_t page_bytes = 0;
+  for (const MemoryRange& buffer : buffers) {
+    const uint64_t part_size = std::min(size, buffer.size);
+    if (part_size == 0) continue;
+    const PageRange pages = make_page_range(buffer.address, part_size);
+    page_bytes += pages.end - pages.begin;
+    size -= part_size;
+  }
+  return page_bytes >= kMaxTransferBytes;
+}
+
+ReadDestination find_read_destination(uint32_t thread_id, InodeId inode_id, uint64_t offset,
+                                      const std::optional<PreviousRead>& previous) {
+  ReadDestination destination = find_call_destination(thread_id, inode_id, offset, previous);
+  if (!destination.mapped_buffers.empty() && is_nested_read(thread_id)) return {};
   return destination;
+}
+
+bool has_same_mapping(uint32_t thread_id, const MappedBuffer& buffer) {
+  const CallerMemory memory{.thread_id = thread_id, .buffers = {{buffer.address, buffer.size}}};
+  uint64_t same_size = 0;
+  for (const MappedBuffer& part : find_mapped_buffers(memory)) {
+    if (part.device_number == buffer.device_number && part.inode_number == buffer.inode_number &&
+        part.file_offset == buffer.file_offset + part.reply_offset) {
+      same_size += part.size;
+    }
+  }
+  return same_size == buffer.size;
 }
 
 bool is_still_mapped(uint32_t thread_id, const MappedBuffer& buffer) {

@@ -7,6 +7,7 @@
 #include <sys/types.h>
 
 #include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -24,6 +25,35 @@ struct MappedBuffer {
   uint64_t reply_offset = 0;
   dev_t device_number = 0;
   uint64_t inode_number = 0;
+  // Of the part's first byte, in the mapped file.
+  uint64_t file_offset = 0;
+};
+
+struct MemoryRange {
+  uint64_t address = 0;
+  uint64_t size = 0;
+};
+
+// A read() or one of its variants, which the kernel may split into several requests. Another
+// thread can change its iovec array and its descriptor, so only its first inspection reads them.
+struct DirectReadCall {
+  // True if the first `size` bytes of `buffers` can take a whole request.
+  bool can_fill_request(uint64_t size) const;
+
+  // The thread's `syscr`, which grows when the call returns. Empty without I/O accounting.
+  std::string read_count;
+  std::vector<MemoryRange> buffers{};
+  bool is_vectored = false;
+  uint64_t first_offset = 0;
+  // `first_offset` is that of the first inspected request, and another may have preceded it.
+  bool may_have_earlier_request = false;
+};
+
+// A thread's last direct READ of a handle.
+struct PreviousRead {
+  uint64_t end_offset = 0;
+  // Unset if the request was not inspected.
+  std::optional<DirectReadCall> call{};
 };
 
 struct ReadDestination {
@@ -31,18 +61,20 @@ struct ReadDestination {
   // False for AIO and io_uring, whose buffers may belong to another of the caller's reads, and
   // if the call's descriptor has been closed or replaced.
   bool is_exact = true;
-  // The rest is set if `is_exact`. The kernel splits a large call into several requests.
-  uint64_t call_size = 0;
-  std::optional<uint64_t> call_offset{};
-  // `call_offset` is from a descriptor, which another thread may have replaced.
-  bool uses_position = false;
+  // Unset for AIO and io_uring.
+  std::optional<DirectReadCall> call{};
 };
 
 // For the thread's unanswered READ of `inode_id` at `offset`. Returns the parts of its whole call.
 // Finds nothing for a hidden thread, and before Linux 6.11.
-ReadDestination find_read_destination(uint32_t thread_id, InodeId inode_id, uint64_t offset);
+ReadDestination find_read_destination(uint32_t thread_id, InodeId inode_id, uint64_t offset,
+                                      const std::optional<PreviousRead>& previous);
 
+// True if any byte of `buffer` still maps its file.
 bool is_still_mapped(uint32_t thread_id, const MappedBuffer& buffer);
+
+// True if each byte of `buffer` still maps the same byte of its file.
+bool has_same_mapping(uint32_t thread_id, const MappedBuffer& buffer);
 
 // For the reads among the thread's `entries`. `reply_offset` is the offset in the source file.
 std::vector<MappedBuffer> find_ring_buffers(uint32_t thread_id,

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB191 (race)
 """readv() changes only the buffers that its iovec array had at the start of the call.
 
 The kernel copies the array. Another thread then points it at a shared mapping, for the next read.
