@@ -16,4 +16,9 @@ A worker sends no probe for the next entry of a chain, or through overlayfs. The
 
 **Wrong guess:** that the stack has the frame `fuse_direct_IO`. Linux 7.3 calls it `__fuse_direct_IO`, and nothing was refused.
 
-**Still open:** a deferred entry whose slot is reused before its first probe, if it is an append or an explicit entry covers the position; `linked_io_uring_write_keeps_position.py` shows it. Only the kernel then has the offset. Refusing every transfer at the position would be exact, but would refuse the explicit offset 0. Hidden callers are not checked.
+**Second fix:** An explicit entry admitted every transfer in its range, and an append needed no entry, so a deferred entry with the offset -1 passed once its slot was reused. A transfer at the position now needs an explicit entry that can send a request of exactly its offset and size.
+A write to an `O_APPEND` descriptor needs an explicit entry too, which refuses each one from a ring with `IORING_SETUP_NO_MMAP`. The tests are `linked_io_uring_write_keeps_position.py` and `linked_io_uring_append_keeps_position.py`.
+
+**Still open:** such a lost entry while an explicit one has the same offset and either the same size or a vector, or for an append any offset; `linked_io_uring_write_matches_other_entry.py` shows it. The two requests are then identical. A lost entry with `RWF_APPEND` is missed too, and hidden callers are not checked.
+Refusing every transfer at the position would be exact, but would refuse the explicit offset 0. `io_kiocb_update_pos` replaces the offset -1 before the first request and keeps the result, so a repetition after `EAGAIN` shows nothing either.
+`kiocb_done` assigns the position only for the offset -1, so a marker in the position would show it, but only after the effect, and other threads could use the marker. A BPF program on `fuse_direct_io` could read the request's flag and its buffer; that was not built.

@@ -1,3 +1,5 @@
+#include "fuse/data_handlers.h"
+
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <poll.h>
@@ -5,7 +7,6 @@
 #include <algorithm>
 #include <climits>
 
-#include "fuse/data_handlers.h"
 #include "fuse/late_zeroing.h"
 #include "fuse/process_inspection.h"
 #include "fuse/write_placement.h"
@@ -50,9 +51,13 @@ HandlerTask DataHandlers::read_direct(Request* request, NodePointer node, ReadRe
   context_.sizes.observe_request(*node, caller.pid, /*holds_inode_lock=*/false);
   CAPFS_CO_ASSIGN_OR_RETURN(std::vector<MappedBuffer> buffers,
                             co_await mapped_buffers_.find_buffers(caller, node->inode_id, read));
-  CAPFS_CO_RETURN_IF_ERROR(co_await ring_positions_.check_transfer(
-      node, {.handle = read.handle, .offset = read.offset, .is_nonblocking = is_nonblocking},
-      caller.pid));
+  CAPFS_CO_RETURN_IF_ERROR(
+      co_await ring_positions_.check_transfer(node,
+                                              {.handle = read.handle,
+                                               .offset = read.offset,
+                                               .size = read.size,
+                                               .is_nonblocking = is_nonblocking},
+                                              caller.pid));
   while (may_differ_from_pages(*node)) co_await context_.sizes.poll_running_calls(node);
   CAPFS_CO_ASSIGN_OR_RETURN(ReadResult result, co_await context_.client.read(read));
   node->direct_transfer_bytes += read.size;
@@ -144,7 +149,7 @@ HandlerTask DataHandlers::write_direct(Request* request, NodePointer node, Write
   const FileHandle handle = write.handle;
   CAPFS_CO_RETURN_IF_ERROR(co_await ring_positions_.check_transfer(
       node,
-      {handle, write.offset, write.is_append, options.is_nonblocking,
+      {handle, write.offset, write.data.size(), write.is_append, options.is_nonblocking,
        /*is_write=*/true},
       thread_id));
   if (options.should_clear_privileges) {

@@ -142,18 +142,16 @@ Task<bool> MappedBufferWriter::may_be_pinned(MappedBuffer buffer) {
 }
 
 void MappedBufferWriter::update_announcement() const {
-  const struct flock lock {
-    .l_type = static_cast<int16_t>(mapped_nodes_.empty() ? F_UNLCK : F_RDLCK),
-    .l_start = static_cast<off_t>(get_device_number()), .l_len = 1
-  };
+  const struct flock lock{.l_type = static_cast<int16_t>(mapped_nodes_.empty() ? F_UNLCK : F_RDLCK),
+                          .l_start = static_cast<off_t>(get_device_number()),
+                          .l_len = 1};
   fcntl(announcements_.get(), F_OFD_SETLK, &lock);
 }
 
 bool MappedBufferWriter::has_announcement(std::optional<dev_t> device_number) const {
-  struct flock lock {
-    .l_type = F_WRLCK, .l_start = static_cast<off_t>(device_number.value_or(0)),
-    .l_len = device_number ? 1 : 0
-  };
+  struct flock lock{.l_type = F_WRLCK,
+                    .l_start = static_cast<off_t>(device_number.value_or(0)),
+                    .l_len = device_number ? 1 : 0};
   return fcntl(announcements_.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
 }
 

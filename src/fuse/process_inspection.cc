@@ -144,7 +144,7 @@ uint32_t get_own_procfs_thread_id() {
 
 bool has_other_threads(uint32_t thread_id) {
   // The directory has two links, and one for each thread.
-  struct stat status {};
+  struct stat status{};
   return stat(fmt::format("/proc/{}/task", thread_id).c_str(), &status) == 0 && status.st_nlink > 3;
 }
 

@@ -27,9 +27,9 @@ std::set<Entry> convert_entries(const std::vector<io_uring_sqe>& transfers) {
     const bool is_write = entry.opcode == IORING_OP_WRITE || entry.opcode == IORING_OP_WRITEV ||
                           entry.opcode == IORING_OP_WRITE_FIXED ||
                           entry.opcode == kFixedVectorWrite;
-    const uint32_t size = is_vectored ? UINT32_MAX : entry.len;
+    const bool has_size = !is_vectored && (entry.flags & IOSQE_BUFFER_SELECT) == 0;
     entries.insert({entry.off, (entry.rw_flags & RWF_APPEND) != 0,
-                    entry.off == kCurrentPosition ? 0 : size, is_write});
+                    has_size ? std::optional(entry.len) : std::nullopt, is_write});
   }
   return entries;
 }
@@ -52,20 +52,38 @@ struct Inspection {
   std::set<Entry> entries;
 };
 
+// True if the transfer of `entry` can have a request of `size` bytes after `skipped_size` bytes.
+bool can_send_request(const Entry& entry, uint64_t skipped_size, uint64_t size) {
+  // Each request but the last has 256 pages. A page of a vector can have a single byte.
+  const uint64_t min_split_size = entry.size ? kMaxTransferBytes - getpagesize() + 1 : 256;
+  if (skipped_size > 0 && skipped_size < min_split_size) return false;
+  if (!entry.size) return skipped_size < UINT32_MAX;
+  if (skipped_size >= *entry.size) return false;
+  const uint64_t remaining_size = *entry.size - skipped_size;
+  return size == remaining_size || (size < remaining_size && size >= min_split_size);
+}
+
 bool may_use_position(const Inspection& inspection) {
-  const uint64_t offset = inspection.transfer.offset;
+  const Transfer& transfer = inspection.transfer;
+  const uint64_t offset = transfer.offset;
   bool has_position_entry = false;
   bool has_explicit_entry = false;
   for (const Entry& entry : inspection.entries) {
-    if (entry.is_write != inspection.transfer.is_write) continue;
+    if (entry.is_write != transfer.is_write) continue;
     const bool may_be_append =
-        inspection.transfer.is_append || (entry.has_append_flag && inspection.is_at_end);
-    if (entry.offset == kCurrentPosition && may_be_append) return true;
-    has_position_entry |= entry.offset == kCurrentPosition;
-    has_explicit_entry |=
-        (entry.offset <= offset && offset - entry.offset < entry.size) || may_be_append;
+        transfer.is_append || (entry.has_append_flag && inspection.is_at_end);
+    if (entry.offset == kCurrentPosition) {
+      if (may_be_append) return true;
+      has_position_entry = true;
+    } else if (may_be_append) {
+      has_explicit_entry = true;
+    } else if (entry.offset <= offset) {
+      has_explicit_entry |= can_send_request(entry, offset - entry.offset, transfer.size);
+    }
   }
   if (has_explicit_entry && !has_position_entry) return false;
+  // The offset of an append does not show whether it is from a lost entry with the offset -1.
+  if (transfer.is_append) return true;
   // A file that only a ring refers to has no descriptor, and usually the position 0.
   const std::set<uint64_t> positions =
       list_descriptor_positions(inspection.thread_id, inspection.inode_id);

@@ -2,6 +2,7 @@
 
 #include <linux/io_uring.h>
 
+#include <optional>
 #include <set>
 #include <unordered_map>
 #include <vector>
@@ -20,6 +21,7 @@ class RingPositionGuard {
   struct Transfer {
     FileHandle handle = 0;
     uint64_t offset = 0;
+    uint64_t size = 0;
     // The descriptor has O_APPEND, and this is a write.
     bool is_append = false;
     // It has O_NONBLOCK, with which io_uring sends no probe.
@@ -32,8 +34,8 @@ class RingPositionGuard {
 
     uint64_t offset = 0;
     bool has_append_flag = false;
-    // An upper bound, with an explicit `offset`. The kernel splits a large transfer.
-    uint32_t size = 0;
+    // Unset for a vector or a buffer that the kernel selects. It splits a large transfer.
+    std::optional<uint32_t> size{};
     bool is_write = false;
   };
 
