@@ -33,27 +33,29 @@ class LateFillTest : public AcceptanceTest {
     save_file("file", old_content);
     // The same content has the same digest, so reading this file shows what the caches hold.
     save_file("probe", old_content);
-    const FileDescriptor reader = open_file(get_path(1), O_RDWR);
 
+    // The lookup of a small file already fetches it.
     for (HoldingProxy& proxy : proxies) proxy.set_holding(true);
+    const FileDescriptor reader = open_file(get_path(1), O_RDWR);
     auto read = start_thread([&] { return read_at(reader, 0, old_content.size()); });
     EXPECT_TRUE(
         wait_until([&] { return std::ranges::any_of(proxies, &HoldingProxy::has_held_reply); }));
+    EXPECT_EQ(read.wait_for(200ms), std::future_status::timeout);
     change_file(reader);
     for (HoldingProxy& proxy : proxies) proxy.set_holding(false);
 
     EXPECT_TRUE(has_content(read.get(), new_content));
     EXPECT_EQ(cluster.get_client_metric(1, "capfs_client_discarded_fills_total"), 1);
-    const double cache_bytes = get_fetched_bytes(1, "cache");
     const double server_bytes = get_fetched_bytes(1, "server");
-    // A page read may be repeated while the kernel learns the size, and then hits the cache.
+    // The read may hit the cache after the lookup's fetch, so only the servers' bytes tell.
     const FileDescriptor probe = open_file(get_path(1, "probe"), O_RDONLY | O_DIRECT);
     EXPECT_TRUE(has_content(read_at(probe, 0, old_content.size()), old_content));
-    EXPECT_EQ(get_fetched_bytes(1, "cache"), cache_bytes);
     EXPECT_EQ(get_fetched_bytes(1, "server"), server_bytes + old_content.size());
     // The probe can detect cached bytes: O_DIRECT does not bypass the client's cache.
+    const double cache_bytes = get_fetched_bytes(1, "cache");
     EXPECT_TRUE(has_content(read_at(probe, 0, old_content.size()), old_content));
     EXPECT_EQ(get_fetched_bytes(1, "cache"), cache_bytes + old_content.size());
+    EXPECT_EQ(get_fetched_bytes(1, "server"), server_bytes + old_content.size());
   }
 
   std::list<HoldingProxy> proxies;
