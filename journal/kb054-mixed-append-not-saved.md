@@ -13,6 +13,10 @@ A write that the shard cannot execute, such as one above 4 KiB, is flushed befor
 
 **Tests:** `mixed_state_append_is_not_saved.py`, `MixedStateTest.AppendBeyond*`, `DeathDuringCompaction*`, `large_append_to_mixed_log_is_not_saved.py`.
 
-**Remains:** a death in the middle of such a flushed write, before it has returned, makes the file incomplete. On full data servers such a write only stays buffered (KB174); `large_append_on_full_servers_is_not_saved.py` shows that.
+**Second fix:** On full data servers such a write stayed buffered (KB174). Its upload and a needed compaction now precede its effect, so it fails with
+`ENOSPC` and appends nothing. If the servers fill up between that and the commit, it waits for space. A write across a segment boundary is uploaded twice.
+`large_append_on_full_servers_is_not_saved.py` and `MixedStateTest.*FullServers*` show it. Undoing a buffered write was rejected, because `stat` may have seen its size.
+
+**Remains:** a death during the commit of such a write, before it has returned, makes the file incomplete.
 
 **Failed attempts:** with that flush inside `Client::write`, 2 of 60 simulator seeds failed, because a write must take effect when it returns; it is now in the FUSE layer. And the first release of the bits waited for the inode lock, which the writing call itself holds, until the mixed state had expired.

@@ -5,9 +5,10 @@ data servers made `fsync` fail and left 1 MiB of the file incomplete.
 
 **Cause.** `Flusher::build_extents` reported the segment as lost after the first failed read.
 
-**Fix.** It retries for 60 s.
+**Fix.** It retries for 60 s. The first fix then discarded the write. Now the flush fails with `EIO` and the write stays buffered, as on full
+servers, unless the file is removed and closed.
 
-**Cost.** A flush into a segment whose chunk is really lost fails after 60 s instead of at once, and readers of that file wait as
-long.
+**Cost.** If the chunk is really lost, `fsync` and other clients' calls on the file fail until the writer truncates or removes it, or is evicted.
+Unmounting waits.
 
-**Tests.** `DataFaultTest.CompactionOutlastsTransientReadErrors`.
+**Tests.** `DataFaultTest.CompactionOutlastsTransientReadErrors`, `UnreadableSegmentTest`.

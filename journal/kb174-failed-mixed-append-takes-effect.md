@@ -10,8 +10,8 @@ after its repetition.
 **Fix:** A plain write ignores that lack of space, and stays buffered like any other. `fsync` reports the error.
 
 **Rejected:** Waiting for space would block the job until somebody removes files. An exact refusal needs the upload before the write takes effect,
-which was not built.
+which the second fix of KB54 added later.
 
-**Cost:** That write is not saved when it returns, which remains of KB54.
+**Cost:** Until then, that write was not saved when it returned.
 
 **Test:** `failed_append_to_mixed_log_takes_effect.py`.

@@ -132,6 +132,9 @@ struct WriteState {
   RangeSet logged_intent;
   // Pages that a writable mapping may change without a request. They stay in the intent.
   RangeSet mapped_ranges;
+  // From the first compaction that could not read its segment until the next complete flush. After
+  // this time, a flush fails instead of repeating it.
+  std::optional<TimePoint> compaction_deadline;
   // Set by page write-back, and cleared when a renewal reports it as progress of a revoke.
   bool has_recent_writeback = false;
 };
@@ -195,7 +198,8 @@ struct CachedInode {
   // Bits that are being given up. Only write-back may use them.
   CapabilityBits suspended_bits = 0;
   bool is_invalidating_kernel = false;
-  // The suspended bits cannot be given up until the data servers have space for the writes.
+  // The suspended bits cannot be given up until the data servers have space for the writes, or
+  // can read the segment that these must be merged with.
   bool is_waiting_for_space = false;
   bool is_pinned = false;
   bool is_acquiring = false;
@@ -212,7 +216,9 @@ struct CachedInode {
   uint64_t fill_generation = 0;
   // Operations that waited for the present grant and have not finished. A revoke waits for them.
   uint32_t protected_operation_count = 0;
-  // Notified when bits, the intent, a page load or the count above changes.
+  // Running reads whose earlier attempts were too slow for that. A revoke waits longer for them.
+  uint32_t starved_read_count = 0;
+  // Notified when bits, the intent, a page load or one of the two counts above changes.
   Condition changed;
   Semaphore surrender_lock;
   // Held while a commit that changes the data is prepared or unanswered.

@@ -21,6 +21,9 @@
 namespace capfs {
 namespace {
 
+// After this many attempts of one read, revokes wait for its fetch.
+constexpr int kMaxPreemptedReadAttempts = 2;
+
 Result<void> check_complete(const proto::Attributes& inode) {
   if (inode.incomplete_ranges().empty()) return {};
   return make_error(ErrorCode::kLostWrite, "inode_id={} is incomplete", inode.inode_id());
@@ -316,16 +319,22 @@ Task<Result<ReadResult>> Client::read(ReadRequest request) {
     if (result) co_return *std::move(result);
   }
   const CapabilityBits bits = request.needs_exclusive_access ? kExclusiveBits : kSharedBits;
-  for (bool is_first_attempt = true;; is_first_attempt = false) {
+  for (int attempt_index = 0;; ++attempt_index) {
     CAPFS_CO_RETURN_IF_ERROR(co_await (
         request.needs_exclusive_access
             ? components_->writer.prepare_mapped_writes(inode, request.offset, end, &protection)
             : acquire_bits(inode, bits, &protection)));
     CAPFS_CO_ASSIGN_OR_RETURN(const FillToken token, FillToken::issue(inode, kSharedBits));
-    if (is_first_attempt) {
+    if (attempt_index == 0) {
       components_->stager.record_read(*inode, request.offset, request.size);
       components_->reader.read_ahead(token, *file, request.offset, request.size);
     }
+    const uint32_t starved_count = attempt_index >= kMaxPreemptedReadAttempts ? 1 : 0;
+    inode->starved_read_count += starved_count;
+    const absl::Cleanup end_attempt = [&] {
+      inode->starved_read_count -= starved_count;
+      if (starved_count > 0) inode->changed.notify_all();
+    };
     Result<ReadResult> result =
         co_await components_->reader.read(token, request.offset, request.size);
     if (has_error(result, ErrorCode::kStaleFill)) continue;

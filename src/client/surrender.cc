@@ -8,6 +8,7 @@ namespace capfs {
 namespace {
 
 constexpr Duration kMaxProtectionDelay = 1s;
+constexpr Duration kMaxStarvedReadDelay = 30s;
 constexpr Duration kReleaseInterval = 500ms;
 constexpr Duration kSpacePollInterval = 100ms;
 // Requests of other clients fail after they have waited at most this long for full data servers.
@@ -53,14 +54,21 @@ Task<bool> CapabilitySurrender::surrender_bits(InodePointer inode, CapabilityBit
   const auto lock = co_await inode->surrender_lock.acquire();
   // Lets the operations that the latest grant has woken take their protection.
   co_await yield_to_loop(loop_);
-  const TimePoint deadline = loop_.get_time() + kMaxProtectionDelay;
+  const TimePoint start_time = loop_.get_time();
   std::shared_ptr<void> preparation;
   while (true) {
     if (!preparation) {
       preparation =
           co_await kernel_cache_.prepare_revoke(inode->id, inode->held_bits & ~retained_bits);
     }
-    if (inode->protected_operation_count == 0 || loop_.get_time() >= deadline) break;
+    const bool has_starved_read = inode->starved_read_count > 0 &&
+                                  !has_bits(retained_bits, kSharedBits) &&
+                                  inode->can_use(kSharedBits);
+    const TimePoint deadline =
+        start_time + (has_starved_read ? kMaxStarvedReadDelay : kMaxProtectionDelay);
+    if ((inode->protected_operation_count == 0 && !has_starved_read) ||
+        loop_.get_time() >= deadline)
+      break;
     co_await inode->changed.wait_for(deadline - loop_.get_time());
   }
   if (generation != inode->session.get_generation()) co_return false;
@@ -92,17 +100,20 @@ Task<> CapabilitySurrender::commit_all_writes(InodePointer inode) {
   inode->writes.is_content_final = true;
   // The first flush also waits for a commit in progress.
   do {
-    if (!has_error(co_await flusher_.flush(inode), ErrorCode::kNoSpace)) continue;
+    const Result<void> result = co_await flusher_.flush(inode);
+    if (result || has_error(result, ErrorCode::kLostWrite)) continue;
     // The application may now truncate the file.
     inode->writes.is_content_final = false;
     if (!std::exchange(inode->is_waiting_for_space, true)) {
-      spdlog::warn("the buffered writes of inode_id={} wait for space on the data servers",
-                   inode->id);
+      spdlog::warn("the buffered writes of inode_id={} wait: {}", inode->id,
+                   result.error().message);
       inode->changed.notify_all();
       report_time = loop_.get_time() + kNoSpaceReportInterval;
     } else if (loop_.get_time() >= report_time && revoked_inodes_.contains(inode->id)) {
       proto::SessionRequest request;
       request.mutable_report_no_space()->set_inode_id(inode->id);
+      request.mutable_report_no_space()->set_has_unreadable_source(
+          !has_error(result, ErrorCode::kNoSpace));
       inode->session.post(std::move(request));
       report_time = loop_.get_time() + kNoSpaceReportInterval;
     }
@@ -156,6 +167,7 @@ std::vector<InodeId> CapabilitySurrender::find_progressing_revokes(ShardId shard
     const bool is_flushing = inode->flush_lock.get_used_count() > 0 && !uploader_.is_stalled();
     if (std::exchange(inode->writes.has_recent_writeback, false) || is_flushing ||
         inode->is_waiting_for_space ||
+        (inode->starved_read_count > 0 && inode->can_use(kSharedBits)) ||
         get_remaining_hold_time(*inode, options_, loop_.get_time()) > 0s) {
       inode_ids.push_back(inode_id);
     }

@@ -15,6 +15,7 @@
 namespace capfs::fuse {
 namespace {
 
+constexpr Duration kSpacePollInterval = 100ms;
 constexpr uint64_t kAccessLockCapacity = uint64_t{1} << 32;
 constexpr uint64_t kMaxSmallReadBytes = 16 * kKiB;
 
@@ -197,10 +198,15 @@ HandlerTask DataHandlers::write_exclusively(Request* request, NodePointer node, 
                       context_.client.get_cached_size(node->inode_id, kBuffer))) {
     permit.reset();
     Result<void> saving = co_await context_.client.sync(handle);
-    // Another writer's loss fails a sync, but not a plain write. Nor does a lack of space: the
-    // write stays buffered, so its caller must not repeat it.
-    if (!should_sync &&
-        (has_error(saving, ErrorCode::kLostWrite) || has_error(saving, ErrorCode::kNoSpace))) {
+    // The servers have filled up since they took the bytes. An error would make the caller repeat
+    // a write that has taken effect.
+    while (!should_sync && has_error(saving, ErrorCode::kNoSpace)) {
+      CAPFS_CO_RETURN_IF_ERROR(co_await check_not_cancelled());
+      co_await sleep_for(context_.loop, kSpacePollInterval);
+      saving = co_await context_.client.sync(handle);
+    }
+    // Another writer's loss fails a sync, but not a plain write.
+    if (!should_sync && has_error(saving, ErrorCode::kLostWrite)) {
       saving = context_.client.check_handle(handle);
     }
     CAPFS_CO_RETURN_IF_ERROR(saving);

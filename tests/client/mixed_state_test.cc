@@ -159,6 +159,32 @@ TEST_F(MixedStateTest, DeathDuringCompactionLeavesTheLogComplete) {
   EXPECT_TRUE(has_content(read_file(cluster->get_client(2), "/log"), content));
 }
 
+TEST_F(MixedStateTest, LargeAppendOnFullServersFailsWithoutEffect) {
+  enter_mixed_state();
+  set_data_disk_conditions({.capacity_bytes = 0});
+  EXPECT_ERROR(get_writer().run(append(get_writer(), writer_handle, generate_bytes(50'000))),
+               ErrorCode::kNoSpace);
+  get_writer().get_host().crash_processes();
+  EXPECT_TRUE(has_content(read_file(cluster->get_client(2), "/log"), content));
+}
+
+TEST_F(MixedStateTest, InlineAppendThatNeedsACompactionFailsWithoutEffectOnFullServers) {
+  enter_mixed_state();
+  alternate((kMaxSegmentInlineBytes - content.size()) / 1000, 1000);
+  set_data_disk_conditions({.capacity_bytes = 0});
+  EXPECT_ERROR(get_writer().run(append(get_writer(), writer_handle, generate_bytes(6000))),
+               ErrorCode::kNoSpace);
+  get_writer().get_host().crash_processes();
+  EXPECT_TRUE(has_content(read_file(cluster->get_client(2), "/log"), content));
+}
+
+TEST_F(MixedStateTest, LargeAppendIsUploadedOnce) {
+  enter_mixed_state();
+  append_line(50'000);
+  read_new_bytes();
+  EXPECT_EQ(get_writer().get_metric("capfs_client_uploaded_bytes_total"), 50'000);
+}
+
 TEST_F(MixedStateTest, ConcurrentAppendsGetDistinctOffsets) {
   const FileHandle other_handle = open_file(get_reader(), "/log", true);
   for (size_t index = 0; index < 100; ++index) {

@@ -1,9 +1,7 @@
 #!/usr/bin/env python3
-# Expected failure: KB120 (race)
 """26 MiB of scattered 512-byte writes to 100 files of 16 MiB, then syncfs(), with the default memory limits.
 
-The options allow 768 MiB (docs/sizing.md). Correct: the daemon's peak resident memory stays below 1,024 MiB.
-The peak varies between runs, from 994 to 1,030 MiB, so a run can stay below that limit.
+The options allow 768 MiB (docs/sizing.md). Correct: the daemon's peak resident memory stays below that.
 WITHOUT_TRIGGER=1 makes the same writes adjacent, so that no segment needs a compaction.
 """
 import os
@@ -13,7 +11,7 @@ from harness import LIBC, Result, require_condition, run_reproduction
 from support_clients import HAS_TRIGGER, MIB, read_metric, read_peak_memory_mib
 
 FILE_COUNT, SEGMENT_COUNT, WRITES_PER_SEGMENT = 100, 16, 33
-MAX_MEMORY_MIB = 1024
+MAX_MEMORY_MIB = 768
 
 
 def check_behavior(cluster):

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB54 (race)
 """A write to a log in the mixed state is saved when it returns, or fails, also on full data servers.
 
 Two mounts append small records. Mount 0 then appends a large record, and is killed.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB120
 """A job fills a shared mapping of 1,200 MiB while the data servers are full.
 
 The mount has --spill-size 64MiB and the default memory limits, which allow 768 MiB (docs/sizing.md). Correct: the job

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB26 (race)
 """A reader's fetches take 1.5 s, while another mount keeps overwriting the file.
 
 Correct: one read returns within 20 s. With WITHOUT_TRIGGER=1, the writer overwrites another file.

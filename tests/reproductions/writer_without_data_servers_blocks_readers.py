@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB141
 """A holder whose flush makes no progress delays a conflicting request by about two leases.
 
 One worker has buffered writes, and then loses its route to the data servers, but not to the metadata servers. All servers

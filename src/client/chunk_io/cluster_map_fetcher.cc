@@ -38,8 +38,11 @@ void ClusterMapFetcher::observe_version(ServerIndex server_index, uint64_t map_v
 }
 
 Task<Result<void>> ClusterMapFetcher::fetch_current_map() {
-  co_return install_reply(
-      co_await root_shard_.call<proto::GetClusterMapResponse>(make_request(), kFetchOptions));
+  const TimePoint start_time = loop_.get_time();
+  CAPFS_CO_RETURN_IF_ERROR(install_reply(
+      co_await root_shard_.call<proto::GetClusterMapResponse>(make_request(), kFetchOptions)));
+  confirmation_time_ = std::max(confirmation_time_, start_time);
+  co_return {};
 }
 
 Task<Result<void>> ClusterMapFetcher::fetch_from_data_server(Address address) {

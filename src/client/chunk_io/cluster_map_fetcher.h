@@ -19,6 +19,8 @@ class ClusterMapFetcher {
   void observe_version(ServerIndex server_index, uint64_t map_version);
   // Succeeds once the map is at least as new as the root shard's was when the call began.
   Task<Result<void>> fetch_current_map();
+  // When the last successful such call began.
+  TimePoint get_confirmation_time() const { return confirmation_time_; }
 
  private:
   proto::GetClusterMapRequest make_request() const;
@@ -31,6 +33,7 @@ class ClusterMapFetcher {
   DataServerCaller& caller_;
   LeaderClient& root_shard_;
   const std::vector<ServerConfig>& data_servers_;
+  TimePoint confirmation_time_ = TimePoint::min();
   bool is_refreshing_ = false;
   TaskScope tasks_;
 };

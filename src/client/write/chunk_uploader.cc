@@ -12,6 +12,9 @@ constexpr uint64_t kMaxConcurrentUploads = 32;
 constexpr int kMaxRecipeCount = 4;
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kStallTimeout = 1s;
+// Much longer than the root shard needs to find that the data servers themselves have failed.
+constexpr Duration kIsolationTimeout = 15s;
+constexpr Duration kMaxMapAge = 3s;
 
 }  // namespace
 
@@ -37,13 +40,42 @@ void ChunkUploader::start_upload(Session& session, std::shared_ptr<DirtyChunk> c
   memory_bytes_ += chunk->size;
   const proto::TransferClass transfer_class = classify_transfer(file_size, chunk->size);
   tasks_.spawn(run_upload({session, session.get_generation(), std::move(chunk), transfer_class}));
+  if (monitor_.get_task_count() == 0) monitor_.spawn(monitor_isolation());
 }
 
 Task<bool> ChunkUploader::wait_for_progress() { return progress_.wait_for(kRetryDelay); }
 
 bool ChunkUploader::is_stalled() const {
+  if (isolation_start_time_ && loop_.get_time() - *isolation_start_time_ > kIsolationTimeout)
+    return true;
   return tasks_.get_task_count() > 0 && transfer_count_ == 0 &&
          loop_.get_time() - last_progress_time_ > kStallTimeout;
+}
+
+bool ChunkUploader::is_isolated() const {
+  if (chunk_io_.get_map_fetcher().get_confirmation_time() < loop_.get_time() - kMaxMapAge)
+    return false;
+  const DataServerCaller& caller = chunk_io_.get_caller();
+  bool has_writable_copyset = false;
+  for (const proto::Copyset& copyset : caller.get_map()->copysets()) {
+    if (!is_writable(copyset)) continue;
+    has_writable_copyset = true;
+    for (const proto::CopysetMember& member : copyset.members()) {
+      if (is_active(member) && !caller.is_silent(member.server_index())) return false;
+    }
+  }
+  return has_writable_copyset;
+}
+
+Task<> ChunkUploader::monitor_isolation() {
+  do {
+    co_await sleep_for(loop_, kStallTimeout);
+    if (tasks_.get_task_count() == 0 || !is_isolated()) {
+      isolation_start_time_.reset();
+    } else if (!isolation_start_time_) {
+      isolation_start_time_ = loop_.get_time();
+    }
+  } while (tasks_.get_task_count() > 0);
 }
 
 void ChunkUploader::release_memory(DirtyChunk& chunk) {

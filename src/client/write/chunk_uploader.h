@@ -23,7 +23,7 @@ class ChunkUploader {
 
   // True while the data servers refuse a chunk for lack of space.
   bool is_out_of_space() const { return refused_chunk_count_ > 0; }
-  // True if uploads are pending, but wait for this machine and not for the data servers.
+  // True if uploads wait for this machine or its network, and not for the data servers.
   bool is_stalled() const;
   // The memory of chunks that are being uploaded, which needs no flush to be freed.
   uint64_t get_memory_bytes() const { return memory_bytes_; }
@@ -43,6 +43,9 @@ class ChunkUploader {
     proto::TransferClass transfer_class;
   };
 
+  // True if the root shard calls a copyset writable, but no member of any answers this client.
+  bool is_isolated() const;
+  Task<> monitor_isolation();
   Task<> run_upload(Upload upload);
   Task<> upload_chunk(const Upload* upload);
   // Frees the memory of `chunk` and of its `slice` if the cache disk takes it.
@@ -69,7 +72,9 @@ class ChunkUploader {
   uint32_t transfer_count_ = 0;
   uint32_t refused_chunk_count_ = 0;
   TimePoint last_progress_time_;
+  std::optional<TimePoint> isolation_start_time_;
   TaskScope tasks_;
+  TaskScope monitor_;
 };
 
 }  // namespace capfs

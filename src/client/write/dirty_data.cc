@@ -26,15 +26,20 @@ void DirtyData::write(uint64_t offset, const Buffer& data, const DirtyMemory::Ch
   }
 }
 
+void DirtyData::write_chunk(uint64_t offset, std::shared_ptr<DirtyChunk> chunk) {
+  const uint64_t end = offset + chunk->size;
+  erase(offset, end);
+  byte_count_ += chunk->size;
+  pieces_.assign(offset, end, {.chunk = std::move(chunk)});
+}
+
 void DirtyData::mark_as_lost(uint64_t begin, uint64_t end) {
   while (begin < end) {
     const uint64_t piece_end = std::min(end, ((begin / kSegmentSize) + 1) * kSegmentSize);
     auto chunk = std::make_shared<DirtyChunk>();
     chunk->size = static_cast<uint32_t>(piece_end - begin);
     chunk->is_lost = true;
-    erase(begin, piece_end);
-    byte_count_ += chunk->size;
-    pieces_.assign(begin, piece_end, {.chunk = std::move(chunk)});
+    write_chunk(begin, std::move(chunk));
     begin = piece_end;
   }
 }

@@ -45,6 +45,8 @@ class DirtyData {
   using Piece = IntervalMap<DirtyPiece>::Interval;
 
   void write(uint64_t offset, const Buffer& data, const DirtyMemory::Charge& charge);
+  // The same with a sealed `chunk`, which must not cross a segment boundary at `offset`.
+  void write_chunk(uint64_t offset, std::shared_ptr<DirtyChunk> chunk);
   // Replaces [begin, end) with lost pieces: reads fail, and a flush commits them as incomplete.
   void mark_as_lost(uint64_t begin, uint64_t end);
   // Removes the bytes at and beyond `size`.

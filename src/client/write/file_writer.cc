@@ -54,8 +54,16 @@ Task<Result<WriteResult>> FileWriter::write(std::shared_ptr<OpenFile> file, Writ
       size > 0 && size <= std::min(options_.mixed_write_bytes, kMaxMixedWriteBytes);
   const bool needs_bits = !is_small || request.needs_exclusive_access || request.required_file_size;
   int mixed_attempt_count = 0;
+  int preparation_count = 0;
+  std::optional<uint64_t> prepared_version;
+  std::shared_ptr<DirtyChunk> chunk;
+  uint64_t chunk_generation = 0;
   OperationProtection protection;
   while (true) {
+    if (std::exchange(chunk_generation, inode->session.get_generation()) !=
+        inode->session.get_generation()) {
+      chunk.reset();
+    }
     CAPFS_CO_RETURN_IF_ERROR(check_accepting_writes());
     CAPFS_CO_RETURN_IF_ERROR(file->check_for_lost_writes());
     CAPFS_CO_RETURN_IF_ERROR(co_await check_not_cancelled());
@@ -93,6 +101,17 @@ Task<Result<WriteResult>> FileWriter::write(std::shared_ptr<OpenFile> file, Writ
       CAPFS_CO_RETURN_IF_ERROR(co_await remove_file_capabilities(inode));
       continue;
     }
+    // The caller commits a write to a mixed file at once, and can then no longer refuse it.
+    if (inode->is_mixed && preparation_count < kMaxMixedWriteAttempts &&
+        prepared_version != inode->attributes.data_version()) {
+      ++preparation_count;
+      prepared_version = inode->attributes.data_version();
+      protection = protect_operation(inode);
+      const Result<void> preparation =
+          co_await flusher_.prepare_write(inode, offset, request.data, &chunk);
+      if (has_error(preparation, ErrorCode::kNoSpace)) CAPFS_CO_RETURN_IF_ERROR(preparation);
+      continue;
+    }
     relieve_memory_pressure(size + kBytesPerWrite);
     if (!memory_.has_room(size + kBytesPerWrite)) {
       co_await memory_.wait_for_release(kMemoryPollInterval);
@@ -100,7 +119,7 @@ Task<Result<WriteResult>> FileWriter::write(std::shared_ptr<OpenFile> file, Writ
       schedule_write_back(inode, /*is_urgent=*/false);
       co_await widen_intent(inode, offset, offset + size);
     } else {
-      buffer_write(inode, offset, request.data);
+      buffer_write(inode, offset, request.data, std::move(chunk));
       co_return WriteResult{offset, inode->get_reported_size()};
     }
   }
@@ -145,6 +164,11 @@ Task<Result<void>> FileWriter::prepare_mapped_writes(InodePointer inode, uint64_
     CAPFS_CO_RETURN_IF_ERROR(check_accepting_writes());
     const uint64_t mapped_end = std::min(end, inode->get_size());
     if (begin >= mapped_end) co_return Result<void>();
+    // The write-back of a page can neither be refused nor wait for space.
+    if (uploader_.is_out_of_space() && !memory_.has_room(0)) {
+      co_return make_error(ErrorCode::kNoSpace, "the data servers have no space for dirty_bytes={}",
+                           memory_.get_used_bytes());
+    }
     if (is_covered_by_intent(*inode, begin, mapped_end)) {
       inode->writes.mapped_ranges.add(begin, mapped_end);
       if (inode->writable_handle_count > 0) mapped_files_.emplace(inode->id, inode);
@@ -155,10 +179,15 @@ Task<Result<void>> FileWriter::prepare_mapped_writes(InodePointer inode, uint64_
   }
 }
 
-void FileWriter::buffer_write(const InodePointer& inode, uint64_t offset, const Buffer& data) {
+void FileWriter::buffer_write(const InodePointer& inode, uint64_t offset, const Buffer& data,
+                              std::shared_ptr<DirtyChunk> chunk) {
   const uint64_t end = offset + data.size();
   WriteState& writes = inode->writes;
-  writes.dirty_data.write(offset, data, memory_.charge(data.size() + kBytesPerWrite));
+  if (chunk && offset / kSegmentSize == (end - 1) / kSegmentSize) {
+    writes.dirty_data.write_chunk(offset, std::move(chunk));
+  } else {
+    writes.dirty_data.write(offset, data, memory_.charge(data.size() + kBytesPerWrite));
+  }
   writes.modification_time = make_file_time(loop_.get_wall_time_ns());
   writes.is_modification_time_sent = false;
   for (const auto& pointer : inode->reads.active_reads) {

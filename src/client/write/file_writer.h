@@ -29,6 +29,7 @@ class FileWriter {
   Task<Result<void>> truncate(InodePointer inode, uint64_t size, std::shared_ptr<OpenFile> file);
   Task<Result<void>> allocate(std::shared_ptr<OpenFile> file, AllocateRequest request);
   // Waits for the exclusive bits, and for an intent that covers stores to the pages [begin, end).
+  // Fails with kNoSpace while such stores exceed the dirty memory and the data servers are full.
   Task<Result<void>> prepare_mapped_writes(InodePointer inode, uint64_t begin, uint64_t end,
                                            OperationProtection* protection);
 
@@ -50,7 +51,9 @@ class FileWriter {
   Task<Result<WriteResult>> write_back_page(std::shared_ptr<OpenFile> file, WriteRequest request);
   // Starts commits if too much of the dirty memory waits for one.
   void relieve_memory_pressure(uint64_t byte_count);
-  void buffer_write(const InodePointer& inode, uint64_t offset, const Buffer& data);
+  // `chunk` is null, or has been uploaded with the start of `data`.
+  void buffer_write(const InodePointer& inode, uint64_t offset, const Buffer& data,
+                    std::shared_ptr<DirtyChunk> chunk = nullptr);
   Task<> run_write_back(InodePointer inode);
 
   EventLoop& loop_;

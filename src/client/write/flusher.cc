@@ -23,6 +23,8 @@ constexpr int kElapsedTimePerStepInterval = 16;
 constexpr int kMaxStepIntervalFactor = 12;
 constexpr Duration kCompactionTimeout = 60s;
 constexpr Duration kCompactionRetryDelay = 1s;
+// The fetched, the concatenated and the compressed bytes of a segment, and a margin.
+constexpr uint64_t kBytesPerCompaction = 8 * kSegmentSize;
 
 proto::Extent make_extent(uint64_t begin, uint64_t end, const DirtyChunk& chunk,
                           uint32_t chunk_offset) {
@@ -55,9 +57,10 @@ RangeSet get_retained_intent(const CachedInode& inode) {
   return intent;
 }
 
-Task<> record_lack_of_space(Task<Result<void>> flush, Result<void>* result) {
+Task<> record_unsaved_writes(Task<Result<void>> flush, Result<void>* result) {
   Result<void> flush_result = co_await flush;
-  if (has_error(flush_result, ErrorCode::kNoSpace)) *result = std::move(flush_result);
+  if (!flush_result && !has_error(flush_result, ErrorCode::kLostWrite))
+    *result = std::move(flush_result);
 }
 
 }  // namespace
@@ -73,7 +76,9 @@ Flusher::Flusher(EventLoop& loop, InodeTable& inodes, ChunkUploader& uploader, F
       memory_(memory),
       options_(options),
       compaction_count_(metrics.add_counter("capfs_client_compactions_total",
-                                            "Fragmented segments rewritten as one chunk")) {}
+                                            "Fragmented segments rewritten as one chunk")),
+      compaction_slots_(loop,
+                        std::max<uint64_t>(options.dirty_memory_bytes / kBytesPerCompaction, 1)) {}
 
 Result<void> Flusher::Flush::check_session() const {
   if (inode->session.get_generation() == session_generation) return {};
@@ -81,12 +86,15 @@ Result<void> Flusher::Flush::check_session() const {
                     inode->id);
 }
 
+bool Flusher::can_be_inline(size_t size) const {
+  return size <= std::min<size_t>(options_.inline_data_bytes, kMaxSegmentInlineBytes);
+}
+
 void Flusher::seal_segment(CachedInode& inode, uint64_t segment_index, uint64_t min_bytes) {
   std::shared_ptr<DirtyChunk> chunk =
       inode.writes.dirty_data.seal_segment(segment_index, min_bytes, memory_);
   if (!chunk) return;
-  chunk->is_inline =
-      chunk->size <= std::min<size_t>(options_.inline_data_bytes, kMaxSegmentInlineBytes);
+  chunk->is_inline = can_be_inline(chunk->size);
   if (!chunk->is_inline) uploader_.start_upload(inode.session, std::move(chunk), inode.get_size());
 }
 
@@ -113,6 +121,7 @@ Task<Result<void>> Flusher::flush(InodePointer inode) {
     CAPFS_CO_RETURN_IF_ERROR(co_await commit_step(&flush, remaining.first(segment_count)));
     remaining = remaining.subspan(segment_count);
   } while (!remaining.empty());
+  inode->writes.compaction_deadline.reset();
   co_return Result<void>();
 }
 
@@ -177,7 +186,7 @@ Task<Result<void>> Flusher::flush_files(std::vector<InodePointer> files) {
   std::vector<Task<>> flushes;
   flushes.reserve(files.size());
   for (InodePointer& file : files)
-    flushes.push_back(record_lack_of_space(flush(std::move(file)), &result));
+    flushes.push_back(record_unsaved_writes(flush(std::move(file)), &result));
   co_await wait_for_all(loop_, std::move(flushes));
   co_return result;
 }
@@ -221,22 +230,24 @@ Task<Result<void>> Flusher::build_extents(const Flush* flush, SegmentCommit* seg
       segment->extents.push_back(make_extent(begin, end, *piece.chunk, piece.chunk_offset));
     }
   }
-  Result<void> result;
   while (true) {
-    result = co_await compact_if_needed(flush, segment);
+    const Result<void> result = co_await compact_if_needed(flush, segment);
     CAPFS_CO_RETURN_IF_ERROR(flush->check_session());
     if (result || has_error(result, ErrorCode::kNoSpace)) co_return result;
     if (has_error(result, ErrorCode::kStaleFill)) continue;
-    // Every replica may fail a read for a short time.
-    const TimePoint now = loop_.get_time();
-    flush->compaction_deadline = flush->compaction_deadline.value_or(now + kCompactionTimeout);
-    if (now >= *flush->compaction_deadline || flush->is_file_unreachable) break;
+    if (co_await check_unreachable(flush)) break;
+    // Every replica may fail its reads for some time.
     co_await sleep_for(loop_, kCompactionRetryDelay);
     CAPFS_CO_RETURN_IF_ERROR(flush->check_session());
+    std::optional<TimePoint>& deadline = flush->inode->writes.compaction_deadline;
+    deadline = deadline.value_or(loop_.get_time() + kCompactionTimeout);
+    if (loop_.get_time() >= *deadline) {
+      co_return make_error(ErrorCode::kIoError,
+                           "cannot compact segment_index={} of inode_id={}: {}",
+                           segment->segment_index, inode.id, result.error().format());
+    }
   }
 
-  spdlog::error("cannot compact segment_index={} of inode_id={}: {}", segment->segment_index,
-                inode.id, result.error().format());
   for (const DirtyData::Piece& piece : segment->pieces) {
     add_affected_range(piece.begin, piece.end, inode.attributes.size(), segment->lost_ranges);
   }
@@ -262,6 +273,8 @@ Task<Result<void>> Flusher::compact_if_needed(const Flush* flush, SegmentCommit*
     co_return Result<void>();
   }
 
+  const Semaphore::Permit slot = co_await compaction_slots_.acquire();
+  CAPFS_CO_RETURN_IF_ERROR(token.check());
   std::vector<proto::Extent> extents = merged.find_extents(segment_begin, segment_end);
   const uint64_t begin = extents.front().offset();
   const uint64_t end = extents.back().offset() + extents.back().length();
@@ -288,6 +301,40 @@ Task<Result<void>> Flusher::compact_segment(InodePointer inode, uint64_t segment
   CAPFS_CO_RETURN_IF_ERROR(co_await compact_if_needed(&flush, &segment));
   if (!segment.compacted_chunk) co_return Result<void>();
   co_return co_await commit_segments(&flush, std::span(&segment, 1));
+}
+
+Task<Result<void>> Flusher::prepare_write(InodePointer inode, uint64_t offset, Buffer data,
+                                          std::shared_ptr<DirtyChunk>* chunk) {
+  const Flush preparation{inode, inode->session.get_generation()};
+  if (!inode->writes.dirty_data.empty()) CAPFS_CO_RETURN_IF_ERROR(co_await flush(inode));
+  if (!can_be_inline(data.size()) && !*chunk) {
+    const auto upload = std::make_shared<DirtyChunk>();
+    upload->size = static_cast<uint32_t>(std::min<uint64_t>(data.size(), kSegmentSize));
+    upload->content.assign(0, data.slice(0, upload->size));
+    uploader_.start_upload(inode->session, upload, inode->get_size());
+    CAPFS_CO_RETURN_IF_ERROR(co_await wait_for_chunk(&preparation, upload.get()));
+    if (upload->reference) *chunk = upload;
+  }
+
+  const uint64_t segment_index = offset / kSegmentSize;
+  const uint64_t segment_end = (segment_index + 1) * kSegmentSize;
+  CAPFS_CO_ASSIGN_OR_RETURN(const FillToken token, FillToken::issue_for_flush(inode));
+  CAPFS_CO_ASSIGN_OR_RETURN(
+      const auto extents,
+      co_await metadata_.find_extents(token, segment_index * kSegmentSize, segment_end));
+  proto::Extent written;
+  written.set_offset(offset);
+  written.set_length(static_cast<uint32_t>(std::min<uint64_t>(data.size(), segment_end - offset)));
+  if (*chunk) {
+    *written.mutable_chunk() = *(*chunk)->reference;
+  } else {
+    written.set_inline_data(std::string(data.get_view().substr(0, written.length())));
+  }
+  ExtentMap merged;
+  for (const proto::Extent& extent : extents) merged.overlay(extent);
+  merged.overlay(written);
+  if (merged.is_segment_within_limits(segment_index)) co_return Result<void>();
+  co_return co_await compact_segment(inode, segment_index);
 }
 
 Task<Result<void>> Flusher::commit_segments(const Flush* flush, std::span<SegmentCommit> segments) {

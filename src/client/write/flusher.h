@@ -23,9 +23,10 @@ class Flusher {
   // Commits the writes that have returned, and reduces the intent to the later ones. It works
   // while the bits are suspended, and waits for unreachable servers. Writes that it has to report
   // as lost increase CachedInode::loss_count. Fails with kLostWrite if the session ends.
-  // Fails with kNoSpace, and keeps the writes buffered, if the data servers are full.
+  // Keeps the writes buffered, and fails with kNoSpace if the data servers are full, or with
+  // kIoError if a segment that needs a compaction has been unreadable for a minute.
   Task<Result<void>> flush(InodePointer inode);
-  // Flushes the files concurrently. Fails only with kNoSpace; the InodeTable records the losses.
+  // Flushes the files concurrently. Never fails with kLostWrite; the InodeTable records the losses.
   Task<Result<void>> flush_files(std::vector<InodePointer> files);
 
   // Commits a new size and discards the buffered writes beyond it. Fails with kCapabilityNotHeld,
@@ -39,6 +40,11 @@ class Flusher {
   // Rewrites the committed content of a segment as one chunk, which needs no intent. Has no effect
   // without kWrite or if it fails.
   Task<Result<void>> compact_segment(InodePointer inode, uint64_t segment_index);
+  // Does what needs space on the data servers for a write of `data` at `offset` before that write
+  // is buffered, and changes no byte. Fails with kNoSpace. Sets a null `*chunk` to an uploaded
+  // chunk of the first segment size of `data`, unless that can be inline.
+  Task<Result<void>> prepare_write(InodePointer inode, uint64_t offset, Buffer data,
+                                   std::shared_ptr<DirtyChunk>* chunk);
 
  private:
   // The sealed pieces of one segment when the flush began, and what to commit for them.
@@ -60,10 +66,9 @@ class Flusher {
     TimePoint next_step_time{};
     std::optional<TimePoint> first_step_time{};
     mutable bool is_file_unreachable = false;  // Caches a true check_unreachable().
-    // Until when compactions are retried, from the first one that could not read its segment.
-    mutable std::optional<TimePoint> compaction_deadline{};
   };
 
+  bool can_be_inline(size_t size) const;
   // Waits until all of `segments` are durable or a step is due. Moves those to commit to the front,
   // and returns their count.
   Task<size_t> wait_for_step(Flush* flush, std::span<SegmentCommit> segments);
@@ -88,6 +93,7 @@ class Flusher {
   const ClientOptions& options_;
   Counter& compaction_count_;
   std::map<ShardId, Semaphore> commit_slots_;
+  Semaphore compaction_slots_;
 };
 
 }  // namespace capfs
