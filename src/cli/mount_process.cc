@@ -79,6 +79,11 @@ Result<std::unique_ptr<fuse::ReadGate>> create_read_gate(const MountProcessOptio
   return std::move(gate).value_or(nullptr);
 }
 
+Task<Result<uint64_t>> fetch_file_size(Client* client, InodeId inode_id) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult file, co_await client->get_attributes(inode_id));
+  co_return file.attributes.size();
+}
+
 Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig& config,
                          const MountResources& resources) {
   ClientOptions client_options = options.client_options;
@@ -131,7 +136,8 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   sizes.set_capabilities({std::bind_front(&Client::get_cached_size, &client),
                           std::bind_front(&Client::hold_capability, &client),
                           std::bind_front(&Client::is_mixed, &client),
-                          std::bind_front(&Client::is_incomplete, &client)});
+                          std::bind_front(&Client::is_incomplete, &client),
+                          std::bind_front(fetch_file_size, &client)});
   fuse::DirectoryFollower follower(loop, client, dentries, nodes, locations);
   invalidator.set_follower(&follower);
   fuse::MappingTracker mappings(loop, client, kernel, invalidator.get_pages(), metrics);

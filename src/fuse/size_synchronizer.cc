@@ -324,6 +324,8 @@ Task<> SizeSynchronizer::poll_size(std::weak_ptr<Node> weak_node) {
     SizeState& state = node->size_state;
     state.is_size_polled = state.is_gate_closed && node->handles.readable_count > 0;
     if (!state.is_size_polled) co_return;
+    // An update would refuse their reads, or wait for them to close the file.
+    if (node->handles.hidden_reader_count > 0) continue;
     const Result<uint64_t> size = co_await capabilities_.fetch_size(node->inode_id);
     if (size && node->handles.readable_count > 0 && needs_synchronization(*node, *size)) {
       std::ignore = co_await synchronize_size(node, *size, /*is_exact=*/false);

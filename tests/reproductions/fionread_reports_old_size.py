@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Expected failure: KB83
+# Expected failure: KB83 (race)
 """ioctl(FIONREAD) on an open file must count the bytes that another mount has appended and synced.
 
 std::ifstream::readsome() and in_avail() of libstdc++ rely on it, so such a follower never reads the new bytes.

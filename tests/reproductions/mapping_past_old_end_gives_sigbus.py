@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Expected failure: KB23
+# Expected failure: KB23 (race)
 """A load from a mapped page that another mount has appended and synced returns its bytes.
 
 WITHOUT_TRIGGER=1 calls fstat before the load.
