@@ -82,6 +82,20 @@ TEST_F(StoreStallTest, LeaderWhoseStoreHangsIsReplaced) {
   EXPECT_NE(cluster->find_leader_host(), leader);
 }
 
+TEST_F(StoreStallTest, EachStalledLeaderIsReplacedByAHealthyReplicaWithinALease) {
+  for (int index = 0; index < 4; ++index) {
+    SimulatedHost* const leader = cluster->find_leader_host();
+    leader->get_disk().set_conditions({.store_miss_rate = 1, .store_miss_delay = 20s});
+    const auto save =
+        get_writer().start(get_writer().save_file(fmt::format("/file-{}", index), "content"));
+    ASSERT_TRUE(get_world().run_until_complete(save, kLeaseDuration));
+    EXPECT_OK(save.get_result());
+    EXPECT_NE(cluster->find_leader_host(), leader);
+    leader->get_disk().set_conditions({});
+    expect_no_eviction();
+  }
+}
+
 TEST_F(StoreStallTest, StoreErrorDuringACommandStopsOnlyThatReplicaUntilItEnds) {
   for (const DiskConditions& conditions :
        {DiskConditions{.read_error_rate = 1, .store_miss_rate = 1},

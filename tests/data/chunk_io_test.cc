@@ -345,6 +345,21 @@ TEST(PartitionTest, LeaderThatReachesTooFewDataServersTransfersItsRole) {
   }
 }
 
+TEST(PartitionTest, LeaderTransfersItsRoleAlsoAfterAnOutageOfTheDataServers) {
+  for (size_t index = 0; index < 3; ++index) {
+    DataCluster cluster({.metadata_server_count = 3});
+    cluster.get_world().advance_time(10s);
+    for (const char* name : {"data-0", "data-1"}) cluster.get_network().isolate_host(name);
+    cluster.get_world().advance_time(15s);
+    cluster.get_network().heal_partitions();
+    cluster.get_world().advance_time(10s);
+    cluster.get_network().partition_hosts({cluster.get_metadata_host(index).get_name()},
+                                          {"data-0", "data-1"});
+    cluster.get_world().advance_time(20s);
+    EXPECT_TRUE(cluster.get_status().is_fully_replicated()) << "index=" << index;
+  }
+}
+
 TEST(PartitionTest, ServerThatOnlyTheLeaderReachesIsExcluded) {
   DataCluster cluster;
   cluster.get_network().partition_hosts({"data-0"}, {"data-1", "data-2", "client"});

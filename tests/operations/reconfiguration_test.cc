@@ -268,6 +268,32 @@ TEST_F(UnreachableLeaderTest, LeaderThatNoClientReachesHandsOverAndDoesNotReturn
   EXPECT_EQ(cluster->sum_metadata_metric("capfs_shard_evictions_total"), 0);
 }
 
+TEST_F(UnreachableLeaderTest, EachLeaderHandsOverIfTheClientsLoseOneServerAfterAnother) {
+  for (int count = 0; count < 5; ++count) {
+    leader_name = cluster->find_leader_host()->get_name();
+    for (size_t index = 0; index < 3; ++index) cut_off_client(index);
+    get_world().advance_time(cluster->get_config().lease_duration);
+    ASSERT_NE(cluster->find_leader_host(), nullptr);
+    ASSERT_NE(cluster->find_leader_host()->get_name(), leader_name) << "count=" << count;
+    save_file(get_writer(), "/file-0", "changed");
+    cluster->get_network().heal_partitions();
+    get_world().advance_time(cluster->get_config().lease_duration);
+  }
+  EXPECT_EQ(cluster->sum_metadata_metric("capfs_shard_evictions_total"), 0);
+}
+
+TEST_F(UnreachableLeaderTest, LeadershipStopsMovingIfEachClientReachesAnotherServer) {
+  const std::vector<std::string> hosts = cluster->list_metadata_hosts();
+  for (size_t index = 0; index < 3; ++index) {
+    cluster->get_network().partition_hosts({cluster->get_client(index).get_host().get_name()},
+                                           {hosts[(index + 1) % 3], hosts[(index + 2) % 3]});
+  }
+  get_world().advance_time(60s);
+  const uint64_t term = cluster->find_replica(0)->get_status().term();
+  get_world().advance_time(60s);
+  EXPECT_EQ(cluster->find_replica(0)->get_status().term(), term);
+}
+
 TEST_F(UnreachableLeaderTest, OneClientKeepsItsSessionUntilItBlocksAnother) {
   cut_off_client(2);
   get_world().advance_time(60s);

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB29 (race)
 # Slow: the store needs a snapshot
 """One table read of a shard's leader takes 20 s, and the disks of both followers are healthy.
 

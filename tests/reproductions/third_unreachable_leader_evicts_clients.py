@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB197 (race)
 """A client that reaches a majority of a shard's servers keeps its buffered writes, also after earlier faults.
 
 A client with a lock is cut off from the leader three times, as during a rolling change of the servers' firewalls. Each fault

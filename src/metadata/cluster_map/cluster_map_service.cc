@@ -6,12 +6,15 @@
 #include "metadata/cluster_map/data_status.h"
 #include "metadata/cluster_map/failure_detector.h"
 #include "metadata/cluster_map/map_restore.h"
+#include "protocol/data.pb.h"
 
 namespace capfs {
 namespace {
 
 constexpr Duration kStatusPollTimeout = 1s;
 constexpr Duration kStatusPollInterval = 2ms;
+constexpr Duration kPingInterval = 250ms;
+constexpr Duration kPingTimeout = 1s;
 
 void log_server_changes(const proto::ClusterMap& previous, const proto::ClusterMap& next) {
   for (int index = 0; index < previous.servers_size(); ++index) {
@@ -21,6 +24,22 @@ void log_server_changes(const proto::ClusterMap& previous, const proto::ClusterM
     spdlog::info("cluster map version={}: server={} is_up={} is_full={} boot_id={:x} disk_id={:x}",
                  next.version(), after.name(), after.is_up(), after.is_full(), after.boot_id(),
                  after.disk_id());
+  }
+}
+
+// A leader gives up if data servers are silent, because the fault may be its own. An answer from
+// one of `addresses` shows that it may lead again.
+Task<> end_decline_after_contact(ReplicaContext* context, std::vector<Address> addresses) {
+  EventLoop& loop = context->get_loop();
+  const TimePoint deadline = loop.get_time() + kUnreachableDeclineDuration;
+  for (size_t index = 0; loop.get_time() < deadline; ++index) {
+    co_await sleep_for(loop, kPingInterval);
+    if (co_await context->get_endpoint().call<proto::PingDataServerResponse>(
+            addresses[index % addresses.size()], proto::PingDataServerRequest(),
+            {.timeout = kPingTimeout, .priority = Priority::kHigh})) {
+      context->end_leadership_decline();
+      co_return;
+    }
   }
 }
 
@@ -83,11 +102,28 @@ class ClusterMapService final : public ReplicatedService {
   }
 
   void stop_leading() override {
+    if (std::vector<Address> addresses = list_silent_addresses(); !addresses.empty()) {
+      ping_task_.cancel_all();
+      ping_task_.spawn(end_decline_after_contact(&context_, std::move(addresses)));
+    }
     detector_.reset();
     data_metrics_.clear_status();
   }
 
  private:
+  // Of the servers that are up in the map, but not for the detector.
+  std::vector<Address> list_silent_addresses() const {
+    std::vector<Address> addresses;
+    if (!detector_) return addresses;
+    const auto responses = detector_->get_responses();
+    for (int index = 0; index < std::ssize(responses); ++index) {
+      if (responses[index] == nullptr && map_.servers(index).is_up()) {
+        addresses.push_back(get_server_address(map_.servers(index)));
+      }
+    }
+    return addresses;
+  }
+
   Result<proto::ClusterMap> parse_map(std::string_view bytes) const {
     proto::ClusterMap map;
     if (!map.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
@@ -166,6 +202,7 @@ class ClusterMapService final : public ReplicatedService {
   proto::ClusterMap map_;
   bool is_proposing_ = false;
   std::optional<FailureDetector> detector_;  // Set while leading.
+  TaskScope ping_task_;
 };
 
 }  // namespace

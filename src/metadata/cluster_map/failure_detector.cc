@@ -202,7 +202,7 @@ Task<> FailureDetector::run_heartbeats() {
     poll_servers();
     for (ServerIndex index = 0; index < servers_.size(); ++index) {
       if (!may_be_leader_fault(index)) continue;
-      context_.give_up_leadership();
+      context_.give_up_leadership("too few data servers answer this server", {});
       break;
     }
   }

@@ -468,7 +468,9 @@ Task<> SessionLeader::run_lease_timer() {
     if (has_handshake_backlog) postpone_disconnected_sessions();
     term_->leases.advance_clock();
     if (!has_handshake_backlog && term_->leases.is_leader_unreachable()) {
-      context_.give_up_leadership();
+      context_.give_up_leadership(
+          "its clients cannot reach this server",
+          renewal_relay_.list_reachable_servers(sessions_.get_sessions().size()));
     }
     update_credits();
     metrics_.set_overloaded(is_overloaded());

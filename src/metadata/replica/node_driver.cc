@@ -18,8 +18,6 @@ constexpr Duration kLeaderStoreTimeout = 30s;
 constexpr Duration kFollowerStoreTimeout = 400ms;
 // A replica whose committed entries have waited this long declines the leadership.
 constexpr Duration kMaxApplyDelay = 1s;
-// Each new attempt of an unreachable server to lead stops its shard for most of a lease.
-constexpr Duration kUnreachableDeclineDuration = 10min;
 // Covers an election of the other group.
 constexpr Duration kForeignLeaderLifetime = 5s;
 
@@ -93,9 +91,11 @@ raft::Status NodeDriver::get_status() const {
   return status;
 }
 
-std::optional<raft::FollowerStatus> NodeDriver::find_successor() const {
-  const auto get_rank = [](const raft::FollowerStatus& follower) {
-    return std::pair(!follower.declines_leadership, follower.match_index);
+std::optional<raft::FollowerStatus> NodeDriver::find_successor(
+    const std::set<uint32_t>& suitable_indices) const {
+  const auto get_rank = [&](const raft::FollowerStatus& follower) {
+    return std::tuple(suitable_indices.contains(follower.member.server_index),
+                      !follower.declines_leadership, follower.match_index);
   };
   std::optional<raft::FollowerStatus> successor;
   for (const raft::FollowerStatus& follower : node_->get_status().followers) {
@@ -108,18 +108,20 @@ std::optional<raft::FollowerStatus> NodeDriver::find_successor() const {
 }
 
 bool NodeDriver::start_leadership_transfer() {
-  const std::optional<raft::FollowerStatus> successor = find_successor();
+  const std::optional<raft::FollowerStatus> successor = find_successor({});
   return successor && modify_node().transfer_leadership(successor->member.replica_id);
 }
 
-void NodeDriver::give_up_leadership() {
-  const std::optional<raft::FollowerStatus> successor = find_successor();
-  if (!successor || successor->declines_leadership || !start_leadership_transfer()) return;
+void NodeDriver::give_up_leadership(std::string_view cause,
+                                    const std::set<uint32_t>& suitable_indices) {
+  const std::optional<raft::FollowerStatus> successor = find_successor(suitable_indices);
+  if (!successor) return;
+  const raft::Member& member = successor->member;
+  if (successor->declines_leadership && !suitable_indices.contains(member.server_index)) return;
+  if (!modify_node().transfer_leadership(member.replica_id)) return;
   decline_end_time_ = components_.loop.get_time() + kUnreachableDeclineDuration;
-  spdlog::warn(
-      "shard {}: its clients cannot reach this server; transferring the leadership to "
-      "server_index={}",
-      components_.options.shard_id, successor->member.server_index);
+  spdlog::warn("shard {}: {}; transferring the leadership to server_index={}",
+               components_.options.shard_id, cause, member.server_index);
 }
 
 bool NodeDriver::declines_leadership() const {

@@ -3,6 +3,7 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "base/async.h"
 #include "metadata/replica/replica_components.h"
@@ -38,7 +39,8 @@ class NodeDriver {
   // Returns false if this replica does not lead, or if no other voter is caught up.
   bool start_leadership_transfer();
   // As in ReplicaContext.
-  void give_up_leadership();
+  void give_up_leadership(std::string_view cause, const std::set<uint32_t>& suitable_indices);
+  void end_leadership_decline() { decline_end_time_ = TimePoint::min(); }
   bool has_foreign_leader() const { return components_.loop.get_time() < foreign_leader_end_time_; }
 
   const raft::Node& get_node() const { return *node_; }
@@ -64,7 +66,8 @@ class NodeDriver {
   Task<> apply_entries(std::vector<raft::Entry> entries);
   Task<> start_services(std::shared_ptr<Leadership> leadership);
   Task<> run_job(Callback job);
-  std::optional<raft::FollowerStatus> find_successor() const;
+  std::optional<raft::FollowerStatus> find_successor(
+      const std::set<uint32_t>& suitable_indices) const;
   bool declines_leadership() const;
   Task<> run_ticks();
   Task<> write_log(raft::LogWrite log_write);

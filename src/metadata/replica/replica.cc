@@ -10,6 +10,7 @@
 #include "metadata/replica/membership_repair.h"
 #include "metadata/replica/node_driver.h"
 #include "metadata/replica/replica_status.h"
+#include "metadata/replica/store_probe.h"
 #include "rpc/topology/topology.h"
 
 namespace capfs {
@@ -109,6 +110,7 @@ class ReplicaHost final : public Replica, private ReplicaContext {
   Metrics& get_metrics() override { return process_metrics_; }
   const ClusterConfig& get_config() const override { return options_.config; }
   ShardId get_shard_id() const override { return options_.shard_id; }
+  uint32_t get_server_index() const override { return options_.server_index; }
   KeyValueStore& get_store() override { return state_machine_.get_executor(); }
   uint64_t get_incarnation() const override { return identity_.group().incarnation(); }
   bool is_leading() const override { return driver_ && driver_->is_leading(); }
@@ -128,8 +130,13 @@ class ReplicaHost final : public Replica, private ReplicaContext {
 
   bool has_foreign_leader() const override { return driver_ && driver_->has_foreign_leader(); }
 
-  void give_up_leadership() override {
-    if (is_leading()) driver_->give_up_leadership();
+  void give_up_leadership(std::string_view cause,
+                          const std::set<uint32_t>& suitable_indices) override {
+    if (is_leading()) driver_->give_up_leadership(cause, suitable_indices);
+  }
+
+  void end_leadership_decline() override {
+    if (driver_) driver_->end_leadership_decline();
   }
 
   void record_client_message() override {
@@ -206,6 +213,7 @@ class ReplicaHost final : public Replica, private ReplicaContext {
     TaskScope background_tasks;
     background_tasks.spawn(repair_membership(components_, driver_.get(), get_incarnation()));
     background_tasks.spawn(balance_leadership(components_, driver_.get()));
+    background_tasks.spawn(replace_stalled_leader(components_, driver_.get()));
     if (opened.has_damaged_state) background_tasks.spawn(remove_damaged_state());
     Error error = co_await driver_->run();
     while (is_removing_damaged_state_) co_await sleep_for(loop_, raft::kTickInterval);
@@ -256,6 +264,10 @@ class ReplicaHost final : public Replica, private ReplicaContext {
           if (driver_) driver_->receive_message(message, context.payload.get_view());
         });
     register_call({Role::kServer}, &ReplicaHost::answer_probe);
+    endpoint_.register_call_handler<proto::ProbeStoreRequest, proto::ProbeStoreResponse>(
+        {Role::kServer}, [this](auto, auto request) {
+          return answer_store_probe(&state_machine_.get_executor(), std::move(request));
+        });
     register_call({Role::kServer, Role::kAdministrator}, &ReplicaHost::report_status);
     register_call({Role::kAdministrator}, &ReplicaHost::override_restart_wait);
   }

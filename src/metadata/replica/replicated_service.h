@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -18,6 +19,8 @@ class ClusterTopology;
 enum class ServiceId : uint8_t { kFiles = 1, kClusterMap = 2, kRevocations = 3, kTopology = 4 };
 
 inline constexpr size_t kMaxCommandBytes = 3 * kMiB;
+// Each new attempt of an unreachable server to lead stops its shard for most of a lease.
+inline constexpr Duration kUnreachableDeclineDuration = 10min;
 
 struct CommittedCommand {
   uint64_t index = 0;
@@ -37,6 +40,7 @@ class ReplicaContext {
   // Makes get_config() return `topology`, if it is newer. For the service that replicates it.
   virtual void install_topology(const proto::ClusterTopology& /*topology*/) {}
   virtual ShardId get_shard_id() const = 0;
+  virtual uint32_t get_server_index() const { return 0; }
   // The same object for the replica's lifetime. Only the file service uses it, and only in apply(),
   // load_state(), start_leading() and the `work` of run_with_store().
   virtual KeyValueStore& get_store() = 0;
@@ -70,9 +74,13 @@ class ReplicaContext {
   virtual std::optional<uint32_t> find_leader_server_index() const { return std::nullopt; }
   // True if the leader of another incarnation has lately taken this server for one of its members.
   virtual bool has_foreign_leader() const { return false; }
-  // For a leader that its clients cannot reach. Starts a transfer of the leadership, if another
-  // replica is ready for it, and declines the leadership for some minutes.
-  virtual void give_up_leadership() {}
+  // For a leader that cannot serve. Starts a transfer of the leadership, if another replica is
+  // ready for it, and declines the leadership for kUnreachableDeclineDuration. The servers in
+  // `suitable_indices` are known not to share `cause`, so they are chosen even if they decline.
+  virtual void give_up_leadership(std::string_view /*cause*/,
+                                  const std::set<uint32_t>& /*suitable_indices*/) {}
+  // The cause of the last give_up_leadership() has ended.
+  virtual void end_leadership_decline() {}
   // As raft::Node::record_client_message().
   virtual void record_client_message() {}
   // Appends `command` to the log. It is applied in a later callback, in proposal order, unless

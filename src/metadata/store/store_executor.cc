@@ -38,6 +38,12 @@ void assign_successor(std::string& successor, std::string_view key) {
   successor.assign(key).push_back('\0');
 }
 
+StoreExecutor::KeyRange make_single_key_range(std::string_view key) {
+  StoreExecutor::KeyRange range{.begin_key = std::string(key)};
+  assign_successor(range.end_key, key);
+  return range;
+}
+
 template <typename T>
 const Error* find_error(const Result<T>& result) {
   return result ? nullptr : &result.error();
@@ -160,7 +166,11 @@ Task<> StoreExecutor::close_store() {
 
 Duration StoreExecutor::get_wait_duration() const {
   const TimePoint now = loop_.get_time();
-  return now - std::min(wait_start_time_.value_or(now), query_start_time_.value_or(now));
+  return std::max(get_access_wait_duration(), now - query_start_time_.value_or(now));
+}
+
+Duration StoreExecutor::get_access_wait_duration() const {
+  return wait_start_time_ ? loop_.get_time() - *wait_start_time_ : 0s;
 }
 
 Task<Semaphore::Permit> StoreExecutor::acquire_store() {
@@ -205,11 +215,12 @@ CheckpointStore& StoreExecutor::begin_access() {
 }
 
 template <typename Access>
-auto StoreExecutor::run_blocking_access(Access access) {
+auto StoreExecutor::run_blocking_access(KeyRange range, Access access) {
   if (!fiber_.is_running()) return access(*store_);
   const auto result = std::make_shared<decltype(access(*store_))>();
   const TimePoint start_time = loop_.get_time();
   if (!wait_start_time_) wait_start_time_ = start_time;
+  awaited_range_ = std::move(range);
   is_worker_running_ = true;
   loop_.offload(
       WorkKind::kDisk,
@@ -238,9 +249,10 @@ void StoreExecutor::check_access(const Error* error) {
 std::optional<std::string> StoreExecutor::get(std::string_view key) {
   auto value = begin_access().get(key, IoMode::kNonBlocking);
   if (has_error(value, ErrorCode::kWouldBlock)) {
-    value = run_blocking_access([key = std::string(key)](CheckpointStore& store) {
-      return store.get(key, IoMode::kBlocking);
-    });
+    value = run_blocking_access(make_single_key_range(key),
+                                [key = std::string(key)](CheckpointStore& store) {
+                                  return store.get(key, IoMode::kBlocking);
+                                });
   }
   check_access(find_error(value));
   return *std::move(value);
@@ -250,6 +262,7 @@ void StoreExecutor::write(std::string_view key, std::optional<std::string_view> 
   Result<void> result = begin_access().write(key, value, IoMode::kNonBlocking);
   while (has_error(result, ErrorCode::kWouldBlock)) {
     result = run_blocking_access(
+        make_single_key_range(key),
         [key = std::string(key), value = std::optional<std::string>(value)](
             CheckpointStore& store) { return store.write(key, value, IoMode::kBlocking); });
   }
@@ -269,8 +282,8 @@ void StoreExecutor::scan(std::string_view begin, std::string_view end, const Vis
       check_access(find_error(result));
       return;
     }
-    const Result<ScanPage> page =
-        run_blocking_access([next_key, end = std::string(end)](CheckpointStore& store) {
+    const Result<ScanPage> page = run_blocking_access(
+        {next_key, std::string(end)}, [next_key, end = std::string(end)](CheckpointStore& store) {
           return read_scan_page(store, next_key, end);
         });
     check_access(find_error(page));
@@ -285,7 +298,7 @@ CheckpointStore::CheckpointWriter StoreExecutor::begin_checkpoint() {
   auto writer = begin_access().begin_checkpoint(IoMode::kNonBlocking);
   if (has_error(writer, ErrorCode::kWouldBlock)) {
     writer = run_blocking_access(
-        [](CheckpointStore& store) { return store.begin_checkpoint(IoMode::kBlocking); });
+        {}, [](CheckpointStore& store) { return store.begin_checkpoint(IoMode::kBlocking); });
   }
   check_access(find_error(writer));
   return std::move(*writer);

@@ -15,6 +15,11 @@ namespace capfs {
 // coroutine or a destructor. Later jobs then fail, until replace_store().
 class StoreExecutor final : public KeyValueStore {
  public:
+  struct KeyRange {
+    std::string begin_key;
+    std::string end_key;  // Exclusive.
+  };
+
   // `handle_interruption` runs before a job is suspended or fails. It must not access the store.
   StoreExecutor(EventLoop& loop, Metrics& metrics, const Metrics::Labels& labels,
                 Callback handle_interruption);
@@ -39,6 +44,10 @@ class StoreExecutor final : public KeyValueStore {
   const std::optional<Error>& get_failure() const { return failure_; }
   // The time for which the current access or query has waited for the disk, whichever is longer.
   Duration get_wait_duration() const;
+  // The same without queries, which delay no job.
+  Duration get_access_wait_duration() const;
+  // The keys of the latest access that waited for the disk.
+  const KeyRange& get_awaited_range() const { return awaited_range_; }
 
   // Outside a job, these block, require an idle executor and abort on an error. That is for tests.
   std::optional<std::string> get(std::string_view key) override;
@@ -58,7 +67,7 @@ class StoreExecutor final : public KeyValueStore {
   CheckpointStore& begin_access();
   // `access` takes the store, returns a Result, and owns what else it uses.
   template <typename Access>
-  auto run_blocking_access(Access access);
+  auto run_blocking_access(KeyRange range, Access access);
   void check_access(const Error* error);
 
   EventLoop& loop_;
@@ -76,6 +85,7 @@ class StoreExecutor final : public KeyValueStore {
   bool is_worker_running_ = false;
   Condition worker_finished_;
   std::optional<TimePoint> wait_start_time_;
+  KeyRange awaited_range_;
   std::optional<TimePoint> query_start_time_;
   bool is_cancelling_ = false;
   Fiber fiber_;
