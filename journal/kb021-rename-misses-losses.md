@@ -12,5 +12,10 @@
 
 **Tests:** `SubtreeTest.DirectoryWithLostWriteIsNotRenamed*`. The case above 65,536 inodes has no test.
 
-**Still open:** losses of an earlier daemon; `rename_publishes_loss_of_earlier_daemon.py` shows it. The files below the new name fail their reads, so nothing is silent.
-No fix was built. The shard would have to keep the lost inode IDs of each ended session for the next daemon, and `mv out out.old` would then fail on a worker whose daemon has crashed.
+**Losses of an earlier daemon** needed a record outside the daemon. Each session now names its mount, and the shard indexes an incomplete inode under the mounts that lost writes to it,
+until it is complete or removed. A restarted daemon ends its predecessor's sessions, and each `syncfs` or directory rename asks those shards for the list until it is empty.
+A journal in the cache directory was rejected, because each first write would wait for that disk.
+
+The first such call after a restart waits for every shard that the earlier daemons used. `mv out out.old` fails on the worker whose daemon lost writes in `out`, as it does after an eviction.
+A reboot or another cache directory makes a new mount, as does a cache directory in which the file `sessions` could not be written.
+Tests: `DirectoryRenameTest.LossOfEarlierProcess*`, `rename_publishes_loss_of_earlier_daemon.py`.

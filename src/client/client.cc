@@ -70,7 +70,8 @@ struct Client::Components final : SessionListener {
         names(loop, inodes, metadata, filters, prefetcher, subdirectories, trees, batcher,
               kernel_cache, metrics),
         recovery(inodes, names, surrender),
-        publisher(inodes, names, batcher, writer, flusher, surrender, options),
+        publisher(loop, sessions, open_files, inodes, names, batcher, writer, flusher, surrender,
+                  options),
         cold_open_count(
             metrics.add_counter("capfs_client_cold_opens_total",
                                 "Opens whose lookup or capability needed the authority")) {
@@ -183,10 +184,10 @@ struct Client::Components final : SessionListener {
   NameFilterFetcher filters;
   NamespaceOperations names;
   LossRecovery recovery;
+  RenamePublisher::OpenFiles open_files;
   RenamePublisher publisher;
   Counter& cold_open_count;
   FileLocks locks{loop};
-  std::map<FileHandle, std::shared_ptr<OpenFile>> open_files;
   FileHandle last_handle = 0;
   // New directories go to the shards in rotation, which balances them better than chance.
   uint64_t next_directory_index = loop.generate_random();
@@ -445,6 +446,7 @@ Task<Result<void>> Client::sync(FileHandle handle) {
 
 Task<Result<void>> Client::sync_directory(InodeId inode_id) {
   co_await components_->batcher.end_batches(get_shard_id(inode_id));
+  CAPFS_CO_RETURN_IF_ERROR(co_await components_->publisher.record_syncs(inode_id));
   CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult current, co_await get_attributes(inode_id));
   co_return check_complete(current.attributes);
 }
@@ -453,6 +455,8 @@ Task<Result<void>> Client::sync_all() {
   co_await components_->batcher.end_batches();
   CAPFS_CO_RETURN_IF_ERROR(
       co_await components_->flusher.flush_files(components_->writer.list_written_files()));
+  CAPFS_CO_RETURN_IF_ERROR(
+      co_await components_->publisher.record_syncs(components_->options.root_inode_id));
   if (components_->inodes.take_unreported_loss()) {
     co_return make_error(ErrorCode::kLostWrite,
                          "buffered writes were lost since the previous sync");

@@ -29,12 +29,13 @@ constexpr int kCloseAttemptsAtShutdown = 3;
 
 Session::Session(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics,
                  const ClusterConfig& config, ShardId shard_id, std::string client_name,
-                 SessionListener& listener, RenewalSchedule& renewal_schedule,
+                 uint64_t mount_id, SessionListener& listener, RenewalSchedule& renewal_schedule,
                  proto::SessionHandle previous_handle)
     : loop_(loop),
       endpoint_(endpoint),
       shard_id_(shard_id),
       client_name_(std::move(client_name)),
+      mount_id_(mount_id),
       listener_(listener),
       leader_(endpoint, config, shard_id),
       lost_session_count_(
@@ -47,6 +48,8 @@ Session::Session(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics,
       attachment_count_(metrics.add_counter(
           "capfs_client_attachments_total",
           "Starts of a session's streams: at first, and after a new leader, connection or loss")),
+      is_previous_session_open_(previous_handle.session_id() != 0),
+      may_have_earlier_losses_(is_previous_session_open_),
       lease_duration_(config.lease_duration),
       last_watch_time_(loop.get_time()),
       state_changed_(loop),
@@ -61,7 +64,7 @@ Session::Session(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics,
       request_slots_(loop, kMaxWaitingRequests) {
   tasks_.spawn(watch_lease());
   // After a restart of all clients, the ends of sessions take seconds, and few requests need them.
-  tasks_.spawn(close_session(std::move(previous_handle)));
+  if (is_previous_session_open_) tasks_.spawn(close_previous_session(std::move(previous_handle)));
   tasks_.spawn(run_sessions());
 }
 
@@ -115,6 +118,7 @@ Task<> Session::open_session() {
   proto::OpenSessionRequest request;
   request.set_key(loop_.generate_random());
   request.set_client_name(client_name_);
+  request.set_mount_id(mount_id_);
   Backoff backoff = make_backoff();
   Duration timeout = kMinOpenTimeout;
   TimePoint log_time = loop_.get_time() + kOpenFailureLogInterval;
@@ -165,6 +169,30 @@ Task<> Session::close_session(proto::SessionHandle handle) {
     listener_.request_topology();
     co_await state_changed_.wait_for(backoff.take_delay());
   }
+}
+
+Task<> Session::close_previous_session(proto::SessionHandle handle) {
+  co_await close_session(std::move(handle));
+  is_previous_session_open_ = false;
+  state_changed_.notify_all();
+}
+
+Task<Result<std::vector<InodeId>>> Session::list_earlier_losses() {
+  // The end of that session records its losses.
+  while (is_previous_session_open_) co_await state_changed_.wait();
+  std::vector<InodeId> inode_ids;
+  while (may_have_earlier_losses_) {
+    proto::SessionRequest request;
+    request.mutable_list_losses()->set_after_inode_id(inode_ids.empty() ? 0 : inode_ids.back());
+    const auto reply = co_await execute(std::move(request));
+    if (has_error(reply, ErrorCode::kSessionFenced)) continue;
+    CAPFS_CO_RETURN_IF_ERROR(reply);
+    if (reply->lost_inode_ids().empty()) break;
+    inode_ids.insert(inode_ids.end(), reply->lost_inode_ids().begin(),
+                     reply->lost_inode_ids().end());
+  }
+  if (inode_ids.empty()) may_have_earlier_losses_ = false;
+  co_return inode_ids;
 }
 
 proto::RenewSessionRequest Session::make_renewal(bool is_for_new_leader) {

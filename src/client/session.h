@@ -55,7 +55,7 @@ class Session {
   // Also closes `previous_handle`, a session that an earlier process left open, unless it is
   // empty.
   Session(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics, const ClusterConfig& config,
-          ShardId shard_id, std::string client_name, SessionListener& listener,
+          ShardId shard_id, std::string client_name, uint64_t mount_id, SessionListener& listener,
           RenewalSchedule& renewal_schedule, proto::SessionHandle previous_handle);
 
   // True if capabilities may be used at this moment.
@@ -65,6 +65,9 @@ class Session {
   Duration get_remaining_lease() const { return serve_deadline_ - loop_.get_time(); }
   // Fails after close(), and between sessions while the shard refuses the certificate.
   Task<Result<void>> wait_for_lease();
+  // Returns the inodes of this shard that are still incomplete after a loss of this mount, if an
+  // earlier process had a session here. Asks the shard until its answer is empty once.
+  Task<Result<std::vector<InodeId>>> list_earlier_losses();
   // Increases when a session ends.
   uint64_t get_generation() const { return generation_; }
   uint64_t get_incarnation() const { return incarnation_; }
@@ -178,6 +181,7 @@ class Session {
   Task<> run_sessions();
   Task<> open_session();
   Task<> close_session(proto::SessionHandle handle);
+  Task<> close_previous_session(proto::SessionHandle handle);
   proto::RenewSessionRequest make_renewal(bool is_for_new_leader);
   void handle_renewal(const Address& leader_address, TimePoint send_time,
                       const Result<proto::RenewSessionResponse>& response);
@@ -212,6 +216,7 @@ class Session {
   RpcEndpoint& endpoint_;
   const ShardId shard_id_;
   const std::string client_name_;
+  const uint64_t mount_id_;
   SessionListener& listener_;
   LeaderClient leader_;
   Counter& lost_session_count_;
@@ -224,6 +229,8 @@ class Session {
   bool is_open_ = false;
   bool is_closing_ = false;
   bool is_closed_ = false;
+  bool is_previous_session_open_;
+  bool may_have_earlier_losses_;
   std::optional<Error> refusal_;  // Of the certificate, since the last session ended.
   uint64_t generation_ = 0;
   uint64_t incarnation_ = 0;

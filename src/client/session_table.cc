@@ -2,7 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/endian/conversion.hpp>
+
 #include "base/check.h"
+#include "base/checksum.h"
 #include "base/shard_placement.h"
 
 namespace capfs {
@@ -11,6 +14,12 @@ namespace {
 constexpr const char* kRecordPath = "sessions";
 constexpr uint32_t kRecordMagic = 0x53534643;  // "CFSS"
 constexpr uint32_t kRecordFormatVersion = 1;
+
+uint64_t make_mount_id(const std::string& instance_id) {
+  if (instance_id.empty()) return 0;
+  return boost::endian::load_little_u64(
+      reinterpret_cast<const unsigned char*>(compute_sha256(instance_id).data()));
+}
 
 }  // namespace
 
@@ -74,7 +83,8 @@ Session& SessionTable::get_session(ShardId shard_id) {
   if (!session) {
     while (std::cmp_less_equal(record_.sessions_size(), shard_id)) record_.add_sessions();
     session = std::make_unique<Session>(loop_, endpoint_, metrics_, config_, shard_id,
-                                        options_.client_name, listener_, renewal_schedule_,
+                                        options_.client_name, make_mount_id(options_.instance_id),
+                                        listener_, renewal_schedule_,
                                         record_.sessions(static_cast<int>(shard_id)));
   }
   return *session;
@@ -96,6 +106,17 @@ Task<> SessionTable::write_record() {
         });
     if (!result) spdlog::warn("cannot record the open sessions: {}", result.error().format());
   }
+}
+
+Task<Result<std::set<InodeId>>> SessionTable::list_earlier_losses() {
+  std::set<InodeId> lost_ids;
+  // A session is never erased, so the iterator survives the waits.
+  for (const auto& [shard_id, session] : sessions_) {
+    CAPFS_CO_ASSIGN_OR_RETURN(const std::vector<InodeId> inode_ids,
+                              co_await session->list_earlier_losses());
+    lost_ids.insert(inode_ids.begin(), inode_ids.end());
+  }
+  co_return lost_ids;
 }
 
 void SessionTable::abandon_sessions(std::string_view reason) {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "base/disk.h"
 #include "client/client_options.h"
@@ -24,6 +25,8 @@ class SessionTable {
   // Requires shard_id < kMaxShardCount. The session waits for a topology that has the shard.
   Session& get_session(ShardId shard_id);
   void record_session(ShardId shard_id, const proto::SessionHandle& handle);
+  // Session::list_earlier_losses() for all shards.
+  Task<Result<std::set<InodeId>>> list_earlier_losses();
   void abandon_sessions(std::string_view reason);
   Task<> close_sessions();
 

@@ -65,6 +65,7 @@ std::optional<RequestAccess> get_request_access(const proto::SessionRequest& req
     case Request::kCancelLockWait:
     case Request::kCancelChange:
     case Request::kEndCreateBatch:
+    case Request::kListLosses:
       return RequestAccess();
     case Request::kRefusal:
       break;

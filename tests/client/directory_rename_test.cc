@@ -70,6 +70,25 @@ TEST_F(DirectoryRenameTest, ExchangeSavesItsDestination) {
   expect_files_after_crash({"nested/file"});
 }
 
+TEST_F(DirectoryRenameTest, LossOfEarlierProcessFailsRenameAndSyncUntilItsFileIsRemoved) {
+  add_directory("/1/other", /*shard_id=*/2);
+  buffer_file("/1/staging/nested/file");
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    get_world().advance_time(100ms);
+    cluster->start_client(0);
+    EXPECT_ERROR(get_writer().run(get_writer().get_client().sync_all()), ErrorCode::kLostWrite);
+    EXPECT_ERROR(get_writer().run(get_writer().rename_path("/1/staging", "/published")),
+                 ErrorCode::kLostWrite);
+  }
+  EXPECT_OK(get_writer().run(get_writer().rename_path("/1/other", "/unrelated")));
+  cluster->start_client(1);
+  EXPECT_OK(get_reader().run(get_reader().get_client().sync_all()));
+  ASSERT_OK(get_reader().run(get_reader().remove_path("/1/staging/nested/file")));
+  EXPECT_OK(get_writer().run(get_writer().get_client().sync_all()));
+  EXPECT_OK(get_writer().run(get_writer().rename_path("/1/staging", "/published")));
+  check_shards();
+}
+
 TEST_F(DirectoryRenameTest, SavesMappedFile) {
   const FileHandle handle = buffer_file("/1/staging/file");
   ASSERT_OK(get_writer().run(get_writer().get_client().read(

@@ -15,6 +15,12 @@ class RecoveryTest : public ShardedFixture {
     get_writer().get_host().cut_power();
     return request;
   }
+  // The file stays open, because the write-back after its close would save it.
+  void open_and_truncate(uint64_t size) {
+    get_world().advance_time(1s);  // Ends the write-back of an earlier close.
+    open_file(get_writer(), path, true);
+    ASSERT_OK(get_writer().run(get_writer().truncate_path(path, size)));
+  }
   Result<RecoveryResult> recover_file(const RecoveryRequest& request) {
     return get_reader().run(get_reader().get_client().recover(request));
   }
@@ -29,8 +35,7 @@ class RecoveryTest : public ShardedFixture {
 TEST_F(RecoveryTest, RemovesNewFile) { expect_removal(lose_write(0, "lost")); }
 
 TEST_F(RecoveryTest, RemovesFileOfWhichOnlyTheSizeWasSaved) {
-  get_writer().get_client().close(open_file(get_writer(), path, true));
-  ASSERT_OK(get_writer().run(get_writer().truncate_path(path, 4)));
+  open_and_truncate(4);
   expect_removal(lose_write(0, "lost"));
 }
 
@@ -40,15 +45,45 @@ TEST_F(RecoveryTest, KeepsFileThatWasSyncedWhileEmpty) {
   EXPECT_TRUE(has_content(read_file(get_reader(), path), ""));
 }
 
+TEST_F(RecoveryTest, KeepsEmptyFilesThatSyncfsHasSaved) {
+  get_writer().get_client().close(open_file(get_writer(), "/1/closed", true));
+  open_file(get_writer(), path, true);
+  get_world().advance_time(10s);
+  ASSERT_OK(get_writer().run(get_writer().get_client().sync_all()));
+  const RecoveryRequest closed{get_inode_id("/1/closed"), get_parent_id(path), "closed"};
+  write_range(get_writer(), open_file(get_writer(), "/1/closed", true), 0, "lost");
+  EXPECT_FALSE(recover_file(lose_write(0, "lost")).value().is_removed);
+  EXPECT_FALSE(recover_file(closed).value().is_removed);
+}
+
+TEST_F(RecoveryTest, KeepsEmptyFileThatWasRenamed) {
+  open_file(get_writer(), "/1/temporary", true);
+  ASSERT_OK(get_writer().run(get_writer().rename_path("/1/temporary", path)));
+  EXPECT_FALSE(recover_file(lose_write(0, "lost")).value().is_removed);
+}
+
+TEST_F(RecoveryTest, KeepsEmptyFileWhoseDirectoryWasRenamed) {
+  open_file(get_writer(), path, true);
+  ASSERT_OK(get_writer().run(get_writer().rename_path("/1", "/moved")));
+  ASSERT_OK(get_writer().run(get_writer().rename_path("/moved", "/1")));
+  EXPECT_FALSE(recover_file(lose_write(0, "lost")).value().is_removed);
+}
+
+TEST_F(RecoveryTest, KeepsEmptyFileWhoseDirectoryWasSynced) {
+  open_file(get_writer(), path, true);
+  ASSERT_OK(get_writer().run(get_writer().get_client().sync_directory(get_parent_id(path))));
+  EXPECT_FALSE(recover_file(lose_write(0, "lost")).value().is_removed);
+}
+
 TEST_F(RecoveryTest, RemovesSyncedEmptyFileThatWasTruncatedAgain) {
   save_file(get_writer(), path, "");
-  ASSERT_OK(get_writer().run(get_writer().truncate_path(path, 0)));
+  open_and_truncate(0);
   expect_removal(lose_write(0, "lost"));
 }
 
 TEST_F(RecoveryTest, RemovesTruncatedFileOfAnotherShardAndInvalidatesItsEntry) {
   add_file(path, /*shard_id=*/2);
-  ASSERT_OK(get_writer().run(get_writer().truncate_path(path, 0)));
+  open_and_truncate(0);
   const RecoveryRequest request = lose_write(0, "lost");
   const auto entry =
       get_reader().run(get_reader().get_client().look_up(request.parent_id, request.name));

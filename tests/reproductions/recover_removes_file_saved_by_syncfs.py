@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB8
 """`capfs recover` keeps a file that was saved while empty, whichever call saved it.
 
 A job saves one empty file with syncfs() and publishes another with rename(). It then writes to both, and its client

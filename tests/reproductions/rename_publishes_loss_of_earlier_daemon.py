@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB21
 """A job writes a file, its mount's daemon dies and is restarted, and the job publishes the file's directory by rename.
 
 Correct: the rename fails, as it does if the same daemon has lost the write.

@@ -6,6 +6,11 @@ namespace {
 // Also ends the search in a cycle, which this client's unanswered moves can show.
 constexpr size_t kMaxAncestorCount = 256;
 
+bool needs_sync_record(const CachedInode& file) {
+  return has_bits(file.held_bits, kWrite) && file.attributes.allocated_bytes() == 0 &&
+         !file.attributes.is_synced() && file.attributes.incomplete_ranges().empty();
+}
+
 }  // namespace
 
 Task<Result<void>> RenamePublisher::rename(proto::RenameOperation operation) {
@@ -34,7 +39,30 @@ Task<Result<void>> RenamePublisher::save_file(InodePointer file) {
   const bool is_mapped = !file->writes.mapped_ranges.empty();
   CAPFS_CO_RETURN_IF_ERROR(co_await flusher_.flush(file));
   if (is_mapped) co_await save_mapped_pages(file);
-  co_return file->check_loss_count(loss_count);
+  CAPFS_CO_RETURN_IF_ERROR(file->check_loss_count(loss_count));
+  if (!needs_sync_record(*file)) co_return Result<void>();
+  co_return co_await names_.record_sync(file);
+}
+
+Task<> RenamePublisher::record_sync(InodePointer file, Result<void>* combined_result) {
+  Result<void> result = co_await names_.record_sync(std::move(file));
+  if (!result) *combined_result = std::move(result);
+}
+
+Task<Result<void>> RenamePublisher::record_syncs(InodeId directory_id) {
+  std::map<InodeId, InodePointer> files;
+  const auto add_file = [&](const InodePointer& file) {
+    if (needs_sync_record(*file) && may_be_below(*file, directory_id)) files[file->id] = file;
+  };
+  for (const InodePointer& file : writer_.list_written_files()) add_file(file);
+  for (const auto& [handle, file] : open_files_) add_file(file->inode);
+  if (files.empty()) co_return Result<void>();
+  Result<void> result;
+  std::vector<Task<>> tasks;
+  tasks.reserve(files.size());
+  for (const auto& [inode_id, file] : files) tasks.push_back(record_sync(file, &result));
+  co_await wait_for_all(loop_, std::move(tasks));
+  co_return result;
 }
 
 Task<> RenamePublisher::save_mapped_pages(InodePointer file) {
@@ -52,6 +80,7 @@ Task<Result<void>> RenamePublisher::save_directory(InodeId directory_id) {
   for (const InodePointer& file : mapped_files) {
     if (may_be_below(*file, directory_id)) co_await save_mapped_pages(file);
   }
+  CAPFS_CO_RETURN_IF_ERROR(co_await record_syncs(directory_id));
   co_return co_await check_losses(directory_id);
 }
 
@@ -82,6 +111,13 @@ Task<Result<bool>> RenamePublisher::confirm_loss(InodeId inode_id) {
 }
 
 Task<Result<bool>> RenamePublisher::has_remaining_loss() {
+  CAPFS_CO_ASSIGN_OR_RETURN(const std::set<InodeId> earlier_ids,
+                            co_await sessions_.list_earlier_losses());
+  if (!earlier_ids.empty()) co_return true;
+  co_return co_await has_own_loss();
+}
+
+Task<Result<bool>> RenamePublisher::has_own_loss() {
   const std::set<InodeId>& lost_ids = inodes_.get_lost_inode_ids();
   while (!lost_ids.empty()) {
     CAPFS_CO_ASSIGN_OR_RETURN(const bool is_lost, co_await confirm_loss(*lost_ids.begin()));
@@ -91,8 +127,10 @@ Task<Result<bool>> RenamePublisher::has_remaining_loss() {
 }
 
 Task<Result<void>> RenamePublisher::check_losses(InodeId directory_id) {
-  CAPFS_CO_ASSIGN_OR_RETURN(const bool has_loss, co_await has_remaining_loss());
-  if (!has_loss) co_return Result<void>();
+  CAPFS_CO_ASSIGN_OR_RETURN(const std::set<InodeId> earlier_ids,
+                            co_await sessions_.list_earlier_losses());
+  CAPFS_CO_ASSIGN_OR_RETURN(const bool has_loss, co_await has_own_loss());
+  if (!has_loss && earlier_ids.empty()) co_return Result<void>();
   const std::set<InodeId>& lost_ids = inodes_.get_lost_inode_ids();
   // The cached names have ended with the session, so only the listings show where a loss is.
   std::vector<std::pair<InodeId, std::string>> unread_pages{{directory_id, ""}};
@@ -105,8 +143,10 @@ Task<Result<void>> RenamePublisher::check_losses(InodeId directory_id) {
     if (!page->is_last_page) unread_pages.emplace_back(parent_id, page->entries.back().name());
     for (const proto::DirectoryEntry& entry : page->entries) {
       if (S_ISDIR(entry.type())) unread_pages.emplace_back(entry.inode_id(), "");
-      if (!lost_ids.contains(entry.inode_id())) continue;
-      CAPFS_CO_ASSIGN_OR_RETURN(const bool is_lost, co_await confirm_loss(entry.inode_id()));
+      bool is_lost = earlier_ids.contains(entry.inode_id());
+      if (!is_lost && lost_ids.contains(entry.inode_id())) {
+        CAPFS_CO_ASSIGN_OR_RETURN(is_lost, co_await confirm_loss(entry.inode_id()));
+      }
       if (!is_lost) continue;
       co_return make_error(ErrorCode::kLostWrite, "inode_id={} below directory_id={} is incomplete",
                            entry.inode_id(), directory_id);

@@ -9,10 +9,16 @@ namespace capfs {
 // batched creates in the source, at any depth. See journal/durable-renames.md.
 class RenamePublisher {
  public:
-  RenamePublisher(InodeTable& inodes, NamespaceOperations& names, CreateBatcher& batcher,
+  using OpenFiles = std::map<FileHandle, std::shared_ptr<OpenFile>>;
+
+  RenamePublisher(EventLoop& loop, SessionTable& sessions, const OpenFiles& open_files,
+                  InodeTable& inodes, NamespaceOperations& names, CreateBatcher& batcher,
                   const FileWriter& writer, Flusher& flusher, CapabilitySurrender& surrender,
                   const ClientOptions& options)
-      : inodes_(inodes),
+      : loop_(loop),
+        sessions_(sessions),
+        open_files_(open_files),
+        inodes_(inodes),
         names_(names),
         batcher_(batcher),
         writer_(writer),
@@ -22,21 +28,30 @@ class RenamePublisher {
 
   // Fails without an effect with kNoSpace, or with kLostWrite if such a write or create is lost.
   Task<Result<void>> rename(proto::RenameOperation operation);
-  // True while an inode is incomplete after a loss of this client.
+  // True while an inode is incomplete after a loss of this client or of its mount's earlier ones.
   Task<Result<bool>> has_remaining_loss();
+  // NamespaceOperations::record_sync() for the files with kWrite that may be in that tree. The
+  // shard has marked the others when kWrite ended.
+  Task<Result<void>> record_syncs(InodeId directory_id);
 
  private:
+  Task<> record_sync(InodePointer file, Result<void>* combined_result);
+  // has_remaining_loss() for this process alone.
+  Task<Result<bool>> has_own_loss();
   Task<Result<void>> save_entry(InodeId parent_id, std::string name);
   Task<Result<void>> save_directory(InodeId directory_id);
   Task<Result<void>> save_file(InodePointer file);
   Task<> save_mapped_pages(InodePointer file);
   // Returns false only if the held capabilities prove that no name of `file` is in that tree.
   bool may_be_below(const CachedInode& file, InodeId directory_id) const;
-  // Fails if the tree has an inode that is incomplete after a loss of this client.
+  // Fails if the tree has an inode that is incomplete after a loss of this mount.
   Task<Result<void>> check_losses(InodeId directory_id);
   // Forgets the loss and returns false if the inode was since removed, recovered or rewritten.
   Task<Result<bool>> confirm_loss(InodeId inode_id);
 
+  EventLoop& loop_;
+  SessionTable& sessions_;
+  const OpenFiles& open_files_;
   InodeTable& inodes_;
   NamespaceOperations& names_;
   CreateBatcher& batcher_;

@@ -215,6 +215,9 @@ void CapabilityArbiter::reduce_holder(SessionId session_id, InodeId inode_id,
     insert_all(scheduled_glimpse_tickets_, waiters.get_tickets({inode_id, Access::kGlimpse}));
   }
   tables_.capabilities.set_holder(session_id, inode_id, holder);
+  if (marks_empty_files_ && has_bits(old_holder.bits & ~remaining.bits, kWrite)) {
+    mark_if_empty(inode_id);
+  }
 
   schedule_exclusive_head(inode_id);
   const CapabilityBits lost_bits = old_holder.get_blocking_bits() & ~remaining.get_blocking_bits();
@@ -229,6 +232,17 @@ void CapabilityArbiter::reduce_holder(SessionId session_id, InodeId inode_id,
     insert_all(scheduled_tickets_, waiters.get_tickets({inode_id, Access::kChangeEntries}));
   }
   delete_unpinned_orphan(inode_id);
+}
+
+// A later syncfs or rename of the client covers the file, but no longer knows of it.
+void CapabilityArbiter::mark_if_empty(InodeId inode_id) {
+  Result<proto::Attributes> inode = store_.get_inode(inode_id);
+  if (!inode || inode->allocated_bytes() > 0 || inode->is_synced() ||
+      !inode->incomplete_ranges().empty()) {
+    return;
+  }
+  inode->set_is_synced(true);
+  store_.put_inode(*inode);
 }
 
 bool CapabilityArbiter::delete_unpinned_orphan(InodeId inode_id) {
@@ -261,6 +275,7 @@ std::vector<Waiter> CapabilityArbiter::accept_glimpse_answer(SessionId session_i
 
 void CapabilityArbiter::remove_session(SessionId session_id, const proto::FileTime* loss_time) {
   for (const Ticket ticket : tables_.waiters.list_tickets(session_id)) remove_waiter(ticket);
+  const uint64_t mount_id = tables_.sessions.find(session_id)->identity.mount_id();
   for (const InodeId inode_id : tables_.capabilities.list_inodes(session_id)) {
     if (const RangeSet* intent = tables_.capabilities.find_intent(session_id, inode_id)) {
       if (Result<proto::Attributes> inode = store_.get_inode(inode_id)) {
@@ -268,10 +283,14 @@ void CapabilityArbiter::remove_session(SessionId session_id, const proto::FileTi
         // A program that compares times must not take its copy of the file for current.
         if (loss_time != nullptr) set_write_time(*loss_time, *inode);
         store_.put_inode(*inode);
+        store_.record_loss(mount_id, inode_id);
       }
     }
     const Holder holder = tables_.capabilities.find_holder(session_id, inode_id).value();
-    if (has_bits(holder.bits, kCreate)) record_lost_creates(store_, tables_.transactions, inode_id);
+    if (has_bits(holder.bits, kCreate)) {
+      record_lost_creates(store_, tables_.transactions, inode_id);
+      store_.record_loss(mount_id, inode_id);
+    }
     reduce_holder(session_id, inode_id, holder, std::nullopt);
   }
   store_.get_garbage_log().add_range(session_id, tables_.sessions.find(session_id)->chunk_watermark,

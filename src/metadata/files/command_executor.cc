@@ -37,6 +37,17 @@ proto::OperationReply make_inode_reply(proto::InodeReport report) {
   return reply;
 }
 
+proto::OperationReply list_losses(const NamespaceStore& store, const Session& session,
+                                  const proto::ListLossesOperation& operation) {
+  constexpr int kMaxPageInodeCount = 1024;
+  proto::OperationReply reply;
+  store.scan_losses(session.identity.mount_id(), operation.after_inode_id(), [&](InodeId inode_id) {
+    reply.add_lost_inode_ids(inode_id);
+    return reply.lost_inode_ids_size() < kMaxPageInodeCount;
+  });
+  return reply;
+}
+
 void add_uncommitted_writes(const proto::GlimpseAnswer& answer, proto::Attributes& inode) {
   if (answer.has_size()) inode.set_size(std::min(answer.size(), kMaxFileSize));
   inode.set_allocated_bytes(std::min(
@@ -157,6 +168,10 @@ Result<void> CommandExecutor::start_operation(const Session& session, const Requ
                       session.id, waiter_count, kMaxWaitingRequests,
                       session.events.get_retained_bytes(), limits_.max_retained_event_bytes);
   }
+  if (request.has_list_losses()) {
+    send_reply(session.id, request.sequence(), list_losses(store_, session, request.list_losses()));
+    return {};
+  }
   if (request.has_grant_directories()) {
     send_reply(session.id, request.sequence(),
                grant_directories(store_, tables_, limits_, arbiter_, session,
@@ -183,6 +198,7 @@ Result<void> CommandExecutor::commit(const Session& session, const Request& requ
   CAPFS_RETURN_IF_ERROR(check_unreleased_chunks(session, operation));
   CAPFS_ASSIGN_OR_RETURN(const proto::Attributes inode,
                          apply_commit(store_, session.id, session.chunk_watermark, operation));
+  if (!operation.lost_ranges().empty()) store_.record_loss(session.identity.mount_id(), inode_id);
   tables_.capabilities.set_intent(session.id, inode_id, RangeSet(operation.intent()));
   // Without a revoke, the client may resume its writes: a report can void its release.
   if (holder.revoke && has_bits(holder.revoke->revoked_bits, kWrite)) {

@@ -193,8 +193,10 @@ class NamespaceChecker {
     expected.set_last_inode_sequence(store_.get_totals().last_inode_sequence());
     expected.set_last_name_sequence(store_.get_totals().last_name_sequence());
     expected.set_inode_count(inodes_.size());
+    uint64_t loss_count = 0;
     for (const auto& [inode_id, inode] : inodes_) {
       expected.set_allocated_bytes(expected.allocated_bytes() + inode.allocated_bytes());
+      loss_count += inode.lost_mount_ids().size();
       if (inode.link_count() > 0 && !inode.incomplete_ranges().empty()) {
         expected.set_incomplete_file_count(expected.incomplete_file_count() + 1);
       }
@@ -203,7 +205,8 @@ class NamespaceChecker {
                      "the totals differ from inode_count={} allocated_bytes={} "
                      "incomplete_file_count={}",
                      inodes_.size(), expected.allocated_bytes(), expected.incomplete_file_count());
-    const uint64_t expected_count = record_count_ + inodes_.size() + (2 * copyset_ids_.size());
+    const uint64_t expected_count =
+        record_count_ + inodes_.size() + loss_count + (2 * copyset_ids_.size());
     const uint64_t stored_count = store_.count_records();
     verdict_.require(stored_count == expected_count, "the store has record_count={}, expected {}",
                      stored_count, expected_count);

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <boost/endian/conversion.hpp>
 #include <limits>
 #include <set>
@@ -18,11 +19,14 @@ enum class Table : char {
   kEntries = 'e',
   kInodes = 'i',
   kCopysetChunks = 'l',
+  kMountLosses = 'm',
   kOrphans = 'o',
   kSegments = 's',
 };
 
 constexpr uint64_t kRootInodeSequence = kRootInodeId;
+// Bounds the size of an inode's record.
+constexpr int kMaxLostMountCount = 256;
 constexpr uint64_t kMaxKeyField = std::numeric_limits<uint64_t>::max();
 
 // Returns the table's byte followed by the big-endian `fields`.
@@ -158,6 +162,18 @@ InodeId NamespaceStore::allocate_name_id() {
 }
 
 void NamespaceStore::put_inode(const proto::Attributes& inode) {
+  if (!inode.lost_mount_ids().empty() &&
+      (inode.incomplete_ranges().empty() || inode.link_count() == 0)) {
+    for (const uint64_t mount_id : inode.lost_mount_ids()) {
+      store_.erase(make_key(Table::kMountLosses, {mount_id, inode.inode_id()}));
+    }
+    proto::Attributes cleared = inode;
+    cleared.clear_lost_mount_ids();
+    return put_inode(cleared);
+  }
+  for (const uint64_t mount_id : inode.lost_mount_ids()) {
+    store_.put(make_key(Table::kMountLosses, {mount_id, inode.inode_id()}), "");
+  }
   if (inode.inode_id() == get_next_inode_id()) {
     totals_.set_last_inode_sequence(totals_.last_inode_sequence() + 1);
     replace_totals(nullptr, &inode);
@@ -169,6 +185,25 @@ void NamespaceStore::put_inode(const proto::Attributes& inode) {
   if (inode.link_count() == 0 && orphan_ids_.insert(inode.inode_id()).second) {
     store_.put(make_key(Table::kOrphans, {inode.inode_id()}), "");
   }
+}
+
+void NamespaceStore::record_loss(uint64_t mount_id, InodeId inode_id) {
+  if (mount_id == 0) return;
+  Result<proto::Attributes> inode = get_inode(inode_id);
+  if (!inode || inode->lost_mount_ids_size() >= kMaxLostMountCount ||
+      std::ranges::count(inode->lost_mount_ids(), mount_id) > 0) {
+    return;
+  }
+  inode->add_lost_mount_ids(mount_id);
+  put_inode(*inode);
+}
+
+void NamespaceStore::scan_losses(uint64_t mount_id, InodeId after_inode_id,
+                                 const Visitor<InodeId>& visitor) const {
+  store_.scan(
+      make_key(Table::kMountLosses, {mount_id, after_inode_id}) + '\0',
+      make_prefix_end(make_key(Table::kMountLosses, {mount_id})),
+      [&](std::string_view key, std::string_view) { return visitor(parse_key_field(key, 1)); });
 }
 
 void NamespaceStore::delete_inode(InodeId inode_id) {

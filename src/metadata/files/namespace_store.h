@@ -49,6 +49,10 @@ class NamespaceStore final : public NamespaceView {
   // An inode without links is also recorded as an orphan.
   void put_inode(const proto::Attributes& inode);
   bool is_orphan(InodeId inode_id) const { return orphan_ids_.contains(inode_id); }
+  // Lists the inode under `mount_id`, unless that is 0, until it is complete or has no link.
+  void record_loss(uint64_t mount_id, InodeId inode_id);
+  void scan_losses(uint64_t mount_id, InodeId after_inode_id,
+                   const Visitor<InodeId>& visitor) const;
   // Deletes an orphan with its extents.
   void delete_inode(InodeId inode_id);
   void scan_inodes(const Visitor<const proto::Attributes&>& visitor,

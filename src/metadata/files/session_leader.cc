@@ -228,6 +228,7 @@ Task<Result<proto::OpenSessionResponse>> SessionLeader::open_session(
   identity.set_key(request.key());
   identity.set_peer_name(context.peer.name);
   identity.set_client_name(request.client_name());
+  identity.set_mount_id(request.mount_id());
   identity.set_max_lease_duration_ns(lease_duration_.count());
   const auto is_decided = [&] {
     return sessions_.find_by_identity(identity) != nullptr ||
