@@ -18,4 +18,7 @@
 
 - The record of a repetition that had ended in the kernel failed the thread's next rename with `ESTALE`. Each refusal now starts a record of its own, and `RENAME_NOREPLACE` is not checked (`rename_after_refused_rename_gets_estale.py`).
 - A file that had once been seen under the destination's name escaped the check. A rename's revalidation is now refused if another name is on record (`racing_renames_of_requeued_file_both_succeed.py`).
-- **Still open:** two mounts that rename one directory within its parent can both get 0 (`racing_directory_renames_both_succeed.py`). The kernel repeats a call only once, and the renames of directories already need that repetition for other races. No fix was attempted.
+- Two mounts that renamed one directory within its parent both got 0. The renames of directories already need the kernel's one repetition for other races, so this case uses no `ESTALE`.
+  If a rename's lookup of its destination finds a directory that the kernel has under another name of that parent, the reply has a private node. The two inodes then differ, and the shard decides.
+  The daemon reads the destination's path from the caller, because a source must keep its node, with the mounts below it. This costs a stack read for the first lookup of a renamed directory, and has the same remainder as for files
+  (`racing_directory_renames_both_succeed.py`, `racing_directory_exchanges_cancel_out.py`).

@@ -86,13 +86,18 @@ Task<EntryCache::ChangeScope> begin_entry_change(EntryCache& entries, const Requ
 }
 
 NodePointer EntryHandlers::reply_entry(Request& request, const Node& parent,
-                                       const std::string& name, const EntryResult& result) {
+                                       const std::string& name, const EntryResult& result,
+                                       bool needs_private_directory) {
   if (!result.attributes) request.reply_status(ENOENT);
   if (request.is_answered()) return nullptr;
-  NodePointer node =
-      S_ISDIR(result.attributes->mode())
-          ? removals_.look_up_directory(request, *result.attributes, make_location(parent, name))
-          : context_.nodes.look_up_node(*result.attributes);
+  NodePointer node;
+  if (!S_ISDIR(result.attributes->mode())) {
+    node = context_.nodes.look_up_node(*result.attributes);
+  } else if (needs_private_directory) {
+    node = context_.locations.add_private_node(*result.attributes, make_location(parent, name));
+  } else {
+    node = removals_.look_up_directory(request, *result.attributes, make_location(parent, name));
+  }
   fuse_entry_param entry = make_entry(context_.sizes, *node, *result.attributes);
   // stat() does not return this count, because it has no timeout.
   if (context_.unlinks.check_node(node->id)) ++entry.attr.st_nlink;
@@ -122,11 +127,18 @@ Task<Result<EntryResult>> EntryHandlers::resolve_name(NodePointer parent, std::s
 
 HandlerTask EntryHandlers::look_up(Request* request, NodePointer parent, std::string name) {
   CAPFS_CO_ASSIGN_OR_RETURN(EntryResult result, co_await resolve_name(parent, name));
-  for (InodeId checked_id = 0;
-       rename_lookups_.needs_check(*request, parent->inode_id, name, result) &&
-       checked_id != result.attributes->inode_id();) {
-    checked_id = result.attributes->inode_id();
-    co_await rename_lookups_.check_lookup(request, {parent->inode_id, name}, checked_id);
+  std::optional<bool> is_destination;
+  for (InodeId checked_id = 0;;) {
+    if (!is_destination && rename_lookups_.is_renamed_directory(*parent, name, result)) {
+      is_destination =
+          co_await rename_lookups_.is_destination_lookup(request->get_header().pid, name);
+    } else if (rename_lookups_.needs_check(*request, parent->inode_id, name, result) &&
+               checked_id != result.attributes->inode_id()) {
+      checked_id = result.attributes->inode_id();
+      co_await rename_lookups_.check_lookup(request, {parent->inode_id, name}, checked_id);
+    } else {
+      break;
+    }
     if (request->is_answered()) co_return {};
     // A result is valid only until the next wait.
     CAPFS_CO_ASSIGN_OR_RETURN(result, co_await resolve_name(parent, name));
@@ -134,7 +146,9 @@ HandlerTask EntryHandlers::look_up(Request* request, NodePointer parent, std::st
   parent->last_absent_name = result.attributes ? "" : name;
   parent->last_lookup_thread_id = request->get_header().pid;
   removals_.observe_lookup(*request, parent->inode_id, name);
-  const NodePointer node = reply_entry(*request, *parent, name, result);
+  const NodePointer node = reply_entry(
+      *request, *parent, name, result,
+      is_destination == true && rename_lookups_.is_renamed_directory(*parent, name, result));
   if (node) rename_lookups_.record_name(node->inode_id, parent->inode_id, name);
   // The walk that caches the name could make the kernel discard the new owner in this reply.
   const bool has_new_permissions =

@@ -44,7 +44,7 @@ class EntryHandlers {
  private:
   // Returns the node that the kernel has received, or null.
   NodePointer reply_entry(Request& request, const Node& parent, const std::string& name,
-                          const EntryResult& result);
+                          const EntryResult& result, bool needs_private_directory = false);
   // Runs `change`, which removes or replaces `name`, and keeps the kernel's link count of a file
   // with other names above 0.
   HandlerTask run_unlink(NodePointer parent, std::string name, HandlerTask change);

@@ -4,6 +4,7 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <climits>
 #include <cstdio>
 
 #include "fuse/process_inspection.h"
@@ -17,11 +18,25 @@ constexpr size_t kMaxRetryCount = 256;
 
 enum class LookupOrigin : uint8_t { kOther, kRenameRevalidation, kRename };
 
+constexpr auto kRenameCallNumbers = std::to_array<int64_t>({
+    SYS_renameat,
+    SYS_renameat2,
+#ifdef SYS_rename
+    SYS_rename,
+#endif
+});
+
+// True for the lookups of a rename's last components on this mount. False for its walks to the two
+// parents, and for the lookups of overlayfs, which never renames in a lower layer.
+bool is_rename_stack(std::string_view stack) {
+  const auto has_frame = std::bind_front(has_stack_frame, stack);
+  return std::ranges::any_of(std::array{"filename_renameat2", "do_renameat2"}, has_frame) &&
+         std::ranges::none_of(std::array{"parentat", "link_path_walk", "ovl_"}, has_frame);
+}
+
 LookupOrigin inspect_lookup(uint32_t thread_id) {
   const std::string stack = read_request_stack(thread_id);
-  if (!has_stack_frame(stack, "filename_renameat2") && !has_stack_frame(stack, "do_renameat2")) {
-    return LookupOrigin::kOther;
-  }
+  if (!is_rename_stack(stack)) return LookupOrigin::kOther;
   // This kind of rename fails if its destination exists.
   const std::optional<SystemCall> call = read_system_call(thread_id, /*timeout=*/5s);
   const bool keeps_destination =
@@ -31,7 +46,42 @@ LookupOrigin inspect_lookup(uint32_t thread_id) {
                                                           : LookupOrigin::kRename;
 }
 
+// Returns the last component of the destination of the thread's rename, if it is readable.
+std::optional<std::string> read_destination_name(uint32_t thread_id) {
+  const std::optional<SystemCall> call = read_system_call(thread_id, /*timeout=*/5s);
+  if (!call || std::ranges::count(kRenameCallNumbers, call->number) == 0) return std::nullopt;
+  const bool has_descriptors = call->number == SYS_renameat || call->number == SYS_renameat2;
+  const uint64_t address = call->arguments[has_descriptors ? 3 : 1];
+  std::string path;
+  // The page after the terminator may be unmapped.
+  while (path.find('\0') == std::string::npos) {
+    constexpr size_t kMinPageSize = 4 * kKiB;
+    const uint64_t next_address = address + path.size();
+    const auto bytes = read_caller_array<char>(thread_id, next_address,
+                                               kMinPageSize - (next_address % kMinPageSize));
+    if (bytes.empty() || path.size() >= PATH_MAX) return std::nullopt;
+    path.append(bytes.begin(), bytes.end());
+  }
+  path.resize(path.find('\0'));
+  path.resize(path.find_last_not_of('/') + 1);
+  return path.substr(path.rfind('/') + 1);
+}
+
 }  // namespace
+
+bool RenameLookupGuard::is_renamed_directory(const Node& parent, const std::string& name,
+                                             const EntryResult& result) const {
+  if (!result.attributes || !S_ISDIR(result.attributes->mode())) return false;
+  const NodePointer node = context_.locations.find_node(result.attributes->inode_id(), parent.id);
+  return node && context_.locations.find_location(node->id)->entry.name != name;
+}
+
+Task<bool> RenameLookupGuard::is_destination_lookup(uint32_t thread_id, std::string name) const {
+  return run_offloaded(context_.loop, WorkKind::kCompute, [thread_id, name = std::move(name)] {
+    return is_rename_stack(read_request_stack(thread_id)) &&
+           read_destination_name(thread_id).value_or(name) == name;
+  });
+}
 
 RenameLookupGuard::Retry* RenameLookupGuard::find_retry(uint32_t thread_id) {
   while (!retries_.empty() && retries_.front().deadline <= context_.loop.get_time()) {
@@ -59,7 +109,7 @@ Task<Result<void>> RenameLookupGuard::forget_entry(EntryName entry) {
 bool RenameLookupGuard::needs_check(const Request& request, InodeId parent_id,
                                     const std::string& name, const EntryResult& result) {
   if (!result.attributes) end_retry(request.get_header().pid);
-  // A directory that is found under another parent gets a new node.
+  // A directory gets another node instead; see is_renamed_directory().
   if (!result.attributes || S_ISDIR(result.attributes->mode())) return false;
   const InodeId inode_id = result.attributes->inode_id();
   if (Retry* retry = find_retry(request.get_header().pid)) {
@@ -96,10 +146,7 @@ Task<> RenameLookupGuard::check_lookup(Request* request, EntryName entry, InodeI
   }
   // The kernel repeats a call only once. Whether another ESTALE has used that repetition, or will
   // need it, is unknown, so the call is restarted if it ends with ESTALE.
-  std::vector<int64_t> call_numbers{SYS_renameat, SYS_renameat2};
-#ifdef SYS_rename
-  call_numbers.push_back(SYS_rename);
-#endif
+  std::vector call_numbers(kRenameCallNumbers.begin(), kRenameCallNumbers.end());
   if (!request->is_answered())
     co_await context_.kernel.schedule_call_restart(thread_id, std::move(call_numbers), ESTALE);
   if (retries_.size() == kMaxRetryCount) retries_.pop_front();

@@ -29,6 +29,13 @@ class RenameLookupGuard {
   // Call when the thread's rename has passed its lookups.
   void end_retry(uint32_t thread_id);
 
+  // True if the kernel has the directory of `result` under another name in `parent`. The reply to
+  // a rename's lookup of its destination must then have a private node, so that RENAME is sent.
+  bool is_renamed_directory(const Node& parent, const std::string& name,
+                            const EntryResult& result) const;
+  // True if the thread's LOOKUP of `name` may be for the destination of a rename.
+  Task<bool> is_destination_lookup(uint32_t thread_id, std::string name) const;
+
  private:
   struct Retry {
     uint32_t thread_id = 0;

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB80 (race)
 """Rename is atomic across mounts, also for a directory that keeps its parent. No fault.
 
 Two workers claim each job directory with rename("JOB", "JOB.running"). Correct: at most one call returns 0.
