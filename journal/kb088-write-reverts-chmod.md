@@ -12,6 +12,9 @@
 
 **Tests:** `write_reverts_chmod.py`, `CallerPermissionTest.ClearingOfSetIdBits*`.
 
-**Remains:** the kernel's request for `fallocate` looks like a `chmod`. If another mount's `chmod` completes between the kernel's `GETATTR` and that request, the owner's `fallocate` still sets the old bits, and another user's fails with `EPERM`.
+**`fallocate`** sends a request that looks like a `chmod`. A first version compared it with the file's current mode, which failed if another mount's `chmod` completed after the kernel's `GETATTR`.
+The daemon now reads the caller's stack for each change of the mode of a file that is open for writing and has had a set-ID bit (`fallocate_reverts_chmod.py`).
 
-A first version also gave `EPERM` if another mount had only cleared the bits meanwhile; `fallocate_of_set_id_file_gets_eperm.py` tests that.
+An earlier comparison also gave `EPERM` if another mount had only cleared the bits meanwhile; `fallocate_of_set_id_file_gets_eperm.py` tests that.
+
+**Remains:** for a caller whose stack the daemon cannot read, the comparison still decides. In that race the owner's `fallocate` sets the old bits, and another user's fails with `EPERM`.

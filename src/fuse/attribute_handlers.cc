@@ -4,6 +4,7 @@
 
 #include "fuse/caller_attributes.h"
 #include "fuse/caller_rights.h"
+#include "fuse/process_inspection.h"
 #include "fuse/program_guard.h"
 #include "fuse/read_admission.h"
 #include "fuse/refusal_log.h"
@@ -43,6 +44,11 @@ proto::SetAttributesOperation make_operation(InodeId inode_id, const struct stat
   return operation;
 }
 
+bool is_removing_privileges(uint32_t thread_id) {
+  const std::string stack = read_request_stack(thread_id);
+  return has_stack_frame(stack, "file_remove_privs") || has_stack_frame(stack, "fallocate");
+}
+
 // To clear the set-ID bits, the kernel sends the whole mode that it has read earlier. That would
 // undo another client's chmod, and the caller need not be the owner.
 Task<Result<AttributesResult>> change_attributes(const MountContext* context,
@@ -54,8 +60,17 @@ Task<Result<AttributesResult>> change_attributes(const MountContext* context,
   bool clears_bits = (changes_owner && !S_ISDIR(node->permissions.mode)) ||
                      (operation.has_mode() && (fields & FUSE_SET_ATTR_SIZE) != 0);
   // The request for fallocate() looks like a chmod.
-  if (!clears_bits && operation.has_mode() && node->handles.writable_count > 0 &&
-      clear_set_id_bits(node->permissions.mode) != node->permissions.mode) {
+  const bool has_bits = clear_set_id_bits(node->permissions.mode) != node->permissions.mode;
+  const bool is_ambiguous = !clears_bits && operation.has_mode() &&
+                            node->handles.writable_count > 0 &&
+                            (has_bits || node->has_had_set_id_bits);
+  if (is_ambiguous) {
+    clears_bits =
+        co_await run_offloaded(context->loop, WorkKind::kCompute,
+                               std::bind_front(is_removing_privileges, request->get_header().pid));
+  }
+  // The caller's stack may be unreadable.
+  if (is_ambiguous && !clears_bits && has_bits) {
     CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult file,
                               co_await context->client.get_attributes(node->inode_id));
     const uint32_t mode = file.attributes.mode() & ALLPERMS;

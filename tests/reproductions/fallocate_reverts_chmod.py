@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB88 (race)
 """The owner's fallocate, which clears the set-user-ID bit, does not undo another mount's chmod.
 
 On the other mount, root sets the mode 4777 and then 600. Correct: the mode is 600 after that, in every round.
