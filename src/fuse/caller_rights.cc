@@ -85,6 +85,12 @@ Task<Result<void>> CallerRights::rename_entry(proto::RenameOperation operation) 
   return execute_change(&Client::rename, std::move(operation), CAP_TO_MASK(CAP_FOWNER));
 }
 
+Task<bool> CallerRights::is_group_member(uint32_t gid) const {
+  if (gid == header_.gid) co_return true;
+  co_return co_await run_offloaded(loop_, WorkKind::kCompute,
+                                   std::bind_front(has_supplementary_group, header_.pid, gid));
+}
+
 Task<Result<bool>> CallerRights::can_remove_entry(InodeId parent_id, InodeId inode_id) const {
   if (header_.uid == 0) co_return true;
   CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult parent,
@@ -95,10 +101,7 @@ Task<Result<bool>> CallerRights::can_remove_entry(InodeId parent_id, InodeId ino
   uint32_t required_bits = S_IWUSR | S_IXUSR;
   if (directory.uid() != header_.uid) {
     if ((directory.mode() & S_ISVTX) != 0 && child.attributes.uid() != header_.uid) co_return false;
-    const bool is_member = directory.gid() == header_.gid ||
-                           co_await run_offloaded(loop_, WorkKind::kCompute,
-                                                  std::bind_front(has_supplementary_group,
-                                                                  header_.pid, directory.gid()));
+    const bool is_member = co_await is_group_member(directory.gid());
     required_bits = is_member ? S_IWGRP | S_IXGRP : S_IWOTH | S_IXOTH;
   }
   co_return (directory.mode() & required_bits) == required_bits;

@@ -20,6 +20,8 @@ class CallerRights {
   Task<Result<void>> rename_entry(proto::RenameOperation operation) const;
   // For a removal that the kernel has not checked. Considers no capability except that of user 0.
   Task<Result<bool>> can_remove_entry(InodeId parent_id, InodeId inode_id) const;
+  // False for a supplementary group of a hidden caller.
+  Task<bool> is_group_member(uint32_t gid) const;
 
  private:
   // Reads the caller's capabilities only after a refusal, and repeats the change if it has one of

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include "fuse/caller_rights.h"
 #include "fuse/caller_suspension.h"
 #include "fuse/data_handlers.h"
 #include "fuse/entry_handlers.h"
@@ -24,8 +25,9 @@ constexpr uint64_t kMinSmallReadCount = 64;
 
 bool has_write_access(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
 
-// Does not know the caller's supplementary groups, so it may refuse what the kernel would permit.
-bool is_open_permitted(const fuse_in_header& caller, const proto::Attributes& file, int flags) {
+// `is_group_member` may be false for a member, so this may refuse what the kernel would permit.
+bool is_open_permitted(const fuse_in_header& caller, bool is_group_member,
+                       const proto::Attributes& file, int flags) {
   if (!S_ISREG(file.mode())) return false;
   if (caller.uid == 0) return true;
   uint32_t required_bits = (flags & O_ACCMODE) == O_WRONLY ? 0 : S_IROTH;
@@ -33,7 +35,7 @@ bool is_open_permitted(const fuse_in_header& caller, const proto::Attributes& fi
   uint32_t granted_bits = file.mode() >> 3;
   if (caller.uid == file.uid()) {
     granted_bits = file.mode() >> 6;
-  } else if (caller.gid != file.gid()) {
+  } else if (!is_group_member) {
     granted_bits &= file.mode();
   }
   return (file.mode() & (S_ISUID | S_ISGID)) == 0 &&
@@ -210,7 +212,9 @@ Task<Result<OpenResult>> HandleHandlers::create_and_open(Request* request,
         const EntryResult existing,
         co_await context_.client.look_up(operation.parent_id(), operation.name()));
     if (!existing.attributes) continue;
-    if (!is_open_permitted(request->get_header(), *existing.attributes, flags)) {
+    const CallerRights caller(context_.loop, context_.client, *request);
+    const bool is_member = co_await caller.is_group_member(existing.attributes->gid());
+    if (!is_open_permitted(request->get_header(), is_member, *existing.attributes, flags)) {
       co_return tl::unexpected(created.error());
     }
     Result<OpenResult> result =

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB131 (race)
 """Users of one supplementary group create and remove one file in a set-group-ID directory, on three mounts.
 
 Each user may write the file (mode 0664). Correct: every open(O_CREAT | O_APPEND) succeeds, and unlink() succeeds or gives
