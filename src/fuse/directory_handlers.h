@@ -1,15 +1,16 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <unordered_map>
-#include <vector>
 
 #include "fuse/mount_context.h"
 
 namespace capfs::fuse {
 
 // OPENDIR, READDIR and RELEASEDIR. A handle keeps the entries that it has listed, so that an
-// offset, which is an index into them, stays valid while the directory changes.
+// offset, which is an index into them, stays valid while the directory changes. While all listings
+// together exceed a memory limit, a READDIR drops its handle's entries far before its offset.
 class DirectoryHandlers {
  public:
   explicit DirectoryHandlers(const MountContext& context) : context_(context) {}
@@ -23,7 +24,18 @@ class DirectoryHandlers {
 
  private:
   struct Listing {
-    std::vector<proto::DirectoryEntry> entries;  // Starts with "." and "..".
+    explicit Listing(std::shared_ptr<uint64_t> total) : total_bytes(std::move(total)) {}
+    Listing(const Listing&) = delete;
+    Listing& operator=(const Listing&) = delete;
+    ~Listing() { drop_entries(get_end_offset()); }
+
+    uint64_t get_end_offset() const { return first_offset + entries.size(); }
+    void add_entry(proto::DirectoryEntry entry);
+    void drop_entries(uint64_t end_offset);
+
+    const std::shared_ptr<uint64_t> total_bytes;
+    std::deque<proto::DirectoryEntry> entries;  // "." and ".." have the offsets 0 and 1.
+    uint64_t first_offset = 0;
     std::string last_name;
     bool is_complete = false;
   };
@@ -32,6 +44,8 @@ class DirectoryHandlers {
 
   const MountContext context_;
   uint64_t next_handle_ = kInternalHandle + 1;
+  // Of all listings, which the handlers of requests may keep beyond this object.
+  const std::shared_ptr<uint64_t> listed_bytes_ = std::make_shared<uint64_t>(0);
   // Null before the first READDIR. The handler of an interrupted request may still share one.
   std::unordered_map<uint64_t, std::shared_ptr<Listing>> listings_;
 };

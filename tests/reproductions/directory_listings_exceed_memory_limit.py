@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB92
 """An ordinary user's open listings of one directory do not take the mount daemon beyond its memory options.
 
 The user reads a directory of 20,000 entries through 300 descriptors, and keeps them open. Correct: the daemon's peak
