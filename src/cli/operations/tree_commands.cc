@@ -5,6 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/cancellation.h"
 #include "base/text.h"
 #include "cli/commands.h"
 #include "cli/direct_client.h"
@@ -112,7 +113,7 @@ class Expiry {
         client_(client),
         cutoff_seconds_((Duration(loop.get_wall_time_ns()) - *options.minimum_age) / 1s) {}
 
-  Task<Result<void>> expire_entries(std::string root_path, std::vector<ScannedEntry> entries) {
+  Task<> expire_entries(std::string root_path, std::vector<ScannedEntry> entries) {
     std::map<InodeId, std::vector<const ScannedEntry*>> links_by_inode;
     for (const ScannedEntry& entry : entries) {
       if (is_expired(entry.attributes))
@@ -123,14 +124,16 @@ class Expiry {
     for (auto& [inode_id, links] : links_by_inode)
       removals.push_back(expire_links(&root_path, std::move(links)));
     co_await wait_for_all(loop_, std::move(removals));
-    co_return result_;
   }
 
+  // The last error. One that concerns a file does not end the scan.
+  const Result<void>& get_result() const { return result_; }
   const Usage& get_expired_usage() const { return expired_usage_; }
 
  private:
   // A removal can be a transaction, of which a shard runs a limited number for all clients.
   static constexpr uint64_t kMaxConcurrentRemovalCount = 256;
+  static constexpr Duration kWriteCheckInterval = 2s;
 
   bool is_expired(const proto::Attributes& inode) const {
     const auto own_change = own_change_times_.find(inode.inode_id());
@@ -171,6 +174,34 @@ class Expiry {
     co_return result->attributes;
   }
 
+  // A removal waits for the buffered writes of its file, which may wait for the space that this
+  // command frees. Such a file has changed anyway, so the result is then kBusy.
+  Task<Result<void>> remove_unless_written(proto::RemoveOperation operation) {
+    const InodeId inode_id = operation.unchanged_inode().inode_id();
+    Cancellation cancellation;
+    const Promise<Result<void>> outcome(loop_);
+    TaskScope tasks;
+    tasks.spawn(run_removal(std::move(operation), &cancellation, outcome));
+    while (true) {
+      if (std::optional<Result<void>> result = co_await outcome.wait_for(kWriteCheckInterval)) {
+        if (!has_error(*result, ErrorCode::kInterrupted)) co_return *std::move(result);
+        co_return make_error(ErrorCode::kBusy, "inode_id={} has buffered writes", inode_id);
+      }
+      // This asks the writer without a revoke.
+      const auto file = co_await client_.get_attributes(inode_id);
+      if (file && file->attributes.modification_time().seconds() >= cutoff_seconds_) {
+        cancellation.request_cancellation();
+      }
+    }
+  }
+
+  Task<> run_removal(proto::RemoveOperation operation, Cancellation* cancellation,
+                     Promise<Result<void>> outcome) {
+    Task<Result<void>> removal = client_.remove(std::move(operation));
+    removal.set_cancellation(cancellation);
+    outcome.set_value(co_await removal);
+  }
+
   // Returns whether it has removed the entry.
   Task<bool> expire_entry(std::string root_path, const ScannedEntry* entry,
                           proto::Attributes inode) {
@@ -181,7 +212,7 @@ class Expiry {
       operation.set_name(entry->name);
       operation.set_required_path(root_path);
       *operation.mutable_unchanged_inode() = std::move(inode);
-      const Result<void> removal = co_await client_.remove(std::move(operation));
+      const Result<void> removal = co_await remove_unless_written(std::move(operation));
       // The file has changed, moved or gone since the scan.
       for (const ErrorCode code :
            {ErrorCode::kBusy, ErrorCode::kNotFound, ErrorCode::kStaleInode}) {
@@ -232,7 +263,8 @@ Result<void> run_expire(const TreeOptions& options) {
   Expiry expiry(options, loop, client->get_client());
   const Result<void> result =
       scan_tree(*session, options.path, [&](const std::string& root_path, auto entries) {
-        return run_task_and_wait(loop, expiry.expire_entries(root_path, std::move(entries)));
+        run_task_and_wait(loop, expiry.expire_entries(root_path, std::move(entries)));
+        return Result<void>();
       });
   std::ignore = run_task_and_wait(loop, client->get_client().shut_down());  // It wrote no data.
   runtime->stop_loops();
@@ -240,7 +272,7 @@ Result<void> run_expire(const TreeOptions& options) {
   fmt::print(stderr, "{} {} files with {}.\n", options.is_dry_run ? "Would remove" : "Removed",
              expiry.get_expired_usage().file_count,
              format_bytes(expiry.get_expired_usage().stored_bytes));
-  return result;
+  return result ? expiry.get_result() : result;
 }
 
 TreeOptions& add_tree_options(Command command, Result<void> (*run)(const TreeOptions&)) {
