@@ -20,6 +20,7 @@
 #include "fuse/kernel_features.h"
 #include "fuse/mount_point.h"
 #include "fuse/request_router.h"
+#include "fuse/thread_priority.h"
 
 namespace capfs {
 namespace {
@@ -82,6 +83,15 @@ Result<std::unique_ptr<fuse::ReadGate>> create_read_gate(const MountProcessOptio
 Task<Result<uint64_t>> fetch_file_size(Client* client, InodeId inode_id) {
   CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult file, co_await client->get_attributes(inode_id));
   co_return file.attributes.size();
+}
+
+// Most containers need `allows_stale_end_of_file`, and have no other cgroup.
+Result<void> check_watchdog_cgroup(const MountProcessOptions& options) {
+  if (options.should_share_cgroup) return {};
+  Result<void> result = fuse::check_watchdog_can_leave_cgroup();
+  if (result || !options.allows_stale_end_of_file) return result;
+  spdlog::warn("{}", result.error().message);
+  return {};
 }
 
 Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig& config,
@@ -147,6 +157,8 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
        metrics, options.should_wait_on_close, options.settle_duration},
       opener);
   runtime.start_loops();
+  // It renews the leases.
+  loop.post(fuse::raise_thread_priority);
   if (gate) {
     gate->start_thread(&loop, &opener, std::bind_front(&fuse::RequestRouter::admit_read, &router),
                        fuse::SystemDentryKernel::get_pin_limit() / 16);
@@ -211,6 +223,7 @@ Result<void> run_mount_process(MountProcessOptions options) {
   // Before the mount appears, which its caller takes as success.
   CAPFS_RETURN_IF_ERROR(check_metrics_address(options.metrics_listen_address));
   CAPFS_RETURN_IF_ERROR(create_read_gate(options));
+  CAPFS_RETURN_IF_ERROR(check_watchdog_cgroup(options));
   block_termination_signals();
   std::signal(SIGHUP, [](int) { request_termination(); });
 

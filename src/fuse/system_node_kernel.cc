@@ -13,6 +13,7 @@
 #include "fuse/caller_suspension.h"
 #include "fuse/page_eviction.h"
 #include "fuse/process_inspection.h"
+#include "fuse/thread_priority.h"
 
 namespace capfs::fuse {
 namespace {
@@ -163,6 +164,7 @@ InvalidationThread SystemNodeKernel::invalidate_pages(NodeId node_id, PageRange 
   auto thread = std::make_shared<std::atomic<uint32_t>>(0);
   invalidation_pool_->submit(
       [this, node_id, range, thread, on_return = std::move(on_return)]() mutable {
+        raise_thread_priority();
         *thread = get_own_procfs_thread_id();
         invalidate_node_pages(device_, node_id, range);
         loop_.dispatch(std::move(on_return));
@@ -279,6 +281,7 @@ Task<> SystemNodeKernel::start_write_back(NodeId node_id) {
 
 Task<> SystemNodeKernel::evict_clean_pages(NodeId node_id) {
   const auto action = [](int descriptor) {
+    raise_thread_priority();
     return posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
   };
   co_await submit_call(*long_call_pool_, {node_id, O_RDONLY, action}).wait_for(timeout_);

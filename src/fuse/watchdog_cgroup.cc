@@ -65,10 +65,36 @@ std::vector<std::filesystem::path> find_freezable_cgroups() {
     if (type != "cgroup2" && !is_freezer) continue;
     const std::optional<std::string> path = find_own_cgroup(is_freezer ? "freezer" : "");
     if (!path) continue;
-    const std::filesystem::path directory = entry->mnt_dir + *path;
-    if (contains_own_process(directory)) directories.push_back(directory);
+    // Without a cgroup namespace, a container has its own cgroup as the root of the mount.
+    for (const std::string& directory :
+         {entry->mnt_dir + *path, entry->mnt_dir + std::string("/")}) {
+      if (!contains_own_process(directory)) continue;
+      directories.emplace_back(directory);
+      break;
+    }
   }
   return directories;
+}
+
+Result<void> check_watchdog_can_leave_cgroup() {
+  for (const std::filesystem::path& directory : find_freezable_cgroups()) {
+    // The root of the whole hierarchy cannot be frozen, and has neither file.
+    const auto has_file = [&](const char* name) {
+      return access((directory / name).c_str(), F_OK) == 0;
+    };
+    if (!has_file("cgroup.freeze") && !has_file("freezer.state")) continue;
+    const std::filesystem::path parent = directory.parent_path();
+    if (directory.has_filename() && eaccess(parent.c_str(), W_OK) == 0 &&
+        eaccess((parent / kProcessListName).c_str(), W_OK) == 0) {
+      continue;
+    }
+    return make_error(ErrorCode::kNotPermitted,
+                      "the watchdog cannot leave the cgroup \"{}\", which has no writable parent; "
+                      "if that cgroup is frozen or killed, mappings serve old bytes: to accept "
+                      "that, add --keep-watchdog-in-cgroup",
+                      escape_bytes(directory.native()));
+  }
+  return {};
 }
 
 WatchdogCgroups::WatchdogCgroups(pid_t watchdog_id) {
@@ -83,7 +109,7 @@ WatchdogCgroups::WatchdogCgroups(pid_t watchdog_id) {
     if (result) {
       spdlog::info("the watchdog runs in the cgroup \"{}\"", escape_bytes(directory.native()));
     } else {
-      spdlog::info("the watchdog stays in the daemon's cgroup: {}", result.error().message);
+      spdlog::warn("the watchdog stays in the daemon's cgroup: {}", result.error().message);
     }
   }
 }

@@ -5,11 +5,16 @@
 #include <filesystem>
 #include <vector>
 
+#include "base/result.h"
+
 namespace capfs::fuse {
 
 // Returns the directories of the calling process's cgroups that can be frozen: that of version 2
 // and that of the version 1 freezer, as far as they are mounted.
 std::vector<std::filesystem::path> find_freezable_cgroups();
+
+// Fails if one of them has no parent that is visible and writable.
+Result<void> check_watchdog_can_leave_cgroup();
 
 // Moves the watchdog to a sibling of each of those cgroups, so that it runs on when the daemon's is
 // frozen or killed, and stays under the limits and the control of the parent. The watchdog remains

@@ -3,6 +3,7 @@
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/signalfd.h>
 #include <sys/timerfd.h>
 #include <unistd.h>
@@ -376,6 +377,8 @@ void run_watchdog_process(const WatchdogResources& resources) {
   sigprocmask(SIG_SETMASK, &signals, nullptr);
   prctl(PR_SET_PDEATHSIG, kDaemonDeathSignal);
   set_thread_name("capfs-watchdog");
+  // Busy jobs must not delay an invalidation. The threads inherit this.
+  setpriority(PRIO_PROCESS, 0, PRIO_MIN);
   close_other_descriptors(
       {STDERR_FILENO, resources.device, resources.forwarding_socket,
        resources.lock->get_descriptor(), resources.mount->get_namespace_descriptor(),

@@ -103,6 +103,23 @@ TEST_P(WatchdogCgroupTest, UnmountRemovesTheCgroupAndOptionCreatesNone) {
   EXPECT_FALSE(std::filesystem::exists(parent / "capfs-watchdogs"));
 }
 
+TEST_P(WatchdogCgroupTest, MountWithoutWritableParentCgroupRequiresTheOption) {
+  // Each script gets the daemon's cgroup as $0, and shows the hierarchy as a container runtime
+  // does.
+  const std::string enter_cgroup =
+      R"sh(echo $$ >"$0/cgroup.procs" && root=$(findmnt -no TARGET -T "$0") && )sh";
+  for (const char* script : {R"(mount --bind "$0" "$root" && exec "$@")",
+                             R"(mount -o remount,bind,ro "$root" && exec "$@")"}) {
+    const std::vector<std::string> prefix{
+        "unshare", "--mount", "sh", "-c", enter_cgroup + script, parent / "daemon"};
+    const Result<Process> refused = spawn_mount(mount_point, prefix);
+    ASSERT_FALSE(refused) << script;
+    EXPECT_NE(refused.error().message.find("add --keep-watchdog-in-cgroup"), std::string::npos)
+        << refused.error().message;
+    std::filesystem::remove(cluster.get_temporary_directory() / "mount.log");
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(, WatchdogCgroupTest, testing::Values("cgroup.freeze", "freezer.state"),
                          [](const auto& test) {
                            return test.index == 0 ? "Version2" : "Version1";

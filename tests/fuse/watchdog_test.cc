@@ -1,11 +1,14 @@
 // A daemon that is stopped or killed while the kernel caches its pages.
 
 #include <absl/cleanup/cleanup.h>
+#include <sys/resource.h>
 #include <sys/xattr.h>
 
 #include <csignal>
 #include <future>
 
+#include "base/page_counts.h"
+#include "base/whole_file.h"
 #include "fuse/stress_threads.h"
 #include "support/mount_fixture.h"
 
@@ -335,6 +338,20 @@ TEST_F(WatchdogTest, DaemonUnmountsIfItsWatchdogDies) {
   EXPECT_EQ(mapping->load(0, 3), tl::unexpected(EFAULT));
 }
 
+TEST_F(WatchdogTest, WatchdogAndLeaseRenewalHaveHigherPriorityThanJobs) {
+  const pid_t daemon_id = cluster.get_process_id("client-0").value();
+  const auto get_niceness = [](pid_t id) { return getpriority(PRIO_PROCESS, id); };
+  EXPECT_EQ(get_niceness(find_watchdog().value().get_id()), PRIO_MIN);
+  std::map<std::string, int> nicenesses;
+  for (const auto& thread :
+       std::filesystem::directory_iterator(fmt::format("/proc/{}/task", daemon_id))) {
+    nicenesses[read_whole_file(thread.path() / "comm").value_or("")] =
+        get_niceness(std::stoi(thread.path().filename()));
+  }
+  EXPECT_EQ(nicenesses.at("client\n"), std::max(get_niceness(daemon_id) - 10, PRIO_MIN));
+  EXPECT_EQ(nicenesses.at("fuse-request\n"), get_niceness(daemon_id));
+}
+
 TEST_F(WatchdogTest, KernelHoldsNoMorePagesThanFitTheLeaseMargin) {
   constexpr size_t kLargeSize = kGiB;
   constexpr size_t kMaxCachedSize = 610 * kMiB;
@@ -346,6 +363,23 @@ TEST_F(WatchdogTest, KernelHoldsNoMorePagesThanFitTheLeaseMargin) {
   std::vector<unsigned char> residency(kLargeSize / kPageSize);
   ASSERT_EQ(get_errno(mincore(large_mapping.get_address(), kLargeSize, residency.data())), 0);
   EXPECT_LE(std::ranges::count(residency, 1) * kPageSize, kMaxCachedSize);
+}
+
+TEST_F(WatchdogTest, KernelHoldsNoMoreWritableOrDirtyPagesThanFitTheLeaseMargin) {
+  constexpr size_t kLargeSize = 400 * kMiB;
+  constexpr size_t kMaxCachedSize = 310 * kMiB;
+  // The limit is 12 MiB, and the kernel's counters are inexact.
+  constexpr size_t kMaxDirtySize = 48 * kMiB;
+  const FileDescriptor file = open_file(get_path(0, "large"), O_RDWR | O_CREAT);
+  ASSERT_EQ(get_errno(ftruncate(file.get(), kLargeSize)), 0);
+  const Mapping large_mapping(file, kLargeSize, PROT_READ | PROT_WRITE);
+  const std::string block(kMiB, 'x');
+  for (size_t offset = 0; offset < kLargeSize; offset += block.size()) {
+    ASSERT_TRUE(large_mapping.store(offset, block));
+    const PageCounts pages = read_page_counts(file.get(), 0, 0).value();
+    ASSERT_LE(pages.cached_count * kPageSize, kMaxCachedSize);
+    ASSERT_LE(pages.dirty_count * kPageSize, kMaxDirtySize);
+  }
 }
 
 }  // namespace

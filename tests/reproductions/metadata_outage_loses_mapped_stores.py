@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Expected failure: KB114 (race)
+# Serial: the pages must be removed within a fraction of the lease
 """All metadata servers pause for 15 s while a job keeps storing to a shared mapping of 600 MiB.
 
 Correct: the job may block but survives; after the outage, msync and fsync succeed, another client reads every store,

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Expected failure: KB193 (race)
+# Serial: the pages must be removed within a fraction of the lease
 """A load from a mapping returns no old bytes after its mount has been evicted and another mount's write has returned.
 
 Jobs keep storing to a large shared mapping, within the kernel cache's limit of 200 MiB per second of lease. Their mount
