@@ -1,14 +1,27 @@
-# KB193: a large dirty mapping serves old bytes after its mount's eviction
+# KB193: a large dirty mapping served old bytes after its mount's eviction
 
-**Status:** open. **Found by** an independent test of the watchdog's fixes, run by a model. Release 0.3.0 has it too.
+**Found by** an independent test of the watchdog's fixes, run by a model. Release 0.3.0 has it too.
 
-**Effect.** Jobs keep storing to a mapping of 900 MiB, with a lease of 5 s, and their mount loses the metadata servers. Another mount truncates and rewrites
-the file. A load on the first mount then returns old bytes for up to 1 s, in 4 of 5 runs.
+**Effect.** Jobs kept storing to a mapping of 900 MiB, with a lease of 5 s, and their mount lost the metadata servers. Another mount truncated and rewrote
+the file. A load on the first mount then returned old bytes for up to 1 s, in 4 of 5 runs.
 
-**Cause.** The page budget assumes clean pages, which the kernel removes at 4 to 6 GiB/s. Dirty pages must be written back first, which outlasts the last 30%
-of the lease. The eviction makes the file incomplete, but the truncation ends that state.
+**Cause.** The page budget assumed clean pages. An invalidation writes each dirty page back with a synchronous request, and a job can keep making pages dirty in
+front of it. The kernel's own limit was 1% of its dirty threshold, 232 MB on the test machine.
 
-**Left to try.** No fix was attempted. Charge the pages of writable nodes several times in the budget. That evicts them earlier, so it must be tested
-together with the reads into mappings of KB45.
+**Fix.**
 
-**Test.** `partitioned_mapping_serves_old_bytes.py`, an expected failure.
+- The watchdog limits the mount's dirty pages to 4 MiB per second of lease, through `/sys/class/bdi`. That removes no page, so it does not expose
+  [pinned pages](kb045-read-into-mapping.md), as a budget of that size would.
+- While the watchdog invalidates, it lowers that limit to almost 0, so the kernel delays the storing threads.
+- The daemon evicts the clean pages in front of its own invalidation with `POSIX_FADV_DONTNEED`, so a job soon waits for a page.
+- The pages of writable files count twice in the budget. Removing 900 MiB that four processes had mapped took 460 ms of CPU time, and the daemon has a tenth of the lease.
+- The watchdog and the invalidating threads have a higher priority; see [KB19](kb019-starved-daemon-loses-session.md).
+
+The limit alone ended the old bytes in one run, but the daemon still missed its deadline.
+
+**Cost.** A job that keeps storing to more than 40 MiB (default lease) runs at the speed of the write-back. Writable files get 1,000 instead of 2,000 MiB of pages, so the
+budget evicts them earlier.
+
+**Still open.** Where `/sys/class/bdi` is not writable, as for an unprivileged user or in a container with a read-only `/sys`, the first two parts are missing, and the daemon logs a warning.
+
+**Test.** `partitioned_mapping_serves_old_bytes.py` and `WatchdogTest.KernelHoldsNoMoreWritableOrDirtyPagesThanFitTheLeaseMargin`.

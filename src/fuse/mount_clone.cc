@@ -1,5 +1,6 @@
 #include "fuse/mount_clone.h"
 
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
@@ -56,9 +57,26 @@ std::optional<bool> is_device_mounted(const std::string& table_path,
   return table.eof() ? std::optional(false) : std::nullopt;
 }
 
-// True if the process can open files on the device.
+// Returns "DEVICE_NUMBER OPTIONS" of each overlayfs mount that names a layer below `mount_point`.
+// The private copy of the mount that an overlay holds is in no mount table.
+std::set<std::string> list_overlays(const std::string& table_path, const std::string& mount_point) {
+  std::set<std::string> overlays;
+  std::ifstream table(table_path);
+  for (std::string mount_id, parent_id, number, rest;
+       std::getline(table >> mount_id >> parent_id >> number, rest);) {
+    const size_t type_index = rest.find(" - overlay ");
+    if (type_index == std::string::npos) continue;
+    const std::string options = rest.substr(type_index);
+    const std::vector<std::string> words = absl::StrSplit(options, absl::ByAnyChar("=:,"));
+    for (const std::string& word : words) {
+      if ((word + "/").starts_with(mount_point + "/")) overlays.insert(number + options);
+    }
+  }
+  return overlays;
+}
+
+// True if the process has a path or a descriptor on the device.
 bool can_reach_device(const std::string& device_number, uint32_t process_id) {
-  if (std::cmp_equal(process_id, getpid())) return false;
   const std::string directory = fmt::format("/proc/{}/", process_id);
   const auto is_on_device = [&](const std::string& name) {
     return read_device_number(directory + name) == device_number;
@@ -101,7 +119,9 @@ MountClone::MountClone(int device, const std::filesystem::path& mount_point)
     : device_(device),
       close_event_(eventfd(0, EFD_CLOEXEC)),
       tree_(clone_mount(mount_point)),
-      device_number_(tree_ ? read_device_number(get_descriptor_path(*tree_)) : "") {}
+      device_number_(tree_ ? read_device_number(get_descriptor_path(*tree_)) : ""),
+      mount_point_(mount_point),
+      older_overlays_(list_overlays(kMountTablePath, mount_point_)) {}
 
 void MountClone::start_thread(std::function<void()> on_unmounted) {
   thread_ = start_thread_with_retries([this, on_unmounted = std::move(on_unmounted)] {
@@ -152,10 +172,18 @@ bool MountClone::wait_for_unmount() const {
         {{.fd = close_event_.get(), .events = POLLIN}, {.fd = table.get(), .events = POLLPRI}}};
     if (poll(events.data(), events.size(), -1) > 0 && events[0].revents != 0) return false;
   }
-  return wait_for_processes(device_number_);
+  return wait_for_processes();
 }
 
-bool MountClone::wait_for_processes(const std::string& device_number) const {
+bool MountClone::can_reach_mount(uint32_t process_id) const {
+  if (std::cmp_equal(process_id, getpid())) return false;
+  return can_reach_device(device_number_, process_id) ||
+         !std::ranges::includes(
+             older_overlays_,
+             list_overlays(fmt::format("/proc/{}/mountinfo", process_id), mount_point_));
+}
+
+bool MountClone::wait_for_processes() const {
   constexpr int kPollIntervalMilliseconds = 100;
   // In the /proc of another PID namespace, the daemon would wait for itself.
   if (!can_inspect_thread(getpid(), geteuid())) return true;
@@ -163,7 +191,7 @@ bool MountClone::wait_for_processes(const std::string& device_number) const {
   for (bool has_waited = true; std::exchange(has_waited, false);) {
     for (const uint32_t process_id :
          list_numbered_entries("/proc").value_or(std::vector<uint32_t>())) {
-      while (is_connected(device_) && can_reach_device(device_number, process_id)) {
+      while (is_connected(device_) && can_reach_mount(process_id)) {
         pollfd event{.fd = close_event_.get(), .events = POLLIN};
         if (poll(&event, 1, kPollIntervalMilliseconds) > 0) return false;
         has_waited = true;

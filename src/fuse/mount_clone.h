@@ -59,13 +59,17 @@ class MountClone {
   void open_private_symlink();
   // These return false if request_close() was called first.
   bool wait_for_unmount() const;
-  bool wait_for_processes(const std::string& device_number) const;
+  bool wait_for_processes() const;
+  bool can_reach_mount(uint32_t process_id) const;
 
   const int device_;
   const FileDescriptor close_event_;
   // An O_PATH descriptor, which open_by_handle_at() does not accept. Owned by the thread.
   Result<FileDescriptor> tree_;
   const std::string device_number_;
+  const std::string mount_point_;
+  // Their layers belong to an earlier mount on `mount_point_`.
+  const std::set<std::string> older_overlays_;
   // For close_gate_after_abort(). Owned by the thread.
   FileDescriptor symlink_;
   std::atomic<uint32_t> opening_thread_id_ = 0;
