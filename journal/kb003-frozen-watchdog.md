@@ -10,7 +10,13 @@ calls `finish_permission_event` with `FAN_ALLOW` for each, and has no option to 
 **Changes.** Single faults no longer stop both processes through a blocked log (KB77), a task limit (KB78) or the exit of a container's process 1 (KB146).
 The OOM killer still can (KB154).
 
-**Left to try.** A permanent mark would block `sendfile` on a frozen mount, at the cost of one event for every read. A mount could also refuse to share its
-watchdog's cgroup unless it has `--keep-watchdog-in-cgroup`. Neither was built, and neither helps a mapping while both processes are stopped.
+A mount now refuses to share a cgroup that can be frozen with its watchdog, unless it has `--keep-watchdog-in-cgroup`. With `--allow-stale-end-of-file`, which most containers need
+anyway, it only warns. `WatchdogCgroupTest.MountWithoutWritableParentCgroupRequiresTheOption` shows the refusal.
+
+**Why the rest stays open.** `SIGSTOP`, `SIGKILL` of a container's process 1 (KB146) and a machine's pause (KB4) stop every process that could invalidate. At a resume, no process is certain to
+run before a job; the watchdog's niceness of -20 only shortens that race.
+
+**Left to try.** A permanent mark would block `sendfile` on a frozen mount. It was not built: it makes each cached `read` [60 times as slow](end-of-file.md), and helps neither a mapping nor
+a killed mount.
 
 **Test.** `frozen_watchdog_leaves_old_pages.py`, an expected failure.

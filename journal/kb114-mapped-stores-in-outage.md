@@ -1,6 +1,6 @@
-# KB114: an outage of the metadata servers loses the stores to a large mapping
+# KB114: an outage of the metadata servers lost the stores to a large mapping
 
-**Status:** partly fixed. **Found by** an independent test of the client's data path, run by a model.
+**Found by** an independent test of the client's data path, run by a model.
 
 **Effect.** One second after the lease had lapsed, the watchdog discarded the dirty pages of a running job, and the client ended all its sessions.
 
@@ -11,12 +11,11 @@ then wrote them back 4 KiB at a time. Jobs that kept resizing the file blocked o
 2 ms. Writable nodes have their own invalidation slots. The watchdog stops failing requests once the daemon has finished, and a discarded page costs only its
 own file (KB20).
 
-**Still open.** Dirty pages that take longer than that tenth are lost, with `EIO` and `SIGBUS`. With the default lease, 200 MiB passed 2 of 2 runs, and 600 MiB
-failed 2 of 2. Pages behind a truncation can also be lost with a lease of 2.5 s or less.
+Those changes saved 200 MiB, but 600 MiB failed in 2 of 2 runs. The limits on dirty and writable pages of [KB193](kb193-dirty-mapping-outlasts-lease.md) fixed that, at the cost that is recorded there.
+
+**Still open.** Pages behind a truncation can be lost with a lease of 2.5 s or less.
 
 **Failed attempt.** The watchdog waited for a daemon that kept receiving dirty pages. That saved mappings of up to 1,800 MiB, but served old bytes, and was
 undone; see [KB194](kb194-watchdog-waits-beyond-eviction.md).
 
-**Left to try.** Limit the pages of writable nodes to what fits that tenth of the lease, which would also fix KB193.
-
-**Test.** `metadata_outage_loses_mapped_stores.py`, an expected failure, and `outage_with_truncation_loses_mapped_stores.py`.
+**Test.** `metadata_outage_loses_mapped_stores.py` and `outage_with_truncation_loses_mapped_stores.py`.
