@@ -30,6 +30,8 @@ struct DeferredRead {
   PageRange range;
   // Answers with an errno or, for 0, with no bytes.
   std::function<void(int error_number)> reply_status;
+  // Its update of i_size has failed.
+  bool has_size_failure = false;
 };
 
 // Maintained by the PageCache.

@@ -413,10 +413,20 @@ Task<Result<bool>> SizeSynchronizer::admit_page_reply(NodePointer node, uint64_t
     while (is_split()) co_await poll_running_calls(node);
     co_return false;
   }
-  if (!has_size(*node, file_size)) {
+  // The update can wait for a truncation that waits for this READ's pages. A READ below both sizes
+  // has no padding and is not short, so it need not fail then.
+  const bool is_below_sizes = range.end <= std::min(file_size, state.size);
+  auto& reads = node->pages.deferred_reads;
+  const bool has_failed = reads.contains(unique) && reads.at(unique).has_size_failure;
+  if (!has_size(*node, file_size) && !(is_below_sizes && has_failed)) {
     delay->reset();
-    CAPFS_CO_ASSIGN_OR_RETURN(
-        *delay, co_await synchronize_size(node, file_size, /*is_exact=*/true, access_permit));
+    Result<RevokeDelay> result =
+        co_await synchronize_size(node, file_size, /*is_exact=*/true, access_permit);
+    if (has_error(result, ErrorCode::kIoError) && is_below_sizes && reads.contains(unique)) {
+      reads.at(unique).has_size_failure = true;
+      co_return false;
+    }
+    CAPFS_CO_ASSIGN_OR_RETURN(*delay, std::move(result));
     co_return false;
   }
   const auto may_be_zeroed = [&] {

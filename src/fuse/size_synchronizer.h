@@ -14,7 +14,8 @@ using RevokeDelay = std::shared_ptr<void>;
 // Keeps the kernel's i_size of each regular file equal to the file's size. Owned by the event
 // loop. See journal/one-node-per-file.md. The invariants are:
 //
-// 1. A page READ is answered with data only while i_size equals the file's size.
+// 1. A page READ is answered with data only while i_size equals the file's size, unless it lies
+//    below both and their synchronization has failed.
 // 2. i_size grows only after each page with zero padding is removed, and released by its readers.
 // 3. No GETATTR or entry reply to an application changes i_size, because that thread would
 //    truncate the pages at an unknown later time. The kernel cannot discard a reply to LINK or

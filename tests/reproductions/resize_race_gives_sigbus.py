@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Expected failure: KB132 (race)
+# Slow: eight rounds of 15 s
 """A store to a shared mapping must not get SIGBUS at an offset that is always inside the file.
 
 On each mount, one process stores to the first 200,000 bytes of a file, and two others call ftruncate() with sizes from
@@ -49,4 +49,5 @@ def check_behavior(cluster):
     return compare_values({"failures": []}, {"failures": failures})
 
 
-run_reproduction(check_behavior, has_control=True, disk_sizes={f"metadata-{index}": "1g" for index in range(3)})
+run_reproduction(check_behavior, has_control=True, disk_sizes={f"metadata-{index}": "1g" for index in range(3)},
+                 timeout_seconds=ROUND_COUNT * (ROUND_SECONDS + 30) + 60)
