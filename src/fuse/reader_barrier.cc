@@ -39,8 +39,10 @@ bool has_many_descriptors(uint32_t process_id) {
 
 class RunnableThread {
  public:
-  explicit RunnableThread(uint32_t thread_id)
+  // Without `is_holder`, the thread most likely uses only other files.
+  RunnableThread(uint32_t thread_id, bool is_holder)
       : thread_id_(thread_id),
+        is_holder_(is_holder),
         cpu_time_(read_statistics().cpu_time),
         io_counters_(read_io_counters()) {}
 
@@ -55,7 +57,8 @@ class RunnableThread {
     const std::string stack = read_thread_file(thread_id_, "stack");
     const Statistics statistics = read_statistics();
     // The stack is valid if the thread has had no core since the status was read.
-    if (statistics.arrival_count <= count_context_switches(status) && is_outside_read(stack)) {
+    if (statistics.arrival_count <= count_context_switches(status) &&
+        (is_holder_ ? is_outside_read(stack) : !contains_text(stack, "filemap_"))) {
       return true;
     }
     if (statistics.cpu_time - cpu_time_ >= kProgressCpuTime) {
@@ -108,6 +111,7 @@ class RunnableThread {
   }
 
   uint32_t thread_id_;
+  bool is_holder_;
   Duration cpu_time_;
   std::string io_counters_;
   std::optional<Duration> inspected_cpu_time_;
@@ -121,6 +125,7 @@ ReaderBarrier::ProcessState ReaderBarrier::inspect_process(uint32_t process_id) 
   if (is_inspection_denied(process_id)) return process;
   process.may_read_any_file = has_many_descriptors(process_id);
   if (process.may_read_any_file) return process;
+  process.may_hide_descriptor = has_other_threads(process_id);
   const auto descriptors = list_numbered_entries(fmt::format("/proc/{}/fd", process_id));
   if (!descriptors) return process;
   // A thread of the kernel, such as that of a loop device, needs no descriptor. Only the reply to a
@@ -159,34 +164,40 @@ void ReaderBarrier::scan_processes() {
   }
 }
 
-std::vector<uint32_t> ReaderBarrier::find_reading_processes(const FileFilter& is_selected) {
+ReaderBarrier::Candidates ReaderBarrier::find_reading_processes(const FileFilter& is_selected) {
   const uint64_t old_scan_count = scan_count_;
   const MutexLock lock(mutex_);
   if (scan_count_ == old_scan_count) scan_processes();
-  std::vector<uint32_t> process_ids;
+  Candidates candidates;
   for (const auto& [process_id, process] : processes_) {
     if (process.may_read_any_file || std::ranges::any_of(process.open_files, is_selected)) {
-      process_ids.push_back(process_id);
+      candidates.holder_ids.push_back(process_id);
+    } else if (process.may_hide_descriptor) {
+      candidates.other_ids.push_back(process_id);
     }
   }
-  return process_ids;
+  return candidates;
 }
 
 void ReaderBarrier::wait_for_readers(const FileFilter& is_selected,
-                                     std::set<uint32_t> process_ids) {
-  std::ranges::copy(find_reading_processes(is_selected),
-                    std::inserter(process_ids, process_ids.end()));
+                                     const std::set<uint32_t>& opener_ids) {
+  const Candidates candidates = find_reading_processes(is_selected);
   std::vector<RunnableThread> threads;
   // The directory of any thread lists all threads of its process.
   std::set<uint32_t> checked_ids;
-  for (const uint32_t process_id : process_ids) {
-    if (checked_ids.contains(process_id)) continue;
+  const auto add_threads = [&](uint32_t process_id, bool is_holder) {
+    if (checked_ids.contains(process_id)) return;
     const auto thread_ids = list_numbered_entries(fmt::format("/proc/{}/task", process_id));
     for (const uint32_t thread_id : thread_ids.value_or(std::vector<uint32_t>())) {
       if (checked_ids.insert(thread_id).second && !is_thread_asleep(thread_id))
-        threads.emplace_back(thread_id);
+        threads.emplace_back(thread_id, is_holder);
     }
-  }
+  };
+  for (const uint32_t thread_id : opener_ids) add_threads(thread_id, /*is_holder=*/true);
+  for (const uint32_t process_id : candidates.holder_ids)
+    add_threads(process_id, /*is_holder=*/true);
+  for (const uint32_t process_id : candidates.other_ids)
+    add_threads(process_id, /*is_holder=*/false);
   for (Duration interval = kMinPollInterval; !is_cancelled_;
        interval = std::min(interval * 5 / 4, kMaxPollInterval)) {
     std::erase_if(threads, [](RunnableThread& thread) { return thread.has_progressed(); });

@@ -18,7 +18,8 @@ namespace capfs::fuse {
 // read() and splice() take a reference to a cached page and then load i_size, without a lock or a
 // sleep in between. The barrier returns when no thread can still be between those steps: each
 // runnable thread of each process that has the file open is preempted outside a read, or has slept,
-// exited or run far longer than the steps take. Thread-safe.
+// exited or run far longer than the steps take. So has each thread of any other process with
+// several threads, unless its stack is outside the page cache. Thread-safe.
 class ReaderBarrier {
  public:
   // Also checks the processes of the threads `opener_ids`: a descriptor may be closed during a
@@ -39,13 +40,20 @@ class ReaderBarrier {
     std::optional<Duration> cpu_time;
     std::vector<FileIdentity> open_files;
     bool may_read_any_file = false;
+    // A descriptor may be closed during another thread's read, or be in a thread's own table.
+    bool may_hide_descriptor = false;
+  };
+  struct Candidates {
+    std::vector<uint32_t> holder_ids;
+    // Those with only `may_hide_descriptor`.
+    std::vector<uint32_t> other_ids;
   };
 
   static ProcessState inspect_process(uint32_t process_id);
   void scan_processes() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Concurrent callers share a scan that starts after their calls.
-  std::vector<uint32_t> find_reading_processes(const FileFilter& is_selected);
-  void wait_for_readers(const FileFilter& is_selected, std::set<uint32_t> process_ids = {});
+  Candidates find_reading_processes(const FileFilter& is_selected);
+  void wait_for_readers(const FileFilter& is_selected, const std::set<uint32_t>& opener_ids = {});
 
   std::atomic<bool> is_cancelled_ = false;
   std::atomic<uint64_t> scan_count_ = 0;

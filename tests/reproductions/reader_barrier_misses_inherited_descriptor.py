@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB5 (race)
 # Serial: a real-time process occupies a core
 """The kernel's size does not grow while a thread that has inherited a descriptor is preempted inside a cached read.
 
