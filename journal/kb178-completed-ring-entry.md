@@ -6,11 +6,11 @@
 
 **Cause:** The checks of [KB1](kb001-io-uring-position.md) and [KB45](kb045-read-into-mapping.md) read every slot of the ring, and a slot does not show that its entry has completed.
 
-**Fix:** A buffer counts only if its entry's range has the request's offset, and an offset only if its entry has the request's direction.
+**Fix:** A buffer counts only if its entry's range has the request's offset, and an offset only if its entry has the request's direction and can send a request of its size.
 
 **Cost:** None.
 
-**Tests:** `completed_ring_buffer_refuses_later_read.py`, `completed_ring_entry_refuses_later_read.py`.
+**Tests:** `completed_ring_buffer_refuses_later_read.py`, `completed_ring_entry_refuses_later_read.py`, `completed_ring_read_of_other_size_refuses_read.py`.
 
-**Still open:** a reused descriptor number with the same direction (`completed_ring_read_refuses_later_read.py`), and a reused address with the same file range. The refusal has no effect on the file, and ends when the slot is reused.
+**Still open:** a reused descriptor number with the same direction and size (`completed_ring_read_refuses_later_read.py`), and a reused address with the same file range. The refusal has no effect on the file, and ends when the slot is reused.
 A design that ignores the slots outside the ring's head and tail was not built. An earlier linked entry that is still waiting lies outside too, so ignoring it would lose data again. Equal counts of submissions and completions do not exclude that, because a multishot entry completes several times. The slots' order also depends on set-up flags that only the ring's creator knows.

@@ -67,6 +67,7 @@ bool may_use_position(const Inspection& inspection) {
   const Transfer& transfer = inspection.transfer;
   const uint64_t offset = transfer.offset;
   bool has_position_entry = false;
+  bool has_matching_position_entry = false;
   bool has_explicit_entry = false;
   for (const Entry& entry : inspection.entries) {
     if (entry.is_write != transfer.is_write) continue;
@@ -75,13 +76,14 @@ bool may_use_position(const Inspection& inspection) {
     if (entry.offset == kCurrentPosition) {
       if (may_be_append) return true;
       has_position_entry = true;
+      has_matching_position_entry |= can_send_request(entry, 0, transfer.size);
     } else if (may_be_append) {
       has_explicit_entry = true;
     } else if (entry.offset <= offset) {
       has_explicit_entry |= can_send_request(entry, offset - entry.offset, transfer.size);
     }
   }
-  if (has_explicit_entry && !has_position_entry) return false;
+  if (has_explicit_entry && !has_matching_position_entry) return false;
   // The offset of an append does not show whether it is from a lost entry with the offset -1.
   if (transfer.is_append) return true;
   // A file that only a ring refers to has no descriptor, and usually the position 0.
