@@ -309,7 +309,7 @@ TEST_F(MountLifeCycleTest, WritableMountWithoutSyncfsRequiresTheOption) {
   }
 }
 
-TEST_F(MountLifeCycleTest, UnprivilegedMountLeavesItsDirectoryInaccessible) {
+TEST_F(MountLifeCycleTest, UnprivilegedMountLeavesItsDirectoryInaccessibleInMountNamespace) {
   const ProgramResult access = run_program(
       {"setpriv", "--reuid=65534", "--regid=65534", "--clear-groups", "sh", "-c", ": <>/dev/fuse"});
   if (!access.check_success()) {

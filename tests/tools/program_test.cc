@@ -167,7 +167,7 @@ TEST_F(ProgramTest, CopyOfGrowingLogIsAPrefixWithAllEarlierAppends) {
   )script");
 }
 
-TEST_F(ProgramTest, BindMountsInAContainerFollowChanges) {
+TEST_F(ProgramTest, BindMountsFollowChangesInMountNamespace) {
   if (geteuid() != 0) GTEST_SKIP() << "bind mounts need root";
   run_script(R"script(
       export FIRST SECOND
