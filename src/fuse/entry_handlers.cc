@@ -190,8 +190,15 @@ HandlerTask EntryHandlers::link_inode(Request* request, NodePointer parent, std:
   operation.set_parent_id(parent->inode_id);
   operation.set_name(name);
   operation.set_inode_id(source->inode_id);
-  CAPFS_CO_ASSIGN_OR_RETURN(const EntryResult result,
-                            co_await context_.client.link(std::move(operation)));
+  const uint32_t thread_id = request->get_header().pid;
+  const bool is_repeated = source->relinking_thread_ids.erase(thread_id) > 0;
+  Result<EntryResult> link = co_await context_.client.link(std::move(operation));
+  // The client may have had no hint for the caller's name. The kernel's new lookup records it.
+  if (context_.has_subtree && has_error(link, ErrorCode::kStaleInode) && !is_repeated) {
+    source->relinking_thread_ids.insert(thread_id);
+    request->reply_status(ESTALE);
+  }
+  CAPFS_CO_ASSIGN_OR_RETURN(const EntryResult result, std::move(link));
   const auto send_reply = [&](uint64_t /*size*/) {
     return reply_entry(*request, *parent, name, result) != nullptr;
   };
@@ -200,7 +207,6 @@ HandlerTask EntryHandlers::link_inode(Request* request, NodePointer parent, std:
     co_return {};
   }
   // As for SETATTR, the caller holds the inode lock, and assigns the reply's size whenever it runs.
-  const uint32_t thread_id = request->get_header().pid;
   if (!request->is_answered()) {
     context_.sizes.observe_request(*source, thread_id, /*holds_inode_lock=*/true);
   }

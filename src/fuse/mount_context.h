@@ -35,6 +35,7 @@ struct MountContext {
   Metrics& metrics;
   bool should_wait_on_close;
   Duration settle_duration;
+  bool has_subtree;  // In its certificate.
 };
 
 using HandlerTask = Task<Result<void>>;

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <unordered_map>
 #include <vector>
 
@@ -62,6 +63,8 @@ struct Node : std::enable_shared_from_this<Node> {
   // For a directory: the name in its last LOOKUP, if that was absent, and the caller.
   std::string last_absent_name;
   uint32_t last_lookup_thread_id = 0;
+  // The threads whose link() of this node the kernel repeats after ESTALE.
+  std::set<uint32_t> relinking_thread_ids;
   std::optional<uint32_t> last_listing_thread_id;
   // Its last lookup was no part of a scan, so its name is likely to be used again soon.
   bool should_cache_entry = false;
