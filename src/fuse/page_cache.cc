@@ -36,6 +36,14 @@ constexpr size_t kMaxRangesPerGeneration = 16;
 constexpr size_t kMaxConcurrentInvalidations = 16;
 constexpr Duration kDirtyPagePollInterval = 5ms;
 constexpr Duration kWriteBackInterval = 50ms;
+constexpr Duration kWritableSlotTimeout = 10ms;
+
+// A write-back can wait for dirty memory, and so for the data servers. Another node's revoke or
+// lapsed lease cannot wait that long.
+Task<> release_after_timeout(EventLoop* loop, std::weak_ptr<Semaphore::Permit> slot) {
+  co_await sleep_for(*loop, kWritableSlotTimeout);
+  if (const auto permit = slot.lock()) permit->reset();
+}
 
 Task<> signal_completion(Task<> task, Promise<> completion) {
   co_await task;
@@ -64,7 +72,7 @@ Task<> PageCache::invalidate_pages(NodePointer node, PageRange range) {
   while (pages.invalidation && has_pages()) co_await invalidation_ended_.wait();
   if (!has_pages()) co_return;
   pages.open_count = 0;
-  const Semaphore::Permit slot = co_await begin_invalidation(node);
+  const SharedPermit slot = co_await begin_invalidation(node);
   // wait_for_unmapping() requires that no dirty page remains.
   if (node->is_writable()) range = {};
   RangeSet ranges;
@@ -92,7 +100,7 @@ Task<bool> PageCache::evict_old_pages(NodePointer node) {
   old_ranges.add(0, kUnboundedEnd);
   for (const proto::ByteRange& bytes : kept_ranges.serialize())
     old_ranges.remove(bytes.begin(), bytes.end());
-  const Semaphore::Permit slot = co_await begin_invalidation(node);
+  const SharedPermit slot = co_await begin_invalidation(node);
   co_await run_calls(node, old_ranges);
   // `ranges` keeps these pages, so that the next invalidation of one runs the mapping barrier.
   kept_ranges.add(pages.invalidation->answered_ranges);
@@ -101,11 +109,14 @@ Task<bool> PageCache::evict_old_pages(NodePointer node) {
   co_return true;
 }
 
-Task<Semaphore::Permit> PageCache::begin_invalidation(NodePointer node) {
+Task<PageCache::SharedPermit> PageCache::begin_invalidation(NodePointer node) {
   node->pages.invalidation = std::make_shared<PageInvalidation>(loop_);
   invalidation_counter_.Increment();
-  Semaphore& slots = node->is_writable() ? writable_invalidation_slots_ : invalidation_slots_;
-  co_return co_await slots.acquire();
+  const bool is_writable = node->is_writable();
+  Semaphore& slots = is_writable ? writable_invalidation_slots_ : invalidation_slots_;
+  const auto slot = std::make_shared<Semaphore::Permit>(co_await slots.acquire());
+  if (is_writable) tasks_.spawn(release_after_timeout(&loop_, slot));
+  co_return slot;
 }
 
 Task<> PageCache::run_calls(NodePointer node, RangeSet ranges) {

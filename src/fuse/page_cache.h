@@ -54,9 +54,11 @@ class PageCache {
   void forget_node(Node& node);
 
  private:
+  using SharedPermit = std::shared_ptr<Semaphore::Permit>;
+
   // Removes all but the newest pages of a writable node. Returns false if it has no others.
   Task<bool> evict_old_pages(NodePointer node);
-  Task<Semaphore::Permit> begin_invalidation(NodePointer node);
+  Task<SharedPermit> begin_invalidation(NodePointer node);
   Task<> run_calls(NodePointer node, RangeSet ranges);
   void end_invalidation(Node& node);
   void start_calls(Node& node, PageRange range);

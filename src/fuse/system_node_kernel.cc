@@ -18,11 +18,10 @@
 namespace capfs::fuse {
 namespace {
 
-constexpr size_t kMaxAwaitedInvalidationThreads = 64;
 constexpr size_t kMaxShortCallThreads = 32;
 constexpr size_t kMaxScanThreads = 64;
 // A call that waits for an inode lock must not keep that lock's holder from getting a thread. The
-// blocked callers and the open files bound these calls.
+// blocked callers and the open files bound these calls, and the invalidations that wait for a page.
 constexpr size_t kUnlimitedThreads = std::numeric_limits<size_t>::max();
 constexpr Duration kPollInterval = 200us;
 constexpr Duration kRetryDelay = 10ms;
@@ -84,8 +83,7 @@ SystemNodeKernel::SystemNodeKernel(EventLoop& loop, int device, NodeOpener& open
       timeout_(timeout),
       missed_barrier_counter_(metrics.add_counter(
           "capfs_fuse_missed_barriers_total", "Mapping barriers that were replaced by a delay")),
-      invalidation_pool_(std::in_place, "fuse-invalidate",
-                         kMaxAbandonedCallCount + kMaxAwaitedInvalidationThreads),
+      invalidation_pool_(std::in_place, "fuse-invalidate", kUnlimitedThreads),
       short_call_pool_(std::in_place, "fuse-node", kMaxShortCallThreads),
       long_call_pool_(std::in_place, "fuse-node-wait", kUnlimitedThreads),
       scan_pool_(std::in_place, "fuse-mappings", kMaxScanThreads),
