@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "metadata/cluster_map/copyset_mover.h"
 #include "support/result_assertions.h"
 
 namespace capfs {
@@ -165,6 +166,40 @@ TEST(MapPlannerTest, InvalidMapsAreRefused) {
   }
   map.set_format_version(2);
   EXPECT_ERROR(validate_cluster_map(map, "test"), ErrorCode::kNotSupported);
+}
+
+// Each move finishes in one round. Meanwhile the chunks shift to the copysets of another server.
+// Returns whether the rebalancing ends within `round_count` rounds.
+bool rebalance_changing_sizes(PlannedMap& planned, MoveCounter& counter, int round_count) {
+  const uint64_t generation = ++planned.config.rebalance_generation;
+  for (int round = 0; round < round_count; ++round) {
+    for (ServerVerdict& verdict : planned.verdicts) {
+      verdict.total_bytes = verdict.available_bytes = kGiB;
+      for (int copyset_id = 0; copyset_id < planned.map.copysets_size(); ++copyset_id) {
+        const proto::Copyset& copyset = planned.map.copysets(copyset_id);
+        const bool is_large = find_member(copyset, round % planned.verdicts.size()) != nullptr;
+        verdict.copyset_bytes[copyset_id] = is_large ? kMiB : kKiB;
+        verdict.complete_epochs[copyset_id] = copyset.epoch();
+      }
+    }
+    const proto::ClusterMap previous = planned.map;
+    planned.map = plan_cluster_map(previous, planned.config, 1, planned.verdicts, 1,
+                                   counter.get_settled_ids(generation))
+                      .value_or(previous);
+    counter.record_moves(previous, planned.map);
+    if (planned.map.balanced_generation() == generation) return true;
+  }
+  return false;
+}
+
+TEST(MapPlannerTest, EachRebalancingEndsAlthoughTheSizesKeepChanging) {
+  PlannedMap planned(6, 6);
+  MoveCounter counter;
+  for (int index = 0; index < 2; ++index) {
+    const uint64_t initial_version = planned.map.version();
+    EXPECT_TRUE(rebalance_changing_sizes(planned, counter, 1000));
+    EXPECT_GT(planned.map.version(), initial_version + 2);
+  }
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "metadata/cluster_map/copyset_mover.h"
 #include "metadata/cluster_map/data_metrics.h"
 #include "metadata/cluster_map/data_status.h"
 #include "metadata/cluster_map/failure_detector.h"
@@ -75,7 +76,10 @@ class ClusterMapService final : public ReplicatedService {
     Result<proto::ClusterMap> map = parse_map(command.bytes);
     if (!map) spdlog::error("ignoring log index={}: {}", command.index, map.error().message);
     if (!map || map->version() != map_.version() + 1) return;
-    if (detector_) log_server_changes(map_, *map);
+    if (detector_) {
+      log_server_changes(map_, *map);
+      move_counter_.record_moves(map_, *map);
+    }
     set_map(std::move(*map));
     if (!detector_) return;
     detector_->handle_map_change();
@@ -143,7 +147,8 @@ class ClusterMapService final : public ReplicatedService {
     if (is_proposing_) return;
     const std::optional<proto::ClusterMap> next =
         plan_cluster_map(map_, context_.get_config(), context_.get_incarnation(),
-                         detector_->get_verdicts(), options_.min_copyset_count);
+                         detector_->get_verdicts(), options_.min_copyset_count,
+                         move_counter_.get_settled_ids(context_.get_config().rebalance_generation));
     if (!next) return;
     is_proposing_ = context_.propose(ServiceId::kClusterMap, next->SerializeAsString()).has_value();
   }
@@ -202,6 +207,7 @@ class ClusterMapService final : public ReplicatedService {
   proto::ClusterMap map_;
   bool is_proposing_ = false;
   std::optional<FailureDetector> detector_;  // Set while leading.
+  MoveCounter move_counter_;                 // Of the moves that this replica has started.
   TaskScope ping_task_;
 };
 
