@@ -21,19 +21,37 @@ struct ReplicaSummary {
   std::string problem;  // Follows the server's name. Empty for a healthy replica.
 };
 
-std::string describe_restart_wait(const ClusterConfig& config, uint32_t server_index,
+// True if the server with `server_index` runs a replica that is no member for `replica`.
+bool has_lost_member(const ShardStatus& shard, uint32_t server_index,
+                     const proto::GetReplicaStatusResponse& replica) {
+  const auto other = shard.replicas.find(server_index);
+  return other != shard.replicas.end() && other->second &&
+         other->second->role() != proto::REPLICA_ROLE_FAILED &&
+         std::ranges::count(replica.members(), other->second->replica_id(),
+                            &proto::ReplicaMemberStatus::replica_id) == 0;
+}
+
+std::string describe_restart_wait(const ClusterConfig& config, const ShardStatus& shard,
+                                  uint32_t server_index,
                                   const proto::GetReplicaStatusResponse& replica) {
-  std::vector<std::string_view> names;
+  std::vector<std::string> names;
+  bool has_stopped_server = false;
   for (const uint32_t index : replica.unanswered_server_indices()) {
-    if (index < config.metadata_servers.size()) {
-      names.push_back(config.metadata_servers[index].name);
+    if (index >= config.metadata_servers.size()) continue;
+    names.push_back(config.metadata_servers[index].name);
+    if (has_lost_member(shard, index, replica)) {
+      names.back() += ", which runs but has lost its replica";
+    } else {
+      has_stopped_server = true;
     }
   }
   return fmt::format(
       "has restarted, and does not vote until enough other replicas have "
-      "answered (no answer from: {}). Start those servers. If they are lost and this disk is not "
+      "answered (no answer from: {}). {} this disk is not "
       "an old copy, run `capfs override-restart-wait --name {}`",
-      fmt::join(names, ", "), config.metadata_servers[server_index].name);
+      fmt::join(names, ", "),
+      has_stopped_server || names.empty() ? "Start those servers. If they are lost and" : "If",
+      config.metadata_servers[server_index].name);
 }
 
 ReplicaSummary summarize_replica(const ClusterConfig& config, const ShardStatus& shard,
@@ -53,7 +71,7 @@ ReplicaSummary summarize_replica(const ClusterConfig& config, const ShardStatus&
             "servers"};
   }
   if (replica->is_waiting_after_restart()) {
-    return {"waiting", describe_restart_wait(config, server_index, *replica)};
+    return {"waiting", describe_restart_wait(config, shard, server_index, *replica)};
   }
   if (shard.leader_index == server_index) return {"leader", ""};
   if (!shard.leader_index) return {"electing", ""};
