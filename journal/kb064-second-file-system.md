@@ -23,4 +23,8 @@ Refusing to form whenever a data server is bound was rejected, because that is a
 of the file (`empty_machine_forms_second_file_system.py`), so the shard now also refuses while a leader of another incarnation sends it heartbeats.
 That data server may be bound to the wrong file system by then, and must be emptied again too. If the other metadata servers are down as well, nothing shows that a file system exists.
 
+**What stays open.** In that last case (`outdated_file_forms_second_file_system.py`, an expected failure), the started servers have the same files, the same empty disks and the same
+messages as at the cluster's first start, when they had to form a file system. So no rule of theirs can tell the two apart. Only a fact from outside can: an
+explicit command that creates the file system, which every first start would then need. The added servers keep the real file system, and the emptied ones rejoin it once they are emptied again.
+
 **Tests.** `empty_server_forms_second_file_system.py`, and `OutdatedFileTest.*` for both cases.

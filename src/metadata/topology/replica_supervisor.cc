@@ -234,7 +234,7 @@ Task<Result<void>> ReplicaSupervisor::delete_unassigned_replicas() {
 Task<bool> ReplicaSupervisor::confirm_topology() {
   proto::GetTopologyRequest request;
   request.set_accepts_follower(true);
-  // A follower's reply raises the version, so the loop ends.
+  // A follower replies only with a newer version, and the leader is asked at most twice.
   for (bool is_confirmed = false; !is_confirmed;) {
     request.set_known_version(request.accepts_follower() ? config_.topology_version : 0);
     const auto reply = co_await root_shard_.call_hedged<proto::GetTopologyResponse>(
