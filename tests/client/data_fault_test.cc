@@ -58,7 +58,7 @@ class UnreadableSegmentTest : public ClientFixture {
 
 TEST_F(UnreadableSegmentTest, WritesStayBufferedUntilItIsReadable) {
   EXPECT_ERROR(get_writer().run(get_writer().get_client().sync_all()), ErrorCode::kIoError);
-  EXPECT_FALSE(read_file(get_reader(), "/file"));
+  EXPECT_ERROR(read_file(get_reader(), "/file"), ErrorCode::kIoError);
   get_world().advance_time(5min);
   set_data_disk_conditions({});
   get_world().advance_time(1min);

@@ -225,10 +225,12 @@ void CommandExecutor::answer_glimpse(const Session& session, const proto::Glimps
 void CommandExecutor::fail_waiters(SessionId holder_id, const proto::NoSpaceReport& report) {
   const auto holder = tables_.capabilities.find_holder(holder_id, report.inode_id());
   if (!holder || !holder->revoke || !has_bits(holder->bits, kWrite)) return;
-  const Error error{ErrorCode::kNoSpace,
-                    fmt::format("the data servers have no space for the buffered writes of "
-                                "session_id={} to inode_id={}",
-                                holder_id, report.inode_id())};
+  const bool is_unreadable = report.has_unreadable_source();
+  const Error error{
+      is_unreadable ? ErrorCode::kIoError : ErrorCode::kNoSpace,
+      fmt::format("the data servers have no {} for the buffered writes of "
+                  "session_id={} to inode_id={}",
+                  is_unreadable ? "readable segment" : "space", holder_id, report.inode_id())};
   for (const Access access :
        {Access::kReadData, Access::kWriteData, Access::kChangeAttributes, Access::kChangeLinks}) {
     const std::set<Ticket> tickets = tables_.waiters.get_tickets({report.inode_id(), access});
