@@ -11,8 +11,8 @@
 namespace capfs {
 
 Result<void> configure_socket(int descriptor);
-// For a sender whose receiver has many other senders: selects CUBIC, which backs off
-// after a loss, so that together they do not overflow the receiver's link. Has no effect if
+// For a connection that shares a client's link with many others: selects CUBIC, which backs off
+// after a loss, so that together they do not overflow that link. Has no effect if
 // `remote_host` is a loopback address. See journal/source-selection.md.
 void limit_incast(int descriptor, const std::string& remote_host);
 // Makes the socket readable only once it has `byte_count` bytes, or is closed.

@@ -59,6 +59,7 @@ class SocketConnection final : public TlsConnection,
                    std::shared_ptr<HostMemoryBudgets> budgets)
       : connection_id_(parameters.connection_id),
         side_(budgets ? TlsSide::kServer : TlsSide::kClient),
+        own_role_(parameters.own_role),
         peer_address_(std::move(peer_address)),
         options_(parameters.options),
         observer_(parameters.observer),
@@ -173,7 +174,9 @@ class SocketConnection final : public TlsConnection,
       return make_error(ErrorCode::kPermissionDenied, "peer={} has another subtree",
                         get_peer().name);
     }
-    if (get_peer().role == Role::kWorker) limit_incast(socket_.native_handle(), peer_address_.host);
+    if (get_peer().role == Role::kWorker || own_role_ != Role::kServer) {
+      limit_incast(socket_.native_handle(), peer_address_.host);
+    }
     // Servers are exempt, because two that replicate to each other could deadlock.
     if (budgets_ && get_peer().role != Role::kServer) {
       using BudgetPointer = std::shared_ptr<HostMemoryBudget>;
@@ -406,6 +409,7 @@ class SocketConnection final : public TlsConnection,
 
   const ConnectionId connection_id_;
   const TlsSide side_;
+  const Role own_role_;
   const Address peer_address_;
   const TlsTransportOptions options_;
   const std::shared_ptr<TlsConnectionObserver> observer_;

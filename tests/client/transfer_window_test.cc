@@ -87,6 +87,24 @@ TEST_P(CompetingTransferTest, SmallHandoffPassesBulkTransfersThatKeepTheLinksBus
 
 INSTANTIATE_TEST_SUITE_P(Seeds, CompetingTransferTest, testing::Values(1, 2));
 
+using SlowUplinkTest = ClientFixture;
+
+TEST_F(SlowUplinkTest, FewUploadsShareIt) {
+  SimulatedClient& writer = get_writer();
+  cluster->get_network().set_host_rate("client-0", 10 * kMiB);
+  const auto save = writer.start(writer.save_file("/image", generate_bytes(100 * kMiB)));
+  const auto count_uploaded_chunks = [&] {
+    return writer.get_metric("capfs_client_uploaded_bytes_total") / kMiB;
+  };
+  while (!save.is_complete() && count_uploaded_chunks() < 60) get_world().advance_time(10ms);
+  const double pending_count = writer.get_metric("capfs_chunk_attempts_total") -
+                               writer.get_metric("capfs_chunk_hedges_total") -
+                               count_uploaded_chunks();
+  EXPECT_LE(pending_count, 7);
+  ASSERT_TRUE(get_world().run_until_complete(save));
+  EXPECT_OK(save.get_result());
+}
+
 class TransferWindowTest : public testing::Test {
  protected:
   void TearDown() override { world.crash_all_processes(); }

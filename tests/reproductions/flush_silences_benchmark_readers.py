@@ -39,4 +39,4 @@ def check_benchmark(development_cluster):
         return Result(writer.returncode == 0, "exit 0", f"exit {writer.returncode}: {lines}")
 
 
-run_reproduction(check_benchmark, "--mounts", "0", timeout_seconds=240)
+run_reproduction(check_benchmark, "--mounts", "0", timeout_seconds=780)

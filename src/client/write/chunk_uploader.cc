@@ -9,6 +9,8 @@ namespace capfs {
 namespace {
 
 constexpr uint64_t kMaxConcurrentUploads = 32;
+constexpr uint64_t kMinConcurrentUploads = 6;
+constexpr Duration kSlowUploadDuration = 500ms;
 constexpr int kMaxRecipeCount = 4;
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kStallTimeout = 1s;
@@ -33,6 +35,7 @@ ChunkUploader::ChunkUploader(EventLoop& loop, ChunkIo& chunk_io, Cache& cache, P
                                               "Dirty bytes moved to the cache disk")),
       large_chunk_slots_(loop, kMaxConcurrentUploads),
       small_chunk_slots_(loop, kMaxConcurrentUploads),
+      large_chunk_slot_count_(kMaxConcurrentUploads),
       progress_(loop) {}
 
 void ChunkUploader::start_upload(Session& session, std::shared_ptr<DirtyChunk> chunk,
@@ -76,6 +79,15 @@ Task<> ChunkUploader::monitor_isolation() {
       isolation_start_time_ = loop_.get_time();
     }
   } while (tasks_.get_task_count() > 0);
+}
+
+// Each upload has its own connection. On a slow link they add no throughput, but together they
+// overflow its queue, which then drops renewals too.
+void ChunkUploader::adapt_concurrency(Duration upload_duration) {
+  large_chunk_slot_count_ = upload_duration > kSlowUploadDuration
+                                ? std::max(large_chunk_slot_count_ - 1, kMinConcurrentUploads)
+                                : std::min(large_chunk_slot_count_ + 1, kMaxConcurrentUploads);
+  large_chunk_slots_.set_capacity(large_chunk_slot_count_);
 }
 
 void ChunkUploader::release_memory(DirtyChunk& chunk) {
@@ -203,6 +215,8 @@ Task<> ChunkUploader::transfer_chunk(const Upload* upload, ChunkSlice slice) {
     upload->finish_write(reference);
     if (reference) {
       compressor_.record_transfer(slice, loop_.get_time() - start_time, transfer_count_);
+      if (upload->transfer_class != proto::TRANSFER_CLASS_UNLIMITED)
+        adapt_concurrency(loop_.get_time() - start_time);
       break;
     }
     if (has_error(reference, ErrorCode::kNoSpace) && !std::exchange(is_refused, true)) {

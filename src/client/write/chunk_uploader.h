@@ -54,6 +54,7 @@ class ChunkUploader {
   // chunks were collected.
   Task<> transfer_recipe(const Upload* upload, const ChunkSlice* slice);
   Task<> transfer_chunk(const Upload* upload, ChunkSlice slice);
+  void adapt_concurrency(Duration upload_duration);
   void release_memory(DirtyChunk& chunk);
 
   EventLoop& loop_;
@@ -67,6 +68,7 @@ class ChunkUploader {
   // Separate, so that the fsync of a small file does not queue behind an image.
   Semaphore large_chunk_slots_;
   Semaphore small_chunk_slots_;
+  uint64_t large_chunk_slot_count_;
   Condition progress_;
   uint64_t memory_bytes_ = 0;
   uint32_t transfer_count_ = 0;
