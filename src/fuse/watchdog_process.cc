@@ -76,7 +76,7 @@ class WatchdogProcess {
   void run() {
     while (!wait_for_daemon_death(get_sleep_duration())) {
       forwarder_.send_backlog();
-      dirty_page_limit_.refresh_limit(read_boot_time());
+      update_dirty_page_limit();
       reopen_gate_unless_expired();
       close_gate_if_aborted();
       if (!take_expired_deadlines()) continue;
@@ -139,22 +139,32 @@ class WatchdogProcess {
     while (gate->is_closed_for_all_nodes()) gate->deny_next_event(kMaxSleepDuration);
   }
 
+  // The daemon starts its own invalidation this long before a deadline.
+  Duration get_lapse_margin() const { return resources_.lease_duration / 10; }
+
+  void update_dirty_page_limit() {
+    if (has_expired_deadline(get_lapse_margin())) return dirty_page_limit_.throttle_stores();
+    dirty_page_limit_.refresh_limit(read_boot_time());
+  }
+
   Duration get_sleep_duration() const {
     const TimePoint now = read_boot_time();
     TimePoint wake_time = now + kMaxSleepDuration;
     for (size_t index = 0; index < handled_deadlines_.size(); ++index) {
       const TimePoint deadline = resources_.state->deadlines[index];
-      if (deadline != handled_deadlines_[index]) wake_time = std::min(wake_time, deadline);
+      if (deadline == handled_deadlines_[index]) continue;
+      const TimePoint lapse_time = deadline - get_lapse_margin();
+      wake_time = std::min(wake_time, lapse_time > now ? lapse_time : deadline);
     }
     return std::max(wake_time, now) - now;
   }
 
   // The daemon removes an expired deadline after it has invalidated the shard's nodes and closed
   // their gates.
-  bool has_expired_deadline() const {
-    const TimePoint now = read_boot_time();
+  bool has_expired_deadline(Duration margin = 0s) const {
+    const TimePoint max_deadline = read_boot_time() + margin;
     for (size_t index = 0; index < handled_deadlines_.size(); ++index) {
-      if (resources_.state->deadlines[index].load() <= now) return true;
+      if (resources_.state->deadlines[index].load() <= max_deadline) return true;
     }
     return false;
   }

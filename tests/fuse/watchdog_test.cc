@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <sys/resource.h>
+#include <sys/sysmacros.h>
 #include <sys/xattr.h>
 
 #include <csignal>
@@ -336,6 +337,18 @@ TEST_F(WatchdogTest, DaemonUnmountsIfItsWatchdogDies) {
   watchdog->send_signal(SIGKILL);
   EXPECT_TRUE(wait_until([&] { return !cluster.get_process_id("client-0"); }));
   EXPECT_EQ(mapping->load(0, 3), tl::unexpected(EFAULT));
+}
+
+TEST_F(WatchdogTest, StoresAreThrottledOnlyUntilTheLeaseIsRenewed) {
+  struct stat status{};
+  ASSERT_EQ(get_errno(fstat(reader.get(), &status)), 0);
+  const std::string path = fmt::format("/sys/class/bdi/{}:{}-fuseblk/max_ratio_fine",
+                                       major(status.st_dev), minor(status.st_dev));
+  const auto is_throttled = [&] { return read_whole_file(path).value() == "1\n"; };
+  ASSERT_OK(cluster.pause_process("client-0"));
+  EXPECT_TRUE(wait_until([&] { return !is_page_cached(*mapping) && is_throttled(); }));
+  ASSERT_OK(cluster.resume_process("client-0"));
+  EXPECT_TRUE(wait_until([&] { return !is_throttled(); }));
 }
 
 TEST_F(WatchdogTest, WatchdogAndLeaseRenewalHaveHigherPriorityThanJobs) {
