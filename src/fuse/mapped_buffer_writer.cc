@@ -112,17 +112,23 @@ Task<bool> MappedBufferWriter::take_submitted_buffers(FileHandle handle, uint32_
   co_return false;
 }
 
-void MappedBufferWriter::record_read(uint32_t thread_id, const ReadRequest& read,
-                                     std::optional<DirectReadCall> call) {
+Result<void> MappedBufferWriter::record_read(const fuse_in_header& caller, const ReadRequest& read,
+                                             std::optional<DirectReadCall> call) {
   constexpr size_t kThreadsPerSweep = 1024;
+  // After the watchdog has failed the READ, the thread may be in a later call.
+  if (context_.connection.was_resent(caller)) {
+    return make_error(ErrorCode::kIoError, "the watchdog has failed the read of thread_id={}",
+                      caller.pid);
+  }
   auto& reads = previous_reads_[read.handle];
   const bool is_new =
-      reads.insert_or_assign(thread_id, PreviousRead{read.offset + read.size, std::move(call)})
+      reads.insert_or_assign(caller.pid, PreviousRead{read.offset + read.size, std::move(call)})
           .second;
-  if (!is_new || reads.size() % kThreadsPerSweep != 0) return;
+  if (!is_new || reads.size() % kThreadsPerSweep != 0) return {};
   std::erase_if(reads, [](const auto& entry) {
     return kill(static_cast<pid_t>(entry.first), 0) != 0 && errno == ESRCH;
   });
+  return {};
 }
 
 Task<bool> MappedBufferWriter::may_be_pinned(MappedBuffer buffer) {
@@ -168,16 +174,18 @@ Task<Result<std::vector<MappedBuffer>>> MappedBufferWriter::find_buffers(fuse_in
                                                                          ReadRequest read) {
   if (!can_inspect_thread(caller.pid, caller.uid)) co_return std::vector<MappedBuffer>();
   if (mapped_nodes_.empty() && !has_announcement(std::nullopt)) {
-    record_read(caller.pid, read, std::nullopt);
+    CAPFS_CO_RETURN_IF_ERROR(record_read(caller, read, std::nullopt));
     co_return std::vector<MappedBuffer>();
   }
   std::optional<PreviousRead> previous;
-  if (const auto entry = previous_reads_[read.handle].extract(caller.pid))
-    previous = entry.mapped();
+  const auto& reads = previous_reads_[read.handle];
+  if (const auto entry = reads.find(caller.pid); entry != reads.end()) previous = entry->second;
   ReadDestination destination = co_await inspect_caller(
       &context_.kernel,
       std::bind_front(find_read_destination, caller.pid, inode_id, read.offset, previous));
-  if (previous_reads_.contains(read.handle)) record_read(caller.pid, read, destination.call);
+  if (previous_reads_.contains(read.handle)) {
+    CAPFS_CO_RETURN_IF_ERROR(record_read(caller, read, destination.call));
+  }
   std::vector<MappedBuffer>& buffers = destination.mapped_buffers;
   std::erase_if(buffers, [&](const MappedBuffer& buffer) {
     return !is_in_capfs_file(buffer, destination.is_exact);

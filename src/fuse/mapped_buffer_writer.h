@@ -36,7 +36,8 @@ class MappedBufferWriter {
                                  const std::vector<Buffer>* parts);
 
  private:
-  void record_read(uint32_t thread_id, const ReadRequest& read, std::optional<DirectReadCall> call);
+  Result<void> record_read(const fuse_in_header& caller, const ReadRequest& read,
+                           std::optional<DirectReadCall> call);
   // False if the kernel cannot have pinned `buffer` for a read, which makes its pages dirty.
   Task<bool> may_be_pinned(MappedBuffer buffer);
   dev_t get_device_number() const { return context_.connection.get_mount().get_device_number(); }
