@@ -10,7 +10,8 @@ LeaderClient::LeaderClient(RpcEndpoint& endpoint, const ClusterConfig& config, S
 }
 
 Result<void> LeaderClient::update_addresses() {
-  if (std::exchange(topology_version_, config_.topology_version) != config_.topology_version) {
+  const std::pair topology_id(config_.root_incarnation, config_.topology_version);
+  if (std::exchange(topology_id_, topology_id) != topology_id) {
     addresses_ = std::make_shared<std::vector<Address>>(list_replica_addresses(config_, shard_id_));
   }
   if (addresses_->empty()) {

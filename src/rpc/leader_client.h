@@ -111,7 +111,8 @@ class LeaderClient {
   RpcEndpoint& endpoint_;
   const ClusterConfig& config_;
   ShardId shard_id_;
-  std::optional<uint64_t> topology_version_;  // Of `addresses_`.
+  // The incarnation and the version of the topology that gave `addresses_`.
+  std::optional<std::pair<uint64_t, uint64_t>> topology_id_;
   AddressList addresses_;
   Address leader_address_;
   // Counts the replies from a leader. A failure is outdated if one arrived during its attempt.

@@ -135,6 +135,18 @@ TEST_F(ReconfigurationTest, NewDataServersTakeOverChunksAndRedundancyNeverDrops)
   expect_all_files(cluster->start_client(0));
 }
 
+TEST_F(ReconfigurationTest, DrainFinishesAlthoughNoDataServerReachesTheLeaderOfAShard) {
+  start_administered_cluster({.data_server_count = 4, .shard_count = 3});
+  hand_off_files(10);
+  get_world().advance_time(10s);
+  SimulatedHost* const leader = cluster->find_leader_host(1);
+  ASSERT_NE(leader, cluster->find_leader_host(kRootShardId));
+  cluster->get_network().partition_hosts({leader->get_name()}, cluster->list_data_hosts());
+  ASSERT_OK(drain_servers({"data-0"}));
+  finish_changes();
+  expect_all_files(get_reader());
+}
+
 TEST_F(ReconfigurationTest, DrainWaitsForItsDestinationAndSurvivesTheLossOfItsSource) {
   start_administered_cluster({.data_server_count = 4});
   hand_off_files(50);

@@ -9,6 +9,7 @@ namespace capfs {
 namespace {
 
 constexpr Duration kQueryTimeout = 2s;
+constexpr Duration kForwardingDuration = 1min;
 
 }  // namespace
 
@@ -16,11 +17,21 @@ LeaderClient& ShardQueries::get_leader(ShardId shard_id) {
   return leaders_.try_emplace(shard_id, context_.endpoint, context_.config, shard_id).first->second;
 }
 
+template <typename Response, typename Request>
+Task<Result<Reply<Response>>> ShardQueries::call_leader(ShardId shard_id, Request request) {
+  request.set_may_be_forwarded(context_.loop.get_time() < forwarding_end_times_[shard_id]);
+  Result<Reply<Response>> reply =
+      co_await get_leader(shard_id).call<Response>(std::move(request), {.timeout = kQueryTimeout});
+  if (has_error(reply, ErrorCode::kTimeout) || has_error(reply, ErrorCode::kUnavailable)) {
+    forwarding_end_times_[shard_id] = context_.loop.get_time() + kForwardingDuration;
+  }
+  co_return reply;
+}
+
 Task<Result<proto::FindGarbageChunksResponse>> ShardQueries::query_garbage(
     ShardId shard_id, proto::FindGarbageChunksRequest request) {
-  CAPFS_CO_ASSIGN_OR_RETURN(auto reply,
-                            co_await get_leader(shard_id).call<proto::FindGarbageChunksResponse>(
-                                std::move(request), {.timeout = kQueryTimeout}));
+  CAPFS_CO_ASSIGN_OR_RETURN(auto reply, co_await call_leader<proto::FindGarbageChunksResponse>(
+                                            shard_id, std::move(request)));
   CAPFS_CO_RETURN_IF_ERROR(
       co_await context_.identity.bind_shard(shard_id, reply.body.incarnation()));
   co_return std::move(reply.body);
@@ -78,10 +89,8 @@ Task<Result<ShardQueries::LivePage>> ShardQueries::list_live_chunks(ChunkKey aft
   proto::ListLiveChunksRequest request;
   request.set_copyset_id(after_key.copyset_id);
   *request.mutable_after_id() = after_key.get_chunk_id();
-  CAPFS_CO_ASSIGN_OR_RETURN(
-      const auto reply,
-      co_await get_leader(after_key.shard_id)
-          .call<proto::ListLiveChunksResponse>(std::move(request), {.timeout = kQueryTimeout}));
+  CAPFS_CO_ASSIGN_OR_RETURN(const auto reply, co_await call_leader<proto::ListLiveChunksResponse>(
+                                                  after_key.shard_id, std::move(request)));
   CAPFS_CO_ASSIGN_OR_RETURN(auto keys,
                             parse_chunk_keys(after_key.copyset_id, reply.body.chunk_ids()));
   const bool is_last_page = reply.body.is_last_page() || keys.empty();
@@ -92,9 +101,8 @@ Task<Result<proto::RequireClusterMapResponse>> ShardQueries::require_cluster_map
     ShardId shard_id, uint64_t map_version) {
   proto::RequireClusterMapRequest request;
   request.set_map_version(map_version);
-  CAPFS_CO_ASSIGN_OR_RETURN(auto reply,
-                            co_await get_leader(shard_id).call<proto::RequireClusterMapResponse>(
-                                std::move(request), {.timeout = kQueryTimeout}));
+  CAPFS_CO_ASSIGN_OR_RETURN(auto reply, co_await call_leader<proto::RequireClusterMapResponse>(
+                                            shard_id, std::move(request)));
   co_return std::move(reply.body);
 }
 

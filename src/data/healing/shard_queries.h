@@ -44,11 +44,15 @@ class ShardQueries {
 
  private:
   LeaderClient& get_leader(ShardId shard_id);
+  template <typename Response, typename Request>
+  Task<Result<Reply<Response>>> call_leader(ShardId shard_id, Request request);
   Task<Result<proto::FindGarbageChunksResponse>> query_garbage(
       ShardId shard_id, proto::FindGarbageChunksRequest request);
 
   ServerContext& context_;
   std::map<ShardId, LeaderClient> leaders_;
+  // Until then, the followers of each shard may pass calls on to its leader.
+  std::map<ShardId, TimePoint> forwarding_end_times_;
   TimePoint lease_end_time_;
   bool has_withheld_garbage_ = false;
 };

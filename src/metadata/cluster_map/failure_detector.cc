@@ -230,7 +230,9 @@ Task<> FailureDetector::send_heartbeat(ServerIndex server_index) {
       get_server_address(map_.servers(server_index)), std::move(request),
       {.timeout = kHeartbeatCallTimeout, .priority = Priority::kHigh});
   if (sequence < server.response_sequence) co_return;
-  server.is_refusing = !reply && loop_.get_time() - send_time < kMaxRefusalLatency;
+  // A missing route fails quickly too, so a server that has never answered proves nothing.
+  server.is_refusing =
+      !reply && server.response && loop_.get_time() - send_time < kMaxRefusalLatency;
   if (!reply) {
     server.failure_sequence = std::max(server.failure_sequence, sequence);
     if (server.is_unresponsive) co_return;

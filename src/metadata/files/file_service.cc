@@ -13,6 +13,7 @@
 #include "metadata/files/stage_sender.h"
 #include "metadata/files/transaction_coordinator.h"
 #include "metadata/inspection/shard_inspector.h"
+#include "metadata/replica/call_forwarding.h"
 
 namespace capfs {
 namespace files {
@@ -135,7 +136,12 @@ class FileService : public ReplicatedService {
   void register_call(const RoleList& roles, Server* server,
                      Task<Result<Response>> (Server::*serve)(RequestContext, Request)) {
     context_.get_endpoint().register_call_handler<Request, Response>(
-        roles, [server, serve](RequestContext caller, Request request) {
+        roles, [&, server, serve](RequestContext caller, Request request) {
+          if constexpr (requires { request.may_be_forwarded(); }) {
+            if (request.may_be_forwarded() && !context_.is_leading()) {
+              return forward_to_leader<Response>(&context_, std::move(request));
+            }
+          }
           return make_reply((server->*serve)(std::move(caller), std::move(request)));
         });
   }

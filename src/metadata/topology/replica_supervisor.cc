@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/shard_placement.h"
 #include "base/text.h"
@@ -56,6 +57,18 @@ Result<bool> is_replica_deletable(Disk& disk, const ClusterConfig& config, Shard
   if (!has_error(identity, ErrorCode::kNotFound)) return tl::unexpected(identity.error());
   CAPFS_ASSIGN_OR_RETURN(const auto names, disk.list_directory(get_replica_directory(shard_id)));
   return std::ranges::all_of(names, [](const auto& name) { return name.starts_with("identity"); });
+}
+
+// True if no replica on `disk` can belong to another file system than that of `config`.
+Result<bool> are_replicas_compatible(Disk& disk, const ClusterConfig& config) {
+  std::vector<ShardId> shard_ids(kMaxShardCount);
+  std::iota(shard_ids.begin(), shard_ids.end(), 0);
+  CAPFS_ASSIGN_OR_RETURN(const auto stored_ids, list_stored_shards(disk, std::move(shard_ids)));
+  for (const ShardId shard_id : stored_ids) {
+    CAPFS_ASSIGN_OR_RETURN(const bool is_compatible, is_replica_deletable(disk, config, shard_id));
+    if (!is_compatible) return false;
+  }
+  return true;
 }
 
 // The rename makes the deletion of each directory atomic.
@@ -236,6 +249,7 @@ Task<bool> ReplicaSupervisor::confirm_topology() {
   request.set_accepts_follower(true);
   // A follower replies only with a newer version, and the leader is asked at most twice.
   for (bool is_confirmed = false; !is_confirmed;) {
+    request.set_incarnation(config_.root_incarnation);
     request.set_known_version(request.accepts_follower() ? config_.topology_version : 0);
     const auto reply = co_await root_shard_.call_hedged<proto::GetTopologyResponse>(
         &loop_, request, {.timeout = kPollTimeout, .priority = Priority::kHigh});
@@ -244,7 +258,15 @@ Task<bool> ReplicaSupervisor::confirm_topology() {
     if (reply->body.has_topology()) {
       if (const auto result = install_topology(reply->body.topology(), config_); !result) {
         spdlog::error("{}", result.error().message);
-        co_await sleep_for(loop_, kMaxWaitDuration);  // Limits the rate of that message.
+        if (is_confirmed) {
+          foreign_topology_ = reply->body.topology();
+          changed_.notify_all();
+        }
+        // Limits the rate of that message, unless the topology is adopted.
+        const TimePoint end_time = loop_.get_time() + kMaxWaitDuration;
+        while (config_.root_incarnation == request.incarnation() && loop_.get_time() < end_time) {
+          co_await sleep_for(loop_, kPollInterval);
+        }
         co_return false;
       }
     } else if (is_confirmed && request.accepts_follower() && !is_current()) {
@@ -257,6 +279,29 @@ Task<bool> ReplicaSupervisor::confirm_topology() {
   confirmed_version_ = config_.topology_version;
   confirmation_time_ = loop_.get_time();
   co_return true;
+}
+
+// A server that started empty may have taken its topology from one with a disk from before a
+// restore. It has nothing of that file system then, and follows the one that has a leader.
+Task<Result<void>> ReplicaSupervisor::adopt_foreign_topology(proto::ClusterTopology topology) {
+  ClusterConfig config = config_;
+  config.topology_version = 0;
+  if (!install_topology(topology, config)) co_return {};
+  CAPFS_CO_ASSIGN_OR_RETURN(const bool is_compatible,
+                            co_await run_offloaded(loop_, WorkKind::kDisk, [disk = &disk_, config] {
+                              return are_replicas_compatible(*disk, config);
+                            }));
+  if (!is_compatible) co_return {};
+  spdlog::warn(
+      "replacing the topology of incarnation={:x}, of which this server has no replica, by that of "
+      "incarnation={:x}",
+      config_.root_incarnation, config.root_incarnation);
+  for (const ShardId shard_id : std::exchange(running_shard_ids_, {})) {
+    launcher_.stop_replica(shard_id);
+  }
+  config_ = std::move(config);
+  stored_version_ = confirmed_version_ = 0;
+  co_return {};
 }
 
 Task<> ReplicaSupervisor::run_polls() {
@@ -279,8 +324,13 @@ Task<> ReplicaSupervisor::run_polls() {
 
 Task<> ReplicaSupervisor::run_reconciliation() {
   for (uint64_t cleaned_version = 0;;) {
+    Result<void> result;
+    if (auto topology = std::exchange(foreign_topology_, std::nullopt)) {
+      result = co_await adopt_foreign_topology(*std::move(topology));
+      cleaned_version = 0;
+    }
     // A replica reports only a stored version, so a restart cannot take that report back.
-    Result<void> result = co_await store_topology();
+    if (result) result = co_await store_topology();
     const uint64_t version = config_.topology_version;
     stop_replicas_with_other_index();
     if (result && version != 0) launcher_.install_topology(encode_topology(config_));
@@ -295,7 +345,7 @@ Task<> ReplicaSupervisor::run_reconciliation() {
     if (!result) {
       spdlog::error("cannot apply topology_version={}: {}", version, result.error().message);
       co_await sleep_for(loop_, kRetryDelay);
-    } else if (config_.topology_version == version &&
+    } else if (config_.topology_version == version && !foreign_topology_ &&
                (confirmed_version_ != version || cleaned_version == version)) {
       co_await changed_.wait();
     }

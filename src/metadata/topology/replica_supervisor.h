@@ -49,6 +49,7 @@ class ReplicaSupervisor {
   std::vector<ShardId> list_unassigned_shards() const;
   Task<Result<void>> delete_unassigned_replicas();
   Task<bool> confirm_topology();
+  Task<Result<void>> adopt_foreign_topology(proto::ClusterTopology topology);
   Task<> run_polls();
   Task<> run_reconciliation();
   Task<Result<Reply<proto::GetTopologyResponse>>> serve_topology(proto::GetTopologyRequest request);
@@ -71,6 +72,8 @@ class ReplicaSupervisor {
   // The last version that the root shard's leader has confirmed to this process, and when.
   uint64_t confirmed_version_ = 0;
   TimePoint confirmation_time_;
+  // From a leader of the root shard, with another incarnation than `config_`. Not yet examined.
+  std::optional<proto::ClusterTopology> foreign_topology_;
   Condition changed_;
   TaskScope tasks_;
 };

@@ -104,12 +104,13 @@ class TopologyService final : public ReplicatedService {
   Task<Result<Reply<proto::GetTopologyResponse>>> get_topology(proto::GetTopologyRequest request) {
     const Result<void> confirmation = co_await confirm_topology();
     // The leader may be on a server that the caller's version does not list.
-    if (!request.accepts_follower() ||
-        context_.get_config().topology_version <= request.known_version()) {
+    const ClusterConfig& config = context_.get_config();
+    if (!request.accepts_follower() || config.topology_version <= request.known_version() ||
+        (request.incarnation() != 0 && request.incarnation() != config.root_incarnation)) {
       CAPFS_CO_RETURN_IF_ERROR(confirmation);
     }
     co_return Reply<proto::GetTopologyResponse>{
-        .body = make_topology_response(context_.get_config(), request, confirmation.has_value())};
+        .body = make_topology_response(config, request, confirmation.has_value())};
   }
 
   Task<Result<Reply<proto::ChangeTopologyResponse>>> change_topology(
