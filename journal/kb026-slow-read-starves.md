@@ -9,6 +9,9 @@ overwriting the file, a read had not returned after 20 s.
 
 **Cost.** The writer waits for that fetch. A read whose every fetch takes over 30 s can still starve.
 
+**Failed attempt.** The first version let the revoke proceed as soon as that read had its bytes. In 7 of 48 runs a second read followed
+and starved, probably because the reply to the page cache had not been admitted yet. The revoke now waits 250 ms more, and then as for any other operation.
+
 **Rejected.** Caching the late bytes by their digest helps only if the writer leaves that chunk unchanged.
 
 **Tests.** `slow_fetch_starves_reader.py`, `SlowFetchTest`.

@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kMaxProtectionDelay = 1s;
 constexpr Duration kMaxStarvedReadDelay = 30s;
+// After such a read, the kernel has yet to take the reply and to copy its pages.
+constexpr Duration kStarvedReplyDelay = 250ms;
 constexpr Duration kReleaseInterval = 500ms;
 constexpr Duration kSpacePollInterval = 100ms;
 // Requests of other clients fail after they have waited at most this long for full data servers.
@@ -55,20 +57,26 @@ Task<bool> CapabilitySurrender::surrender_bits(InodePointer inode, CapabilityBit
   // Lets the operations that the latest grant has woken take their protection.
   co_await yield_to_loop(loop_);
   const TimePoint start_time = loop_.get_time();
+  const auto has_starved_read = [&] {
+    return inode->starved_read_count > 0 && !has_bits(retained_bits, kSharedBits) &&
+           inode->can_use(kSharedBits);
+  };
+  TimePoint deadline = start_time + kMaxProtectionDelay;
   std::shared_ptr<void> preparation;
   while (true) {
+    if (has_starved_read() && loop_.get_time() < start_time + kMaxStarvedReadDelay) {
+      // The reply may need a size update, which the preparation would keep from running.
+      preparation.reset();
+      co_await inode->changed.wait_for(start_time + kMaxStarvedReadDelay - loop_.get_time());
+      if (!has_starved_read()) co_await sleep_for(loop_, kStarvedReplyDelay);
+      deadline = loop_.get_time() + kMaxProtectionDelay;
+      continue;
+    }
     if (!preparation) {
       preparation =
           co_await kernel_cache_.prepare_revoke(inode->id, inode->held_bits & ~retained_bits);
     }
-    const bool has_starved_read = inode->starved_read_count > 0 &&
-                                  !has_bits(retained_bits, kSharedBits) &&
-                                  inode->can_use(kSharedBits);
-    const TimePoint deadline =
-        start_time + (has_starved_read ? kMaxStarvedReadDelay : kMaxProtectionDelay);
-    if ((inode->protected_operation_count == 0 && !has_starved_read) ||
-        loop_.get_time() >= deadline)
-      break;
+    if (inode->protected_operation_count == 0 || loop_.get_time() >= deadline) break;
     co_await inode->changed.wait_for(deadline - loop_.get_time());
   }
   if (generation != inode->session.get_generation()) co_return false;
