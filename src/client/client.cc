@@ -398,6 +398,10 @@ Task<Result<std::shared_ptr<void>>> Client::hold_capability(InodeId inode_id, Ca
   co_return protect_operation(inode);
 }
 
+Result<void> Client::check_mapped_write_memory(InodeId inode_id) const {
+  return components_->writer.check_mapped_write_memory(inode_id);
+}
+
 bool Client::is_incomplete(InodeId inode_id) const {
   const InodePointer inode = components_->inodes.find_inode(inode_id);
   return inode && !inode->attributes.incomplete_ranges().empty();

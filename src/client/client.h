@@ -186,6 +186,9 @@ class Client {
   // Waits for kSharedBits or kExclusiveBits. The result delays revokes of the file, each for at
   // most a second. Destroy it before the client.
   Task<Result<std::shared_ptr<void>>> hold_capability(InodeId inode_id, CapabilityBits bits);
+  // Fails with kNoSpace if a read with `needs_exclusive_access` would, without waiting for the
+  // bits.
+  Result<void> check_mapped_write_memory(InodeId inode_id) const;
   // True if the file was in the mixed state at the last report.
   bool is_mixed(InodeId inode_id) const;
   // By the last known attributes, which are current if get_cached_size() returns a value.

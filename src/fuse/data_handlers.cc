@@ -115,6 +115,9 @@ HandlerTask DataHandlers::read_pages(Request* request, NodePointer node, ReadReq
     }
     // Otherwise each READ of a long transfer could need its own grant.
     if (node->pages.is_stream_contended) {
+      if (read.needs_exclusive_access) {
+        CAPFS_CO_RETURN_IF_ERROR(context_.client.check_mapped_write_memory(node->inode_id));
+      }
       CAPFS_CO_ASSIGN_OR_RETURN(delay,
                                 co_await context_.client.hold_capability(node->inode_id, bits));
     }

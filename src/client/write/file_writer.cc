@@ -46,6 +46,10 @@ Result<void> FileWriter::check_accepting_writes() const {
   return make_error(ErrorCode::kIoError, "the client is shutting down");
 }
 
+bool FileWriter::is_memory_exhausted() const {
+  return uploader_.is_out_of_space() && !memory_.has_room(0);
+}
+
 Task<Result<WriteResult>> FileWriter::write(std::shared_ptr<OpenFile> file, WriteRequest request) {
   if (request.is_page_writeback) co_return co_await write_back_page(file, std::move(request));
   const InodePointer& inode = file->inode;
@@ -109,7 +113,10 @@ Task<Result<WriteResult>> FileWriter::write(std::shared_ptr<OpenFile> file, Writ
       protection = protect_operation(inode);
       const Result<void> preparation =
           co_await flusher_.prepare_write(inode, offset, request.data, &chunk);
-      if (has_error(preparation, ErrorCode::kNoSpace)) CAPFS_CO_RETURN_IF_ERROR(preparation);
+      if (has_error(preparation, ErrorCode::kNoSpace) ||
+          has_error(preparation, ErrorCode::kIoError)) {
+        co_return tl::unexpected(preparation.error());
+      }
       continue;
     }
     relieve_memory_pressure(size + kBytesPerWrite);
@@ -153,22 +160,35 @@ Task<Result<WriteResult>> FileWriter::write_back_page(std::shared_ptr<OpenFile> 
     const uint64_t size = std::min<uint64_t>(request.data.size(), file_size - request.offset);
     buffer_write(inode, request.offset, request.data.slice(0, size));
   }
+  if (is_memory_exhausted() && overflowed_inode_ids_.insert(inode->id).second) {
+    tasks_.spawn(stop_mapped_writes(inode));
+  }
   co_return WriteResult{request.offset, inode->get_reported_size()};
+}
+
+// Only without kBuffer does a store to a cached page cause a fault, which can be refused.
+Task<> FileWriter::stop_mapped_writes(InodePointer inode) {
+  co_await surrender_.release_bits(inode, kWriteBits);
+  overflowed_inode_ids_.erase(inode->id);
+}
+
+Result<void> FileWriter::check_mapped_write_memory(InodeId inode_id) const {
+  if (!is_memory_exhausted() &&
+      !(uploader_.is_out_of_space() && overflowed_inode_ids_.contains(inode_id)))
+    return {};
+  return make_error(ErrorCode::kNoSpace, "the data servers have no space for dirty_bytes={}",
+                    memory_.get_used_bytes());
 }
 
 Task<Result<void>> FileWriter::prepare_mapped_writes(InodePointer inode, uint64_t begin,
                                                      uint64_t end,
                                                      OperationProtection* protection) {
   while (true) {
+    CAPFS_CO_RETURN_IF_ERROR(check_mapped_write_memory(inode->id));
     CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(inode, kExclusiveBits, protection));
     CAPFS_CO_RETURN_IF_ERROR(check_accepting_writes());
     const uint64_t mapped_end = std::min(end, inode->get_size());
     if (begin >= mapped_end) co_return Result<void>();
-    // The write-back of a page can neither be refused nor wait for space.
-    if (uploader_.is_out_of_space() && !memory_.has_room(0)) {
-      co_return make_error(ErrorCode::kNoSpace, "the data servers have no space for dirty_bytes={}",
-                           memory_.get_used_bytes());
-    }
     if (is_covered_by_intent(*inode, begin, mapped_end)) {
       inode->writes.mapped_ranges.add(begin, mapped_end);
       if (inode->writable_handle_count > 0) mapped_files_.emplace(inode->id, inode);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "client/client.h"
 #include "client/mixed_access.h"
@@ -29,9 +30,10 @@ class FileWriter {
   Task<Result<void>> truncate(InodePointer inode, uint64_t size, std::shared_ptr<OpenFile> file);
   Task<Result<void>> allocate(std::shared_ptr<OpenFile> file, AllocateRequest request);
   // Waits for the exclusive bits, and for an intent that covers stores to the pages [begin, end).
-  // Fails with kNoSpace while such stores exceed the dirty memory and the data servers are full.
   Task<Result<void>> prepare_mapped_writes(InodePointer inode, uint64_t begin, uint64_t end,
                                            OperationProtection* protection);
+  // Fails with kNoSpace if such stores have exceeded the dirty memory on full data servers.
+  Result<void> check_mapped_write_memory(InodeId inode_id) const;
 
   // Call when the inode gains kWrite. Commits its writes after the write-back delay, or at once if
   // `is_urgent`, and gives up the write bits once it is clean and has no writable handle.
@@ -49,6 +51,9 @@ class FileWriter {
 
  private:
   Task<Result<WriteResult>> write_back_page(std::shared_ptr<OpenFile> file, WriteRequest request);
+  // True if page write-back, which cannot wait for full data servers, has exceeded the limit.
+  bool is_memory_exhausted() const;
+  Task<> stop_mapped_writes(InodePointer inode);
   // Starts commits if too much of the dirty memory waits for one.
   void relieve_memory_pressure(uint64_t byte_count);
   // `chunk` is null, or has been uploaded with the start of `data`.
@@ -67,6 +72,7 @@ class FileWriter {
   std::map<InodeId, InodePointer> written_files_;
   // The files that are open for writing and have had mapped ranges.
   std::map<InodeId, InodePointer> mapped_files_;
+  std::set<InodeId> overflowed_inode_ids_;  // Those with a running stop_mapped_writes().
   TimePoint next_relief_time_;
   bool is_accepting_writes_ = true;
   TaskScope tasks_;
