@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "raft/test_cluster.h"
@@ -35,6 +36,21 @@ class SnapshotTest : public testing::Test {
 
   void resume_transfer() {
     should_drop_chunk = [] { return false; };
+  }
+
+  // In each round, the link carries a fifth of a snapshot and the log grows by `command_bytes`.
+  bool catch_up_during_commands(size_t command_bytes) {
+    size_t byte_limit = 0;
+    should_drop_chunk = [&] { return sent_bytes > byte_limit; };
+    for (int round = 0; round < 100 && cluster.get_status(2).applied_index < snapshot_index;
+         ++round) {
+      byte_limit = sent_bytes + (kSnapshotBytes / 5);
+      cluster.run_ticks(Options().min_election_ticks);
+      cluster.replicate_command(0, std::string(command_bytes, 'x'));
+      cluster.take_snapshot(0, kSnapshotBytes);
+    }
+    resume_transfer();
+    return cluster.get_status(2).applied_index >= snapshot_index;
   }
 
   TestCluster cluster{3,
@@ -123,6 +139,17 @@ TEST_F(SnapshotTest, RetentionForStalledFollowerIsBounded) {
   }
   resume_transfer();
   EXPECT_TRUE(wait_until_caught_up());
+}
+
+TEST_F(SnapshotTest, FollowerCatchesUpWhileTheLogGrowsSlowly) {
+  EXPECT_TRUE(catch_up_during_commands(1000));
+}
+
+// Expected failure: KB27. The link is five times as fast as the log, but the log grows by more than
+// `max_retained_bytes` during each transfer.
+TEST_F(SnapshotTest, FollowerCatchesUpWhileTheLogOutgrowsItsRetention) {
+  const bool has_caught_up = catch_up_during_commands(4000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_caught_up), "has_caught_up");
 }
 
 TEST_F(SnapshotTest, RestartBetweenInstallationAndLogResetKeepsSnapshot) {
