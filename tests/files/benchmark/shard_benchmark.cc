@@ -48,7 +48,7 @@ class BareSession final : private SessionListener {
       : shard_id(shard_id),
         renewal_schedule(loop),
         session(loop, endpoint, runtime.get_metrics(), runtime.get_config(), shard_id, "benchmark",
-                *this, renewal_schedule, {}) {}
+                /*mount_id=*/0, *this, renewal_schedule, {}) {}
 
   Task<proto::OperationReply> execute(Request request) {
     Result<proto::OperationReply> reply = co_await session.execute(std::move(request));
