@@ -17,4 +17,7 @@
 **A first version was incomplete:** the new owner of a directory still got `EPERM` in a fifth of the tries. Its lookup started the daemon's walk that caches the name, and the kernel then
 seems to have discarded the lookup's attributes. A directory with unconfirmed permissions is now cached only after a `GETATTR`. `new_owner_is_refused_during_entry_caching.py` tests that.
 
+**Regular files had the same gap,** as a test run by a model showed: the daemon makes the kernel discard a lookup's attributes if the file has grown or was mapped. A lookup that finds another owner now installs it
+before the reply (`new_owner_of_used_file_gets_eperm.py`). One attempt beside a background update of the size failed for about 1 of 40 files, so it makes up to eight, without that update.
+
 **Still open:** the root of a mount or bind mount is not looked up again, so its new owner gets `EPERM` until a `stat` (`new_owner_of_bind_mount_gets_eperm.py`).

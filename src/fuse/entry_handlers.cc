@@ -26,6 +26,15 @@ DentryLocation make_location(const Node& parent, const std::string& name) {
   return {parent.id, {parent.inode_id, name}};
 }
 
+NodePointer find_file_with_old_owner(const NodeTable& nodes, const EntryResult& result) {
+  if (!result.attributes) return nullptr;
+  const NodePointer node = nodes.find_file_node(result.attributes->inode_id());
+  return node && (node->permissions.uid != result.attributes->uid() ||
+                  node->permissions.gid != result.attributes->gid())
+             ? node
+             : nullptr;
+}
+
 // See AnsweredCreation::has_assigned_size. The creator holds the directory's lock until then. The
 // lock's next holder may wait for the size change, so the creator's CPU time is a proof too.
 struct CreatorProbe {
@@ -128,6 +137,7 @@ Task<Result<EntryResult>> EntryHandlers::resolve_name(NodePointer parent, std::s
 HandlerTask EntryHandlers::look_up(Request* request, NodePointer parent, std::string name) {
   CAPFS_CO_ASSIGN_OR_RETURN(EntryResult result, co_await resolve_name(parent, name));
   std::optional<bool> is_destination;
+  bool has_installed_owner = false;
   for (InodeId checked_id = 0;;) {
     if (!is_destination && rename_lookups_.is_renamed_directory(*parent, name, result)) {
       is_destination =
@@ -136,6 +146,11 @@ HandlerTask EntryHandlers::look_up(Request* request, NodePointer parent, std::st
                checked_id != result.attributes->inode_id()) {
       checked_id = result.attributes->inode_id();
       co_await rename_lookups_.check_lookup(request, {parent->inode_id, name}, checked_id);
+    } else if (const NodePointer file = find_file_with_old_owner(context_.nodes, result);
+               file && !std::exchange(has_installed_owner, true)) {
+      // The kernel may discard the reply's attributes, and chmod() compares its cached owner.
+      file->set_permissions(get_permissions(*result.attributes));
+      co_await context_.sizes.install_permissions(file);
     } else {
       break;
     }

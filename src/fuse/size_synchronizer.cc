@@ -150,6 +150,14 @@ Task<> SizeSynchronizer::prepare_repetition(NodePointer node, uint64_t file_size
   std::ignore = co_await try_synchronization(node, file_size, nullptr);
 }
 
+Task<> SizeSynchronizer::install_permissions(NodePointer node) {
+  // A concurrent lookup makes the kernel discard the attributes of an attempt.
+  constexpr int kMaxAttemptCount = 8;
+  for (int count = 0; count < kMaxAttemptCount && node->has_unconfirmed_permissions; ++count) {
+    if (!co_await try_synchronization(node, node->size_state.size, nullptr)) break;
+  }
+}
+
 Task<Result<bool>> SizeSynchronizer::try_synchronization(NodePointer node, uint64_t file_size,
                                                          RevokeDelay delay) {
   SizeState& state = node->size_state;

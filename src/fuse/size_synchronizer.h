@@ -59,6 +59,9 @@ class SizeSynchronizer {
   // Call before a change is refused because i_size is outdated, so that its repetition finds the
   // current size. The caller holds the inode lock. `file_size` counts if no size is cached.
   Task<> prepare_repetition(NodePointer node, uint64_t file_size);
+  // Gives the kernel the node's unconfirmed permissions. It waits for no capability or system
+  // call, and so may fail.
+  Task<> install_permissions(NodePointer node);
   // One attempt, which waits for no application. Returns false if it must be repeated.
   Task<Result<bool>> try_synchronization(NodePointer node, uint64_t file_size, RevokeDelay delay);
   bool can_open_gate(const Node& node) const {
