@@ -15,3 +15,5 @@ repetition. The two stress tests still failed in 7 of 12 runs.
 
 **Test:** `MixedStressTest.ContendedOperationsFailOnlyAsOnLocalFileSystem`, `NamespaceStressTest.ConcurrentChangesFailOnlyAsOnLocalFileSystem`,
 and `contended_exchange_gets_estale.py`.
+
+A later test, run by a model, found that the renames of 32-bit programs were not recognized, and so not restarted (`contended_32_bit_exchange_gets_estale.py`). A rename through io_uring still cannot be restarted.

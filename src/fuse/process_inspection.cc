@@ -23,11 +23,12 @@ namespace {
 constexpr Duration kPollInterval = 50us;
 
 #ifdef __x86_64__
-// /proc does not name the ABI, but the 64-bit calls with these numbers neither read, write nor
-// truncate a file.
+// /proc does not name the ABI, but the 64-bit calls with these numbers neither read, write,
+// truncate nor rename a file.
 void convert_32_bit_call(SystemCall& call) {
   constexpr auto kNumbers = std::to_array<std::pair<int64_t, int64_t>>({{3, SYS_read},
                                                                         {4, SYS_write},
+                                                                        {38, SYS_rename},
                                                                         {92, SYS_truncate},
                                                                         {93, SYS_ftruncate},
                                                                         {145, SYS_readv},
@@ -37,8 +38,10 @@ void convert_32_bit_call(SystemCall& call) {
                                                                         {193, SYS_truncate},
                                                                         {194, SYS_ftruncate},
                                                                         {248, SYS_io_submit},
+                                                                        {302, SYS_renameat},
                                                                         {333, SYS_preadv},
                                                                         {334, SYS_pwritev},
+                                                                        {353, SYS_renameat2},
                                                                         {377, SYS_copy_file_range},
                                                                         {378, SYS_preadv2},
                                                                         {379, SYS_pwritev2}});
@@ -47,7 +50,8 @@ void convert_32_bit_call(SystemCall& call) {
     call.number = number;
     for (uint64_t& argument : call.arguments) argument &= UINT32_MAX;
     // An offset takes two registers.
-    if (number != SYS_copy_file_range) call.arguments[3] |= call.arguments[4] << 32;
+    if (number != SYS_copy_file_range && number != SYS_renameat && number != SYS_renameat2)
+      call.arguments[3] |= call.arguments[4] << 32;
   }
 }
 #else

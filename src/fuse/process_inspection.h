@@ -31,7 +31,8 @@ bool can_inspect_thread(uint32_t thread_id, uint32_t user_id);
 
 // Returns the system call of a thread that waits for the daemon. Returns nullopt if the thread is
 // not visible, works for the kernel or io_uring, or does not sleep within `timeout`. A 32-bit read,
-// write, copy or truncation is converted, so close(), stat() and chown() are not recognized.
+// write, copy, truncation or rename is converted, so close(), stat() and chown() are not
+// recognized.
 std::optional<SystemCall> read_system_call(uint32_t thread_id, Duration timeout);
 
 // Differs from gettid() if /proc belongs to an ancestor of the PID namespace.
