@@ -77,6 +77,11 @@ Task<Result<AttributesResult>> CallerRights::set_attributes(
   return execute_change(&Client::set_attributes, std::move(operation), capability_mask);
 }
 
+Task<Result<AttributesResult>> CallerRights::set_attributes_as_owner(
+    proto::SetAttributesOperation operation) const {
+  return execute_change(&Client::set_attributes, std::move(operation), CAP_TO_MASK(CAP_FOWNER));
+}
+
 Task<Result<void>> CallerRights::remove_entry(proto::RemoveOperation operation) const {
   return execute_change(&Client::remove, std::move(operation), CAP_TO_MASK(CAP_FOWNER));
 }

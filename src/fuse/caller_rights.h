@@ -16,6 +16,9 @@ class CallerRights {
 
   // With accepts_writer in `operation`, CAP_DAC_OVERRIDE suffices too.
   Task<Result<AttributesResult>> set_attributes(proto::SetAttributesOperation operation) const;
+  // For a change that always requires the owner or CAP_FOWNER.
+  Task<Result<AttributesResult>> set_attributes_as_owner(
+      proto::SetAttributesOperation operation) const;
   Task<Result<void>> remove_entry(proto::RemoveOperation operation) const;
   Task<Result<void>> rename_entry(proto::RenameOperation operation) const;
   // For a removal that the kernel has not checked. Considers no capability except that of user 0.

@@ -2,6 +2,7 @@
 
 #include <sys/xattr.h>
 
+#include "fuse/caller_rights.h"
 #include "protocol/extended_attributes.h"
 #include "protocol/limits.h"
 
@@ -57,6 +58,9 @@ HandlerTask ExtendedAttributeHandlers::set_value(Request* request, NodePointer n
     request->reply_status(ENOSPC);
     co_return {};
   }
+  // The kernel tests the sticky bit before its GETATTR, and so may have used an old mode.
+  const bool requires_owner = S_ISDIR(node->permissions.mode) &&
+                              (node->permissions.mode & S_ISVTX) != 0 && name.starts_with("user.");
   proto::SetAttributesOperation operation;
   operation.set_inode_id(node->inode_id);
   proto::ExtendedAttributeChange& change = *operation.mutable_extended_attribute();
@@ -64,7 +68,10 @@ HandlerTask ExtendedAttributeHandlers::set_value(Request* request, NodePointer n
   if (value) change.set_value(*std::move(value));
   change.set_must_be_absent((flags & XATTR_CREATE) != 0);
   change.set_must_be_present((flags & XATTR_REPLACE) != 0);
-  CAPFS_CO_RETURN_IF_ERROR(co_await context_.client.set_attributes(std::move(operation)));
+  const CallerRights caller(context_.loop, context_.client, *request);
+  CAPFS_CO_RETURN_IF_ERROR(co_await (requires_owner
+                                         ? caller.set_attributes_as_owner(std::move(operation))
+                                         : caller.set_attributes(std::move(operation))));
   co_return {};
 }
 
