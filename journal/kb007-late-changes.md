@@ -14,3 +14,7 @@
 
 **Remains:** a change that the leader accepted in time can commit, or end its wait, after a killed caller's 3 s, if the shard has no quorum or the cancellation cannot reach it.
 The client cannot recall it, so the only alternative is a process that cannot be killed during an outage.
+
+That remainder has two parts. In `killed_change_takes_effect_after_outage.py` the entry is already in the leader's log. No protocol lets a cut-off client learn or prevent its commit, and every later change is ordered after it.
+A change that still waits for a revoke can also run after the exit, if the acknowledgement overtakes the cancellation. The shard could refuse a change that has waited for 2.5 s, so that a living caller repeats it.
+That was not built: the repetition loses its position in the queue, so a writer whose flushes take longer could starve it.

@@ -12,3 +12,5 @@ RELEASE cannot replace it: it comes from the last holder of the descriptor, so i
 **Cost:** The lock lasts until the process closes another descriptor or exits.
 
 **Tests:** `older_descriptor_keeps_record_lock.py`, an expected failure.
+
+**The first part, a lock on a directory,** has no fix in the daemon: the kernel's file operations for a FUSE directory have neither `flock` nor `lock`, so it locks locally and sends no request (`directory_lock_is_local.py`).
