@@ -8,11 +8,11 @@
 
 **Fix:** If a lookup finds a file that the kernel knows under another name, the daemon reads the stack of the caller. In a rename it answers `ESTALE`, and the kernel repeats both lookups. In that repetition the daemon sees the source, and refuses only if that has moved again.
 
-**Cost:** A stack read for the first lookup of a new or renamed file, and a hash for each kernel inode. A rename that loses the race in its repetition is restarted (KB196), or fails with `ESTALE` if its caller cannot be traced.
+**Cost:** A stack read for the first lookup of a new or renamed file, and a hash for each kernel inode. A rename that loses the race in its repetition is restarted (KB196).
 
 **Tests:** `racing_renames_both_succeed.py`.
 
-**Remains:** a caller whose stack the daemon cannot read, and a race in which another process of the same mount looks the destination up between the two lookups.
+**Remains:** a caller whose stack the daemon cannot read, for a file also one that it cannot restart (KB217), and a race in which another process of the same mount looks the destination up between the two lookups.
 
 **A second test, run by a model,** found three faults in the first version:
 

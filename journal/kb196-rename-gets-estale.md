@@ -17,3 +17,6 @@ repetition. The two stress tests still failed in 7 of 12 runs.
 and `contended_exchange_gets_estale.py`.
 
 A later test, run by a model, found that the renames of 32-bit programs were not recognized, and so not restarted (`contended_32_bit_exchange_gets_estale.py`). A rename through io_uring still cannot be restarted.
+
+`NamespaceStressTest` still failed for the rename of a directory, in 3 of 8 runs of 50,000 operations, one of them before the fix of KB80's directory case. We inferred that a refusal by `RemovalGuard` met another `ESTALE`.
+Those refusals now schedule the restart too, and 6 of 6 such runs passed.

@@ -292,7 +292,10 @@ HandlerTask EntryHandlers::rename_entry(Request* request, NodePointer parent, st
       .keeps_destination = mode != proto::RenameOperation::REPLACE,
       .may_remove_directory = is_replacing && !context_.locations.list_nodes_at(source).empty()};
   const std::optional<InodeId> expected_id = removals_.admit_removal(*request, removal);
-  if (!expected_id) co_return co_await removals_.request_retry(request, removal);
+  if (!expected_id) {
+    co_await rename_lookups_.schedule_restart(request);
+    co_return co_await removals_.request_retry(request, removal);
+  }
   CAPFS_CO_ASSIGN_OR_RETURN(const NodePointer moved, co_await find_renamed_directory(source));
   NodePointer exchanged;
   if (mode == proto::RenameOperation::EXCHANGE) {
@@ -315,8 +318,10 @@ HandlerTask EntryHandlers::rename_entry(Request* request, NodePointer parent, st
   HandlerTask change = caller.rename_entry(std::move(operation));
   if (is_replacing) change = run_unlink(new_parent, new_name, std::move(change));
   const Result<void> result = co_await change;
-  if (has_error(result, ErrorCode::kBusy))
+  if (has_error(result, ErrorCode::kBusy)) {
+    co_await rename_lookups_.schedule_restart(request);
     co_return co_await removals_.request_retry(request, removal);
+  }
   CAPFS_CO_RETURN_IF_ERROR(result);
   if (moved) co_await context_.follower.announce_move(moved->inode_id, new_name);
   if (exchanged) co_await context_.follower.announce_move(exchanged->inode_id, source.entry.name);

@@ -2,10 +2,12 @@
 
 #include <absl/hash/hash.h>
 #include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <climits>
 #include <cstdio>
+#include <cstdlib>
 
 #include "fuse/process_inspection.h"
 
@@ -44,6 +46,20 @@ LookupOrigin inspect_lookup(uint32_t thread_id) {
   if (keeps_destination) return LookupOrigin::kOther;
   return has_stack_frame(stack, "fuse_dentry_revalidate") ? LookupOrigin::kRenameRevalidation
                                                           : LookupOrigin::kRename;
+}
+
+// True if a thread of the daemon traces the caller.
+bool is_restart_scheduled([[maybe_unused]] uint32_t thread_id) {
+#ifdef __x86_64__
+  constexpr std::string_view kLabel = "\nTracerPid:";
+  const std::string status = read_thread_file(thread_id, "status");
+  const size_t offset = status.find(kLabel);
+  if (offset == std::string::npos) return false;
+  const uint64_t tracer_id = std::strtoull(status.c_str() + offset + kLabel.size(), nullptr, 10);
+  return access(fmt::format("/proc/self/task/{}", tracer_id).c_str(), F_OK) == 0;
+#else
+  return false;  // CallerSuspension attaches, but cannot restart.
+#endif
 }
 
 // Returns the last component of the destination of the thread's rename, if it is readable.
@@ -124,6 +140,18 @@ bool RenameLookupGuard::needs_check(const Request& request, InodeId parent_id,
   return hash == name_hashes_.end() || hash->second != absl::HashOf(parent_id, name);
 }
 
+Task<bool> RenameLookupGuard::schedule_restart(const Request* request) const {
+  if (request->is_answered()) co_return false;
+  const uint32_t thread_id = request->get_header().pid;
+  std::vector call_numbers(kRenameCallNumbers.begin(), kRenameCallNumbers.end());
+  if (co_await context_.kernel.schedule_call_restart(thread_id, std::move(call_numbers), ESTALE)) {
+    co_return true;
+  }
+  // An earlier refusal of this call may have attached to the thread.
+  co_return co_await run_offloaded(context_.loop, WorkKind::kCompute,
+                                   std::bind_front(is_restart_scheduled, thread_id));
+}
+
 Task<> RenameLookupGuard::check_lookup(Request* request, EntryName entry, InodeId inode_id) {
   const uint32_t thread_id = request->get_header().pid;
   const LookupOrigin origin = co_await run_offloaded(context_.loop, WorkKind::kCompute,
@@ -144,11 +172,8 @@ Task<> RenameLookupGuard::check_lookup(Request* request, EntryName entry, InodeI
       co_return;
     }
   }
-  // The kernel repeats a call only once. Whether another ESTALE has used that repetition, or will
-  // need it, is unknown, so the call is restarted if it ends with ESTALE.
-  std::vector call_numbers(kRenameCallNumbers.begin(), kRenameCallNumbers.end());
-  if (!request->is_answered())
-    co_await context_.kernel.schedule_call_restart(thread_id, std::move(call_numbers), ESTALE);
+  // A needless refusal must not fail a rename that has no race.
+  if (!co_await schedule_restart(request)) co_return;
   if (retries_.size() == kMaxRetryCount) retries_.pop_front();
   retries_.push_back({thread_id, context_.loop.get_time() + kRetryTimeout});
   record_name(inode_id, entry.directory_id, entry.name);

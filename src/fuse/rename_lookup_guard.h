@@ -20,6 +20,9 @@ class RenameLookupGuard {
                    const EntryResult& result);
   // May answer `request`.
   Task<> check_lookup(Request* request, EntryName entry, InodeId inode_id);
+  // Call before a request of a rename gets ESTALE. The kernel repeats a call only once, and another
+  // ESTALE may use that repetition. Returns true if the call restarts when it ends with that error.
+  Task<bool> schedule_restart(const Request* request) const;
   // Call when the kernel has received this name of the inode.
   void record_name(InodeId inode_id, InodeId parent_id, const std::string& name);
   // Call when the kernel may have the inode under any name, or has forgotten it.
