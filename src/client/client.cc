@@ -450,7 +450,8 @@ Task<Result<void>> Client::sync(FileHandle handle) {
 
 Task<Result<void>> Client::sync_directory(InodeId inode_id) {
   co_await components_->batcher.end_batches(get_shard_id(inode_id));
-  CAPFS_CO_RETURN_IF_ERROR(co_await components_->publisher.record_syncs(inode_id));
+  CAPFS_CO_RETURN_IF_ERROR(
+      co_await components_->publisher.record_syncs(inode_id, /*is_recursive=*/false));
   CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult current, co_await get_attributes(inode_id));
   co_return check_complete(current.attributes);
 }

@@ -8,7 +8,18 @@ constexpr size_t kMaxAncestorCount = 256;
 
 bool needs_sync_record(const CachedInode& file) {
   return has_bits(file.held_bits, kWrite) && file.attributes.allocated_bytes() == 0 &&
-         !file.attributes.is_synced() && file.attributes.incomplete_ranges().empty();
+         !file.attributes.is_synced() && file.attributes.incomplete_ranges().empty() &&
+         file.writes.dirty_data.empty() && file.writes.mapped_ranges.empty();
+}
+
+bool has_uncached_link(const CachedInode& file) {
+  return !file.can_use(kCache | kName) || file.attributes.link_count() > file.cached_links.size();
+}
+
+bool may_be_child(const CachedInode& file, InodeId directory_id) {
+  return has_uncached_link(file) || std::ranges::any_of(file.cached_links, [&](const auto& link) {
+           return link.first == directory_id;
+         });
 }
 
 }  // namespace
@@ -49,10 +60,13 @@ Task<> RenamePublisher::record_sync(InodePointer file, Result<void>* combined_re
   if (!result) *combined_result = std::move(result);
 }
 
-Task<Result<void>> RenamePublisher::record_syncs(InodeId directory_id) {
+Task<Result<void>> RenamePublisher::record_syncs(InodeId directory_id, bool is_recursive) {
   std::map<InodeId, InodePointer> files;
   const auto add_file = [&](const InodePointer& file) {
-    if (needs_sync_record(*file) && may_be_below(*file, directory_id)) files[file->id] = file;
+    if (needs_sync_record(*file) &&
+        (is_recursive ? may_be_below(*file, directory_id) : may_be_child(*file, directory_id))) {
+      files[file->id] = file;
+    }
   };
   for (const InodePointer& file : writer_.list_written_files()) add_file(file);
   for (const auto& [handle, file] : open_files_) add_file(file->inode);
@@ -85,9 +99,7 @@ Task<Result<void>> RenamePublisher::save_directory(InodeId directory_id) {
 }
 
 bool RenamePublisher::may_be_below(const CachedInode& file, InodeId directory_id) const {
-  if (!file.can_use(kCache | kName) || file.attributes.link_count() > file.cached_links.size()) {
-    return true;
-  }
+  if (has_uncached_link(file)) return true;
   return std::ranges::any_of(file.cached_links, [&](const auto& link) {
     InodeId ancestor_id = link.first;
     for (size_t count = 0; count < kMaxAncestorCount && ancestor_id != directory_id; ++count) {

@@ -30,9 +30,9 @@ class RenamePublisher {
   Task<Result<void>> rename(proto::RenameOperation operation);
   // True while an inode is incomplete after a loss of this client or of its mount's earlier ones.
   Task<Result<bool>> has_remaining_loss();
-  // NamespaceOperations::record_sync() for the files with kWrite that may be in that tree. The
-  // shard has marked the others when kWrite ended.
-  Task<Result<void>> record_syncs(InodeId directory_id);
+  // NamespaceOperations::record_sync() for the files with kWrite and no unsaved write that may be
+  // in that directory or its tree. The shard has marked the others when kWrite ended.
+  Task<Result<void>> record_syncs(InodeId directory_id, bool is_recursive = true);
 
  private:
   Task<> record_sync(InodePointer file, Result<void>* combined_result);
