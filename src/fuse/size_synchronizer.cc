@@ -322,6 +322,23 @@ Task<> SizeSynchronizer::run_copy_barrier(NodePointer node) {
   co_await update_gate(node);
 }
 
+// An update can need two reader barriers, each of which scans the machine's threads. Nobody waits
+// for these updates, so they run one at a time, with a pause of the same duration after each.
+Task<> SizeSynchronizer::apply_polled_size(NodePointer node) {
+  const Semaphore::Permit permit = co_await acquire_lock(poll_lock_);
+  const Result<uint64_t> size = co_await capabilities_.fetch_size(node->inode_id);
+  if (!size || node->handles.readable_count == 0 || node->handles.hidden_reader_count > 0 ||
+      !needs_synchronization(*node, *size)) {
+    co_return;
+  }
+  const TimePoint start_time = loop_.get_time();
+  std::ignore = co_await synchronize_size(node, *size, /*is_exact=*/false);
+  while (node->size_state.is_copy_barrier_running && loop_.get_time() - start_time < timeout_) {
+    co_await sleep_for(loop_, kCopyBarrierDelay);
+  }
+  co_await sleep_for(loop_, std::min(loop_.get_time() - start_time, timeout_));
+}
+
 // FIONREAD and a page fault use i_size, and reach neither the daemon nor the gate.
 Task<> SizeSynchronizer::poll_size(std::weak_ptr<Node> weak_node) {
   constexpr Duration kSizePollInterval = 5s;
@@ -335,9 +352,7 @@ Task<> SizeSynchronizer::poll_size(std::weak_ptr<Node> weak_node) {
     // An update would refuse their reads, or wait for them to close the file.
     if (node->handles.hidden_reader_count > 0) continue;
     const Result<uint64_t> size = co_await capabilities_.fetch_size(node->inode_id);
-    if (size && node->handles.readable_count > 0 && needs_synchronization(*node, *size)) {
-      std::ignore = co_await synchronize_size(node, *size, /*is_exact=*/false);
-    }
+    if (size && needs_synchronization(*node, *size)) co_await apply_polled_size(node);
   }
 }
 

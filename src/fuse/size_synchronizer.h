@@ -147,6 +147,7 @@ class SizeSynchronizer {
   bool may_restore_size(Node& node, uint64_t size);
   Task<Result<void>> wait_for_creators(NodePointer node, uint64_t size);
   Task<> run_copy_barrier(NodePointer node);
+  Task<> apply_polled_size(NodePointer node);
   Task<> poll_size(std::weak_ptr<Node> weak_node);
   Task<Semaphore::Permit> acquire_lock(std::unique_ptr<Semaphore>& lock);
   Task<> lower_size(NodePointer node, KernelAttributes attributes, RevokeDelay delay);
@@ -169,6 +170,7 @@ class SizeSynchronizer {
   Counter& barrier_seconds_;
   Capabilities capabilities_;
   Condition call_ended_;
+  std::unique_ptr<Semaphore> poll_lock_;
   TaskScope tasks_;
 };
 
