@@ -34,6 +34,20 @@ std::set<Entry> convert_entries(const std::vector<io_uring_sqe>& transfers) {
   return entries;
 }
 
+void limit_entry_count(std::set<Entry>& entries) {
+  if (entries.size() <= kMaxEntriesPerHandle) return;
+  // Without their sizes, at most four entries have the offset -1, and they match each transfer.
+  const auto first_position_entry = entries.lower_bound({kCurrentPosition});
+  std::vector<Entry> position_entries(first_position_entry, entries.end());
+  entries.erase(first_position_entry, entries.end());
+  // Only an offset that equals a position needs its entry, and that is usually low.
+  while (entries.size() > kMaxEntriesPerHandle) entries.erase(std::prev(entries.end()));
+  for (Entry& entry : position_entries) {
+    entry.size.reset();
+    entries.insert(entry);
+  }
+}
+
 // Returns nothing for the probes of a repeated attempt, which are nearly all.
 std::vector<io_uring_sqe> list_submitted_entries(uint32_t thread_id, InodeId inode_id) {
   const std::string stack = read_request_stack(thread_id);
@@ -118,10 +132,7 @@ Task<std::vector<io_uring_sqe>> RingPositionGuard::observe_probe(InodeId inode_i
   if (position == submitted_entries_.end()) co_return {};
   std::set<Entry>& entries = position->second;
   entries.merge(convert_entries(transfers));
-  // Only an offset that equals a position needs its entry, and that is usually low.
-  while (entries.size() > kMaxEntriesPerHandle) {
-    entries.erase(std::prev(entries.lower_bound({kCurrentPosition})));
-  }
+  limit_entry_count(entries);
   co_return transfers;
 }
 
