@@ -98,12 +98,12 @@ bool may_use_position(const Inspection& inspection) {
     }
   }
   if (has_explicit_entry && !has_matching_position_entry) return false;
-  // The offset of an append does not show whether it is from a lost entry with the offset -1.
-  if (transfer.is_append) return true;
   // A file that only a ring refers to has no descriptor, and usually the position 0.
   const std::set<uint64_t> positions =
       list_descriptor_positions(inspection.thread_id, inspection.inode_id);
   if (positions.empty()) return offset == 0 || has_position_entry;
+  // The offset of an append does not show whether it is from a lost entry with the offset -1.
+  if (transfer.is_append) return true;
   return positions.contains(offset) || (has_position_entry && offset == 0);
 }
 
