@@ -13,8 +13,8 @@ import time
 
 from harness import (ChildCall, Cluster, Result, compare_values, describe_content, run_reproduction, wait_until,
                      write_synced)
-from support_operations import (HAS_TRIGGER, query_json, restore_backup, run_administrator_command, start_processes,
-                                stop_processes, wait_until_healthy)
+from support_operations import (HAS_TRIGGER, query_json, restore_and_keep_old_state, run_administrator_command,
+                                start_processes, stop_processes, wait_until_healthy)
 
 NAMES = [f"metadata-{index}" for index in range(5)]
 CONTENT = bytes(range(256)) * 1000
@@ -28,12 +28,8 @@ def list_missing_shards(cluster: Cluster) -> list[int]:
 
 def check_behavior(cluster: Cluster) -> Result:
     write_synced(cluster.mounts[0] / "image", CONTENT)
-    backup_directory = cluster.base_directory / "backup"
-    run_administrator_command(cluster, "backup", "create", backup_directory)
     state_directory = cluster.get_state_directory("metadata-0")
-    stop_processes(cluster, ["metadata-0"])
-    old_directory = shutil.copytree(state_directory, cluster.base_directory / "old-state")
-    restore_backup(cluster, backup_directory)
+    old_directory = restore_and_keep_old_state(cluster, "metadata-0")
     run_administrator_command(cluster, "set-shards", "--count", "5", "--wait")
     wait_until_healthy(cluster)
 

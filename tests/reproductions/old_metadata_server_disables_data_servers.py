@@ -8,7 +8,7 @@ Correct: every restarted data server comes up. WITHOUT_TRIGGER=1 restarts metada
 import shutil
 
 from harness import Cluster, Result, compare_values, run_reproduction, wait_until, write_synced
-from support_operations import (HAS_TRIGGER, list_process_names, query_json, restore_backup, run_administrator_command,
+from support_operations import (HAS_TRIGGER, list_process_names, query_json, restore_and_keep_old_state,
                                 stop_processes, wait_until_healthy)
 
 ROUND_COUNT = 4
@@ -20,12 +20,8 @@ def list_down_servers(cluster: Cluster) -> list[str]:
 
 def check_behavior(cluster: Cluster) -> Result:
     write_synced(cluster.mounts[0] / "image", bytes(range(256)) * 1000)
-    backup_directory = cluster.base_directory / "backup"
-    run_administrator_command(cluster, "backup", "create", backup_directory)
     state_directory = cluster.get_state_directory("metadata-0")
-    stop_processes(cluster, ["metadata-0"])
-    old_directory = shutil.copytree(state_directory, cluster.base_directory / "old-state")
-    restore_backup(cluster, backup_directory)
+    old_directory = restore_and_keep_old_state(cluster, "metadata-0")
     wait_until_healthy(cluster)
 
     stop_processes(cluster, ["metadata-0"])
