@@ -20,7 +20,7 @@ front of it. The kernel's own limit was 1% of its dirty threshold, 232 MB on the
 The limit alone ended the old bytes in one run, but the daemon still missed its deadline. Lowering the limit only at the watchdog's deadline lost the stores of three jobs to 980 MiB in
 3 of 3 runs: the write-back that precedes the invalidation followed them for a whole second.
 
-**Cost.** A job that keeps storing to more than 40 MiB (default lease) runs at the speed of the write-back: 200 to 420 instead of 770 to 9,300 MiB/s for repeated passes over 100 MiB, and 90 to 130 instead of 210 to 240 MiB/s for the first, in two runs each on a loaded machine. Writable files get 1,000 instead of 2,000 MiB of pages, so the
+**Cost.** A job that keeps storing to more than 20 MiB, half of the default limit, runs at the speed of the write-back: 200 to 420 instead of 770 to 9,300 MiB/s for repeated passes over 100 MiB, and 90 to 130 instead of 210 to 240 MiB/s for the first, in two runs each on a loaded machine. Random stores to 30 to 100 MiB are 58 to 110 times slower. Writable files get 1,000 instead of 2,000 MiB of pages, so the
 budget evicts them earlier.
 
 **Still open.** Where `/sys/class/bdi` is not writable, as for an unprivileged user or in a container with a read-only `/sys`, the first two parts are missing, and the daemon logs a warning.

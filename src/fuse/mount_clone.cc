@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
+#include <mntent.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
@@ -57,19 +58,28 @@ std::optional<bool> is_device_mounted(const std::string& table_path,
   return table.eof() ? std::optional(false) : std::nullopt;
 }
 
-// Returns "DEVICE_NUMBER OPTIONS" of each overlayfs mount that names a layer below `mount_point`.
-// The private copy of the mount that an overlay holds is in no mount table.
-std::set<std::string> list_overlays(const std::string& table_path, const std::string& mount_point) {
-  std::set<std::string> overlays;
-  std::ifstream table(table_path);
-  for (std::string mount_id, parent_id, number, rest;
-       std::getline(table >> mount_id >> parent_id >> number, rest);) {
-    const size_t type_index = rest.find(" - overlay ");
-    if (type_index == std::string::npos) continue;
-    const std::string options = rest.substr(type_index);
-    const std::vector<std::string> words = absl::StrSplit(options, absl::ByAnyChar("=:,"));
-    for (const std::string& word : words) {
-      if ((word + "/").starts_with(mount_point + "/")) overlays.insert(number + options);
+struct Overlay {
+  std::string path;
+  std::string options;
+};
+
+// Returns the process's overlayfs mounts that name a layer below `mount_point`. The private copy of
+// the mount that an overlay holds is in no mount table.
+std::vector<Overlay> list_overlays(uint32_t process_id, const std::string& mount_point) {
+  std::vector<Overlay> overlays;
+  const std::unique_ptr<FILE, decltype(&endmntent)> table(
+      setmntent(fmt::format("/proc/{}/mounts", process_id).c_str(), "re"), endmntent);
+  mntent entry{};
+  std::string line(64 * kKiB, '\0');
+  while (table &&
+         getmntent_r(table.get(), &entry, line.data(), static_cast<int>(line.size())) != nullptr) {
+    if (std::string_view(entry.mnt_type) != "overlay") continue;
+    const std::vector<std::string> words = absl::StrSplit(entry.mnt_opts, absl::ByAnyChar("=:,"));
+    if (std::ranges::any_of(words, [&](const std::string& word) {
+          return (word + "/").starts_with(mount_point + "/");
+        })) {
+      overlays.push_back(
+          {fmt::format("/proc/{}/root{}", process_id, entry.mnt_dir), entry.mnt_opts});
     }
   }
   return overlays;
@@ -120,8 +130,7 @@ MountClone::MountClone(int device, const std::filesystem::path& mount_point)
       close_event_(eventfd(0, EFD_CLOEXEC)),
       tree_(clone_mount(mount_point)),
       device_number_(tree_ ? read_device_number(get_descriptor_path(*tree_)) : ""),
-      mount_point_(mount_point),
-      older_overlays_(list_overlays(kMountTablePath, mount_point_)) {}
+      mount_point_(mount_point) {}
 
 void MountClone::start_thread(std::function<void()> on_unmounted) {
   thread_ = start_thread_with_retries([this, on_unmounted = std::move(on_unmounted)] {
@@ -165,7 +174,7 @@ void MountClone::open_private_symlink() {
   opening_thread_id_ = 0;
 }
 
-bool MountClone::wait_for_unmount() const {
+bool MountClone::wait_for_unmount() {
   const FileDescriptor table(open(kMountTablePath, O_RDONLY | O_CLOEXEC));
   while (is_device_mounted(kMountTablePath, device_number_).value_or(true)) {
     std::array<pollfd, 2> events{
@@ -175,15 +184,34 @@ bool MountClone::wait_for_unmount() const {
   return wait_for_processes();
 }
 
-bool MountClone::can_reach_mount(uint32_t process_id) const {
+bool MountClone::can_reach_mount(uint32_t process_id) {
   if (std::cmp_equal(process_id, getpid())) return false;
   return can_reach_device(device_number_, process_id) ||
-         !std::ranges::includes(
-             older_overlays_,
-             list_overlays(fmt::format("/proc/{}/mountinfo", process_id), mount_point_));
+         std::ranges::any_of(list_overlays(process_id, mount_point_),
+                             [this](const Overlay& overlay) {
+                               return is_overlay_layer(overlay.path, overlay.options);
+                             });
 }
 
-bool MountClone::wait_for_processes() const {
+// The options may name an earlier mount on the same path, or that of another namespace. Only an
+// overlay on this mount passes the lookup of a new name on to this daemon.
+bool MountClone::is_overlay_layer(const std::string& path, const std::string& options) {
+  // The lookup makes the overlay busy, and its own unmount often follows that of the layer at once.
+  constexpr Duration kProbeDelay = 1s;
+  if (confirmed_overlay_options_.contains(options)) return true;
+  const auto now = std::chrono::steady_clock::now();
+  if (!first_probe_time_) first_probe_time_ = now + kProbeDelay;
+  if (now < *first_probe_time_) return true;
+  has_received_probe_ = false;
+  probing_thread_id_ = gettid();
+  std::ignore =
+      access(fmt::format("{}/.capfs-probe-{}", path, now.time_since_epoch().count()).c_str(), F_OK);
+  probing_thread_id_ = 0;
+  if (has_received_probe_) confirmed_overlay_options_.insert(options);
+  return has_received_probe_;
+}
+
+bool MountClone::wait_for_processes() {
   constexpr int kPollIntervalMilliseconds = 100;
   // In the /proc of another PID namespace, the daemon would wait for itself.
   if (!can_inspect_thread(getpid(), geteuid())) return true;
@@ -211,6 +239,7 @@ void MountClone::stop_thread() {
 // The servers may not have answered yet, so the kernel discards these attributes.
 bool MountClone::answer_own_request(Request& request) const {
   const fuse_in_header& header = request.get_header();
+  if (header.pid != 0 && header.pid == probing_thread_id_) has_received_probe_ = true;
   if (header.pid == 0 || header.pid != opening_thread_id_) return false;
   if (header.opcode == FUSE_GETATTR) {
     invalidate_node_attributes(device_, FUSE_ROOT_ID);

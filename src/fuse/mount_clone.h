@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <set>
 #include <thread>
 
@@ -58,9 +59,10 @@ class MountClone {
   Result<void> open_root();
   void open_private_symlink();
   // These return false if request_close() was called first.
-  bool wait_for_unmount() const;
-  bool wait_for_processes() const;
-  bool can_reach_mount(uint32_t process_id) const;
+  bool wait_for_unmount();
+  bool wait_for_processes();
+  bool can_reach_mount(uint32_t process_id);
+  bool is_overlay_layer(const std::string& path, const std::string& options);
 
   const int device_;
   const FileDescriptor close_event_;
@@ -68,8 +70,11 @@ class MountClone {
   Result<FileDescriptor> tree_;
   const std::string device_number_;
   const std::string mount_point_;
-  // Their layers belong to an earlier mount on `mount_point_`.
-  const std::set<std::string> older_overlays_;
+  // For is_overlay_layer(). The first two are owned by the thread.
+  std::set<std::string> confirmed_overlay_options_;
+  std::optional<std::chrono::steady_clock::time_point> first_probe_time_;
+  std::atomic<uint32_t> probing_thread_id_ = 0;
+  mutable std::atomic<bool> has_received_probe_ = false;
   // For close_gate_after_abort(). Owned by the thread.
   FileDescriptor symlink_;
   std::atomic<uint32_t> opening_thread_id_ = 0;
