@@ -241,6 +241,7 @@ struct CachedInode {
   std::set<std::pair<InodeId, std::string>> cached_links;
   // The entries through which it was found, the latest last. Only with sends_link_hints.
   std::vector<proto::LinkHint> link_hints;
+  bool has_dropped_link_hints = false;
   DirectoryState directory;
   ReadState reads;
   StageState stage;

@@ -412,6 +412,11 @@ bool Client::is_mixed(InodeId inode_id) const {
   return inode && inode->is_mixed;
 }
 
+bool Client::has_dropped_link_hints(InodeId inode_id) const {
+  const InodePointer inode = components_->inodes.find_inode(inode_id);
+  return inode && inode->has_dropped_link_hints;
+}
+
 Task<Result<void>> Client::set_lock(LockRequest request) {
   CAPFS_CO_ASSIGN_OR_RETURN(auto file, components_->get_file(request.handle));
   co_return co_await components_->locks.set_lock(std::move(file), std::move(request));

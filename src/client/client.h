@@ -191,6 +191,8 @@ class Client {
   Result<void> check_mapped_write_memory(InodeId inode_id) const;
   // True if the file was in the mixed state at the last report.
   bool is_mixed(InodeId inode_id) const;
+  // True if a subtree's shard may report the file as removed until one of its names is looked up.
+  bool has_dropped_link_hints(InodeId inode_id) const;
   // By the last known attributes, which are current if get_cached_size() returns a value.
   bool is_incomplete(InodeId inode_id) const;
   // Returns once all earlier writes to the file are committed.

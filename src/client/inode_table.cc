@@ -201,7 +201,10 @@ void InodeTable::record_link_hint(InodeId parent_id, const std::string& name,
   std::vector<proto::LinkHint>& hints = (*inode)->link_hints;
   if (std::ranges::any_of(hints, std::bind_front(is_hint_of_entry, parent_id, name))) return;
   // The first name is the likeliest to outlast the others.
-  if (hints.size() == kMaxLinkHintCount) hints.erase(hints.begin() + 1);
+  if (hints.size() == kMaxLinkHintCount) {
+    hints.erase(hints.begin() + 1);
+    (*inode)->has_dropped_link_hints = true;
+  }
   proto::LinkHint& hint = hints.emplace_back();
   hint.set_inode_id((*inode)->id);
   hint.set_parent_id(parent_id);

@@ -209,7 +209,8 @@ HandlerTask EntryHandlers::link_inode(Request* request, NodePointer parent, std:
   const bool is_repeated = source->relinking_thread_ids.erase(thread_id) > 0;
   Result<EntryResult> link = co_await context_.client.link(std::move(operation));
   // The client may have had no hint for the caller's name. The kernel's new lookup records it.
-  if (context_.has_subtree && has_error(link, ErrorCode::kStaleInode) && !is_repeated) {
+  if (has_error(link, ErrorCode::kStaleInode) && !is_repeated &&
+      context_.client.has_dropped_link_hints(source->inode_id)) {
     source->relinking_thread_ids.insert(thread_id);
     request->reply_status(ESTALE);
   }

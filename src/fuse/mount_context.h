@@ -35,7 +35,6 @@ struct MountContext {
   Metrics& metrics;
   bool should_wait_on_close;
   Duration settle_duration;
-  bool has_subtree;  // In its certificate.
 };
 
 using HandlerTask = Task<Result<void>>;
