@@ -14,8 +14,12 @@ A write that the shard cannot execute, such as one above 4 KiB, is flushed befor
 **Tests:** `mixed_state_append_is_not_saved.py`, `MixedStateTest.AppendBeyond*`, `DeathDuringCompaction*`, `large_append_to_mixed_log_is_not_saved.py`.
 
 **Second fix:** On full data servers such a write stayed buffered (KB174). Its upload and a needed compaction now precede its effect, so it fails with
-`ENOSPC` and appends nothing. If the servers fill up between that and the commit, it waits for space. A write across a segment boundary is uploaded twice.
+`ENOSPC` and appends nothing. If the servers fill up between that and the commit, it waits for space.
 `large_append_on_full_servers_is_not_saved.py` and `MixedStateTest.*FullServers*` show it. Undoing a buffered write was rejected, because `stat` may have seen its size.
+
+An independent test, run by a model, found two gaps in its first version. Only the first segment of a write was prepared, so one across a boundary
+waited for space under the kernel's inode lock. And a write whose compaction could not read its source gave `EIO` and appeared later. Each segment is now
+prepared, and that error precedes the effect. `write_across_segments_blocks_removal.py` and `failed_append_on_damaged_chunk_takes_effect.py` show them.
 
 **Remains:** a death during the commit of such a write, before it has returned, makes the file incomplete.
 

@@ -178,6 +178,16 @@ TEST_F(MixedStateTest, InlineAppendThatNeedsACompactionFailsWithoutEffectOnFullS
   EXPECT_TRUE(has_content(read_file(cluster->get_client(2), "/log"), content));
 }
 
+TEST_F(MixedStateTest, AppendAcrossSegmentsIsUploadedOnce) {
+  append_line(kSegmentSize - 30'000);
+  read_new_bytes();
+  enter_mixed_state();
+  const double earlier_bytes = get_writer().get_metric("capfs_client_uploaded_bytes_total");
+  append_line(60'000);
+  read_new_bytes();
+  EXPECT_EQ(get_writer().get_metric("capfs_client_uploaded_bytes_total") - earlier_bytes, 60'000);
+}
+
 TEST_F(MixedStateTest, LargeAppendIsUploadedOnce) {
   enter_mixed_state();
   append_line(50'000);

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
 # Slow: it takes minutes
-# Expected failure: KB142 (race)
 """`capfs bench handoff --listen` must not report a failed read when every mount reads correctly.
 
 The writer's mount saturates its own uplink of 100 Mbit/s, which has a drop-tail queue of 30 packets, with uploads to 16 data

@@ -20,6 +20,9 @@ constexpr uint64_t kMinEarlyUploadBytes = kSegmentSize / 4;
 constexpr Duration kMemoryPollInterval = 20ms;
 // Other appenders can fill the segment again between a compaction and the next attempt.
 constexpr int kMaxMixedWriteAttempts = 4;
+constexpr int kMaxPreparationAttempts = 8;
+constexpr Duration kPreparationTimeout = 60s;
+constexpr Duration kPreparationRetryDelay = 1s;
 
 // False if the shard would grant the bits instead, or their release would remove mapped pages.
 bool can_write_mixed(const CachedInode& inode) {
@@ -58,16 +61,9 @@ Task<Result<WriteResult>> FileWriter::write(std::shared_ptr<OpenFile> file, Writ
       size > 0 && size <= std::min(options_.mixed_write_bytes, kMaxMixedWriteBytes);
   const bool needs_bits = !is_small || request.needs_exclusive_access || request.required_file_size;
   int mixed_attempt_count = 0;
-  int preparation_count = 0;
-  std::optional<uint64_t> prepared_version;
-  std::shared_ptr<DirtyChunk> chunk;
-  uint64_t chunk_generation = 0;
+  Preparation preparation;
   OperationProtection protection;
   while (true) {
-    if (std::exchange(chunk_generation, inode->session.get_generation()) !=
-        inode->session.get_generation()) {
-      chunk.reset();
-    }
     CAPFS_CO_RETURN_IF_ERROR(check_accepting_writes());
     CAPFS_CO_RETURN_IF_ERROR(file->check_for_lost_writes());
     CAPFS_CO_RETURN_IF_ERROR(co_await check_not_cancelled());
@@ -106,17 +102,10 @@ Task<Result<WriteResult>> FileWriter::write(std::shared_ptr<OpenFile> file, Writ
       continue;
     }
     // The caller commits a write to a mixed file at once, and can then no longer refuse it.
-    if (inode->is_mixed && preparation_count < kMaxMixedWriteAttempts &&
-        prepared_version != inode->attributes.data_version()) {
-      ++preparation_count;
-      prepared_version = inode->attributes.data_version();
+    const bool is_prepared = preparation.is_current(*inode, offset);
+    if (inode->is_mixed && !is_prepared && preparation.attempt_count < kMaxPreparationAttempts) {
       protection = protect_operation(inode);
-      const Result<void> preparation =
-          co_await flusher_.prepare_write(inode, offset, request.data, &chunk);
-      if (has_error(preparation, ErrorCode::kNoSpace) ||
-          has_error(preparation, ErrorCode::kIoError)) {
-        co_return tl::unexpected(preparation.error());
-      }
+      CAPFS_CO_RETURN_IF_ERROR(co_await prepare_write(inode, offset, request.data, &preparation));
       continue;
     }
     relieve_memory_pressure(size + kBytesPerWrite);
@@ -126,10 +115,64 @@ Task<Result<WriteResult>> FileWriter::write(std::shared_ptr<OpenFile> file, Writ
       schedule_write_back(inode, /*is_urgent=*/false);
       co_await widen_intent(inode, offset, offset + size);
     } else {
-      buffer_write(inode, offset, request.data, std::move(chunk));
+      if (!is_prepared) preparation.parts = {{.data = request.data}};
+      for (uint64_t part_offset = offset; Preparation::Part & part : preparation.parts) {
+        buffer_write(inode, part_offset, part.data, std::move(part.chunk));
+        part_offset += part.data.size();
+      }
       co_return WriteResult{offset, inode->get_reported_size()};
     }
   }
+}
+
+bool FileWriter::Preparation::is_current(const CachedInode& inode, uint64_t write_offset) const {
+  return data_version == inode.attributes.data_version() && offset == write_offset &&
+         session_generation == inode.session.get_generation();
+}
+
+Task<Result<void>> FileWriter::prepare_write(InodePointer inode, uint64_t offset, Buffer data,
+                                             Preparation* preparation) {
+  auto old_parts = std::exchange(preparation->parts, {});
+  if (preparation->session_generation != inode->session.get_generation()) old_parts.clear();
+  preparation->session_generation = inode->session.get_generation();
+  preparation->offset = offset;
+  preparation->data_version.reset();
+  for (uint64_t begin = 0; begin < data.size();) {
+    const uint64_t size =
+        std::min(data.size() - begin, kSegmentSize - ((offset + begin) % kSegmentSize));
+    preparation->parts.push_back({.data = data.slice(begin, size)});
+    begin += size;
+  }
+  // The uploaded chunks stay usable while the segment boundaries divide `data` in the same way.
+  if (!old_parts.empty() &&
+      old_parts.front().data.size() == preparation->parts.front().data.size()) {
+    preparation->parts = std::move(old_parts);
+  }
+
+  const uint64_t data_version = inode->attributes.data_version();
+  Result<bool> is_ready = true;
+  for (Preparation::Part& part : preparation->parts) {
+    is_ready = co_await flusher_.prepare_write(inode, offset, part.data, &part.chunk);
+    if (!is_ready.value_or(false)) break;
+    offset += part.data.size();
+  }
+  if (is_ready.value_or(false)) preparation->data_version = data_version;
+  if (is_ready || has_error(is_ready, ErrorCode::kStaleFill) ||
+      has_error(is_ready, ErrorCode::kCapabilityNotHeld) ||
+      has_error(is_ready, ErrorCode::kLostWrite)) {
+    ++preparation->attempt_count;
+    co_return Result<void>();
+  }
+  if (has_error(is_ready, ErrorCode::kNoSpace)) co_return tl::unexpected(is_ready.error());
+  // Every replica may fail its reads for some time.
+  preparation->read_deadline =
+      preparation->read_deadline.value_or(loop_.get_time() + kPreparationTimeout);
+  if (loop_.get_time() >= *preparation->read_deadline) {
+    co_return make_error(ErrorCode::kIoError, "cannot prepare a write to inode_id={}: {}",
+                         inode->id, is_ready.error().format());
+  }
+  co_await sleep_for(loop_, kPreparationRetryDelay);
+  co_return Result<void>();
 }
 
 Task<Result<WriteResult>> FileWriter::write_back_page(std::shared_ptr<OpenFile> file,
@@ -203,7 +246,7 @@ void FileWriter::buffer_write(const InodePointer& inode, uint64_t offset, const 
                               std::shared_ptr<DirtyChunk> chunk) {
   const uint64_t end = offset + data.size();
   WriteState& writes = inode->writes;
-  if (chunk && offset / kSegmentSize == (end - 1) / kSegmentSize) {
+  if (chunk) {
     writes.dirty_data.write_chunk(offset, std::move(chunk));
   } else {
     writes.dirty_data.write(offset, data, memory_.charge(data.size() + kBytesPerWrite));

@@ -50,13 +50,33 @@ class FileWriter {
   Result<void> check_accepting_writes() const;
 
  private:
+  // What has been done for a write to a mixed file before its effect.
+  struct Preparation {
+    struct Part {
+      Buffer data;  // Within one segment.
+      std::shared_ptr<DirtyChunk> chunk;
+    };
+
+    bool is_current(const CachedInode& inode, uint64_t write_offset) const;
+
+    std::vector<Part> parts;
+    uint64_t offset = 0;
+    uint64_t session_generation = 0;
+    std::optional<uint64_t> data_version;  // Set if every part could be committed at this version.
+    int attempt_count = 0;
+    std::optional<TimePoint> read_deadline;
+  };
+
+  // One attempt. Fails with kNoSpace, or with kIoError if a segment stays unreadable.
+  Task<Result<void>> prepare_write(InodePointer inode, uint64_t offset, Buffer data,
+                                   Preparation* preparation);
   Task<Result<WriteResult>> write_back_page(std::shared_ptr<OpenFile> file, WriteRequest request);
   // True if page write-back, which cannot wait for full data servers, has exceeded the limit.
   bool is_memory_exhausted() const;
   Task<> stop_mapped_writes(InodePointer inode);
   // Starts commits if too much of the dirty memory waits for one.
   void relieve_memory_pressure(uint64_t byte_count);
-  // `chunk` is null, or has been uploaded with the start of `data`.
+  // `chunk` is null, or is the uploaded `data`, which then must be within one segment.
   void buffer_write(const InodePointer& inode, uint64_t offset, const Buffer& data,
                     std::shared_ptr<DirtyChunk> chunk = nullptr);
   Task<> run_write_back(InodePointer inode);

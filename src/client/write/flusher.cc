@@ -303,14 +303,14 @@ Task<Result<void>> Flusher::compact_segment(InodePointer inode, uint64_t segment
   co_return co_await commit_segments(&flush, std::span(&segment, 1));
 }
 
-Task<Result<void>> Flusher::prepare_write(InodePointer inode, uint64_t offset, Buffer data,
+Task<Result<bool>> Flusher::prepare_write(InodePointer inode, uint64_t offset, Buffer data,
                                           std::shared_ptr<DirtyChunk>* chunk) {
   const Flush preparation{inode, inode->session.get_generation()};
   if (!inode->writes.dirty_data.empty()) CAPFS_CO_RETURN_IF_ERROR(co_await flush(inode));
   if (!can_be_inline(data.size()) && !*chunk) {
     const auto upload = std::make_shared<DirtyChunk>();
-    upload->size = static_cast<uint32_t>(std::min<uint64_t>(data.size(), kSegmentSize));
-    upload->content.assign(0, data.slice(0, upload->size));
+    upload->size = static_cast<uint32_t>(data.size());
+    upload->content.assign(0, data);
     uploader_.start_upload(inode->session, upload, inode->get_size());
     CAPFS_CO_RETURN_IF_ERROR(co_await wait_for_chunk(&preparation, upload.get()));
     if (upload->reference) *chunk = upload;
@@ -324,17 +324,18 @@ Task<Result<void>> Flusher::prepare_write(InodePointer inode, uint64_t offset, B
       co_await metadata_.find_extents(token, segment_index * kSegmentSize, segment_end));
   proto::Extent written;
   written.set_offset(offset);
-  written.set_length(static_cast<uint32_t>(std::min<uint64_t>(data.size(), segment_end - offset)));
+  written.set_length(static_cast<uint32_t>(data.size()));
   if (*chunk) {
     *written.mutable_chunk() = *(*chunk)->reference;
   } else {
-    written.set_inline_data(std::string(data.get_view().substr(0, written.length())));
+    written.set_inline_data(std::string(data.get_view()));
   }
   ExtentMap merged;
   for (const proto::Extent& extent : extents) merged.overlay(extent);
   merged.overlay(written);
-  if (merged.is_segment_within_limits(segment_index)) co_return Result<void>();
-  co_return co_await compact_segment(inode, segment_index);
+  if (merged.is_segment_within_limits(segment_index)) co_return true;
+  CAPFS_CO_RETURN_IF_ERROR(co_await compact_segment(inode, segment_index));
+  co_return false;
 }
 
 Task<Result<void>> Flusher::commit_segments(const Flush* flush, std::span<SegmentCommit> segments) {

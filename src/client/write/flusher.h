@@ -40,10 +40,11 @@ class Flusher {
   // Rewrites the committed content of a segment as one chunk, which needs no intent. Has no effect
   // without kWrite or if it fails.
   Task<Result<void>> compact_segment(InodePointer inode, uint64_t segment_index);
-  // Does what needs space on the data servers for a write of `data` at `offset` before that write
-  // is buffered, and changes no byte. Fails with kNoSpace. Sets a null `*chunk` to an uploaded
-  // chunk of the first segment size of `data`, unless that can be inline.
-  Task<Result<void>> prepare_write(InodePointer inode, uint64_t offset, Buffer data,
+  // Does what needs the data servers for a write of `data` at `offset`, within one segment, before
+  // that write is buffered. It changes no byte. Sets a null `*chunk` to an uploaded chunk of
+  // `data`, unless that can be inline. Returns false if the write needed a compaction; then call it
+  // again.
+  Task<Result<bool>> prepare_write(InodePointer inode, uint64_t offset, Buffer data,
                                    std::shared_ptr<DirtyChunk>* chunk);
 
  private:
