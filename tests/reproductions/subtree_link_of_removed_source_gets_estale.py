@@ -37,7 +37,7 @@ def check_behavior(cluster: Cluster) -> Result:
     ChildCall(recreate_entry, cluster.mounts[0] / "team/entry", deadline)
     calls = [ChildCall(link_repeatedly, mount_point / "entry", deadline) for _ in range(2)]
     outcomes = sum((call.wait_for_outcome(60) for call in calls), collections.Counter())
-    return Result(set(outcomes) <= {"ok", "ENOENT"}, "only ok and ENOENT", dict(outcomes))
+    return Result(set(outcomes) == {"ok", "ENOENT"}, "both ok and ENOENT, and no other", dict(outcomes))
 
 
 run_reproduction(check_behavior, "--mounts", "1")
