@@ -14,7 +14,8 @@ own file (KB20).
 Those changes saved 200 MiB, but 600 MiB failed in 2 of 2 runs. The limits on dirty and writable pages of [KB193](kb193-dirty-mapping-outlasts-lease.md) fixed that, at the cost that is recorded there.
 
 A further independent test then lost the stores to 400 and more of 5,000 files with one dirty page each, because a node cost only 256 KiB of the budget. A writable one now costs 4 MiB, so
-at most 500 of them have pages with the default lease. `outage_loses_stores_to_many_mappings.py` shows that.
+at most 500 of them have pages with the default lease. That test's script then passed 2 of 2 runs. It takes two minutes and passed once without the fix, so
+`WatchdogTest.KernelHoldsPagesOfNoMoreWritableFilesThanFitTheLeaseMargin` checks the limit instead.
 
 **Still open.** Pages behind a truncation can be lost with a lease of 2.5 s or less.
 

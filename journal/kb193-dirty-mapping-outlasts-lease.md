@@ -25,7 +25,6 @@ budget evicts them earlier.
 
 **Still open.** Where `/sys/class/bdi` is not writable, as for an unprivileged user or in a container with a read-only `/sys`, the first two parts are missing, and the daemon logs a warning.
 
-Unmapping takes about 0.1 s per GiB for each process that maps the pages, and the budget does not count processes. With many of them the daemon misses its deadline, and waiting page
-faults get `SIGBUS`.
+A large mapping of many processes still outlasts the lease; see [KB222](kb222-widely-mapped-file-outlasts-lease.md).
 
 **Test.** `WatchdogTest.StoresAreThrottledOnlyUntilTheLeaseIsRenewed`, `partitioned_mapping_serves_old_bytes.py` and `WatchdogTest.KernelHoldsNoMoreWritableOrDirtyPagesThanFitTheLeaseMargin`.

@@ -7,6 +7,7 @@
 
 #include <csignal>
 #include <future>
+#include <list>
 
 #include "base/page_counts.h"
 #include "base/whole_file.h"
@@ -376,6 +377,23 @@ TEST_F(WatchdogTest, KernelHoldsNoMorePagesThanFitTheLeaseMargin) {
   std::vector<unsigned char> residency(kLargeSize / kPageSize);
   ASSERT_EQ(get_errno(mincore(large_mapping.get_address(), kLargeSize, residency.data())), 0);
   EXPECT_LE(std::ranges::count(residency, 1) * kPageSize, kMaxCachedSize);
+}
+
+TEST_F(WatchdogTest, KernelHoldsPagesOfNoMoreWritableFilesThanFitTheLeaseMargin) {
+  constexpr int kFileCount = 200;
+  // The budget is 600 MiB, and each file costs 4 MiB.
+  constexpr int kMaxCachedFileCount = 151;
+  std::list<Mapping> mappings;
+  for (int index = 0; index < kFileCount; ++index) {
+    const FileDescriptor file = open_file(get_path(0, std::to_string(index)), O_RDWR | O_CREAT);
+    ASSERT_EQ(get_errno(ftruncate(file.get(), kPageSize)), 0);
+    mappings.emplace_back(file, kPageSize, PROT_READ | PROT_WRITE);
+  }
+  for (const Mapping& target : mappings) ASSERT_TRUE(target.store(0, "new"));
+  EXPECT_LE(
+      std::ranges::count_if(mappings, [](const Mapping& target) { return is_page_cached(target); }),
+      kMaxCachedFileCount);
+  for (const Mapping& target : mappings) EXPECT_EQ(target.load(0, 3), "new");
 }
 
 TEST_F(WatchdogTest, KernelHoldsNoMoreWritableOrDirtyPagesThanFitTheLeaseMargin) {
