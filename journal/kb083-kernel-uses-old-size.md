@@ -12,5 +12,5 @@
 
 **Tests:** `idle_reader_follows_size.py`.
 
-**Still open:** the time until that update, a file with a hidden reader, a descriptor that is only writable, and a truncation while the mount gets no capability; `fionread_reports_old_size.py` and `kernel_uses_old_size.py` show the first. Their result now depends on timing.
+**Still open:** the time until that update, a file with a hidden reader, a descriptor that is only writable, and a truncation while the mount gets no capability; `fionread_reports_old_size.py` and `kernel_uses_old_size.py` show the first. The result of `fionread_reports_old_size.py` now depends on timing.
 An exact size would need each write to wait for every mount that has the file open.
