@@ -24,5 +24,5 @@ path with random loss. Neither was measured.
 
 **Remains.** Many files of up to 16 MiB still use 32 more uploads. A host that does not permit CUBIC keeps its default.
 
-**Tests.** `flush_floods_own_uplink.py`, `SlowUplinkTest`, `flush_silences_benchmark_readers.py`. The harness timeout of the last one, which
-is no part of its check, went from 240 to 780 s, because a busy machine exceeded it with and without the fix.
+**Tests.** `flush_floods_own_uplink.py`, `SlowUplinkTest`, `flush_silences_benchmark_readers.py`. The last one runs alone, because a busy machine
+exceeded its timeout with and without the fix.

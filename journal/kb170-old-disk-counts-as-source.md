@@ -22,6 +22,11 @@ cannot tell that from this bug, so it now expects the replacement after the comm
 **Failed attempts.** Counting no restarted member as a source, without the renewals, delays every replacement after a power loss by an
 hour. The first version also waited for the clients if a replaced server was up, which `RandomFaultTest` found. That server is now listed.
 
+An independent test, run by a model, then found a cycle. On full servers after a power loss, the repair waited for a commit, the commit for space,
+and added servers for the repair. They now get their own copysets at once in that state, which takes three of them. And a flush without space
+commits its uploaded segments if a repair waits for them. `added_servers_give_no_space_after_power_loss.py` shows it. A segment that needs a compaction
+or another upload still holds the repair up.
+
 **Limit.** A shard's leader keeps the required version in memory. After an election, a client that has lost all its sessions and cannot
 reach the root shard could still write to two replaced members that are cut off from it too, for the 30 minutes of KB156. They send the
 chunk to the members when they return. This was read, not run.

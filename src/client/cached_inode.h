@@ -214,6 +214,7 @@ struct CachedInode {
   bool is_grant_unused = false;
   // Increases to invalidate every FillToken of this inode.
   uint64_t fill_generation = 0;
+  uint64_t discarded_chunk_count = 0;  // Fetches whose bytes arrived after such an increase.
   // Operations that waited for the present grant and have not finished. A revoke waits for them.
   uint32_t protected_operation_count = 0;
   // Running reads whose earlier attempts were too slow for that. A revoke waits longer for them.

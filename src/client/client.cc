@@ -21,7 +21,8 @@
 namespace capfs {
 namespace {
 
-// After this many attempts of one read, revokes wait for its fetch.
+// After this many consecutive attempts of one read whose bytes came too late, revokes wait for its
+// fetch.
 constexpr int kMaxPreemptedReadAttempts = 2;
 
 Result<void> check_complete(const proto::Attributes& inode) {
@@ -320,17 +321,19 @@ Task<Result<ReadResult>> Client::read(ReadRequest request) {
     if (result) co_return *std::move(result);
   }
   const CapabilityBits bits = request.needs_exclusive_access ? kExclusiveBits : kSharedBits;
-  for (int attempt_index = 0;; ++attempt_index) {
+  int preempted_count = 0;
+  for (bool is_first_attempt = true;; is_first_attempt = false) {
     CAPFS_CO_RETURN_IF_ERROR(co_await (
         request.needs_exclusive_access
             ? components_->writer.prepare_mapped_writes(inode, request.offset, end, &protection)
             : acquire_bits(inode, bits, &protection)));
     CAPFS_CO_ASSIGN_OR_RETURN(const FillToken token, FillToken::issue(inode, kSharedBits));
-    if (attempt_index == 0) {
+    if (is_first_attempt) {
       components_->stager.record_read(*inode, request.offset, request.size);
       components_->reader.read_ahead(token, *file, request.offset, request.size);
     }
-    const uint32_t starved_count = attempt_index >= kMaxPreemptedReadAttempts ? 1 : 0;
+    const uint64_t discarded_count = inode->discarded_chunk_count;
+    const uint32_t starved_count = preempted_count >= kMaxPreemptedReadAttempts ? 1 : 0;
     inode->starved_read_count += starved_count;
     const absl::Cleanup end_attempt = [&] {
       inode->starved_read_count -= starved_count;
@@ -338,6 +341,8 @@ Task<Result<ReadResult>> Client::read(ReadRequest request) {
     };
     Result<ReadResult> result =
         co_await components_->reader.read(token, request.offset, request.size);
+    // A fetch that delivers nothing may never end, so no revoke must wait for the next one.
+    preempted_count = inode->discarded_chunk_count > discarded_count ? preempted_count + 1 : 0;
     if (has_error(result, ErrorCode::kStaleFill)) continue;
     CAPFS_CO_RETURN_IF_ERROR(file->check_for_lost_locks());
     if (!result || !request.needs_exclusive_access) co_return result;

@@ -126,6 +126,10 @@ class Session {
 
   // False while the shard requires a newer cluster map for new chunks.
   bool has_required_map() const { return listener_.get_map_version() >= required_map_version_; }
+  // True if a repair waits for the commit of a chunk that was sent under an older cluster map.
+  bool has_awaited_chunks() const {
+    return chunk_sequences_.get_oldest_map_version().value_or(UINT64_MAX) < required_map_version_;
+  }
   // The chunk can be committed only while the element that is appended to `holds` exists.
   proto::ChunkId allocate_chunk_id(std::vector<ChunkSequences::Hold>& holds);
 

@@ -136,6 +136,20 @@ TEST_F(SlowFetchTest, ReadEndsBesideABusyWriter) {
   EXPECT_GE(get_reader().get_metric("capfs_client_revokes_total"), 2);
 }
 
+TEST_F(SlowFetchTest, ReaderThatReachesNoDataServerDelaysNoWriteForLong) {
+  save_file(get_writer(), "/file", generate_bytes(128 * kKiB));
+  const FileHandle handle = open_file(get_writer(), "/file", true);
+  cluster->get_network().partition_hosts({"client-1"}, cluster->list_data_hosts());
+  const auto read = get_reader().start(get_reader().read_file("/file"));
+  for (int round = 0; round < 200; ++round) {
+    const auto write =
+        get_writer().start(get_writer().write_range(handle, 0, generate_bytes(50'000)));
+    ASSERT_TRUE(get_world().run_until_complete(write, 3s)) << "round=" << round;
+    get_world().advance_time(500ms);
+  }
+  EXPECT_FALSE(read.is_complete());
+}
+
 // An uncommitted chunk is stored on "data-0", which dies, and on "data-1", whose disk is reverted.
 class UncommittedCopyTest : public ClientFixture {
  protected:

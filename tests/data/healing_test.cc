@@ -330,6 +330,7 @@ TEST_P(UncommittedChunkTest, MemberWithTheLastCopyIsNotReplaced) {
   if (GetParam() == SecondCopy::kDown) {
     // To the servers, this is the case of kOldDisk with the two roles exchanged.
     EXPECT_FALSE(cluster.wait_until_replicated());
+    EXPECT_GE(cluster.count_replicas(*chunk), 2);
     cluster.commit_chunk(*chunk);
   }
   ASSERT_TRUE(cluster.wait_until_replicated());

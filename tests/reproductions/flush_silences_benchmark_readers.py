@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # Slow: it takes minutes
+# Serial: it starts 400 processes
 """`capfs bench handoff --listen` must not report a failed read when every mount reads correctly.
 
 The writer's mount saturates its own uplink of 100 Mbit/s, which has a drop-tail queue of 30 packets, with uploads to 16 data
@@ -38,4 +39,4 @@ def check_benchmark(development_cluster):
         return Result(writer.returncode == 0, "exit 0", f"exit {writer.returncode}: {lines}")
 
 
-run_reproduction(check_benchmark, "--mounts", "0", timeout_seconds=780)
+run_reproduction(check_benchmark, "--mounts", "0", timeout_seconds=240)

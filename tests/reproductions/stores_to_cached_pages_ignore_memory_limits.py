@@ -40,4 +40,4 @@ def check_behavior(cluster: Cluster) -> Result:
 
 
 run_reproduction(check_behavior, "--mounts", "1", "--spill-size", "64MiB", "--reserved-space", "16MiB",
-                 disk_sizes={"data-1": "64m"})
+                 disk_sizes={"data-1": "64m"}, timeout_seconds=260)

@@ -249,7 +249,10 @@ Task<Result<ChunkSlice>> ChunkFetcher::read_from_servers(const Transfer* transfe
 
 Result<ChunkSlice> ChunkFetcher::complete_fill(const Transfer& transfer, ChunkSlice slice,
                                                Counter& byte_count) {
-  if (transfer.token.is_stale()) discarded_fill_count_.Increment();
+  if (transfer.token.is_stale()) {
+    discarded_fill_count_.Increment();
+    ++transfer.token.get_inode().discarded_chunk_count;
+  }
   CAPFS_RETURN_IF_ERROR(transfer.token.check());
   const uint32_t reused_bytes = transfer.assembly ? transfer.assembly->get_reused_bytes() : 0;
   byte_count.Increment(static_cast<double>(slice.data.size() - reused_bytes));

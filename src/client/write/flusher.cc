@@ -153,6 +153,11 @@ Task<size_t> Flusher::wait_for_step(Flush* flush, std::span<SegmentCommit> segme
     }
     co_await uploader_.wait_for_progress();
   }
+  // The space for the other segments may come only after the repair that waits for these.
+  if (uploader_.is_out_of_space() && inode.session.has_awaited_chunks()) {
+    durable_end = std::partition(durable_end, segments.end(), is_durable);
+    if (durable_end != segments.begin()) co_return durable_end - segments.begin();
+  }
   co_return segments.size();
 }
 

@@ -9,7 +9,8 @@
 namespace capfs {
 
 // Turns a file's buffered writes into commits. A flush of up to several gigabytes is one atomic
-// commit, except that it proceeds in steps once the content is final, so that readers can stage it.
+// commit, except that it proceeds in steps once the content is final, so that readers can stage it,
+// or if a repair waits for its chunks while the data servers are full.
 class Flusher {
  public:
   Flusher(EventLoop& loop, InodeTable& inodes, ChunkUploader& uploader, FileReader& reader,

@@ -138,6 +138,15 @@ class MapBuilder {
     }
   }
 
+  // True if no copyset takes writes or can move. Its members may wait for commits that need space.
+  bool is_blocked() const {
+    for (int copyset_id = 0; copyset_id < map_.copysets_size(); ++copyset_id) {
+      if (!has_full_member(map_, map_.copysets(copyset_id)) || has_complete_member(copyset_id))
+        return false;
+    }
+    return true;
+  }
+
   // Gives copysets to new servers, and to those that return after their replacement.
   void add_copysets(size_t replica_count) {
     for (int index = 0; index < map_.servers_size(); ++index) {
@@ -350,7 +359,8 @@ std::optional<proto::ClusterMap> plan_cluster_map(const proto::ClusterMap& map,
   builder.index_copysets();
   // New servers take over existing copysets first, and get empty ones only to fill their share.
   if (next.balanced_generation() != map.balanced_generation()) builder.mark_all_servers_unplaced();
-  if (map.copysets().empty() || next.balanced_generation() >= config.rebalance_generation) {
+  if (map.copysets().empty() || next.balanced_generation() >= config.rebalance_generation ||
+      builder.is_blocked()) {
     builder.add_copysets(std::max(config.data_replica_count, count_replicas(map)));
   }
   if (map.copysets().empty()) builder.duplicate_copysets(min_copyset_count);
