@@ -19,8 +19,8 @@ Each figure is one run of 150 MiB, which took 13 to 16 s. Both changes together 
 
 **Wrong guess.** Bounding the bytes in flight alone: with BBR, two uploads still lost 19%.
 
-**Cost.** If servers need over 500 ms for a chunk whatever the load, a client has only 6 MiB in flight. CUBIC is slower than BBR on a
-path with random loss. Neither was measured.
+**Cost.** If servers need over 500 ms for a chunk whatever the load, a client has only 6 MiB in flight. With 400 ms for each `fdatasync`, a
+flush of 250 MiB took 16.4 instead of 7.0 s. CUBIC is slower than BBR on a path with random loss, which was not measured.
 
 **Remains.** Many files of up to 16 MiB still use 32 more uploads. A host that does not permit CUBIC keeps its default.
 
