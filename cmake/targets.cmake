@@ -44,8 +44,8 @@ function(capfs_add_test name)
     math(EXPR processor_count "(${core_count} + 11) / 12")
   endif()
   # A new mount namespace keeps the mounts of concurrent tests alive after their unmount.
-  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST TEST_FILTER "-*InMountNamespace"
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST TEST_FILTER "-*InMountNamespace*"
                        PROPERTIES TIMEOUT 600 LABELS ${name} PROCESSORS ${processor_count})
-  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST TEST_FILTER "*InMountNamespace"
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST TEST_FILTER "*InMountNamespace*"
                        PROPERTIES TIMEOUT 600 LABELS ${name} RUN_SERIAL TRUE)
 endfunction()

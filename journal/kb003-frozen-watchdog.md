@@ -11,7 +11,7 @@ calls `finish_permission_event` with `FAN_ALLOW` for each, and has no option to 
 The OOM killer still can (KB154).
 
 A mount now refuses to share a cgroup that can be frozen with its watchdog, unless it has `--keep-watchdog-in-cgroup`. With `--allow-stale-end-of-file`, which most containers need
-anyway, it only warns. `WatchdogCgroupTest.MountWithoutWritableParentCgroupRequiresTheOption` shows the refusal.
+anyway, it only warns. `WatchdogCgroupTest.MountWithoutWritableParentCgroupIsRefusedInMountNamespace` shows the refusal.
 
 **Why the rest stays open.** `SIGSTOP`, `SIGKILL` of a container's process 1 (KB146) and a machine's pause (KB4) stop every process that could invalidate. At a resume, no process is certain to
 run before a job; the watchdog's niceness of -20 only shortens that race.

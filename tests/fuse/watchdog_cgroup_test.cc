@@ -103,7 +103,7 @@ TEST_P(WatchdogCgroupTest, UnmountRemovesTheCgroupAndOptionCreatesNone) {
   EXPECT_FALSE(std::filesystem::exists(parent / "capfs-watchdogs"));
 }
 
-TEST_P(WatchdogCgroupTest, MountWithoutWritableParentCgroupRequiresTheOption) {
+TEST_P(WatchdogCgroupTest, MountWithoutWritableParentCgroupIsRefusedInMountNamespace) {
   // Each script gets the daemon's cgroup as $0, and shows the hierarchy as a container runtime
   // does.
   const std::string enter_cgroup =

@@ -1,6 +1,7 @@
 // A daemon that is stopped or killed while the kernel caches its pages.
 
 #include <absl/cleanup/cleanup.h>
+#include <linux/capability.h>
 #include <sys/resource.h>
 #include <sys/sysmacros.h>
 #include <sys/xattr.h>
@@ -11,6 +12,7 @@
 
 #include "base/page_counts.h"
 #include "base/whole_file.h"
+#include "fuse/process_inspection.h"
 #include "fuse/stress_threads.h"
 #include "support/mount_fixture.h"
 
@@ -45,6 +47,8 @@ class WatchdogTest : public MountTest {
     EXPECT_EQ(get_errno(mincore(target.get_address() + offset, kPageSize, &residency)), 0);
     return (residency & 1) != 0;
   }
+
+  static bool can_limit_dirty_pages() { return eaccess("/sys/class/bdi", W_OK) == 0; }
 
   static constexpr size_t kFileSize = 4 * kMiB;
   FileDescriptor reader;
@@ -341,6 +345,7 @@ TEST_F(WatchdogTest, DaemonUnmountsIfItsWatchdogDies) {
 }
 
 TEST_F(WatchdogTest, StoresAreThrottledOnlyUntilTheLeaseIsRenewed) {
+  if (!can_limit_dirty_pages()) GTEST_SKIP() << "requires a writable /sys/class/bdi";
   struct stat status{};
   ASSERT_EQ(get_errno(fstat(reader.get(), &status)), 0);
   const std::string path = fmt::format("/sys/class/bdi/{}:{}-fuseblk/max_ratio_fine",
@@ -353,6 +358,7 @@ TEST_F(WatchdogTest, StoresAreThrottledOnlyUntilTheLeaseIsRenewed) {
 }
 
 TEST_F(WatchdogTest, WatchdogAndLeaseRenewalHaveHigherPriorityThanJobs) {
+  if (!fuse::has_process_capability(CAP_SYS_NICE)) GTEST_SKIP() << "requires CAP_SYS_NICE";
   const pid_t daemon_id = cluster.get_process_id("client-0").value();
   const auto get_niceness = [](pid_t id) { return getpriority(PRIO_PROCESS, id); };
   EXPECT_EQ(get_niceness(find_watchdog().value().get_id()), PRIO_MIN);
@@ -397,6 +403,7 @@ TEST_F(WatchdogTest, KernelHoldsPagesOfNoMoreWritableFilesThanFitTheLeaseMargin)
 }
 
 TEST_F(WatchdogTest, KernelHoldsNoMoreWritableOrDirtyPagesThanFitTheLeaseMargin) {
+  if (!can_limit_dirty_pages()) GTEST_SKIP() << "requires a writable /sys/class/bdi";
   constexpr size_t kLargeSize = 400 * kMiB;
   constexpr size_t kMaxCachedSize = 310 * kMiB;
   // The limit is 12 MiB, and the kernel's counters are inexact.

@@ -34,6 +34,12 @@ def write_scattered(path: Path) -> None:
         os.pwrite(descriptor, CONTENT[:128 * 1024], index * MIB)
 
 
+def read_after_signal(start_descriptor: int, delay_seconds: int, path: Path) -> str:
+    os.read(start_descriptor, 1)
+    time.sleep(delay_seconds)
+    return describe_content(path, CONTENT[:64 * PAGE_SIZE])
+
+
 def stop_data_servers(cluster: Cluster) -> None:
     for name in ("data-1", "data-2"):
         cluster.stop_process(name, signal.SIGKILL)
@@ -54,12 +60,13 @@ def check_behavior(cluster: Cluster) -> Result:
     unrelated = os.open(writer / second / "unrelated", os.O_WRONLY | os.O_CREAT)
     os.write(unrelated, CONTENT)
     ChildCall(write_scattered, writer / first / "image")
-    readers = [ChildCall(lambda name, delay: time.sleep(delay) or describe_content(reader / name, CONTENT[:64 * PAGE_SIZE]),
-                         name, 9 if name == names[-1] else 8) for name in names]
+    start_reader, start_writer = os.pipe()
+    readers = [ChildCall(read_after_signal, start_reader, 2 if name == names[-1] else 1, reader / name) for name in names]
     time.sleep(7)
     mappings = [mmap.mmap(descriptor, 0) for descriptor in descriptors]
     for mapping in mappings:
         mapping[:] = CONTENT[:64 * PAGE_SIZE]
+    os.write(start_writer, bytes(len(readers)))
     require_condition(outage.wait_for_outcome(60) is None, "the data servers did not restart")
     actual = {"fsync": get_outcome(os.fsync, unrelated) or "ok", "unrelated": describe_content(reader / second / "unrelated", CONTENT),
               "mapped": sorted({call.wait_for_outcome(60) for call in readers})}

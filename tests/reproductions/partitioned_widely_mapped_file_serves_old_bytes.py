@@ -9,11 +9,10 @@ WITHOUT_TRIGGER=1 uses 2 processes instead of PROCESS_COUNT.
 """
 import mmap
 import os
-import signal
 import time
 from pathlib import Path
 
-from harness import ChildCall, Cluster, Result, compare_values, get_outcome, require_condition, run_reproduction, wait_until
+from harness import ChildCall, Cluster, Result, compare_values, require_condition, run_reproduction, wait_until
 from support_network import drop_group_packets, enter_private_network, restore_network
 from support_clients import HAS_TRIGGER, MIB, read_client_log
 
