@@ -76,7 +76,8 @@ TEST_P(FixtureTest, DisksAndBackupOpenWhole) {
   EXPECT_EQ(describe_tree(0), expected_tree);
 }
 
-INSTANTIATE_TEST_SUITE_P(Releases, FixtureTest, testing::Values("0.1.0", "0.2.0", "0.3.0"));
+INSTANTIATE_TEST_SUITE_P(Releases, FixtureTest,
+                         testing::Values("0.1.0", "0.2.0", "0.3.0", "0.4.0"));
 
 }  // namespace
 }  // namespace capfs
