@@ -6,9 +6,11 @@
 
 **Cause.** During the outage each leader suspected itself, handed over, and declined the leadership for 10 minutes. So the last one had no successor.
 
-**Fix.** A former leader pings the data servers that were silent, and stops declining when one answers. A shorter decline was rejected: a preferred leader that
+**Fix.** A former leader pings the data servers that were silent, and stops declining when one answers 12 times in a row. A shorter decline was rejected: a preferred leader that
 is really cut off would return again and again.
+
+**Failed attempt.** At first one answer was enough. A second independent test, by a model, lost 82% of the packets: the preferred leader returned and gave up 4 times in 120 s.
 
 **Cost.** At most four pings per second from each former leader, for at most 10 minutes.
 
-**Tests.** `data_outage_disables_leader_handover.py`, `PartitionTest.LeaderTransfersItsRoleAlsoAfterAnOutageOfTheDataServers`.
+**Tests.** `data_outage_disables_leader_handover.py`, `PartitionTest.LeaderTransfersItsRoleAlsoAfterAnOutageOfTheDataServers`, `ReconfigurationTest.LeaderWithAnIntermittentDataNetworkDoesNotReturn`.

@@ -147,6 +147,23 @@ TEST_F(ReconfigurationTest, DrainFinishesAlthoughNoDataServerReachesTheLeaderOfA
   expect_all_files(get_reader());
 }
 
+TEST_F(ReconfigurationTest, LeaderWithAnIntermittentDataNetworkDoesNotReturn) {
+  start_administered_cluster({.shard_count = 2});
+  get_world().advance_time(10s);
+  const SimulatedHost* const preferred = cluster->find_leader_host();
+  for (int round = 0; round < 10; ++round) {
+    cluster->get_network().partition_hosts({preferred->get_name()}, cluster->list_data_hosts());
+    for (int second = 0; second < 8; ++second) {
+      get_world().advance_time(1s);
+      ASSERT_TRUE(round == 0 || cluster->find_leader_host() != preferred) << "round=" << round;
+    }
+    cluster->get_network().heal_partitions();
+    get_world().advance_time(2s);
+  }
+  get_world().advance_time(20s);
+  EXPECT_EQ(cluster->find_leader_host(), preferred);
+}
+
 TEST_F(ReconfigurationTest, DrainWaitsForItsDestinationAndSurvivesTheLossOfItsSource) {
   start_administered_cluster({.data_server_count = 4});
   hand_off_files(50);

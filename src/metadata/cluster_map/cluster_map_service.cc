@@ -16,6 +16,8 @@ constexpr Duration kStatusPollTimeout = 1s;
 constexpr Duration kStatusPollInterval = 2ms;
 constexpr Duration kPingInterval = 250ms;
 constexpr Duration kPingTimeout = 1s;
+// A lossy link lets single pings through.
+constexpr int kMinConsecutiveAnswerCount = 12;
 
 void log_server_changes(const proto::ClusterMap& previous, const proto::ClusterMap& next) {
   for (int index = 0; index < previous.servers_size(); ++index) {
@@ -28,20 +30,25 @@ void log_server_changes(const proto::ClusterMap& previous, const proto::ClusterM
   }
 }
 
-// A leader gives up if data servers are silent, because the fault may be its own. An answer from
-// one of `addresses` shows that it may lead again.
+// A leader gives up if data servers are silent, because the fault may be its own. Steady answers
+// from one of `addresses` show that it may lead again.
 Task<> end_decline_after_contact(ReplicaContext* context, std::vector<Address> addresses) {
   EventLoop& loop = context->get_loop();
   const TimePoint deadline = loop.get_time() + kUnreachableDeclineDuration;
-  for (size_t index = 0; loop.get_time() < deadline; ++index) {
+  size_t index = 0;
+  for (int answer_count = 0; answer_count < kMinConsecutiveAnswerCount;) {
+    if (loop.get_time() >= deadline) co_return;
     co_await sleep_for(loop, kPingInterval);
     if (co_await context->get_endpoint().call<proto::PingDataServerResponse>(
             addresses[index % addresses.size()], proto::PingDataServerRequest(),
             {.timeout = kPingTimeout, .priority = Priority::kHigh})) {
-      context->end_leadership_decline();
-      co_return;
+      ++answer_count;
+    } else {
+      answer_count = 0;
+      ++index;
     }
   }
+  context->end_leadership_decline();
 }
 
 // A command is a whole map, so apply() depends on no replica's configuration.
