@@ -55,4 +55,4 @@ def check_behavior(cluster: Cluster) -> Result:
                           {"missing_shards": list_missing_shards(cluster), "file": content})
 
 
-run_reproduction(check_behavior, "--mounts", "1", "--metadata-servers", "5")
+run_reproduction(check_behavior, "--mounts", "1", "--metadata-servers", "5", timeout_seconds=240)

@@ -17,6 +17,10 @@ from support_operations import make_directory_on_shard
 from support_partition import Network, enter_network_namespace
 
 
+def list_leader_names(cluster: Cluster) -> list[str]:
+    return [shard["leader"] for shard in get_status(cluster)["shards"]]
+
+
 def get_state(cluster: Cluster) -> dict[str, bool]:
     data = get_status(cluster)["data"]
     return {"is_fully_replicated": data["is_fully_replicated"],
@@ -28,9 +32,8 @@ def check_behavior(cluster: Cluster) -> Result:
     directory = make_directory_on_shard(cluster.mounts[0], "artifacts", 1)
     write_synced(directory / "kept", os.urandom(8 * MIB))
     write_synced(directory / "removed", os.urandom(32 * MIB))
-    time.sleep(10)  # The leaderships return to the preferred servers.
-    leader_names = [shard["leader"] for shard in get_status(cluster)["shards"]]
-    require_condition(leader_names == ["metadata-0", "metadata-1"], f"leader_names={leader_names}")
+    require_condition(wait_until(lambda: list_leader_names(cluster) == ["metadata-0", "metadata-1"], 60),
+                      "the leaderships did not return to the preferred servers")
     for index in range(4):
         network.separate_servers("metadata-1" if HAS_TRIGGER else "metadata-2", f"data-{index}")
     (directory / "removed").unlink()
