@@ -16,7 +16,8 @@ for servers that are down can delay those of other files.
 **Rejected.** A fault that waits for space holds its page lock, which blocks the truncation that would free the space.
 
 **Failed attempts.** With the check at the fault alone, a job that had read its mapping first still took 1,112 MiB. After the release of
-the bits was added, some faults waited for them instead of failing, so the check now precedes that wait.
+the bits was added, some faults waited for them instead of failing, so the check now precedes that wait. A truncation of that file waited
+for them too, as an independent test, run by a model, found: `truncation_of_mapped_file_hangs_on_full_servers.py`.
 
 **Tests.** `compaction_ignores_memory_limits.py`, whose limit went from 1,024 to 768 MiB,
 `mapped_writes_ignore_memory_limits_on_full_servers.py` and `stores_to_cached_pages_ignore_memory_limits.py`.

@@ -398,6 +398,12 @@ std::optional<uint64_t> Client::get_cached_size(InodeId inode_id, CapabilityBits
 
 Task<Result<std::shared_ptr<void>>> Client::hold_capability(InodeId inode_id, CapabilityBits bits) {
   CAPFS_CO_ASSIGN_OR_RETURN(const InodePointer inode, components_->inodes.get_inode(inode_id));
+  // Bits that wait for space stay with this client, and the caller's truncation may free that
+  // space.
+  while (has_bits(bits, kBuffer) && has_bits(inode->suspended_bits, kBuffer)) {
+    if (inode->is_waiting_for_space && inode->can_truncate()) co_return protect_operation(inode);
+    co_await inode->changed.wait();
+  }
   OperationProtection protection;
   CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(inode, bits, &protection));
   co_return protect_operation(inode);

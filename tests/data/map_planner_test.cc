@@ -75,6 +75,23 @@ TEST(MapPlannerTest, UnchangedVerdictsAndReorderedConfigChangeNothing) {
   EXPECT_FALSE(plan_cluster_map(planned.map, planned.config, 1, planned.verdicts));
 }
 
+TEST(MapPlannerTest, AddedServersGetCopysetsWhileFullOnesCannotMove) {
+  PlannedMap planned(3, 3);
+  for (ServerVerdict& verdict : planned.verdicts) {
+    verdict.is_full = true;
+    verdict.complete_epochs.clear();
+  }
+  for (const uint16_t index : {3, 4, 5}) {
+    const std::string name = fmt::format("data-{}", index);
+    planned.config.data_servers.push_back({name, {"host", index}, name});
+  }
+  ++planned.config.rebalance_generation;
+  planned.apply_plan();
+  planned.verdicts.resize(6, {.state = State::kUp, .boot_id = 1});
+  planned.apply_plan();
+  EXPECT_GT(planned.count_copysets(3), 0);
+}
+
 TEST(MapPlannerTest, RestartStartsANewEpoch) {
   PlannedMap planned(3, 3);
   const uint64_t epoch = planned.map.copysets(0).epoch();

@@ -281,6 +281,9 @@ Task<Result<void>> FileWriter::truncate(InodePointer inode, uint64_t size,
   OperationProtection protection;
   Result<void> result;
   do {
+    // The suspension may turn into a wait for space, which permits the truncation.
+    while (has_bits(inode->suspended_bits, kBuffer) && !inode->can_truncate())
+      co_await inode->changed.wait();
     if (!inode->can_truncate()) {
       CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(inode, kExclusiveBits, &protection));
     }
