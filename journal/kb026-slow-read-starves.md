@@ -9,7 +9,7 @@ overwriting the file, a read had not returned after 20 s.
 
 **Cost.** The writer waits for that fetch. A read whose every fetch takes over 30 s can still starve.
 
-**Failed attempt.** The first version let the revoke proceed as soon as that read had its bytes. In 7 of 48 runs a second read followed
+**Failed attempt.** The first version let the revoke proceed as soon as that read had its bytes. In 8 of 49 runs a second read followed
 and starved, probably because the reply to the page cache had not been admitted yet. The revoke now waits 250 ms more, and then as for any other operation.
 
 It also counted attempts that delivered nothing, so a reader that reached no data server delayed every write by 30 s. An independent test, run by a
