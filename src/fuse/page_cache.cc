@@ -23,8 +23,6 @@ namespace {
 
 // The fixed cost of invalidating a node, in the unit of the page budget.
 constexpr uint64_t kNodeCostBytes = 256 * kKiB;
-// With its write-back and its mapping barrier, a writable node takes 0.2 to 0.8 ms.
-constexpr uint64_t kWritableNodeCostBytes = 4 * kMiB;
 // The pages of a writable node must be gone after a tenth of the lease instead of a fifth, because
 // the watchdog then starts to discard the dirty ones.
 constexpr uint64_t kWritablePageCostFactor = 2;
@@ -261,10 +259,9 @@ void PageCache::forget_node(Node& node) {
 void PageCache::update_accounting(Node& node) {
   PageState& pages = node.pages;
   pages.answered_bytes = std::min(pages.answered_bytes, pages.ranges.get_byte_count());
-  const uint64_t cost_bytes =
-      node.is_writable() ? kWritableNodeCostBytes + kWritablePageCostFactor * pages.answered_bytes
-                         : kNodeCostBytes + pages.answered_bytes;
-  const uint64_t byte_count = node.has_pages() ? cost_bytes : 0;
+  const uint64_t cost_factor = node.is_writable() ? kWritablePageCostFactor : 1;
+  const uint64_t byte_count =
+      node.has_pages() ? kNodeCostBytes + cost_factor * pages.answered_bytes : 0;
   total_page_bytes_ += byte_count - std::exchange(pages.accounted_bytes, byte_count);
   page_gauge_.Set(static_cast<double>(total_page_bytes_));
   if (byte_count == 0) nodes_with_pages_.erase(uint64_t{pages.last_reply_sequence});

@@ -385,21 +385,20 @@ TEST_F(WatchdogTest, KernelHoldsNoMorePagesThanFitTheLeaseMargin) {
   EXPECT_LE(std::ranges::count(residency, 1) * kPageSize, kMaxCachedSize);
 }
 
-TEST_F(WatchdogTest, KernelHoldsPagesOfNoMoreWritableFilesThanFitTheLeaseMargin) {
+// An eviction could remove the pages that another job's direct read has pinned.
+TEST_F(WatchdogTest, SmallWritableMappingsDoNotFillThePageBudget) {
   constexpr int kFileCount = 200;
-  // The budget is 600 MiB, and each file costs 4 MiB.
-  constexpr int kMaxCachedFileCount = 151;
   std::list<Mapping> mappings;
   for (int index = 0; index < kFileCount; ++index) {
     const FileDescriptor file = open_file(get_path(0, std::to_string(index)), O_RDWR | O_CREAT);
     ASSERT_EQ(get_errno(ftruncate(file.get(), kPageSize)), 0);
     mappings.emplace_back(file, kPageSize, PROT_READ | PROT_WRITE);
   }
-  for (const Mapping& target : mappings) ASSERT_TRUE(target.store(0, "new"));
-  EXPECT_LE(
-      std::ranges::count_if(mappings, [](const Mapping& target) { return is_page_cached(target); }),
-      kMaxCachedFileCount);
-  for (const Mapping& target : mappings) EXPECT_EQ(target.load(0, 3), "new");
+  EXPECT_TRUE(wait_until([&] {
+    for (const Mapping& target : mappings) EXPECT_TRUE(target.store(0, "new"));
+    return std::ranges::all_of(mappings,
+                               [](const Mapping& target) { return is_page_cached(target); });
+  }));
 }
 
 TEST_F(WatchdogTest, KernelHoldsNoMoreWritableOrDirtyPagesThanFitTheLeaseMargin) {
