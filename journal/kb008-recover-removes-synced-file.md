@@ -15,8 +15,9 @@
 The report also names the modification time in 1970. That stays: no synced byte changes, the lost write has already replaced the synced time, and with a current time `make` would accept a partial output.
 
 **A second test, run by a model,** found that only `fsync` set the field, so `recover` removed an empty file that `syncfs` or `rename` had saved.
-Those calls, and the `fsync` of a directory, now mark the empty files for which the client has `kWrite`. They also cover closed files, which the client may have forgotten, so the shard
-marks a complete file without an extent whenever `kWrite` ends. A list of such files in the client was rejected: it has no bound.
-
-That costs a round trip for such a call if an open or just closed file is empty. `recover` now also keeps a file that was closed, or read by another client, while it was empty.
+Those calls, and the `fsync` of a directory, now mark the empty files that the mount has open for writing, and the last 4,096 that it has closed. That costs them a round trip if there is such a file.
 Tests: `RecoveryTest.KeepsEmptyFile*`, `recover_removes_file_saved_by_syncfs.py`.
+
+**Failed attempt:** The shard marked an empty file whenever `kWrite` ended, so that the client needed no list. `recover` then kept a file of zeros that was only closed and sized, and three tests had to change. A review by a model rejected that.
+
+**Remains:** `syncfs`, and a directory's `fsync` or rename, miss a closed empty file that is older than those, or whose capability the mount has lost.

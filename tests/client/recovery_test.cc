@@ -15,12 +15,6 @@ class RecoveryTest : public ShardedFixture {
     get_writer().get_host().cut_power();
     return request;
   }
-  // The file stays open, because the write-back after its close would save it.
-  void open_and_truncate(uint64_t size) {
-    get_world().advance_time(1s);  // Ends the write-back of an earlier close.
-    open_file(get_writer(), path, true);
-    ASSERT_OK(get_writer().run(get_writer().truncate_path(path, size)));
-  }
   Result<RecoveryResult> recover_file(const RecoveryRequest& request) {
     return get_reader().run(get_reader().get_client().recover(request));
   }
@@ -35,7 +29,20 @@ class RecoveryTest : public ShardedFixture {
 TEST_F(RecoveryTest, RemovesNewFile) { expect_removal(lose_write(0, "lost")); }
 
 TEST_F(RecoveryTest, RemovesFileOfWhichOnlyTheSizeWasSaved) {
-  open_and_truncate(4);
+  get_writer().get_client().close(open_file(get_writer(), path, true));
+  ASSERT_OK(get_writer().run(get_writer().truncate_path(path, 4)));
+  expect_removal(lose_write(0, "lost"));
+}
+
+TEST_F(RecoveryTest, RemovesOpenFileOfWhichOnlyTheSizeWasSaved) {
+  open_file(get_writer(), path, true);
+  ASSERT_OK(get_writer().run(get_writer().truncate_path(path, 4)));
+  expect_removal(lose_write(0, "lost"));
+}
+
+TEST_F(RecoveryTest, RemovesEmptyFileThatWasOnlyClosed) {
+  get_writer().get_client().close(open_file(get_writer(), path, true));
+  get_world().advance_time(10s);
   expect_removal(lose_write(0, "lost"));
 }
 
@@ -77,13 +84,13 @@ TEST_F(RecoveryTest, KeepsEmptyFileWhoseDirectoryWasSynced) {
 
 TEST_F(RecoveryTest, RemovesSyncedEmptyFileThatWasTruncatedAgain) {
   save_file(get_writer(), path, "");
-  open_and_truncate(0);
+  ASSERT_OK(get_writer().run(get_writer().truncate_path(path, 0)));
   expect_removal(lose_write(0, "lost"));
 }
 
 TEST_F(RecoveryTest, RemovesTruncatedFileOfAnotherShardAndInvalidatesItsEntry) {
   add_file(path, /*shard_id=*/2);
-  open_and_truncate(0);
+  ASSERT_OK(get_writer().run(get_writer().truncate_path(path, 0)));
   const RecoveryRequest request = lose_write(0, "lost");
   const auto entry =
       get_reader().run(get_reader().get_client().look_up(request.parent_id, request.name));

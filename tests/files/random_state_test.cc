@@ -142,9 +142,7 @@ class RandomStateTest : public testing::TestWithParam<uint64_t> {
       ASSERT_TRUE(bits && has_bits(*bits, inode.bits)) << "inode_id=" << inode_id;
       // The reply to the client's own change may be on its way.
       if (!client.unanswered_requests.empty() && session.events.count_events() > 0) continue;
-      proto::Attributes current = shard.get_inode(inode_id).value();
-      // No revoke precedes the setting of this field, but one precedes its reset.
-      if (!inode.attributes.is_synced()) current.clear_is_synced();
+      const proto::Attributes current = shard.get_inode(inode_id).value();
       if (has_bits(inode.bits, kName))
         ASSERT_EQ(inode.attributes.link_count(), current.link_count());
       if (has_bits(inode.bits, kCache)) ASSERT_EQ(inode.attributes.mode(), current.mode());

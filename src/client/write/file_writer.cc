@@ -330,6 +330,23 @@ std::vector<InodePointer> FileWriter::list_written_files() const {
   return {files.begin(), files.end()};
 }
 
+void FileWriter::record_if_empty(const InodePointer& inode) {
+  // Bounds the time of each syncfs, and of each fsync or rename of a directory.
+  constexpr size_t kMaxEmptyFileCount = 4096;
+  if (inode->attributes.allocated_bytes() > 0 || inode->attributes.is_synced()) return;
+  if (!recent_empty_files_.empty() && recent_empty_files_.back().lock() == inode) return;
+  if (recent_empty_files_.size() == kMaxEmptyFileCount) recent_empty_files_.pop_front();
+  recent_empty_files_.push_back(inode);
+}
+
+std::vector<InodePointer> FileWriter::list_recent_empty_files() const {
+  std::vector<InodePointer> files;
+  for (const std::weak_ptr<CachedInode>& pointer : recent_empty_files_) {
+    if (InodePointer file = pointer.lock()) files.push_back(std::move(file));
+  }
+  return files;
+}
+
 std::vector<InodePointer> FileWriter::list_mapped_files() const {
   std::vector<InodePointer> files;
   for (const auto& [inode_id, file] : mapped_files_) {
@@ -355,7 +372,7 @@ void FileWriter::release_mapped_ranges(const InodePointer& inode) {
 
 void FileWriter::handle_last_writer_close(const InodePointer& inode) {
   mapped_files_.erase(inode->id);
-  if (!has_bits(inode->held_bits, kWrite)) return;
+  if (!has_bits(inode->held_bits, kWrite)) return record_if_empty(inode);
   inode->writes.mapped_ranges = {};
   schedule_write_back(inode, /*is_urgent=*/true);
 }
@@ -377,6 +394,7 @@ Task<> FileWriter::run_write_back(InodePointer inode) {
   }
   inode->is_write_back_urgent = false;
   written_files_.erase(inode->id);
+  record_if_empty(inode);
 }
 
 }  // namespace capfs

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 
@@ -43,6 +44,8 @@ class FileWriter {
   std::vector<InodePointer> list_mapped_files() const;
   void release_mapped_ranges(const InodePointer& inode);
   std::vector<InodePointer> list_written_files() const;
+  // The latest cached files that had no extent when their writes ended. Some may appear twice.
+  std::vector<InodePointer> list_recent_empty_files() const;
   // See Client::record_lost_pages().
   void record_lost_pages(const InodePointer& inode);
   // Later writes fail, except page write-back.
@@ -50,6 +53,7 @@ class FileWriter {
   Result<void> check_accepting_writes() const;
 
  private:
+  void record_if_empty(const InodePointer& inode);
   // What has been done for a write to a mixed file before its effect.
   struct Preparation {
     struct Part {
@@ -95,6 +99,7 @@ class FileWriter {
   std::set<InodeId> overflowed_inode_ids_;  // Those with a running stop_mapped_writes().
   TimePoint next_relief_time_;
   bool is_accepting_writes_ = true;
+  std::deque<std::weak_ptr<CachedInode>> recent_empty_files_;
   TaskScope tasks_;
 };
 

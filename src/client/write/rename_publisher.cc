@@ -6,8 +6,10 @@ namespace {
 // Also ends the search in a cycle, which this client's unanswered moves can show.
 constexpr size_t kMaxAncestorCount = 256;
 
+// Without kRead, another client may have unsaved writes.
 bool needs_sync_record(const CachedInode& file) {
-  return has_bits(file.held_bits, kWrite) && file.attributes.allocated_bytes() == 0 &&
+  return S_ISREG(file.attributes.mode()) && has_bits(file.held_bits, kRead) &&
+         file.attributes.link_count() > 0 && file.attributes.allocated_bytes() == 0 &&
          !file.attributes.is_synced() && file.attributes.incomplete_ranges().empty() &&
          file.writes.dirty_data.empty() && file.writes.mapped_ranges.empty();
 }
@@ -69,7 +71,10 @@ Task<Result<void>> RenamePublisher::record_syncs(InodeId directory_id, bool is_r
     }
   };
   for (const InodePointer& file : writer_.list_written_files()) add_file(file);
-  for (const auto& [handle, file] : open_files_) add_file(file->inode);
+  for (const InodePointer& file : writer_.list_recent_empty_files()) add_file(file);
+  for (const auto& [handle, file] : open_files_) {
+    if (file->is_writable) add_file(file->inode);
+  }
   if (files.empty()) co_return Result<void>();
   Result<void> result;
   std::vector<Task<>> tasks;

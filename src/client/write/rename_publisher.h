@@ -30,8 +30,8 @@ class RenamePublisher {
   Task<Result<void>> rename(proto::RenameOperation operation);
   // True while an inode is incomplete after a loss of this client or of its mount's earlier ones.
   Task<Result<bool>> has_remaining_loss();
-  // NamespaceOperations::record_sync() for the files with kWrite and no unsaved write that may be
-  // in that directory or its tree. The shard has marked the others when kWrite ended.
+  // NamespaceOperations::record_sync() for the files without an extent or an unsaved write that
+  // this client writes or has recently written, and that may be in that directory or its tree.
   Task<Result<void>> record_syncs(InodeId directory_id, bool is_recursive = true);
 
  private:

@@ -215,9 +215,6 @@ void CapabilityArbiter::reduce_holder(SessionId session_id, InodeId inode_id,
     insert_all(scheduled_glimpse_tickets_, waiters.get_tickets({inode_id, Access::kGlimpse}));
   }
   tables_.capabilities.set_holder(session_id, inode_id, holder);
-  if (marks_empty_files_ && has_bits(old_holder.bits & ~remaining.bits, kWrite)) {
-    mark_if_empty(inode_id);
-  }
 
   schedule_exclusive_head(inode_id);
   const CapabilityBits lost_bits = old_holder.get_blocking_bits() & ~remaining.get_blocking_bits();
@@ -232,17 +229,6 @@ void CapabilityArbiter::reduce_holder(SessionId session_id, InodeId inode_id,
     insert_all(scheduled_tickets_, waiters.get_tickets({inode_id, Access::kChangeEntries}));
   }
   delete_unpinned_orphan(inode_id);
-}
-
-// A later syncfs or rename of the client covers the file, but no longer knows of it.
-void CapabilityArbiter::mark_if_empty(InodeId inode_id) {
-  Result<proto::Attributes> inode = store_.get_inode(inode_id);
-  if (!inode || inode->allocated_bytes() > 0 || inode->is_synced() ||
-      !inode->incomplete_ranges().empty()) {
-    return;
-  }
-  inode->set_is_synced(true);
-  store_.put_inode(*inode);
 }
 
 bool CapabilityArbiter::delete_unpinned_orphan(InodeId inode_id) {

@@ -23,10 +23,8 @@ CapabilityBits select_grantable_bits(const FileTables& tables, SessionId session
 // caller takes and examines the scheduled waiters before the next request.
 class CapabilityArbiter {
  public:
-  // With `marks_empty_files`, a complete file without an extent gets `is_synced` when kWrite ends.
-  CapabilityArbiter(NamespaceStore& store, FileTables& tables, CommandEffects& effects,
-                    bool marks_empty_files)
-      : store_(store), tables_(tables), effects_(effects), marks_empty_files_(marks_empty_files) {}
+  CapabilityArbiter(NamespaceStore& store, FileTables& tables, CommandEffects& effects)
+      : store_(store), tables_(tables), effects_(effects) {}
 
   // Returns true if no claim of `waiter` is blocked.
   bool can_run(const Waiter& waiter) const;
@@ -70,13 +68,11 @@ class CapabilityArbiter {
   // Replaces `old_holder` by a `holder` that has no additional bits, or by none.
   void reduce_holder(SessionId session_id, InodeId inode_id, const Holder& old_holder,
                      std::optional<Holder> holder);
-  void mark_if_empty(InodeId inode_id);
   void schedule_exclusive_head(InodeId inode_id);
 
   NamespaceStore& store_;
   FileTables& tables_;
   CommandEffects& effects_;
-  const bool marks_empty_files_;
   std::set<Ticket> scheduled_glimpse_tickets_;
   std::set<Ticket> scheduled_tickets_;
 };

@@ -23,7 +23,7 @@ class CommandExecutor {
         sets_loss_times_(format_version > kOldestFormatVersion),
         format_version_(format_version),
         effects_(effects),
-        arbiter_(store, tables, effects, /*marks_empty_files=*/format_version >= 5) {}
+        arbiter_(store, tables, effects) {}
 
   // Ignores a step for an unknown session, and a request that is not the next in sequence.
   void execute_step(const proto::FileCommand::Step& step);
