@@ -14,3 +14,6 @@ connection only when the last one is released.
 `umount -f` and the next mount end the hang.
 
 **Test.** `mount_hangs_after_daemon_and_watchdog_die.py`, an expected failure.
+
+`MountLifeCycleTest.JobNeverReachesTheDirectoryBelowTheMount` hung once after it had killed both processes beside a busy job, and 0 times in 46 repetitions. That it met this bug is
+inferred, because no stack was saved. It now kills them only while no thread of the daemon waits in the kernel, and a process that does not exit has its stacks printed.

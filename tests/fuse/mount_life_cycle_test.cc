@@ -35,7 +35,12 @@ class MountLifeCycleTest : public MountTest {
   void kill_daemon_and_watchdog() {
     const Result<Process> watchdog = find_watchdog();
     ASSERT_OK(watchdog);
-    ASSERT_OK(cluster.pause_process("client-0"));
+    // A thread that waits for the mount cannot exit. That is KB22, which has its own reproduction.
+    ASSERT_TRUE(wait_until([&] {
+      EXPECT_OK(cluster.resume_process("client-0"));
+      std::this_thread::sleep_for(10ms);
+      return cluster.pause_process("client-0") && !cluster.has_blocked_thread("client-0");
+    }));
     watchdog->send_signal(SIGKILL);
     ASSERT_OK(cluster.kill_process("client-0"));
   }

@@ -286,17 +286,13 @@ class TracerFaultTest : public TracedCallerTest {
   }
   // True if the daemon has the file open, and none of its threads waits for a request.
   bool has_idle_descriptor(pid_t daemon_id) const {
-    using std::filesystem::directory_iterator;
     std::error_code error;
-    return std::ranges::any_of(directory_iterator(fmt::format("/proc/{}/fd", daemon_id)),
-                               [&](const auto& entry) {
-                                 return read_symlink(entry.path(), error) == get_path(0);
-                               }) &&
-           std::ranges::all_of(
-               directory_iterator(fmt::format("/proc/{}/task", daemon_id)), [](const auto& entry) {
-                 return read_file(entry.path() / "status").value().find("State:\tT") !=
-                        std::string::npos;
-               });
+    return std::ranges::any_of(
+               std::filesystem::directory_iterator(fmt::format("/proc/{}/fd", daemon_id)),
+               [&](const auto& entry) {
+                 return read_symlink(entry.path(), error) == get_path(0);
+               }) &&
+           !cluster.has_blocked_thread("client-0");
   }
   int stop_job() const {
     EXPECT_EQ(write(stop_pipe.write_end.get(), "x", 1), 1);

@@ -18,14 +18,20 @@ constexpr Duration kExitTimeout = 120s;
 
 // A thread in an uninterruptible wait stops before it runs user code again, once another thread has
 // begun the stop. It may wait for the stopped threads, as a kernel invalidation waits for a READ.
-bool is_process_stopped(pid_t process_id) {
+// One letter for each thread. Empty if a thread has exited meanwhile.
+std::string read_thread_states(pid_t process_id) {
   std::string states;
   for (const auto& entry :
        std::filesystem::directory_iterator(fmt::format("/proc/{}/task", process_id))) {
     const Result<std::string> status = read_whole_file(entry.path() / "stat");
-    if (!status) return false;
+    if (!status) return "";
     states += status->at(status->rfind(") ") + 2);
   }
+  return states;
+}
+
+bool is_process_stopped(pid_t process_id) {
+  const std::string states = read_thread_states(process_id);
   return states.find('T') != std::string::npos &&
          states.find_first_not_of("TD") == std::string::npos;
 }
@@ -124,7 +130,10 @@ Result<void> DevCluster::end_process(const std::string& name, int signal_number)
   CAPFS_ASSIGN_OR_RETURN(const Process process, find_process(name));
   process.send_signal(signal_number);
   if (process.wait_for_exit(kExitTimeout)) return {};
-  return make_error(ErrorCode::kTimeout, "{} did not exit after signal {}", name, signal_number);
+  const ProgramResult stacks =
+      run_program({"sh", "-c", fmt::format("head /proc/{}/task/*/stack", process.get_id())});
+  return make_error(ErrorCode::kTimeout, "{} did not exit after signal {}:\n{}", name,
+                    signal_number, stacks.output);
 }
 
 Result<void> DevCluster::kill_process(const std::string& name) {
@@ -140,6 +149,10 @@ Result<void> DevCluster::pause_process(const std::string& name) {
   process.send_signal(SIGSTOP);
   if (wait_until([&] { return is_process_stopped(process.get_id()); })) return {};
   return make_error(ErrorCode::kTimeout, "a thread of {} did not stop", name);
+}
+
+bool DevCluster::has_blocked_thread(const std::string& name) const {
+  return read_thread_states(get_process_id(name).value()).find('D') != std::string::npos;
 }
 
 Result<void> DevCluster::resume_process(const std::string& name) {

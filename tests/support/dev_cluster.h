@@ -56,6 +56,8 @@ class DevCluster {
   Result<void> terminate_process(const std::string& name);
   // Sends SIGSTOP and waits until no thread can run user code.
   Result<void> pause_process(const std::string& name);
+  // True if a thread of the paused process waits in the kernel, for example for a FUSE request.
+  bool has_blocked_thread(const std::string& name) const;
   Result<void> resume_process(const std::string& name);
 
   // Runs `capfs dev start`, which does not wait for other processes.
