@@ -11,3 +11,5 @@
 **Cost:** None.
 
 **Tests:** `directory_sync_makes_recover_keep_zeros.py`.
+
+A first version also skipped every mapped file at `syncfs`, which writes its pages back (`recover_removes_mapped_file_saved_by_syncfs.py`).

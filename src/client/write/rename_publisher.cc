@@ -11,7 +11,7 @@ bool needs_sync_record(const CachedInode& file) {
   return S_ISREG(file.attributes.mode()) && has_bits(file.held_bits, kRead) &&
          file.attributes.link_count() > 0 && file.attributes.allocated_bytes() == 0 &&
          !file.attributes.is_synced() && file.attributes.incomplete_ranges().empty() &&
-         file.writes.dirty_data.empty() && file.writes.mapped_ranges.empty();
+         file.writes.dirty_data.empty();
 }
 
 bool has_uncached_link(const CachedInode& file) {
@@ -65,8 +65,10 @@ Task<> RenamePublisher::record_sync(InodePointer file, Result<void>* combined_re
 Task<Result<void>> RenamePublisher::record_syncs(InodeId directory_id, bool is_recursive) {
   std::map<InodeId, InodePointer> files;
   const auto add_file = [&](const InodePointer& file) {
+    // Only the recursive callers have written the mapped pages back.
     if (needs_sync_record(*file) &&
-        (is_recursive ? may_be_below(*file, directory_id) : may_be_child(*file, directory_id))) {
+        (is_recursive ? may_be_below(*file, directory_id)
+                      : file->writes.mapped_ranges.empty() && may_be_child(*file, directory_id))) {
       files[file->id] = file;
     }
   };
