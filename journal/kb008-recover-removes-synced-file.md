@@ -21,3 +21,4 @@ Tests: `RecoveryTest.KeepsEmptyFile*`, `recover_removes_file_saved_by_syncfs.py`
 **Failed attempt:** The shard marked an empty file whenever `kWrite` ended, so that the client needed no list. `recover` then kept a file of zeros that was only closed and sized, and three tests had to change. A review by a model rejected that.
 
 **Remains:** `syncfs`, and a directory's `fsync` or rename, miss a closed empty file that is older than those, or whose capability the mount has lost.
+`recover_removes_uncached_file_saved_by_syncfs.py` is its expected failure.
