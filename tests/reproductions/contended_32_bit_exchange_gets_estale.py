@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""32-bit programs on three mounts keep exchanging the same two files (N7, KB196). Correct: no call fails.
+"""32-bit programs on three mounts keep exchanging the same two files (KB196). Correct: no call fails.
 
 WITHOUT_TRIGGER=1 builds the program for 64 bits.
 """

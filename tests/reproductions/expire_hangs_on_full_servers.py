@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""O13, F9, D8: `expire` ends and frees the space of expired files on full data servers.
+"""`expire` ends and frees the space of expired files on full data servers.
 
 Expired files fill the data servers. A job appends to one old file and closes it, so that write stays buffered. The
 operator runs `expire`. Correct: it ends within 60 s, with any exit status, the other expired files are gone, and calls

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""After another mount's chown has returned, the new owner calls chmod by path (N1, S13). Correct: no call fails.
+"""After another mount's chown has returned, the new owner calls chmod by path. Correct: no call fails.
 
 The owner's mount has earlier read the file, seen it grow, or stored to a mapping of it. No descriptor is open at the chown.
 WITHOUT_TRIGGER=1 runs the chown on the owner's mount.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A container renames hard-linked files of a capfs lower layer, without contention (N17, N1). Correct: no call fails.
+"""A container renames hard-linked files of a capfs lower layer, without contention. Correct: no call fails.
 
 WITHOUT_TRIGGER=1 uses copies instead of hard links. --control uses a local lower layer.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""After another mount's chmod 1777, a user who is not the owner sets a user. attribute of the directory (N1, S13).
+"""After another mount's chmod 1777, a user who is not the owner sets a user. attribute of the directory.
 
 Correct: EPERM. WITHOUT_TRIGGER=1 runs the chmod on the user's mount.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""On one mount and without contention, a program with a tracer renames onto a file that has a second hard link (N1, N7).
+"""On one mount and without contention, a program with a tracer renames onto a file that has a second hard link.
 
 Correct: no call fails. WITHOUT_TRIGGER=1 omits the tracer.
 """
