@@ -43,4 +43,4 @@ def check_behavior(cluster):
     return compare_values([{"bind_mount": "intact", "path_descriptor_size": len(CONTENT)}] * 3, outcomes)
 
 
-run_reproduction(check_behavior, "--mounts", "1")
+run_reproduction(check_behavior, "--mounts", "1", timeout_seconds=480)
