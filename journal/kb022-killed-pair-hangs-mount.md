@@ -17,3 +17,4 @@ connection only when the last one is released.
 
 `MountLifeCycleTest.JobNeverReachesTheDirectoryBelowTheMount` hung once after it had killed both processes beside a busy job, and 0 times in 46 repetitions. That it met this bug is
 inferred, because no stack was saved. It now kills them only while no thread of the daemon waits in the kernel, and a process that does not exit has its stacks printed.
+A review by a model called that weaker, because it also avoids any other wait; it suggests an unconditional kill that accepts a hang only with this bug's stack.

@@ -152,7 +152,8 @@ Result<void> DevCluster::pause_process(const std::string& name) {
 }
 
 bool DevCluster::has_blocked_thread(const std::string& name) const {
-  return read_thread_states(get_process_id(name).value()).find('D') != std::string::npos;
+  const std::string states = read_thread_states(get_process_id(name).value());
+  return states.empty() || states.find_first_not_of('T') != std::string::npos;
 }
 
 Result<void> DevCluster::resume_process(const std::string& name) {
