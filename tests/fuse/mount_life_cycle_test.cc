@@ -207,6 +207,17 @@ TEST_F(MountLifeCycleTest, RestartEndsMountWhoseProcessesWereKilledDuringInvalid
   std::vector<std::string> arguments =
       absl::StrSplit(fuse::read_thread_file(daemon_id, "cmdline"), '\0', absl::SkipEmpty());
   std::erase(arguments, "--ready-fd=3");
+  // The successor waits for the daemon's death by itself. A blocked load can hold the lock of this
+  // process's address space, which a later spawn would need.
+  arguments.insert(
+      arguments.begin(),
+      {"/bin/sh", "-c",
+       R"(while grep -qs '^State:.[^Z]' "/proc/$0/status"; do sleep 0.01; done; exec "$@")",
+       std::to_string(daemon_id)});
+  const Process successor =
+      Process::spawn(
+          {.arguments = arguments, .output_file = cluster.get_temporary_directory() / "mount.log"})
+          .value();
   const Process watchdog = find_watchdog().value();
   StressThreads threads;
   for (int index = 0; index < 4; ++index) {
@@ -237,10 +248,6 @@ TEST_F(MountLifeCycleTest, RestartEndsMountWhoseProcessesWereKilledDuringInvalid
   watchdog.send_signal(SIGKILL);
   kill(daemon_id, SIGKILL);
 
-  const Process successor =
-      Process::spawn(
-          {.arguments = arguments, .output_file = cluster.get_temporary_directory() / "mount.log"})
-          .value();
   EXPECT_TRUE(wait_until([&] { return !successor.is_running() || list_threads().size() <= 1; }));
   EXPECT_TRUE(successor.is_running());
   if (HasFailure()) {
