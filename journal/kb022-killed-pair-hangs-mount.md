@@ -18,3 +18,6 @@ connection only when the last one is released.
 `MountLifeCycleTest.JobNeverReachesTheDirectoryBelowTheMount` hung once after it had killed both processes beside a busy job, and 0 times in 46 repetitions. That it met this bug is
 inferred, because no stack was saved. It now kills them only while no thread of the daemon waits in the kernel, and a process that does not exit has its stacks printed.
 A review by a model called that weaker, because it also avoids any other wait; it suggests an unconditional kill that accepts a hang only with this bug's stack.
+
+`RestartEndsMountWhoseProcessesWereKilledDuringInvalidation` also hung once, between the kill and the start of the next mount, and 0 times in 64 repetitions. The inferred cause is in the test:
+a blocked load holds the lock of its address space, which the spawn needs. The next mount is now spawned earlier, and waits for the daemon's death by itself.
