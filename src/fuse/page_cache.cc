@@ -96,8 +96,8 @@ Task<bool> PageCache::evict_old_pages(NodePointer node) {
       pages.answered_bytes <= kept_ranges.get_byte_count()) {
     co_return false;
   }
-  RangeSet old_ranges;
-  old_ranges.add(0, kUnboundedEnd);
+  // A call that covered the next READ would be abandoned, and remove its pages after the reply.
+  RangeSet old_ranges = pages.ranges;
   for (const proto::ByteRange& bytes : kept_ranges.serialize())
     old_ranges.remove(bytes.begin(), bytes.end());
   const SharedPermit slot = co_await begin_invalidation(node);

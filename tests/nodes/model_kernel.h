@@ -31,7 +31,7 @@ class ModelDaemon {
 
 // One FUSE inode, with the steps of Linux's fs/fuse and mm/filemap.c. A thread can be preempted
 // between any two steps that no lock connects.
-class ModelKernel final : public NodeKernel {
+class ModelKernel : public NodeKernel {
  public:
   // Each makes one method of NodeKernel do nothing.
   struct Defects {

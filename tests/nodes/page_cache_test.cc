@@ -1,0 +1,59 @@
+#include "fuse/page_cache.h"
+
+#include <gmock/gmock.h>
+
+#include "nodes/model_kernel.h"
+#include "sim/world/world.h"
+
+namespace capfs::fuse {
+namespace {
+
+class MockDaemon : public ModelDaemon {
+ public:
+  MOCK_METHOD(Task<PageReply>, read_page, (uint64_t), (override));
+  MOCK_METHOD(Task<uint64_t>, get_attributes, (uint32_t, bool), (override));
+  MOCK_METHOD(Task<uint64_t>, set_attributes, (uint32_t, bool), (override));
+  MOCK_METHOD(Task<>, append_bytes, (uint32_t, uint64_t, uint64_t), (override));
+  MOCK_METHOD(Task<bool>, admit_read, (uint32_t, std::optional<uint64_t>), (override));
+};
+
+class RecordingKernel final : public ModelKernel {
+ public:
+  using ModelKernel::ModelKernel;
+
+  InvalidationThread invalidate_pages(NodeId node_id, PageRange range,
+                                      Callback on_return) override {
+    invalidated_ranges.add(range.begin, range.end);
+    return ModelKernel::invalidate_pages(node_id, range, std::move(on_return));
+  }
+
+  RangeSet invalidated_ranges;
+};
+
+// A call that covers a later READ is abandoned, and can remove its pages after a job has pinned
+// them.
+TEST(PageCacheTest, EvictionFromWritableNodeCoversOnlyOldAnsweredPages) {
+  sim::World world(/*seed=*/1);
+  sim::SimulatedProcess& process = world.get_host("worker").start_process();
+  testing::StrictMock<MockDaemon> daemon;
+  RecordingKernel kernel(process.get_loop(), daemon, {});
+  Metrics metrics;
+  PageCache pages(process.get_loop(), kernel, metrics,
+                  {.budget_bytes = 64 * kMiB, .on_pages_removed = [](Node&) {}});
+  const auto node = std::make_shared<Node>();
+  node->lookup_count = 1;
+  node->handles.read_write_count = 1;
+  for (uint64_t index = 0; index < 32; ++index) {
+    pages.record_page_reply(*node, index, {index * kMiB, (index + 1) * kMiB});
+  }
+
+  const auto admission = process.start_task(pages.wait_for_page_admission(node));
+  EXPECT_TRUE(world.run_until_complete(admission, 60s));
+
+  EXPECT_TRUE(kernel.invalidated_ranges.contains(0, 8 * kMiB));
+  EXPECT_FALSE(kernel.invalidated_ranges.overlaps(24 * kMiB, kUnboundedEnd));
+  world.crash_all_processes();
+}
+
+}  // namespace
+}  // namespace capfs::fuse
