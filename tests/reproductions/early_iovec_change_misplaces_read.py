@@ -10,17 +10,13 @@ import os
 import signal
 import struct
 import threading
-from pathlib import Path
 
 from harness import Cluster, Result, compare_values, get_outcome, require_condition, run_reproduction, wait_until, write_synced
 from support_blocked_read import PAGE_SIZE, has_direct_read, write_unsettled_file
 from support_io_uring import get_address, run_system_call
+from support_processes import is_stopped
 
 SYS_READV = 19
-
-
-def is_stopped(process_id: int) -> bool:
-    return all("\nState:\tT" in get_outcome(path.read_text) for path in Path(f"/proc/{process_id}/task").glob("*/status"))
 
 
 def check_behavior(cluster: Cluster) -> Result:

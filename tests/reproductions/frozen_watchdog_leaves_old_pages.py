@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Expected failure: KB3
+# Expected failure: KB3 (race)
 """A mount whose daemon and watchdog are both stopped serves no old page.
 
 A suspend or the pause of a virtual machine has the same effect until the watchdog runs again (KB4).
@@ -11,7 +11,9 @@ import os
 import signal
 from pathlib import Path
 
-from harness import ChildCall, Cluster, Result, compare_values, require_condition, run_reproduction, write_synced
+from harness import (ChildCall, Cluster, Result, compare_values, require_condition, run_reproduction, wait_until,
+                     write_synced)
+from support_processes import is_stopped
 
 HAS_TRIGGER = os.environ.get("WITHOUT_TRIGGER") != "1"
 
@@ -34,6 +36,7 @@ def check_behavior(cluster: Cluster) -> Result:
     try:
         for process_id in process_ids:
             os.kill(process_id, signal.SIGSTOP)
+        require_condition(wait_until(lambda: all(map(is_stopped, process_ids))), f"process_ids={process_ids} still run")
         write_synced(cluster.mounts[0] / "file", b"new")
         outcomes = {"mapping": ChildCall(lambda: mapping[:]).wait_for_outcome(3),
                     "sendfile": ChildCall(read_with_sendfile, descriptor).wait_for_outcome(3)}

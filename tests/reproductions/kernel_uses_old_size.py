@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Expected failure: KB83
+# Expected failure: KB83 (race)
 """FIONREAD and a lock with SEEK_END use the file's size after another mount's change has returned.
 
 docs/kernel-interface.md lists neither under "Where the kernel answers without asking".

@@ -2,7 +2,7 @@
 import contextlib
 from pathlib import Path
 
-from harness import SetupError, list_processes
+from harness import SetupError, get_outcome, list_processes
 
 
 def read_process_file(process_id: int, name: str) -> str:
@@ -10,6 +10,10 @@ def read_process_file(process_id: int, name: str) -> str:
     with contextlib.suppress(OSError):
         return Path(f"/proc/{process_id}/{name}").read_text()
     return ""
+
+
+def is_stopped(process_id: int) -> bool:
+    return all("\nState:\tT" in get_outcome(path.read_text) for path in Path(f"/proc/{process_id}/task").glob("*/status"))
 
 
 def find_watchdog(daemon_id: int) -> int:

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Expected failure: KB17
+# Expected failure: KB17 (race)
 """A file whose mapped stores are all synced stays readable when its mount dies."""
 import mmap
 import os
