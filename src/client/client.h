@@ -226,7 +226,7 @@ class Client {
   Task<Result<void>> set_lock(LockRequest request);
   // Returns a lock that conflicts with `lock`.
   Task<Result<std::optional<proto::FileLock>>> test_lock(FileHandle handle, proto::FileLock lock);
-  // True if an owner on this client has a lock on the file.
+  // True if an owner on this client has a lock on the file, or a cancelled request for one.
   bool has_locks(InodeId inode_id) const;
 
   Task<Result<DiskSpace>> get_space();

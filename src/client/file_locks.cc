@@ -21,6 +21,13 @@ void post_unlock(const CachedInode& inode, bool is_flock, uint64_t owner) {
   inode.session.post(make_lock_request(inode.id, lock));
 }
 
+void post_wait_cancellation(const CachedInode& inode, uint64_t wait_id) {
+  proto::SessionRequest request;
+  request.mutable_cancel_lock_wait()->set_inode_id(inode.id);
+  request.mutable_cancel_lock_wait()->set_wait_id(wait_id);
+  inode.session.post(std::move(request));
+}
+
 }  // namespace
 
 Task<Result<std::optional<proto::FileLock>>> FileLocks::test_lock(std::shared_ptr<OpenFile> file,
@@ -42,34 +49,42 @@ Task<Result<void>> FileLocks::set_lock(std::shared_ptr<OpenFile> file, LockReque
   const proto::FileLock& lock = request.lock;
   const bool is_unlock = lock.type() == proto::FileLock::NONE;
   const OwnerKey key{inode.id, lock.is_flock(), lock.owner()};
-  while (!is_unlock || files_by_owner_.contains(key)) {
+  const Cancellation* caller_cancellation = co_await get_cancellation();
+  while (true) {
     // An unlock is safe without a lease. A waiting request takes none of the session's slots.
     if (!is_unlock) {
       CAPFS_CO_RETURN_IF_ERROR(co_await inode.session.wait_for_lease());
       CAPFS_CO_RETURN_IF_ERROR(file->check_for_lost_locks());
       CAPFS_CO_RETURN_IF_ERROR(co_await check_not_cancelled());
     }
+    const bool may_have_grant = withdraw_cancelled_requests(inode, key);
+    if (is_unlock && !may_have_grant && !files_by_owner_.contains(key)) co_return Result<void>();
     proto::SessionRequest message = make_lock_request(inode.id, lock);
     TaskScope cancellation;
     if (request.should_wait && !is_unlock) {
       message.mutable_lock()->set_wait_id(++last_wait_id_);
       cancellation.spawn(cancel_when_interrupted(file.get(), &request, last_wait_id_));
     }
-    const auto unanswered = unanswered_requests_.emplace(key, false);
+    const auto unanswered = unanswered_requests_.emplace(
+        key, UnansweredRequest{caller_cancellation, message.lock().wait_id()});
     const auto reply = co_await inode.session.submit(
         std::move(message),
         [&](const proto::OperationReply& answer) { record_reply(*file, lock, answer); });
-    const bool must_repeat = unanswered_requests_.extract(unanswered).mapped();
-    if (has_error(reply, ErrorCode::kSessionFenced)) continue;
+    const bool must_repeat = unanswered_requests_.extract(unanswered).mapped().must_repeat;
+    if (has_error(reply, ErrorCode::kSessionFenced)) {
+      if (is_unlock) co_return Result<void>();
+      continue;
+    }
     if (has_error(reply, ErrorCode::kOverloaded)) {
       co_await sleep_for(loop_, kInterruptionPollInterval);
       continue;
     }
     CAPFS_CO_RETURN_IF_ERROR(reply);
+    // A repeated unlock could follow the request of another process with the same owner ID.
+    if (is_unlock) co_return Result<void>();
     if (must_repeat && !file->is_closed) continue;
-    co_return is_unlock ? Result<void>() : file->check_for_lost_locks();
+    co_return file->check_for_lost_locks();
   }
-  co_return Result<void>();
 }
 
 Task<> FileLocks::cancel_when_interrupted(OpenFile* file, const LockRequest* request,
@@ -77,10 +92,20 @@ Task<> FileLocks::cancel_when_interrupted(OpenFile* file, const LockRequest* req
   do {
     co_await sleep_for(loop_, kInterruptionPollInterval);
   } while (!file->is_closed && !(request->is_interrupted && request->is_interrupted()));
-  proto::SessionRequest message;
-  message.mutable_cancel_lock_wait()->set_inode_id(file->inode->id);
-  message.mutable_cancel_lock_wait()->set_wait_id(wait_id);
-  file->inode->session.post(std::move(message));
+  post_wait_cancellation(*file->inode, wait_id);
+}
+
+bool FileLocks::withdraw_cancelled_requests(const CachedInode& inode, const OwnerKey& key) {
+  bool has_cancelled_request = false;
+  const auto [first, last] = unanswered_requests_.equal_range(key);
+  for (auto request = first; request != last; ++request) {
+    if (!request->second.is_cancelled()) continue;
+    has_cancelled_request = true;
+    if (const uint64_t wait_id = std::exchange(request->second.wait_id, 0); wait_id != 0) {
+      post_wait_cancellation(inode, wait_id);
+    }
+  }
+  return has_cancelled_request;
 }
 
 void FileLocks::record_reply(OpenFile& file, const proto::FileLock& lock,
@@ -95,6 +120,11 @@ void FileLocks::record_reply(OpenFile& file, const proto::FileLock& lock,
 }
 
 bool FileLocks::has_locks(InodeId inode_id) const {
+  for (auto request = unanswered_requests_.lower_bound({inode_id, false, 0});
+       request != unanswered_requests_.end() && std::get<0>(request->first) == inode_id;
+       ++request) {
+    if (request->second.is_cancelled()) return true;
+  }
   const auto first = files_by_owner_.lower_bound({inode_id, false, 0});
   return first != files_by_owner_.end() && std::get<0>(first->first) == inode_id;
 }
@@ -109,7 +139,7 @@ void FileLocks::handle_close(OpenFile& file) {
     const auto [inode_id, is_flock, owner] = entry->first;
     post_unlock(*file.inode, is_flock, owner);
     const auto [first, last] = unanswered_requests_.equal_range(entry->first);
-    for (auto request = first; request != last; ++request) request->second = true;
+    for (auto request = first; request != last; ++request) request->second.must_repeat = true;
     files_by_owner_.erase(entry);
   }
 }

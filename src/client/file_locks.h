@@ -4,6 +4,7 @@
 #include <set>
 #include <tuple>
 
+#include "base/cancellation.h"
 #include "client/client.h"
 #include "client/open_file.h"
 
@@ -29,6 +30,18 @@ class FileLocks {
   // The inode, FileLock::is_flock and FileLock::owner.
   using OwnerKey = std::tuple<InodeId, bool, uint64_t>;
 
+  struct UnansweredRequest {
+    bool is_cancelled() const { return cancellation != nullptr && cancellation->is_requested(); }
+
+    const Cancellation* cancellation = nullptr;
+    uint64_t wait_id = 0;  // 0 if the request does not wait.
+    // True if a close has sent an unlock after the request, which may have undone the grant.
+    bool must_repeat = false;
+  };
+
+  // Ends the waits of the owner's cancelled requests, so that none is granted after its next
+  // request. Returns true if the owner has a cancelled request, which may have been granted.
+  bool withdraw_cancelled_requests(const CachedInode& inode, const OwnerKey& key);
   void record_reply(OpenFile& file, const proto::FileLock& lock,
                     const proto::OperationReply& reply);
   Task<> cancel_when_interrupted(OpenFile* file, const LockRequest* request, uint64_t wait_id);
@@ -36,8 +49,7 @@ class FileLocks {
   EventLoop& loop_;
   // The owners that may hold a lock. No set is empty, and its order has no effect.
   std::map<OwnerKey, std::set<OpenFile*>> files_by_owner_;
-  // True if a close has sent an unlock after the request, which may have undone the grant.
-  std::multimap<OwnerKey, bool> unanswered_requests_;
+  std::multimap<OwnerKey, UnansweredRequest> unanswered_requests_;
   uint64_t last_wait_id_ = 0;
 };
 

@@ -55,12 +55,10 @@ HandlerTask LockHandlers::set_lock(Request* request, NodePointer node, FileHandl
   const auto is_interrupted = [request, cancellation] {
     return cancellation->is_requested() || request->is_interrupted();
   };
-  CAPFS_CO_RETURN_IF_ERROR(
-      co_await context_.client.set_lock({handle, lock, should_wait, is_interrupted}));
-  if (!request->is_answered() || lock.is_flock()) co_return {};
-  // The caller was killed, and its FLUSH may have preceded the grant.
-  lock.set_type(Lock::NONE);
-  co_return co_await context_.client.set_lock({.handle = handle, .lock = std::move(lock)});
+  // A killed caller's FLUSH releases a late grant. After its exit, `lock.owner` may identify
+  // another process, so this handler must send no unlock.
+  co_return co_await context_.client.set_lock(
+      {handle, std::move(lock), should_wait, is_interrupted});
 }
 
 }  // namespace capfs::fuse

@@ -1,3 +1,4 @@
+#include "base/cancellation.h"
 #include "client/client_fixture.h"
 #include "protocol/range_set.h"
 
@@ -37,6 +38,21 @@ class ClientLockTest : public ClientFixture {
     return waiter;
   }
 
+  // Starts a request of the reader whose caller is then killed. The kernel reports that caller's
+  // exit as an unlock, and may give its owner ID to another process.
+  void cancel_request_and_unlock(Lock::Type type) {
+    Task<Result<void>> request = set_lock(get_reader(), waiter_handle, type, true);
+    request.set_cancellation(&cancellation);
+    const auto lock = get_reader().start(std::move(request));
+    const auto unlock = get_reader().start([](ClientLockTest* test) -> Task<Result<void>> {
+      test->cancellation.request_cancellation();
+      co_return co_await test->set_lock(test->get_reader(), test->waiter_handle, Lock::NONE);
+    }(this));
+    get_world().advance_time(1s);
+    EXPECT_TRUE(lock.is_complete() && unlock.is_complete());
+  }
+
+  Cancellation cancellation;
   FileHandle holder_handle = 0;
   FileHandle waiter_handle = 0;
   bool is_interrupted = false;
@@ -73,6 +89,18 @@ TEST_F(ClientLockTest, InterruptedWaiterHoldsNothing) {
   ASSERT_TRUE(waiter.is_complete());
   EXPECT_ERROR(waiter.get_result(), ErrorCode::kInterrupted);
   EXPECT_OK(get_writer().run(set_lock(get_writer(), holder_handle, Lock::NONE)));
+  EXPECT_OK(get_writer().run(set_lock(get_writer(), holder_handle, Lock::EXCLUSIVE)));
+}
+
+TEST_F(ClientLockTest, UnlockReleasesTheGrantOfACancelledRequest) {
+  ASSERT_OK(get_writer().run(set_lock(get_writer(), holder_handle, Lock::NONE)));
+  cancel_request_and_unlock(Lock::EXCLUSIVE);
+  EXPECT_OK(get_writer().run(set_lock(get_writer(), holder_handle, Lock::EXCLUSIVE)));
+}
+
+TEST_F(ClientLockTest, CancelledWaiterIsNotGrantedAfterTheNextRequestOfItsOwner) {
+  cancel_request_and_unlock(Lock::SHARED);
+  ASSERT_OK(get_writer().run(set_lock(get_writer(), holder_handle, Lock::NONE)));
   EXPECT_OK(get_writer().run(set_lock(get_writer(), holder_handle, Lock::EXCLUSIVE)));
 }
 
