@@ -83,6 +83,8 @@ Task<Result<void>> FileLocks::set_lock(std::shared_ptr<OpenFile> file, LockReque
     // A repeated unlock could follow the request of another process with the same owner ID.
     if (is_unlock) co_return Result<void>();
     if (must_repeat && !file->is_closed) continue;
+    // The shard may have evicted the session since it sent the grant.
+    CAPFS_CO_RETURN_IF_ERROR(co_await inode.session.wait_for_lease());
     co_return file->check_for_lost_locks();
   }
 }

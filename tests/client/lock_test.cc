@@ -123,6 +123,16 @@ TEST_F(ClientLockTest, HandleFailsAfterItsLockEndedWithTheSession) {
   EXPECT_TRUE(has_content(holder.run(holder.read_range(other_handle, 0, 99)), "content"));
 }
 
+TEST_F(ClientLockTest, GrantIsReportedOnlyUnderALease) {
+  auto waiter = start_waiter();
+  get_reader().get_process().pause();
+  ASSERT_OK(get_writer().run(set_lock(get_writer(), holder_handle, Lock::NONE)));
+  ASSERT_OK(get_writer().run(set_lock(get_writer(), holder_handle, Lock::EXCLUSIVE, true)));
+  get_reader().get_process().resume();
+  get_world().advance_time(5s);
+  EXPECT_FALSE(waiter.is_complete() && waiter.get_result());
+}
+
 TEST_F(ClientLockTest, WaiterAsksAgainInItsNextSession) {
   auto waiter = start_waiter();
   get_reader().get_process().pause();
