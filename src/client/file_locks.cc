@@ -113,6 +113,13 @@ bool FileLocks::withdraw_cancelled_requests(const CachedInode& inode, const Owne
 void FileLocks::record_reply(OpenFile& file, const proto::FileLock& lock,
                              const proto::OperationReply& reply) {
   const OwnerKey key{file.inode->id, lock.is_flock(), lock.owner()};
+  // A refusal by the authorizer has no `owner_has_locks`. Only a flock() conversion that has waited
+  // can fail after it has released a lock.
+  const auto error_code = static_cast<ErrorCode>(reply.error_code());
+  if (reply.error_code() != 0 && error_code != ErrorCode::kInterrupted &&
+      error_code != ErrorCode::kNoLocks) {
+    return;
+  }
   if (!reply.owner_has_locks()) {
     files_by_owner_.erase(key);
   } else if (reply.error_code() == 0 && lock.type() != proto::FileLock::NONE) {

@@ -6,6 +6,7 @@
 #include "protocol/chunk.h"
 #include "protocol/data.pb.h"
 #include "protocol/peer.pb.h"
+#include "protocol/range_set.h"
 #include "protocol/shard.pb.h"
 #include "protocol/transaction.pb.h"
 
@@ -92,6 +93,22 @@ TEST_F(SubtreeTest, FilesOutsideAreRefusedByInodeNumber) {
     EXPECT_ERROR(run(get_client().set_attributes(make_change(inode_id, 0777))), kStale);
     EXPECT_ERROR(run(link_path(get_member(), path, "/1/team/stolen")), kStale);
   }
+}
+
+TEST_F(SubtreeTest, RefusedLockRequestDoesNotHideTheLossOfAHeldLock) {
+  save_file(get_writer(), "/1/team/jobs/file", "content");
+  LockRequest request{.handle = open_file(get_member(), "/jobs/file", /*is_writable=*/false)};
+  request.lock.set_type(proto::FileLock::EXCLUSIVE);
+  request.lock.set_end(kUnboundedEnd);
+  // The next session has no pin, so the shard authorizes each request by the file's path.
+  get_client().abandon_sessions("test");
+  ASSERT_OK(run(get_client().set_lock(request)));
+  ASSERT_OK(get_writer().run(get_writer().rename_path("/1/team/jobs", "/1/team-other/jobs")));
+  wait_for_cache_expiry();
+  ASSERT_FALSE(run(get_client().set_lock(request)));
+
+  get_client().abandon_sessions("test");
+  EXPECT_ERROR(get_client().check_locks(request.handle), ErrorCode::kLostLock);
 }
 
 TEST_F(SubtreeTest, RenamesAndLinksCannotCrossTheBoundary) {
