@@ -6,7 +6,11 @@
 
 **Cause.** The leader keeps at most 512 MiB of log for a follower, in memory. Beyond that it abandons the transfer and starts again with its newest snapshot.
 
-**Fix.** None; no attempt was made. Refusing commands would let one slow follower stall its shard, and a longer retention has no memory bound.
-The best option seems to be to finish the transfer, and to let the follower reuse its unchanged tables in the next one, so that the transfers shrink.
+**Fix.** From a follower's second consecutive transfer on, the leader also keeps one byte of log for each snapshot byte that the follower has received, until it has caught up.
+So it catches up if it receives and installs a snapshot before the log has grown by that snapshot's size. A link that is slower than the log cannot follow it anyway.
 
-**Test.** `SnapshotTest.FollowerCatchesUpWhileTheLogOutgrowsItsRetention`, an expected failure. `SnapshotTest.FollowerCatchesUpWhileTheLogGrowsSlowly` is its control.
+Refusing commands would let one slow follower stall its shard. Reusing the follower's unchanged tables would need no memory, but a new protocol. Neither was built.
+
+**Cost.** One wasted transfer. During the next one, the leader's memory can grow by the size of the snapshot.
+
+**Tests.** `SnapshotTest.FollowerCatchesUpWhileTheLogOutgrowsItsRetention` and `SnapshotTest.RetentionForRepeatedTransferIsBoundedByItsProgress`, both with scaled limits.

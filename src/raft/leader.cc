@@ -36,10 +36,12 @@ bool Leader::is_sending_snapshot(LogIndex snapshot_index) const {
   });
 }
 
-LogIndex Leader::get_required_index(LogIndex min_index) const {
+LogIndex Leader::get_required_index() const {
   LogIndex required_index = state_.log.get_last_index();
   for (const auto& [replica_id, replicator] : replicators_) {
     const bool is_catching_up = !replicator.has_timed_out() || replicator.get_snapshot_index() != 0;
+    const LogIndex min_index =
+        state_.log.find_suffix_start(state_.get_snapshot_index(), replicator.get_retention_limit());
     if (!is_catching_up || replicator.get_required_index() < min_index) continue;
     required_index = std::min(required_index, replicator.get_required_index());
   }

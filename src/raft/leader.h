@@ -23,8 +23,9 @@ class Leader {
   // messages keep arriving.
   bool has_quorum_contact() const;
   bool is_sending_snapshot(LogIndex snapshot_index) const;
-  // Returns the least index, not below `min_index`, after which an active follower needs entries.
-  LogIndex get_required_index(LogIndex min_index) const;
+  // Returns the least index after which an active follower needs entries, among the followers that
+  // are within their retention limit.
+  LogIndex get_required_index() const;
   std::vector<FollowerStatus> list_followers() const;
 
   void tick();

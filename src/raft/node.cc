@@ -297,10 +297,7 @@ void Node::compact_log() {
   const Options& options = state_.options;
   const LogIndex snapshot_index = state_.get_snapshot_index();
   LogIndex index = log.find_suffix_start(snapshot_index, options.min_retained_bytes);
-  if (leader_) {
-    const LogIndex min_index = log.find_suffix_start(snapshot_index, options.max_retained_bytes);
-    index = std::min(index, leader_->get_required_index(min_index));
-  }
+  if (leader_) index = std::min(index, leader_->get_required_index());
   log.compact(
       std::min({index, log.get_durable_index(), log.get_base_index() + kMaxCompactionStep}));
 }

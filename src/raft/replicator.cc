@@ -36,7 +36,9 @@ Result<void> Replicator::receive(const proto::RaftMessage& message) {
   has_replied_ = true;
   silent_ticks_ = 0;
   if (message.has_snapshot_reply()) {
-    if (snapshot_sender_) snapshot_sender_->receive_reply(message.snapshot_reply());
+    if (!snapshot_sender_) return {};
+    snapshot_sender_->receive_reply(message.snapshot_reply());
+    if (transfer_count_ > 1) extra_retained_bytes_ = snapshot_sender_->get_received_bytes();
     return {};
   }
   if (message.round() != state_.round) return {};
@@ -65,6 +67,7 @@ Result<void> Replicator::receive_reply(const proto::RaftAppendReply& reply) {
     is_probing_ = false;
     snapshot_sender_.reset();
   }
+  if (match_index_ >= state_.get_snapshot_index()) transfer_count_ = extra_retained_bytes_ = 0;
   return {};
 }
 
@@ -117,6 +120,8 @@ void Replicator::send_probe() {
     send_append(sent_index_);
   } else if (is_active() && !snapshot_sender_) {
     snapshot_sender_.emplace(state_, follower_);
+    ++transfer_count_;
+    extra_retained_bytes_ = 0;
   }
 }
 

@@ -28,6 +28,10 @@ class Replicator {
   LogIndex get_snapshot_index() const;
   // Returns the index after which this follower will need entries.
   LogIndex get_required_index() const;
+  // Returns how many bytes of the log that the newest snapshot covers are kept for this follower.
+  uint64_t get_retention_limit() const {
+    return state_.options.max_retained_bytes + extra_retained_bytes_;
+  }
 
   void tick();
   // Takes an append reply, an append rejection or a snapshot reply of the current term.
@@ -61,6 +65,11 @@ class Replicator {
   bool is_probing_ = false;
   bool has_progressed_ = true;
   std::optional<SnapshotSender> snapshot_sender_;
+  // The transfers that have started since the follower last reached the newest snapshot's index.
+  uint64_t transfer_count_ = 0;
+  // From the second of them on, the snapshot bytes that it has received. So it catches up if it
+  // receives and installs a snapshot before the log has grown by that snapshot's size.
+  uint64_t extra_retained_bytes_ = 0;
 
   ReadId read_id_ = 0;
   bool declines_leadership_ = false;

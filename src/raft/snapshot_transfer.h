@@ -39,6 +39,7 @@ class SnapshotSender {
   SnapshotSender(ReplicaState& state, const Member& follower);
 
   LogIndex get_snapshot_index() const { return layout_.get_index(); }
+  uint64_t get_received_bytes() const { return received_bytes_; }
   void tick();
   void receive_reply(const proto::RaftSnapshotReply& reply);
   // Returns false if the transfer cannot continue.

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "raft/test_cluster.h"
@@ -145,11 +144,39 @@ TEST_F(SnapshotTest, FollowerCatchesUpWhileTheLogGrowsSlowly) {
   EXPECT_TRUE(catch_up_during_commands(1000));
 }
 
-// Expected failure: KB27. The link is five times as fast as the log, but the log grows by more than
+// The link is five times as fast as the log, but the log grows by more than
 // `max_retained_bytes` during each transfer.
 TEST_F(SnapshotTest, FollowerCatchesUpWhileTheLogOutgrowsItsRetention) {
-  const bool has_caught_up = catch_up_during_commands(4000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_caught_up), "has_caught_up");
+  EXPECT_TRUE(catch_up_during_commands(4000));
+  // The log must continue from the installed snapshot.
+  const size_t transferred_bytes = sent_bytes;
+  ASSERT_TRUE(wait_until_caught_up());
+  EXPECT_EQ(sent_bytes, transferred_bytes);
+  cluster.run_ticks(1);
+  EXPECT_EQ(cluster.get_status(0).log_bytes, 0);
+
+  // The additional retention has ended.
+  cluster.isolate_server(2);
+  cluster.replicate_command(0, std::string(20'000, 'x'));
+  cluster.take_snapshot(0);
+  EXPECT_EQ(cluster.get_status(0).log_bytes, 0);
+}
+
+TEST_F(SnapshotTest, RetentionForRepeatedTransferIsBoundedByItsProgress) {
+  stall_transfer_halfway();
+  cluster.replicate_command(0, std::string(20'000, 'x'));
+  cluster.take_snapshot(0, kSnapshotBytes);
+  sent_bytes = 0;
+  stall_transfer_halfway();
+  uint64_t max_log_bytes = 0;
+  for (int count = 0; count < 200; ++count) {
+    cluster.replicate_command(0, std::string(1000, 'x'));
+    cluster.take_snapshot(0);
+    max_log_bytes = std::max(max_log_bytes, cluster.get_status(0).log_bytes);
+  }
+  EXPECT_GT(max_log_bytes, kSnapshotBytes / 2);
+  EXPECT_LE(max_log_bytes, 10'000 + sent_bytes);
+  EXPECT_EQ(cluster.get_status(0).log_bytes, 0);
 }
 
 TEST_F(SnapshotTest, RestartBetweenInstallationAndLogResetKeepsSnapshot) {
