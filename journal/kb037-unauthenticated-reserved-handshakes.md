@@ -4,7 +4,11 @@
 
 **Cause.** The listener must choose a queue before any public-key work, so it believes the ClientHello. The claim gives no access, and one host gets at most half of that queue.
 
-**Fix.** None; no attempt was made. Ignoring the claims of a host whose handshakes keep failing would also demote a real server whose handshakes time out in a storm, which is when
-it needs the capacity. A cheap proof in the ClientHello needs a secret that servers and administrators share, and so new credentials for all of them.
+**Fix.** A claim counts against its source address until the handshake authenticates a server or an administrator. An address may have 32 such claims, and one expires every 2 s.
+While 256 addresses have some, a further one must have authenticated before. Every other handshake goes to the workers' queue, so no server is refused, wherever it connects from.
 
-**Test.** `unauthenticated_host_uses_reserved_handshakes.py`, an expected failure.
+**Cost.** A server with over 32 failed or simultaneous handshakes competes with the workers for the excess. So does one that the listener has never authenticated, while 256 other addresses have unconfirmed claims.
+
+**Remains.** A host without a certificate still gets that allowance. Excluding it needs a proof in the ClientHello, and so new credentials for all servers and administrators.
+
+**Tests.** `unauthenticated_host_uses_reserved_handshakes.py`, `ReservationLimiterTest`.

@@ -12,6 +12,7 @@
 
 #include "rpc/handshake_queue.h"
 #include "rpc/host_resolver.h"
+#include "rpc/reservation_limiter.h"
 #include "rpc/tls_transport.h"
 
 namespace capfs {
@@ -27,8 +28,10 @@ class HandshakeQueues {
   HandshakeQueue& select_queue(bool is_incoming, bool is_reserved) {
     return queues_.at((is_reserved ? 2 : 0) + (is_incoming ? 1 : 0));
   }
+  ReservationLimiter& get_reservation_limiter() { return reservation_limiter_; }
 
  private:
+  ReservationLimiter reservation_limiter_;
   std::array<HandshakeQueue, 4> queues_;
 };
 

@@ -172,7 +172,10 @@ class SocketHandshake final : public TlsHandshake,
     }
     if (!std::exchange(has_input_, true)) {
       if (side_ == TlsSide::kServer) {
-        is_reserved_ = input_.find(kReservedCapacityName) != std::string::npos;
+        has_reservation_claim_ = input_.find(kReservedCapacityName) != std::string::npos;
+        is_reserved_ = has_reservation_claim_ &&
+                       network_.handshake_queues.get_reservation_limiter().admit_claim(
+                           parameters_.peer_address.host, std::chrono::steady_clock::now());
       } else if (input_.starts_with(kRetryPrefix)) {
         return schedule_retry();
       }
@@ -257,9 +260,13 @@ class SocketHandshake final : public TlsHandshake,
   }
 
   Result<void> report_success() {
-    if (side_ == TlsSide::kServer && is_reserved_ && session_->get_peer().role == Role::kWorker) {
+    if (has_reservation_claim_ && session_->get_peer().role == Role::kWorker) {
       return make_error(ErrorCode::kPermissionDenied, "worker={} requested reserved capacity",
                         session_->get_peer().name);
+    }
+    if (has_reservation_claim_) {
+      network_.handshake_queues.get_reservation_limiter().confirm_claim(
+          parameters_.peer_address.host, is_reserved_);
     }
     std::string input(session_->get_input());
     finish(AuthenticatedSocket{std::move(socket_), std::move(session_), std::move(input)});
@@ -278,6 +285,7 @@ class SocketHandshake final : public TlsHandshake,
   size_t next_address_index_ = 0;
   int retry_count_ = 0;
   bool is_reserved_;
+  bool has_reservation_claim_ = false;  // The received ClientHello has kReservedCapacityName.
   bool has_input_ = false;
   bool has_hello_ = false;  // This side has produced its first message.
   std::atomic<bool> is_finished_ = false;

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB37
 """A client without a certificate offers the ALPN name that servers and administrators use.
 
 Correct: the server's reserved handshake threads do no work for it. WITHOUT_TRIGGER=1 omits the name.
