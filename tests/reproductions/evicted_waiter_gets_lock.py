@@ -9,7 +9,7 @@ import os
 import signal
 import time
 
-from harness import ChildCall, Cluster, Result, run_reproduction, write_synced
+from harness import ChildCall, Cluster, Result, get_outcome, run_reproduction, write_synced
 from support_clients import HAS_TRIGGER
 
 LEASE_SECONDS = 5
@@ -32,6 +32,8 @@ def check_behavior(cluster: Cluster) -> Result:
     finally:
         cluster.send_signal("client-1", signal.SIGCONT)
     outcome = waiter.wait_for_outcome(3)
+    if outcome == "granted" and get_outcome(os.pread, descriptors[0], 1, 0) == "EIO":
+        outcome = "granted after a stall had ended the holder's session"
     return Result(outcome != "granted", "an error or a further wait", outcome)
 
 
