@@ -1,6 +1,6 @@
 # KB300: the unlock for a killed process releases another process's record lock
 
-**Found by:** An audit of the lock path for KB252 and KB253, run by a model. Their descriptions are lost, so this may be one of them.
+**Found by:** An audit of the lock path for KB252 and KB253, and an independent test of the client, both run by a model. The descriptions of those two bugs are lost, so this may be one of them.
 
 **Symptom:** A job was killed while its `fcntl` request waited for a slow shard. The next job, with the same inherited descriptor, got the lock, and so did a process on another mount.
 

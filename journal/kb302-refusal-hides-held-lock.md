@@ -1,8 +1,9 @@
 # KB302: after a refused lock request, a subtree mount forgets the owner's other locks
 
-**Found by:** An audit of the lock path, run by a model. It was shown only on the simulated cluster.
+**Found by:** An audit of the lock path and an independent test of the client, both run by a model.
 
-**Symptom:** A file left the mount's subtree, and a second lock request was refused. The descriptor then did not fail when its first lock ended with the session. By the code, a close would not have released that lock either.
+**Symptom:** A holder's second lock request was refused, during a slow metadata read or after the file had left the mount's subtree. An unlock and a close then released nothing.
+After an eviction, the descriptor did not fail, and overwrote the new holder's synced bytes.
 
 **Cause:** The client read `owner_has_locks` from every reply. The authorizer's refusals, including `kOverloaded`, do not set it.
 
