@@ -198,6 +198,8 @@ struct CachedInode {
   // Bits that are being given up. Only write-back may use them.
   CapabilityBits suspended_bits = 0;
   bool is_invalidating_kernel = false;
+  // Until then, a revoke that waits for protected operations counts as progressing.
+  TimePoint protection_deadline = TimePoint::min();
   // The suspended bits cannot be given up until the data servers have space for the writes, or
   // can read the segment that these must be merged with.
   bool is_waiting_for_space = false;

@@ -77,6 +77,7 @@ Task<bool> CapabilitySurrender::surrender_bits(InodePointer inode, CapabilityBit
           co_await kernel_cache_.prepare_revoke(inode->id, inode->held_bits & ~retained_bits);
     }
     if (inode->protected_operation_count == 0 || loop_.get_time() >= deadline) break;
+    inode->protection_deadline = deadline;
     co_await inode->changed.wait_for(deadline - loop_.get_time());
   }
   if (generation != inode->session.get_generation()) co_return false;
@@ -174,7 +175,7 @@ std::vector<InodeId> CapabilitySurrender::find_progressing_revokes(ShardId shard
     if (get_shard_id(inode_id) != shard_id) continue;
     const bool is_flushing = inode->flush_lock.get_used_count() > 0 && !uploader_.is_stalled();
     if (std::exchange(inode->writes.has_recent_writeback, false) || is_flushing ||
-        inode->is_waiting_for_space ||
+        inode->is_waiting_for_space || loop_.get_time() < inode->protection_deadline ||
         (inode->starved_read_count > 0 && inode->can_use(kSharedBits)) ||
         get_remaining_hold_time(*inode, options_, loop_.get_time()) > 0s) {
       inode_ids.push_back(inode_id);

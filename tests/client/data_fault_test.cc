@@ -150,6 +150,30 @@ TEST_F(SlowFetchTest, ReaderThatReachesNoDataServerDelaysNoWriteForLong) {
   EXPECT_FALSE(read.is_complete());
 }
 
+class ShortLeaseFetchTest : public ClientFixture {
+ protected:
+  void SetUp() override { start_cluster({.lease_duration = 500ms}); }
+};
+
+TEST_F(ShortLeaseFetchTest, RevokeThatWaitsForAReadEndsNoSession) {
+  save_file(get_writer(), "/file", generate_bytes(128 * kKiB));
+  const FileHandle handle = open_file(get_writer(), "/file", true);
+  save_file(get_reader(), "/output", "old");
+  const FileHandle output = open_file(get_reader(), "/output", true);
+  hold_chunks(get_reader());
+  write_range(get_reader(), output, 0, generate_bytes(128 * kKiB));
+  get_reader().get_kernel_cache().invalidation_delay = 200ms;
+  const auto read = get_reader().start(get_reader().read_file("/file"));
+  // The revokes start at different phases of the renewal interval.
+  for (int round = 0; round < 200; ++round) {
+    get_world().advance_time(500ms + (round * 1ms));
+    write_range(get_writer(), handle, 0, generate_bytes(128 * kKiB));
+  }
+  release_chunks(get_reader());
+  EXPECT_OK(sync_file(get_reader(), output));
+  EXPECT_TRUE(get_world().run_until_complete(read));
+}
+
 // An uncommitted chunk is stored on "data-0", which dies, and on "data-1", whose disk is reverted.
 class UncommittedCopyTest : public ClientFixture {
  protected:
