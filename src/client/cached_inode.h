@@ -113,12 +113,22 @@ struct WriteState {
   void forget_sent_modification_time() {
     if (is_modification_time_sent) modification_time.reset();
   }
+  // True if the caller of an unanswered truncation or hole may have returned. New operations must
+  // wait for the answer, which would otherwise erase their writes or outdate their results.
+  bool has_detached_change() const {
+    return reported_truncation_size ||
+           (change_cancellation != nullptr && change_cancellation->is_requested());
+  }
 
   DirtyData dirty_data;
   // The time of the last write, until the authority has it or a later one.
   std::optional<proto::FileTime> modification_time;
   bool is_modification_time_sent = false;
   bool has_unanswered_truncation = false;
+  // The size of that truncation, once it was reported as successful; see Flusher::truncate().
+  std::optional<uint64_t> reported_truncation_size;
+  // Of the task that waits for the answer to a truncation or hole.
+  const Cancellation* change_cancellation = nullptr;
   // No write or truncation can follow before kWrite is given up, so readers may stage the file.
   bool is_content_final = false;
   // This client has created the file, and has had kWrite ever since.
@@ -181,7 +191,8 @@ struct CachedInode {
   }
   // The size and the attributes, with buffered writes.
   uint64_t get_size() const {
-    return std::max(attributes.size(), writes.dirty_data.get_end_offset());
+    return std::max(writes.reported_truncation_size.value_or(attributes.size()),
+                    writes.dirty_data.get_end_offset());
   }
   proto::Attributes get_attributes() const;
   // The size that callers see; see expose_lost_tail().

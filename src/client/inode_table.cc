@@ -47,12 +47,13 @@ OperationProtection protect_operation(const InodePointer& inode) {
 
 Task<Result<void>> acquire_bits(InodePointer inode, CapabilityBits bits,
                                 OperationProtection* protection, bool is_for_small_write) {
-  if (inode->can_use(bits)) co_return Result<void>();
+  if (inode->can_use(bits) && !inode->writes.has_detached_change()) co_return Result<void>();
   protection->reset();
-  while (!inode->can_use(bits)) {
+  while (!inode->can_use(bits) || inode->writes.has_detached_change()) {
     if (!inode->session.has_lease()) {
       CAPFS_CO_RETURN_IF_ERROR(co_await inode->session.wait_for_lease());
-    } else if ((inode->suspended_bits & bits) != 0 || inode->is_acquiring) {
+    } else if ((inode->suspended_bits & bits) != 0 || inode->is_acquiring ||
+               inode->writes.has_detached_change()) {
       co_await inode->changed.wait();
     } else {
       proto::SessionRequest request;

@@ -242,6 +242,7 @@ Task<Result<AttributesResult>> NamespaceOperations::get_attributes(InodeId inode
     return has_bits(inode->suspended_bits, kCache) && !inode->is_directory();
   };
   while (true) {
+    while (inode->writes.has_detached_change()) co_await inode->changed.wait();
     if (auto cached = find_cached_attributes(*inode)) co_return *std::move(cached);
     if (!inode->session.has_lease()) {
       CAPFS_CO_RETURN_IF_ERROR(co_await inode->session.wait_for_lease());

@@ -18,6 +18,8 @@ namespace {
 
 constexpr int kNonSizeFields = FUSE_SET_ATTR_MODE | FUSE_SET_ATTR_UID | FUSE_SET_ATTR_GID |
                                FUSE_SET_ATTR_ATIME | FUSE_SET_ATTR_MTIME;
+// Limits the wait of a lapsed lease's dirty pages for the reply to an interrupted truncation.
+constexpr Duration kSentTruncationTimeout = 250ms;
 
 proto::FileTime convert_to_file_time(const timespec& time) {
   proto::FileTime file_time;
@@ -228,7 +230,16 @@ HandlerTask AttributeHandlers::set_attributes(Request* request, NodePointer node
   context_.invalidator.invalidate_attributes(node->inode_id);
   ++node->group->running_setattr_count;
   ++node->running_change_count;
-  const std::function<void()> interrupt = [request] { request->reply_status(EINTR); };
+  Cancellation* cancellation = co_await get_cancellation();
+  std::optional<TimePoint> reply_deadline;
+  // A truncation that was sent will take effect, so its cancellation makes it succeed.
+  const std::function<void()> interrupt = [&] {
+    const TimePoint now = context_.loop.get_time();
+    if (!reply_deadline) reply_deadline = now + kSentTruncationTimeout;
+    cancellation->request_cancellation();
+    if (!cancellation->has_pending_change()) request->reply_status(EINTR);
+    if (now >= *reply_deadline) request->reply_status(EIO);
+  };
   if (is_truncation) node->interrupt_truncation = &interrupt;
   std::list<PageRange>& split_pages = node->size_state.split_pages;
   auto split_page = split_pages.end();

@@ -83,7 +83,7 @@ Task<Result<WriteResult>> FileWriter::write(std::shared_ptr<OpenFile> file, Writ
       if (result) co_return *result;
       continue;
     }
-    if (!inode->can_use(kExclusiveBits)) {
+    if (!inode->can_use(kExclusiveBits) || inode->writes.has_detached_change()) {
       CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(inode, kExclusiveBits, &protection, is_small));
       continue;
     }
@@ -230,6 +230,12 @@ Task<Result<void>> FileWriter::prepare_mapped_writes(InodePointer inode, uint64_
     CAPFS_CO_RETURN_IF_ERROR(check_mapped_write_memory(inode->id));
     CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(inode, kExclusiveBits, protection));
     CAPFS_CO_RETURN_IF_ERROR(check_accepting_writes());
+    // That truncation has no intent, so its call can fail while it is unanswered. It would then
+    // erase the later stores to these pages.
+    if (inode->writes.change_cancellation != nullptr && inode->writes.mapped_ranges.empty()) {
+      co_await inode->changed.wait();
+      continue;
+    }
     const uint64_t mapped_end = std::min(end, inode->get_size());
     if (begin >= mapped_end) co_return Result<void>();
     if (is_covered_by_intent(*inode, begin, mapped_end)) {
@@ -289,6 +295,10 @@ Task<Result<void>> FileWriter::truncate(InodePointer inode, uint64_t size,
     }
     if (file) CAPFS_CO_RETURN_IF_ERROR(file->check_for_lost_locks());
     result = co_await flusher_.truncate(inode, size);
+    // The intent of an unsent truncation must be withdrawn, and syncfs must find an unanswered one.
+    if (result ? inode->writes.has_detached_change() : !inode->writes.mapped_ranges.empty()) {
+      schedule_write_back(inode, /*is_urgent=*/false);
+    }
   } while (has_error(result, ErrorCode::kCapabilityNotHeld));
   co_return result;
 }

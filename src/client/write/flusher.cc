@@ -63,6 +63,13 @@ Task<> record_unsaved_writes(Task<Result<void>> flush, Result<void>* result) {
     *result = std::move(flush_result);
 }
 
+Task<> hold_lock_until_reply(Semaphore::Permit lock, Task<Result<proto::OperationReply>> reply,
+                             InodePointer /*inode*/,
+                             Promise<std::optional<Result<proto::OperationReply>>> outcome) {
+  outcome.set_value(co_await reply);
+  lock.reset();
+}
+
 }  // namespace
 
 Flusher::Flusher(EventLoop& loop, InodeTable& inodes, ChunkUploader& uploader, FileReader& reader,
@@ -401,27 +408,88 @@ void Flusher::apply_commit(CachedInode& inode, std::span<const SegmentCommit> se
   inode.writes.forget_sent_modification_time();
 }
 
+Task<Result<proto::OperationReply>> Flusher::submit_change(const InodePointer& inode,
+                                                           proto::CommitOperation commit,
+                                                           RangeSet intent,
+                                                           Cancellation* cancellation,
+                                                           std::function<void()> handle_success) {
+  inode->writes.change_cancellation = cancellation;
+  // A commit cannot be withdrawn. It stays pending after the answer, so that the caller gets that.
+  if (cancellation != nullptr) cancellation->set_pending_change([] {});
+  return submit_commit(inode, std::move(commit), std::move(intent),
+                       [inode, handle_success = std::move(handle_success)] {
+                         inode->writes.change_cancellation = nullptr;
+                         handle_success();
+                       });
+}
+
 Task<Result<void>> Flusher::truncate(InodePointer inode, uint64_t size) {
-  const auto lock = co_await inode->flush_lock.acquire();
-  if (!inode->can_truncate()) {
-    co_return make_error(ErrorCode::kCapabilityNotHeld, "inode_id={} was revoked", inode->id);
+  Semaphore::Permit lock = co_await inode->flush_lock.acquire();
+  Cancellation* cancellation = co_await get_cancellation();
+  WriteState& writes = inode->writes;
+  const auto needs_intent = [&] {
+    return cancellation != nullptr && !writes.mapped_ranges.empty();
+  };
+  RangeSet intent = writes.sent_intent;
+  while (true) {
+    if (!inode->can_truncate()) {
+      co_return make_error(ErrorCode::kCapabilityNotHeld, "inode_id={} was revoked", inode->id);
+    }
+    CAPFS_CO_RETURN_IF_ERROR(co_await check_not_cancelled());
+    const uint64_t begin = std::min(size, inode->attributes.size());
+    if (!needs_intent() || writes.logged_intent.contains(begin, kUnboundedEnd)) break;
+    RangeSet widened_intent = writes.sent_intent;
+    widened_intent.add(begin, kUnboundedEnd);
+    // The only failure is the end of the session, after which can_truncate() is false.
+    std::ignore = co_await submit_commit(inode, {}, std::move(widened_intent));
   }
-  CAPFS_CO_RETURN_IF_ERROR(co_await check_not_cancelled());
+
+  // The commit withdraws the widened intent, except where later writes rely on it.
+  if (intent != writes.sent_intent) {
+    intent.add(get_retained_intent(*inode));
+    for (const auto& [begin, end, piece] : writes.dirty_data.find_pieces(0, kUnboundedEnd)) {
+      add_affected_range(begin, end, size, intent);
+    }
+  }
   proto::CommitOperation commit;
   commit.set_truncate_size(size);
   *commit.mutable_modification_time() = make_file_time(loop_.get_wall_time_ns());
-  inode->writes.is_modification_time_sent = true;
-  inode->writes.has_unanswered_truncation = true;
+  writes.is_modification_time_sent = true;
+  writes.has_unanswered_truncation = true;
+  const auto discard_content = [inode, size] {
+    inode->invalidate_fills(kSharedBits);
+    inode->reads.extents.truncate(size);
+    inode->writes.dirty_data.truncate(size);
+  };
   // Writes that complete before the reply are ordered before the truncation.
-  CAPFS_CO_RETURN_IF_ERROR(
-      co_await submit_commit(inode, std::move(commit), inode->writes.sent_intent, [&inode, size] {
-        inode->invalidate_fills(kSharedBits);
-        inode->reads.extents.truncate(size);
-        inode->writes.dirty_data.truncate(size);
-        inode->writes.has_unanswered_truncation = false;
-        inode->writes.forget_sent_modification_time();
-      }));
-  co_return Result<void>();
+  auto reply = submit_change(inode, std::move(commit), std::move(intent), cancellation,
+                             [inode, discard_content] {
+                               discard_content();
+                               inode->writes.has_unanswered_truncation = false;
+                               inode->writes.reported_truncation_size.reset();
+                               inode->writes.forget_sent_modification_time();
+                             });
+  if (!needs_intent()) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await reply);
+    co_return Result<void>();
+  }
+
+  const Flush flush{inode, inode->session.get_generation()};
+  const Promise<std::optional<Result<proto::OperationReply>>> outcome(loop_);
+  cancellation->set_pending_change([outcome] { outcome.set_value(std::nullopt); });
+  tasks_.spawn(hold_lock_until_reply(std::move(lock), std::move(reply), inode, outcome));
+  const auto answer = co_await outcome.wait();
+  if (answer) {
+    CAPFS_CO_RETURN_IF_ERROR(*answer);
+    co_return Result<void>();
+  }
+  // The reply or the end of the session may have followed the cancellation.
+  if (writes.change_cancellation == cancellation) {
+    writes.change_cancellation = nullptr;
+    writes.reported_truncation_size = size;
+    discard_content();
+  }
+  co_return flush.check_session();
 }
 
 Task<Result<void>> Flusher::punch_hole(InodePointer inode, uint64_t begin, uint64_t end,
@@ -454,9 +522,10 @@ Task<Result<void>> Flusher::punch_hole(InodePointer inode, uint64_t begin, uint6
   *commit.mutable_modification_time() = make_file_time(loop_.get_wall_time_ns());
   inode->writes.is_modification_time_sent = true;
   const uint64_t previous_size = inode->attributes.size();
+  Cancellation* cancellation = co_await get_cancellation();
   // Writes to the hole that complete before the reply are ordered before it.
-  CAPFS_CO_RETURN_IF_ERROR(
-      co_await submit_commit(inode, std::move(commit), inode->writes.sent_intent, [&] {
+  CAPFS_CO_RETURN_IF_ERROR(co_await submit_change(
+      inode, std::move(commit), inode->writes.sent_intent, cancellation, [&] {
         inode->invalidate_fills(kSharedBits);
         inode->reads.extents.punch_hole(begin, end);
         inode->writes.dirty_data.erase(begin, end);

@@ -32,6 +32,9 @@ class Flusher {
 
   // Commits a new size and discards the buffered writes beyond it. Fails with kCapabilityNotHeld,
   // without any effect, unless CachedInode::can_truncate() holds when its turn comes.
+  // After the task's Cancellation, other operations wait for the answer. Stores to mapped pages
+  // cannot, so a sent truncation of a file with mapped ranges then succeeds at once. Like a
+  // buffered write, it is covered by an intent until it is committed.
   Task<Result<void>> truncate(InodePointer inode, uint64_t size);
   // Commits a hole at [begin, end), which may be empty, and a size of at least `minimum_size`.
   // Fails with kCapabilityNotHeld or kStaleFill, without any effect, if the exclusive bits are
@@ -85,6 +88,12 @@ class Flusher {
   Task<Result<void>> commit_segments(const Flush* flush, std::span<SegmentCommit> segments);
   void apply_commit(CachedInode& inode, std::span<const SegmentCommit> segments,
                     uint64_t previous_size);
+  // The same as submit_commit(), for a truncation or hole whose task has `cancellation`, or null.
+  static Task<Result<proto::OperationReply>> submit_change(const InodePointer& inode,
+                                                           proto::CommitOperation commit,
+                                                           RangeSet intent,
+                                                           Cancellation* cancellation,
+                                                           std::function<void()> handle_success);
 
   EventLoop& loop_;
   InodeTable& inodes_;
@@ -96,6 +105,7 @@ class Flusher {
   Counter& compaction_count_;
   std::map<ShardId, Semaphore> commit_slots_;
   Semaphore compaction_slots_;
+  TaskScope tasks_;
 };
 
 }  // namespace capfs
