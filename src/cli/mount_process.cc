@@ -179,6 +179,7 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
 
   wait_for_termination();
   spdlog::info("committing the buffered writes and unmounting");
+  run_task_and_wait(loop, router.withdraw_aborted_changes());
   Result<void> result = run_task_and_wait(loop, client.shut_down());
   // From now on the request threads fail every request, so that no invalidation stays blocked.
   runtime.stop_loops();

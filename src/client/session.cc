@@ -160,9 +160,11 @@ Task<> Session::close_session(proto::SessionHandle handle) {
     const auto reply = co_await leader_.call<proto::CloseSessionResponse>(
         request,
         {.timeout = is_closing_ ? kMinCloseTimeout : timeout, .priority = Priority::kHigh});
-    // A session that cannot be closed ends with its lease.
+    // A session that cannot be closed ends with its lease. Until then the shard can execute its
+    // changes, so their callers must not get an error yet.
     if (reply || has_error(reply, ErrorCode::kSessionFenced) || !is_transient(reply.error()) ||
-        (is_closing_ && attempt_count >= kCloseAttemptsAtShutdown)) {
+        (is_closing_ && attempt_count >= kCloseAttemptsAtShutdown &&
+         std::ranges::all_of(fenced_changes_, &Cancellation::is_requested))) {
       co_return;
     }
     if (has_error(reply, ErrorCode::kTimeout)) timeout = std::min(2 * timeout, kMaxCallTimeout);

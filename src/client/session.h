@@ -272,6 +272,8 @@ class Session {
   TimePoint delayed_send_time_ = TimePoint::max();
   TimePoint batch_deadline_;
   std::map<uint64_t, PendingReply> pending_replies_;
+  // Of the changes that wait for the shard to close their session.
+  std::multiset<const Cancellation*> fenced_changes_;
   Semaphore request_slots_;
   uint64_t processed_event_sequence_ = 0;
   uint64_t acknowledged_event_sequence_ = 0;

@@ -148,8 +148,10 @@ Task<Result<proto::OperationReply>> Session::submit_unless_cancelled(proto::Sess
   });
   Result<proto::OperationReply> result = co_await reply;
   // The shard can execute the change until it has ended the session too.
-  while (has_error(result, ErrorCode::kSessionFenced) && handle_.session_id() == session_id) {
-    co_await state_changed_.wait();
+  if (has_error(result, ErrorCode::kSessionFenced)) {
+    const auto position = fenced_changes_.insert(cancellation);
+    while (handle_.session_id() == session_id) co_await state_changed_.wait();
+    fenced_changes_.erase(position);
   }
   cancellation->set_pending_change(nullptr);
   co_return result;

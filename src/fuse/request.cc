@@ -112,9 +112,27 @@ void InterruptMonitor::interrupt_request(Entry& entry, int error_number) {
   }
 }
 
+bool InterruptMonitor::cancel_aborted_requests() {
+  if (entries_.empty() || is_connected(device_)) return false;
+  bool has_pending_change = false;
+  for (const auto& [entry_id, entry] : entries_) {
+    entry.cancellation->request_cancellation();
+    has_pending_change |= entry.cancellation->has_pending_change();
+  }
+  return has_pending_change;
+}
+
+Task<> InterruptMonitor::withdraw_aborted_changes() {
+  const TimePoint deadline = loop_.get_time() + kWithdrawalTimeout;
+  while (cancel_aborted_requests() && loop_.get_time() < deadline) {
+    co_await sleep_for(loop_, kPollInterval);
+  }
+}
+
 Task<> InterruptMonitor::poll_requests() {
   while (!entries_.empty()) {
     co_await sleep_for(loop_, kPollInterval);
+    cancel_aborted_requests();
     for (auto& [entry_id, entry] : entries_) {
       Request& request = *entry.request;
       if (entry.cancellation->is_requested()) entry.cancellation->request_cancellation();

@@ -51,7 +51,12 @@ class Request {
 // and not whether it is fatal. Owned by the event loop.
 class InterruptMonitor {
  public:
-  explicit InterruptMonitor(EventLoop& loop) : loop_(loop) {}
+  // `device` is the FUSE descriptor.
+  InterruptMonitor(EventLoop& loop, int device) : loop_(loop), device_(device) {}
+
+  // An abort of the connection, as by `umount -f`, fails every call. If there was one, this cancels
+  // the requests, and waits for a limited time until the shards have answered their changes.
+  Task<> withdraw_aborted_changes();
 
   // True if the monitored request with this number is unanswered.
   bool is_waiting(uint64_t request_number) const;
@@ -84,10 +89,13 @@ class InterruptMonitor {
 
   // Cancels the request, and answers it unless it must wait for the withdrawal of its change.
   void interrupt_request(Entry& entry, int error_number);
+  // Returns true if the connection was aborted and a change is still pending.
+  bool cancel_aborted_requests();
   Task<> poll_requests();
   Task<> check_caller(uint64_t entry_id, uint32_t thread_id);
 
   EventLoop& loop_;
+  const int device_;
   std::map<uint64_t, Entry> entries_;  // By request number.
   bool is_polling_ = false;
   TaskScope tasks_;

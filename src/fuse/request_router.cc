@@ -31,7 +31,7 @@ RequestRouter::RequestRouter(const MountContext& context, NodeOpener& opener)
       handles_(context),
       data_(context, handles_),
       control_(context, handles_),
-      interrupt_monitor_(context.loop) {}
+      interrupt_monitor_(context.loop, context.connection.get_device()) {}
 
 template <typename Handlers, typename... Parameters>
 Task<> RequestRouter::run_handler(Request request, Interruption interruption,

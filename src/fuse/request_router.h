@@ -30,6 +30,8 @@ class RequestRouter {
   // Thread-safe. Sends EIO once the handler of the original request can change nothing any more.
   void fail_resent_request(const fuse_in_header& header);
 
+  // Call before Client::shut_down(), after which no cancellation reaches a shard.
+  Task<> withdraw_aborted_changes() { return interrupt_monitor_.withdraw_aborted_changes(); }
   // Call after the loop has stopped. Later requests fail on their request thread.
   void fail_waiting_requests() { tasks_.cancel_all(); }
   // Runs `on_released` once no file is open and the daemon has closed its descriptors of the nodes.

@@ -124,6 +124,25 @@ TEST_P(CancellationTest, ChangeFailsOnlyWhenTheShardHasEndedItsSession) {
   EXPECT_TRUE(get_world().run_until_complete(pending));
 }
 
+TEST_P(CancellationTest, ShutdownFailsChangeOnlyWhenTheShardHasEndedItsSession) {
+  add_file("/1/file", GetParam());
+  ASSERT_OK(read_file(get_reader(), "/1/file"));
+  get_reader().get_process().pause();
+  Cancellation cancellation;
+  Task<Result<void>> removal = get_writer().remove_path("/1/file");
+  removal.set_cancellation(&cancellation);
+  const auto pending = get_writer().start(record_result(std::move(removal)));
+  get_world().advance_time(500ms);
+  hold_requests();
+  const auto shutdown = get_writer().start(get_writer().get_client().shut_down());
+  get_world().advance_time(5s);
+  EXPECT_FALSE(pending.is_complete());
+  get_reader().get_process().resume();
+  release_requests();
+  EXPECT_TRUE(get_world().run_until_complete(pending));
+  EXPECT_TRUE(get_world().run_until_complete(shutdown));
+}
+
 INSTANTIATE_TEST_SUITE_P(Shards, CancellationTest, testing::Values(1, 2));
 
 }  // namespace
