@@ -6,7 +6,9 @@
 
 **Cause:** The kernel decides from its cached mode, and sends no `GETATTR` if that has no such bit.
 
-**Fix:** None was built. Reading the attributes before a truncation, as `write` does, can wait for a revoke that waits for dirty pages, which the kernel does not write during a truncation.
-The commit itself should clear the bits for a caller without `CAP_FSETID`.
+**Fix:** The daemon checks the current mode before a `fallocate` and after a truncation, and clears the bits before its reply unless the caller has `CAP_FSETID`.
+That change can wait for a revoke that waits for dirty pages, which the kernel does not write during a truncation. In that case the truncation returns first, and the bits are cleared right afterwards.
 
-**Tests:** `older_descriptor_keeps_set_id_bit.py`, an expected failure.
+**Cost:** A `fallocate` without a capability takes one more round trip.
+
+**Tests:** `older_descriptor_keeps_set_id_bit.py`.

@@ -1,6 +1,7 @@
 #include "fuse/attribute_handlers.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
 
 #include "fuse/caller_attributes.h"
 #include "fuse/caller_rights.h"
@@ -106,6 +107,15 @@ Task<bool> restart_truncation(const MountContext* context, Request* request, Ino
   }
   request->reply_status(EINTR);
   co_return true;
+}
+
+Task<> clear_bits_after_truncation(EventLoop* loop, Client* client, InodeId inode_id,
+                                   fuse_in_header caller) {
+  const Result<void> result = co_await clear_uncached_set_id_bits(loop, client, inode_id, caller);
+  if (!result) {
+    spdlog::warn("cannot clear the set-ID bits of inode_id={}: {}", inode_id,
+                 result.error().format());
+  }
 }
 
 }  // namespace
@@ -269,6 +279,16 @@ HandlerTask AttributeHandlers::set_attributes(Request* request, NodePointer node
     }
     CAPFS_CO_ASSIGN_OR_RETURN(
         result, co_await context_.client.truncate(node->inode_id, values.st_size, handle));
+    if (clear_set_id_bits(result.attributes.mode()) != result.attributes.mode()) {
+      // The change can wait for a revoke, that for the dirty pages, and those for this request.
+      co_await context_.pages.wait_unless_blocked(
+          node, clear_bits_after_truncation(&context_.loop, &context_.client, node->inode_id,
+                                            request->get_header()));
+      if (context_.client.get_cached_size(node->inode_id, kCache) &&
+          !cancellation->is_requested()) {
+        CAPFS_CO_ASSIGN_OR_RETURN(result, co_await context_.client.get_attributes(node->inode_id));
+      }
+    }
   }
 
   const auto send_reply = [&](uint64_t size) {

@@ -9,6 +9,7 @@
 #include <sstream>
 
 #include "fuse/process_inspection.h"
+#include "protocol/set_id_bits.h"
 
 namespace capfs::fuse {
 namespace {
@@ -47,7 +48,28 @@ bool has_supplementary_group(uint32_t thread_id, uint32_t gid) {
   return std::count(std::istream_iterator<uint32_t>(groups), {}, gid) > 0;
 }
 
+// The capability counts only in the initial user namespace. Of hidden callers, user 0 has it.
+bool can_keep_set_id_bits(uint32_t thread_id, uint32_t uid) {
+  if (!can_inspect_thread(thread_id, geteuid())) return uid == 0;
+  const proto::Caller caller = read_overridden_owners(thread_id, CAP_TO_MASK(CAP_FSETID));
+  return caller.overridden_owners_size() == 1 && caller.overridden_owners(0).count() == UINT32_MAX;
+}
+
 }  // namespace
+
+Task<Result<void>> clear_uncached_set_id_bits(EventLoop* loop, Client* client, InodeId inode_id,
+                                              fuse_in_header caller) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult file, co_await client->get_attributes(inode_id));
+  if (clear_set_id_bits(file.attributes.mode()) == file.attributes.mode()) co_return {};
+  const bool is_privileged = co_await run_offloaded(
+      *loop, WorkKind::kCompute, std::bind_front(can_keep_set_id_bits, caller.pid, caller.uid));
+  if (is_privileged) co_return {};
+  proto::SetAttributesOperation operation;
+  operation.set_inode_id(inode_id);
+  operation.set_clears_set_id_bits(true);
+  CAPFS_CO_RETURN_IF_ERROR(co_await client->set_attributes(std::move(operation)));
+  co_return {};
+}
 
 template <typename Operation, typename Value>
 Task<Result<Value>> CallerRights::execute_change(Task<Result<Value>> (Client::*execute)(Operation),

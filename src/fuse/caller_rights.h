@@ -38,4 +38,9 @@ class CallerRights {
   const fuse_in_header& header_;
 };
 
+// For a truncation or allocation, the kernel clears only the set-ID bits of its cached mode. This
+// clears those of the file, unless `caller` has CAP_FSETID.
+Task<Result<void>> clear_uncached_set_id_bits(EventLoop* loop, Client* client, InodeId inode_id,
+                                              fuse_in_header caller);
+
 }  // namespace capfs::fuse

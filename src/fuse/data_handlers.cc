@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <climits>
 
+#include "fuse/caller_rights.h"
 #include "fuse/late_zeroing.h"
 #include "fuse/process_inspection.h"
 #include "fuse/write_placement.h"
@@ -276,6 +277,8 @@ HandlerTask DataHandlers::allocate_range(Request* request, NodePointer node, Fil
                                    .should_keep_size = (mode & FALLOC_FL_KEEP_SIZE) != 0};
   const uint64_t range_end = allocation.offset + allocation.size;
   const uint64_t end_offset = allocation.should_keep_size ? 0 : range_end;
+  CAPFS_CO_RETURN_IF_ERROR(co_await clear_uncached_set_id_bits(
+      &context_.loop, &context_.client, node->inode_id, request->get_header()));
   co_await context_.sizes.wait_for_lowering(node);
   const Semaphore::Permit permit =
       co_await lock_access(&context_.loop, node, /*is_exclusive=*/true);

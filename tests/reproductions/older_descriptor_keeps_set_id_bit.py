@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB209
 """Root sets mode 4755 on another mount, and a user then changes the file through an older descriptor.
 
 Correct: each change clears the set-user-ID bit. WITHOUT_TRIGGER=1 runs the chmod on the user's mount.
