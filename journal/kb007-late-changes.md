@@ -18,3 +18,16 @@ The client cannot recall it, so the only alternative is a process that cannot be
 That remainder has two parts. In `killed_change_takes_effect_after_outage.py` the entry is already in the leader's log. No protocol lets a cut-off client learn or prevent its commit, and every later change is ordered after it.
 A change that still waits for a revoke can also run after the exit, if the acknowledgement overtakes the cancellation. The shard could refuse a change that has waited for 2.5 s, so that a living caller repeats it.
 That was not built: the repetition loses its position in the queue, so a writer whose flushes take longer could starve it.
+
+## `SIGTERM` and `umount -f`
+
+Independent tests, run by a model, found two more triggers.
+
+| Trigger | Cause | Fix | Tests |
+|---|---|---|---|
+| `SIGTERM` in an outage | The daemon gave up closing the session after three attempts, and then failed the call | It keeps trying while the caller of a sent change waits. That call still gets `EIO`, but only after the shard has executed or dropped the change | `terminated_daemon_fails_pending_change.py`, `CancellationTest.ShutdownFails*` |
+| `umount -f` | The kernel failed the calls, and their changes kept waiting in the shard until the session was closed, up to a lease later | The daemon cancels every request of an aborted connection, and waits up to 3 s for the answers | `forced_unmount_leaves_waiting_change.py` |
+
+**Cost:** In an outage, such a daemon exits only when the outage ends or those callers are killed. It already waited for its buffered writes.
+
+**Remains:** `umount -f` fails the calls without the daemon, so during an outage it has the limit of a killed caller.

@@ -20,16 +20,19 @@ from support_clients import HAS_TRIGGER
 
 LEASE_SECONDS = 10
 JOB_COUNT = 8
-RUNNING, STOPPING = 1, 2
+READY, RUNNING, STOPPING = 1, 2, 3
 
 
 def store_and_resize(path: Path, states: mmap.mmap, page_counts: mmap.mmap, job_index: int) -> str:
     """Sets `page_counts[job_index]` to the expected size before the last stores."""
-    page_count = 2
-    write_synced(path, bytes(page_count * mmap.PAGESIZE))
+    write_synced(path, bytes(2 * mmap.PAGESIZE))
     descriptor = os.open(path, os.O_RDWR)
     mapping = mmap.mmap(descriptor, 0)
-    states[job_index] = RUNNING
+    page_count = 1 + job_index % 2
+    os.ftruncate(descriptor, page_count * mmap.PAGESIZE)
+    mapping[:page_count * mmap.PAGESIZE:mmap.PAGESIZE] = b"\1" * page_count
+    states[job_index] = READY
+    wait_until(lambda: states[job_index] != READY, 120)
     while states[job_index] == RUNNING:
         mapping[0] = 1
         if LIBC.ftruncate(descriptor, ctypes.c_long((3 - page_count) * mmap.PAGESIZE)) == 0:
@@ -46,18 +49,30 @@ def store_and_resize(path: Path, states: mmap.mmap, page_counts: mmap.mmap, job_
     return "synced"
 
 
+def signal_processes(cluster: Cluster, names: list[str], signal_number: int) -> None:
+    for name in names if HAS_TRIGGER else []:
+        cluster.send_signal(name, signal_number)
+
+
 def check_behavior(cluster: Cluster) -> Result:
     states, page_counts = mmap.mmap(-1, JOB_COUNT), mmap.mmap(-1, JOB_COUNT)
     jobs = [ChildCall(store_and_resize, cluster.mounts[0] / str(index), states, page_counts, index)
             for index in range(JOB_COUNT)]
     require_condition(wait_until(lambda: all(states[:]), 60), "the jobs did not start within 60 s")
-    time.sleep(0.5)
-    for index in range(3 if HAS_TRIGGER else 0):
-        cluster.send_signal(f"metadata-{index}", signal.SIGSTOP)
+    server_names = [f"metadata-{index}" for index in range(3)]
+    # The first half of the jobs gets the answer to one request, and the second half gets none.
+    signal_processes(cluster, server_names, signal.SIGSTOP)
+    states[:JOB_COUNT // 2] = bytes([RUNNING] * (JOB_COUNT // 2))
+    time.sleep(0.2)
+    signal_processes(cluster, ["client-0"], signal.SIGSTOP)
+    signal_processes(cluster, server_names, signal.SIGCONT)
+    time.sleep(0.3)
+    signal_processes(cluster, server_names, signal.SIGSTOP)
+    signal_processes(cluster, ["client-0"], signal.SIGCONT)
+    states[:] = bytes([RUNNING] * JOB_COUNT)
     time.sleep(LEASE_SECONDS)
     states[:] = bytes([STOPPING] * JOB_COUNT)
-    for index in range(3):
-        cluster.send_signal(f"metadata-{index}", signal.SIGCONT)
+    signal_processes(cluster, server_names, signal.SIGCONT)
     outcomes = [job.wait_for_outcome(60) for job in jobs]
     print(f"outcomes={outcomes}")
     expected, actual = {}, {}

@@ -18,6 +18,7 @@ def check_behavior(cluster: Cluster) -> Result:
     os.fchmod(descriptor, 0o600)
     (cluster.mounts[1] / "file").read_bytes()
     cluster.send_signal("client-1", signal.SIGSTOP)
+    time.sleep(0.2)
     change = ChildCall(os.fchmod, descriptor, 0o666)
     if not change.receiver.poll(1) and HAS_TRIGGER:
         unmount_path(cluster.mounts[0], MNT_FORCE)
