@@ -14,14 +14,11 @@
 #include "cli/rpc_caller.h"
 #include "cli/threaded_replica_launcher.h"
 #include "data/data_server.h"
-#include "rpc/leader_client.h"
-#include "rpc/topology/topology.h"
 
 namespace capfs {
 namespace {
 
 constexpr Duration kTopologyTimeout = 10s;
-constexpr Duration kLeaderTimeout = 1s;
 constexpr Duration kTopologyRetryDelay = 100ms;
 
 struct ServerOptions {
@@ -104,27 +101,14 @@ Result<void> run_metadata_server(const ServerOptions& options) {
   return {};
 }
 
-// A server's copy of the topology may lack a `server add` that has just returned.
-Task<> install_leader_topology(RpcCaller* caller) {
-  LeaderClient root_shard(caller->get_endpoint(), caller->get_config(), kRootShardId);
-  const auto reply = co_await root_shard.call_hedged<proto::GetTopologyResponse>(
-      &caller->get_loop(), proto::GetTopologyRequest(), {.timeout = kLeaderTimeout});
-  if (reply) std::ignore = install_topology(reply->body.topology(), caller->get_mutable_config());
-}
-
-// Returns the cluster's configuration or, if no metadata server answers, that of the file.
+// Returns `config` if it lists the server, and otherwise the cluster's configuration.
 Result<ClusterConfig> find_data_server_config(const ServerOptions& options,
                                               const ClusterConfig& config) {
+  if (find_server_index(config.data_servers, options.name)) return config;
   CAPFS_ASSIGN_OR_RETURN(auto runtime,
                          ProcessRuntime::create(options.access, Role::kServer, options.name));
   CAPFS_ASSIGN_OR_RETURN(NetworkLoop* const network, runtime->add_loop("topology"));
   RpcCaller caller(std::move(runtime), *network);
-  if (find_server_index(config.data_servers, options.name)) {
-    // The file must suffice while the cluster is down.
-    if (caller.refresh_config())
-      run_task_and_wait(caller.get_loop(), install_leader_topology(&caller));
-    return caller.get_config();
-  }
   // The metadata servers may be starting at the same time.
   const TimePoint deadline = caller.get_loop().get_time() + kTopologyTimeout;
   while (!(caller.refresh_config() &&
@@ -143,11 +127,8 @@ Result<void> run_data_server(const ServerOptions& options) {
   constexpr unsigned kMaxDirectIoCoreCount = 4;
   if (count_usable_cores() <= kMaxDirectIoCoreCount) process.disk->allow_page_cache_bypass();
   ProcessRuntime& runtime = *process.runtime;
-  const ClusterConfig& file_config = runtime.get_config();
-  CAPFS_ASSIGN_OR_RETURN(const ClusterConfig cluster_config,
-                         find_data_server_config(options, file_config));
-  const ClusterConfig& config =
-      find_server_index(file_config.data_servers, options.name) ? file_config : cluster_config;
+  CAPFS_ASSIGN_OR_RETURN(const ClusterConfig config,
+                         find_data_server_config(options, runtime.get_config()));
   CAPFS_ASSIGN_OR_RETURN(const uint32_t server_index,
                          find_server_index(config.data_servers, options.name));
   CAPFS_ASSIGN_OR_RETURN(NetworkLoop* const network, runtime.add_loop("data"));
@@ -156,15 +137,6 @@ Result<void> run_data_server(const ServerOptions& options) {
       DataServer::create(*network->loop, *network->transport, *process.disk, runtime.get_metrics(),
                          config, server_index, options.data_options));
   const Address& address = config.data_servers[server_index].address;
-  // The name was added again with another address, or a proxy forwards that one to the file's.
-  if (const auto index = find_server_index(cluster_config.data_servers, options.name);
-      index && cluster_config.data_servers[*index].address != address) {
-    const Address& cluster_address = cluster_config.data_servers[*index].address;
-    const Result<void> result = network->transport->listen(cluster_address);
-    spdlog::warn("cluster.toml has address={}, but the cluster uses address={}: {}",
-                 address.format(), cluster_address.format(),
-                 result ? "listening on both" : result.error().message);
-  }
   runtime.start_loops();
   serve_until_termination(options, address);
   runtime.stop_loops();

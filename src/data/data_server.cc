@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/text.h"
 #include "data/chunk_messages.h"
@@ -62,16 +63,33 @@ class DataServerImplementation final : public DataServer {
     add_handler({Role::kServer}, &Self::fetch_chunk);
     add_handler({Role::kServer}, &Self::list_chunks);
     add_handler({Role::kServer, Role::kAdministrator}, &Self::find_missing_chunks);
-    tasks_.spawn(follow_topology(&loop, &endpoint_, &config_));
+    tasks_.spawn(follow_topology(&loop, &endpoint_, &config_, [this] { listen_on_new_address(); }));
     tasks_.spawn(run_scrubber(&context_));
     tasks_.spawn(run_stray_chunk_transfer(&context_, &queries_));
   }
 
   ~DataServerImplementation() override { endpoint_.cancel_handlers(); }
 
-  Result<void> listen(const Address& address) { return endpoint_.listen(address); }
+  Result<void> listen(const Address& address) {
+    latest_address_ = address;
+    CAPFS_RETURN_IF_ERROR(endpoint_.listen(address));
+    listen_addresses_.insert(address);
+    return {};
+  }
 
  private:
+  // The name was added again with another address, or a proxy forwards that one to the file's.
+  void listen_on_new_address() {
+    const auto server = std::ranges::find(config_.data_servers, name_, &ServerConfig::name);
+    if (server == config_.data_servers.end() || server->is_removed() ||
+        server->address == latest_address_ || listen_addresses_.contains(server->address)) {
+      return;
+    }
+    const Result<void> result = listen(server->address);
+    spdlog::warn("the cluster uses address={} for server={}: {}", server->address.format(), name_,
+                 result ? "listening there too" : result.error().message);
+  }
+
   template <typename Request, typename Response>
   void add_handler(RoleList roles,
                    HandlerTask<Response> (DataServerImplementation::*handler)(Request, Buffer)) {
@@ -310,6 +328,8 @@ class DataServerImplementation final : public DataServer {
   SwarmTracker tracker_;
   ClientCounter writers_;
   ClientCounter readers_;
+  Address latest_address_;  // Of the last call of listen(), which may have failed.
+  std::set<Address> listen_addresses_;
   TaskScope tasks_;
 };
 

@@ -162,11 +162,11 @@ void ChannelRouter::handle_close(ConnectionId connection_id, const Error& error)
 
 Result<void> ChannelRouter::add_channel(const Address& address, ChannelTransport& transport) {
   const MutexLock lock(mutex_);
-  if (listen_address_ != address.get_socket_address()) {
+  if (!listen_addresses_.contains(address.get_socket_address())) {
     CAPFS_RETURN_IF_ERROR(listener_.listen(address.get_socket_address()));
-    listen_address_ = address.get_socket_address();
+    listen_addresses_.insert(address.get_socket_address());
   }
-  if (channels_.emplace(address.channel, &transport).second) return {};
+  if (channels_.emplace(address.channel, &transport).first->second == &transport) return {};
   return make_error(ErrorCode::kAlreadyExists, "channel={} of address={} is in use",
                     address.channel, address.format());
 }

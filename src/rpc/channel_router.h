@@ -3,7 +3,7 @@
 #include <boost/container/flat_map.hpp>
 #include <map>
 #include <memory>
-#include <optional>
+#include <set>
 #include <unordered_map>
 
 #include "base/event_loop.h"
@@ -28,10 +28,10 @@ class ChannelRouter final : private TransportHandler {
   // destroyed.
   explicit ChannelRouter(Transport& listener);
 
-  // Returns a transport for `loop`. Its listen() takes the channel of the address; all addresses
-  // must have the same host and port. Its connect() uses `outgoing`. An incoming connection has the
-  // same ID in all these transports. The router and the arguments must outlive the result, which
-  // must be destroyed after `loop` has stopped.
+  // Returns a transport for `loop`. Its listen() takes the channel of the address; every channel
+  // is served on each host and port that any listen() has named. Its connect() uses `outgoing`. An
+  // incoming connection has the same ID in all these transports. The router and the arguments must
+  // outlive the result, which must be destroyed after `loop` has stopped.
   std::unique_ptr<Transport> create_transport(EventLoop& loop, Transport& outgoing);
 
  private:
@@ -53,7 +53,7 @@ class ChannelRouter final : private TransportHandler {
 
   Transport& listener_;
   Mutex mutex_;
-  std::optional<Address> listen_address_ ABSL_GUARDED_BY(mutex_);
+  std::set<Address> listen_addresses_ ABSL_GUARDED_BY(mutex_);
   std::map<ChannelId, ChannelTransport*> channels_ ABSL_GUARDED_BY(mutex_);
   std::unordered_map<ConnectionId, StreamMap> connections_ ABSL_GUARDED_BY(mutex_);
 };

@@ -219,6 +219,90 @@ TEST_F(ReconfigurationTest, RollingRestartWaitsUntilEachStopIsSafe) {
   expect_no_lost_session();
 }
 
+class RemovedServerTest : public OperationsFixture {
+ protected:
+  void SetUp() override {
+    start_administered_cluster({.metadata_server_count = 4,
+                                .data_server_count = 4,
+                                .shard_count = 4,
+                                .metadata_replica_count = 3});
+    hand_off_files(100);
+  }
+
+  void drain_and_remove_server(const std::string& name) {
+    ASSERT_OK(drain_servers({name}));
+    finish_changes();
+    ASSERT_OK(remove_servers({name}));
+  }
+
+  void add_server_again(const std::string& name, uint16_t port) {
+    Change request;
+    request.mutable_add_server()->set_is_metadata_server(name.starts_with("metadata"));
+    *request.mutable_add_server()->mutable_server() = encode_server({name, {name, port}, name});
+    ASSERT_OK(run(administrator->change_topology(request)));
+  }
+};
+
+TEST_F(RemovedServerTest, DataServerThatIsAddedAgainAtOnceGetsChunks) {
+  drain_and_remove_server("data-0");
+  get_world().get_host("data-0").crash_processes();
+  add_server_again("data-0", cluster->get_config().data_servers[0].address.port);
+  get_world().advance_time(10s);
+  EXPECT_FALSE(has_finished_changes());
+  cluster->start_data_server(0);
+  get_world().advance_time(30s);
+  EXPECT_TRUE(has_finished_changes());
+  EXPECT_GT(get_data_status().servers(0).chunk_count(), files.size() / 2);
+}
+
+TEST_F(RemovedServerTest, RunningDataServerListensOnItsNewAddress) {
+  drain_and_remove_server("data-0");
+  add_server_again("data-0", /*port=*/9100);
+  get_world().advance_time(30s);
+  EXPECT_GT(get_data_status().servers(0).chunk_count(), files.size() / 2);
+}
+
+TEST_F(RemovedServerTest, RunningMetadataServerListensOnItsNewAddress) {
+  for (const uint16_t port :
+       {uint16_t{9100}, cluster->get_config().metadata_servers[0].address.port}) {
+    drain_and_remove_server("metadata-0");
+    get_world().advance_time(5s);
+    add_server_again("metadata-0", port);
+    get_world().advance_time(30s);
+    ASSERT_TRUE(has_finished_changes()) << "port=" << port;
+  }
+}
+
+TEST_F(RemovedServerTest, MetadataServerWithAnOldTopologyListensOnItsNewAddress) {
+  Change request;
+  request.mutable_set_shards()->set_replica_count(4);
+  ASSERT_OK(run(administrator->change_topology(request)));
+  finish_changes();
+  get_world().get_host("metadata-0").crash_processes();
+  request.mutable_set_shards()->set_replica_count(3);
+  ASSERT_OK(run(administrator->change_topology(request)));
+  drain_and_remove_server("metadata-0");
+  add_server_again("metadata-0", /*port=*/9100);
+  cluster->start_metadata_server(0);
+  get_world().advance_time(60s);
+  EXPECT_TRUE(has_finished_changes());
+  expect_all_files(get_reader());
+}
+
+TEST_F(RemovedServerTest, MetadataServerStartsAlthoughItsOldAddressIsInUse) {
+  drain_and_remove_server("metadata-0");
+  SimulatedHost& host = get_world().get_host("metadata-0");
+  host.crash_processes();
+  add_server_again("metadata-0", /*port=*/9100);
+  cluster->start_metadata_server(0);
+  SimulatedProcess& other_process = host.start_process();
+  RpcEndpoint other_endpoint(other_process.get_loop(), other_process.get_transport());
+  EXPECT_OK(other_endpoint.listen(cluster->get_config().metadata_servers[0].address));
+  get_world().advance_time(60s);
+  EXPECT_TRUE(has_finished_changes());
+  other_process.crash();
+}
+
 // The file lists only metadata-0, but the root shard has three replicas.
 class OutdatedFileTest : public OperationsFixture {
  protected:

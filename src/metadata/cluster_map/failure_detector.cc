@@ -229,7 +229,7 @@ Task<> FailureDetector::send_heartbeat(ServerIndex server_index) {
   auto reply = co_await context_.get_endpoint().call<proto::HeartbeatResponse>(
       get_server_address(map_.servers(server_index)), std::move(request),
       {.timeout = kHeartbeatCallTimeout, .priority = Priority::kHigh});
-  if (sequence < server.response_sequence) co_return;
+  if (sequence < server.response_sequence || is_removed(map_.servers(server_index))) co_return;
   // A missing route fails quickly too, so a server that has never answered proves nothing.
   server.is_refusing =
       !reply && server.response && loop_.get_time() - send_time < kMaxRefusalLatency;

@@ -55,7 +55,7 @@ class MapBuilder {
     const ServerVerdict& verdict = verdicts_[server_index];
     if (verdict.state == ServerVerdict::State::kUnknown) return;
     proto::DataServerEntry& server = *map_.mutable_servers(server_index);
-    const bool is_up = verdict.state == ServerVerdict::State::kUp;
+    const bool is_up = verdict.state == ServerVerdict::State::kUp && !is_removed(server);
     server.set_is_full(is_up && verdict.is_full);
     if (is_up == server.is_up() && (!is_up || verdict.boot_id == server.boot_id())) return;
     server.set_is_up(is_up);

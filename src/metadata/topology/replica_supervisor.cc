@@ -138,12 +138,29 @@ Task<Result<void>> ReplicaSupervisor::start() {
         });
     if (has_error(ownership, ErrorCode::kInvalidArgument)) co_return ownership;
   }
-  address_ = config_.metadata_servers[*server_index].address;
-  CAPFS_CO_RETURN_IF_ERROR(endpoint_.listen(address_));
+  if (const Result<void> result = listen_on_new_address(); !result) {
+    if (config_.topology_version == 0) co_return result;
+    // The stored topology may have an address that this machine no longer has.
+    const Address failed_address = latest_address_;
+    std::ignore = co_await fetch_topology(&loop_, &endpoint_, &config_, kPollTimeout);
+    co_await confirm_topology();
+    CAPFS_CO_RETURN_IF_ERROR(listen_on_new_address());
+    if (latest_address_ == failed_address) co_return result;
+  }
+  address_ = latest_address_;
   CAPFS_CO_RETURN_IF_ERROR(co_await start_assigned_replicas());
   tasks_.spawn(run_reconciliation());
   tasks_.spawn(run_polls());
   co_return {};
+}
+
+// A name that was removed may be added again with another address.
+Result<void> ReplicaSupervisor::listen_on_new_address() {
+  const std::optional<uint32_t> server_index = find_server_index();
+  if (!server_index || config_.metadata_servers[*server_index].address == latest_address_)
+    return {};
+  latest_address_ = config_.metadata_servers[*server_index].address;
+  return endpoint_.listen(latest_address_);
 }
 
 Task<Result<void>> ReplicaSupervisor::load_topology() {
@@ -332,6 +349,10 @@ Task<> ReplicaSupervisor::run_reconciliation() {
     // A replica reports only a stored version, so a restart cannot take that report back.
     if (result) result = co_await store_topology();
     const uint64_t version = config_.topology_version;
+    if (const Result<void> listen_result = listen_on_new_address(); !listen_result) {
+      spdlog::error("topology_version={} has another address for server={}: {}", version,
+                    server_name_, listen_result.error().message);
+    }
     stop_replicas_with_other_index();
     if (result && version != 0) launcher_.install_topology(encode_topology(config_));
     if (auto start_result = co_await start_assigned_replicas(); !start_result)

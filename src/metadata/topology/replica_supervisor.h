@@ -41,6 +41,7 @@ class ReplicaSupervisor {
   const ClusterConfig& get_config() const { return config_; }
 
  private:
+  Result<void> listen_on_new_address();
   Task<Result<void>> load_topology();
   Task<Result<void>> store_topology();
   Task<Result<void>> start_assigned_replicas();
@@ -65,7 +66,8 @@ class ReplicaSupervisor {
   RpcEndpoint endpoint_;
   RevocationFollower revocations_;
   LeaderClient root_shard_;
-  Address address_;
+  Address address_;         // Constant after start().
+  Address latest_address_;  // Of the last attempt to listen.
   std::set<ShardId> running_shard_ids_;
   std::optional<uint32_t> running_server_index_;
   uint64_t stored_version_ = 0;

@@ -35,7 +35,8 @@ size_t count_active_domains(const Servers& servers) {
   return domains.size();
 }
 
-Result<void> add_server(ClusterConfig& config, const Request::AddServer& request) {
+Result<void> add_server(ClusterConfig& config, const Request::AddServer& request,
+                        const proto::GetDataStatusResponse& data) {
   ServerConfig server = decode_server(request.server());
   server.state = ServerState::kActive;
   if (server.failure_domain.empty()) server.failure_domain = server.address.host;
@@ -43,6 +44,11 @@ Result<void> add_server(ClusterConfig& config, const Request::AddServer& request
   ServerConfig* existing = find_server(servers, server.name);
   if (existing != nullptr && *existing == server) return {};
   if (existing != nullptr && existing->is_removed()) {
+    // The rebalancing waits only for a server whose boot ID the removal has cleared in the map.
+    if (std::ranges::count(data.servers(), server.name, &proto::DataServerStatus::name) != 0) {
+      return make_error(ErrorCode::kBusy, "the cluster map does not have the removal of {} yet",
+                        server.name);
+    }
     *existing = std::move(server);
   } else if (const auto other = get_server(config, server.name)) {
     return make_error(ErrorCode::kAlreadyExists, "the name {} belongs to the server at {}",
@@ -169,7 +175,7 @@ Result<void> apply_change(ClusterConfig& config, const Request& request,
                           const proto::GetDataStatusResponse& data) {
   switch (request.change_case()) {
     case Request::kAddServer:
-      return add_server(config, request.add_server());
+      return add_server(config, request.add_server(), data);
     case Request::kDrainServers:
       return drain_servers(config, request.drain_servers(), data);
     case Request::kResumeServers: {
@@ -196,6 +202,13 @@ Result<void> apply_change(ClusterConfig& config, const Request& request,
 }
 
 }  // namespace
+
+bool needs_data_status(const ClusterConfig& config, const Request& request) {
+  return request.has_drain_servers() || request.has_remove_servers() ||
+         std::ranges::any_of(config.data_servers, [&](const ServerConfig& server) {
+           return server.is_removed() && server.name == request.add_server().server().name();
+         });
+}
 
 Result<ClusterConfig> plan_topology_change(ClusterConfig config, const Request& request,
                                            const proto::GetDataStatusResponse& data) {

@@ -14,4 +14,7 @@ Result<ClusterConfig> plan_topology_change(ClusterConfig config,
                                            const proto::ChangeTopologyRequest& request,
                                            const proto::GetDataStatusResponse& data);
 
+// True if plan_topology_change() reads its `data` argument for `request`.
+bool needs_data_status(const ClusterConfig& config, const proto::ChangeTopologyRequest& request);
+
 }  // namespace capfs

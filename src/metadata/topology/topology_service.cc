@@ -119,7 +119,7 @@ class TopologyService final : public ReplicatedService {
     CAPFS_CO_RETURN_IF_ERROR(co_await confirm_topology());
     const ClusterConfig config = context_.get_config();
     proto::GetDataStatusResponse data;
-    if (request.has_drain_servers() || request.has_remove_servers()) {
+    if (needs_data_status(config, request)) {
       LeaderClient root_shard(context_.get_endpoint(), config, kRootShardId);
       auto reply = co_await root_shard.call_hedged<proto::GetDataStatusResponse>(
           &context_.get_loop(), proto::GetDataStatusRequest(), {.timeout = kDataStatusTimeout});

@@ -206,10 +206,12 @@ Task<Result<void>> fetch_topology(EventLoop* loop, RpcEndpoint* endpoint, Cluste
                        servers.size());
 }
 
-Task<> follow_topology(EventLoop* loop, RpcEndpoint* endpoint, ClusterConfig* config) {
+Task<> follow_topology(EventLoop* loop, RpcEndpoint* endpoint, ClusterConfig* config,
+                       std::function<void()> handle_confirmation) {
   for (uint64_t index = loop->generate_random();;) {
     const ServerConfig server = select_next_server(*config, index);
     while (co_await wait_for_change(loop, endpoint, config, server)) {
+      if (handle_confirmation) handle_confirmation();
     }
     co_await sleep_for(*loop, kRetryDelay);
   }

@@ -30,7 +30,9 @@ Task<Result<void>> fetch_topology(EventLoop* loop, RpcEndpoint* endpoint, Cluste
 
 // Keeps `config` current, with a long poll of one metadata server. Runs until it is cancelled.
 // Code on the same loop must not hold a reference into the lists of `config` across a suspension.
-Task<> follow_topology(EventLoop* loop, RpcEndpoint* endpoint, ClusterConfig* config);
+// Calls `handle_confirmation`, if it is set, after each answer that shows `config` to be current.
+Task<> follow_topology(EventLoop* loop, RpcEndpoint* endpoint, ClusterConfig* config,
+                       std::function<void()> handle_confirmation = {});
 
 // Updates `config` on demand, for a client, which learns of new versions from its renewals. The
 // constructor's arguments must outlive it.
