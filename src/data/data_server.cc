@@ -183,6 +183,10 @@ class DataServerImplementation final : public DataServer {
         *reply.body.add_metadata_servers() = encode_server(server);
       }
     }
+    for (CopysetId copyset_id = 0;
+         request.includes_copysets() && store_->find_next_key({copyset_id}); ++copyset_id) {
+      reply.body.add_copyset_bytes(store_->get_copyset_bytes(copyset_id));
+    }
     co_return reply;
   }
 

@@ -231,6 +231,90 @@ TEST_F(BackupTest, ChunksThatMovedAfterTheBackupAreFound) {
   expect_all_files(get_reader());
 }
 
+TEST_F(BackupTest, CheckNamesTheFilesWhoseChunksOnlyADeadServerMayHave) {
+  start_backed_up_cluster();
+  hand_off_files(20);
+  save_file(get_writer(), "/collected", generate_bytes(100 * kKiB));
+  ASSERT_OK(run(create_backup(&*administrator, get_backup_disk())));
+  ASSERT_OK(get_writer().run(get_writer().remove_path("/collected")));
+  get_world().advance_time(10s);
+  restore_cluster();
+  get_world().get_host("data-0").cut_power();
+  get_world().advance_time(10s);
+  const Result<FileSystemReport> report = check_files();
+  ASSERT_OK(report);
+  ASSERT_EQ(report->faults.size(), 1);
+  for (const char* text : {"/collected", "is unavailable: only data-0 may have a copy"})
+    EXPECT_NE(report->faults[0].find(text), std::string::npos) << report->faults[0];
+}
+
+// The backup has all chunks on `old_names`.
+class MovedCopysetTest : public BackupTest {
+ protected:
+  void SetUp() override {
+    start_administered_cluster({.data_server_count = 6});
+    const std::vector<std::string> new_names{"data-3", "data-4", "data-5"};
+    ASSERT_OK(drain_servers(new_names));
+    finish_changes();
+    hand_off_files(100);
+    ASSERT_OK(run(create_backup(&*administrator, get_backup_disk())));
+    ASSERT_OK(change_servers(&Change::mutable_resume_servers, new_names));
+  }
+
+  void drain_old_servers() {
+    ASSERT_OK(drain_servers(old_names));
+    get_world().advance_time(90s);
+    ASSERT_TRUE(has_finished_changes());
+    for (int index = 0; index < 50; ++index)
+      save_file(get_writer(), fmt::format("/later-{}", index), generate_bytes(20 * kKiB));
+  }
+
+  void expect_restore_without_copies() {
+    restore_cluster();
+    expect_all_files(get_reader());
+    get_world().advance_time(60s);
+    const proto::GetDataStatusResponse status = get_data_status();
+    EXPECT_TRUE(status.is_fully_replicated());
+    for (int index = 0; index < 3; ++index) EXPECT_EQ(status.servers(index).chunk_count(), 0);
+  }
+
+  const std::vector<std::string> old_names{"data-0", "data-1", "data-2"};
+};
+
+TEST_F(MovedCopysetTest, RestoreKeepsTheMembersAndTheDrain) {
+  drain_old_servers();
+  expect_restore_without_copies();
+  EXPECT_OK(remove_servers(old_names));
+}
+
+TEST_F(MovedCopysetTest, RepeatedRestoreFindsTheMembersAfterAllDataServersRestarted) {
+  drain_old_servers();
+  erase_metadata();
+  for (size_t index = 0; index < 6; ++index) cluster->start_data_server(index);
+  for (int round = 0; round < 2; ++round) expect_restore_without_copies();
+}
+
+TEST_F(MovedCopysetTest, ServerThatWasDownDuringItsDrainIsNotSelected) {
+  get_world().get_host("data-0").crash_processes();
+  drain_old_servers();
+  erase_metadata();
+  cluster->start_data_server(0);
+  expect_restore_without_copies();
+}
+
+TEST_F(MovedCopysetTest, OutdatedMapDoesNotSelectEmptyServers) {
+  get_world().advance_time(200ms);
+  cluster->get_network().partition_hosts({"data-0"}, cluster->list_metadata_hosts());
+  drain_old_servers();
+  erase_metadata();
+  for (size_t index = 1; index < 6; ++index) cluster->start_data_server(index);
+  cluster->get_network().heal_partitions();
+  restore_cluster();
+  expect_all_files(get_reader());
+  get_world().advance_time(60s);
+  for (const int index : {1, 2}) EXPECT_EQ(get_data_status().servers(index).chunk_count(), 0);
+}
+
 TEST_F(BackupTest, ExportDoesNotExpireWhileItsPageWaitsForTheStore) {
   using Control = proto::ControlExportRequest;
   start_administered_cluster({});

@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "base/text.h"
+#include "metadata/backup/member_selection.h"
 #include "protocol/collection_lease.h"
+#include "protocol/data.pb.h"
 #include "rpc/revocation_list.h"
 
 namespace capfs {
@@ -62,6 +64,11 @@ Task<Result<void>> administer_shard(Administrator* administrator, ShardId shard_
   CAPFS_CO_RETURN_IF_ERROR(co_await administrator->call_shard<proto::AdministerShardResponse>(
       shard_id, std::move(request)));
   co_return {};
+}
+
+bool is_draining(const proto::ClusterMap& map, const std::string& server_name) {
+  const auto server = std::ranges::find(map.servers(), server_name, &proto::DataServerEntry::name);
+  return server != map.servers().end() && server->state() == proto::TopologyServer::DRAINING;
 }
 
 // One attempt to create a backup.
@@ -183,12 +190,7 @@ class BackupRestorer {
       CAPFS_CO_RETURN_IF_ERROR(
           co_await administrator_.call_shard<proto::AddRevocationResponse>(kRootShardId, request));
     }
-    proto::RestoreClusterMapRequest request;
-    *request.mutable_map() = manifest_.map();
-    request.set_restore_time_ns(wall_time_ns_);
-    request.set_shard_count(shard_count);
-    CAPFS_CO_RETURN_IF_ERROR(co_await administrator_.call_shard<proto::RestoreClusterMapResponse>(
-        kRootShardId, std::move(request)));
+    CAPFS_CO_RETURN_IF_ERROR(co_await restore_copysets(shard_count));
     co_await wait_for_old_leases(start_time);
     for (ShardId shard_id = shard_count; shard_id-- > 0;) {
       proto::AdministerShardRequest finish = make_request();
@@ -230,6 +232,70 @@ class BackupRestorer {
     if (delay <= 0s) co_return;
     spdlog::info("waiting {} ms for the leases of the earlier mounts to end", delay / 1ms);
     co_await sleep_for(loop, delay);
+  }
+
+  // Drains, repairs and rebalancing may have moved the copysets since the backup.
+  Task<Result<void>> restore_copysets(uint32_t shard_count) {
+    CAPFS_CO_ASSIGN_OR_RETURN(const auto current,
+                              co_await administrator_.call_shard<proto::GetClusterMapResponse>(
+                                  kRootShardId, proto::GetClusterMapRequest()));
+    if (current.map().has_restore()) co_return {};  // By an interrupted restore.
+    CAPFS_CO_RETURN_IF_ERROR(validate_cluster_map(manifest_.map(), manifest_.cluster_id()));
+    std::vector<DataServerInventory> inventories;
+    std::vector<Task<>> queries;
+    for (const ServerConfig& server : administrator_.get_config().data_servers) {
+      if (!server.is_removed()) queries.push_back(fetch_inventory(server, &inventories));
+    }
+    co_await wait_for_all(administrator_.get_loop(), std::move(queries));
+    proto::RestoreClusterMapRequest request;
+    *request.mutable_map() = select_restored_members(manifest_.map(), inventories);
+    request.set_restore_time_ns(wall_time_ns_);
+    request.set_shard_count(shard_count);
+    CAPFS_CO_RETURN_IF_ERROR(co_await administrator_.call_shard<proto::RestoreClusterMapResponse>(
+        kRootShardId, request));
+    // Only afterwards, because the restored map takes only servers in service as members.
+    for (const DataServerInventory& inventory : inventories) {
+      const std::string& name = inventory.server.name;
+      // A single map may predate a `server resume`.
+      const bool is_confirmed =
+          2 * std::ranges::count_if(
+                  inventories, [&](const auto& other) { return is_draining(other.map, name); }) >
+          std::ssize(inventories);
+      if (is_confirmed && co_await drain_server(name)) continue;
+      if (is_confirmed || is_draining(request.map(), name)) {
+        spdlog::warn(
+            "server={0} was draining, and is in service again; `capfs server drain {0}` repeats "
+            "the drain",
+            name);
+      }
+    }
+    co_return {};
+  }
+
+  Task<> fetch_inventory(ServerConfig server, std::vector<DataServerInventory>* inventories) {
+    RpcEndpoint& endpoint = administrator_.get_endpoint();
+    const CallOptions options{.timeout = kDataServerTimeout};
+    DataServerInventory inventory{.server = server};
+    proto::PingDataServerRequest request;
+    request.set_includes_copysets(true);
+    const auto reply =
+        co_await endpoint.call<proto::PingDataServerResponse>(server.address, request, options);
+    if (reply) {
+      inventory.copyset_bytes.assign(reply->body.copyset_bytes().begin(),
+                                     reply->body.copyset_bytes().end());
+      const auto map_reply = co_await endpoint.call<proto::GetClusterMapResponse>(
+          server.address, proto::GetClusterMapRequest(), options);
+      if (map_reply) inventory.map = map_reply->body.map();
+    } else {
+      spdlog::warn("cannot read the copysets of server={}: {}", server.name, reply.error().message);
+    }
+    inventories->push_back(std::move(inventory));
+  }
+
+  Task<Result<void>> drain_server(const std::string& name) {
+    proto::ChangeTopologyRequest request;
+    request.mutable_drain_servers()->add_names(name);
+    return administrator_.change_topology(std::move(request));
   }
 
   // The data servers' copies of the list also have the revocations since the backup.

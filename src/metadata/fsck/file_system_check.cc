@@ -36,7 +36,7 @@ ChunkName get_chunk_name(const proto::ChunkId& id) {
 
 struct ChunkSearch {
   ChunkIds missing_ids;
-  // Servers outside the copyset that did not answer. After a restore they may have the chunks.
+  // Servers that did not answer. After a restore even one outside the copyset may have the chunks.
   std::vector<std::string> silent_server_names;
 };
 
@@ -166,7 +166,8 @@ class FileSystemCheck {
     }
   }
 
-  // Returns the chunks that no member has. Fails if a member that may have one does not answer.
+  // Returns the chunks that no active member has. Fails if one that may have a chunk does not
+  // answer. If no member is active, all count as active.
   Task<Result<ChunkIds>> find_missing_chunks(CopysetId copyset_id, ChunkIds chunk_ids) {
     const proto::Copyset* copyset = find_copyset(map_, copyset_id);
     if (copyset == nullptr) {
@@ -178,6 +179,7 @@ class FileSystemCheck {
     *request.mutable_chunk_ids() = std::move(chunk_ids);
     std::optional<Error> failure;
     for (const proto::CopysetMember& member : copyset->members()) {
+      if (!is_active(member) && count_active_members(*copyset) > 0) continue;
       const Address address =
           get_server_address(map_.servers(static_cast<int>(member.server_index())));
       const auto reply = co_await endpoint_.call<proto::FindMissingChunksResponse>(
@@ -207,11 +209,16 @@ class FileSystemCheck {
     for (const proto::DataServerEntry& server : map_.servers()) {
       if (request.chunk_ids().empty()) co_return search;
       if (server.state() == proto::TopologyServer::REMOVED) continue;
+      if (!server.is_up() && unreachable_names_.contains(server.name())) {
+        search.silent_server_names.push_back(server.name());
+        continue;
+      }
       const auto reply = co_await endpoint_.call<proto::FindMissingChunksResponse>(
           get_server_address(server), request, {.timeout = kCallTimeout});
       if (reply) {
         *request.mutable_chunk_ids() = reply->body.chunk_ids();
       } else {
+        unreachable_names_.insert(server.name());
         search.silent_server_names.push_back(server.name());
       }
     }
@@ -281,6 +288,8 @@ class FileSystemCheck {
   std::deque<LeaderClient> shards_;
   proto::ClusterMap map_;
   std::map<ChunkName, std::string> chunk_problems_;
+  // A server that is also down in `map_` costs only one timeout.
+  std::set<std::string> unreachable_names_;
   FileSystemReport report_;
 };
 

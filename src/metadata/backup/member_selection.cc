@@ -1,0 +1,83 @@
+#include "metadata/backup/member_selection.h"
+
+#include <algorithm>
+#include <map>
+#include <tuple>
+
+#include "metadata/cluster_map/map_planner.h"
+
+namespace capfs {
+namespace {
+
+using BytesByServer = std::map<ServerIndex, uint64_t>;
+
+// Versions are comparable only within one incarnation. The map of an earlier restore has another.
+proto::ClusterMap find_newest_map(const proto::ClusterMap& saved_map,
+                                  std::span<const DataServerInventory> inventories) {
+  const proto::ClusterMap* newest_map = &saved_map;
+  for (const DataServerInventory& inventory : inventories) {
+    if (inventory.map.incarnation() == saved_map.incarnation() &&
+        inventory.map.version() > newest_map->version() &&
+        validate_cluster_map(inventory.map, saved_map.cluster_id())) {
+      newest_map = &inventory.map;
+    }
+  }
+  return *newest_map;
+}
+
+proto::Copyset select_members(const proto::ClusterMap& map, const proto::Copyset& listed_copyset,
+                              BytesByServer candidates) {
+  ServerSet listed_members;
+  for (const proto::CopysetMember& member : listed_copyset.members()) {
+    if (member.has_source_server_index()) continue;
+    listed_members.insert(member.server_index());
+    candidates.try_emplace(member.server_index(), 0);
+  }
+  ServerSet members;
+  const auto compute_cost = [&](const BytesByServer::value_type& candidate) {
+    const auto& [index, byte_count] = candidate;
+    return std::tuple(byte_count == 0, !listed_members.contains(index),
+                      count_same_domain(map, index, members), -static_cast<int64_t>(byte_count));
+  };
+  proto::Copyset copyset;
+  while (members.size() < listed_members.size()) {
+    const ServerIndex index = std::ranges::min_element(candidates, {}, compute_cost)->first;
+    candidates.erase(index);
+    members.insert(index);
+    copyset.add_members()->set_server_index(index);
+  }
+  return copyset;
+}
+
+}  // namespace
+
+proto::ClusterMap select_restored_members(const proto::ClusterMap& saved_map,
+                                          std::span<const DataServerInventory> inventories) {
+  proto::ClusterMap map = find_newest_map(saved_map, inventories);
+  if (map.copysets().empty()) return map;
+  std::vector<BytesByServer> holders(map.copysets_size());
+  for (const DataServerInventory& inventory : inventories) {
+    const int index =
+        std::ranges::find(map.servers(), inventory.server.name, &proto::DataServerEntry::name) -
+        map.servers().begin();
+    if (index == map.servers_size()) map.add_servers()->set_name(inventory.server.name);
+    map.mutable_servers(index)->set_failure_domain(inventory.server.failure_domain);
+    holders.resize(std::max(holders.size(), inventory.copyset_bytes.size()));
+    for (CopysetId copyset_id = 0; copyset_id < inventory.copyset_bytes.size(); ++copyset_id) {
+      if (const uint64_t byte_count = inventory.copyset_bytes[copyset_id]; byte_count != 0) {
+        holders[copyset_id][index] = byte_count;
+      }
+    }
+  }
+  const int listed_count = map.copysets_size();
+  for (int copyset_id = 0; copyset_id < std::ssize(holders); ++copyset_id) {
+    // A copyset that no map lists takes its size and its substitutes from an earlier one.
+    proto::Copyset copyset = select_members(map, map.copysets(copyset_id % listed_count),
+                                            std::move(holders[copyset_id]));
+    *(copyset_id < listed_count ? map.mutable_copysets(copyset_id) : map.add_copysets()) =
+        std::move(copyset);
+  }
+  return map;
+}
+
+}  // namespace capfs
