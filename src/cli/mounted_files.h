@@ -12,7 +12,7 @@ using FileVisitor = std::function<Result<void>(const std::filesystem::path&)>;
 
 // Visits `path`, or the regular files below it, and follows no symbolic link below it. Prints each
 // error and continues. Fails at the end with the count of paths that could not be `participle`.
-// Ignores names that vanish during the walk.
+// Ignores files that are removed during the walk, and may visit a renamed one twice.
 Result<void> visit_mounted_files(const std::filesystem::path& path, std::string_view participle,
                                  const FileVisitor& visit_file);
 

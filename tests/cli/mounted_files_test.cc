@@ -23,5 +23,36 @@ TEST_F(MountedFilesTest, WalkIgnoresNamesThatVanishButNotAMissingArgument) {
   EXPECT_FALSE(visit_mounted_files(get_path(1, "tree"), "recovered", remove_and_recover));
 }
 
+class RenamedTreeTest : public MountTest {
+ protected:
+  // Renames `source` to `destination` during the first visit.
+  Result<void> flush_during_rename(const std::string& source, const std::string& destination) {
+    std::filesystem::create_directories(get_path(0, "tree/staging"));
+    for (const std::string& name : expected_names)
+      write_file(get_path(0, "tree/staging/" + name), "");
+    bool is_renamed = false;
+    return visit_mounted_files(
+        get_path(1, "tree"), "flushed", [&](const std::filesystem::path& path) -> Result<void> {
+          if (!std::exchange(is_renamed, true))
+            std::filesystem::rename(get_path(0, source), get_path(0, destination));
+          CAPFS_RETURN_IF_ERROR(flush_file(path));
+          flushed_names.insert(path.filename());
+          return {};
+        });
+  }
+
+  const std::set<std::string> expected_names{"a", "b", "c"};
+  std::set<std::string> flushed_names;
+};
+
+TEST_F(RenamedTreeTest, WalkVisitsTheFilesOfARenamedDirectory) {
+  EXPECT_OK(flush_during_rename("tree/staging", "tree/final"));
+  EXPECT_EQ(flushed_names, expected_names);
+}
+
+TEST_F(RenamedTreeTest, WalkFailsIfItsRootIsRenamed) {
+  EXPECT_FALSE(flush_during_rename("tree", "other"));
+}
+
 }  // namespace
 }  // namespace capfs
