@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/shard_placement.h"
 #include "rpc/leader_retry.h"
 
 namespace capfs {
@@ -32,6 +33,7 @@ class EnforcementPoll {
     const ClusterConfig& config = caller_.get_config();
     std::vector<Task<>> polls;
     for (ShardId shard_id = 0; shard_id < config.shard_count; ++shard_id) {
+      if (is_shard_unformed(config, shard_id)) continue;  // It has no session.
       auto leader = std::make_shared<LeaderClient>(caller_.get_endpoint(), config, shard_id);
       polls.push_back(poll_until_confirmed(fmt::format("shard {}", shard_id), [this, leader] {
         return leader->call<proto::Revocations>(request_, {.timeout = kCallTimeout});

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/shard_placement.h"
 #include "base/text.h"
 #include "metadata/backup/member_selection.h"
 #include "protocol/collection_lease.h"
@@ -425,8 +426,11 @@ Task<Result<void>> set_collection_paused(Administrator* administrator, bool is_p
   // formed yet is covered by that.
   const ClusterConfig& config = administrator->get_config();
   if (!is_paused) {
-    CAPFS_CO_RETURN_IF_ERROR(
-        co_await administrator->run_on_shards(change_other_shard, config.shard_count - 1));
+    std::vector<Task<Result<void>>> changes;
+    for (ShardId index = 0; index + 1 < config.shard_count; ++index) {
+      if (!is_shard_unformed(config, index + 1)) changes.push_back(change_other_shard(index));
+    }
+    CAPFS_CO_RETURN_IF_ERROR(co_await administrator->run_concurrently(std::move(changes)));
     co_return co_await administer_shard(administrator, kRootShardId, request);
   }
   CAPFS_CO_RETURN_IF_ERROR(co_await administer_shard(administrator, kRootShardId, request));
