@@ -1,5 +1,7 @@
+#include <fcntl.h>
 #include <fmt/ranges.h>
 
+#include "base/file_descriptor.h"
 #include "base/text.h"
 #include "base/whole_file.h"
 #include "cli/access_calls.h"
@@ -70,6 +72,14 @@ std::string describe_loss(const std::filesystem::path& path, const RecoveryResul
                      fmt::join(ranges, ", "));
 }
 
+// recover_file() needs a writable descriptor, which a running program does not permit.
+bool is_complete_running_program(const std::filesystem::path& path) {
+  if (std::error_code ignored_error; !std::filesystem::is_regular_file(path, ignored_error))
+    return false;
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CLOEXEC));
+  return !file.is_open() && errno == ETXTBSY && flush_file(path).has_value();
+}
+
 Result<void> run_recover(const RecoverOptions& options) {
   std::error_code ignored_error;  // recover_file() reports it.
   if (!options.is_recursive && std::filesystem::is_directory(options.path, ignored_error)) {
@@ -79,6 +89,7 @@ Result<void> run_recover(const RecoverOptions& options) {
   size_t recovered_count = 0;
   CAPFS_RETURN_IF_ERROR(visit_mounted_files(
       options.path, "recovered", [&](const std::filesystem::path& path) -> Result<void> {
+        if (is_complete_running_program(path)) return {};
         CAPFS_ASSIGN_OR_RETURN(const RecoveryResult result,
                                recover_file(path, /*may_remove=*/true));
         if (result.lost_ranges.empty()) return {};
