@@ -54,6 +54,12 @@ void wait_for_termination() {
   ::sigwait(&signals, &signal_number);
 }
 
+bool wait_for_termination(Duration timeout) {
+  const sigset_t signals = get_termination_signals();
+  const timespec limit{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s) / 1ns};
+  return ::sigtimedwait(&signals, nullptr, &limit) > 0;
+}
+
 void request_termination() { ::kill(::getpid(), SIGTERM); }
 
 std::string get_host_name() {

@@ -28,6 +28,8 @@ void initialize_process();
 void block_termination_signals();
 // Blocks until SIGTERM or SIGINT arrives, or until request_termination() is called.
 void wait_for_termination();
+// Returns false if no termination signal has arrived after at most `timeout`.
+bool wait_for_termination(Duration timeout);
 // Sends SIGTERM to this process. Thread-safe.
 void request_termination();
 

@@ -1,6 +1,8 @@
 #include <fmt/chrono.h>
 #include <spdlog/spdlog.h>
 
+#include <mutex>
+
 #include "cli/cluster_status.h"
 #include "cli/commands.h"
 #include "cli/common_options.h"
@@ -17,6 +19,7 @@ using Json = nlohmann::ordered_json;
 constexpr uint16_t kDefaultPort = 9479;
 // Bounds the load that any number of viewers put on the cluster.
 constexpr Duration kReportLifetime = 3s;
+constexpr Duration kTopologyReloadInterval = 2s;
 constexpr Duration kActivityInterval = 1s;
 constexpr uint32_t kActivityRowCount = 10;
 
@@ -45,17 +48,24 @@ Json query_report(RpcCaller& caller) {
       {"top", leader_count > 0 ? query_top(caller, kActivityInterval, kActivityRowCount) : Json()}};
 }
 
-// Queries the cluster only when a request arrives.
+// Queries the status only when a request arrives.
 class StatusSite {
  public:
   explicit StatusSite(RpcCaller& caller) : caller_(caller) {}
 
   Result<HttpDocument> get_document(std::string_view path) {
+    const std::scoped_lock lock(mutex_);
     if (path == "/")
       return HttpDocument{"text/html; charset=utf-8", render_status_page(get_report())};
     if (path == "/status.json")
       return HttpDocument{"application/json", get_report().dump(2) + "\n"};
     return make_error(ErrorCode::kNotFound, "the paths are / and /status.json");
+  }
+
+  // All metadata servers may be replaced between two requests.
+  void reload_topology() {
+    const std::scoped_lock lock(mutex_);
+    std::ignore = caller_.reload_config();
   }
 
  private:
@@ -67,6 +77,7 @@ class StatusSite {
     return report_;
   }
 
+  std::mutex mutex_;
   RpcCaller& caller_;
   Json report_;
   TimePoint expiry_time_ = TimePoint::min();
@@ -82,7 +93,7 @@ Result<void> run_status_page(const StatusPageOptions& options) {
       HttpServer::start(options.listen_address.value_or(Address{"127.0.0.1", kDefaultPort}),
                         std::bind_front(&StatusSite::get_document, &site)));
   spdlog::info("serving the status page on http://{}/", server->get_address().format());
-  wait_for_termination();
+  while (!wait_for_termination(kTopologyReloadInterval)) site.reload_topology();
   return {};
 }
 
