@@ -139,7 +139,8 @@ class DataServerImplementation final : public DataServer {
       CAPFS_CO_RETURN_IF_ERROR(co_await identity_->accept_restore(
           request.restore().origin_incarnation(), request.restore().time_ns(),
           request.incarnation(),
-          restored_shard_count != 0 ? restored_shard_count : request.shard_count()));
+          restored_shard_count != 0 ? restored_shard_count : request.shard_count(),
+          store_->get_chunk_count() != 0));
     }
     CAPFS_CO_RETURN_IF_ERROR(co_await identity_->bind_shard(kRootShardId, request.incarnation()));
     if (request.map_version() < identity_->get_fence_map_version()) {

@@ -122,13 +122,16 @@ Task<Result<void>> DiskIdentity::bind_shard(ShardId shard_id, uint64_t incarnati
 
 Task<Result<void>> DiskIdentity::accept_restore(uint64_t origin_incarnation,
                                                 int64_t restore_time_ns, uint64_t root_incarnation,
-                                                uint32_t shard_count) {
+                                                uint32_t shard_count, bool has_chunks) {
   const Semaphore::Permit lock = co_await update_lock_.acquire();
   if (restore_time_ns <= state_.restore_time_ns()) co_return {};
   proto::DataDiskIdentity state = state_;
   if (has_other_root(root_incarnation)) {
-    if (state.origin_incarnation() != origin_incarnation && has_other_root(origin_incarnation))
-      co_return {};
+    if (state.origin_incarnation() != origin_incarnation && has_other_root(origin_incarnation)) {
+      if (has_chunks) co_return {};
+      // An empty disk binds to any metadata servers, also to those of an abandoned restore.
+      state.clear_shards();
+    }
     // A shard that was added later would assign the IDs of this disk's chunks again.
     for (const auto& shard : state.shards()) {
       if (shard.shard_id() < shard_count) continue;

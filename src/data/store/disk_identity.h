@@ -24,11 +24,13 @@ class DiskIdentity {
   // Succeeds once the disk is durably bound to `incarnation`. Fails with kInvalidArgument if it is
   // bound to another one.
   Task<Result<void>> bind_shard(ShardId shard_id, uint64_t incarnation);
-  // Releases the bindings and the fence, if the restore is a newer one of this disk's file system.
+  // Releases the bindings and the fence, if the restore is a newer one of this disk's file system
+  // or if not `has_chunks`.
   // Fails with kInvalidArgument if the disk has been used by a shard that is not below
   // `shard_count`.
   Task<Result<void>> accept_restore(uint64_t origin_incarnation, int64_t restore_time_ns,
-                                    uint64_t root_incarnation, uint32_t shard_count);
+                                    uint64_t root_incarnation, uint32_t shard_count,
+                                    bool has_chunks);
   // Succeeds once a fence of at least `map_version` is durable.
   Task<Result<void>> raise_fence(uint64_t map_version);
   // Rewrites the stored copies unless all are intact.
