@@ -61,7 +61,6 @@ struct RecoverOptions {
 
 std::string describe_loss(const std::filesystem::path& path, const RecoveryResult& result) {
   if (path.filename() == kLostCreatesName) return "its directory may have lost new files";
-  if (result.is_removed) return "none of its data was saved";
   std::vector<std::string> ranges;
   for (const proto::ByteRange& range : result.lost_ranges.serialize()) {
     ranges.push_back(range.end() == kUnboundedEnd
@@ -91,8 +90,15 @@ Result<void> run_recover(const RecoverOptions& options) {
       options.path, "recovered", [&](const std::filesystem::path& path) -> Result<void> {
         if (is_complete_running_program(path)) return {};
         CAPFS_ASSIGN_OR_RETURN(const RecoveryResult result,
-                               recover_file(path, /*may_remove=*/true));
+                               recover_file(path, /*requires_synced_size=*/true));
         if (result.lost_ranges.empty()) return {};
+        if (result.is_refused) {
+          return make_error(
+              ErrorCode::kLostWrite,
+              "{0} stays incomplete: only its size of {1} bytes was saved. Remove it, "
+              "or accept zeros with `truncate -s 0` and then `truncate -s {1}`",
+              escape_bytes(path.native()), result.saved_size);
+        }
         fmt::print("{} {}: {}\n", result.is_removed ? "Removed" : "Recovered",
                    escape_bytes(path.native()), describe_loss(path, result));
         ++recovered_count;

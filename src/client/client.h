@@ -111,15 +111,15 @@ struct LockRequest {
 
 struct RecoveryRequest {
   InodeId inode_id = 0;
-  // If set, this entry of the file is removed if the file has no saved data.
-  InodeId parent_id = 0;
-  std::string name;
+  // Leaves a file incomplete if it would consist only of zeros, up to a size without a known sync.
+  bool requires_synced_size = false;
 };
 
 struct RecoveryResult {
   RangeSet lost_ranges;  // Empty if the file was complete.
   uint64_t saved_size = 0;
-  bool is_removed = false;
+  bool is_removed = false;  // Only the marker of lost creates is removed.
+  bool is_refused = false;  // See RecoveryRequest::requires_synced_size.
 };
 
 struct DirectoryPage {

@@ -66,21 +66,13 @@ Result<double> read_mount_metric(const std::filesystem::path& path, const std::s
   return message.value;
 }
 
-Result<RecoveryResult> recover_file(const std::filesystem::path& path, bool may_remove) {
+Result<RecoveryResult> recover_file(const std::filesystem::path& path, bool requires_synced_size) {
   fuse::RecoverMessage message{};
-  if (may_remove) {
-    std::error_code error;
-    const std::filesystem::path target = std::filesystem::canonical(path, error);
-    struct stat parent{};
-    if (error || stat(target.parent_path().c_str(), &parent) != 0) {
-      return make_system_error(error ? error.value() : errno,
-                               fmt::format("cannot resolve \"{}\"", escape_bytes(path.native())));
-    }
-    message.parent_id = parent.st_ino;
-    target.filename().native().copy(message.name.data(), kMaxNameLength);
-  }
+  message.requires_synced_size = requires_synced_size ? 1 : 0;
   CAPFS_RETURN_IF_ERROR(send_command(path, O_WRONLY, fuse::kRecoverCommand, &message));
-  RecoveryResult result{.saved_size = message.saved_size, .is_removed = message.is_removed != 0};
+  RecoveryResult result{.saved_size = message.saved_size,
+                        .is_removed = message.is_removed != 0,
+                        .is_refused = message.is_refused != 0};
   for (const auto& [begin, end] : std::span(message.lost_ranges).first(message.lost_range_count)) {
     result.lost_ranges.add(begin, end);
   }

@@ -21,8 +21,9 @@ Result<double> read_mount_metric(const std::filesystem::path& path, const std::s
                                  const Metrics::Labels& labels = {});
 
 // Accepts the last committed version of the regular file `path`, which the caller must be permitted
-// to write. With `may_remove`, removes the file instead if it has no saved data.
-Result<RecoveryResult> recover_file(const std::filesystem::path& path, bool may_remove = false);
+// to write. See RecoveryRequest for `requires_synced_size`.
+Result<RecoveryResult> recover_file(const std::filesystem::path& path,
+                                    bool requires_synced_size = false);
 
 // Commits the writes that any client has buffered for the regular file `path`. Fails if the file is
 // incomplete.

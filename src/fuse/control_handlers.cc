@@ -5,8 +5,6 @@
 #include <cstring>
 #include <sstream>
 
-#include "fuse/caller_rights.h"
-
 namespace capfs::fuse {
 namespace {
 
@@ -63,16 +61,10 @@ HandlerTask ControlHandlers::run_command(Request* request, NodePointer node, Fil
 HandlerTask ControlHandlers::recover_file(Request* request, InodeId inode_id,
                                           std::string input) const {
   auto message = parse_message<RecoverMessage>(input);
-  message.name.back() = '\0';
-  if (message.parent_id != 0) {
-    const CallerRights caller(context_.loop, context_.client, *request);
-    CAPFS_CO_ASSIGN_OR_RETURN(const bool can_remove,
-                              co_await caller.can_remove_entry(message.parent_id, inode_id));
-    if (!can_remove) message.parent_id = 0;
-  }
+  const RecoveryRequest recovery{inode_id, message.requires_synced_size != 0};
   CAPFS_CO_ASSIGN_OR_RETURN(const RecoveryResult result,
-                            co_await context_.client.recover(
-                                RecoveryRequest(inode_id, message.parent_id, message.name.data())));
+                            co_await context_.client.recover(recovery));
+  message.is_refused = result.is_refused ? 1 : 0;
   message.saved_size = result.saved_size;
   message.is_removed = result.is_removed ? 1 : 0;
   message.lost_range_count = 0;

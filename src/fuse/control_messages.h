@@ -30,10 +30,10 @@ struct MetricValueMessage {
 
 // A RecoveryRequest for the descriptor's file, and its RecoveryResult.
 struct RecoverMessage {
-  uint64_t parent_id;                         // In.
-  std::array<char, kMaxNameLength + 1> name;  // In, with a null byte at its end.
   uint64_t saved_size;
+  uint32_t requires_synced_size;  // In.
   uint32_t is_removed;
+  uint32_t is_refused;
   uint32_t lost_range_count;
   std::array<std::array<uint64_t, 2>, kMaxIncompleteRanges> lost_ranges;
 };

@@ -72,7 +72,8 @@ TEST_F(StormTest, WriterPausedDuringFlushCannotCommitLater) {
   EXPECT_EQ(get_errno(fsync(writer.get())), EIO);
   EXPECT_EQ(read_file(get_path(0)), tl::unexpected(EIO));
   EXPECT_OK(run_capfs({"recover", get_path(1)}).check_success());
-  EXPECT_FALSE(std::filesystem::exists(get_path(0)) || std::filesystem::exists(get_path(1)));
+  EXPECT_EQ(read_file(get_path(0)), "");
+  EXPECT_EQ(read_file(get_path(1)), "");
 }
 
 }  // namespace

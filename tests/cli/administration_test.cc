@@ -126,8 +126,9 @@ TEST_F(AdministrationTest, RecoverAcceptsLastCommittedVersion) {
 
   EXPECT_TRUE(has_failed_with(run_capfs({"recover", directory}), kFailureStatus, "--recursive"));
   EXPECT_EQ(run_capfs({"recover", directory / "unsaved"}).output,
-            "Removed " + (directory / "unsaved").native() + ": none of its data was saved\n");
-  EXPECT_FALSE(fs::exists(directory / "unsaved"));
+            "Recovered " + (directory / "unsaved").native() +
+                ": kept 0 bytes, and may have lost writes at offsets 0 and later\n");
+  EXPECT_EQ(fs::file_size(directory / "unsaved"), 0);
   const std::string loss = ": kept 5 bytes, and may have lost writes at offsets 5 and later\n";
   EXPECT_EQ(run_capfs({"recover", directory / "first"}).output,
             "Recovered " + (directory / "first").native() + loss);

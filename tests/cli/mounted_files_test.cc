@@ -11,7 +11,7 @@ using MountedFilesTest = MountTest;
 TEST_F(MountedFilesTest, WalkIgnoresNamesThatVanishButNotAMissingArgument) {
   const FileVisitor remove_and_recover = [this](const std::filesystem::path& path) -> Result<void> {
     std::filesystem::remove_all(get_path(0, "tree"));
-    CAPFS_RETURN_IF_ERROR(recover_file(path, /*may_remove=*/true));
+    CAPFS_RETURN_IF_ERROR(recover_file(path, /*requires_synced_size=*/true));
     ADD_FAILURE() << path << " still exists";
     return {};
   };

@@ -11,92 +11,98 @@ class RecoveryTest : public ShardedFixture {
   // Returns the request for "/1/file" after its writer has died with a buffered write.
   RecoveryRequest lose_write(uint64_t offset, std::string data) {
     write_range(get_writer(), open_file(get_writer(), path, true), offset, std::move(data));
-    RecoveryRequest request{get_inode_id(path), get_parent_id(path), get_name(path)};
+    RecoveryRequest request{.inode_id = get_inode_id(path), .requires_synced_size = true};
     get_writer().get_host().cut_power();
     return request;
   }
   Result<RecoveryResult> recover_file(const RecoveryRequest& request) {
     return get_reader().run(get_reader().get_client().recover(request));
   }
-  void expect_removal(const RecoveryRequest& request) {
-    EXPECT_TRUE(recover_file(request).value().is_removed);
-    EXPECT_ERROR(read_file(get_reader(), path), ErrorCode::kNotFound);
+  void expect_refusal(const RecoveryRequest& request) {
+    EXPECT_TRUE(recover_file(request).value().is_refused);
+    EXPECT_ERROR(read_file(get_reader(), path), ErrorCode::kLostWrite);
+  }
+  void expect_zeros(const RecoveryRequest& request, size_t size) {
+    EXPECT_OK(recover_file(request));
+    ASSERT_TRUE(has_content(read_file(get_reader(), path), std::string(size, '\0')));
+    EXPECT_EQ(get_reader().run(get_reader().stat_path(path))->modification_time().seconds(),
+              kRecoveredFileSeconds);
+  }
+  FileHandle create_sparse_file(const std::string& file_path) {
+    const FileHandle handle = open_file(get_writer(), file_path, true);
+    EXPECT_OK(get_writer().run(get_writer().truncate_path(file_path, 4)));
+    return handle;
   }
 
   const std::string path = "/1/file";
 };
 
-TEST_F(RecoveryTest, RemovesNewFile) { expect_removal(lose_write(0, "lost")); }
+TEST_F(RecoveryTest, KeepsNewFileAndMakesItOld) { expect_zeros(lose_write(0, "lost"), 0); }
 
-TEST_F(RecoveryTest, RemovesFileOfWhichOnlyTheSizeWasSaved) {
-  get_writer().get_client().close(open_file(get_writer(), path, true));
-  ASSERT_OK(get_writer().run(get_writer().truncate_path(path, 4)));
-  expect_removal(lose_write(0, "lost"));
-}
-
-TEST_F(RecoveryTest, RemovesOpenFileOfWhichOnlyTheSizeWasSaved) {
-  open_file(get_writer(), path, true);
-  ASSERT_OK(get_writer().run(get_writer().truncate_path(path, 4)));
-  expect_removal(lose_write(0, "lost"));
-}
-
-TEST_F(RecoveryTest, RemovesEmptyFileThatWasOnlyClosed) {
-  get_writer().get_client().close(open_file(get_writer(), path, true));
+TEST_F(RecoveryTest, RefusesFileOfWhichOnlyTheSizeWasSaved) {
+  get_writer().get_client().close(create_sparse_file(path));
   get_world().advance_time(10s);
-  expect_removal(lose_write(0, "lost"));
+  expect_refusal(lose_write(0, "lost"));
+}
+
+TEST_F(RecoveryTest, RefusesOpenFileOfWhichOnlyTheSizeWasSaved) {
+  create_sparse_file(path);
+  expect_refusal(lose_write(0, "lost"));
+}
+
+TEST_F(RecoveryTest, KeepsEmptyFileThatSyncfsHasSavedAfterARevoke) {
+  get_writer().get_client().close(open_file(get_writer(), path, true));
+  ASSERT_OK(get_reader().run(get_reader().truncate_path(path, 0)));
+  ASSERT_OK(get_writer().run(get_writer().get_client().sync_all()));
+  expect_zeros(lose_write(0, "lost"), 0);
 }
 
 TEST_F(RecoveryTest, KeepsFileThatWasSyncedWhileEmpty) {
   save_file(get_writer(), path, "");
-  EXPECT_FALSE(recover_file(lose_write(0, "lost")).value().is_removed);
-  EXPECT_TRUE(has_content(read_file(get_reader(), path), ""));
+  expect_zeros(lose_write(0, "lost"), 0);
 }
 
-TEST_F(RecoveryTest, KeepsEmptyFilesThatSyncfsHasSaved) {
-  get_writer().get_client().close(open_file(get_writer(), "/1/closed", true));
-  open_file(get_writer(), path, true);
+TEST_F(RecoveryTest, KeepsSparseFilesThatSyncfsHasSaved) {
+  get_writer().get_client().close(create_sparse_file("/1/closed"));
+  create_sparse_file(path);
   get_world().advance_time(10s);
   ASSERT_OK(get_writer().run(get_writer().get_client().sync_all()));
-  const RecoveryRequest closed{get_inode_id("/1/closed"), get_parent_id(path), "closed"};
+  const RecoveryRequest closed{.inode_id = get_inode_id("/1/closed"), .requires_synced_size = true};
   write_range(get_writer(), open_file(get_writer(), "/1/closed", true), 0, "lost");
-  EXPECT_FALSE(recover_file(lose_write(0, "lost")).value().is_removed);
-  EXPECT_FALSE(recover_file(closed).value().is_removed);
+  expect_zeros(lose_write(0, "lost"), 4);
+  EXPECT_FALSE(recover_file(closed).value().is_refused);
 }
 
-TEST_F(RecoveryTest, KeepsEmptyFileThatWasRenamed) {
-  open_file(get_writer(), "/1/temporary", true);
+TEST_F(RecoveryTest, KeepsSparseFileThatWasRenamed) {
+  create_sparse_file("/1/temporary");
   ASSERT_OK(get_writer().run(get_writer().rename_path("/1/temporary", path)));
-  EXPECT_FALSE(recover_file(lose_write(0, "lost")).value().is_removed);
+  expect_zeros(lose_write(0, "lost"), 4);
 }
 
-TEST_F(RecoveryTest, KeepsEmptyFileWhoseDirectoryWasRenamed) {
-  open_file(get_writer(), path, true);
+TEST_F(RecoveryTest, KeepsSparseFileWhoseDirectoryWasRenamed) {
+  create_sparse_file(path);
   ASSERT_OK(get_writer().run(get_writer().rename_path("/1", "/moved")));
   ASSERT_OK(get_writer().run(get_writer().rename_path("/moved", "/1")));
-  EXPECT_FALSE(recover_file(lose_write(0, "lost")).value().is_removed);
+  expect_zeros(lose_write(0, "lost"), 4);
 }
 
-TEST_F(RecoveryTest, KeepsEmptyFileWhoseDirectoryWasSynced) {
-  open_file(get_writer(), path, true);
+TEST_F(RecoveryTest, KeepsSparseFileWhoseDirectoryWasSynced) {
+  create_sparse_file(path);
   ASSERT_OK(get_writer().run(get_writer().get_client().sync_directory(get_parent_id(path))));
-  EXPECT_FALSE(recover_file(lose_write(0, "lost")).value().is_removed);
+  expect_zeros(lose_write(0, "lost"), 4);
 }
 
-TEST_F(RecoveryTest, RemovesSyncedEmptyFileThatWasTruncatedAgain) {
+TEST_F(RecoveryTest, RefusesSyncedFileThatWasTruncatedAndSizedAgain) {
   save_file(get_writer(), path, "");
   ASSERT_OK(get_writer().run(get_writer().truncate_path(path, 0)));
-  expect_removal(lose_write(0, "lost"));
+  create_sparse_file(path);
+  expect_refusal(lose_write(0, "lost"));
 }
 
-TEST_F(RecoveryTest, RemovesTruncatedFileOfAnotherShardAndInvalidatesItsEntry) {
+TEST_F(RecoveryTest, KeepsTruncatedFileOfAnotherShard) {
   add_file(path, /*shard_id=*/2);
   ASSERT_OK(get_writer().run(get_writer().truncate_path(path, 0)));
-  const RecoveryRequest request = lose_write(0, "lost");
-  const auto entry =
-      get_reader().run(get_reader().get_client().look_up(request.parent_id, request.name));
-  expect_removal(request);
-  EXPECT_THAT(get_reader().get_kernel_cache().invalidations,
-              testing::Contains(std::pair(entry.value().name_id, kName)));
+  expect_zeros(lose_write(0, "lost"), 0);
 }
 
 TEST_F(RecoveryTest, KeepsSavedDataReportsTheLossAndMakesTheFileOld) {
@@ -122,7 +128,7 @@ TEST_F(RecoveryTest, KeepsFileThatHasReplacedTheLostOne) {
   SimulatedClient& other = cluster->get_client(2);
   save_file(other, "/1/temporary", "rebuilt");
   ASSERT_OK(other.run(other.rename_path("/1/temporary", path)));
-  EXPECT_ERROR(recover_file(request), ErrorCode::kBusy);
+  EXPECT_OK(recover_file(request));
   EXPECT_TRUE(has_content(read_file(get_reader(), path), "rebuilt"));
 }
 

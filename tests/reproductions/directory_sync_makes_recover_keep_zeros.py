@@ -2,7 +2,7 @@
 """A linker sizes its output and writes it. Another job calls fsync on the mount's root, and the daemon dies.
 
 None of the output's data was saved, and nobody synced it or its directory.
-Correct: `capfs recover` removes the file, or the file has the written bytes.
+Correct: `capfs recover` fails and the file stays unreadable, or the file has the written bytes.
 With WITHOUT_TRIGGER=1, the other job calls no fsync.
 """
 import os
@@ -24,10 +24,11 @@ def check_behavior(cluster: Cluster) -> Result:
     cluster.stop_process("client-0", signal.SIGKILL)
     get_outcome(os.close, descriptor)
     cluster.start_process("client-0")
-    print(run_command(CAPFS, "recover", reader / "job/build/output").stdout, end="")
+    status = run_command(CAPFS, "recover", reader / "job/build/output", check=False).returncode
     content = get_outcome((reader / "job/build/output").read_bytes)
     actual = content if isinstance(content, str) else f"size={len(content)} zero_count={content.count(0)}"
-    return Result(content in ("ENOENT", CONTENT), "ENOENT or the written bytes", actual)
+    return Result(content == (CONTENT if status == 0 else "EIO"), "a refusal and EIO, or the written bytes",
+                  f"status={status} {actual}")
 
 
 run_reproduction(check_behavior)

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB8
 """A job creates an empty file and 5,000 others, and calls syncfs(). It then writes to the first, and its client dies.
 
 Correct: `capfs recover` keeps that file. WITHOUT_TRIGGER=1 omits the other files.

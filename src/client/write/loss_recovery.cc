@@ -5,10 +5,11 @@
 namespace capfs {
 namespace {
 
-// A linker sets the size before it writes, so the size alone is no saved data.
-bool has_saved_data(const proto::Attributes& file) {
-  return file.allocated_bytes() > 0 || file.is_synced() ||
-         !RangeSet(file.incomplete_ranges()).contains(0, std::max<uint64_t>(file.size(), 1));
+// A linker sets the size before it writes. `is_synced` misses some syncs, so this is only a reason
+// for a refusal, and never for a removal.
+bool has_only_unsynced_size(const proto::Attributes& file) {
+  return file.size() > 0 && file.allocated_bytes() == 0 && !file.is_synced() &&
+         RangeSet(file.incomplete_ranges()).contains(0, file.size());
 }
 
 proto::RemoveOperation make_removal(InodeId parent_id, std::string_view name) {
@@ -37,16 +38,21 @@ Task<Result<RecoveryResult>> LossRecovery::recover_file(RecoveryRequest request)
                         .saved_size = file.size()};
   if (result.lost_ranges.empty()) co_return result;
 
-  // Among regular files, only the marker of lost creates has a parent.
-  if (file.parent_id() != 0 && request.parent_id == 0) {
-    request.parent_id = file.parent_id();
-    request.name = kLostCreatesName;
+  // Among regular files, only the marker of lost creates and its hard links have a parent.
+  if (file.parent_id() != 0 && file.allocated_bytes() == 0 && !inode->writes.has_intent()) {
+    const Result<EntryResult> entry =
+        co_await names_.look_up(file.parent_id(), std::string(kLostCreatesName));
+    if (!has_error(entry, ErrorCode::kStaleInode)) CAPFS_CO_RETURN_IF_ERROR(entry);
+    result.is_removed =
+        entry && entry->attributes && entry->attributes->inode_id() == file.inode_id();
   }
-  result.is_removed =
-      request.parent_id != 0 && !has_saved_data(file) && !inode->writes.has_intent();
-  CAPFS_CO_RETURN_IF_ERROR(
-      co_await (result.is_removed ? remove_unchanged_file(request.parent_id, request.name, file)
-                                  : names_.clear_incomplete_ranges(inode)));
+  if (result.is_removed) {
+    CAPFS_CO_RETURN_IF_ERROR(
+        co_await remove_unchanged_file(file.parent_id(), std::string(kLostCreatesName), file));
+    co_return result;
+  }
+  result.is_refused = request.requires_synced_size && has_only_unsynced_size(file);
+  if (!result.is_refused) CAPFS_CO_RETURN_IF_ERROR(co_await names_.clear_incomplete_ranges(inode));
   co_return result;
 }
 

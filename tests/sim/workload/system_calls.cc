@@ -157,8 +157,8 @@ Task<> SystemCalls::rename_entry(EntryName source, EntryName destination, bool i
 
 Task<> SystemCalls::recover_file(InodeId inode_id, EntryName entry) {
   Operation& operation = start_operation({.kind = kRecover, .inode_id = inode_id, .entry = entry});
-  const Result<RecoveryResult> result = co_await run_name_change(
-      &operation, client_.recover({inode_id, entry.parent_id, entry.name}));
+  const Result<RecoveryResult> result =
+      co_await run_name_change(&operation, client_.recover({.inode_id = inode_id}));
   operation.has_removed_file = result && result->is_removed;
   if (operation.has_removed_file) recorder_.count_probe("files removed by recover");
   recorder_.finish_operation(operation, result);

@@ -30,7 +30,7 @@ class SystemCalls {
   Task<> link_inode(InodeId inode_id, EntryName entry);
   Task<> remove_entry(EntryName entry, bool is_directory);
   Task<> rename_entry(EntryName source, EntryName destination, bool is_exchange);
-  // With an `entry`, removes a file that has no saved data.
+  // Removes `entry` if it is the marker of lost creates.
   Task<> recover_file(InodeId inode_id, EntryName entry = {});
 
   Task<std::optional<Descriptor>> open_file(InodeId inode_id, bool is_writable);
