@@ -138,15 +138,38 @@ TEST_F(SubtreeTest, DirectoryThatIsMovedOutIsRefusedAndOneThatIsMovedInIsAllowed
   EXPECT_TRUE(has_content(read_file(get_member(), "/back/later"), "secret"));
 }
 
-TEST_F(SubtreeTest, FileThatIsMovedOutStaysOpenOnlyForTheSession) {
+TEST_F(SubtreeTest, OpenFileThatIsMovedOutIsRefusedUntilItReturns) {
   const FileHandle handle = open_file(get_member(), "/inside", false);
+  for (const char* outside_path : {"/1/outside", "/2/outside"}) {
+    ASSERT_OK(get_writer().run(rename_path(get_writer(), "/1/team/inside", outside_path)));
+    save_file(get_writer(), "/1/team/inside", "another file");
+    EXPECT_ERROR(run(get_member().read_range(handle, 0, 99)), kStale);
+    EXPECT_ERROR(run(link_path(get_member(), outside_path, "/1/team/kept")), kStale);
+    ASSERT_OK(get_writer().run(rename_path(get_writer(), outside_path, "/1/team/inside")));
+    EXPECT_TRUE(has_content(run(get_member().read_range(handle, 0, 99)), "/1/team/inside"));
+  }
   ASSERT_OK(get_writer().run(rename_path(get_writer(), "/1/team/inside", "/2/outside")));
-  save_file(get_writer(), "/1/team/inside", "another file");
-  wait_for_cache_expiry();
-  EXPECT_TRUE(has_content(run(get_member().read_range(handle, 0, 99)), "/1/team/inside"));
-  EXPECT_ERROR(run(link_path(get_member(), "/2/outside", "/1/team/kept")), kStale);
   get_client().abandon_sessions("test");
   EXPECT_ERROR(run(get_member().read_range(handle, 0, 99)), kStale);
+}
+
+TEST_F(SubtreeTest, OpenFileSurvivesAMoveInsideAndTheRemovalOfItsDirectory) {
+  const FileHandle handle = open_file(get_member(), "/inside", false);
+  ASSERT_OK(get_writer().run(rename_path(get_writer(), "/1/team/inside", "/1/team/jobs/moved")));
+  EXPECT_TRUE(has_content(run(get_member().read_range(handle, 0, 99)), "/1/team/inside"));
+  ASSERT_OK(get_writer().run(get_writer().remove_path("/1/team/jobs/moved")));
+  ASSERT_OK(get_writer().run(get_writer().remove_path("/1/team/jobs", /*is_directory=*/true)));
+  wait_for_cache_expiry();
+  EXPECT_TRUE(has_content(run(get_member().read_range(handle, 0, 99)), "/1/team/inside"));
+}
+
+TEST_F(SubtreeTest, OpenFileSurvivesWhileAnotherLinkIsInside) {
+  const FileHandle handle = open_file(get_member(), "/inside", false);
+  ASSERT_OK(get_writer().run(rename_path(get_writer(), "/1/team/inside", "/2/outside")));
+  ASSERT_OK(get_writer().run(link_path(get_writer(), "/2/outside", "/1/team/linked")));
+  EXPECT_TRUE(has_content(run(get_member().read_range(handle, 0, 99)), "/1/team/inside"));
+  ASSERT_OK(get_writer().run(rename_path(get_writer(), "/2/outside", "/1/outside")));
+  EXPECT_TRUE(has_content(run(get_member().read_range(handle, 0, 99)), "/1/team/inside"));
 }
 
 TEST_F(SubtreeTest, OpenFileSurvivesTheEndOfTheSession) {

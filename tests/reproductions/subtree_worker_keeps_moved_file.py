@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB36
 """A worker with a subtree certificate has a file open, which is then moved out of the subtree and overwritten.
 
 Correct: two leases later, the worker can neither read the new content nor commit a write.

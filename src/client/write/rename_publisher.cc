@@ -35,6 +35,7 @@ Task<Result<void>> RenamePublisher::rename(proto::RenameOperation operation) {
     CAPFS_CO_RETURN_IF_ERROR(
         co_await save_entry(operation.destination_parent_id(), operation.destination_name()));
   }
+  operation.set_records_parent(true);
   co_return co_await names_.rename(std::move(operation));
 }
 

@@ -227,6 +227,7 @@ class Planner {
     if (inode.link_count() >= kMaxLinkCount) return refuse_link(ErrorCode::kTooManyLinks);
     CAPFS_RETURN_IF_ERROR(set_entry(location, &inode));
     inode.set_link_count(inode.link_count() + 1);
+    inode.clear_moved_parent_id();
     add_subject(make_change(std::move(inode), Access::kChangeLinks));
     return {};
   }
@@ -277,8 +278,8 @@ class Planner {
     }
 
     if (!is_exchange) CAPFS_RETURN_IF_ERROR(set_entry(source, nullptr));
-    CAPFS_RETURN_IF_ERROR(move_child(source, destination));
-    if (is_exchange) return move_child(destination, source);
+    CAPFS_RETURN_IF_ERROR(move_child(source, destination, rename.records_parent()));
+    if (is_exchange) return move_child(destination, source, rename.records_parent());
     if (!destination.child) return {};
     // As in Linux, this error takes precedence over a mismatch of the types.
     CAPFS_ASSIGN_OR_RETURN(const bool replaces_ancestor, is_below(source, *destination.child));
@@ -292,7 +293,8 @@ class Planner {
   }
 
   // Makes `destination` name the child of `source`.
-  Result<void> move_child(const Location& source, const Location& destination) {
+  Result<void> move_child(const Location& source, const Location& destination,
+                          bool records_parent) {
     Attributes inode = *source.child;
     // A rename publishes a file, and its success tells the writer that the file is durable.
     if (!inode.incomplete_ranges().empty()) {
@@ -306,6 +308,10 @@ class Planner {
       }
       inode.set_parent_id(destination.parent.inode_id());
       plan_.moves_directory = true;
+    }
+    if (!is_directory(inode) && source.parent.inode_id() != destination.parent.inode_id()) {
+      const bool is_recorded = records_parent && inode.link_count() == 1;
+      inode.set_moved_parent_id(is_recorded ? destination.parent.inode_id() : 0);
     }
     plan_.inodes.push_back(make_change(std::move(inode), Access::kChangeLinks));
     return {};

@@ -112,6 +112,7 @@ TransactionPlan plan_transaction(const RecordSet& records, const proto::SessionR
     change.set_link_count_change(static_cast<int32_t>(
         inode.link_count() - records.get_inode(inode.inode_id())->link_count()));
     change.set_parent_id(inode.parent_id());
+    change.set_moved_parent_id(inode.moved_parent_id());
   }
 
   TransactionPlan result;
