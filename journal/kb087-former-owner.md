@@ -12,12 +12,15 @@
 
 **Tests:** `former_owner_keeps_owner_rights.py`, `previous_owner_keeps_rights.py`, `callers_without_ownership_keep_rights.py`, `CallerPermissionTest.OnlyTheOwner*`.
 
-**Remains:** through a descriptor that was open before the `chown`, the new owner's `fchmod` gets `EPERM` until an `fstat`. The kernel refuses it without a request.
-
 **A first version was incomplete:** the new owner of a directory still got `EPERM` in a fifth of the tries. Its lookup started the daemon's walk that caches the name, and the kernel then
 seems to have discarded the lookup's attributes. A directory with unconfirmed permissions is now cached only after a `GETATTR`. `new_owner_is_refused_during_entry_caching.py` tests that.
 
 **Regular files had the same gap,** as a test run by a model showed: the daemon makes the kernel discard a lookup's attributes if the file has grown or was mapped. A lookup that finds another owner now installs it
 before the reply (`new_owner_of_used_file_gets_eperm.py`). One attempt beside a background update of the size failed for about 1 of 40 files, so it makes up to eight, without that update.
 
-**Still open:** the root of a mount or bind mount is not looked up again, so its new owner gets `EPERM` until a `stat` (`new_owner_of_bind_mount_gets_eperm.py`).
+**Descriptors and bind mounts** cause no lookup, and the kernel refuses without a request. A mount that loses `kName` of a directory or an open file to a revoke now acquires it again behind the change.
+The `chown` then announces itself like a [move](moved-directories.md), and returns when those mounts have installed the owner, or after a fifth of the lease, at most 1 s.
+That costs a change of owner one more round trip, and a mount one request when another renames, links or removes a file that it has open.
+Tests: `new_owner_cannot_use_older_descriptor.py`, `new_owner_of_bind_mount_gets_eperm.py`.
+
+**Still open:** a mount without `kName` gets no announcement. That applies to its own root (`new_owner_of_mount_root_gets_eperm.py`), and after the end of a session.

@@ -24,6 +24,7 @@ CacheInvalidator::CacheInvalidator(EventLoop& loop, NodeKernel& kernel, NodeTabl
       nodes_(nodes),
       entries_(entries),
       watchdog_(watchdog),
+      call_timeout_(get_call_timeout(lease_duration)),
       pages_(loop, kernel, metrics,
              {.budget_bytes =
                   std::max<uint64_t>(lease_duration / 1ms, 100) * kPageBytesPerLeaseSecond / 1000,
@@ -60,6 +61,9 @@ void CacheInvalidator::observe_name_revoke(InodeId inode_id) {
 }
 
 Task<> CacheInvalidator::follow_move(InodeId directory_id, const std::string* name) {
+  if (*name == kOwnerAnnouncementName) {
+    return follower_->follow_owner(directory_id, &sizes_, &kernel_, call_timeout_);
+  }
   return follower_->follow_move(directory_id, *name);
 }
 

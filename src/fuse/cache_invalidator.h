@@ -56,6 +56,7 @@ class CacheInvalidator final : public KernelCache {
   NodeTable& nodes_;
   EntryCache& entries_;
   Watchdog& watchdog_;
+  const Duration call_timeout_;
   DirectoryFollower* follower_ = nullptr;
   std::function<void(std::optional<InodeId>)> page_loss_handler_;
   PageCache pages_;

@@ -8,6 +8,7 @@
 #include <iterator>
 #include <sstream>
 
+#include "fuse/directory_follower.h"
 #include "fuse/process_inspection.h"
 #include "protocol/set_id_bits.h"
 
@@ -96,7 +97,24 @@ Task<Result<AttributesResult>> CallerRights::set_attributes(
   }
   uint64_t capability_mask = changes_owner ? CAP_TO_MASK(CAP_CHOWN) : CAP_TO_MASK(CAP_FOWNER);
   if (operation.accepts_writer()) capability_mask |= CAP_TO_MASK(CAP_DAC_OVERRIDE);
+  if (operation.has_uid()) return change_owner(std::move(operation), capability_mask);
   return execute_change(&Client::set_attributes, std::move(operation), capability_mask);
+}
+
+Task<Result<AttributesResult>> CallerRights::change_owner(proto::SetAttributesOperation operation,
+                                                          uint64_t capability_mask) const {
+  const InodeId inode_id = operation.inode_id();
+  CAPFS_CO_ASSIGN_OR_RETURN(
+      const AttributesResult previous,
+      co_await client_.get_attributes(inode_id, /*needs_directory_times=*/false));
+  const bool has_new_owner = previous.attributes.uid() != operation.uid();
+  Result<AttributesResult> result =
+      co_await execute_change(&Client::set_attributes, std::move(operation), capability_mask);
+  if (!result || !has_new_owner) co_return result;
+  co_await client_.announce_move(inode_id, std::string(kOwnerAnnouncementName));
+  // A result is valid only until the next wait. The change has taken effect, so no error fails it.
+  Result<AttributesResult> current = co_await client_.get_attributes(inode_id);
+  co_return current ? std::move(current) : std::move(result);
 }
 
 Task<Result<AttributesResult>> CallerRights::set_attributes_as_owner(
@@ -116,22 +134,6 @@ Task<bool> CallerRights::is_group_member(uint32_t gid) const {
   if (gid == header_.gid) co_return true;
   co_return co_await run_offloaded(loop_, WorkKind::kCompute,
                                    std::bind_front(has_supplementary_group, header_.pid, gid));
-}
-
-Task<Result<bool>> CallerRights::can_remove_entry(InodeId parent_id, InodeId inode_id) const {
-  if (header_.uid == 0) co_return true;
-  CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult parent,
-                            co_await client_.get_attributes(parent_id));
-  CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult child,
-                            co_await client_.get_attributes(inode_id));
-  const proto::Attributes& directory = parent.attributes;
-  uint32_t required_bits = S_IWUSR | S_IXUSR;
-  if (directory.uid() != header_.uid) {
-    if ((directory.mode() & S_ISVTX) != 0 && child.attributes.uid() != header_.uid) co_return false;
-    const bool is_member = co_await is_group_member(directory.gid());
-    required_bits = is_member ? S_IWGRP | S_IXGRP : S_IWOTH | S_IXOTH;
-  }
-  co_return (directory.mode() & required_bits) == required_bits;
 }
 
 }  // namespace capfs::fuse

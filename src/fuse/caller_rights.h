@@ -21,12 +21,13 @@ class CallerRights {
       proto::SetAttributesOperation operation) const;
   Task<Result<void>> remove_entry(proto::RemoveOperation operation) const;
   Task<Result<void>> rename_entry(proto::RenameOperation operation) const;
-  // For a removal that the kernel has not checked. Considers no capability except that of user 0.
-  Task<Result<bool>> can_remove_entry(InodeId parent_id, InodeId inode_id) const;
   // False for a supplementary group of a hidden caller.
   Task<bool> is_group_member(uint32_t gid) const;
 
  private:
+  // Resumes when the other mounts that use the inode have given their kernels the new owner.
+  Task<Result<AttributesResult>> change_owner(proto::SetAttributesOperation operation,
+                                              uint64_t capability_mask) const;
   // Reads the caller's capabilities only after a refusal, and repeats the change if it has one of
   // `capability_mask`.
   template <typename Operation, typename Value>

@@ -17,6 +17,8 @@ constexpr Duration kMaxBackgroundDuration = 30s;
 // Another client's rename waits at most this long for a move that a local lock blocks.
 constexpr Duration kAnnouncementTimeout = 1s;
 constexpr Duration kProcessScanInterval = 500ms;
+// A release of kName without a revoke leaves its entry in open_files_without_name_.
+constexpr size_t kMaxOpenFileCount = 65536;
 constexpr size_t kMaxTaskCount = 2 * kMaxBackgroundNodeCount;
 
 }  // namespace
@@ -70,7 +72,38 @@ void DirectoryFollower::observe_name_revoke(InodeId inode_id) {
       })) {
     client_.request_move_announcement(inode_id);
   }
+  // A descriptor causes no further lookup, so only an announcement reveals a new owner.
+  if (open_files_without_name_.erase(inode_id) > 0) client_.request_move_announcement(inode_id);
   start_following(inode_id);
+}
+
+Task<> DirectoryFollower::follow_owner(InodeId inode_id, SizeSynchronizer* sizes,
+                                       NodeKernel* node_kernel, Duration timeout) {
+  if (tasks_.get_task_count() >= kMaxTaskCount) co_return;
+  const Promise<> completion(loop_);
+  tasks_.spawn(install_owner(inode_id, sizes, node_kernel, completion));
+  co_await completion.wait_for(timeout);
+}
+
+Task<> DirectoryFollower::install_owner(InodeId inode_id, SizeSynchronizer* sizes,
+                                        NodeKernel* node_kernel, Promise<> completion) {
+  // A concurrent lookup makes the kernel discard the attributes of an attempt.
+  constexpr int kMaxInstallationCount = 8;
+  for (const NodePointer& node : nodes_.get_inode_nodes(inode_id)) {
+    const auto current = co_await client_.get_attributes(inode_id, /*needs_directory_times=*/false);
+    if (!current || node->lookup_count == 0) continue;
+    node->set_permissions(get_permissions(current->attributes));
+    if (node->is_regular_file()) {
+      co_await sizes->install_permissions(node);
+      continue;
+    }
+    for (int count = 0; count < kMaxInstallationCount; ++count) {
+      const Result<KernelAttributes> cached = co_await node_kernel->get_attributes(node->id);
+      if (!cached || cached->permissions == node->permissions) break;
+      co_await node_kernel->install_attributes(node->id, {cached->size, node->permissions}, [] {});
+    }
+  }
+  completion.set_value();
 }
 
 Task<> DirectoryFollower::announce_move(InodeId directory_id, std::string name) {
@@ -105,6 +138,10 @@ Task<> DirectoryFollower::follow_announced_node(NodePointer node, std::string na
 
 void DirectoryFollower::observe_name_loss(InodeId inode_id) {
   if (!list_movable_nodes(inode_id).empty()) schedule_process_scan();
+  const NodePointer file = nodes_.find_file_node(inode_id);
+  if (!file || file->handles.readable_count + file->handles.writable_count == 0) return;
+  if (open_files_without_name_.size() >= kMaxOpenFileCount) open_files_without_name_.clear();
+  open_files_without_name_.insert(inode_id);
 }
 
 void DirectoryFollower::schedule_process_scan() {

@@ -1,12 +1,17 @@
 #pragma once
 
+#include <set>
 #include <unordered_map>
 
 #include "client/client.h"
 #include "fuse/directory_locations.h"
+#include "fuse/size_synchronizer.h"
 #include "fuse/system_dentry_kernel.h"
 
 namespace capfs::fuse {
+
+// A change of owner is announced like a move to this name. No receiver trusts an announced name.
+inline constexpr std::string_view kOwnerAnnouncementName = ".capfs-new-owner";
 
 // Gives a directory's dentry the parent and the name to which another client has moved it. The
 // kernel answers ".." and getcwd() from that dentry. Owned by the event loop. See
@@ -29,6 +34,10 @@ class DirectoryFollower {
   // As in KernelCache.
   void observe_name_revoke(InodeId inode_id);
   Task<> follow_move(InodeId directory_id, std::string name);
+  // Gives the kernel the inode's new owner, which it compares in chmod() without a request. Resumes
+  // after `timeout` at the latest.
+  Task<> follow_owner(InodeId inode_id, SizeSynchronizer* sizes, NodeKernel* node_kernel,
+                      Duration timeout);
   // Client::announce_move(), for a RENAME that is still unanswered.
   Task<> announce_move(InodeId directory_id, std::string name);
 
@@ -43,6 +52,8 @@ class DirectoryFollower {
   Task<Result<bool>> follow_node(NodePointer node, size_t max_page_count,
                                  std::string announced_name = "");
   Task<> follow_announced_node(NodePointer node, std::string name, Promise<> completion);
+  Task<> install_owner(InodeId inode_id, SizeSynchronizer* sizes, NodeKernel* node_kernel,
+                       Promise<> completion);
   Task<> follow_working_directories();
   Task<Result<bool>> has_entry(EntryName name, InodeId directory_id);
   std::vector<NodePointer> list_movable_nodes(InodeId inode_id) const;
@@ -61,6 +72,8 @@ class DirectoryFollower {
   DirectoryLocations& locations_;
   // For each node that is followed in the background: the time of its last revoke.
   std::unordered_map<NodeId, TimePoint> revoke_times_;
+  // From observe_name_loss() to observe_name_revoke(), which also runs if kName was not held.
+  std::set<InodeId> open_files_without_name_;
   size_t running_announcement_count_ = 0;
   bool needs_process_scan_ = false;
   bool is_scanning_processes_ = false;

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB87
 """After another mount's chown, the new owner calls fchmod on a descriptor that was open before.
 
 Correct: the call succeeds. WITHOUT_TRIGGER=1 calls fstat first.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB87
 """After another mount's chown, the new owner can change a directory that it reaches through a bind mount. No fault.
 
 Correct: its chmod() and utimensat() succeed. WITHOUT_TRIGGER=1 uses the directory's own path instead.
