@@ -117,6 +117,21 @@ Task<Result<AttributesResult>> CallerRights::change_owner(proto::SetAttributesOp
   co_return current ? std::move(current) : std::move(result);
 }
 
+Task<Result<void>> CallerRights::clear_privileges(InodeId inode_id) const {
+  CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult file, co_await client_.get_attributes(inode_id));
+  const uint32_t mode = file.attributes.mode();
+  proto::SetAttributesOperation operation;
+  if ((clear_set_id_bits(mode) & S_ISGID) != 0) {
+    const bool is_member = co_await is_group_member(file.attributes.gid());
+    operation.set_clears_set_group_id(!is_member);
+  }
+  if (clear_set_id_bits(mode) == mode && !operation.clears_set_group_id()) co_return {};
+  operation.set_inode_id(inode_id);
+  operation.set_clears_set_id_bits(true);
+  CAPFS_CO_RETURN_IF_ERROR(co_await client_.set_attributes(std::move(operation)));
+  co_return {};
+}
+
 Task<Result<AttributesResult>> CallerRights::set_attributes_as_owner(
     proto::SetAttributesOperation operation) const {
   return execute_change(&Client::set_attributes, std::move(operation), CAP_TO_MASK(CAP_FOWNER));

@@ -21,6 +21,8 @@ class CallerRights {
       proto::SetAttributesOperation operation) const;
   Task<Result<void>> remove_entry(proto::RemoveOperation operation) const;
   Task<Result<void>> rename_entry(proto::RenameOperation operation) const;
+  // Clears the set-ID bits as Linux does before a write by a caller without CAP_FSETID.
+  Task<Result<void>> clear_privileges(InodeId inode_id) const;
   // False for a supplementary group of a hidden caller.
   Task<bool> is_group_member(uint32_t gid) const;
 

@@ -161,6 +161,7 @@ class Planner {
     }
     if (operation.has_mode()) inode.set_mode((inode.mode() & S_IFMT) | operation.mode());
     if (operation.clears_set_id_bits()) inode.set_mode(clear_set_id_bits(inode.mode()));
+    if (operation.clears_set_group_id()) inode.set_mode(inode.mode() & ~uint32_t{S_ISGID});
     const std::pair old_owner(inode.uid(), inode.gid());
     if (operation.has_uid()) inode.set_uid(operation.uid());
     if (operation.has_gid()) inode.set_gid(operation.gid());
