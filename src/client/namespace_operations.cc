@@ -349,9 +349,10 @@ Task<Result<AttributesResult>> NamespaceOperations::set_attributes(
   send_attribute_change(inode);
   ++inode->running_attribute_change_count;
   const absl::Cleanup end_change = [&inode] { --inode->running_attribute_change_count; };
-  // A later flush must not overwrite this time with that of an earlier write.
+  // A later flush must not overwrite this time with that of an earlier write, which the shard still
+  // needs if this request fails.
   const bool sets_time = operation.has_modification_time();
-  if (sets_time) inode->writes.is_modification_time_sent = true;
+  if (sets_time) send_modification_time(inode);
   operation.set_revokes_name(true);
   proto::SessionRequest request;
   *request.mutable_set_attributes() = std::move(operation);

@@ -70,5 +70,21 @@ TEST_F(BufferedAttributesTest, ChangeToSavedFileIsLoggedAtOnce) {
   expect_reported_attributes(get_reader());
 }
 
+TEST_F(BufferedAttributesTest, RefusedChangeKeepsModificationTimeOfBufferedWrite) {
+  SimulatedClient& writer = get_writer();
+  apply_change();
+  ASSERT_OK(sync_file(writer, handle));
+  write_range(writer, handle, 0, "CONTENT");
+  const proto::Attributes expected = writer.run(writer.stat_path("/file")).value();
+  change.mutable_modification_time()->set_nanoseconds(1'000'000'000);
+  ASSERT_FALSE(writer.run(writer.get_client().set_attributes(change)));
+  ASSERT_OK(sync_file(writer, handle));
+  for (SimulatedClient* client : {&writer, &get_reader()}) {
+    const proto::Attributes attributes = client->run(client->stat_path("/file")).value();
+    EXPECT_EQ(attributes.modification_time().SerializeAsString(),
+              expected.modification_time().SerializeAsString());
+  }
+}
+
 }  // namespace
 }  // namespace capfs::sim

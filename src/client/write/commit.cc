@@ -90,6 +90,15 @@ void send_attribute_change(const InodePointer& inode) {
   std::ignore = submit_commit(inode, {}, writes.sent_intent);
 }
 
+void send_modification_time(const InodePointer& inode) {
+  // The time of a directory is that of a batched create, which has been sent.
+  if (inode->is_directory()) return;
+  proto::CommitOperation commit;
+  inode->writes.add_unsent_modification_time(commit);
+  if (!commit.has_modification_time()) return;
+  std::ignore = submit_commit(inode, std::move(commit), inode->writes.sent_intent);
+}
+
 bool is_covered_by_intent(const CachedInode& inode, uint64_t begin, uint64_t end) {
   const auto [affected_begin, affected_end] = get_affected_range(begin, end, inode.get_size());
   return inode.writes.logged_intent.contains(affected_begin, affected_end);

@@ -25,6 +25,8 @@ bool buffer_attribute_change(CachedInode& inode, const proto::SetAttributesOpera
                              const proto::FileTime& now);
 // Appends a commit if such a change has not been sent yet.
 void send_attribute_change(const InodePointer& inode);
+// Appends a commit if the modification time of a buffered write has not been sent yet.
+void send_modification_time(const InodePointer& inode);
 
 // Returns true if the logged intent covers a write of [begin, end).
 bool is_covered_by_intent(const CachedInode& inode, uint64_t begin, uint64_t end);
