@@ -171,6 +171,49 @@ TEST(RestartRuleTest, FiveReplicasRecoverFromTotalPowerLossWithOneEmptyDisk) {
   EXPECT_TRUE(cluster.run_until([&] { return cluster.get_host(1).applied_index > index; }));
 }
 
+// Only server 0 has a disk fault, but it gets the same answers as after the loss of two disks.
+TEST(RestartRuleTest, EmptyDisksOfTwoRemovedVotersDoNotConfirmOldDisk) {
+  TestCluster cluster(5, Options(), 2);
+  ASSERT_TRUE(cluster.elect_leader(0));
+  const DiskContent old_disk = cluster.get_server(0).disk;
+  cluster.should_drop = [](const Message& message) {
+    return involves_server(message, 1) || involves_server(message, 2);
+  };
+  Node& leader = cluster.get_node(0);
+  for (const ServerIndex server : {3, 4}) {
+    const ReplicaId removed_id = cluster.get_replica_id(server);
+    const ReplicaId added_id = cluster.get_replica_id(server + 2);
+    ASSERT_TRUE(leader.add_learner(added_id, server + 2));
+    cluster.run_ticks(kRecoveryTicks);
+    ASSERT_TRUE(leader.promote_learner(added_id));
+    cluster.run_ticks(kRecoveryTicks);
+    ASSERT_TRUE(leader.remove_member(removed_id));
+    cluster.run_ticks(kRecoveryTicks);
+  }
+  const LogIndex index = cluster.replicate_command(0);
+  ASSERT_EQ(cluster.get_applied_index(), index);
+
+  cluster.should_drop = [](const Message& message) {
+    return involves_server(message, 5) || involves_server(message, 6);
+  };
+  for (const ServerIndex server : {3, 4}) cluster.restart_server(server, cluster.make_empty_disk());
+  cluster.restart_server(0, old_disk);
+  cluster.run_ticks(kRecoveryTicks);
+  EXPECT_EQ(get_restart_state(cluster, 0), RestartState::kWaiting);
+  EXPECT_FALSE(cluster.find_leader());
+}
+
+TEST(RestartRuleTest, FiveReplicasWithTwoEmptyDisksRecoverAfterOverride) {
+  TestCluster cluster(5);
+  ASSERT_TRUE(cluster.elect_leader(0));
+  const LogIndex index = cluster.replicate_command(0);
+  for (const ServerIndex server : {3, 4}) cluster.restart_server(server, cluster.make_empty_disk());
+  for (const ServerIndex server : {0, 1, 2}) cluster.restart_server(server);
+  cluster.run_ticks(kRecoveryTicks);
+  for (const ServerIndex server : {0, 1, 2}) cluster.get_node(server).override_restart_wait();
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.get_host(1).applied_index > index; }));
+}
+
 TEST(RestartRuleTest, ReplicaNamesTheSilentServerWithTheNewestLog) {
   TestCluster cluster(3);
   roll_back_follower(cluster);
