@@ -11,7 +11,6 @@
 #include "fuse/late_zeroing.h"
 #include "fuse/process_inspection.h"
 #include "fuse/write_placement.h"
-#include "protocol/set_id_bits.h"
 
 namespace capfs::fuse {
 namespace {
@@ -158,7 +157,8 @@ HandlerTask DataHandlers::write_direct(Request* request, NodePointer node, Write
        /*is_write=*/true},
       thread_id));
   if (options.should_clear_privileges) {
-    CAPFS_CO_RETURN_IF_ERROR(co_await clear_privileges(node->inode_id));
+    const CallerRights caller(context_.loop, context_.client, *request);
+    CAPFS_CO_RETURN_IF_ERROR(co_await caller.clear_privileges(node->inode_id));
   }
   const uint64_t offset = write.offset;
   const Result<void> result =
@@ -237,18 +237,6 @@ HandlerTask DataHandlers::write_exclusively(Request* request, NodePointer node, 
   CAPFS_CO_RETURN_IF_ERROR(co_await context_.sizes.answer_write(
       node, call, end_offset, placed.result.file_size, send_reply));
   node->direct_transfer_bytes += size;
-  co_return {};
-}
-
-Task<Result<void>> DataHandlers::clear_privileges(InodeId inode_id) {
-  CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult file,
-                            co_await context_.client.get_attributes(inode_id));
-  const uint32_t mode = file.attributes.mode();
-  if (clear_set_id_bits(mode) == mode) co_return {};
-  proto::SetAttributesOperation operation;
-  operation.set_inode_id(inode_id);
-  operation.set_clears_set_id_bits(true);
-  CAPFS_CO_RETURN_IF_ERROR(co_await context_.client.set_attributes(std::move(operation)));
   co_return {};
 }
 

@@ -43,7 +43,6 @@ class DataHandlers {
   void release_handle(NodeId node_id, FileHandle handle);
 
  private:
-  Task<Result<void>> clear_privileges(InodeId inode_id);
   HandlerTask write_exclusively(Request* request, NodePointer node, WriteRequest write,
                                 bool should_sync);
   void reply_data(Request& request, std::vector<Buffer> parts) const;

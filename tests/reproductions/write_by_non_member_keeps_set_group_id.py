@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB296
 """An ordinary user writes to two files with mode 2666. No fault.
 
 Correct: as in Linux, the set-group-ID bit stays only if the user is a member of the file's group.
