@@ -5,12 +5,14 @@
 #include "fuse/directory_follower.h"
 #include "fuse/eviction_descriptors.h"
 #include "fuse/system_node_kernel.h"
+#include "fuse/watchdog_process.h"
 
 namespace capfs::fuse {
 namespace {
 
 // The kernel invalidates 4 to 6 GiB per second, and has a fifth of the lease for it.
 constexpr uint64_t kPageBytesPerLeaseSecond = 200 * kMiB;
+constexpr uint64_t kMinSplitNodeBytes = 16 * kMiB;
 constexpr Duration kBlockingTruncationTimeout = 250ms;
 constexpr Duration kBlockingTruncationPollInterval = 2ms;
 
@@ -34,8 +36,28 @@ CacheInvalidator::CacheInvalidator(EventLoop& loop, NodeKernel& kernel, NodeTabl
                     report_page_loss();
                     nodes_.update_watchdog(node);
                   },
-              .max_node_count = EvictionDescriptors::get_node_limit()}),
-      sizes_(loop, kernel, pages_, metrics, get_call_timeout(lease_duration)) {}
+              .max_node_count = EvictionDescriptors::get_node_limit(),
+              .thread_count = count_invalidation_threads(),
+              .on_pages_added =
+                  [this] {
+                    publish_node_parts();
+                    page_table_limit_.start_polling();
+                  }}),
+      sizes_(loop, kernel, pages_, metrics, get_call_timeout(lease_duration)),
+      page_table_limit_(loop, pages_, watchdog.get_device_number(), lease_duration) {}
+
+void CacheInvalidator::publish_node_parts() {
+  std::vector<std::pair<NodeId, PageRange>> parts;
+  for (const NodePointer& node : pages_.get_nodes_with_pages()) {
+    if (node->pages.answered_bytes < kMinSplitNodeBytes) continue;
+    uint64_t begin = 0;
+    for (const uint64_t end : find_split_offsets(node->pages.ranges, pages_.get_thread_count())) {
+      parts.emplace_back(node->id, PageRange{std::exchange(begin, end), end});
+    }
+    parts.emplace_back(node->id, PageRange{.begin = begin});
+  }
+  watchdog_.set_node_parts(parts);
+}
 
 Task<std::shared_ptr<void>> CacheInvalidator::prepare_revoke(InodeId inode_id,
                                                              CapabilityBits lost_bits) {

@@ -5,6 +5,7 @@
 #include "client/kernel_cache.h"
 #include "fuse/entry_cache.h"
 #include "fuse/node_table.h"
+#include "fuse/page_table_limit.h"
 #include "fuse/size_synchronizer.h"
 
 namespace capfs::fuse {
@@ -47,6 +48,7 @@ class CacheInvalidator final : public KernelCache {
   void report_page_loss();
 
  private:
+  void publish_node_parts();
   void invalidate_cached_attributes(Node& node);
   Task<> revoke_nodes(std::vector<NodePointer> nodes, CapabilityBits lost_bits);
   Task<> fail_blocking_truncations(NodePointer node);
@@ -61,6 +63,7 @@ class CacheInvalidator final : public KernelCache {
   std::function<void(std::optional<InodeId>)> page_loss_handler_;
   PageCache pages_;
   SizeSynchronizer sizes_;
+  PageTableLimit page_table_limit_;
 };
 
 }  // namespace capfs::fuse

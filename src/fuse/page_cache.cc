@@ -23,9 +23,6 @@ namespace {
 
 // The fixed cost of invalidating a node, in the unit of the page budget.
 constexpr uint64_t kNodeCostBytes = 256 * kKiB;
-// The pages of a writable node must be gone after a tenth of the lease instead of a fifth, because
-// the watchdog then starts to discard the dirty ones.
-constexpr uint64_t kWritablePageCostFactor = 2;
 // The first page READ of a node costs about as much as three direct ones.
 constexpr uint32_t kMinOpenCount = 3;
 constexpr uint32_t kMinDisplacingOpenCount = 64;
@@ -34,6 +31,8 @@ constexpr uint64_t kGenerationsPerBudget = 8;
 // Each gap between them takes one invalidation call.
 constexpr size_t kMaxRangesPerGeneration = 16;
 constexpr size_t kMaxConcurrentInvalidations = 16;
+constexpr uint64_t kMinPartBytes = 8 * kMiB;
+constexpr uint64_t kReportIntervalBytes = 16 * kMiB;
 constexpr Duration kDirtyPagePollInterval = 5ms;
 constexpr Duration kWriteBackInterval = 50ms;
 constexpr Duration kWritableSlotTimeout = 10ms;
@@ -51,6 +50,24 @@ Task<> signal_completion(Task<> task, Promise<> completion) {
 }
 
 }  // namespace
+
+std::vector<uint64_t> find_split_offsets(const RangeSet& ranges, size_t max_part_count) {
+  const uint64_t byte_count = ranges.get_byte_count();
+  const uint64_t part_count = std::min<uint64_t>(max_part_count, byte_count / kMinPartBytes);
+  std::vector<uint64_t> offsets;
+  if (part_count <= 1) return offsets;
+  const uint64_t part_bytes = byte_count / part_count;
+  uint64_t distance = part_bytes;  // From the start of `bytes` to the next offset.
+  for (const proto::ByteRange& bytes : ranges.serialize()) {
+    const uint64_t size = bytes.end() - bytes.begin();
+    for (; distance < size; distance += part_bytes) {
+      offsets.push_back(make_page_range(bytes.begin() + distance, 1).begin);
+      if (offsets.size() + 1 == part_count) return offsets;
+    }
+    distance -= size;
+  }
+  return offsets;
+}
 
 PageCache::PageCache(EventLoop& loop, NodeKernel& kernel, Metrics& metrics, Options options)
     : loop_(loop),
@@ -122,8 +139,19 @@ Task<PageCache::SharedPermit> PageCache::begin_invalidation(NodePointer node) {
 Task<> PageCache::run_calls(NodePointer node, RangeSet ranges) {
   const std::shared_ptr<PageInvalidation> invalidation = node->pages.invalidation;
   if (node->is_writable()) co_await kernel_.start_write_back(node->id);
-  for (const proto::ByteRange& bytes : ranges.serialize())
-    start_calls(*node, {bytes.begin(), bytes.end()});
+  // The kernel unmaps each page from each process, in the calling thread.
+  RangeSet cached_ranges = node->pages.ranges;
+  cached_ranges.intersect(ranges);
+  const std::vector<uint64_t> offsets = find_split_offsets(cached_ranges, options_.thread_count);
+  for (const proto::ByteRange& bytes : ranges.serialize()) {
+    uint64_t begin = bytes.begin();
+    for (const uint64_t offset : offsets) {
+      if (begin < offset && offset < bytes.end()) {
+        start_calls(*node, {std::exchange(begin, offset), offset});
+      }
+    }
+    start_calls(*node, {begin, bytes.end()});
+  }
   invalidation->complete_if_idle();
   // The invalidation itself writes back one page at a time. A job can keep storing to the pages in
   // front of it, until it reaches one that is evicted.
@@ -219,10 +247,17 @@ Task<> PageCache::wait_for_page_admission(NodePointer node) {
     if (node->pages.invalidation) {
       co_await invalidation_ended_.wait();
     } else {
-      const NodePointer victim = nodes_with_pages_.begin()->second;
-      if (!co_await evict_old_pages(victim)) co_await invalidate_pages(victim);
+      co_await evict_pages(nodes_with_pages_.begin()->second);
     }
   }
+}
+
+Task<> PageCache::evict_pages(NodePointer node) {
+  if (!co_await evict_old_pages(node)) co_await invalidate_pages(node);
+}
+
+uint64_t PageCache::get_cost_factor(const Node& node) {
+  return node.is_writable() ? kWritablePageCostFactor : 1;
 }
 
 void PageCache::record_page_reply(Node& node, uint64_t unique, PageRange range) {
@@ -249,6 +284,10 @@ void PageCache::record_page_reply(Node& node, uint64_t unique, PageRange range) 
   nodes_with_pages_.emplace(pages.last_reply_sequence, node.shared_from_this());
   nodes_with_pages_.erase(old_sequence);
   update_accounting(node);
+  unreported_bytes_ += range.end - range.begin;
+  if (unreported_bytes_ < kReportIntervalBytes) return;
+  unreported_bytes_ = 0;
+  options_.on_pages_added();
 }
 
 void PageCache::forget_node(Node& node) {
@@ -259,9 +298,8 @@ void PageCache::forget_node(Node& node) {
 void PageCache::update_accounting(Node& node) {
   PageState& pages = node.pages;
   pages.answered_bytes = std::min(pages.answered_bytes, pages.ranges.get_byte_count());
-  const uint64_t cost_factor = node.is_writable() ? kWritablePageCostFactor : 1;
   const uint64_t byte_count =
-      node.has_pages() ? kNodeCostBytes + cost_factor * pages.answered_bytes : 0;
+      node.has_pages() ? kNodeCostBytes + get_cost_factor(node) * pages.answered_bytes : 0;
   total_page_bytes_ += byte_count - std::exchange(pages.accounted_bytes, byte_count);
   page_gauge_.Set(static_cast<double>(total_page_bytes_));
   if (byte_count == 0) nodes_with_pages_.erase(uint64_t{pages.last_reply_sequence});

@@ -2,12 +2,18 @@
 
 #include <functional>
 #include <map>
+#include <ranges>
+#include <vector>
 
 #include "base/async.h"
 #include "fuse/node_kernel.h"
 #include "fuse/node_table.h"
 
 namespace capfs::fuse {
+
+// Returns ascending page-aligned offsets that divide the bytes of `ranges` into at most
+// `max_part_count` parts of about equal size. Returns none if they are too few to justify a thread.
+std::vector<uint64_t> find_split_offsets(const RangeSet& ranges, size_t max_part_count);
 
 // Accounts for the pages that the kernel caches, and invalidates them. Owned by the event loop.
 //
@@ -16,6 +22,10 @@ namespace capfs::fuse {
 // `invalidation`.
 class PageCache {
  public:
+  // The pages of a writable node must be gone after a tenth of the lease instead of a fifth,
+  // because the watchdog then starts to discard the dirty ones.
+  static constexpr uint64_t kWritablePageCostFactor = 2;
+
   struct Options {
     uint64_t budget_bytes = 0;
     // An invalidation call that is no longer awaited keeps its thread until a deferred READ is
@@ -25,6 +35,10 @@ class PageCache {
     std::function<void(Node&)> on_pages_removed;
     // Of the nodes with pages.
     size_t max_node_count = std::numeric_limits<size_t>::max();
+    // The number of parallel calls that invalidate a large node.
+    size_t thread_count = 1;
+    // Runs after every few MiB of page replies.
+    std::function<void()> on_pages_added = [] {};
   };
 
   PageCache(EventLoop& loop, NodeKernel& kernel, Metrics& metrics, Options options);
@@ -52,6 +66,14 @@ class PageCache {
   void record_page_reply(Node& node, uint64_t unique, PageRange range);
   // Call when the kernel has forgotten `node`.
   void forget_node(Node& node);
+  // Removes the old pages of a writable node, or else all pages.
+  Task<> evict_pages(NodePointer node);
+
+  // The weight of the pages of `node` in a budget.
+  static uint64_t get_cost_factor(const Node& node);
+  size_t get_thread_count() const { return options_.thread_count; }
+  uint64_t get_accounted_bytes() const { return total_page_bytes_; }
+  auto get_nodes_with_pages() const { return std::views::values(nodes_with_pages_); }
 
  private:
   using SharedPermit = std::shared_ptr<Semaphore::Permit>;
@@ -74,6 +96,7 @@ class PageCache {
   // By PageState::last_reply_sequence. The first is evicted first.
   std::map<uint64_t, NodePointer> nodes_with_pages_;
   uint64_t page_reply_count_ = 0;
+  uint64_t unreported_bytes_ = 0;  // Answered since the last `on_pages_added`.
   size_t abandoned_call_count_ = 0;
   Condition invalidation_ended_;
   Semaphore invalidation_slots_;

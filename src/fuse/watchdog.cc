@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <csignal>
 #include <thread>
 
@@ -95,6 +96,16 @@ std::optional<Watchdog::Slot> Watchdog::add_node(NodeId node_id) {
   free_slots_.pop_back();
   state_->node_ids[slot] = node_id;
   return slot;
+}
+
+void Watchdog::set_node_parts(const std::vector<std::pair<NodeId, PageRange>>& parts) {
+  const size_t part_count = std::min(parts.size(), state_->parts.size());
+  for (size_t index = 0; index < part_count; ++index) {
+    state_->parts[index].node_id = parts[index].first;
+    state_->parts[index].begin = parts[index].second.begin;
+    state_->parts[index].end = parts[index].second.end;
+  }
+  state_->part_count = part_count;
 }
 
 void Watchdog::close_gate_if_aborted() const {

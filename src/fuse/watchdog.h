@@ -52,6 +52,10 @@ class Watchdog {
   // table is full, and then the reply must not be cached.
   std::optional<Slot> add_node(NodeId node_id);
   void remove_node(Slot slot);
+  // Replaces WatchdogState::parts.
+  void set_node_parts(const std::vector<std::pair<NodeId, PageRange>>& parts);
+
+  dev_t get_device_number() const { return device_number_; }
 
   // Thread-safe, and blocks. See close_gate_after_abort().
   void close_gate_if_aborted() const;

@@ -34,7 +34,8 @@ constexpr Duration kBlockedInvalidationDelay = 20ms;
 constexpr Duration kBlockedGateDelay = 500ms;
 constexpr Duration kResendInterval = 200ms;
 constexpr Duration kReceiveTimeout = 2ms;
-constexpr size_t kInvalidationThreadCount = 8;
+constexpr size_t kMinThreadCount = 8;
+constexpr size_t kMaxThreadCount = 16;
 
 TimePoint read_boot_time() {
   timespec time{};
@@ -68,7 +69,7 @@ class WatchdogProcess {
  public:
   explicit WatchdogProcess(const WatchdogResources& resources)
       : resources_(resources), handled_deadlines_(resources.state->shard_count, TimePoint::max()) {
-    pool_.reserve_threads(kInvalidationThreadCount);
+    pool_.reserve_threads(thread_count_);
     dirty_page_limit_.refresh_limit(read_boot_time());
     resources_.state->is_ready = true;
   }
@@ -195,13 +196,23 @@ class WatchdogProcess {
     return is_daemon_dead_;
   }
 
+  void invalidate_parts() {
+    for (size_t index = next_part_++; index < resources_.state->part_count; index = next_part_++) {
+      const WatchdogState::NodePart& part = resources_.state->parts[index];
+      const PageRange range{part.begin, part.end};
+      if (range.begin < range.end) invalidate_node_pages(resources_.device, part.node_id, range);
+    }
+  }
+
   // The jobs of an earlier call may still wait for a page that the daemon has not answered.
   void start_invalidation() {
     dirty_page_limit_.throttle_stores();
+    next_part_ = 0;
     next_slot_ = 0;
-    running_job_count_ += kInvalidationThreadCount;
-    for (size_t index = 0; index < kInvalidationThreadCount; ++index) {
+    running_job_count_ += thread_count_;
+    for (size_t index = 0; index < thread_count_; ++index) {
       pool_.submit([this] {
+        invalidate_parts();
         for (uint32_t slot = next_slot_++; slot < resources_.state->used_slot_count;
              slot = next_slot_++) {
           const NodeId node_id = resources_.state->node_ids[slot];
@@ -333,12 +344,18 @@ class WatchdogProcess {
   std::atomic<pid_t> gate_thread_id_ = -1;
   RequestForwarder forwarder_{resources_.forwarding_socket,
                               std::bind_front(&WatchdogProcess::fail_message, this)};
+  const size_t thread_count_ = std::max(count_invalidation_threads(), kMinThreadCount);
+  std::atomic<size_t> next_part_ = 0;
   std::atomic<uint32_t> next_slot_ = 0;
   std::atomic<size_t> running_job_count_ = 0;
-  ThreadPool pool_{"capfs-watchdog", kInvalidationThreadCount};
+  ThreadPool pool_{"capfs-watchdog", thread_count_};
 };
 
 }  // namespace
+
+size_t count_invalidation_threads() {
+  return std::clamp<size_t>(count_usable_cores(), 1, kMaxThreadCount);
+}
 
 void WatchdogState::record_discarded_pages(NodeId node_id) {
   const auto try_store = [node_id](std::atomic<NodeId>& slot) {

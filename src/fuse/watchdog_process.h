@@ -15,9 +15,18 @@ namespace capfs::fuse {
 
 class ReadGate;
 
+// Returns the number of threads that can invalidate the parts of one node in parallel.
+size_t count_invalidation_threads();
+
 // Shared by the daemon and the watchdog. It has no lock, because the daemon may be
 // stopped at any instruction.
 struct WatchdogState {
+  struct NodePart {
+    std::atomic<NodeId> node_id;
+    std::atomic<uint64_t> begin;
+    std::atomic<uint64_t> end;
+  };
+
   // Either process calls it before it fails a resent request.
   void record_resent_request(const fuse_in_header& header);
 
@@ -41,6 +50,10 @@ struct WatchdogState {
   std::atomic<uint32_t> used_slot_count;
   // The nodes for which the kernel may cache pages or attributes. A free slot is 0.
   std::array<std::atomic<NodeId>, size_t{1} << 20> node_ids;
+  // Ranges of the large nodes, which the watchdog invalidates in parallel before the whole nodes.
+  // An outdated or torn entry therefore costs only time.
+  std::atomic<size_t> part_count;
+  std::array<NodePart, 4096> parts;
 };
 
 struct WatchdogResources {
