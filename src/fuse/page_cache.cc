@@ -115,6 +115,7 @@ Task<bool> PageCache::evict_old_pages(NodePointer node) {
   }
   // A call that covered the next READ would be abandoned, and remove its pages after the reply.
   RangeSet old_ranges = pages.ranges;
+  old_ranges.coarsen(kMaxRangesPerGeneration);
   for (const proto::ByteRange& bytes : kept_ranges.serialize())
     old_ranges.remove(bytes.begin(), bytes.end());
   const SharedPermit slot = co_await begin_invalidation(node);
