@@ -25,4 +25,6 @@ Pages behind a truncation can be lost with a lease of 2.5 s or less.
 **Failed attempt.** The watchdog waited for a daemon that kept receiving dirty pages. That saved mappings of up to 1,800 MiB, but served old bytes, and was
 undone; see [KB194](kb194-watchdog-waits-beyond-eviction.md).
 
+A `syncfs` of the daemon's own mount at the lapse, to write back all nodes in one pass, was not kept either. Its one run of `outage_loses_stores_to_many_mappings.py` did not end within 150 s, for an unknown reason.
+
 **Test.** `metadata_outage_loses_mapped_stores.py` and `outage_with_truncation_loses_mapped_stores.py`.
