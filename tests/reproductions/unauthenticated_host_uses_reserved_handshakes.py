@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """A client without a certificate offers the ALPN name that servers and administrators use.
 
-Correct: the server's reserved handshake threads do no work for it. WITHOUT_TRIGGER=1 omits the name.
+Correct: the server's reserved handshake threads spend less CPU time on it than the ordinary ones.
+WITHOUT_TRIGGER=1 offers another name.
 """
 import os
 import re
