@@ -9,6 +9,6 @@
 **Fix:** That unlock is gone. The killed process's FLUSH now cancels its wait and sends an unlock behind the unanswered request, so both are in the stream before the ID is free.
 Any other request of the owner also cancels such a wait first. An unlock is no longer repeated after a close or in the next session, for the same reason.
 
-**Cost:** A request that has failed with `EIO` or `EINTR` for a fatal or unknown signal may still be granted. That lock ends like any other, at a close.
+**Cost:** A request that has failed with `EIO` or `EINTR` for a fatal or unknown signal may still be granted. That lock ends like any other, at a close. KB308 and KB309 correct two regressions of this fix.
 
 **Tests:** `killed_lock_request_unlocks_successor.py`, `ClientLockTest.UnlockReleasesTheGrantOfACancelledRequest` and `ClientLockTest.CancelledWaiterIsNotGrantedAfterTheNextRequestOfItsOwner`.

@@ -66,8 +66,11 @@ Task<Result<void>> FileLocks::set_lock(std::shared_ptr<OpenFile> file, LockReque
       cancellation.spawn(cancel_when_interrupted(file.get(), &request, last_wait_id_));
     }
     const auto unanswered = unanswered_requests_.emplace(
-        key, UnansweredRequest{caller_cancellation, message.lock().wait_id()});
-    const auto reply = co_await inode.session.submit(
+        key, UnansweredRequest{.cancellation = is_unlock ? nullptr : caller_cancellation,
+                               .wait_id = message.lock().wait_id(),
+                               .is_whole_file_unlock =
+                                   is_unlock && lock.begin() == 0 && lock.end() == kUnboundedEnd});
+    const auto reply = co_await inode.session.submit_unless_cancelled(
         std::move(message),
         [&](const proto::OperationReply& answer) { record_reply(*file, lock, answer); });
     const bool must_repeat = unanswered_requests_.extract(unanswered).mapped().must_repeat;
@@ -101,6 +104,7 @@ bool FileLocks::withdraw_cancelled_requests(const CachedInode& inode, const Owne
   bool has_cancelled_request = false;
   const auto [first, last] = unanswered_requests_.equal_range(key);
   for (auto request = first; request != last; ++request) {
+    if (request->second.is_whole_file_unlock) has_cancelled_request = false;
     if (!request->second.is_cancelled()) continue;
     has_cancelled_request = true;
     if (const uint64_t wait_id = std::exchange(request->second.wait_id, 0); wait_id != 0) {
@@ -120,6 +124,9 @@ void FileLocks::record_reply(OpenFile& file, const proto::FileLock& lock,
       error_code != ErrorCode::kNoLocks) {
     return;
   }
+  // Nor has the kInterrupted of a request that was cancelled before it reached the lock table,
+  // which sets `inode_id` in each of its replies.
+  if (reply.error_code() != 0 && reply.inode_id() == 0) return;
   if (!reply.owner_has_locks()) {
     files_by_owner_.erase(key);
   } else if (reply.error_code() == 0 && lock.type() != proto::FileLock::NONE) {

@@ -33,14 +33,16 @@ class FileLocks {
   struct UnansweredRequest {
     bool is_cancelled() const { return cancellation != nullptr && cancellation->is_requested(); }
 
-    const Cancellation* cancellation = nullptr;
-    uint64_t wait_id = 0;  // 0 if the request does not wait.
+    const Cancellation* cancellation = nullptr;  // Null for an unlock.
+    uint64_t wait_id = 0;                        // 0 if the request does not wait.
+    bool is_whole_file_unlock = false;
     // True if a close has sent an unlock after the request, which may have undone the grant.
     bool must_repeat = false;
   };
 
   // Ends the waits of the owner's cancelled requests, so that none is granted after its next
-  // request. Returns true if the owner has a cancelled request, which may have been granted.
+  // request. Returns true if the owner has a cancelled request, which may have been granted, with
+  // no unlock of the whole file after it in the stream.
   bool withdraw_cancelled_requests(const CachedInode& inode, const OwnerKey& key);
   void record_reply(OpenFile& file, const proto::FileLock& lock,
                     const proto::OperationReply& reply);
@@ -49,6 +51,7 @@ class FileLocks {
   EventLoop& loop_;
   // The owners that may hold a lock. No set is empty, and its order has no effect.
   std::map<OwnerKey, std::set<OpenFile*>> files_by_owner_;
+  // The requests of one owner are in the order of the stream.
   std::multimap<OwnerKey, UnansweredRequest> unanswered_requests_;
   uint64_t last_wait_id_ = 0;
 };

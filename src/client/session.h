@@ -80,9 +80,9 @@ class Session {
                                              bool must_be_logged = false) {
     return submit_with_credit(std::move(request), std::move(handle_reply), must_be_logged, {});
   }
-  // Like submit(), but starts when it is awaited. A change of names or attributes, or a mixed
-  // write,
-  // fails with kInterrupted if the task's Cancellation comes before its execution.
+  // Like submit(), but starts when it is awaited. A change of names or attributes, a mixed write
+  // or a request for a lock (not an unlock) fails with kInterrupted if the task's Cancellation
+  // comes before its execution.
   Task<Result<proto::OperationReply>> submit_unless_cancelled(proto::SessionRequest request,
                                                               ReplyHandler handle_reply = {},
                                                               bool must_be_logged = false,

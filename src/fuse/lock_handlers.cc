@@ -55,7 +55,7 @@ HandlerTask LockHandlers::set_lock(Request* request, NodePointer node, FileHandl
   const auto is_interrupted = [request, cancellation] {
     return cancellation->is_requested() || request->is_interrupted();
   };
-  // A killed caller's FLUSH releases a late grant. After its exit, `lock.owner` may identify
+  // The session withdraws a killed caller's request. After its exit, `lock.owner` may identify
   // another process, so this handler must send no unlock.
   co_return co_await context_.client.set_lock(
       {handle, std::move(lock), should_wait, is_interrupted});

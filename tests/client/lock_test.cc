@@ -44,12 +44,39 @@ class ClientLockTest : public ClientFixture {
     Task<Result<void>> request = set_lock(get_reader(), waiter_handle, type, true);
     request.set_cancellation(&cancellation);
     const auto lock = get_reader().start(std::move(request));
+    // A request that is cancelled before it is sent would not reach the lock table.
+    get_world().advance_time(1us);
+    EXPECT_FALSE(lock.is_complete());
     const auto unlock = get_reader().start([](ClientLockTest* test) -> Task<Result<void>> {
       test->cancellation.request_cancellation();
       co_return co_await test->set_lock(test->get_reader(), test->waiter_handle, Lock::NONE);
     }(this));
     get_world().advance_time(1s);
     EXPECT_TRUE(lock.is_complete() && unlock.is_complete());
+  }
+
+  // Crashes the metadata servers, and then starts and cancels a request of `client`.
+  PendingTask<Result<void>> cancel_request_during_outage(SimulatedClient& client,
+                                                         FileHandle handle) {
+    for (const std::string& name : cluster->list_metadata_hosts())
+      get_world().get_host(name).crash_processes();
+    return start_and_cancel_request(client, handle);
+  }
+  PendingTask<Result<void>> start_and_cancel_request(SimulatedClient& client, FileHandle handle) {
+    Task<Result<void>> request = set_lock(client, handle, Lock::EXCLUSIVE, true);
+    request.set_cancellation(&cancellation);
+    auto pending = client.start(std::move(request));
+    get_world().advance_time(100ms);
+    client.run([](ClientLockTest* test) -> Task<bool> {
+      test->cancellation.request_cancellation();
+      co_return true;
+    }(this));
+    return pending;
+  }
+  void start_metadata_servers() {
+    for (size_t index = 0; index < cluster->list_metadata_hosts().size(); ++index) {
+      cluster->start_metadata_server(index);
+    }
   }
 
   Cancellation cancellation;
@@ -102,6 +129,53 @@ TEST_F(ClientLockTest, CancelledWaiterIsNotGrantedAfterTheNextRequestOfItsOwner)
   cancel_request_and_unlock(Lock::SHARED);
   ASSERT_OK(get_writer().run(set_lock(get_writer(), holder_handle, Lock::NONE)));
   EXPECT_OK(get_writer().run(set_lock(get_writer(), holder_handle, Lock::EXCLUSIVE)));
+}
+
+TEST_F(ClientLockTest, CancelledRequestIsNotResentAfterAnOutage) {
+  ASSERT_OK(get_writer().run(set_lock(get_writer(), holder_handle, Lock::NONE)));
+  auto request = cancel_request_during_outage(get_reader(), waiter_handle);
+  start_metadata_servers();
+  ASSERT_TRUE(get_world().run_until_complete(request));
+  EXPECT_ERROR(request.get_result(), ErrorCode::kInterrupted);
+  EXPECT_OK(get_writer().run(set_lock(get_writer(), holder_handle, Lock::EXCLUSIVE)));
+}
+
+TEST_F(ClientLockTest, CancelledRequestIsRefusedAfterANetworkDelay) {
+  ASSERT_OK(get_writer().run(set_lock(get_writer(), holder_handle, Lock::NONE)));
+  for (const std::string& name : cluster->list_metadata_hosts())
+    cluster->get_network().hold_frames("client-0", name);
+  auto request = start_and_cancel_request(get_writer(), holder_handle);
+  // A killed caller waits for 3 s while its change is pending.
+  EXPECT_TRUE(cancellation.has_pending_change());
+  get_world().advance_time(3s);
+  for (const std::string& name : cluster->list_metadata_hosts())
+    cluster->get_network().release_frames("client-0", name);
+  ASSERT_TRUE(get_world().run_until_complete(request));
+  EXPECT_ERROR(request.get_result(), ErrorCode::kInterrupted);
+  EXPECT_OK(get_reader().run(set_lock(get_reader(), waiter_handle, Lock::EXCLUSIVE)));
+}
+
+TEST_F(ClientLockTest, CancelledRequestDoesNotHideAHeldLock) {
+  auto request = cancel_request_during_outage(get_writer(), holder_handle);
+  start_metadata_servers();
+  ASSERT_TRUE(get_world().run_until_complete(request));
+  EXPECT_ERROR(request.get_result(), ErrorCode::kInterrupted);
+  EXPECT_ERROR(get_reader().run(set_lock(get_reader(), waiter_handle, Lock::EXCLUSIVE)),
+               ErrorCode::kWouldBlock);
+  ASSERT_OK(get_writer().run(set_lock(get_writer(), holder_handle, Lock::NONE)));
+  EXPECT_OK(get_reader().run(set_lock(get_reader(), waiter_handle, Lock::EXCLUSIVE)));
+}
+
+TEST_F(ClientLockTest, OnlyTheFirstUnlockAfterACancelledRequestWaitsForTheShard) {
+  const auto request = cancel_request_during_outage(get_reader(), waiter_handle);
+  const auto first_unlock = get_reader().start(set_lock(get_reader(), waiter_handle, Lock::NONE));
+  const auto second_unlock = get_reader().start(set_lock(get_reader(), waiter_handle, Lock::NONE));
+  get_world().advance_time(100ms);
+  EXPECT_FALSE(first_unlock.is_complete());
+  EXPECT_TRUE(second_unlock.is_complete());
+  start_metadata_servers();
+  get_world().advance_time(20s);
+  EXPECT_TRUE(request.is_complete() && first_unlock.is_complete());
 }
 
 TEST_F(ClientLockTest, HandleFailsAfterItsLockEndedWithTheSession) {
