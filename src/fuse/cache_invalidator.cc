@@ -38,13 +38,8 @@ CacheInvalidator::CacheInvalidator(EventLoop& loop, NodeKernel& kernel, NodeTabl
                   },
               .max_node_count = EvictionDescriptors::get_node_limit(),
               .thread_count = count_invalidation_threads(),
-              .on_pages_added =
-                  [this] {
-                    publish_node_parts();
-                    page_table_limit_.start_polling();
-                  }}),
-      sizes_(loop, kernel, pages_, metrics, get_call_timeout(lease_duration)),
-      page_table_limit_(loop, pages_, watchdog.get_device_number(), lease_duration) {}
+              .on_pages_added = [this] { publish_node_parts(); }}),
+      sizes_(loop, kernel, pages_, metrics, get_call_timeout(lease_duration)) {}
 
 void CacheInvalidator::publish_node_parts() {
   std::vector<std::pair<NodeId, PageRange>> parts;

@@ -5,7 +5,6 @@
 #include "client/kernel_cache.h"
 #include "fuse/entry_cache.h"
 #include "fuse/node_table.h"
-#include "fuse/page_table_limit.h"
 #include "fuse/size_synchronizer.h"
 
 namespace capfs::fuse {
@@ -63,7 +62,6 @@ class CacheInvalidator final : public KernelCache {
   std::function<void(std::optional<InodeId>)> page_loss_handler_;
   PageCache pages_;
   SizeSynchronizer sizes_;
-  PageTableLimit page_table_limit_;
 };
 
 }  // namespace capfs::fuse

@@ -23,6 +23,9 @@ namespace {
 
 // The fixed cost of invalidating a node, in the unit of the page budget.
 constexpr uint64_t kNodeCostBytes = 256 * kKiB;
+// The pages of a writable node must be gone after a tenth of the lease instead of a fifth, because
+// the watchdog then starts to discard the dirty ones.
+constexpr uint64_t kWritablePageCostFactor = 2;
 // The first page READ of a node costs about as much as three direct ones.
 constexpr uint32_t kMinOpenCount = 3;
 constexpr uint32_t kMinDisplacingOpenCount = 64;
@@ -248,17 +251,10 @@ Task<> PageCache::wait_for_page_admission(NodePointer node) {
     if (node->pages.invalidation) {
       co_await invalidation_ended_.wait();
     } else {
-      co_await evict_pages(nodes_with_pages_.begin()->second);
+      const NodePointer victim = nodes_with_pages_.begin()->second;
+      if (!co_await evict_old_pages(victim)) co_await invalidate_pages(victim);
     }
   }
-}
-
-Task<> PageCache::evict_pages(NodePointer node) {
-  if (!co_await evict_old_pages(node)) co_await invalidate_pages(node);
-}
-
-uint64_t PageCache::get_cost_factor(const Node& node) {
-  return node.is_writable() ? kWritablePageCostFactor : 1;
 }
 
 void PageCache::record_page_reply(Node& node, uint64_t unique, PageRange range) {
@@ -299,8 +295,9 @@ void PageCache::forget_node(Node& node) {
 void PageCache::update_accounting(Node& node) {
   PageState& pages = node.pages;
   pages.answered_bytes = std::min(pages.answered_bytes, pages.ranges.get_byte_count());
+  const uint64_t cost_factor = node.is_writable() ? kWritablePageCostFactor : 1;
   const uint64_t byte_count =
-      node.has_pages() ? kNodeCostBytes + get_cost_factor(node) * pages.answered_bytes : 0;
+      node.has_pages() ? kNodeCostBytes + cost_factor * pages.answered_bytes : 0;
   total_page_bytes_ += byte_count - std::exchange(pages.accounted_bytes, byte_count);
   page_gauge_.Set(static_cast<double>(total_page_bytes_));
   if (byte_count == 0) nodes_with_pages_.erase(uint64_t{pages.last_reply_sequence});

@@ -22,10 +22,6 @@ std::vector<uint64_t> find_split_offsets(const RangeSet& ranges, size_t max_part
 // `invalidation`.
 class PageCache {
  public:
-  // The pages of a writable node must be gone after a tenth of the lease instead of a fifth,
-  // because the watchdog then starts to discard the dirty ones.
-  static constexpr uint64_t kWritablePageCostFactor = 2;
-
   struct Options {
     uint64_t budget_bytes = 0;
     // An invalidation call that is no longer awaited keeps its thread until a deferred READ is
@@ -66,13 +62,8 @@ class PageCache {
   void record_page_reply(Node& node, uint64_t unique, PageRange range);
   // Call when the kernel has forgotten `node`.
   void forget_node(Node& node);
-  // Removes the old pages of a writable node, or else all pages.
-  Task<> evict_pages(NodePointer node);
 
-  // The weight of the pages of `node` in a budget.
-  static uint64_t get_cost_factor(const Node& node);
   size_t get_thread_count() const { return options_.thread_count; }
-  uint64_t get_accounted_bytes() const { return total_page_bytes_; }
   auto get_nodes_with_pages() const { return std::views::values(nodes_with_pages_); }
 
  private:

@@ -55,8 +55,6 @@ class Watchdog {
   // Replaces WatchdogState::parts.
   void set_node_parts(const std::vector<std::pair<NodeId, PageRange>>& parts);
 
-  dev_t get_device_number() const { return device_number_; }
-
   // Thread-safe, and blocks. See close_gate_after_abort().
   void close_gate_if_aborted() const;
 

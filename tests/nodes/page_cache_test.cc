@@ -55,5 +55,17 @@ TEST(PageCacheTest, EvictionFromWritableNodeCoversOnlyOldAnsweredPages) {
   world.crash_all_processes();
 }
 
+TEST(SplitOffsetsTest, PartsHaveEqualCachedBytes) {
+  RangeSet ranges;
+  ranges.add(0, 15 * kMiB);
+  EXPECT_TRUE(find_split_offsets(ranges, 4).empty());
+  ranges.add(100 * kGiB, 100 * kGiB + 25 * kMiB);
+  EXPECT_TRUE(find_split_offsets(ranges, 1).empty());
+  EXPECT_EQ(find_split_offsets(ranges, 4),
+            (std::vector<uint64_t>{10 * kMiB, 100 * kGiB + 5 * kMiB, 100 * kGiB + 15 * kMiB}));
+  EXPECT_EQ(find_split_offsets(ranges, 16).size(), 4);
+  for (const uint64_t offset : find_split_offsets(ranges, 3)) EXPECT_EQ(offset % 4096, 0);
+}
+
 }  // namespace
 }  // namespace capfs::fuse
