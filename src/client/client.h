@@ -83,6 +83,9 @@ struct WriteRequest {
   bool needs_exclusive_access = false;
   // The write fails with kBusy unless the file has this size. Implies `needs_exclusive_access`.
   std::optional<uint64_t> required_file_size = std::nullopt;
+  // The caller reports the error of a following sync() as that of the write. At the end of the
+  // file, `data` is then uploaded before it is buffered, so that kNoSpace has no effect.
+  bool is_synchronous = false;
 };
 
 struct WriteResult {

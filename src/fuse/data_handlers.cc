@@ -184,6 +184,7 @@ HandlerTask DataHandlers::write_exclusively(Request* request, NodePointer node, 
   const size_t size = write.data.size();
   const uint64_t end_offset = write.offset + size;
   const FileHandle handle = write.handle;
+  write.is_synchronous = should_sync;
   AnsweredCall call{.thread_id = request->get_header().pid, .write_end_offset = end_offset};
   co_await context_.sizes.wait_for_lowering(node);
   Semaphore::Permit permit = co_await lock_access(&context_.loop, node, /*is_exclusive=*/true);

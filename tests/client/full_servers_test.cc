@@ -27,6 +27,28 @@ class FullServersTest : public ClientFixture {
   FileHandle handle = 0;
 };
 
+using SynchronousAppendTest = ClientFixture;
+
+TEST_F(SynchronousAppendTest, RefusedAppendHasNoEffect) {
+  SimulatedClient& writer = get_writer();
+  save_file(writer, "/file", "saved");
+  const FileHandle handle = open_file(writer, "/file", true);
+  const std::string record = generate_bytes(100 * kKiB);
+  const auto append_record = [&] {
+    return writer.run(writer.get_client().write({.handle = handle,
+                                                 .data = Buffer::copy_from(record),
+                                                 .is_append = true,
+                                                 .is_synchronous = true}));
+  };
+  set_data_disk_conditions({.capacity_bytes = 0});
+  EXPECT_ERROR(append_record(), ErrorCode::kNoSpace);
+  set_data_disk_conditions({});
+  get_world().advance_time(15s);
+  EXPECT_OK(append_record());
+  EXPECT_OK(sync_file(writer, handle));
+  EXPECT_TRUE(has_content(read_file(get_reader(), "/file"), "saved" + record));
+}
+
 TEST_F(FullServersTest, ReaderWaitsForShortLackOfSpace) {
   const auto read = get_reader().start(get_reader().read_file("/file"));
   EXPECT_FALSE(get_world().run_until_complete(read, 1s));

@@ -101,9 +101,13 @@ Task<Result<WriteResult>> FileWriter::write(std::shared_ptr<OpenFile> file, Writ
       CAPFS_CO_RETURN_IF_ERROR(co_await remove_file_capabilities(inode));
       continue;
     }
-    // The caller commits a write to a mixed file at once, and can then no longer refuse it.
+    // The caller commits these writes at once, and can then no longer refuse them. A synchronous
+    // overwrite is exempt: its repetition is idempotent, and its upload must not block other
+    // writes.
+    const bool needs_preparation =
+        inode->is_mixed || (request.is_synchronous && offset == inode->get_size());
     const bool is_prepared = preparation.is_current(*inode, offset);
-    if (inode->is_mixed && !is_prepared && preparation.attempt_count < kMaxPreparationAttempts) {
+    if (needs_preparation && !is_prepared && preparation.attempt_count < kMaxPreparationAttempts) {
       protection = protect_operation(inode);
       CAPFS_CO_RETURN_IF_ERROR(co_await prepare_write(inode, offset, request.data, &preparation));
       continue;

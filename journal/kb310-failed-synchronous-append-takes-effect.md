@@ -1,0 +1,18 @@
+# KB310: An `O_SYNC` append that failed with `ENOSPC` was saved later
+
+**Found by:** an independent test of the write path, run by a model.
+
+**How it showed:** A data server was full for 2 s. The `write` failed, its repetition succeeded, and the file had the record twice.
+
+**Cause:** The write was buffered, and then returned the error of its sync. Only a write to a mixed file was uploaded before it was buffered (KB54, KB174).
+
+**Fix:** A synchronous write at the end of the file is also uploaded first, after any compaction that it needs.
+
+**Cost:** The mount's other reads and writes of that file wait during the upload. A compaction takes its own commit.
+
+**Rejected:** Doing so for overwrites too would serialize the parallel `O_DSYNC` writes of a database or a virtual machine.
+
+**Remains:** A synchronous write at another offset that fails may still take effect; its repetition is idempotent. From the code, so may an append whose
+sync fails because of other bytes, such as a concurrent mapped store, or whose preparation other writers invalidate eight times.
+
+**Tests:** `failed_synchronous_append_takes_effect.py`, `SynchronousAppendTest`.
