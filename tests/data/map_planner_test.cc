@@ -174,6 +174,32 @@ TEST(MapPlannerTest, SpareHasRoomAndIsReplacedOnceItIsFull) {
   }
 }
 
+TEST(MapPlannerTest, MoveToAFullDestinationIsCancelledOnceTheOtherMembersAreComplete) {
+  PlannedMap planned(5, 5);
+  for (ServerVerdict& verdict : planned.verdicts) verdict.available_bytes = kGiB;
+  const ServerSet members = get_member_set(planned.map.copysets(0));
+  const auto reconcile_members = [&] {
+    for (const ServerIndex index : members) {
+      planned.verdicts[index].complete_epochs[0] = planned.map.copysets(0).epoch();
+    }
+  };
+  reconcile_members();
+  planned.config.data_servers[*members.begin()].state = ServerState::kDraining;
+  planned.apply_plan();
+  const proto::CopysetMember* incoming = find_incoming_member(planned.map.copysets(0));
+  ASSERT_NE(incoming, nullptr);
+  const ServerIndex destination = incoming->server_index();
+
+  planned.verdicts[destination].is_full = true;
+  planned.apply_plan();
+  EXPECT_NE(find_member(planned.map.copysets(0), destination), nullptr);
+
+  reconcile_members();
+  planned.apply_plan();
+  EXPECT_EQ(find_member(planned.map.copysets(0), destination), nullptr);
+  EXPECT_NE(find_incoming_member(planned.map.copysets(0)), nullptr);
+}
+
 TEST(MapPlannerTest, InvalidMapsAreRefused) {
   proto::ClusterMap map = PlannedMap(3, 3).map;
   EXPECT_ERROR(validate_cluster_map(map, "other"), ErrorCode::kInvalidArgument);

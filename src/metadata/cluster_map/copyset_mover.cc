@@ -35,6 +35,10 @@ class CopysetMover {
         remove_member(copyset_id, incoming->server_index());
       } else if (is_complete_without(copyset_id, source) || verdicts_[source].is_abandoned) {
         remove_member(copyset_id, source);
+      } else if (map_.servers(incoming->server_index()).is_full() &&
+                 is_complete_without(copyset_id, incoming->server_index())) {
+        // The destination cannot finish its backfill, and the other members have every chunk.
+        remove_member(copyset_id, incoming->server_index());
       }
     }
   }
