@@ -11,6 +11,6 @@ answered this client. The writer is then stuck, and is evicted two leases later.
 
 **Rejected.** Counting only finished chunks would evict every writer during an outage of the data servers, and a writer on a slow link.
 
-**Remains.** A path that passes pings but no large packets still counts as progress, and so does a flush that only reads for a compaction.
+**Remains.** A path that passes pings but no large packets still counts as progress.
 
 **Tests.** `writer_without_data_servers_blocks_readers.py`, `BlockedUploadTest`.

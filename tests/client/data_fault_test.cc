@@ -112,6 +112,122 @@ TEST_F(BlockedUploadTest, WriterOutlastsAnOutageOfAllDataServers) {
   EXPECT_TRUE(has_content(read.get_result(), data));
 }
 
+// The writer's flush must fetch a segment for a compaction. The parameter is `data_server_count`.
+class BlockedCompactionTest : public ClientFixture, public testing::WithParamInterface<uint32_t> {
+ protected:
+  void SetUp() override {
+    start_cluster({.data_server_count = GetParam(), .client_options = {.write_back_delay = 1h}});
+    data = generate_bytes(kMiB);
+    save_file(get_reader(), "/file", data);
+    handle = open_file(get_writer(), "/file", true);
+    for (size_t offset = 0; offset < 10'000; offset += 100) {
+      data[offset] = 'x';
+      write_range(get_writer(), handle, offset, "x");
+    }
+  }
+
+  void set_writer_link_conditions(const std::optional<LinkConditions>& conditions) {
+    for (const std::string& host : cluster->list_data_hosts()) {
+      cluster->get_network().set_link_conditions("client-0", host, conditions);
+      cluster->get_network().set_link_conditions(host, "client-0", conditions);
+    }
+  }
+
+  // A read waits for the flush during `fault_duration`, and succeeds after `remove_fault`.
+  void expect_no_eviction(Duration fault_duration, const std::function<void()>& remove_fault) {
+    const auto read = get_reader().start(get_reader().read_file("/file"));
+    EXPECT_FALSE(get_world().run_until_complete(read, fault_duration));
+    remove_fault();
+    ASSERT_TRUE(get_world().run_until_complete(read, 10min));
+    EXPECT_TRUE(has_content(read.get_result(), data));
+    expect_saved_writes();
+  }
+
+  void expect_saved_writes() {
+    const auto sync = get_writer().start(get_writer().get_client().sync(handle));
+    // A slow link must first deliver the replies to all abandoned attempts.
+    ASSERT_TRUE(get_world().run_until_complete(sync, 2h));
+    EXPECT_OK(sync.get_result());
+    EXPECT_TRUE(has_content(read_file(get_reader(), "/file"), data));
+    EXPECT_GT(get_writer().get_metric("capfs_client_compactions_total"), 0);
+  }
+
+  std::string data;
+  FileHandle handle = 0;
+};
+
+TEST_P(BlockedCompactionTest, IsolatedWriterFailsWaitersAndKeepsItsWrites) {
+  cluster->get_network().partition_hosts({"client-0"}, cluster->list_data_hosts());
+  const auto read = get_reader().start(get_reader().read_file("/file"));
+  ASSERT_TRUE(get_world().run_until_complete(read, 1min));
+  EXPECT_ERROR(read.get_result(), ErrorCode::kIoError);
+  const auto removal = get_reader().start(get_reader().remove_path("/file"));
+  ASSERT_TRUE(get_world().run_until_complete(removal, 10s));
+  EXPECT_ERROR(removal.get_result(), ErrorCode::kIoError);
+  get_world().advance_time(2min);
+  cluster->get_network().heal_partitions();
+  expect_saved_writes();
+}
+
+TEST_P(BlockedCompactionTest, ShortPartitionCausesNoEviction) {
+  cluster->get_network().partition_hosts({"client-0"}, cluster->list_data_hosts());
+  expect_no_eviction(14s, [&] { cluster->get_network().heal_partitions(); });
+}
+
+TEST_P(BlockedCompactionTest, OutageOfAllDataServersCausesNoEviction) {
+  for (const std::string& host : cluster->list_data_hosts())
+    cluster->get_network().isolate_host(host);
+  expect_no_eviction(2min, [&] { cluster->get_network().heal_partitions(); });
+}
+
+TEST_P(BlockedCompactionTest, StaggeredRestartOfAllDataServersCausesNoEviction) {
+  crash_data_servers();
+  expect_no_eviction(1min, [&] {
+    for (uint32_t index = 0; index < GetParam(); ++index) {
+      cluster->start_data_server(index);
+      get_world().advance_time(45s);
+    }
+  });
+}
+
+TEST_P(BlockedCompactionTest, PausedDataServersCauseNoEviction) {
+  for (const std::string& host : cluster->list_data_hosts())
+    get_world().get_host(host).pause_processes();
+  expect_no_eviction(2min, [&] {
+    for (const std::string& host : cluster->list_data_hosts())
+      get_world().get_host(host).resume_processes();
+  });
+}
+
+TEST_P(BlockedCompactionTest, SlowDataDisksCauseNoEviction) {
+  set_data_disk_conditions({.operation_delay = {40s, 50s}});
+  expect_no_eviction(1min, [&] { set_data_disk_conditions({}); });
+}
+
+TEST_P(BlockedCompactionTest, DelayedChunksCauseNoEviction) {
+  hold_chunks(get_writer());
+  set_writer_link_conditions(LinkConditions{.latency = {400ms, 900ms}});
+  expect_no_eviction(2min, [&] { release_chunks(get_writer()); });
+}
+
+TEST_P(BlockedCompactionTest, SlowInterfaceCausesNoEviction) {
+  cluster->get_network().set_host_rate("client-0", 10 * kKiB);
+  const auto read = get_reader().start(get_reader().read_file("/file"));
+  get_world().advance_time(90s);
+  cluster->get_network().set_host_rate("client-0", kGiB);
+  expect_saved_writes();
+}
+
+TEST_P(BlockedCompactionTest, SlowLinksCauseNoEviction) {
+  set_writer_link_conditions(LinkConditions{.bytes_per_second = 10 * kKiB});
+  const auto read = get_reader().start(get_reader().read_file("/file"));
+  get_world().advance_time(90s);
+  set_writer_link_conditions(std::nullopt);
+  expect_saved_writes();
+}
+
+INSTANTIATE_TEST_SUITE_P(DataServerCounts, BlockedCompactionTest, testing::Values(3U, 7U));
+
 using SlowFetchTest = ClientFixture;
 
 TEST_F(SlowFetchTest, ReadEndsBesideABusyWriter) {

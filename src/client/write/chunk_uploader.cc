@@ -17,6 +17,8 @@ constexpr Duration kStallTimeout = 1s;
 // Much longer than the root shard needs to find that the data servers themselves have failed.
 constexpr Duration kIsolationTimeout = 15s;
 constexpr Duration kMaxMapAge = 3s;
+constexpr Duration kFetchProbeDelay = 3s;
+constexpr Duration kFetchIsolationTimeout = 25s;
 
 }  // namespace
 
@@ -46,6 +48,14 @@ void ChunkUploader::start_upload(Session& session, std::shared_ptr<DirtyChunk> c
   if (monitor_.get_task_count() == 0) monitor_.spawn(monitor_isolation());
 }
 
+std::shared_ptr<void> ChunkUploader::track_compaction_fetch() {
+  std::shared_ptr<TimePoint> start_time = fetch_start_time_.lock();
+  if (!start_time) start_time = std::make_shared<TimePoint>(loop_.get_time());
+  fetch_start_time_ = start_time;
+  if (monitor_.get_task_count() == 0) monitor_.spawn(monitor_isolation());
+  return start_time;
+}
+
 Task<bool> ChunkUploader::wait_for_progress() { return progress_.wait_for(kRetryDelay); }
 
 bool ChunkUploader::is_stalled() const {
@@ -70,6 +80,18 @@ bool ChunkUploader::is_isolated() const {
   return has_writable_copyset;
 }
 
+bool ChunkUploader::is_fetch_stalled() const {
+  return fetch_isolation_start_time_ &&
+         loop_.get_time() - *fetch_isolation_start_time_ > kFetchIsolationTimeout;
+}
+
+void ChunkUploader::probe_data_servers() {
+  DataServerCaller& caller = chunk_io_.get_caller();
+  for (int index = 0; index < caller.get_map()->servers_size(); ++index) {
+    if (caller.get_map()->servers(index).is_up()) caller.probe_server(index);
+  }
+}
+
 Task<> ChunkUploader::monitor_isolation() {
   do {
     co_await sleep_for(loop_, kStallTimeout);
@@ -78,7 +100,15 @@ Task<> ChunkUploader::monitor_isolation() {
     } else if (!isolation_start_time_) {
       isolation_start_time_ = loop_.get_time();
     }
-  } while (tasks_.get_task_count() > 0);
+    const std::shared_ptr<TimePoint> start_time = fetch_start_time_.lock();
+    if (!start_time || !is_isolated()) {
+      fetch_isolation_start_time_.reset();
+    } else if (!fetch_isolation_start_time_) {
+      fetch_isolation_start_time_ = loop_.get_time();
+    }
+    // A fetch contacts only one copyset, but is_isolated() needs the current state of all servers.
+    if (start_time && loop_.get_time() - *start_time >= kFetchProbeDelay) probe_data_servers();
+  } while (tasks_.get_task_count() > 0 || !fetch_start_time_.expired());
 }
 
 // Each upload has its own connection. On a slow link they add no throughput, but together they

@@ -18,6 +18,8 @@ class ChunkUploader {
 
   // Retries until `chunk` has a reference, is lost, has no other owner, or the session ends.
   void start_upload(Session& session, std::shared_ptr<DirtyChunk> chunk, uint64_t file_size);
+  // While the result exists, a compaction fetches the content of an upload.
+  [[nodiscard]] std::shared_ptr<void> track_compaction_fetch();
   // Resumes when an upload has ended or failed, or after a short time.
   Task<bool> wait_for_progress();
 
@@ -25,6 +27,8 @@ class ChunkUploader {
   bool is_out_of_space() const { return refused_chunk_count_ > 0; }
   // True if uploads wait for this machine or its network, and not for the data servers.
   bool is_stalled() const;
+  // True if compaction fetches wait for this machine's network, and not for the data servers.
+  bool is_fetch_stalled() const;
   // The memory of chunks that are being uploaded, which needs no flush to be freed.
   uint64_t get_memory_bytes() const { return memory_bytes_; }
 
@@ -45,6 +49,7 @@ class ChunkUploader {
 
   // True if the root shard calls a copyset writable, but no member of any answers this client.
   bool is_isolated() const;
+  void probe_data_servers();
   Task<> monitor_isolation();
   Task<> run_upload(Upload upload);
   Task<> upload_chunk(const Upload* upload);
@@ -75,6 +80,9 @@ class ChunkUploader {
   uint32_t refused_chunk_count_ = 0;
   TimePoint last_progress_time_;
   std::optional<TimePoint> isolation_start_time_;
+  // Owned by all overlapping compaction fetches. The start of the first one.
+  std::weak_ptr<TimePoint> fetch_start_time_;
+  std::optional<TimePoint> fetch_isolation_start_time_;
   TaskScope tasks_;
   TaskScope monitor_;
 };

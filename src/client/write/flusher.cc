@@ -23,6 +23,7 @@ constexpr int kElapsedTimePerStepInterval = 16;
 constexpr int kMaxStepIntervalFactor = 12;
 constexpr Duration kCompactionTimeout = 60s;
 constexpr Duration kCompactionRetryDelay = 1s;
+constexpr Duration kStallReportInterval = 5s;
 // The fetched, the concatenated and the compressed bytes of a segment, and a margin.
 constexpr uint64_t kBytesPerCompaction = 8 * kSegmentSize;
 
@@ -68,6 +69,20 @@ Task<> hold_lock_until_reply(Semaphore::Permit lock, Task<Result<proto::Operatio
                              Promise<std::optional<Result<proto::OperationReply>>> outcome) {
   outcome.set_value(co_await reply);
   lock.reset();
+}
+
+// Fails other clients' calls on `inode` while its compaction reaches no data server. A saturated
+// link has the same symptoms, so the session and its buffered writes must survive.
+Task<> report_stalled_fetch(EventLoop* loop, ChunkUploader* uploader, InodePointer inode) {
+  const std::shared_ptr<void> fetch_guard = uploader->track_compaction_fetch();
+  while (true) {
+    co_await sleep_for(*loop, kStallReportInterval);
+    if (!uploader->is_fetch_stalled() || !has_bits(inode->suspended_bits, kWrite)) continue;
+    proto::SessionRequest request;
+    request.mutable_report_no_space()->set_inode_id(inode->id);
+    request.mutable_report_no_space()->set_has_unreadable_source(true);
+    inode->session.post(std::move(request));
+  }
 }
 
 }  // namespace
@@ -285,6 +300,8 @@ Task<Result<void>> Flusher::compact_if_needed(const Flush* flush, SegmentCommit*
     co_return Result<void>();
   }
 
+  std::optional<TaskScope> fetch_monitor;
+  fetch_monitor.emplace().spawn(report_stalled_fetch(&loop_, &uploader_, flush->inode));
   const Semaphore::Permit slot = co_await compaction_slots_.acquire();
   CAPFS_CO_RETURN_IF_ERROR(token.check());
   std::vector<proto::Extent> extents = merged.find_extents(segment_begin, segment_end);
@@ -292,6 +309,7 @@ Task<Result<void>> Flusher::compact_if_needed(const Flush* flush, SegmentCommit*
   const uint64_t end = extents.back().offset() + extents.back().length();
   ByteMap bytes;
   CAPFS_CO_RETURN_IF_ERROR(co_await reader_.fetch_extents(token, std::move(extents), &bytes));
+  fetch_monitor.reset();
   const auto chunk = std::make_shared<DirtyChunk>();
   chunk->size = static_cast<uint32_t>(end - begin);
   chunk->content.overlay(0, bytes, begin, end);
