@@ -282,6 +282,7 @@ class BackupRestorer {
     const auto reply =
         co_await endpoint.call<proto::PingDataServerResponse>(server.address, request, options);
     if (reply) {
+      inventory.has_answered = true;
       inventory.copyset_bytes.assign(reply->body.copyset_bytes().begin(),
                                      reply->body.copyset_bytes().end());
       const auto map_reply = co_await endpoint.call<proto::GetClusterMapResponse>(

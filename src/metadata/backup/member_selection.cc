@@ -49,6 +49,20 @@ proto::Copyset select_members(const proto::ClusterMap& map, const proto::Copyset
   return copyset;
 }
 
+// A selected member may have a partial copy, and a silent server the only copy of the other chunks.
+// As a replaced server, that one is not drained, and stays a source until the member is complete.
+void retain_silent_sources(const proto::Copyset& listed_copyset, const ServerSet& silent_servers,
+                           proto::Copyset& copyset) {
+  int position = copyset.members_size();
+  for (const proto::CopysetMember& member : listed_copyset.members()) {
+    const ServerIndex index = member.server_index();
+    if (!member.has_source_server_index() && silent_servers.contains(index) &&
+        find_member(copyset, index) == nullptr) {
+      copyset.mutable_members(--position)->set_replaced_server_index(index);
+    }
+  }
+}
+
 }  // namespace
 
 proto::ClusterMap select_restored_members(const proto::ClusterMap& saved_map,
@@ -56,12 +70,14 @@ proto::ClusterMap select_restored_members(const proto::ClusterMap& saved_map,
   proto::ClusterMap map = find_newest_map(saved_map, inventories);
   if (map.copysets().empty()) return map;
   std::vector<BytesByServer> holders(map.copysets_size());
+  ServerSet silent_servers;
   for (const DataServerInventory& inventory : inventories) {
     const int index =
         std::ranges::find(map.servers(), inventory.server.name, &proto::DataServerEntry::name) -
         map.servers().begin();
     if (index == map.servers_size()) map.add_servers()->set_name(inventory.server.name);
     map.mutable_servers(index)->set_failure_domain(inventory.server.failure_domain);
+    if (!inventory.has_answered) silent_servers.insert(index);
     holders.resize(std::max(holders.size(), inventory.copyset_bytes.size()));
     for (CopysetId copyset_id = 0; copyset_id < inventory.copyset_bytes.size(); ++copyset_id) {
       if (const uint64_t byte_count = inventory.copyset_bytes[copyset_id]; byte_count != 0) {
@@ -72,8 +88,9 @@ proto::ClusterMap select_restored_members(const proto::ClusterMap& saved_map,
   const int listed_count = map.copysets_size();
   for (int copyset_id = 0; copyset_id < std::ssize(holders); ++copyset_id) {
     // A copyset that no map lists takes its size and its substitutes from an earlier one.
-    proto::Copyset copyset = select_members(map, map.copysets(copyset_id % listed_count),
-                                            std::move(holders[copyset_id]));
+    const proto::Copyset& listed_copyset = map.copysets(copyset_id % listed_count);
+    proto::Copyset copyset = select_members(map, listed_copyset, std::move(holders[copyset_id]));
+    retain_silent_sources(listed_copyset, silent_servers, copyset);
     *(copyset_id < listed_count ? map.mutable_copysets(copyset_id) : map.add_copysets()) =
         std::move(copyset);
   }

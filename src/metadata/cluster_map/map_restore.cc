@@ -7,6 +7,30 @@
 namespace capfs {
 namespace {
 
+// Returns the index in `map` of the server with `saved_index`, if it is in service.
+std::optional<ServerIndex> translate_server(const proto::ClusterMap& map,
+                                            const proto::ClusterMap& saved_map,
+                                            ServerIndex saved_index) {
+  const auto server = std::ranges::find(map.servers(), saved_map.servers(saved_index).name(),
+                                        &proto::DataServerEntry::name);
+  if (server == map.servers().end() || !is_in_service(*server)) return std::nullopt;
+  return server - map.servers().begin();
+}
+
+void translate_replaced_servers(const proto::ClusterMap& map, const proto::ClusterMap& saved_map,
+                                CopysetId copyset_id, proto::Copyset& copyset) {
+  for (const proto::CopysetMember& saved_member : saved_map.copysets(copyset_id).members()) {
+    if (!saved_member.has_replaced_server_index()) continue;
+    const auto replaced_index =
+        translate_server(map, saved_map, saved_member.replaced_server_index());
+    if (!replaced_index || find_member(copyset, *replaced_index) != nullptr) continue;
+    for (proto::CopysetMember& member : *copyset.mutable_members()) {
+      if (member.server_index() == translate_server(map, saved_map, saved_member.server_index()))
+        member.set_replaced_server_index(*replaced_index);
+    }
+  }
+}
+
 Result<ServerSet> translate_members(const proto::ClusterMap& map,
                                     const proto::ClusterMap& saved_map, CopysetId copyset_id) {
   ServerSet members;
@@ -14,11 +38,8 @@ Result<ServerSet> translate_members(const proto::ClusterMap& map,
   for (const proto::CopysetMember& member : saved_map.copysets(copyset_id).members()) {
     if (member.has_source_server_index()) continue;
     ++member_count;
-    const auto server =
-        std::ranges::find(map.servers(), saved_map.servers(member.server_index()).name(),
-                          &proto::DataServerEntry::name);
-    if (server != map.servers().end() && is_in_service(*server))
-      members.insert(server - map.servers().begin());
+    if (const auto index = translate_server(map, saved_map, member.server_index()))
+      members.insert(*index);
   }
   while (members.size() < member_count) {
     std::optional<std::pair<int, ServerIndex>> best;
@@ -62,6 +83,7 @@ Result<proto::ClusterMap> plan_restored_map(const proto::ClusterMap& map,
       member.set_server_index(index);
       member.set_join_epoch(map.servers(index).is_up() ? copyset.epoch() : 0);
     }
+    translate_replaced_servers(map, saved_map, copyset_id, copyset);
   }
   return next;
 }

@@ -1,0 +1,47 @@
+#include "metadata/backup/member_selection.h"
+
+#include <gtest/gtest.h>
+
+#include "metadata/cluster_map/map_restore.h"
+
+namespace capfs {
+namespace {
+
+// Restores a copyset whose listed member is data-0. Only data-1 reports chunks of it.
+proto::CopysetMember restore_sole_member(bool lists_move, bool has_source_answered) {
+  proto::ClusterMap map;
+  map.set_format_version(kClusterMapFormatVersion);
+  proto::ClusterMap saved_map = map;
+  for (const char* name : {"data-0", "data-1"}) saved_map.add_servers()->set_name(name);
+  for (const char* name : {"data-1", "data-0"}) map.add_servers()->set_name(name);
+  proto::Copyset& copyset = *saved_map.add_copysets();
+  copyset.add_members()->set_server_index(0);
+  if (lists_move) {
+    proto::CopysetMember& incoming = *copyset.add_members();
+    incoming.set_server_index(1);
+    incoming.set_source_server_index(0);
+  }
+  const std::vector<DataServerInventory> inventories{
+      {.server = {.name = "data-0"}, .has_answered = has_source_answered},
+      {.server = {.name = "data-1"}, .has_answered = true, .copyset_bytes = {1}}};
+  proto::RestoreClusterMapRequest request;
+  *request.mutable_map() = select_restored_members(saved_map, inventories);
+  return plan_restored_map(map, request).value().copysets(0).members(0);
+}
+
+TEST(MemberSelectionTest, DisplacedSilentMemberBecomesTheReplacedServer) {
+  for (const bool lists_move : {false, true}) {
+    const auto member = restore_sole_member(lists_move, /*has_source_answered=*/false);
+    EXPECT_EQ(member.server_index(), 0);
+    EXPECT_EQ(member.replaced_server_index(), 1);
+  }
+}
+
+TEST(MemberSelectionTest, MemberThatReportsNoChunkIsDropped) {
+  const auto member = restore_sole_member(/*lists_move=*/false, /*has_source_answered=*/true);
+  EXPECT_EQ(member.server_index(), 0);
+  EXPECT_FALSE(member.has_replaced_server_index());
+}
+
+}  // namespace
+}  // namespace capfs
