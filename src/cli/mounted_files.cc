@@ -29,7 +29,7 @@ bool has_vanished(int error_number) {
 }
 
 // A rename can hide a file from one pass over the tree. So a second pass visits the files that the
-// first has missed, and another follows each pass in which an inode of the first lost its path.
+// first has missed, and another follows each pass in which an inode lost its path.
 class TreeWalk {
  public:
   explicit TreeWalk(const FileVisitor& visit_file) : visit_file_(visit_file) {}
@@ -43,6 +43,7 @@ class TreeWalk {
     }
     const FileDescriptor root(open(path.c_str(), O_PATH | O_CLOEXEC));
     for (; std::exchange(needs_pass_, is_first_pass_); is_first_pass_ = false) {
+      ++pass_count_;
       if (!visit_directory(path)) break;
     }
     if (struct stat status{}; fstat(root.get(), &status) == 0 && status.st_nlink != 0 &&
@@ -109,12 +110,16 @@ class TreeWalk {
       finished_ids_.insert(listed_id);
       report_error(fmt::format("{} was renamed during each of {} attempts",
                                escape_bytes(path.native()), kMaxVisitCount));
+    } else if (pass_count_ < kMaxVisitCount) {
+      // A rename hid it from the first pass, or it is new. New inodes must not fail the walk.
+      needs_pass_ = true;
     }
   }
 
   const FileVisitor& visit_file_;
   bool is_first_pass_ = true;
   bool needs_pass_ = true;
+  int pass_count_ = 0;
   size_t error_count_ = 0;
   // For each inode of the first pass, how often it has lost its path before the end of its visit.
   std::map<FileId, int> miss_counts_;

@@ -50,6 +50,31 @@ TEST_F(RenamedTreeTest, WalkVisitsTheFilesOfARenamedDirectory) {
   EXPECT_EQ(flushed_names, expected_names);
 }
 
+TEST_F(RenamedTreeTest, WalkFollowsARenamedDirectoryThatTheFirstPassDidNotList) {
+  for (const char* name : {"tree/x", "tree/y"})
+    std::filesystem::create_directories(get_path(0, name));
+  const std::string first_name =
+      std::filesystem::directory_iterator(get_path(1, "tree"))->path().filename();
+  const std::filesystem::path first_directory = get_path(0, "tree/" + first_name);
+  std::filesystem::create_directories(get_path(0, "pending"));
+  write_file(get_path(0, first_name == "x" ? "tree/y/trigger" : "tree/x/trigger"), "");
+  for (const std::string& name : expected_names) write_file(get_path(0, "pending/" + name), "");
+  int visit_count = 0;
+  EXPECT_OK(visit_mounted_files(
+      get_path(1, "tree"), "flushed", [&](const std::filesystem::path& path) -> Result<void> {
+        if (++visit_count == 1) {
+          std::filesystem::rename(get_path(0, "pending"), first_directory / "running");
+          return {};
+        }
+        if (visit_count == 2)
+          std::filesystem::rename(first_directory / "running", first_directory / "done");
+        CAPFS_RETURN_IF_ERROR(flush_file(path));
+        flushed_names.insert(path.filename());
+        return {};
+      }));
+  EXPECT_EQ(flushed_names, expected_names);
+}
+
 TEST_F(RenamedTreeTest, WalkFailsIfItsRootIsRenamed) {
   EXPECT_FALSE(flush_during_rename("tree", "other"));
 }
