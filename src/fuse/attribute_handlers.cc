@@ -109,13 +109,26 @@ Task<bool> restart_truncation(const MountContext* context, Request* request, Ino
   co_return true;
 }
 
-Task<> clear_bits_after_truncation(EventLoop* loop, Client* client, InodeId inode_id,
-                                   fuse_in_header caller) {
-  const Result<void> result = co_await clear_uncached_set_id_bits(loop, client, inode_id, caller);
+Task<> clear_bits_after_truncation(Client* client, NodePointer node) {
+  proto::SetAttributesOperation operation;
+  operation.set_inode_id(node->inode_id);
+  operation.set_clears_set_id_bits(true);
+  ++node->group->running_set_id_clearing_count;
+  const Result<AttributesResult> result = co_await client->set_attributes(std::move(operation));
+  --node->group->running_set_id_clearing_count;
   if (!result) {
-    spdlog::warn("cannot clear the set-ID bits of inode_id={}: {}", inode_id,
+    spdlog::warn("cannot clear the set-ID bits of inode_id={}: {}", node->inode_id,
                  result.error().format());
   }
+}
+
+Task<Result<void>> wait_for_set_id_clearing(EventLoop* loop, NodePointer node) {
+  constexpr Duration kPollInterval = 5ms;
+  while (node->group->running_set_id_clearing_count > 0) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await check_not_cancelled());
+    co_await sleep_for(*loop, kPollInterval);
+  }
+  co_return {};
 }
 
 }  // namespace
@@ -259,6 +272,10 @@ HandlerTask AttributeHandlers::set_attributes(Request* request, NodePointer node
     --node->running_change_count;
     if (node->interrupt_truncation == &interrupt) node->interrupt_truncation = nullptr;
   };
+  // An earlier truncation must not clear the bits that this request sets.
+  if (!is_truncation && (fields & FUSE_SET_ATTR_MODE) != 0) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await wait_for_set_id_clearing(&context_.loop, node));
+  }
   AttributesResult result;
   // The mode goes first, because the kernel clears the set-user-ID bit with a truncation.
   if (!is_truncation || (fields & kNonSizeFields) != 0) {
@@ -280,10 +297,15 @@ HandlerTask AttributeHandlers::set_attributes(Request* request, NodePointer node
     CAPFS_CO_ASSIGN_OR_RETURN(
         result, co_await context_.client.truncate(node->inode_id, values.st_size, handle));
     if (clear_set_id_bits(result.attributes.mode()) != result.attributes.mode()) {
-      // The change can wait for a revoke, that for the dirty pages, and those for this request.
-      co_await context_.pages.wait_unless_blocked(
-          node, clear_bits_after_truncation(&context_.loop, &context_.client, node->inode_id,
-                                            request->get_header()));
+      // The caller may change its credentials after the reply.
+      const bool is_privileged = co_await run_offloaded(
+          context_.loop, WorkKind::kCompute,
+          std::bind_front(can_keep_set_id_bits, thread_id, request->get_header().uid));
+      if (!is_privileged) {
+        // The change can wait for a revoke, that for the dirty pages, and those for this request.
+        co_await context_.pages.wait_unless_blocked(
+            node, clear_bits_after_truncation(&context_.client, node));
+      }
       if (context_.client.get_cached_size(node->inode_id, kCache) &&
           !cancellation->is_requested()) {
         CAPFS_CO_ASSIGN_OR_RETURN(result, co_await context_.client.get_attributes(node->inode_id));

@@ -49,14 +49,13 @@ bool has_supplementary_group(uint32_t thread_id, uint32_t gid) {
   return std::count(std::istream_iterator<uint32_t>(groups), {}, gid) > 0;
 }
 
-// The capability counts only in the initial user namespace. Of hidden callers, user 0 has it.
+}  // namespace
+
 bool can_keep_set_id_bits(uint32_t thread_id, uint32_t uid) {
   if (!can_inspect_thread(thread_id, geteuid())) return uid == 0;
   const proto::Caller caller = read_overridden_owners(thread_id, CAP_TO_MASK(CAP_FSETID));
   return caller.overridden_owners_size() == 1 && caller.overridden_owners(0).count() == UINT32_MAX;
 }
-
-}  // namespace
 
 Task<Result<void>> clear_uncached_set_id_bits(EventLoop* loop, Client* client, InodeId inode_id,
                                               fuse_in_header caller) {

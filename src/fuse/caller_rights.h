@@ -41,7 +41,11 @@ class CallerRights {
   const fuse_in_header& header_;
 };
 
-// For a truncation or allocation, the kernel clears only the set-ID bits of its cached mode. This
+// Reads CAP_FSETID from /proc, so it may block. The capability counts only in the initial user
+// namespace. Of hidden callers, user 0 has it.
+bool can_keep_set_id_bits(uint32_t thread_id, uint32_t uid);
+
+// For an allocation, the kernel clears only the set-ID bits of its cached mode. This
 // clears those of the file, unless `caller` has CAP_FSETID.
 Task<Result<void>> clear_uncached_set_id_bits(EventLoop* loop, Client* client, InodeId inode_id,
                                               fuse_in_header caller);

@@ -31,6 +31,8 @@ struct NodeGroup {
   Node* shared_node = nullptr;
   // The kernel caches no attributes of the inode while this is not 0.
   uint32_t running_setattr_count = 0;
+  // Truncations whose clearing of the set-ID bits is unfinished. It can outlast their replies.
+  uint32_t running_set_id_clearing_count = 0;
 };
 
 // One kernel inode.
