@@ -25,6 +25,7 @@ def check_behavior(cluster):
         run_administrator_command(cluster, "server", "add", f"data-{index}", "--role", "data", "--address",
                                   f"{host}:{9100 + index}", "--failure-domain", f"rack-{index}")
         cluster.start_process(f"data-{index}")
+    wait_until_healthy(cluster, 60)
     run_administrator_command(cluster, "server", "drain", *OLD_NAMES, "--wait")
     cluster.cluster_file.write_text(run_administrator_command(cluster, "config").stdout)
     if not HAS_TRIGGER:
