@@ -14,8 +14,8 @@ import signal
 import time
 from pathlib import Path
 
-from harness import (LIBC, ChildCall, Cluster, Result, compare_values, require_condition, run_reproduction, wait_until,
-                     write_synced)
+from harness import (LIBC, ChildCall, Cluster, Result, compare_values, get_outcome, require_condition, run_reproduction,
+                     wait_until, write_synced)
 from support_clients import HAS_TRIGGER
 
 LEASE_SECONDS = 10
@@ -23,7 +23,8 @@ JOB_COUNT = 8
 READY, RUNNING, STOPPING = 1, 2, 3
 
 
-def store_and_resize(path: Path, states: mmap.mmap, page_counts: mmap.mmap, job_index: int) -> str:
+def store_and_resize(path: Path, states: mmap.mmap, page_counts: mmap.mmap, interruption_flags: mmap.mmap,
+                     job_index: int) -> str:
     """Sets `page_counts[job_index]` to the expected size before the last stores."""
     write_synced(path, bytes(2 * mmap.PAGESIZE))
     descriptor = os.open(path, os.O_RDWR)
@@ -39,6 +40,7 @@ def store_and_resize(path: Path, states: mmap.mmap, page_counts: mmap.mmap, job_
             page_count = 3 - page_count
         elif ctypes.get_errno() == errno.EINTR:
             print(f"job_index={job_index} got EINTR")
+            interruption_flags[job_index] = 1
             break
         else:
             raise OSError(ctypes.get_errno(), "ftruncate")
@@ -56,7 +58,8 @@ def signal_processes(cluster: Cluster, names: list[str], signal_number: int) -> 
 
 def check_behavior(cluster: Cluster) -> Result:
     states, page_counts = mmap.mmap(-1, JOB_COUNT), mmap.mmap(-1, JOB_COUNT)
-    jobs = [ChildCall(store_and_resize, cluster.mounts[0] / str(index), states, page_counts, index)
+    interruption_flags = mmap.mmap(-1, JOB_COUNT)
+    jobs = [ChildCall(store_and_resize, cluster.mounts[0] / str(index), states, page_counts, interruption_flags, index)
             for index in range(JOB_COUNT)]
     require_condition(wait_until(lambda: all(states[:]), 60), "the jobs did not start within 60 s")
     server_names = [f"metadata-{index}" for index in range(3)]
@@ -81,7 +84,8 @@ def check_behavior(cluster: Cluster) -> Result:
         if outcome not in ("EIO", "SIGBUS"):
             expected[index] = ("synced", b"\2" * page_counts[index])
             actual[index] = (outcome, path.read_bytes()[::mmap.PAGESIZE])
-        elif page_counts[index] > 0:
+        # An eviction may discard the last successful truncation, if it leaves the file incomplete.
+        elif page_counts[index] > 0 and (interruption_flags[index] or get_outcome(path.read_bytes) != "EIO"):
             expected[index], actual[index] = page_counts[index], path.stat().st_size // mmap.PAGESIZE
     return compare_values(expected, actual)
 
