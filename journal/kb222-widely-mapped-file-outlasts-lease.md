@@ -14,10 +14,11 @@
 
 **Fix.** The daemon and the watchdog invalidate a large file in parts, on up to 16 threads.
 
-**Cost.** Up to 8 more threads in the watchdog.
+**Cost.** Up to 16 more threads in the watchdog.
 
 **Failed attempt.** The daemon also estimated the mount's page table entries from `/proc`, and evicted the files with the most. That removed pinned pages below the page budget ([KB45](kb045-read-into-mapping.md)):
 an independent test of the fix, run by a model, lost 761 synced pages without any fault. It was undone.
+The same test found that the parts occupied all of the watchdog's threads, so that a small file served old bytes. The parts now have their own threads.
 
 **Still open.** Nothing limits the page table entries, so enough processes, or few free cores, still outlast the lease. A file below 16 MiB gets one thread. The parts are unequal if the recorded ranges
 far exceed the cached pages, as for a writable file above the page budget. A CPU quota is not considered.

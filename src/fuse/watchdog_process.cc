@@ -34,7 +34,7 @@ constexpr Duration kBlockedInvalidationDelay = 20ms;
 constexpr Duration kBlockedGateDelay = 500ms;
 constexpr Duration kResendInterval = 200ms;
 constexpr Duration kReceiveTimeout = 2ms;
-constexpr size_t kMinThreadCount = 8;
+constexpr size_t kInvalidationThreadCount = 8;
 constexpr size_t kMaxThreadCount = 16;
 
 TimePoint read_boot_time() {
@@ -211,8 +211,9 @@ class WatchdogProcess {
     next_slot_ = 0;
     running_job_count_ += thread_count_;
     for (size_t index = 0; index < thread_count_; ++index) {
-      pool_.submit([this] {
-        invalidate_parts();
+      pool_.submit([this, index] {
+        // The first threads skip the parts, so that large nodes delay no small one.
+        if (index >= kInvalidationThreadCount) invalidate_parts();
         for (uint32_t slot = next_slot_++; slot < resources_.state->used_slot_count;
              slot = next_slot_++) {
           const NodeId node_id = resources_.state->node_ids[slot];
@@ -344,7 +345,7 @@ class WatchdogProcess {
   std::atomic<pid_t> gate_thread_id_ = -1;
   RequestForwarder forwarder_{resources_.forwarding_socket,
                               std::bind_front(&WatchdogProcess::fail_message, this)};
-  const size_t thread_count_ = std::max(count_invalidation_threads(), kMinThreadCount);
+  const size_t thread_count_ = kInvalidationThreadCount + count_invalidation_threads();
   std::atomic<size_t> next_part_ = 0;
   std::atomic<uint32_t> next_slot_ = 0;
   std::atomic<size_t> running_job_count_ = 0;

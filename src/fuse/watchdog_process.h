@@ -50,7 +50,7 @@ struct WatchdogState {
   std::atomic<uint32_t> used_slot_count;
   // The nodes for which the kernel may cache pages or attributes. A free slot is 0.
   std::array<std::atomic<NodeId>, size_t{1} << 20> node_ids;
-  // Ranges of the large nodes, which the watchdog invalidates in parallel before the whole nodes.
+  // Ranges of the large nodes, which the watchdog invalidates in parallel beside the whole nodes.
   // An outdated or torn entry therefore costs only time.
   std::atomic<size_t> part_count;
   std::array<NodePart, 4096> parts;
