@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "client/access_fixture.h"
 #include "protocol/cluster.pb.h"
 
@@ -110,6 +112,64 @@ TEST_F(BlockedUploadTest, WriterOutlastsAnOutageOfAllDataServers) {
   cluster->get_network().heal_partitions();
   ASSERT_TRUE(get_world().run_until_complete(read));
   EXPECT_TRUE(has_content(read.get_result(), data));
+}
+
+// The writer has a buffered write of 1 MiB, and rate-limited links to the data servers for 90 s.
+class SlowUploadTest : public ClientFixture {
+ protected:
+  void set_uplink_conditions(const std::optional<LinkConditions>& conditions) {
+    for (const std::string& host : cluster->list_data_hosts())
+      cluster->get_network().set_link_conditions("client-0", host, conditions);
+  }
+
+  void start_upload(uint64_t bytes_per_second) {
+    save_file(get_writer(), "/file", generate_bytes(50 * kKiB));
+    set_uplink_conditions(LinkConditions{.bytes_per_second = bytes_per_second});
+    data = generate_bytes(kMiB);
+    handle = open_file(get_writer(), "/file", true);
+    write_range(get_writer(), handle, 0, data);
+  }
+
+  void wait_and_remove_rate_limit() {
+    get_world().advance_time(90s);
+    set_uplink_conditions(std::nullopt);
+    // The links must first deliver the frames of all abandoned attempts.
+    get_world().advance_time(10min);
+  }
+
+  std::string data;
+  FileHandle handle = 0;
+};
+
+TEST_F(SlowUploadTest, BrieflyDelayedPingsCauseNoEviction) {
+  start_upload(256 * kKiB);
+  const auto read = get_reader().start(get_reader().read_file("/file"));
+  wait_and_remove_rate_limit();
+  ASSERT_TRUE(read.is_complete());
+  EXPECT_TRUE(has_content(read.get_result(), data));
+  EXPECT_OK(sync_file(get_writer(), handle));
+}
+
+TEST_F(SlowUploadTest, SaturatedLinksCauseNoEvictionWithoutARevoke) {
+  start_upload(10 * kKiB);
+  wait_and_remove_rate_limit();
+  EXPECT_OK(sync_file(get_writer(), handle));
+  EXPECT_TRUE(has_content(read_file(get_reader(), "/file"), data));
+}
+
+// Expected failure: KB313. A fix must remove EXPECT_NONFATAL_FAILURE.
+TEST_F(SlowUploadTest, SaturatedLinksCauseNoEvictionExpectedFailure) {
+  start_upload(10 * kKiB);
+  const auto read = get_reader().start(get_reader().read_file("/file"));
+  wait_and_remove_rate_limit();
+  ASSERT_TRUE(read.is_complete());
+  const bool is_saved = sync_file(get_writer(), handle).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_saved), "is_saved");
+  if (is_saved) {
+    EXPECT_TRUE(has_content(read.get_result(), data));
+  } else {
+    EXPECT_ERROR(read.get_result(), ErrorCode::kLostWrite);
+  }
 }
 
 // The writer's flush must fetch a segment for a compaction. The parameter is `data_server_count`.
