@@ -273,7 +273,7 @@ void Client::request_move_announcement(InodeId directory_id) {
 }
 
 Task<Result<RecoveryResult>> Client::recover(RecoveryRequest request) {
-  return components_->recovery.recover_file(std::move(request));
+  return components_->recovery.recover_file(request);
 }
 
 Task<Result<OpenResult>> Client::open(InodeId inode_id, bool is_writable, Opener opener) {
