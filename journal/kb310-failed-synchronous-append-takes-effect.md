@@ -6,13 +6,14 @@
 
 **Cause:** The write was buffered, and then returned the error of its sync. Only a write to a mixed file was uploaded before it was buffered (KB54, KB174).
 
-**Fix:** A synchronous write at the end of the file is also uploaded first, after any compaction that it needs.
+**Fix:** A synchronous write at the end of the file through an `O_APPEND` descriptor is also uploaded first, after any compaction that it needs.
 
 **Cost:** The mount's other reads and writes of that file wait during the upload. A compaction takes its own commit.
 
 **Rejected:** Doing so for overwrites too would serialize the parallel `O_DSYNC` writes of a database or a virtual machine.
 
-**Remains:** A synchronous write at another offset that fails may still take effect; its repetition is idempotent. From the code, so may an append whose
+**Remains:** Any other synchronous write that fails may still take effect. Its repetition is idempotent, except with `RWF_APPEND`
+([KB322](kb322-synchronous-aio-write-gets-ebusy.md); expected failure `failed_synchronous_rwf_append_takes_effect.py`). From the code, so may an append whose
 sync fails because of other bytes, such as a concurrent mapped store, or whose preparation other writers invalidate eight times.
 
 **Tests:** `failed_synchronous_append_takes_effect.py`, `SynchronousAppendTest`.

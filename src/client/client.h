@@ -86,6 +86,8 @@ struct WriteRequest {
   // The caller reports the error of a following sync() as that of the write. At the end of the
   // file, `data` is then uploaded before it is buffered, so that kNoSpace has no effect.
   bool is_synchronous = false;
+  // Clears the set-ID bits that the file has after such an upload, before `data` takes effect.
+  bool should_clear_set_id_bits = false;
 };
 
 struct WriteResult {

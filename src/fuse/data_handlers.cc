@@ -160,6 +160,7 @@ HandlerTask DataHandlers::write_direct(Request* request, NodePointer node, Write
     const CallerRights caller(context_.loop, context_.client, *request);
     CAPFS_CO_RETURN_IF_ERROR(co_await caller.clear_privileges(node->inode_id));
   }
+  write.should_clear_set_id_bits = options.should_clear_privileges;
   const uint64_t offset = write.offset;
   const Result<void> result =
       co_await write_exclusively(request, node, std::move(write), options.should_sync);
@@ -184,7 +185,8 @@ HandlerTask DataHandlers::write_exclusively(Request* request, NodePointer node, 
   const size_t size = write.data.size();
   const uint64_t end_offset = write.offset + size;
   const FileHandle handle = write.handle;
-  write.is_synchronous = should_sync;
+  // Without O_APPEND, an asynchronous write fails with kBusy if the size changes during its upload.
+  write.is_synchronous = should_sync && write.is_append;
   AnsweredCall call{.thread_id = request->get_header().pid, .write_end_offset = end_offset};
   co_await context_.sizes.wait_for_lowering(node);
   Semaphore::Permit permit = co_await lock_access(&context_.loop, node, /*is_exclusive=*/true);

@@ -9,6 +9,7 @@
 #include "protocol/extended_attributes.h"
 #include "protocol/file_time.h"
 #include "protocol/limits.h"
+#include "protocol/set_id_bits.h"
 
 namespace capfs {
 namespace {
@@ -37,6 +38,15 @@ Task<Result<void>> remove_file_capabilities(InodePointer inode) {
   request.mutable_set_attributes()->set_inode_id(inode->id);
   request.mutable_set_attributes()->mutable_extended_attribute()->set_name(
       std::string(kFileCapabilitiesName));
+  const auto reply = co_await inode->session.execute(std::move(request));
+  if (!has_error(reply, ErrorCode::kSessionFenced)) CAPFS_CO_RETURN_IF_ERROR(reply);
+  co_return Result<void>();
+}
+
+Task<Result<void>> remove_set_id_bits(InodePointer inode) {
+  proto::SessionRequest request;
+  request.mutable_set_attributes()->set_inode_id(inode->id);
+  request.mutable_set_attributes()->set_clears_set_id_bits(true);
   const auto reply = co_await inode->session.execute(std::move(request));
   if (!has_error(reply, ErrorCode::kSessionFenced)) CAPFS_CO_RETURN_IF_ERROR(reply);
   co_return Result<void>();
@@ -99,6 +109,12 @@ Task<Result<WriteResult>> FileWriter::write(std::shared_ptr<OpenFile> file, Writ
     }
     if (find_extended_attribute(inode->attributes, kFileCapabilitiesName) != nullptr) {
       CAPFS_CO_RETURN_IF_ERROR(co_await remove_file_capabilities(inode));
+      continue;
+    }
+    // A chmod can complete during the preparation.
+    if (request.should_clear_set_id_bits && preparation.attempt_count > 0 &&
+        clear_set_id_bits(inode->attributes.mode()) != inode->attributes.mode()) {
+      CAPFS_CO_RETURN_IF_ERROR(co_await remove_set_id_bits(inode));
       continue;
     }
     // The caller commits these writes at once, and can then no longer refuse them. A synchronous
