@@ -8,7 +8,8 @@
 
 **Fix:** A synchronous write at the end of the file through an `O_APPEND` descriptor is also uploaded first, after any compaction that it needs.
 
-**Cost:** The mount's other reads and writes of that file wait during the upload. A compaction takes its own commit.
+**Cost:** The mount's other writes and page faults of that file, and an `open(O_RDWR)` while it is mapped, wait during the upload. A compaction takes its own commit.
+An append whose mount is evicted during the upload completes in the next session, unless its own descriptor has lost a lock.
 
 **Rejected:** Doing so for overwrites too would serialize the parallel `O_DSYNC` writes of a database or a virtual machine.
 
