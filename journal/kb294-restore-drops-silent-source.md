@@ -12,6 +12,6 @@ for readers and is not drained, until that member is complete or the server is a
 
 **Cost.** While that server is down, a read of a chunk that no member has waits for it. No format changes.
 
-**Limits.** The restore still forgets the replaced servers of the old map, that is, of a repair in progress.
+**Limits.** The restore still forgot the replaced servers of the old map: see KB325.
 
 **Test.** `MemberSelectionTest`.

@@ -43,5 +43,34 @@ TEST(MemberSelectionTest, MemberThatReportsNoChunkIsDropped) {
   EXPECT_FALSE(member.has_replaced_server_index());
 }
 
+// Selects the member of a copyset in which data-1 has replaced data-0 and reports chunks.
+proto::CopysetMember select_member_during_repair(const DataServerInventory& replaced_inventory) {
+  proto::ClusterMap saved_map;
+  for (const char* name : {"data-0", "data-1"}) saved_map.add_servers()->set_name(name);
+  proto::CopysetMember& successor = *saved_map.add_copysets()->add_members();
+  successor.set_server_index(1);
+  successor.set_replaced_server_index(0);
+  const std::vector<DataServerInventory> inventories{
+      replaced_inventory,
+      {.server = {.name = "data-1"}, .has_answered = true, .copyset_bytes = {1}}};
+  return select_restored_members(saved_map, inventories).copysets(0).members(0);
+}
+
+TEST(MemberSelectionTest, SilentReplacedServerIsRetained) {
+  const auto member = select_member_during_repair({.server = {.name = "data-0"}});
+  EXPECT_EQ(member.server_index(), 1);
+  EXPECT_TRUE(member.has_replaced_server_index());
+  EXPECT_EQ(member.replaced_server_index(), 0);
+}
+
+TEST(MemberSelectionTest, AnsweringReplacedServerIsRetainedOnlyWithChunks) {
+  for (const uint64_t byte_count : {0U, 2U}) {
+    const auto member = select_member_during_repair(
+        {.server = {.name = "data-0"}, .has_answered = true, .copyset_bytes = {byte_count}});
+    EXPECT_EQ(member.server_index(), 1);
+    EXPECT_EQ(member.has_replaced_server_index(), byte_count != 0);
+  }
+}
+
 }  // namespace
 }  // namespace capfs

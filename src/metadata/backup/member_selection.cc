@@ -63,6 +63,26 @@ void retain_silent_sources(const proto::Copyset& listed_copyset, const ServerSet
   }
 }
 
+// A replaced server of `listed_copyset` may still have the only copy of a chunk, unless it has
+// reported none. It stays with its successor, or else with any member that has no replaced server.
+void retain_replaced_servers(const proto::Copyset& listed_copyset, const ServerSet& silent_servers,
+                             const BytesByServer& holders, proto::Copyset& copyset) {
+  for (const proto::CopysetMember& listed_member : listed_copyset.members()) {
+    const ServerIndex index = listed_member.replaced_server_index();
+    if (!listed_member.has_replaced_server_index() || find_member(copyset, index) != nullptr ||
+        (!silent_servers.contains(index) && !holders.contains(index))) {
+      continue;
+    }
+    proto::CopysetMember* successor = nullptr;
+    for (proto::CopysetMember& member : *copyset.mutable_members()) {
+      if (member.has_replaced_server_index()) continue;
+      if (successor == nullptr || member.server_index() == listed_member.server_index())
+        successor = &member;
+    }
+    if (successor != nullptr) successor->set_replaced_server_index(index);
+  }
+}
+
 }  // namespace
 
 proto::ClusterMap select_restored_members(const proto::ClusterMap& saved_map,
@@ -89,8 +109,9 @@ proto::ClusterMap select_restored_members(const proto::ClusterMap& saved_map,
   for (int copyset_id = 0; copyset_id < std::ssize(holders); ++copyset_id) {
     // A copyset that no map lists takes its size and its substitutes from an earlier one.
     const proto::Copyset& listed_copyset = map.copysets(copyset_id % listed_count);
-    proto::Copyset copyset = select_members(map, listed_copyset, std::move(holders[copyset_id]));
+    proto::Copyset copyset = select_members(map, listed_copyset, holders[copyset_id]);
     retain_silent_sources(listed_copyset, silent_servers, copyset);
+    retain_replaced_servers(listed_copyset, silent_servers, holders[copyset_id], copyset);
     *(copyset_id < listed_count ? map.mutable_copysets(copyset_id) : map.add_copysets()) =
         std::move(copyset);
   }
