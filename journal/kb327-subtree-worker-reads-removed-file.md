@@ -1,0 +1,12 @@
+# KB327: a subtree worker regains a moved file once its directory is removed (open)
+
+**Found by** an independent test of the fix of KB36, run by a model.
+
+**Symptom.** A worker's open file was moved out of its subtree, overwritten, and removed with its new directory. Within seconds, the worker could read the new content.
+
+**Cause.** `Authorizer::check_inode` accepts the session's pin if the directory in `moved_parent_id` no longer exists, because it cannot tell where that directory was.
+
+**Not fixed.** A refusal would also fail the descriptors and buffered writes of a file that is renamed and removed with its directory inside the subtree.
+A fix needs a stored record of the removed directory's ancestors. None was attempted.
+
+**Test.** `subtree_worker_reads_removed_file.py`, an expected failure.
