@@ -24,3 +24,4 @@ That costs a change of owner one more round trip, and a mount one request when a
 Tests: `new_owner_cannot_use_older_descriptor.py`, `new_owner_of_bind_mount_gets_eperm.py`.
 
 **Still open:** a mount without `kName` gets no announcement. That applies to its own root (`new_owner_of_mount_root_gets_eperm.py`), and after the end of a session.
+The new owner also gets `EPERM` through an `O_PATH` descriptor, probably because that has no open handle (`new_owner_cannot_use_path_descriptor.py`).
