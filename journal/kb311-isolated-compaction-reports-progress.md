@@ -21,3 +21,5 @@ link queues the replies to pings behind the chunk.
 
 **Tests:** `isolated_compaction_blocks_readers.py`, `BlockedCompactionTest`. The latter also checks that slow links, slow disks, a partition and
 a pause, crash or outage of all data servers evict nobody.
+
+An independent test of the fix, run by a model, found that renames into another directory still wait, probably because `fail_waiters` skips cross-shard transactions (`isolated_compaction_fails_changes_cleanly.py`).
