@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Expected failure: KB311 (race)
-"""L9: a change that fails behind an isolated compaction has no effect, and the writer keeps its bytes."""
+"""A change behind an isolated compaction returns within 55 s. A failed one has no effect, and the writer keeps its bytes."""
 import fcntl
 import os
 import time
