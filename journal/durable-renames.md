@@ -24,5 +24,5 @@ If the session ends between the write and the rename, nothing is left to flush, 
 parents does not work: cached names end with the session, and others may move the files. So the client remembers up to 65,536 inode IDs. Only while one of them is still
 incomplete does a rename list its tree to look for them.
 
-The shard keeps the losses of the mount's [earlier daemons](kb021-rename-misses-losses.md). Losses of other clients do not fail the rename. So `mv out out.old` on another worker works, unless `out` itself has lost
+The shard keeps the losses of the mount's [earlier daemons](bugs/kb021-rename-misses-losses.md). Losses of other clients do not fail the rename. So `mv out out.old` on another worker works, unless `out` itself has lost
 creates, and the files in it still fail reads.

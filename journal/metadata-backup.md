@@ -31,7 +31,7 @@ time, whichever backups are restored in whichever order, provided that a shard's
 safety margin on top would break that, because the margins of successive restores add up. A restore is
 refused beyond half of the 47 bits, which is about nine years of summed ages.
 
-That line does not hold when an older and then a newer backup are restored; [KB102](kb102-ids-after-restore.md) has the rule that replaced it.
+That line does not hold when an older and then a newer backup are restored; [KB102](bugs/kb102-ids-after-restore.md) has the rule that replaced it.
 
 A shard that was added after the backup has no saved counter. If the restored cluster lacked it and got it
 again later, it would start at 1. So a data server refuses a restore with fewer shards than its disk has seen.

@@ -28,7 +28,7 @@ All of this is in the client, so a log of 0.1.0 replays with the same results.
 
 ## recover
 
-[KB8](kb008-recover-removes-synced-file.md) has since ended the removal that this section describes.
+[KB8](bugs/kb008-recover-removes-synced-file.md) has since ended the removal that this section describes.
 
 A file has no saved data if it has no extent and its whole size may be lost. That includes an output opened with `O_TRUNC`, and one that a linker has only sized, which
 would have become zeros. It also includes a file that was synced while empty, which the shard cannot tell from these. The daemon removes it with the conditional removal of

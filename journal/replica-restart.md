@@ -79,7 +79,7 @@ consequences, to detect that one. The evidence for the others is the model and t
 
 ## Limits
 
-- This rule tolerated one old disk at a time: two could confirm each other's loss. [KB2](kb002-two-old-disks.md) extends it to two of five.
+- This rule tolerated one old disk at a time: two could confirm each other's loss. [KB2](bugs/kb002-two-old-disks.md) extends it to two of five.
 - A group of one voter has no protection, nor has a disk copy from the time when it had one member.
 - With up to four voters, a restart waits while another voter is down or has lost its disk. The status
   names the missing servers, and `Node::override_restart_wait()` ends the wait at the risk of loss. A

@@ -9,7 +9,7 @@
 
 #include "base/log.h"
 #include "base/thread_pool.h"
-#include "fuse/kernel_features.h"
+#include "fuse/mount/kernel_features.h"
 
 namespace capfs {
 namespace {

@@ -17,10 +17,10 @@
 #include "cli/peer_network.h"
 #include "cli/process_runtime.h"
 #include "fuse/abort_barrier.h"
-#include "fuse/kernel_features.h"
-#include "fuse/mount_point.h"
-#include "fuse/request_router.h"
-#include "fuse/thread_priority.h"
+#include "fuse/channel/thread_priority.h"
+#include "fuse/handlers/request_router.h"
+#include "fuse/mount/kernel_features.h"
+#include "fuse/mount/mount_point.h"
 
 namespace capfs {
 namespace {

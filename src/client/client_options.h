@@ -49,7 +49,7 @@ struct ClientOptions {
   Duration flush_step_interval = 20ms;
   // Makes a burst of creates in a new directory 3 to 4 times as fast. It is off because a create
   // that has returned is lost if the client dies, and its name then reads as absent. Turn it on for
-  // scratch trees that a failed job removes whole. See journal/kb009-lost-batched-creates.md.
+  // scratch trees that a failed job removes whole. See journal/bugs/kb009-lost-batched-creates.md.
   bool batches_creates = false;
   // Creates are batched from this many on, while each follows the last within the timeout. A
   // timeout of 0 disables batching.

@@ -6,7 +6,7 @@
 #include <filesystem>
 
 #include "dev/process.h"
-#include "fuse/mount_point.h"
+#include "fuse/mount/mount_point.h"
 
 namespace capfs {
 

@@ -1,6 +1,6 @@
 #include "fuse/abort_barrier.h"
 
-#include "fuse/page_eviction.h"
+#include "fuse/mount/page_eviction.h"
 
 namespace capfs::fuse {
 

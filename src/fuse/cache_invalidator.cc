@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "fuse/directory_follower.h"
+#include "fuse/entries/directory_follower.h"
 #include "fuse/eviction_descriptors.h"
-#include "fuse/system_node_kernel.h"
-#include "fuse/watchdog_process.h"
+#include "fuse/nodes/system_node_kernel.h"
+#include "fuse/watchdog/watchdog_process.h"
 
 namespace capfs::fuse {
 namespace {

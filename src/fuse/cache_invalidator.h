@@ -3,9 +3,9 @@
 #include <functional>
 
 #include "client/kernel_cache.h"
-#include "fuse/entry_cache.h"
-#include "fuse/node_table.h"
-#include "fuse/size_synchronizer.h"
+#include "fuse/entries/entry_cache.h"
+#include "fuse/nodes/node_table.h"
+#include "fuse/nodes/size_synchronizer.h"
 
 namespace capfs::fuse {
 

@@ -7,8 +7,8 @@
 #include <algorithm>
 #include <limits>
 
-#include "fuse/kernel_features.h"
-#include "fuse/request_router.h"
+#include "fuse/handlers/request_router.h"
+#include "fuse/mount/kernel_features.h"
 
 namespace capfs::fuse {
 namespace {

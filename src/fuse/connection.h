@@ -9,12 +9,12 @@
 #include "base/event_loop.h"
 #include "base/result.h"
 #include "base/thread_pool.h"
-#include "fuse/device.h"
-#include "fuse/kernel_mount.h"
-#include "fuse/libfuse.h"
-#include "fuse/reply_threads.h"
-#include "fuse/request_threads.h"
-#include "fuse/watchdog.h"
+#include "fuse/channel/device.h"
+#include "fuse/channel/libfuse.h"
+#include "fuse/channel/reply_threads.h"
+#include "fuse/channel/request_threads.h"
+#include "fuse/mount/kernel_mount.h"
+#include "fuse/watchdog/watchdog.h"
 
 namespace capfs::fuse {
 

@@ -1,6 +1,6 @@
 #include "fuse/eviction_descriptors.h"
 
-#include "fuse/system_dentry_kernel.h"
+#include "fuse/entries/system_dentry_kernel.h"
 
 namespace capfs::fuse {
 

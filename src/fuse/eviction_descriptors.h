@@ -2,7 +2,7 @@
 
 #include <unordered_map>
 
-#include "fuse/system_node_kernel.h"
+#include "fuse/nodes/system_node_kernel.h"
 
 namespace capfs::fuse {
 

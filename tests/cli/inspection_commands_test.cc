@@ -8,7 +8,7 @@
 
 #include "base/text.h"
 #include "cli/cli_test_helpers.h"
-#include "fuse/mount_point.h"
+#include "fuse/mount/mount_point.h"
 
 namespace capfs {
 namespace {

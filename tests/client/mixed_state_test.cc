@@ -1,5 +1,5 @@
 #include "client/client_fixture.h"
-#include "metadata/files/mixed_files.h"
+#include "metadata/files/tables/mixed_files.h"
 #include "protocol/limits.h"
 
 namespace capfs::sim {

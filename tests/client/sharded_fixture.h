@@ -3,7 +3,7 @@
 #include <sys/stat.h>
 
 #include "client/client_fixture.h"
-#include "metadata/files/invariants.h"
+#include "metadata/files/state_machine/invariants.h"
 
 namespace capfs::sim {
 

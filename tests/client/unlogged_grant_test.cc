@@ -1,7 +1,7 @@
 #include <sys/stat.h>
 
 #include "client/client_fixture.h"
-#include "metadata/files/file_state.h"
+#include "metadata/files/state_machine/file_state.h"
 
 namespace capfs::sim {
 namespace {

@@ -5,7 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "dentries/model_dentry_kernel.h"
-#include "fuse/entry_cache.h"
+#include "fuse/entries/entry_cache.h"
 #include "sim/world/world.h"
 
 namespace capfs::fuse {

@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "fuse/dentry_kernel.h"
+#include "fuse/entries/dentry_kernel.h"
 #include "sim/world/random.h"
 
 namespace capfs::fuse {

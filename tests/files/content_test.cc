@@ -1,5 +1,5 @@
 #include "files/test_shard.h"
-#include "metadata/files/collection_queries.h"
+#include "metadata/files/leader/collection_queries.h"
 #include "protocol/limits.h"
 #include "sim/world/random.h"
 

@@ -1,4 +1,4 @@
-#include "metadata/files/credit_policy.h"
+#include "metadata/files/leader/credit_policy.h"
 
 #include <gtest/gtest.h>
 

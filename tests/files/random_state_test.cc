@@ -1,5 +1,5 @@
 #include "files/test_shard.h"
-#include "metadata/files/command_executor.h"
+#include "metadata/files/state_machine/command_executor.h"
 #include "protocol/limits.h"
 #include "sim/world/random.h"
 

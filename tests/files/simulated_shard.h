@@ -7,7 +7,7 @@
 #include "files/counting_store.h"
 #include "files/requests.h"
 #include "metadata/files/file_service.h"
-#include "metadata/files/queries.h"
+#include "metadata/files/leader/queries.h"
 #include "sim/world/world.h"
 
 namespace capfs::files {

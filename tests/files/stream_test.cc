@@ -1,5 +1,5 @@
 #include "files/test_shard.h"
-#include "metadata/files/invariants.h"
+#include "metadata/files/state_machine/invariants.h"
 #include "protocol/limits.h"
 
 namespace capfs::files {

@@ -1,6 +1,6 @@
 #include "files/test_shard.h"
 
-#include "metadata/files/invariants.h"
+#include "metadata/files/state_machine/invariants.h"
 
 namespace capfs::files {
 

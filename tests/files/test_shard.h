@@ -6,7 +6,7 @@
 
 #include "files/counting_store.h"
 #include "files/requests.h"
-#include "metadata/files/queries.h"
+#include "metadata/files/leader/queries.h"
 #include "support/result_assertions.h"
 
 namespace capfs::files {

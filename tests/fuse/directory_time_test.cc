@@ -1,6 +1,6 @@
 // The times of a directory that another mount keeps changing.
 
-#include "fuse/caller_attributes.h"
+#include "fuse/caller/caller_attributes.h"
 #include "support/mount_fixture.h"
 
 namespace capfs {

@@ -7,7 +7,7 @@
 #include <future>
 #include <thread>
 
-#include "fuse/device.h"
+#include "fuse/channel/device.h"
 #include "support/mount_fixture.h"
 
 namespace capfs {

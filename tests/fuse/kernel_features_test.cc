@@ -1,4 +1,4 @@
-#include "fuse/kernel_features.h"
+#include "fuse/mount/kernel_features.h"
 
 #include <gmock/gmock.h>
 

@@ -7,8 +7,8 @@
 #include <csignal>
 #include <list>
 
-#include "fuse/mount_point.h"
-#include "fuse/process_inspection.h"
+#include "fuse/caller/process_inspection.h"
+#include "fuse/mount/mount_point.h"
 #include "fuse/stress_threads.h"
 #include "support/mount_fixture.h"
 

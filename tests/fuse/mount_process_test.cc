@@ -5,8 +5,8 @@
 #include <csignal>
 
 #include "fuse/control.h"
-#include "fuse/kernel_features.h"
-#include "fuse/mount_point.h"
+#include "fuse/mount/kernel_features.h"
+#include "fuse/mount/mount_point.h"
 #include "support/mount_fixture.h"
 
 namespace capfs {

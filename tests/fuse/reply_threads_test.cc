@@ -1,4 +1,4 @@
-#include "fuse/reply_threads.h"
+#include "fuse/channel/reply_threads.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "fuse/request_forwarder.h"
+#include "fuse/channel/request_forwarder.h"
 
 #include <gtest/gtest.h>
 #include <sys/socket.h>
@@ -7,7 +7,7 @@
 #include <cstring>
 
 #include "base/file_descriptor.h"
-#include "fuse/device.h"
+#include "fuse/channel/device.h"
 
 namespace capfs::fuse {
 namespace {

@@ -1,6 +1,6 @@
 // A daemon in a cgroup that the test creates, below another one that it creates.
 
-#include "fuse/watchdog_cgroup.h"
+#include "fuse/watchdog/watchdog_cgroup.h"
 
 #include <csignal>
 #include <fstream>

@@ -12,7 +12,7 @@
 
 #include "base/page_counts.h"
 #include "base/whole_file.h"
-#include "fuse/process_inspection.h"
+#include "fuse/caller/process_inspection.h"
 #include "fuse/stress_threads.h"
 #include "support/mount_fixture.h"
 

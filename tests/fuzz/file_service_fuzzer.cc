@@ -6,7 +6,7 @@
 
 #include "base/check.h"
 #include "files/counting_store.h"
-#include "metadata/files/invariants.h"
+#include "metadata/files/state_machine/invariants.h"
 #include "protocol/limits.h"
 
 namespace capfs::files {

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "base/async.h"
-#include "fuse/node_kernel.h"
+#include "fuse/nodes/node_kernel.h"
 
 namespace capfs::fuse {
 

@@ -2,7 +2,7 @@
 
 #include <list>
 
-#include "fuse/size_synchronizer.h"
+#include "fuse/nodes/size_synchronizer.h"
 #include "nodes/model_kernel.h"
 
 namespace capfs::fuse {

@@ -1,4 +1,4 @@
-#include "fuse/page_cache.h"
+#include "fuse/nodes/page_cache.h"
 
 #include <gmock/gmock.h>
 

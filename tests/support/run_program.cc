@@ -7,7 +7,7 @@
 
 #include "base/whole_file.h"
 #include "dev/process.h"
-#include "fuse/kernel_features.h"
+#include "fuse/mount/kernel_features.h"
 
 namespace capfs {
 namespace {

@@ -6,7 +6,7 @@
 #include <csignal>
 
 #include "acceptance/acceptance_fixture.h"
-#include "fuse/device.h"
+#include "fuse/channel/device.h"
 
 namespace capfs {
 namespace {

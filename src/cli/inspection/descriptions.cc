@@ -3,7 +3,7 @@
 #include <cmath>
 
 #include "base/text.h"
-#include "metadata/files/access.h"
+#include "metadata/files/namespace/access.h"
 
 namespace capfs {
 namespace {

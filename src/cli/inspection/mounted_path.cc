@@ -6,7 +6,7 @@
 #include <deque>
 
 #include "base/text.h"
-#include "fuse/mount_point.h"
+#include "fuse/mount/mount_point.h"
 #include "rpc/access_scope.h"
 
 namespace capfs {

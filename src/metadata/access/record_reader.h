@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "metadata/files/transaction_participant.h"
+#include "metadata/files/transactions/transaction_participant.h"
 #include "rpc/leader_client.h"
 
 namespace capfs::files {

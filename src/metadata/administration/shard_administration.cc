@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "metadata/files/create_batches.h"
+#include "metadata/files/state_machine/create_batches.h"
 #include "protocol/limits.h"
 
 namespace capfs::files {

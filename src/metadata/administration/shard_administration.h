@@ -1,6 +1,6 @@
 #pragma once
 
-#include "metadata/files/session_leader.h"
+#include "metadata/files/leader/session_leader.h"
 #include "protocol/administration.pb.h"
 
 namespace capfs::files {

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "metadata/files/file_content.h"
-#include "metadata/files/transaction_coordinator.h"
+#include "metadata/files/namespace/file_content.h"
+#include "metadata/files/transactions/transaction_coordinator.h"
 
 namespace capfs::files {
 namespace {

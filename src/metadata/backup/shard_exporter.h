@@ -1,7 +1,7 @@
 #pragma once
 
 #include "metadata/backup/retaining_store.h"
-#include "metadata/files/file_state.h"
+#include "metadata/files/state_machine/file_state.h"
 #include "metadata/replica/replicated_service.h"
 #include "protocol/administration.pb.h"
 

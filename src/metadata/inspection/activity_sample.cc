@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "metadata/files/command_executor.h"
+#include "metadata/files/state_machine/command_executor.h"
 #include "protocol/limits.h"
 #include "protocol/request_access.h"
 

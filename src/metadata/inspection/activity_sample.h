@@ -2,7 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "metadata/files/session_table.h"
+#include "metadata/files/tables/session_table.h"
 #include "protocol/inspection.pb.h"
 
 namespace capfs::files {

@@ -2,7 +2,7 @@
 
 #include <list>
 
-#include "metadata/files/session_leader.h"
+#include "metadata/files/leader/session_leader.h"
 #include "metadata/inspection/activity_sample.h"
 #include "metadata/inspection/wait_tracker.h"
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "metadata/files/capability_arbiter.h"
+#include "metadata/files/state_machine/capability_arbiter.h"
 
 namespace capfs::files {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "metadata/files/file_state.h"
+#include "metadata/files/state_machine/file_state.h"
 #include "protocol/inspection.pb.h"
 
 namespace capfs::files {

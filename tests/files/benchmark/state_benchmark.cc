@@ -12,7 +12,7 @@
 #include "base/posix_disk.h"
 #include "base/system_event_loop.h"
 #include "files/requests.h"
-#include "metadata/files/file_state.h"
+#include "metadata/files/state_machine/file_state.h"
 #include "metadata/store/store_executor.h"
 #include "metadata/store/store_factories.h"
 

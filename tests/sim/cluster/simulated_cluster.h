@@ -6,7 +6,7 @@
 
 #include "data/data_server.h"
 #include "metadata/cluster_map/cluster_map_service.h"
-#include "metadata/files/file_state.h"
+#include "metadata/files/state_machine/file_state.h"
 #include "metadata/replica/replica.h"
 #include "sim/cluster/simulated_client.h"
 

@@ -5,9 +5,9 @@
 
 #include <boost/endian/conversion.hpp>
 
-#include "metadata/files/collection_queries.h"
-#include "metadata/files/command_executor.h"
-#include "metadata/files/invariants.h"
+#include "metadata/files/leader/collection_queries.h"
+#include "metadata/files/state_machine/command_executor.h"
+#include "metadata/files/state_machine/invariants.h"
 #include "protocol/entry_name.h"
 #include "protocol/extended_attributes.h"
 #include "protocol/limits.h"

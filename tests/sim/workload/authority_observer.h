@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "metadata/files/file_state.h"
+#include "metadata/files/state_machine/file_state.h"
 #include "metadata/replica/replicated_service.h"
 #include "sim/workload/recorder.h"
 

@@ -7,7 +7,7 @@
 #include <array>
 
 #include "base/shard_placement.h"
-#include "metadata/files/invariants.h"
+#include "metadata/files/state_machine/invariants.h"
 #include "protocol/cluster.pb.h"
 #include "protocol/limits.h"
 #include "rpc/leader_client.h"

@@ -1,0 +1,24 @@
+# KB1: io_uring at the offset -1 does not advance the position
+
+**Found by:** The project itself; see [refused calls](../refused-calls.md).
+
+**Symptom:** The next `write` overwrote the transfer's bytes, and the next `read` repeated them. Only a second ring transfer was refused, and the tests accepted that.
+
+**Cause:** `fuse_direct_IO` advances a copy of the offset. The request does not say that it is from io_uring, or that the offset was -1.
+
+**Fix:** A design review by a model found that io_uring polls for exactly `POLLIN` or `POLLOUT` before each non-blocking attempt. That marks the handle before any effect, and each of its transfers is then compared with the ring's entries.
+The entries are also copied at the submission's probe: the delay makes it likely that a slot is reused, which would refuse an explicit offset 0. A descriptor with `O_NONBLOCK` gets no probe, so its callers' stacks are read, and io_uring is refused.
+A worker sends no probe for the next entry of a chain, or through overlayfs. The first version missed those. The daemon now recognizes a worker by its thread's name, which replaces the table of repeated offsets.
+
+**Cost:** 23 ms for each direct io_uring transfer, and 1.4 ms with `IOSQE_ASYNC`, in one run at a load average near 60 on 32 cores. fio made 36 transfers per second. The review measured 11 ms without the stack reads of the probes, and 55 to 430 µs before. Each direct transfer with `O_NONBLOCK`, which Go sets, needs a stack read: 103 instead of 23 µs for 4 KiB. Each `poll` is a request.
+
+**Tests:** `MountTest.IoUringAtTheCurrentPositionFailsWithoutAnEffect` and `UnreadableRingNeverWritesAtTheCurrentPosition`, which replace two weaker tests, and `io_uring_position_is_not_advanced.py`.
+
+**Wrong guess:** that the stack has the frame `fuse_direct_IO`. Linux 7.3 calls it `__fuse_direct_IO`, and nothing was refused.
+
+**Second fix:** An explicit entry admitted every transfer in its range, and an append needed no entry, so a deferred entry with the offset -1 passed once its slot was reused. A transfer at the position now needs an explicit entry that can send a request of exactly its offset and size.
+A write to an `O_APPEND` descriptor needs an explicit entry too, which refuses each one from a ring with `IORING_SETUP_NO_MMAP`. The tests are `linked_io_uring_write_keeps_position.py` and `linked_io_uring_append_keeps_position.py`.
+
+**Still open:** such a lost entry while an explicit one has the same offset and either the same size or a vector, or for an append any offset; `linked_io_uring_write_matches_other_entry.py` shows it. The two requests are then identical. A lost entry with `RWF_APPEND` is missed too, and hidden callers are not checked.
+Refusing every transfer at the position would be exact, but would refuse the explicit offset 0. `io_kiocb_update_pos` replaces the offset -1 before the first request and keeps the result, so a repetition after `EAGAIN` shows nothing either.
+`kiocb_done` assigns the position only for the offset -1, so a marker in the position would show it, but only after the effect, and other threads could use the marker. A BPF program on `fuse_direct_io` could read the request's flag and its buffer; that was not built.

@@ -1,0 +1,245 @@
+#include "fuse/caller/read_destination.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/ioctl.h>
+#include <sys/syscall.h>
+#include <sys/sysmacros.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <bit>
+#include <climits>
+
+#include "base/file_descriptor.h"
+#include "fuse/caller/process_inspection.h"
+#include "fuse/caller/read_call.h"
+#include "fuse/caller/ring_entries.h"
+#include "fuse/channel/device.h"
+
+namespace capfs::fuse {
+namespace {
+
+// struct procmap_query, which Debian 12's headers lack.
+struct MappingQuery {
+  static constexpr uint64_t kWritable = 0x02;
+  static constexpr uint64_t kShared = 0x08;
+  static constexpr uint64_t kCoveringOrNext = 0x10;
+  static constexpr uint64_t kFileBacked = 0x20;
+
+  uint64_t size = sizeof(MappingQuery);
+  uint64_t query_flags = kWritable | kShared | kCoveringOrNext | kFileBacked;
+  uint64_t query_address = 0;
+  uint64_t begin = 0;
+  uint64_t end = 0;
+  std::array<uint64_t, 2> unused_mapping_fields{};
+  uint64_t file_offset = 0;
+  uint64_t inode_number = 0;
+  uint32_t major_number = 0;
+  uint32_t minor_number = 0;
+  std::array<uint64_t, 3> unused_name_fields{};
+};
+constexpr unsigned long kQueryCommand = _IOWR('f', 17, MappingQuery);
+
+bool may_read_inode(uint32_t thread_id, int descriptor, InodeId inode_id) {
+  return refers_to_inode(thread_id, descriptor, inode_id) || is_overlay_reader(thread_id);
+}
+
+// The memory of a thread in a system call.
+struct CallerMemory {
+  // With `is_vectored`, `address` and `count` describe an array of iovec.
+  void add_buffers(uint64_t address, uint64_t count, bool is_vectored) {
+    if (!is_vectored) return buffers.push_back({address, count});
+    const std::vector words =
+        read_caller_words(thread_id, is_32_bit, address, 2 * std::min<uint64_t>(count, IOV_MAX));
+    for (size_t index = 0; index < words.size(); index += 2) {
+      buffers.push_back({words[index], words[index + 1]});
+    }
+  }
+
+  // For a read from `first_offset` that may be the one with the request at `offset`.
+  void add_candidate(uint64_t first_offset, uint64_t offset, MemoryRange buffer, bool is_vectored) {
+    if (first_offset <= offset && (is_vectored || offset - first_offset < buffer.size)) {
+      add_buffers(buffer.address, buffer.size, is_vectored);
+    }
+  }
+
+  void add_aio_buffers(const SystemCall& call, InodeId inode_id, uint64_t offset) {
+    for (const iocb& request : list_aio_reads(thread_id, call)) {
+      if (!may_read_inode(thread_id, static_cast<int>(request.aio_fildes), inode_id)) continue;
+      add_candidate(request.aio_offset, offset, {request.aio_buf, request.aio_nbytes},
+                    request.aio_lio_opcode == IOCB_CMD_PREADV);
+    }
+  }
+
+  // The kernel does not register a writable mapping of a file as a fixed buffer.
+  void add_ring_buffers(InodeId inode_id, uint64_t offset) {
+    for (const io_uring_sqe& entry : list_ring_transfers(thread_id, inode_id)) {
+      const bool is_vectored = entry.opcode == IORING_OP_READV;
+      if (is_vectored || entry.opcode == IORING_OP_READ) {
+        add_candidate(entry.off, offset, {entry.addr, entry.len}, is_vectored);
+      }
+    }
+  }
+
+  uint32_t thread_id = 0;
+  bool is_32_bit = false;
+  std::vector<MemoryRange> buffers{};
+};
+
+// `reply_offset` of each result counts from the start of the first buffer.
+std::vector<MappedBuffer> find_mapped_buffers(const CallerMemory& memory) {
+  if (memory.buffers.empty()) return {};
+  const FileDescriptor maps = open_process_file(fmt::format("/proc/{}/maps", memory.thread_id));
+  std::vector<MappedBuffer> mapped_buffers;
+  uint64_t buffer_offset = 0;
+  for (const auto [address, size] : memory.buffers) {
+    MappingQuery query{.query_address = address};
+    while (query.query_address < address + size && ioctl(maps.get(), kQueryCommand, &query) == 0 &&
+           query.begin < address + size) {
+      const uint64_t begin = std::max(query.begin, address);
+      mapped_buffers.push_back({begin, std::min(query.end, address + size) - begin,
+                                buffer_offset + begin - address,
+                                makedev(query.major_number, query.minor_number), query.inode_number,
+                                query.file_offset + begin - query.begin});
+      query = {.query_address = query.end};
+    }
+    buffer_offset += size;
+  }
+  return mapped_buffers;
+}
+
+// True if the READ fills the page cache of a file system whose image is the inode, such as EROFS.
+bool is_nested_read(uint32_t thread_id) {
+  constexpr std::array kNameParts{"erofs", "filemap_", "readahead", "read_folio", "read_cache"};
+  return std::ranges::any_of(kNameParts,
+                             std::bind_front(has_stack_frame, read_request_stack(thread_id)));
+}
+
+std::string read_call_count(uint32_t thread_id) {
+  const std::string text = read_thread_file(thread_id, "io");
+  const size_t begin = text.find("syscr:");
+  return begin == std::string::npos ? "" : text.substr(begin, text.find('\n', begin) - begin);
+}
+
+// True if the request at `offset`, which follows one of `call`, belongs to that call too.
+bool continues_call(const DirectReadCall& call, const std::string& read_count, uint64_t offset) {
+  if (!read_count.empty()) return read_count == call.read_count;
+  uint64_t end_offset = call.first_offset;
+  for (const MemoryRange& buffer : call.buffers) end_offset += buffer.size;
+  return offset < end_offset;
+}
+
+DirectReadCall inspect_direct_call(uint32_t thread_id, const SystemCall& call, uint64_t offset,
+                                   const std::optional<PreviousRead>& previous) {
+  const bool is_adjacent = previous && previous->end_offset == offset;
+  DirectReadCall result{read_call_count(thread_id)};
+  if (is_adjacent && previous->call && continues_call(*previous->call, result.read_count, offset)) {
+    return *previous->call;
+  }
+  result.is_vectored = call.number != SYS_read && call.number != SYS_pread64;
+  CallerMemory memory{thread_id, call.is_32_bit()};
+  memory.add_buffers(call.arguments[1], call.arguments[2], result.is_vectored);
+  result.buffers = std::move(memory.buffers);
+  const bool uses_position =
+      call.number == SYS_read || call.number == SYS_readv || call.arguments[3] == UINT64_MAX;
+  result.first_offset = uses_position ? offset : call.arguments[3];
+  if (!uses_position || !is_adjacent || previous->call) return result;
+  // Another thread could have replaced the descriptor by one with another position.
+  const std::optional<uint64_t> position =
+      has_other_threads(thread_id) ? std::nullopt : find_source_offset(thread_id, call);
+  result.first_offset = position.value_or(offset);
+  result.may_have_earlier_request = !position;
+  return result;
+}
+
+// As find_read_destination(), if the request transfers bytes of the thread's system call.
+ReadDestination find_call_destination(uint32_t thread_id, InodeId inode_id, uint64_t offset,
+                                      const std::optional<PreviousRead>& previous) {
+  const std::optional<SystemCall> call = read_system_call(thread_id, /*timeout=*/60s);
+  CallerMemory memory{thread_id, call && call->is_32_bit()};
+  const int64_t number = call ? call->number : SYS_io_uring_enter;
+  const bool is_vectored = number == SYS_readv || number == SYS_preadv || number == SYS_preadv2;
+  if (!is_vectored && number != SYS_read && number != SYS_pread64) {
+    if (number == SYS_io_submit) memory.add_aio_buffers(*call, inode_id, offset);
+    if (number == SYS_io_uring_enter) memory.add_ring_buffers(inode_id, offset);
+    return {find_mapped_buffers(memory), /*is_exact=*/false};
+  }
+  DirectReadCall direct_call = inspect_direct_call(thread_id, *call, offset, previous);
+  memory.buffers = direct_call.buffers;
+  ReadDestination destination{.mapped_buffers = find_mapped_buffers(memory),
+                              .call = std::move(direct_call)};
+  if (destination.mapped_buffers.empty()) return destination;
+  destination.is_exact = may_read_inode(thread_id, static_cast<int>(call->arguments[0]), inode_id);
+  return destination;
+}
+
+}  // namespace
+
+bool DirectReadCall::can_fill_request(uint64_t size) const {
+  uint64_t page_bytes = 0;
+  for (const MemoryRange& buffer : buffers) {
+    const uint64_t part_size = std::min(size, buffer.size);
+    if (part_size == 0) continue;
+    const PageRange pages = make_page_range(buffer.address, part_size);
+    page_bytes += pages.end - pages.begin;
+    size -= part_size;
+  }
+  return page_bytes >= kMaxTransferBytes;
+}
+
+ReadDestination find_read_destination(uint32_t thread_id, InodeId inode_id, uint64_t offset,
+                                      const std::optional<PreviousRead>& previous) {
+  ReadDestination destination = find_call_destination(thread_id, inode_id, offset, previous);
+  if (!destination.mapped_buffers.empty() && is_nested_read(thread_id)) return {};
+  return destination;
+}
+
+bool has_same_mapping(uint32_t thread_id, const MappedBuffer& buffer) {
+  const CallerMemory memory{.thread_id = thread_id, .buffers = {{buffer.address, buffer.size}}};
+  uint64_t same_size = 0;
+  for (const MappedBuffer& part : find_mapped_buffers(memory)) {
+    if (part.device_number == buffer.device_number && part.inode_number == buffer.inode_number &&
+        part.file_offset == buffer.file_offset + part.reply_offset) {
+      same_size += part.size;
+    }
+  }
+  return same_size == buffer.size;
+}
+
+bool is_still_mapped(uint32_t thread_id, const MappedBuffer& buffer) {
+  const CallerMemory memory{.thread_id = thread_id, .buffers = {{buffer.address, buffer.size}}};
+  return std::ranges::any_of(find_mapped_buffers(memory), [&](const MappedBuffer& part) {
+    return part.inode_number == buffer.inode_number;
+  });
+}
+
+std::vector<MappedBuffer> find_ring_buffers(uint32_t thread_id,
+                                            const std::vector<io_uring_sqe>& entries) {
+  std::vector<MappedBuffer> mapped_buffers;
+  for (const io_uring_sqe& entry : entries) {
+    if (entry.opcode != IORING_OP_READ && entry.opcode != IORING_OP_READV) continue;
+    CallerMemory memory{thread_id};
+    memory.add_buffers(entry.addr, entry.len, entry.opcode == IORING_OP_READV);
+    for (MappedBuffer& buffer : find_mapped_buffers(memory)) {
+      buffer.reply_offset += entry.off;
+      mapped_buffers.push_back(buffer);
+    }
+  }
+  return mapped_buffers;
+}
+
+size_t store_in_mapping(uint32_t thread_id, uint64_t address, std::string_view data) {
+  const iovec local{const_cast<char*>(data.data()), data.size()};
+  const iovec remote{std::bit_cast<void*>(address), data.size()};
+  const ssize_t size = process_vm_writev(static_cast<pid_t>(thread_id), &local, 1, &remote, 1, 0);
+  // This store has pinned its pages too. The second access finds only pages of the file.
+  // Unlike process_vm_readv(), this can also read a mapping without PROT_READ.
+  const FileDescriptor memory = open_process_file(fmt::format("/proc/{}/mem", thread_id));
+  std::vector<char> copy(std::max<ssize_t>(size, 0));
+  copy.resize(std::max<ssize_t>(
+      pread(memory.get(), copy.data(), copy.size(), static_cast<off_t>(address)), 0));
+  return std::ranges::mismatch(copy, data).in1 - copy.begin();
+}
+
+}  // namespace capfs::fuse

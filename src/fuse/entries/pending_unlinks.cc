@@ -1,0 +1,32 @@
+#include "fuse/entries/pending_unlinks.h"
+
+namespace capfs::fuse {
+namespace {
+
+constexpr size_t kMaxAwaitedCallerCount = 64;
+
+}  // namespace
+
+PendingUnlinks::Scope PendingUnlinks::begin_unlink(NodeId node_id, NodeId parent_id) {
+  const auto unlink = unlinks_[node_id] = std::make_shared<Unlink>(parent_id);
+  return {this, [unlink](void*) { unlink->is_answered = true; }};
+}
+
+bool PendingUnlinks::check_node(NodeId node_id) {
+  const auto position = unlinks_.find(node_id);
+  if (position == unlinks_.end()) return false;
+  const std::shared_ptr<Unlink> unlink = position->second;
+  if (unlink->is_answered && tasks_.get_task_count() < kMaxAwaitedCallerCount &&
+      !std::exchange(unlink->is_awaited, true)) {
+    tasks_.spawn(wait_for_caller(node_id, unlink));
+  }
+  return true;
+}
+
+Task<> PendingUnlinks::wait_for_caller(NodeId node_id, std::shared_ptr<Unlink> unlink) {
+  co_await kernel_.start_lock_barrier(unlink->parent_id).wait();
+  const auto position = unlinks_.find(node_id);
+  if (position != unlinks_.end() && position->second == unlink) unlinks_.erase(position);
+}
+
+}  // namespace capfs::fuse

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <memory>
+#include <unordered_map>
+
+#include "fuse/entries/dentry_kernel.h"
+
+namespace capfs::fuse {
+
+// The nodes whose link count the kernel may still decrement. Owned by the event loop.
+//
+// The kernel does that when the caller of unlink() or rename() processes the reply. If another
+// reply has already installed the new count, a file with one name left reaches 0, and link() then
+// fails with ENOENT without a request. See journal/hard-links.md.
+class PendingUnlinks {
+ public:
+  // Destroy it just before the reply.
+  using Scope = std::shared_ptr<void>;
+
+  explicit PendingUnlinks(DentryKernel& kernel) : kernel_(kernel) {}
+
+  // Call before a request removes a name of `node_id` from `parent_id`.
+  Scope begin_unlink(NodeId node_id, NodeId parent_id);
+  // Call before a reply with a link count above 0. If it returns true, the kernel must discard that
+  // count or get a higher one. It also starts to wait for the end of the caller's system call.
+  bool check_node(NodeId node_id);
+  void forget_node(NodeId node_id) { unlinks_.erase(node_id); }
+
+ private:
+  struct Unlink {
+    NodeId parent_id = 0;
+    bool is_answered = false;
+    bool is_awaited = false;
+  };
+
+  Task<> wait_for_caller(NodeId node_id, std::shared_ptr<Unlink> unlink);
+
+  DentryKernel& kernel_;
+  // The caller holds the node's lock, so a node has at most one.
+  std::unordered_map<NodeId, std::shared_ptr<Unlink>> unlinks_;
+  TaskScope tasks_;
+};
+
+}  // namespace capfs::fuse

@@ -1,0 +1,136 @@
+#include "fuse/handlers/control_handlers.h"
+
+#include <unistd.h>
+
+#include <cstring>
+#include <sstream>
+
+namespace capfs::fuse {
+namespace {
+
+constexpr size_t kMaxSnapshotCount = 64;
+
+template <typename Message>
+Message parse_message(const std::string& input) {
+  Message message{};
+  std::memcpy(&message, input.data(), std::min(input.size(), sizeof(message)));
+  return message;
+}
+
+// Replies with `input` as `update` has changed it.
+template <typename Message, typename Update>
+Result<void> exchange_message(Request& request, const std::string& input, Update update) {
+  auto message = parse_message<Message>(input);
+  CAPFS_RETURN_IF_ERROR(update(message));
+  request.reply(fuse_reply_ioctl, 0, &message, sizeof(message));
+  return {};
+}
+
+}  // namespace
+
+HandlerTask ControlHandlers::run_command(Request* request, NodePointer node, FileHandle handle,
+                                         unsigned command, std::string input) {
+  if (command == kReadMetricsTextCommand) {
+    co_return exchange_message<MetricsTextMessage>(
+        *request, input, std::bind_front(&ControlHandlers::read_metrics_text, this));
+  }
+  if (command == kReadMetricValueCommand) {
+    co_return exchange_message<MetricValueMessage>(
+        *request, input, std::bind_front(&ControlHandlers::read_metric_value, this));
+  }
+  if (command == kVerifyCacheCommand || command == kClearCacheCommand) {
+    co_return co_await run_cache_pass(request, command == kClearCacheCommand);
+  }
+  if (command == kFlushCommand && node->is_regular_file()) {
+    // fsync() would write this node's own dirty pages back first.
+    if (node->is_writable()) co_await context_.pages.invalidate_pages(node);
+    CAPFS_CO_RETURN_IF_ERROR(co_await handles_.sync_file(request, node, handle));
+    request->reply(fuse_reply_ioctl, 0, nullptr, 0);
+    co_return {};
+  }
+  if (command != kRecoverCommand) {
+    request->reply_status(ENOTTY);
+  } else if (!node->is_regular_file() || !handles_.is_writable(handle)) {
+    request->reply_status(EBADF);
+  } else {
+    co_return co_await recover_file(request, node->inode_id, std::move(input));
+  }
+  co_return {};
+}
+
+HandlerTask ControlHandlers::recover_file(Request* request, InodeId inode_id,
+                                          std::string input) const {
+  auto message = parse_message<RecoverMessage>(input);
+  const RecoveryRequest recovery{inode_id, message.requires_synced_size != 0};
+  CAPFS_CO_ASSIGN_OR_RETURN(const RecoveryResult result,
+                            co_await context_.client.recover(recovery));
+  message.is_refused = result.is_refused ? 1 : 0;
+  message.saved_size = result.saved_size;
+  message.is_removed = result.is_removed ? 1 : 0;
+  message.lost_range_count = 0;
+  for (const proto::ByteRange& range : result.lost_ranges.serialize()) {
+    message.lost_ranges.at(message.lost_range_count++) = {range.begin(), range.end()};
+  }
+  request->reply(fuse_reply_ioctl, 0, &message, sizeof(message));
+  co_return {};
+}
+
+HandlerTask ControlHandlers::sync_file_system(Request* /*request*/, NodePointer /*node*/) {
+  // The kernel only starts the write-back of dirty mapped pages.
+  for (const InodeId inode_id : context_.client.list_mapped_inodes()) {
+    for (const NodePointer& node : context_.nodes.get_inode_nodes(inode_id)) {
+      if (node->is_writable()) co_await context_.pages.invalidate_pages(node);
+    }
+  }
+  co_return co_await context_.client.sync_all();
+}
+
+HandlerTask ControlHandlers::run_cache_pass(Request* request, bool should_clear) const {
+  if (const uint32_t uid = request->get_header().uid; uid != 0 && uid != geteuid()) {
+    co_return make_error(ErrorCode::kNotPermitted, "uid={} does not own the mount", uid);
+  }
+  Cache& cache = context_.client.get_cache();
+  CachePassResult result;
+  if (should_clear) {
+    CAPFS_CO_ASSIGN_OR_RETURN(result, co_await cache.clear_entries());
+  } else {
+    result = co_await cache.verify_entries();
+  }
+  request->reply(fuse_reply_ioctl, 0, &result, sizeof(result));
+  co_return {};
+}
+
+Result<void> ControlHandlers::read_metrics_text(MetricsTextMessage& message) {
+  if (message.snapshot_id == 0) {
+    if (snapshots_.size() == kMaxSnapshotCount) snapshots_.erase(snapshots_.begin());
+    message.snapshot_id = ++last_snapshot_id_;
+    snapshots_.emplace(message.snapshot_id, context_.metrics.format_text());
+  }
+  const auto snapshot = snapshots_.find(message.snapshot_id);
+  if (snapshot == snapshots_.end() || message.offset > snapshot->second.size()) {
+    return make_error(ErrorCode::kInvalidArgument, "no metrics text at snapshot_id={} offset={}",
+                      message.snapshot_id, message.offset);
+  }
+  message.total_size = snapshot->second.size();
+  const size_t size =
+      snapshot->second.copy(message.data.data(), message.data.size(), message.offset);
+  if (message.offset + size == message.total_size) snapshots_.erase(snapshot);
+  return {};
+}
+
+Result<void> ControlHandlers::read_metric_value(MetricValueMessage& message) const {
+  if (message.query_size > message.query.size()) {
+    return make_error(ErrorCode::kInvalidArgument, "query_size={} exceeds {}", message.query_size,
+                      message.query.size());
+  }
+  std::istringstream query(std::string(message.query.data(), message.query_size));
+  std::string name;
+  std::getline(query, name, '\0');
+  Metrics::Labels labels;
+  for (std::string label; std::getline(query, label, '\0');)
+    std::getline(query, labels[label], '\0');
+  message.value = context_.metrics.get_value(name, labels);
+  return {};
+}
+
+}  // namespace capfs::fuse

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "fuse/control_messages.h"
+#include "fuse/handlers/handle_handlers.h"
+
+namespace capfs::fuse {
+
+// The commands of control_messages.h. Any user who can open a path on the mount can send them.
+class ControlHandlers {
+ public:
+  ControlHandlers(const MountContext& context, HandleHandlers& handles)
+      : context_(context), handles_(handles) {}
+
+  HandlerTask run_command(Request* request, NodePointer node, FileHandle handle, unsigned command,
+                          std::string input);
+  // Answers syncfs() and sync().
+  HandlerTask sync_file_system(Request* request, NodePointer node);
+
+ private:
+  HandlerTask recover_file(Request* request, InodeId inode_id, std::string input) const;
+  HandlerTask run_cache_pass(Request* request, bool should_clear) const;
+  Result<void> read_metrics_text(MetricsTextMessage& message);
+  Result<void> read_metric_value(MetricValueMessage& message) const;
+
+  const MountContext context_;
+  HandleHandlers& handles_;
+  uint64_t last_snapshot_id_ = 0;
+  std::map<uint64_t, std::string> snapshots_;  // Those that are partly read.
+};
+
+}  // namespace capfs::fuse

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <string>
+#include <unordered_map>
+
+#include "fuse/handlers/mount_context.h"
+
+namespace capfs::fuse {
+
+// The life cycle of a descriptor of a regular file. The kernel's handle is the client's. Only a
+// read-only descriptor can be without direct_io.
+class HandleHandlers {
+ public:
+  explicit HandleHandlers(const MountContext& context) : context_(context) {}
+
+  // `flags` are those of open().
+  HandlerTask open_file(Request* request, NodePointer node, int flags);
+  HandlerTask create_file(Request* request, NodePointer parent, std::string name, mode_t mode,
+                          int flags);
+  // Also releases the fcntl() locks of `lock_owner`.
+  HandlerTask flush_file(Request* request, NodePointer node, FileHandle handle,
+                         uint64_t lock_owner);
+  HandlerTask sync_file(Request* request, NodePointer node, FileHandle handle);
+  // The kernel may already have forgotten the node.
+  void release_file(NodeId node_id, FileHandle handle);
+
+  bool is_writable(FileHandle handle) const;
+  bool has_direct_io(FileHandle handle) const;
+  // Resumes when no file is open. Each later open fails.
+  Task<> stop_opening_files();
+
+ private:
+  struct HandleState {
+    int flags = 0;
+    bool is_opener_hidden = false;
+    bool has_direct_io = true;
+  };
+
+  Task<Result<OpenResult>> create_and_open(Request* request, proto::CreateOperation operation,
+                                           int flags);
+  Task<Result<OpenResult>> open_existing(Request* request, InodeId inode_id, int flags);
+  HandlerTask reply_creation(Request* request, const OpenResult* result, int flags);
+  // Prepares the kernel's inode for a new descriptor. Closes the handle if it fails.
+  Task<Result<fuse_file_info>> register_handle(Request* request, NodePointer node,
+                                               const OpenResult* file, int flags);
+  bool should_use_page_cache(Node& node, const OpenResult& open, int flags) const;
+  void count_handle(Node& node, const HandleState& handle, int increment);
+
+  const MountContext context_;
+  bool is_opening_stopped_ = false;
+  // Such a reader would keep a file with a cached last page from growing.
+  bool has_seen_hidden_opener_ = false;
+  std::unordered_map<FileHandle, HandleState> handles_;
+};
+
+}  // namespace capfs::fuse

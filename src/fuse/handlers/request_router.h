@@ -1,0 +1,69 @@
+#pragma once
+
+#include <tuple>
+
+#include "fuse/handlers/attribute_handlers.h"
+#include "fuse/handlers/control_handlers.h"
+#include "fuse/handlers/data_handlers.h"
+#include "fuse/handlers/directory_handlers.h"
+#include "fuse/handlers/entry_handlers.h"
+#include "fuse/handlers/extended_attribute_handlers.h"
+#include "fuse/handlers/handle_handlers.h"
+#include "fuse/handlers/lock_handlers.h"
+#include "fuse/handlers/read_admission.h"
+
+namespace capfs::fuse {
+
+// Passes each request from its libfuse callback to its handler on the event loop. Destroy it after
+// the request threads and the loop have stopped.
+class RequestRouter {
+ public:
+  RequestRouter(const MountContext& context, NodeOpener& opener);
+
+  static fuse_lowlevel_ops get_operations();
+
+  // See ReadGate::Admission.
+  Task<Result<void>> admit_read(InodeId inode_id, ReadCall call) {
+    return admit_gated_read(&context_, inode_id, call);
+  }
+
+  // Thread-safe. Sends EIO once the handler of the original request can change nothing any more.
+  void fail_resent_request(const fuse_in_header& header);
+
+  // Call before Client::shut_down(), after which no cancellation reaches a shard.
+  Task<> withdraw_aborted_changes() { return interrupt_monitor_.withdraw_aborted_changes(); }
+  // Call after the loop has stopped. Later requests fail on their request thread.
+  void fail_waiting_requests() { tasks_.cancel_all(); }
+  // Runs `on_released` once no file is open and the daemon has closed its descriptors of the nodes.
+  void start_unmount(Callback on_released) { tasks_.spawn(release_nodes(std::move(on_released))); }
+
+ private:
+  Task<> release_nodes(Callback on_released);
+  Task<> fail_after_handler(fuse_in_header header);
+  struct Callbacks;
+
+  template <typename Handlers, typename... Parameters>
+  Task<> run_handler(Request request, Interruption interruption,
+                     HandlerTask (Handlers::*handler)(Request*, NodePointer, Parameters...),
+                     Parameters... arguments);
+
+  const MountContext context_;
+  NodeOpener& opener_;
+  Counter& request_counter_;
+  AttributeHandlers attributes_;
+  EntryHandlers entries_;
+  DirectoryHandlers directories_;
+  HandleHandlers handles_;
+  DataHandlers data_;
+  ControlHandlers control_;
+  LockHandlers locks_{context_};
+  ExtendedAttributeHandlers extended_attributes_{context_};
+  const std::tuple<AttributeHandlers*, EntryHandlers*, DirectoryHandlers*, HandleHandlers*,
+                   DataHandlers*, ControlHandlers*, LockHandlers*, ExtendedAttributeHandlers*>
+      handlers_{&attributes_, &entries_, &directories_, &handles_,
+                &data_,       &control_, &locks_,       &extended_attributes_};
+  InterruptMonitor interrupt_monitor_;
+  TaskScope tasks_;
+};
+
+}  // namespace capfs::fuse

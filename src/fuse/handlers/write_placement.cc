@@ -1,0 +1,133 @@
+#include "fuse/handlers/write_placement.h"
+
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include "fuse/caller/caller_suspension.h"
+#include "fuse/caller/process_inspection.h"
+#include "fuse/caller/refusal_log.h"
+#include "fuse/handlers/caller_inspection.h"
+
+namespace capfs::fuse {
+namespace {
+
+constexpr uint64_t kNoAppendFlag = 0x20;  // RWF_NOAPPEND, which Debian 12's headers lack.
+constexpr int64_t kFirstX32CallNumber = 0x40000000;
+// A full request has 256 pages, each with at least one byte.
+constexpr uint64_t kMinSplitBytes = 256;
+// Each vector can touch two more pages than its size needs.
+constexpr uint64_t kMaxUnsplitVectorCount = 64;
+constexpr uint64_t kMaxUnsplitVectorBytes = kMaxTransferBytes / 4;
+
+struct WriteCall {
+  bool is_append = false;
+  // The call may have more requests than this one.
+  bool may_be_split = true;
+  // This request has all of its bytes.
+  bool is_whole = false;
+  // Set if the call changes the position of that descriptor.
+  std::optional<int> descriptor = std::nullopt;
+};
+
+// Returns nullopt if the flags are not in the caller's registers. Fails with kBusy if the caller
+// gets no CPU time to go to sleep.
+Result<std::optional<WriteCall>> inspect_write_call(uint32_t thread_id, bool has_append_flag,
+                                                    uint64_t size) {
+  constexpr Duration kSleepTimeout = 60s;
+  const auto deadline = std::chrono::steady_clock::now() + kSleepTimeout;
+  const std::optional<SystemCall> call = read_system_call(thread_id, kSleepTimeout);
+  if (!call && std::chrono::steady_clock::now() >= deadline) {
+    return make_error(ErrorCode::kBusy, "the write of thread_id={} cannot be inspected", thread_id);
+  }
+  // A thread of the kernel, such as that of a loop device, passes no flags.
+  if (!call && has_stack_frame(read_request_stack(thread_id), "kthread+")) {
+    return WriteCall{has_append_flag};
+  }
+  if (!call || call->number >= kFirstX32CallNumber) return std::nullopt;
+  const uint64_t count = call->arguments[2];
+  const bool may_split_vectors = count > kMaxUnsplitVectorCount || size > kMaxUnsplitVectorBytes;
+  const bool uses_position = call->number == SYS_write || call->number == SYS_writev ||
+                             (call->number == SYS_pwritev2 && call->arguments[3] == UINT64_MAX);
+  const auto descriptor =
+      uses_position ? std::optional(static_cast<int>(call->arguments[0])) : std::nullopt;
+  switch (call->number) {
+    case SYS_write:
+    case SYS_pwrite64:
+      return WriteCall{has_append_flag, count != size, count == size, descriptor};
+    case SYS_writev:
+    case SYS_pwritev:
+      return WriteCall{has_append_flag, may_split_vectors, /*is_whole=*/false, descriptor};
+    case SYS_pwritev2: {
+      const uint64_t flags = call->arguments[5];
+      return WriteCall{
+          (flags & RWF_APPEND) != 0 || (has_append_flag && (flags & kNoAppendFlag) == 0),
+          may_split_vectors, /*is_whole=*/false, descriptor};
+    }
+    case SYS_io_submit:
+    case SYS_io_uring_enter:
+      return std::nullopt;
+    default:
+      return WriteCall{has_append_flag};
+  }
+}
+
+// False if an append that misses the kernel's offset would make the descriptor's position wrong.
+bool can_move_append(uint32_t thread_id, const std::optional<WriteCall>& call) {
+  // AIO has no position, and that of io_uring is wrong at any offset.
+  if (!call) return can_inspect_thread(thread_id, geteuid()) && !is_inspection_denied(thread_id);
+  return !call->descriptor || can_suspend_caller(thread_id);
+}
+
+Task<Result<PlacedWrite>> write_data(Client* client, WriteRequest write, bool may_continue) {
+  // SizeSynchronizer::prepare_revoke() then keeps the capability for the other requests.
+  write.needs_exclusive_access = may_continue;
+  CAPFS_CO_ASSIGN_OR_RETURN(const WriteResult result, co_await client->write(std::move(write)));
+  co_return PlacedWrite{result, may_continue};
+}
+
+}  // namespace
+
+Task<Result<PlacedWrite>> place_write(const MountContext* context, NodePointer node,
+                                      uint32_t thread_id, WriteRequest write) {
+  const SizeState& state = node->size_state;
+  std::optional<uint64_t> continued_offset;
+  if (const auto& call = state.answered_call; call && call->is_suspended) {
+    continued_offset = call->append_end_offset;
+  }
+  const bool may_be_append = state.may_have_loaded(write.offset) || continued_offset;
+  if (!may_be_append && !write.is_append) {
+    co_return co_await write_data(&context->client, std::move(write), /*may_continue=*/false);
+  }
+
+  // At the current end of the file, every kind of write has the same effect.
+  const bool may_be_full = write.data.size() >= kMinSplitBytes;
+  if (context->client.get_cached_size(node->inode_id, kExclusiveBits) == write.offset) {
+    write.required_file_size = write.offset;
+    Result<PlacedWrite> result = co_await write_data(&context->client, write, may_be_full);
+    if (!has_error(result, ErrorCode::kBusy)) co_return result;
+    write.required_file_size.reset();
+  }
+  CAPFS_CO_ASSIGN_OR_RETURN(
+      const std::optional<WriteCall> call,
+      co_await inspect_caller(
+          &context->kernel,
+          std::bind_front(inspect_write_call, thread_id, write.is_append, write.data.size())));
+  if (!call && !write.is_append) write.required_file_size = write.offset;
+  write.is_append = call ? call->is_append : write.is_append && may_be_append;
+  if (write.is_append && !(call && call->is_whole)) write.required_file_size = continued_offset;
+  const bool may_continue = write.is_append && may_be_full && (!call || call->may_be_split);
+  const std::optional<int> descriptor = call && write.is_append ? call->descriptor : std::nullopt;
+  const bool is_offset_fixed = write.is_append && (!call || !write.required_file_size) &&
+                               should_refuse_untraceable_calls() &&
+                               !can_move_append(thread_id, call);
+  if (is_offset_fixed) write.required_file_size = write.offset;
+  Result<PlacedWrite> placed =
+      co_await write_data(&context->client, std::move(write), may_continue);
+  if (is_offset_fixed && has_error(placed, ErrorCode::kBusy)) {
+    record_refusal(context->metrics, RefusedCall::kAppend, node->inode_id);
+  }
+  if (placed) placed->advanced_descriptor = descriptor;
+  co_return placed;
+}
+
+}  // namespace capfs::fuse

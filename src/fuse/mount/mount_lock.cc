@@ -1,0 +1,94 @@
+#include "fuse/mount/mount_lock.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+
+#include <fstream>
+#include <thread>
+
+#include "base/text.h"
+#include "fuse/caller/process_inspection.h"
+#include "fuse/mount/mount_point.h"
+#include "fuse/mount/page_eviction.h"
+
+namespace capfs::fuse {
+namespace {
+
+struct MountRecord {
+  dev_t device_number = 0;
+  uint32_t daemon_id = 0;  // Release 0.2.0 does not write it.
+};
+
+std::optional<MountRecord> read_record(const std::filesystem::path& path,
+                                       const std::string& instance_id) {
+  std::string recorded_instance_id;  // Differs after a reboot.
+  MountRecord record;
+  std::ifstream(path) >> recorded_instance_id >> record.device_number >> record.daemon_id;
+  if (recorded_instance_id != instance_id) return std::nullopt;
+  return record;
+}
+
+bool wait_for_lock(const FileDescriptor& file, Duration timeout) {
+  constexpr Duration kPollInterval = 10ms;
+  for (Duration elapsed{0}; flock(file.get(), LOCK_EX | LOCK_NB) != 0; elapsed += kPollInterval) {
+    if (elapsed >= timeout) return false;
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return true;
+}
+
+// A killed thread can wait in an invalidation for the page lock of an unanswered request. It keeps
+// /dev/fuse open, so the kernel never fails that request.
+bool abort_mount_of_killed_daemon(const std::filesystem::path& mount_point,
+                                  const std::optional<MountRecord>& record) {
+  return record &&
+         read_thread_file(record->daemon_id, "status").find("\nState:\tZ") != std::string::npos &&
+         abort_mount(mount_point, record->device_number);
+}
+
+}  // namespace
+
+Result<MountLock> MountLock::acquire(const std::filesystem::path& cache_directory,
+                                     const std::filesystem::path& mount_point,
+                                     std::string instance_id, Duration lease_duration) {
+  MountLock lock;
+  lock.path_ = cache_directory / "watchdog.lock";
+  lock.instance_id_ = std::move(instance_id);
+  lock.file_ =
+      FileDescriptor(open(lock.path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  CAPFS_RETURN_IF_ERROR(check_system_call(lock.file_.get(), "open", lock.path_));
+  const Duration timeout = lease_duration + 2s;
+  bool is_locked = wait_for_lock(lock.file_, timeout);
+  if (!is_locked &&
+      abort_mount_of_killed_daemon(mount_point, read_record(lock.path_, lock.instance_id_))) {
+    is_locked = wait_for_lock(lock.file_, timeout);
+  }
+  if (!is_locked) {
+    return make_error(ErrorCode::kBusy,
+                      "cache directory \"{}\" is in use by another mount or its watchdog",
+                      escape_bytes(cache_directory.native()));
+  }
+
+  if (const auto record = read_record(lock.path_, lock.instance_id_)) {
+    spdlog::warn(
+        "waiting for one lease, because the previous mount has left the kernel's caches valid");
+    evict_cached_pages(record->device_number);
+    std::this_thread::sleep_for(lease_duration);
+  }
+  // On a full or broken disk, record_mount() would fail only after the mount has appeared.
+  CAPFS_RETURN_IF_ERROR(
+      check_system_call(pwrite(lock.file_.get(), "-", 1, 0), "write", lock.path_));
+  return lock;
+}
+
+Result<void> MountLock::record_mount(dev_t device_number) const {
+  const std::string text = fmt::format("{} {} {}\n", instance_id_, device_number, getpid());
+  return check_system_call(pwrite(file_.get(), text.data(), text.size(), 0), "write", path_);
+}
+
+// Keeps the file's block, so that the next mount also starts on a full disk. After an error, that
+// mount only waits needlessly.
+void MountLock::record_invalidation() const { std::ignore = pwrite(file_.get(), "-", 1, 0); }
+
+}  // namespace capfs::fuse

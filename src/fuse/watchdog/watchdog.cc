@@ -1,0 +1,140 @@
+#include "fuse/watchdog/watchdog.h"
+
+#include <sys/mman.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <csignal>
+#include <thread>
+
+#include "base/log.h"
+#include "fuse/nodes/read_gate.h"
+#include "fuse/watchdog/watchdog_process.h"
+
+namespace capfs::fuse {
+
+Result<std::unique_ptr<Watchdog>> Watchdog::start(int device, const KernelMount& mount,
+                                                  const ReadGate* gate, MountLock lock,
+                                                  uint32_t shard_count, Duration lease_duration) {
+  CAPFS_RETURN_IF_ERROR(lock.record_mount(mount.get_device_number()));
+  std::unique_ptr<Watchdog> watchdog(
+      new Watchdog(device, mount.get_device_number(), gate, std::move(lock)));
+  void* memory = mmap(nullptr, sizeof(WatchdogState), PROT_READ | PROT_WRITE,
+                      MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) return make_system_error(errno, "cannot map the watchdog's state");
+  // The pages are zero, and a constructor would make all of them resident.
+  watchdog->state_ = static_cast<WatchdogState*>(memory);
+  watchdog->state_->shard_count = shard_count;
+  watchdog->state_->exit_detector.initialize_mutex();
+  for (ShardId shard_id = 0; shard_id < shard_count; ++shard_id) {
+    watchdog->set_deadline(shard_id, TimePoint::max());
+  }
+
+  std::array<int, 2> sockets{};
+  if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0, sockets.data()) != 0) {
+    return make_system_error(errno, "cannot create the watchdog's socket");
+  }
+  watchdog->forwarding_socket_ = FileDescriptor(sockets[0]);
+  const FileDescriptor child_socket(sockets[1]);
+  const pid_t daemon_id = getpid();
+  watchdog->process_id_ = fork_without_log_thread();
+  if (watchdog->process_id_ < 0) return make_system_error(errno, "cannot fork the watchdog");
+  if (watchdog->process_id_ == 0) {
+    run_watchdog_process({.state = watchdog->state_,
+                          .daemon_id = daemon_id,
+                          .device = device,
+                          .mount = &mount,
+                          .gate = gate,
+                          .forwarding_socket = child_socket.get(),
+                          .lock = &watchdog->lock_,
+                          .lease_duration = lease_duration});
+  }
+  watchdog->state_->exit_detector.watch_current_thread();
+  while (!watchdog->state_->is_ready) {
+    if (waitpid(watchdog->process_id_, nullptr, WNOHANG) != 0) {
+      watchdog->process_id_ = -1;
+      return make_error(ErrorCode::kIoError, "the watchdog process has died during its start");
+    }
+    std::this_thread::sleep_for(1ms);
+  }
+  return watchdog;
+}
+
+Watchdog::~Watchdog() {
+  const bool keeps_gate_closed =
+      gate_ != nullptr && !is_connected(device_) && gate_->is_closed_for_all_nodes();
+  if (process_id_ > 0 && !keeps_gate_closed) {
+    kill(process_id_, SIGKILL);
+    waitpid(process_id_, nullptr, 0);
+  }
+  lock_.record_invalidation();
+  if (state_ == nullptr) return;
+  state_->exit_detector.stop_watching();
+  munmap(state_, sizeof(WatchdogState));
+}
+
+void Watchdog::deny_waiting_reads() const {
+  invalidate_file_sizes(device_, device_number_, *state_);
+  if (gate_ == nullptr) return;
+  if (gate_->has_received_events()) gate_->deny_received_events();
+  gate_->deny_queued_events();
+}
+
+void Watchdog::set_deadline(ShardId shard_id, TimePoint deadline) {
+  state_->deadlines.at(shard_id) = deadline;
+}
+
+TimePoint Watchdog::get_deadline(ShardId shard_id) const { return state_->deadlines.at(shard_id); }
+
+std::optional<Watchdog::Slot> Watchdog::add_node(NodeId node_id) {
+  if (free_slots_.empty()) {
+    if (state_->used_slot_count == state_->node_ids.size()) return std::nullopt;
+    free_slots_.push_back(state_->used_slot_count++);
+  }
+  const Slot slot = free_slots_.back();
+  free_slots_.pop_back();
+  state_->node_ids[slot] = node_id;
+  return slot;
+}
+
+void Watchdog::set_node_parts(const std::vector<std::pair<NodeId, PageRange>>& parts) {
+  const size_t part_count = std::min(parts.size(), state_->parts.size());
+  for (size_t index = 0; index < part_count; ++index) {
+    state_->parts[index].node_id = parts[index].first;
+    state_->parts[index].begin = parts[index].second.begin;
+    state_->parts[index].end = parts[index].second.end;
+  }
+  state_->part_count = part_count;
+}
+
+void Watchdog::close_gate_if_aborted() const {
+  if (!is_connected(device_)) close_gate_after_abort(gate_, getpid(), device_number_);
+}
+
+void Watchdog::record_discarded_pages(NodeId node_id) { state_->record_discarded_pages(node_id); }
+
+std::vector<NodeId> Watchdog::take_discarded_nodes() {
+  std::vector<NodeId> node_ids;
+  if (!state_->has_discarded_pages.exchange(false)) return node_ids;
+  for (std::atomic<NodeId>& slot : state_->discarded_node_ids) {
+    if (const NodeId node_id = slot.exchange(0); node_id != 0) node_ids.push_back(node_id);
+  }
+  if (state_->has_unlisted_discarded_pages.exchange(false)) node_ids.push_back(0);
+  return node_ids;
+}
+
+void Watchdog::record_resent_request(const fuse_in_header& header) {
+  state_->record_resent_request(header);
+}
+
+bool Watchdog::was_resent(uint64_t request_number) const {
+  return request_number <= state_->max_resent_number;
+}
+
+void Watchdog::remove_node(Slot slot) {
+  state_->node_ids[slot] = 0;
+  free_slots_.push_back(slot);
+}
+
+}  // namespace capfs::fuse

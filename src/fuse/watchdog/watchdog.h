@@ -1,0 +1,86 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "base/ids.h"
+#include "base/result.h"
+#include "fuse/channel/device.h"
+#include "fuse/mount/mount_lock.h"
+#include "fuse/watchdog/watchdog_cgroup.h"
+
+namespace capfs::fuse {
+
+class KernelMount;
+class ReadGate;
+struct WatchdogState;
+
+// The daemon's side of a child process that invalidates the kernel's caches when a lease deadline
+// passes or the daemon dies. Mappings and splice() would otherwise keep serving cached pages. Not
+// thread-safe.
+class Watchdog {
+ public:
+  using Slot = uint32_t;
+
+  // Forks. The process may have no other thread than those of base/, and the calling thread must
+  // live as long as the mount.
+  static Result<std::unique_ptr<Watchdog>> start(int device, const KernelMount& mount,
+                                                 const ReadGate* gate, MountLock lock,
+                                                 uint32_t shard_count, Duration lease_duration);
+  // Ends the process, so the kernel's caches must be invalid. After an abort, the process stays to
+  // keep the read gate closed.
+  ~Watchdog();
+
+  // Invalidates the file sizes, and fails the calls that have loaded an old one, which closing the
+  // gate's group would allow. Call it at the shutdown, while a thread fails all requests: it can
+  // drop the last reference to the mount, and then waits for the reply to a DESTROY.
+  void deny_waiting_reads() const;
+
+  // See WatchdogCgroups.
+  void leave_daemon_cgroup() { cgroups_.emplace(process_id_); }
+
+  // Delivers the requests that the watchdog has received in place of the daemon and has not failed.
+  int get_forwarding_socket() const { return forwarding_socket_.get(); }
+
+  // TimePoint::max() means that the kernel caches nothing of the shard.
+  void set_deadline(ShardId shard_id, TimePoint deadline);
+  TimePoint get_deadline(ShardId shard_id) const;
+
+  // Call before the capability check for a reply that the kernel may cache. Returns nullopt if the
+  // table is full, and then the reply must not be cached.
+  std::optional<Slot> add_node(NodeId node_id);
+  void remove_node(Slot slot);
+  // Replaces WatchdogState::parts.
+  void set_node_parts(const std::vector<std::pair<NodeId, PageRange>>& parts);
+
+  // Thread-safe, and blocks. See close_gate_after_abort().
+  void close_gate_if_aborted() const;
+
+  // Thread-safe. Call before failing the write-back of a dirty page.
+  void record_discarded_pages(NodeId node_id);
+  // Returns each node once after that call, or after the watchdog has failed such a write-back. The
+  // ID 0 stands for the nodes that did not fit the table.
+  std::vector<NodeId> take_discarded_nodes();
+
+  // Thread-safe. See WatchdogState.
+  void record_resent_request(const fuse_in_header& header);
+  bool was_resent(uint64_t request_number) const;
+
+ private:
+  Watchdog(int device, dev_t device_number, const ReadGate* gate, MountLock lock)
+      : device_(device), device_number_(device_number), gate_(gate), lock_(std::move(lock)) {}
+
+  const int device_;
+  const dev_t device_number_;
+  const ReadGate* const gate_;  // May be null.
+  const MountLock lock_;
+  WatchdogState* state_ = nullptr;  // Shared memory.
+  pid_t process_id_ = -1;
+  FileDescriptor forwarding_socket_;
+  std::vector<Slot> free_slots_;
+  std::optional<WatchdogCgroups> cgroups_;
+};
+
+}  // namespace capfs::fuse

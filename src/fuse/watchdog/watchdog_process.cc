@@ -1,0 +1,424 @@
+#include "fuse/watchdog/watchdog_process.h"
+
+#include <poll.h>
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/signalfd.h>
+#include <sys/timerfd.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <thread>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/log.h"
+#include "base/thread_pool.h"
+#include "fuse/caller/reader_barrier.h"
+#include "fuse/channel/request_forwarder.h"
+#include "fuse/mount/dirty_page_limit.h"
+#include "fuse/mount/page_eviction.h"
+#include "fuse/nodes/read_gate.h"
+
+namespace capfs::fuse {
+namespace {
+
+// Sent when the daemon's main thread exits. The rest of a killed daemon cannot exit while one of
+// its threads is blocked in an invalidation, so the end of a pipe would not be noticed.
+constexpr int kDaemonDeathSignal = SIGUSR1;
+constexpr Duration kMaxSleepDuration = 100ms;
+// How long an invalidation may take before the watchdog assumes that a request blocks it.
+constexpr Duration kBlockedInvalidationDelay = 20ms;
+constexpr Duration kBlockedGateDelay = 500ms;
+constexpr Duration kResendInterval = 200ms;
+constexpr Duration kReceiveTimeout = 2ms;
+constexpr size_t kInvalidationThreadCount = 8;
+constexpr size_t kMaxThreadCount = 16;
+
+TimePoint read_boot_time() {
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  return TimePoint(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+}
+
+FileDescriptor open_signal_descriptor(int signal_number) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, signal_number);
+  return FileDescriptor(signalfd(-1, &signals, SFD_CLOEXEC));
+}
+
+void close_other_descriptors(std::vector<int> kept_descriptors) {
+  std::ranges::sort(kept_descriptors);
+  int next_descriptor = 0;
+  for (const int descriptor : kept_descriptors) {
+    if (next_descriptor < descriptor) close_range(next_descriptor, descriptor - 1, 0);
+    next_descriptor = descriptor + 1;
+  }
+  close_range(next_descriptor, ~0U, 0);
+}
+
+// Returns true for a request that locks a page or suspends the write-back of a node.
+bool can_block_invalidation(std::string_view message) {
+  return is_page_read(message) || is_page_write_back(message) || is_truncation(message);
+}
+
+class WatchdogProcess {
+ public:
+  explicit WatchdogProcess(const WatchdogResources& resources)
+      : resources_(resources), handled_deadlines_(resources.state->shard_count, TimePoint::max()) {
+    pool_.reserve_threads(thread_count_);
+    dirty_page_limit_.refresh_limit(read_boot_time());
+    resources_.state->is_ready = true;
+  }
+
+  void run() {
+    while (!wait_for_daemon_death(get_sleep_duration())) {
+      forwarder_.send_backlog();
+      update_dirty_page_limit();
+      reopen_gate_unless_expired();
+      close_gate_if_aborted();
+      if (!take_expired_deadlines()) continue;
+      start_invalidation();
+      const bool is_gate_closed = close_gate_through_link();
+      spdlog::warn(
+          "the mount daemon has missed a lease deadline: invalidating the kernel's caches");
+      wait_for_invalidation();
+      if (!is_gate_closed && has_expired_deadline()) close_gate_through_mount_point();
+    }
+    start_invalidation();
+    if (is_connected(resources_.device))
+      spdlog::warn("the mount daemon has died: invalidating the kernel's caches");
+    wait_for_invalidation();
+    // The daemon's remaining threads may wait for requests, and may still send replies.
+    while (getppid() == resources_.daemon_id) receive_request();
+    start_invalidation();
+    wait_for_invalidation();
+    run_while_failing_requests([this] {
+      invalidate_file_sizes(resources_.device, resources_.mount->get_device_number(),
+                            *resources_.state);
+    });
+    if (is_connected(resources_.device)) resources_.lock->record_invalidation();
+    deny_reads_until_unmounted();
+  }
+
+ private:
+  // For a `job` that may drop the last reference to a detached mount, and then waits for the reply
+  // to a DESTROY. Even a statx() of another process's descriptor holds such a reference.
+  void run_while_failing_requests(const std::function<void()>& job) {
+    std::atomic<bool> is_running = true;
+    pool_.submit([&] {
+      job();
+      is_running = false;
+    });
+    while (is_running) receive_request();
+  }
+
+  void close_gate_if_aborted() {
+    if (resources_.gate == nullptr || is_connected(resources_.device)) return;
+    if (!std::exchange(has_seen_abort_, true)) {
+      close_gate_after_abort(resources_.gate, resources_.daemon_id,
+                             resources_.mount->get_device_number());
+    }
+    // The daemon may be stopped. One event at a time does not delay the next deadline.
+    resources_.gate->deny_next_event(/*timeout=*/0s);
+  }
+
+  // The kernel opens the gate when this process exits. The next mount does not wait for that.
+  void deny_reads_until_unmounted() {
+    const ReadGate* gate = resources_.gate;
+    if (gate == nullptr) return;
+    // These calls have loaded an old size. The event of a killed caller refers to the mount.
+    run_while_failing_requests([gate] {
+      gate->deny_received_events();
+      gate->deny_queued_events();
+    });
+    if (is_connected(resources_.device)) return;
+    close_other_descriptors({gate->get_descriptor(), gate->get_enabling_descriptor()});
+    while (gate->is_closed_for_all_nodes()) gate->deny_next_event(kMaxSleepDuration);
+  }
+
+  // The daemon starts its own invalidation this long before a deadline.
+  Duration get_lapse_margin() const { return resources_.lease_duration / 10; }
+
+  void update_dirty_page_limit() {
+    if (has_expired_deadline(get_lapse_margin())) return dirty_page_limit_.throttle_stores();
+    dirty_page_limit_.refresh_limit(read_boot_time());
+  }
+
+  Duration get_sleep_duration() const {
+    const TimePoint now = read_boot_time();
+    TimePoint wake_time = now + kMaxSleepDuration;
+    for (size_t index = 0; index < handled_deadlines_.size(); ++index) {
+      const TimePoint deadline = resources_.state->deadlines[index];
+      if (deadline == handled_deadlines_[index]) continue;
+      const TimePoint lapse_time = deadline - get_lapse_margin();
+      wake_time = std::min(wake_time, lapse_time > now ? lapse_time : deadline);
+    }
+    return std::max(wake_time, now) - now;
+  }
+
+  // The daemon removes an expired deadline after it has invalidated the shard's nodes and closed
+  // their gates.
+  bool has_expired_deadline(Duration margin = 0s) const {
+    const TimePoint max_deadline = read_boot_time() + margin;
+    for (size_t index = 0; index < handled_deadlines_.size(); ++index) {
+      if (resources_.state->deadlines[index].load() <= max_deadline) return true;
+    }
+    return false;
+  }
+
+  bool take_expired_deadlines() {
+    const TimePoint now = read_boot_time();
+    bool has_expired = false;
+    for (size_t index = 0; index < handled_deadlines_.size(); ++index) {
+      const TimePoint deadline = resources_.state->deadlines[index];
+      if (deadline > now || deadline == handled_deadlines_[index]) continue;
+      handled_deadlines_[index] = deadline;
+      has_expired = true;
+    }
+    return has_expired;
+  }
+
+  bool wait_for_daemon_death(Duration timeout) {
+    if (is_daemon_dead_ || getppid() != resources_.daemon_id) return true;
+    // Unlike the timeout of poll(), the timer counts a suspend, and so expires on the resume.
+    const itimerspec expiry{.it_value = {.tv_nsec = timeout.count()}};
+    timerfd_settime(timer_.get(), 0, &expiry, nullptr);
+    std::array<pollfd, 3> events{
+        {{.fd = death_signal_.get(), .events = POLLIN},
+         {.fd = timer_.get(), .events = POLLIN},
+         {.fd = forwarder_.has_backlog() ? resources_.forwarding_socket : -1, .events = POLLOUT}}};
+    ppoll(events.data(), events.size(), &expiry.it_value, nullptr);
+    is_daemon_dead_ = events[0].revents != 0 || resources_.state->exit_detector.detect_exit();
+    return is_daemon_dead_;
+  }
+
+  void invalidate_parts() {
+    for (size_t index = next_part_++; index < resources_.state->part_count; index = next_part_++) {
+      const WatchdogState::NodePart& part = resources_.state->parts[index];
+      const PageRange range{part.begin, part.end};
+      if (range.begin < range.end) invalidate_node_pages(resources_.device, part.node_id, range);
+    }
+  }
+
+  // The jobs of an earlier call may still wait for a page that the daemon has not answered.
+  void start_invalidation() {
+    dirty_page_limit_.throttle_stores();
+    next_part_ = 0;
+    next_slot_ = 0;
+    running_job_count_ += thread_count_;
+    for (size_t index = 0; index < thread_count_; ++index) {
+      pool_.submit([this, index] {
+        // The first threads skip the parts, so that large nodes delay no small one.
+        if (index >= kInvalidationThreadCount) invalidate_parts();
+        for (uint32_t slot = next_slot_++; slot < resources_.state->used_slot_count;
+             slot = next_slot_++) {
+          const NodeId node_id = resources_.state->node_ids[slot];
+          if (node_id != 0) invalidate_node_pages(resources_.device, node_id, {});
+        }
+        --running_job_count_;
+      });
+    }
+  }
+
+  // Fails only the requests that may block it, and only if it is blocked or the daemon is dead.
+  // Returns early if the daemon has finished its own invalidation.
+  void wait_for_invalidation() {
+    const TimePoint blocked_time = read_boot_time() + kBlockedInvalidationDelay;
+    while (running_job_count_ > 0) {
+      const bool is_dead = wait_for_daemon_death(0s);
+      if (!is_dead && !has_expired_deadline()) break;
+      if (take_expired_deadlines()) start_invalidation();
+      if (is_dead || read_boot_time() >= blocked_time) {
+        receive_request();
+      } else {
+        forwarder_.send_backlog();
+        std::this_thread::sleep_for(1ms);
+      }
+    }
+    // The other resent requests are at the head of the queue, and must not wait for the daemon.
+    while (may_have_resent_requests_) receive_request(/*is_blocked=*/false);
+    if (!is_connected(resources_.device)) evict_cached_pages(resources_.mount->get_device_number());
+  }
+
+  // See close_gate_after_abort(). A descriptor that stayed open would outlast an unmount.
+  FileDescriptor find_link() const {
+    return find_open_symlink(resources_.daemon_id, resources_.mount->get_device_number());
+  }
+
+  // If the daemon has died meanwhile, `link` can be the last reference to the mount.
+  void close_link(FileDescriptor link) {
+    pool_.submit([link = std::move(link)] {});
+  }
+
+  // The daemon cannot close the gates of its nodes, so their readers wait until it continues.
+  // Returns false if the gate is still open.
+  bool close_gate_through_link() {
+    if (resources_.gate == nullptr || has_seen_abort_ || std::exchange(is_gate_closed_, true))
+      return true;
+    FileDescriptor link = find_link();
+    const bool is_closed = link.is_open() && resources_.gate->close_all_nodes(link.get()) == 0;
+    close_link(std::move(link));
+    return is_closed;
+  }
+
+  // For a daemon without the privileges for a link. The kernel sends a GETATTR for the root.
+  void close_gate_through_mount_point() {
+    std::atomic<bool> is_running = true;
+    pool_.submit([&] {
+      gate_thread_id_ = gettid();
+      if (resources_.gate->close_all_nodes(resources_.mount->open_root().get()) != 0) {
+        spdlog::warn("cannot close the read gate: the mount point does not lead to the mount");
+      }
+      is_running = false;
+    });
+    const TimePoint blocked_time = read_boot_time() + kBlockedGateDelay;
+    while (is_running) receive_request(/*is_blocked=*/read_boot_time() >= blocked_time);
+    gate_thread_id_ = -1;
+  }
+
+  void reopen_gate_unless_expired() {
+    if (!is_gate_closed_ || !is_connected(resources_.device) || has_expired_deadline()) return;
+    FileDescriptor link = find_link();
+    resources_.gate->reopen_all_nodes(link);
+    close_link(std::move(link));
+    is_gate_closed_ = false;
+  }
+
+  // Unless `is_blocked`, it leaves the daemon's requests alone, and forwards all that it can.
+  void receive_request(bool is_blocked = true) {
+    if (is_blocked && read_boot_time() >= next_resend_time_) {
+      resend_requests(resources_.device);
+      next_resend_time_ = read_boot_time() + kResendInterval;
+    }
+    forwarder_.send_backlog();
+    const std::string_view message = read_message();
+    may_have_resent_requests_ = !message.empty() && is_resent(get_header(message));
+    if (message.empty()) return;
+    const fuse_in_header& header = get_header(message);
+    if (std::cmp_equal(header.pid, gate_thread_id_.load()) && header.opcode == FUSE_GETATTR) {
+      return send_discarded_attributes(resources_.device, header);
+    }
+    if (is_resent(header)) resources_.state->record_resent_request(header);
+    const bool is_dead = wait_for_daemon_death(0s);
+    // A server may have a resent change, and only the daemon can tell when that has ended.
+    const bool is_failed_early = is_resent(header) && !is_metadata_change(message);
+    if (is_dead || is_failed_early || (is_blocked && can_block_invalidation(message))) {
+      fail_message(message);
+    } else {
+      forwarder_.forward_request(message);
+    }
+  }
+
+  void fail_message(std::string_view message) {
+    if (is_page_write_back(message)) {
+      resources_.state->record_discarded_pages(get_header(message).nodeid);
+    }
+    fail_request(resources_.device, get_header(message),
+                 wait_for_daemon_death(0s) ? ENOTCONN : EIO);
+  }
+
+  // Returns nothing after kReceiveTimeout.
+  std::string_view read_message() {
+    pollfd queue{.fd = resources_.device, .events = POLLIN};
+    poll(&queue, 1, kReceiveTimeout / 1ms);
+    const ssize_t size = read(resources_.device, buffer_.get_mutable_data(), buffer_.size());
+    if (size < 0 && errno != EAGAIN) std::this_thread::sleep_for(kReceiveTimeout);
+    return buffer_.get_view().substr(0, std::max<ssize_t>(size, 0));
+  }
+
+  const WatchdogResources resources_;
+  const FileDescriptor death_signal_ = open_signal_descriptor(kDaemonDeathSignal);
+  const FileDescriptor timer_{timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC)};
+  DirtyPageLimit dirty_page_limit_{resources_.mount->get_device_number(),
+                                   resources_.lease_duration};
+  std::vector<TimePoint> handled_deadlines_;
+  Buffer buffer_ = Buffer::allocate(kMaxMessageBytes);
+  TimePoint next_resend_time_;
+  bool may_have_resent_requests_ = false;
+  bool is_daemon_dead_ = false;
+  bool is_gate_closed_ = false;
+  bool has_seen_abort_ = false;
+  std::atomic<pid_t> gate_thread_id_ = -1;
+  RequestForwarder forwarder_{resources_.forwarding_socket,
+                              std::bind_front(&WatchdogProcess::fail_message, this)};
+  const size_t thread_count_ = kInvalidationThreadCount + count_invalidation_threads();
+  std::atomic<size_t> next_part_ = 0;
+  std::atomic<uint32_t> next_slot_ = 0;
+  std::atomic<size_t> running_job_count_ = 0;
+  ThreadPool pool_{"capfs-watchdog", thread_count_};
+};
+
+}  // namespace
+
+size_t count_invalidation_threads() {
+  return std::clamp<size_t>(count_usable_cores(), 1, kMaxThreadCount);
+}
+
+void WatchdogState::record_discarded_pages(NodeId node_id) {
+  const auto try_store = [node_id](std::atomic<NodeId>& slot) {
+    NodeId old_id = 0;
+    return slot.compare_exchange_strong(old_id, node_id) || old_id == node_id;
+  };
+  if (std::ranges::none_of(discarded_node_ids, try_store)) has_unlisted_discarded_pages = true;
+  has_discarded_pages = true;
+}
+
+void WatchdogState::record_resent_request(const fuse_in_header& header) {
+  const uint64_t number = get_request_number(header);
+  uint64_t previous_number = max_resent_number;
+  while (previous_number < number &&
+         !max_resent_number.compare_exchange_weak(previous_number, number)) {
+  }
+}
+
+void invalidate_file_sizes(int device, dev_t device_number, const WatchdogState& state) {
+  constexpr uint64_t kUnreachableSize = uint64_t{1} << 60;
+  std::vector<NodeId> node_ids(state.node_ids.begin(),
+                               state.node_ids.begin() + state.used_slot_count);
+  std::erase_if(node_ids, [](NodeId node_id) { return node_id == 0 || node_id == FUSE_ROOT_ID; });
+  if (node_ids.empty() || !is_connected(device)) return;
+  // A reader that still holds a last page would copy its padding.
+  ReaderBarrier barrier;
+  barrier.wait_for_file_system(device_number);
+  for (const NodeId node_id : node_ids) raise_node_size(device, node_id, kUnreachableSize);
+  // copy_file_range() loads the size before it reaches the gate.
+  barrier.wait_for_file_system(device_number);
+}
+
+// A mark needs read permission for some inode, which the kernel checks with a request unless it is
+// a symbolic link.
+void close_gate_after_abort(const ReadGate* gate, pid_t daemon_id, dev_t device_number) {
+  if (gate == nullptr) return;
+  const FileDescriptor link = find_open_symlink(daemon_id, device_number);
+  if (link.is_open()) gate->close_all_nodes(link.get());
+}
+
+void run_watchdog_process(const WatchdogResources& resources) {
+  // A signal for the daemon's process group or terminal must not stop or end this process.
+  setsid();
+  sigset_t signals;
+  sigfillset(&signals);
+  sigprocmask(SIG_SETMASK, &signals, nullptr);
+  prctl(PR_SET_PDEATHSIG, kDaemonDeathSignal);
+  set_thread_name("capfs-watchdog");
+  // Busy jobs must not delay an invalidation. The threads inherit this.
+  setpriority(PRIO_PROCESS, 0, PRIO_MIN);
+  close_other_descriptors(
+      {STDERR_FILENO, resources.device, resources.forwarding_socket,
+       resources.lock->get_descriptor(), resources.mount->get_namespace_descriptor(),
+       resources.gate == nullptr ? -1 : resources.gate->get_descriptor(),
+       resources.gate == nullptr ? -1 : resources.gate->get_enabling_descriptor()});
+  initialize_log();
+  WatchdogProcess process(resources);
+  process.run();
+  // A thread that waits for the reply to a DESTROY would keep all descriptors open.
+  close(resources.device);
+  flush_log();
+  _exit(0);
+}
+
+}  // namespace capfs::fuse

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <array>
+#include <atomic>
+
+#include "base/ids.h"
+#include "fuse/channel/device.h"
+#include "fuse/mount/kernel_mount.h"
+#include "fuse/mount/mount_lock.h"
+#include "fuse/watchdog/exit_detector.h"
+
+namespace capfs::fuse {
+
+class ReadGate;
+
+// Returns the number of threads that can invalidate the parts of one node in parallel.
+size_t count_invalidation_threads();
+
+// Shared by the daemon and the watchdog. It has no lock, because the daemon may be
+// stopped at any instruction.
+struct WatchdogState {
+  struct NodePart {
+    std::atomic<NodeId> node_id;
+    std::atomic<uint64_t> begin;
+    std::atomic<uint64_t> end;
+  };
+
+  // Either process calls it before it fails a resent request.
+  void record_resent_request(const fuse_in_header& header);
+
+  // Either process calls it before it fails the write-back of a dirty page.
+  void record_discarded_pages(NodeId node_id);
+
+  // The daemon's main thread may wait for a FLUSH of this mount before it sends its death signal.
+  ExitDetector exit_detector;
+  uint32_t shard_count;
+  // True once the watchdog has all its threads.
+  std::atomic<bool> is_ready;
+  // Set after each change of the next two members.
+  std::atomic<bool> has_discarded_pages;
+  // A free slot is 0.
+  std::array<std::atomic<NodeId>, 1024> discarded_node_ids;
+  std::atomic<bool> has_unlisted_discarded_pages;
+  // The unanswered requests up to this number were resent, so their callers get an error.
+  std::atomic<uint64_t> max_resent_number;
+  // On CLOCK_BOOTTIME, by shard.
+  std::array<std::atomic<TimePoint>, size_t{1} << (64 - kInodeSequenceBits)> deadlines;
+  std::atomic<uint32_t> used_slot_count;
+  // The nodes for which the kernel may cache pages or attributes. A free slot is 0.
+  std::array<std::atomic<NodeId>, size_t{1} << 20> node_ids;
+  // Ranges of the large nodes, which the watchdog invalidates in parallel beside the whole nodes.
+  // An outdated or torn entry therefore costs only time.
+  std::atomic<size_t> part_count;
+  std::array<NodePart, 4096> parts;
+};
+
+struct WatchdogResources {
+  WatchdogState* state;
+  pid_t daemon_id;
+  int device;
+  const KernelMount* mount;
+  const ReadGate* gate;  // May be null.
+  int forwarding_socket;
+  const MountLock* lock;  // Held until the process exits.
+  Duration lease_duration;
+};
+
+// Makes splice() and asynchronous reads fail after the connection has ended, instead of reporting
+// an old end of file. The nodes must have no pages, and no request may be answered any more.
+// Afterwards, each call that has loaded an old size has ended or waits at the read gate.
+void invalidate_file_sizes(int device, dev_t device_number, const WatchdogState& state);
+
+// Makes every read fail, because no size can be changed after an abort. Has no effect if `gate` is
+// null or the daemon has closed its MountClone.
+void close_gate_after_abort(const ReadGate* gate, pid_t daemon_id, dev_t device_number);
+
+// The main function of the forked watchdog.
+[[noreturn]] void run_watchdog_process(const WatchdogResources& resources);
+
+}  // namespace capfs::fuse

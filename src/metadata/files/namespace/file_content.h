@@ -1,0 +1,28 @@
+#pragma once
+
+// Reads and changes the size, extents and incomplete ranges of regular files.
+
+#include "metadata/files/namespace/namespace_store.h"
+#include "protocol/range_set.h"
+
+namespace capfs::files {
+
+// Fails with kInvalidArgument unless the nanoseconds are below one second.
+Result<proto::FileTime> validate_time(const proto::FileTime& time);
+
+// Validates and applies the untrusted `commit` of a session, except for storing its intent. A
+// failure changes nothing. The caller has checked the capability.
+Result<proto::Attributes> apply_commit(NamespaceStore& store, SessionId session_id,
+                                       uint64_t chunk_watermark,
+                                       const proto::CommitOperation& commit);
+
+// Keeps at most kMaxIncompleteRanges ranges, by merging.
+void add_incomplete_ranges(const RangeSet& ranges, proto::Attributes& inode);
+
+// Returns nullopt if the serialized page would exceed `max_bytes`. Requires a page below
+// kMaxFileSize.
+std::optional<proto::ExtentPage> read_extent_page(const NamespaceStore& store,
+                                                  const proto::Attributes& inode,
+                                                  uint64_t page_index, size_t max_bytes);
+
+}  // namespace capfs::files

@@ -1,0 +1,115 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <functional>
+#include <optional>
+#include <string_view>
+
+#include "base/ids.h"
+#include "base/result.h"
+#include "metadata/files/files.pb.h"
+#include "metadata/files/namespace/garbage_log.h"
+#include "metadata/files/namespace/namespace_view.h"
+#include "metadata/store/key_value_store.h"
+
+namespace capfs::files {
+
+// The records of one shard's namespace, laid out as in docs/formats/namespace.md. It maintains the
+// totals and the chunk index, and enforces no file system rule. A record that does not parse is a
+// storage error and stops the process. Visitors return false to stop, and must not write.
+class NamespaceStore final : public NamespaceView {
+ public:
+  template <typename... Arguments>
+  using Visitor = std::function<bool(Arguments...)>;
+
+  NamespaceStore(KeyValueStore& store, ShardId shard_id) : store_(store), shard_id_(shard_id) {}
+
+  ShardId get_shard_id() const { return shard_id_; }
+  // The totals are kept in memory. The owner saves and restores them.
+  const proto::NamespaceTotals& get_totals() const { return totals_; }
+  // Call whenever the content of the store was replaced.
+  void restore(const proto::NamespaceTotals& totals);
+
+  // On the first call, creates the root directory if this is its shard.
+  void initialize(const proto::FileTime& time);
+
+  Result<proto::Attributes> get_inode(InodeId inode_id) const override;
+  // put_inode() consumes the ID that these two return.
+  InodeId get_next_inode_id() const;
+  Result<InodeId> get_new_inode_id(ShardId shard_id) const override;
+  // Consumes an ID for a later put_inode(). If none is left, the result is a name ID.
+  InodeId reserve_inode_id();
+  // Consumes `count` consecutive IDs and returns the first, if that many are left.
+  std::optional<InodeId> reserve_inode_ids(uint64_t count);
+  // Skips the IDs below an offset that depends on the shard, so that the low 32 bits of the IDs of
+  // N shards differ until one has used about 2^32 / N. Some programs keep only those bits.
+  void skip_to_shard_offset();
+  InodeId allocate_name_id();
+  // An inode without links is also recorded as an orphan.
+  void put_inode(const proto::Attributes& inode);
+  bool is_orphan(InodeId inode_id) const { return orphan_ids_.contains(inode_id); }
+  // Lists the inode under `mount_id`, unless that is 0, until it is complete or has no link.
+  void record_loss(uint64_t mount_id, InodeId inode_id);
+  void scan_losses(uint64_t mount_id, InodeId after_inode_id,
+                   const Visitor<InodeId>& visitor) const;
+  // Deletes an orphan with its extents.
+  void delete_inode(InodeId inode_id);
+  void scan_inodes(const Visitor<const proto::Attributes&>& visitor,
+                   InodeId after_inode_id = 0) const;
+
+  std::optional<proto::DirectoryEntry> find_entry(InodeId parent_id,
+                                                  std::string_view name) const override;
+  bool has_entries(InodeId directory_id) const override;
+  // An `entry` with inode_id 0 erases the name.
+  void put_entry(InodeId parent_id, const proto::DirectoryEntry& entry);
+  // Visits the entries after `after_name` in byte order.
+  void scan_entries(InodeId parent_id, std::string_view after_name,
+                    const Visitor<const proto::DirectoryEntry&>& visitor) const;
+
+  // Visits the entries of all directories after the given one, by parent and name.
+  void scan_all_entries(InodeId after_parent_id, std::string_view after_name,
+                        const Visitor<InodeId, const proto::DirectoryEntry&>& visitor) const;
+
+  proto::ExtentPage get_segment(InodeId inode_id, uint64_t segment_index) const;
+  // Visits the nonempty segments with an index in [begin_index, end_index).
+  void scan_segments(InodeId inode_id, uint64_t begin_index, uint64_t end_index,
+                     const Visitor<uint64_t, const proto::ExtentPage&>& visitor) const;
+
+  struct SegmentChange {
+    uint64_t removed_bytes = 0;
+    uint64_t added_bytes = 0;
+  };
+  // Both add their effect to `change`. Their time is proportional to the affected extents.
+  void put_segment(InodeId inode_id, uint64_t segment_index, const proto::ExtentPage& segment,
+                   SegmentChange& change);
+  void erase_segments(InodeId inode_id, uint64_t begin_index, uint64_t end_index,
+                      SegmentChange& change);
+
+  // Has the chunks that left the index. The caller adds those that were never committed.
+  GarbageLog& get_garbage_log() { return garbage_log_; }
+  const GarbageLog& get_garbage_log() const { return garbage_log_; }
+  // A chunk is live while a segment references it.
+  bool is_chunk_live(const proto::ChunkId& chunk_id) const;
+  // Counts the live chunks of a session with a sequence in [begin_sequence, end_sequence).
+  uint64_t count_live_chunks(SessionId session_id, uint64_t begin_sequence,
+                             uint64_t end_sequence) const;
+  // Visits the live chunks of a copyset after `after_id`, by ascending ID.
+  void scan_copyset_chunks(CopysetId copyset_id, const std::optional<proto::ChunkId>& after_id,
+                           const Visitor<const proto::ChunkId&>& visitor) const;
+
+  // Counts all records by a full scan.
+  uint64_t count_records() const;
+
+ private:
+  void replace_totals(const proto::Attributes* old_inode, const proto::Attributes* new_inode);
+
+  KeyValueStore& store_;
+  ShardId shard_id_;
+  proto::NamespaceTotals totals_;
+  // A copy of the table, which every release of a last pin reads. Each orphan has a holder.
+  absl::btree_set<InodeId> orphan_ids_;
+  GarbageLog garbage_log_;
+};
+
+}  // namespace capfs::files

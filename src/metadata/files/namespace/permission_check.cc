@@ -1,0 +1,120 @@
+#include "metadata/files/namespace/permission_check.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "protocol/request_access.h"
+
+namespace capfs::files {
+namespace {
+
+using proto::Attributes;
+
+Result<void> check_owner(const proto::Caller& caller, const Attributes& inode) {
+  const auto has_owner = [&inode](const proto::Caller::UserRange& range) {
+    return inode.uid() >= range.first_uid() && inode.uid() - range.first_uid() < range.count();
+  };
+  if (caller.uid() == inode.uid() || std::ranges::any_of(caller.overridden_owners(), has_owner)) {
+    return {};
+  }
+  return make_error(ErrorCode::kNotPermitted, "uid={} does not own inode_id={} with uid={}",
+                    caller.uid(), inode.inode_id(), inode.uid());
+}
+
+// A worker may act as any other owner, and as a member of any other group.
+Result<void> check_squashed_write(const Attributes& inode) {
+  if (inode.uid() != 0 || (inode.mode() & S_IWOTH) != 0 ||
+      (inode.gid() != 0 && (inode.mode() & S_IWGRP) != 0)) {
+    return {};
+  }
+  return make_error(ErrorCode::kPermissionDenied,
+                    "root squash: inode_id={} with mode={:#o} is writable by root only",
+                    inode.inode_id(), inode.mode());
+}
+
+Result<void> check_squashed_change(const proto::SetAttributesOperation& change,
+                                   const Attributes& inode) {
+  const bool has_group_zero = (change.has_gid() ? change.gid() : inode.gid()) == 0;
+  const bool adds_set_group_id = (change.mode() & ~inode.mode() & S_ISGID) != 0;
+  const bool is_refused = inode.uid() == 0
+                              ? change.has_mode() || change.has_uid() || change.has_gid()
+                              : (change.has_uid() && change.uid() == 0) ||
+                                    (has_group_zero && (inode.gid() != 0 || adds_set_group_id));
+  if (!is_refused) return {};
+  return make_error(
+      ErrorCode::kNotPermitted,
+      "root squash: only root may make this change to the owner or mode of inode_id={}",
+      inode.inode_id());
+}
+
+const proto::Caller* find_removing_caller(const proto::SessionRequest& request) {
+  if (request.remove().has_caller()) return &request.remove().caller();
+  return request.rename().has_caller() ? &request.rename().caller() : nullptr;
+}
+
+Result<void> check_entry_change(const NamespaceView& store, const proto::SessionRequest& request,
+                                const PlannedEntry& planned) {
+  CAPFS_ASSIGN_OR_RETURN(const Attributes parent, store.get_inode(planned.parent_id));
+  if (request.squashes_root()) CAPFS_RETURN_IF_ERROR(check_squashed_write(parent));
+  if ((parent.mode() & S_ISVTX) == 0) return {};
+  const auto entry = store.find_entry(planned.parent_id, planned.entry.name());
+  if (!entry) return {};
+  CAPFS_ASSIGN_OR_RETURN(const Attributes child, store.get_inode(entry->inode_id()));
+  if (request.squashes_root() && parent.uid() == 0 && child.uid() == 0) {
+    return make_error(ErrorCode::kNotPermitted,
+                      "root squash: inode_id={} in the sticky parent_id={} belongs to root",
+                      child.inode_id(), parent.inode_id());
+  }
+  const proto::Caller* caller = find_removing_caller(request);
+  if (caller == nullptr || caller->uid() == parent.uid()) return {};
+  return check_owner(*caller, child);
+}
+
+// A move to another parent changes the directory's "..", for which Linux requires write permission.
+Result<void> check_squashed_moves(const NamespaceView& store, const OperationPlan& plan) {
+  for (const PlannedInode& planned : plan.inodes) {
+    CAPFS_ASSIGN_OR_RETURN(const Attributes inode, store.get_inode(planned.attributes.inode_id()));
+    if (inode.parent_id() != planned.attributes.parent_id()) {
+      CAPFS_RETURN_IF_ERROR(check_squashed_write(inode));
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<void> check_permissions(const NamespaceView& store, const proto::SessionRequest& request,
+                               const OperationPlan& plan) {
+  const proto::SetAttributesOperation& change = request.set_attributes();
+  if (change.has_caller()) {
+    CAPFS_ASSIGN_OR_RETURN(const Attributes inode, store.get_inode(change.inode_id()));
+    if (!change.accepts_writer() || (inode.mode() & (S_IWGRP | S_IWOTH)) == 0) {
+      CAPFS_RETURN_IF_ERROR(check_owner(change.caller(), inode));
+    }
+  }
+  if (!request.squashes_root() && find_removing_caller(request) == nullptr) return {};
+  for (const PlannedEntry& planned : plan.entries) {
+    CAPFS_RETURN_IF_ERROR(check_entry_change(store, request, planned));
+  }
+  const std::optional<RequestAccess> access = get_request_access(request);
+  if (!request.squashes_root() || !access) return {};
+  if (plan.moves_directory) CAPFS_RETURN_IF_ERROR(check_squashed_moves(store, plan));
+  for (const InodeId inode_id : access->inode_ids) {
+    CAPFS_ASSIGN_OR_RETURN(const Attributes inode, store.get_inode(inode_id));
+    CAPFS_RETURN_IF_ERROR(check_squashed_change(change, inode));
+    CAPFS_RETURN_IF_ERROR(check_squashed_write(inode));
+  }
+  return {};
+}
+
+Result<void> check_commit_permissions(const NamespaceView& store,
+                                      const proto::SessionRequest& request) {
+  if (!request.squashes_root() || !request.commit().has_mode()) return {};
+  CAPFS_ASSIGN_OR_RETURN(const Attributes inode, store.get_inode(request.commit().inode_id()));
+  proto::SetAttributesOperation change;
+  change.set_mode(request.commit().mode());
+  return check_squashed_change(change, inode);
+}
+
+}  // namespace capfs::files

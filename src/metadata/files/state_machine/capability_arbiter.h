@@ -1,0 +1,80 @@
+#pragma once
+
+#include <set>
+
+#include "metadata/files/state_machine/file_state.h"
+
+namespace capfs::files {
+
+// Tests whether `claim` of the request with `ticket` must wait. A kGlimpse claim waits while
+// another session has kBuffer.
+bool is_claim_blocked(const FileTables& tables, SessionId session_id, Ticket ticket,
+                      const Claim& claim);
+
+// Returns the session that has kBuffer on an inode, or 0.
+SessionId find_buffering_session(const CapabilityTable& capabilities, InodeId inode_id);
+
+// Returns the part of `bits` that needs no revoke and passes no waiter.
+CapabilityBits select_grantable_bits(const FileTables& tables, SessionId session_id,
+                                     InodeId inode_id, CapabilityBits bits);
+
+// The capability rules, for the duration of one command: grants, revokes, glimpses and releases.
+// Each change schedules only the waiters that it may unblock, which keeps a storm linear. The
+// caller takes and examines the scheduled waiters before the next request.
+class CapabilityArbiter {
+ public:
+  CapabilityArbiter(NamespaceStore& store, FileTables& tables, CommandEffects& effects)
+      : store_(store), tables_(tables), effects_(effects) {}
+
+  // Returns true if no claim of `waiter` is blocked.
+  bool can_run(const Waiter& waiter) const;
+  // Sends the revokes and glimpses that are missing for the claims without a predecessor.
+  void request_claims(const Waiter& waiter);
+  Waiter remove_waiter(Ticket ticket);
+  // Schedules the waiters with a kAwaitUnlock claim on the inode. Such a claim is never blocked.
+  void schedule_unlock_waiters(InodeId inode_id);
+  // Returns the next waiter to examine. Those of a lost kBuffer come before all others, so that
+  // they do not wait for the next writer; otherwise the order is by ticket.
+  std::optional<Ticket> take_scheduled_ticket();
+
+  CapabilityBits select_grantable_bits(SessionId session_id, InodeId inode_id,
+                                       CapabilityBits bits) const {
+    return files::select_grantable_bits(tables_, session_id, inode_id, bits);
+  }
+  // Pins the inode, adds `granted_bits`, and returns the report for the session's next event.
+  proto::InodeReport report_inode(const Session& session, const proto::Attributes& inode,
+                                  CapabilityBits granted_bits, bool includes_first_page = true);
+  uint64_t send_event(SessionId session_id, proto::SessionEvent event);
+
+  // These three ignore input that is out of date or matches no holder.
+  void acknowledge_revoke(SessionId session_id,
+                          const proto::RevokeAcknowledgement& acknowledgement);
+  void release(SessionId session_id, uint64_t acknowledged_event_sequence,
+               const proto::ReleaseOperation::Item& item);
+  // Removes and returns the waiters that `answer` serves, and sends a new glimpse for the rest.
+  std::vector<Waiter> accept_glimpse_answer(SessionId session_id,
+                                            const proto::GlimpseAnswer& answer);
+
+  // Drops the waiters and holders of a session, and turns its intents into incomplete ranges.
+  // Those files get the modification time `loss_time`, unless that is null.
+  void remove_session(SessionId session_id, const proto::FileTime* loss_time);
+  // Deletes the inode if it has neither a link nor a pin, and then returns true.
+  bool delete_unpinned_orphan(InodeId inode_id);
+
+ private:
+  void send_revoke(SessionId session_id, InodeId inode_id, CapabilityBits conflicting_bits,
+                   const std::string& announced_name);
+  void send_glimpse(InodeId inode_id);
+  // Replaces `old_holder` by a `holder` that has no additional bits, or by none.
+  void reduce_holder(SessionId session_id, InodeId inode_id, const Holder& old_holder,
+                     std::optional<Holder> holder);
+  void schedule_exclusive_head(InodeId inode_id);
+
+  NamespaceStore& store_;
+  FileTables& tables_;
+  CommandEffects& effects_;
+  std::set<Ticket> scheduled_glimpse_tickets_;
+  std::set<Ticket> scheduled_tickets_;
+};
+
+}  // namespace capfs::files

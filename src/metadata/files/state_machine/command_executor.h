@@ -1,0 +1,101 @@
+#pragma once
+
+#include "metadata/files/namespace/operation_plan.h"
+#include "metadata/files/state_machine/capability_arbiter.h"
+
+namespace capfs::files {
+
+// Tests whether the operation of `request` is answered with an OperationReply.
+bool has_reply(const proto::SessionRequest& request);
+
+// Tests whether the leader, or an earlier one, may have granted the file without a log entry.
+bool may_have_unlogged_holders(const FileTables& tables, const proto::Attributes& inode);
+
+// Executes the steps of one command. After each step, no waiting request can run.
+class CommandExecutor {
+ public:
+  CommandExecutor(NamespaceStore& store, FileTables& tables, const FileLimits& limits,
+                  const proto::FileTime& time, uint32_t format_version, CommandEffects& effects)
+      : store_(store),
+        tables_(tables),
+        limits_(limits),
+        time_(time),
+        sets_loss_times_(format_version > kOldestFormatVersion),
+        format_version_(format_version),
+        effects_(effects),
+        arbiter_(store, tables, effects) {}
+
+  // Ignores a step for an unknown session, and a request that is not the next in sequence.
+  void execute_step(const proto::FileCommand::Step& step);
+
+ private:
+  void open_session(const SessionIdentity& identity);
+  void end_session(const proto::FileCommand::EndSession& end);
+  void accept_request(const proto::FileCommand::Request& logged);
+  // An error is the reply.
+  Result<void> start_operation(const Session& session, const proto::SessionRequest& request);
+
+  Result<void> commit(const Session& session, const proto::SessionRequest& request);
+  void answer_glimpse(const Session& session, const proto::GlimpseAnswer& answer);
+  void fail_waiters(SessionId holder_id, const proto::NoSpaceReport& report);
+  // Grants a lock that waits only for the revoke of all the bits of `holder_id` on `inode_id`.
+  void exempt_holder_from_lock(SessionId holder_id, InodeId inode_id);
+  void cancel_change(SessionId session_id, uint64_t request_sequence);
+  // Validates the request of `waiter`, which is not queued, and then executes or queues it.
+  Result<void> run_or_enqueue(Waiter waiter);
+  Result<void> enqueue_waiter(Waiter waiter);
+  Result<void> wait_for_unlock(Waiter waiter, InodeId inode_id);
+  Result<void> check_pin_limit(SessionId session_id, const OperationPlan& plan) const;
+  void execute_plan(const Waiter& waiter, const OperationPlan& plan);
+  void run_scheduled_waiters();
+
+  // These two are in mixed_steps.cc, and take an AcquireOperation.
+  void record_alternation(const Waiter& waiter);
+  // Returns false, without an effect, if the request must get its bits instead.
+  bool execute_mixed_access(const Waiter& waiter, proto::Attributes inode);
+
+  // These are in create_batches.cc.
+  // Adds kCreate on the parent, if it can be granted, to the `reply` to a create.
+  void start_create_batch(SessionId session_id, proto::OperationReply& reply);
+  Result<void> execute_batched_create(const Session& session, const proto::SessionRequest& request);
+  void end_create_batch(const Session& session, const proto::SessionRequest& request);
+
+  // These three are in scope_steps.cc.
+  // Returns true if `access` must wait for a LogHolders step, as it waits for a lock.
+  bool request_unlogged_holders(const proto::Attributes& inode, Access access);
+  void log_holders(const proto::FileCommand::LogHolders& logged);
+  void extend_scopes(const Waiter& waiter, const OperationPlan& plan);
+
+  // These are in transaction_steps.cc.
+  void execute_transaction_step(const proto::FileCommand::Step& step);
+  // Returns an inode whose lock keeps the local `plan` of `waiter` from running.
+  std::optional<InodeId> find_lock_conflict(const Waiter& waiter, const OperationPlan& plan) const;
+  void add_lock(const proto::FileCommand::AcquireLock& acquire);
+  // Requires a waiting lock that is not queued.
+  void grant_or_enqueue(proto::SavedTransactionLock lock);
+  void freeze_lock(Ticket ticket);
+  // Both return the changed inodes that still exist, and the new name IDs.
+  std::vector<proto::Attributes> release_lock(Ticket ticket, const proto::ShardChanges& changes);
+  std::vector<proto::Attributes> apply_changes(const proto::ShardChanges& changes,
+                                               SessionId session_id);
+  Result<void> begin_transaction(Waiter waiter);
+  void decide_transaction(const proto::FileCommand::Decide& decide);
+  void finish_transaction(const proto::FileCommand::Finish& finish);
+  // Drops those of the session that have no decision.
+  void abort_transactions(SessionId session_id);
+
+  void send_reply(SessionId session_id, uint64_t request_sequence, proto::OperationReply reply);
+  void send_lock_replies(const LockTable::Replies& replies);
+  void send_error(SessionId session_id, uint64_t request_sequence, const Error& error);
+
+  NamespaceStore& store_;
+  FileTables& tables_;
+  const FileLimits& limits_;
+  const proto::FileTime& time_;
+  const bool sets_loss_times_;
+  const uint32_t format_version_;
+  CommandEffects& effects_;
+  CapabilityArbiter arbiter_;
+};
+
+}  // namespace capfs::files

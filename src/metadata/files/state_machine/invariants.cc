@@ -1,0 +1,270 @@
+#include "metadata/files/state_machine/invariants.h"
+
+#include <sys/stat.h>
+
+#include <limits>
+
+#include "metadata/files/state_machine/capability_arbiter.h"
+#include "protocol/extent_map.h"
+#include "protocol/limits.h"
+#include "protocol/tree_checker.h"
+
+namespace capfs::files {
+namespace {
+
+// Keeps the first violation.
+class Verdict {
+ public:
+  // Returns false once any check has failed, which stops a scan.
+  template <typename... Arguments>
+  bool require(bool condition, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    if (!condition && result_) {
+      result_ = make_error(ErrorCode::kCorrupt, format, std::forward<Arguments>(arguments)...);
+    }
+    return result_.has_value();
+  }
+  const Result<void>& get_result() const { return result_; }
+
+ private:
+  Result<void> result_;
+};
+
+void check_holder(const CapabilityTable& capabilities, SessionId session_id, InodeId inode_id,
+                  Verdict& verdict) {
+  const Holder holder = capabilities.find_holder(session_id, inode_id).value();
+  const auto require = [&](bool condition, std::string_view violation) {
+    verdict.require(condition, "session_id={} with bits={:#x} on inode_id={} has {}", session_id,
+                    holder.bits, inode_id, violation);
+  };
+  require((holder.get_blocking_bits() & (kWriteBits | kCreate)) == 0 ||
+              !capabilities.has_other_holder(inode_id, session_id, kAllBits & ~kName),
+          "a conflicting holder");
+  require(has_bits(holder.bits, kWrite) ||
+              (!has_bits(holder.bits, kBuffer) && !capabilities.find_intent(session_id, inode_id)),
+          "kBuffer or an intent without kWrite");
+  require(!holder.glimpse || has_bits(holder.bits, kBuffer), "a glimpse without kBuffer");
+}
+
+void check_waiter(const FileTables& tables, const Waiter& waiter, Verdict& verdict) {
+  const auto require = [&](bool condition, std::string_view violation) {
+    verdict.require(condition, "the waiter with ticket={} and session_id={} {}", waiter.ticket,
+                    waiter.session_id, violation);
+  };
+  const proto::SavedTransactionLock* lock = tables.transactions.find_lock(waiter.ticket);
+  require(lock == nullptr || lock->state() == proto::SavedTransactionLock::WAITING,
+          "is a granted lock");
+  require(tables.sessions.find(waiter.session_id) != nullptr ||
+              (lock != nullptr && waiter.session_id == 0),
+          "has no session");
+  if (waiter.claims.front().access == Access::kAwaitUnlock) {
+    require(tables.transactions.is_locked(waiter.claims.front().inode_id) ||
+                tables.scopes.get_last_serial() > 0,
+            "waits for no lock");
+    return;
+  }
+  const CapabilityTable& capabilities = tables.capabilities;
+  bool is_blocked = false;
+  for (const Claim& claim : waiter.claims) {
+    is_blocked |= is_claim_blocked(tables, waiter.session_id, waiter.ticket, claim);
+    if (claim.access == Access::kGlimpse) {
+      const auto writer = capabilities.find_holder(
+          find_buffering_session(capabilities, claim.inode_id), claim.inode_id);
+      require(!writer || writer->glimpse, "has no outstanding glimpse");
+    } else if (!tables.waiters.has_predecessor(claim, waiter.ticket)) {
+      const CapabilityTable::Filter filter{.any_bits = get_conflicting_bits(claim.access),
+                                           .excluded_session_id = waiter.session_id,
+                                           .excludes_revoked = true};
+      require(capabilities.find_holders(claim.inode_id, filter).empty(),
+              "conflicts with a holder that has no outstanding revoke");
+    }
+  }
+  require(is_blocked, "could run");
+}
+
+void check_lock(const FileTables& tables, const proto::SavedTransactionLock& lock,
+                Verdict& verdict) {
+  if (lock.state() == proto::SavedTransactionLock::WAITING) {
+    verdict.require(tables.waiters.get_waiters().contains(lock.ticket()),
+                    "the waiting lock with ticket={} is not queued", lock.ticket());
+    return;
+  }
+  const auto require_revoked = [&](InodeId inode_id, CapabilityBits bits) {
+    verdict.require(!tables.capabilities.has_other_holder(inode_id, lock.session_id(), bits),
+                    "the lock with ticket={} conflicts with a holder of inode_id={}", lock.ticket(),
+                    inode_id);
+  };
+  const proto::LockSet& lock_set = lock.request().lock_set();
+  for (const InodeId inode_id : lock_set.inode_ids()) require_revoked(inode_id, kAllBits);
+  for (const InodeId name_id : lock.name_ids()) require_revoked(name_id, kAllBits);
+  for (const proto::EntryKey& key : lock_set.entries())
+    require_revoked(key.parent_id(), kList | kCreate);
+}
+
+class NamespaceChecker {
+ public:
+  explicit NamespaceChecker(const FileState& state)
+      : store_(state.get_namespace()), tables_(state.get_tables()) {}
+
+  Result<void> check_namespace() {
+    store_.scan_inodes([&](const proto::Attributes& inode) {
+      return inodes_.emplace(inode.inode_id(), inode).second;
+    });
+    for (const auto& [inode_id, inode] : inodes_) {
+      if (S_ISDIR(inode.mode()) && inode.link_count() > 0) check_directory(inode);
+      if (S_ISREG(inode.mode())) check_segments(inode);
+    }
+    check_links();
+    check_chunk_index();
+    check_totals();
+    return verdict_.get_result();
+  }
+
+ private:
+  void check_directory(const proto::Attributes& directory) {
+    store_.scan_entries(directory.inode_id(), "", [&](const proto::DirectoryEntry& entry) {
+      ++record_count_;
+      const bool is_remote = get_shard_id(entry.inode_id()) != store_.get_shard_id();
+      return verdict_.require(is_remote == is_name_id(entry.name_id()),
+                              "the entry of inode_id={} in parent_id={} has name_id={}",
+                              entry.inode_id(), directory.inode_id(), entry.name_id());
+    });
+  }
+
+  void check_segments(const proto::Attributes& file) {
+    uint64_t previous_end = 0;
+    uint64_t allocated_bytes = 0;
+    const auto check_segment = [&](uint64_t segment_index, const proto::ExtentPage& segment) {
+      ++record_count_;
+      std::set<ChunkKey> segment_chunks;
+      for (const proto::Extent& extent : segment.extents()) {
+        verdict_.require(validate_extent(extent) && extent.offset() >= previous_end &&
+                             extent.offset() / kSegmentSize == segment_index &&
+                             extent.offset() + extent.length() <= file.size(),
+                         "inode_id={} has an invalid extent at offset={}", file.inode_id(),
+                         extent.offset());
+        previous_end = extent.offset() + extent.length();
+        allocated_bytes += extent.length();
+        const ChunkKey key = make_chunk_key(extent.chunk().id());
+        if (!extent.has_chunk() || !segment_chunks.insert(key).second) continue;
+        verdict_.require(store_.is_chunk_live(extent.chunk().id()) &&
+                             copyset_ids_.emplace(key, extent.chunk().copyset_id()).second,
+                         "the chunk of inode_id={} at offset={} is shared or not in the index",
+                         file.inode_id(), extent.offset());
+      }
+      return true;
+    };
+    store_.scan_segments(file.inode_id(), 0, std::numeric_limits<uint64_t>::max(), check_segment);
+    verdict_.require(allocated_bytes == file.allocated_bytes(),
+                     "inode_id={} has allocated_bytes={}, expected {}", file.inode_id(),
+                     file.allocated_bytes(), allocated_bytes);
+  }
+
+  void check_links() {
+    for (const auto& [inode_id, inode] : inodes_) {
+      if (inode.link_count() > 0) continue;
+      ++record_count_;
+      verdict_.require(store_.is_orphan(inode_id) && tables_.capabilities.is_pinned(inode_id),
+                       "inode_id={} has no link and is not a pinned orphan", inode_id);
+    }
+    for (const auto& [session_id, session] : tables_.sessions.get_sessions()) {
+      for (const InodeId inode_id : tables_.capabilities.list_inodes(session_id)) {
+        verdict_.require(inodes_.contains(inode_id) || is_name_id(inode_id),
+                         "session_id={} pins the deleted inode_id={}", session_id, inode_id);
+      }
+    }
+  }
+
+  void check_chunk_index() {
+    std::map<CopysetId, std::vector<ChunkKey>> expected_chunks;
+    for (const auto& [key, copyset_id] : copyset_ids_) expected_chunks[copyset_id].push_back(key);
+    for (const auto& [copyset_id, expected_keys] : expected_chunks) {
+      std::vector<ChunkKey> keys;
+      store_.scan_copyset_chunks(copyset_id, std::nullopt, [&](const proto::ChunkId& chunk_id) {
+        keys.push_back(make_chunk_key(chunk_id));
+        return true;
+      });
+      verdict_.require(keys == expected_keys, "the index of copyset_id={} differs from the maps",
+                       copyset_id);
+    }
+  }
+
+  void check_totals() {
+    proto::NamespaceTotals expected;
+    expected.set_last_inode_sequence(store_.get_totals().last_inode_sequence());
+    expected.set_last_name_sequence(store_.get_totals().last_name_sequence());
+    expected.set_inode_count(inodes_.size());
+    uint64_t loss_count = 0;
+    for (const auto& [inode_id, inode] : inodes_) {
+      expected.set_allocated_bytes(expected.allocated_bytes() + inode.allocated_bytes());
+      loss_count += inode.lost_mount_ids().size();
+      if (inode.link_count() > 0 && !inode.incomplete_ranges().empty()) {
+        expected.set_incomplete_file_count(expected.incomplete_file_count() + 1);
+      }
+    }
+    verdict_.require(store_.get_totals().SerializeAsString() == expected.SerializeAsString(),
+                     "the totals differ from inode_count={} allocated_bytes={} "
+                     "incomplete_file_count={}",
+                     inodes_.size(), expected.allocated_bytes(), expected.incomplete_file_count());
+    const uint64_t expected_count =
+        record_count_ + inodes_.size() + loss_count + (2 * copyset_ids_.size());
+    const uint64_t stored_count = store_.count_records();
+    verdict_.require(stored_count == expected_count, "the store has record_count={}, expected {}",
+                     stored_count, expected_count);
+  }
+
+  using ChunkKey = std::pair<SessionId, uint64_t>;
+  static ChunkKey make_chunk_key(const proto::ChunkId& id) {
+    return {id.session_id(), id.sequence()};
+  }
+
+  const NamespaceStore& store_;
+  const FileTables& tables_;
+  Verdict verdict_;
+  std::map<InodeId, proto::Attributes> inodes_;
+  std::map<ChunkKey, CopysetId> copyset_ids_;
+  uint64_t record_count_ = 0;  // Entries, segments and orphans.
+};
+
+}  // namespace
+
+Result<void> check_table_invariants(const FileTables& tables) {
+  Verdict verdict;
+  for (const auto& [session_id, session] : tables.sessions.get_sessions()) {
+    for (const InodeId inode_id : tables.capabilities.list_inodes(session_id)) {
+      check_holder(tables.capabilities, session_id, inode_id, verdict);
+    }
+  }
+  for (const auto& [ticket, waiter] : tables.waiters.get_waiters()) {
+    check_waiter(tables, waiter, verdict);
+  }
+  for (const auto& [ticket, lock] : tables.transactions.get_locks())
+    check_lock(tables, lock, verdict);
+  return verdict.get_result();
+}
+
+Result<void> check_invariants(const FileState& state) {
+  CAPFS_RETURN_IF_ERROR(check_table_invariants(state.get_tables()));
+  CAPFS_RETURN_IF_ERROR(state.get_tables().locks.check_invariants());
+  CAPFS_RETURN_IF_ERROR(NamespaceChecker(state).check_namespace());
+  return state.get_tables().totals.has_other_shards() ? Result<void>() : check_tree({&state});
+}
+
+Result<void> check_tree(const std::vector<const FileState*>& states) {
+  TreeChecker checker;
+  for (const FileState* state : states) {
+    const NamespaceStore& store = state->get_namespace();
+    store.scan_inodes([&](const proto::Attributes& inode) {
+      checker.add_inode(inode);
+      return true;
+    });
+    store.scan_all_entries(0, "", [&](InodeId parent_id, const proto::DirectoryEntry& entry) {
+      checker.add_entry(parent_id, entry);
+      return true;
+    });
+  }
+  const std::vector<TreeFault> faults = checker.find_faults();
+  if (faults.empty()) return {};
+  return make_error(ErrorCode::kCorrupt, "{}", faults.front().description);
+}
+
+}  // namespace capfs::files

@@ -1,0 +1,349 @@
+#include "metadata/files/tables/lock_table.h"
+
+#include <algorithm>
+
+#include "protocol/limits.h"
+#include "protocol/range_set.h"
+
+namespace capfs::files {
+namespace {
+
+using Lock = proto::FileLock;
+using Operation = proto::LockOperation;
+using Record = proto::SavedLock;
+
+Result<void> validate_lock(const Lock& lock) {
+  const bool is_whole_file = lock.begin() == 0 && lock.end() == kUnboundedEnd;
+  if (Lock::Type_IsValid(lock.type()) && lock.begin() < lock.end() &&
+      (is_whole_file || !lock.is_flock())) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "a lock with type={} begin={} end={} is_flock={} is invalid",
+                    static_cast<int>(lock.type()), lock.begin(), lock.end(), lock.is_flock());
+}
+
+bool has_same_owner(const Record& left, const Record& right) {
+  return left.session_id() == right.session_id() && left.lock().owner() == right.lock().owner() &&
+         left.lock().is_flock() == right.lock().is_flock();
+}
+
+bool overlaps(const Lock& left, const Lock& right) {
+  return left.begin() < right.end() && right.begin() < left.end();
+}
+
+bool is_conflicting(const Record& held, const Record& request) {
+  const Lock& lock = request.lock();
+  return overlaps(held.lock(), lock) && held.lock().is_flock() == lock.is_flock() &&
+         !has_same_owner(held, request) &&
+         (lock.type() == Lock::EXCLUSIVE || held.lock().type() == Lock::EXCLUSIVE);
+}
+
+const Record* find_conflict(const std::vector<Record>& held, const Record& request) {
+  if (request.lock().type() == Lock::NONE) return nullptr;
+  const auto conflict = std::ranges::find_if(
+      held, [&](const Record& other) { return is_conflicting(other, request); });
+  return conflict == held.end() ? nullptr : &*conflict;
+}
+
+// True if `request` would remove or downgrade a lock of its owner.
+bool weakens_lock(const std::vector<Record>& held, const Record& request) {
+  const Lock& lock = request.lock();
+  return lock.type() != Lock::EXCLUSIVE && std::ranges::any_of(held, [&](const Record& other) {
+           return has_same_owner(other, request) && overlaps(other.lock(), lock) &&
+                  other.lock().type() != lock.type();
+         });
+}
+
+Record make_record(SessionId session_id, uint64_t request_sequence, const Operation& operation) {
+  Record record;
+  record.set_inode_id(operation.inode_id());
+  record.set_session_id(session_id);
+  record.set_request_sequence(request_sequence);
+  record.set_wait_id(operation.wait_id());
+  // The copy has no unknown fields.
+  const Lock& source = operation.lock();
+  Lock& copy = *record.mutable_lock();
+  copy.set_type(source.type());
+  copy.set_is_flock(source.is_flock());
+  copy.set_owner(source.owner());
+  copy.set_begin(source.begin());
+  copy.set_end(source.end());
+  copy.set_process_id(source.process_id());
+  return record;
+}
+
+Record make_held_record(Record record, uint64_t begin, uint64_t end) {
+  record.clear_request_sequence();
+  record.clear_wait_id();
+  record.mutable_lock()->set_begin(begin);
+  record.mutable_lock()->set_end(end);
+  return record;
+}
+
+proto::OperationReply& add_reply(const std::vector<Record>& held, const Record& request,
+                                 const Result<void>& result, LockTable::Replies& replies) {
+  proto::OperationReply& reply =
+      replies.emplace_back(request.session_id(), proto::OperationReply()).second;
+  reply.set_request_sequence(request.request_sequence());
+  reply.set_inode_id(request.inode_id());
+  reply.set_owner_has_locks(std::ranges::any_of(
+      held, [&](const Record& other) { return has_same_owner(other, request); }));
+  if (!result) {
+    reply.set_error_code(static_cast<uint32_t>(result.error().code));
+    reply.set_error_message(result.error().message);
+  }
+  return reply;
+}
+
+}  // namespace
+
+void LockTable::add_record(std::vector<Record>& records, Record record) {
+  SessionUsage& usage = usage_[record.session_id()];
+  ++usage.record_count;
+  ++usage.record_counts_by_inode[record.inode_id()];
+  records.push_back(std::move(record));
+}
+
+template <typename Predicate>
+std::vector<Record> LockTable::extract_records(std::vector<Record>& records, Predicate matches) {
+  std::vector<Record> extracted;
+  std::erase_if(records, [&](const Record& record) {
+    if (!matches(record)) return false;
+    SessionUsage& usage = usage_.at(record.session_id());
+    if (--usage.record_counts_by_inode.at(record.inode_id()) == 0) {
+      usage.record_counts_by_inode.erase(record.inode_id());
+    }
+    if (--usage.record_count == 0) usage_.erase(record.session_id());
+    extracted.push_back(record);
+    return true;
+  });
+  return extracted;
+}
+
+LockTable::Replies LockTable::execute(SessionId session_id, uint64_t request_sequence,
+                                      const Operation& operation) {
+  const Record request = make_record(session_id, request_sequence, operation);
+  FileLocks& file = files_[operation.inode_id()];
+  Replies replies;
+  const Result<void> validity = validate_lock(request.lock());
+  const Record* conflict = validity ? find_conflict(file.held, request) : nullptr;
+  if (!validity || operation.is_test()) {
+    proto::OperationReply& reply = add_reply(file.held, request, validity, replies);
+    if (conflict != nullptr) {
+      Lock& reported = *reply.mutable_conflicting_lock();
+      reported = conflict->lock();
+      reported.clear_owner();
+      if (conflict->session_id() != session_id) reported.clear_process_id();
+    }
+  } else if (conflict == nullptr) {
+    const bool may_unblock = !file.waiting.empty() && weakens_lock(file.held, request);
+    const Result<void> result = assign_range(file, request);
+    add_reply(file.held, request, result, replies);
+    if (may_unblock) grant_waiters(file, request.lock().begin(), request.lock().end(), replies);
+  } else if (operation.wait_id() == 0) {
+    add_reply(file.held, request,
+              make_error(ErrorCode::kWouldBlock, "inode_id={} is locked by session_id={}",
+                         operation.inode_id(), conflict->session_id()),
+              replies);
+  } else if (const Result<void> capacity = check_capacity(file, session_id, 1); !capacity) {
+    add_reply(file.held, request, capacity, replies);
+  } else {
+    // Otherwise two holders of a shared flock() that both convert it would deadlock.
+    const bool has_released =
+        request.lock().is_flock() && !extract_records(file.held, [&](const Record& held) {
+                                        return has_same_owner(held, request);
+                                      }).empty();
+    add_record(file.waiting, request);
+    if (has_released) grant_waiters(file, 0, kUnboundedEnd, replies);
+  }
+  erase_if_unused(operation.inode_id());
+  return replies;
+}
+
+Result<void> LockTable::assign_range(FileLocks& file, const Record& request) {
+  const Lock& lock = request.lock();
+  const auto is_replaced = [&](const Record& held) {
+    return has_same_owner(held, request) && held.lock().begin() <= lock.end() &&
+           lock.begin() <= held.lock().end();
+  };
+  std::vector<Record> replacements;
+  size_t replaced_count = 0;
+  uint64_t begin = lock.begin();
+  uint64_t end = lock.end();
+  for (const Record& held : file.held) {
+    if (!is_replaced(held)) continue;
+    ++replaced_count;
+    const Lock& old_lock = held.lock();
+    if (old_lock.type() == lock.type()) {
+      begin = std::min(begin, old_lock.begin());
+      end = std::max(end, old_lock.end());
+      continue;
+    }
+    if (old_lock.begin() < lock.begin()) {
+      replacements.push_back(make_held_record(held, old_lock.begin(), lock.begin()));
+    }
+    if (old_lock.end() > lock.end()) {
+      replacements.push_back(make_held_record(held, lock.end(), old_lock.end()));
+    }
+  }
+  if (lock.type() != Lock::NONE) replacements.push_back(make_held_record(request, begin, end));
+  if (replacements.size() > replaced_count) {
+    CAPFS_RETURN_IF_ERROR(
+        check_capacity(file, request.session_id(), replacements.size() - replaced_count));
+  }
+  extract_records(file.held, is_replaced);
+  for (Record& record : replacements) add_record(file.held, std::move(record));
+  return {};
+}
+
+Result<void> LockTable::check_capacity(const FileLocks& file, SessionId session_id,
+                                       size_t added_count) const {
+  const auto usage = usage_.find(session_id);
+  const size_t session_lock_count = usage == usage_.end() ? 0 : usage->second.record_count;
+  const size_t file_lock_count = file.held.size() + file.waiting.size();
+  if (session_lock_count + added_count <= kMaxSessionLocks &&
+      file_lock_count + added_count <= kMaxFileLocks) {
+    return {};
+  }
+  return make_error(ErrorCode::kNoLocks,
+                    "session_lock_count={} (limit {}) or file_lock_count={} (limit {}) is too high",
+                    session_lock_count, kMaxSessionLocks, file_lock_count, kMaxFileLocks);
+}
+
+void LockTable::grant_waiters(FileLocks& file, uint64_t begin, uint64_t end, Replies& replies) {
+  // Many waiters usually wait for one lock, so the last conflict is tested first.
+  const Record* conflict = nullptr;
+  for (size_t index = 0; index < file.waiting.size();) {
+    const Record& candidate = file.waiting[index];
+    if (candidate.lock().end() <= begin || candidate.lock().begin() >= end) {
+      ++index;
+      continue;
+    }
+    if (conflict == nullptr || !is_conflicting(*conflict, candidate)) {
+      conflict = find_conflict(file.held, candidate);
+    }
+    if (conflict != nullptr) {
+      ++index;
+      continue;
+    }
+    const Record waiter = candidate;
+    const bool may_downgrade = weakens_lock(file.held, waiter);
+    extract_records(file.waiting, [&](const Record& other) {
+      return other.session_id() == waiter.session_id() &&
+             other.request_sequence() == waiter.request_sequence();
+    });
+    const Result<void> result = assign_range(file, waiter);
+    add_reply(file.held, waiter, result, replies);
+    // A downgrade may unblock an earlier waiter.
+    if (!may_downgrade) continue;
+    index = 0;
+    begin = std::min(begin, waiter.lock().begin());
+    end = std::max(end, waiter.lock().end());
+  }
+}
+
+LockTable::Replies LockTable::cancel_wait(SessionId session_id,
+                                          const proto::CancelLockWait& cancellation) {
+  FileLocks& file = files_[cancellation.inode_id()];
+  Replies replies;
+  for (const Record& waiter : extract_records(file.waiting, [&](const Record& other) {
+         return other.session_id() == session_id && other.wait_id() == cancellation.wait_id();
+       })) {
+    add_reply(file.held, waiter,
+              make_error(ErrorCode::kInterrupted, "wait_id={} was cancelled", waiter.wait_id()),
+              replies);
+  }
+  erase_if_unused(cancellation.inode_id());
+  return replies;
+}
+
+LockTable::Replies LockTable::remove_session(SessionId session_id) {
+  Replies replies;
+  const auto belongs_to_session = [&](const Record& record) {
+    return record.session_id() == session_id;
+  };
+  while (usage_.contains(session_id)) {
+    const InodeId inode_id = usage_.at(session_id).record_counts_by_inode.begin()->first;
+    FileLocks& file = files_.at(inode_id);
+    extract_records(file.waiting, belongs_to_session);
+    extract_records(file.held, belongs_to_session);
+    grant_waiters(file, 0, kUnboundedEnd, replies);
+    erase_if_unused(inode_id);
+  }
+  return replies;
+}
+
+void LockTable::erase_if_unused(InodeId inode_id) {
+  const FileLocks& file = files_.at(inode_id);
+  if (file.held.empty() && file.waiting.empty()) files_.erase(inode_id);
+}
+
+std::span<const Record> LockTable::get_held_locks(InodeId inode_id) const {
+  const auto file = files_.find(inode_id);
+  return file == files_.end() ? std::span<const Record>() : file->second.held;
+}
+
+std::vector<const Record*> LockTable::list_waiting_requests() const {
+  std::vector<const Record*> requests;
+  for (const auto& [inode_id, file] : files_) {
+    for (const Record& request : file.waiting) requests.push_back(&request);
+  }
+  return requests;
+}
+
+SessionId LockTable::find_blocking_session(const Record& request) const {
+  const Record* conflict = find_conflict(files_.at(request.inode_id()).held, request);
+  return conflict == nullptr ? 0 : conflict->session_id();
+}
+
+bool LockTable::is_blocking_others(SessionId session_id) const {
+  const auto usage = usage_.find(session_id);
+  if (usage == usage_.end()) return false;
+  return std::ranges::any_of(usage->second.record_counts_by_inode, [&](const auto& entry) {
+    const FileLocks& file = files_.at(entry.first);
+    std::vector<Record> own_locks;
+    std::ranges::copy_if(file.held, std::back_inserter(own_locks),
+                         [&](const Record& held) { return held.session_id() == session_id; });
+    return std::ranges::any_of(file.waiting, [&](const Record& request) {
+      return request.session_id() != session_id && find_conflict(own_locks, request) != nullptr;
+    });
+  });
+}
+
+void LockTable::save(proto::SavedFileState& state) const {
+  for (const auto& [inode_id, file] : files_) {
+    state.mutable_locks()->Add(file.held.begin(), file.held.end());
+    state.mutable_locks()->Add(file.waiting.begin(), file.waiting.end());
+  }
+}
+
+Result<void> LockTable::load(const proto::SavedFileState& state, const SessionTable& sessions) {
+  for (const Record& record : state.locks()) {
+    if (!validate_lock(record.lock()) || record.lock().type() == Lock::NONE ||
+        sessions.find(record.session_id()) == nullptr) {
+      return make_error(ErrorCode::kCorrupt,
+                        "a saved lock of session_id={} on inode_id={} is invalid",
+                        record.session_id(), record.inode_id());
+    }
+    FileLocks& file = files_[record.inode_id()];
+    add_record(record.wait_id() == 0 ? file.held : file.waiting, record);
+  }
+  return {};
+}
+
+Result<void> LockTable::check_invariants() const {
+  for (const auto& [inode_id, file] : files_) {
+    const auto has_conflict = [&](const Record& record) {
+      return find_conflict(file.held, record) != nullptr;
+    };
+    if (std::ranges::any_of(file.held, has_conflict) ||
+        !std::ranges::all_of(file.waiting, has_conflict)) {
+      return make_error(ErrorCode::kCorrupt,
+                        "inode_id={} has conflicting locks or a waiter that could run", inode_id);
+    }
+  }
+  return {};
+}
+
+}  // namespace capfs::files
