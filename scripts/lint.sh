@@ -28,6 +28,7 @@ exit_status=0
 select_files '\.(cc|h)$' | xargs -r clang-format-19 --dry-run --Werror || exit_status=1
 select_files '\.(sh|bash)$|^\.ci/run$|/(mount\.capfs|postinst)$' | xargs -r shellcheck --external-sources || exit_status=1
 select_files '\.py$' | xargs -r pyflakes3 || exit_status=1
+python3 -B scripts/check_includes.py || exit_status=1
 # shellcheck disable=SC2016  # The inner shell expands $1.
 select_files '\.cc$' |
   xargs -r -n 1 -P "$job_count" bash -c 'run_clang_tidy "$1"' clang-tidy || exit_status=1

@@ -192,11 +192,12 @@ class FileVerifier {
       }
       if (operation->descriptor == 0 || writer.descriptor_count == 0) continue;
       const Operation& opening = history_.get_operation(operation->descriptor);
-      // Only an earlier read-only descriptor can have found the file settled.
-      const bool may_be_settled = !opening.is_writable && opening.start_time < writer.open_time;
+      // Only an earlier read-only descriptor can have found the file page-cacheable.
+      const bool may_be_page_cacheable =
+          !opening.is_writable && opening.start_time < writer.open_time;
       Time release_time = kNever;
       if (operation->kind == Invocation::MMAP || operation->kind == Invocation::SENDFILE ||
-          (operation->kind == Invocation::READ && may_be_settled)) {
+          (operation->kind == Invocation::READ && may_be_page_cacheable)) {
         writer.page_time = std::min(writer.page_time, operation->start_time);
         writer.last_page_time = std::max(writer.last_page_time, operation->end_time);
       } else if (operation->kind == Invocation::FSYNC && operation->is_successful() &&

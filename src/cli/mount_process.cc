@@ -154,7 +154,7 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   fuse::RequestRouter router(
       {loop, client, connection, nodes, invalidator, kernel, eviction_descriptors,
        invalidator.get_pages(), sizes, mappings, dentries, entries, unlinks, locations, follower,
-       metrics, options.should_wait_on_close, options.settle_duration},
+       metrics, options.should_wait_on_close, options.min_page_cache_age},
       opener);
   runtime.start_loops();
   // It renews the leases.

@@ -35,7 +35,7 @@ struct MountProcessOptions {
   // Above this number of kernel inodes, the kernel is asked to evict unused ones.
   uint32_t max_node_count = 500'000;
   // How long a file must be unchanged before read() may use the kernel's page cache.
-  Duration settle_duration = 0s;
+  Duration min_page_cache_age = 0s;
   // Permits a mount without all privileges or without a fanotify group. Off, because sendfile(),
   // splice(), copy_file_range() and asynchronous reads can then miss another client's append. Turn
   // it on if no job follows a growing file with those calls. See journal/end-of-file.md.

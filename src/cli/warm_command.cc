@@ -81,7 +81,7 @@ Result<void> list_file(const std::filesystem::path& path, std::vector<ListedFile
 // Reads the data that `file` had when it was listed, and no hole.
 Result<void> read_file(const ListedFile& file, Buffer& buffer, ProgressBar& progress,
                        CacheWritePacer& pacer, WarmTotals& totals) {
-  // O_DIRECT keeps a settled file out of the kernel's page cache.
+  // O_DIRECT keeps a page-cacheable file out of the kernel's page cache.
   const FileDescriptor descriptor(
       open(file.path.c_str(), O_RDONLY | O_DIRECT | O_NONBLOCK | O_CLOEXEC));
   if (!descriptor.is_open() && errno == ENOENT) return {};

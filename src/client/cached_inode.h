@@ -156,7 +156,7 @@ struct CachedInode {
       : id(inode_id),
         session(shard_session),
         changed(loop),
-        surrender_lock(loop, 1),
+        release_lock(loop, 1),
         flush_lock(loop, 1),
         write_back_requested(loop) {}
 
@@ -234,7 +234,7 @@ struct CachedInode {
   uint32_t starved_read_count = 0;
   // Notified when bits, the intent, a page load or one of the two counts above changes.
   Condition changed;
-  Semaphore surrender_lock;
+  Semaphore release_lock;
   // Held while a commit that changes the data is prepared or unanswered.
   Semaphore flush_lock;
   uint32_t unanswered_commit_count = 0;

@@ -63,15 +63,15 @@ struct Client::Components final : SessionListener {
         trees(loop, inodes, prefetcher, metrics, options),
         uploader(loop, *chunk_io, *cache, pieces, dirty_memory, metrics, options.compression_mode),
         flusher(loop, inodes, uploader, reader, metadata, dirty_memory, metrics, options),
-        surrender(loop, inodes, flusher, uploader, kernel_cache, metrics, options),
-        mixed(reader, surrender, metrics),
-        writer(loop, flusher, uploader, surrender, mixed, dirty_memory, options),
+        releaser(loop, inodes, flusher, uploader, kernel_cache, metrics, options),
+        mixed(reader, releaser, metrics),
+        writer(loop, flusher, uploader, releaser, mixed, dirty_memory, options),
         batcher(loop, inodes, metrics, options),
         filters(loop, inodes, metrics, options),
         names(loop, inodes, metadata, filters, prefetcher, subdirectories, trees, batcher,
               kernel_cache, metrics),
-        recovery(inodes, names, surrender),
-        publisher(loop, sessions, open_files, inodes, names, batcher, writer, flusher, surrender,
+        recovery(inodes, names, releaser),
+        publisher(loop, sessions, open_files, inodes, names, batcher, writer, flusher, releaser,
                   options),
         cold_open_count(
             metrics.add_counter("capfs_client_cold_opens_total",
@@ -96,17 +96,18 @@ struct Client::Components final : SessionListener {
   }
 
   void handle_revoke(uint64_t event_sequence, const proto::Revoke& revoke) override {
-    surrender.handle_revoke(event_sequence, revoke);
+    releaser.handle_revoke(event_sequence, revoke);
   }
 
-  void handle_glimpse(uint64_t event_sequence, const proto::Glimpse& glimpse) override {
-    const Result<InodePointer> inode = inodes.get_inode(glimpse.inode_id());
+  void handle_attribute_query(uint64_t event_sequence,
+                              const proto::AttributeQuery& attribute_query) override {
+    const Result<InodePointer> inode = inodes.get_inode(attribute_query.inode_id());
     if (!inode) return;
     send_attribute_change(*inode);
     proto::SessionRequest request;
-    proto::GlimpseAnswer& answer = *request.mutable_answer_glimpse();
-    answer.set_inode_id(glimpse.inode_id());
-    answer.set_glimpse_event_sequence(event_sequence);
+    proto::AttributeQueryAnswer& answer = *request.mutable_answer_attribute_query();
+    answer.set_inode_id(attribute_query.inode_id());
+    answer.set_attribute_query_event_sequence(event_sequence);
     const WriteState& writes = (*inode)->writes;
     answer.set_dirty_bytes(writes.count_uncommitted_bytes());
     if (!writes.dirty_data.empty()) {
@@ -118,7 +119,7 @@ struct Client::Components final : SessionListener {
   }
 
   std::vector<InodeId> find_progressing_revokes(ShardId shard_id) override {
-    return surrender.find_progressing_revokes(shard_id);
+    return releaser.find_progressing_revokes(shard_id);
   }
   void add_link_hints(proto::SessionRequest& request) override { inodes.add_link_hints(request); }
   void handle_session_open(ShardId shard_id, const proto::SessionHandle& handle) override {
@@ -129,7 +130,7 @@ struct Client::Components final : SessionListener {
     kernel_cache.invalidate_entries(shard_id);
     locks.handle_session_end(shard_id);
     batcher.handle_session_end(shard_id);
-    surrender.handle_session_end(shard_id);
+    releaser.handle_session_end(shard_id);
   }
   void handle_lease_extension(ShardId shard_id, TimePoint deadline) override {
     kernel_cache.set_lease_deadline(shard_id, deadline);
@@ -178,7 +179,7 @@ struct Client::Components final : SessionListener {
   TreePrefetcher trees;
   ChunkUploader uploader;
   Flusher flusher;
-  CapabilitySurrender surrender;
+  CapabilityReleaser releaser;
   MixedAccess mixed;
   FileWriter writer;
   CreateBatcher batcher;
@@ -204,7 +205,7 @@ Client::Client(EventLoop& loop, Transport& transport, Disk& disk, Metrics& metri
   loop.post([components = components_.get()] {
     components->request_topology();
     components->sessions.start_sessions();
-    components->surrender.start_releasing_inodes();
+    components->releaser.start_releasing_inodes();
   });
 }
 
@@ -214,7 +215,7 @@ Task<Result<void>> Client::shut_down() {
   components_->writer.stop_accepting_writes();
   const auto suspension = components_->batcher.suspend_batches();
   Task<> batch_ends = components_->batcher.end_batches();
-  const bool is_committed = co_await components_->surrender.release_all_write_bits();
+  const bool is_committed = co_await components_->releaser.release_all_write_bits();
   co_await batch_ends;
   co_await components_->sessions.close_sessions();
   co_await components_->cache->flush();

@@ -35,7 +35,7 @@ Task<Result<std::optional<proto::FileLock>>> FileLocks::test_lock(std::shared_pt
   proto::SessionRequest request = make_lock_request(file->inode->id, lock);
   request.mutable_lock()->set_is_test(true);
   while (true) {
-    const auto reply = co_await file->inode->session.execute(request);
+    const auto reply = co_await file->inode->session.execute_request(request);
     CAPFS_CO_RETURN_IF_ERROR(file->check_for_lost_locks());
     if (has_error(reply, ErrorCode::kSessionFenced)) continue;
     CAPFS_CO_RETURN_IF_ERROR(reply);

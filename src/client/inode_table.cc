@@ -62,7 +62,7 @@ Task<Result<void>> acquire_bits(InodePointer inode, CapabilityBits bits,
       request.mutable_acquire()->set_is_for_small_write(is_for_small_write);
       request.mutable_acquire()->set_accepts_stage(inode->stage.has_waiting_open());
       inode->is_acquiring = true;
-      const auto reply = co_await inode->session.execute(
+      const auto reply = co_await inode->session.execute_request(
           std::move(request), [inode](const proto::OperationReply&) { inode->drop_stage_bit(); });
       inode->is_acquiring = false;
       inode->changed.notify_all();

@@ -4,9 +4,9 @@
 
 namespace capfs {
 
-MixedAccess::MixedAccess(FileReader& reader, CapabilitySurrender& surrender, Metrics& metrics)
+MixedAccess::MixedAccess(FileReader& reader, CapabilityReleaser& releaser, Metrics& metrics)
     : reader_(reader),
-      surrender_(surrender),
+      releaser_(releaser),
       read_count_(metrics.add_counter("capfs_client_mixed_reads_total",
                                       "Reads that a shard answered in the mixed state")),
       write_count_(metrics.add_counter("capfs_client_mixed_writes_total",
@@ -74,7 +74,7 @@ Task<Result<std::optional<WriteResult>>> MixedAccess::write(std::shared_ptr<Open
   const InodePointer& inode = file->inode;
   protection->reset();
   ++inode->releasing_write_count;
-  co_await surrender_.release_bits(inode, kExclusiveBits);
+  co_await releaser_.release_bits(inode, kExclusiveBits);
   --inode->releasing_write_count;
   CAPFS_CO_RETURN_IF_ERROR(co_await inode->session.wait_for_lease());
   // No suspension separates this check from the request, so a lost lock fences the write.

@@ -1,9 +1,9 @@
 #pragma once
 
+#include "client/capability_releaser.h"
 #include "client/client.h"
 #include "client/open_file.h"
 #include "client/read/file_reader.h"
-#include "client/surrender.h"
 
 namespace capfs {
 
@@ -14,7 +14,7 @@ namespace capfs {
 // acquire_bits().
 class MixedAccess {
  public:
-  MixedAccess(FileReader& reader, CapabilitySurrender& surrender, Metrics& metrics);
+  MixedAccess(FileReader& reader, CapabilityReleaser& releaser, Metrics& metrics);
 
   // Returns attributes from a moment of the call at which no client had buffered writes.
   Task<Result<std::optional<proto::Attributes>>> get_committed_attributes(
@@ -38,7 +38,7 @@ class MixedAccess {
                                            OperationProtection* protection);
 
   FileReader& reader_;
-  CapabilitySurrender& surrender_;
+  CapabilityReleaser& releaser_;
   Counter& read_count_;
   Counter& write_count_;
 };

@@ -196,7 +196,7 @@ Task<Result<EntryResult>> NamespaceOperations::look_up(InodeId parent_id, std::s
     const bool must_be_logged = entry.parent->directory.changing_names.contains(entry.name);
     const auto running_name = running_names.insert(entry.name);
     const TimePoint start_time = loop_.get_time();
-    const auto reply = co_await entry.parent->session.execute(
+    const auto reply = co_await entry.parent->session.execute_request(
         request,
         [this, &entry, &lookup](const proto::OperationReply& answer) {
           apply_lookup_reply(entry, lookup, answer);
@@ -265,7 +265,8 @@ Task<Result<AttributesResult>> NamespaceOperations::get_attributes(InodeId inode
       CAPFS_CO_RETURN_IF_ERROR(attributes);
       co_return AttributesResult{*attributes};
     }
-    const auto reply = co_await inode->session.execute(make_get_attributes_request(inode_id));
+    const auto reply =
+        co_await inode->session.execute_request(make_get_attributes_request(inode_id));
     if (has_error(reply, ErrorCode::kSessionFenced)) continue;
     CAPFS_CO_RETURN_IF_ERROR(reply);
     if (auto cached = find_cached_attributes(*inode)) co_return *std::move(cached);
@@ -294,7 +295,7 @@ Task<Result<DirectoryPage>> NamespaceOperations::read_page(InodePointer director
     // The query needs a pin. Only a bit proves one, because a revoke may have crossed its release.
     if (directory->held_bits == 0 || (after_name.empty() && !directory->can_use(kList))) {
       const auto reply =
-          co_await directory->session.execute(make_get_attributes_request(directory->id));
+          co_await directory->session.execute_request(make_get_attributes_request(directory->id));
       if (has_error(reply, ErrorCode::kSessionFenced)) continue;
       CAPFS_CO_RETURN_IF_ERROR(reply);
     }
@@ -322,7 +323,7 @@ Task<Result<proto::OperationReply>> NamespaceOperations::execute_change(
     Session::ReplyHandler handle_success) {
   for (const Entry& entry : changed_entries)
     entry.parent->directory.changing_names.insert(entry.name);
-  Result<proto::OperationReply> reply = co_await inode->session.execute(
+  Result<proto::OperationReply> reply = co_await inode->session.execute_request(
       std::move(request), [this, &handle_success](const proto::OperationReply& answer) {
         if (answer.error_code() != 0) return;
         if (handle_success) handle_success(answer);
@@ -455,7 +456,7 @@ Task<> NamespaceOperations::announce_move(InodeId directory_id, std::string name
   proto::SessionRequest request = make_get_attributes_request(directory_id);
   request.mutable_get_attributes()->set_announced_name(std::move(name));
   // The rename has taken effect, so no error may fail it.
-  std::ignore = co_await (*directory)->session.execute(std::move(request));
+  std::ignore = co_await (*directory)->session.execute_request(std::move(request));
 }
 
 void NamespaceOperations::request_move_announcement(InodeId directory_id) {
@@ -484,7 +485,7 @@ Task<Result<void>> NamespaceOperations::record_sync(InodePointer file) {
   request.mutable_set_attributes()->set_marks_synced(true);
   Result<proto::OperationReply> reply;
   do {
-    reply = co_await file->session.execute(request);
+    reply = co_await file->session.execute_request(request);
   } while (has_error(reply, ErrorCode::kSessionFenced));
   // A client that may not change the file has written nothing to it, and nobody recovers a file
   // that was removed.

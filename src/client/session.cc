@@ -186,7 +186,7 @@ Task<Result<std::vector<InodeId>>> Session::list_earlier_losses() {
   while (may_have_earlier_losses_) {
     proto::SessionRequest request;
     request.mutable_list_losses()->set_after_inode_id(inode_ids.empty() ? 0 : inode_ids.back());
-    const auto reply = co_await execute(std::move(request));
+    const auto reply = co_await execute_request(std::move(request));
     if (has_error(reply, ErrorCode::kSessionFenced)) continue;
     CAPFS_CO_RETURN_IF_ERROR(reply);
     if (reply->lost_inode_ids().empty()) break;
@@ -198,7 +198,7 @@ Task<Result<std::vector<InodeId>>> Session::list_earlier_losses() {
 }
 
 proto::RenewSessionRequest Session::make_renewal(bool is_for_new_leader) {
-  if (was_paused()) abandon("the process was paused for longer than the lease");
+  if (was_paused()) abandon_session("the process was paused for longer than the lease");
   proto::RenewSessionRequest request;
   *request.mutable_session() = handle_;
   request.set_received_event_sequence(processed_event_sequence_);
@@ -218,7 +218,7 @@ void Session::handle_renewal(const Address& leader_address, TimePoint send_time,
   // While the lease lasts, a renewed certificate can still replace a revoked one without a loss.
   if (has_error(response, ErrorCode::kSessionFenced) ||
       (has_error(response, ErrorCode::kPermissionDenied) && !has_lease())) {
-    return abandon(response.error().message);
+    return abandon_session(response.error().message);
   }
   if (response) {
     leader_.record_leader_reply(leader_address);
@@ -266,7 +266,7 @@ void Session::connect_to_followers(uint32_t session_count) {
 
 Task<> Session::watch_lease() {
   while (!is_closed_) {
-    if (was_paused()) abandon("the process was paused for longer than the lease");
+    if (was_paused()) abandon_session("the process was paused for longer than the lease");
     last_watch_time_ = loop_.get_time();
     if (is_serving_ && !has_lease()) {
       if (is_open_) {
@@ -287,7 +287,7 @@ Task<> Session::stop_serving() {
   if (was_serving) co_await listener_.invalidate_shard(shard_id_);
 }
 
-void Session::abandon(std::string_view reason) {
+void Session::abandon_session(std::string_view reason) {
   if (!std::exchange(is_open_, false)) return;
   if (!is_closing_) {
     lost_session_count_.Increment();
@@ -312,7 +312,7 @@ void Session::abandon(std::string_view reason) {
 
 Task<> Session::close() {
   is_closing_ = true;
-  abandon("shutdown");
+  abandon_session("shutdown");
   state_changed_.notify_all();
   while (!is_closed_) co_await state_changed_.wait();
 }

@@ -28,7 +28,8 @@ class SessionListener {
   // `submit_time` is when the request that caused the report was created.
   virtual void handle_report(const proto::InodeReport& report, TimePoint submit_time) = 0;
   virtual void handle_revoke(uint64_t event_sequence, const proto::Revoke& revoke) = 0;
-  virtual void handle_glimpse(uint64_t event_sequence, const proto::Glimpse& glimpse) = 0;
+  virtual void handle_attribute_query(uint64_t event_sequence,
+                                      const proto::AttributeQuery& attribute_query) = 0;
   virtual std::vector<InodeId> find_progressing_revokes(ShardId shard_id) = 0;
   virtual void add_link_hints(proto::SessionRequest& request) = 0;
 
@@ -88,9 +89,9 @@ class Session {
                                                               bool must_be_logged = false,
                                                               Semaphore::Permit credit = {});
   // The same, but first waits for a credit and a lease, and retries after kOverloaded.
-  Task<Result<proto::OperationReply>> execute(proto::SessionRequest request,
-                                              ReplyHandler handle_reply = {},
-                                              bool must_be_logged = false);
+  Task<Result<proto::OperationReply>> execute_request(proto::SessionRequest request,
+                                                      ReplyHandler handle_reply = {},
+                                                      bool must_be_logged = false);
   // True if the request was sent in the current session, and its reply has not been processed.
   bool is_request_pending(SessionId session_id, uint64_t sequence) const {
     return session_id == handle_.session_id() && pending_replies_.contains(sequence);
@@ -134,7 +135,7 @@ class Session {
   proto::ChunkId allocate_chunk_id(std::vector<ChunkSequences::Hold>& holds);
 
   // Ends the current session, which loses its buffered writes.
-  void abandon(std::string_view reason);
+  void abandon_session(std::string_view reason);
   // Ends the current session and opens no other.
   Task<> close();
 

@@ -175,9 +175,9 @@ void Session::refuse_if_cancelled(proto::SessionRequest& request) const {
   request.mutable_refusal()->set_error_message("the change was cancelled before it was sent");
 }
 
-Task<Result<proto::OperationReply>> Session::execute(proto::SessionRequest request,
-                                                     ReplyHandler handle_reply,
-                                                     bool must_be_logged) {
+Task<Result<proto::OperationReply>> Session::execute_request(proto::SessionRequest request,
+                                                             ReplyHandler handle_reply,
+                                                             bool must_be_logged) {
   const auto permit = co_await request_slots_.acquire();
   for (Backoff backoff = make_backoff();;) {
     Semaphore::Permit credit = co_await window_.acquire_credit();
@@ -245,7 +245,7 @@ bool Session::send_message(const proto::SessionRequests& message) {
 
 void Session::send_requests() {
   delayed_send_time_ = TimePoint::max();
-  if (was_paused()) abandon("the process was paused for longer than the lease");
+  if (was_paused()) abandon_session("the process was paused for longer than the lease");
   if (!stream_address_) return;
   if (proto::SessionRequests lookups = make_message();
       unsequenced_lookups_.take_unsent(lookups) && !send_message(lookups)) {
@@ -314,7 +314,8 @@ void Session::handle_events(const proto::SessionEvents& events) {
     ++processed_event_sequence_;
     if (event.has_reply()) process_reply(event.reply());
     if (event.has_revoke()) listener_.handle_revoke(event.sequence(), event.revoke());
-    if (event.has_glimpse()) listener_.handle_glimpse(event.sequence(), event.glimpse());
+    if (event.has_attribute_query())
+      listener_.handle_attribute_query(event.sequence(), event.attribute_query());
   }
   for (const proto::UnloggedReply& reply : events.unlogged_replies()) process_unlogged_reply(reply);
   if (processed_event_sequence_ - acknowledged_event_sequence_ >= kMaxUnacknowledgedEvents)

@@ -120,7 +120,7 @@ Task<Result<std::set<InodeId>>> SessionTable::list_earlier_losses() {
 }
 
 void SessionTable::abandon_sessions(std::string_view reason) {
-  for (const auto& [shard_id, session] : sessions_) session->abandon(reason);
+  for (const auto& [shard_id, session] : sessions_) session->abandon_session(reason);
 }
 
 Task<> SessionTable::close_sessions() {

@@ -6,6 +6,7 @@
 #include "fuse/entries/entry_cache.h"
 #include "fuse/nodes/node_table.h"
 #include "fuse/nodes/size_synchronizer.h"
+#include "fuse/watchdog/watchdog.h"
 
 namespace capfs::fuse {
 

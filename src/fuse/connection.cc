@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "fuse/handlers/request_router.h"
+#include "fuse/channel/request.h"
 #include "fuse/mount/kernel_features.h"
 
 namespace capfs::fuse {
@@ -66,9 +66,9 @@ Connection::~Connection() {
   if (session_ != nullptr) fuse_session_destroy(session_);
 }
 
-void Connection::start_threads(RequestRouter* router, Watchdog* watchdog, Duration poll_duration,
-                               const std::function<void()>& on_closed) {
-  router_ = router;
+void Connection::start_threads(RequestReceiver* receiver, Watchdog* watchdog,
+                               Duration poll_duration, const std::function<void()>& on_closed) {
+  receiver_ = receiver;
   watchdog_ = watchdog;
   if (count_usable_cores() < kMinCoreCountForPolling) poll_duration = 0s;
   reply_threads_ = std::make_unique<ReplyThreads>(poll_duration > 0s ? get_thread_count() / 4 : 0,
@@ -103,7 +103,7 @@ void Connection::process_message(std::string_view message) {
   if (is_resent(get_header(message))) {
     watchdog_->record_resent_request(get_header(message));
     if (is_page_write_back(message)) watchdog_->record_discarded_pages(get_header(message).nodeid);
-    if (is_metadata_change(message)) return router_->fail_resent_request(get_header(message));
+    if (is_metadata_change(message)) return receiver_->fail_resent_request(get_header(message));
     return fail_request(get_device(), get_header(message), EIO);
   }
   if (get_header(message).opcode == FUSE_DESTROY) has_received_destroy_ = true;
@@ -135,8 +135,8 @@ void Connection::run_reply(size_t size, Callback reply) {
   reply();
 }
 
-RequestRouter& Connection::get_router(fuse_req_t handle) {
-  return *static_cast<Connection*>(fuse_req_userdata(handle))->router_;
+RequestReceiver& Connection::get_receiver(fuse_req_t handle) {
+  return *static_cast<Connection*>(fuse_req_userdata(handle))->receiver_;
 }
 
 }  // namespace capfs::fuse

@@ -12,13 +12,12 @@
 #include "fuse/channel/device.h"
 #include "fuse/channel/libfuse.h"
 #include "fuse/channel/reply_threads.h"
+#include "fuse/channel/request_receiver.h"
 #include "fuse/channel/request_threads.h"
 #include "fuse/mount/kernel_mount.h"
 #include "fuse/watchdog/watchdog.h"
 
 namespace capfs::fuse {
-
-class RequestRouter;
 
 // A mounted libfuse session and the threads that receive its requests.
 class Connection {
@@ -38,7 +37,7 @@ class Connection {
   // Receives from the kernel, with polling for up to `poll_duration`, and the requests that
   // `watchdog` forwards. `on_closed` runs, on any thread and maybe repeatedly, when the kernel or
   // the watchdog has closed its end.
-  void start_threads(RequestRouter* router, Watchdog* watchdog, Duration poll_duration,
+  void start_threads(RequestReceiver* receiver, Watchdog* watchdog, Duration poll_duration,
                      const std::function<void()>& on_closed);
   void stop_threads();
 
@@ -53,7 +52,7 @@ class Connection {
   void observe_caller(uint32_t thread_id) { reply_threads_->observe_caller(thread_id); }
 
   // For libfuse callbacks.
-  static RequestRouter& get_router(fuse_req_t handle);
+  static RequestReceiver& get_receiver(fuse_req_t handle);
 
  private:
   explicit Connection(std::unique_ptr<KernelMount> mount) : mount_(std::move(mount)) {}
@@ -63,7 +62,7 @@ class Connection {
 
   const std::unique_ptr<KernelMount> mount_;
   fuse_session* session_ = nullptr;
-  RequestRouter* router_ = nullptr;
+  RequestReceiver* receiver_ = nullptr;
   Watchdog* watchdog_ = nullptr;
   std::atomic<bool> has_lost_watchdog_ = false;
   std::atomic<bool> has_received_destroy_ = false;

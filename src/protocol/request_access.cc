@@ -59,7 +59,7 @@ std::optional<RequestAccess> get_request_access(const proto::SessionRequest& req
     // These affect only what the session already holds.
     case Request::OPERATION_NOT_SET:
     case Request::kAcknowledgeRevoke:
-    case Request::kAnswerGlimpse:
+    case Request::kAnswerAttributeQuery:
     case Request::kRelease:
     case Request::kReportNoSpace:
     case Request::kCancelLockWait:

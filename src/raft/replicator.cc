@@ -126,9 +126,9 @@ void Replicator::send_probe() {
 }
 
 void Replicator::probe_if_stalled() {
-  const bool is_unsettled =
+  const bool has_unconfirmed_entries =
       is_probing_ || received_index_ < std::max(sent_index_, state_.log.get_base_index());
-  if (!std::exchange(has_progressed_, false) && is_unsettled) send_probe();
+  if (!std::exchange(has_progressed_, false) && has_unconfirmed_entries) send_probe();
 }
 
 void Replicator::send_heartbeat() {

@@ -82,7 +82,7 @@ TEST_F(LostWriteTest, StatDuringATruncationDoesNotHideALostEndOfFile) {
   write_range(get_writer(), open_file(get_writer(), "/file", true), 0, "S");
   const InodeId inode_id = *get_reader().run(get_reader().resolve_path("/file"));
 
-  // The glimpse reaches the writer after it has sent the truncation, and before the reply.
+  // The attribute query reaches the writer after it has sent the truncation, and before the reply.
   const std::string leader = cluster->find_leader_host()->get_name();
   cluster->get_network().hold_frames(leader, "client-0");
   const auto stat = get_reader().start(get_reader().get_client().get_attributes(inode_id));

@@ -227,7 +227,7 @@ bool rebalance_changing_sizes(PlannedMap& planned, MoveCounter& counter, int rou
     }
     const proto::ClusterMap previous = planned.map;
     planned.map = plan_cluster_map(previous, planned.config, 1, planned.verdicts, 1,
-                                   counter.get_settled_ids(generation))
+                                   counter.get_move_limited_ids(generation))
                       .value_or(previous);
     counter.record_moves(previous, planned.map);
     if (planned.map.balanced_generation() == generation) return true;

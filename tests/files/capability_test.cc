@@ -233,33 +233,33 @@ TEST_F(CapabilityTest, EvictedWaiterUnblocksThoseBehindIt) {
   EXPECT_EQ(third.get_status(read), 0);
 }
 
-TEST_F(CapabilityTest, GlimpseServesOnlyRequestsThatPrecededIt) {
+TEST_F(CapabilityTest, AttributeQueryServesOnlyRequestsThatPrecededIt) {
   const uint64_t early = second.submit(make_get_attributes(file_id));
   const uint64_t late = third.submit(make_get_attributes(file_id));
-  const Events glimpses = first.take_glimpses();
-  ASSERT_EQ(glimpses.size(), 1);
-  first.submit(make_glimpse_answer(glimpses[0], 100));
-  first.submit(make_glimpse_answer(glimpses[0], 100));
+  const Events attribute_queries = first.take_attribute_queries();
+  ASSERT_EQ(attribute_queries.size(), 1);
+  first.submit(make_attribute_query_answer(attribute_queries[0], 100));
+  first.submit(make_attribute_query_answer(attribute_queries[0], 100));
   const proto::InodeReport report = find_subject(second.find_reply(early).value());
   EXPECT_EQ(report.attributes().size(), 100);
   EXPECT_EQ(report.attributes().allocated_bytes(), 100);
   EXPECT_EQ(report.bits(), 0);
   EXPECT_TRUE(third.is_waiting(late));
 
-  first.submit(make_glimpse_answer(first.take_glimpses().at(0), 200));
+  first.submit(make_attribute_query_answer(first.take_attribute_queries().at(0), 200));
   EXPECT_EQ(find_subject(third.find_reply(late).value()).attributes().size(), 200);
   EXPECT_EQ(shard.get_inode(file_id)->size(), 0);
   EXPECT_EQ(shard.get_statistics().revoke_count(), 0);
 }
 
-TEST_F(CapabilityTest, GlimpseWaiterDoesNotWaitForTheNextWriter) {
+TEST_F(CapabilityTest, AttributeQueryWaiterDoesNotWaitForTheNextWriter) {
   const uint64_t write = second.submit(make_acquire(file_id, kExclusiveBits));
   const uint64_t stat = third.submit(make_get_attributes(file_id));
   first.get_report(make_truncate(file_id, 42));
   first.acknowledge_revokes();
   EXPECT_EQ(second.get_status(write), 0);
   EXPECT_EQ(find_subject(third.find_reply(stat).value()).attributes().size(), 42);
-  EXPECT_TRUE(second.take_glimpses().empty());
+  EXPECT_TRUE(second.take_attribute_queries().empty());
 }
 
 TEST_F(CapabilityTest, ContendedDirectoryIsListedOnlyByItsSoleChanger) {

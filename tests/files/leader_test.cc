@@ -298,7 +298,7 @@ TEST_P(StuckHolderTest, GetsNoRenewalAndIsEvictedAtTheEndOfItsLease) {
   EXPECT_NE(reader.find_reply(sequence), nullptr);
 }
 
-INSTANTIATE_TEST_SUITE_P(RevokeOrGlimpse, StuckHolderTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(RevokeOrAttributeQuery, StuckHolderTest, testing::Bool());
 
 TEST_F(LeaderTest, StuckHolderRecoversByAcknowledging) {
   reader.submit(make_acquire(file_id, kSharedBits));

@@ -40,7 +40,7 @@ struct ModelClient {
   void answer_event(size_t index) {
     const proto::SessionEvent event = unanswered_events[index];
     unanswered_events.erase(unanswered_events.begin() + static_cast<ptrdiff_t>(index));
-    if (event.has_glimpse()) return send(make_glimpse_answer(event, 1));
+    if (event.has_attribute_query()) return send(make_attribute_query_answer(event, 1));
     const auto inode = inodes.find(event.revoke().inode_id());
     if (inode != inodes.end()) inode->second.bits &= event.revoke().retained_bits();
     send(make_acknowledgement(event));

@@ -96,11 +96,11 @@ Request make_acknowledgement(const proto::SessionEvent& revoke) {
   return request;
 }
 
-Request make_glimpse_answer(const proto::SessionEvent& glimpse, uint64_t size) {
+Request make_attribute_query_answer(const proto::SessionEvent& attribute_query, uint64_t size) {
   Request request;
-  proto::GlimpseAnswer& answer = *request.mutable_answer_glimpse();
-  answer.set_inode_id(glimpse.glimpse().inode_id());
-  answer.set_glimpse_event_sequence(glimpse.sequence());
+  proto::AttributeQueryAnswer& answer = *request.mutable_answer_attribute_query();
+  answer.set_inode_id(attribute_query.attribute_query().inode_id());
+  answer.set_attribute_query_event_sequence(attribute_query.sequence());
   answer.set_size(size);
   answer.set_dirty_bytes(size);
   return request;

@@ -35,7 +35,7 @@ Request make_commit(InodeId inode_id, const std::vector<proto::Extent>& extents,
                     const Ranges& intent = {});
 Request make_truncate(InodeId inode_id, uint64_t size);
 Request make_acknowledgement(const proto::SessionEvent& revoke);
-Request make_glimpse_answer(const proto::SessionEvent& glimpse, uint64_t size);
+Request make_attribute_query_answer(const proto::SessionEvent& attribute_query, uint64_t size);
 Request make_downgrade(InodeId inode_id, CapabilityBits retained_bits);
 Request make_unpin(InodeId inode_id);
 Request make_watermark(uint64_t chunk_watermark);

@@ -34,7 +34,7 @@ Events TestSession::receive_events() {
   while (session != nullptr && event_sequence_ < session->events.get_last_sequence()) {
     const auto& event = events.emplace_back(session->events.get_event(++event_sequence_));
     if (event.has_revoke()) revokes_.push_back(event);
-    if (event.has_glimpse()) glimpses_.push_back(event);
+    if (event.has_attribute_query()) attribute_queries_.push_back(event);
     if (event.has_reply()) {
       EXPECT_TRUE(replies_.emplace(event.reply().request_sequence(), event.reply()).second)
           << "second reply to request_sequence=" << event.reply().request_sequence();
@@ -79,9 +79,9 @@ Events TestSession::take_revokes() {
   return std::exchange(revokes_, {});
 }
 
-Events TestSession::take_glimpses() {
+Events TestSession::take_attribute_queries() {
   receive_events();
-  return std::exchange(glimpses_, {});
+  return std::exchange(attribute_queries_, {});
 }
 
 size_t TestSession::acknowledge_revokes() {

@@ -45,7 +45,7 @@ class TestSession {
 
   // Each returns an event once.
   Events take_revokes();
-  Events take_glimpses();
+  Events take_attribute_queries();
   // Returns the number of revokes.
   size_t acknowledge_revokes();
 
@@ -56,7 +56,7 @@ class TestSession {
   uint64_t event_sequence_ = 0;
   std::map<uint64_t, proto::OperationReply> replies_;
   Events revokes_;
-  Events glimpses_;
+  Events attribute_queries_;
 };
 
 // Returns the report of OperationReply::inode_id.

@@ -99,9 +99,9 @@ class StepGenerator {
             holder.revoke.value_or(OutstandingRevoke{}).event_sequence);
         return request.mutable_acknowledge_revoke()->set_inode_id(inode_id);
       case 5:
-        request.mutable_answer_glimpse()->set_glimpse_event_sequence(
-            holder.glimpse.value_or(OutstandingGlimpse{}).event_sequence);
-        return request.mutable_answer_glimpse()->set_inode_id(inode_id);
+        request.mutable_answer_attribute_query()->set_attribute_query_event_sequence(
+            holder.attribute_query.value_or(OutstandingAttributeQuery{}).event_sequence);
+        return request.mutable_answer_attribute_query()->set_inode_id(inode_id);
       case 6: {
         proto::ReleaseOperation::Item& item = *request.mutable_release()->add_items();
         item.set_retained_bits(choose(kAllBits));

@@ -42,7 +42,7 @@ class ModelMount final : private ModelDaemon {
   Task<> serve_page(uint64_t offset, Promise<PageReply> reply);
 
   Task<Result<RevokeDelay>> hold_capability();
-  // Sometimes from a glimpse, which grants no capability.
+  // Sometimes from an attribute query, which grants no capability.
   Task<uint64_t> fetch_size();
   void change_file_size(uint64_t size);
   uint64_t draw_number(uint64_t bound) { return loop_.generate_random() % bound; }

@@ -14,13 +14,13 @@ from pathlib import Path
 
 from harness import (MNT_FORCE, Cluster, Result, compare_values, describe_content, get_outcome, require_condition,
                      run_reproduction, unmount_path, wait_until, write_synced)
-from support_blocked_read import has_direct_read, write_unsettled_file
+from support_blocked_read import has_direct_read, write_uncacheable_file
 
 BUFFER_SIZE = 65536
 
 
 def check_behavior(cluster: Cluster) -> Result:
-    write_unsettled_file(cluster.mounts[0] / "input")
+    write_uncacheable_file(cluster.mounts[0] / "input")
     content = os.urandom(BUFFER_SIZE)
     write_synced(cluster.mounts[0] / "output", content)
     output = os.open(cluster.mounts[0] / "output", os.O_RDWR)

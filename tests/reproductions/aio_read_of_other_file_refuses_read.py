@@ -8,7 +8,7 @@ import os
 import struct
 
 from harness import Cluster, Result, compare_values, run_reproduction
-from support_blocked_read import PAGE_SIZE, write_unsettled_file
+from support_blocked_read import PAGE_SIZE, write_uncacheable_file
 from support_io_uring import IOCB_CMD_PREAD, AioContext, convert_result, get_address, run_system_call
 
 HAS_TRIGGER = os.environ.get("WITHOUT_TRIGGER") != "1"
@@ -16,7 +16,7 @@ SYS_IO_GETEVENTS, SYS_IO_SUBMIT = 208, 209
 
 
 def check_behavior(cluster: Cluster) -> Result:
-    write_unsettled_file(cluster.mounts[1] / "input")
+    write_uncacheable_file(cluster.mounts[1] / "input")
     (cluster.base_directory / "local").write_bytes(os.urandom(PAGE_SIZE))
     output = os.open(cluster.mounts[0] / "output", os.O_RDWR | os.O_CREAT)
     os.ftruncate(output, PAGE_SIZE)

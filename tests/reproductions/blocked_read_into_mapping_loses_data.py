@@ -8,7 +8,7 @@ import io
 import os
 
 from harness import Cluster, Result, compare_values, run_reproduction
-from support_blocked_read import FILE_SIZE, read_during_invalidation, write_unsettled_file
+from support_blocked_read import FILE_SIZE, read_during_invalidation, write_uncacheable_file
 from support_io_uring import IOCB_CMD_PREAD, IORING_OP_READ, AioContext, Ring
 
 
@@ -27,7 +27,7 @@ def check_behavior(cluster: Cluster) -> Result:
     for mount_index in (0, 1):
         for call_name in ("read", "preadv", "AIO", "io_uring"):
             name = f"{call_name} from mount {mount_index}"
-            content = write_unsettled_file(cluster.directory / "mnt" / "2" / name)
+            content = write_uncacheable_file(cluster.directory / "mnt" / "2" / name)
             descriptor = os.open(cluster.mounts[mount_index] / name, os.O_RDONLY)
             os.fstat(descriptor)
             outcome = read_during_invalidation(cluster, f"output of {name}", [*data_names, "client-2"], content,

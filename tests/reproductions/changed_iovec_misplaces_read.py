@@ -11,7 +11,7 @@ import struct
 import threading
 
 from harness import Cluster, Result, compare_values, get_outcome, require_condition, run_reproduction, wait_until, write_synced
-from support_blocked_read import FILE_SIZE, has_direct_read, write_unsettled_file
+from support_blocked_read import FILE_SIZE, has_direct_read, write_uncacheable_file
 from support_io_uring import get_address, run_system_call
 
 HAS_TRIGGER = os.environ.get("WITHOUT_TRIGGER") != "1"
@@ -19,7 +19,7 @@ SYS_READV = 19
 
 
 def check_behavior(cluster: Cluster) -> Result:
-    write_unsettled_file(cluster.mounts[1] / "input")
+    write_uncacheable_file(cluster.mounts[1] / "input")
     source = os.open(cluster.mounts[0] / "input", os.O_RDONLY)
     write_synced(cluster.mounts[0] / "output", b"x" * FILE_SIZE)
     output = os.open(cluster.mounts[0] / "output", os.O_RDWR)

@@ -9,7 +9,7 @@ import os
 import struct
 
 from harness import Cluster, Result, compare_values, run_reproduction
-from support_blocked_read import PAGE_SIZE, write_unsettled_file
+from support_blocked_read import PAGE_SIZE, write_uncacheable_file
 from support_io_uring import IORING_OP_READ
 from support_ring_batch import IORING_OP_TIMEOUT, IOSQE_IO_HARDLINK, BatchRing
 
@@ -18,7 +18,7 @@ IORING_OP_NOP = 0
 
 
 def check_behavior(cluster: Cluster) -> Result:
-    write_unsettled_file(cluster.mounts[1] / "input")
+    write_uncacheable_file(cluster.mounts[1] / "input")
     descriptor = os.open(cluster.mounts[0] / "input", os.O_RDONLY)
     ring, buffer, delay = BatchRing(), bytearray(PAGE_SIZE), bytearray(struct.pack("qq", 1, 0))
     ring.add_entry(IORING_OP_TIMEOUT, -1, delay, 1, 0, IOSQE_IO_HARDLINK)

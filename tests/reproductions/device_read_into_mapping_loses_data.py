@@ -7,12 +7,12 @@ The source is a loop device, whose data is delayed until the mapping has been in
 import os
 
 from harness import Cluster, Result, compare_values, run_command, run_reproduction
-from support_blocked_read import read_during_invalidation, write_unsettled_file
+from support_blocked_read import read_during_invalidation, write_uncacheable_file
 
 
 def check_behavior(cluster: Cluster) -> Result:
     image = cluster.mounts[1] / "image"
-    content = write_unsettled_file(image)
+    content = write_uncacheable_file(image)
     device = run_command("losetup", "--find", "--show", "--read-only", image).stdout.strip()
     descriptor = os.open(device, os.O_RDONLY | os.O_DIRECT)
     # The device ends with its last descriptor.

@@ -12,7 +12,7 @@ import struct
 import threading
 
 from harness import Cluster, Result, compare_values, get_outcome, require_condition, run_reproduction, wait_until, write_synced
-from support_blocked_read import PAGE_SIZE, has_direct_read, write_unsettled_file
+from support_blocked_read import PAGE_SIZE, has_direct_read, write_uncacheable_file
 from support_io_uring import get_address, run_system_call
 from support_processes import is_stopped
 
@@ -20,7 +20,7 @@ SYS_READV = 19
 
 
 def check_behavior(cluster: Cluster) -> Result:
-    write_unsettled_file(cluster.mounts[1] / "input")
+    write_uncacheable_file(cluster.mounts[1] / "input")
     source = os.open(cluster.mounts[0] / "input", os.O_RDONLY)
     require_condition(len(os.pread(source, PAGE_SIZE, 0)) == PAGE_SIZE, "the source is too short")
     write_synced(cluster.mounts[0] / "output", bytes(PAGE_SIZE))

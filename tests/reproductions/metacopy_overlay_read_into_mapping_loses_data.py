@@ -7,14 +7,14 @@ descriptor does not have the inode number of the capfs file. WITHOUT_TRIGGER=1 o
 import os
 
 from harness import MNT_DETACH, Cluster, Result, run_command, run_reproduction, unmount_path
-from support_blocked_read import read_during_invalidation, write_unsettled_file
+from support_blocked_read import read_during_invalidation, write_uncacheable_file
 
 HAS_TRIGGER = os.environ.get("WITHOUT_TRIGGER") != "1"
 
 
 def check_behavior(cluster: Cluster) -> Result:
     (cluster.mounts[1] / "base").mkdir()
-    content = write_unsettled_file(cluster.mounts[1] / "base" / "input")
+    content = write_uncacheable_file(cluster.mounts[1] / "base" / "input")
     base = cluster.mounts[0] / "base"
     layer, work, merged = map(cluster.make_local_directory, ("layer", "work", "merged"))
     run_command("mount", "-t", "overlay", "overlay", merged, "-o",

@@ -6,7 +6,7 @@ The descriptor does not have the inode number of the capfs file. WITHOUT_TRIGGER
 import os
 
 from harness import MNT_DETACH, Cluster, Result, compare_values, run_command, run_reproduction, unmount_path
-from support_blocked_read import PAGE_SIZE, write_unsettled_file
+from support_blocked_read import PAGE_SIZE, write_uncacheable_file
 from support_io_uring import IORING_OP_READ, Ring
 
 HAS_TRIGGER = os.environ.get("WITHOUT_TRIGGER") != "1"
@@ -14,7 +14,7 @@ HAS_TRIGGER = os.environ.get("WITHOUT_TRIGGER") != "1"
 
 def check_behavior(cluster: Cluster) -> Result:
     (cluster.mounts[1] / "base").mkdir()
-    write_unsettled_file(cluster.mounts[1] / "base" / "input")
+    write_uncacheable_file(cluster.mounts[1] / "base" / "input")
     base = cluster.mounts[0] / "base"
     layer, work, merged = map(cluster.make_local_directory, ("layer", "work", "merged"))
     run_command("mount", "-t", "overlay", "overlay", merged, "-o",

@@ -71,7 +71,7 @@ def run_case(cluster, window_count, run_event):
 
 
 def check_behavior(cluster):
-    # The second write keeps the source from being settled, so pread sends direct READ requests.
+    # The second write keeps the source from being page-cacheable, so pread sends direct READ requests.
     for _ in range(2):
         write_synced(cluster.mounts[0] / "source", CONTENT)
     cases = {"other mount opens the output": (8, lambda output, path: os.close(os.open(path, os.O_RDONLY))),

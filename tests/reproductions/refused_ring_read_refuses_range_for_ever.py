@@ -8,7 +8,7 @@ import mmap
 import os
 
 from harness import Cluster, Result, compare_values, run_reproduction
-from support_blocked_read import FILE_SIZE, PAGE_SIZE, write_unsettled_file
+from support_blocked_read import FILE_SIZE, PAGE_SIZE, write_uncacheable_file
 from support_io_uring import IORING_OP_READ, Ring
 
 HAS_TRIGGER = os.environ.get("WITHOUT_TRIGGER") != "1"
@@ -17,7 +17,7 @@ MAPPED_OFFSET, MAPPED_SIZE = 1 << 20, 1 << 20
 
 
 def check_behavior(cluster: Cluster) -> Result:
-    write_unsettled_file(cluster.mounts[1] / "input")
+    write_uncacheable_file(cluster.mounts[1] / "input")
     source = os.open(cluster.mounts[0] / "input", os.O_RDONLY)
     output = os.open(cluster.mounts[0] / "output", os.O_RDWR | os.O_CREAT)
     os.ftruncate(output, MAPPED_SIZE)

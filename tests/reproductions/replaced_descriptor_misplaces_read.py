@@ -10,14 +10,14 @@ import signal
 import threading
 
 from harness import Cluster, Result, compare_values, get_outcome, require_condition, run_reproduction, wait_until, write_synced
-from support_blocked_read import FILE_SIZE, has_direct_read, write_unsettled_file
+from support_blocked_read import FILE_SIZE, has_direct_read, write_uncacheable_file
 
 HAS_TRIGGER = os.environ.get("WITHOUT_TRIGGER") != "1"
 TAIL_SIZE = 65536
 
 
 def check_behavior(cluster: Cluster) -> Result:
-    content = write_unsettled_file(cluster.mounts[1] / "input")
+    content = write_uncacheable_file(cluster.mounts[1] / "input")
     source, reopened = (os.open(cluster.mounts[0] / "input", os.O_RDONLY) for _ in range(2))
     os.lseek(source, -TAIL_SIZE, os.SEEK_END)
     write_synced(cluster.mounts[0] / "output", b"x" * FILE_SIZE)

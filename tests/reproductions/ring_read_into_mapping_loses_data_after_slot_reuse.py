@@ -7,7 +7,7 @@ import os
 import struct
 
 from harness import Cluster, Result, run_reproduction
-from support_blocked_read import FILE_SIZE, read_during_invalidation, write_unsettled_file
+from support_blocked_read import FILE_SIZE, read_during_invalidation, write_uncacheable_file
 from support_io_uring import IORING_OP_READ, Ring, convert_result, get_address, run_system_call
 
 SYS_IO_URING_ENTER, IORING_ENTER_GETEVENTS = 426, 1
@@ -26,7 +26,7 @@ def read_with_slot_reuse(descriptor: int, view: memoryview) -> int | str:
 
 
 def check_behavior(cluster: Cluster) -> Result:
-    content = write_unsettled_file(cluster.mounts[1] / "input")
+    content = write_uncacheable_file(cluster.mounts[1] / "input")
     descriptor = os.open(cluster.mounts[0] / "input", os.O_RDONLY)
     os.fstat(descriptor)
     data_names = [path.stem for path in (cluster.directory / "run").glob("data-*.pid")]

@@ -12,7 +12,7 @@ PAGE_SIZE = 4096
 FILE_SIZE = 600 * PAGE_SIZE
 
 
-def write_unsettled_file(path: Path) -> bytes:
+def write_uncacheable_file(path: Path) -> bytes:
     """Returns the content, which no cache has from another file. The second write makes each later read direct."""
     content = os.urandom(FILE_SIZE)
     for _ in range(2):

@@ -24,7 +24,7 @@ std::string_view get_operation_name(const Wait& wait) {
       return "remove, rename or link";
     case Access::kChangeEntries:
       return "use the directory";
-    case Access::kGlimpse:
+    case Access::kAttributeQuery:
       return "stat";
     case Access::kAwaitUnlock:
       break;
@@ -40,7 +40,7 @@ std::string describe_reason(const Wait& wait) {
     case Wait::CAPABILITY:
       return fmt::format("for {} to give up {}", blockers,
                          wait.blocker_count() == 1 ? "its capability" : "their capabilities");
-    case Wait::GLIMPSE:
+    case Wait::ATTRIBUTE_QUERY:
       return fmt::format("for {} to report the size", blockers);
     case Wait::LOCK:
       return fmt::format("for {} to unlock", blockers);

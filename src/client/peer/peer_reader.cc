@@ -77,7 +77,7 @@ Task<std::optional<ChunkSlice>> PeerReader::read_chunk(PeerRoute route,
                                                        ReplyDecoder decoder,
                                                        std::shared_ptr<ChunkAssembly> assembly) {
   // The first members of a large swarm see a small one, and must not queue whole windows.
-  while (!route.is_settled() && route.is_server_reader() &&
+  while (!route.is_stable() && route.is_server_reader() &&
          server_read_count_ >= kMaxOptionalServerReadCount) {
     co_await server_read_ended_.wait_for(kPollInterval);
   }

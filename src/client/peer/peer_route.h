@@ -34,7 +34,7 @@ struct SwarmPlan {
   // They supply this many more in the time that the levels of a swarm would add.
   double burst_reader_count = 0;
   // False while readers that started at the same time may not have joined.
-  bool is_settled = true;
+  bool is_stable = true;
   // As in JoinSwarmRequest.
   uint32_t stripe_count = 0;
   bool is_idle = false;
@@ -69,7 +69,7 @@ class PeerRoute {
   bool is_relay() const { return is_relay_rank(rank_); }
   // Returns the number of sources for which a new connection pays off.
   size_t get_min_source_count() const;
-  bool is_settled() const { return !plan_ || plan_->is_settled; }
+  bool is_stable() const { return !plan_ || plan_->is_stable; }
   uint64_t get_completed_offset() const { return plan_ ? plan_->own_member.completed_offset : 0; }
 
  private:

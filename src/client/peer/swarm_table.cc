@@ -25,7 +25,7 @@ constexpr Duration kLongLifetime = 60s;
 constexpr Duration kShortLifetime = 2s;
 // Plans change quickly while simultaneous readers join, so the interval starts short and doubles.
 constexpr Duration kMinRenewalInterval = 25ms;
-constexpr Duration kSettledRenewalInterval = 100ms;
+constexpr Duration kStableRenewalInterval = 100ms;
 constexpr Duration kMaxRenewalInterval = 1s;
 constexpr Duration kIdleTimeout = 1s;
 // A new tracker knows all members once each has renewed. Until then, the old plan is better.
@@ -178,7 +178,7 @@ Task<> SwarmTable::renew_membership(std::shared_ptr<FileSwarm> swarm, uint64_t f
     }
     if (response && loop_.get_time() >= plan_acceptance_time) plan.apply_response(*response);
     estimate_server_capacity(plan, file_size);
-    plan.is_settled = interval >= kSettledRenewalInterval;
+    plan.is_stable = interval >= kStableRenewalInterval;
     swarm->has_asked_tracker = true;
     swarm->plan_changed.notify_all();
     co_await sleep_for(loop_, interval);

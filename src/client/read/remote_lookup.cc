@@ -18,7 +18,7 @@ Task<Result<void>> complete_remote_lookup(InodePointer inode) {
   if (!inode->can_use(kName) && inode->is_grant_requested) co_await inode->changed.wait();
   while (!inode->can_use(kName)) {
     inode->is_grant_requested = true;
-    const auto reply = co_await inode->session.execute(request, handle_reply);
+    const auto reply = co_await inode->session.execute_request(request, handle_reply);
     inode->is_grant_requested = false;
     inode->changed.notify_all();
     if (has_error(reply, ErrorCode::kSessionFenced)) continue;

@@ -97,7 +97,7 @@ Task<> SubdirectoryPrefetcher::request_grants(std::vector<InodePointer> director
     directory->is_grant_unused = directory->is_grant_requested = true;
   }
   // A lookup repeats the request for a directory that was not granted.
-  std::ignore = co_await directories.front()->session.execute(
+  std::ignore = co_await directories.front()->session.execute_request(
       std::move(request), [this](const proto::OperationReply& reply) {
         for (const proto::InodeReport& report : reply.inodes()) {
           const InodePointer directory = inodes_.find_inode(report.attributes().inode_id());

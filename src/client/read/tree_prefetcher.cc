@@ -128,7 +128,7 @@ Task<> TreePrefetcher::request_entries(InodePointer directory) {
   const TimePoint start_time = loop_.get_time();
   bool is_admitted = false;
   // A lookup repeats a request that has failed, and reports the error.
-  std::ignore = co_await directory->session.execute(
+  std::ignore = co_await directory->session.execute_request(
       std::move(request),
       [&](const proto::OperationReply& reply) { is_admitted = apply_reply(*directory, reply); });
   if (is_admitted && loop_.get_time() - start_time < kSlowRequestDuration) {

@@ -42,7 +42,7 @@ Task<Result<proto::OperationReply>> submit_commit(const InodePointer& inode,
       std::move(request), [inode, has_attribute_change, handle_success = std::move(handle_success)](
                               const proto::OperationReply& reply) {
         if (reply.error_code() != 0) {
-          return inode->session.abandon("a commit was refused: " + reply.error_message());
+          return inode->session.abandon_session("a commit was refused: " + reply.error_message());
         }
         if (--inode->unanswered_commit_count == 0) {
           inode->writes.logged_intent = inode->writes.sent_intent;
@@ -121,7 +121,7 @@ Task<bool> query_other_pins(InodePointer inode) {
   proto::SessionRequest request;
   request.mutable_get_attributes()->set_inode_id(inode->id);
   request.mutable_get_attributes()->set_reports_other_pins(true);
-  const auto reply = co_await inode->session.execute(std::move(request));
+  const auto reply = co_await inode->session.execute_request(std::move(request));
   co_return !reply || reply->has_other_pins();
 }
 

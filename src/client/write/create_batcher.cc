@@ -97,7 +97,8 @@ InodePointer CreateBatcher::add_create(const Batch& batch, proto::CreateOperatio
       std::move(request), [parent, child](const proto::OperationReply& reply) {
         // Ending the session with kCreate makes the loss visible.
         if (reply.error_code() != 0) {
-          return parent->session.abandon("a batched create was refused: " + reply.error_message());
+          return parent->session.abandon_session("a batched create was refused: " +
+                                                 reply.error_message());
         }
         DirectoryState& directory = parent->directory;
         if (++directory.answered_create_count == directory.batched_create_count) {

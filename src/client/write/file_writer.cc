@@ -38,7 +38,7 @@ Task<Result<void>> remove_file_capabilities(InodePointer inode) {
   request.mutable_set_attributes()->set_inode_id(inode->id);
   request.mutable_set_attributes()->mutable_extended_attribute()->set_name(
       std::string(kFileCapabilitiesName));
-  const auto reply = co_await inode->session.execute(std::move(request));
+  const auto reply = co_await inode->session.execute_request(std::move(request));
   if (!has_error(reply, ErrorCode::kSessionFenced)) CAPFS_CO_RETURN_IF_ERROR(reply);
   co_return Result<void>();
 }
@@ -47,7 +47,7 @@ Task<Result<void>> remove_set_id_bits(InodePointer inode) {
   proto::SessionRequest request;
   request.mutable_set_attributes()->set_inode_id(inode->id);
   request.mutable_set_attributes()->set_clears_set_id_bits(true);
-  const auto reply = co_await inode->session.execute(std::move(request));
+  const auto reply = co_await inode->session.execute_request(std::move(request));
   if (!has_error(reply, ErrorCode::kSessionFenced)) CAPFS_CO_RETURN_IF_ERROR(reply);
   co_return Result<void>();
 }
@@ -231,7 +231,7 @@ Task<Result<WriteResult>> FileWriter::write_back_page(std::shared_ptr<OpenFile> 
 
 // Only without kBuffer does a store to a cached page cause a fault, which can be refused.
 Task<> FileWriter::stop_mapped_writes(InodePointer inode) {
-  co_await surrender_.release_bits(inode, kWriteBits);
+  co_await releaser_.release_bits(inode, kWriteBits);
   overflowed_inode_ids_.erase(inode->id);
 }
 
@@ -417,7 +417,7 @@ Task<> FileWriter::run_write_back(InodePointer inode) {
     const Result<void> result = co_await flusher_.flush(inode);
     if (!result || !inode->writes.dirty_data.empty()) continue;
     if (inode->writable_handle_count == 0) {
-      co_await surrender_.release_bits(inode, kWriteBits);
+      co_await releaser_.release_bits(inode, kWriteBits);
     } else if (inode->writes.sent_intent == inode->writes.mapped_ranges) {
       break;
     }

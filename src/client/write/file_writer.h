@@ -4,10 +4,10 @@
 #include <map>
 #include <set>
 
+#include "client/capability_releaser.h"
 #include "client/client.h"
 #include "client/mixed_access.h"
 #include "client/open_file.h"
-#include "client/surrender.h"
 #include "client/write/flusher.h"
 
 namespace capfs {
@@ -16,12 +16,12 @@ namespace capfs {
 class FileWriter {
  public:
   FileWriter(EventLoop& loop, Flusher& flusher, const ChunkUploader& uploader,
-             CapabilitySurrender& surrender, MixedAccess& mixed, DirtyMemory& memory,
+             CapabilityReleaser& releaser, MixedAccess& mixed, DirtyMemory& memory,
              const ClientOptions& options)
       : loop_(loop),
         flusher_(flusher),
         uploader_(uploader),
-        surrender_(surrender),
+        releaser_(releaser),
         mixed_(mixed),
         memory_(memory),
         options_(options) {}
@@ -88,7 +88,7 @@ class FileWriter {
   EventLoop& loop_;
   Flusher& flusher_;
   const ChunkUploader& uploader_;
-  CapabilitySurrender& surrender_;
+  CapabilityReleaser& releaser_;
   MixedAccess& mixed_;
   DirtyMemory& memory_;
   const ClientOptions& options_;

@@ -29,7 +29,7 @@ Task<Result<RecoveryResult>> LossRecovery::recover_file(RecoveryRequest request)
   }
   CAPFS_CO_ASSIGN_OR_RETURN(const InodePointer inode, inodes_.get_inode(request.inode_id));
   // The kernel may still have pages with writes that this client has lost.
-  co_await surrender_.release_bits(inode, kExclusiveBits);
+  co_await releaser_.release_bits(inode, kExclusiveBits);
   OperationProtection protection;
   CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(inode, kSharedBits, &protection));
   protection.reset();
@@ -65,7 +65,7 @@ Task<Result<void>> LossRecovery::remove_unchanged_file(InodeId parent_id, std::s
   *removal.mutable_unchanged_inode() = std::move(file);
   CAPFS_CO_RETURN_IF_ERROR(co_await names_.remove(std::move(removal)));
   // The kernel took no part in the removal, and may have the entry.
-  if (name_holder) co_await surrender_.release_bits(name_holder, kName);
+  if (name_holder) co_await releaser_.release_bits(name_holder, kName);
   co_return Result<void>();
 }
 

@@ -1,15 +1,15 @@
 #pragma once
 
+#include "client/capability_releaser.h"
 #include "client/namespace_operations.h"
-#include "client/surrender.h"
 
 namespace capfs {
 
 // Ends the incomplete state of files and directories. See journal/recovery-and-retries.md.
 class LossRecovery {
  public:
-  LossRecovery(InodeTable& inodes, NamespaceOperations& names, CapabilitySurrender& surrender)
-      : inodes_(inodes), names_(names), surrender_(surrender) {}
+  LossRecovery(InodeTable& inodes, NamespaceOperations& names, CapabilityReleaser& releaser)
+      : inodes_(inodes), names_(names), releaser_(releaser) {}
 
   // See Client::recover().
   Task<Result<RecoveryResult>> recover_file(RecoveryRequest request);
@@ -27,7 +27,7 @@ class LossRecovery {
 
   InodeTable& inodes_;
   NamespaceOperations& names_;
-  CapabilitySurrender& surrender_;
+  CapabilityReleaser& releaser_;
 };
 
 }  // namespace capfs

@@ -89,14 +89,14 @@ Task<Result<void>> RenamePublisher::record_syncs(InodeId directory_id, bool is_r
 
 Task<> RenamePublisher::save_mapped_pages(InodePointer file) {
   // Only the loss of kBuffer writes them back and removes them from the intent.
-  co_await surrender_.release_bits(file, kWriteBits);
+  co_await releaser_.release_bits(file, kWriteBits);
 }
 
 Task<Result<void>> RenamePublisher::save_directory(InodeId directory_id) {
   std::vector<InodePointer> files = writer_.list_written_files();
   std::erase_if(files,
                 [&](const InodePointer& file) { return !may_be_below(*file, directory_id); });
-  // During the flush, a concurrent surrender may turn mapped pages into buffered writes.
+  // During the flush, a concurrent release may turn mapped pages into buffered writes.
   const std::vector<InodePointer> mapped_files = writer_.list_mapped_files();
   CAPFS_CO_RETURN_IF_ERROR(co_await flusher_.flush_files(std::move(files)));
   for (const InodePointer& file : mapped_files) {

@@ -13,7 +13,7 @@ class RenamePublisher {
 
   RenamePublisher(EventLoop& loop, SessionTable& sessions, const OpenFiles& open_files,
                   InodeTable& inodes, NamespaceOperations& names, CreateBatcher& batcher,
-                  const FileWriter& writer, Flusher& flusher, CapabilitySurrender& surrender,
+                  const FileWriter& writer, Flusher& flusher, CapabilityReleaser& releaser,
                   const ClientOptions& options)
       : loop_(loop),
         sessions_(sessions),
@@ -23,7 +23,7 @@ class RenamePublisher {
         batcher_(batcher),
         writer_(writer),
         flusher_(flusher),
-        surrender_(surrender),
+        releaser_(releaser),
         options_(options) {}
 
   // Fails without an effect with kNoSpace, or with kLostWrite if such a write or create is lost.
@@ -57,7 +57,7 @@ class RenamePublisher {
   CreateBatcher& batcher_;
   const FileWriter& writer_;
   Flusher& flusher_;
-  CapabilitySurrender& surrender_;
+  CapabilityReleaser& releaser_;
   const ClientOptions& options_;
 };
 

@@ -18,7 +18,7 @@ namespace {
 constexpr uint64_t kMinCachedFileSize = 128 * kKiB;
 // A large new file is usually read once, and the page cache adds up to half to its CPU time.
 constexpr uint64_t kMaxNewCachedFileSize = 32 * kMiB;
-constexpr Duration kLargeFileSettleDuration = 30s;
+constexpr Duration kLargeFileMinPageCacheAge = 30s;
 // Filling the page cache slows a pass, which only a further pass repays.
 constexpr uint64_t kDirectPassCount = 2;
 constexpr uint64_t kMinSmallReadCount = 64;
@@ -68,15 +68,15 @@ bool HandleHandlers::should_use_page_cache(Node& node, const OpenResult& open, i
       file.size() >
           std::max(kMaxNewCachedFileSize, node.direct_transfer_bytes / kDirectPassCount) &&
       node.small_direct_read_count < kMinSmallReadCount;
-  // A flush may last longer than kLargeFileSettleDuration.
+  // A flush may last longer than kLargeFileMinPageCacheAge.
   if (may_be_single_pass && open.is_staged) return false;
-  const Duration min_age = std::max<Duration>(context_.settle_duration,
-                                              may_be_single_pass ? kLargeFileSettleDuration : 0s);
-  const bool is_settled =
+  const Duration min_age = std::max<Duration>(context_.min_page_cache_age,
+                                              may_be_single_pass ? kLargeFileMinPageCacheAge : 0s);
+  const bool is_page_cacheable =
       min_age == 0s ||
       is_earlier(file.change_time(),
                  make_file_time(context_.loop.get_wall_time_ns() - min_age.count()));
-  return is_settled && (flags & O_DIRECT) == 0 &&
+  return is_page_cacheable && (flags & O_DIRECT) == 0 &&
          node.handles.total_count == node.handles.readable_count && !node.is_writable() &&
          node.handles.hidden_reader_count == 0 && file.finished_write_count() <= 1 &&
          file.incomplete_ranges().empty() && context_.pages.can_retain_file(file.size()) &&

@@ -34,7 +34,7 @@ struct MountContext {
   DirectoryFollower& follower;
   Metrics& metrics;
   bool should_wait_on_close;
-  Duration settle_duration;
+  Duration min_page_cache_age;
 };
 
 using HandlerTask = Task<Result<void>>;

@@ -91,7 +91,7 @@ struct RequestRouter::Callbacks {
   static void submit(fuse_req_t handle, Interruption interruption,
                      HandlerTask (Handlers::*handler)(Request*, NodePointer, Parameters...),
                      std::type_identity_t<Parameters>... arguments) {
-    RequestRouter* router = &Connection::get_router(handle);
+    auto* router = static_cast<RequestRouter*>(&Connection::get_receiver(handle));
     Request request(handle, get_header(RequestThreads::get_current_message()));
     router->context_.loop.dispatch([router, interruption, handler, request = std::move(request),
                                     ... arguments = std::move(arguments)]() mutable {
@@ -103,7 +103,7 @@ struct RequestRouter::Callbacks {
   // For requests that no caller waits for. `action` takes the router.
   template <typename Action>
   static void submit_action(fuse_req_t handle, Action action) {
-    RequestRouter* router = &Connection::get_router(handle);
+    auto* router = static_cast<RequestRouter*>(&Connection::get_receiver(handle));
     router->context_.loop.dispatch([router, action = std::move(action)] { action(*router); });
   }
 

@@ -16,7 +16,7 @@ namespace capfs::fuse {
 
 // Passes each request from its libfuse callback to its handler on the event loop. Destroy it after
 // the request threads and the loop have stopped.
-class RequestRouter {
+class RequestRouter final : public RequestReceiver {
  public:
   RequestRouter(const MountContext& context, NodeOpener& opener);
 
@@ -27,8 +27,7 @@ class RequestRouter {
     return admit_gated_read(&context_, inode_id, call);
   }
 
-  // Thread-safe. Sends EIO once the handler of the original request can change nothing any more.
-  void fail_resent_request(const fuse_in_header& header);
+  void fail_resent_request(const fuse_in_header& header) override;
 
   // Call before Client::shut_down(), after which no cancellation reaches a shard.
   Task<> withdraw_aborted_changes() { return interrupt_monitor_.withdraw_aborted_changes(); }

@@ -49,7 +49,7 @@ void apply_permissions(const Permissions& permissions, struct stat& status) {
   status.st_gid = permissions.gid;
 }
 
-NodeTable::NodeTable(Watchdog& watchdog, Metrics& metrics, InodeId root_inode_id)
+NodeTable::NodeTable(NodeWatcher& watchdog, Metrics& metrics, InodeId root_inode_id)
     : watchdog_(watchdog),
       node_gauge_(metrics.add_gauge("capfs_fuse_nodes", "Kernel inodes of the mount")),
       retry_counter_(metrics.add_counter("capfs_fuse_path_retries_total",

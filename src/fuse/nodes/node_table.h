@@ -15,7 +15,7 @@
 #include "fuse/channel/device.h"
 #include "fuse/channel/request.h"
 #include "fuse/nodes/node_state.h"
-#include "fuse/watchdog/watchdog.h"
+#include "fuse/nodes/node_watcher.h"
 #include "protocol/types.pb.h"
 
 namespace capfs::fuse {
@@ -74,7 +74,7 @@ struct Node : std::enable_shared_from_this<Node> {
   bool has_cached_attributes = false;
   // Requests whose reply the kernel may cache.
   uint32_t cacheable_request_count = 0;
-  std::optional<Watchdog::Slot> watchdog_slot;
+  std::optional<NodeWatcher::Slot> watchdog_slot;
 
   // The rest is for regular files.
   HandleCounts handles;
@@ -100,7 +100,7 @@ void apply_permissions(const Permissions& permissions, struct stat& status);
 // The nodes of a mount. Owned by the event loop, and must outlive every NodePointer.
 class NodeTable {
  public:
-  NodeTable(Watchdog& watchdog, Metrics& metrics, InodeId root_inode_id);
+  NodeTable(NodeWatcher& watchdog, Metrics& metrics, InodeId root_inode_id);
   ~NodeTable() { nodes_.clear(); }
 
   // The kernel forgets nodes only under memory pressure. Above `max_node_count`, `prune` receives
@@ -147,7 +147,7 @@ class NodeTable {
   void destroy_node(Node* node);
   void enforce_limit();
 
-  Watchdog& watchdog_;
+  NodeWatcher& watchdog_;
   Gauge& node_gauge_;
   Counter& retry_counter_;
   size_t max_node_count_ = std::numeric_limits<size_t>::max();

@@ -9,6 +9,7 @@
 #include "base/result.h"
 #include "fuse/channel/device.h"
 #include "fuse/mount/mount_lock.h"
+#include "fuse/nodes/node_watcher.h"
 #include "fuse/watchdog/watchdog_cgroup.h"
 
 namespace capfs::fuse {
@@ -20,10 +21,8 @@ struct WatchdogState;
 // The daemon's side of a child process that invalidates the kernel's caches when a lease deadline
 // passes or the daemon dies. Mappings and splice() would otherwise keep serving cached pages. Not
 // thread-safe.
-class Watchdog {
+class Watchdog final : public NodeWatcher {
  public:
-  using Slot = uint32_t;
-
   // Forks. The process may have no other thread than those of base/, and the calling thread must
   // live as long as the mount.
   static Result<std::unique_ptr<Watchdog>> start(int device, const KernelMount& mount,
@@ -31,7 +30,7 @@ class Watchdog {
                                                  uint32_t shard_count, Duration lease_duration);
   // Ends the process, so the kernel's caches must be invalid. After an abort, the process stays to
   // keep the read gate closed.
-  ~Watchdog();
+  ~Watchdog() override;
 
   // Invalidates the file sizes, and fails the calls that have loaded an old one, which closing the
   // gate's group would allow. Call it at the shutdown, while a thread fails all requests: it can
@@ -48,10 +47,8 @@ class Watchdog {
   void set_deadline(ShardId shard_id, TimePoint deadline);
   TimePoint get_deadline(ShardId shard_id) const;
 
-  // Call before the capability check for a reply that the kernel may cache. Returns nullopt if the
-  // table is full, and then the reply must not be cached.
-  std::optional<Slot> add_node(NodeId node_id);
-  void remove_node(Slot slot);
+  std::optional<Slot> add_node(NodeId node_id) override;
+  void remove_node(Slot slot) override;
   // Replaces WatchdogState::parts.
   void set_node_parts(const std::vector<std::pair<NodeId, PageRange>>& parts);
 

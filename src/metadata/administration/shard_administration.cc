@@ -66,7 +66,7 @@ void raise_counters(const proto::ShardCounters& counters, NamespaceStore& store,
       std::max(totals.last_inode_sequence(), counters.last_inode_sequence()));
   totals.set_last_name_sequence(
       std::max(totals.last_name_sequence(), counters.last_name_sequence()));
-  store.restore(totals);
+  store.restore_totals(totals);
 }
 
 void put_records(const proto::BackupRecords& records, NamespaceStore& store) {

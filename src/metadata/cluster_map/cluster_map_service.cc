@@ -152,10 +152,10 @@ class ClusterMapService final : public ReplicatedService {
   // A refused proposal is repeated at the next heartbeat interval.
   void propose_changes() {
     if (is_proposing_) return;
-    const std::optional<proto::ClusterMap> next =
-        plan_cluster_map(map_, context_.get_config(), context_.get_incarnation(),
-                         detector_->get_verdicts(), options_.min_copyset_count,
-                         move_counter_.get_settled_ids(context_.get_config().rebalance_generation));
+    const std::optional<proto::ClusterMap> next = plan_cluster_map(
+        map_, context_.get_config(), context_.get_incarnation(), detector_->get_verdicts(),
+        options_.min_copyset_count,
+        move_counter_.get_move_limited_ids(context_.get_config().rebalance_generation));
     if (!next) return;
     is_proposing_ = context_.propose(ServiceId::kClusterMap, next->SerializeAsString()).has_value();
   }

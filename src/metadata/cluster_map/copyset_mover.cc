@@ -72,7 +72,7 @@ class CopysetMover {
 
   // Returns true if no move is running or possible, and none may become possible when a server has
   // started or reconciled.
-  bool rebalance_servers(const std::set<CopysetId>& settled_copyset_ids) {
+  bool rebalance_servers(const std::set<CopysetId>& move_limited_copyset_ids) {
     double total_bytes = 0;
     double total_capacity = 0;
     bool is_finished = true;
@@ -88,7 +88,7 @@ class CopysetMover {
     for (CopysetId copyset_id = 0; copyset_id < sizes_.size(); ++copyset_id) {
       if (!can_move(copyset_id, std::nullopt) ||
           rebalance_copyset(copyset_id, total_bytes / std::max(total_capacity, 1.0),
-                            settled_copyset_ids.contains(copyset_id))) {
+                            move_limited_copyset_ids.contains(copyset_id))) {
         is_finished = false;
       }
     }
@@ -153,7 +153,7 @@ class CopysetMover {
     return std::get<4>(*best);
   }
 
-  bool rebalance_copyset(CopysetId copyset_id, double mean_utilization, bool is_settled) {
+  bool rebalance_copyset(CopysetId copyset_id, double mean_utilization, bool is_move_limited) {
     const ServerSet members = get_member_set(map_.copysets(copyset_id));
     std::vector<ServerIndex> sources(members.begin(), members.end());
     std::ranges::sort(sources, {},
@@ -167,7 +167,7 @@ class CopysetMover {
           std::max({kMinGapInCopysets * get_fraction(*destination, sizes_[copyset_id]),
                     kMinGapInCopysets * get_fraction(source, sizes_[copyset_id]),
                     kMinRelativeGap * mean_utilization});
-      const bool evens_out = !is_settled && sizes_[copyset_id] != 0 &&
+      const bool evens_out = !is_move_limited && sizes_[copyset_id] != 0 &&
                              get_utilization(source) > mean_utilization &&
                              get_utilization(*destination) < mean_utilization &&
                              get_utilization(source) - get_utilization(*destination) > min_gap;
@@ -211,14 +211,14 @@ class CopysetMover {
 
 void move_copysets(proto::ClusterMap& map, uint64_t rebalance_generation,
                    std::span<const ServerVerdict> verdicts,
-                   const std::set<CopysetId>& settled_copyset_ids) {
+                   const std::set<CopysetId>& move_limited_copyset_ids) {
   if (std::cmp_not_equal(verdicts.size(), map.servers_size())) return;
   CopysetMover mover(map, verdicts);
   mover.end_moves();
   mover.compute_loads();
   mover.drain_servers();
   if (map.balanced_generation() < rebalance_generation &&
-      mover.rebalance_servers(settled_copyset_ids)) {
+      mover.rebalance_servers(move_limited_copyset_ids)) {
     map.set_balanced_generation(rebalance_generation);
   }
 }
@@ -230,17 +230,17 @@ void MoveCounter::record_moves(const proto::ClusterMap& previous, const proto::C
     if (incoming != nullptr &&
         find_member(previous.copysets(index), incoming->server_index()) == nullptr &&
         ++move_counts_[index] >= kMaxMovesPerMember * (copyset.members_size() - 1)) {
-      settled_ids_.insert(index);
+      move_limited_ids_.insert(index);
     }
   }
 }
 
-const std::set<CopysetId>& MoveCounter::get_settled_ids(uint64_t rebalance_generation) {
+const std::set<CopysetId>& MoveCounter::get_move_limited_ids(uint64_t rebalance_generation) {
   if (std::exchange(rebalance_generation_, rebalance_generation) != rebalance_generation) {
     move_counts_.clear();
-    settled_ids_.clear();
+    move_limited_ids_.clear();
   }
-  return settled_ids_;
+  return move_limited_ids_;
 }
 
 }  // namespace capfs

@@ -338,11 +338,10 @@ int count_same_domain(const proto::ClusterMap& map, ServerIndex server_index,
   }));
 }
 
-std::optional<proto::ClusterMap> plan_cluster_map(const proto::ClusterMap& map,
-                                                  const ClusterConfig& config, uint64_t incarnation,
-                                                  std::span<const ServerVerdict> verdicts,
-                                                  uint32_t min_copyset_count,
-                                                  const std::set<CopysetId>& settled_copyset_ids) {
+std::optional<proto::ClusterMap> plan_cluster_map(
+    const proto::ClusterMap& map, const ClusterConfig& config, uint64_t incarnation,
+    std::span<const ServerVerdict> verdicts, uint32_t min_copyset_count,
+    const std::set<CopysetId>& move_limited_copyset_ids) {
   proto::ClusterMap next = map;
   next.set_format_version(kClusterMapFormatVersion);
   next.set_cluster_id(config.cluster_id);
@@ -355,7 +354,7 @@ std::optional<proto::ClusterMap> plan_cluster_map(const proto::ClusterMap& map,
     if (verdicts[index].is_replaceable || verdicts[index].is_full) builder.replace_server(index);
   }
   builder.finish_replacements();
-  move_copysets(next, config.rebalance_generation, verdicts, settled_copyset_ids);
+  move_copysets(next, config.rebalance_generation, verdicts, move_limited_copyset_ids);
   builder.index_copysets();
   // New servers take over existing copysets first, and get empty ones only to fill their share.
   if (next.balanced_generation() != map.balanced_generation()) builder.mark_all_servers_unplaced();

@@ -23,12 +23,14 @@ std::pair<Description::Cause, std::vector<SessionId>> find_blockers(const FileTa
                                                                     const Waiter& waiter,
                                                                     const Claim& claim) {
   if (claim.access == Access::kAwaitUnlock) return {Description::TRANSACTION, {}};
-  const bool is_glimpse = claim.access == Access::kGlimpse;
+  const bool is_attribute_query = claim.access == Access::kAttributeQuery;
   std::vector<SessionId> holder_ids = tables.capabilities.find_holders(
-      claim.inode_id, {.any_bits = is_glimpse ? kBuffer : get_conflicting_bits(claim.access),
-                       .excluded_session_id = waiter.session_id});
+      claim.inode_id,
+      {.any_bits = is_attribute_query ? kBuffer : get_conflicting_bits(claim.access),
+       .excluded_session_id = waiter.session_id});
   if (!holder_ids.empty()) {
-    return {is_glimpse ? Description::GLIMPSE : Description::CAPABILITY, std::move(holder_ids)};
+    return {is_attribute_query ? Description::ATTRIBUTE_QUERY : Description::CAPABILITY,
+            std::move(holder_ids)};
   }
   return {tables.waiters.has_predecessor(claim, waiter.ticket) ? Description::EARLIER_REQUEST
                                                                : Description::OWN_REVOKE,

@@ -47,7 +47,7 @@ void choose_group(EventLoop& loop, const ShardSurvey& survey, ShardPlacement& pl
   placement.initial_replica_ids = std::move(replica_ids);
 }
 
-bool is_settled(const ShardPlacement& placement) {
+bool is_stable(const ShardPlacement& placement) {
   return placement.incarnation != 0 && placement.initial_replica_ids.empty() &&
          placement.leaving_server_indices.empty();
 }
@@ -165,7 +165,7 @@ class TopologyService final : public ReplicatedService {
 
   Task<ClusterConfig> record_progress(ClusterConfig config) {
     const bool has_new_shards = config.get_placement_shard_count() < config.shard_count;
-    if (!has_new_shards && std::ranges::all_of(config.shard_placements, is_settled))
+    if (!has_new_shards && std::ranges::all_of(config.shard_placements, is_stable))
       co_return config;
     const std::vector<ShardSurvey> surveys = co_await survey_shards(
         &context_.get_loop(), &context_.get_endpoint(), config, kSurveyTimeout);

@@ -26,7 +26,7 @@ constexpr std::array kEventCounters{
 constexpr std::array kStatisticGauges{
     Series{"capfs_shard_sessions", "Open sessions", &Statistics::session_count},
     Series{"capfs_shard_holders", "Inodes pinned, summed over sessions", &Statistics::holder_count},
-    Series{"capfs_shard_waiting_requests", "Requests that wait for a revoke or a glimpse",
+    Series{"capfs_shard_waiting_requests", "Requests that wait for a revoke or an attribute query",
            &Statistics::waiting_request_count},
     Series{"capfs_shard_inodes", "Inodes, orphans included", &Statistics::inode_count},
     Series{"capfs_shard_incomplete_files", "Files that may have lost a write",

@@ -166,8 +166,8 @@ void LeaseTracker::start_event_timer(SessionId session_id, uint64_t event_sequen
   leases_.at(session_id).progress_times.emplace(event_sequence, get_elapsed_time());
 }
 
-Result<void> LeaseTracker::renew(const proto::RenewSessionRequest& request,
-                                 const std::map<uint64_t, InodeId>& outstanding_events) {
+Result<void> LeaseTracker::renew_lease(const proto::RenewSessionRequest& request,
+                                       const std::map<uint64_t, InodeId>& outstanding_events) {
   const SessionId session_id = request.session().session_id();
   const Duration now = get_elapsed_time();
   CAPFS_RETURN_IF_ERROR(check_renewable(session_id));
@@ -186,10 +186,11 @@ Result<void> LeaseTracker::renew(const proto::RenewSessionRequest& request,
     lease.progress_times.emplace(sequence, progress_time);
   }
   if (stuck_inode_id) {
-    return make_error(ErrorCode::kBusy,
-                      "session_id={} is stuck: a revoke or glimpse of inode_id={} made no progress "
-                      "for lease_duration={}ms",
-                      session_id, *stuck_inode_id, lease_duration_ / 1ms);
+    return make_error(
+        ErrorCode::kBusy,
+        "session_id={} is stuck: a revoke or attribute query of inode_id={} made no progress "
+        "for lease_duration={}ms",
+        session_id, *stuck_inode_id, lease_duration_ / 1ms);
   }
   const std::optional<Duration> delay = measure_delay(request);
   lease.receipt_time = loop_.get_time();

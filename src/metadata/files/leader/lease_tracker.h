@@ -29,7 +29,7 @@ class LeaseTracker {
         term_start_time_(loop.get_time()) {}
 
   static Duration get_tick_interval(Duration lease_duration) { return lease_duration / 40; }
-  // Returns the tick interval, or less if a lease with a revoke or glimpse ends sooner.
+  // Returns the tick interval, or less if a lease with a revoke or attribute query ends sooner.
   Duration get_next_tick_delay() const;
   // Call after each such delay.
   void advance_clock();
@@ -62,12 +62,12 @@ class LeaseTracker {
 
   // The next six require a known session.
 
-  // Starts the timer of a revoke or glimpse. That of an older one runs from add_session().
+  // Starts the timer of a revoke or attribute query. That of an older one runs from add_session().
   void start_event_timer(SessionId session_id, uint64_t event_sequence);
-  // Extends the lease from now. `outstanding_events` maps the sequence of each revoke and glimpse
-  // to its inode. Fails with kBusy if the session is stuck or not renewable.
-  Result<void> renew(const proto::RenewSessionRequest& request,
-                     const std::map<uint64_t, InodeId>& outstanding_events);
+  // Extends the lease from now. `outstanding_events` maps the sequence of each revoke and attribute
+  // query to its inode. Fails with kBusy if the session is stuck or not renewable.
+  Result<void> renew_lease(const proto::RenewSessionRequest& request,
+                           const std::map<uint64_t, InodeId>& outstanding_events);
   // The current lease still runs to its end.
   void stop_renewals(SessionId session_id) { leases_.at(session_id).is_renewable = false; }
   void mark_eviction_queued(SessionId session_id) {
@@ -82,7 +82,7 @@ class LeaseTracker {
         {lease.expiry - get_elapsed_time(), lease.min_end_time - get_running_time(), Duration(0)});
   }
 
-  // False for an unknown session. Only renew() makes it true again.
+  // False for an unknown session. Only renew_lease() makes it true again.
   bool may_propose_requests(SessionId session_id) const;
   // Returns the sessions without a queued eviction whose lease has expired, or that satisfy
   // `is_blocking` and have been silent for a lease.
@@ -108,7 +108,8 @@ class LeaseTracker {
     bool is_renewable = true;
     bool is_eviction_queued = false;
     uint64_t oldest_map_version = 0;  // As in RenewSessionRequest.
-    // When each revoke or glimpse was sent or last reported as progressing, by event sequence.
+    // When each revoke or attribute query was sent or last reported as progressing, by event
+    // sequence.
     std::map<uint64_t, Duration> progress_times;
   };
 

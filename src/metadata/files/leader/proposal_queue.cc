@@ -90,17 +90,17 @@ void ProposalQueue::add_request_step(SessionId session_id, proto::SessionRequest
 }
 
 void ProposalQueue::record_answer(SessionId session_id, const proto::SessionRequest& request) {
-  if (!request.has_acknowledge_revoke() && !request.has_answer_glimpse()) return;
+  if (!request.has_acknowledge_revoke() && !request.has_answer_attribute_query()) return;
   const auto& acknowledgement = request.acknowledge_revoke();
-  const auto& answer = request.answer_glimpse();
+  const auto& answer = request.answer_attribute_query();
   auto& answered_events = streams_[session_id].answered_events;
-  // A holder has at most one revoke and one glimpse.
+  // A holder has at most one revoke and one attribute query.
   if (answered_events.size() > 2 * state_.get_tables().capabilities.count_holders(session_id)) {
     list_unanswered_events(session_id);
   }
   answered_events.insert(
-      request.has_answer_glimpse()
-          ? std::pair(answer.glimpse_event_sequence(), answer.inode_id())
+      request.has_answer_attribute_query()
+          ? std::pair(answer.attribute_query_event_sequence(), answer.inode_id())
           : std::pair(acknowledgement.revoke_event_sequence(), acknowledgement.inode_id()));
 }
 

@@ -30,8 +30,8 @@ class ProposalQueue {
   Admission add_unsequenced_lookup(SessionId session_id, proto::SessionRequest request);
   // Returns the last request of `session` that is applied, proposed or queued.
   uint64_t get_received_sequence(const Session& session) const;
-  // Returns the session's outstanding revokes and glimpses, by event sequence, without those whose
-  // answer has arrived and waits for the log.
+  // Returns the session's outstanding revokes and attribute queries, by event sequence, without
+  // those whose answer has arrived and waits for the log.
   std::map<uint64_t, InodeId> list_unanswered_events(SessionId session_id);
   bool has_queued_requests(SessionId session_id) const;
   // Queues again the requests that waited for a renewal. Call as soon as they may be proposed.

@@ -21,7 +21,7 @@ constexpr Duration kElectionSuspension = 1s;
 constexpr Duration kAttachmentSuspension = 700ms;
 
 // Above this, the client has ignored kOverloaded or acknowledges no events. The limit leaves room
-// for the replies of all waiting requests, and for a revoke and a glimpse per holder.
+// for the replies of all waiting requests, and for a revoke and an attribute query per holder.
 bool is_above_event_limit(const FileState& state, const Session& session) {
   const size_t holder_count = state.get_tables().capabilities.count_holders(session.id);
   return session.events.get_retained_bytes() >
@@ -281,7 +281,8 @@ Task<Result<proto::RenewSessionResponse>> SessionLeader::renew_session(
     CAPFS_CO_RETURN_IF_ERROR(term_->quota.assign_session(session_id, context.connection_id));
     auto resent_requests = term_->events.attach(**session, context.connection_id, request);
     if (request.has_sent_queries()) term_->credits.record_demand(session_id, /*has_backlog=*/false);
-    renewal = term_->leases.renew(request, term_->proposals.list_unanswered_events(session_id));
+    renewal =
+        term_->leases.renew_lease(request, term_->proposals.list_unanswered_events(session_id));
     if (term_->leases.may_propose_requests(session_id)) {
       term_->proposals.release_held_requests(session_id);
     }

@@ -12,8 +12,8 @@ enum class Access : uint8_t {
   kChangeAttributes = 3,
   kChangeLinks = 4,
   kChangeEntries = 5,
-  // Waits for a glimpse answer, and revokes nothing.
-  kGlimpse = 6,
+  // Waits for an attribute query answer, and revokes nothing.
+  kAttributeQuery = 6,
   // Waits for the release of a transaction's lock on the inode or on one of its entries, and is
   // then planned again. It is the waiter's only claim, and delays no other.
   kAwaitUnlock = 15,
@@ -31,7 +31,7 @@ constexpr CapabilityBits get_conflicting_bits(Access access) {
       return kAllBits;
     case Access::kChangeEntries:
       return kList | kCreate;
-    case Access::kGlimpse:
+    case Access::kAttributeQuery:
     case Access::kAwaitUnlock:
       return 0;
   }

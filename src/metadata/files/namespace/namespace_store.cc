@@ -91,7 +91,7 @@ uint64_t sum_lengths(const proto::ExtentPage& segment) {
 
 }  // namespace
 
-void NamespaceStore::restore(const proto::NamespaceTotals& totals) {
+void NamespaceStore::restore_totals(const proto::NamespaceTotals& totals) {
   totals_ = totals;
   garbage_log_ = {};
   orphan_ids_.clear();

@@ -29,7 +29,7 @@ class NamespaceStore final : public NamespaceView {
   // The totals are kept in memory. The owner saves and restores them.
   const proto::NamespaceTotals& get_totals() const { return totals_; }
   // Call whenever the content of the store was replaced.
-  void restore(const proto::NamespaceTotals& totals);
+  void restore_totals(const proto::NamespaceTotals& totals);
 
   // On the first call, creates the root directory if this is its shard.
   void initialize(const proto::FileTime& time);

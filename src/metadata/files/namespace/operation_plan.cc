@@ -135,7 +135,7 @@ class Planner {
       add_subject({.attributes = inode, .access = Access::kChangeAttributes});
     } else {
       add_subject({.attributes = inode,
-                   .access = Access::kGlimpse,
+                   .access = Access::kAttributeQuery,
                    .optional_bits = get_shared_bits(inode.mode())});
     }
     return {};

@@ -30,7 +30,7 @@ bool is_claim_blocked(const FileTables& tables, SessionId session_id, Ticket tic
                       const Claim& claim) {
   const CapabilityTable& capabilities = tables.capabilities;
   if (claim.access == Access::kAwaitUnlock) return false;
-  if (claim.access == Access::kGlimpse) {
+  if (claim.access == Access::kAttributeQuery) {
     const SessionId writer_id = find_buffering_session(capabilities, claim.inode_id);
     return writer_id != 0 && writer_id != session_id;
   }
@@ -51,8 +51,8 @@ bool CapabilityArbiter::can_run(const Waiter& waiter) const {
 
 void CapabilityArbiter::request_claims(const Waiter& waiter) {
   for (const Claim& claim : waiter.claims) {
-    if (claim.access == Access::kGlimpse) {
-      send_glimpse(claim.inode_id);
+    if (claim.access == Access::kAttributeQuery) {
+      send_attribute_query(claim.inode_id);
     } else if (!tables_.waiters.has_predecessor(claim, waiter.ticket)) {
       const CapabilityBits conflicting_bits = get_conflicting_bits(claim.access);
       for (const SessionId holder_id : tables_.capabilities.find_holders(
@@ -85,13 +85,13 @@ void CapabilityArbiter::send_revoke(SessionId session_id, InodeId inode_id,
   }
 }
 
-void CapabilityArbiter::send_glimpse(InodeId inode_id) {
+void CapabilityArbiter::send_attribute_query(InodeId inode_id) {
   const SessionId writer_id = find_buffering_session(tables_.capabilities, inode_id);
   std::optional<Holder> holder = tables_.capabilities.find_holder(writer_id, inode_id);
-  if (!holder || holder->glimpse) return;
+  if (!holder || holder->attribute_query) return;
   proto::SessionEvent event;
-  event.mutable_glimpse()->set_inode_id(inode_id);
-  holder->glimpse = {send_event(writer_id, std::move(event)), tables_.totals.last_ticket()};
+  event.mutable_attribute_query()->set_inode_id(inode_id);
+  holder->attribute_query = {send_event(writer_id, std::move(event)), tables_.totals.last_ticket()};
   tables_.capabilities.set_holder(writer_id, inode_id, holder);
 }
 
@@ -102,10 +102,10 @@ uint64_t CapabilityArbiter::send_event(SessionId session_id, proto::SessionEvent
 
 Waiter CapabilityArbiter::remove_waiter(Ticket ticket) {
   Waiter waiter = tables_.waiters.remove(ticket);
-  scheduled_glimpse_tickets_.erase(ticket);
+  scheduled_attribute_query_tickets_.erase(ticket);
   scheduled_tickets_.erase(ticket);
   for (const Claim& claim : waiter.claims) {
-    if (claim.access == Access::kChangeEntries || claim.access == Access::kGlimpse) continue;
+    if (claim.access == Access::kChangeEntries || claim.access == Access::kAttributeQuery) continue;
     schedule_exclusive_head(claim.inode_id);
     if (claim.access != Access::kReadData &&
         !tables_.waiters.has_predecessor({claim.inode_id, Access::kReadData}, ticket)) {
@@ -126,7 +126,7 @@ void CapabilityArbiter::schedule_unlock_waiters(InodeId inode_id) {
 }
 
 std::optional<Ticket> CapabilityArbiter::take_scheduled_ticket() {
-  for (std::set<Ticket>* tickets : {&scheduled_glimpse_tickets_, &scheduled_tickets_}) {
+  for (std::set<Ticket>* tickets : {&scheduled_attribute_query_tickets_, &scheduled_tickets_}) {
     if (!tickets->empty()) return tickets->extract(tickets->begin()).value();
   }
   return std::nullopt;
@@ -211,8 +211,9 @@ void CapabilityArbiter::reduce_holder(SessionId session_id, InodeId inode_id,
   const WaitQueue& waiters = tables_.waiters;
   const Holder remaining = holder.value_or(Holder{});
   if (has_bits(old_holder.bits & ~remaining.bits, kBuffer)) {
-    if (holder) holder->glimpse.reset();
-    insert_all(scheduled_glimpse_tickets_, waiters.get_tickets({inode_id, Access::kGlimpse}));
+    if (holder) holder->attribute_query.reset();
+    insert_all(scheduled_attribute_query_tickets_,
+               waiters.get_tickets({inode_id, Access::kAttributeQuery}));
   }
   tables_.capabilities.set_holder(session_id, inode_id, holder);
 
@@ -237,21 +238,21 @@ bool CapabilityArbiter::delete_unpinned_orphan(InodeId inode_id) {
   return true;
 }
 
-std::vector<Waiter> CapabilityArbiter::accept_glimpse_answer(SessionId session_id,
-                                                             const proto::GlimpseAnswer& answer) {
+std::vector<Waiter> CapabilityArbiter::accept_attribute_query_answer(
+    SessionId session_id, const proto::AttributeQueryAnswer& answer) {
   std::vector<Waiter> served_waiters;
   std::optional<Holder> holder = tables_.capabilities.find_holder(session_id, answer.inode_id());
-  if (!holder || !holder->glimpse ||
-      holder->glimpse->event_sequence != answer.glimpse_event_sequence()) {
+  if (!holder || !holder->attribute_query ||
+      holder->attribute_query->event_sequence != answer.attribute_query_event_sequence()) {
     return served_waiters;
   }
-  const Ticket last_ticket = std::exchange(holder->glimpse, std::nullopt)->last_ticket;
+  const Ticket last_ticket = std::exchange(holder->attribute_query, std::nullopt)->last_ticket;
   tables_.capabilities.set_holder(session_id, answer.inode_id(), holder);
   const std::set<Ticket> tickets =
-      tables_.waiters.get_tickets({answer.inode_id(), Access::kGlimpse});
+      tables_.waiters.get_tickets({answer.inode_id(), Access::kAttributeQuery});
   for (const Ticket ticket : tickets) {
     if (ticket > last_ticket) {
-      send_glimpse(answer.inode_id());
+      send_attribute_query(answer.inode_id());
       break;
     }
     served_waiters.push_back(remove_waiter(ticket));

@@ -6,7 +6,7 @@
 
 namespace capfs::files {
 
-// Tests whether `claim` of the request with `ticket` must wait. A kGlimpse claim waits while
+// Tests whether `claim` of the request with `ticket` must wait. A kAttributeQuery claim waits while
 // another session has kBuffer.
 bool is_claim_blocked(const FileTables& tables, SessionId session_id, Ticket ticket,
                       const Claim& claim);
@@ -18,9 +18,9 @@ SessionId find_buffering_session(const CapabilityTable& capabilities, InodeId in
 CapabilityBits select_grantable_bits(const FileTables& tables, SessionId session_id,
                                      InodeId inode_id, CapabilityBits bits);
 
-// The capability rules, for the duration of one command: grants, revokes, glimpses and releases.
-// Each change schedules only the waiters that it may unblock, which keeps a storm linear. The
-// caller takes and examines the scheduled waiters before the next request.
+// The capability rules, for the duration of one command: grants, revokes, attribute queries and
+// releases. Each change schedules only the waiters that it may unblock, which keeps a storm linear.
+// The caller takes and examines the scheduled waiters before the next request.
 class CapabilityArbiter {
  public:
   CapabilityArbiter(NamespaceStore& store, FileTables& tables, CommandEffects& effects)
@@ -28,7 +28,7 @@ class CapabilityArbiter {
 
   // Returns true if no claim of `waiter` is blocked.
   bool can_run(const Waiter& waiter) const;
-  // Sends the revokes and glimpses that are missing for the claims without a predecessor.
+  // Sends the revokes and attribute queries that are missing for the claims without a predecessor.
   void request_claims(const Waiter& waiter);
   Waiter remove_waiter(Ticket ticket);
   // Schedules the waiters with a kAwaitUnlock claim on the inode. Such a claim is never blocked.
@@ -51,9 +51,10 @@ class CapabilityArbiter {
                           const proto::RevokeAcknowledgement& acknowledgement);
   void release(SessionId session_id, uint64_t acknowledged_event_sequence,
                const proto::ReleaseOperation::Item& item);
-  // Removes and returns the waiters that `answer` serves, and sends a new glimpse for the rest.
-  std::vector<Waiter> accept_glimpse_answer(SessionId session_id,
-                                            const proto::GlimpseAnswer& answer);
+  // Removes and returns the waiters that `answer` serves, and sends a new attribute query for the
+  // rest.
+  std::vector<Waiter> accept_attribute_query_answer(SessionId session_id,
+                                                    const proto::AttributeQueryAnswer& answer);
 
   // Drops the waiters and holders of a session, and turns its intents into incomplete ranges.
   // Those files get the modification time `loss_time`, unless that is null.
@@ -64,7 +65,7 @@ class CapabilityArbiter {
  private:
   void send_revoke(SessionId session_id, InodeId inode_id, CapabilityBits conflicting_bits,
                    const std::string& announced_name);
-  void send_glimpse(InodeId inode_id);
+  void send_attribute_query(InodeId inode_id);
   // Replaces `old_holder` by a `holder` that has no additional bits, or by none.
   void reduce_holder(SessionId session_id, InodeId inode_id, const Holder& old_holder,
                      std::optional<Holder> holder);
@@ -73,7 +74,7 @@ class CapabilityArbiter {
   NamespaceStore& store_;
   FileTables& tables_;
   CommandEffects& effects_;
-  std::set<Ticket> scheduled_glimpse_tickets_;
+  std::set<Ticket> scheduled_attribute_query_tickets_;
   std::set<Ticket> scheduled_tickets_;
 };
 

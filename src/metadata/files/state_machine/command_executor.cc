@@ -48,7 +48,7 @@ proto::OperationReply list_losses(const NamespaceStore& store, const Session& se
   return reply;
 }
 
-void add_uncommitted_writes(const proto::GlimpseAnswer& answer, proto::Attributes& inode) {
+void add_uncommitted_writes(const proto::AttributeQueryAnswer& answer, proto::Attributes& inode) {
   if (answer.has_size()) inode.set_size(std::min(answer.size(), kMaxFileSize));
   inode.set_allocated_bytes(std::min(
       inode.allocated_bytes() + std::min(answer.dirty_bytes(), kMaxFileSize), inode.size()));
@@ -60,7 +60,7 @@ void add_uncommitted_writes(const proto::GlimpseAnswer& answer, proto::Attribute
 
 bool has_reply(const Request& request) {
   return request.operation_case() != Request::OPERATION_NOT_SET &&
-         !request.has_acknowledge_revoke() && !request.has_answer_glimpse() &&
+         !request.has_acknowledge_revoke() && !request.has_answer_attribute_query() &&
          !request.has_release() && !request.has_cancel_lock_wait() &&
          !request.has_report_no_space() && !request.has_cancel_change();
 }
@@ -142,7 +142,8 @@ Result<void> CommandExecutor::start_operation(const Session& session, const Requ
     if (request.has_acknowledge_revoke()) {
       arbiter_.acknowledge_revoke(session.id, request.acknowledge_revoke());
     }
-    if (request.has_answer_glimpse()) answer_glimpse(session, request.answer_glimpse());
+    if (request.has_answer_attribute_query())
+      answer_attribute_query(session, request.answer_attribute_query());
     if (request.has_cancel_change())
       cancel_change(session.id, request.cancel_change().request_sequence());
     if (request.report_no_space().permits_lock()) {
@@ -211,11 +212,12 @@ Result<void> CommandExecutor::commit(const Session& session, const Request& requ
   return {};
 }
 
-void CommandExecutor::answer_glimpse(const Session& session, const proto::GlimpseAnswer& answer) {
+void CommandExecutor::answer_attribute_query(const Session& session,
+                                             const proto::AttributeQueryAnswer& answer) {
   Result<proto::Attributes> inode = store_.get_inode(answer.inode_id());
   if (!inode) return;
   add_uncommitted_writes(answer, *inode);
-  for (const Waiter& waiter : arbiter_.accept_glimpse_answer(session.id, answer)) {
+  for (const Waiter& waiter : arbiter_.accept_attribute_query_answer(session.id, answer)) {
     const Session& reader = *tables_.sessions.find(waiter.session_id);
     send_reply(reader.id, waiter.request.sequence(),
                make_inode_reply(arbiter_.report_inode(reader, *inode, 0)));

@@ -36,7 +36,7 @@ class CommandExecutor {
   Result<void> start_operation(const Session& session, const proto::SessionRequest& request);
 
   Result<void> commit(const Session& session, const proto::SessionRequest& request);
-  void answer_glimpse(const Session& session, const proto::GlimpseAnswer& answer);
+  void answer_attribute_query(const Session& session, const proto::AttributeQueryAnswer& answer);
   void fail_waiters(SessionId holder_id, const proto::NoSpaceReport& report);
   // Grants a lock that waits only for the revoke of all the bits of `holder_id` on `inode_id`.
   void exempt_holder_from_lock(SessionId holder_id, InodeId inode_id);

@@ -129,7 +129,7 @@ Result<FileState::ParsedState> FileState::parse(std::string_view state_bytes, Sh
 
 void FileState::install(ParsedState& state) {
   std::swap(tables_, state.tables);
-  namespace_.restore(state.namespace_totals);
+  namespace_.restore_totals(state.namespace_totals);
 }
 
 }  // namespace capfs::files

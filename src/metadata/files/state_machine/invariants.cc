@@ -42,7 +42,8 @@ void check_holder(const CapabilityTable& capabilities, SessionId session_id, Ino
   require(has_bits(holder.bits, kWrite) ||
               (!has_bits(holder.bits, kBuffer) && !capabilities.find_intent(session_id, inode_id)),
           "kBuffer or an intent without kWrite");
-  require(!holder.glimpse || has_bits(holder.bits, kBuffer), "a glimpse without kBuffer");
+  require(!holder.attribute_query || has_bits(holder.bits, kBuffer),
+          "an attribute query without kBuffer");
 }
 
 void check_waiter(const FileTables& tables, const Waiter& waiter, Verdict& verdict) {
@@ -66,10 +67,10 @@ void check_waiter(const FileTables& tables, const Waiter& waiter, Verdict& verdi
   bool is_blocked = false;
   for (const Claim& claim : waiter.claims) {
     is_blocked |= is_claim_blocked(tables, waiter.session_id, waiter.ticket, claim);
-    if (claim.access == Access::kGlimpse) {
+    if (claim.access == Access::kAttributeQuery) {
       const auto writer = capabilities.find_holder(
           find_buffering_session(capabilities, claim.inode_id), claim.inode_id);
-      require(!writer || writer->glimpse, "has no outstanding glimpse");
+      require(!writer || writer->attribute_query, "has no outstanding attribute query");
     } else if (!tables.waiters.has_predecessor(claim, waiter.ticket)) {
       const CapabilityTable::Filter filter{.any_bits = get_conflicting_bits(claim.access),
                                            .excluded_session_id = waiter.session_id,

@@ -9,8 +9,8 @@ namespace capfs::files {
 
 // Takes time in proportion to the holders and waiters, and does not read the store.
 // - A session with kWrite or kBuffer is the only one with a bit other than kName.
-// - kBuffer and an intent need kWrite, and an outstanding glimpse needs kBuffer.
-// - Every waiter is blocked, and every revoke or glimpse that it needs is outstanding.
+// - kBuffer and an intent need kWrite, and an outstanding attribute query needs kBuffer.
+// - Every waiter is blocked, and every revoke or attribute query that it needs is outstanding.
 // - Only the session that a granted lock names has bits that conflict with it.
 Result<void> check_table_invariants(const FileTables& tables);
 

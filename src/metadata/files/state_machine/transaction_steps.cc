@@ -29,7 +29,7 @@ std::optional<InodeId> CommandExecutor::find_lock_conflict(const Waiter& waiter,
   const TransactionTable& table = tables_.transactions;
   if (table.get_locks().empty()) return std::nullopt;
   for (const Claim& claim : waiter.claims) {
-    if (claim.access != Access::kChangeEntries && claim.access != Access::kGlimpse &&
+    if (claim.access != Access::kChangeEntries && claim.access != Access::kAttributeQuery &&
         table.find_inode_lock(claim.inode_id) != nullptr) {
       return claim.inode_id;
     }

@@ -41,7 +41,7 @@ std::optional<Holder> CapabilityTable::find_session_holder(const SessionHolders&
   return Holder{.bits = static_cast<CapabilityBits>(grant->second.bits),
                 .report_sequence = grant->second.report_sequence,
                 .revoke = find_value(holders.revokes, inode_id),
-                .glimpse = find_value(holders.glimpses, inode_id)};
+                .attribute_query = find_value(holders.attribute_queries, inode_id)};
 }
 
 std::optional<Holder> CapabilityTable::find_holder(SessionId session_id, InodeId inode_id) const {
@@ -65,7 +65,7 @@ void CapabilityTable::set_holder(SessionId session_id, InodeId inode_id,
   }
   const Holder state = holder.value_or(Holder{});
   set_value(holders.revokes, inode_id, state.revoke);
-  set_value(holders.glimpses, inode_id, state.glimpse);
+  set_value(holders.attribute_queries, inode_id, state.attribute_query);
   if (!has_bits(state.bits, kWrite)) holders.intents.erase(inode_id);
   if (holders.grants.empty()) holders_by_session_.erase(session_id);
 }
@@ -148,8 +148,8 @@ std::map<uint64_t, InodeId> CapabilityTable::list_outstanding_events(SessionId s
   const SessionHolders& holders = get_session_holders(session_id);
   std::map<uint64_t, InodeId> events;
   for (const auto& [inode_id, revoke] : holders.revokes) events[revoke.event_sequence] = inode_id;
-  for (const auto& [inode_id, glimpse] : holders.glimpses) {
-    events[glimpse.event_sequence] = inode_id;
+  for (const auto& [inode_id, attribute_query] : holders.attribute_queries) {
+    events[attribute_query.event_sequence] = inode_id;
   }
   return events;
 }
@@ -188,11 +188,11 @@ void CapabilityTable::save_session(const SessionHolders& holders, proto::SavedCa
     saved_revoke.set_is_pin_released(revoke.is_pin_released);
     saved_revoke.set_final_size(revoke.final_size);
   }
-  for (const auto& [inode_id, glimpse] : holders.glimpses) {
-    auto& saved_glimpse = *saved.add_glimpses();
-    saved_glimpse.set_inode_id(inode_id);
-    saved_glimpse.set_event_sequence(glimpse.event_sequence);
-    saved_glimpse.set_last_ticket(glimpse.last_ticket);
+  for (const auto& [inode_id, attribute_query] : holders.attribute_queries) {
+    auto& saved_attribute_query = *saved.add_attribute_queries();
+    saved_attribute_query.set_inode_id(inode_id);
+    saved_attribute_query.set_event_sequence(attribute_query.event_sequence);
+    saved_attribute_query.set_last_ticket(attribute_query.last_ticket);
   }
   for (const auto& [inode_id, intent] : holders.intents) {
     auto& saved_intent = *saved.add_intents();
@@ -256,9 +256,11 @@ Result<void> CapabilityTable::load_session(const proto::SavedCapabilities& saved
     holders.revokes[revoke.inode_id()] = {revoke.event_sequence(), revoke.revoked_bits(),
                                           revoke.is_pin_released(), revoke.final_size()};
   }
-  for (const auto& glimpse : saved.glimpses()) {
-    if (!holders.grants.contains(glimpse.inode_id())) return refuse("a glimpse without a holder");
-    holders.glimpses[glimpse.inode_id()] = {glimpse.event_sequence(), glimpse.last_ticket()};
+  for (const auto& attribute_query : saved.attribute_queries()) {
+    if (!holders.grants.contains(attribute_query.inode_id()))
+      return refuse("an attribute query without a holder");
+    holders.attribute_queries[attribute_query.inode_id()] = {attribute_query.event_sequence(),
+                                                             attribute_query.last_ticket()};
   }
   for (const auto& intent : saved.intents()) {
     if (!holders.grants.contains(intent.inode_id())) return refuse("an intent without a holder");

@@ -38,9 +38,10 @@ struct OutstandingRevoke {
   uint64_t final_size = 0;
 };
 
-struct OutstandingGlimpse {
+struct OutstandingAttributeQuery {
   uint64_t event_sequence = 0;
-  // The answer serves the waiters up to this one, which arrived before the glimpse was sent.
+  // The answer serves the waiters up to this one, which arrived before the attribute query was
+  // sent.
   Ticket last_ticket = 0;
 };
 
@@ -51,7 +52,7 @@ struct Holder {
   // The last event that reported the inode.
   uint64_t report_sequence = 0;
   std::optional<OutstandingRevoke> revoke;
-  std::optional<OutstandingGlimpse> glimpse;
+  std::optional<OutstandingAttributeQuery> attribute_query;
 
   CapabilityBits get_retained_bits() const { return revoke ? bits & ~revoke->revoked_bits : bits; }
   // The bits that delay other sessions. A release does not remove revoked bits from them.
@@ -91,7 +92,7 @@ class CapabilityTable {
 
   // The inodes that a session has pinned, in ascending order.
   std::vector<InodeId> list_inodes(SessionId session_id) const;
-  // The event sequence and inode of each outstanding revoke and glimpse of a session.
+  // The event sequence and inode of each outstanding revoke and attribute query of a session.
   std::map<uint64_t, InodeId> list_outstanding_events(SessionId session_id) const;
   size_t count_holders(SessionId session_id) const;
   size_t get_holder_count() const { return reader_index_.size() + writer_index_.size(); }
@@ -106,11 +107,11 @@ class CapabilityTable {
     uint64_t bits : 64 - kCounterBitCount;
     uint64_t report_sequence : kCounterBitCount;
   };
-  // Few holders have a revoke, a glimpse or an intent, so those are stored apart.
+  // Few holders have a revoke, an attribute query or an intent, so those are stored apart.
   struct SessionHolders {
     absl::btree_map<InodeId, Grant> grants;
     std::map<InodeId, OutstandingRevoke> revokes;
-    std::map<InodeId, OutstandingGlimpse> glimpses;
+    std::map<InodeId, OutstandingAttributeQuery> attribute_queries;
     std::map<InodeId, RangeSet> intents;
   };
   // The blocking bits, with kRevokedGroupFlag if a revoke is outstanding.

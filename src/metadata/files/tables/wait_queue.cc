@@ -53,7 +53,8 @@ Ticket WaitQueue::get_first_exclusive_ticket(InodeId inode_id) const {
 }
 
 bool WaitQueue::has_predecessor(const Claim& claim, Ticket ticket) const {
-  if (claim.access == Access::kChangeEntries || claim.access == Access::kGlimpse) return false;
+  if (claim.access == Access::kChangeEntries || claim.access == Access::kAttributeQuery)
+    return false;
   return get_first_exclusive_ticket(claim.inode_id) < ticket ||
          (claim.access != Access::kReadData &&
           get_first_ticket({claim.inode_id, Access::kReadData}) < ticket);
@@ -126,7 +127,7 @@ Result<void> WaitQueue::load(const proto::SavedFileState& state) {
     for (const proto::SavedWaiter::Claim& claim : saved.claims()) {
       is_valid &= inode_ids.insert(claim.inode_id()).second &&
                   claim.access() >= static_cast<uint32_t>(Access::kReadData) &&
-                  (claim.access() <= static_cast<uint32_t>(Access::kGlimpse) ||
+                  (claim.access() <= static_cast<uint32_t>(Access::kAttributeQuery) ||
                    (claim.access() == static_cast<uint32_t>(Access::kAwaitUnlock) &&
                     saved.claims_size() == 1));
       waiter.claims.push_back({claim.inode_id(), static_cast<Access>(claim.access())});

@@ -19,7 +19,7 @@ struct Waiter {
 // The waiting requests, indexed by the inodes that they claim.
 //
 // Claims on one inode are served in ticket order, except that kReadData claims do not wait for
-// each other, and kChangeEntries and kGlimpse claims neither wait for nor delay any claim. A
+// each other, and kChangeEntries and kAttributeQuery claims neither wait for nor delay any claim. A
 // waiter has the same ticket on all its inodes, so the oldest one waits only for holders, and no
 // cycle can form.
 class WaitQueue {

@@ -1,4 +1,4 @@
-// Descriptors of settled files, whose read() uses the kernel's page cache. Mount 0 reads.
+// Descriptors of page-cacheable files, whose read() uses the kernel's page cache. Mount 0 reads.
 
 #include <sys/file.h>
 
@@ -13,9 +13,9 @@ namespace {
 // Not a multiple of the page size, so the last page has padding.
 constexpr size_t kFileSize = (256 * kKiB) + 100;
 
-class SettledFileTest : public MountTest {
+class PageCacheableFileTest : public MountTest {
  public:
-  // Waits for the commit, after which any descriptor is that of a settled file.
+  // Waits for the commit, after which any descriptor is that of a page-cacheable file.
   void save_file(size_t client_index, const std::string& content,
                  const std::string& name = "file") {
     const FileDescriptor file = open_file(get_path(client_index, name), O_WRONLY | O_CREAT);
@@ -33,7 +33,7 @@ class SettledFileTest : public MountTest {
     return (residency & 1) != 0;
   }
 
-  FileDescriptor open_settled_file() const {
+  FileDescriptor open_page_cacheable_file() const {
     FileDescriptor file;
     // A lapse of the lease drops the pages.
     EXPECT_TRUE(wait_until([&] {
@@ -44,11 +44,12 @@ class SettledFileTest : public MountTest {
   }
 };
 
-class SettledWriterTest : public SettledFileTest, public testing::WithParamInterface<size_t> {};
+class PageCacheableWriterTest : public PageCacheableFileTest,
+                                public testing::WithParamInterface<size_t> {};
 
-TEST_P(SettledWriterTest, DescriptorFollowsOverwritesAndSizeChanges) {
+TEST_P(PageCacheableWriterTest, DescriptorFollowsOverwritesAndSizeChanges) {
   save_file(1, std::string(kFileSize, 'a'));
-  const FileDescriptor reader = open_settled_file();
+  const FileDescriptor reader = open_page_cacheable_file();
   const FileDescriptor writer = open_file(get_path(GetParam()), O_WRONLY);
   write_at(writer, 0, "b");
   EXPECT_EQ(read_at(reader, 0, 2), "ba");
@@ -62,16 +63,16 @@ TEST_P(SettledWriterTest, DescriptorFollowsOverwritesAndSizeChanges) {
   EXPECT_EQ(read_at(reader, 0, kFileSize), "ba");
 }
 
-TEST_P(SettledWriterTest, DescriptorThatHasReadNothingNeverReportsOldEndOfFile) {
+TEST_P(PageCacheableWriterTest, DescriptorThatHasReadNothingNeverReportsOldEndOfFile) {
   save_file(1, std::string(kFileSize, 'a'));
   const FileDescriptor reader = open_file(get_path(0), O_RDONLY);
   write_at(open_file(get_path(GetParam()), O_WRONLY), kFileSize, "b");
   EXPECT_EQ(read_at(reader, kFileSize, 1), "b");
 }
 
-TEST_P(SettledWriterTest, ReadsDuringOverwritesReturnNoOldBytes) {
+TEST_P(PageCacheableWriterTest, ReadsDuringOverwritesReturnNoOldBytes) {
   save_file(1, std::string(kFileSize, '\0'));
-  const FileDescriptor reader = open_settled_file();
+  const FileDescriptor reader = open_page_cacheable_file();
   const FileDescriptor writer = open_file(get_path(GetParam()), O_WRONLY);
   std::atomic<uint64_t> written_version = 0;
   const auto check_version = [&] {
@@ -96,18 +97,18 @@ TEST_P(SettledWriterTest, ReadsDuringOverwritesReturnNoOldBytes) {
   });
 }
 
-TEST_P(SettledWriterTest, RepeatedlyOpenedSmallFileUsesPagesAndFollowsChanges) {
+TEST_P(PageCacheableWriterTest, RepeatedlyOpenedSmallFileUsesPagesAndFollowsChanges) {
   save_file(1, "small");
-  const FileDescriptor reader = open_settled_file();
+  const FileDescriptor reader = open_page_cacheable_file();
   write_at(open_file(get_path(GetParam()), O_WRONLY), 2, "oother");
   EXPECT_EQ(read_at(reader, 0, 100), "smoother");
   EXPECT_EQ(read_at(open_file(get_path(0), O_RDONLY), 0, 100), "smoother");
 }
 
-INSTANTIATE_TEST_SUITE_P(Writer, SettledWriterTest, testing::Values(0, 1),
+INSTANTIATE_TEST_SUITE_P(Writer, PageCacheableWriterTest, testing::Values(0, 1),
                          [](const auto& test) { return test.param == 0 ? "Local" : "Remote"; });
 
-TEST_F(SettledFileTest, SmallAndRewrittenFilesKeepFollowingAppends) {
+TEST_F(PageCacheableFileTest, SmallAndRewrittenFilesKeepFollowingAppends) {
   save_file(1, "small", "small");
   save_file(1, std::string(kFileSize, 'a'), "rewritten");
   save_file(1, "b", "rewritten");
@@ -120,7 +121,7 @@ TEST_F(SettledFileTest, SmallAndRewrittenFilesKeepFollowingAppends) {
   }
 }
 
-TEST_F(SettledFileTest, LargeNewFileUsesPageCacheAfterTwoPassesOrSmallReads) {
+TEST_F(PageCacheableFileTest, LargeNewFileUsesPageCacheAfterTwoPassesOrSmallReads) {
   constexpr size_t kSize = 33 * kMiB;
   for (const auto& [read_size, read_count] : {std::pair(kMiB, 2 * kSize / kMiB), {kPageSize, 64}}) {
     const std::string name = std::to_string(read_size);
@@ -134,7 +135,7 @@ TEST_F(SettledFileTest, LargeNewFileUsesPageCacheAfterTwoPassesOrSmallReads) {
   }
 }
 
-TEST_F(SettledFileTest, SmallFileThatIsLockedAtEachOpenIsReadDirectly) {
+TEST_F(PageCacheableFileTest, SmallFileThatIsLockedAtEachOpenIsReadDirectly) {
   save_file(1, "small");
   for (int count = 0; count < 10; ++count) {
     const FileDescriptor reader = open_file(get_path(0), O_RDONLY);
@@ -143,7 +144,7 @@ TEST_F(SettledFileTest, SmallFileThatIsLockedAtEachOpenIsReadDirectly) {
   }
 }
 
-TEST_F(SettledFileTest, SecondPassWithAnUnalignedBufferBypassesThePageCache) {
+TEST_F(PageCacheableFileTest, SecondPassWithAnUnalignedBufferBypassesThePageCache) {
   constexpr size_t kSize = 80 * kMiB;
   write_at(open_file(get_path(1, "large"), O_WRONLY | O_CREAT), kSize - 1, "x");
   const FileDescriptor reader = open_file(get_path(0, "large"), O_RDONLY);
@@ -154,14 +155,14 @@ TEST_F(SettledFileTest, SecondPassWithAnUnalignedBufferBypassesThePageCache) {
   EXPECT_FALSE(uses_page_cache(open_file(get_path(0, "large"), O_RDONLY)));
 }
 
-class ShortLeaseSettledTest : public SettledFileTest {
+class ShortLeasePageCacheTest : public PageCacheableFileTest {
  public:
   std::vector<std::string> get_cluster_options() const override { return {"--lease=3s"}; }
 };
 
-TEST_F(ShortLeaseSettledTest, StoppedDaemonAndWatchdogServeNoOldRead) {
+TEST_F(ShortLeasePageCacheTest, StoppedDaemonAndWatchdogServeNoOldRead) {
   save_file(1, std::string(kFileSize, 'a'));
-  const FileDescriptor reader = open_settled_file();
+  const FileDescriptor reader = open_page_cacheable_file();
   const Result<Process> watchdog = find_watchdog();
   ASSERT_OK(watchdog);
   watchdog->send_signal(SIGSTOP);
@@ -175,7 +176,7 @@ TEST_F(ShortLeaseSettledTest, StoppedDaemonAndWatchdogServeNoOldRead) {
   EXPECT_TRUE(outcome == "b" || outcome == tl::unexpected(EIO)) << testing::PrintToString(outcome);
 }
 
-class RecentFileTest : public SettledFileTest {
+class RecentFileTest : public PageCacheableFileTest {
  public:
   std::vector<std::string> get_cluster_options() const override { return {"--settle-duration=1h"}; }
 };

@@ -1,4 +1,4 @@
-#include "client/surrender.h"
+#include "client/capability_releaser.h"
 
 #include <spdlog/spdlog.h>
 
@@ -34,9 +34,9 @@ Duration get_remaining_hold_time(const CachedInode& inode, const ClientOptions& 
 
 }  // namespace
 
-CapabilitySurrender::CapabilitySurrender(EventLoop& loop, InodeTable& inodes, Flusher& flusher,
-                                         const ChunkUploader& uploader, KernelCache& kernel_cache,
-                                         Metrics& metrics, const ClientOptions& options)
+CapabilityReleaser::CapabilityReleaser(EventLoop& loop, InodeTable& inodes, Flusher& flusher,
+                                       const ChunkUploader& uploader, KernelCache& kernel_cache,
+                                       Metrics& metrics, const ClientOptions& options)
     : loop_(loop),
       inodes_(inodes),
       flusher_(flusher),
@@ -51,9 +51,9 @@ CapabilitySurrender::CapabilitySurrender(EventLoop& loop, InodeTable& inodes, Fl
       released_inode_count_(metrics.add_counter("capfs_client_released_inodes_total",
                                                 "Unused inodes whose pin was released")) {}
 
-Task<bool> CapabilitySurrender::surrender_bits(InodePointer inode, CapabilityBits retained_bits) {
+Task<bool> CapabilityReleaser::prepare_release(InodePointer inode, CapabilityBits retained_bits) {
   const uint64_t generation = inode->session.get_generation();
-  const auto lock = co_await inode->surrender_lock.acquire();
+  const auto lock = co_await inode->release_lock.acquire();
   // Lets the operations that the latest grant has woken take their protection.
   co_await yield_to_loop(loop_);
   const TimePoint start_time = loop_.get_time();
@@ -83,15 +83,15 @@ Task<bool> CapabilitySurrender::surrender_bits(InodePointer inode, CapabilityBit
   if (generation != inode->session.get_generation()) co_return false;
 
   // Bits that a reply adds meanwhile are suspended as well, so the kernel never uses them.
-  const CapabilityBits surrendered_bits = kAllBits & ~retained_bits;
-  const CapabilityBits lost_bits = inode->held_bits & surrendered_bits;
-  inode->suspended_bits = surrendered_bits;
+  const CapabilityBits released_bits = kAllBits & ~retained_bits;
+  const CapabilityBits lost_bits = inode->held_bits & released_bits;
+  inode->suspended_bits = released_bits;
   preparation.reset();
-  inode->invalidate_fills(surrendered_bits);
+  inode->invalidate_fills(released_bits);
   inode->is_invalidating_kernel = true;
   if (lost_bits != 0) co_await kernel_cache_.invalidate_inode(inode->id, lost_bits);
   inode->is_invalidating_kernel = false;
-  if (has_bits(inode->held_bits & surrendered_bits, kWrite) &&
+  if (has_bits(inode->held_bits & released_bits, kWrite) &&
       generation == inode->session.get_generation()) {
     inode->writes.mapped_ranges = {};
     co_await commit_all_writes(inode);
@@ -99,11 +99,11 @@ Task<bool> CapabilitySurrender::surrender_bits(InodePointer inode, CapabilityBit
   inode->suspended_bits = 0;
   inode->changed.notify_all();
   if (generation != inode->session.get_generation()) co_return false;
-  inodes_.drop_bits(*inode, surrendered_bits);
+  inodes_.drop_bits(*inode, released_bits);
   co_return true;
 }
 
-Task<> CapabilitySurrender::commit_all_writes(InodePointer inode) {
+Task<> CapabilityReleaser::commit_all_writes(InodePointer inode) {
   const uint64_t generation = inode->session.get_generation();
   TimePoint report_time;
   inode->writes.is_content_final = true;
@@ -132,7 +132,7 @@ Task<> CapabilitySurrender::commit_all_writes(InodePointer inode) {
   inode->is_waiting_for_space = false;
 }
 
-void CapabilitySurrender::handle_revoke(uint64_t event_sequence, const proto::Revoke& revoke) {
+void CapabilityReleaser::handle_revoke(uint64_t event_sequence, const proto::Revoke& revoke) {
   Result<InodePointer> inode = inodes_.get_inode(revoke.inode_id());
   if (!inode) return;
   revoke_count_.Increment();
@@ -148,8 +148,8 @@ void CapabilitySurrender::handle_revoke(uint64_t event_sequence, const proto::Re
   }
 }
 
-Task<> CapabilitySurrender::run_revoke(InodePointer inode, uint64_t event_sequence,
-                                       proto::Revoke revoke) {
+Task<> CapabilityReleaser::run_revoke(InodePointer inode, uint64_t event_sequence,
+                                      proto::Revoke revoke) {
   const auto position = revoked_inodes_.emplace(inode->id, inode.get());
   const uint64_t generation = inode->session.get_generation();
   const CapabilityBits retained_bits = revoke.retained_bits();
@@ -159,7 +159,7 @@ Task<> CapabilitySurrender::run_revoke(InodePointer inode, uint64_t event_sequen
   const Duration hold_time = get_remaining_hold_time(*inode, options_, loop_.get_time());
   if (hold_time > 0s) co_await sleep_for(loop_, hold_time);
   if (generation == inode->session.get_generation() &&
-      co_await surrender_bits(inode, retained_bits)) {
+      co_await prepare_release(inode, retained_bits)) {
     proto::SessionRequest request;
     request.mutable_acknowledge_revoke()->set_inode_id(inode->id);
     request.mutable_acknowledge_revoke()->set_revoke_event_sequence(event_sequence);
@@ -169,7 +169,7 @@ Task<> CapabilitySurrender::run_revoke(InodePointer inode, uint64_t event_sequen
   revoked_inodes_.erase(position);
 }
 
-std::vector<InodeId> CapabilitySurrender::find_progressing_revokes(ShardId shard_id) {
+std::vector<InodeId> CapabilityReleaser::find_progressing_revokes(ShardId shard_id) {
   std::vector<InodeId> inode_ids;
   for (const auto& [inode_id, inode] : revoked_inodes_) {
     if (get_shard_id(inode_id) != shard_id) continue;
@@ -184,7 +184,7 @@ std::vector<InodeId> CapabilitySurrender::find_progressing_revokes(ShardId shard
   return inode_ids;
 }
 
-void CapabilitySurrender::handle_session_end(ShardId shard_id) {
+void CapabilityReleaser::handle_session_end(ShardId shard_id) {
   for (const InodePointer& inode : inodes_.list_inodes()) {
     if (get_shard_id(inode->id) != shard_id) continue;
     if (inode->writes.has_intent() || inode->unanswered_commit_count > 0) {
@@ -199,15 +199,15 @@ void CapabilitySurrender::handle_session_end(ShardId shard_id) {
   }
 }
 
-Task<> CapabilitySurrender::release_bits(InodePointer inode, CapabilityBits bits) {
+Task<> CapabilityReleaser::release_bits(InodePointer inode, CapabilityBits bits) {
   if ((inode->held_bits & bits) == 0) co_return;
-  if (!co_await surrender_bits(inode, kAllBits & ~bits)) co_return;
+  if (!co_await prepare_release(inode, kAllBits & ~bits)) co_return;
   proto::SessionRequest request;
   add_release_item(*inode, request);
   inode->session.post(std::move(request));
 }
 
-Task<bool> CapabilitySurrender::release_all_write_bits() {
+Task<bool> CapabilityReleaser::release_all_write_bits() {
   std::vector<std::pair<InodePointer, uint64_t>> loss_counts;
   std::vector<Task<>> releases;
   for (const InodePointer& inode : inodes_.list_inodes()) {
@@ -219,25 +219,25 @@ Task<bool> CapabilitySurrender::release_all_write_bits() {
       loss_counts, [](const auto& entry) { return entry.first->loss_count == entry.second; });
 }
 
-void CapabilitySurrender::start_releasing_inodes() { tasks_.spawn(release_inodes_periodically()); }
+void CapabilityReleaser::start_releasing_inodes() { tasks_.spawn(release_inodes_periodically()); }
 
-Task<> CapabilitySurrender::release_inodes_periodically() {
+Task<> CapabilityReleaser::release_inodes_periodically() {
   while (true) {
     const std::vector<InodePointer> selected = inodes_.select_for_release(kReleaseBatchSize);
-    std::vector<Task<>> surrenders;
-    surrenders.reserve(selected.size());
-    for (const InodePointer& inode : selected) surrenders.push_back(surrender_all_bits(inode));
-    co_await wait_for_all(loop_, std::move(surrenders));
+    std::vector<Task<>> releases;
+    releases.reserve(selected.size());
+    for (const InodePointer& inode : selected) releases.push_back(prepare_full_release(inode));
+    co_await wait_for_all(loop_, std::move(releases));
     release_pins(selected);
     if (selected.size() < kReleaseBatchSize) co_await sleep_for(loop_, kReleaseInterval);
   }
 }
 
-Task<> CapabilitySurrender::surrender_all_bits(InodePointer inode) {
-  co_await surrender_bits(std::move(inode), 0);
+Task<> CapabilityReleaser::prepare_full_release(InodePointer inode) {
+  co_await prepare_release(std::move(inode), 0);
 }
 
-void CapabilitySurrender::release_pins(const std::vector<InodePointer>& inodes) {
+void CapabilityReleaser::release_pins(const std::vector<InodePointer>& inodes) {
   std::map<ShardId, std::pair<Session*, proto::SessionRequest>> requests;
   for (const InodePointer& inode : inodes) {
     // One that was used again meanwhile keeps its pin. The authority may then count more bits than

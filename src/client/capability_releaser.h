@@ -13,11 +13,11 @@ namespace capfs {
 // Gives capabilities back: for a revoke, after a writer has finished, to bound the inode table, and
 // when a session ends. Every path stops the use of the bits and makes the fill tokens stale, then
 // invalidates the kernel's caches, then commits, and only then tells the authority.
-class CapabilitySurrender {
+class CapabilityReleaser {
  public:
-  CapabilitySurrender(EventLoop& loop, InodeTable& inodes, Flusher& flusher,
-                      const ChunkUploader& uploader, KernelCache& kernel_cache, Metrics& metrics,
-                      const ClientOptions& options);
+  CapabilityReleaser(EventLoop& loop, InodeTable& inodes, Flusher& flusher,
+                     const ChunkUploader& uploader, KernelCache& kernel_cache, Metrics& metrics,
+                     const ClientOptions& options);
 
   void handle_revoke(uint64_t event_sequence, const proto::Revoke& revoke);
   std::vector<InodeId> find_progressing_revokes(ShardId shard_id);
@@ -33,12 +33,12 @@ class CapabilitySurrender {
  private:
   // Returns false if the session ended meanwhile. The caller tells the authority before it
   // suspends.
-  Task<bool> surrender_bits(InodePointer inode, CapabilityBits retained_bits);
+  Task<bool> prepare_release(InodePointer inode, CapabilityBits retained_bits);
   // Resumes when the inode has no write intent, or its session has ended.
   Task<> commit_all_writes(InodePointer inode);
   Task<> run_revoke(InodePointer inode, uint64_t event_sequence, proto::Revoke revoke);
   Task<> release_inodes_periodically();
-  Task<> surrender_all_bits(InodePointer inode);
+  Task<> prepare_full_release(InodePointer inode);
   void release_pins(const std::vector<InodePointer>& inodes);
 
   EventLoop& loop_;
