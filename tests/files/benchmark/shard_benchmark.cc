@@ -51,7 +51,7 @@ class BareSession final : private SessionListener {
                 /*mount_id=*/0, *this, renewal_schedule, {}) {}
 
   Task<proto::OperationReply> execute(Request request) {
-    Result<proto::OperationReply> reply = co_await session.execute(std::move(request));
+    Result<proto::OperationReply> reply = co_await session.execute_request(std::move(request));
     CAPFS_CHECK(reply, "an operation failed: {}", reply.error().format());
     co_return *std::move(reply);
   }
@@ -285,7 +285,7 @@ class Benchmark {
       Request request = make_lookup(parent_id, fmt::format("absent-{}", worker->random()));
       request.mutable_lookup()->set_has_list_bit(reply.inodes().empty() ||
                                                  has_bits(reply.inodes(0).bits(), kList));
-      const auto failure = co_await client->session.execute(std::move(request));
+      const auto failure = co_await client->session.execute_request(std::move(request));
       CAPFS_CHECK(has_error(failure, ErrorCode::kNotFound), "a lookup did not fail with kNotFound");
     }
   }
@@ -309,7 +309,7 @@ class Benchmark {
     // The commit is posted before the acknowledgement of a revoke that follows the grant.
     Request commit = make_commit(file.inode_id(), {make_inline_extent(0, std::to_string(index))});
     std::optional<Task<Result<proto::OperationReply>>> commit_reply;
-    const auto grant = co_await client->session.execute(
+    const auto grant = co_await client->session.execute_request(
         make_acquire(file.inode_id(), kExclusiveBits),
         [&](const auto&) { commit_reply = client->session.submit(commit); });
     CAPFS_CHECK(grant, "an acquire failed: {}", grant.error().format());
