@@ -89,7 +89,8 @@ void CommandExecutor::open_session(const SessionIdentity& identity) {
 
 void CommandExecutor::end_session(const proto::FileCommand::EndSession& end) {
   if (tables_.sessions.find(end.session_id()) == nullptr) return;
-  arbiter_.remove_session(end.session_id(), sets_loss_times_ ? &time_ : nullptr);
+  arbiter_.remove_session(end.session_id(),
+                          has_feature(CommandFeature::kLossTimes) ? &time_ : nullptr);
   send_lock_replies(tables_.locks.remove_session(end.session_id()));
   abort_transactions(end.session_id());
   tables_.scopes.remove_session(end.session_id());
@@ -284,7 +285,8 @@ Result<void> CommandExecutor::run_or_enqueue(Waiter waiter) {
     return begin_transaction(std::move(waiter));
   }
   CAPFS_ASSIGN_OR_RETURN(OperationPlan plan, std::move(local_plan));
-  if (sets_loss_times_ && waiter.request.has_recover() && plan.inodes.front().is_modified) {
+  if (has_feature(CommandFeature::kLossTimes) && waiter.request.has_recover() &&
+      plan.inodes.front().is_modified) {
     proto::FileTime& time = *plan.inodes.front().attributes.mutable_modification_time();
     time.set_seconds(kRecoveredFileSeconds);
     time.clear_nanoseconds();

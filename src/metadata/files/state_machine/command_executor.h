@@ -20,7 +20,6 @@ class CommandExecutor {
         tables_(tables),
         limits_(limits),
         time_(time),
-        sets_loss_times_(format_version > kOldestFormatVersion),
         format_version_(format_version),
         effects_(effects),
         arbiter_(store, tables, effects) {}
@@ -29,6 +28,10 @@ class CommandExecutor {
   void execute_step(const proto::FileCommand::Step& step);
 
  private:
+  bool has_feature(CommandFeature feature) const {
+    return files::has_feature(format_version_, feature);
+  }
+
   void open_session(const SessionIdentity& identity);
   void end_session(const proto::FileCommand::EndSession& end);
   void accept_request(const proto::FileCommand::Request& logged);
@@ -92,7 +95,6 @@ class CommandExecutor {
   FileTables& tables_;
   const FileLimits& limits_;
   const proto::FileTime& time_;
-  const bool sets_loss_times_;
   const uint32_t format_version_;
   CommandEffects& effects_;
   CapabilityArbiter arbiter_;

@@ -129,7 +129,9 @@ Result<void> CommandExecutor::execute_batched_create(const Session& session,
                          plan_batched_create(store_, tables_, session, request));
   // The client cannot repeat it. The reserved IDs bound the excess, because a create that renews
   // them is subject to the limit.
-  if (format_version_ < 5) CAPFS_RETURN_IF_ERROR(check_pin_limit(session.id, plan));
+  if (!has_feature(CommandFeature::kBatchedCreatesAbovePinLimit)) {
+    CAPFS_RETURN_IF_ERROR(check_pin_limit(session.id, plan));
+  }
   tables_.sessions.find(session.id)->reserved_inode_ids.set_begin(plan.inode_id + 1);
   execute_plan({.session_id = session.id, .request = request}, plan);
   return {};

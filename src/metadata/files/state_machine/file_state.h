@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "base/units.h"
+#include "metadata/files/namespace/format_version.h"
 #include "metadata/files/namespace/namespace_store.h"
 #include "metadata/files/tables/capability_table.h"
 #include "metadata/files/tables/directory_changes.h"
@@ -17,11 +18,6 @@
 #include "protocol/session_limits.h"
 
 namespace capfs::files {
-
-// Covers commands, the saved state and the records in the store.
-inline constexpr uint32_t kFormatVersion = 5;
-// Still readable. In its commands, neither a loss nor a recovery sets a file's modification time.
-inline constexpr uint32_t kOldestFormatVersion = 2;
 
 // All replicas of a shard must use the same values, because some decide the result of commands.
 struct FileLimits {

@@ -51,7 +51,7 @@ void CommandExecutor::add_lock(const proto::FileCommand::AcquireLock& acquire) {
   }
   if (acquire.request().lock_set().reserves_inode_id()) {
     // The first inode of every shard but the root shard is reserved here.
-    if (format_version_ >= 5) store_.skip_to_shard_offset();
+    if (has_feature(CommandFeature::kShardInodeOffsets)) store_.skip_to_shard_offset();
     lock.set_reserved_inode_id(store_.reserve_inode_id());
   }
   tables_.transactions.put_lock(lock);

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstdint>
+
+namespace capfs::files {
+
+// Covers commands, the saved state and the records in the store.
+inline constexpr uint32_t kFormatVersion = 6;
+inline constexpr uint32_t kOldestFormatVersion = 2;
+
+// Each change to the result of a command, with the first format version that has it. A command is
+// executed with the features of its own version, so an old log replays to the same state.
+enum class CommandFeature : uint8_t {
+  // A lost write and a recovery set the file's modification time.
+  kLossTimes = 3,
+  // A batched create is exempt from the session's pin limit.
+  kBatchedCreatesAbovePinLimit = 5,
+  // A shard's inode IDs start at an offset that depends on the shard.
+  kShardInodeOffsets = 5,
+};
+
+constexpr bool has_feature(uint32_t format_version, CommandFeature feature) {
+  return format_version >= static_cast<uint32_t>(feature);
+}
+
+}  // namespace capfs::files
