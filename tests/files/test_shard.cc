@@ -102,10 +102,14 @@ proto::InodeReport find_subject(const proto::OperationReply& reply) {
 void TestShard::apply_step(const proto::FileCommand::Step& step, uint32_t format_version) {
   proto::FileCommand command;
   command.set_format_version(format_version);
+  if (format_version == kFormatVersion)
+    command.set_work_limit(state_.get_limits().max_command_work);
   *command.add_steps() = step;
   const std::string bytes = command.SerializeAsString();
   if (checks_each_command_) ASSERT_OK(reloaded_state_.load(reloaded_state_.save()));
+  const uint64_t initial_access_count = store_.access_count;
   const Result<CommandEffects> effects = state_.apply(bytes, wall_time_ns_);
+  max_access_count_ = std::max(max_access_count_, store_.access_count - initial_access_count);
   ASSERT_OK(effects);
   waiter_check_count_ += effects->waiter_check_count;
   ASSERT_OK(reloaded_state_.apply(bytes, wall_time_ns_));

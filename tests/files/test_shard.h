@@ -87,6 +87,8 @@ class TestShard {
     return state_.get_namespace().get_inode(inode_id);
   }
   uint64_t get_waiter_check_count() const { return waiter_check_count_; }
+  // The most records that one command has accessed.
+  uint64_t get_max_access_count() const { return max_access_count_; }
   int64_t get_wall_time_ns() const { return wall_time_ns_; }
 
  private:
@@ -100,6 +102,7 @@ class TestShard {
   bool checks_each_command_ = true;
   int64_t wall_time_ns_ = Duration(1'700'000'000s).count();
   uint64_t waiter_check_count_ = 0;
+  uint64_t max_access_count_ = 0;
 };
 
 class FileStateTest : public testing::Test {

@@ -70,10 +70,22 @@ void raise_counters(const proto::ShardCounters& counters, NamespaceStore& store,
 }
 
 void put_records(const proto::BackupRecords& records, NamespaceStore& store) {
-  for (const proto::Attributes& inode : records.inodes()) store.put_inode(inode);
+  for (proto::Attributes inode : records.inodes()) {
+    // A repeated page must not reset the sum of the uncounted segments.
+    if (const Result<proto::Attributes> restored = store.get_inode(inode.inode_id())) {
+      inode.set_allocated_bytes(restored->allocated_bytes());
+    }
+    store.put_inode(inode);
+  }
   for (const proto::BackupRecords::Segment& segment : records.segments()) {
     NamespaceStore::SegmentChange change;
     store.put_segment(segment.inode_id(), segment.segment_index(), segment.extents(), change);
+    if (!segment.is_uncounted()) continue;
+    if (Result<proto::Attributes> inode = store.get_inode(segment.inode_id())) {
+      inode->set_allocated_bytes(inode->allocated_bytes() + change.added_bytes -
+                                 change.removed_bytes);
+      store.put_inode(*inode);
+    }
   }
   for (const proto::BackupRecords::Entry& entry : records.entries()) {
     store.put_entry(entry.parent_id(), entry.entry());

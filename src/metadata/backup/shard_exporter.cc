@@ -66,20 +66,28 @@ class PageBuilder {
       if (const auto intent = intents_.find(inode.inode_id()); intent != intents_.end()) {
         add_incomplete_ranges(intent->second, inode);
       }
+      const bool has_segments = inode.allocated_bytes() > 0;
+      if (has_segments && has_detached_ranges()) inode.clear_allocated_bytes();
       count_record(*records_.add_inodes() = inode);
-      if (inode.allocated_bytes() == 0) continue;
+      if (!has_segments) continue;
       cursor_.set_next_segment_index(0);
       add_segments();
     }
   }
 
+  bool has_detached_ranges() const {
+    return store_.get_detached_totals(cursor_.inode_id()).range_count() > 0;
+  }
+
   void add_segments() {
+    const bool is_uncounted = has_detached_ranges();
     store_.scan_segments(cursor_.inode_id(), cursor_.next_segment_index(), kUnboundedEnd,
                          [&](uint64_t segment_index, const proto::ExtentPage& extents) {
                            proto::BackupRecords::Segment& segment = *records_.add_segments();
                            segment.set_inode_id(cursor_.inode_id());
                            segment.set_segment_index(segment_index);
                            *segment.mutable_extents() = extents;
+                           segment.set_is_uncounted(is_uncounted);
                            cursor_.set_next_segment_index(segment_index + 1);
                            return count_record(segment);
                          });

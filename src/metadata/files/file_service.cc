@@ -9,6 +9,7 @@
 #include "metadata/files/leader/collection_queries.h"
 #include "metadata/files/leader/name_filter_server.h"
 #include "metadata/files/leader/queries.h"
+#include "metadata/files/leader/segment_eraser.h"
 #include "metadata/files/leader/session_leader.h"
 #include "metadata/files/leader/stage_sender.h"
 #include "metadata/files/transactions/transaction_coordinator.h"
@@ -81,7 +82,9 @@ class FileService : public ReplicatedService {
     }
     metrics_.count_event(FileMetrics::Event::kWaiterCheck, effects_.waiter_check_count);
     metrics_.set_statistics(get_statistics(state_));
-    leader_.handle_effects(effects_, context_.get_loop().get_time() - start_time);
+    const Duration apply_duration = context_.get_loop().get_time() - start_time;
+    leader_.handle_effects(effects_, apply_duration);
+    if (segment_eraser_) segment_eraser_->handle_effects(effects_, apply_duration);
     if (stage_sender_) stage_sender_->handle_effects(effects_);
     if (effects_.has_transaction_change) participant_.notify_change();
   }
@@ -110,6 +113,7 @@ class FileService : public ReplicatedService {
 
   void start_leading() override {
     leader_.start_term();
+    segment_eraser_.emplace(context_.get_loop(), state_, leader_);
     stage_sender_.emplace(context_, state_, leader_);
     coordinator_.emplace(context_, state_, leader_, participant_);
     exporter_.start_term(coordinator_->get_decision_gate());
@@ -119,6 +123,7 @@ class FileService : public ReplicatedService {
     exporter_.end_term();
     coordinator_.reset();
     stage_sender_.reset();
+    segment_eraser_.reset();
     leader_.end_term();
     participant_.notify_change();
   }
@@ -321,6 +326,7 @@ class FileService : public ReplicatedService {
   Authorizer authorizer_;
   std::optional<TransactionCoordinator> coordinator_;  // While leading.
   std::optional<StageSender> stage_sender_;            // While leading.
+  std::optional<SegmentEraser> segment_eraser_;        // While leading.
   ShardAdministration administration_{context_, state_, leader_};
   ShardExporter exporter_{context_, state_, store_};
   ShardInspector inspector_{context_, state_, leader_};

@@ -155,7 +155,8 @@ class SimulatedCluster::MetadataServer final : public ReplicaLauncher {
 
   std::vector<ServiceFactory> make_factories(ReplicaProcess& entry, ShardId shard_id) {
     const auto create_files = [this, &entry, shard_id](ReplicaContext& context) {
-      std::unique_ptr<ReplicatedService> service = create_file_service(context);
+      std::unique_ptr<ReplicatedService> service =
+          files::create_service(context, options_.file_limits);
       entry.file_state = &get_file_state(*service);
       return std::make_unique<ObservedService>(std::move(service),
                                                [this, shard_id](const CommittedCommand& command) {

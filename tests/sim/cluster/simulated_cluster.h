@@ -21,6 +21,7 @@ struct ClusterOptions {
   std::optional<uint32_t> metadata_replica_count;
   Duration lease_duration = 10s;
   bool has_unlogged_grants = false;
+  files::FileLimits file_limits;
   ClientOptions client_options;
   DataServerOptions data_server_options;
   // The cluster sets config, server_index, shard_id and store_factory.

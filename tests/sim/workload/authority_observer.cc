@@ -58,6 +58,7 @@ std::string format_step(const proto::FileCommand::Step& step) {
     return fmt::format("end session_id={} is_eviction={}", step.end_session().session_id(),
                        step.end_session().is_eviction());
   }
+  if (step.has_erase_segments()) return "erase detached segments";
   if (!step.has_request()) {
     return fmt::format("transaction step_field={} ticket={}", static_cast<int>(step.step_case()),
                        step.freeze_lock().ticket() + step.release_lock().ticket() +
@@ -101,6 +102,7 @@ void AuthorityObserver::observe_command(const CommittedCommand& command) {
   const auto parsed = parse_record<proto::FileCommand>(command.bytes);
   has_other_shards_ = parsed.has_other_shards();
   has_unlogged_grants_ = parsed.has_unlogged_grants();
+  remaining_work_ = parsed.work_limit();
   for (const proto::FileCommand::Step& step : parsed.steps())
     apply_step(step, command.wall_time_ns);
   // A command without steps still advances the clock of the state.
@@ -132,13 +134,20 @@ void AuthorityObserver::apply_step(const proto::FileCommand::Step& step, int64_t
   const SessionId session_id =
       step.has_end_session() ? step.end_session().session_id() : step.request().session_id();
   const files::Session* session = state_.get_tables().sessions.find(session_id);
-  const bool is_open = session != nullptr;
+  const bool is_open = session != nullptr && !session->unfinished_end;
   const proto::SessionRequest& request = step.request().request();
   if (is_open && step.has_request()) get_session_record(session_id).has_requests = true;
   if (is_open && step.has_end_session()) {
-    expected_incomplete_ids_ = undo_unlogged_changes(session_id);
+    for (const InodeId inode_id : undo_unlogged_changes(session_id)) {
+      expected_incomplete_ids_[inode_id] = session_id;
+    }
     record_session_end(session_id);
+  } else if (session != nullptr && step.has_end_session()) {
+    recorder_.count_probe("continued ends of sessions");
+    // Its file locks last until the final step.
+    get_session_record(session_id).end = history.advance_tick();
   }
+  if (step.has_erase_segments()) recorder_.count_probe("steps that erase detached segments");
   if (is_open && request.sequence() == session->accepted_request_sequence + 1) {
     check_committed_chunks(request);
   }
@@ -165,10 +174,12 @@ void AuthorityObserver::apply_step(const proto::FileCommand::Step& step, int64_t
   command.set_has_other_shards(has_other_shards_);
   command.set_has_unlogged_grants(has_unlogged_grants_);
   command.set_format_version(files::kFormatVersion);
+  command.set_work_limit(remaining_work_);
   *command.add_steps() = step;
   const Result<files::CommandEffects> effects =
       state_.apply(command.SerializeAsString(), wall_time_ns);
   if (!effects) return recorder_.report_violation(tl::unexpected(effects.error()));
+  remaining_work_ = effects->remaining_work;
 
   if (step.has_open_session()) {
     const std::string& name = step.open_session().peer_name();
@@ -185,11 +196,15 @@ void AuthorityObserver::apply_step(const proto::FileCommand::Step& step, int64_t
   record_stage_holders();
   recorder_.report_violation(files::check_table_invariants(state_.get_tables()));
   check_unlogged_changes();
-  for (const InodeId inode_id : std::exchange(expected_incomplete_ids_, {})) {
-    if (history.get_inode(inode_id).state.get_latest().is_incomplete()) continue;
-    recorder_.report_violation(
-        make_error(ErrorCode::kCorrupt, "inode_id={} has lost a change but is complete", inode_id));
-  }
+  std::erase_if(expected_incomplete_ids_, [&](const auto& entry) {
+    const auto [inode_id, holder_id] = entry;
+    if (state_.get_tables().capabilities.find_holder(holder_id, inode_id)) return false;
+    if (!history.get_inode(inode_id).state.get_latest().is_incomplete()) {
+      recorder_.report_violation(make_error(
+          ErrorCode::kCorrupt, "inode_id={} has lost a change but is complete", inode_id));
+    }
+    return true;
+  });
   if (is_open) check_client_(get_session_record(session_id).client_index);
 }
 
@@ -426,7 +441,7 @@ void AuthorityObserver::record_entry(const EntryName& entry, InodeId inode_id) {
   // A waiting request may remove or replace the marker in the step that has added it.
   if (entry.name == kLostCreatesName &&
       history.get_inode(entry.parent_id).state.get_latest().is_incomplete()) {
-    std::erase(expected_incomplete_ids_, entry.parent_id);
+    expected_incomplete_ids_.erase(entry.parent_id);
   }
 }
 

@@ -63,10 +63,11 @@ class AuthorityObserver final : private KeyValueStore {
   files::FileState state_{*this, shard_id_};
   bool has_other_shards_ = false;
   bool has_unlogged_grants_ = false;
+  uint64_t remaining_work_ = 0;  // Of the current command.
   std::map<uint64_t, size_t> command_hashes_;
   std::map<InodeId, uint64_t> data_versions_;
-  // The inodes that lose a change in the current step.
-  std::vector<InodeId> expected_incomplete_ids_;
+  // The inodes that lose a change when the holder of an ending session is dropped.
+  std::map<InodeId, SessionId> expected_incomplete_ids_;
   // By client and inode: the last request that has had kStage, and the segments that it covered.
   std::map<std::pair<size_t, InodeId>, std::pair<files::Ticket, RangeSet>> stage_holders_;
   // By session and request sequence.

@@ -17,6 +17,9 @@ constexpr size_t kMaxQueuedStepCount = 262144;
 
 // The unit of cost is the time to apply a lookup, about 20 us.
 constexpr size_t kBytesPerCost = 128;
+constexpr uint64_t kWorkPerCost = 3 * kRecordWork;
+// The work budget of a command, in addition to that for its cost.
+constexpr uint64_t kMinCommandWork = 16 * kRecordWork;
 // The limit falls when commands are slower, for instance because RocksDB reads from the disk.
 constexpr size_t kMaxProposedCost = 16384;
 constexpr size_t kInitialProposedCost = 2048;
@@ -180,8 +183,13 @@ void ProposalQueue::add_step(SessionId requesting_session_id, const proto::FileC
       request.lookup().siblings().max_count() + request.grant_directories().inode_ids_size() +
           request.grant_directories().entries().max_count(),
       kMaxSiblingCount);
+  const size_t orphan_count = std::ranges::count_if(
+      request.release().items(),
+      [&](const auto& item) { return state_.get_namespace().is_orphan(item.inode_id()); });
+  const size_t erasure_cost = command.steps(0).erase_segments().work_limit() / kWorkPerCost;
   steps_.push_back({.requesting_session_id = requesting_session_id,
-                    .cost = 1 + (bytes.size() / kBytesPerCost) + (sibling_count / 2),
+                    .cost = 1 + (bytes.size() / kBytesPerCost) + (sibling_count / 2) +
+                            orphan_count + erasure_cost,
                     .bytes = std::move(bytes)});
   queued_bytes_ += steps_.back().get_charged_bytes();
   queued_cost_ += steps_.back().cost;
@@ -229,6 +237,13 @@ ProposalQueue::Batch ProposalQueue::build_batch(const LeaseTracker& leases,
       batch.held_step_indices.insert(batch.step_count - 1);
     }
   }
+  batch.has_full_budget = !is_full_budget_proposed_;
+  const uint64_t max_work = state_.get_limits().max_command_work;
+  proto::FileCommand trailer;
+  trailer.set_work_limit(batch.has_full_budget || batch.end_count > 0
+                             ? max_work
+                             : std::min(max_work, kMinCommandWork + (batch.cost * kWorkPerCost)));
+  trailer.AppendToString(&batch.command);
   return batch;
 }
 
@@ -247,8 +262,13 @@ void ProposalQueue::record_proposal(const Batch& batch, TimePoint now) {
     steps_.pop_front();
   }
   if (batch.has_empty_command()) return;
-  ends_.erase(ends_.begin(), ends_.begin() + static_cast<ptrdiff_t>(batch.end_count));
-  proposals_.push_back({.end_count = batch.end_count, .cost = batch.cost, .time = now});
+  const auto next_end = ends_.begin() + static_cast<ptrdiff_t>(batch.end_count);
+  proposals_.push_back({.ends = {ends_.begin(), next_end},
+                        .cost = batch.cost,
+                        .has_full_budget = batch.has_full_budget,
+                        .time = now});
+  ends_.erase(ends_.begin(), next_end);
+  is_full_budget_proposed_ |= batch.has_full_budget;
   proposed_cost_ += batch.cost;
   proposed_end_count_ += batch.end_count;
 }
@@ -257,8 +277,12 @@ void ProposalQueue::record_proposal(const Batch& batch, TimePoint now) {
 void ProposalQueue::record_application(TimePoint now, Duration apply_duration) {
   if (proposals_.empty()) return;
   proposed_cost_ -= proposals_.front().cost;
-  proposed_end_count_ -= proposals_.front().end_count;
-  if (proposals_.front().end_count == 0) {
+  proposed_end_count_ -= proposals_.front().ends.size();
+  if (proposals_.front().has_full_budget) is_full_budget_proposed_ = false;
+  for (const proto::FileCommand::EndSession& end : proposals_.front().ends) {
+    if (state_.get_tables().sessions.find(end.session_id()) != nullptr) ends_.push_back(end);
+  }
+  if (proposals_.front().ends.empty()) {
     if (applied_cost_ > kMaxProposedCost || apply_duration_ > kMaxApplyDuration) {
       applied_cost_ /= 2;
       apply_duration_ /= 2;

@@ -38,7 +38,8 @@ class ProposalQueue {
   void release_held_requests(SessionId session_id);
   void remove_session(SessionId session_id);
 
-  // Has no effect if the end of that session is already queued or proposed.
+  // Has no effect if the end of that session is already queued or proposed. The end is proposed
+  // repeatedly until the session is gone.
   void add_end_session(SessionId session_id, bool is_eviction);
   // The caller bounds these two with is_full().
   void add_open_session(const SessionIdentity& identity);
@@ -59,6 +60,7 @@ class ProposalQueue {
     std::set<size_t> held_step_indices;
     size_t end_count = 0;
     size_t cost = 0;  // Of the steps, in lookups.
+    bool has_full_budget = false;
   };
   bool can_build_batch() const { return can_propose_steps() || can_propose_end(0); }
   // Returns the oldest steps, without the requests that must be held until a renewal.
@@ -91,8 +93,9 @@ class ProposalQueue {
   };
 
   struct Proposal {
-    size_t end_count = 0;
+    std::vector<proto::FileCommand::EndSession> ends;
     size_t cost = 0;
+    bool has_full_budget = false;
     TimePoint time;
   };
 
@@ -119,6 +122,8 @@ class ProposalQueue {
   Duration apply_duration_{};
   size_t proposed_cost_ = 0;
   size_t proposed_end_count_ = 0;
+  // Apart from the ends of sessions, one command at a time has FileLimits::max_command_work.
+  bool is_full_budget_proposed_ = false;
 };
 
 }  // namespace capfs::files

@@ -168,6 +168,11 @@ void SessionLeader::handle_effects(const CommandEffects& effects, Duration apply
 
 void SessionLeader::track_session(const Session& session) {
   term_->leases.add_session(session.id);
+  if (session.unfinished_end) {
+    term_->leases.stop_renewals(session.id);
+    term_->proposals.add_end_session(session.id, session.unfinished_end->is_eviction());
+    proposals_queued_.notify_all();
+  }
   const EventStream& events = session.events;
   uint64_t& sequence = term_->timed_sequences[session.id];
   sequence = std::max(sequence, events.get_acknowledged_sequence());

@@ -154,8 +154,10 @@ Result<proto::Attributes> apply_commit(NamespaceStore& store, SessionId session_
     incomplete_ranges.remove(size, kUnboundedEnd);
     *inode.mutable_incomplete_ranges() = incomplete_ranges.serialize();
   }
-  inode.set_size(std::max(inode.size(), commit.minimum_size()));
   const proto::ByteRange& hole = commit.punched_range();
+  const uint64_t hole_end = std::min(hole.end(), inode.size());
+  uint64_t max_allocated_bytes = inode.size() - (hole_end - std::min(hole.begin(), hole_end));
+  inode.set_size(std::max(inode.size(), commit.minimum_size()));
   store.erase_segments(inode.inode_id(), divide_rounding_up(hole.begin(), kSegmentSize),
                        hole.end() / kSegmentSize, change);
   for (const auto& [index, segment] : segments) {
@@ -163,8 +165,10 @@ Result<proto::Attributes> apply_commit(NamespaceStore& store, SessionId session_
   }
   for (const proto::Extent& extent : commit.extents()) {
     inode.set_size(std::max(inode.size(), extent.offset() + extent.length()));
+    max_allocated_bytes += extent.length();
   }
   inode.set_allocated_bytes(inode.allocated_bytes() + change.added_bytes - change.removed_bytes);
+  store.limit_allocated_bytes(inode, std::min(max_allocated_bytes, inode.size()));
   if (commit.has_truncate_size() || commit.minimum_size() > 0 || commit.has_punched_range() ||
       !commit.extents().empty()) {
     inode.set_data_version(inode.data_version() + 1);

@@ -3,90 +3,26 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <boost/endian/conversion.hpp>
 #include <limits>
-#include <set>
-#include <vector>
 
-#include "base/check.h"
-#include "base/text.h"
+#include "metadata/files/namespace/record_keys.h"
 
 namespace capfs::files {
 namespace {
-
-enum class Table : char {
-  kChunks = 'c',
-  kEntries = 'e',
-  kInodes = 'i',
-  kCopysetChunks = 'l',
-  kMountLosses = 'm',
-  kOrphans = 'o',
-  kSegments = 's',
-};
 
 constexpr uint64_t kRootInodeSequence = kRootInodeId;
 // Bounds the size of an inode's record.
 constexpr int kMaxLostMountCount = 256;
 constexpr uint64_t kMaxKeyField = std::numeric_limits<uint64_t>::max();
 
-// Returns the table's byte followed by the big-endian `fields`.
-std::string make_key(Table table, std::initializer_list<uint64_t> fields) {
-  std::string key(1, static_cast<char>(table));
-  for (const uint64_t field : fields) {
-    const uint64_t encoded = boost::endian::native_to_big(field);
-    key.append(reinterpret_cast<const char*>(&encoded), sizeof(encoded));
-  }
-  return key;
-}
-
-uint64_t parse_key_field(std::string_view key, size_t field_index) {
-  const size_t offset = 1 + (field_index * sizeof(uint64_t));
-  CAPFS_CHECK(key.size() >= offset + sizeof(uint64_t), "short key={}", escape_bytes(key));
-  return boost::endian::load_big_u64(reinterpret_cast<const unsigned char*>(key.data()) + offset);
-}
-
-// Returns the lowest key above all keys that start with `prefix`.
-std::string make_prefix_end(std::string prefix) {
-  while (prefix.back() == '\xff') prefix.pop_back();
-  prefix.back() = static_cast<char>(static_cast<unsigned char>(prefix.back()) + 1);
-  return prefix;
-}
-
 std::string make_entry_key(InodeId parent_id, std::string_view name) {
   return make_key(Table::kEntries, {parent_id}).append(name);
-}
-
-template <typename Record>
-Record parse_record(std::string_view key, std::string_view value) {
-  Record record;
-  CAPFS_CHECK(record.ParseFromArray(value.data(), static_cast<int>(value.size())),
-              "the metadata store has a corrupt record at key={}", escape_bytes(key));
-  return record;
 }
 
 proto::DirectoryEntry parse_entry(std::string_view key, std::string_view value) {
   auto entry = parse_record<proto::DirectoryEntry>(key, value);
   entry.set_name(std::string(key.substr(1 + sizeof(InodeId))));
   return entry;
-}
-
-// Returns the keys of both chunk tables for each chunk of `segment`.
-std::set<std::pair<std::string, std::string>> make_chunk_keys(const proto::ExtentPage& segment) {
-  std::set<std::pair<std::string, std::string>> keys;
-  for (const proto::Extent& extent : segment.extents()) {
-    if (!extent.has_chunk()) continue;
-    const proto::ChunkId& id = extent.chunk().id();
-    keys.emplace(make_key(Table::kChunks, {id.session_id(), id.sequence()}),
-                 make_key(Table::kCopysetChunks,
-                          {extent.chunk().copyset_id(), id.session_id(), id.sequence()}));
-  }
-  return keys;
-}
-
-uint64_t sum_lengths(const proto::ExtentPage& segment) {
-  uint64_t length = 0;
-  for (const proto::Extent& extent : segment.extents()) length += extent.length();
-  return length;
 }
 
 }  // namespace
@@ -285,94 +221,6 @@ void NamespaceStore::scan_all_entries(
               [&](std::string_view key, std::string_view value) {
                 return visitor(parse_key_field(key, 0), parse_entry(key, value));
               });
-}
-
-proto::ExtentPage NamespaceStore::get_segment(InodeId inode_id, uint64_t segment_index) const {
-  const std::string key = make_key(Table::kSegments, {inode_id, segment_index});
-  return parse_record<proto::ExtentPage>(key, store_.get(key).value_or(""));
-}
-
-void NamespaceStore::scan_segments(
-    InodeId inode_id, uint64_t begin_index, uint64_t end_index,
-    const Visitor<uint64_t, const proto::ExtentPage&>& visitor) const {
-  store_.scan(make_key(Table::kSegments, {inode_id, begin_index}),
-              make_key(Table::kSegments, {inode_id, end_index}),
-              [&](std::string_view key, std::string_view value) {
-                return visitor(parse_key_field(key, 1),
-                               parse_record<proto::ExtentPage>(key, value));
-              });
-}
-
-void NamespaceStore::put_segment(InodeId inode_id, uint64_t segment_index,
-                                 const proto::ExtentPage& segment, SegmentChange& change) {
-  const proto::ExtentPage old_segment = get_segment(inode_id, segment_index);
-  change.removed_bytes += sum_lengths(old_segment);
-  change.added_bytes += sum_lengths(segment);
-
-  auto dropped_keys = make_chunk_keys(old_segment);
-  for (const auto& keys : make_chunk_keys(segment)) {
-    if (dropped_keys.erase(keys) > 0) continue;
-    store_.put(keys.first, "");
-    store_.put(keys.second, "");
-  }
-  for (const auto& keys : dropped_keys) {
-    store_.erase(keys.first);
-    store_.erase(keys.second);
-    const uint64_t sequence = parse_key_field(keys.first, 1);
-    garbage_log_.add_range(parse_key_field(keys.first, 0), sequence, sequence + 1);
-  }
-
-  const std::string key = make_key(Table::kSegments, {inode_id, segment_index});
-  if (!segment.extents().empty()) {
-    store_.put(key, segment.SerializeAsString());
-  } else if (!old_segment.extents().empty()) {
-    store_.erase(key);
-  }
-}
-
-void NamespaceStore::erase_segments(InodeId inode_id, uint64_t begin_index, uint64_t end_index,
-                                    SegmentChange& change) {
-  if (begin_index >= end_index) return;
-  std::vector<uint64_t> segment_indices;
-  scan_segments(inode_id, begin_index, end_index, [&](uint64_t index, const proto::ExtentPage&) {
-    segment_indices.push_back(index);
-    return true;
-  });
-  for (const uint64_t index : segment_indices) put_segment(inode_id, index, {}, change);
-}
-
-bool NamespaceStore::is_chunk_live(const proto::ChunkId& chunk_id) const {
-  return store_.get(make_key(Table::kChunks, {chunk_id.session_id(), chunk_id.sequence()}))
-      .has_value();
-}
-
-uint64_t NamespaceStore::count_live_chunks(SessionId session_id, uint64_t begin_sequence,
-                                           uint64_t end_sequence) const {
-  uint64_t chunk_count = 0;
-  store_.scan(make_key(Table::kChunks, {session_id, begin_sequence}),
-              make_key(Table::kChunks, {session_id, end_sequence}),
-              [&](std::string_view, std::string_view) { return ++chunk_count > 0; });
-  return chunk_count;
-}
-
-void NamespaceStore::scan_copyset_chunks(CopysetId copyset_id,
-                                         const std::optional<proto::ChunkId>& after_id,
-                                         const Visitor<const proto::ChunkId&>& visitor) const {
-  const std::string prefix = make_key(Table::kCopysetChunks, {copyset_id});
-  std::string begin = prefix;
-  if (after_id && after_id->shard_id() > shard_id_) return;
-  if (after_id && after_id->shard_id() == shard_id_) {
-    begin = make_key(Table::kCopysetChunks,
-                     {copyset_id, after_id->session_id(), after_id->sequence()}) +
-            '\0';
-  }
-  store_.scan(begin, make_prefix_end(prefix), [&](std::string_view key, std::string_view) {
-    proto::ChunkId chunk_id;
-    chunk_id.set_shard_id(shard_id_);
-    chunk_id.set_session_id(parse_key_field(key, 1));
-    chunk_id.set_sequence(parse_key_field(key, 2));
-    return visitor(chunk_id);
-  });
 }
 
 uint64_t NamespaceStore::count_records() const {

@@ -11,9 +11,16 @@
 #include "metadata/files/files.pb.h"
 #include "metadata/files/namespace/garbage_log.h"
 #include "metadata/files/namespace/namespace_view.h"
+#include "metadata/files/namespace/work_budget.h"
 #include "metadata/store/key_value_store.h"
 
 namespace capfs::files {
+
+// The segment indices in [begin, end).
+struct IndexRange {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+};
 
 // The records of one shard's namespace, laid out as in docs/formats/namespace.md. It maintains the
 // totals and the chunk index, and enforces no file system rule. A record that does not parse is a
@@ -22,6 +29,7 @@ class NamespaceStore final : public NamespaceView {
  public:
   template <typename... Arguments>
   using Visitor = std::function<bool(Arguments...)>;
+  using SegmentVisitor = Visitor<uint64_t, const proto::ExtentPage&>;
 
   NamespaceStore(KeyValueStore& store, ShardId shard_id) : store_(store), shard_id_(shard_id) {}
 
@@ -30,6 +38,9 @@ class NamespaceStore final : public NamespaceView {
   const proto::NamespaceTotals& get_totals() const { return totals_; }
   // Call whenever the content of the store was replaced.
   void restore_totals(const proto::NamespaceTotals& totals);
+
+  // That of the current command.
+  WorkBudget& get_work_budget() { return work_budget_; }
 
   // On the first call, creates the root directory if this is its shard.
   void initialize(const proto::FileTime& time);
@@ -74,17 +85,31 @@ class NamespaceStore final : public NamespaceView {
   proto::ExtentPage get_segment(InodeId inode_id, uint64_t segment_index) const;
   // Visits the nonempty segments with an index in [begin_index, end_index).
   void scan_segments(InodeId inode_id, uint64_t begin_index, uint64_t end_index,
-                     const Visitor<uint64_t, const proto::ExtentPage&>& visitor) const;
+                     const SegmentVisitor& visitor) const;
 
   struct SegmentChange {
     uint64_t removed_bytes = 0;
     uint64_t added_bytes = 0;
   };
-  // Both add their effect to `change`. Their time is proportional to the affected extents.
+  // Both add their effect to `change`. erase_segments() detaches the part of the range
+  // that exceeds the work budget.
   void put_segment(InodeId inode_id, uint64_t segment_index, const proto::ExtentPage& segment,
                    SegmentChange& change);
   void erase_segments(InodeId inode_id, uint64_t begin_index, uint64_t end_index,
                       SegmentChange& change);
+
+  // A detached range reads as a hole at once. Its records and chunks remain until they are erased
+  // or overwritten, and may count in the file's allocated_bytes until then.
+  void erase_detached_segments(WorkBudget budget);
+  // Lowers the allocated_bytes of `inode` to `max_bytes`, an upper bound of its attached extents.
+  // The caller stores `inode`.
+  void limit_allocated_bytes(proto::Attributes& inode, uint64_t max_bytes);
+  proto::DetachedTotals get_detached_totals(InodeId inode_id) const;
+  void scan_detached_ranges(InodeId first_inode_id,
+                            const Visitor<InodeId, IndexRange>& visitor) const;
+  // Also visits detached segments. Returns false if `visitor` has stopped the scan.
+  bool scan_segment_records(InodeId inode_id, IndexRange range,
+                            const SegmentVisitor& visitor) const;
 
   // Has the chunks that left the index. The caller adds those that were never committed.
   GarbageLog& get_garbage_log() { return garbage_log_; }
@@ -104,12 +129,30 @@ class NamespaceStore final : public NamespaceView {
  private:
   void replace_totals(const proto::Attributes* old_inode, const proto::Attributes* new_inode);
 
+  proto::ExtentPage get_segment_record(InodeId inode_id, uint64_t segment_index) const;
+  // Updates the chunk index, and returns the length of the old record's extents.
+  uint64_t replace_segment_record(InodeId inode_id, uint64_t segment_index,
+                                  const proto::ExtentPage& segment);
+  // Returns the first detached range that ends after `segment_index`.
+  std::optional<IndexRange> find_detached_range(InodeId inode_id, uint64_t segment_index) const;
+  void detach_range(InodeId inode_id, IndexRange range);
+  // Removes `erased`, whose old extents had `erased_bytes`, from `detached`. Returns the part of
+  // `erased_bytes` that the file's allocated_bytes includes.
+  uint64_t reattach_range(InodeId inode_id, IndexRange detached, IndexRange erased,
+                          uint64_t erased_bytes);
+  void add_detached_range(InodeId inode_id, IndexRange range, proto::DetachedTotals& totals);
+  void erase_detached_range(InodeId inode_id, IndexRange range, proto::DetachedTotals& totals);
+  void put_detached_totals(InodeId inode_id, const proto::DetachedTotals& totals);
+  // Returns the next inode with a detached range, in cyclic order. Requires that one exists.
+  InodeId advance_erasure_cursor();
+
   KeyValueStore& store_;
   ShardId shard_id_;
   proto::NamespaceTotals totals_;
   // A copy of the table, which every release of a last pin reads. Each orphan has a holder.
   absl::btree_set<InodeId> orphan_ids_;
   GarbageLog garbage_log_;
+  WorkBudget work_budget_;
 };
 
 }  // namespace capfs::files

@@ -5,19 +5,24 @@ namespace {
 
 // An uncommitted chunk separates each two ranges.
 constexpr size_t kMaxReleasedRangeCount = 65536;
-
-void announce_garbage(NamespaceStore& store, SessionId session_id, uint64_t begin, uint64_t end) {
-  if (store.count_live_chunks(session_id, begin, end) != end - begin) {
-    store.get_garbage_log().add_range(session_id, begin, end);
-  }
-}
+// For one request. Above the number of chunks in a commit.
+constexpr uint64_t kMaxCountedChunkCount = 32768;
 
 }  // namespace
 
 void release_chunks(NamespaceStore& store, Session& session, const proto::SessionRequest& request) {
+  uint64_t countable_count =
+      store.get_work_budget().has_limit() ? kMaxCountedChunkCount : UINT64_MAX;
+  const auto announce_garbage = [&](uint64_t begin, uint64_t end) {
+    if (end - begin <= countable_count) {
+      countable_count -= end - begin;
+      if (store.count_live_chunks(session.id, begin, end) == end - begin) return;
+    }
+    store.get_garbage_log().add_range(session.id, begin, end);
+  };
   RangeSet& released = session.released_chunk_sequences;
   if (request.chunk_watermark() > session.chunk_watermark) {
-    announce_garbage(store, session.id, session.chunk_watermark, request.chunk_watermark());
+    announce_garbage(session.chunk_watermark, request.chunk_watermark());
     session.chunk_watermark = request.chunk_watermark();
     released.remove(0, session.chunk_watermark);
   }
@@ -27,7 +32,7 @@ void release_chunks(NamespaceStore& store, Session& session, const proto::Sessio
         released.get_range_count() >= kMaxReleasedRangeCount) {
       continue;
     }
-    announce_garbage(store, session.id, range.begin(), range.end());
+    announce_garbage(range.begin(), range.end());
     released.add(range.begin(), range.end());
   }
 }

@@ -69,11 +69,18 @@ Result<void> FileState::apply(std::string_view command_bytes, int64_t wall_time_
   tables_.directory_changes.advance_clock(wall_time_ns);
   if (command.has_other_shards()) tables_.totals.set_has_other_shards(true);
   tables_.totals.set_has_unlogged_grants(command.has_unlogged_grants());
+  WorkBudget& budget = namespace_.get_work_budget();
+  budget = command.has_work_limit() ? WorkBudget(command.work_limit()) : WorkBudget();
   CommandExecutor executor(namespace_, tables_, limits_, time, command.format_version(), effects);
   for (const proto::FileCommand::Step& step : command.steps()) {
     if (step.has_administer()) apply_administration(step.administer(), namespace_, tables_);
+    if (step.has_erase_segments()) {
+      namespace_.erase_detached_segments(WorkBudget(step.erase_segments().work_limit()));
+      effects.has_segment_erasure = true;
+    }
     if (!tables_.totals.administration().is_restoring()) executor.execute_step(step);
   }
+  effects.remaining_work = budget.get_remaining_work();
   return {};
 }
 

@@ -25,9 +25,11 @@ struct FileLimits {
   // At either limit, a session's operations other than commits fail with kOverloaded.
   size_t max_retained_event_bytes = 32 * kMiB;
   size_t max_session_pin_count = kMaxSessionPinCount;
-  // Dropping a holder blocks every replica's loop for about 1 us, so the leader ends sessions one
-  // command at a time. A command ends at least one. See journal/shard-scale.md.
+  // The leader ends sessions one command at a time, and adds sessions to that command until they
+  // have this many holders. See journal/shard-scale.md.
   size_t max_ended_holders_per_command = 4096;
+  // The largest WorkBudget that the leader gives to a command or an EraseSegments step. Not 0.
+  uint64_t max_command_work = 8192;
 };
 
 // The replicated state that is in memory.
@@ -52,6 +54,7 @@ struct CommandEffects {
   std::set<SessionId> changed_session_ids;
   bool has_open_or_end = false;
   bool has_transaction_change = false;
+  bool has_segment_erasure = false;
   // For UnloggedHolders: the files for which a request needs a LogHolders step, those whose step
   // was applied, and the pins that were released under a scope.
   std::vector<InodeId> unlogged_inode_ids;
@@ -61,6 +64,8 @@ struct CommandEffects {
   std::vector<InodeId> staged_inode_ids;
   // The number of times that a waiting request was examined.
   uint64_t waiter_check_count = 0;
+  // The unused part of the command's work_limit.
+  uint64_t remaining_work = 0;
 };
 
 // The deterministic state machine of one shard's files: no clock, randomness or network. `store`

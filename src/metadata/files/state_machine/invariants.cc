@@ -2,7 +2,7 @@
 
 #include <sys/stat.h>
 
-#include <limits>
+#include <utility>
 
 #include "metadata/files/state_machine/capability_arbiter.h"
 #include "protocol/extent_map.h"
@@ -110,6 +110,7 @@ class NamespaceChecker {
     store_.scan_inodes([&](const proto::Attributes& inode) {
       return inodes_.emplace(inode.inode_id(), inode).second;
     });
+    check_detached_ranges();
     for (const auto& [inode_id, inode] : inodes_) {
       if (S_ISDIR(inode.mode()) && inode.link_count() > 0) check_directory(inode);
       if (S_ISREG(inode.mode())) check_segments(inode);
@@ -131,33 +132,69 @@ class NamespaceChecker {
     });
   }
 
-  void check_segments(const proto::Attributes& file) {
+  // Returns the length of the extents, which must end at or before `max_end`.
+  uint64_t check_segment(InodeId inode_id, uint64_t segment_index, const proto::ExtentPage& segment,
+                         uint64_t max_end) {
+    ++record_count_;
     uint64_t previous_end = 0;
-    uint64_t allocated_bytes = 0;
-    const auto check_segment = [&](uint64_t segment_index, const proto::ExtentPage& segment) {
-      ++record_count_;
-      std::set<ChunkKey> segment_chunks;
-      for (const proto::Extent& extent : segment.extents()) {
-        verdict_.require(validate_extent(extent) && extent.offset() >= previous_end &&
-                             extent.offset() / kSegmentSize == segment_index &&
-                             extent.offset() + extent.length() <= file.size(),
-                         "inode_id={} has an invalid extent at offset={}", file.inode_id(),
-                         extent.offset());
-        previous_end = extent.offset() + extent.length();
-        allocated_bytes += extent.length();
-        const ChunkKey key = make_chunk_key(extent.chunk().id());
-        if (!extent.has_chunk() || !segment_chunks.insert(key).second) continue;
-        verdict_.require(store_.is_chunk_live(extent.chunk().id()) &&
-                             copyset_ids_.emplace(key, extent.chunk().copyset_id()).second,
-                         "the chunk of inode_id={} at offset={} is shared or not in the index",
-                         file.inode_id(), extent.offset());
-      }
+    uint64_t byte_count = 0;
+    std::set<ChunkKey> segment_chunks;
+    for (const proto::Extent& extent : segment.extents()) {
+      verdict_.require(validate_extent(extent) && extent.offset() >= previous_end &&
+                           extent.offset() / kSegmentSize == segment_index &&
+                           extent.offset() + extent.length() <= max_end,
+                       "inode_id={} has an invalid extent at offset={}", inode_id, extent.offset());
+      previous_end = extent.offset() + extent.length();
+      byte_count += extent.length();
+      const ChunkKey key = make_chunk_key(extent.chunk().id());
+      if (!extent.has_chunk() || !segment_chunks.insert(key).second) continue;
+      verdict_.require(store_.is_chunk_live(extent.chunk().id()) &&
+                           copyset_ids_.emplace(key, extent.chunk().copyset_id()).second,
+                       "the chunk of inode_id={} at offset={} is shared or not in the index",
+                       inode_id, extent.offset());
+    }
+    return byte_count;
+  }
+
+  void check_detached_ranges() {
+    std::map<InodeId, std::vector<IndexRange>> ranges_by_inode;
+    store_.scan_detached_ranges(0, [&](InodeId inode_id, IndexRange range) {
+      ranges_by_inode[inode_id].push_back(range);
       return true;
-    };
-    store_.scan_segments(file.inode_id(), 0, std::numeric_limits<uint64_t>::max(), check_segment);
-    verdict_.require(allocated_bytes == file.allocated_bytes(),
-                     "inode_id={} has allocated_bytes={}, expected {}", file.inode_id(),
-                     file.allocated_bytes(), allocated_bytes);
+    });
+    for (const auto& entry : ranges_by_inode) {
+      const InodeId inode_id = entry.first;
+      const size_t range_count = entry.second.size();
+      record_count_ += 1 + range_count;
+      detached_range_count_ += range_count;
+      verdict_.require(store_.get_detached_totals(inode_id).range_count() == range_count,
+                       "the totals of inode_id={} differ from range_count={}", inode_id,
+                       range_count);
+      uint64_t previous_end = 0;
+      for (const IndexRange range : entry.second) {
+        verdict_.require(
+            std::exchange(previous_end, range.end) <= range.begin && range.begin < range.end,
+            "inode_id={} has an invalid detached range at begin_index={}", inode_id, range.begin);
+        store_.scan_segment_records(inode_id, range, [&](uint64_t index, const auto& segment) {
+          detached_bytes_[inode_id] += check_segment(inode_id, index, segment, kMaxFileSize);
+          return true;
+        });
+      }
+    }
+  }
+
+  void check_segments(const proto::Attributes& file) {
+    const InodeId inode_id = file.inode_id();
+    uint64_t attached_bytes = 0;
+    store_.scan_segments(inode_id, 0, kUnboundedEnd, [&](uint64_t index, const auto& segment) {
+      attached_bytes += check_segment(inode_id, index, segment, file.size());
+      return true;
+    });
+    const uint64_t allocated_bytes = attached_bytes + detached_bytes_[inode_id] -
+                                     store_.get_detached_totals(inode_id).uncounted_bytes();
+    verdict_.require(allocated_bytes == file.allocated_bytes() && allocated_bytes >= attached_bytes,
+                     "inode_id={} has allocated_bytes={}, expected {} and at least {}", inode_id,
+                     file.allocated_bytes(), allocated_bytes, attached_bytes);
   }
 
   void check_links() {
@@ -193,6 +230,8 @@ class NamespaceChecker {
     proto::NamespaceTotals expected;
     expected.set_last_inode_sequence(store_.get_totals().last_inode_sequence());
     expected.set_last_name_sequence(store_.get_totals().last_name_sequence());
+    expected.set_erasure_inode_id(store_.get_totals().erasure_inode_id());
+    expected.set_detached_range_count(detached_range_count_);
     expected.set_inode_count(inodes_.size());
     uint64_t loss_count = 0;
     for (const auto& [inode_id, inode] : inodes_) {
@@ -223,7 +262,9 @@ class NamespaceChecker {
   Verdict verdict_;
   std::map<InodeId, proto::Attributes> inodes_;
   std::map<ChunkKey, CopysetId> copyset_ids_;
-  uint64_t record_count_ = 0;  // Entries, segments and orphans.
+  std::map<InodeId, uint64_t> detached_bytes_;
+  uint64_t detached_range_count_ = 0;
+  uint64_t record_count_ = 0;  // Entries, segments, orphans, and detached ranges and totals.
 };
 
 }  // namespace

@@ -16,7 +16,8 @@ Result<void> check_table_invariants(const FileTables& tables);
 
 // Also scans the whole store.
 // - check_tree() succeeds, if this is the only shard.
-// - Segments are valid and within the file size, and the chunk index has exactly their chunks.
+// - Segments are valid, and within the file size unless detached. The chunk index has exactly
+//   their chunks.
 // - An inode without links is an orphan and is pinned. Every pinned inode exists.
 // - The totals match the records, and no record belongs to a deleted inode.
 Result<void> check_invariants(const FileState& state);

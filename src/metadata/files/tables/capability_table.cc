@@ -138,9 +138,12 @@ bool CapabilityTable::has_other_holder(InodeId inode_id, SessionId session_id,
               .empty();
 }
 
-std::vector<InodeId> CapabilityTable::list_inodes(SessionId session_id) const {
+std::vector<InodeId> CapabilityTable::list_inodes(SessionId session_id, size_t max_count) const {
   std::vector<InodeId> inode_ids;
-  for (const auto& grant : get_session_holders(session_id).grants) inode_ids.push_back(grant.first);
+  for (const auto& grant : get_session_holders(session_id).grants) {
+    if (inode_ids.size() == max_count) break;
+    inode_ids.push_back(grant.first);
+  }
   return inode_ids;
 }
 

@@ -91,7 +91,7 @@ class CapabilityTable {
   bool has_other_holder(InodeId inode_id, SessionId session_id, CapabilityBits bits) const;
 
   // The inodes that a session has pinned, in ascending order.
-  std::vector<InodeId> list_inodes(SessionId session_id) const;
+  std::vector<InodeId> list_inodes(SessionId session_id, size_t max_count = SIZE_MAX) const;
   // The event sequence and inode of each outstanding revoke and attribute query of a session.
   std::map<uint64_t, InodeId> list_outstanding_events(SessionId session_id) const;
   size_t count_holders(SessionId session_id) const;

@@ -18,6 +18,7 @@ void save_session(const Session& session, proto::SavedSession& saved) {
   saved.set_session_id(session.id);
   *saved.mutable_identity() = session.identity;
   saved.set_accepted_request_sequence(session.accepted_request_sequence);
+  if (session.unfinished_end) *saved.mutable_unfinished_end() = *session.unfinished_end;
   saved.set_chunk_watermark(session.chunk_watermark);
   *saved.mutable_released_chunk_ranges() = session.released_chunk_sequences.serialize();
   *saved.mutable_reserved_inode_ids() = session.reserved_inode_ids;
@@ -108,6 +109,7 @@ Result<void> SessionTable::load(const proto::SavedFileState& state) {
                     saved.acknowledged_event_sequence() <= std::numeric_limits<int64_t>::max();
     if (is_valid) {
       session->accepted_request_sequence = saved.accepted_request_sequence();
+      if (saved.has_unfinished_end()) session->unfinished_end = saved.unfinished_end();
       session->chunk_watermark = saved.chunk_watermark();
       session->released_chunk_sequences = RangeSet(saved.released_chunk_ranges());
       session->reserved_inode_ids = saved.reserved_inode_ids();

@@ -69,6 +69,8 @@ struct Session {
   RangeSet released_chunk_sequences;  // Those above the watermark.
   proto::InodeIdRange reserved_inode_ids;
   EventStream events;
+  // The EndSession step that has left holders. The session's requests have no effect.
+  std::optional<proto::FileCommand::EndSession> unfinished_end;
 };
 
 // The open sessions. References stay valid until remove().
