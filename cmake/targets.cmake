@@ -36,16 +36,11 @@ function(capfs_add_test name)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
-  # Linux gives a user 128 fanotify groups by default, which suffice for 64 mounts. So at most 12
-  # tests with real mounts run at once.
-  set(processor_count 1)
+  # tests/runner limits the number of real clusters, and gives them their own cores.
+  set(resource_properties)
   if(capfs_test_support IN_LIST ARGN)
-    cmake_host_system_information(RESULT core_count QUERY NUMBER_OF_LOGICAL_CORES)
-    math(EXPR processor_count "(${core_count} + 11) / 12")
+    set(resource_properties RESOURCE_GROUPS clusters:1,disk_clusters:1)
   endif()
-  # A new mount namespace keeps the mounts of concurrent tests alive after their unmount.
-  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST TEST_FILTER "-*InMountNamespace*"
-                       PROPERTIES TIMEOUT 600 LABELS ${name} PROCESSORS ${processor_count})
-  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST TEST_FILTER "*InMountNamespace*"
-                       PROPERTIES TIMEOUT 600 LABELS ${name} RUN_SERIAL TRUE)
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                       PROPERTIES TIMEOUT 600 LABELS ${name} ${resource_properties})
 endfunction()

@@ -27,7 +27,7 @@ packages=(
   # tests/formats
   xz-utils
   # Lint
-  clang-format-19 clang-tidy-19 pyflakes3 shellcheck
+  clang-format-19 clang-tidy-19 mypy pyflakes3 shellcheck
 )
 if [[ $(uname -m) == x86_64 ]]; then packages+=(libipsec-mb-dev); fi
 if [[ ${1:-} == --monitoring-tests ]]; then packages+=(chromium prometheus); fi

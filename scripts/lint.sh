@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Usage: scripts/lint.sh [FILE...]
-# Runs clang-format, clang-tidy, shellcheck and pyflakes on the named files, or on all code, tests
-# and scripts. Needs the generated headers of a build in build/. CAPFS_JOBS limits the parallelism.
+# Runs clang-format, clang-tidy, shellcheck, pyflakes and mypy on the named files, or on all code,
+# tests and scripts, and checks the direction of includes. Needs the generated headers of a build in
+# build/. CAPFS_JOBS limits the parallelism.
 set -euo pipefail
 # shellcheck source=scripts/common.sh
 source "$(dirname "$0")/common.sh"
@@ -11,7 +12,7 @@ if (($# > 0)); then
   cd "$repository_directory"
 else
   cd "$repository_directory"
-  mapfile -t files < <(find src tests scripts packaging models .ci -type f 2>/dev/null | sort)
+  mapfile -t files < <(find src tests benchmarks scripts packaging models .ci -type f 2>/dev/null | sort)
 fi
 
 select_files() { printf '%s\n' "${files[@]}" | grep -E "$1" || true; }
@@ -28,6 +29,8 @@ exit_status=0
 select_files '\.(cc|h)$' | xargs -r clang-format-19 --dry-run --Werror || exit_status=1
 select_files '\.(sh|bash)$|^\.ci/run$|/(mount\.capfs|postinst)$' | xargs -r shellcheck --external-sources || exit_status=1
 select_files '\.py$' | xargs -r pyflakes3 || exit_status=1
+select_files '^(benchmarks|scripts|tests/runner)/.*\.py$' | sed '/_test\.py$/d' |
+  xargs -r mypy --strict --no-error-summary --cache-dir build/mypy || exit_status=1
 python3 -B scripts/check_includes.py || exit_status=1
 # shellcheck disable=SC2016  # The inner shell expands $1.
 select_files '\.cc$' |

@@ -1,17 +1,10 @@
 #!/usr/bin/env bash
-# Usage: scripts/test.sh [CTEST_OPTION...]
-# Installs the dependencies, builds everything and runs the tests. CAPFS_JOBS limits the parallelism.
-# With options, it omits the scripts in tests/reproductions.
+# Usage: scripts/test.sh [--sanitizers] [--also-run PROGRAM] [CTEST_SELECTION_OPTION...]
+# Installs the dependencies, builds everything and runs the tests. CAPFS_JOBS limits the cores.
 set -euo pipefail
 # shellcheck source=scripts/common.sh
 source "$(dirname "$0")/common.sh"
 
 "$repository_directory/scripts/install-dependencies.sh" --monitoring-tests
 build_targets build "" all
-exit_status=0
-run_tests build "$@" || exit_status=$?
-if (($# == 0)); then
-  cd "$repository_directory"
-  python3 -B tests/reproductions/run_all.py --jobs "$(((job_count + 2) / 3))" || exit_status=$?
-fi
-exit "$exit_status"
+exec python3 -B "$repository_directory/tests/runner/run_tests.py" --core-count "$job_count" "$@"

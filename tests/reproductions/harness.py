@@ -218,6 +218,14 @@ class Cluster:
                     f"lowerdir={lower_directory},upperdir={upper},workdir={work}")
         return merged
 
+    def print_diagnostics(self):
+        """Prints the load average and the last warnings of each process, which include lapsed leases."""
+        print(f"load_average={os.getloadavg()[0]:.0f}")
+        for log_path in sorted(filter(Path.is_file, self.directory.glob("log/*.log"))):
+            warnings = re.findall(r"^\S+ (?:warning|error|critical) .*", log_path.read_text(errors="replace"), re.M)
+            for line in warnings[-3:]:
+                print(f"{log_path.stem}: {line[:300]}")
+
     def list_mount_points(self):
         return [path for path, _ in reversed(list_mounts()) if path.is_relative_to(self.base_directory)]
 
@@ -283,6 +291,8 @@ def run_reproduction(check_behavior, *dev_options, disk_sizes=None, has_control=
             check = ChildCall(run_check, check_behavior, cluster)
             cleanup.callback(stop_process_group, check.process_id)
             outcome = check.wait_for_outcome(timeout_seconds)
+            if not (isinstance(outcome, Result) and outcome.is_correct):
+                cluster.print_diagnostics()
     except (Exception, KeyboardInterrupt) as error:
         outcome = f"{type(error).__name__}: {error}"
     if outcome == TIMED_OUT:

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Serial: a real-time process occupies a core
+# Cores: 5, because a real-time process occupies a core
 """A slow link() does not restore an old size in the kernel.
 
 A process on mount 1 calls link() and gets no CPU time for up to 0.5 s after the reply, because a real-time process has

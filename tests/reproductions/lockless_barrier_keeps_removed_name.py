@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Serial: a real-time process occupies a core
+# Cores: 5, because a real-time process occupies a core
 """A removed name does not resolve, also on a kernel whose entry invalidation takes no directory lock.
 
 A mock gives the second mount that behaviour of Linux 6.19 to 7.1. A process there renames a to b, and gets no CPU time

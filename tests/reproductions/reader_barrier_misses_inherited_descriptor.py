@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Serial: a real-time process occupies a core
+# Cores: 5, because a real-time process occupies a core
 """The kernel's size does not grow while a thread that has inherited a descriptor is preempted inside a cached read.
 
 Such a thread could copy the padding of the old last page. Its descriptor is not in /proc/PID/fd.

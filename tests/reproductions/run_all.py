@@ -83,7 +83,7 @@ def report_script(script_path: Path) -> Verdict:
 
 
 def run_scripts(script_paths: list[Path], job_count: int) -> dict[Path, Verdict]:
-    serial_paths = [path for path in script_paths if find_marker(path, "Serial")]
+    serial_paths = [path for path in script_paths if find_marker(path, "Serial") or find_marker(path, "Cores")]
     parallel_paths = sorted((path for path in script_paths if path not in serial_paths),
                             key=lambda path: find_marker(path, "Slow") is None)
     with ThreadPoolExecutor(job_count) as executor:

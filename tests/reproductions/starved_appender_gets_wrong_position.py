@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Serial: a real-time process occupies a core
+# Cores: 5, because a real-time process occupies a core
 """The position after an append is the end of its bytes, also if the caller gets no CPU time for over 5 s.
 
 A SCHED_IDLE job on mount 1 appends to a log that mount 0 has extended. It shares a core with a busy process of nice
