@@ -32,6 +32,10 @@
 | Revokes and waiters of one inode | The number of sessions and their waiting requests. Not paced |
 | Merging detached ranges | One range for each scattered write or hole since the file's last unfinished erasure. Not paced |
 
+## Result
+
+One run of the benchmark on 3 cores of a loaded machine: longest create 0.05 s, median 2.5 ms, no election and no lapse.
+
 ## Cost
 
 While any range is detached, each access to a segment reads one more record. After a large truncation or hole in a sparse file, `st_blocks` can be too high

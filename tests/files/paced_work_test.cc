@@ -133,6 +133,29 @@ TEST_F(PacedWorkTest, RandomChangesBetweenStepsMatchModel) {
   EXPECT_EQ(list_segments(inode_id), expected);
 }
 
+TEST_F(PacedWorkTest, SessionEndsInStepsAndAcceptsNoRequestMeanwhile) {
+  create_large_file("orphan");
+  writer.execute(make_remove(kRootInodeId, "orphan"));
+  constexpr int kFileCount = 100;
+  InodeId last_id = 0;
+  for (int index = 0; index < kFileCount; ++index) {
+    last_id = writer.get_inode_id(make_create(kRootInodeId, std::to_string(index)));
+  }
+  shard.evict(writer);
+  ASSERT_FALSE(has_ended(writer));
+  writer.submit(make_commit(last_id, {make_inline_extent(0, "late")}));
+  TestSession& reader = shard.open_session();
+  const uint64_t sequence = reader.submit(make_acquire(last_id, kSharedBits));
+  EXPECT_TRUE(reader.is_waiting(sequence));
+
+  while (!has_ended(writer)) shard.evict(writer);
+  EXPECT_FALSE(reader.is_waiting(sequence));
+  EXPECT_EQ(shard.get_inode(last_id)->size(), 0);
+  EXPECT_EQ(shard.get_statistics().incomplete_file_count(), kFileCount);
+  EXPECT_EQ(shard.get_statistics().eviction_count(), 1);
+  EXPECT_EQ(finish_erasure(), 0);
+}
+
 TEST(OldCommandTest, EndsSessionInOneStep) {
   TestShard shard({.max_command_work = 1});
   TestSession& session = shard.open_session();

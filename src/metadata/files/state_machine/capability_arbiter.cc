@@ -263,7 +263,10 @@ std::vector<Waiter> CapabilityArbiter::accept_attribute_query_answer(
 void CapabilityArbiter::remove_session(SessionId session_id, const proto::FileTime* loss_time) {
   for (const Ticket ticket : tables_.waiters.list_tickets(session_id)) remove_waiter(ticket);
   const uint64_t mount_id = tables_.sessions.find(session_id)->identity.mount_id();
-  for (const InodeId inode_id : tables_.capabilities.list_inodes(session_id)) {
+  WorkBudget& budget = store_.get_work_budget();
+  for (const InodeId inode_id :
+       tables_.capabilities.list_inodes(session_id, budget.get_remaining_work())) {
+    if (budget.is_exhausted()) break;
     if (const RangeSet* intent = tables_.capabilities.find_intent(session_id, inode_id)) {
       if (Result<proto::Attributes> inode = store_.get_inode(inode_id)) {
         add_incomplete_ranges(*intent, *inode);
@@ -278,8 +281,12 @@ void CapabilityArbiter::remove_session(SessionId session_id, const proto::FileTi
       record_lost_creates(store_, tables_.transactions, inode_id);
       store_.record_loss(mount_id, inode_id);
     }
+    const bool changes_records =
+        (holder.bits & (kWrite | kCreate)) != 0 || store_.is_orphan(inode_id);
     reduce_holder(session_id, inode_id, holder, std::nullopt);
+    budget.charge_work(changes_records ? 4 * kRecordWork : kHolderWork);
   }
+  if (tables_.capabilities.count_holders(session_id) > 0) return;
   store_.get_garbage_log().add_range(session_id, tables_.sessions.find(session_id)->chunk_watermark,
                                      UINT64_MAX);
 }

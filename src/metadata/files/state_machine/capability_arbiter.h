@@ -57,7 +57,8 @@ class CapabilityArbiter {
                                                     const proto::AttributeQueryAnswer& answer);
 
   // Drops the waiters and holders of a session, and turns its intents into incomplete ranges.
-  // Those files get the modification time `loss_time`, unless that is null.
+  // Those files get the modification time `loss_time`, unless that is null. Stops when the work
+  // budget is exhausted.
   void remove_session(SessionId session_id, const proto::FileTime* loss_time);
   // Deletes the inode if it has neither a link nor a pin, and then returns true.
   bool delete_unpinned_orphan(InodeId inode_id);

@@ -91,6 +91,12 @@ void CommandExecutor::end_session(const proto::FileCommand::EndSession& end) {
   if (tables_.sessions.find(end.session_id()) == nullptr) return;
   arbiter_.remove_session(end.session_id(),
                           has_feature(CommandFeature::kLossTimes) ? &time_ : nullptr);
+  if (tables_.capabilities.count_holders(end.session_id()) > 0) {
+    tables_.sessions.find(end.session_id())->unfinished_end = end;
+    abort_transactions(end.session_id());
+    effects_.changed_session_ids.insert(end.session_id());
+    return;
+  }
   send_lock_replies(tables_.locks.remove_session(end.session_id()));
   abort_transactions(end.session_id());
   tables_.scopes.remove_session(end.session_id());
@@ -103,7 +109,7 @@ void CommandExecutor::end_session(const proto::FileCommand::EndSession& end) {
 void CommandExecutor::accept_request(const proto::FileCommand::Request& logged) {
   const Request& request = logged.request();
   Session* session = tables_.sessions.find(logged.session_id());
-  if (session == nullptr) return;
+  if (session == nullptr || session->unfinished_end) return;
   if (!is_unsequenced_lookup(request)) {
     if (request.sequence() != session->accepted_request_sequence + 1) return;
     session->accepted_request_sequence = request.sequence();
