@@ -17,3 +17,16 @@ Options for pinned pages:
 **Without BPF privileges or BTF:** The mount logs a warning. Refusing it would exclude whole kernels for one rare call pattern. Calls that the daemon sees but cannot check are refused.
 
 **Cost:** Loading an earlier version of the object took 65 ms, in one run on a shared machine.
+Three alternating runs on a loaded machine, in µs:
+
+| Call | 0.4.0 | With tracepoints |
+|---|---|---|
+| io_uring read of 4 KiB | 13,429, 15,030, 11,440 | 15, 19, 43 |
+| `pread` of 4 KiB | 14, 12, 38 | 12, 14, 35 |
+| The same beside a writable mapping | 126, 113, 157 | 27, 25, 25 |
+| The first fault of a writable mapping, which attaches the programs | 156, 222, 273 | 4,936, 7,685, 8,133 |
+| Allocating and freeing 1,000 pages of tmpfs beside that mapping | 837, 1,039, 1,337 | 955, 1,071, 1,091 |
+
+The cost for each page is below the noise. Other mounts of the machine may have had their programs attached in both columns.
+
+**Stock kernels:** Debian's 6.18.15 has the io_uring bug. Six scripts of KB1, KB45, KB191 and KB192 passed on it, with the offset -1 refused. No older kernel was run.
