@@ -1,4 +1,4 @@
-# KB326: a subtree worker that writes during a move keeps committing (open)
+# KB326: a subtree worker that writes during a move keeps committing
 
 **Found by** an independent test of the fix of KB36, run by a model.
 
@@ -7,6 +7,9 @@
 **Cause**, from reading the code. `Authorizer` checks a request when it arrives. An acquire request that arrives while the rename waits for its revoke is
 authorized, and is granted after the rename. A commit needs only that capability.
 
-**Not fixed.** A refusal of the commit would discard the worker's buffered writes. A fix must authorize a waiting request again at its grant. None was attempted.
+**Fix.** A refusal of the commit would discard the worker's buffered writes. Instead, the leader logs with each request the `moved_parent_id` that it has authorized.
+If that differs when the request runs, it fails with `kOverloaded`, and the client's repetition is authorized again.
 
-**Test.** `subtree_writer_commits_after_move.py`, an expected failure.
+**Cost.** One more record read for each such request of a subtree worker; not measured.
+
+**Test.** `subtree_writer_commits_after_move.py`.

@@ -1,4 +1,4 @@
-# KB327: a subtree worker regains a moved file once its directory is removed (open)
+# KB327: a subtree worker regains a moved file once its directory is removed
 
 **Found by** an independent test of the fix of KB36, run by a model.
 
@@ -6,7 +6,9 @@
 
 **Cause.** `Authorizer::check_inode` accepts the session's pin if the directory in `moved_parent_id` no longer exists, because it cannot tell where that directory was.
 
-**Not fixed.** A refusal would also fail the descriptors and buffered writes of a file that is renamed and removed with its directory inside the subtree.
-A fix needs a stored record of the removed directory's ancestors. None was attempted.
+**Fix.** A removed directory counts as outside the subtree.
 
-**Test.** `subtree_worker_reads_removed_file.py`, an expected failure.
+**Cost.** That also fails the descriptors and buffered writes of a file that is renamed and removed with its directory inside the subtree.
+Avoiding it needs a stored record of the removed directory's ancestors, which was not attempted.
+
+**Test.** `subtree_worker_reads_removed_file.py`.

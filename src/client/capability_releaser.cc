@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "client/write/commit.h"
 #include "protocol/limits.h"
 
 namespace capfs {
@@ -96,6 +97,8 @@ Task<bool> CapabilityReleaser::prepare_release(InodePointer inode, CapabilityBit
     inode->writes.mapped_ranges = {};
     co_await commit_all_writes(inode);
   }
+  // report_blocked_flush() may have let another client remove the name.
+  if (has_bits(inode->suspended_bits & retained_bits, kName)) inodes_.drop_bits(*inode, kName);
   inode->suspended_bits = 0;
   inode->changed.notify_all();
   if (generation != inode->session.get_generation()) co_return false;
@@ -119,17 +122,32 @@ Task<> CapabilityReleaser::commit_all_writes(InodePointer inode) {
       inode->changed.notify_all();
       report_time = loop_.get_time() + kNoSpaceReportInterval;
     } else if (loop_.get_time() >= report_time && revoked_inodes_.contains(inode->id)) {
-      proto::SessionRequest request;
-      request.mutable_report_no_space()->set_inode_id(inode->id);
-      request.mutable_report_no_space()->set_has_unreadable_source(
-          !has_error(result, ErrorCode::kNoSpace));
-      inode->session.post(std::move(request));
+      co_await report_blocked_flush(inode, has_error(result, ErrorCode::kNoSpace));
       report_time = loop_.get_time() + kNoSpaceReportInterval;
     }
     co_await sleep_for(loop_, kSpacePollInterval);
   } while (generation == inode->session.get_generation() &&
            (inode->writes.has_intent() || inode->writes.has_unanswered_truncation));
   inode->is_waiting_for_space = false;
+}
+
+Task<> CapabilityReleaser::report_blocked_flush(InodePointer inode, bool lacks_space) {
+  const uint64_t generation = inode->session.get_generation();
+  // A removal may wait behind the revoke of a reader, which retains kName.
+  if (lacks_space && !has_bits(inode->suspended_bits, kName)) {
+    inode->suspended_bits |= kName;
+    inode->invalidate_fills(kName);
+    if (has_bits(inode->held_bits, kName))
+      co_await kernel_cache_.invalidate_inode(inode->id, kName);
+    if (generation != inode->session.get_generation()) co_return;
+  }
+  proto::SessionRequest request;
+  request.mutable_report_no_space()->set_inode_id(inode->id);
+  request.mutable_report_no_space()->set_has_unreadable_source(!lacks_space);
+  request.mutable_report_no_space()->set_permits_removal(lacks_space);
+  inode->session.post(std::move(request));
+  // The reply reports the new link count, by which the flush discards unreachable writes.
+  if (lacks_space) co_await query_other_pins(inode);
 }
 
 void CapabilityReleaser::handle_revoke(uint64_t event_sequence, const proto::Revoke& revoke) {

@@ -36,6 +36,8 @@ class CapabilityReleaser {
   Task<bool> prepare_release(InodePointer inode, CapabilityBits retained_bits);
   // Resumes when the inode has no write intent, or its session has ended.
   Task<> commit_all_writes(InodePointer inode);
+  // Fails the requests that wait for the file. With `lacks_space`, its removal runs instead.
+  Task<> report_blocked_flush(InodePointer inode, bool lacks_space);
   Task<> run_revoke(InodePointer inode, uint64_t event_sequence, proto::Revoke revoke);
   Task<> release_inodes_periodically();
   Task<> prepare_full_release(InodePointer inode);

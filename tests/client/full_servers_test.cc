@@ -63,10 +63,28 @@ TEST_F(FullServersTest, OtherClientsFailAndWriterKeepsItsDataForManyLeases) {
   EXPECT_ERROR(reader.run(reader.truncate_path("/file", 0)), ErrorCode::kNoSpace);
   cluster->find_leader_host()->crash_processes();
   EXPECT_ERROR(reader.run(reader.rename_path("/file", "/other")), ErrorCode::kNoSpace);
-  EXPECT_ERROR(reader.run(reader.remove_path("/file")), ErrorCode::kNoSpace);
   EXPECT_ERROR(get_writer().run(get_writer().write_range(handle, 0, "more")), ErrorCode::kNoSpace);
   get_world().advance_time(5 * cluster->get_config().lease_duration);
   expect_data_after_space_returns();
+}
+
+TEST_F(FullServersTest, OtherClientRemovesClosedFileBehindRevokeOfReader) {
+  SimulatedClient& writer = get_writer();
+  writer.get_client().close(handle);
+  EXPECT_ERROR(read_file(get_reader(), "/file"), ErrorCode::kNoSpace);
+  EXPECT_OK(get_reader().run(get_reader().remove_path("/file")));
+  EXPECT_ERROR(writer.run(writer.stat_path("/file")), ErrorCode::kNotFound);
+  EXPECT_TRUE(get_world().run_until_complete(writer.start(writer.get_client().shut_down()), 10s));
+}
+
+TEST_F(FullServersTest, FileThatOtherClientRemovesKeepsItsDataWhileItIsOpen) {
+  SimulatedClient& writer = get_writer();
+  EXPECT_OK(get_reader().run(get_reader().remove_path("/file")));
+  EXPECT_ERROR(writer.run(writer.stat_path("/file")), ErrorCode::kNotFound);
+  set_data_disk_conditions({});
+  get_world().advance_time(15s);
+  EXPECT_OK(sync_file(writer, handle));
+  EXPECT_TRUE(has_content(writer.run(writer.read_range(handle, 0, data.size())), data));
 }
 
 TEST_F(FullServersTest, WriterRemovesFileDuringRevoke) {

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB327 (race)
 """A worker's open file is moved out of its subtree, overwritten, and removed with its directory. No fault.
 
 Correct: the worker cannot read the new content. WITHOUT_TRIGGER=1 keeps the directory.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB326 (race)
 """A file is moved out of a subtree while a worker with a subtree certificate writes to it.
 
 Correct: a worker that writes during the move cannot commit a write that starts after it.

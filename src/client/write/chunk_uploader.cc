@@ -13,6 +13,7 @@ constexpr uint64_t kMinConcurrentUploads = 6;
 constexpr Duration kSlowUploadDuration = 500ms;
 constexpr int kMaxRecipeCount = 4;
 constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kMaxNoSpaceRetryDelay = 1s;
 constexpr Duration kStallTimeout = 1s;
 // Much longer than the root shard needs to find that the data servers themselves have failed.
 constexpr Duration kIsolationTimeout = 15s;
@@ -238,6 +239,7 @@ Task<> ChunkUploader::transfer_recipe(const Upload* upload, const ChunkSlice* sl
 Task<> ChunkUploader::transfer_chunk(const Upload* upload, ChunkSlice slice) {
   ++transfer_count_;
   bool is_refused = false;
+  Duration retry_delay = kRetryDelay;
   while (upload->is_needed()) {
     const TimePoint start_time = loop_.get_time();
     const Result<proto::ChunkReference> reference =
@@ -253,7 +255,16 @@ Task<> ChunkUploader::transfer_chunk(const Upload* upload, ChunkSlice slice) {
       ++refused_chunk_count_;
       progress_.notify_all();
     }
-    co_await sleep_for(loop_, kRetryDelay);
+    // The delay ends early if another refused chunk was stored or dropped.
+    const TimePoint retry_time = loop_.get_time() + retry_delay;
+    const uint32_t refused_count = refused_chunk_count_;
+    do {
+      co_await sleep_for(loop_, kRetryDelay);
+    } while (loop_.get_time() < retry_time && upload->is_needed() &&
+             refused_chunk_count_ >= refused_count);
+    retry_delay = has_error(reference, ErrorCode::kNoSpace)
+                      ? std::min(2 * retry_delay, kMaxNoSpaceRetryDelay)
+                      : kRetryDelay;
   }
   if (is_refused) --refused_chunk_count_;
   --transfer_count_;

@@ -176,7 +176,9 @@ Task<size_t> Flusher::wait_for_step(Flush* flush, std::span<SegmentCommit> segme
     co_await uploader_.wait_for_progress();
   }
   // The space for the other segments may come only after the repair that waits for these.
-  if (uploader_.is_out_of_space() && inode.session.has_awaited_chunks()) {
+  // The commit also lets `capfs usage` count the closed file that has filled the servers.
+  if (uploader_.is_out_of_space() &&
+      (inode.session.has_awaited_chunks() || inode.handle_count == 0)) {
     durable_end = std::partition(durable_end, segments.end(), is_durable);
     if (durable_end != segments.begin()) co_return durable_end - segments.begin();
   }

@@ -142,16 +142,18 @@ Task<Result<void>> Authorizer::authorize_request(const AccessScope* scope, Sessi
 // has created, or a link in the subtree. A pin does not allow a new link, which would outlast it,
 // and allows nothing while the inode's only link is known to be outside.
 Task<Result<void>> Authorizer::check_inode(const AccessScope* scope, SessionId session_id,
-                                           InodeId inode_id, const proto::SessionRequest* request) {
+                                           InodeId inode_id, proto::SessionRequest* request) {
   CAPFS_CO_ASSIGN_OR_RETURN(const auto inode, co_await records_.read_inode(inode_id));
   if (S_ISDIR(inode.mode())) co_return co_await subtrees_.check_directory(scope->subtree, inode_id);
+  proto::SessionRequest::AuthorizedFile& file = *request->add_authorized_files();
+  file.set_inode_id(inode_id);
+  file.set_moved_parent_id(inode.moved_parent_id());
   if (!request->has_link() && state_.get_tables().capabilities.find_holder(session_id, inode_id)) {
     if (inode.moved_parent_id() == 0) co_return {};
     const Result<void> access =
         co_await subtrees_.check_directory(scope->subtree, inode.moved_parent_id());
-    if (has_error(access, ErrorCode::kOverloaded)) co_return access;
-    // With kStaleInode, the file and then its directory were removed.
-    if (!has_error(access, ErrorCode::kPermissionDenied)) co_return {};
+    // A removed directory counts as outside, because its ancestors are unknown.
+    if (access || has_error(access, ErrorCode::kOverloaded)) co_return access;
   }
   // This code makes the kernel look the path up again.
   Result<void> refusal = make_error(

@@ -42,7 +42,7 @@ class Authorizer {
   Task<Result<void>> authorize_request(const AccessScope* scope, SessionId session_id,
                                        proto::SessionRequest* request);
   Task<Result<void>> check_inode(const AccessScope* scope, SessionId session_id, InodeId inode_id,
-                                 const proto::SessionRequest* request);
+                                 proto::SessionRequest* request);
   Task<Result<Reply<proto::CheckSessionResponse>>> check_session(
       RequestContext caller, proto::CheckSessionRequest request);
   Task<Result<Reply<proto::ResolveDirectoryResponse>>> resolve_directory(

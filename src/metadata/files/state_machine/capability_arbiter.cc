@@ -45,6 +45,14 @@ bool is_claim_blocked(const FileTables& tables, SessionId session_id, Ticket tic
 
 bool CapabilityArbiter::can_run(const Waiter& waiter) const {
   return std::ranges::none_of(waiter.claims, [&](const Claim& claim) {
+    if (waiter.ticket == exemption_.ticket && claim.inode_id == exemption_.inode_id) {
+      const CapabilityTable::Filter filter{.any_bits = get_conflicting_bits(claim.access),
+                                           .excluded_session_id = waiter.session_id,
+                                           .max_count = 2};
+      return tables_.waiters.has_predecessor(claim, waiter.ticket) ||
+             tables_.capabilities.find_holders(claim.inode_id, filter) !=
+                 std::vector{exemption_.holder_id};
+    }
     return is_claim_blocked(tables_, waiter.session_id, waiter.ticket, claim);
   });
 }

@@ -28,6 +28,13 @@ class CapabilityArbiter {
 
   // Returns true if no claim of `waiter` is blocked.
   bool can_run(const Waiter& waiter) const;
+  struct Exemption {
+    Ticket ticket = 0;
+    InodeId inode_id = 0;
+    SessionId holder_id = 0;
+  };
+  // Until the next call, can_run() ignores that holder for that waiter.
+  void set_exemption(const Exemption& exemption) { exemption_ = exemption; }
   // Sends the revokes and attribute queries that are missing for the claims without a predecessor.
   void request_claims(const Waiter& waiter);
   Waiter remove_waiter(Ticket ticket);
@@ -75,6 +82,7 @@ class CapabilityArbiter {
   NamespaceStore& store_;
   FileTables& tables_;
   CommandEffects& effects_;
+  Exemption exemption_;
   std::set<Ticket> scheduled_attribute_query_tickets_;
   std::set<Ticket> scheduled_tickets_;
 };

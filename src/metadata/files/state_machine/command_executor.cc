@@ -26,6 +26,17 @@ Result<void> check_waiting_size(const Request& request) {
                     kMaxWaitingRequestBytes);
 }
 
+Result<void> check_authorized_files(const NamespaceStore& store, const Request& request) {
+  for (const Request::AuthorizedFile& file : request.authorized_files()) {
+    const Result<proto::Attributes> inode = store.get_inode(file.inode_id());
+    if (inode && inode->moved_parent_id() != file.moved_parent_id()) {
+      return make_error(ErrorCode::kOverloaded,
+                        "inode_id={} was moved after the request was authorized", file.inode_id());
+    }
+  }
+  return {};
+}
+
 bool changes_entries(const Request& request) {
   return request.has_create() || request.has_link() || request.has_remove() || request.has_rename();
 }
@@ -248,10 +259,34 @@ void CommandExecutor::fail_waiters(SessionId holder_id, const proto::NoSpaceRepo
           tables_.transactions.find_lock(ticket) != nullptr) {
         continue;
       }
+      if (report.permits_removal() &&
+          is_removal(tables_.waiters.get_waiters().at(ticket), report.inode_id())) {
+        run_removal(ticket, holder_id, report.inode_id());
+        continue;
+      }
       const Waiter waiter = arbiter_.remove_waiter(ticket);
       send_error(waiter.session_id, waiter.request.sequence(), error);
     }
   }
+}
+
+bool CommandExecutor::is_removal(const Waiter& waiter, InodeId inode_id) const {
+  const Result<proto::Attributes> inode = store_.get_inode(inode_id);
+  const Result<OperationPlan> plan = plan_operation(store_, waiter.request, time_);
+  return inode && plan && std::ranges::any_of(plan->inodes, [&](const PlannedInode& planned) {
+           return planned.attributes.inode_id() == inode_id &&
+                  planned.attributes.link_count() < inode->link_count();
+         });
+}
+
+void CommandExecutor::run_removal(Ticket ticket, SessionId holder_id, InodeId inode_id) {
+  arbiter_.set_exemption({ticket, inode_id, holder_id});
+  if (arbiter_.can_run(tables_.waiters.get_waiters().at(ticket))) {
+    const Waiter waiter = arbiter_.remove_waiter(ticket);
+    const Result<void> result = run_or_enqueue(waiter);
+    if (!result) send_error(waiter.session_id, waiter.request.sequence(), result.error());
+  }
+  arbiter_.set_exemption({});
 }
 
 void CommandExecutor::cancel_change(SessionId session_id, uint64_t request_sequence) {
@@ -276,6 +311,7 @@ void CommandExecutor::cancel_change(SessionId session_id, uint64_t request_seque
 }
 
 Result<void> CommandExecutor::run_or_enqueue(Waiter waiter) {
+  CAPFS_RETURN_IF_ERROR(check_authorized_files(store_, waiter.request));
   if (const auto directory_id =
           find_foreign_batch(tables_.capabilities, waiter.session_id, waiter.request)) {
     waiter.claims = {{*directory_id, Access::kChangeEntries}};

@@ -41,6 +41,10 @@ class CommandExecutor {
   Result<void> commit(const Session& session, const proto::SessionRequest& request);
   void answer_attribute_query(const Session& session, const proto::AttributeQueryAnswer& answer);
   void fail_waiters(SessionId holder_id, const proto::NoSpaceReport& report);
+  // Tests whether the request of `waiter` removes or replaces a link of `inode_id`.
+  bool is_removal(const Waiter& waiter, InodeId inode_id) const;
+  // Runs such a request if only `holder_id` blocks it.
+  void run_removal(Ticket ticket, SessionId holder_id, InodeId inode_id);
   // Grants a lock that waits only for the revoke of all the bits of `holder_id` on `inode_id`.
   void exempt_holder_from_lock(SessionId holder_id, InodeId inode_id);
   void cancel_change(SessionId session_id, uint64_t request_sequence);
