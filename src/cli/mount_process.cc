@@ -178,7 +178,7 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
                               locations,
                               follower,
                               metrics,
-                              options.should_wait_on_close,
+                              options.should_wait_on_close || !connection.get_mount().has_syncfs(),
                               options.min_page_cache_age,
                               resources.ring_offset_support,
                               tracepoints.get()},

@@ -22,7 +22,7 @@ struct MountProcessOptions {
   // Mounts even if the kernel cannot forward syncfs(), which then succeeds and saves nothing. For
   // unprivileged users and kernels before 6.18. See journal/mount-life-cycle.md.
   bool allows_ineffective_syncfs = false;
-  // Makes close() of a writable descriptor wait like fsync().
+  // Makes close() of a writable descriptor wait like fsync(). Implied by an ineffective syncfs().
   bool should_wait_on_close = false;
   // The value of --peers, which replaces `client_options.peer_mode`.
   std::string peer_mode_name = "auto";

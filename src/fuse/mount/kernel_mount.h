@@ -1,5 +1,6 @@
 #pragma once
 
+#include <sys/sysmacros.h>
 #include <sys/types.h>
 
 #include <filesystem>
@@ -36,6 +37,8 @@ class KernelMount {
   const std::filesystem::path& get_mount_point() const { return options_.mount_point; }
   // The `st_dev` of the files.
   dev_t get_device_number() const { return device_number_; }
+  // Whether the kernel sends FUSE_SYNCFS. Only such a mount is on a block device.
+  bool has_syncfs() const { return major(device_number_) != 0; }
   // Each process that has the FUSE descriptor must keep this one open too. See `mount_namespace_`.
   int get_namespace_descriptor() const { return mount_namespace_.get(); }
   // Returns no descriptor unless the mount point leads to this mount.
