@@ -38,6 +38,8 @@ class Job:
     pass_patterns: list[str] = field(default_factory=list)
     fail_patterns: list[str] = field(default_factory=list)
     skip_patterns: list[str] = field(default_factory=list)
+    # Set by run_job().
+    process_group_id: int | None = None
 
 
 @dataclass
@@ -68,6 +70,14 @@ def stop_process_group(process: subprocess.Popen[bytes]) -> None:
         os.killpg(process.pid, signal.SIGKILL)
 
 
+def set_job_affinity(job: Job, cores: frozenset[int]) -> None:
+    """Applies to the job's process group, and to the processes that it starts later."""
+    for process_id in map(int, filter(str.isdigit, os.listdir("/proc"))):
+        with contextlib.suppress(ProcessLookupError):
+            if os.getpgid(process_id) == job.process_group_id:
+                os.sched_setaffinity(process_id, cores)
+
+
 def run_job(job: Job, cores: frozenset[int], log_directory: Path, cancellation: Event) -> JobResult:
     """Runs `job` once, and keeps its output in `log_directory`."""
     start_time = time.monotonic()
@@ -75,8 +85,9 @@ def run_job(job: Job, cores: frozenset[int], log_directory: Path, cancellation: 
     # A pipe would remain open in child processes that are blocked on a mount.
     with log_path.open("w") as log_file:
         process = subprocess.Popen(["taskset", "--cpu-list", ",".join(map(str, sorted(cores))), *job.command],
-                                   cwd=job.working_directory, env=os.environ | {"CAPFS_JOBS": str(len(cores))},
-                                   stdin=subprocess.DEVNULL, stdout=log_file, stderr=log_file, process_group=0)
+                                   cwd=job.working_directory, stdin=subprocess.DEVNULL,
+                                   stdout=log_file, stderr=log_file, process_group=0)
+        job.process_group_id = process.pid
         exit_status = None
         while exit_status is None and not cancellation.is_set() and time.monotonic() - start_time < job.timeout_seconds:
             with contextlib.suppress(subprocess.TimeoutExpired):

@@ -2,6 +2,7 @@
 """Runs each test of build/ once. Other options select tests as in CTest. Exits 1 if a job fails."""
 import argparse
 import os
+import shlex
 import signal
 import sys
 import time
@@ -11,7 +12,7 @@ from threading import Event
 from typing import Callable, NamedTuple
 
 from ctest_jobs import list_test_jobs
-from job import Job, JobResult, Verdict, run_job
+from job import Job, JobResult, Verdict, run_job, set_job_affinity
 from report import format_summary
 from scheduler import MAX_CLUSTER_COUNT, Scheduler
 
@@ -41,9 +42,10 @@ def make_parallel_job(name: str, command: list[str]) -> Job:
     return Job(name, command, REPOSITORY_DIRECTORY, is_parallel=True, priority=float("inf"))
 
 
-def make_build_job(build: SanitizerBuild) -> Job:
-    return make_parallel_job(build.directory_name, ["bash", "-c", 'source scripts/common.sh && build_targets "$@"',
-                                                    "bash", build.directory_name, build.sanitizers, *build.targets])
+def make_sanitizer_build_job() -> Job:
+    commands = [shlex.join(["build_targets", build.directory_name, build.sanitizers, *build.targets])
+                for build in SANITIZER_BUILDS]
+    return make_parallel_job("sanitizer builds", ["bash", "-c", " && ".join(["source scripts/common.sh", *commands])])
 
 
 def run_jobs(jobs: list[Job], cores: list[int], list_dependent_jobs: Callable[[Job], list[Job]]) -> list[JobResult]:
@@ -57,6 +59,8 @@ def run_jobs(jobs: list[Job], cores: list[int], list_dependent_jobs: Callable[[J
     with ThreadPoolExecutor(len(cores) + MAX_CLUSTER_COUNT) as executor:
         try:
             while scheduler.pending_jobs or futures:
+                for job in scheduler.expand_parallel_jobs():
+                    set_job_affinity(job, scheduler.all_cores)
                 futures |= {executor.submit(run_job, job, job_cores, LOG_DIRECTORY, cancellation)
                             for job, job_cores in scheduler.start_jobs().items()}
                 finished_futures, futures = wait(futures, return_when=FIRST_COMPLETED)
@@ -87,20 +91,24 @@ def main() -> int:
     os.environ["TSAN_OPTIONS"] = f"suppressions='{REPOSITORY_DIRECTORY}/.ci/thread-sanitizer.supp'"
     LOG_DIRECTORY.mkdir(exist_ok=True)
 
-    builds = {make_build_job(build): build for build in SANITIZER_BUILDS if arguments.sanitizers}
+    cores = sorted(os.sched_getaffinity(0))[:arguments.core_count]
+    # A parallel job starts enough processes for the cores that it gets later.
+    os.environ["CAPFS_JOBS"] = str(len(cores))
+    builds = [make_sanitizer_build_job()] if arguments.sanitizers else []
 
     def list_dependent_jobs(job: Job) -> list[Job]:
-        build = builds.get(job)
-        if build is None:
+        if job not in builds:
             return []
-        return list_test_jobs(REPOSITORY_DIRECTORY / build.directory_name, build.ctest_options, f"{job.name}/")
+        return [test_job for build in SANITIZER_BUILDS
+                for test_job in list_test_jobs(REPOSITORY_DIRECTORY / build.directory_name, build.ctest_options,
+                                               f"{build.directory_name}/")]
 
     try:
         test_jobs = list_test_jobs(REPOSITORY_DIRECTORY / "build", ctest_options)
     except ValueError as error:
         parser.error(str(error))
     jobs = [*builds, *(make_parallel_job(program, [program]) for program in arguments.also_run), *test_jobs]
-    results = run_jobs(jobs, sorted(os.sched_getaffinity(0))[:arguments.core_count], list_dependent_jobs)
+    results = run_jobs(jobs, cores, list_dependent_jobs)
     print("\n".join(format_summary(results)))
     return 1 if any(result.verdict is Verdict.FAILED for result in results) else 0
 

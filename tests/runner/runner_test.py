@@ -66,6 +66,7 @@ class SchedulerTest(unittest.TestCase):
             for finished_count in range(len(jobs)):
                 if finished_count == 150:
                     scheduler.add_jobs(late_jobs)
+                scheduler.expand_parallel_jobs()
                 started_jobs += scheduler.start_jobs()
                 self.check_running_jobs(scheduler)
                 scheduler.finish_job(generator.choice(list(scheduler.running_jobs)))
@@ -76,6 +77,9 @@ class SchedulerTest(unittest.TestCase):
         scheduler = Scheduler(list(range(32)))
         scheduler.add_jobs(jobs)
         self.assertCountEqual(scheduler.start_jobs(), jobs)
+        self.assertEqual(scheduler.expand_parallel_jobs(), [])
+        scheduler.finish_job(jobs[1])
+        self.assertEqual(scheduler.expand_parallel_jobs(), jobs[:1])
 
 
 class SummaryTest(unittest.TestCase):

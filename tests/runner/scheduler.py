@@ -29,10 +29,22 @@ class Scheduler:
     def finish_job(self, job: Job) -> None:
         del self.running_jobs[job]
 
+    def list_shared_jobs(self) -> list[Job]:
+        return [job for job in [*self.pending_jobs, *self.running_jobs] if not job.private_core_count]
+
+    def get_compute_cores(self) -> frozenset[int]:
+        return self.compute_cores if any(job.resources for job in self.list_shared_jobs()) else self.all_cores
+
+    def expand_parallel_jobs(self) -> list[Job]:
+        """Returns the running jobs that now get all cores, because no job needs the reserved ones."""
+        jobs = [job for job, cores in self.running_jobs.items() if job.is_parallel and cores < self.get_compute_cores()]
+        self.running_jobs |= dict.fromkeys(jobs, self.all_cores)
+        return jobs
+
     def start_jobs(self) -> dict[Job, frozenset[int]]:
         """Returns the jobs that start now, with their cores. Jobs with private cores come last."""
-        shared_jobs = [job for job in [*self.pending_jobs, *self.running_jobs] if not job.private_core_count]
-        compute_cores = self.compute_cores if any(job.resources for job in shared_jobs) else self.all_cores
+        shared_jobs = self.list_shared_jobs()
+        compute_cores = self.get_compute_cores()
         started_jobs = {}
         for job in self.pending_jobs:
             if job.private_core_count:
