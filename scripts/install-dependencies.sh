@@ -9,7 +9,7 @@ packages=(
   clang-19 lld-19 cmake ninja-build pkgconf protobuf-compiler
   # Libraries
   libabsl-dev libboost-context1.81-dev libboost1.81-dev libcli11-dev libexpected-dev libfmt-dev
-  libbpf-dev libfuse3-dev liburing-dev libisal-dev
+  libfuse3-dev libisal-dev
   libjemalloc-dev libprotobuf-dev librocksdb-dev libspdlog-dev libssl-dev libtomlplusplus-dev
   libxxhash-dev libzstd-dev llvm-19-dev nlohmann-json3-dev prometheus-cpp-dev
   # Mounting

@@ -13,7 +13,7 @@ A lock on `/dev/fuse` tells the machine's other daemons that a mount has such pa
 
 **Tests:** `blocked_read_into_mapping_loses_data.py`, which is deterministic, `read_into_mapping_loses_data.py`, `read_into_large_mapping_loses_bytes.py` and `device_read_into_large_mapping_loses_data.py`.
 
-**Open in 0.4.0:** an `O_DIRECT` source outside capfs, with a revoke, `mmap`, `write` or `syncfs` during the call; `device_read_into_mapping_loses_data.py` shows it. The daemon gets no request for that read, nor for the `mmap`, at which the kernel removes the pages.
+**Still open:** an `O_DIRECT` source outside capfs, with a revoke, `mmap`, `write` or `syncfs` during the call; `device_read_into_mapping_loses_data.py` shows it. The daemon gets no request for that read, nor for the `mmap`, at which the kernel removes the pages.
 `POSIX_FADV_DONTNEED` respects pins, but skips mapped pages, so it cannot replace the invalidation. Hidden callers are not protected either.
 
 Further options for that remainder:
@@ -26,6 +26,3 @@ Further options for that remainder:
 | Keep a reference to each page that is written back, and compare it later | Tried outside the daemon. A pipe that had spliced 1 MiB of the mapping before its removal held the read's bytes afterwards, while the file did not |
 
 The last option needs no guess: pinning makes a page dirty, so its write-back precedes its removal. It was not built into the daemon, because nothing shows when a pin ends. The daemon would hold each written page, in pipes, until the next `fsync`.
-
-**Fix in 0.5.0:** Pins can be detected, with [tracepoints](../tracepoints.md). If a removed page is written through its pin, the daemon regains the capability, and marks that MiB and the file's mapped ranges as incomplete, before it answers an `fsync` and otherwise at a poll every 100 ms.
-Copying the removed page's bytes into the file was rejected: they could overwrite a later write. `revoke_during_device_transfer_loses_data.py` also checks that a write from a mapping damages nothing.

@@ -7,11 +7,9 @@
 #include "fuse/entries/pending_unlinks.h"
 #include "fuse/entries/system_dentry_kernel.h"
 #include "fuse/eviction_descriptors.h"
-#include "fuse/mount/ring_offset_probe.h"
 #include "fuse/nodes/mapping_tracker.h"
 #include "fuse/nodes/node_table.h"
 #include "fuse/nodes/system_node_kernel.h"
-#include "fuse/tracing/tracepoints.h"
 
 namespace capfs::fuse {
 
@@ -37,9 +35,6 @@ struct MountContext {
   Metrics& metrics;
   bool should_wait_on_close;
   Duration min_page_cache_age;
-  RingOffsetSupport ring_offset_support;
-  // Null if they cannot be loaded.
-  Tracepoints* tracepoints;
 };
 
 using HandlerTask = Task<Result<void>>;

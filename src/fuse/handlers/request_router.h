@@ -32,10 +32,7 @@ class RequestRouter final : public RequestReceiver {
   // Call before Client::shut_down(), after which no cancellation reaches a shard.
   Task<> withdraw_aborted_changes() { return interrupt_monitor_.withdraw_aborted_changes(); }
   // Call after the loop has stopped. Later requests fail on their request thread.
-  void fail_waiting_requests() {
-    tasks_.cancel_all();
-    data_.get_pinned_pages().cancel_tasks();
-  }
+  void fail_waiting_requests() { tasks_.cancel_all(); }
   // Runs `on_released` once no file is open and the daemon has closed its descriptors of the nodes.
   void start_unmount(Callback on_released) { tasks_.spawn(release_nodes(std::move(on_released))); }
 
