@@ -81,6 +81,7 @@ Task<Result<std::optional<WriteResult>>> MixedAccess::write(std::shared_ptr<Open
   CAPFS_CO_RETURN_IF_ERROR(file->check_for_lost_writes());
   proto::AcquireOperation acquire;
   acquire.set_is_exclusive(true);
+  acquire.set_fails_if_executed(true);
   proto::MixedWrite& write = *acquire.mutable_mixed_write();
   write.set_offset(request.offset);
   write.set_is_append(request.is_append);

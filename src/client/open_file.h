@@ -23,6 +23,7 @@ struct OpenFile {
   uint64_t initial_loss_count = 0;
   bool has_lost_lock = false;
   bool is_closed = false;
+  bool is_program = false;
   ReadAheadPlanner read_ahead;
   std::shared_ptr<WaitingOpen> waiting_open;  // Null unless the open has waited.
 };

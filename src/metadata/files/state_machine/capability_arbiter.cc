@@ -8,6 +8,7 @@
 #include "metadata/files/state_machine/create_batches.h"
 #include "protocol/file_time.h"
 #include "protocol/limits.h"
+#include "protocol/write_once.h"
 
 namespace capfs::files {
 namespace {
@@ -29,7 +30,7 @@ SessionId find_buffering_session(const CapabilityTable& capabilities, InodeId in
 bool is_claim_blocked(const FileTables& tables, SessionId session_id, Ticket ticket,
                       const Claim& claim) {
   const CapabilityTable& capabilities = tables.capabilities;
-  if (claim.access == Access::kAwaitUnlock) return false;
+  if (is_event_wait(claim.access)) return false;
   if (claim.access == Access::kAttributeQuery) {
     const SessionId writer_id = find_buffering_session(capabilities, claim.inode_id);
     return writer_id != 0 && writer_id != session_id;
@@ -59,8 +60,7 @@ void CapabilityArbiter::request_claims(const Waiter& waiter) {
                claim.inode_id, {.any_bits = conflicting_bits,
                                 .excluded_session_id = waiter.session_id,
                                 .excludes_revoked = true})) {
-        send_revoke(holder_id, claim.inode_id, conflicting_bits,
-                    waiter.request.get_attributes().announced_name());
+        send_revoke(holder_id, claim.inode_id, conflicting_bits, waiter.request);
       }
     }
   }
@@ -68,10 +68,12 @@ void CapabilityArbiter::request_claims(const Waiter& waiter) {
 
 void CapabilityArbiter::send_revoke(SessionId session_id, InodeId inode_id,
                                     CapabilityBits conflicting_bits,
-                                    const std::string& announced_name) {
+                                    const proto::SessionRequest& request) {
+  const std::string& announced_name = request.get_attributes().announced_name();
   Holder holder = tables_.capabilities.find_holder(session_id, inode_id).value();
   proto::SessionEvent event;
   event.mutable_revoke()->set_inode_id(inode_id);
+  event.mutable_revoke()->set_is_for_write(request.acquire().fails_if_executed());
   if (!announced_name.empty()) event.mutable_revoke()->set_announced_name(announced_name);
   event.mutable_revoke()->set_retained_bits(holder.bits & ~conflicting_bits);
   holder.revoke = {.event_sequence = send_event(session_id, std::move(event)),
@@ -105,7 +107,10 @@ Waiter CapabilityArbiter::remove_waiter(Ticket ticket) {
   scheduled_attribute_query_tickets_.erase(ticket);
   scheduled_tickets_.erase(ticket);
   for (const Claim& claim : waiter.claims) {
-    if (claim.access == Access::kChangeEntries || claim.access == Access::kAttributeQuery) continue;
+    if (claim.access == Access::kChangeEntries || claim.access == Access::kAttributeQuery ||
+        claim.access == Access::kAwaitClose) {
+      continue;
+    }
     schedule_exclusive_head(claim.inode_id);
     if (claim.access != Access::kReadData &&
         !tables_.waiters.has_predecessor({claim.inode_id, Access::kReadData}, ticket)) {
@@ -123,6 +128,10 @@ void CapabilityArbiter::schedule_exclusive_head(InodeId inode_id) {
 
 void CapabilityArbiter::schedule_unlock_waiters(InodeId inode_id) {
   insert_all(scheduled_tickets_, tables_.waiters.get_tickets({inode_id, Access::kAwaitUnlock}));
+}
+
+void CapabilityArbiter::schedule_close_waiters(InodeId inode_id) {
+  insert_all(scheduled_tickets_, tables_.waiters.get_tickets({inode_id, Access::kAwaitClose}));
 }
 
 std::optional<Ticket> CapabilityArbiter::take_scheduled_ticket() {
@@ -155,6 +164,7 @@ proto::InodeReport CapabilityArbiter::report_inode(const Session& session,
   Holder holder = tables_.capabilities.find_holder(session.id, inode_id).value_or(Holder{});
   // No name is known to be absent from an incomplete directory.
   if (!inode.incomplete_ranges().empty()) granted_bits &= ~kList;
+  if (!is_readable_by(inode, session.id)) granted_bits &= kName;
   proto::InodeReport report;
   if (includes_first_page && has_bits(granted_bits & ~holder.bits, kRead) &&
       S_ISREG(inode.mode())) {
@@ -180,7 +190,7 @@ void CapabilityArbiter::acknowledge_revoke(SessionId session_id,
     return;
   }
   std::optional<Holder> holder = old_holder;
-  holder->bits = old_holder->get_retained_bits();
+  if (!acknowledgement.is_running_program()) holder->bits = old_holder->get_retained_bits();
   holder->revoke.reset();
   if (old_holder->revoke->is_pin_released) holder.reset();
   reduce_holder(session_id, inode_id, *old_holder, holder);
@@ -217,6 +227,7 @@ void CapabilityArbiter::reduce_holder(SessionId session_id, InodeId inode_id,
   }
   tables_.capabilities.set_holder(session_id, inode_id, holder);
 
+  if (!holder) schedule_close_waiters(inode_id);
   schedule_exclusive_head(inode_id);
   const CapabilityBits lost_bits = old_holder.get_blocking_bits() & ~remaining.get_blocking_bits();
   if ((lost_bits & kWriteBits) != 0) {

@@ -33,6 +33,8 @@ class CapabilityArbiter {
   Waiter remove_waiter(Ticket ticket);
   // Schedules the waiters with a kAwaitUnlock claim on the inode. Such a claim is never blocked.
   void schedule_unlock_waiters(InodeId inode_id);
+  // The same for kAwaitClose.
+  void schedule_close_waiters(InodeId inode_id);
   // Returns the next waiter to examine. Those of a lost kBuffer come before all others, so that
   // they do not wait for the next writer; otherwise the order is by ticket.
   std::optional<Ticket> take_scheduled_ticket();
@@ -64,7 +66,7 @@ class CapabilityArbiter {
 
  private:
   void send_revoke(SessionId session_id, InodeId inode_id, CapabilityBits conflicting_bits,
-                   const std::string& announced_name);
+                   const proto::SessionRequest& request);
   void send_attribute_query(InodeId inode_id);
   // Replaces `old_holder` by a `holder` that has no additional bits, or by none.
   void reduce_holder(SessionId session_id, InodeId inode_id, const Holder& old_holder,
