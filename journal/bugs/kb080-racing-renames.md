@@ -22,3 +22,15 @@
   If a rename's lookup of its destination finds a directory that the kernel has under another name of that parent, the reply has a private node. The two inodes then differ, and the shard decides.
   The daemon reads the destination's path from the caller, because a source must keep its node, with the mounts below it. This costs a stack read for the first lookup of a renamed directory, and has the same remainder as for files
   (`racing_directory_renames_both_succeed.py`, `racing_directory_exchanges_cancel_out.py`).
+
+## The rename barrier, which replaces the inspection above
+
+A rename holds the exclusive lock of its source's directory across both lookups. So a node gets a new name only after a barrier on each directory in which it
+lost another name. The barrier starts at the revoke. It is a lookup of a random name, which takes the shared lock: an exclusive barrier would wait for the
+very lookup that needs it. After 20 ms, a file's lookup gets a placeholder node and a directory's a private node, so the kernel sends RENAME and the shard decides.
+
+**Tests:** `racing_traced_renames_both_succeed.py` and nine related scripts passed once each, on a loaded machine.
+
+**Not done:** the C++ tests, the stress tests, lint, repeated runs and a measurement of the cost.
+
+**Risks, from reading the code:** `open(O_PATH)` can keep a placeholder, and a rename's source directory can get a private node, if a barrier exceeds 20 ms.
