@@ -229,7 +229,7 @@ void Session::handle_renewal(const Address& leader_address, TimePoint send_time,
     if (!has_required_map()) listener_.request_cluster_map();
     connect_to_followers(response->session_count());
     // The streams do not need a lease, and an invalidation may be waiting for them.
-    update_streams(leader_address, send_time, *response);
+    if (!response->is_lease_only()) update_streams(leader_address, send_time, *response);
     lease_duration_ = Duration(response->lease_duration_ns());
     extend_lease(send_time - Duration(response->confirmation_age_ns()));
   } else {

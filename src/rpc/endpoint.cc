@@ -10,6 +10,7 @@
 #include <set>
 
 #include "base/check.h"
+#include "rpc/bulk_traffic_detector.h"
 #include "rpc/frame_codec.h"
 #include "rpc/memory_budget.h"
 
@@ -84,6 +85,7 @@ struct RpcEndpoint::Connection {
   std::array<CallQueue, kQueueCount> queues;
   size_t request_bytes = 0;
   uint64_t received_frame_count = 0;
+  BulkTrafficDetector traffic;  // Of an outgoing connection.
   bool is_receiving = true;
   bool is_probing = false;
   bool is_closed = false;
@@ -145,8 +147,11 @@ Task<Result<Buffer>> RpcEndpoint::call_untyped(Address address,
 bool RpcEndpoint::send(const Address& address, const google::protobuf::MessageLite& message,
                        CallOptions options) {
   const auto connection = open_connection(address, options.connection_index);
-  return connection &&
-         send_message((*connection)->id, address.channel, message, std::move(options));
+  if (!connection) return false;
+  const bool is_sent =
+      send_message((*connection)->id, address.channel, message, std::move(options));
+  (*connection)->traffic.record_bytes(loop_.get_time(), message.GetCachedSize());
+  return is_sent;
 }
 
 bool RpcEndpoint::send(ConnectionId connection_id, const google::protobuf::MessageLite& message,
@@ -185,6 +190,12 @@ void RpcEndpoint::prepare_connection(const Address& address) {
   if (!connection) return;
   send_control_frame((*connection)->id, EnvelopeKind::kPing,
                      {.priority = Priority::kDeferred, .channel = address.channel});
+}
+
+bool RpcEndpoint::has_bulk_traffic(const Address& address) const {
+  const auto entry = outgoing_connections_.find({address.get_socket_address(), 0});
+  return entry != outgoing_connections_.end() &&
+         entry->second->traffic.has_bulk_traffic(loop_.get_time());
 }
 
 std::optional<Address> RpcEndpoint::find_sender_address(const RequestContext& context) const {
@@ -269,6 +280,9 @@ void RpcEndpoint::handle_frame(ConnectionId connection_id, const PeerIdentity& p
   if (!admit_frame(*connection, peer, *envelope)) return;
   if (connection->received_frame_count++ == 0 && connection->outgoing_key) {
     reconnect_backoff_.record_success(connection->outgoing_key->first);
+  }
+  if (connection->outgoing_key) {
+    connection->traffic.record_bytes(loop_.get_time(), frame.header.size() + frame.payload.size());
   }
   Buffer body = frame.header.slice(kEnvelopeSize, frame.header.size() - kEnvelopeSize);
 

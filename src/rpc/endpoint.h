@@ -121,6 +121,10 @@ class RpcEndpoint : private TransportHandler {
   // the endpoint there lists this client.
   void prepare_connection(const Address& address);
 
+  // True if the connection to `address` with connection_index=0 has recently carried enough bytes,
+  // in either direction, to delay a kHigh frame on a slow link.
+  bool has_bulk_traffic(const Address& address) const;
+
   // Returns the address that sent the message of `context`, if this endpoint opened the connection.
   std::optional<Address> find_sender_address(const RequestContext& context) const;
 
