@@ -1,15 +1,14 @@
 #!/usr/bin/env bash
-# Usage: scripts/install-dependencies.sh [--monitoring-tests]
-# Installs the Debian 12 packages that building, testing and linting need. Does nothing if they are
-# all installed. The option adds the large packages that only tests/monitoring runs.
+# Usage: scripts/install-dependencies.sh [--monitoring-tests | --kernel-tests]
+# Installs the packages of Debian 12 or 13 that building, testing and linting need. Does nothing if
+# they are all installed. An option adds the large packages of tests/monitoring or tests/kernels.
 set -euo pipefail
 
 packages=(
   # Build tools
   clang-19 lld-19 cmake ninja-build pkgconf protobuf-compiler
   # Libraries
-  libabsl-dev libboost-context1.81-dev libboost1.81-dev libcli11-dev libexpected-dev libfmt-dev
-  libfuse3-dev libisal-dev
+  libabsl-dev libcli11-dev libexpected-dev libfmt-dev libfuse3-dev libisal-dev
   libjemalloc-dev libprotobuf-dev librocksdb-dev libspdlog-dev libssl-dev libtomlplusplus-dev
   libxxhash-dev libzstd-dev llvm-19-dev nlohmann-json3-dev prometheus-cpp-dev
   # Mounting
@@ -29,8 +28,13 @@ packages=(
   # Lint
   clang-format-19 clang-tidy-19 mypy pyflakes3 shellcheck
 )
+# The default Boost of Debian 12 is 1.74, which is too old.
+boost_version=''
+if grep -qsx VERSION_CODENAME=bookworm /etc/os-release; then boost_version=1.81; fi
+packages+=("libboost$boost_version-dev" "libboost-context$boost_version-dev")
 if [[ $(uname -m) == x86_64 ]]; then packages+=(libipsec-mb-dev); fi
 if [[ ${1:-} == --monitoring-tests ]]; then packages+=(chromium prometheus); fi
+if [[ ${1:-} == --kernel-tests ]]; then packages+=(busybox-static kmod mmdebstrap qemu-system-x86); fi
 
 if ! command -v dpkg-query >/dev/null; then
   echo "This script supports Debian only. Install the equivalents of: ${packages[*]}" >&2
