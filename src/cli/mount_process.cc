@@ -19,6 +19,7 @@
 #include "fuse/abort_barrier.h"
 #include "fuse/channel/thread_priority.h"
 #include "fuse/handlers/request_router.h"
+#include "fuse/mount/image_shutdown.h"
 #include "fuse/mount/kernel_features.h"
 #include "fuse/mount/mount_point.h"
 
@@ -180,6 +181,10 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
 
   wait_for_termination();
   spdlog::info("committing the buffered writes and unmounting");
+  const Result<void> image_result =
+      fuse::is_connected(connection.get_device()) && !connection.is_unmounted()
+          ? fuse::shut_down_images(connection.get_mount(), clone)
+          : Result<void>();
   run_task_and_wait(loop, router.withdraw_aborted_changes());
   Result<void> result = run_task_and_wait(loop, client.shut_down());
   // From now on the request threads fail every request, so that no invalidation stays blocked.
@@ -199,7 +204,7 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   if (result && connection.has_lost_watchdog()) {
     return make_error(ErrorCode::kIoError, "unmounted because the watchdog process has died");
   }
-  return result;
+  return result ? image_result : result;
 }
 
 }  // namespace

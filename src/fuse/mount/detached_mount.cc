@@ -63,6 +63,14 @@ dev_t get_loop_device_number(int index) {
 }
 
 // Creates the node `name` in `directory`, because a container's /dev gets no new devices.
+FileDescriptor open_new_node(const FileDescriptor& directory, const char* name, dev_t device_number,
+                             int flags) {
+  unlinkat(directory.get(), name, 0);
+  if (mknodat(directory.get(), name, S_IFBLK | S_IRWXU, device_number) != 0) return {};
+  return FileDescriptor(openat(directory.get(), name, flags | O_CLOEXEC));
+}
+
+// Leaves the node `name` in `directory`.
 Result<FileDescriptor> create_loop_device(const FileDescriptor& directory, const char* name) {
   constexpr int kMaxAttemptCount = 1000;
   const std::filesystem::path control_path = "/dev/loop-control";
@@ -74,11 +82,8 @@ Result<FileDescriptor> create_loop_device(const FileDescriptor& directory, const
   for (int attempt_count = 1;; ++attempt_count) {
     const int index = ioctl(control.get(), LOOP_CTL_GET_FREE);
     if (index < 0) return make_system_error(errno, "cannot allocate a loop device");
-    unlinkat(directory.get(), name, 0);
-    if (mknodat(directory.get(), name, S_IFBLK | S_IRWXU, get_loop_device_number(index)) == 0) {
-      FileDescriptor device(openat(directory.get(), name, O_RDWR | O_CLOEXEC));
-      if (device.is_open() && ioctl(device.get(), LOOP_CONFIGURE, &config) == 0) return device;
-    }
+    FileDescriptor device = open_new_node(directory, name, get_loop_device_number(index), O_RDWR);
+    if (device.is_open() && ioctl(device.get(), LOOP_CONFIGURE, &config) == 0) return device;
     // Another process may have taken the device first.
     if (errno != EBUSY || attempt_count == kMaxAttemptCount) {
       return make_system_error(errno, "cannot configure a loop device");
@@ -101,6 +106,14 @@ Result<DetachedMount> create_fuseblk_mount(const char* name, bool is_read_only) 
   Result<DetachedMount> mount = create_connected_mount("fuseblk", name, is_read_only);
   CAPFS_RETURN_IF_ERROR(check_system_call(fchdir(working_directory.get()), "fchdir", "."));
   return mount;
+}
+
+Result<FileDescriptor> open_block_device(dev_t device_number) {
+  CAPFS_ASSIGN_OR_RETURN(const FileDescriptor directory, create_mount("tmpfs", {}, 0));
+  FileDescriptor device = open_new_node(directory, "device", device_number, O_RDONLY);
+  if (device.is_open()) return device;
+  return make_system_error(errno, fmt::format("cannot open the block device {}:{}",
+                                              major(device_number), minor(device_number)));
 }
 
 Result<void> attach_mount(const DetachedMount& mount, const std::filesystem::path& path) {

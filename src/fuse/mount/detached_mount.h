@@ -20,6 +20,9 @@ Result<DetachedMount> create_fuse_mount(const char* name, bool is_read_only);
 // the working directory during the call.
 Result<DetachedMount> create_fuseblk_mount(const char* name, bool is_read_only);
 
+// Opens it read-only, through a node in a detached tmpfs.
+Result<FileDescriptor> open_block_device(dev_t device_number);
+
 // Places `mount` on top of whatever is mounted on `path`, and sends no request to that.
 Result<void> attach_mount(const DetachedMount& mount, const std::filesystem::path& path);
 
