@@ -140,10 +140,7 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   Client client(loop, *network->transport, *resources.disk, metrics, abort_barrier, config,
                 std::move(client_options), peer_network);
   abort_barrier.set_client(&client);
-  invalidator.set_page_loss_handler([&client](std::optional<InodeId> inode_id) {
-    if (inode_id) return client.record_lost_pages(*inode_id);
-    client.abandon_sessions("the watchdog has discarded dirty mapped pages");
-  });
+  invalidator.set_client(&client);
   sizes.set_capabilities({std::bind_front(&Client::get_cached_size, &client),
                           std::bind_front(&Client::hold_capability, &client),
                           std::bind_front(&Client::is_mixed, &client),
@@ -151,7 +148,8 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
                           std::bind_front(fetch_file_size, &client)});
   fuse::DirectoryFollower follower(loop, client, dentries, nodes, locations);
   invalidator.set_follower(&follower);
-  fuse::MappingTracker mappings(loop, client, kernel, invalidator.get_pages(), metrics);
+  fuse::MappingTracker mappings(loop, client, kernel, invalidator.get_pages(), metrics,
+                                [&] { invalidator.replay_spooled_pages(); });
   fuse::RequestRouter router(
       {loop, client, connection, nodes, invalidator, kernel, eviction_descriptors,
        invalidator.get_pages(), sizes, mappings, dentries, entries, unlinks, locations, follower,

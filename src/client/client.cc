@@ -503,6 +503,11 @@ void Client::release_mapped_ranges(InodeId inode_id) {
   if (inode) components_->writer.release_mapped_ranges(inode);
 }
 
+void Client::buffer_pages(InodeId inode_id, uint64_t offset, const Buffer& data) {
+  const InodePointer inode = components_->inodes.find_inode(inode_id);
+  if (inode) std::ignore = components_->writer.buffer_pages(inode, offset, data);
+}
+
 void Client::record_lost_pages(InodeId inode_id) {
   const InodePointer inode = components_->inodes.find_inode(inode_id);
   if (inode) components_->writer.record_lost_pages(inode);

@@ -79,6 +79,9 @@ struct WriteRequest {
   // Accepted during a revoke or a lapsed lease. Never extends the file, and never waits for a
   // capability: it fails with kLostWrite if the session has lost kBuffer.
   bool is_page_writeback = false;
+  // Optional, for a page write-back. Runs after the last wait. If it returns false, the write
+  // succeeds without any effect.
+  std::function<bool()> is_current = nullptr;
   // Takes the capability even in the mixed state.
   bool needs_exclusive_access = false;
   // The write fails with kBusy unless the file has this size. Implies `needs_exclusive_access`.
@@ -211,6 +214,9 @@ class Client {
   std::vector<InodeId> list_mapped_inodes() const;
   // Call when the KernelCache has no page of the file. The next commit drops the pages' intent.
   void release_mapped_ranges(InodeId inode_id);
+  // A page write-back that waits for no memory. Without kBuffer, the file's handles report the
+  // loss.
+  void buffer_pages(InodeId inode_id, uint64_t offset, const Buffer& data);
   // Call when the KernelCache has discarded dirty pages of the file, also during an invalidation.
   // All its mapped ranges fail from now on, and become incomplete with the next commit.
   void record_lost_pages(InodeId inode_id);

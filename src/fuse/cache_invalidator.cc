@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/client.h"
 #include "fuse/entries/directory_follower.h"
 #include "fuse/eviction_descriptors.h"
 #include "fuse/nodes/system_node_kernel.h"
@@ -33,7 +34,7 @@ CacheInvalidator::CacheInvalidator(EventLoop& loop, NodeKernel& kernel, NodeTabl
               .max_abandoned_call_count = SystemNodeKernel::kMaxAbandonedCallCount,
               .on_pages_removed =
                   [this](Node& node) {
-                    report_page_loss();
+                    replay_spooled_pages();
                     nodes_.update_watchdog(node);
                   },
               .max_node_count = EvictionDescriptors::get_node_limit(),
@@ -107,11 +108,33 @@ void CacheInvalidator::set_lease_deadline(ShardId shard_id, TimePoint deadline) 
   watchdog_.set_deadline(shard_id, deadline);
 }
 
-void CacheInvalidator::report_page_loss() {
-  for (const NodeId node_id : watchdog_.take_discarded_nodes()) {
-    const NodePointer node = nodes_.find_node(node_id);
-    page_loss_handler_(node ? std::optional(node->inode_id) : std::nullopt);
+void CacheInvalidator::replay_spooled_pages() {
+  // Taken first and reported last, so that no older version of a page replaces its loss.
+  std::vector<NodeId> lost_node_ids = watchdog_.take_discarded_nodes();
+  for (const SpooledPages& pages : watchdog_.get_spool().take_pages()) {
+    if (!replay_pages(pages) && std::ranges::count(lost_node_ids, pages.node_id) == 0) {
+      lost_node_ids.push_back(pages.node_id);
+    }
   }
+  for (const NodeId node_id : lost_node_ids) {
+    if (const NodePointer node = nodes_.find_node(node_id)) {
+      client_->record_lost_pages(node->inode_id);
+    } else {
+      client_->abandon_sessions("the watchdog has discarded dirty mapped pages");
+    }
+  }
+}
+
+// Returns false if the pages are lost, and the client does not know that yet.
+bool CacheInvalidator::replay_pages(const SpooledPages& pages) {
+  const NodePointer node = nodes_.find_node(pages.node_id);
+  // apply_late_zeroing() needs a caller of fallocate() that still waits for the WRITE.
+  if (!node || node->size_state.may_be_zeroed({pages.offset, pages.offset + pages.data.size()})) {
+    return false;
+  }
+  client_->buffer_pages(node->inode_id, pages.offset, pages.data);
+  invalidate_cached_attributes(*node);
+  return true;
 }
 
 // A needless invalidation would discard the reply to a waiting GETATTR.

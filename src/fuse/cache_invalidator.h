@@ -1,12 +1,14 @@
 #pragma once
 
-#include <functional>
-
 #include "client/kernel_cache.h"
 #include "fuse/entries/entry_cache.h"
 #include "fuse/nodes/node_table.h"
 #include "fuse/nodes/size_synchronizer.h"
 #include "fuse/watchdog/watchdog.h"
+
+namespace capfs {
+class Client;
+}  // namespace capfs
 
 namespace capfs::fuse {
 
@@ -38,17 +40,20 @@ class CacheInvalidator final : public KernelCache {
 
   // Set it before the loop starts.
   void set_follower(DirectoryFollower* follower) { follower_ = follower; }
-  // `handler` must turn the file's mapped ranges into incomplete ones, or those of all files if it
-  // gets nullopt. Set it before the loop starts.
-  void set_page_loss_handler(std::function<void(std::optional<InodeId>)> handler) {
-    page_loss_handler_ = std::move(handler);
+  // Set it before the loop starts.
+  void set_client(Client* client) { client_ = client; }
+  // Passes the dirty pages that the watchdog has received to the client, or reports their loss.
+  // Call it before anything that could read, change or commit the older bytes, or drop the intent
+  // of a mapping. Each invalidation ends with it.
+  void replay_spooled_pages();
+  // See PageSpool::ignore_request().
+  void ignore_spooled_request(uint64_t request_number) {
+    watchdog_.get_spool().ignore_request(request_number);
   }
-  // Runs that handler if dirty pages were discarded. Call it before anything that could read the
-  // older bytes or drop the intent of a mapping. Each invalidation ends with it.
-  void report_page_loss();
 
  private:
   void publish_node_parts();
+  bool replay_pages(const SpooledPages& pages);
   void invalidate_cached_attributes(Node& node);
   Task<> revoke_nodes(std::vector<NodePointer> nodes, CapabilityBits lost_bits);
   Task<> fail_blocking_truncations(NodePointer node);
@@ -60,7 +65,7 @@ class CacheInvalidator final : public KernelCache {
   Watchdog& watchdog_;
   const Duration call_timeout_;
   DirectoryFollower* follower_ = nullptr;
-  std::function<void(std::optional<InodeId>)> page_loss_handler_;
+  Client* client_ = nullptr;
   PageCache pages_;
   SizeSynchronizer sizes_;
 };

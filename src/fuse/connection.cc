@@ -102,9 +102,9 @@ void Connection::process_message(std::string_view message) {
   // The watchdog requeued it after this process had received it: it must not execute twice.
   if (is_resent(get_header(message))) {
     watchdog_->record_resent_request(get_header(message));
-    if (is_page_write_back(message)) watchdog_->record_discarded_pages(get_header(message).nodeid);
     if (is_metadata_change(message)) return receiver_->fail_resent_request(get_header(message));
-    return fail_request(get_device(), get_header(message), EIO);
+    // See DataHandlers::write_pages().
+    if (!is_page_write_back(message)) return fail_request(get_device(), get_header(message), EIO);
   }
   if (get_header(message).opcode == FUSE_DESTROY) has_received_destroy_ = true;
   // libfuse 3.14 lacks SYNCFS. The callback for STATFS finds the opcode in the current message.

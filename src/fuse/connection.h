@@ -41,7 +41,8 @@ class Connection {
                      const std::function<void()>& on_closed);
   void stop_threads();
 
-  // True once the watchdog has resent the request, whose caller then gets EIO.
+  // True once the watchdog has resent the request or a later one. The caller of a resent request
+  // gets EIO, unless it is a page WRITE.
   bool was_resent(const fuse_in_header& header) const;
   bool has_lost_watchdog() const { return has_lost_watchdog_; }
 

@@ -43,6 +43,22 @@ TEST_F(LostWriteTest, MappedStoreSurvivesAnEarlierLossOfItsHandle) {
   EXPECT_TRUE(has_content(read_file(get_reader(), "/file"), "store"));
 }
 
+TEST_F(LostWriteTest, SupersededPageWriteBackNeitherReplacesNewerBytesNorReportsALoss) {
+  save_file(get_writer(), "/file", "saved");
+  Client& client = get_writer().get_client();
+  const FileHandle handle = open_file(get_writer(), "/file", true);
+  ASSERT_OK(
+      get_writer().run(client.read({.handle = handle, .size = 5, .needs_exclusive_access = true})));
+  client.buffer_pages(get_writer().run(get_writer().resolve_path("/file")).value(), 0,
+                      Buffer::copy_from("newer"));
+  EXPECT_OK(get_writer().run(client.write({.handle = handle,
+                                           .data = Buffer::copy_from("older"),
+                                           .is_page_writeback = true,
+                                           .is_current = [] { return false; }})));
+  EXPECT_OK(sync_file(get_writer(), handle));
+  EXPECT_TRUE(has_content(read_file(get_reader(), "/file"), "newer"));
+}
+
 TEST_F(LostWriteTest, SyncOfAllFilesReportsALossOnceAndSavesLaterWrites) {
   Client& client = get_writer().get_client();
   client.close(lose_write_during_pause());

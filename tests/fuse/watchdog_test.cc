@@ -291,15 +291,15 @@ TEST_F(WatchdogTest, DirtyPageOfStoppedDaemonIsReportedAsLost) {
   EXPECT_EQ(writable_mapping.load(0, 3), tl::unexpected(EFAULT));
 }
 
-TEST_F(WatchdogTest, DirtyPageIsReportedAsLostIfTheDaemonContinuesWithinItsLease) {
+TEST_F(WatchdogTest, DirtyPageSurvivesIfTheDaemonContinuesWithinItsLease) {
   const FileDescriptor writer = open_file(get_path(0), O_RDWR);
   const Mapping writable_mapping(writer, kPageSize, PROT_READ | PROT_WRITE);
   ASSERT_TRUE(writable_mapping.store(0, "new"));
   ASSERT_OK(cluster.pause_process("client-0"));
   EXPECT_TRUE(wait_until([&] { return !is_page_cached(writable_mapping); }));
   ASSERT_OK(cluster.resume_process("client-0"));
-  EXPECT_EQ(read_at(reader, 0, 3), tl::unexpected(EIO));
-  EXPECT_EQ(read_at(open_file(get_path(1), O_RDONLY), 0, 3), tl::unexpected(EIO));
+  EXPECT_EQ(read_at(reader, 0, 3), "new");
+  EXPECT_EQ(read_at(open_file(get_path(1), O_RDONLY), 0, 3), "new");
 }
 
 TEST_F(WatchdogTest, KilledDaemonServesNoPageAndRestartReplacesTheDeadMount) {

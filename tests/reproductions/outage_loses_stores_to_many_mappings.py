@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB114 (race)
 # Serial: the pages must be removed within a fraction of the lease
 """All metadata servers pause for 12 s after one process has stored one page to each of many small mapped files.
 

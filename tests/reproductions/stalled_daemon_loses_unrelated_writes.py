@@ -5,20 +5,14 @@ The daemon is stopped while one file has a dirty mapped page and another a buffe
 watchdog has removed the page, at 80% of the lease.
 Correct: fsync of the other file succeeds. WITHOUT_TRIGGER=1 only loads from the page.
 """
-import ctypes
 import mmap
 import os
 import signal
 
-from harness import LIBC, Cluster, Result, compare_values, get_outcome, require_condition, run_reproduction, wait_until
+from harness import Cluster, Result, compare_values, get_outcome, require_condition, run_reproduction, wait_until
+from support_clients import has_cached_page
 
 HAS_TRIGGER = os.environ.get("WITHOUT_TRIGGER") != "1"
-
-
-def is_page_cached(mapping: mmap.mmap) -> bool:
-    residency = ctypes.c_ubyte()
-    LIBC.mincore(ctypes.byref(ctypes.c_char.from_buffer(mapping)), ctypes.c_size_t(1), ctypes.byref(residency))
-    return bool(residency.value & 1)
 
 
 def check_behavior(cluster: Cluster) -> Result:
@@ -32,7 +26,7 @@ def check_behavior(cluster: Cluster) -> Result:
     os.write(log, b"record")
     cluster.send_signal("client-0", signal.SIGSTOP)
     try:
-        require_condition(wait_until(lambda: not is_page_cached(mapping), 60), "the watchdog has not removed the page")
+        require_condition(wait_until(lambda: not has_cached_page(mapping), 60), "the watchdog has not removed the page")
     finally:
         cluster.send_signal("client-0", signal.SIGCONT)
     get_outcome(os.fsync, descriptor)

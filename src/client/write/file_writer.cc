@@ -205,28 +205,30 @@ Task<Result<WriteResult>> FileWriter::write_back_page(std::shared_ptr<OpenFile> 
     inode->writes.has_recent_writeback |= !uploader_.is_stalled();
     co_await memory_.wait_for_release(kMemoryPollInterval);
   }
-  // A newer version of the page may be lost, and these bytes must not replace that record.
-  if (const Result<void> check = co_await check_not_cancelled(); !check) {
-    record_lost_pages(inode);
-    co_return tl::unexpected(check.error());
+  if (!request.is_current || request.is_current()) {
+    CAPFS_CO_RETURN_IF_ERROR(buffer_pages(inode, request.offset, request.data));
   }
+  co_return WriteResult{request.offset, inode->get_reported_size()};
+}
+
+Result<void> FileWriter::buffer_pages(const InodePointer& inode, uint64_t offset,
+                                      const Buffer& data) {
   // The store has already returned, so earlier losses of the handle must not discard it too.
   if (!has_bits(inode->held_bits, kExclusiveBits)) {
     ++inode->loss_count;
-    co_return make_error(ErrorCode::kLostWrite,
-                         "page write-back at offset={} of inode_id={} without kBuffer",
-                         request.offset, inode->id);
+    return make_error(ErrorCode::kLostWrite,
+                      "page write-back at offset={} of inode_id={} without kBuffer", offset,
+                      inode->id);
   }
   inode->writes.has_recent_writeback = true;
   const uint64_t file_size = inode->get_size();
-  if (request.offset < file_size) {
-    const uint64_t size = std::min<uint64_t>(request.data.size(), file_size - request.offset);
-    buffer_write(inode, request.offset, request.data.slice(0, size));
+  if (offset < file_size) {
+    buffer_write(inode, offset, data.slice(0, std::min<uint64_t>(data.size(), file_size - offset)));
   }
   if (is_memory_exhausted() && overflowed_inode_ids_.insert(inode->id).second) {
     tasks_.spawn(stop_mapped_writes(inode));
   }
-  co_return WriteResult{request.offset, inode->get_reported_size()};
+  return {};
 }
 
 // Only without kBuffer does a store to a cached page cause a fault, which can be refused.

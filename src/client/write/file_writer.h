@@ -46,6 +46,8 @@ class FileWriter {
   std::vector<InodePointer> list_written_files() const;
   // The latest cached files that had no extent when their writes ended. Some may appear twice.
   std::vector<InodePointer> list_recent_empty_files() const;
+  // See Client::buffer_pages().
+  Result<void> buffer_pages(const InodePointer& inode, uint64_t offset, const Buffer& data);
   // See Client::record_lost_pages().
   void record_lost_pages(const InodePointer& inode);
   // Later writes fail, except page write-back.

@@ -93,6 +93,11 @@ void fail_request(int device, const fuse_in_header& header, int error_number) {
   send_message(device, header.unique, -error_number);
 }
 
+void confirm_write(int device, std::string_view message) {
+  fuse_write_out body{.size = get_transfer_size(message)};
+  send_message(device, get_header(message).unique, 0, {&body, sizeof(body)});
+}
+
 void send_discarded_attributes(int device, const fuse_in_header& header) {
   invalidate_node_attributes(device, header.nodeid);
   fuse_attr_out body{.attr = {.mode = S_IFDIR}};

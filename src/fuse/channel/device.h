@@ -61,6 +61,8 @@ bool is_resent(const fuse_in_header& header);
 uint64_t get_request_number(const fuse_in_header& header);
 // Has no effect on a request that takes no reply. A LOOKUP gets EINTR in place of EIO.
 void fail_request(int device, const fuse_in_header& header, int error_number);
+// Reports that the whole WRITE in `message` has succeeded.
+void confirm_write(int device, std::string_view message);
 // Answers the GETATTR of a directory with attributes that the kernel discards.
 void send_discarded_attributes(int device, const fuse_in_header& header);
 

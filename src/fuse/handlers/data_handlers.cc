@@ -247,6 +247,15 @@ HandlerTask DataHandlers::write_pages(Request* request, NodePointer node, WriteR
   const size_t size = write.data.size();
   mapped_buffers_.observe_write_back(node->id, make_page_range(write.offset, size));
   co_await apply_late_zeroing(&context_, node, &write);
+  // Another copy of a resent request may have been answered, and followed by newer bytes. The
+  // kernel takes only one reply, so a successful one proves that this has not happened.
+  write.is_current = [&] {
+    const fuse_in_header& header = request->get_header();
+    if (!context_.connection.was_resent(header)) return true;
+    if (!request->reply(fuse_reply_write, size)) return false;
+    context_.invalidator.ignore_spooled_request(get_request_number(header));
+    return true;
+  };
   CAPFS_CO_RETURN_IF_ERROR(co_await context_.client.write(std::move(write)));
   context_.invalidator.invalidate_attributes(node->inode_id);
   request->reply(fuse_reply_write, size);

@@ -267,7 +267,7 @@ void HandleHandlers::release_file(NodeId node_id, FileHandle handle) {
     count_handle(*node, entry.mapped(), -1);
     context_.sizes.observe_release(node);
   }
-  context_.invalidator.report_page_loss();
+  context_.invalidator.replay_spooled_pages();
   context_.client.close(handle);
 }
 

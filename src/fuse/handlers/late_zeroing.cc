@@ -44,11 +44,6 @@ CallerState inspect_caller(uint32_t thread_id, InodeId inode_id) {
               : CallStage::kAtWholePage};
 }
 
-bool may_be_zeroed(const Node& node, PageRange bytes) {
-  const auto& call = node.size_state.answered_call;
-  return call && !call->assigns_size && call->zeroed_bytes.overlaps(bytes);
-}
-
 // Returns kRunning only after `timeout`.
 Task<CallStage> wait_for_caller(const MountContext* context, NodePointer node, uint32_t thread_id,
                                 PageRange bytes, Duration timeout) {
@@ -59,7 +54,8 @@ Task<CallStage> wait_for_caller(const MountContext* context, NodePointer node, u
         co_await run_offloaded(context->loop, WorkKind::kCompute,
                                std::bind_front(inspect_caller, thread_id, node->inode_id));
     if (!first_cpu_time) first_cpu_time = caller.cpu_time;
-    if (!may_be_zeroed(*node, bytes) || caller.cpu_time - *first_cpu_time > kMaxCallCpuTime) {
+    if (!node->size_state.may_be_zeroed(bytes) ||
+        caller.cpu_time - *first_cpu_time > kMaxCallCpuTime) {
       co_return CallStage::kReturned;
     }
     if (caller.stage != CallStage::kRunning) co_return caller.stage;
@@ -81,7 +77,8 @@ Task<> apply_late_zeroing(const MountContext* context, NodePointer node, WriteRe
   const PageRange bytes{write->offset, write->offset + write->data.size()};
   const PageRange pages = make_page_range(write->offset, write->data.size());
   const std::optional<AnsweredCall> call = node->size_state.answered_call;
-  if (!call || !may_be_zeroed(*node, bytes) || !can_read_stack(call->thread_id)) co_return;
+  if (!call || !node->size_state.may_be_zeroed(bytes) || !can_read_stack(call->thread_id))
+    co_return;
   PageRange hole = call->zeroed_bytes;
   const PageRange first_page = make_page_range(hole.begin, 1);
   CallStage stage =

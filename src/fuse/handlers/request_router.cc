@@ -39,7 +39,7 @@ Task<> RequestRouter::run_handler(Request request, Interruption interruption,
                                                                    Parameters...),
                                   Parameters... arguments) {
   request_counter_.Increment();
-  context_.invalidator.report_page_loss();
+  context_.invalidator.replay_spooled_pages();
   const NodePointer node = context_.nodes.find_node(request.get_header().nodeid);
   if (!node) co_return request.reply_status(ESTALE);
   if (context_.dentries.answer_own_request(request, *node, context_.sizes)) co_return;

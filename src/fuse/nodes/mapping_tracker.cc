@@ -17,11 +17,12 @@ TimePoint get_check_time(const EventLoop& loop, const Node& node) {
 }  // namespace
 
 MappingTracker::MappingTracker(EventLoop& loop, Client& client, SystemNodeKernel& kernel,
-                               PageCache& pages, Metrics& metrics)
+                               PageCache& pages, Metrics& metrics, std::function<void()> on_poll)
     : loop_(loop),
       client_(client),
       kernel_(kernel),
       pages_(pages),
+      on_poll_(std::move(on_poll)),
       node_gauge_(metrics.add_gauge("capfs_fuse_mapped_files",
                                     "Files with pages that a writable mapping may change")) {}
 
@@ -57,6 +58,7 @@ Task<> MappingTracker::release_pages(NodePointer node) {
 Task<> MappingTracker::check_idle_nodes() {
   while (!tracked_nodes_.empty()) {
     co_await sleep_for(loop_, kPollInterval);
+    on_poll_();
     for (auto entry = tracked_nodes_.begin(); entry != tracked_nodes_.end();) {
       TrackedNode& tracked = entry->second;
       const NodePointer node = tracked.node.lock();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "client/client.h"
@@ -15,8 +16,9 @@ namespace capfs::fuse {
 // invalidation has removed it. /proc only decides when to invalidate. See journal/mapped-pages.md.
 class MappingTracker {
  public:
+  // `on_poll` runs periodically while any page may have stores.
   MappingTracker(EventLoop& loop, Client& client, SystemNodeKernel& kernel, PageCache& pages,
-                 Metrics& metrics);
+                 Metrics& metrics, std::function<void()> on_poll);
 
   // Call before the client reads pages of a writable node, and when it has returned them.
   void track_node(const NodePointer& node, uint32_t reader_id);
@@ -38,6 +40,7 @@ class MappingTracker {
   Client& client_;
   SystemNodeKernel& kernel_;
   PageCache& pages_;
+  const std::function<void()> on_poll_;
   Gauge& node_gauge_;
   std::map<NodeId, TrackedNode> tracked_nodes_;
   TaskScope tasks_;

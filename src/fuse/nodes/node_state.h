@@ -123,6 +123,11 @@ struct SizeState {
   bool may_have_loaded(uint64_t value) const {
     return value == size || replaced_sizes.contains(value);
   }
+  // True if the kernel may still zero some of `bytes` for the answered fallocate().
+  bool may_be_zeroed(PageRange bytes) const {
+    return answered_call && !answered_call->assigns_size &&
+           answered_call->zeroed_bytes.overlaps(bytes);
+  }
   // Call when no writer has the inode lock, or its holder loads i_size no more.
   void discard_replaced_sizes() {
     if (relation == SizeRelation::kEqual) replaced_sizes.clear();

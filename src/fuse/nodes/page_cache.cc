@@ -24,7 +24,7 @@ namespace {
 // The fixed cost of invalidating a node, in the unit of the page budget.
 constexpr uint64_t kNodeCostBytes = 256 * kKiB;
 // The pages of a writable node must be gone after a tenth of the lease instead of a fifth, because
-// the watchdog then starts to discard the dirty ones.
+// the watchdog then starts to fail page reads.
 constexpr uint64_t kWritablePageCostFactor = 2;
 // The first page READ of a node costs about as much as three direct ones.
 constexpr uint32_t kMinOpenCount = 3;

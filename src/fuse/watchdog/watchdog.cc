@@ -13,6 +13,13 @@
 #include "fuse/watchdog/watchdog_process.h"
 
 namespace capfs::fuse {
+namespace {
+
+// Above all writable pages of a mount with the default lease, even if its dirty pages have no
+// limit.
+constexpr uint64_t kSpoolCapacityBytes = kGiB;
+
+}  // namespace
 
 Result<std::unique_ptr<Watchdog>> Watchdog::start(int device, const KernelMount& mount,
                                                   const ReadGate* gate, MountLock lock,
@@ -30,6 +37,8 @@ Result<std::unique_ptr<Watchdog>> Watchdog::start(int device, const KernelMount&
   for (ShardId shard_id = 0; shard_id < shard_count; ++shard_id) {
     watchdog->set_deadline(shard_id, TimePoint::max());
   }
+  CAPFS_ASSIGN_OR_RETURN(watchdog->spool_,
+                         PageSpool::create(&watchdog->state_->spool, kSpoolCapacityBytes));
 
   std::array<int, 2> sockets{};
   if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0, sockets.data()) != 0) {
@@ -47,6 +56,7 @@ Result<std::unique_ptr<Watchdog>> Watchdog::start(int device, const KernelMount&
                           .mount = &mount,
                           .gate = gate,
                           .forwarding_socket = child_socket.get(),
+                          .spool = watchdog->spool_.get(),
                           .lock = &watchdog->lock_,
                           .lease_duration = lease_duration});
   }
@@ -111,8 +121,6 @@ void Watchdog::set_node_parts(const std::vector<std::pair<NodeId, PageRange>>& p
 void Watchdog::close_gate_if_aborted() const {
   if (!is_connected(device_)) close_gate_after_abort(gate_, getpid(), device_number_);
 }
-
-void Watchdog::record_discarded_pages(NodeId node_id) { state_->record_discarded_pages(node_id); }
 
 std::vector<NodeId> Watchdog::take_discarded_nodes() {
   std::vector<NodeId> node_ids;

@@ -10,6 +10,7 @@
 #include "fuse/channel/device.h"
 #include "fuse/mount/mount_lock.h"
 #include "fuse/nodes/node_watcher.h"
+#include "fuse/watchdog/page_spool.h"
 #include "fuse/watchdog/watchdog_cgroup.h"
 
 namespace capfs::fuse {
@@ -55,10 +56,9 @@ class Watchdog final : public NodeWatcher {
   // Thread-safe, and blocks. See close_gate_after_abort().
   void close_gate_if_aborted() const;
 
-  // Thread-safe. Call before failing the write-back of a dirty page.
-  void record_discarded_pages(NodeId node_id);
-  // Returns each node once after that call, or after the watchdog has failed such a write-back. The
-  // ID 0 stands for the nodes that did not fit the table.
+  PageSpool& get_spool() { return *spool_; }
+  // Returns each node once after the watchdog has failed the write-back of a page that did not fit
+  // the spool. The ID 0 stands for the nodes that did not fit the table.
   std::vector<NodeId> take_discarded_nodes();
 
   // Thread-safe. See WatchdogState.
@@ -74,6 +74,7 @@ class Watchdog final : public NodeWatcher {
   const ReadGate* const gate_;  // May be null.
   const MountLock lock_;
   WatchdogState* state_ = nullptr;  // Shared memory.
+  std::unique_ptr<PageSpool> spool_;
   pid_t process_id_ = -1;
   FileDescriptor forwarding_socket_;
   std::vector<Slot> free_slots_;

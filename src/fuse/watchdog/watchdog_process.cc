@@ -1,5 +1,6 @@
 #include "fuse/watchdog/watchdog_process.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
@@ -295,6 +296,8 @@ class WatchdogProcess {
       next_resend_time_ = read_boot_time() + kResendInterval;
     }
     forwarder_.send_backlog();
+    resources_.state->spool.is_receiving = true;
+    const absl::Cleanup cleanup = [this] { resources_.state->spool.is_receiving = false; };
     const std::string_view message = read_message();
     may_have_resent_requests_ = !message.empty() && is_resent(get_header(message));
     if (message.empty()) return;
@@ -304,6 +307,9 @@ class WatchdogProcess {
     }
     if (is_resent(header)) resources_.state->record_resent_request(header);
     const bool is_dead = wait_for_daemon_death(0s);
+    if (!is_dead && is_page_write_back(message) && resources_.spool->append_write(message)) {
+      return confirm_write(resources_.device, message);
+    }
     // A server may have a resent change, and only the daemon can tell when that has ended.
     const bool is_failed_early = is_resent(header) && !is_metadata_change(message);
     if (is_dead || is_failed_early || (is_blocked && can_block_invalidation(message))) {
@@ -409,7 +415,8 @@ void run_watchdog_process(const WatchdogResources& resources) {
   setpriority(PRIO_PROCESS, 0, PRIO_MIN);
   close_other_descriptors(
       {STDERR_FILENO, resources.device, resources.forwarding_socket,
-       resources.lock->get_descriptor(), resources.mount->get_namespace_descriptor(),
+       resources.spool->get_descriptor(), resources.lock->get_descriptor(),
+       resources.mount->get_namespace_descriptor(),
        resources.gate == nullptr ? -1 : resources.gate->get_descriptor(),
        resources.gate == nullptr ? -1 : resources.gate->get_enabling_descriptor()});
   initialize_log();

@@ -10,6 +10,7 @@
 #include "fuse/mount/kernel_mount.h"
 #include "fuse/mount/mount_lock.h"
 #include "fuse/watchdog/exit_detector.h"
+#include "fuse/watchdog/page_spool.h"
 
 namespace capfs::fuse {
 
@@ -27,10 +28,10 @@ struct WatchdogState {
     std::atomic<uint64_t> end;
   };
 
-  // Either process calls it before it fails a resent request.
+  // Either process calls it before it answers a resent request.
   void record_resent_request(const fuse_in_header& header);
 
-  // Either process calls it before it fails the write-back of a dirty page.
+  // The watchdog calls it before it fails the write-back of a dirty page.
   void record_discarded_pages(NodeId node_id);
 
   // The daemon's main thread may wait for a FLUSH of this mount before it sends its death signal.
@@ -38,12 +39,13 @@ struct WatchdogState {
   uint32_t shard_count;
   // True once the watchdog has all its threads.
   std::atomic<bool> is_ready;
+  PageSpool::SharedState spool;
   // Set after each change of the next two members.
   std::atomic<bool> has_discarded_pages;
   // A free slot is 0.
   std::array<std::atomic<NodeId>, 1024> discarded_node_ids;
   std::atomic<bool> has_unlisted_discarded_pages;
-  // The unanswered requests up to this number were resent, so their callers get an error.
+  // The unanswered requests up to this number may have been resent.
   std::atomic<uint64_t> max_resent_number;
   // On CLOCK_BOOTTIME, by shard.
   std::array<std::atomic<TimePoint>, size_t{1} << (64 - kInodeSequenceBits)> deadlines;
@@ -63,6 +65,7 @@ struct WatchdogResources {
   const KernelMount* mount;
   const ReadGate* gate;  // May be null.
   int forwarding_socket;
+  const PageSpool* spool;
   const MountLock* lock;  // Held until the process exits.
   Duration lease_duration;
 };
