@@ -23,8 +23,18 @@ Refusing to form whenever a data server is bound was rejected, because that is a
 of the file (`empty_machine_forms_second_file_system.py`), so the shard now also refuses while a leader of another incarnation sends it heartbeats.
 That data server may be bound to the wrong file system by then, and must be emptied again too. If the other metadata servers are down as well, nothing shows that a file system exists.
 
-**What stays open.** In that last case (`outdated_file_forms_second_file_system.py`, an expected failure), the started servers have the same files, the same empty disks and the same
-messages as at the cluster's first start, when they had to form a file system. So no rule of theirs can tell the two apart. Only a fact from outside can: an
-explicit command that creates the file system, which every first start would then need. The added servers keep the real file system, and the emptied ones rejoin it once they are emptied again.
+**The creation token.** In that last case, the started servers have the same files, the same empty disks and the same messages as at the cluster's
+first start. No rule of theirs can tell the two apart; only a fact from outside can. The first session of a root shard now needs an empty file in the
+state directory of a running metadata server.
 
-**Tests.** `empty_server_forms_second_file_system.py`, and `OutdatedFileTest.*` for both cases.
+| Option | Verdict |
+|---|---|
+| Refuse to form the group without the token | A restore needs a group, so it would need a second way in |
+| Record in the group whether it was formed with a token | An operator who forgot the token would have to erase every metadata server |
+| An administrator's command that creates the file system | Breaks every script that runs `init` and starts the servers from its directory |
+| Ask the metadata servers at the first session (chosen) | A restore already bypasses that guard, and a forgotten token takes one `touch` |
+
+A server takes the token from beside `cluster.toml` only if it can remove it there. Provisioning that copies the token again for each machine defeats it.
+The emptied servers still form a group, which serves nobody, and rejoin the real one once they are emptied again.
+
+**Tests.** `empty_server_forms_second_file_system.py`, `outdated_file_forms_second_file_system.py` and `OutdatedFileTest.*`.

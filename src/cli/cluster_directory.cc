@@ -6,7 +6,9 @@
 #include <random>
 
 #include "base/text.h"
+#include "base/whole_file.h"
 #include "cli/process_runtime.h"
+#include "metadata/topology/creation_token.h"
 #include "rpc/certificates.h"
 
 namespace capfs {
@@ -83,7 +85,14 @@ Result<void> create_cluster_directory(const std::filesystem::path& directory,
     CAPFS_RETURN_IF_ERROR(
         write_credentials(get_credentials_path(cluster_file, identity.name), credentials));
   }
+  CAPFS_RETURN_IF_ERROR(issue_creation_token(directory));
   return write_cluster_config(cluster_file, config);
+}
+
+Result<void> issue_creation_token(const std::filesystem::path& directory) {
+  const std::filesystem::path path = directory / kCreationTokenName;
+  if (is_existing_path(path)) return {};
+  return write_whole_file(path, "", S_IRUSR | S_IWUSR);
 }
 
 Result<void> ensure_directory(const std::filesystem::path& directory) {

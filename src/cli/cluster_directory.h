@@ -6,6 +6,7 @@
 //   cluster.toml
 //   authority.pem                the key of the certificate authority; no process reads it
 //   credentials/NAME.pem         for each server, "administrator" and "worker"
+//   new-file-system              the creation token, until the first metadata server takes it
 
 #include <filesystem>
 #include <optional>
@@ -38,6 +39,9 @@ ClusterConfig make_cluster_config(const ClusterSettings& settings, size_t metada
 // directory has a configuration or keys. Writes cluster.toml last.
 Result<void> create_cluster_directory(const std::filesystem::path& directory,
                                       const ClusterConfig& config);
+
+// Lets the next start of the cluster in `directory` create a file system.
+Result<void> issue_creation_token(const std::filesystem::path& directory);
 
 // Like std::filesystem::create_directories().
 Result<void> ensure_directory(const std::filesystem::path& directory);

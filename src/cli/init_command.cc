@@ -6,6 +6,7 @@
 #include "cli/commands.h"
 #include "cli/hosts_file.h"
 #include "cli/process_runtime.h"
+#include "metadata/topology/creation_token.h"
 
 namespace capfs {
 namespace {
@@ -69,6 +70,11 @@ void print_instructions(const InitOptions& options, const ClusterPlan& plan) {
                     fmt::format(" --name {0} --state-directory /var/lib/capfs/{0}", server.name));
     }
   }
+  const ServerConfig& first_server = config.metadata_servers.front();
+  fmt::print(
+      "\n# {}: once, by hand, after its server has started. Mounts wait for this file.\n"
+      "touch /var/lib/capfs/{}/{}\n",
+      first_server.address.host, first_server.name, kCreationTokenName);
   print_command("Each worker", kWorkerName, "mount",
                 " --cache-directory /var/cache/capfs/mnt-capfs /mnt/capfs");
   for (const PeerIdentity& worker : plan.workers) {

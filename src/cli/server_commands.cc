@@ -14,6 +14,7 @@
 #include "cli/rpc_caller.h"
 #include "cli/threaded_replica_launcher.h"
 #include "data/data_server.h"
+#include "metadata/topology/creation_token.h"
 
 namespace capfs {
 namespace {
@@ -75,10 +76,20 @@ void serve_until_termination(const ServerOptions& options, const Address& addres
   spdlog::info("{} is stopping", options.name);
 }
 
+// The first metadata server moves the token from beside cluster.toml to its state directory, so
+// that it ends with that disk. A token that cannot be removed there would outlive the disk.
+Result<void> take_creation_token(const ServerOptions& options, const ClusterConfig& config,
+                                 Disk& disk) {
+  const std::filesystem::path path = options.access.cluster_file.parent_path() / kCreationTokenName;
+  if (config.metadata_servers.front().name != options.name || ::unlink(path.c_str()) != 0) return {};
+  return store_creation_token(disk);
+}
+
 Result<void> run_metadata_server(const ServerOptions& options) {
   CAPFS_ASSIGN_OR_RETURN(const ServerProcess process,
                          open_server_process(options, &ClusterConfig::metadata_servers));
   ProcessRuntime& runtime = *process.runtime;
+  CAPFS_RETURN_IF_ERROR(take_creation_token(options, runtime.get_config(), *process.disk));
   CAPFS_ASSIGN_OR_RETURN(NetworkLoop* const network, runtime.add_loop("supervisor"));
   SystemEventLoop& loop = *network->loop;
   RocksDbOptions store_options = options.store_options;

@@ -193,6 +193,9 @@ Result<void> run_up(const UpOptions& options) {
   if (!is_dev_directory(options.directory)) CAPFS_RETURN_IF_ERROR(create_cluster(options));
   CAPFS_ASSIGN_OR_RETURN(DevCluster cluster, load_cluster(options.directory));
   CAPFS_RETURN_IF_ERROR(check_fixed_options(options, cluster.config));
+  if (!is_existing_path(cluster.directory / "state")) {
+    CAPFS_RETURN_IF_ERROR(issue_creation_token(cluster.directory));
+  }
   update_settings(options, cluster.settings);
   CAPFS_RETURN_IF_ERROR(write_dev_settings(cluster.directory, cluster.settings));
   const std::filesystem::path prometheus_file = cluster.directory / "prometheus.yml";

@@ -1,6 +1,7 @@
 #include <absl/strings/str_replace.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "base/config_file.h"
 #include "cli/cli_test_helpers.h"
@@ -173,6 +174,7 @@ TEST_F(InitTest, EachMachineNeedsOnlyItsOwnFiles) {
 
   EXPECT_TRUE(wait_until(
       [&] { return run_capfs({"status", "--cluster", administrator_file}).exit_status == 0; }));
+  std::ofstream(cluster.get_temporary_directory() / "metadata-0/state/new-file-system").close();
   EXPECT_OK(run_capfs(add_namespace_option({"bench", "handoff", "--cluster", worker_file,
                                             "--size=1MB", "--rounds=1"}))
                 .check_success());

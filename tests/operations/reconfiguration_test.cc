@@ -1,3 +1,4 @@
+#include "metadata/topology/creation_token.h"
 #include "metadata/administration/client_administration.h"
 #include "operations/operations_fixture.h"
 #include "rpc/envelope.h"
@@ -348,6 +349,25 @@ TEST_F(OutdatedFileTest, SecondFileSystemOpensAndEndsNoSession) {
   erase_first_server();
   get_world().advance_time(10s);
   EXPECT_EQ(get_writer().get_metric("capfs_client_lost_sessions_total"), 0);
+}
+
+TEST_F(OutdatedFileTest, ClusterOfEmptyDisksOpensNoSessionWithoutCreationToken) {
+  for (const std::string& name : cluster->list_metadata_hosts()) {
+    get_world().get_host(name).crash_processes();
+  }
+  for (size_t index = 0; index < cluster->get_config().data_servers.size(); ++index) {
+    SimulatedHost& host = get_world().get_host(cluster->get_config().data_servers[index].name);
+    host.crash_processes();
+    host.get_disk().erase_all();
+    cluster->start_data_server(index);
+  }
+  erase_first_server();
+  cluster->start_client(1);
+  const auto save = get_reader().start(get_reader().save_file("/new", "new"));
+  EXPECT_FALSE(get_world().run_until_complete(save, 20s));
+
+  ASSERT_OK(store_creation_token(get_world().get_host("metadata-0").get_disk()));
+  EXPECT_TRUE(get_world().run_until_complete(save, 20s));
 }
 
 class UnreachableLeaderTest : public OperationsFixture {

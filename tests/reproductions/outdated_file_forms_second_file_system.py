@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB64 (race)
 """Every server of an outdated cluster.toml starts with an empty disk, while the servers that were added later are down.
 
 A cluster grows from one metadata server and one data server to three of each. All lose power, and only the first two

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "metadata/topology/creation_token.h"
 #include "protocol/data.pb.h"
 #include "rpc/topology/topology.h"
 
@@ -60,13 +61,15 @@ Task<> fetch_topology_through_data_servers(EventLoop* loop, RpcEndpoint* endpoin
   }
 }
 
-Task<Result<void>> FirstSessionGuard::check_data_servers() {
+Task<Result<void>> FirstSessionGuard::check_file_system() {
   EventLoop& loop = context_.get_loop();
   const TimePoint call_time = loop.get_time();
   const Semaphore::Permit lock = co_await survey_lock_.acquire();
   // Concurrent callers share one survey.
   if (!outcome_ || (!*outcome_ && survey_end_time_ <= call_time)) {
-    outcome_ = co_await compare_incarnations();
+    Result<void> outcome = co_await compare_incarnations();
+    if (outcome) outcome = co_await check_creation_token();
+    outcome_ = std::move(outcome);
     survey_end_time_ = loop.get_time();
   }
   co_return *outcome_;
@@ -90,19 +93,39 @@ Task<Result<void>> FirstSessionGuard::compare_incarnations() {
   });
   // A data server may have lost its disk too, or have the disk of an earlier file system.
   if (2 * foreign_count < responses.size() && !context_.has_foreign_leader()) co_return {};
-  Result<void> refusal = make_error(
+  co_return log_refusal(make_error(
       ErrorCode::kNotLeader,
       "shard_id={} belongs to a new file system with incarnation={:x}, but another one exists: "
       "foreign_data_server_count={} of {}, has_foreign_leader={}; run `capfs backup restore`, or "
       "start this metadata server with an empty state directory and a cluster.toml that lists the "
       "other metadata servers",
       context_.get_shard_id(), incarnation, foreign_count, responses.size(),
-      context_.has_foreign_leader());
-  if (loop.get_time() >= next_log_time_) {
-    next_log_time_ = loop.get_time() + kErrorLogInterval;
+      context_.has_foreign_leader()));
+}
+
+// A client reaches the other shards only through the root directory.
+Task<Result<void>> FirstSessionGuard::check_creation_token() {
+  const ClusterConfig& config = context_.get_config();
+  if (config.data_servers.empty() || context_.get_shard_id() != kRootShardId) co_return {};
+  if (co_await find_creation_token(&context_.get_loop(), &context_.get_endpoint(),
+                                   config.metadata_servers, kSurveyTimeout)) {
+    co_return {};
+  }
+  co_return log_refusal(make_error(
+      ErrorCode::kNotLeader,
+      "the file system with incarnation={:x} is new, but no running metadata server has the file "
+      "{} in its state directory. If the cluster has never had files, create that file. Otherwise "
+      "run `capfs backup restore`, or start this metadata server with an empty state directory and "
+      "a cluster.toml that lists the other metadata servers",
+      context_.get_incarnation(), kCreationTokenName));
+}
+
+Result<void> FirstSessionGuard::log_refusal(Result<void> refusal) {
+  if (const TimePoint time = context_.get_loop().get_time(); time >= next_log_time_) {
+    next_log_time_ = time + kErrorLogInterval;
     spdlog::error("{}", refusal.error().message);
   }
-  co_return refusal;
+  return refusal;
 }
 
 }  // namespace capfs

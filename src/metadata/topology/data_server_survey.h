@@ -20,10 +20,12 @@ class FirstSessionGuard {
 
   // For a shard that has had no session and no restore. Fails with kNotLeader, so that the client
   // tries the other servers.
-  Task<Result<void>> check_data_servers();
+  Task<Result<void>> check_file_system();
 
  private:
   Task<Result<void>> compare_incarnations();
+  Task<Result<void>> check_creation_token();
+  Result<void> log_refusal(Result<void> refusal);
 
   ReplicaContext& context_;
   Semaphore survey_lock_;

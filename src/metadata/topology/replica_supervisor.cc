@@ -9,6 +9,7 @@
 #include "base/text.h"
 #include "metadata/replica/disk_files.h"
 #include "metadata/replica/replica_storage.h"
+#include "metadata/topology/creation_token.h"
 #include "metadata/topology/data_server_survey.h"
 
 namespace capfs {
@@ -111,6 +112,7 @@ ReplicaSupervisor::ReplicaSupervisor(EventLoop& loop, Transport& transport, Disk
       changed_(loop) {
   endpoint_.register_call_handler<proto::GetTopologyRequest, proto::GetTopologyResponse>(
       kAllRoles, [this](auto, auto request) { return serve_topology(std::move(request)); });
+  register_creation_token_handler(loop, endpoint_, disk);
 }
 
 Task<Result<void>> ReplicaSupervisor::start() {

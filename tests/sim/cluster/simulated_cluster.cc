@@ -4,6 +4,7 @@
 
 #include "metadata/access/revocation_service.h"
 #include "metadata/files/file_service.h"
+#include "metadata/topology/creation_token.h"
 #include "metadata/topology/replica_supervisor.h"
 #include "metadata/topology/topology_service.h"
 #include "rpc/channel_router.h"
@@ -196,7 +197,8 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options)
       data_servers_(options_.data_server_count),
       clients_(options_.client_count) {
   for (size_t index = 0; index < options_.metadata_server_count; ++index) {
-    declare_metadata_server();
+    // A fault may erase any of the disks before the first session.
+    store_creation_token(world_.get_host(declare_metadata_server().name).get_disk()).value();
     start_metadata_server(index);
   }
   for (size_t index = 0; index < data_servers_.size(); ++index) start_data_server(index);

@@ -226,7 +226,7 @@ Task<Result<proto::OpenSessionResponse>> SessionLeader::open_session(
   CAPFS_CO_RETURN_IF_ERROR(check_leading());
   CAPFS_CO_RETURN_IF_ERROR(check_client_name(request.client_name()));
   if (state_.get_tables().totals.last_session_id() == 0) {
-    CAPFS_CO_RETURN_IF_ERROR(co_await first_session_guard_.check_data_servers());
+    CAPFS_CO_RETURN_IF_ERROR(co_await first_session_guard_.check_file_system());
     CAPFS_CO_RETURN_IF_ERROR(check_leading());
   }
   SessionIdentity identity;
