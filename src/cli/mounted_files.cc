@@ -4,8 +4,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
-#include <map>
 #include <set>
+#include <vector>
 
 #include "base/file_descriptor.h"
 #include "base/text.h"
@@ -28,11 +28,23 @@ bool has_vanished(int error_number) {
   return error_number == ENOENT || error_number == ESTALE || error_number == ENOTDIR;
 }
 
-// A rename can hide a file from one pass over the tree. So a second pass visits the files that the
-// first has missed, and another follows each pass in which an inode lost its path.
+// The entries of a directory have not changed for as long as its path gives an equal version.
+using DirectoryVersion = std::tuple<dev_t, ino_t, time_t, long>;
+
+std::optional<DirectoryVersion> find_directory_version(const std::filesystem::path& path) {
+  struct stat status{};
+  if (stat(path.c_str(), &status) != 0) return std::nullopt;
+  return DirectoryVersion{status.st_dev, status.st_ino, status.st_ctim.tv_sec,
+                          status.st_ctim.tv_nsec};
+}
+
+// A rename can hide a file from a pass over the tree. If no directory has changed between its
+// listing and the end of the pass, the listings show the tree of one instant. Otherwise another
+// pass visits the files that are left.
 class TreeWalk {
  public:
-  explicit TreeWalk(const FileVisitor& visit_file) : visit_file_(visit_file) {}
+  TreeWalk(const FileVisitor& visit_file, BusyTree busy_tree)
+      : visit_file_(visit_file), busy_tree_(busy_tree) {}
 
   // Returns the number of errors, which it prints.
   size_t visit_tree(const std::filesystem::path& path, bool is_directory) {
@@ -42,9 +54,17 @@ class TreeWalk {
       return error_count_;
     }
     const FileDescriptor root(open(path.c_str(), O_PATH | O_CLOEXEC));
-    for (; std::exchange(needs_pass_, is_first_pass_); is_first_pass_ = false) {
-      ++pass_count_;
-      if (!visit_directory(path)) break;
+    for (int pass_count = 1; visit_directory(path); ++pass_count) {
+      const std::optional<std::filesystem::path> changed_path = find_changed_directory();
+      if (!changed_path) break;
+      if (pass_count < kMaxVisitCount) continue;
+      if (busy_tree_ == BusyTree::kFail) {
+        report_error(fmt::format(
+            "the tree changed during each of {} listings, last in {}, so a renamed file may have "
+            "been missed",
+            pass_count, escape_bytes(changed_path->native())));
+      }
+      break;
     }
     if (struct stat status{}; fstat(root.get(), &status) == 0 && status.st_nlink != 0 &&
                               find_file_id(path) != FileId{status.st_dev, status.st_ino}) {
@@ -67,8 +87,18 @@ class TreeWalk {
     return result;
   }
 
+  // Ends a pass.
+  std::optional<std::filesystem::path> find_changed_directory() {
+    is_first_pass_ = false;
+    for (const auto& [path, version] : std::exchange(listed_directories_, {})) {
+      if (find_directory_version(path) != version) return path;
+    }
+    return std::nullopt;
+  }
+
   // Returns false if it has reported that `path` cannot be listed.
   bool visit_directory(const std::filesystem::path& path) {
+    listed_directories_.emplace_back(path, find_directory_version(path));
     const std::unique_ptr<DIR, int (*)(DIR*)> directory(opendir(path.c_str()), closedir);
     if (struct stat status{}; directory && fstat(dirfd(directory.get()), &status) == 0) {
       for (errno = 0; const dirent* entry = readdir(directory.get()); errno = 0) {
@@ -88,53 +118,39 @@ class TreeWalk {
     if (struct stat status{}; type == DT_UNKNOWN && lstat(path.c_str(), &status) == 0)
       type = IFTODT(status.st_mode);
     if (type != DT_DIR && type != DT_REG) return;
-    if (is_first_pass_) {
-      miss_counts_.try_emplace(listed_id);
-    } else if (finished_ids_.contains(listed_id)) {
+    // In the first pass, each hard link is visited.
+    if (!is_first_pass_ && finished_ids_.contains(listed_id)) return;
+    if (type == DT_DIR) {
+      if (!visit_directory(path)) finished_ids_.insert(listed_id);
       return;
     }
     // Differs from `listed_id` for a mount point, and for a name that was replaced.
     const std::optional<FileId> file_id = find_file_id(path);
-    bool is_present = file_id || !has_vanished(errno);
-    if (type == DT_DIR) {
-      if (!visit_directory(path)) finished_ids_.insert(listed_id);
-    } else if (const Result<void> result = visit_with_retries(path); !result) {
-      is_present = !has_vanished(convert_to_errno(result.error().code));
-      if (is_present) report_error(result.error().message);
+    if (const Result<void> result = visit_with_retries(path); !result) {
+      if (has_vanished(convert_to_errno(result.error().code))) return;
+      report_error(result.error().message);
     }
-    if (is_present && find_file_id(path) == file_id) {
-      if (type == DT_REG) finished_ids_.insert(file_id.value_or(listed_id));
-    } else if (const auto entry = miss_counts_.find(listed_id); entry != miss_counts_.end()) {
-      needs_pass_ = true;
-      if (++entry->second < kMaxVisitCount || is_first_pass_) return;
-      finished_ids_.insert(listed_id);
-      report_error(fmt::format("{} was renamed during each of {} attempts",
-                               escape_bytes(path.native()), kMaxVisitCount));
-    } else if (pass_count_ < kMaxVisitCount) {
-      // A rename hid it from the first pass, or it is new. New inodes must not fail the walk.
-      needs_pass_ = true;
-    }
+    if (find_file_id(path) == file_id) finished_ids_.insert(file_id.value_or(listed_id));
   }
 
   const FileVisitor& visit_file_;
+  BusyTree busy_tree_;
   bool is_first_pass_ = true;
-  bool needs_pass_ = true;
-  int pass_count_ = 0;
   size_t error_count_ = 0;
-  // For each inode of the first pass, how often it has lost its path before the end of its visit.
-  std::map<FileId, int> miss_counts_;
+  std::vector<std::pair<std::filesystem::path, std::optional<DirectoryVersion>>>
+      listed_directories_;
   std::set<FileId> finished_ids_;  // Later passes skip these.
 };
 
 }  // namespace
 
 Result<void> visit_mounted_files(const std::filesystem::path& path, std::string_view participle,
-                                 const FileVisitor& visit_file) {
+                                 const FileVisitor& visit_file, BusyTree busy_tree) {
   std::error_code ignored_error;  // The visitor reports it.
   const bool is_directory = std::filesystem::is_directory(path, ignored_error);
   // Refuses a directory of another file system once, and not each file in it.
   if (is_directory) CAPFS_RETURN_IF_ERROR(read_mount_metrics(path));
-  const size_t error_count = TreeWalk(visit_file).visit_tree(path, is_directory);
+  const size_t error_count = TreeWalk(visit_file, busy_tree).visit_tree(path, is_directory);
   if (error_count == 0) return {};
   return make_error(ErrorCode::kIoError, "paths that could not be {}: {}", participle, error_count);
 }

@@ -81,7 +81,8 @@ void serve_until_termination(const ServerOptions& options, const Address& addres
 Result<void> take_creation_token(const ServerOptions& options, const ClusterConfig& config,
                                  Disk& disk) {
   const std::filesystem::path path = options.access.cluster_file.parent_path() / kCreationTokenName;
-  if (config.metadata_servers.front().name != options.name || ::unlink(path.c_str()) != 0) return {};
+  if (config.metadata_servers.front().name != options.name || ::unlink(path.c_str()) != 0)
+    return {};
   return store_creation_token(disk);
 }
 

@@ -138,7 +138,8 @@ Result<void> run_warm(const std::filesystem::path& path) {
                          read_mount_metric(path, "capfs_cache_disk_limit_bytes"));
   std::vector<ListedFile> files;
   Result<void> listing = visit_mounted_files(
-      path, "listed", [&](const std::filesystem::path& file) { return list_file(file, files); });
+      path, "listed", [&](const std::filesystem::path& file) { return list_file(file, files); },
+      BusyTree::kAcceptMissedFiles);
   WarmTotals totals;
   const auto count_skipped_writes = [&path] {
     return read_mount_metric(path, "capfs_cache_skipped_writes_total").value_or(0);

@@ -75,6 +75,47 @@ TEST_F(RenamedTreeTest, WalkFollowsARenamedDirectoryThatTheFirstPassDidNotList) 
   EXPECT_EQ(flushed_names, expected_names);
 }
 
+TEST_F(RenamedTreeTest, WalkVisitsADirectoryThatIsHiddenFromSeveralPasses) {
+  // It enters a listed directory at the end of the second pass, in which no inode loses its path.
+  for (const char* name : {"tree/x", "tree/y", "pending"})
+    std::filesystem::create_directories(get_path(0, name));
+  const std::string first_name =
+      std::filesystem::directory_iterator(get_path(1, "tree"))->path().filename();
+  const std::filesystem::path first_directory = get_path(0, "tree/" + first_name);
+  const std::filesystem::path second_directory =
+      get_path(0, first_name == "x" ? "tree/y" : "tree/x");
+  for (const std::string& name : expected_names) write_file(get_path(0, "pending/" + name), "");
+  write_file(second_directory / "trigger", "");
+  int trigger_count = 0;
+  EXPECT_OK(visit_mounted_files(
+      get_path(1, "tree"), "flushed", [&](const std::filesystem::path& path) -> Result<void> {
+        if (!path.filename().native().starts_with("trigger")) {
+          flushed_names.insert(path.filename());
+        } else if (++trigger_count == 1) {
+          write_file(first_directory / "trigger-1", "");
+        } else if (trigger_count == 2) {
+          write_file(second_directory / "trigger-2", "");
+        } else {
+          std::filesystem::rename(get_path(0, "pending"), first_directory / "job");
+        }
+        return {};
+      }));
+  EXPECT_EQ(flushed_names, expected_names);
+}
+
+TEST_F(RenamedTreeTest, WalkFailsIfItsTreeChangesDuringEachPass) {
+  std::filesystem::create_directories(get_path(0, "tree"));
+  write_file(get_path(0, "tree/0"), "");
+  const FileVisitor replace_file = [&](const std::filesystem::path& path) -> Result<void> {
+    write_file(get_path(0, "replacement"), "");
+    std::filesystem::rename(get_path(0, "replacement"), get_path(0, "tree") / path.filename());
+    return {};
+  };
+  EXPECT_FALSE(visit_mounted_files(get_path(1, "tree"), "flushed", replace_file));
+  EXPECT_OK(visit_mounted_files(get_path(1, "tree"), "listed", replace_file,
+                                BusyTree::kAcceptMissedFiles));
+}
+
 TEST_F(RenamedTreeTest, WalkFailsIfItsRootIsRenamed) {
   EXPECT_FALSE(flush_during_rename("tree", "other"));
 }

@@ -1,5 +1,5 @@
-#include "metadata/topology/creation_token.h"
 #include "metadata/administration/client_administration.h"
+#include "metadata/topology/creation_token.h"
 #include "operations/operations_fixture.h"
 #include "rpc/envelope.h"
 
@@ -39,7 +39,8 @@ TEST_F(ReconfigurationTest, EveryMetadataServerIsReplacedUnderLoad) {
   get_world().advance_time(1s);
   for (const char* name : {"metadata-0", "metadata-1"}) {
     SimulatedHost& host = get_world().get_host(name);
-    EXPECT_EQ(host.get_disk().list_directory("").value(), std::vector<std::string>{"topology"});
+    EXPECT_EQ(host.get_disk().list_directory("").value(),
+              (std::vector<std::string>{kCreationTokenName, "topology"}));
     host.cut_power();
   }
 

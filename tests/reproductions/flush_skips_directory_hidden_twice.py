@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB328 (race)
 """`capfs flush PATH` commits every client's buffered writes below PATH, or fails.
 
 client-0 has buffered writes in the directory `job`, which is renamed twice below PATH during `flush` on client-1:

@@ -198,7 +198,8 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options)
       clients_(options_.client_count) {
   for (size_t index = 0; index < options_.metadata_server_count; ++index) {
     // A fault may erase any of the disks before the first session.
-    store_creation_token(world_.get_host(declare_metadata_server().name).get_disk()).value();
+    Disk& disk = world_.get_host(declare_metadata_server().name).get_disk();
+    CAPFS_CHECK(store_creation_token(disk).has_value(), "cannot store the creation token");
     start_metadata_server(index);
   }
   for (size_t index = 0; index < data_servers_.size(); ++index) start_data_server(index);
