@@ -47,12 +47,14 @@ find_package(PkgConfig REQUIRED)
 find_package(Protobuf REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(Threads REQUIRED)
+pkg_check_modules(BPF REQUIRED IMPORTED_TARGET libbpf)
 pkg_check_modules(FUSE REQUIRED IMPORTED_TARGET fuse3)
 pkg_check_modules(ISAL REQUIRED IMPORTED_TARGET libisal)
 pkg_check_modules(PROMETHEUS REQUIRED IMPORTED_TARGET prometheus-cpp-core)
 pkg_check_modules(ROCKSDB REQUIRED IMPORTED_TARGET rocksdb)
 pkg_check_modules(ZSTD REQUIRED IMPORTED_TARGET libzstd)
 pkg_check_modules(TOML REQUIRED IMPORTED_TARGET tomlplusplus)
+pkg_check_modules(URING REQUIRED IMPORTED_TARGET liburing)
 pkg_check_modules(XXHASH REQUIRED IMPORTED_TARGET libxxhash)
 
 # Debian 12 has the C implementation of BLAKE3 only as a part of LLVM. The archive contributes just
@@ -61,6 +63,7 @@ find_path(BLAKE3_INCLUDE_DIRECTORY llvm-c/blake3.h PATHS /usr/include/llvm-c-19 
 find_library(BLAKE3_LIBRARY libLLVMSupport.a PATHS /usr/lib/llvm-19/lib REQUIRED)
 
 include(cmake/targets.cmake)
+include(cmake/bpf.cmake)
 
 # One library per layer. A layer may include only the layers that it links.
 capfs_add_layer(base absl::any_invocable Boost::headers OpenSSL::Crypto PkgConfig::ISAL
@@ -79,7 +82,8 @@ capfs_add_layer(metadata capfs_raft capfs_rpc absl::btree absl::flat_hash_map Bo
                 PkgConfig::ROCKSDB)
 capfs_add_layer(data capfs_rpc absl::btree)
 capfs_add_layer(client capfs_rpc absl::flat_hash_map)
-capfs_add_layer(fuse capfs_client PkgConfig::FUSE)
+capfs_add_layer(fuse capfs_client PkgConfig::BPF PkgConfig::FUSE PkgConfig::URING)
+capfs_embed_bpf_program(capfs_fuse src/fuse/tracing/transfer_tracer.bpf.c)
 capfs_add_layer(cli capfs_data capfs_fuse capfs_metadata absl::cleanup absl::strings CLI11::CLI11
                 nlohmann_json::nlohmann_json)
 capfs_add_layer(dev capfs_cli)

@@ -8,7 +8,7 @@ packages=(
   # Build tools
   clang-19 lld-19 cmake ninja-build pkgconf protobuf-compiler
   # Libraries
-  libabsl-dev libcli11-dev libexpected-dev libfmt-dev libfuse3-dev libisal-dev
+  libabsl-dev libbpf-dev libcli11-dev libexpected-dev libfmt-dev libfuse3-dev libisal-dev liburing-dev
   libjemalloc-dev libprotobuf-dev librocksdb-dev libspdlog-dev libssl-dev libtomlplusplus-dev
   libxxhash-dev libzstd-dev llvm-19-dev nlohmann-json3-dev prometheus-cpp-dev
   # Mounting

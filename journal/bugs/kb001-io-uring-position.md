@@ -19,6 +19,10 @@ A worker sends no probe for the next entry of a chain, or through overlayfs. The
 **Second fix:** An explicit entry admitted every transfer in its range, and an append needed no entry, so a deferred entry with the offset -1 passed once its slot was reused. A transfer at the position now needs an explicit entry that can send a request of exactly its offset and size.
 A write to an `O_APPEND` descriptor needs an explicit entry too, which refuses each one from a ring with `IORING_SETUP_NO_MMAP`. The tests are `linked_io_uring_write_keeps_position.py` and `linked_io_uring_append_keeps_position.py`.
 
-**Still open:** such a lost entry while an explicit one has the same offset and either the same size or a vector, or for an append any offset; `linked_io_uring_write_matches_other_entry.py` shows it. The two requests are then identical. A lost entry with `RWF_APPEND` is missed too, and hidden callers are not checked.
+**Open in 0.4.0:** such a lost entry while an explicit one has the same offset and either the same size or a vector, or for an append any offset; `linked_io_uring_write_matches_other_entry.py` shows it. The two requests are then identical. A lost entry with `RWF_APPEND` is missed too, and hidden callers are not checked.
 Refusing every transfer at the position would be exact, but would refuse the explicit offset 0. `io_kiocb_update_pos` replaces the offset -1 before the first request and keeps the result, so a repetition after `EAGAIN` shows nothing either.
 `kiocb_done` assigns the position only for the offset -1, so a marker in the position would show it, but only after the effect, and other threads could use the marker. A BPF program on `fuse_direct_io` could read the request's flag and its buffer; that was not built.
+
+**Fix in 0.5.0:** The mount tests the kernel on a private FUSE mount (`probe_ring_offsets`). Where the offset advances, nothing is checked, so Node.js with io_uring works (KB336; run once with libuv 1.46, which the tests do not require).
+Elsewhere [a tracepoint](../tracepoints.md) shows the offset -1 and each repetition; without it, all direct io_uring transfers are refused. The ring readers and the answers to `POLL` are deleted.
+A contended append at the offset -1 fails once with `EBUSY`, because nothing could correct its position (`contended_ring_append_leaves_wrong_position.py`). `MountTest.IoUringAtTheCurrentPositionIsExactOrHasNoEffect` replaces the two tests that required a refusal.

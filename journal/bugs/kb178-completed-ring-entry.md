@@ -12,5 +12,7 @@
 
 **Tests:** `completed_ring_buffer_refuses_later_read.py`, `completed_ring_entry_refuses_later_read.py`, `completed_ring_read_of_other_size_refuses_read.py`.
 
-**Still open:** a reused descriptor number with the same direction and size (`completed_ring_read_refuses_later_read.py`), and a reused address with the same file range. The refusal has no effect on the file, and ends when the slot is reused.
+**Open in 0.4.0:** a reused descriptor number with the same direction and size (`completed_ring_read_refuses_later_read.py`), and a reused address with the same file range. The refusal has no effect on the file, and ends when the slot is reused.
 A design that ignores the slots outside the ring's head and tail was not built. An earlier linked entry that is still waiting lies outside too, so ignoring it would lose data again. Equal counts of submissions and completions do not exclude that, because a multishot entry completes several times. The slots' order also depends on set-up flags that only the ring's creator knows.
+
+**Fix in 0.5.0:** The daemon no longer reads rings; see [KB1](kb001-io-uring-position.md).

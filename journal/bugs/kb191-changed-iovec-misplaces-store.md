@@ -13,7 +13,7 @@ Pinning a page for a read makes it dirty. So in a process with several threads, 
 
 **Tests:** `changed_iovec_misplaces_read.py`, `changed_call_misplaces_later_request.py`.
 
-**Still open:** an array that changes before the first request arrives, and then points at pages that have been stored to, or at another mount's; `early_iovec_change_misplaces_read.py` pauses the daemon for that.
+**Open in 0.4.0:** an array that changes before the first request arrives, and then points at pages that have been stored to, or at another mount's; `early_iovec_change_misplaces_read.py` pauses the daemon for that.
 A local file system can store there too, if the reader is preempted before the kernel's copy. The kernel shows neither its copy nor a page's pins, so these options remain, and none was built:
 
 | Option | Result |
@@ -21,3 +21,5 @@ A local file system can store there too, if the reader is preempted before the k
 | Refuse each vectored read into a mapping by a process with several threads | Exact, but it fails ordinary programs, such as those that call Python's `os.preadv` |
 | Restart the call with `ptrace`, and compare the array before and after | The read then goes to the new address, so the mapping still changes |
 | Store nothing, and fail if the mapping lacks the bytes after the reply | Each invalidation during a correct read fails it, and the caller has already returned |
+
+**Fix in 0.5.0:** [A tracepoint](../tracepoints.md) hashes the inode, file offset, size and reply offset of each pinned page of a capfs file. The daemon stores only if the array gives the same hash, and otherwise refuses the read. Without tracepoints, it refuses a vectored read into a mapping by a process with several threads.

@@ -11,3 +11,5 @@
 **Cost:** A repetition succeeds if its slot stays unchanged until it starts.
 
 **Tests:** `deferred_ring_read_at_offset_0_is_refused.py`, an expected failure.
+
+**Fix in 0.5.0:** The daemon no longer reads rings; see [KB1](kb001-io-uring-position.md).

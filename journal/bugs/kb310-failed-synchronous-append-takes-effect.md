@@ -13,8 +13,10 @@ An append whose mount is evicted during the upload completes in the next session
 
 **Rejected:** Doing so for overwrites too would serialize the parallel `O_DSYNC` writes of a database or a virtual machine.
 
-**Remains:** Any other synchronous write that fails may still take effect. Its repetition is idempotent, except with `RWF_APPEND`
+**Remained in 0.4.0:** Any other synchronous write that fails may still take effect. Its repetition is idempotent, except with `RWF_APPEND`
 ([KB322](kb322-synchronous-aio-write-gets-ebusy.md); expected failure `failed_synchronous_rwf_append_takes_effect.py`). From the code, so may an append whose
 sync fails because of other bytes, such as a concurrent mapped store, or whose preparation other writers invalidate eight times.
 
 **Tests:** `failed_synchronous_append_takes_effect.py`, `SynchronousAppendTest`.
+
+**Fix in 0.5.0:** [A tracepoint](../tracepoints.md) shows `IOCB_APPEND`, so a synchronous write with `RWF_APPEND` is uploaded first too. Waiting for space instead of failing was rejected, because a job on full servers would never end. Without tracepoints, the bug remains.

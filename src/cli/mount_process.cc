@@ -63,6 +63,7 @@ struct MountResources {
   std::unique_ptr<fuse::Connection> connection;
   std::unique_ptr<fuse::Watchdog> watchdog;
   std::unique_ptr<PosixDisk> disk;
+  fuse::RingOffsetSupport ring_offset_support;
 };
 
 // Returns null if the process lacks the privilege and `options` accept that.
@@ -95,6 +96,14 @@ Result<void> check_watchdog_cgroup(const MountProcessOptions& options) {
   return {};
 }
 
+std::unique_ptr<fuse::TransferTracer> load_transfer_tracer(const fuse::KernelMount& mount) {
+  auto tracer = fuse::TransferTracer::load(mount.get_device_number());
+  if (tracer) return std::move(*tracer);
+  spdlog::warn("some io_uring transfers and reads into a mapping will be refused: {}",
+               tracer.error().message);
+  return nullptr;
+}
+
 Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig& config,
                          const MountResources& resources) {
   ClientOptions client_options = options.client_options;
@@ -112,6 +121,7 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
       .Set(static_cast<double>(client_options.disk_cache_bytes));
   fuse::Connection& connection = *resources.connection;
   fuse::Watchdog& watchdog = *resources.watchdog;
+  const auto transfers = load_transfer_tracer(connection.get_mount());
 
   fuse::NodeTable nodes(watchdog, metrics, client_options.root_inode_id);
   fuse::MountClone clone(connection.get_device(), connection.get_mount_point());
@@ -150,12 +160,27 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   invalidator.set_follower(&follower);
   fuse::MappingTracker mappings(loop, client, kernel, invalidator.get_pages(), metrics,
                                 [&] { invalidator.replay_spooled_pages(); });
-  fuse::RequestRouter router(
-      {loop, client, connection, nodes, invalidator, kernel, eviction_descriptors,
-       invalidator.get_pages(), sizes, mappings, dentries, entries, unlinks, locations, follower,
-       metrics, options.should_wait_on_close || !connection.get_mount().has_syncfs(),
-       options.min_page_cache_age},
-      opener);
+  fuse::RequestRouter router({loop,
+                              client,
+                              connection,
+                              nodes,
+                              invalidator,
+                              kernel,
+                              eviction_descriptors,
+                              invalidator.get_pages(),
+                              sizes,
+                              mappings,
+                              dentries,
+                              entries,
+                              unlinks,
+                              locations,
+                              follower,
+                              metrics,
+                              options.should_wait_on_close || !connection.get_mount().has_syncfs(),
+                              options.min_page_cache_age,
+                              resources.ring_offset_support,
+                              transfers.get()},
+                             opener);
   runtime.start_loops();
   // It renews the leases.
   loop.post(fuse::raise_thread_priority);
@@ -233,6 +258,7 @@ Result<void> run_mount_process(MountProcessOptions options) {
   std::signal(SIGHUP, [](int) { request_termination(); });
 
   MountResources resources;
+  resources.ring_offset_support = fuse::probe_ring_offsets().value_or(fuse::RingOffsetSupport());
   CAPFS_ASSIGN_OR_RETURN(resources.gate, create_read_gate(options));
   CAPFS_ASSIGN_OR_RETURN(resources.disk, PosixDisk::open(options.cache_directory));
   resources.disk->limit_page_cache();

@@ -9,6 +9,7 @@
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include "fuse/mount/ring_offset_probe.h"
 #include "fuse/stress_threads.h"
 #include "support/mount_fixture.h"
 
@@ -33,7 +34,7 @@ ReadOutcome read_with_aio(const FileDescriptor& file, uint64_t offset, size_t si
 }
 
 // With `is_deferred`, the request follows a timer, and so runs when that interrupts a read().
-// With `has_user_memory`, the ring is in anonymous memory, where the daemon cannot find it.
+// With `has_user_memory`, the ring is in anonymous memory.
 // Returns nullopt if io_uring is disabled, as in most containers.
 std::optional<int> run_io_uring_request(io_uring_sqe request, bool is_deferred,
                                         bool has_user_memory = false) {
@@ -209,58 +210,49 @@ TEST_F(MountTest, DeferredAppendOfIoUringOverwritesNothing) {
   EXPECT_EQ(read_file(get_path(1)), "saved!");
 }
 
-TEST_F(MountTest, IoUringAtTheCurrentPositionFailsWithoutAnEffect) {
-  for (const bool is_deferred : {false, true}) {
-    for (const uint8_t opcode : {IORING_OP_READ, IORING_OP_WRITE}) {
-      write_file(get_path(0), "0123");
-      const FileDescriptor file = open_file(get_path(0), O_RDWR);
-      std::string data = "ab";
-      const auto transfer_at = [&](uint64_t offset) {
-        return run_io_uring_request(make_transfer(opcode, file, offset, data), is_deferred);
-      };
-      for (int attempt_count = 0; attempt_count < 2; ++attempt_count) {
-        const std::optional<int> result = transfer_at(UINT64_MAX);
-        if (!result) GTEST_SKIP() << "io_uring is disabled";
-        ASSERT_EQ(result, -EOPNOTSUPP) << "is_deferred=" << is_deferred;
-        EXPECT_EQ(lseek(file.get(), 0, SEEK_CUR), 0);
-        EXPECT_EQ(data, "ab");
-        EXPECT_EQ(read_file(get_path(1)), "0123");
+TEST_F(MountTest, IoUringAtTheCurrentPositionIsExactOrHasNoEffect) {
+  const Result<fuse::RingOffsetSupport> support = fuse::probe_ring_offsets();
+  if (!support) GTEST_SKIP() << support.error().message;
+  const bool is_supported = support->is_correct_without_o_direct;
+  const auto check_transfers = [&](uint8_t opcode, int size, bool is_deferred,
+                                   bool has_user_memory) {
+    SCOPED_TRACE(fmt::format("opcode={} size={} is_deferred={} has_user_memory={}", opcode, size,
+                             is_deferred, has_user_memory));
+    std::string expected_content = std::string(size, '0') + std::string(size, '1');
+    write_file(get_path(0), expected_content);
+    const FileDescriptor file = open_file(get_path(0), O_RDWR);
+    off_t expected_position = 0;
+    char value = 'a';
+    for (const int64_t offset : {-1, -1, 0, 0, size, size}) {
+      std::string data(size, value++);
+      std::string expected_data = data;
+      const bool is_refused = offset == -1 && !is_supported;
+      if (!is_refused) {
+        const off_t start =
+            offset == -1 ? std::exchange(expected_position, expected_position + size) : offset;
+        if (opcode == IORING_OP_READ) expected_data = expected_content.substr(start, size);
+        expected_content.replace(start, size, expected_data);
       }
-      EXPECT_EQ(transfer_at(0), 2);
-      EXPECT_EQ(transfer_at(0), 2);
-      EXPECT_EQ(read_file(get_path(1)), data + "23");
-      EXPECT_EQ(data, opcode == IORING_OP_READ ? "01" : "ab");
-    }
-  }
-  EXPECT_TRUE(wait_until([&] {
-    return cluster.read_log("client-0").find("refused call=io_uring") != std::string::npos;
-  }));
-}
-
-TEST_F(MountTest, UnreadableRingNeverWritesAtTheCurrentPosition) {
-  for (const bool is_deferred : {false, true}) {
-    // The kernel splits the larger transfer into several requests.
-    for (const int size : {2, 3 << 20}) {
-      const FileDescriptor file = open_file(get_path(0), O_WRONLY | O_CREAT | O_TRUNC);
-      // Repeating an offset by other means does not exempt the thread.
-      write_at(file, 1, "x");
-      write_at(file, 1, "x");
-      const auto write_bytes = [&](uint64_t offset, char value) {
-        std::string data(size, value);
-        return run_io_uring_request(make_transfer(IORING_OP_WRITE, file, offset, data), is_deferred,
-                                    /*has_user_memory=*/true);
-      };
-      const std::optional<int> result = write_bytes(UINT64_MAX, 'a');
-      if (!result) GTEST_SKIP() << "io_uring is disabled";
-      EXPECT_EQ(result, -EOPNOTSUPP) << "is_deferred=" << is_deferred;
-      EXPECT_EQ(write_bytes(UINT64_MAX, 'b'), -EOPNOTSUPP) << "is_deferred=" << is_deferred;
-      EXPECT_EQ(write_bytes(size, 'c'), size);
-      EXPECT_EQ(write_bytes(size, 'd'), size);
-      std::string expected_content = std::string(size, '\0') + std::string(size, 'd');
-      expected_content[1] = 'x';
+      ASSERT_EQ(run_io_uring_request(make_transfer(opcode, file, offset, data), is_deferred,
+                                     has_user_memory),
+                is_refused ? -EOPNOTSUPP : size);
+      EXPECT_EQ(lseek(file.get(), 0, SEEK_CUR), expected_position);
+      EXPECT_TRUE(data == expected_data);
       EXPECT_TRUE(read_file(get_path(1)) == expected_content);
     }
+  };
+  for (const bool is_deferred : {false, true}) {
+    for (const uint8_t opcode : {IORING_OP_READ, IORING_OP_WRITE}) {
+      check_transfers(opcode, 2, is_deferred, /*has_user_memory=*/false);
+      // The kernel splits the larger transfer into several requests.
+      for (const int size : {2, 3 << 20})
+        check_transfers(opcode, size, is_deferred, /*has_user_memory=*/true);
+    }
   }
+  EXPECT_TRUE(is_supported || wait_until([&] {
+                return cluster.read_log("client-0").find("refused call=io_uring") !=
+                       std::string::npos;
+              }));
 }
 
 // The daemon cannot restart the call of a thread that has another tracer.

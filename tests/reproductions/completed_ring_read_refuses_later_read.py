@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB178
 """A completed io_uring entry does not fail a later read with an explicit offset.
 
 The entry was a read too, and had the offset -1 for a local file, whose descriptor number is reused.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB192 (race)
 """A deferred io_uring read with the explicit offset 0 succeeds, also if later submissions have reused its slot.
 
 A linked timer defers the read. IOSQE_ASYNC and overlayfs have the same effect, but not deterministically.

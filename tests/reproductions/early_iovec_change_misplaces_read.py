@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB191
 """readv() changes only the buffers that its iovec array had at the start of the call.
 
 Before the daemon receives the first request, another thread points the array at mapped pages that have been stored to.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB310 (race)
 """An O_SYNC write with RWF_APPEND that fails with ENOSPC has no effect, so that its repetition stores the record once.
 
 One of three data servers is full for a few seconds. WITHOUT_TRIGGER=1 omits O_SYNC.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB1 (race)
 """An io_uring write at the offset -1 advances the position or has no effect.
 
 It is linked behind a timer, and its slot is erased before it starts.

@@ -10,11 +10,11 @@
 #include <algorithm>
 #include <bit>
 #include <climits>
+#include <span>
 
 #include "base/file_descriptor.h"
 #include "fuse/caller/process_inspection.h"
 #include "fuse/caller/read_call.h"
-#include "fuse/caller/ring_entries.h"
 #include "fuse/channel/device.h"
 
 namespace capfs::fuse {
@@ -22,6 +22,7 @@ namespace {
 
 // struct procmap_query, which Debian 12's headers lack.
 struct MappingQuery {
+  static constexpr uint64_t kReadable = 0x01;
   static constexpr uint64_t kWritable = 0x02;
   static constexpr uint64_t kShared = 0x08;
   static constexpr uint64_t kCoveringOrNext = 0x10;
@@ -32,7 +33,8 @@ struct MappingQuery {
   uint64_t query_address = 0;
   uint64_t begin = 0;
   uint64_t end = 0;
-  std::array<uint64_t, 2> unused_mapping_fields{};
+  uint64_t mapping_flags = 0;
+  uint64_t unused_page_size = 0;
   uint64_t file_offset = 0;
   uint64_t inode_number = 0;
   uint32_t major_number = 0;
@@ -40,6 +42,25 @@ struct MappingQuery {
   std::array<uint64_t, 3> unused_name_fields{};
 };
 constexpr unsigned long kQueryCommand = _IOWR('f', 17, MappingQuery);
+
+// Compares only the inode number, so that it also holds through overlayfs.
+bool refers_to_inode(uint32_t thread_id, int descriptor, InodeId inode_id) {
+  constexpr std::string_view kLabel = "\nino:\t";
+  // overlayfs may change the highest bits.
+  constexpr uint64_t kComparedBits = (uint64_t{1} << 56) - 1;
+  const std::string text = read_thread_file(thread_id, fmt::format("fdinfo/{}", descriptor));
+  const size_t index = text.find(kLabel);
+  return index != std::string::npos &&
+         ((std::strtoull(text.c_str() + index + kLabel.size(), nullptr, 10) ^ inode_id) &
+          kComparedBits) == 0;
+}
+
+// overlayfs can report the inode number of another layer.
+bool is_overlay_reader(uint32_t thread_id) {
+  const std::string stack = read_request_stack(thread_id);
+  return has_stack_frame(stack, "ovl_read_iter") ||
+         has_stack_frame(stack, "backing_file_read_iter");
+}
 
 bool may_read_inode(uint32_t thread_id, int descriptor, InodeId inode_id) {
   return refers_to_inode(thread_id, descriptor, inode_id) || is_overlay_reader(thread_id);
@@ -69,16 +90,6 @@ struct CallerMemory {
       if (!may_read_inode(thread_id, static_cast<int>(request.aio_fildes), inode_id)) continue;
       add_candidate(request.aio_offset, offset, {request.aio_buf, request.aio_nbytes},
                     request.aio_lio_opcode == IOCB_CMD_PREADV);
-    }
-  }
-
-  // The kernel does not register a writable mapping of a file as a fixed buffer.
-  void add_ring_buffers(InodeId inode_id, uint64_t offset) {
-    for (const io_uring_sqe& entry : list_ring_transfers(thread_id, inode_id)) {
-      const bool is_vectored = entry.opcode == IORING_OP_READV;
-      if (is_vectored || entry.opcode == IORING_OP_READ) {
-        add_candidate(entry.off, offset, {entry.addr, entry.len}, is_vectored);
-      }
     }
   }
 
@@ -157,12 +168,16 @@ DirectReadCall inspect_direct_call(uint32_t thread_id, const SystemCall& call, u
 ReadDestination find_call_destination(uint32_t thread_id, InodeId inode_id, uint64_t offset,
                                       const std::optional<PreviousRead>& previous) {
   const std::optional<SystemCall> call = read_system_call(thread_id, /*timeout=*/60s);
-  CallerMemory memory{thread_id, call && call->is_32_bit()};
-  const int64_t number = call ? call->number : SYS_io_uring_enter;
+  if (!call || call->number == SYS_io_uring_enter) {
+    // The buffer of an io_uring entry can be anywhere.
+    return {find_mapped_buffers({.thread_id = thread_id, .buffers = {{0, UINT64_MAX}}}),
+            /*is_exact=*/false};
+  }
+  CallerMemory memory{thread_id, call->is_32_bit()};
+  const int64_t number = call->number;
   const bool is_vectored = number == SYS_readv || number == SYS_preadv || number == SYS_preadv2;
   if (!is_vectored && number != SYS_read && number != SYS_pread64) {
     if (number == SYS_io_submit) memory.add_aio_buffers(*call, inode_id, offset);
-    if (number == SYS_io_uring_enter) memory.add_ring_buffers(inode_id, offset);
     return {find_mapped_buffers(memory), /*is_exact=*/false};
   }
   DirectReadCall direct_call = inspect_direct_call(thread_id, *call, offset, previous);
@@ -172,6 +187,24 @@ ReadDestination find_call_destination(uint32_t thread_id, InodeId inode_id, uint
   if (destination.mapped_buffers.empty()) return destination;
   destination.is_exact = may_read_inode(thread_id, static_cast<int>(call->arguments[0]), inode_id);
   return destination;
+}
+
+// Returns the number of bytes that it has copied from the start of the range to `output`.
+ssize_t read_mapping(uint32_t thread_id, uint64_t address, std::span<char> output) {
+  const FileDescriptor maps = open_process_file(fmt::format("/proc/{}/maps", thread_id));
+  MappingQuery query{.query_address = address};
+  if (ioctl(maps.get(), kQueryCommand, &query) != 0 || query.begin > address) return 0;
+  const size_t size = std::min(output.size(), query.end - address);
+  if ((query.mapping_flags & MappingQuery::kReadable) != 0) {
+    const FileDescriptor memory = open_process_file(fmt::format("/proc/{}/mem", thread_id));
+    return pread(memory.get(), output.data(), size, static_cast<off_t>(address));
+  }
+  // A direct read writes the dirty pages of its range back first.
+  const std::string path =
+      fmt::format("/proc/{}/map_files/{:x}-{:x}", thread_id, query.begin, query.end);
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
+  return pread(file.get(), output.data(), size,
+               static_cast<off_t>(query.file_offset + address - query.begin));
 }
 
 }  // namespace
@@ -207,38 +240,13 @@ bool has_same_mapping(uint32_t thread_id, const MappedBuffer& buffer) {
   return same_size == buffer.size;
 }
 
-bool is_still_mapped(uint32_t thread_id, const MappedBuffer& buffer) {
-  const CallerMemory memory{.thread_id = thread_id, .buffers = {{buffer.address, buffer.size}}};
-  return std::ranges::any_of(find_mapped_buffers(memory), [&](const MappedBuffer& part) {
-    return part.inode_number == buffer.inode_number;
-  });
-}
-
-std::vector<MappedBuffer> find_ring_buffers(uint32_t thread_id,
-                                            const std::vector<io_uring_sqe>& entries) {
-  std::vector<MappedBuffer> mapped_buffers;
-  for (const io_uring_sqe& entry : entries) {
-    if (entry.opcode != IORING_OP_READ && entry.opcode != IORING_OP_READV) continue;
-    CallerMemory memory{thread_id};
-    memory.add_buffers(entry.addr, entry.len, entry.opcode == IORING_OP_READV);
-    for (MappedBuffer& buffer : find_mapped_buffers(memory)) {
-      buffer.reply_offset += entry.off;
-      mapped_buffers.push_back(buffer);
-    }
-  }
-  return mapped_buffers;
-}
-
 size_t store_in_mapping(uint32_t thread_id, uint64_t address, std::string_view data) {
   const iovec local{const_cast<char*>(data.data()), data.size()};
   const iovec remote{std::bit_cast<void*>(address), data.size()};
   const ssize_t size = process_vm_writev(static_cast<pid_t>(thread_id), &local, 1, &remote, 1, 0);
   // This store has pinned its pages too. The second access finds only pages of the file.
-  // Unlike process_vm_readv(), this can also read a mapping without PROT_READ.
-  const FileDescriptor memory = open_process_file(fmt::format("/proc/{}/mem", thread_id));
   std::vector<char> copy(std::max<ssize_t>(size, 0));
-  copy.resize(std::max<ssize_t>(
-      pread(memory.get(), copy.data(), copy.size(), static_cast<off_t>(address)), 0));
+  copy.resize(std::max<ssize_t>(read_mapping(thread_id, address, copy), 0));
   return std::ranges::mismatch(copy, data).in1 - copy.begin();
 }
 

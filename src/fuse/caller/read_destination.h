@@ -3,7 +3,6 @@
 // Where in its caller's memory the kernel will store the reply to a direct READ. Each function may
 // block, also on a page fault in this mount.
 
-#include <linux/io_uring.h>
 #include <sys/types.h>
 
 #include <optional>
@@ -70,15 +69,8 @@ struct ReadDestination {
 ReadDestination find_read_destination(uint32_t thread_id, InodeId inode_id, uint64_t offset,
                                       const std::optional<PreviousRead>& previous);
 
-// True if any byte of `buffer` still maps its file.
-bool is_still_mapped(uint32_t thread_id, const MappedBuffer& buffer);
-
 // True if each byte of `buffer` still maps the same byte of its file.
 bool has_same_mapping(uint32_t thread_id, const MappedBuffer& buffer);
-
-// For the reads among the thread's `entries`. `reply_offset` is the offset in the source file.
-std::vector<MappedBuffer> find_ring_buffers(uint32_t thread_id,
-                                            const std::vector<io_uring_sqe>& entries);
 
 // Stores `data` at the thread's `address`, and returns the size of the prefix that is still there
 // afterwards. Those bytes are in a dirty page of the mapped file, or have been written back.

@@ -28,17 +28,17 @@ constexpr auto kDescriptions = std::to_array<Description>(
      {"append",
       "another client has changed the size, and the position of a hidden or traced caller "
       "cannot be corrected"},
-     {"io_uring",
-      "the transfer may use the descriptor's position, which the kernel would not advance",
+     {"io_uring", "the transfer uses the descriptor's position, which the kernel would not advance",
       "Use explicit offsets instead of -1, or disable io_uring in the program"},
      {"truncation",
       "a hidden caller's truncation to an outdated size may be the kernel's own, after a failed "
       "asynchronous write"},
-     {"io_uring", "with O_NONBLOCK, the kernel would repeat a short transfer at the same offset",
-      "Clear O_NONBLOCK on the descriptor, or disable io_uring in the program"},
-     {"mapped_buffer",
-      "an AIO or io_uring read into a shared mapping of a capfs file could lose its bytes",
-      "Read into private memory, or use read() or pread()"}});
+     {"io_uring",
+      "this kernel does not advance its offset, and the daemon has no tracepoint to check it",
+      "Run the daemon as root on a kernel with BTF, or disable io_uring in the program"},
+     {"mapped_buffer", "a read into a shared mapping of a capfs file could lose its bytes",
+      "Read into private memory, or use read() or pread() in a process that the daemon can "
+      "inspect"}});
 
 }  // namespace
 

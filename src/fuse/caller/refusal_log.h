@@ -12,7 +12,7 @@ enum class RefusedCall : uint8_t {
   kAppend,
   kRingTransfer,
   kAmbiguousTruncation,
-  kNonblockingRingTransfer,
+  kUnknownRingTransfer,
   kMappedBuffer
 };
 

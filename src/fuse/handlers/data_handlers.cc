@@ -2,7 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
-#include <poll.h>
 
 #include <algorithm>
 #include <climits>
@@ -10,6 +9,7 @@
 #include "fuse/caller/process_inspection.h"
 #include "fuse/handlers/caller_rights.h"
 #include "fuse/handlers/late_zeroing.h"
+#include "fuse/handlers/ring_position_guard.h"
 #include "fuse/handlers/write_placement.h"
 
 namespace capfs::fuse {
@@ -27,6 +27,11 @@ void send_data(Request& request, const std::vector<Buffer>& parts) {
   for (const Buffer& part : parts) vector.push_back({const_cast<char*>(part.data()), part.size()});
   if (vector.empty()) return request.reply_status(0);
   request.reply(fuse_reply_iov, vector.data(), static_cast<int>(vector.size()));
+}
+
+std::optional<TransferContext> find_transfer(const MountContext& context,
+                                             const fuse_in_header& header) {
+  return context.transfers != nullptr ? context.transfers->find_transfer(header) : std::nullopt;
 }
 
 }  // namespace
@@ -47,18 +52,15 @@ void DataHandlers::reply_data(Request& request, std::vector<Buffer> parts) const
 }
 
 HandlerTask DataHandlers::read_direct(Request* request, NodePointer node, ReadRequest read,
-                                      bool is_nonblocking) {
+                                      bool has_o_direct) {
   const fuse_in_header caller = request->get_header();
   context_.sizes.observe_request(*node, caller.pid, /*holds_inode_lock=*/false);
-  CAPFS_CO_ASSIGN_OR_RETURN(std::vector<MappedBuffer> buffers,
-                            co_await mapped_buffers_.find_buffers(caller, node->inode_id, read));
+  const std::optional<TransferContext> transfer = find_transfer(context_, caller);
   CAPFS_CO_RETURN_IF_ERROR(
-      co_await ring_positions_.check_transfer(node,
-                                              {.handle = read.handle,
-                                               .offset = read.offset,
-                                               .size = read.size,
-                                               .is_nonblocking = is_nonblocking},
-                                              caller.pid));
+      co_await check_ring_transfer(&context_, node->inode_id, caller.pid, has_o_direct, transfer));
+  CAPFS_CO_ASSIGN_OR_RETURN(
+      std::vector<MappedBuffer> buffers,
+      co_await mapped_buffers_.find_buffers(caller, node->inode_id, read, transfer));
   while (may_differ_from_pages(*node)) co_await context_.sizes.poll_running_calls(node);
   CAPFS_CO_ASSIGN_OR_RETURN(ReadResult result, co_await context_.client.read(read));
   node->direct_transfer_bytes += read.size;
@@ -150,12 +152,11 @@ HandlerTask DataHandlers::write_direct(Request* request, NodePointer node, Write
   context_.sizes.observe_write(*node, thread_id, write.offset);
   ++node->running_change_count;
   const absl::Cleanup cleanup = [&] { --node->running_change_count; };
-  const FileHandle handle = write.handle;
-  CAPFS_CO_RETURN_IF_ERROR(co_await ring_positions_.check_transfer(
-      node,
-      {handle, write.offset, write.data.size(), write.is_append, options.is_nonblocking,
-       /*is_write=*/true},
-      thread_id));
+  const std::optional<TransferContext> transfer = find_transfer(context_, request->get_header());
+  CAPFS_CO_RETURN_IF_ERROR(co_await check_ring_transfer(&context_, node->inode_id, thread_id,
+                                                        options.has_o_direct, transfer));
+  // Unlike the descriptor's flags, this reflects RWF_APPEND and RWF_NOAPPEND.
+  write.is_synchronous = options.should_sync && (transfer ? transfer->is_append : write.is_append);
   if (options.should_clear_privileges) {
     const CallerRights caller(context_.loop, context_.client, *request);
     CAPFS_CO_RETURN_IF_ERROR(co_await caller.clear_privileges(node->inode_id));
@@ -163,7 +164,7 @@ HandlerTask DataHandlers::write_direct(Request* request, NodePointer node, Write
   write.should_clear_set_id_bits = options.should_clear_privileges;
   const uint64_t offset = write.offset;
   const Result<void> result =
-      co_await write_exclusively(request, node, std::move(write), options.should_sync);
+      co_await write_exclusively(request, node, std::move(write), options.should_sync, transfer);
   if (has_error(result, ErrorCode::kBusy)) co_await context_.sizes.prepare_repetition(node, offset);
   auto& call = node->size_state.answered_call;
   if (result) co_return result;
@@ -181,12 +182,11 @@ HandlerTask DataHandlers::write_direct(Request* request, NodePointer node, Write
 }
 
 HandlerTask DataHandlers::write_exclusively(Request* request, NodePointer node, WriteRequest write,
-                                            bool should_sync) {
+                                            bool should_sync,
+                                            std::optional<TransferContext> transfer) {
   const size_t size = write.data.size();
   const uint64_t end_offset = write.offset + size;
   const FileHandle handle = write.handle;
-  // Without O_APPEND, an asynchronous write fails with kBusy if the size changes during its upload.
-  write.is_synchronous = should_sync && write.is_append;
   AnsweredCall call{.thread_id = request->get_header().pid, .write_end_offset = end_offset};
   co_await context_.sizes.wait_for_lowering(node);
   Semaphore::Permit permit = co_await lock_access(&context_.loop, node, /*is_exclusive=*/true);
@@ -198,7 +198,7 @@ HandlerTask DataHandlers::write_exclusively(Request* request, NodePointer node, 
   CAPFS_CO_RETURN_IF_ERROR(co_await context_.sizes.prepare_growth(node, end_offset));
   CAPFS_CO_ASSIGN_OR_RETURN(
       const PlacedWrite placed,
-      co_await place_write(&context_, node, call.thread_id, std::move(write)));
+      co_await place_write(&context_, node, call.thread_id, std::move(write), transfer));
   context_.invalidator.invalidate_attributes(node->inode_id);
   // In the mixed state, a write that the shard has not executed is saved before it returns too.
   if (should_sync || (context_.client.is_mixed(node->inode_id) &&
@@ -245,7 +245,6 @@ HandlerTask DataHandlers::write_exclusively(Request* request, NodePointer node, 
 
 HandlerTask DataHandlers::write_pages(Request* request, NodePointer node, WriteRequest write) {
   const size_t size = write.data.size();
-  mapped_buffers_.observe_write_back(node->id, make_page_range(write.offset, size));
   co_await apply_late_zeroing(&context_, node, &write);
   // Another copy of a resent request may have been answered, and followed by newer bytes. The
   // kernel takes only one reply, so a successful one proves that this has not happened.
@@ -300,20 +299,7 @@ HandlerTask DataHandlers::allocate_range(Request* request, NodePointer node, Fil
                                                  [&] { return request->reply(fuse_reply_err, 0); });
 }
 
-HandlerTask DataHandlers::answer_ring_probe(Request* request, NodePointer node, FileHandle handle) {
-  // The page cache advances the offset.
-  const bool is_ready = !handles_.has_direct_io(handle);
-  if (!is_ready) {
-    const uint32_t thread_id = request->get_header().pid;
-    auto entries = co_await ring_positions_.observe_probe(node->inode_id, handle, thread_id);
-    co_await mapped_buffers_.record_submission(handle, thread_id, std::move(entries));
-  }
-  request->reply(fuse_reply_poll, is_ready ? POLLIN | POLLOUT : 0);
-  co_return {};
-}
-
 void DataHandlers::release_handle(NodeId node_id, FileHandle handle) {
-  ring_positions_.release_handle(handle);
   mapped_buffers_.observe_release(node_id, handle);
 }
 

@@ -1,9 +1,7 @@
 #pragma once
 
-#include "fuse/handlers/handle_handlers.h"
 #include "fuse/handlers/mapped_buffer_writer.h"
 #include "fuse/handlers/mount_context.h"
-#include "fuse/handlers/ring_position_guard.h"
 
 namespace capfs::fuse {
 
@@ -14,18 +12,16 @@ Task<Semaphore::Permit> lock_access(EventLoop* loop, NodePointer node, bool is_e
 struct WriteOptions {
   bool should_sync = false;
   bool should_clear_privileges = false;
-  bool is_nonblocking = false;
+  bool has_o_direct = false;
 };
 
 // READ and WRITE. A write bypasses the page cache, and first invalidates the pages that it changes.
 class DataHandlers {
  public:
-  DataHandlers(const MountContext& context, const HandleHandlers& handles)
-      : context_(context), handles_(handles) {}
+  explicit DataHandlers(const MountContext& context) : context_(context) {}
 
   // For read() and its relatives. The kernel keeps nothing.
-  HandlerTask read_direct(Request* request, NodePointer node, ReadRequest read,
-                          bool is_nonblocking);
+  HandlerTask read_direct(Request* request, NodePointer node, ReadRequest read, bool has_o_direct);
   // For mappings, splice() and descriptors without direct_io.
   HandlerTask read_pages(Request* request, NodePointer node, ReadRequest read);
   HandlerTask write_direct(Request* request, NodePointer node, WriteRequest write,
@@ -37,20 +33,16 @@ class DataHandlers {
                              off_t offset, off_t size);
   HandlerTask seek_file(Request* request, NodePointer node, FileHandle handle, off_t offset,
                         int whence);
-  // See RingPositionGuard::is_probe().
-  HandlerTask answer_ring_probe(Request* request, NodePointer node, FileHandle handle);
   // Call after HandleHandlers::release_file().
   void release_handle(NodeId node_id, FileHandle handle);
 
  private:
   HandlerTask write_exclusively(Request* request, NodePointer node, WriteRequest write,
-                                bool should_sync);
+                                bool should_sync, std::optional<TransferContext> transfer);
   void reply_data(Request& request, std::vector<Buffer> parts) const;
 
   const MountContext context_;
-  const HandleHandlers& handles_;
   MappedBufferWriter mapped_buffers_{context_};
-  RingPositionGuard ring_positions_{context_};
   std::unordered_map<FileHandle, std::shared_ptr<AppendPosition>> append_positions_;
 };
 

@@ -149,11 +149,6 @@ bool HandleHandlers::is_writable(FileHandle handle) const {
   return entry != handles_.end() && has_write_access(entry->second.flags);
 }
 
-bool HandleHandlers::has_direct_io(FileHandle handle) const {
-  const auto entry = handles_.find(handle);
-  return entry != handles_.end() && entry->second.has_direct_io;
-}
-
 HandlerTask HandleHandlers::create_file(Request* request, NodePointer parent, std::string name,
                                         mode_t mode, int flags) {
   const auto change = co_await begin_entry_change(context_.entries, request, *parent, name);

@@ -25,7 +25,6 @@ class HandleHandlers {
   void release_file(NodeId node_id, FileHandle handle);
 
   bool is_writable(FileHandle handle) const;
-  bool has_direct_io(FileHandle handle) const;
   // Resumes when no file is open. Each later open fails.
   Task<> stop_opening_files();
 

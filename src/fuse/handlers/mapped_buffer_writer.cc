@@ -4,7 +4,6 @@
 
 #include "fuse/caller/process_inspection.h"
 #include "fuse/caller/refusal_log.h"
-#include "fuse/caller/ring_entries.h"
 #include "fuse/handlers/caller_inspection.h"
 
 namespace capfs::fuse {
@@ -53,63 +52,56 @@ bool has_known_address(const ReadDestination& destination, uint64_t offset) {
          !call->can_fill_request(destination.mapped_buffers.front().reply_offset);
 }
 
+bool matches_pinned_pages(const std::vector<MappedBuffer>& buffers,
+                          const TransferContext& transfer) {
+  const uint64_t page_size = getpagesize();
+  uint64_t buffer_hash = 0;
+  uint64_t inode_hash = 0;
+  for (const MappedBuffer& buffer : buffers) {
+    for (uint64_t offset = 0; offset < buffer.size;) {
+      const uint64_t file_offset = buffer.file_offset + offset;
+      const uint64_t size = std::min(buffer.size - offset, page_size - (file_offset % page_size));
+      buffer_hash += hash_pinned_part(file_offset, buffer.reply_offset + offset, size);
+      inode_hash += hash_pinned_inode(buffer.inode_number, buffer.reply_offset + offset);
+      offset += size;
+    }
+  }
+  return buffer_hash == transfer.mapped_buffer_hash &&
+         (transfer.mapped_inode_hash == 0 || inode_hash == transfer.mapped_inode_hash);
+}
+
 }  // namespace
 
 void MappedBufferWriter::track_node(NodeId node_id) {
-  if (mapped_nodes_.try_emplace(node_id).second) update_announcement();
-}
-
-void MappedBufferWriter::observe_write_back(NodeId node_id, PageRange range) {
-  constexpr size_t kMaxRangeCount = 256;
-  const auto position = mapped_nodes_.find(node_id);
-  if (position == mapped_nodes_.end()) return;
-  RangeSet& ranges = position->second;
-  ranges.add(range.begin, range.end);
-  if (ranges.get_range_count() > kMaxRangeCount) ranges.coarsen(kMaxRangeCount / 2);
+  if (mapped_nodes_.insert(node_id).second) update_announcement();
 }
 
 void MappedBufferWriter::observe_release(NodeId node_id, FileHandle handle) {
-  submitted_buffers_.erase(handle);
   previous_reads_.erase(handle);
   const NodePointer node = context_.nodes.find_node(node_id);
   if ((!node || !node->is_writable()) && mapped_nodes_.erase(node_id) > 0) update_announcement();
 }
 
-Task<> MappedBufferWriter::record_submission(FileHandle handle, uint32_t thread_id,
-                                             std::vector<io_uring_sqe> entries) {
-  constexpr size_t kMaxBuffersPerHandle = 4096;
-  if (entries.empty()) co_return;
-  submitted_buffers_.try_emplace(handle);
-  const std::vector<MappedBuffer> new_buffers = co_await inspect_caller(
-      &context_.kernel, std::bind_front(find_ring_buffers, thread_id, std::move(entries)));
-  const auto position = submitted_buffers_.find(handle);
-  if (position == submitted_buffers_.end()) co_return;
-  std::deque<MappedBuffer>& buffers = position->second;
-  for (const MappedBuffer& buffer : new_buffers) {
-    if (std::ranges::count(buffers, buffer) == 0) buffers.push_back(buffer);
-    if (buffers.size() > kMaxBuffersPerHandle) buffers.pop_front();
-  }
+Result<std::vector<MappedBuffer>> MappedBufferWriter::refuse_read(InodeId inode_id) const {
+  record_refusal(context_.metrics, RefusedCall::kMappedBuffer, inode_id);
+  return make_error(ErrorCode::kNotSupported,
+                    "a read of inode_id={} may have its buffer in a mapping", inode_id);
 }
 
-Task<bool> MappedBufferWriter::take_submitted_buffers(FileHandle handle, uint32_t thread_id,
-                                                      PageRange range) {
-  while (submitted_buffers_.contains(handle)) {
-    const std::deque<MappedBuffer>& buffers = submitted_buffers_.at(handle);
-    const auto position = std::ranges::find_if(buffers, [&](const MappedBuffer& buffer) {
-      return range.overlaps({buffer.reply_offset, buffer.reply_offset + buffer.size}) &&
-             is_in_capfs_file(buffer, /*is_exact=*/false);
-    });
-    if (position == buffers.end()) break;
-    const MappedBuffer buffer = *position;
-    if (!co_await inspect_caller(&context_.kernel, std::bind_front(is_ring_caller, thread_id)))
-      break;
-    const bool is_mapped = co_await inspect_caller(
-        &context_.kernel, std::bind_front(is_still_mapped, thread_id, buffer));
-    // Another read of the range may still be waiting, so a refusal ends only one record.
-    if (submitted_buffers_.contains(handle)) std::erase(submitted_buffers_.at(handle), buffer);
-    if (is_mapped) co_return true;
-  }
-  co_return false;
+Result<std::vector<MappedBuffer>> MappedBufferWriter::select_pinned_buffers(
+    ReadDestination destination, InodeId inode_id, const ReadRequest& read,
+    const TransferContext& transfer) const {
+  if (transfer.mapped_buffer_hash == 0) return std::vector<MappedBuffer>();
+  if (!destination.call || destination.call->first_offset > read.offset)
+    return refuse_read(inode_id);
+  std::vector<MappedBuffer>& buffers = destination.mapped_buffers;
+  select_buffers(buffers, read.offset - destination.call->first_offset, read.size);
+  if (matches_pinned_pages(buffers, transfer)) return buffers;
+  std::erase_if(buffers, [&](const MappedBuffer& buffer) {
+    return !is_in_capfs_file(buffer, /*is_exact=*/true);
+  });
+  if (matches_pinned_pages(buffers, transfer)) return buffers;
+  return refuse_read(inode_id);
 }
 
 Result<void> MappedBufferWriter::record_read(const fuse_in_header& caller, const ReadRequest& read,
@@ -129,22 +121,6 @@ Result<void> MappedBufferWriter::record_read(const fuse_in_header& caller, const
     return kill(static_cast<pid_t>(entry.first), 0) != 0 && errno == ESRCH;
   });
   return {};
-}
-
-Task<bool> MappedBufferWriter::may_be_pinned(MappedBuffer buffer) {
-  const NodePointer node = context_.nodes.find_file_node(buffer.inode_number);
-  if (!node || buffer.device_number != get_device_number()) co_return true;
-  const PageRange range = make_page_range(buffer.file_offset, buffer.size);
-  // Before Linux 6.16, a page looks clean while its WRITE is queued. The OPEN of the second query
-  // follows that WRITE.
-  for (int query_count = 0;; ++query_count) {
-    const auto position = mapped_nodes_.find(node->id);
-    if (position == mapped_nodes_.end() || position->second.overlaps(range.begin, range.end)) {
-      co_return true;
-    }
-    if (query_count == 2) co_return false;
-    if (co_await context_.kernel.has_dirty_pages(node->id, range)) co_return true;
-  }
 }
 
 void MappedBufferWriter::update_announcement() const {
@@ -169,11 +145,17 @@ bool MappedBufferWriter::is_in_capfs_file(const MappedBuffer& buffer, bool is_ex
          (is_exact || buffer.device_number == get_device_number());
 }
 
-Task<Result<std::vector<MappedBuffer>>> MappedBufferWriter::find_buffers(fuse_in_header caller,
-                                                                         InodeId inode_id,
-                                                                         ReadRequest read) {
-  if (!can_inspect_thread(caller.pid, caller.uid)) co_return std::vector<MappedBuffer>();
-  if (mapped_nodes_.empty() && !has_announcement(std::nullopt)) {
+Task<Result<std::vector<MappedBuffer>>> MappedBufferWriter::find_buffers(
+    fuse_in_header caller, InodeId inode_id, ReadRequest read,
+    std::optional<TransferContext> transfer) {
+  const bool has_mapped_buffer = transfer && transfer->mapped_buffer_hash != 0;
+  const bool is_asynchronous = transfer && transfer->is_asynchronous;
+  // A daemon in a container could otherwise serve no read() into a mapping.
+  if (caller.pid == 0 && !is_asynchronous) co_return std::vector<MappedBuffer>();
+  if (is_asynchronous || !can_inspect_thread(caller.pid, caller.uid))
+    co_return has_mapped_buffer ? refuse_read(inode_id) : std::vector<MappedBuffer>();
+  if (!has_mapped_buffer && ((transfer && !transfer->may_continue) ||
+                             (mapped_nodes_.empty() && !has_announcement(std::nullopt)))) {
     CAPFS_CO_RETURN_IF_ERROR(record_read(caller, read, std::nullopt));
     co_return std::vector<MappedBuffer>();
   }
@@ -186,26 +168,18 @@ Task<Result<std::vector<MappedBuffer>>> MappedBufferWriter::find_buffers(fuse_in
   if (previous_reads_.contains(read.handle)) {
     CAPFS_CO_RETURN_IF_ERROR(record_read(caller, read, destination.call));
   }
+  if (transfer) co_return select_pinned_buffers(std::move(destination), inode_id, read, *transfer);
   std::vector<MappedBuffer>& buffers = destination.mapped_buffers;
   std::erase_if(buffers, [&](const MappedBuffer& buffer) {
     return !is_in_capfs_file(buffer, destination.is_exact);
   });
-  const bool was_submitted = co_await take_submitted_buffers(
-      read.handle, caller.pid, {read.offset, read.offset + read.size});
-  if (was_submitted || (!buffers.empty() && !has_known_address(destination, read.offset))) {
-    record_refusal(context_.metrics, RefusedCall::kMappedBuffer, inode_id);
-    co_return make_error(ErrorCode::kNotSupported,
-                         "a read of inode_id={} may have its buffer in a mapping", inode_id);
-  }
+  if (!buffers.empty() && !has_known_address(destination, read.offset))
+    co_return refuse_read(inode_id);
   if (buffers.empty() || !destination.call) co_return buffers;
   select_buffers(buffers, read.offset - destination.call->first_offset, read.size);
   if (!destination.call->is_vectored || !has_other_threads(caller.pid)) co_return buffers;
   // Another thread may have changed the iovec array between the kernel's copy and this one.
-  std::vector<MappedBuffer> pinned_buffers;
-  for (const MappedBuffer& buffer : buffers) {
-    if (co_await may_be_pinned(buffer)) pinned_buffers.push_back(buffer);
-  }
-  co_return pinned_buffers;
+  co_return buffers.empty() ? buffers : refuse_read(inode_id);
 }
 
 Task<Result<void>> MappedBufferWriter::store_reply(Request* request,

@@ -2,8 +2,8 @@
 
 #include <fcntl.h>
 
-#include <deque>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "fuse/caller/read_destination.h"
 #include "fuse/handlers/mount_context.h"
@@ -20,17 +20,13 @@ class MappedBufferWriter {
 
   // Call before a page READ of a writable node is answered.
   void track_node(NodeId node_id);
-  // Call for the WRITE of dirty pages.
-  void observe_write_back(NodeId node_id, PageRange range);
   // Call after a handle of the node has been released.
   void observe_release(NodeId node_id, FileHandle handle);
-  // Call with the entries of an io_uring submission, whose slots may be reused before their reads.
-  Task<> record_submission(FileHandle handle, uint32_t thread_id,
-                           std::vector<io_uring_sqe> entries);
   // Call when the direct `read` of `inode_id` arrives. Returns the parts of its buffer that need
   // a store. Fails with kNotSupported if it may have such a part at an unknown address.
   Task<Result<std::vector<MappedBuffer>>> find_buffers(fuse_in_header caller, InodeId inode_id,
-                                                       ReadRequest read);
+                                                       ReadRequest read,
+                                                       std::optional<TransferContext> transfer);
   // Call with those `buffers` before the READ is answered with `parts`.
   Task<Result<void>> store_reply(Request* request, std::vector<MappedBuffer> buffers,
                                  const std::vector<Buffer>* parts);
@@ -38,25 +34,23 @@ class MappedBufferWriter {
  private:
   Result<void> record_read(const fuse_in_header& caller, const ReadRequest& read,
                            std::optional<DirectReadCall> call);
-  // False if the kernel cannot have pinned `buffer` for a read, which makes its pages dirty.
-  Task<bool> may_be_pinned(MappedBuffer buffer);
   dev_t get_device_number() const { return context_.connection.get_mount().get_device_number(); }
   void update_announcement() const;
   // Without `device_number`, true if any other mount has an announcement.
   bool has_announcement(std::optional<dev_t> device_number) const;
   bool is_in_capfs_file(const MappedBuffer& buffer, bool is_exact) const;
-  // True if the caller is io_uring, and a submitted read of the range had its buffer in a capfs
-  // file.
-  Task<bool> take_submitted_buffers(FileHandle handle, uint32_t thread_id, PageRange range);
+  Result<std::vector<MappedBuffer>> refuse_read(InodeId inode_id) const;
+  // Returns the parts of `destination` that the kernel has pinned for `read`.
+  Result<std::vector<MappedBuffer>> select_pinned_buffers(ReadDestination destination,
+                                                          InodeId inode_id, const ReadRequest& read,
+                                                          const TransferContext& transfer) const;
 
   const MountContext& context_;
   // A daemon with `mapped_nodes_` announces that to the machine's other daemons: it locks the
   // byte of this file whose offset is its device number.
   const FileDescriptor announcements_{open("/dev/fuse", O_RDONLY | O_CLOEXEC)};
-  // A pin can outlast the invalidation of its page, but not the mapping's descriptor. The
-  // values cover the pages that have been written back.
-  std::unordered_map<NodeId, RangeSet> mapped_nodes_;
-  std::unordered_map<FileHandle, std::deque<MappedBuffer>> submitted_buffers_;
+  // A pin can outlast the invalidation of its page, but not the mapping's descriptor.
+  std::unordered_set<NodeId> mapped_nodes_;
   // By handle and thread.
   std::unordered_map<FileHandle, std::unordered_map<uint32_t, PreviousRead>> previous_reads_;
 };

@@ -7,9 +7,11 @@
 #include "fuse/entries/pending_unlinks.h"
 #include "fuse/entries/system_dentry_kernel.h"
 #include "fuse/eviction_descriptors.h"
+#include "fuse/mount/ring_offset_probe.h"
 #include "fuse/nodes/mapping_tracker.h"
 #include "fuse/nodes/node_table.h"
 #include "fuse/nodes/system_node_kernel.h"
+#include "fuse/tracing/transfer_tracer.h"
 
 namespace capfs::fuse {
 
@@ -35,6 +37,9 @@ struct MountContext {
   Metrics& metrics;
   bool should_wait_on_close;
   Duration min_page_cache_age;
+  RingOffsetSupport ring_offset_support;
+  // Null if it cannot be loaded.
+  const TransferTracer* transfers;
 };
 
 using HandlerTask = Task<Result<void>>;

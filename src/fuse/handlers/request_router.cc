@@ -1,7 +1,6 @@
 #include "fuse/handlers/request_router.h"
 
 #include <fcntl.h>
-#include <poll.h>
 #include <sys/file.h>
 #include <sys/xattr.h>
 
@@ -29,7 +28,7 @@ RequestRouter::RequestRouter(const MountContext& context, NodeOpener& opener)
       entries_(context),
       directories_(context),
       handles_(context),
-      data_(context, handles_),
+      data_(context),
       control_(context, handles_),
       interrupt_monitor_(context.loop, context.connection.get_device()) {}
 
@@ -123,8 +122,7 @@ struct RequestRouter::Callbacks {
                            .is_uncached = file->lock_owner != 0};
     if (file->lock_owner == 0)
       return submit(handle, kOnFatalSignal, &DataHandlers::read_pages, read);
-    submit(handle, kOnFatalSignal, &DataHandlers::read_direct, read,
-           (file->flags & O_NONBLOCK) != 0);
+    submit(handle, kOnFatalSignal, &DataHandlers::read_direct, read, (file->flags & O_DIRECT) != 0);
   }
 
   static void write_file(fuse_req_t handle, fuse_ino_t, const char* data, size_t size, off_t offset,
@@ -142,16 +140,7 @@ struct RequestRouter::Callbacks {
     submit(handle, kOnFatalSignal, &DataHandlers::write_direct, std::move(write),
            {.should_sync = (file->flags & O_DSYNC) != 0,
             .should_clear_privileges = (flags & FUSE_WRITE_KILL_SUIDGID) != 0,
-            .is_nonblocking = (file->flags & O_NONBLOCK) != 0});
-  }
-
-  static void poll_file(fuse_req_t handle, fuse_ino_t, fuse_file_info* file,
-                        fuse_pollhandle* notification) {
-    if (notification != nullptr) fuse_pollhandle_destroy(notification);
-    if (RingPositionGuard::is_probe(file->poll_events)) {
-      return submit(handle, kOnFatalSignal, &DataHandlers::answer_ring_probe, file->fh);
-    }
-    fuse_reply_poll(handle, POLLIN | POLLOUT | POLLRDNORM | POLLWRNORM);
+            .has_o_direct = (file->flags & O_DIRECT) != 0});
   }
 
   static void add_entry_operations(fuse_lowlevel_ops& operations) {
@@ -245,7 +234,6 @@ struct RequestRouter::Callbacks {
     };
     operations.read = read_file;
     operations.write = write_file;
-    operations.poll = poll_file;
     operations.flush = [](fuse_req_t handle, fuse_ino_t, fuse_file_info* file) {
       submit(handle, kOnFatalSignal, &HandleHandlers::flush_file, file->fh, file->lock_owner);
     };

@@ -7,6 +7,7 @@
 #include "fuse/caller/process_inspection.h"
 #include "fuse/caller/refusal_log.h"
 #include "fuse/handlers/caller_inspection.h"
+#include "fuse/handlers/ring_position_guard.h"
 
 namespace capfs::fuse {
 namespace {
@@ -73,7 +74,7 @@ Result<std::optional<WriteCall>> inspect_write_call(uint32_t thread_id, bool has
 
 // False if an append that misses the kernel's offset would make the descriptor's position wrong.
 bool can_move_append(uint32_t thread_id, const std::optional<WriteCall>& call) {
-  // AIO has no position, and that of io_uring is wrong at any offset.
+  // AIO has no position, and neither has io_uring with an explicit offset.
   if (!call) return can_inspect_thread(thread_id, geteuid()) && !is_inspection_denied(thread_id);
   return !call->descriptor || can_suspend_caller(thread_id);
 }
@@ -88,7 +89,8 @@ Task<Result<PlacedWrite>> write_data(Client* client, WriteRequest write, bool ma
 }  // namespace
 
 Task<Result<PlacedWrite>> place_write(const MountContext* context, NodePointer node,
-                                      uint32_t thread_id, WriteRequest write) {
+                                      uint32_t thread_id, WriteRequest write,
+                                      std::optional<TransferContext> transfer) {
   const SizeState& state = node->size_state;
   std::optional<uint64_t> continued_offset;
   if (const auto& call = state.answered_call; call && call->is_suspended) {
@@ -117,9 +119,16 @@ Task<Result<PlacedWrite>> place_write(const MountContext* context, NodePointer n
   if (write.is_append && !(call && call->is_whole)) write.required_file_size = continued_offset;
   const bool may_continue = write.is_append && may_be_full && (!call || call->may_be_split);
   const std::optional<int> descriptor = call && write.is_append ? call->descriptor : std::nullopt;
-  const bool is_offset_fixed = write.is_append && (!call || !write.required_file_size) &&
-                               should_refuse_untraceable_calls() &&
-                               !can_move_append(thread_id, call);
+  // No thread can be suspended to correct the position of an io_uring entry with the offset -1.
+  bool may_use_ring_position = transfer && transfer->uses_ring_position;
+  if (write.is_append && !call && !is_ring_entry_known(*context, transfer)) {
+    may_use_ring_position =
+        co_await inspect_caller(&context->kernel, std::bind_front(is_ring_caller, thread_id));
+  }
+  const bool is_offset_fixed =
+      write.is_append && (may_use_ring_position ||
+                          ((!call || !write.required_file_size) &&
+                           should_refuse_untraceable_calls() && !can_move_append(thread_id, call)));
   if (is_offset_fixed) write.required_file_size = write.offset;
   Result<PlacedWrite> placed =
       co_await write_data(&context->client, std::move(write), may_continue);

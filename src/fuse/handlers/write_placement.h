@@ -22,6 +22,7 @@ struct PlacedWrite {
 // is ambiguous, the earlier part of an append is no longer the end of the file, or the descriptor
 // would keep a wrong position.
 Task<Result<PlacedWrite>> place_write(const MountContext* context, NodePointer node,
-                                      uint32_t thread_id, WriteRequest write);
+                                      uint32_t thread_id, WriteRequest write,
+                                      std::optional<TransferContext> transfer);
 
 }  // namespace capfs::fuse
