@@ -26,7 +26,7 @@ packages=(
   # tests/formats
   xz-utils
   # Lint
-  clang-format-19 clang-tidy-19 mypy pyflakes3 shellcheck
+  clang-format-19 clang-tidy-22 libclang-rt-22-dev mypy pyflakes3 shellcheck
 )
 # The default Boost of Debian 12 is 1.74, which is too old.
 boost_version=''

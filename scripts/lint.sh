@@ -17,14 +17,6 @@ fi
 
 select_files() { printf '%s\n' "${files[@]}" | grep -E "$1" || true; }
 
-# A clean file prints only the count of the warnings that were suppressed in system headers.
-# shellcheck disable=SC2317  # Called through xargs.
-run_clang_tidy() {
-  local output
-  output=$(clang-tidy-19 --quiet -p build "$1" 2>&1) || { echo "$output" && return 1; }
-}
-export -f run_clang_tidy
-
 exit_status=0
 select_files '\.(cc|h)$' | xargs -r clang-format-19 --dry-run --Werror || exit_status=1
 select_files '\.(sh|bash)$|^\.ci/run$|/(mount\.capfs|postinst)$' | xargs -r shellcheck --external-sources || exit_status=1
@@ -32,7 +24,6 @@ select_files '\.py$' | xargs -r pyflakes3 || exit_status=1
 select_files '^(benchmarks|scripts|tests/runner)/.*\.py$' | sed '/_test\.py$/d' |
   xargs -r mypy --strict --no-error-summary --cache-dir build/mypy || exit_status=1
 python3 -B scripts/check_includes.py || exit_status=1
-# shellcheck disable=SC2016  # The inner shell expands $1.
 select_files '\.cc$' |
-  xargs -r -n 1 -P "$job_count" bash -c 'run_clang_tidy "$1"' clang-tidy || exit_status=1
+  xargs -r python3 -B scripts/run_clang_tidy.py --jobs "$job_count" || exit_status=1
 exit "$exit_status"

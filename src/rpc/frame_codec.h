@@ -36,7 +36,7 @@ class FrameDecoder {
  private:
   FramePrefix prefix_{};
   Frame frame_;
-  size_t frame_size_ = prefix_.size();  // With the prefix.
+  size_t frame_size_ = sizeof(FramePrefix);  // With the prefix.
   size_t position_ = 0;  // Within the prefix, header and payload of the current frame.
 };
 

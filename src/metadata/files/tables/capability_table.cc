@@ -12,10 +12,9 @@ std::optional<Value> find_value(const std::map<InodeId, Value>& values, InodeId 
 }
 
 template <typename Value>
-void set_value(std::map<InodeId, Value>& values, InodeId inode_id,
-               const std::optional<Value>& value) {
+void set_value(std::map<InodeId, Value>& values, InodeId inode_id, std::optional<Value> value) {
   if (value) {
-    values.insert_or_assign(inode_id, *value);
+    values.insert_or_assign(inode_id, std::move(*value));
   } else {
     values.erase(inode_id);
   }
