@@ -18,6 +18,7 @@ int main(int argument_count, char** arguments) {
     capfs::add_certificate_commands(root);
     capfs::add_server_commands(root);
     capfs::add_mount_commands(root);
+    capfs::add_doctor_command(root);
     capfs::add_administrator_commands(root);
     capfs::add_tree_commands(root);
     capfs::add_dev_commands(root);

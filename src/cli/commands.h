@@ -13,6 +13,8 @@ void add_server_commands(Command parent);
 // mount, recover, flush, warm, metrics
 void add_mount_commands(Command parent);
 void add_warm_command(Command parent);
+// doctor
+void add_doctor_command(Command parent);
 // status, fsck, override-restart-wait, and the commands of cli/operations/
 void add_administrator_commands(Command parent);
 // server, set-shards, rebalance, progress, config

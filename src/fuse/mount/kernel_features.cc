@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "fuse/caller/process_inspection.h"
+#include "fuse/channel/device.h"
 
 namespace capfs::fuse {
 namespace {
@@ -29,6 +30,14 @@ constexpr auto kRequiredFeatures = std::to_array<Feature>({
 });
 
 }  // namespace
+
+Result<std::string> read_init_request(const FileDescriptor& device) {
+  std::string buffer(kMaxMessageBytes, '\0');
+  const ssize_t size = read(device.get(), buffer.data(), buffer.size());
+  if (size < 0) return make_system_error(errno, "cannot read FUSE_INIT");
+  // An older kernel sends a shorter structure.
+  return buffer.substr(0, std::max<size_t>(size, sizeof(fuse_in_header) + sizeof(fuse_init_in)));
+}
 
 Result<void> check_kernel_features(const fuse_init_in& offer) {
   uint64_t flags = offer.flags;

@@ -4,12 +4,16 @@
 
 #include <linux/fuse.h>
 
+#include "base/file_descriptor.h"
 #include "base/result.h"
 
 namespace capfs::fuse {
 
 inline constexpr uint64_t kDirectIoAllowMmapFlag = uint64_t{1} << 36;
 inline constexpr uint64_t kHasResendFlag = uint64_t{1} << 39;
+
+// Returns the first request of a new connection.
+Result<std::string> read_init_request(const FileDescriptor& device);
 
 // Fails, and names the missing features, unless the kernel that sent `offer` lets the daemon and
 // its watchdog keep the caches coherent.

@@ -107,12 +107,9 @@ Result<void> KernelMount::mount_through_libfuse() {
 }
 
 Result<bool> KernelMount::receive_init_request(const FileDescriptor& device) {
-  std::string buffer(kMaxMessageBytes, '\0');
-  const ssize_t size = read(device.get(), buffer.data(), buffer.size());
-  if (size < 0) return make_system_error(errno, "cannot read FUSE_INIT");
-  const auto& offer = get_arguments<fuse_init_in>(buffer);
+  CAPFS_ASSIGN_OR_RETURN(init_request_, read_init_request(device));
+  const auto& offer = get_arguments<fuse_init_in>(init_request_);
   CAPFS_RETURN_IF_ERROR(check_kernel_features(offer));
-  init_request_ = buffer.substr(0, size);
   return can_forward_syncfs(offer);
 }
 
