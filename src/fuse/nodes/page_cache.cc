@@ -98,6 +98,7 @@ Task<> PageCache::invalidate_pages(NodePointer node, PageRange range) {
   RangeSet ranges;
   ranges.add(range.begin, range.end);
   co_await run_calls(node, ranges);
+  if (node->is_writable()) co_await kernel_.wait_for_write_back(node->id, pages.ranges);
   // A mapping keeps its descriptor open.
   if (node->handles.readable_count > 0) co_await kernel_.wait_for_unmapping(node->id);
 

@@ -14,6 +14,7 @@
 #include "fuse/caller/process_inspection.h"
 #include "fuse/channel/thread_priority.h"
 #include "fuse/mount/page_eviction.h"
+#include "fuse/nodes/write_back_barrier.h"
 
 namespace capfs::fuse {
 namespace {
@@ -70,6 +71,11 @@ int64_t count_pages(PageRange range, PageKind kind, int descriptor) {
   if (!pages) return -1;
   return static_cast<int64_t>(pages->write_back_count +
                               (kind == PageKind::kUnsaved ? pages->dirty_count : 0));
+}
+
+void reply_direct_open(Request& request) {
+  const fuse_file_info file{.direct_io = 1, .keep_cache = 1, .noflush = 1, .fh = kInternalHandle};
+  request.reply(fuse_reply_open, &file);
 }
 
 }  // namespace
@@ -285,7 +291,35 @@ Task<> SystemNodeKernel::evict_clean_pages(NodeId node_id) {
   co_await submit_call(*long_call_pool_, {node_id, O_RDONLY, action}).wait_for(timeout_);
 }
 
+// A barrier that finds a WRITE waits for the inode lock, whose holder may be waiting for the
+// caller. One that starts after the last reply takes no lock, so further barriers run beside it.
+// The growing interval keeps their number logarithmic in the duration of the wait.
+Task<> SystemNodeKernel::wait_for_write_back(NodeId node_id, RangeSet ranges) {
+  if (!needs_write_back_barrier()) co_return;
+  const absl::Cleanup cleanup = [&] { writing_node_ids_.erase(node_id); };
+  const auto has_succeeded = std::make_shared<std::atomic<bool>>(false);
+  const NodeAction action = [ranges, has_succeeded](int descriptor) {
+    const int result = run_write_back_barrier(descriptor, ranges);
+    if (result == 0) *has_succeeded = true;
+    return result;
+  };
+  for (Duration interval = kRetryDelay; !*has_succeeded; interval += interval / 16) {
+    const auto promise =
+        submit_call(*long_call_pool_, {node_id, O_RDONLY, action, FUSE_OPEN, reply_direct_open});
+    const std::optional<Result<uint64_t>> result = co_await promise.wait_for(interval);
+    writing_node_ids_.insert(node_id);
+    if (!result || *result) continue;
+    if (has_error(*result, ErrorCode::kStaleInode)) break;
+    if (!opener_.has_clone() || is_aborted()) {
+      missed_barrier_counter_.Increment();
+      break;
+    }
+    co_await sleep_for(loop_, kRetryDelay);
+  }
+}
+
 Task<bool> SystemNodeKernel::has_dirty_pages(NodeId node_id, PageRange range) {
+  if (writing_node_ids_.contains(node_id)) co_return true;
   const auto action = std::bind_front(count_pages, range, PageKind::kUnsaved);
   co_return (co_await run_short_call(node_id, O_RDONLY, action)).value_or(1) > 0;
 }
@@ -404,11 +438,7 @@ void SystemNodeKernel::lock_inode(NodeId node_id, absl::AnyInvocable<void(InodeL
 
 Promise<SharedDescriptor> SystemNodeKernel::start_direct_open(NodeId node_id) {
   return submit_work(*short_call_pool_, [this, node_id] {
-    const NodeOpener::ThreadScope scope(opener_, node_id, FUSE_OPEN, [](Request& request) {
-      const fuse_file_info file{
-          .direct_io = 1, .keep_cache = 1, .noflush = 1, .fh = kInternalHandle};
-      request.reply(fuse_reply_open, &file);
-    });
+    const NodeOpener::ThreadScope scope(opener_, node_id, FUSE_OPEN, reply_direct_open);
     return std::make_shared<FileDescriptor>(scope.open_node(O_RDONLY).value_or(FileDescriptor()));
   });
 }
