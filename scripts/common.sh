@@ -3,6 +3,7 @@
 
 repository_directory=$(realpath "$(dirname "${BASH_SOURCE[0]}")/..")
 job_count=${CAPFS_JOBS:-$(nproc)}
+debian_mirror=${DEBIAN_MIRROR:-http://deb.debian.org/debian}
 
 # Usage: build_targets BUILD_DIRECTORY SANITIZERS TARGET...
 build_targets() {
@@ -20,3 +21,5 @@ run_tests() {
   ctest --test-dir "$repository_directory/$1" --parallel "$job_count" --output-on-failure \
     --no-tests=error "${@:2}"
 }
+
+get_debian_codename() { sed -n 's/^VERSION_CODENAME=//p' /etc/os-release; }
