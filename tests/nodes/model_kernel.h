@@ -69,6 +69,7 @@ class ModelKernel : public NodeKernel {
   Task<> start_write_back(NodeId /*node_id*/) override { co_return; }
   Task<> evict_clean_pages(NodeId /*node_id*/) override { co_return; }
   Task<> wait_for_write_back(NodeId /*node_id*/, RangeSet /*ranges*/) override { co_return; }
+  Task<bool> has_copied_pages(NodeId /*node_id*/, RangeSet /*ranges*/) override { co_return false; }
   Task<bool> has_dirty_pages(NodeId /*node_id*/, PageRange /*range*/) override { co_return false; }
   Task<> wait_for_unmapping(NodeId /*node_id*/) override { return preempt_thread(); }
   Task<> wait_for_hidden_copies() override { co_return; }

@@ -11,6 +11,7 @@
 #include "fuse/handlers/late_zeroing.h"
 #include "fuse/handlers/ring_position_guard.h"
 #include "fuse/handlers/write_placement.h"
+#include "fuse/nodes/write_back_barrier.h"
 
 namespace capfs::fuse {
 namespace {
@@ -293,7 +294,7 @@ HandlerTask DataHandlers::allocate_range(Request* request, NodePointer node, Fil
   if (end_offset > old_size) call.zeroed_bytes = {old_size, range_end};
   if (allocation.should_punch_hole) {
     call.zeroed_bytes = {std::min(old_size, allocation.offset), range_end};
-    call.has_hidden_stack = !can_read_stack(call.thread_id);
+    call.has_hidden_zeroing = is_write_back_copied() || !can_read_stack(call.thread_id);
   }
   co_return co_await context_.sizes.answer_write(node, call, end_offset, file_size,
                                                  [&] { return request->reply(fuse_reply_err, 0); });

@@ -49,7 +49,9 @@ class NodeKernel {
   // Call after invalidate_pages(). Resumes when each WRITE of the pages in `ranges` is answered.
   // Before Linux 6.16, a page is clean and removable as soon as it has been copied for its WRITE.
   virtual Task<> wait_for_write_back(NodeId node_id, RangeSet ranges) = 0;
-  // Also true while a page is being written back, or wait_for_write_back() is blocked.
+  // True if wait_for_write_back() would block. Such a page is not dirty for has_dirty_pages().
+  virtual Task<bool> has_copied_pages(NodeId node_id, RangeSet ranges) = 0;
+  // Also true while a page is being written back.
   virtual Task<bool> has_dirty_pages(NodeId node_id, PageRange range) = 0;
   // Resumes when each thread that has unmapped a page has also flushed the TLBs. An invalidation
   // skips such a page. The node must have no dirty page: munmap() would wait for its write-back

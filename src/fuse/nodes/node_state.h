@@ -94,7 +94,7 @@ struct AnsweredCall {
   // The bytes that the call may still zero in cached pages.
   PageRange zeroed_bytes{0, 0};
   // apply_late_zeroing() cannot observe the call, so no mapping may store to those bytes.
-  bool has_hidden_stack = false;
+  bool has_hidden_zeroing = false;
   // The file has zeros where a page has a store until the call returns.
   bool has_discarded_store = false;
   // The offset at which the next request of a large write would start. The kernel raises i_size

@@ -177,7 +177,8 @@ Task<> PageCache::wait_unless_blocked(NodePointer node, Task<> task) {
   tasks_.spawn(signal_completion(std::move(task), completion));
   while (!co_await completion.wait_for(kDirtyPagePollInterval)) {
     if (node->interrupt_truncation != nullptr && node->is_writable() && node->pages.invalidation &&
-        co_await kernel_.has_dirty_pages(node->id, {})) {
+        (co_await kernel_.has_dirty_pages(node->id, {}) ||
+         co_await kernel_.has_copied_pages(node->id, node->pages.ranges))) {
       break;
     }
   }

@@ -453,7 +453,7 @@ Task<Result<bool>> SizeSynchronizer::admit_page_reply(NodePointer node, uint64_t
     co_return false;
   }
   const auto may_be_zeroed = [&] {
-    if (const auto& call = state.answered_call; call && call->has_hidden_stack &&
+    if (const auto& call = state.answered_call; call && call->has_hidden_zeroing &&
                                                 node->pages.may_have_stores &&
                                                 call->zeroed_bytes.overlaps(range)) {
       return true;

@@ -179,7 +179,11 @@ InvalidationThread SystemNodeKernel::invalidate_pages(NodeId node_id, PageRange 
 Task<PageWait> SystemNodeKernel::inspect_invalidation(NodeId node_id, PageRange page,
                                                       InvalidationThread thread) {
   const auto action = std::bind_front(count_pages, page, PageKind::kUnderWriteBack);
-  const bool is_writing_back = (co_await run_short_call(node_id, O_RDONLY, action)).value_or(1) > 0;
+  RangeSet ranges;
+  ranges.add(page.begin, page.end);
+  const bool is_writing_back =
+      (co_await run_short_call(node_id, O_RDONLY, action)).value_or(1) > 0 ||
+      co_await has_copied_pages(node_id, ranges);
   if (*thread == 0 || !is_thread_asleep(*thread)) co_return PageWait::kNone;
   if (read_stable_stack(*thread).find("_writeback+") != std::string::npos)
     co_return PageWait::kHoldsLock;
@@ -295,8 +299,7 @@ Task<> SystemNodeKernel::evict_clean_pages(NodeId node_id) {
 // caller. One that starts after the last reply takes no lock, so further barriers run beside it.
 // The growing interval keeps their number logarithmic in the duration of the wait.
 Task<> SystemNodeKernel::wait_for_write_back(NodeId node_id, RangeSet ranges) {
-  if (!needs_write_back_barrier()) co_return;
-  const absl::Cleanup cleanup = [&] { writing_node_ids_.erase(node_id); };
+  if (!is_write_back_copied()) co_return;
   const auto has_succeeded = std::make_shared<std::atomic<bool>>(false);
   const NodeAction action = [ranges, has_succeeded](int descriptor) {
     const int result = run_write_back_barrier(descriptor, ranges);
@@ -307,7 +310,6 @@ Task<> SystemNodeKernel::wait_for_write_back(NodeId node_id, RangeSet ranges) {
     const auto promise =
         submit_call(*long_call_pool_, {node_id, O_RDONLY, action, FUSE_OPEN, reply_direct_open});
     const std::optional<Result<uint64_t>> result = co_await promise.wait_for(interval);
-    writing_node_ids_.insert(node_id);
     if (!result || *result) continue;
     if (has_error(*result, ErrorCode::kStaleInode)) break;
     if (!opener_.has_clone() || is_aborted()) {
@@ -318,8 +320,26 @@ Task<> SystemNodeKernel::wait_for_write_back(NodeId node_id, RangeSet ranges) {
   }
 }
 
+// The barrier sends no request after its OPEN, so it sleeps only if it has found a WRITE.
+Task<bool> SystemNodeKernel::has_copied_pages(NodeId node_id, RangeSet ranges) {
+  if (!is_write_back_copied()) co_return false;
+  const auto thread_id = std::make_shared<std::atomic<uint32_t>>(0);
+  const NodeAction action = [ranges, thread_id](int descriptor) {
+    const absl::Cleanup cleanup = [&] { *thread_id = 0; };
+    *thread_id = get_own_procfs_thread_id();
+    return run_write_back_barrier(descriptor, ranges);
+  };
+  const auto promise =
+      submit_call(*long_call_pool_, {node_id, O_RDONLY, action, FUSE_OPEN, reply_direct_open});
+  for (const TimePoint deadline = loop_.get_time() + timeout_; loop_.get_time() < deadline;) {
+    if (const auto result = co_await promise.wait_for(kPollInterval))
+      co_return !result->has_value();
+    if (const uint32_t id = *thread_id; id != 0 && is_thread_asleep(id) && *thread_id != 0) break;
+  }
+  co_return true;
+}
+
 Task<bool> SystemNodeKernel::has_dirty_pages(NodeId node_id, PageRange range) {
-  if (writing_node_ids_.contains(node_id)) co_return true;
   const auto action = std::bind_front(count_pages, range, PageKind::kUnsaved);
   co_return (co_await run_short_call(node_id, O_RDONLY, action)).value_or(1) > 0;
 }

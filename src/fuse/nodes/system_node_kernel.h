@@ -42,6 +42,7 @@ class SystemNodeKernel final : public NodeKernel {
   Task<> start_write_back(NodeId node_id) override;
   Task<> evict_clean_pages(NodeId node_id) override;
   Task<> wait_for_write_back(NodeId node_id, RangeSet ranges) override;
+  Task<bool> has_copied_pages(NodeId node_id, RangeSet ranges) override;
   Task<bool> has_dirty_pages(NodeId node_id, PageRange range) override;
   Task<> wait_for_unmapping(NodeId node_id) override;
   Task<> wait_for_readers(InodeId inode_id) override;
@@ -125,8 +126,6 @@ class SystemNodeKernel final : public NodeKernel {
   const Duration timeout_;
   Counter& missed_barrier_counter_;
   bool is_gate_enabled_ = false;
-  // The nodes whose wait_for_write_back() has not succeeded at once.
-  std::set<NodeId> writing_node_ids_;
   ReaderBarrier reader_barrier_;
   // The inode and the opening thread of each readable handle.
   std::unordered_map<uint64_t, std::pair<InodeId, uint32_t>> openers_;

@@ -12,7 +12,7 @@
 
 namespace capfs::fuse {
 
-bool needs_write_back_barrier() {
+bool is_write_back_copied() {
   utsname system{};
   return uname(&system) != 0 || strverscmp(system.release, "6.16") < 0;
 }

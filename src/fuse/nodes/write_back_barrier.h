@@ -7,8 +7,9 @@
 
 namespace capfs::fuse {
 
-// False if the running kernel's invalidation waits for every WRITE.
-bool needs_write_back_barrier();
+// True if the running kernel copies the pages. Neither an invalidation nor the zeroing of a hole
+// then waits for their WRITE.
+bool is_write_back_copied();
 
 // Blocks until each WRITE of the pages in `ranges` is answered, including those that the kernel has
 // not sent yet. Takes the inode lock only if there is one. `descriptor` must have direct_io.
