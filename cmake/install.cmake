@@ -15,7 +15,7 @@ foreach(role metadata data)
   install(FILES ${unit_file} DESTINATION lib/systemd/system)
 endforeach()
 install(FILES packaging/systemd/capfs-expire@.service packaging/systemd/capfs-expire@.timer
-              packaging/systemd/capfs-servers.target
+              packaging/systemd/capfs-servers.target packaging/systemd/capfs.slice
         DESTINATION lib/systemd/system)
 install(FILES packaging/systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME capfs.conf)
 

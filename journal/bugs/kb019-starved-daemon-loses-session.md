@@ -14,3 +14,6 @@ polling, hashing and serving of peers would then displace the jobs.
 daemon from a dead one, and must let other clients continue. That also holds for the stores that a stalled daemon loses in [KB20](kb020-stall-loses-all-writes.md).
 
 **Test.** `WatchdogTest.WatchdogAndLeaseRenewalHaveHigherPriorityThanJobs`, and `starved_daemon_loses_session.py`, an expected failure.
+
+**Under systemd,** the mount helper starts the daemon in `capfs.slice`, with `CPUWeight=1000` and `MemoryMin=512M`. On the service itself they would do nothing against jobs outside `system.slice`,
+because both compare siblings. The weight is ten times the default, like the niceness above. `check_daemon_priority` in `tests/kernels/guest/check-package.sh` checks the settings; their effect under load was not measured.

@@ -10,3 +10,6 @@
 change could not be tested and was left out. Moving the watchdog out of its version 1 memory cgroup was not built, because it would escape that limit.
 
 **Test.** `memory_limit_ends_watchdog.py`, an expected failure.
+
+**Under systemd,** the mount helper gives the daemon an `oom_score_adj` of -1000, which the watchdog inherits, and no job shares their cgroups. `check_daemon_priority` in
+`tests/kernels/guest/check-package.sh` checks both in a guest. The bug stays open for a daemon that is started in another way.

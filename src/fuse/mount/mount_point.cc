@@ -151,7 +151,8 @@ Result<std::filesystem::path> prepare_mount_point(const std::filesystem::path& p
     if (!result && has_capfs_mount(mount_point)) return tl::unexpected(result.error());
   }
   const std::optional<std::string> type = find_mount_type(mount_point);
-  if (!type || has_guard_mount(mount_point)) return mount_point;
+  // A process that sees the autofs mount belongs to the automounter; any other has triggered it.
+  if (!type || type == "autofs" || has_guard_mount(mount_point)) return mount_point;
   return make_error(ErrorCode::kBusy,
                     "mount point \"{}\" is busy: a file system of type {} is mounted on it",
                     escape_bytes(mount_point.native()), escape_bytes(*type));
