@@ -22,3 +22,24 @@
   If a rename's lookup of its destination finds a directory that the kernel has under another name of that parent, the reply has a private node. The two inodes then differ, and the shard decides.
   The daemon reads the destination's path from the caller, because a source must keep its node, with the mounts below it. This costs a stack read for the first lookup of a renamed directory, and has the same remainder as for files
   (`racing_directory_renames_both_succeed.py`, `racing_directory_exchanges_cancel_out.py`).
+
+## The rename barrier, which replaces the inspection above
+
+A rename holds the exclusive lock of its source's directory across both lookups. So a node gets a new name only after a barrier on each directory in which it
+lost another name. The barrier starts at the revoke. It is a lookup of a random name, which takes the shared lock: an exclusive barrier would wait for the
+very lookup that needs it. After 20 ms, a file's lookup gets a placeholder node and a directory's a private node, so the kernel sends RENAME and the shard decides.
+
+**Tests:** `racing_traced_renames_both_succeed.py` had 54 double claims among 1,200 jobs of traced callers before, and none after. Its cases with a polling process did not fail before either.
+
+**Two faults of the first version:**
+
+- `racing_directory_exchanges_cancel_out.py` and `subtree_link_returns_enoent.py` hung. We first suspected a deadlock with the expiry's exclusive barrier. The cause was that several lookups
+  waited for one `Promise`, which keeps only its last waiter. A barrier now ends through a `Condition`.
+- `open(O_PATH)` kept a placeholder, for which every call gave `ESTALE`, and a rename's source directory could get a private node. After the timeout the daemon now reads the caller's stack,
+  and returns the real node if that proves another call or the source's lookup. An unknown stack gets the placeholder, so the inspection cannot cause a double claim.
+  A placeholder also serves `GETATTR` and `READLINK` (`moved_file_descriptor_gets_estale.py`).
+
+**Cost:** A rename that loses the race waits 20 ms. On a loaded machine, the exchanges took 21 s against 19 s, and the concurrent links made 1,296 calls against 840, in one run each.
+
+**Remains (KB360):** a hidden caller's `O_PATH` descriptor of a placeholder cannot be opened again (`hidden_caller_cannot_reopen_moved_file.py`). Its LOOKUP equals that of a rename, and a waiting
+writer blocks the barrier even if the caller has only the shared lock, so no timeout tells them apart. Opening the placeholder would give the file a second page cache.

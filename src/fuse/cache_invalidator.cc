@@ -75,6 +75,7 @@ void CacheInvalidator::invalidate_entries(ShardId shard_id) {
 }
 
 void CacheInvalidator::observe_name_revoke(InodeId inode_id) {
+  entries_.get_rename_barrier().start_barriers(inode_id);
   follower_->observe_name_revoke(inode_id);
 }
 

@@ -1,5 +1,7 @@
 #include "fuse/entries/entry_cache.h"
 
+#include <fmt/format.h>
+
 namespace capfs::fuse {
 namespace {
 
@@ -137,9 +139,9 @@ bool EntryCache::reserve_entry() {
   return false;
 }
 
-Walk EntryCache::make_walk(const Entry& entry) const {
-  Walk walk{.parent_id = entry.target.parent_node_id, .name = entry.name.name};
-  const InodeId directory_id = entry.name.directory_id;
+Walk EntryCache::make_walk(NodeId parent_node_id, const EntryName& name) const {
+  Walk walk{.parent_id = parent_node_id, .name = name.name};
+  const InodeId directory_id = name.directory_id;
   for (const EntryPointer& parent : find_covered_entries(directory_id, directory_id)) {
     if (parent->target.node_id == walk.parent_id) walk.parent_pin = parent->pin;
   }
@@ -168,7 +170,7 @@ Task<> EntryCache::grant_timeout(EntryPointer entry) {
 Task<bool> EntryCache::pin_dentry(EntryPointer entry) {
   if (entry->is_expiring) co_return false;
   const bool had_timeout = entry->has_timeout;
-  Walk walk = make_walk(*entry);
+  Walk walk = make_walk(entry->target.parent_node_id, entry->name);
   walk.answer_lookup = [this, entry]() -> std::optional<LookupReply> {
     if (entry->is_expiring) return std::nullopt;
     const NodeId node_id = entry->target.node_id;
@@ -226,6 +228,7 @@ void EntryCache::forget_directory(NodeId node_id) {
 
 Task<> EntryCache::invalidate_inode(InodeId inode_id) {
   co_await expire_entries(find_covered_entries(inode_id, inode_id));
+  rename_barrier_.observe_name_loss(inode_id, inode_id);
 }
 
 void EntryCache::invalidate_shard(ShardId shard_id) {
@@ -238,6 +241,7 @@ void EntryCache::invalidate_shard(ShardId shard_id) {
     }
     start_expiry(entry);
   }
+  rename_barrier_.observe_name_loss(make_inode_id(shard_id, 0), last_id);
 }
 
 void EntryCache::stop_caching(Callback on_stopped) {
@@ -284,7 +288,7 @@ Task<bool> EntryCache::try_expiry(EntryPointer entry) {
   const Semaphore::Permit slot = co_await expiry_slots_.acquire();
   if (!is_hashed(*entry)) co_return false;
   const auto has_lookup = std::make_shared<bool>(false);
-  Walk walk = make_walk(*entry);
+  Walk walk = make_walk(entry->target.parent_node_id, entry->name);
   walk.may_need_lock = false;
   walk.should_force_lookup = [is_first = true]() mutable { return std::exchange(is_first, false); };
   walk.answer_lookup = [entry, has_lookup]() -> std::optional<LookupReply> {
@@ -321,6 +325,21 @@ Task<> EntryCache::exclude_rehashing(EntryPointer entry) {
   })) {
     co_await barrier.wait_for(kExpiryPollInterval);
   }
+}
+
+// The lookup of a new name takes the directory's shared lock. Unlike the exclusive one, that does
+// not wait for an application's lookup, which may itself be waiting for this.
+Task<> EntryCache::wait_for_renames(NodeId node_id, InodeId directory_id) {
+  co_await wait_for_fence(node_id, /*may_hold_lock=*/true);
+  const auto has_lookup = std::make_shared<bool>(false);
+  Walk walk = make_walk(
+      node_id, {directory_id, fmt::format(".capfs-barrier-{:016x}", loop_.generate_random())});
+  walk.answer_lookup = [has_lookup]() -> std::optional<LookupReply> {
+    *has_lookup = true;
+    return std::nullopt;
+  };
+  co_await kernel_.start_walk(std::move(walk)).wait();
+  if (!*has_lookup) co_await kernel_.start_lock_barrier(node_id).wait();
 }
 
 void EntryCache::set_fence(Entry& entry, bool has_fence) {

@@ -11,6 +11,7 @@
 #include "base/ids.h"
 #include "base/metrics.h"
 #include "fuse/entries/dentry_kernel.h"
+#include "fuse/entries/rename_barrier.h"
 
 namespace capfs::fuse {
 
@@ -74,6 +75,7 @@ class EntryCache {
   // unhashed dentry with a timeout, which the rename would hash again. The kernel must then repeat
   // the call.
   bool admit_rename(NodeId parent_node_id, NodeId new_parent_node_id);
+  RenameBarrier& get_rename_barrier() { return rename_barrier_; }
   // Call when the kernel has forgotten the node.
   void forget_directory(NodeId node_id);
 
@@ -113,7 +115,7 @@ class EntryCache {
   void erase_entry(Entry& entry);
   std::vector<EntryPointer> find_covered_entries(InodeId first_id, InodeId last_id) const;
 
-  Walk make_walk(const Entry& entry) const;
+  Walk make_walk(NodeId parent_node_id, const EntryName& name) const;
   void defer_grant(const EntryPointer& entry);
   void end_deferral(Entry& entry);
   Task<> run_deferred_grants();
@@ -128,6 +130,8 @@ class EntryCache {
   Task<bool> try_expiry(EntryPointer entry);
   // Resumes when no reply can hash the dentry of the entry's directory again.
   Task<> exclude_rehashing(EntryPointer entry);
+  // As in the constructor of RenameBarrier.
+  Task<> wait_for_renames(NodeId node_id, InodeId directory_id);
   bool is_hashed(const Entry& entry) const;
   // Replaces the entry's element of `fences_`.
   void set_fence(Entry& entry, bool has_fence);
@@ -162,6 +166,7 @@ class EntryCache {
   Condition fence_ended_;
   Condition grants_changed_;
   Semaphore expiry_slots_;
+  RenameBarrier rename_barrier_{loop_, std::bind_front(&EntryCache::wait_for_renames, this)};
   TaskScope tasks_;
 };
 

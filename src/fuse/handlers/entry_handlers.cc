@@ -2,6 +2,8 @@
 
 #include <cstdio>
 
+#include "fuse/caller/lookup_origin.h"
+#include "fuse/handlers/caller_inspection.h"
 #include "fuse/handlers/caller_rights.h"
 
 namespace capfs::fuse {
@@ -9,6 +11,10 @@ namespace {
 
 // The caller of a LOOKUP may hold a lock that the move needs. It then gets a new node.
 constexpr Duration kMoveTimeout = 50ms;
+// The same for a RenameBarrier.
+constexpr Duration kBarrierTimeout = 20ms;
+// The caller of a request for a placeholder rarely holds the barrier's lock, as in link().
+constexpr Duration kPlaceholderTimeout = 2s;
 
 Result<NodePointer> get_node(const NodeTable& nodes, NodeId node_id) {
   if (NodePointer node = nodes.find_node(node_id)) return node;
@@ -33,6 +39,30 @@ NodePointer find_file_with_old_owner(const NodeTable& nodes, const EntryResult& 
                   node->permissions.gid != result.attributes->gid())
              ? node
              : nullptr;
+}
+
+EntryTarget make_target(const Node& parent, const EntryResult& result, NodeId node_id = 0) {
+  return {.parent_node_id = parent.id,
+          .node_id = node_id,
+          .name_id = result.name_id,
+          .inode_id = result.attributes ? result.attributes->inode_id() : 0,
+          .is_directory = result.attributes && S_ISDIR(result.attributes->mode())};
+}
+
+// The caller of `request` has the exclusive lock of `parent` until the reply.
+void observe_exclusive_lock(EntryCache& entries, const Request& request, const Node& parent) {
+  // A later rename can still find the old dentries of a fenced directory.
+  if (request.is_answered() || entries.is_fenced(parent.id, /*may_hold_lock=*/true)) return;
+  entries.get_rename_barrier().observe_exclusive_lock(parent.id);
+}
+
+// Call before a RENAME gets ESTALE. The kernel repeats a call only once, and another ESTALE may use
+// that repetition.
+Task<> schedule_rename_restart(SystemNodeKernel* kernel, const Request* request) {
+  if (request->is_answered()) co_return;
+  std::vector<int64_t> call_numbers(kRenameCallNumbers.begin(), kRenameCallNumbers.end());
+  co_await kernel->schedule_call_restart(request->get_header().pid, std::move(call_numbers),
+                                         ESTALE);
 }
 
 // See AnsweredCreation::has_assigned_size. The creator holds the directory's lock until then. The
@@ -88,6 +118,7 @@ proto::CreateOperation make_create_operation(const Request& request, const Node&
 
 Task<EntryCache::ChangeScope> begin_entry_change(EntryCache& entries, const Request* request,
                                                  const Node& parent, const std::string& name) {
+  observe_exclusive_lock(entries, *request, parent);
   return entries.begin_change({parent.inode_id, name},
                               [request, parent_id = parent.id](NodeId node_id) {
                                 return node_id == parent_id && !request->is_answered();
@@ -124,6 +155,33 @@ NodePointer EntryHandlers::reply_entry(Request& request, const Node& parent,
   return nullptr;
 }
 
+void EntryHandlers::reply_placeholder(Request& request, const proto::Attributes& file,
+                                      RenameBarrier::CompletionPointer barrier) {
+  const fuse_entry_param entry{.ino = next_placeholder_id_++, .attr = convert_to_stat(file)};
+  if (request.reply(fuse_reply_entry, &entry)) {
+    placeholders_.emplace(entry.ino, Placeholder{file.inode_id(), std::move(barrier)});
+  }
+}
+
+Task<> EntryHandlers::answer_unknown_node(Request* request, NodeId node_id) {
+  const auto position = placeholders_.find(node_id);
+  if (position == placeholders_.end()) co_return request->reply_status(ESTALE);
+  const Placeholder placeholder = position->second;
+  const uint32_t opcode = request->get_header().opcode;
+  if (opcode != FUSE_GETATTR && opcode != FUSE_READLINK) {
+    co_await placeholder.barrier->wait_for(kPlaceholderTimeout);
+  } else if (const Result<AttributesResult> file =
+                 co_await context_.client.get_attributes(placeholder.inode_id)) {
+    const struct stat status = convert_to_stat(file->attributes);
+    if (opcode == FUSE_GETATTR) {
+      request->reply(fuse_reply_attr, &status, 0.0);
+    } else {
+      request->reply(fuse_reply_readlink, file->attributes.symlink_target().c_str());
+    }
+  }
+  context_.nodes.request_retry(*request);
+}
+
 Task<Result<EntryResult>> EntryHandlers::resolve_name(NodePointer parent, std::string name) {
   Result<EntryResult> result = co_await context_.client.look_up(parent->inode_id, name);
   if (!result || !result->attributes || !S_ISDIR(result->attributes->mode())) co_return result;
@@ -136,16 +194,23 @@ Task<Result<EntryResult>> EntryHandlers::resolve_name(NodePointer parent, std::s
 
 HandlerTask EntryHandlers::look_up(Request* request, NodePointer parent, std::string name) {
   CAPFS_CO_ASSIGN_OR_RETURN(EntryResult result, co_await resolve_name(parent, name));
-  std::optional<bool> is_destination;
+  RenameBarrier& renames = context_.entries.get_rename_barrier();
+  RenameBarrier::CompletionPointer barrier;
+  std::optional<TimePoint> barrier_deadline;
+  std::optional<bool> may_be_destination;
   bool has_installed_owner = false;
-  for (InodeId checked_id = 0;;) {
-    if (!is_destination && rename_lookups_.is_renamed_directory(*parent, name, result)) {
-      is_destination =
-          co_await rename_lookups_.is_destination_lookup(request->get_header().pid, name);
-    } else if (rename_lookups_.needs_check(*request, parent->inode_id, name, result) &&
-               checked_id != result.attributes->inode_id()) {
-      checked_id = result.attributes->inode_id();
-      co_await rename_lookups_.check_lookup(request, {parent->inode_id, name}, checked_id);
+  while (true) {
+    barrier = renames.find_pending_barrier(name, make_target(*parent, result));
+    if (barrier && !may_be_destination.has_value()) {
+      const TimePoint now = context_.loop.get_time();
+      if (!barrier_deadline) barrier_deadline = now + kBarrierTimeout;
+      if (now < *barrier_deadline) {
+        co_await barrier->wait_for(*barrier_deadline - now);
+      } else {
+        may_be_destination = co_await inspect_caller(
+            &context_.kernel,
+            std::bind_front(may_be_rename_destination, request->get_header().pid, name));
+      }
     } else if (const NodePointer file = find_file_with_old_owner(context_.nodes, result);
                file && !std::exchange(has_installed_owner, true)) {
       // The kernel may discard the reply's attributes, and chmod() compares its cached owner.
@@ -161,21 +226,23 @@ HandlerTask EntryHandlers::look_up(Request* request, NodePointer parent, std::st
   parent->last_absent_name = result.attributes ? "" : name;
   parent->last_lookup_thread_id = request->get_header().pid;
   removals_.observe_lookup(*request, parent->inode_id, name);
-  const NodePointer node = reply_entry(
-      *request, *parent, name, result,
-      is_destination == true && rename_lookups_.is_renamed_directory(*parent, name, result));
-  if (node) rename_lookups_.record_name(node->inode_id, parent->inode_id, name);
+  const bool needs_other_node = barrier && may_be_destination.value_or(true);
+  if (needs_other_node && result.attributes && !S_ISDIR(result.attributes->mode())) {
+    reply_placeholder(*request, *result.attributes, barrier);
+    co_return {};
+  }
+  const NodePointer node = reply_entry(*request, *parent, name, result,
+                                       /*needs_private_directory=*/needs_other_node);
+  if (!node) co_return {};
+  const EntryTarget target = make_target(*parent, result, node->id);
+  renames.record_name(parent->inode_id, name, target, result.is_cacheable);
   // The walk that caches the name could make the kernel discard the new owner in this reply.
   const bool has_new_permissions =
-      node && S_ISDIR(node->permissions.mode) && node->has_unconfirmed_permissions;
-  if (node && node->is_shared() && result.is_cacheable && !has_new_permissions) {
+      S_ISDIR(node->permissions.mode) && node->has_unconfirmed_permissions;
+  // A rename would use a cached name without a LOOKUP, and so without the barrier.
+  if (node->is_shared() && result.is_cacheable && !has_new_permissions && !barrier) {
     node->should_cache_entry = parent->last_listing_thread_id != request->get_header().pid;
-    context_.entries.observe_lookup({parent->inode_id, std::move(name)},
-                                    {.parent_node_id = parent->id,
-                                     .node_id = node->id,
-                                     .name_id = result.name_id,
-                                     .inode_id = node->inode_id,
-                                     .is_directory = S_ISDIR(node->permissions.mode)});
+    context_.entries.observe_lookup({parent->inode_id, std::move(name)}, target);
   }
   co_return {};
 }
@@ -199,8 +266,9 @@ HandlerTask EntryHandlers::create_inode(Request* request, NodePointer parent, st
 
 HandlerTask EntryHandlers::link_inode(Request* request, NodePointer parent, std::string name,
                                       NodeId source_id) {
-  CAPFS_CO_ASSIGN_OR_RETURN(const NodePointer source, get_node(context_.nodes, source_id));
   const auto change = co_await begin_entry_change(context_.entries, request, *parent, name);
+  if (placeholders_.contains(source_id)) co_await answer_unknown_node(request, source_id);
+  CAPFS_CO_ASSIGN_OR_RETURN(const NodePointer source, get_node(context_.nodes, source_id));
   proto::LinkOperation operation;
   operation.set_parent_id(parent->inode_id);
   operation.set_name(name);
@@ -281,7 +349,6 @@ HandlerTask EntryHandlers::rename_entry(Request* request, NodePointer parent, st
   const auto destination_change =
       co_await begin_entry_change(context_.entries, request, *new_parent, new_name);
   const DentryLocation source = make_location(*parent, name);
-  rename_lookups_.end_retry(request->get_header().pid);
   const DentryLocation destination = make_location(*new_parent, new_name);
   // The kernel has looked the destination up. Repeating that for an absent name may need a server.
   const bool is_replacing = mode == proto::RenameOperation::REPLACE &&
@@ -294,7 +361,7 @@ HandlerTask EntryHandlers::rename_entry(Request* request, NodePointer parent, st
       .may_remove_directory = is_replacing && !context_.locations.list_nodes_at(source).empty()};
   const std::optional<InodeId> expected_id = removals_.admit_removal(*request, removal);
   if (!expected_id) {
-    co_await rename_lookups_.schedule_restart(request);
+    co_await schedule_rename_restart(&context_.kernel, request);
     co_return co_await removals_.request_retry(request, removal);
   }
   CAPFS_CO_ASSIGN_OR_RETURN(const NodePointer moved, co_await find_renamed_directory(source));
@@ -303,9 +370,12 @@ HandlerTask EntryHandlers::rename_entry(Request* request, NodePointer parent, st
     CAPFS_CO_ASSIGN_OR_RETURN(exchanged, co_await find_renamed_directory(destination));
   }
 
-  CAPFS_CO_RETURN_IF_ERROR(co_await rename_lookups_.forget_entry(source.entry));
-  if (mode == proto::RenameOperation::EXCHANGE) {
-    CAPFS_CO_RETURN_IF_ERROR(co_await rename_lookups_.forget_entry(destination.entry));
+  std::vector<InodeId> renamed_ids;
+  for (const EntryName* entry : {&source.entry, &destination.entry}) {
+    CAPFS_CO_ASSIGN_OR_RETURN(const EntryResult renamed,
+                              co_await context_.client.look_up(entry->directory_id, entry->name));
+    if (renamed.attributes) renamed_ids.push_back(renamed.attributes->inode_id());
+    if (mode != proto::RenameOperation::EXCHANGE) break;
   }
 
   proto::RenameOperation operation;
@@ -320,10 +390,16 @@ HandlerTask EntryHandlers::rename_entry(Request* request, NodePointer parent, st
   if (is_replacing) change = run_unlink(new_parent, new_name, std::move(change));
   const Result<void> result = co_await change;
   if (has_error(result, ErrorCode::kBusy)) {
-    co_await rename_lookups_.schedule_restart(request);
+    co_await schedule_rename_restart(&context_.kernel, request);
     co_return co_await removals_.request_retry(request, removal);
   }
   CAPFS_CO_RETURN_IF_ERROR(result);
+  // No revoke precedes this client's own change, and a directory can have further nodes.
+  for (const InodeId inode_id : renamed_ids) {
+    context_.entries.get_rename_barrier().observe_name_loss(inode_id, inode_id);
+  }
+  observe_exclusive_lock(context_.entries, *request, *parent);
+  observe_exclusive_lock(context_.entries, *request, *new_parent);
   if (moved) co_await context_.follower.announce_move(moved->inode_id, new_name);
   if (exchanged) co_await context_.follower.announce_move(exchanged->inode_id, source.entry.name);
   if (!request->reply(fuse_reply_err, 0)) co_return {};
@@ -368,11 +444,14 @@ void EntryHandlers::report_removed_inode(Request& request) {
 }
 
 void EntryHandlers::forget_node(NodeId node_id, uint64_t lookup_count) {
+  placeholders_.erase(node_id);
   const NodePointer node = context_.nodes.find_node(node_id);
   if (!node) return;
   context_.nodes.forget_node(*node, lookup_count);
   if (node->lookup_count > 0) return;
-  rename_lookups_.forget_name(node->inode_id);
+  const bool is_last_node = std::ranges::all_of(
+      node->group->nodes, [](const Node* other) { return other->lookup_count == 0; });
+  context_.entries.get_rename_barrier().forget_node(node_id, node->inode_id, is_last_node);
   context_.pages.forget_node(*node);
   context_.entries.forget_directory(node_id);
   context_.unlinks.forget_node(node_id);

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <string>
+#include <unordered_map>
 
 #include "fuse/entries/removal_guard.h"
 #include "fuse/handlers/mount_context.h"
-#include "fuse/handlers/rename_lookup_guard.h"
 
 namespace capfs::fuse {
 
@@ -39,12 +39,25 @@ class EntryHandlers {
   // Answers a request that has failed with kStaleInode. One about names gets ENOENT, as on a local
   // file system. For any other, the kernel repeats the path walk.
   void report_removed_inode(Request& request);
+  // Answers a request for a node that NodeTable lacks with ESTALE, so that the kernel repeats the
+  // path walk. For a placeholder, it first waits until that walk can get the real node. An
+  // O_PATH descriptor cannot repeat its walk, so a placeholder serves GETATTR and READLINK.
+  Task<> answer_unknown_node(Request* request, NodeId node_id);
   void forget_node(NodeId node_id, uint64_t lookup_count);
 
  private:
+  struct Placeholder {
+    InodeId inode_id = 0;
+    RenameBarrier::CompletionPointer barrier;
+  };
+
   // Returns the node that the kernel has received, or null.
   NodePointer reply_entry(Request& request, const Node& parent, const std::string& name,
                           const EntryResult& result, bool needs_private_directory = false);
+  // Answers a LOOKUP that `barrier` still blocks with a node that equals no other. A
+  // rename then sends its request, and the shard decides.
+  void reply_placeholder(Request& request, const proto::Attributes& file,
+                         RenameBarrier::CompletionPointer barrier);
   // Runs `change`, which removes or replaces `name`, and keeps the kernel's link count of a file
   // with other names above 0.
   HandlerTask run_unlink(NodePointer parent, std::string name, HandlerTask change);
@@ -55,7 +68,10 @@ class EntryHandlers {
 
   const MountContext context_;
   RemovalGuard removals_{context_.nodes, context_.entries, context_.locations};
-  RenameLookupGuard rename_lookups_{context_};
+  // Those that the kernel has not forgotten.
+  std::unordered_map<NodeId, Placeholder> placeholders_;
+  // Above the IDs of NodeTable.
+  NodeId next_placeholder_id_ = NodeId{1} << 63;
 };
 
 }  // namespace capfs::fuse

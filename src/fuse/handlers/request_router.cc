@@ -40,7 +40,7 @@ Task<> RequestRouter::run_handler(Request request, Interruption interruption,
   request_counter_.Increment();
   context_.invalidator.replay_spooled_pages();
   const NodePointer node = context_.nodes.find_node(request.get_header().nodeid);
-  if (!node) co_return request.reply_status(ESTALE);
+  if (!node) co_return co_await entries_.answer_unknown_node(&request, request.get_header().nodeid);
   if (context_.dentries.answer_own_request(request, *node, context_.sizes)) co_return;
   if (opener_.answer_own_request(request, *node)) co_return;
   if (request.get_header().opcode == FUSE_LOOKUP) {
