@@ -12,3 +12,14 @@ The guess is gone too: only the removal of the marker or of its directory, or `c
 **Cost:** Each create waits for the log. A design review by a model measured 307 instead of 1,137 creates per second in a new directory. With the option, `rm -f out/*; make` after a loss fails until the marker is removed.
 
 **Tests:** `CreateBatchTest.ByDefault*`, `CreateBatchTest.OnlyRemovalOfTheMarker*`.
+
+## A lost name gives EIO
+
+With the option, a lost file still gave `ENOENT`, which is an older state. The shard already answered `kLostWrite` for each absent name of an incomplete directory, and the client turned that
+into an absent name for the sake of `rm -f`. It now returns the error. No cache can hide it: such a directory gets neither `kList` nor a name filter, and the kernel caches no error.
+
+Removing the option was the alternative. It would cost the 3.7 times faster creates, and the state is limited to new directories of a mount that has asked for it.
+
+**Cost:** `rm -f` of an absent name and a search of an include path fail in that directory until the marker is removed. `rm -r` and `capfs recover --recursive` use only listed names.
+
+**Tests:** `lost_batched_create_reads_as_absent.py` (20 of 40 names gave `ENOENT` before), `CreateBatchTest.NoCacheReportsALostCreateAsAbsent`.

@@ -206,10 +206,7 @@ Task<Result<EntryResult>> NamespaceOperations::look_up(InodeId parent_id, std::s
     entry.parent->changed.notify_all();
     sibling_request.reset();
     if (has_error(reply, ErrorCode::kSessionFenced)) continue;
-    // An error for each absent name of an incomplete directory would also fail `rm -f` and creates.
-    if (!has_error(reply, ErrorCode::kNotFound) && !has_error(reply, ErrorCode::kLostWrite)) {
-      CAPFS_CO_RETURN_IF_ERROR(reply);
-    }
+    if (!has_error(reply, ErrorCode::kNotFound)) CAPFS_CO_RETURN_IF_ERROR(reply);
     if (reply && find_reported_name(*reply, reply->inode_id()) != nullptr) {
       const Result<void> pinning = co_await pin_remote_inode(reply->inode_id());
       // The entry has changed meanwhile, unless it names the deleted inode again.

@@ -86,7 +86,7 @@ TEST_F(CreateBatchTest, ExistingNameIsNotCreatedAgain) {
 TEST_F(CreateBatchTest, LostCreateFailsCopiesAndRenamesUntilItsMarkerIsRecovered) {
   SimulatedClient& reader = get_reader();
   lose_create();
-  EXPECT_ERROR(read_file(reader, "/output/lost"), ErrorCode::kNotFound);
+  EXPECT_ERROR(read_file(reader, "/output/lost"), ErrorCode::kLostWrite);
   EXPECT_ERROR(reader.run(reader.rename_path("/output", "/published")), ErrorCode::kLostWrite);
   EXPECT_TRUE(has_content(read_file(reader, "/output/first"), "/output/first"));
   // A copy of the directory fails at the marker.
@@ -97,6 +97,19 @@ TEST_F(CreateBatchTest, LostCreateFailsCopiesAndRenamesUntilItsMarkerIsRecovered
   EXPECT_TRUE(reader.run(reader.get_client().recover({.inode_id = marker_id})).value().is_removed);
   EXPECT_ERROR(read_file(reader, marker_path), ErrorCode::kNotFound);
   EXPECT_OK(reader.run(reader.rename_path("/output", "/published")));
+}
+
+TEST_F(CreateBatchTest, NoCacheReportsALostCreateAsAbsent) {
+  SimulatedClient& reader = get_reader();
+  lose_create();
+  // A listing or repeated misses would fill the caches of a complete directory.
+  ASSERT_OK(reader.run(reader.list_directory("/output")));
+  for (int index = 0; index < 100; ++index) {
+    EXPECT_ERROR(read_file(reader, fmt::format("/output/{}", index)), ErrorCode::kLostWrite);
+    EXPECT_ERROR(read_file(reader, "/output/lost"), ErrorCode::kLostWrite);
+  }
+  ASSERT_OK(reader.run(reader.remove_path(marker_path)));
+  EXPECT_ERROR(read_file(reader, "/output/lost"), ErrorCode::kNotFound);
 }
 
 // The kernel takes no part in the removal that precedes an rmdir.

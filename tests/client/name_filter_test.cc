@@ -209,7 +209,14 @@ TEST_F(FailedLookupTest, IncompleteDirectoryGetsNoFilter) {
   get_writer().get_host().cut_power();
   get_world().advance_time(2 * cluster->get_config().lease_duration);
   ASSERT_TRUE(is_present(get_reader(), fmt::format("/1/batch/{}", kLostCreatesName)));
-  EXPECT_EQ(count_lookup_messages(get_reader(), 50, "/1/batch"), 50);
+  SimulatedClient& reader = get_reader();
+  const double query_count = reader.get_metric("capfs_client_name_filter_queries_total");
+  // A filter would report these names as absent.
+  for (int index = 0; index < 50; ++index) {
+    EXPECT_ERROR(reader.run(reader.resolve_path(fmt::format("/1/batch/absent-{}", index))),
+                 ErrorCode::kLostWrite);
+  }
+  EXPECT_EQ(reader.get_metric("capfs_client_name_filter_queries_total"), query_count);
 }
 
 }  // namespace

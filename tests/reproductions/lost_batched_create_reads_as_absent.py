@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB9 (race)
 """A mount with --batch-creates dies together with the leader during a burst of creates.
 
 Correct: each file whose close() had returned exists, or its lookup fails with EIO. WITHOUT_TRIGGER=1 omits the option.

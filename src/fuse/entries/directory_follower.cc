@@ -283,7 +283,10 @@ Task<Result<bool>> DirectoryFollower::has_current_name(NodePointer node) {
 
 Task<Result<bool>> DirectoryFollower::has_entry(EntryName name, InodeId directory_id) {
   const auto entry = co_await client_.look_up(name.directory_id, std::move(name.name));
-  if (has_error(entry, ErrorCode::kStaleInode)) co_return false;
+  // A lost create is never that of a directory.
+  if (has_error(entry, ErrorCode::kStaleInode) || has_error(entry, ErrorCode::kLostWrite)) {
+    co_return false;
+  }
   CAPFS_CO_RETURN_IF_ERROR(entry);
   co_return entry->attributes && entry->attributes->inode_id() == directory_id;
 }
