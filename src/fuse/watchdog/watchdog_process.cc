@@ -101,11 +101,16 @@ class WatchdogProcess {
       invalidate_file_sizes(resources_.device, resources_.mount->get_device_number(),
                             *resources_.state);
     });
-    if (is_connected(resources_.device)) resources_.lock->record_invalidation();
+    if (is_connected(resources_.device) || is_unmounted()) resources_.lock->record_invalidation();
     deny_reads_until_unmounted();
   }
 
  private:
+  // Unlike an abort, which also ends the connection, an unmount leaves no user of the caches.
+  bool is_unmounted() const {
+    return has_received_destroy_ || resources_.mount->is_superblock_destroyed();
+  }
+
   // For a `job` that may drop the last reference to a detached mount, and then waits for the reply
   // to a DESTROY. Even a statx() of another process's descriptor holds such a reference.
   void run_while_failing_requests(const std::function<void()>& job) {
@@ -305,6 +310,7 @@ class WatchdogProcess {
     if (std::cmp_equal(header.pid, gate_thread_id_.load()) && header.opcode == FUSE_GETATTR) {
       return send_discarded_attributes(resources_.device, header);
     }
+    if (header.opcode == FUSE_DESTROY) has_received_destroy_ = true;
     if (is_resent(header)) resources_.state->record_resent_request(header);
     const bool is_dead = wait_for_daemon_death(0s);
     if (!is_dead && is_page_write_back(message) && resources_.spool->append_write(message)) {
@@ -348,6 +354,7 @@ class WatchdogProcess {
   bool is_daemon_dead_ = false;
   bool is_gate_closed_ = false;
   bool has_seen_abort_ = false;
+  bool has_received_destroy_ = false;
   std::atomic<pid_t> gate_thread_id_ = -1;
   RequestForwarder forwarder_{resources_.forwarding_socket,
                               std::bind_front(&WatchdogProcess::fail_message, this)};
