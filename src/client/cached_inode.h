@@ -248,6 +248,8 @@ struct CachedInode {
   bool is_writer_closed = false;
   // Increases whenever writes are lost. Writable handles that were open then fail for good.
   uint64_t loss_count = 0;
+  // Increases whenever the data has changed while this client had no kWrite.
+  uint64_t external_change_count = 0;
   bool is_write_back_urgent = false;
   Condition write_back_requested;
 

@@ -304,7 +304,8 @@ Task<Result<OpenResult>> Client::open(InodeId inode_id, bool is_writable, Opener
     components_->prefetcher.handle_open(inode);
   }
   const FileHandle handle = ++components_->last_handle;
-  const auto file = std::make_shared<OpenFile>(inode, is_writable, inode->loss_count);
+  const auto file = std::make_shared<OpenFile>(inode, is_writable, inode->loss_count,
+                                               inode->external_change_count);
   file->waiting_open = std::move(waiting_open);
   components_->open_files.emplace(handle, file);
   co_return OpenResult{handle, mixed_attributes ? *mixed_attributes : inode->get_attributes(),
@@ -319,6 +320,7 @@ Task<Result<ReadResult>> Client::read(ReadRequest request) {
   if (request.is_uncached && inode->is_mixed) {
     CAPFS_CO_ASSIGN_OR_RETURN(auto result, co_await components_->mixed.read(
                                                file, request.offset, request.size, &protection));
+    CAPFS_CO_RETURN_IF_ERROR(file->check_version());
     if (result) co_return *std::move(result);
   }
   const CapabilityBits bits = request.needs_exclusive_access ? kExclusiveBits : kSharedBits;
@@ -346,6 +348,7 @@ Task<Result<ReadResult>> Client::read(ReadRequest request) {
     preempted_count = inode->discarded_chunk_count > discarded_count ? preempted_count + 1 : 0;
     if (has_error(result, ErrorCode::kStaleFill)) continue;
     CAPFS_CO_RETURN_IF_ERROR(file->check_for_lost_locks());
+    CAPFS_CO_RETURN_IF_ERROR(file->check_version());
     if (!result || !request.needs_exclusive_access) co_return result;
     // A downgrade or a local extension of the file does not make the token stale.
     if (inode->can_use(kExclusiveBits) &&
@@ -516,6 +519,15 @@ void Client::record_lost_pages(InodeId inode_id) {
 Result<void> Client::check_handle(FileHandle handle) const {
   CAPFS_ASSIGN_OR_RETURN(const auto file, components_->get_file(handle));
   return file->check_for_lost_writes();
+}
+
+void Client::pin_version(FileHandle handle) {
+  if (const auto file = components_->get_file(handle)) (*file)->is_version_pinned = true;
+}
+
+Result<void> Client::check_version(FileHandle handle) const {
+  CAPFS_ASSIGN_OR_RETURN(const auto file, components_->get_file(handle));
+  return file->check_version();
 }
 
 Result<void> Client::check_locks(FileHandle handle) const {

@@ -222,6 +222,12 @@ class Client {
   void record_lost_pages(InodeId inode_id);
   // Fails with kLostWrite, for good, once writes were lost while this writable handle was open.
   Result<void> check_handle(FileHandle handle) const;
+  // From now on, reads, writes and check_version() through `handle` fail with kIoError, for good,
+  // once another client has changed the file's data since the open. In the mixed state, a write
+  // through another handle of this client can count as such a change.
+  void pin_version(FileHandle handle);
+  // By the last known attributes.
+  Result<void> check_version(FileHandle handle) const;
   // Fails with kLostLock, for good, once a lock of `handle` has ended with its session.
   Result<void> check_locks(FileHandle handle) const;
   // After the last writable handle, starts the write-back and does not wait for it. Operations

@@ -114,6 +114,10 @@ void InodeTable::apply_report(const proto::InodeReport& report, TimePoint submit
   const Result<InodePointer> found = get_inode(report.attributes().inode_id());
   if (!found) return;
   CachedInode& inode = **found;
+  if (report.attributes().data_version() != inode.attributes.data_version() &&
+      !has_bits(inode.held_bits, kWrite)) {
+    ++inode.external_change_count;
+  }
   inode.attributes = report.attributes();
   inode.is_mixed = report.is_mixed();
   if (has_bits(report.bits() & ~inode.held_bits, kBuffer))

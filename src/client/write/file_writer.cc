@@ -69,7 +69,8 @@ Task<Result<WriteResult>> FileWriter::write(std::shared_ptr<OpenFile> file, Writ
   const uint64_t size = request.data.size();
   const bool is_small =
       size > 0 && size <= std::min(options_.mixed_write_bytes, kMaxMixedWriteBytes);
-  const bool needs_bits = !is_small || request.needs_exclusive_access || request.required_file_size;
+  const bool needs_bits = !is_small || request.needs_exclusive_access ||
+                          request.required_file_size || file->is_version_pinned;
   int mixed_attempt_count = 0;
   Preparation preparation;
   OperationProtection protection;

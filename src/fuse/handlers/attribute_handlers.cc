@@ -333,8 +333,9 @@ HandlerTask AttributeHandlers::read_link(Request* request, NodePointer node) {
   co_return {};
 }
 
-HandlerTask AttributeHandlers::get_space(Request* request, NodePointer /*node*/) {
+HandlerTask AttributeHandlers::get_space(Request* request, NodePointer node) {
   constexpr uint64_t kBlockSize = 4 * kKiB;
+  co_await images_.inspect_statfs(node, request->get_header().pid);
   CAPFS_CO_ASSIGN_OR_RETURN(const DiskSpace space, co_await context_.client.get_space());
   const struct statvfs status{.f_bsize = kBlockSize,
                               .f_frsize = kBlockSize,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "fuse/handlers/image_guard.h"
 #include "fuse/handlers/mount_context.h"
 
 namespace capfs::fuse {
@@ -7,7 +8,8 @@ namespace capfs::fuse {
 // GETATTR, SETATTR, READLINK and STATFS.
 class AttributeHandlers {
  public:
-  explicit AttributeHandlers(const MountContext& context) : context_(context) {}
+  AttributeHandlers(const MountContext& context, ImageGuard& images)
+      : context_(context), images_(images) {}
 
   // The kernel passes a handle when it needs the size for itself, as for SEEK_END.
   HandlerTask get_attributes(Request* request, NodePointer node, bool has_handle);
@@ -27,6 +29,7 @@ class AttributeHandlers {
   HandlerTask synchronize_size(NodePointer node, bool has_handle, AttributesResult* file);
 
   const MountContext context_;
+  ImageGuard& images_;
 };
 
 }  // namespace capfs::fuse

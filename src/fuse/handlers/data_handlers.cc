@@ -64,6 +64,9 @@ HandlerTask DataHandlers::read_direct(Request* request, NodePointer node, ReadRe
       co_await mapped_buffers_.find_buffers(caller, node->inode_id, read, transfer));
   while (may_differ_from_pages(*node)) co_await context_.sizes.poll_running_calls(node);
   CAPFS_CO_ASSIGN_OR_RETURN(ReadResult result, co_await context_.client.read(read));
+  if (ImageGuard::has_erofs_superblock(read.offset, result.parts)) {
+    co_await images_.inspect_superblock_read(node, read.handle, caller.pid);
+  }
   node->direct_transfer_bytes += read.size;
   // The kernel splits a large read into an unaligned buffer into a large and a small request.
   if (read.size <= kMaxSmallReadBytes) {
@@ -91,8 +94,12 @@ HandlerTask DataHandlers::read_pages(Request* request, NodePointer node, ReadReq
   }
   const uint64_t unique = request->get_header().unique;
   const PageRange range = make_page_range(read.offset, read.size);
-  context_.pages.defer_read(*node, unique,
-                            {range, std::bind_front(&Request::reply_status, request)});
+  // The kernel fills the pages of an empty reply with zeros.
+  const auto reply_status = [this, request, node_id = node->id](int error_number) {
+    request->reply_status(error_number != 0 || images_.check_page_fill(node_id) ? error_number
+                                                                                : EIO);
+  };
+  context_.pages.defer_read(*node, unique, {range, reply_status});
   const absl::Cleanup cleanup = [&] { node->pages.deferred_reads.erase(unique); };
   context_.sizes.answer_reads_past_end(*node);
   if (request->is_answered()) co_return {};
@@ -104,6 +111,7 @@ HandlerTask DataHandlers::read_pages(Request* request, NodePointer node, ReadReq
 
   Semaphore::Permit permit;
   RevokeDelay delay;
+  bool is_superblock_inspected = false;
   while (!request->is_answered()) {
     if (!permit) {
       delay.reset();
@@ -129,6 +137,12 @@ HandlerTask DataHandlers::read_pages(Request* request, NodePointer node, ReadReq
     if (read.needs_exclusive_access) context_.mappings.track_node(node, thread_id);
     // The result is valid only now, so each wait is followed by another read.
     if (request->is_answered() || read.needs_exclusive_access != node->is_writable()) continue;
+    CAPFS_CO_RETURN_IF_ERROR(images_.check_page_fill(node->id));
+    if (ImageGuard::has_erofs_superblock(read.offset, result.parts) &&
+        !std::exchange(is_superblock_inspected, true)) {
+      co_await images_.inspect_superblock_read(node, read.handle, thread_id);
+      continue;
+    }
     // A mapping whose descriptor has lost a lock could store to a cached page without a request.
     for (const FileHandle handle : node->read_write_handles) {
       CAPFS_CO_RETURN_IF_ERROR(context_.client.check_locks(handle));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "fuse/handlers/image_guard.h"
 #include "fuse/handlers/mapped_buffer_writer.h"
 #include "fuse/handlers/mount_context.h"
 
@@ -18,7 +19,8 @@ struct WriteOptions {
 // READ and WRITE. A write bypasses the page cache, and first invalidates the pages that it changes.
 class DataHandlers {
  public:
-  explicit DataHandlers(const MountContext& context) : context_(context) {}
+  DataHandlers(const MountContext& context, ImageGuard& images)
+      : context_(context), images_(images) {}
 
   // For read() and its relatives. The kernel keeps nothing.
   HandlerTask read_direct(Request* request, NodePointer node, ReadRequest read, bool has_o_direct);
@@ -42,6 +44,7 @@ class DataHandlers {
   void reply_data(Request& request, std::vector<Buffer> parts) const;
 
   const MountContext context_;
+  ImageGuard& images_;
   MappedBufferWriter mapped_buffers_{context_};
   std::unordered_map<FileHandle, std::shared_ptr<AppendPosition>> append_positions_;
 };

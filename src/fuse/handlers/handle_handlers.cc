@@ -50,8 +50,13 @@ HandlerTask HandleHandlers::open_file(Request* request, NodePointer node, int fl
   CAPFS_CO_ASSIGN_OR_RETURN(
       const OpenResult result,
       co_await context_.client.open(node->inode_id, has_write_access(flags), opener));
-  CAPFS_CO_ASSIGN_OR_RETURN(const fuse_file_info file,
+  CAPFS_CO_ASSIGN_OR_RETURN(fuse_file_info file,
                             co_await register_handle(request, node, &result, flags));
+  if (co_await images_.inspect_open(node, file.fh, &request->get_header(),
+                                    result.attributes.size())) {
+    handles_.at(file.fh).has_direct_io = true;
+    file.direct_io = 1;
+  }
   co_await context_.sizes.update_gate(node);
   context_.connection.run_reply(/*size=*/0, [this, request = std::move(*request), file,
                                              node_id = node->id]() mutable {
@@ -79,7 +84,8 @@ bool HandleHandlers::should_use_page_cache(Node& node, const OpenResult& open, i
   return is_page_cacheable && (flags & O_DIRECT) == 0 &&
          node.handles.total_count == node.handles.readable_count && !node.is_writable() &&
          node.handles.hidden_reader_count == 0 && file.finished_write_count() <= 1 &&
-         file.incomplete_ranges().empty() && context_.pages.can_retain_file(file.size()) &&
+         file.incomplete_ranges().empty() && images_.check_page_fill(node.id) &&
+         context_.pages.can_retain_file(file.size()) &&
          (file.size() >= kMinCachedFileSize ||
           (!has_seen_hidden_opener_ && context_.pages.admit_small_file(node)));
 }
@@ -122,6 +128,7 @@ Task<Result<fuse_file_info>> HandleHandlers::register_handle(Request* request, N
   has_seen_hidden_opener_ |= handle.is_opener_hidden;
   count_handle(*node, handle, 1);
   handle.has_direct_io = !should_use_page_cache(*node, *file, flags);
+  images_.add_handle(*node, file->handle, flags, handle.has_direct_io, caller->pid);
   // FLUSH makes a close wait for the daemon and the inode lock. Without it, RELEASE ends the
   // descriptor's locks.
   const bool needs_flush = has_write_access(flags) || context_.client.has_locks(node->inode_id);
@@ -257,6 +264,7 @@ void HandleHandlers::release_file(NodeId node_id, FileHandle handle) {
   const auto entry = handles_.extract(handle);
   if (!entry) return;
   context_.kernel.remove_reader(handle);
+  images_.remove_handle(node_id, handle);
   if (const NodePointer node = context_.nodes.find_node(node_id)) {
     node->read_write_handles.erase(handle);
     count_handle(*node, entry.mapped(), -1);

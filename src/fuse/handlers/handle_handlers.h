@@ -3,6 +3,7 @@
 #include <string>
 #include <unordered_map>
 
+#include "fuse/handlers/image_guard.h"
 #include "fuse/handlers/mount_context.h"
 
 namespace capfs::fuse {
@@ -11,7 +12,8 @@ namespace capfs::fuse {
 // read-only descriptor can be without direct_io.
 class HandleHandlers {
  public:
-  explicit HandleHandlers(const MountContext& context) : context_(context) {}
+  HandleHandlers(const MountContext& context, ImageGuard& images)
+      : context_(context), images_(images) {}
 
   // `flags` are those of open().
   HandlerTask open_file(Request* request, NodePointer node, int flags);
@@ -46,6 +48,7 @@ class HandleHandlers {
   void count_handle(Node& node, const HandleState& handle, int increment);
 
   const MountContext context_;
+  ImageGuard& images_;
   bool is_opening_stopped_ = false;
   // Such a reader would keep a file with a cached last page from growing.
   bool has_seen_hidden_opener_ = false;

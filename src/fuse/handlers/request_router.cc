@@ -24,11 +24,11 @@ RequestRouter::RequestRouter(const MountContext& context, NodeOpener& opener)
       opener_(opener),
       request_counter_(
           context.metrics.add_counter("capfs_fuse_requests_total", "Requests from the kernel")),
-      attributes_(context),
+      attributes_(context, images_),
       entries_(context),
       directories_(context),
-      handles_(context),
-      data_(context),
+      handles_(context, images_),
+      data_(context, images_),
       control_(context, handles_),
       interrupt_monitor_(context.loop, context.connection.get_device()) {}
 

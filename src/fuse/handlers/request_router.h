@@ -49,6 +49,7 @@ class RequestRouter final : public RequestReceiver {
   const MountContext context_;
   NodeOpener& opener_;
   Counter& request_counter_;
+  ImageGuard images_{context_};
   AttributeHandlers attributes_;
   EntryHandlers entries_;
   DirectoryHandlers directories_;

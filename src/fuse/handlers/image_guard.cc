@@ -1,0 +1,132 @@
+#include "fuse/handlers/image_guard.h"
+
+#include <fcntl.h>
+
+#include <thread>
+
+#include "fuse/caller/process_inspection.h"
+#include "fuse/handlers/caller_inspection.h"
+
+namespace capfs::fuse {
+namespace {
+
+constexpr std::string_view kMountFunction = "vfs_get_tree";
+constexpr std::string_view kBlockIoctlFunction = "blkdev_ioctl";
+
+bool is_waiting_in(std::string_view function_name, uint32_t thread_id) {
+  return has_stack_frame(read_request_stack(thread_id), function_name);
+}
+
+// The thread need not wait for the daemon. True if that cannot be determined.
+bool may_be_mounting(uint32_t thread_id) {
+  constexpr Duration kPollInterval = 1ms;
+  constexpr Duration kSleepTimeout = 100ms;
+  if (!can_read_stack(thread_id)) return true;
+  for (Duration waited_time{0}; waited_time < kSleepTimeout; waited_time += kPollInterval) {
+    const std::string stack = read_stable_stack(thread_id);
+    if (!stack.empty() || !is_thread_alive(thread_id))
+      return has_stack_frame(stack, kMountFunction);
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return true;
+}
+
+// An additional device of EROFS has no superblock, and an image need not start at offset 0. For a
+// smaller file, the inspection would be a large part of the cost of reading it.
+bool may_be_embedded_image(const fuse_in_header& opener, uint64_t file_size) {
+  constexpr uint64_t kMinFileSize = 16 * kMiB;
+  constexpr uint64_t kSectorSize = 512;
+  return opener.uid == 0 && file_size >= kMinFileSize && file_size % kSectorSize == 0;
+}
+
+}  // namespace
+
+void ImageGuard::add_handle(const Node& node, FileHandle handle, int flags, bool has_direct_io,
+                            uint32_t opener_id) {
+  handles_[node.id][handle] = {flags, opener_id, has_direct_io};
+}
+
+void ImageGuard::remove_handle(NodeId node_id, FileHandle handle) {
+  const auto entry = handles_.find(node_id);
+  if (entry == handles_.end()) return;
+  page_readers_.erase({node_id, handle});
+  entry->second.erase(handle);
+  if (entry->second.empty()) handles_.erase(entry);
+}
+
+Task<bool> ImageGuard::inspect_open(NodePointer node, FileHandle handle,
+                                    const fuse_in_header* caller, uint64_t file_size) {
+  if ((handles_.at(node->id).at(handle).flags & O_ACCMODE) != O_RDONLY) co_return false;
+  bool is_mount = node->has_had_erofs_superblock;
+  if ((is_mount || may_be_embedded_image(*caller, file_size)) && can_read_stack(caller->pid)) {
+    is_mount = co_await inspect_caller(&context_.kernel,
+                                       std::bind_front(is_waiting_in, kMountFunction, caller->pid));
+  }
+  if (is_mount) pin_version(node->id, handle, /*is_file_backed_mount=*/true);
+  co_return is_mount;
+}
+
+Task<> ImageGuard::inspect_statfs(NodePointer node, uint32_t thread_id) {
+  NodeHandles handles = list_handles(node->id);
+  if (handles.empty() ||
+      !co_await inspect_caller(&context_.kernel,
+                               std::bind_front(is_waiting_in, kBlockIoctlFunction, thread_id))) {
+    co_return;
+  }
+  // The request names no handle.
+  const auto has_other_opener = [&](const auto& entry) {
+    return entry.second.opener_id != thread_id;
+  };
+  if (!std::ranges::all_of(handles, has_other_opener)) std::erase_if(handles, has_other_opener);
+  for (const auto& [handle, state] : handles) {
+    pin_version(node->id, handle, /*is_file_backed_mount=*/false);
+  }
+}
+
+bool ImageGuard::has_erofs_superblock(uint64_t offset, const std::vector<Buffer>& parts) {
+  constexpr size_t kSuperblockOffset = 1024;
+  constexpr std::string_view kMagic = "\xe2\xe1\xf5\xe0";
+  if (offset != 0) return false;
+  std::string bytes;
+  for (const Buffer& part : parts) {
+    bytes += part.get_view().substr(0, kSuperblockOffset + kMagic.size() - bytes.size());
+  }
+  return bytes.size() == kSuperblockOffset + kMagic.size() && bytes.ends_with(kMagic);
+}
+
+Task<> ImageGuard::inspect_superblock_read(NodePointer node, FileHandle handle,
+                                           uint32_t thread_id) {
+  // A mount that has opened the file before may find a cached superblock without a request.
+  const bool were_openers_inspected = std::exchange(node->has_had_erofs_superblock, true);
+  for (const auto& [other_handle, state] : list_handles(node->id)) {
+    if ((state.flags & O_ACCMODE) != O_RDONLY) continue;
+    if (other_handle != handle && were_openers_inspected) continue;
+    const uint32_t caller_id = other_handle == handle ? thread_id : state.opener_id;
+    if (co_await inspect_caller(&context_.kernel, std::bind_front(may_be_mounting, caller_id))) {
+      pin_version(node->id, other_handle, /*is_file_backed_mount=*/true);
+    }
+  }
+}
+
+Result<void> ImageGuard::check_page_fill(NodeId node_id) const {
+  for (auto reader = page_readers_.lower_bound({node_id, 0});
+       reader != page_readers_.end() && reader->first == node_id; ++reader) {
+    CAPFS_RETURN_IF_ERROR(context_.client.check_version(reader->second));
+  }
+  return {};
+}
+
+ImageGuard::NodeHandles ImageGuard::list_handles(NodeId node_id) const {
+  const auto entry = handles_.find(node_id);
+  return entry == handles_.end() ? NodeHandles() : entry->second;
+}
+
+void ImageGuard::pin_version(NodeId node_id, FileHandle handle, bool is_file_backed_mount) {
+  const auto entry = handles_.find(node_id);
+  if (entry == handles_.end() || !entry->second.contains(handle)) return;
+  if (is_file_backed_mount || !entry->second.at(handle).has_direct_io)
+    page_readers_.emplace(node_id, handle);
+  context_.client.pin_version(handle);
+}
+
+}  // namespace capfs::fuse
