@@ -35,6 +35,7 @@ constexpr auto kErrnoMappings = std::to_array<ErrnoMapping>({
     {ErrorCode::kNoLocks, ENOLCK},
     {ErrorCode::kInterrupted, EINTR},
     {ErrorCode::kNoAttribute, ENODATA},
+    {ErrorCode::kProgramRunning, ETXTBSY},
 });
 
 }  // namespace

@@ -44,6 +44,7 @@ enum class ErrorCode : uint8_t {
   kInterrupted = 30,  // The caller cancelled its wait.
   kLostLock = 31,     // A lock that was taken through the descriptor ended with its session.
   kNoAttribute = 32,
+  kProgramRunning = 33,  // Another client executes the file.
 };
 
 struct Error {

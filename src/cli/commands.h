@@ -25,6 +25,8 @@ void add_tree_commands(Command parent);
 void add_inspection_commands(Command parent);
 // cache stats, cache verify, cache clear
 void add_cache_commands(Command parent);
+// policy set, policy get
+void add_policy_commands(Command parent);
 // client list, client evict
 void add_client_commands(Command parent);
 // backup, collection

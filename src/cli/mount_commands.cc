@@ -71,12 +71,16 @@ std::string describe_loss(const std::filesystem::path& path, const RecoveryResul
                      fmt::join(ranges, ", "));
 }
 
-// recover_file() needs a writable descriptor, which a running program does not permit.
-bool is_complete_running_program(const std::filesystem::path& path) {
+// recover_file() needs a writable descriptor, which a running program does not permit, and a
+// write-once file only if it is incomplete.
+bool is_complete_unwritable_file(const std::filesystem::path& path) {
   if (std::error_code ignored_error; !std::filesystem::is_regular_file(path, ignored_error))
     return false;
   const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CLOEXEC));
-  return !file.is_open() && errno == ETXTBSY && flush_file(path).has_value();
+  if (file.is_open()) return false;
+  // An open for reading would seal the file.
+  if (errno == EPERM) return get_directory_policy(path.parent_path() / ".").has_value();
+  return errno == ETXTBSY && flush_file(path).has_value();
 }
 
 Result<void> run_recover(const RecoverOptions& options) {
@@ -88,7 +92,7 @@ Result<void> run_recover(const RecoverOptions& options) {
   size_t recovered_count = 0;
   CAPFS_RETURN_IF_ERROR(visit_mounted_files(
       options.path, "recovered", [&](const std::filesystem::path& path) -> Result<void> {
-        if (is_complete_running_program(path)) return {};
+        if (is_complete_unwritable_file(path)) return {};
         CAPFS_ASSIGN_OR_RETURN(const RecoveryResult result,
                                recover_file(path, /*requires_synced_size=*/true));
         if (result.lost_ranges.empty()) return {};
@@ -156,6 +160,7 @@ void add_mount_commands(Command parent) {
 
   add_warm_command(parent);
   add_cache_commands(parent);
+  add_policy_commands(parent);
 
   Command metrics = parent.add_subcommand("metrics", "Print the metrics of a mount's client");
   metrics.add_path({"PATH", "A file or directory on the mount", /*is_required=*/true},

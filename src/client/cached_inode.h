@@ -149,6 +149,13 @@ struct WriteState {
   bool has_recent_writeback = false;
 };
 
+// What the creator of a write-once file has told the shard about its writable handles.
+struct WriteOnceCreatorState {
+  std::optional<uint64_t> creator_generation;  // Of the session, if this client is the creator.
+  uint32_t opening_writer_count = 0;
+  bool is_close_sent = false;  // Since the last reopening.
+};
+
 // The client's state for one inode or name ID. The InodeTable creates it, and releases it only
 // while nobody else holds a pointer to it.
 struct CachedInode {
@@ -244,6 +251,7 @@ struct CachedInode {
   bool has_cold_lookup = false;
   uint32_t handle_count = 0;
   uint32_t writable_handle_count = 0;
+  uint32_t program_handle_count = 0;
   // It had a writable handle and has none now, so no further write is expected.
   bool is_writer_closed = false;
   // Increases whenever writes are lost. Writable handles that were open then fail for good.
@@ -262,6 +270,7 @@ struct CachedInode {
   ReadState reads;
   StageState stage;
   WriteState writes;
+  WriteOnceCreatorState write_once;
 
   TimePoint last_use_time;
   std::list<InodeId>::iterator recency_position;

@@ -15,6 +15,7 @@
 #include "client/write/file_writer.h"
 #include "client/write/loss_recovery.h"
 #include "client/write/rename_publisher.h"
+#include "client/write/write_once.h"
 #include "rpc/revocation_follower.h"
 #include "rpc/topology/topology.h"
 
@@ -285,14 +286,21 @@ Task<Result<OpenResult>> Client::open(InodeId inode_id, bool is_writable, Opener
   // Counted while it waits, so that a flush keeps the writes of a file that is removed meanwhile.
   ++inode->handle_count;
   absl::Cleanup uncount_handle = [&inode] { --inode->handle_count; };
+  const uint32_t writer_count = is_writable ? 1 : 0;
+  inode->write_once.opening_writer_count += writer_count;
+  const absl::Cleanup end_opening = [&] { inode->write_once.opening_writer_count -= writer_count; };
+  if (is_writable) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await announce_writable_open(&components_->names, inode));
+  }
   OperationProtection protection;
   CAPFS_CO_ASSIGN_OR_RETURN(
       const auto mixed_attributes,
       co_await components_->mixed.get_committed_attributes(inode, &protection));
+  const bool is_execution = opener.is_execution;
   std::shared_ptr<WaitingOpen> waiting_open;
   if (!mixed_attributes && is_writable) {
     CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(inode, kSharedBits, &protection));
-  } else if (!mixed_attributes) {
+  } else if (!mixed_attributes || is_execution) {
     CAPFS_CO_ASSIGN_OR_RETURN(waiting_open, co_await components_->stager.acquire_for_open(
                                                 inode, std::move(opener), &protection));
   }
@@ -307,6 +315,8 @@ Task<Result<OpenResult>> Client::open(InodeId inode_id, bool is_writable, Opener
   const auto file = std::make_shared<OpenFile>(inode, is_writable, inode->loss_count,
                                                inode->external_change_count);
   file->waiting_open = std::move(waiting_open);
+  file->is_program = is_execution;
+  if (is_execution) ++inode->program_handle_count;
   components_->open_files.emplace(handle, file);
   co_return OpenResult{handle, mixed_attributes ? *mixed_attributes : inode->get_attributes(),
                        inode->is_staging() && inode->stage.has_scanning_reader()};
@@ -541,6 +551,7 @@ void Client::close(FileHandle handle) {
   components_->locks.handle_close(*node.mapped());
   const InodePointer& inode = node.mapped()->inode;
   --inode->handle_count;
+  if (node.mapped()->is_program && --inode->program_handle_count == 0) inode->changed.notify_all();
   if (!node.mapped()->is_writable) return;
   inode->is_writer_closed = --inode->writable_handle_count == 0;
   if (inode->is_writer_closed) components_->writer.handle_last_writer_close(inode);

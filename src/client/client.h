@@ -45,6 +45,8 @@ struct EntryResult {
 struct Opener {
   std::function<std::string()> get_program_name;
   std::function<bool()> is_cancelled;
+  // The handle belongs to a running program. Writes of other clients fail with kProgramRunning.
+  bool is_execution = false;
 };
 
 struct OpenResult {

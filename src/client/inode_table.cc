@@ -5,6 +5,7 @@
 #include "protocol/limits.h"
 #include "protocol/request_access.h"
 #include "protocol/session_limits.h"
+#include "protocol/write_once.h"
 
 namespace capfs {
 namespace {
@@ -61,6 +62,9 @@ Task<Result<void>> acquire_bits(InodePointer inode, CapabilityBits bits,
       request.mutable_acquire()->set_is_exclusive(has_bits(bits, kWrite));
       request.mutable_acquire()->set_is_for_small_write(is_for_small_write);
       request.mutable_acquire()->set_accepts_stage(inode->stage.has_waiting_open());
+      request.mutable_acquire()->set_may_seal(is_write_once(inode->attributes) &&
+                                              !is_sealed(inode->attributes) &&
+                                              !inode->write_once.creator_generation);
       inode->is_acquiring = true;
       const auto reply = co_await inode->session.execute_request(
           std::move(request), [inode](const proto::OperationReply&) { inode->drop_stage_bit(); });
@@ -120,6 +124,9 @@ void InodeTable::apply_report(const proto::InodeReport& report, TimePoint submit
   }
   inode.attributes = report.attributes();
   inode.is_mixed = report.is_mixed();
+  if (is_write_once(inode.attributes) && has_bits(report.bits(), kWrite)) {
+    inode.write_once.creator_generation = inode.session.get_generation();
+  }
   if (has_bits(report.bits() & ~inode.held_bits, kBuffer))
     inode.buffer_grant_time = loop_.get_time();
   // The CreateBatcher adds kCreate, because a report may cross the end of its batch.

@@ -32,6 +32,7 @@ struct OpenFile {
   bool is_version_pinned = false;
   bool has_lost_lock = false;
   bool is_closed = false;
+  bool is_program = false;
   ReadAheadPlanner read_ahead;
   std::shared_ptr<WaitingOpen> waiting_open;  // Null unless the open has waited.
 };

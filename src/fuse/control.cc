@@ -84,6 +84,20 @@ Result<void> flush_file(const std::filesystem::path& path) {
   return {};
 }
 
+Result<DirectoryPolicy> get_directory_policy(const std::filesystem::path& path) {
+  fuse::PolicyMessage message{};
+  CAPFS_RETURN_IF_ERROR(
+      send_command(path, O_RDONLY | O_DIRECTORY, fuse::kGetPolicyCommand, &message));
+  return DirectoryPolicy{.is_write_once = message.is_write_once != 0};
+}
+
+Result<void> set_directory_policy(const std::filesystem::path& path, DirectoryPolicy policy) {
+  fuse::PolicyMessage message{.is_write_once = policy.is_write_once ? 1U : 0U};
+  CAPFS_RETURN_IF_ERROR(
+      send_command(path, O_RDONLY | O_DIRECTORY, fuse::kSetPolicyCommand, &message));
+  return {};
+}
+
 Result<CachePassResult> verify_mount_cache(const std::filesystem::path& path) {
   return send_cache_command(path, fuse::kVerifyCacheCommand);
 }

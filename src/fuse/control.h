@@ -29,6 +29,13 @@ Result<RecoveryResult> recover_file(const std::filesystem::path& path,
 // incomplete.
 Result<void> flush_file(const std::filesystem::path& path);
 
+struct DirectoryPolicy {
+  bool is_write_once = false;
+};
+Result<DirectoryPolicy> get_directory_policy(const std::filesystem::path& path);
+// Changes no subdirectory. The caller must own the directory `path`, or have CAP_FOWNER.
+Result<void> set_directory_policy(const std::filesystem::path& path, DirectoryPolicy policy);
+
 // Run Cache::verify_entries() and Cache::clear_entries(). The caller must be root or the user of
 // the mount's daemon.
 Result<CachePassResult> verify_mount_cache(const std::filesystem::path& path);

@@ -38,6 +38,10 @@ struct RecoverMessage {
   std::array<std::array<uint64_t, 2>, kMaxIncompleteRanges> lost_ranges;
 };
 
+struct PolicyMessage {
+  uint32_t is_write_once;
+};
+
 inline constexpr unsigned kControlType = 0xC9;
 inline constexpr unsigned kReadMetricsTextCommand = _IOWR(kControlType, 1, MetricsTextMessage);
 inline constexpr unsigned kReadMetricValueCommand = _IOWR(kControlType, 2, MetricValueMessage);
@@ -45,6 +49,9 @@ inline constexpr unsigned kReadMetricValueCommand = _IOWR(kControlType, 2, Metri
 inline constexpr unsigned kRecoverCommand = _IOWR(kControlType, 3, RecoverMessage);
 // As fsync(), which could not tell a capfs mount from another file system.
 inline constexpr unsigned kFlushCommand = _IO(kControlType, 4);
+// These two require a directory, and the second also its owner or CAP_FOWNER.
+inline constexpr unsigned kGetPolicyCommand = _IOR(kControlType, 32, PolicyMessage);
+inline constexpr unsigned kSetPolicyCommand = _IOW(kControlType, 33, PolicyMessage);
 // These two require root or the daemon's user.
 inline constexpr unsigned kVerifyCacheCommand = _IOR(kControlType, 16, CachePassResult);
 inline constexpr unsigned kClearCacheCommand = _IOR(kControlType, 17, CachePassResult);

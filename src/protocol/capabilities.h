@@ -28,6 +28,9 @@ inline constexpr CapabilityBits kCreate = 64;
 // no answer to an application or to the kernel, and conflicts with nothing. It belongs to a waiting
 // request and ends with it, so no holder has it, and it is not in kAllBits.
 inline constexpr CapabilityBits kStage = 128;
+// The holder ran the file as a program at its last acknowledgement or release. It permits nothing
+// and conflicts only with a write. It is never sent to a client, and is not in kAllBits.
+inline constexpr CapabilityBits kExecute = 256;
 
 inline constexpr CapabilityBits kSharedBits = kRead | kCache;
 inline constexpr CapabilityBits kWriteBits = kWrite | kBuffer;

@@ -18,6 +18,10 @@ proto::Attributes make_new_inode(InodeId inode_id, const proto::CreateOperation&
   if (S_ISDIR(create.mode())) {
     inode.set_mode(create.mode() | (parent.mode() & S_ISGID));
     inode.set_parent_id(parent.inode_id());
+    if (parent.has_policy()) *inode.mutable_policy() = parent.policy();
+  }
+  if (S_ISREG(create.mode()) && parent.policy().is_write_once()) {
+    inode.set_write_once_state(proto::Attributes::OPEN);
   }
   *inode.mutable_access_time() = time;
   *inode.mutable_modification_time() = time;

@@ -62,6 +62,7 @@ std::optional<RequestAccess> get_request_access(const proto::SessionRequest& req
     case Request::kAnswerAttributeQuery:
     case Request::kRelease:
     case Request::kReportNoSpace:
+    case Request::kReportClose:
     case Request::kCancelLockWait:
     case Request::kCancelChange:
     case Request::kEndCreateBatch:

@@ -9,6 +9,14 @@ foreach(safeguard WAIT_FOR_ACKNOWLEDGEMENT FLUSH_BEFORE_ACKNOWLEDGEMENT RELEASE_
   capfs_add_model_test(CapabilityModel.FailsWithout_${safeguard} capabilities
                        "pan:1: assertion violated" -DWITHOUT_${safeguard})
 endforeach()
+capfs_add_model_test(WriteOnceModel.IsSafe write_protection "errors: 0")
+foreach(safeguard SEAL WAIT_FOR_CLOSE REOPEN_REQUEST)
+  capfs_add_model_test(WriteOnceModel.FailsWithout_${safeguard} write_protection
+                       "pan:1: assertion violated" -DWITHOUT_${safeguard})
+endforeach()
+capfs_add_model_test(ProgramModel.IsSafe write_protection "errors: 0" -DPROGRAM)
+capfs_add_model_test(ProgramModel.FailsWithout_EXECUTE_BIT write_protection
+                     "pan:1: assertion violated" -DPROGRAM -DWITHOUT_EXECUTE_BIT)
 
 # The sanitizers replace jemalloc, which the benchmarks need.
 if(NOT CAPFS_SANITIZERS)

@@ -26,6 +26,8 @@ std::string_view get_operation_name(const Wait& wait) {
       return "use the directory";
     case Access::kAttributeQuery:
       return "stat";
+    case Access::kAwaitClose:
+      return "seal";
     case Access::kAwaitUnlock:
       break;
   }

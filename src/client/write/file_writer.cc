@@ -6,6 +6,7 @@
 
 #include "base/cancellation.h"
 #include "client/write/commit.h"
+#include "client/write/write_once.h"
 #include "protocol/extended_attributes.h"
 #include "protocol/file_time.h"
 #include "protocol/limits.h"
@@ -404,6 +405,7 @@ void FileWriter::release_mapped_ranges(const InodePointer& inode) {
 }
 
 void FileWriter::handle_last_writer_close(const InodePointer& inode) {
+  announce_writer_close(*inode);
   mapped_files_.erase(inode->id);
   if (!has_bits(inode->held_bits, kWrite)) return record_if_empty(inode);
   inode->writes.mapped_ranges = {};
@@ -427,6 +429,8 @@ Task<> FileWriter::run_write_back(InodePointer inode) {
   }
   inode->is_write_back_urgent = false;
   written_files_.erase(inode->id);
+  // mknod() creates a file without a handle.
+  announce_writer_close(*inode);
   record_if_empty(inode);
 }
 

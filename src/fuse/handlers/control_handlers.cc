@@ -5,6 +5,8 @@
 #include <cstring>
 #include <sstream>
 
+#include "fuse/handlers/caller_rights.h"
+
 namespace capfs::fuse {
 namespace {
 
@@ -41,6 +43,10 @@ HandlerTask ControlHandlers::run_command(Request* request, NodePointer node, Fil
   if (command == kVerifyCacheCommand || command == kClearCacheCommand) {
     co_return co_await run_cache_pass(request, command == kClearCacheCommand);
   }
+  if (command == kGetPolicyCommand) co_return co_await get_policy(request, node->inode_id);
+  if (command == kSetPolicyCommand) {
+    co_return co_await set_policy(request, node->inode_id, parse_message<PolicyMessage>(input));
+  }
   if (command == kFlushCommand && node->is_regular_file()) {
     // fsync() would write this node's own dirty pages back first.
     if (node->is_writable()) co_await context_.pages.invalidate_pages(node);
@@ -72,6 +78,26 @@ HandlerTask ControlHandlers::recover_file(Request* request, InodeId inode_id,
     message.lost_ranges.at(message.lost_range_count++) = {range.begin(), range.end()};
   }
   request->reply(fuse_reply_ioctl, 0, &message, sizeof(message));
+  co_return {};
+}
+
+HandlerTask ControlHandlers::get_policy(Request* request, InodeId inode_id) const {
+  CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult directory,
+                            co_await context_.client.get_attributes(inode_id));
+  const PolicyMessage message{.is_write_once =
+                                  directory.attributes.policy().is_write_once() ? 1U : 0U};
+  request->reply(fuse_reply_ioctl, 0, &message, sizeof(message));
+  co_return {};
+}
+
+HandlerTask ControlHandlers::set_policy(Request* request, InodeId inode_id,
+                                        PolicyMessage message) const {
+  proto::SetAttributesOperation operation;
+  operation.set_inode_id(inode_id);
+  operation.set_is_write_once(message.is_write_once != 0);
+  const CallerRights caller(context_.loop, context_.client, *request);
+  CAPFS_CO_RETURN_IF_ERROR(co_await caller.set_attributes_as_owner(std::move(operation)));
+  request->reply(fuse_reply_ioctl, 0, nullptr, 0);
   co_return {};
 }
 

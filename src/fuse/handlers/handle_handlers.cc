@@ -46,7 +46,9 @@ bool is_open_permitted(const fuse_in_header& caller, bool is_group_member,
 
 HandlerTask HandleHandlers::open_file(Request* request, NodePointer node, int flags) {
   const Opener opener{.get_program_name = [request] { return request->read_caller_name(); },
-                      .is_cancelled = [request] { return request->is_answered(); }};
+                      .is_cancelled = [request] { return request->is_answered(); },
+                      .is_execution = (flags & kExecutionFlag) != 0};
+  CAPFS_CO_RETURN_IF_ERROR(co_await check_remote_program_use(&context_.client, node, flags));
   CAPFS_CO_ASSIGN_OR_RETURN(
       const OpenResult result,
       co_await context_.client.open(node->inode_id, has_write_access(flags), opener));

@@ -24,6 +24,10 @@ Result<void> check_namespace(const History& history);
 // descriptor stops working once its lock has ended with the session.
 Result<void> check_locks(const History& history);
 
+// No write or truncation begins after its file was sealed, and only the creator reads a write-once
+// file before that. None succeeds while another client with a session executes the file.
+Result<void> check_write_protection(const History& history);
+
 // Each error, ended session, loss and recovery has a cause: the state of the namespace, an injected
 // fault or a call of recover.
 Result<void> check_failure_causes(const History& history);
@@ -32,6 +36,7 @@ inline Result<void> check_history(const History& history) {
   CAPFS_RETURN_IF_ERROR(check_file_contents(history));
   CAPFS_RETURN_IF_ERROR(check_namespace(history));
   CAPFS_RETURN_IF_ERROR(check_locks(history));
+  CAPFS_RETURN_IF_ERROR(check_write_protection(history));
   return check_failure_causes(history);
 }
 

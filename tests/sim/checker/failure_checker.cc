@@ -129,6 +129,24 @@ bool has_concurrent_change(const History& history, const Operation& operation) {
          });
 }
 
+bool is_write_once_refusal_explained(const History& history, const Operation& operation) {
+  const InodeRecord& inode = history.get_inode(operation.inode_id);
+  // No seal overtakes a writable handle of the creating session.
+  return inode.is_write_once &&
+         (history.find_creator(operation.inode_id) != operation.client_index ||
+          (operation.open_start == 0 && inode.seal_tick < operation.end) ||
+          has_lost_session(history, operation.client_index,
+                           inode.state.get_changes().at(1).tick, operation.end));
+}
+
+bool is_running_program_explained(const History& history, const Operation& operation) {
+  // One refusal fails every write that waits, and may be as old as the first of them.
+  return std::ranges::any_of(history.operations, [&](const Operation& program) {
+    return program.program_end && program.inode_id == operation.inode_id &&
+           program.client_index != operation.client_index && program.start < operation.end;
+  });
+}
+
 bool is_error_explained(const History& history, const Operation& operation) {
   switch (operation.error->code) {
     case ErrorCode::kNotFound:
@@ -141,6 +159,10 @@ bool is_error_explained(const History& history, const Operation& operation) {
       return operation.kind == OperationKind::kLock;  // See check_locks().
     case ErrorCode::kBusy:
       return operation.kind == OperationKind::kRecover && has_concurrent_change(history, operation);
+    case ErrorCode::kNotPermitted:
+      return is_write_once_refusal_explained(history, operation);
+    case ErrorCode::kProgramRunning:
+      return is_running_program_explained(history, operation);
     case ErrorCode::kLostLock:
       return is_lost_lock_explained(history, operation);
     case ErrorCode::kStaleInode:

@@ -81,6 +81,13 @@ const InodeRecord& History::get_inode(InodeId inode_id) const {
   return position == inodes.end() ? kUnknownInode : position->second;
 }
 
+std::optional<size_t> History::find_creator(InodeId inode_id) const {
+  const auto create = std::ranges::find_if(operations, [&](const Operation& operation) {
+    return operation.kind == OperationKind::kCreate && operation.inode_id == inode_id;
+  });
+  return create == operations.end() ? std::nullopt : std::optional(create->client_index);
+}
+
 bool History::has_fault(FaultEffect effect, size_t client_index, Tick start, Tick end) const {
   return std::ranges::any_of(faults, [&](const FaultRecord& fault) {
     return fault.effect == effect && fault.client_index.value_or(client_index) == client_index &&

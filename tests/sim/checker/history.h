@@ -118,6 +118,8 @@ struct Operation {
   bool has_removed_file = false;  // The result of kRecover.
   Listing listing;
   proto::FileLock lock;
+  // For a kOpen that executes the file: when its handle was closed, or kNever.
+  std::optional<Tick> program_end;
 };
 
 // The successive values of one variable. It has the default value before the first change.
@@ -177,6 +179,8 @@ struct InodeRecord {
   std::vector<MixedWrite> mixed_writes;
   // When the incomplete ranges were cleared without a truncation.
   std::vector<Tick> recoveries;
+  bool is_write_once = false;
+  Tick seal_tick = kNever;
 };
 
 struct SessionRecord {
@@ -205,6 +209,8 @@ struct History {
   void decide_entry(const EntryName& entry, InodeId inode_id);
   // Returns an empty record for an unknown inode.
   const InodeRecord& get_inode(InodeId inode_id) const;
+  // Returns the client whose create of the inode has succeeded.
+  std::optional<size_t> find_creator(InodeId inode_id) const;
   bool has_fault(FaultEffect effect, size_t client_index, Tick start, Tick end) const;
   // Returns the inodes that `entry` named during `operation`, with 0 for an absent name.
   std::set<InodeId> find_children(const EntryName& entry, const Operation& operation) const;

@@ -30,4 +30,9 @@ add_test(NAME Simulation.Reconfiguration COMMAND capfs_simulate --reconfigure --
 set_tests_properties(Simulation.Reconfiguration PROPERTIES TIMEOUT 900 LABELS simulation)
 add_test(NAME Simulation.UnbatchedCreates COMMAND capfs_simulate --shards 2 --seeds 1000001..1000025)
 set_tests_properties(Simulation.UnbatchedCreates PROPERTIES TIMEOUT 900 LABELS simulation)
+add_test(NAME Simulation.ProtectedFiles COMMAND capfs_simulate --seeds 900001..900025)
+add_test(NAME Simulation.ShardedProtectedFiles
+         COMMAND capfs_simulate --shards 2 --seeds 1900001..1900025)
+set_tests_properties(Simulation.ProtectedFiles Simulation.ShardedProtectedFiles PROPERTIES
+                     TIMEOUT 900 LABELS simulation)
 add_subdirectory(tests)

@@ -11,6 +11,7 @@
 #include "protocol/entry_name.h"
 #include "protocol/extended_attributes.h"
 #include "protocol/limits.h"
+#include "protocol/write_once.h"
 #include "sim/checker/checker.h"
 
 namespace capfs::sim {
@@ -414,6 +415,15 @@ void AuthorityObserver::record_inode(const proto::Attributes& attributes) {
       previous_version == attributes.data_version()) {
     recorder_.count_probe("recovered files");
     inode.recoveries.push_back(history.advance_tick());
+  }
+  inode.is_write_once = is_write_once(attributes);
+  if (inode.seal_tick != kNever &&
+      (!is_sealed(attributes) || previous_version != attributes.data_version())) {
+    recorder_.report_violation(make_error(
+        ErrorCode::kCorrupt, "the log changes the sealed inode_id={}", attributes.inode_id()));
+  } else if (inode.seal_tick == kNever && is_sealed(attributes)) {
+    recorder_.count_probe("sealed files");
+    inode.seal_tick = history.advance_tick();
   }
   if (S_ISREG(attributes.mode()) && inode.state.get_latest().mode == 0) {
     inode.has_write_intent.set_value(history.advance_tick(), true);

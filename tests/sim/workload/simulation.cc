@@ -71,6 +71,7 @@ class Simulation {
       workload_.add_temporary_files();
       faults_.add_full_data_servers();
     }
+    if (seed % 1'000'000 > 900'000) workload_.add_protected_files();
     recorder_.set_world(world_);
     spdlog::set_formatter(std::make_unique<SimulatedTimeFormatter>(world_));
   }

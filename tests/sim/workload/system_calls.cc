@@ -95,6 +95,13 @@ Task<> SystemCalls::change_attribute(InodeId inode_id, proto::ExtendedAttributeC
   recorder_.finish_operation(operation, co_await client_.set_attributes(request));
 }
 
+Task<> SystemCalls::set_write_once_policy(InodeId directory_id) {
+  proto::SetAttributesOperation request;
+  request.set_inode_id(directory_id);
+  request.set_is_write_once(true);
+  std::ignore = co_await client_.set_attributes(request);
+}
+
 template <typename T>
 Task<Result<T>> SystemCalls::run_name_change(const Operation* operation, Task<Result<T>> change) {
   for (const EntryName& entry : {operation->entry, operation->destination})
@@ -186,6 +193,17 @@ Task<std::optional<Descriptor>> SystemCalls::open_file(InodeId inode_id, bool is
   const Result<OpenResult> result = co_await client_.open(inode_id, is_writable);
   if (!recorder_.finish_operation(operation, result)) co_return std::nullopt;
   co_return Descriptor{result->handle, inode_id, is_writable, operation.start};
+}
+
+Task<> SystemCalls::run_program(InodeId inode_id, Duration duration) {
+  Operation& operation =
+      start_operation({.kind = kOpen, .inode_id = inode_id, .program_end = kNever});
+  const Result<OpenResult> result =
+      co_await client_.open(inode_id, /*is_writable=*/false, {.is_execution = true});
+  if (!recorder_.finish_operation(operation, result)) co_return;
+  co_await sleep_for(loop_, duration);
+  operation.program_end = recorder_.get_history().advance_tick();
+  client_.close(result->handle);
 }
 
 Task<> SystemCalls::close_file(Descriptor descriptor) {

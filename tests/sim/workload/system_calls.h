@@ -26,6 +26,8 @@ class SystemCalls {
   Task<> change_mode(InodeId inode_id, uint32_t mode);
   // Sets kAttributeName, or removes it if `change` has no value.
   Task<> change_attribute(InodeId inode_id, proto::ExtendedAttributeChange change);
+  // Is not recorded: the checker takes the state of each file from the log.
+  Task<> set_write_once_policy(InodeId directory_id);
   Task<InodeId> create_inode(EntryName entry, uint32_t mode);
   Task<> link_inode(InodeId inode_id, EntryName entry);
   Task<> remove_entry(EntryName entry, bool is_directory);
@@ -34,6 +36,8 @@ class SystemCalls {
   Task<> recover_file(InodeId inode_id, EntryName entry = {});
 
   Task<std::optional<Descriptor>> open_file(InodeId inode_id, bool is_writable);
+  // Keeps the file open as a program for `duration`.
+  Task<> run_program(InodeId inode_id, Duration duration);
   Task<> close_file(Descriptor descriptor);
   // Bypasses the page cache.
   Task<bool> read_direct(Descriptor descriptor, uint64_t offset, uint32_t size);

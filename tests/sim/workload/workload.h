@@ -18,6 +18,8 @@ class Workload {
   Task<> run_application(SystemCalls* calls);
   // Adds files that are written, closed and removed at once. Full servers discard their writes.
   void add_temporary_files();
+  // Adds running programs, and the files of a write-once directory.
+  void add_protected_files();
   void stop_applications() { is_stopping_ = true; }
 
  private:
@@ -58,6 +60,13 @@ class Workload {
   Task<> remove_all_files(Application* application);
   Task<> write_temporary_file(Application* application);
   Task<> recover_directory(Application* application);
+
+  // These four are in protected_file_actions.cc.
+  Task<> run_program(Application* application);
+  Task<> publish_artifact(Application* application);
+  Task<> use_artifact(Application* application);
+  // Creates the write-once directory if necessary. The `parent_id` is 0 after a failure.
+  Task<EntryName> select_artifact(Application* application);
 
   Task<InodeId> select_directory(Application* application);
   Task<EntryName> select_entry(Application* application, bool is_directory);

@@ -3,6 +3,7 @@
 #include "metadata/files/namespace/file_content.h"
 #include "metadata/files/namespace/operation_plan.h"
 #include "protocol/limits.h"
+#include "protocol/write_once.h"
 
 namespace capfs::files {
 namespace {
@@ -45,6 +46,8 @@ Result<proto::ReadExtentsResponse> read_extents(const FileState& state,
                       request.page_index());
   }
   proto::ReadExtentsResponse response;
+  // A client with kRead has then asked an old leader, and the missing data_version makes it retry.
+  if (!is_readable_by(inode, request.session().session_id())) return response;
   response.set_data_version(inode.data_version());
   if (request.finds_next_segment()) {
     response.set_next_segment_offset(kMaxFileSize);

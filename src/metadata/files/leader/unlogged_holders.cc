@@ -3,6 +3,7 @@
 #include "metadata/files/namespace/file_content.h"
 #include "metadata/files/state_machine/command_executor.h"
 #include "protocol/limits.h"
+#include "protocol/write_once.h"
 
 namespace capfs::files {
 
@@ -12,6 +13,7 @@ std::optional<proto::InodeReport> UnloggedHolders::grant_file(SessionId session_
   const FileTables& tables = state_.get_tables();
   if (inode.scope_id() != parent_id || !tables.scopes.has_scope(session_id, parent_id) ||
       closed_inode_ids_.contains(inode.inode_id()) || !may_have_unlogged_holders(tables, inode) ||
+      !is_readable_by(inode, session_id) ||
       tables.capabilities.find_holder(session_id, inode.inode_id()) ||
       holders_.count_holders(session_id) >= state_.get_limits().max_session_pin_count) {
     return std::nullopt;

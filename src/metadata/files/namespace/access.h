@@ -17,7 +17,14 @@ enum class Access : uint8_t {
   // Waits for the release of a transaction's lock on the inode or on one of its entries, and is
   // then planned again. It is the waiter's only claim, and delays no other.
   kAwaitUnlock = 15,
+  // The same for the creator's close of a write-once file.
+  kAwaitClose = 16,
 };
+
+// True if a waiter with `access` waits for an event, and not for holders or other waiters.
+constexpr bool is_event_wait(Access access) {
+  return access == Access::kAwaitUnlock || access == Access::kAwaitClose;
+}
 
 // Returns the bits that no other session may hold.
 constexpr CapabilityBits get_conflicting_bits(Access access) {
@@ -25,6 +32,7 @@ constexpr CapabilityBits get_conflicting_bits(Access access) {
     case Access::kReadData:
       return kWriteBits;
     case Access::kWriteData:
+      return (kAllBits & ~kName) | kExecute;
     case Access::kChangeAttributes:
       return kAllBits & ~kName;
     case Access::kChangeLinks:
@@ -33,6 +41,7 @@ constexpr CapabilityBits get_conflicting_bits(Access access) {
       return kList | kCreate;
     case Access::kAttributeQuery:
     case Access::kAwaitUnlock:
+    case Access::kAwaitClose:
       return 0;
   }
   return 0;

@@ -17,6 +17,8 @@ enum class CommandFeature : uint8_t {
   kBatchedCreatesAbovePinLimit = 5,
   // A shard's inode IDs start at an offset that depends on the shard.
   kShardInodeOffsets = 5,
+  // A revoke states whether it is for a write.
+  kWriteRevokeFlag = 6,
 };
 
 constexpr bool has_feature(uint32_t format_version, CommandFeature feature) {

@@ -168,6 +168,10 @@ class Planner {
     if (operation.has_extended_attribute()) {
       CAPFS_RETURN_IF_ERROR(change_extended_attribute(operation.extended_attribute(), inode));
     }
+    if (operation.has_is_write_once()) {
+      CAPFS_RETURN_IF_ERROR(get_directory(store_, inode.inode_id()));
+      inode.mutable_policy()->set_is_write_once(operation.is_write_once());
+    }
     if (operation.has_access_time()) {
       CAPFS_ASSIGN_OR_RETURN(*inode.mutable_access_time(), validate_time(operation.access_time()));
     }

@@ -37,10 +37,11 @@ Result<void> check_squashed_change(const proto::SetAttributesOperation& change,
                                    const Attributes& inode) {
   const bool has_group_zero = (change.has_gid() ? change.gid() : inode.gid()) == 0;
   const bool adds_set_group_id = (change.mode() & ~inode.mode() & S_ISGID) != 0;
-  const bool is_refused = inode.uid() == 0
-                              ? change.has_mode() || change.has_uid() || change.has_gid()
-                              : (change.has_uid() && change.uid() == 0) ||
-                                    (has_group_zero && (inode.gid() != 0 || adds_set_group_id));
+  const bool is_refused =
+      inode.uid() == 0
+          ? change.has_mode() || change.has_uid() || change.has_gid() || change.has_is_write_once()
+          : (change.has_uid() && change.uid() == 0) ||
+                (has_group_zero && (inode.gid() != 0 || adds_set_group_id));
   if (!is_refused) return {};
   return make_error(
       ErrorCode::kNotPermitted,

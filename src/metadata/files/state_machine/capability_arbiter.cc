@@ -5,9 +5,11 @@
 #include <algorithm>
 
 #include "metadata/files/namespace/file_content.h"
+#include "metadata/files/namespace/format_version.h"
 #include "metadata/files/state_machine/create_batches.h"
 #include "protocol/file_time.h"
 #include "protocol/limits.h"
+#include "protocol/write_once.h"
 
 namespace capfs::files {
 namespace {
@@ -29,7 +31,7 @@ SessionId find_buffering_session(const CapabilityTable& capabilities, InodeId in
 bool is_claim_blocked(const FileTables& tables, SessionId session_id, Ticket ticket,
                       const Claim& claim) {
   const CapabilityTable& capabilities = tables.capabilities;
-  if (claim.access == Access::kAwaitUnlock) return false;
+  if (is_event_wait(claim.access)) return false;
   if (claim.access == Access::kAttributeQuery) {
     const SessionId writer_id = find_buffering_session(capabilities, claim.inode_id);
     return writer_id != 0 && writer_id != session_id;
@@ -67,8 +69,7 @@ void CapabilityArbiter::request_claims(const Waiter& waiter) {
                claim.inode_id, {.any_bits = conflicting_bits,
                                 .excluded_session_id = waiter.session_id,
                                 .excludes_revoked = true})) {
-        send_revoke(holder_id, claim.inode_id, conflicting_bits,
-                    waiter.request.get_attributes().announced_name());
+        send_revoke(holder_id, claim.inode_id, conflicting_bits, waiter.request.get_attributes().announced_name());
       }
     }
   }
@@ -80,8 +81,9 @@ void CapabilityArbiter::send_revoke(SessionId session_id, InodeId inode_id,
   Holder holder = tables_.capabilities.find_holder(session_id, inode_id).value();
   proto::SessionEvent event;
   event.mutable_revoke()->set_inode_id(inode_id);
+  event.mutable_revoke()->set_is_for_write(has_bits(conflicting_bits, kExecute) && has_feature(format_version_, CommandFeature::kWriteRevokeFlag));
   if (!announced_name.empty()) event.mutable_revoke()->set_announced_name(announced_name);
-  event.mutable_revoke()->set_retained_bits(holder.bits & ~conflicting_bits);
+  event.mutable_revoke()->set_retained_bits(holder.bits & kAllBits & ~conflicting_bits);
   holder.revoke = {.event_sequence = send_event(session_id, std::move(event)),
                    .revoked_bits = holder.bits & conflicting_bits};
   tables_.capabilities.set_holder(session_id, inode_id, holder);
@@ -113,7 +115,10 @@ Waiter CapabilityArbiter::remove_waiter(Ticket ticket) {
   scheduled_attribute_query_tickets_.erase(ticket);
   scheduled_tickets_.erase(ticket);
   for (const Claim& claim : waiter.claims) {
-    if (claim.access == Access::kChangeEntries || claim.access == Access::kAttributeQuery) continue;
+    if (claim.access == Access::kChangeEntries || claim.access == Access::kAttributeQuery ||
+        claim.access == Access::kAwaitClose) {
+      continue;
+    }
     schedule_exclusive_head(claim.inode_id);
     if (claim.access != Access::kReadData &&
         !tables_.waiters.has_predecessor({claim.inode_id, Access::kReadData}, ticket)) {
@@ -131,6 +136,10 @@ void CapabilityArbiter::schedule_exclusive_head(InodeId inode_id) {
 
 void CapabilityArbiter::schedule_unlock_waiters(InodeId inode_id) {
   insert_all(scheduled_tickets_, tables_.waiters.get_tickets({inode_id, Access::kAwaitUnlock}));
+}
+
+void CapabilityArbiter::schedule_close_waiters(InodeId inode_id) {
+  insert_all(scheduled_tickets_, tables_.waiters.get_tickets({inode_id, Access::kAwaitClose}));
 }
 
 std::optional<Ticket> CapabilityArbiter::take_scheduled_ticket() {
@@ -163,6 +172,7 @@ proto::InodeReport CapabilityArbiter::report_inode(const Session& session,
   Holder holder = tables_.capabilities.find_holder(session.id, inode_id).value_or(Holder{});
   // No name is known to be absent from an incomplete directory.
   if (!inode.incomplete_ranges().empty()) granted_bits &= ~kList;
+  if (!is_readable_by(inode, session.id)) granted_bits &= kName;
   proto::InodeReport report;
   if (includes_first_page && has_bits(granted_bits & ~holder.bits, kRead) &&
       S_ISREG(inode.mode())) {
@@ -174,7 +184,7 @@ proto::InodeReport CapabilityArbiter::report_inode(const Session& session,
   if (holder.revoke) holder.revoke->is_pin_released = false;
   tables_.capabilities.set_holder(session.id, inode_id, holder);
   *report.mutable_attributes() = inode;
-  report.set_bits(holder.get_retained_bits());
+  report.set_bits(holder.get_retained_bits() & kAllBits);
   report.set_is_mixed(tables_.is_mixed(inode_id));
   return report;
 }
@@ -188,7 +198,8 @@ void CapabilityArbiter::acknowledge_revoke(SessionId session_id,
     return;
   }
   std::optional<Holder> holder = old_holder;
-  holder->bits = old_holder->get_retained_bits();
+  if (!acknowledgement.refuses_write()) holder->bits = old_holder->get_retained_bits();
+  holder->bits = (holder->bits & kAllBits) | (acknowledgement.is_running_program() ? kExecute : 0);
   holder->revoke.reset();
   if (old_holder->revoke->is_pin_released) holder.reset();
   reduce_holder(session_id, inode_id, *old_holder, holder);
@@ -203,6 +214,7 @@ void CapabilityArbiter::release(SessionId session_id, uint64_t acknowledged_even
   if (!old_holder || old_holder->report_sequence > acknowledged_event_sequence) return;
   std::optional<Holder> holder = old_holder;
   holder->bits &= item.retains_pin() ? item.retained_bits() : 0;
+  if (item.retains_pin()) holder->bits |= item.retained_bits() & kExecute;
   if (!has_bits(holder->bits, kWrite)) holder->bits &= ~kBuffer;
   if (!item.retains_pin()) {
     if (holder->revoke) {
@@ -225,6 +237,7 @@ void CapabilityArbiter::reduce_holder(SessionId session_id, InodeId inode_id,
   }
   tables_.capabilities.set_holder(session_id, inode_id, holder);
 
+  if (!holder) schedule_close_waiters(inode_id);
   schedule_exclusive_head(inode_id);
   const CapabilityBits lost_bits = old_holder.get_blocking_bits() & ~remaining.get_blocking_bits();
   if ((lost_bits & kWriteBits) != 0) {

@@ -23,8 +23,8 @@ CapabilityBits select_grantable_bits(const FileTables& tables, SessionId session
 // The caller takes and examines the scheduled waiters before the next request.
 class CapabilityArbiter {
  public:
-  CapabilityArbiter(NamespaceStore& store, FileTables& tables, CommandEffects& effects)
-      : store_(store), tables_(tables), effects_(effects) {}
+  CapabilityArbiter(NamespaceStore& store, FileTables& tables, uint32_t format_version, CommandEffects& effects)
+      : store_(store), tables_(tables), format_version_(format_version), effects_(effects) {}
 
   // Returns true if no claim of `waiter` is blocked.
   bool can_run(const Waiter& waiter) const;
@@ -40,6 +40,8 @@ class CapabilityArbiter {
   Waiter remove_waiter(Ticket ticket);
   // Schedules the waiters with a kAwaitUnlock claim on the inode. Such a claim is never blocked.
   void schedule_unlock_waiters(InodeId inode_id);
+  // The same for kAwaitClose.
+  void schedule_close_waiters(InodeId inode_id);
   // Returns the next waiter to examine. Those of a lost kBuffer come before all others, so that
   // they do not wait for the next writer; otherwise the order is by ticket.
   std::optional<Ticket> take_scheduled_ticket();
@@ -74,13 +76,14 @@ class CapabilityArbiter {
   void send_revoke(SessionId session_id, InodeId inode_id, CapabilityBits conflicting_bits,
                    const std::string& announced_name);
   void send_attribute_query(InodeId inode_id);
-  // Replaces `old_holder` by a `holder` that has no additional bits, or by none.
+  // Replaces `old_holder` by a `holder` that has no additional bits except kExecute, or by none.
   void reduce_holder(SessionId session_id, InodeId inode_id, const Holder& old_holder,
                      std::optional<Holder> holder);
   void schedule_exclusive_head(InodeId inode_id);
 
   NamespaceStore& store_;
   FileTables& tables_;
+  const uint32_t format_version_;
   CommandEffects& effects_;
   Exemption exemption_;
   std::set<Ticket> scheduled_attribute_query_tickets_;

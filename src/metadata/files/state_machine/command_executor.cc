@@ -9,6 +9,7 @@
 #include "metadata/files/state_machine/sibling_grants.h"
 #include "protocol/file_time.h"
 #include "protocol/limits.h"
+#include "protocol/write_once.h"
 
 namespace capfs::files {
 namespace {
@@ -73,7 +74,8 @@ bool has_reply(const Request& request) {
   return request.operation_case() != Request::OPERATION_NOT_SET &&
          !request.has_acknowledge_revoke() && !request.has_answer_attribute_query() &&
          !request.has_release() && !request.has_cancel_lock_wait() &&
-         !request.has_report_no_space() && !request.has_cancel_change();
+         !request.has_report_no_space() && !request.has_report_close() &&
+         !request.has_cancel_change();
 }
 
 void CommandExecutor::execute_step(const proto::FileCommand::Step& step) {
@@ -158,7 +160,13 @@ Result<void> CommandExecutor::start_operation(const Session& session, const Requ
   }
   if (!has_reply(request)) {
     if (request.has_acknowledge_revoke()) {
+      if (request.acknowledge_revoke().refuses_write()) {
+        fail_writers(session.id, request.acknowledge_revoke());
+      }
       arbiter_.acknowledge_revoke(session.id, request.acknowledge_revoke());
+    }
+    if (request.has_report_close()) {
+      close_write_once_file(session.id, request.report_close().inode_id());
     }
     if (request.has_answer_attribute_query())
       answer_attribute_query(session, request.answer_attribute_query());
@@ -239,6 +247,24 @@ void CommandExecutor::answer_attribute_query(const Session& session,
     const Session& reader = *tables_.sessions.find(waiter.session_id);
     send_reply(reader.id, waiter.request.sequence(),
                make_inode_reply(arbiter_.report_inode(reader, *inode, 0)));
+  }
+}
+
+void CommandExecutor::fail_writers(SessionId holder_id,
+                                   const proto::RevokeAcknowledgement& acknowledgement) {
+  const InodeId inode_id = acknowledgement.inode_id();
+  const auto holder = tables_.capabilities.find_holder(holder_id, inode_id);
+  if (!holder || !holder->revoke ||
+      holder->revoke->event_sequence != acknowledgement.revoke_event_sequence()) {
+    return;
+  }
+  const Error error{ErrorCode::kProgramRunning,
+                    fmt::format("session_id={} executes inode_id={}", holder_id, inode_id)};
+  const std::set<Ticket> tickets = tables_.waiters.get_tickets({inode_id, Access::kWriteData});
+  for (const Ticket ticket : tickets) {
+    if (tables_.waiters.get_waiters().at(ticket).session_id == holder_id) continue;
+    const Waiter waiter = arbiter_.remove_waiter(ticket);
+    send_error(waiter.session_id, waiter.request.sequence(), error);
   }
 }
 
@@ -334,6 +360,8 @@ Result<void> CommandExecutor::run_or_enqueue(Waiter waiter) {
     time.clear_nanoseconds();
   }
   CAPFS_RETURN_IF_ERROR(check_pin_limit(waiter.session_id, plan));
+  CAPFS_ASSIGN_OR_RETURN(const bool can_proceed, plan_write_once_access(waiter, plan));
+  if (!can_proceed) return wait_for_event(std::move(waiter), {plan.inode_id, Access::kAwaitClose});
   waiter.claims.clear();
   for (const PlannedInode& inode : plan.inodes) {
     if (!inode.access) continue;
@@ -351,7 +379,7 @@ Result<void> CommandExecutor::run_or_enqueue(Waiter waiter) {
   if (const auto inode_id = find_lock_conflict(waiter, plan))
     return wait_for_unlock(std::move(waiter), *inode_id);
   if (arbiter_.can_run(waiter)) {
-    execute_plan(waiter, plan);
+    execute_plan(waiter, std::move(plan));
     return {};
   }
   return enqueue_waiter(std::move(waiter));
@@ -368,9 +396,9 @@ Result<void> CommandExecutor::enqueue_waiter(Waiter waiter) {
   return {};
 }
 
-Result<void> CommandExecutor::wait_for_unlock(Waiter waiter, InodeId inode_id) {
+Result<void> CommandExecutor::wait_for_event(Waiter waiter, Claim claim) {
   CAPFS_RETURN_IF_ERROR(check_waiting_size(waiter.request));
-  waiter.claims = {{inode_id, Access::kAwaitUnlock}};
+  waiter.claims = {claim};
   tables_.waiters.add(std::move(waiter));
   return {};
 }
@@ -388,7 +416,10 @@ Result<void> CommandExecutor::check_pin_limit(SessionId session_id,
                     session_id, limits_.max_session_pin_count);
 }
 
-void CommandExecutor::execute_plan(const Waiter& waiter, const OperationPlan& plan) {
+void CommandExecutor::execute_plan(const Waiter& waiter, OperationPlan plan) {
+  if (waiter.request.has_create() && is_write_once(plan.inodes.back().attributes)) {
+    plan.inodes.back().attributes.set_creator_session_id(waiter.session_id);
+  }
   if (waiter.request.has_acquire() && execute_mixed_access(waiter, plan.inodes.front().attributes))
     return;
   const Session& session = *tables_.sessions.find(waiter.session_id);

@@ -22,7 +22,7 @@ class CommandExecutor {
         time_(time),
         format_version_(format_version),
         effects_(effects),
-        arbiter_(store, tables, effects) {}
+        arbiter_(store, tables, format_version, effects) {}
 
   // Ignores a step for an unknown session, and a request that is not the next in sequence.
   void execute_step(const proto::FileCommand::Step& step);
@@ -40,6 +40,8 @@ class CommandExecutor {
 
   Result<void> commit(const Session& session, const proto::SessionRequest& request);
   void answer_attribute_query(const Session& session, const proto::AttributeQueryAnswer& answer);
+  // Fails the other sessions' requests to write a file that `holder_id` executes.
+  void fail_writers(SessionId holder_id, const proto::RevokeAcknowledgement& acknowledgement);
   void fail_waiters(SessionId holder_id, const proto::NoSpaceReport& report);
   // Tests whether the request of `waiter` removes or replaces a link of `inode_id`.
   bool is_removal(const Waiter& waiter, InodeId inode_id) const;
@@ -51,10 +53,19 @@ class CommandExecutor {
   // Validates the request of `waiter`, which is not queued, and then executes or queues it.
   Result<void> run_or_enqueue(Waiter waiter);
   Result<void> enqueue_waiter(Waiter waiter);
-  Result<void> wait_for_unlock(Waiter waiter, InodeId inode_id);
+  Result<void> wait_for_event(Waiter waiter, Claim claim);
+  Result<void> wait_for_unlock(Waiter waiter, InodeId inode_id) {
+    return wait_for_event(std::move(waiter), {inode_id, Access::kAwaitUnlock});
+  }
   Result<void> check_pin_limit(SessionId session_id, const OperationPlan& plan) const;
-  void execute_plan(const Waiter& waiter, const OperationPlan& plan);
+  void execute_plan(const Waiter& waiter, OperationPlan plan);
   void run_scheduled_waiters();
+
+  // These two are in write_once_steps.cc.
+  // Adds the change of a write-once file's state to `plan`. Returns false if the request must wait
+  // for the creator's close.
+  Result<bool> plan_write_once_access(const Waiter& waiter, OperationPlan& plan) const;
+  void close_write_once_file(SessionId session_id, InodeId inode_id);
 
   // These two are in mixed_steps.cc, and take an AcquireOperation.
   void record_alternation(const Waiter& waiter);

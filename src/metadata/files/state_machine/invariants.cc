@@ -64,6 +64,10 @@ void check_waiter(const FileTables& tables, const Waiter& waiter, Verdict& verdi
     return;
   }
   const CapabilityTable& capabilities = tables.capabilities;
+  if (waiter.claims.front().access == Access::kAwaitClose) {
+    require(capabilities.is_pinned(waiter.claims.front().inode_id), "waits for no creator");
+    return;
+  }
   bool is_blocked = false;
   for (const Claim& claim : waiter.claims) {
     is_blocked |= is_claim_blocked(tables, waiter.session_id, waiter.ticket, claim);

@@ -6,6 +6,7 @@
 
 #include "metadata/files/namespace/operation_plan.h"
 #include "protocol/limits.h"
+#include "protocol/write_once.h"
 
 namespace capfs::files {
 namespace {
@@ -53,7 +54,8 @@ void grant_siblings(const NamespaceStore& store, const FileTables& tables, const
         arbiter.select_grantable_bits(session.id, inode_id, bits) != bits) {
       return true;
     }
-    if (const auto attributes = find_grantable_attributes(store, entry)) {
+    if (const auto attributes = find_grantable_attributes(store, entry);
+        attributes && is_readable_by(*attributes, session.id)) {
       proto::InodeReport& report = *reply.add_inodes();
       report = arbiter.report_inode(session, *attributes, bits, siblings.include_first_pages());
       report_bytes += report.ByteSizeLong();

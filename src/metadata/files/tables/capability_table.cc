@@ -240,19 +240,20 @@ Result<void> CapabilityTable::load_session(const proto::SavedCapabilities& saved
     return make_error(ErrorCode::kCorrupt, "the saved holders of session_id={} have {}",
                       saved.session_id(), problem);
   };
+  const auto has_unknown_bits = [](uint32_t bits) { return (bits & ~(kAllBits | kExecute)) != 0; };
   if (saved.bits_size() != saved.inode_ids_size() ||
       saved.report_sequences_size() != saved.inode_ids_size()) {
     return refuse("arrays of different sizes");
   }
   for (int index = 0; index < saved.inode_ids_size(); ++index) {
-    if (saved.bits(index) > kAllBits || saved.report_sequences(index) > kMaxCounter) {
+    if (has_unknown_bits(saved.bits(index)) || saved.report_sequences(index) > kMaxCounter) {
       return refuse("unknown bits or a report_sequence that is out of range");
     }
     holders.grants.emplace_hint(holders.grants.end(), saved.inode_ids(index),
                                 Grant{saved.bits(index), saved.report_sequences(index)});
   }
   for (const auto& revoke : saved.revokes()) {
-    if (!holders.grants.contains(revoke.inode_id()) || revoke.revoked_bits() > kAllBits) {
+    if (!holders.grants.contains(revoke.inode_id()) || has_unknown_bits(revoke.revoked_bits())) {
       return refuse("an invalid revoke");
     }
     holders.revokes[revoke.inode_id()] = {revoke.event_sequence(), revoke.revoked_bits(),

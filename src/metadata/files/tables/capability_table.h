@@ -116,9 +116,9 @@ class CapabilityTable {
   };
   // The blocking bits, with kRevokedGroupFlag if a revoke is outstanding.
   using Group = uint32_t;
-  static constexpr Group kRevokedGroupFlag = kAllBits + 1;
+  static constexpr Group kRevokedGroupFlag = kExecute << 1;
   static_assert(kRevokedGroupFlag < (1U << (63 - kCounterBitCount)));
-  static constexpr CapabilityBits kReaderBits = kSharedBits | kName | kList;
+  static constexpr CapabilityBits kReaderBits = kSharedBits | kName | kList | kExecute;
   // The inode, and the group above the session ID.
   using IndexKey = std::pair<InodeId, uint64_t>;
   using Index = absl::btree_set<IndexKey>;

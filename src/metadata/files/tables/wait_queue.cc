@@ -125,11 +125,12 @@ Result<void> WaitQueue::load(const proto::SavedFileState& state) {
                     saved.ticket() <= state.totals().last_ticket();
     std::set<InodeId> inode_ids;
     for (const proto::SavedWaiter::Claim& claim : saved.claims()) {
-      is_valid &= inode_ids.insert(claim.inode_id()).second &&
-                  claim.access() >= static_cast<uint32_t>(Access::kReadData) &&
-                  (claim.access() <= static_cast<uint32_t>(Access::kAttributeQuery) ||
-                   (claim.access() == static_cast<uint32_t>(Access::kAwaitUnlock) &&
-                    saved.claims_size() == 1));
+      is_valid &=
+          inode_ids.insert(claim.inode_id()).second &&
+          claim.access() >= static_cast<uint32_t>(Access::kReadData) &&
+          (claim.access() <= static_cast<uint32_t>(Access::kAttributeQuery) ||
+           (claim.access() <= UINT8_MAX && is_event_wait(static_cast<Access>(claim.access())) &&
+            saved.claims_size() == 1));
       waiter.claims.push_back({claim.inode_id(), static_cast<Access>(claim.access())});
     }
     if (!is_valid) {

@@ -1,0 +1,147 @@
+#include "protocol/write_once.h"
+
+#include "base/cancellation.h"
+#include "client/sharded_fixture.h"
+
+namespace capfs::sim {
+namespace {
+
+// The parameter is ClusterOptions::has_unlogged_grants.
+class WriteOnceTest : public ShardedFixture, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    start_sharded_cluster({.has_unlogged_grants = GetParam()});
+    ASSERT_OK(set_policy("/1", true));
+  }
+  void TearDown() override { check_shards(); }
+
+  Result<AttributesResult> set_policy(const std::string& directory, bool is_write_once) {
+    proto::SetAttributesOperation operation;
+    operation.set_inode_id(get_inode_id(directory));
+    operation.set_is_write_once(is_write_once);
+    return get_writer().run(get_writer().get_client().set_attributes(operation));
+  }
+  FileHandle start_file(const std::string& content) {
+    const FileHandle handle = open_file(get_writer(), path, true);
+    write_range(get_writer(), handle, 0, content);
+    return handle;
+  }
+  PendingTask<Result<std::string>> start_waiting_read() {
+    auto read = get_reader().start(get_reader().read_file(path));
+    get_world().advance_time(45s);
+    EXPECT_FALSE(read.is_complete());
+    check_shards();
+    return read;
+  }
+  void expect_sealed(const std::string& file_path, const std::string& content) {
+    EXPECT_TRUE(has_content(read_file(get_reader(), file_path), content));
+    EXPECT_TRUE(is_sealed(get_reader().run(get_reader().stat_path(file_path)).value()));
+    for (SimulatedClient* client : {&get_writer(), &get_reader()}) {
+      EXPECT_ERROR(client->run(client->open_path(file_path, true)), ErrorCode::kNotPermitted);
+      EXPECT_ERROR(client->run(client->truncate_path(file_path, 0)), ErrorCode::kNotPermitted);
+    }
+  }
+
+  const std::string path = "/1/file";
+  Cancellation cancellation;
+};
+
+TEST_P(WriteOnceTest, OpenWaitsForLastWritableHandleAndSeals) {
+  const FileHandle first_handle = start_file("old");
+  const auto read = start_waiting_read();
+  const FileHandle second_handle = open_file(get_writer(), path, true);
+  get_writer().get_client().close(first_handle);
+  ASSERT_OK(get_writer().run(get_writer().rename_path(path, "/2/moved")));
+  write_range(get_writer(), second_handle, 0, "new");
+  EXPECT_FALSE(read.is_complete());
+  get_writer().get_client().close(second_handle);
+  ASSERT_TRUE(get_world().run_until_complete(read));
+  EXPECT_TRUE(has_content(read.get_result(), "new"));
+  expect_sealed("/2/moved", "new");
+  EXPECT_OK(get_reader().run(get_reader().remove_path("/2/moved")));
+}
+
+TEST_P(WriteOnceTest, LookupStatAndRefusedWriteDoNotSeal) {
+  for (int index = 0; index < 8; ++index) save_file(get_writer(), fmt::format("/1/{}", index), "x");
+  get_writer().get_client().close(start_file("old"));
+  get_world().advance_time(10s);
+  ASSERT_OK(get_reader().run(get_reader().list_directory("/1")));
+  for (int index = 0; index < 8; ++index)
+    ASSERT_OK(read_file(get_reader(), fmt::format("/1/{}", index)));
+  EXPECT_EQ(get_reader().run(get_reader().stat_path(path)).value().size(), 3);
+  EXPECT_ERROR(get_reader().run(get_reader().open_path(path, true)), ErrorCode::kNotPermitted);
+  EXPECT_FALSE(get_reader().get_client().get_cached_size(get_inode_id(path), kRead));
+  const FileHandle handle = start_file("longer");
+  EXPECT_EQ(get_reader().run(get_reader().stat_path(path)).value().size(), 6);
+  const auto read = start_waiting_read();
+  get_writer().get_client().close(handle);
+  expect_sealed(path, "longer");
+}
+
+TEST_P(WriteOnceTest, CancelledOpenDoesNotSeal) {
+  const FileHandle handle = start_file("old");
+  auto task = get_reader().read_file(path);
+  task.set_cancellation(&cancellation);
+  const auto await_read = [](decltype(task) read) -> decltype(task) { co_return co_await read; };
+  const auto read = get_reader().start(await_read(std::move(task)));
+  get_world().advance_time(1s);
+  cancellation.request_cancellation();
+  ASSERT_TRUE(get_world().run_until_complete(read));
+  EXPECT_ERROR(read.get_result(), ErrorCode::kInterrupted);
+  get_writer().get_client().close(handle);
+  get_world().advance_time(1s);
+  save_file(get_writer(), path, "new");
+}
+
+TEST_P(WriteOnceTest, ReaderStagesDuringTheFlushAfterTheClose) {
+  const std::string content = generate_bytes(12 * kMiB);
+  const FileHandle handle = start_file(content.substr(0, 8 * kMiB));
+  ASSERT_OK(sync_file(get_writer(), handle));
+  const auto read = start_waiting_read();
+  hold_chunks(get_writer());
+  write_range(get_writer(), handle, 8 * kMiB, content.substr(8 * kMiB));
+  get_writer().get_client().close(handle);
+  get_world().advance_time(1s);
+  EXPECT_GT(get_reader().get_metric("capfs_client_staged_bytes_total"), 0);
+  release_chunks(get_writer());
+  expect_sealed(path, content);
+}
+
+TEST_P(WriteOnceTest, DeathOfCreatorEndsTheWait) {
+  const FileHandle handle = start_file("old");
+  ASSERT_OK(sync_file(get_writer(), handle));
+  const InodeId inode_id = get_inode_id(path);
+  const auto read = start_waiting_read();
+  write_range(get_writer(), handle, 0, "new");
+  get_writer().get_host().cut_power();
+  ASSERT_TRUE(get_world().run_until_complete(read));
+  EXPECT_ERROR(read.get_result(), ErrorCode::kLostWrite);
+  cluster->start_client(0);
+  const FileHandle recovery_handle = open_file(get_writer(), path, true);
+  EXPECT_ERROR(get_writer().run(get_writer().write_range(recovery_handle, 0, "x")),
+               ErrorCode::kNotPermitted);
+  ASSERT_OK(get_writer().run(get_writer().get_client().recover({inode_id})));
+  expect_sealed(path, "old");
+}
+
+TEST_P(WriteOnceTest, FileThatWasNeverOpenedIsSealed) {
+  ASSERT_OK(get_writer().run(get_writer().create_path(path, S_IFREG | 0644)));
+  expect_sealed(path, "");
+}
+
+TEST_P(WriteOnceTest, PolicyIsInheritedAcrossShardsAndAppliesAtCreation) {
+  add_directory("/1/child", 3);
+  save_file(get_writer(), "/1/child/file", "old");
+  ASSERT_OK(set_policy("/1/child", false));
+  expect_sealed("/1/child/file", "old");
+  EXPECT_ERROR(set_policy("/1/child/file", false), ErrorCode::kNotDirectory);
+  save_file(get_writer(), "/1/child/later", "old");
+  add_file("/1/moved", 2);
+  for (const char* mutable_path : {"/1/child/later", "/1/moved"})
+    save_file(get_reader(), mutable_path, "new");
+}
+
+INSTANTIATE_TEST_SUITE_P(GrantModes, WriteOnceTest, testing::Bool());
+
+}  // namespace
+}  // namespace capfs::sim
