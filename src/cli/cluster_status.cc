@@ -7,6 +7,7 @@ namespace capfs {
 namespace {
 
 constexpr Duration kElectionPollInterval = 50ms;
+constexpr uint32_t kMaxUnsavedFileCount = 3;
 
 bool can_elect_leader(const ShardStatus& shard) {
   const auto voter_count = std::ranges::count_if(shard.replicas, [](const auto& entry) {
@@ -93,7 +94,15 @@ bool ClusterStatus::is_writable() const {
 ClusterStatus query_cluster_status(RpcCaller& caller, Duration timeout) {
   std::ignore = caller.reload_config();  // Without a topology, the file's servers are reported.
   StatusQuery query(caller, timeout);
-  return run_task_and_wait(caller.get_loop(), query.query_cluster());
+  ClusterStatus status = run_task_and_wait(caller.get_loop(), query.query_cluster());
+  if (status.data &&
+      std::ranges::any_of(status.data->servers(), &proto::DataServerStatus::is_full)) {
+    Administrator administrator(caller.get_loop(), caller.get_endpoint(),
+                                caller.get_mutable_config(), timeout);
+    status.unsaved_files = run_task_and_wait(
+        caller.get_loop(), list_unsaved_files(&administrator, kMaxUnsavedFileCount));
+  }
+  return status;
 }
 
 }  // namespace capfs

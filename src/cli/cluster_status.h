@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "cli/rpc_caller.h"
+#include "metadata/inspection/inspection_calls.h"
 #include "metadata/replica/shard_survey.h"
 #include "protocol/cluster.pb.h"
 #include "protocol/replica.pb.h"
@@ -33,6 +34,7 @@ struct ClusterStatus {
   std::vector<ShardStatus> shards;
   // Unset if no leader of the root shard answered.
   std::optional<proto::GetDataStatusResponse> data;
+  std::vector<UnsavedFile> unsaved_files;  // Queried only if a data server is full.
 };
 
 // Above the 1 s for which a leader waits for the heartbeat of a data server before it reports.

@@ -427,6 +427,12 @@ std::string ClusterStatus::format_text(bool is_verbose) const {
         "Incomplete files: {}{}. They lost buffered writes; replace them or run `capfs recover`.\n",
         metadata.unanswered_shard_ids.empty() ? "" : "at least ", metadata.incomplete_file_count);
   }
+  for (const UnsavedFile& file : unsaved_files) {
+    text += fmt::format(
+        "{} ({}) has writes of {} that wait for space; remove or truncate it, or see `capfs "
+        "usage`.\n",
+        escape_bytes(file.path), format_bytes(file.size), escape_bytes(file.client_name));
+  }
   text += format_metadata_summary(*this, metadata);
   if (data) text += format_data_summary(config, *data);
   if (!is_verbose) return text;
@@ -449,6 +455,7 @@ std::string ClusterStatus::format_json() const {
             {"unanswered_shard_ids", metadata.unanswered_shard_ids},
             {"incomplete_file_count", convert_total(metadata.incomplete_file_count)},
             {"is_collection_paused", is_collection_paused(shards)},
+            {"unsaved_files", Json::array()},
             {"metadata",
              {{"is_available", metadata.tolerated_failure_count.has_value()},
               {"tolerated_failure_count", metadata.tolerated_failure_count.value_or(0)},
@@ -459,6 +466,11 @@ std::string ClusterStatus::format_json() const {
             {"data", data ? convert_data_to_json(*data) : Json()}};
   for (ShardId shard_id = 0; shard_id < shards.size(); ++shard_id) {
     json["shards"].push_back(convert_shard_to_json(config, shards[shard_id], shard_id));
+  }
+  for (const UnsavedFile& file : unsaved_files) {
+    json["unsaved_files"].push_back({{"path", escape_bytes(file.path)},
+                                     {"client", escape_bytes(file.client_name)},
+                                     {"size", file.size}});
   }
   return json.dump(2, ' ', /*ensure_ascii=*/true, Json::error_handler_t::replace) + "\n";
 }

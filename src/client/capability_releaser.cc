@@ -107,8 +107,9 @@ Task<bool> CapabilityReleaser::prepare_release(InodePointer inode, CapabilityBit
     inode->writes.mapped_ranges = {};
     co_await commit_all_writes(inode);
   }
-  // report_blocked_flush() may have let another client remove the name.
-  if (has_bits(inode->suspended_bits & retained_bits, kName)) inodes_.drop_bits(*inode, kName);
+  // report_blocked_flush() may have let another client remove or truncate the file.
+  const CapabilityBits additional_bits = inode->suspended_bits & retained_bits;
+  if (additional_bits != 0) inodes_.drop_bits(*inode, additional_bits);
   inode->suspended_bits = 0;
   inode->changed.notify_all();
   if (generation != inode->session.get_generation()) co_return false;
@@ -141,23 +142,48 @@ Task<> CapabilityReleaser::commit_all_writes(InodePointer inode) {
   inode->is_waiting_for_space = false;
 }
 
+Task<bool> CapabilityReleaser::suspend_additional_bits(InodePointer inode, CapabilityBits bits) {
+  const uint64_t generation = inode->session.get_generation();
+  bits &= ~inode->suspended_bits;
+  std::shared_ptr<void> preparation;
+  if ((inode->held_bits & bits & kSharedBits) != 0) {
+    preparation = co_await kernel_cache_.prepare_revoke(inode->id, inode->held_bits & bits);
+  }
+  inode->suspended_bits |= bits;
+  preparation.reset();
+  inode->invalidate_fills(bits);
+  if ((inode->held_bits & bits) != 0) {
+    co_await kernel_cache_.invalidate_inode(inode->id, inode->held_bits & bits);
+  }
+  co_return generation == inode->session.get_generation();
+}
+
 Task<> CapabilityReleaser::report_blocked_flush(InodePointer inode, bool lacks_space) {
   const uint64_t generation = inode->session.get_generation();
-  // A removal may wait behind the revoke of a reader, which retains kName.
-  if (lacks_space && !has_bits(inode->suspended_bits, kName)) {
-    inode->suspended_bits |= kName;
-    inode->invalidate_fills(kName);
-    if (has_bits(inode->held_bits, kName))
-      co_await kernel_cache_.invalidate_inode(inode->id, kName);
-    if (generation != inode->session.get_generation()) co_return;
-  }
   proto::SessionRequest request;
-  request.mutable_report_no_space()->set_inode_id(inode->id);
-  request.mutable_report_no_space()->set_has_unreadable_source(!lacks_space);
-  request.mutable_report_no_space()->set_permits_removal(lacks_space);
-  inode->session.post(std::move(request));
+  proto::NoSpaceReport& report = *request.mutable_report_no_space();
+  report.set_inode_id(inode->id);
+  report.set_has_unreadable_source(!lacks_space);
+  report.set_permits_removal(lacks_space);
+  if (!lacks_space) co_return inode->session.post(std::move(request));
+
+  // A removal may wait behind the revoke of a reader, which retains kName.
+  if (!co_await suspend_additional_bits(inode, kName)) co_return;
+  // `capfs expire` must not take the file for an old one.
+  send_modification_time(inode);
+  inode->session.post(request);
   // The reply reports the new link count, by which the flush discards unreachable writes.
-  if (lacks_space) co_await query_other_pins(inode);
+  if (!co_await query_blocked_change(inode) || generation != inode->session.get_generation() ||
+      !co_await suspend_additional_bits(inode, kAllBits)) {
+    co_return;
+  }
+  bool may_have_truncation = inode->program_handle_count == 0;
+  while (may_have_truncation) may_have_truncation = co_await serve_truncation(inode);
+  report.set_has_suspended_all_bits(true);
+  if (generation != inode->session.get_generation()) co_return;
+  inode->session.post(std::move(request));
+  // Every reply that reports the formerly retained bits must arrive while they are suspended.
+  co_await query_blocked_change(inode);
 }
 
 void CapabilityReleaser::handle_revoke(uint64_t event_sequence, const proto::Revoke& revoke) {

@@ -36,7 +36,10 @@ class CapabilityReleaser {
   Task<bool> prepare_release(InodePointer inode, CapabilityBits retained_bits);
   // Resumes when the inode has no write intent, or its session has ended.
   Task<> commit_all_writes(InodePointer inode);
-  // Fails the requests that wait for the file. With `lacks_space`, its removal runs instead.
+  // Widens the running release. Returns false if the session ended meanwhile.
+  Task<bool> suspend_additional_bits(InodePointer inode, CapabilityBits bits);
+  // Fails the requests that wait for the file. With `lacks_space`, a removal or a truncation runs
+  // instead.
   Task<> report_blocked_flush(InodePointer inode, bool lacks_space);
   Task<> run_revoke(InodePointer inode, uint64_t event_sequence, proto::Revoke revoke);
   Task<> release_inodes_periodically();

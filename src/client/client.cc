@@ -294,13 +294,20 @@ Task<Result<OpenResult>> Client::open(InodeId inode_id, bool is_writable, Opener
   }
   OperationProtection protection;
   CAPFS_CO_ASSIGN_OR_RETURN(
-      const auto mixed_attributes,
+      auto shard_attributes,
       co_await components_->mixed.get_committed_attributes(inode, &protection));
   const bool is_execution = opener.is_execution;
   std::shared_ptr<WaitingOpen> waiting_open;
-  if (!mixed_attributes && is_writable) {
-    CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(inode, kSharedBits, &protection));
-  } else if (!mixed_attributes || is_execution) {
+  if (!shard_attributes && is_writable) {
+    const Result<void> grant = co_await acquire_bits(inode, kSharedBits, &protection);
+    if (has_error(grant, ErrorCode::kNoSpace)) {
+      // The caller may truncate the file, whose writer waits for space.
+      CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult current, co_await get_attributes(inode_id));
+      shard_attributes = current.attributes;
+    } else {
+      CAPFS_CO_RETURN_IF_ERROR(grant);
+    }
+  } else if (!shard_attributes || is_execution) {
     CAPFS_CO_ASSIGN_OR_RETURN(waiting_open, co_await components_->stager.acquire_for_open(
                                                 inode, std::move(opener), &protection));
   }
@@ -318,7 +325,7 @@ Task<Result<OpenResult>> Client::open(InodeId inode_id, bool is_writable, Opener
   file->is_program = is_execution;
   if (is_execution) ++inode->program_handle_count;
   components_->open_files.emplace(handle, file);
-  co_return OpenResult{handle, mixed_attributes ? *mixed_attributes : inode->get_attributes(),
+  co_return OpenResult{handle, shard_attributes ? *shard_attributes : inode->get_attributes(),
                        inode->is_staging() && inode->stage.has_scanning_reader()};
 }
 

@@ -60,7 +60,8 @@ TEST_F(FullServersTest, ReaderWaitsForShortLackOfSpace) {
 TEST_F(FullServersTest, OtherClientsFailAndWriterKeepsItsDataForManyLeases) {
   SimulatedClient& reader = get_reader();
   EXPECT_ERROR(read_file(reader, "/file"), ErrorCode::kNoSpace);
-  EXPECT_ERROR(reader.run(reader.truncate_path("/file", 0)), ErrorCode::kNoSpace);
+  const FileHandle reader_handle = open_file(reader, "/file", true);
+  EXPECT_ERROR(reader.run(reader.write_range(reader_handle, 0, "other")), ErrorCode::kNoSpace);
   cluster->find_leader_host()->crash_processes();
   EXPECT_ERROR(reader.run(reader.rename_path("/file", "/other")), ErrorCode::kNoSpace);
   EXPECT_ERROR(get_writer().run(get_writer().write_range(handle, 0, "more")), ErrorCode::kNoSpace);
@@ -85,6 +86,24 @@ TEST_F(FullServersTest, FileThatOtherClientRemovesKeepsItsDataWhileItIsOpen) {
   get_world().advance_time(15s);
   EXPECT_OK(sync_file(writer, handle));
   EXPECT_TRUE(has_content(writer.run(writer.read_range(handle, 0, data.size())), data));
+}
+
+TEST_F(FullServersTest, OtherClientTruncatesFileBehindRevokeOfReader) {
+  SimulatedClient& writer = get_writer();
+  EXPECT_ERROR(read_file(get_reader(), "/file"), ErrorCode::kNoSpace);
+  EXPECT_OK(get_reader().run(get_reader().truncate_path("/file", 0)));
+  EXPECT_EQ(writer.run(writer.stat_path("/file")).value().size(), 0);
+  EXPECT_TRUE(has_content(read_file(get_reader(), "/file"), ""));
+  EXPECT_OK(sync_file(writer, handle));
+}
+
+TEST_F(FullServersTest, TruncationByOtherClientKeepsEarlierBufferedBytes) {
+  data.resize(80 * kKiB);
+  EXPECT_OK(get_reader().run(get_reader().truncate_path("/file", data.size())));
+  for (SimulatedClient* client : {&get_reader(), &get_writer()}) {
+    EXPECT_EQ(client->run(client->stat_path("/file")).value().size(), data.size());
+  }
+  expect_data_after_space_returns();
 }
 
 TEST_F(FullServersTest, WriterRemovesFileDuringRevoke) {

@@ -27,6 +27,29 @@ class ShardedFullServersTest : public ShardedFixture {
   Cancellation cancellation;
 };
 
+TEST_F(ShardedFullServersTest, OtherClientRemovesClosedFileBehindRevokeOfReader) {
+  SimulatedClient& writer = get_writer();
+  writer.get_client().close(handle);
+  EXPECT_ERROR(read_file(get_reader(), "/2/file"), ErrorCode::kNoSpace);
+  EXPECT_OK(get_reader().run(get_reader().remove_path("/2/file")));
+  EXPECT_ERROR(writer.run(writer.stat_path("/2/file")), ErrorCode::kNotFound);
+  check_shards();
+  EXPECT_TRUE(get_world().run_until_complete(writer.start(writer.get_client().shut_down()), 10s));
+}
+
+TEST_F(ShardedFullServersTest, FileThatOtherClientReplacesKeepsItsDataWhileItIsOpen) {
+  SimulatedClient& writer = get_writer();
+  const InodeId inode_id = get_inode_id("/2/file");
+  EXPECT_OK(get_reader().run(get_reader().rename_path("/2/other", "/2/file")));
+  EXPECT_EQ(
+      writer.run(writer.get_client().get_attributes(inode_id)).value().attributes.link_count(), 0);
+  check_shards();
+  set_data_disk_conditions({});
+  get_world().advance_time(15s);
+  EXPECT_OK(sync_file(writer, handle));
+  EXPECT_TRUE(has_content(writer.run(writer.read_range(handle, 0, data.size())), data));
+}
+
 TEST_F(ShardedFullServersTest, WriterRemovesItsClosedFile) {
   get_writer().get_client().close(handle);
   EXPECT_OK(run_change(get_writer().remove_path("/2/file")));

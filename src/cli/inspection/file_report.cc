@@ -24,7 +24,8 @@ constexpr auto kBitNames =
                                                                 {kBuffer, "buffer"},
                                                                 {kName, "name"},
                                                                 {kList, "list"},
-                                                                {kCreate, "create"}, {kExecute, "execute"}});
+                                                                {kCreate, "create"},
+                                                                {kExecute, "execute"}});
 
 Json list_bit_names(CapabilityBits bits) {
   Json names = Json::array();

@@ -11,6 +11,13 @@ namespace {
 // A writer that needs more separate ranges than this gets an intent for the whole file.
 constexpr size_t kMaxRequestedRanges = 4;
 
+proto::SessionRequest make_pin_query(InodeId inode_id) {
+  proto::SessionRequest request;
+  request.mutable_get_attributes()->set_inode_id(inode_id);
+  request.mutable_get_attributes()->set_reports_other_pins(true);
+  return request;
+}
+
 }  // namespace
 
 std::pair<uint64_t, uint64_t> get_affected_range(uint64_t begin, uint64_t end, uint64_t file_size) {
@@ -18,9 +25,9 @@ std::pair<uint64_t, uint64_t> get_affected_range(uint64_t begin, uint64_t end, u
   return {std::min(begin, file_size), kUnboundedEnd};
 }
 
-Task<Result<proto::OperationReply>> submit_commit(const InodePointer& inode,
-                                                  proto::CommitOperation commit, RangeSet intent,
-                                                  std::function<void()> handle_success) {
+Task<Result<proto::OperationReply>> submit_commit(
+    const InodePointer& inode, proto::CommitOperation commit, RangeSet intent,
+    std::function<void(const proto::OperationReply&)> handle_success) {
   WriteState& writes = inode->writes;
   const bool has_attribute_change =
       writes.attribute_change && !std::exchange(writes.is_attribute_change_sent, true);
@@ -48,7 +55,7 @@ Task<Result<proto::OperationReply>> submit_commit(const InodePointer& inode,
           inode->writes.logged_intent = inode->writes.sent_intent;
         }
         if (has_attribute_change) inode->writes.attribute_change.reset();
-        if (handle_success) handle_success();
+        if (handle_success) handle_success(reply);
         inode->changed.notify_all();
       });
 }
@@ -117,11 +124,34 @@ Task<> widen_intent(InodePointer inode, uint64_t begin, uint64_t end) {
   std::ignore = co_await submit_commit(inode, {}, std::move(intent));
 }
 
+Task<bool> serve_truncation(InodePointer inode) {
+  const auto lock = co_await inode->flush_lock.acquire();
+  if (!has_bits(inode->held_bits, kWrite)) co_return false;
+  proto::CommitOperation commit;
+  commit.set_serves_truncation(true);
+  const auto reply = co_await submit_commit(inode, std::move(commit), inode->writes.sent_intent,
+                                            [inode](const proto::OperationReply& answer) {
+                                              if (!answer.has_truncated_size()) return;
+                                              discard_content(*inode, answer.truncated_size());
+                                              inode->writes.is_modification_time_sent = true;
+                                              inode->writes.forget_sent_modification_time();
+                                            });
+  co_return reply && reply->has_truncated_size();
+}
+
+void discard_content(CachedInode& inode, uint64_t size) {
+  inode.invalidate_fills(kSharedBits);
+  inode.reads.extents.truncate(size);
+  inode.writes.dirty_data.truncate(size);
+}
+
+Task<bool> query_blocked_change(InodePointer inode) {
+  const auto reply = co_await inode->session.execute_request(make_pin_query(inode->id));
+  co_return reply && reply->has_blocked_change();
+}
+
 Task<bool> query_other_pins(InodePointer inode) {
-  proto::SessionRequest request;
-  request.mutable_get_attributes()->set_inode_id(inode->id);
-  request.mutable_get_attributes()->set_reports_other_pins(true);
-  const auto reply = co_await inode->session.execute_request(std::move(request));
+  const auto reply = co_await inode->session.execute_request(make_pin_query(inode->id));
   co_return !reply || reply->has_other_pins();
 }
 

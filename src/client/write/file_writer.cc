@@ -53,6 +53,18 @@ Task<Result<void>> remove_set_id_bits(InodePointer inode) {
   co_return Result<void>();
 }
 
+// Asks a holder that waits for space to truncate the file. Returns false if the shard has granted
+// the exclusive bits instead.
+Task<Result<bool>> request_truncation(InodePointer inode, uint64_t size) {
+  proto::SessionRequest request;
+  request.mutable_acquire()->set_inode_id(inode->id);
+  request.mutable_acquire()->set_is_exclusive(true);
+  request.mutable_acquire()->set_truncate_size(size);
+  CAPFS_CO_ASSIGN_OR_RETURN(const proto::OperationReply reply,
+                            co_await inode->session.execute_request(std::move(request)));
+  co_return reply.has_truncated_size();
+}
+
 }  // namespace
 
 Result<void> FileWriter::check_accepting_writes() const {
@@ -315,7 +327,15 @@ Task<Result<void>> FileWriter::truncate(InodePointer inode, uint64_t size,
     while (has_bits(inode->suspended_bits, kBuffer) && !inode->can_truncate())
       co_await inode->changed.wait();
     if (!inode->can_truncate()) {
-      CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(inode, kExclusiveBits, &protection));
+      const Result<void> grant = co_await acquire_bits(inode, kExclusiveBits, &protection);
+      if (has_error(grant, ErrorCode::kNoSpace)) {
+        if (file) CAPFS_CO_RETURN_IF_ERROR(file->check_for_lost_locks());
+        CAPFS_CO_ASSIGN_OR_RETURN(const bool is_truncated,
+                                  co_await request_truncation(inode, size));
+        if (is_truncated) co_return Result<void>();
+      } else {
+        CAPFS_CO_RETURN_IF_ERROR(grant);
+      }
     }
     if (file) CAPFS_CO_RETURN_IF_ERROR(file->check_for_lost_locks());
     result = co_await flusher_.truncate(inode, size);

@@ -400,9 +400,11 @@ Task<Result<void>> Flusher::commit_segments(const Flush* flush, std::span<Segmen
   for (const auto& [begin, end, piece] : writes.dirty_data.find_pieces(0, kUnboundedEnd)) {
     if (!committed_chunks.contains(piece.chunk.get())) add_affected_range(begin, end, size, intent);
   }
-  const auto reply = co_await submit_commit(
-      flush->inode, std::move(commit), std::move(intent),
-      [this, &inode, segments, previous_size] { apply_commit(inode, segments, previous_size); });
+  const auto reply =
+      co_await submit_commit(flush->inode, std::move(commit), std::move(intent),
+                             [this, &inode, segments, previous_size](const proto::OperationReply&) {
+                               apply_commit(inode, segments, previous_size);
+                             });
   for (SegmentCommit& segment : segments) segment = {};
   co_return reply ? Result<void>() : flush->check_session();
 }
@@ -436,11 +438,12 @@ Task<Result<proto::OperationReply>> Flusher::submit_change(const InodePointer& i
   inode->writes.change_cancellation = cancellation;
   // A commit cannot be withdrawn. It stays pending after the answer, so that the caller gets that.
   if (cancellation != nullptr) cancellation->set_pending_change([] {});
-  return submit_commit(inode, std::move(commit), std::move(intent),
-                       [inode, handle_success = std::move(handle_success)] {
-                         inode->writes.change_cancellation = nullptr;
-                         handle_success();
-                       });
+  return submit_commit(
+      inode, std::move(commit), std::move(intent),
+      [inode, handle_success = std::move(handle_success)](const proto::OperationReply&) {
+        inode->writes.change_cancellation = nullptr;
+        handle_success();
+      });
 }
 
 Task<Result<void>> Flusher::truncate(InodePointer inode, uint64_t size) {
@@ -476,19 +479,14 @@ Task<Result<void>> Flusher::truncate(InodePointer inode, uint64_t size) {
   *commit.mutable_modification_time() = make_file_time(loop_.get_wall_time_ns());
   writes.is_modification_time_sent = true;
   writes.has_unanswered_truncation = true;
-  const auto discard_content = [inode, size] {
-    inode->invalidate_fills(kSharedBits);
-    inode->reads.extents.truncate(size);
-    inode->writes.dirty_data.truncate(size);
-  };
   // Writes that complete before the reply are ordered before the truncation.
-  auto reply = submit_change(inode, std::move(commit), std::move(intent), cancellation,
-                             [inode, discard_content] {
-                               discard_content();
-                               inode->writes.has_unanswered_truncation = false;
-                               inode->writes.reported_truncation_size.reset();
-                               inode->writes.forget_sent_modification_time();
-                             });
+  auto reply =
+      submit_change(inode, std::move(commit), std::move(intent), cancellation, [inode, size] {
+        discard_content(*inode, size);
+        inode->writes.has_unanswered_truncation = false;
+        inode->writes.reported_truncation_size.reset();
+        inode->writes.forget_sent_modification_time();
+      });
   if (!needs_intent()) {
     CAPFS_CO_RETURN_IF_ERROR(co_await reply);
     co_return Result<void>();
@@ -507,7 +505,7 @@ Task<Result<void>> Flusher::truncate(InodePointer inode, uint64_t size) {
   if (writes.change_cancellation == cancellation) {
     writes.change_cancellation = nullptr;
     writes.reported_truncation_size = size;
-    discard_content();
+    discard_content(*inode, size);
   }
   co_return flush.check_session();
 }

@@ -166,6 +166,28 @@ Task<ClusterActivity> sample_cluster_activity(Administrator* administrator, Dura
   co_return activity;
 }
 
+Task<std::vector<UnsavedFile>> list_unsaved_files(Administrator* administrator,
+                                                  uint32_t row_count) {
+  proto::SampleActivityRequest request;
+  request.set_row_count(row_count);
+  request.set_lists_unsaved_files(true);
+  Samples samples;
+  std::ignore = co_await administrator->run_on_shards(
+      [&](ShardId shard_id) { return sample_shard(administrator, shard_id, request, &samples); });
+  std::vector<proto::SampleActivityResponse::UnsavedFile> rows;
+  for (const auto& [shard_id, sample] : samples) {
+    rows.insert(rows.end(), sample.unsaved_files().begin(), sample.unsaved_files().end());
+  }
+  keep_highest(rows, row_count, [](const auto& row) { return row.size(); });
+  PathFinder finder(*administrator, samples);
+  std::vector<UnsavedFile> files;
+  for (const auto& row : rows) {
+    std::string path = co_await finder.find_path(row.inode_id());
+    files.push_back({std::move(path), row.client_name(), row.size()});
+  }
+  co_return files;
+}
+
 Task<Result<proto::InspectInodeResponse>> inspect_path(Administrator* administrator,
                                                        InodeId base_id, std::string path,
                                                        uint32_t row_count) {

@@ -34,6 +34,16 @@ struct ClusterActivity {
 Task<ClusterActivity> sample_cluster_activity(Administrator* administrator, Duration interval,
                                               uint32_t row_count);
 
+struct UnsavedFile {
+  std::string path;
+  std::string client_name;
+  uint64_t size = 0;
+};
+
+// Returns the largest files whose buffered writes wait for space on the data servers, the largest
+// first. Omits the shards and clients that do not answer.
+Task<std::vector<UnsavedFile>> list_unsaved_files(Administrator* administrator, uint32_t row_count);
+
 // Inspects the inode at `path` below the directory `base_id`. Follows no symbolic link.
 Task<Result<proto::InspectInodeResponse>> inspect_path(Administrator* administrator,
                                                        InodeId base_id, std::string path,

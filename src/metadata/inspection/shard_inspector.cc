@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metadata/files/state_machine/capability_arbiter.h"
 #include "metadata/inspection/inspection_calls.h"
 #include "protocol/limits.h"
 #include "protocol/request_access.h"
@@ -100,7 +101,33 @@ Task<Result<proto::SampleActivityResponse>> ShardInspector::sample_activity(
   for (const auto& [key, report] : reports) {
     if (!report.link().name().empty()) *response.add_links() = report.link();
   }
+  if (request.lists_unsaved_files()) co_await add_unsaved_files(request.row_count(), &response);
   co_return response;
+}
+
+Task<> ShardInspector::add_unsaved_files(size_t row_count,
+                                         proto::SampleActivityResponse* response) {
+  InodesBySession inode_ids;
+  for (const auto& [inode_id, intent] : tables_.capabilities.merge_intents()) {
+    std::vector<InodeId>& ids = inode_ids[find_buffering_session(tables_.capabilities, inode_id)];
+    if (ids.size() < kMaxInspectionRowCount) ids.push_back(inode_id);
+  }
+  const Reports reports = co_await query_clients(std::move(inode_ids));
+  std::multimap<uint64_t, const Reports::value_type*, std::greater<>> reports_by_size;
+  for (const auto& entry : reports) {
+    const proto::CachedInodeReport& report = entry.second;
+    if (report.is_out_of_space() && report.dirty_bytes() > 0)
+      reports_by_size.emplace(report.size(), &entry);
+  }
+  for (const auto& [size, entry] : reports_by_size) {
+    if (std::cmp_equal(response->unsaved_files_size(), row_count)) break;
+    const auto [session_id, inode_id] = entry->first;
+    proto::SampleActivityResponse::UnsavedFile& file = *response->add_unsaved_files();
+    file.set_inode_id(inode_id);
+    file.set_client_name(get_client_name(tables_, session_id));
+    file.set_size(size);
+    if (!entry->second.link().name().empty()) *response->add_links() = entry->second.link();
+  }
 }
 
 void ShardInspector::add_contended_files(size_t row_count, proto::SampleActivityResponse& response,

@@ -35,6 +35,7 @@ class ShardInspector {
   Task<> query_client(SessionId session_id, std::vector<InodeId> inode_ids, Reports* reports);
   void add_contended_files(size_t row_count, proto::SampleActivityResponse& response,
                            std::map<InodeId, SessionId>& naming_session_ids) const;
+  Task<> add_unsaved_files(size_t row_count, proto::SampleActivityResponse* response);
   void add_holders(size_t row_count, proto::InspectInodeResponse& response) const;
   void add_waiters_and_locks(size_t row_count, proto::InspectInodeResponse& response) const;
   Task<Result<void>> add_layout(proto::InspectInodeResponse* response);

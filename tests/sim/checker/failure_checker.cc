@@ -135,8 +135,8 @@ bool is_write_once_refusal_explained(const History& history, const Operation& op
   return inode.is_write_once &&
          (history.find_creator(operation.inode_id) != operation.client_index ||
           (operation.open_start == 0 && inode.seal_tick < operation.end) ||
-          has_lost_session(history, operation.client_index,
-                           inode.state.get_changes().at(1).tick, operation.end));
+          has_lost_session(history, operation.client_index, inode.state.get_changes().at(1).tick,
+                           operation.end));
 }
 
 bool is_running_program_explained(const History& history, const Operation& operation) {

@@ -69,7 +69,8 @@ void CapabilityArbiter::request_claims(const Waiter& waiter) {
                claim.inode_id, {.any_bits = conflicting_bits,
                                 .excluded_session_id = waiter.session_id,
                                 .excludes_revoked = true})) {
-        send_revoke(holder_id, claim.inode_id, conflicting_bits, waiter.request.get_attributes().announced_name());
+        send_revoke(holder_id, claim.inode_id, conflicting_bits,
+                    waiter.request.get_attributes().announced_name());
       }
     }
   }
@@ -81,7 +82,9 @@ void CapabilityArbiter::send_revoke(SessionId session_id, InodeId inode_id,
   Holder holder = tables_.capabilities.find_holder(session_id, inode_id).value();
   proto::SessionEvent event;
   event.mutable_revoke()->set_inode_id(inode_id);
-  event.mutable_revoke()->set_is_for_write(has_bits(conflicting_bits, kExecute) && has_feature(format_version_, CommandFeature::kWriteRevokeFlag));
+  event.mutable_revoke()->set_is_for_write(
+      has_bits(conflicting_bits, kExecute) &&
+      has_feature(format_version_, CommandFeature::kWriteRevokeFlag));
   if (!announced_name.empty()) event.mutable_revoke()->set_announced_name(announced_name);
   event.mutable_revoke()->set_retained_bits(holder.bits & kAllBits & ~conflicting_bits);
   holder.revoke = {.event_sequence = send_event(session_id, std::move(event)),

@@ -23,7 +23,8 @@ CapabilityBits select_grantable_bits(const FileTables& tables, SessionId session
 // The caller takes and examines the scheduled waiters before the next request.
 class CapabilityArbiter {
  public:
-  CapabilityArbiter(NamespaceStore& store, FileTables& tables, uint32_t format_version, CommandEffects& effects)
+  CapabilityArbiter(NamespaceStore& store, FileTables& tables, uint32_t format_version,
+                    CommandEffects& effects)
       : store_(store), tables_(tables), format_version_(format_version), effects_(effects) {}
 
   // Returns true if no claim of `waiter` is blocked.

@@ -27,17 +27,6 @@ Result<void> check_waiting_size(const Request& request) {
                     kMaxWaitingRequestBytes);
 }
 
-Result<void> check_authorized_files(const NamespaceStore& store, const Request& request) {
-  for (const Request::AuthorizedFile& file : request.authorized_files()) {
-    const Result<proto::Attributes> inode = store.get_inode(file.inode_id());
-    if (inode && inode->moved_parent_id() != file.moved_parent_id()) {
-      return make_error(ErrorCode::kOverloaded,
-                        "inode_id={} was moved after the request was authorized", file.inode_id());
-    }
-  }
-  return {};
-}
-
 bool changes_entries(const Request& request) {
   return request.has_create() || request.has_link() || request.has_remove() || request.has_rename();
 }
@@ -69,6 +58,17 @@ void add_uncommitted_writes(const proto::AttributeQueryAnswer& answer, proto::At
 }
 
 }  // namespace
+
+Result<void> check_authorized_files(const NamespaceStore& store, const Request& request) {
+  for (const Request::AuthorizedFile& file : request.authorized_files()) {
+    const Result<proto::Attributes> inode = store.get_inode(file.inode_id());
+    if (inode && inode->moved_parent_id() != file.moved_parent_id()) {
+      return make_error(ErrorCode::kOverloaded,
+                        "inode_id={} was moved after the request was authorized", file.inode_id());
+    }
+  }
+  return {};
+}
 
 bool has_reply(const Request& request) {
   return request.operation_case() != Request::OPERATION_NOT_SET &&
@@ -223,8 +223,17 @@ Result<void> CommandExecutor::commit(const Session& session, const Request& requ
   }
   CAPFS_RETURN_IF_ERROR(check_commit_permissions(store_, request));
   CAPFS_RETURN_IF_ERROR(check_unreleased_chunks(session, operation));
+  const Waiter* truncation =
+      operation.serves_truncation() ? find_servable_truncation(session.id, inode_id) : nullptr;
+  proto::CommitOperation truncating_commit;
+  if (truncation != nullptr) {
+    truncating_commit = operation;
+    truncating_commit.set_truncate_size(truncation->request.acquire().truncate_size());
+    *truncating_commit.mutable_modification_time() = time_;
+  }
   CAPFS_ASSIGN_OR_RETURN(const proto::Attributes inode,
-                         apply_commit(store_, session.id, session.chunk_watermark, operation));
+                         apply_commit(store_, session.id, session.chunk_watermark,
+                                      truncation != nullptr ? truncating_commit : operation));
   if (!operation.lost_ranges().empty()) store_.record_loss(session.identity.mount_id(), inode_id);
   tables_.capabilities.set_intent(session.id, inode_id, RangeSet(operation.intent()));
   // Without a revoke, the client may resume its writes: a report can void its release.
@@ -233,8 +242,17 @@ Result<void> CommandExecutor::commit(const Session& session, const Request& requ
     tables_.capabilities.set_holder(session.id, inode_id, holder);
     effects_.staged_inode_ids.push_back(inode_id);
   }
-  send_reply(session.id, request.sequence(),
-             make_inode_reply(arbiter_.report_inode(session, inode, 0)));
+  const auto send_result = [&](const Session& receiver, uint64_t request_sequence) {
+    proto::OperationReply reply = make_inode_reply(arbiter_.report_inode(receiver, inode, 0));
+    if (truncating_commit.has_truncate_size())
+      reply.set_truncated_size(truncating_commit.truncate_size());
+    send_reply(receiver.id, request_sequence, std::move(reply));
+  };
+  send_result(session, request.sequence());
+  if (truncation != nullptr) {
+    const Waiter waiter = arbiter_.remove_waiter(truncation->ticket);
+    send_result(*tables_.sessions.find(waiter.session_id), waiter.request.sequence());
+  }
   return {};
 }
 
@@ -266,53 +284,6 @@ void CommandExecutor::fail_writers(SessionId holder_id,
     const Waiter waiter = arbiter_.remove_waiter(ticket);
     send_error(waiter.session_id, waiter.request.sequence(), error);
   }
-}
-
-void CommandExecutor::fail_waiters(SessionId holder_id, const proto::NoSpaceReport& report) {
-  const auto holder = tables_.capabilities.find_holder(holder_id, report.inode_id());
-  if (!holder || !holder->revoke || !has_bits(holder->bits, kWrite)) return;
-  const bool is_unreadable = report.has_unreadable_source();
-  const Error error{
-      is_unreadable ? ErrorCode::kIoError : ErrorCode::kNoSpace,
-      fmt::format("the data servers have no {} for the buffered writes of "
-                  "session_id={} to inode_id={}",
-                  is_unreadable ? "readable segment" : "space", holder_id, report.inode_id())};
-  for (const Access access :
-       {Access::kReadData, Access::kWriteData, Access::kChangeAttributes, Access::kChangeLinks}) {
-    const std::set<Ticket> tickets = tables_.waiters.get_tickets({report.inode_id(), access});
-    for (const Ticket ticket : tickets) {
-      if (tables_.waiters.get_waiters().at(ticket).session_id == holder_id ||
-          tables_.transactions.find_lock(ticket) != nullptr) {
-        continue;
-      }
-      if (report.permits_removal() &&
-          is_removal(tables_.waiters.get_waiters().at(ticket), report.inode_id())) {
-        run_removal(ticket, holder_id, report.inode_id());
-        continue;
-      }
-      const Waiter waiter = arbiter_.remove_waiter(ticket);
-      send_error(waiter.session_id, waiter.request.sequence(), error);
-    }
-  }
-}
-
-bool CommandExecutor::is_removal(const Waiter& waiter, InodeId inode_id) const {
-  const Result<proto::Attributes> inode = store_.get_inode(inode_id);
-  const Result<OperationPlan> plan = plan_operation(store_, waiter.request, time_);
-  return inode && plan && std::ranges::any_of(plan->inodes, [&](const PlannedInode& planned) {
-           return planned.attributes.inode_id() == inode_id &&
-                  planned.attributes.link_count() < inode->link_count();
-         });
-}
-
-void CommandExecutor::run_removal(Ticket ticket, SessionId holder_id, InodeId inode_id) {
-  arbiter_.set_exemption({ticket, inode_id, holder_id});
-  if (arbiter_.can_run(tables_.waiters.get_waiters().at(ticket))) {
-    const Waiter waiter = arbiter_.remove_waiter(ticket);
-    const Result<void> result = run_or_enqueue(waiter);
-    if (!result) send_error(waiter.session_id, waiter.request.sequence(), result.error());
-  }
-  arbiter_.set_exemption({});
 }
 
 void CommandExecutor::cancel_change(SessionId session_id, uint64_t request_sequence) {
@@ -448,6 +419,7 @@ void CommandExecutor::execute_plan(const Waiter& waiter, OperationPlan plan) {
         !tables_.capabilities
              .find_holders(query.inode_id(), {.excluded_session_id = session.id, .max_count = 1})
              .empty());
+    reply.set_has_blocked_change(has_blocked_change(query.inode_id()));
   }
   if (waiter.request.create().starts_batch()) start_create_batch(session.id, reply);
   if (const auto& lookup = waiter.request.lookup(); lookup.has_siblings() && !plan.error) {
@@ -465,17 +437,20 @@ void CommandExecutor::run_scheduled_waiters() {
       arbiter_.request_claims(waiter);
       continue;
     }
-    if (const proto::SavedTransactionLock* lock = tables_.transactions.find_lock(*ticket)) {
-      arbiter_.remove_waiter(*ticket);
-      grant_or_enqueue(*lock);
-      continue;
-    }
-    const SessionId session_id = waiter.session_id;
-    const uint64_t request_sequence = waiter.request.sequence();
-    // The namespace may have changed. With new claims, the request waits again under its ticket.
-    const Result<void> result = run_or_enqueue(arbiter_.remove_waiter(*ticket));
-    if (!result) send_error(session_id, request_sequence, result.error());
+    resume_waiter(*ticket);
   }
+}
+
+void CommandExecutor::resume_waiter(Ticket ticket) {
+  Waiter waiter = arbiter_.remove_waiter(ticket);
+  if (const proto::SavedTransactionLock* lock = tables_.transactions.find_lock(ticket)) {
+    return grant_or_enqueue(*lock);
+  }
+  const SessionId session_id = waiter.session_id;
+  const uint64_t request_sequence = waiter.request.sequence();
+  // The namespace may have changed. With new claims, the request waits again under its ticket.
+  const Result<void> result = run_or_enqueue(std::move(waiter));
+  if (!result) send_error(session_id, request_sequence, result.error());
 }
 
 void CommandExecutor::send_reply(SessionId session_id, uint64_t request_sequence,

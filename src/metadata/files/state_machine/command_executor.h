@@ -8,6 +8,10 @@ namespace capfs::files {
 // Tests whether the operation of `request` is answered with an OperationReply.
 bool has_reply(const proto::SessionRequest& request);
 
+// Fails with kOverloaded if a file was moved after the leader had authorized `request` for it.
+Result<void> check_authorized_files(const NamespaceStore& store,
+                                    const proto::SessionRequest& request);
+
 // Tests whether the leader, or an earlier one, may have granted the file without a log entry.
 bool may_have_unlogged_holders(const FileTables& tables, const proto::Attributes& inode);
 
@@ -42,11 +46,6 @@ class CommandExecutor {
   void answer_attribute_query(const Session& session, const proto::AttributeQueryAnswer& answer);
   // Fails the other sessions' requests to write a file that `holder_id` executes.
   void fail_writers(SessionId holder_id, const proto::RevokeAcknowledgement& acknowledgement);
-  void fail_waiters(SessionId holder_id, const proto::NoSpaceReport& report);
-  // Tests whether the request of `waiter` removes or replaces a link of `inode_id`.
-  bool is_removal(const Waiter& waiter, InodeId inode_id) const;
-  // Runs such a request if only `holder_id` blocks it.
-  void run_removal(Ticket ticket, SessionId holder_id, InodeId inode_id);
   // Grants a lock that waits only for the revoke of all the bits of `holder_id` on `inode_id`.
   void exempt_holder_from_lock(SessionId holder_id, InodeId inode_id);
   void cancel_change(SessionId session_id, uint64_t request_sequence);
@@ -60,6 +59,19 @@ class CommandExecutor {
   Result<void> check_pin_limit(SessionId session_id, const OperationPlan& plan) const;
   void execute_plan(const Waiter& waiter, OperationPlan plan);
   void run_scheduled_waiters();
+  // Requires a queued request or lock that can run.
+  void resume_waiter(Ticket ticket);
+
+  // These five are in blocked_flush_steps.cc.
+  void fail_waiters(SessionId holder_id, const proto::NoSpaceReport& report);
+  // Tests whether the request of `waiter` removes or replaces a link of `inode_id`.
+  bool is_removal(const Waiter& waiter, InodeId inode_id) const;
+  // Runs such a request if only `holder_id` blocks it.
+  void run_removal(Ticket ticket, SessionId holder_id, InodeId inode_id);
+  // See OperationReply::has_blocked_change.
+  bool has_blocked_change(InodeId inode_id) const;
+  // Returns a waiting truncation that a commit of `holder_id` may execute, or null.
+  const Waiter* find_servable_truncation(SessionId holder_id, InodeId inode_id) const;
 
   // These two are in write_once_steps.cc.
   // Adds the change of a write-once file's state to `plan`. Returns false if the request must wait

@@ -99,7 +99,15 @@ void check_lock(const FileTables& tables, const proto::SavedTransactionLock& loc
                     inode_id);
   };
   const proto::LockSet& lock_set = lock.request().lock_set();
-  for (const InodeId inode_id : lock_set.inode_ids()) require_revoked(inode_id, kAllBits);
+  for (const InodeId inode_id : lock_set.inode_ids()) {
+    // A writer that waits for space has suspended all its bits, and does not delay a removal.
+    const auto writer = tables.capabilities.find_holder(
+        find_buffering_session(tables.capabilities, inode_id), inode_id);
+    if (std::ranges::count(lock_set.unlinked_file_ids(), inode_id) == 0 || !writer ||
+        (writer->get_retained_bits() & kAllBits) != 0) {
+      require_revoked(inode_id, kAllBits);
+    }
+  }
   for (const InodeId name_id : lock.name_ids()) require_revoked(name_id, kAllBits);
   for (const proto::EntryKey& key : lock_set.entries())
     require_revoked(key.parent_id(), kList | kCreate);

@@ -111,6 +111,9 @@ TransactionPlan plan_transaction(const RecordSet& records, const proto::SessionR
     change.set_inode_id(inode.inode_id());
     change.set_link_count_change(static_cast<int32_t>(
         inode.link_count() - records.get_inode(inode.inode_id())->link_count()));
+    if (change.link_count_change() < 0 && !S_ISDIR(inode.mode())) {
+      shard.lock_set.add_unlinked_file_ids(inode.inode_id());
+    }
     change.set_parent_id(inode.parent_id());
     change.set_moved_parent_id(inode.moved_parent_id());
   }

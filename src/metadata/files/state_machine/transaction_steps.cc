@@ -100,7 +100,9 @@ void CommandExecutor::grant_or_enqueue(Lock lock) {
 void CommandExecutor::exempt_holder_from_lock(SessionId holder_id, InodeId inode_id) {
   const auto holder = tables_.capabilities.find_holder(holder_id, inode_id);
   const std::set<Ticket> tickets = tables_.waiters.get_tickets({inode_id, Access::kChangeLinks});
-  if (!holder || !holder->revoke || (holder->get_retained_bits() & kAllBits) != 0 || tickets.empty()) return;
+  if (!holder || !holder->revoke || (holder->get_retained_bits() & kAllBits) != 0 ||
+      tickets.empty())
+    return;
   const Ticket ticket = *tickets.begin();
   const Lock* found = tables_.transactions.find_lock(ticket);
   if (found == nullptr || found->session_id() != 0) return;

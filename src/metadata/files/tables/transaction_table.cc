@@ -22,7 +22,8 @@ const typename Map::mapped_type* find_value(const Map& values, const typename Ma
 Result<void> validate_lock_set(const proto::LockSet& lock_set, ShardId shard_id) {
   const std::set<InodeId> inode_ids(lock_set.inode_ids().begin(), lock_set.inode_ids().end());
   bool is_valid = std::max({lock_set.entries_size(), lock_set.inode_ids_size(),
-                            lock_set.removed_directory_ids_size()}) <= kMaxLockedRecordCount &&
+                            lock_set.removed_directory_ids_size(),
+                            lock_set.unlinked_file_ids_size()}) <= kMaxLockedRecordCount &&
                   std::cmp_equal(inode_ids.size(), lock_set.inode_ids_size());
   for (const InodeId inode_id : inode_ids) is_valid &= get_shard_id(inode_id) == shard_id;
   for (const InodeId inode_id : lock_set.removed_directory_ids()) {
