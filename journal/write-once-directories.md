@@ -1,6 +1,6 @@
-# Write-once directories, and programs of other mounts
+# Write-once directories
 
-A frozen machine cannot invalidate its pages (KB3, KB4, KB146, KB222), so the shard must keep the bytes from changing.
+A frozen machine cannot invalidate its pages (KB3, KB4, KB146, KB222), so the shard must keep the bytes from changing. [The protocol](../docs/protocol/write-once.md) has the rules.
 
 | Option for the reader's wait | Result |
 |---|---|
@@ -8,7 +8,9 @@ A frozen machine cannot invalidate its pages (KB3, KB4, KB146, KB222), so the sh
 | The reader polls | Not built: it adds latency, and a log entry for each poll |
 | The inode has a state, and readers wait outside the ticket order | Built. It costs one message for each last close, and one request for each reopening |
 
-For KB348, a holder that runs the file refuses a revoke for a write, and keeps its bits. After any other revoke, it asks for them again before it acknowledges.
-A write can still pass if it was already queued behind that revoke, or if the holder has lost its session. A writable open of an executable file takes the exclusive bits.
+**A fault that the scenario tests missed.** Four of the first 60 simulator seeds failed. After a `chmod`, `LogHolders` gave the shared bits to every session that might have had an unlogged grant,
+and the next reply reported them. That reader's open sealed nothing, and its read either hung or saw an empty file. `LogHolders` now skips the sessions that cannot read the file.
 
-Neither protocol has a Spin model, a mutation or a part in the simulator's random workload. The costs were not measured.
+**Evidence.** `models/write_protection.pml` has 5,821 states. Of 25 seeds, 25 detect `write-sealed-file` and 18 detect `seal-open-file`. `frozen_machine_serves_sealed_file.py` stops a real daemon and its watchdog.
+
+The effect on the handoff's time was not measured.

@@ -1,6 +1,6 @@
 # KB3: with the daemon and the watchdog both frozen or killed, old pages stay readable
 
-**Status:** open. **Found by** the project's own tests; see [watchdog.md](../watchdog.md#without-any-running-process), which has the experiments.
+**Status:** open, except in [write-once directories](../write-once-directories.md). **Found by** the project's own tests; see [watchdog.md](../watchdog.md#without-any-running-process), which has the experiments.
 
 **Effect.** A mapping and `sendfile` return old bytes after another mount's synced overwrite.
 

@@ -246,8 +246,15 @@ Task<Result<AttributesResult>> NamespaceOperations::get_attributes(InodeId inode
       continue;
     }
     // The kernel is already invalidated, and `rm` of the file that fills the servers needs this.
-    if (inode->is_waiting_for_space && has_bits(inode->held_bits, kCache))
-      co_return AttributesResult{inode->get_attributes()};
+    const auto is_blocked_writer = [&inode] {
+      return inode->is_waiting_for_space && has_bits(inode->held_bits, kCache);
+    };
+    // Without kName, another client may have removed the file. The reply has the link count.
+    if (is_blocked_writer() && has_bits(inode->suspended_bits, kName)) {
+      co_await query_other_pins(inode);
+      if (!is_blocked_writer() || !inode->session.has_lease()) continue;
+    }
+    if (is_blocked_writer()) co_return AttributesResult{inode->get_attributes()};
     if (must_wait()) {
       co_await inode->changed.wait();
       continue;

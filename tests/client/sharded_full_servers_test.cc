@@ -85,10 +85,29 @@ TEST_F(ShardedFullServersTest, FailedRenameKeepsTheWritesOfItsDestination) {
   check_shards();
 }
 
-TEST_F(ShardedFullServersTest, RemovalBehindAnotherRevokeFailsAndKeepsTheWrites) {
+TEST_F(ShardedFullServersTest, RemovalBehindAnotherRevokeKeepsTheWritesOfAnOpenFile) {
   EXPECT_ERROR(read_file(get_reader(), "/2/file"), ErrorCode::kNoSpace);
+  EXPECT_OK(run_change(get_writer().remove_path("/2/file")));
+  set_data_disk_conditions({});
+  get_world().advance_time(5s);
+  EXPECT_OK(sync_file(get_writer(), handle));
+  EXPECT_TRUE(has_content(get_writer().run(get_writer().read_range(handle, 0, data.size())), data));
+  check_shards();
+}
+
+TEST_F(ShardedFullServersTest, RemovalBehindAnotherLockFailsAndKeepsTheWrites) {
+  set_data_disk_conditions({});
+  ASSERT_OK(get_writer().run(link_path(get_writer(), "/2/file", "/1/link")));
+  // The transfer to a preferred leader would restart the rename, and queue it behind the removal.
+  get_world().advance_time(60s);
+  set_data_disk_conditions({.capacity_bytes = 0});
+  data = generate_bytes(data.size());
+  write_range(get_writer(), handle, 0, data);
+  const auto rename = get_reader().start(rename_path(get_reader(), "/1/link", "/3/link"));
+  get_world().advance_time(1s);
   EXPECT_ERROR(run_change(get_writer().remove_path("/2/file")), ErrorCode::kNoSpace);
   set_data_disk_conditions({});
+  ASSERT_TRUE(get_world().run_until_complete(rename));
   get_world().advance_time(5s);
   EXPECT_OK(sync_file(get_writer(), handle));
   EXPECT_TRUE(has_content(read_file(get_reader(), "/2/file"), data));

@@ -78,6 +78,18 @@ TEST_P(WriteOnceTest, LookupStatAndRefusedWriteDoNotSeal) {
   expect_sealed(path, "longer");
 }
 
+TEST_P(WriteOnceTest, ChangeOfModeGrantsNoRead) {
+  get_writer().get_client().close(start_file("old"));
+  get_world().advance_time(1s);
+  ASSERT_OK(get_reader().run(get_reader().stat_path(path)));
+  proto::SetAttributesOperation operation;
+  operation.set_inode_id(get_inode_id(path));
+  operation.set_mode(0600);
+  ASSERT_OK(get_reader().run(get_reader().get_client().set_attributes(operation)));
+  EXPECT_FALSE(get_reader().get_client().get_cached_size(operation.inode_id(), kRead));
+  expect_sealed(path, "old");
+}
+
 TEST_P(WriteOnceTest, CancelledOpenDoesNotSeal) {
   const FileHandle handle = start_file("old");
   auto task = get_reader().read_file(path);

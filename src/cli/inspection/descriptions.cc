@@ -15,6 +15,7 @@ std::string_view get_operation_name(const Wait& wait) {
   if (wait.cause() == Wait::LOCK) return "lock";
   switch (static_cast<Access>(wait.access())) {
     case Access::kReadData:
+    case Access::kAwaitClose:
       return "read";
     case Access::kWriteData:
       return "write";
@@ -26,8 +27,6 @@ std::string_view get_operation_name(const Wait& wait) {
       return "use the directory";
     case Access::kAttributeQuery:
       return "stat";
-    case Access::kAwaitClose:
-      return "seal";
     case Access::kAwaitUnlock:
       break;
   }
@@ -46,6 +45,8 @@ std::string describe_reason(const Wait& wait) {
       return fmt::format("for {} to report the size", blockers);
     case Wait::LOCK:
       return fmt::format("for {} to unlock", blockers);
+    case Wait::CREATOR:
+      return "for the creator of the write-once file to close it";
     case Wait::EARLIER_REQUEST:
       return "behind an earlier request";
     case Wait::OWN_REVOKE:

@@ -23,6 +23,7 @@ std::pair<Description::Cause, std::vector<SessionId>> find_blockers(const FileTa
                                                                     const Waiter& waiter,
                                                                     const Claim& claim) {
   if (claim.access == Access::kAwaitUnlock) return {Description::TRANSACTION, {}};
+  if (claim.access == Access::kAwaitClose) return {Description::CREATOR, {}};
   const bool is_attribute_query = claim.access == Access::kAttributeQuery;
   std::vector<SessionId> holder_ids = tables.capabilities.find_holders(
       claim.inode_id,

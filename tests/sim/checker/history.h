@@ -189,6 +189,8 @@ struct SessionRecord {
   Tick end = kNever;
   // A late copy of the request to open a session opens one that nobody uses.
   bool has_requests = false;
+  // The first of the steps that drop its holders. `end` is the last.
+  Tick end_start = kNever;
 };
 
 // The failure that an injected fault may cause.

@@ -8,7 +8,7 @@ using enum OperationKind;
 bool has_ended_session(const History& history, size_t client_index, Tick start, Tick end) {
   return std::ranges::any_of(history.sessions, [&](const auto& entry) {
     const SessionRecord& session = entry.second;
-    return session.client_index == client_index && start < session.end && session.end < end;
+    return session.client_index == client_index && start < session.end && session.end_start < end;
   });
 }
 

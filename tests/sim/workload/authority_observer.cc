@@ -327,7 +327,7 @@ void AuthorityObserver::record_session_end(SessionId session_id) {
     history.inodes[inode_id].losses.push_back({history.advance_tick(), session.client_index});
     history.inodes[inode_id].has_write_intent.set_value(history.last_tick, false);
   }
-  session.end = history.advance_tick();
+  session.end_start = session.end = history.advance_tick();
 }
 
 CapabilityBits AuthorityObserver::get_held_bits(size_t client_index, InodeId inode_id) const {

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "metadata/files/state_machine/command_executor.h"
+#include "protocol/write_once.h"
 
 namespace capfs::files {
 
@@ -30,7 +31,10 @@ void CommandExecutor::log_holders(const proto::FileCommand::LogHolders& logged) 
   if (!inode || !may_have_unlogged_holders(tables_, *inode)) return;
   for (const SessionId session_id : logged.session_ids()) {
     Holder holder = tables_.capabilities.find_holder(session_id, inode_id).value_or(Holder{});
-    if (!tables_.scopes.has_scope(session_id, inode->scope_id()) || holder.revoke) continue;
+    if (!tables_.scopes.has_scope(session_id, inode->scope_id()) || holder.revoke ||
+        !is_readable_by(*inode, session_id)) {
+      continue;
+    }
     holder.bits |= kUnloggedBits;
     tables_.capabilities.set_holder(session_id, inode_id, holder);
   }
