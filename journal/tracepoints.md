@@ -19,3 +19,22 @@ Three alternating runs on a loaded machine, in µs:
 | The same beside a writable mapping | 126, 113, 157 | 27, 25, 25 |
 
 **Stock kernels:** Debian's 6.18.15 has the io_uring bug. An earlier version of these programs passed six scripts of KB1, KB45, KB191 and KB192 on it, with the offset -1 refused. No older kernel was run.
+
+## Pinned pages
+
+`pin_tracer.bpf.c` is attached only while a file with an `O_RDWR` descriptor has had a page read, and for 2 s afterwards. It has run only on Linux 7.3.
+
+| Option | Result |
+|---|---|
+| Report each removal of a pinned page | The prototype. It fails the reads that the daemon repairs, and would fail a `write` from a mapping, whose pin changes nothing |
+| Compare hashes of the page at its write-back and when it is freed | Written, but never run. It needs `vmemmap_base`, which a kernel without `CONFIG_KALLSYMS_ALL` does not list |
+| Test the dirty flag of the removed page | Chosen. A removed page is clean, and whoever writes through a pin marks it dirty before unpinning |
+| Exempt each page of a repaired `read`, until the thread's `syscr` changes | Reverted for false `EIO` under load; see below |
+| End the exemption at `fuse_request_end` | Not built: the kernel dirties and unpins later |
+| Subtract the pins of repaired reads, until `kfree` of their `fuse_io_args` | Chosen |
+
+The reverted version failed 2 of 3 scripts beside 8 busy loops on 4 cores, and `repaired_read_is_reported_as_lost.py` without them. These causes were found in its code and logs, and were fixed together:
+
+- The kernel also dirties the pages of a read that the daemon refuses, and io_uring repeats that read 128 times. Asynchronous reads had no exemption.
+- `process_vm_writev` and `process_vm_readv`, with which the daemon stored the bytes, pin pages too. It now uses `/proc/TID/mem`, which takes plain references.
+- A page had one exemption, which the first of two reads into that page ended.

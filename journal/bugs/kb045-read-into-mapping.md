@@ -13,7 +13,7 @@ A lock on `/dev/fuse` tells the machine's other daemons that a mount has such pa
 
 **Tests:** `blocked_read_into_mapping_loses_data.py`, which is deterministic, `read_into_mapping_loses_data.py`, `read_into_large_mapping_loses_bytes.py` and `device_read_into_large_mapping_loses_data.py`.
 
-**Still open:** an `O_DIRECT` source outside capfs, with a revoke, `mmap`, `write` or `syncfs` during the call; `device_read_into_mapping_loses_data.py` shows it. The daemon gets no request for that read, nor for the `mmap`, at which the kernel removes the pages.
+**Open in 0.4.0:** an `O_DIRECT` source outside capfs, with a revoke, `mmap`, `write` or `syncfs` during the call; `device_read_into_mapping_loses_data.py` shows it. The daemon gets no request for that read, nor for the `mmap`, at which the kernel removes the pages.
 `POSIX_FADV_DONTNEED` respects pins, but skips mapped pages, so it cannot replace the invalidation. Hidden callers are not protected either.
 
 Further options for that remainder:
@@ -26,3 +26,14 @@ Further options for that remainder:
 | Keep a reference to each page that is written back, and compare it later | Tried outside the daemon. A pipe that had spliced 1 MiB of the mapping before its removal held the read's bytes afterwards, while the file did not |
 
 The last option needs no guess: pinning makes a page dirty, so its write-back precedes its removal. It was not built into the daemon, because nothing shows when a pin ends. The daemon would hold each written page, in pipes, until the next `fsync`.
+
+**Fix in 0.5.0:** [Tracepoints](../tracepoints.md#pinned-pages) show a removed page that is written through its pin. The daemon regains the capability, and marks that MiB and the file's mapped ranges as incomplete, before it answers an `fsync`, `syncfs` or `close`, and otherwise at a poll every 100 ms.
+A revoke waits up to 100 ms for the pins, and records the loss before it releases the capability. Copying the removed page's bytes into the file was rejected: they could overwrite a later write.
+
+**Tests:** `device_read_into_mapping_loses_data.py`, `revoke_during_device_transfer_loses_data.py` and `repaired_read_is_reported_as_lost.py`.
+
+**Still open:**
+
+- The transfer's bytes are lost, with `EIO`. `scattered_mapping_exceeds_budget.py` expects them to be saved.
+- After a transfer that outlasts a revoke, other mounts read the old bytes until the loss is recorded. The revoke cannot wait for the pin without a limit, because a transfer that is still pinning further pages waits for the revoke. Marking the pages at the timeout would damage the source of an `O_DIRECT` write, whose pins look the same.
+- From the code: a read from capfs counts as lost if its pages are removed and its caller is killed before it sends its request.

@@ -96,11 +96,12 @@ Result<void> check_watchdog_cgroup(const MountProcessOptions& options) {
   return {};
 }
 
-std::unique_ptr<fuse::TransferTracer> load_transfer_tracer(const fuse::KernelMount& mount) {
-  auto tracer = fuse::TransferTracer::load(mount.get_device_number());
+// Returns null, and logs `consequence`, if the kernel refuses the tracer.
+template <typename Tracer>
+std::unique_ptr<Tracer> load_tracer(const fuse::KernelMount& mount, std::string_view consequence) {
+  auto tracer = Tracer::load(mount.get_device_number());
   if (tracer) return std::move(*tracer);
-  spdlog::warn("some io_uring transfers and reads into a mapping will be refused: {}",
-               tracer.error().message);
+  spdlog::warn("{}: {}", consequence, tracer.error().message);
   return nullptr;
 }
 
@@ -121,7 +122,11 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
       .Set(static_cast<double>(client_options.disk_cache_bytes));
   fuse::Connection& connection = *resources.connection;
   fuse::Watchdog& watchdog = *resources.watchdog;
-  const auto transfers = load_transfer_tracer(connection.get_mount());
+  const auto transfers = load_tracer<fuse::TransferTracer>(
+      connection.get_mount(), "some io_uring transfers and reads into a mapping will be refused");
+  auto pin_tracer = load_tracer<fuse::PinTracer>(
+      connection.get_mount(),
+      "an O_DIRECT read from a disk into a shared mapping can be lost without an error");
 
   fuse::NodeTable nodes(watchdog, metrics, client_options.root_inode_id);
   fuse::MountClone clone(connection.get_device(), connection.get_mount_point());
@@ -160,6 +165,9 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   invalidator.set_follower(&follower);
   fuse::MappingTracker mappings(loop, client, kernel, invalidator.get_pages(), metrics,
                                 [&] { invalidator.replay_spooled_pages(); });
+  fuse::PinnedPageMonitor pinned_pages(loop, client, kernel, invalidator.get_pages(),
+                                       std::move(pin_tracer));
+  invalidator.set_pinned_pages(&pinned_pages);
   fuse::RequestRouter router({loop,
                               client,
                               connection,
@@ -170,6 +178,7 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
                               invalidator.get_pages(),
                               sizes,
                               mappings,
+                              pinned_pages,
                               dentries,
                               entries,
                               unlinks,
@@ -216,6 +225,7 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   router.fail_waiting_requests();
   sizes.cancel_tasks();
   mappings.cancel_tasks();
+  pinned_pages.cancel_tasks();
   if (gate) gate->stop_thread();
   kernel.wait_for_blocking_calls();
   nodes.set_cache_change_handler(nullptr);

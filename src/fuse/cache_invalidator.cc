@@ -6,6 +6,7 @@
 #include "fuse/entries/directory_follower.h"
 #include "fuse/eviction_descriptors.h"
 #include "fuse/nodes/system_node_kernel.h"
+#include "fuse/pinned_page_monitor.h"
 #include "fuse/watchdog/watchdog_process.h"
 
 namespace capfs::fuse {
@@ -14,6 +15,8 @@ namespace {
 // The kernel invalidates 4 to 6 GiB per second, and has a fifth of the lease for it.
 constexpr uint64_t kPageBytesPerLeaseSecond = 200 * kMiB;
 constexpr uint64_t kMinSplitNodeBytes = 16 * kMiB;
+// A transfer that is still pinning pages waits for the revoke, which then lasts this long.
+constexpr Duration kUnpinTimeout = 100ms;
 constexpr Duration kBlockingTruncationTimeout = 250ms;
 constexpr Duration kBlockingTruncationPollInterval = 2ms;
 
@@ -64,6 +67,8 @@ Task<std::shared_ptr<void>> CacheInvalidator::prepare_revoke(InodeId inode_id,
 
 Task<> CacheInvalidator::invalidate_inode(InodeId inode_id, CapabilityBits lost_bits) {
   co_await revoke_nodes(nodes_.get_inode_nodes(inode_id), lost_bits);
+  if ((lost_bits & (kCache | kBuffer)) != 0)
+    co_await pinned_pages_->finish_revoke(inode_id, std::min(kUnpinTimeout, call_timeout_));
   if (!has_bits(lost_bits, kName)) co_return;
   co_await entries_.invalidate_inode(inode_id);
   follower_->observe_name_loss(inode_id);

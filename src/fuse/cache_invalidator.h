@@ -13,6 +13,7 @@ class Client;
 namespace capfs::fuse {
 
 class DirectoryFollower;
+class PinnedPageMonitor;
 
 // Passes the client's invalidations to the parts that manage the kernel's attributes, pages, sizes
 // and directory entries. Owned by the event loop.
@@ -42,6 +43,8 @@ class CacheInvalidator final : public KernelCache {
   void set_follower(DirectoryFollower* follower) { follower_ = follower; }
   // Set it before the loop starts.
   void set_client(Client* client) { client_ = client; }
+  // Set it before the loop starts.
+  void set_pinned_pages(PinnedPageMonitor* pinned_pages) { pinned_pages_ = pinned_pages; }
   // Passes the dirty pages that the watchdog has received to the client, or reports their loss.
   // Call it before anything that could read, change or commit the older bytes, or drop the intent
   // of a mapping. Each invalidation ends with it.
@@ -66,6 +69,7 @@ class CacheInvalidator final : public KernelCache {
   const Duration call_timeout_;
   DirectoryFollower* follower_ = nullptr;
   Client* client_ = nullptr;
+  PinnedPageMonitor* pinned_pages_ = nullptr;
   PageCache pages_;
   SizeSynchronizer sizes_;
 };

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB45 (race)
 """An O_DIRECT read from outside capfs into a shared mapping of a capfs file saves its bytes, or fails.
 
 The source is a loop device, whose data is delayed until the mapping has been invalidated.

@@ -9,7 +9,7 @@ import os
 import random
 import time
 
-from harness import ChildCall, Cluster, Result, compare_values, run_command, run_reproduction
+from harness import ChildCall, Cluster, Result, compare_values, get_outcome, run_command, run_reproduction
 from support_clients import HAS_TRIGGER
 
 MIB = 1 << 20
@@ -56,7 +56,8 @@ def check_behavior(cluster: Cluster) -> Result:
     cluster.stop_process("client-0")
     cluster.start_process("client-0")
     descriptor = os.open(cluster.mounts[0] / "output", os.O_RDONLY)
-    wrong_indexes = [index for index, offset in enumerate(offsets) if os.pread(descriptor, BLOCK_SIZE, offset) != CONTENT]
+    wrong_indexes = [index for index, offset in enumerate(offsets)
+                     if get_outcome(os.pread, descriptor, BLOCK_SIZE, offset) != CONTENT]
     return compare_values(("ok", []), (outcome, wrong_indexes[:20]))
 
 

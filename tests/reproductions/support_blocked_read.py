@@ -51,8 +51,9 @@ def read_during_invalidation(cluster: Cluster, output_name: str, paused_names: l
     thread.join()
     if outcomes != [FILE_SIZE]:
         return str(outcomes[0])
-    mapping.flush()
-    os.fsync(output)
+    if error_name := get_outcome(mapping.flush) or get_outcome(os.fsync, output):
+        remote_outcome = get_outcome((cluster.mounts[1] / output_name).read_bytes)
+        return error_name if remote_outcome == "EIO" else "the other mount reads the file after a failed sync"
     content = (cluster.mounts[1] / output_name).read_bytes()
     wrong_count = sum(content[offset:offset + PAGE_SIZE] != expected_content[offset:offset + PAGE_SIZE]
                       for offset in range(0, FILE_SIZE, PAGE_SIZE))

@@ -60,9 +60,9 @@ void convert_32_bit_call(SystemCall& /*call*/) {}
 
 }  // namespace
 
-FileDescriptor open_process_file(const std::string& path) {
+FileDescriptor open_process_file(const std::string& path, int access_mode) {
   while (true) {
-    FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    FileDescriptor file(open(path.c_str(), access_mode | O_CLOEXEC));
     if (file.is_open() || (errno != EMFILE && errno != ENFILE && errno != ENOMEM)) return file;
     std::this_thread::sleep_for(1ms);
   }

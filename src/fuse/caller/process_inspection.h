@@ -3,6 +3,8 @@
 // What the daemon reads from /proc about the users of its mount, because FUSE does not tell. Each
 // function may block.
 
+#include <fcntl.h>
+
 #include <array>
 #include <cstdint>
 #include <optional>
@@ -77,7 +79,7 @@ std::vector<uint64_t> read_caller_words(uint32_t thread_id, bool is_32_bit, uint
 
 std::optional<uint64_t> read_descriptor_position(uint32_t thread_id, int descriptor);
 // Waits while descriptors or memory are exhausted, which must not look like the exit of a thread.
-FileDescriptor open_process_file(const std::string& path);
+FileDescriptor open_process_file(const std::string& path, int access_mode = O_RDONLY);
 // Returns the first 8 KiB of the file, or nothing if the thread has exited or is not visible.
 std::string read_thread_file(uint32_t thread_id, std::string_view name);
 // Returns the entries of `path` that are numbers, or nullopt if it cannot be read.

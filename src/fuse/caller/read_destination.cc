@@ -189,16 +189,20 @@ ReadDestination find_call_destination(uint32_t thread_id, InodeId inode_id, uint
   return destination;
 }
 
+// Unlike read_caller_memory(), it pins no page.
+ssize_t read_process_memory(uint32_t thread_id, uint64_t address, std::span<char> output) {
+  const FileDescriptor memory = open_process_file(fmt::format("/proc/{}/mem", thread_id));
+  return pread(memory.get(), output.data(), output.size(), static_cast<off_t>(address));
+}
+
 // Returns the number of bytes that it has copied from the start of the range to `output`.
 ssize_t read_mapping(uint32_t thread_id, uint64_t address, std::span<char> output) {
   const FileDescriptor maps = open_process_file(fmt::format("/proc/{}/maps", thread_id));
   MappingQuery query{.query_address = address};
   if (ioctl(maps.get(), kQueryCommand, &query) != 0 || query.begin > address) return 0;
   const size_t size = std::min(output.size(), query.end - address);
-  if ((query.mapping_flags & MappingQuery::kReadable) != 0) {
-    const FileDescriptor memory = open_process_file(fmt::format("/proc/{}/mem", thread_id));
-    return pread(memory.get(), output.data(), size, static_cast<off_t>(address));
-  }
+  if ((query.mapping_flags & MappingQuery::kReadable) != 0)
+    return read_process_memory(thread_id, address, output.first(size));
   // A direct read writes the dirty pages of its range back first.
   const std::string path =
       fmt::format("/proc/{}/map_files/{:x}-{:x}", thread_id, query.begin, query.end);
@@ -240,11 +244,17 @@ bool has_same_mapping(uint32_t thread_id, const MappedBuffer& buffer) {
   return same_size == buffer.size;
 }
 
+void populate_mapping(uint32_t thread_id, const MappedBuffer& buffer) {
+  std::vector<char> copy(buffer.size);
+  read_process_memory(thread_id, buffer.address, copy);
+}
+
 size_t store_in_mapping(uint32_t thread_id, uint64_t address, std::string_view data) {
-  const iovec local{const_cast<char*>(data.data()), data.size()};
-  const iovec remote{std::bit_cast<void*>(address), data.size()};
-  const ssize_t size = process_vm_writev(static_cast<pid_t>(thread_id), &local, 1, &remote, 1, 0);
-  // This store has pinned its pages too. The second access finds only pages of the file.
+  // Unlike process_vm_writev(), this pins no page, so PinTracer does not report it.
+  const FileDescriptor memory = open_process_file(fmt::format("/proc/{}/mem", thread_id), O_WRONLY);
+  const ssize_t size = pwrite(memory.get(), data.data(), data.size(), static_cast<off_t>(address));
+  // An invalidation may have removed these pages too. The second access finds only those of the
+  // file.
   std::vector<char> copy(std::max<ssize_t>(size, 0));
   copy.resize(std::max<ssize_t>(read_mapping(thread_id, address, copy), 0));
   return std::ranges::mismatch(copy, data).in1 - copy.begin();

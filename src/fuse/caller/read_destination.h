@@ -72,6 +72,9 @@ ReadDestination find_read_destination(uint32_t thread_id, InodeId inode_id, uint
 // True if each byte of `buffer` still maps the same byte of its file.
 bool has_same_mapping(uint32_t thread_id, const MappedBuffer& buffer);
 
+// Faults the pages of `buffer` in.
+void populate_mapping(uint32_t thread_id, const MappedBuffer& buffer);
+
 // Stores `data` at the thread's `address`, and returns the size of the prefix that is still there
 // afterwards. Those bytes are in a dirty page of the mapped file, or have been written back.
 size_t store_in_mapping(uint32_t thread_id, uint64_t address, std::string_view data);

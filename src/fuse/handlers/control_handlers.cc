@@ -108,6 +108,7 @@ HandlerTask ControlHandlers::sync_file_system(Request* /*request*/, NodePointer 
       if (node->is_writable()) co_await context_.pages.invalidate_pages(node);
     }
   }
+  CAPFS_CO_RETURN_IF_ERROR(co_await context_.pinned_pages.prepare_sync(std::nullopt));
   co_return co_await context_.client.sync_all();
 }
 

@@ -119,6 +119,10 @@ HandlerTask DataHandlers::read_pages(Request* request, NodePointer node, ReadReq
     }
     co_await context_.pages.wait_for_page_admission(node);
     read.needs_exclusive_access = node->is_writable();
+    if (read.needs_exclusive_access && context_.pinned_pages.needs_tracking(*node)) {
+      CAPFS_CO_RETURN_IF_ERROR(co_await context_.pinned_pages.track_node(node));
+      continue;
+    }
     const CapabilityBits bits = read.needs_exclusive_access ? kExclusiveBits : kSharedBits;
     if (!context_.client.get_cached_size(node->inode_id, bits)) {
       delay.reset();

@@ -249,10 +249,12 @@ HandlerTask HandleHandlers::flush_file(Request* request, NodePointer node, FileH
   }
   if (!is_writable(handle)) co_return {};
   if (context_.should_wait_on_close) co_return co_await sync_file(request, node, handle);
+  CAPFS_CO_RETURN_IF_ERROR(co_await context_.pinned_pages.prepare_close(node->inode_id));
   co_return context_.client.check_handle(handle);
 }
 
 HandlerTask HandleHandlers::sync_file(Request* request, NodePointer node, FileHandle handle) {
+  CAPFS_CO_RETURN_IF_ERROR(co_await context_.pinned_pages.prepare_sync(node->inode_id));
   co_await context_.mappings.release_if_unmapped(node, request->get_header().pid);
   co_return co_await context_.client.sync(handle);
 }

@@ -192,8 +192,7 @@ Task<Result<void>> MappedBufferWriter::store_reply(Request* request,
   const fuse_in_header caller = request->get_header();
   // A signal can still end the call while these faults wait for a server.
   co_await context_.kernel.access_caller([caller, buffers] {
-    for (const MappedBuffer& buffer : buffers)
-      read_caller_array<char>(caller.pid, buffer.address, buffer.size);
+    for (const MappedBuffer& buffer : buffers) populate_mapping(caller.pid, buffer);
   });
   if (request->is_answered()) co_return {};
   // The store must not outlast the call, so the InterruptMonitor cannot answer it meanwhile.

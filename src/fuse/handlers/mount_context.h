@@ -11,6 +11,7 @@
 #include "fuse/nodes/mapping_tracker.h"
 #include "fuse/nodes/node_table.h"
 #include "fuse/nodes/system_node_kernel.h"
+#include "fuse/pinned_page_monitor.h"
 #include "fuse/tracing/transfer_tracer.h"
 
 namespace capfs::fuse {
@@ -29,6 +30,7 @@ struct MountContext {
   PageCache& pages;
   SizeSynchronizer& sizes;
   MappingTracker& mappings;
+  PinnedPageMonitor& pinned_pages;
   SystemDentryKernel& dentries;
   EntryCache& entries;
   PendingUnlinks& unlinks;

@@ -21,12 +21,20 @@ struct address_space {
   struct inode* host;
 };
 struct page;
-enum pageflags { PG_uptodate };
+enum pageflags { PG_uptodate, PG_dirty };
+typedef struct {
+  int counter;
+} atomic_t;
 struct folio {
   struct address_space* mapping;
   unsigned long index;
+  atomic_t _refcount;
+};
+struct file {
+  struct inode* f_inode;
 };
 struct kiocb {
+  struct file* ki_filp;
   void* ki_complete;
   int ki_flags;
 };
@@ -39,6 +47,9 @@ struct io_kiocb {
 };
 struct io_async_rw {
   unsigned long bytes_done;
+};
+struct fuse_inode {
+  __u64 nodeid;
 };
 struct fuse_conn {
   __u32 dev;

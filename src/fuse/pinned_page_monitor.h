@@ -1,0 +1,67 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "client/client.h"
+#include "fuse/nodes/page_cache.h"
+#include "fuse/nodes/system_node_kernel.h"
+#include "fuse/tracing/pin_tracer.h"
+
+namespace capfs::fuse {
+
+// An invalidation also removes the pages that are pinned, as for an O_DIRECT read from a disk into
+// a mapping. This makes a file incomplete if such a page is written afterwards. Owned by the event
+// loop. See journal/bugs/kb045-read-into-mapping.md.
+class PinnedPageMonitor {
+ public:
+  // Does nothing if `tracer` is null.
+  PinnedPageMonitor(EventLoop& loop, Client& client, SystemNodeKernel& kernel, PageCache& pages,
+                    std::unique_ptr<PinTracer> tracer);
+
+  // While this is true for a writable node, its page READs must not be answered.
+  bool needs_tracking(const Node& node) const;
+  // Tracks the node while it is writable.
+  Task<Result<void>> track_node(NodePointer node);
+
+  // Call when a revoke has removed the pages of the inode, before the capability is released. Waits
+  // up to `timeout` for their pins. A later loss needs the capability again, so until that is
+  // recorded, other clients read the old bytes.
+  Task<> finish_revoke(InodeId inode_id, Duration timeout);
+  // Call before a sync of the inode, or of all files. Records the loss of each returned transfer.
+  Task<Result<void>> prepare_sync(std::optional<InodeId> inode_id);
+  // The same for close(), but without the pages that are still pinned.
+  Task<Result<void>> prepare_close(InodeId inode_id);
+  // Call after the loop has stopped, before the client is destroyed.
+  void cancel_tasks() { tasks_.cancel_all(); }
+
+ private:
+  struct TrackedNode {
+    NodePointer node;
+    // Not yet recorded by the client.
+    std::set<uint64_t> lost_block_indexes{};
+  };
+
+  bool is_tracked(InodeId inode_id) const;
+  // Returns the nodes with `lost_block_indexes`, of the inode or of all files.
+  std::vector<TrackedNode> list_damaged_nodes(std::optional<InodeId> inode_id) const;
+  void collect_losses(bool includes_pinned_pages = false);
+  Task<> wait_for_unpinning(Duration timeout);
+  Task<Result<void>> record_losses(std::optional<InodeId> inode_id);
+  Task<Result<void>> mark_blocks_as_lost(NodePointer node, std::set<uint64_t> block_indexes);
+  Task<> poll_while_tracking();
+
+  EventLoop& loop_;
+  Client& client_;
+  SystemNodeKernel& kernel_;
+  PageCache& pages_;
+  const std::shared_ptr<PinTracer> tracer_;
+  std::map<NodeId, TrackedNode> tracked_nodes_;
+  // Not empty while a node is tracked.
+  std::vector<FileDescriptor> links_;
+  Semaphore attachment_lock_{loop_, 1};
+  Semaphore recording_lock_{loop_, 1};
+  TaskScope tasks_;
+};
+
+}  // namespace capfs::fuse
