@@ -18,7 +18,9 @@ class PageSpoolTest : public testing::Test {
     const fuse_write_in write{.offset = request_number, .size = static_cast<uint32_t>(data.size())};
     std::string message(reinterpret_cast<const char*>(&header), sizeof(header));
     message.append(reinterpret_cast<const char*>(&write), sizeof(write)).append(data);
-    return spool->append_write(message);
+    const std::optional<uint64_t> end_offset = spool->stage_write(message);
+    if (end_offset) spool->publish_write(*end_offset);
+    return end_offset.has_value();
   }
 
   std::vector<std::string> take_records() const {

@@ -6,7 +6,8 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <fstream>
+#include <array>
+#include <charconv>
 
 #include "base/result.h"
 
@@ -21,19 +22,28 @@ constexpr uint64_t kRatioScale = 1'000'000;
 constexpr uint64_t kMaxRatio = kRatioScale / 100;
 
 // Returns 0 if it is unknown.
-uint64_t read_dirty_threshold_bytes() {
-  std::ifstream vmstat("/proc/vmstat");
-  std::string name;
-  for (uint64_t page_count = 0; vmstat >> name >> page_count;) {
-    if (name == "nr_dirty_threshold") return page_count * getpagesize();
+uint64_t read_dirty_threshold_bytes(const FileDescriptor& statistics_file) {
+  constexpr std::string_view kLabel = "\nnr_dirty_threshold ";
+  std::array<char, 16 * kKiB> buffer{};
+  size_t size = 0;
+  while (true) {
+    const ssize_t read_size = pread(statistics_file.get(), buffer.data() + size,
+                                    buffer.size() - size, static_cast<off_t>(size));
+    if (read_size <= 0) break;
+    size += read_size;
   }
-  return 0;
+  const size_t offset = std::string_view(buffer.data(), size).find(kLabel);
+  if (offset == std::string_view::npos) return 0;
+  uint64_t page_count = 0;
+  std::from_chars(buffer.data() + offset + kLabel.size(), buffer.data() + size, page_count);
+  return page_count * getpagesize();
 }
 
 }  // namespace
 
 DirtyPageLimit::DirtyPageLimit(dev_t device_number, Duration lease_duration)
-    : max_dirty_bytes_(lease_duration / 1ms * kDirtyBytesPerLeaseSecond / 1000) {
+    : max_dirty_bytes_(lease_duration / 1ms * kDirtyBytesPerLeaseSecond / 1000),
+      statistics_file_(open("/proc/vmstat", O_RDONLY | O_CLOEXEC)) {
   const std::string path =
       fmt::format("/sys/class/bdi/{}:{}{}/max_ratio_fine", major(device_number),
                   minor(device_number), major(device_number) == 0 ? "" : "-fuseblk");
@@ -47,7 +57,8 @@ DirtyPageLimit::DirtyPageLimit(dev_t device_number, Duration lease_duration)
 void DirtyPageLimit::refresh_limit(TimePoint now) {
   if (!ratio_file_.is_open() || now < next_refresh_time_) return;
   next_refresh_time_ = now + kRefreshInterval;
-  const uint64_t threshold_bytes = std::max<uint64_t>(read_dirty_threshold_bytes(), 1);
+  const uint64_t threshold_bytes =
+      std::max<uint64_t>(read_dirty_threshold_bytes(statistics_file_), 1);
   write_ratio(std::clamp<uint64_t>(max_dirty_bytes_ * kRatioScale / threshold_bytes, 1, kMaxRatio));
 }
 

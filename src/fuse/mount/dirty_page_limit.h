@@ -26,6 +26,8 @@ class DirtyPageLimit {
   void write_ratio(uint64_t parts_per_million) const;
 
   const uint64_t max_dirty_bytes_;
+  // Stays open, so that only the first refresh allocates memory.
+  const FileDescriptor statistics_file_;
   FileDescriptor ratio_file_;
   TimePoint next_refresh_time_;
 };

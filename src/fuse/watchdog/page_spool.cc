@@ -34,7 +34,7 @@ Result<std::unique_ptr<PageSpool>> PageSpool::create(SharedState* state, uint64_
   return std::unique_ptr<PageSpool>(new PageSpool(state, capacity_bytes, std::move(file)));
 }
 
-bool PageSpool::append_write(std::string_view message) const {
+std::optional<uint64_t> PageSpool::stage_write(std::string_view message) const {
   const auto& write = get_arguments<fuse_write_in>(message);
   RecordHeader header{.request_number = get_request_number(get_header(message)),
                       .node_id = get_header(message).nodeid,
@@ -42,14 +42,13 @@ bool PageSpool::append_write(std::string_view message) const {
                       .size = write.size};
   const uint64_t offset = state_.end_offset;
   const uint64_t record_size = sizeof(header) + write.size;
-  if (offset + record_size - state_.begin_offset > capacity_bytes_) return false;
+  if (offset + record_size - state_.begin_offset > capacity_bytes_) return std::nullopt;
   const std::string_view data = message.substr(message.size() - write.size);
   const std::array<iovec, 2> parts{
       {{&header, sizeof(header)}, {const_cast<char*>(data.data()), data.size()}}};
   const ssize_t size = pwritev(file_.get(), parts.data(), parts.size(), static_cast<off_t>(offset));
-  if (std::cmp_not_equal(size, record_size)) return false;
-  state_.end_offset = offset + record_size;
-  return true;
+  if (std::cmp_not_equal(size, record_size)) return std::nullopt;
+  return offset + record_size;
 }
 
 std::vector<SpooledPages> PageSpool::take_pages() {

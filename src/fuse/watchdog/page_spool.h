@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <memory>
+#include <optional>
 #include <string_view>
 #include <unordered_set>
 #include <vector>
@@ -39,9 +40,11 @@ class PageSpool {
 
   int get_descriptor() const { return file_.get(); }
 
-  // For the watchdog. `message` is a page WRITE. Returns false if the capacity or the memory is
-  // exhausted.
-  bool append_write(std::string_view message) const;
+  // For the watchdog. `message` is a page WRITE. Stores it after the end of the queue, and returns
+  // the new end offset, or nullopt if the capacity or the memory is exhausted.
+  std::optional<uint64_t> stage_write(std::string_view message) const;
+  // Appends the WRITE of the last call of stage_write().
+  void publish_write(uint64_t end_offset) const { state_.end_offset = end_offset; }
 
   // For the daemon's event loop. Returns the oldest first.
   std::vector<SpooledPages> take_pages();

@@ -11,6 +11,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <list>
 #include <thread>
 #include <vector>
 
@@ -18,10 +19,12 @@
 #include "base/log.h"
 #include "base/thread_pool.h"
 #include "fuse/caller/reader_barrier.h"
-#include "fuse/channel/request_forwarder.h"
 #include "fuse/mount/dirty_page_limit.h"
 #include "fuse/mount/page_eviction.h"
 #include "fuse/nodes/read_gate.h"
+#include "fuse/watchdog/job_thread.h"
+#include "fuse/watchdog/request_relay.h"
+#include "fuse/watchdog/resident_memory.h"
 
 namespace capfs::fuse {
 namespace {
@@ -37,6 +40,8 @@ constexpr Duration kResendInterval = 200ms;
 constexpr Duration kReceiveTimeout = 2ms;
 constexpr size_t kInvalidationThreadCount = 8;
 constexpr size_t kMaxThreadCount = 16;
+// One may wait for the reply to a DESTROY.
+constexpr size_t kPoolThreadCount = 2;
 
 TimePoint read_boot_time() {
   timespec time{};
@@ -66,35 +71,47 @@ bool can_block_invalidation(std::string_view message) {
   return is_page_read(message) || is_page_write_back(message) || is_truncation(message);
 }
 
+// While the daemon lives and the mount is connected, the main thread and the invalidation threads
+// allocate no memory, in the process or in the kernel. See resident_memory.h.
 class WatchdogProcess {
  public:
   explicit WatchdogProcess(const WatchdogResources& resources)
       : resources_(resources), handled_deadlines_(resources.state->shard_count, TimePoint::max()) {
-    pool_.reserve_threads(thread_count_);
+    for (size_t index = 0; index < kInvalidationThreadCount + count_invalidation_threads();
+         ++index) {
+      // The first threads skip the parts, so that large nodes delay no small one.
+      invalidation_threads_.emplace_back([this, index] {
+        if (index >= kInvalidationThreadCount) invalidate_parts();
+        invalidate_nodes();
+      });
+    }
+    pool_.reserve_threads(kPoolThreadCount);
+    prefault_stack();
+    prefault_range(this, sizeof(*this));
+    prefault_range(resources_.state, sizeof(WatchdogState));
+    prefault_range(buffer_.get_mutable_data(), buffer_.size());
+    lock_process_memory();
     dirty_page_limit_.refresh_limit(read_boot_time());
     resources_.state->is_ready = true;
   }
 
   void run() {
     while (!wait_for_daemon_death(get_sleep_duration())) {
-      forwarder_.send_backlog();
       update_dirty_page_limit();
-      reopen_gate_unless_expired();
-      close_gate_if_aborted();
+      if (gate_thread_.is_idle()) maintain_gate();
       if (!take_expired_deadlines()) continue;
       start_invalidation();
-      const bool is_gate_closed = close_gate_through_link();
-      spdlog::warn(
-          "the mount daemon has missed a lease deadline: invalidating the kernel's caches");
+      should_close_gate_ = true;
+      gate_thread_.start_job();
       wait_for_invalidation();
-      if (!is_gate_closed && has_expired_deadline()) close_gate_through_mount_point();
+      if (gate_thread_.wait_until_idle(get_allocation_timeout())) maintain_gate();
     }
     start_invalidation();
     if (is_connected(resources_.device))
       spdlog::warn("the mount daemon has died: invalidating the kernel's caches");
     wait_for_invalidation();
     // The daemon's remaining threads may wait for requests, and may still send replies.
-    while (getppid() == resources_.daemon_id) receive_request();
+    while (getppid() == resources_.daemon_id || !gate_thread_.is_idle()) receive_request();
     start_invalidation();
     wait_for_invalidation();
     run_while_failing_requests([this] {
@@ -120,6 +137,24 @@ class WatchdogProcess {
       is_running = false;
     });
     while (is_running) receive_request();
+  }
+
+  // Call while `gate_thread_` is idle.
+  void maintain_gate() {
+    if (has_expired_deadline()) {
+      if (std::exchange(has_link_failed_, false)) close_gate_through_mount_point();
+    } else if (is_gate_closed_ && is_connected(resources_.device)) {
+      has_link_failed_ = false;
+      return gate_thread_.start_job();
+    }
+    close_gate_if_aborted();
+  }
+
+  // The job of `gate_thread_`. Marks, descriptors and the log need memory.
+  void update_gate() {
+    if (!should_close_gate_.exchange(false)) return reopen_gate_unless_expired();
+    if (!close_gate_through_link()) has_link_failed_ = true;
+    spdlog::warn("the mount daemon has missed a lease deadline: invalidating the kernel's caches");
   }
 
   void close_gate_if_aborted() {
@@ -148,6 +183,10 @@ class WatchdogProcess {
 
   // The daemon starts its own invalidation this long before a deadline.
   Duration get_lapse_margin() const { return resources_.lease_duration / 10; }
+
+  // The longest wait for another thread's allocation. Another client may write a fifth of the lease
+  // after a deadline.
+  Duration get_allocation_timeout() const { return resources_.lease_duration / 20; }
 
   void update_dirty_page_limit() {
     if (has_expired_deadline(get_lapse_margin())) return dirty_page_limit_.throttle_stores();
@@ -193,10 +232,8 @@ class WatchdogProcess {
     // Unlike the timeout of poll(), the timer counts a suspend, and so expires on the resume.
     const itimerspec expiry{.it_value = {.tv_nsec = timeout.count()}};
     timerfd_settime(timer_.get(), 0, &expiry, nullptr);
-    std::array<pollfd, 3> events{
-        {{.fd = death_signal_.get(), .events = POLLIN},
-         {.fd = timer_.get(), .events = POLLIN},
-         {.fd = forwarder_.has_backlog() ? resources_.forwarding_socket : -1, .events = POLLOUT}}};
+    std::array<pollfd, 2> events{
+        {{.fd = death_signal_.get(), .events = POLLIN}, {.fd = timer_.get(), .events = POLLIN}}};
     ppoll(events.data(), events.size(), &expiry.it_value, nullptr);
     is_daemon_dead_ = events[0].revents != 0 || resources_.state->exit_detector.detect_exit();
     return is_daemon_dead_;
@@ -210,38 +247,33 @@ class WatchdogProcess {
     }
   }
 
+  void invalidate_nodes() {
+    for (uint32_t slot = next_slot_++; slot < resources_.state->used_slot_count;
+         slot = next_slot_++) {
+      const NodeId node_id = resources_.state->node_ids[slot];
+      if (node_id != 0) invalidate_node_pages(resources_.device, node_id, {});
+    }
+  }
+
   // The jobs of an earlier call may still wait for a page that the daemon has not answered.
   void start_invalidation() {
     dirty_page_limit_.throttle_stores();
     next_part_ = 0;
     next_slot_ = 0;
-    running_job_count_ += thread_count_;
-    for (size_t index = 0; index < thread_count_; ++index) {
-      pool_.submit([this, index] {
-        // The first threads skip the parts, so that large nodes delay no small one.
-        if (index >= kInvalidationThreadCount) invalidate_parts();
-        for (uint32_t slot = next_slot_++; slot < resources_.state->used_slot_count;
-             slot = next_slot_++) {
-          const NodeId node_id = resources_.state->node_ids[slot];
-          if (node_id != 0) invalidate_node_pages(resources_.device, node_id, {});
-        }
-        --running_job_count_;
-      });
-    }
+    for (JobThread& thread : invalidation_threads_) thread.start_job();
   }
 
   // Fails only the requests that may block it, and only if it is blocked or the daemon is dead.
   // Returns early if the daemon has finished its own invalidation.
   void wait_for_invalidation() {
     const TimePoint blocked_time = read_boot_time() + kBlockedInvalidationDelay;
-    while (running_job_count_ > 0) {
+    while (!std::ranges::all_of(invalidation_threads_, &JobThread::is_idle)) {
       const bool is_dead = wait_for_daemon_death(0s);
       if (!is_dead && !has_expired_deadline()) break;
       if (take_expired_deadlines()) start_invalidation();
       if (is_dead || read_boot_time() >= blocked_time) {
         receive_request();
       } else {
-        forwarder_.send_backlog();
         std::this_thread::sleep_for(1ms);
       }
     }
@@ -275,7 +307,7 @@ class WatchdogProcess {
   void close_gate_through_mount_point() {
     std::atomic<bool> is_running = true;
     pool_.submit([&] {
-      gate_thread_id_ = gettid();
+      mount_point_thread_id_ = gettid();
       if (resources_.gate->close_all_nodes(resources_.mount->open_root().get()) != 0) {
         spdlog::warn("cannot close the read gate: the mount point does not lead to the mount");
       }
@@ -283,7 +315,7 @@ class WatchdogProcess {
     });
     const TimePoint blocked_time = read_boot_time() + kBlockedGateDelay;
     while (is_running) receive_request(/*is_blocked=*/read_boot_time() >= blocked_time);
-    gate_thread_id_ = -1;
+    mount_point_thread_id_ = -1;
   }
 
   void reopen_gate_unless_expired() {
@@ -300,20 +332,20 @@ class WatchdogProcess {
       resend_requests(resources_.device);
       next_resend_time_ = read_boot_time() + kResendInterval;
     }
-    forwarder_.send_backlog();
     resources_.state->spool.is_receiving = true;
     const absl::Cleanup cleanup = [this] { resources_.state->spool.is_receiving = false; };
     const std::string_view message = read_message();
     may_have_resent_requests_ = !message.empty() && is_resent(get_header(message));
     if (message.empty()) return;
     const fuse_in_header& header = get_header(message);
-    if (std::cmp_equal(header.pid, gate_thread_id_.load()) && header.opcode == FUSE_GETATTR) {
+    if (std::cmp_equal(header.pid, mount_point_thread_id_.load()) &&
+        header.opcode == FUSE_GETATTR) {
       return send_discarded_attributes(resources_.device, header);
     }
     if (header.opcode == FUSE_DESTROY) has_received_destroy_ = true;
     if (is_resent(header)) resources_.state->record_resent_request(header);
     const bool is_dead = wait_for_daemon_death(0s);
-    if (!is_dead && is_page_write_back(message) && resources_.spool->append_write(message)) {
+    if (!is_dead && is_page_write_back(message) && relay_.spool_write(message)) {
       return confirm_write(resources_.device, message);
     }
     // A server may have a resent change, and only the daemon can tell when that has ended.
@@ -321,16 +353,17 @@ class WatchdogProcess {
     if (is_dead || is_failed_early || (is_blocked && can_block_invalidation(message))) {
       fail_message(message);
     } else {
-      forwarder_.forward_request(message);
+      relay_.forward_request(message);
     }
   }
 
+  // Thread-safe.
   void fail_message(std::string_view message) {
     if (is_page_write_back(message)) {
       resources_.state->record_discarded_pages(get_header(message).nodeid);
     }
     fail_request(resources_.device, get_header(message),
-                 wait_for_daemon_death(0s) ? ENOTCONN : EIO);
+                 is_daemon_dead_ || getppid() != resources_.daemon_id ? ENOTCONN : EIO);
   }
 
   // Returns nothing after kReceiveTimeout.
@@ -351,18 +384,21 @@ class WatchdogProcess {
   Buffer buffer_ = Buffer::allocate(kMaxMessageBytes);
   TimePoint next_resend_time_;
   bool may_have_resent_requests_ = false;
-  bool is_daemon_dead_ = false;
+  std::atomic<bool> is_daemon_dead_ = false;
+  std::atomic<bool> should_close_gate_ = false;
+  // These three are owned by `gate_thread_` unless that is idle.
   bool is_gate_closed_ = false;
+  bool has_link_failed_ = false;
   bool has_seen_abort_ = false;
   bool has_received_destroy_ = false;
-  std::atomic<pid_t> gate_thread_id_ = -1;
-  RequestForwarder forwarder_{resources_.forwarding_socket,
-                              std::bind_front(&WatchdogProcess::fail_message, this)};
-  const size_t thread_count_ = kInvalidationThreadCount + count_invalidation_threads();
+  std::atomic<pid_t> mount_point_thread_id_ = -1;
+  RequestRelay relay_{resources_.forwarding_socket, *resources_.spool, get_allocation_timeout(),
+                      std::bind_front(&WatchdogProcess::fail_message, this)};
   std::atomic<size_t> next_part_ = 0;
   std::atomic<uint32_t> next_slot_ = 0;
-  std::atomic<size_t> running_job_count_ = 0;
-  ThreadPool pool_{"capfs-watchdog", thread_count_};
+  std::list<JobThread> invalidation_threads_;
+  JobThread gate_thread_{[this] { update_gate(); }};
+  ThreadPool pool_{"capfs-watchdog", kPoolThreadCount};
 };
 
 }  // namespace
