@@ -6,6 +6,7 @@
 #include "fuse/channel/device.h"
 #include "fuse/mount/detached_mount.h"
 #include "fuse/mount/kernel_features.h"
+#include "fuse/mount/memory_reclaim.h"
 #include "fuse/mount/ring_offset_probe.h"
 #include "fuse/nodes/read_gate.h"
 #include "fuse/tracing/transfer_tracer.h"
@@ -67,6 +68,11 @@ Result<void> check_ring_offsets() {
                     support.is_correct_without_o_direct ? " with O_DIRECT" : "");
 }
 
+Result<void> check_memory_cgroup() {
+  fuse::request_io_flusher_state();
+  return fuse::check_reclaim_independence();
+}
+
 // The probe of io_uring forks, so it precedes the checks that may start threads.
 constexpr auto kChecks = std::to_array<Check>({
     {"FUSE", check_fuse, true, "Run as root, on Linux 6.18 or later, with /dev/fuse."},
@@ -83,6 +89,9 @@ constexpr auto kChecks = std::to_array<Check>({
     {"tracepoints", check_tracepoints, false,
      "Some io_uring transfers and reads into a mapping are refused. Grant CAP_SYS_ADMIN, on "
      "Linux 6.12 or later with BTF."},
+    {"memory cgroup", check_memory_cgroup, false,
+     "Writes through loop devices fail with EIO. Grant CAP_SYS_RESOURCE, run the daemon outside of "
+     "that limit, or attach images read-only."},
     {"watchdog cgroup", fuse::check_watchdog_can_leave_cgroup, true,
      "Run the daemon on the host, with a writable /sys/fs/cgroup. Or mount with "
      "--keep-watchdog-in-cgroup if nothing freezes the daemon's cgroup."},

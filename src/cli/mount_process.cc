@@ -21,6 +21,7 @@
 #include "fuse/handlers/request_router.h"
 #include "fuse/mount/image_shutdown.h"
 #include "fuse/mount/kernel_features.h"
+#include "fuse/mount/memory_reclaim.h"
 #include "fuse/mount/mount_point.h"
 
 namespace capfs {
@@ -255,6 +256,7 @@ Result<std::string> make_instance_id(const std::filesystem::path& cache_director
 }
 
 Result<void> run_mount_process(MountProcessOptions options) {
+  fuse::request_io_flusher_state();
   CAPFS_RETURN_IF_ERROR(supervise_daemon_in_container());
   CAPFS_ASSIGN_OR_RETURN(const ClusterConfig config, read_cluster_config(options.cluster_file));
   CAPFS_ASSIGN_OR_RETURN(fuse::MountLock lock, claim_usable_cache_directory(options, config));

@@ -169,6 +169,7 @@ HandlerTask DataHandlers::write_direct(Request* request, NodePointer node, Write
                                        WriteOptions options) {
   const uint32_t thread_id = request->get_header().pid;
   context_.sizes.observe_write(*node, thread_id, write.offset);
+  CAPFS_CO_RETURN_IF_ERROR(images_.check_write(write.handle));
   ++node->running_change_count;
   const absl::Cleanup cleanup = [&] { --node->running_change_count; };
   const std::optional<TransferContext> transfer = find_transfer(context_, request->get_header());
@@ -286,6 +287,7 @@ HandlerTask DataHandlers::allocate_range(Request* request, NodePointer node, Fil
   if ((mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) != 0) {
     co_return make_error(ErrorCode::kNotSupported, "fallocate mode={:#x} is unknown", mode);
   }
+  CAPFS_CO_RETURN_IF_ERROR(images_.check_write(handle));
   ++node->running_change_count;
   const absl::Cleanup cleanup = [&] { --node->running_change_count; };
   const AllocateRequest allocation{.handle = handle,

@@ -6,6 +6,7 @@
 
 #include "fuse/caller/process_inspection.h"
 #include "fuse/handlers/caller_inspection.h"
+#include "fuse/mount/memory_reclaim.h"
 
 namespace capfs::fuse {
 namespace {
@@ -49,6 +50,7 @@ void ImageGuard::add_handle(const Node& node, FileHandle handle, int flags, bool
 void ImageGuard::remove_handle(NodeId node_id, FileHandle handle) {
   const auto entry = handles_.find(node_id);
   if (entry == handles_.end()) return;
+  write_refusals_.erase(handle);
   page_readers_.erase({node_id, handle});
   entry->second.erase(handle);
   if (entry->second.empty()) handles_.erase(entry);
@@ -73,6 +75,10 @@ Task<> ImageGuard::inspect_statfs(NodePointer node, uint32_t thread_id) {
                                std::bind_front(is_waiting_in, kBlockIoctlFunction, thread_id))) {
     co_return;
   }
+  const Result<void> independence =
+      co_await inspect_caller(&context_.kernel, &check_reclaim_independence);
+  const NodeHandles open_handles = list_handles(node->id);
+  std::erase_if(handles, [&](const auto& entry) { return !open_handles.contains(entry.first); });
   // The request names no handle.
   const auto has_other_opener = [&](const auto& entry) {
     return entry.second.opener_id != thread_id;
@@ -80,6 +86,8 @@ Task<> ImageGuard::inspect_statfs(NodePointer node, uint32_t thread_id) {
   if (!std::ranges::all_of(handles, has_other_opener)) std::erase_if(handles, has_other_opener);
   for (const auto& [handle, state] : handles) {
     pin_version(node->id, handle, /*is_file_backed_mount=*/false);
+    if (!independence && (state.flags & O_ACCMODE) == O_RDWR)
+      write_refusals_.emplace(handle, independence.error());
   }
 }
 
@@ -114,6 +122,12 @@ Result<void> ImageGuard::check_page_fill(NodeId node_id) const {
     CAPFS_RETURN_IF_ERROR(context_.client.check_version(reader->second));
   }
   return {};
+}
+
+Result<void> ImageGuard::check_write(FileHandle handle) const {
+  const auto refusal = write_refusals_.find(handle);
+  if (refusal == write_refusals_.end()) return {};
+  return tl::unexpected(refusal->second);
 }
 
 ImageGuard::NodeHandles ImageGuard::list_handles(NodeId node_id) const {

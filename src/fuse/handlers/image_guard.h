@@ -34,6 +34,8 @@ class ImageGuard {
   // Fails while an image handle of an outdated version could read the node's pages without a
   // request.
   Result<void> check_page_fill(NodeId node_id) const;
+  // Fails for a loop device whose write-back could deadlock the daemon; see memory_reclaim.h.
+  Result<void> check_write(FileHandle handle) const;
 
  private:
   struct HandleState {
@@ -53,6 +55,7 @@ class ImageGuard {
   std::unordered_map<NodeId, NodeHandles> handles_;
   // The image handles that read the page cache.
   std::set<std::pair<NodeId, FileHandle>> page_readers_;
+  std::map<FileHandle, Error> write_refusals_;
 };
 
 }  // namespace capfs::fuse

@@ -1,15 +1,9 @@
 #include "fuse/watchdog/watchdog_cgroup.h"
 
-#include <absl/strings/str_split.h>
 #include <fcntl.h>
-#include <mntent.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <unistd.h>
-
-#include <fstream>
-#include <memory>
-#include <optional>
 
 #include "base/file_descriptor.h"
 #include "base/text.h"
@@ -19,28 +13,8 @@ namespace {
 
 // Shared by the mounts whose cgroups have the same parent.
 constexpr std::string_view kCgroupName = "capfs-watchdogs";
-constexpr const char* kProcessListName = "cgroup.procs";
 // Another mount may remove the empty cgroup just after its creation.
 constexpr int kMaxAttemptCount = 3;
-
-// Returns the path of this process in the hierarchy of `controller`, which is empty for version 2.
-std::optional<std::string> find_own_cgroup(std::string_view controller) {
-  std::ifstream memberships("/proc/self/cgroup");
-  for (std::string line; std::getline(memberships, line);) {
-    const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(':', 2));
-    if (fields.size() == 3 && fields[1] == controller) return fields[2];
-  }
-  return std::nullopt;
-}
-
-// A container may have only a part of the hierarchy mounted.
-bool contains_own_process(const std::filesystem::path& directory) {
-  std::ifstream processes(directory / kProcessListName);
-  for (pid_t process_id = 0; processes >> process_id;) {
-    if (process_id == getpid()) return true;
-  }
-  return false;
-}
 
 Result<void> move_process(pid_t process_id, const std::filesystem::path& directory) {
   if (mkdir(directory.c_str(), 0755) != 0 && errno != EEXIST) {
@@ -54,27 +28,6 @@ Result<void> move_process(pid_t process_id, const std::filesystem::path& directo
 }
 
 }  // namespace
-
-std::vector<std::filesystem::path> find_freezable_cgroups() {
-  std::vector<std::filesystem::path> directories;
-  const std::unique_ptr<FILE, decltype(&endmntent)> table(setmntent("/proc/self/mounts", "re"),
-                                                          endmntent);
-  while (const mntent* entry = table ? getmntent(table.get()) : nullptr) {
-    const std::string_view type = entry->mnt_type;
-    const bool is_freezer = type == "cgroup" && hasmntopt(entry, "freezer") != nullptr;
-    if (type != "cgroup2" && !is_freezer) continue;
-    const std::optional<std::string> path = find_own_cgroup(is_freezer ? "freezer" : "");
-    if (!path) continue;
-    // Without a cgroup namespace, a container has its own cgroup as the root of the mount.
-    for (const std::string& directory :
-         {entry->mnt_dir + *path, entry->mnt_dir + std::string("/")}) {
-      if (!contains_own_process(directory)) continue;
-      directories.emplace_back(directory);
-      break;
-    }
-  }
-  return directories;
-}
 
 Result<void> check_watchdog_can_leave_cgroup() {
   for (const std::filesystem::path& directory : find_freezable_cgroups()) {

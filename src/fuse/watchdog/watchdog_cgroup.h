@@ -6,14 +6,11 @@
 #include <vector>
 
 #include "base/result.h"
+#include "fuse/mount/own_cgroups.h"
 
 namespace capfs::fuse {
 
-// Returns the directories of the calling process's cgroups that can be frozen: that of version 2
-// and that of the version 1 freezer, as far as they are mounted.
-std::vector<std::filesystem::path> find_freezable_cgroups();
-
-// Fails if one of them has no parent that is visible and writable.
+// Fails if a freezable cgroup has no parent that is visible and writable.
 Result<void> check_watchdog_can_leave_cgroup();
 
 // Moves the watchdog to a sibling of each of those cgroups, so that it runs on when the daemon's is
