@@ -3,7 +3,7 @@
 # Runs the named tests, or those in tests/kernels/default-tests.txt, each in a QEMU guest for each kernel
 # in CAPFS_KERNELS (default: "stable backports", of Debian 13). Needs root. A NAME is a script of
 # tests/reproductions, a filter for fuse_test if it has a dot, or `package` for the package in build/.
-# Exits with 1 if a test has failed, and otherwise with 2 if one is untested because of a timeout.
+# Exits with 1 if a test has failed, and otherwise with 2 if one is untested: it timed out or was skipped.
 set -euo pipefail
 # shellcheck source=scripts/common.sh
 source "$(dirname "$0")/common.sh"
@@ -33,7 +33,8 @@ run_test() {
       "uname -r && CAPFS=/tests/kernels/guest/small-cluster-capfs.sh reproductions/run_all.py $2"
   fi &>"$log_file" || status=$?
   if ((status == 0)); then
-    verdict=passed
+    # A filter can match nothing, and a test can skip itself.
+    if grep -qF '[  PASSED  ] 0 tests' "$log_file"; then verdict=UNTESTED; else verdict=passed; fi
   elif ((status == 124)) || grep -qE '^\w+ \(FAILED.*(exit None|whole script within|TimeoutExpired)' "$log_file"; then
     verdict=UNTESTED
   fi

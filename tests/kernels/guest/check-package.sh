@@ -38,6 +38,7 @@ install_package() {
   mkdir -p /mnt/{capfs,automount}
   systemctl daemon-reload
   systemctl enable --now capfs-metadata@metadata-0 capfs-data@data-0
+  wait_until touch /var/lib/capfs/metadata-0/new-file-system
   wait_until capfs status --cluster farm/cluster.toml
   mount /mnt/capfs
   systemctl start mnt-automount.automount
