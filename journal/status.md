@@ -19,7 +19,7 @@ Fixed, without an independent test: KB333 (longest create 0.05 s in one run; mer
 
 ## Open
 
-All of [the known issues](../docs/known-issues.md), including KB334 (slow data server), KB338 (Yama 3), KB340 (systemd remount), KB341 (Debian 13), KB342 (ID-mapped mounts), KB343 (32-bit `stat`), KB344 (`du`), KB345 and KB346 (slow mappings), and KB347 (slow remount).
+All of [the known issues](../docs/known-issues.md), including KB334 (slow data server), KB340 (systemd remount), KB341 (Debian 13), KB342 (ID-mapped mounts), KB343 (32-bit `stat`), KB344 (`du`), KB345 and KB346 (slow mappings), and KB347 (slow remount).
 
 ## Next steps
 

@@ -82,7 +82,8 @@ constexpr auto kChecks = std::to_array<Check>({
     {"io_uring", check_ring_offsets, false,
      "Such transfers fail with EOPNOTSUPP. Give jobs explicit offsets, or use a newer kernel."},
     {"privileges", fuse::check_process_privileges, true,
-     "Run the daemon as root on the host, and give the jobs bind mounts. Or accept the "
+     "Run the daemon as root on the host, with kernel.yama.ptrace_scope below 3, and give the jobs "
+     "bind mounts. Or accept the "
      "consequences with --allow-stale-end-of-file."},
     {"fanotify", check_read_gate, true,
      "Grant CAP_SYS_ADMIN, and raise fs.fanotify.max_user_groups to two for each mount."},

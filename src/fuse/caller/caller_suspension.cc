@@ -66,7 +66,7 @@ bool can_suspend_caller(uint32_t thread_id) {
   static const bool kHasSystemCalls = ptrace(PTRACE_INTERRUPT, 0, nullptr, nullptr) != 0 &&
                                       errno == ESRCH && syscall(SYS_pidfd_getfd, -1, 0, 0) < 0 &&
                                       errno == EBADF;
-  return kHasSystemCalls &&
+  return kHasSystemCalls && !is_tracing_denied(thread_id) &&
          read_thread_file(thread_id, "status").find("\nTracerPid:\t0\n") != std::string::npos;
 }
 

@@ -41,7 +41,8 @@ class CallerSuspension {
   long intercepted_signal_ = 0;
 };
 
-// False if the thread has a tracer, or a seccomp filter denies the daemon the calls of this file.
+// False if the thread has a tracer, may not be traced, or a seccomp filter denies the daemon the
+// calls of this file.
 bool can_suspend_caller(uint32_t thread_id);
 
 // Duplicates a descriptor of another thread. The result is not open unless it refers to the inode.

@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <sys/wait.h>
 
 #include <algorithm>
 #include <bit>
@@ -174,7 +175,7 @@ std::optional<Duration> read_process_cpu_time(uint32_t process_id) {
 
 bool can_read_stack(uint32_t thread_id) {
   static const bool kHasStacks = !read_thread_file(get_own_procfs_thread_id(), "stack").empty();
-  return kHasStacks && can_inspect_thread(thread_id, geteuid()) && !is_inspection_denied(thread_id);
+  return kHasStacks && can_inspect_thread(thread_id, geteuid()) && !is_tracing_denied(thread_id);
 }
 
 std::string read_stable_stack(uint32_t thread_id) {
@@ -209,6 +210,23 @@ bool is_inspection_denied(uint32_t thread_id) {
   std::error_code error;
   std::ignore = std::filesystem::read_symlink(fmt::format("/proc/{}/cwd", thread_id), error);
   return error == std::errc::permission_denied || error == std::errc::operation_not_permitted;
+}
+
+bool is_tracing_denied(uint32_t thread_id) {
+  // This is the cheapest file that requires the permission to attach.
+  const FileDescriptor file = open_process_file(fmt::format("/proc/{}/personality", thread_id));
+  char character = 0;
+  return (!file.is_open() || read(file.get(), &character, 1) < 0) &&
+         (errno == EPERM || errno == EACCES);
+}
+
+bool can_trace_child_process() {
+  const pid_t child_id = fork();
+  if (child_id == 0) _exit(0);
+  // A zombie has the same permissions.
+  const bool is_denied = child_id > 0 && is_tracing_denied(child_id);
+  if (child_id > 0) TEMP_FAILURE_RETRY(waitpid(child_id, nullptr, 0));
+  return !is_denied;
 }
 
 bool read_caller_memory(uint32_t thread_id, uint64_t address, void* destination, size_t size) {

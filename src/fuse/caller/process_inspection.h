@@ -59,6 +59,11 @@ std::string read_request_stack(uint32_t thread_id);
 bool has_stack_frame(std::string_view stack, std::string_view name_part);
 // The wait channel of such a thread always looks like that of a runnable one.
 bool is_inspection_denied(uint32_t thread_id);
+// True if the thread's system call, stack and memory are hidden. Yama and other security modules
+// can deny that alone.
+bool is_tracing_denied(uint32_t thread_id);
+// False if that holds even for a child process.
+bool can_trace_child_process();
 
 enum class MappingKind : uint8_t { kAny, kSharedWritable };
 // Only a hint: /proc/TID/maps is not a snapshot, and the device is not compared.

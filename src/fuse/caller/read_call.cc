@@ -77,7 +77,7 @@ ReadCall inspect_read_call(uint32_t thread_id) {
   using enum ReadCall::Kind;
   if (!can_inspect_thread(thread_id, geteuid())) return {thread_id, kHidden, std::nullopt};
   const std::optional<SystemCall> call = read_system_call(thread_id, /*timeout=*/60s);
-  if (!call) return {thread_id, kOther, std::nullopt};
+  if (!call) return {thread_id, is_tracing_denied(thread_id) ? kHidden : kOther, std::nullopt};
   const ReadCall::Kind kind = call->number == SYS_copy_file_range ? kCopy : kOther;
   return {thread_id, is_plain_read(*call) ? kPlain : kind, find_source_offset(thread_id, *call)};
 }

@@ -168,6 +168,7 @@ DirectReadCall inspect_direct_call(uint32_t thread_id, const SystemCall& call, u
 ReadDestination find_call_destination(uint32_t thread_id, InodeId inode_id, uint64_t offset,
                                       const std::optional<PreviousRead>& previous) {
   const std::optional<SystemCall> call = read_system_call(thread_id, /*timeout=*/60s);
+  if (!call && is_tracing_denied(thread_id)) return {};
   if (!call || call->number == SYS_io_uring_enter) {
     // The buffer of an io_uring entry can be anywhere.
     return {find_mapped_buffers({.thread_id = thread_id, .buffers = {{0, UINT64_MAX}}}),

@@ -13,7 +13,7 @@ bool is_ring_caller(uint32_t thread_id) {
     return has_stack_frame(stack, "io_issue_sqe") ? !has_stack_frame(stack, "splice")
                                                   : has_stack_frame(stack, "io_wq_");
   }
-  if (!can_inspect_thread(thread_id, geteuid()) || is_inspection_denied(thread_id)) return false;
+  if (!can_inspect_thread(thread_id, geteuid()) || is_tracing_denied(thread_id)) return false;
   // A thread of the kernel has no address space.
   const std::optional<SystemCall> call = read_system_call(thread_id, /*timeout=*/60s);
   return call ? call->number == SYS_io_uring_enter : !read_thread_file(thread_id, "maps").empty();

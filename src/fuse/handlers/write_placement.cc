@@ -75,7 +75,7 @@ Result<std::optional<WriteCall>> inspect_write_call(uint32_t thread_id, bool has
 // False if an append that misses the kernel's offset would make the descriptor's position wrong.
 bool can_move_append(uint32_t thread_id, const std::optional<WriteCall>& call) {
   // AIO has no position, and neither has io_uring with an explicit offset.
-  if (!call) return can_inspect_thread(thread_id, geteuid()) && !is_inspection_denied(thread_id);
+  if (!call) return can_inspect_thread(thread_id, geteuid()) && !is_tracing_denied(thread_id);
   return !call->descriptor || can_suspend_caller(thread_id);
 }
 

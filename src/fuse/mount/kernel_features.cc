@@ -67,6 +67,11 @@ Result<void> check_process_privileges() {
     if (!has_process_capability(capability)) missing_names.emplace_back(name);
   }
   if (!is_in_initial_pid_namespace()) missing_names.emplace_back("the initial PID namespace");
+  if (missing_names.empty() && !can_trace_child_process()) {
+    missing_names.emplace_back(
+        "the permission to trace processes, which kernel.yama.ptrace_scope=3 or a security "
+        "module denies");
+  }
   if (missing_names.empty()) return {};
   return make_error(ErrorCode::kNotPermitted, "the daemon lacks {}",
                     fmt::join(missing_names, ", "));

@@ -23,7 +23,7 @@ Result<void> check_kernel_features(const fuse_init_in& offer);
 bool is_in_initial_pid_namespace();
 
 // Fails, and names what is missing, unless this process has all capabilities that the daemon uses,
-// and is in the initial PID namespace.
+// is in the initial PID namespace, and may trace other processes.
 Result<void> check_process_privileges();
 
 // Whether the kernel sends FUSE_SYNCFS for a mount on a block device.
