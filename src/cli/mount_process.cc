@@ -163,6 +163,7 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
                           std::bind_front(&Client::is_incomplete, &client),
                           std::bind_front(fetch_file_size, &client)});
   fuse::DirectoryFollower follower(loop, client, dentries, nodes, locations);
+  invalidator.set_connection(&connection);
   invalidator.set_follower(&follower);
   fuse::MappingTracker mappings(loop, client, kernel, invalidator.get_pages(), metrics,
                                 [&] { invalidator.replay_spooled_pages(); });

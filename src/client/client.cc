@@ -119,6 +119,10 @@ struct Client::Components final : SessionListener {
     (*inode)->session.post(std::move(request));
   }
 
+  void handle_lock_query(ShardId shard_id, const proto::LockQuery& query) override {
+    locks.handle_query(sessions.get_session(shard_id), query);
+  }
+
   std::vector<InodeId> find_progressing_revokes(ShardId shard_id) override {
     return releaser.find_progressing_revokes(shard_id);
   }
@@ -190,7 +194,7 @@ struct Client::Components final : SessionListener {
   RenamePublisher::OpenFiles open_files;
   RenamePublisher publisher;
   Counter& cold_open_count;
-  FileLocks locks{loop};
+  FileLocks locks{loop, kernel_cache};
   FileHandle last_handle = 0;
   // New directories go to the shards in rotation, which balances them better than chance.
   uint64_t next_directory_index = loop.generate_random();

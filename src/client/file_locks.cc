@@ -4,6 +4,8 @@ namespace capfs {
 namespace {
 
 constexpr Duration kInterruptionPollInterval = 50ms;
+// A holder that does not answer a LockQuery within this time counts as holding its lock.
+constexpr Duration kQueryTimeout = 3s;
 
 proto::SessionRequest make_lock_request(InodeId inode_id, const proto::FileLock& lock) {
   proto::SessionRequest request;
@@ -34,7 +36,11 @@ Task<Result<std::optional<proto::FileLock>>> FileLocks::test_lock(std::shared_pt
                                                                   proto::FileLock lock) {
   proto::SessionRequest request = make_lock_request(file->inode->id, lock);
   request.mutable_lock()->set_is_test(true);
+  request.mutable_lock()->set_queries_holder(true);
   while (true) {
+    request.mutable_lock()->set_wait_id(++last_wait_id_);
+    TaskScope cancellation;
+    cancellation.spawn(cancel_after_query_timeout(file->inode, last_wait_id_));
     const auto reply = co_await file->inode->session.execute_request(request);
     CAPFS_CO_RETURN_IF_ERROR(file->check_for_lost_locks());
     if (has_error(reply, ErrorCode::kSessionFenced)) continue;
@@ -61,9 +67,12 @@ Task<Result<void>> FileLocks::set_lock(std::shared_ptr<OpenFile> file, LockReque
     if (is_unlock && !may_have_grant && !files_by_owner_.contains(key)) co_return Result<void>();
     proto::SessionRequest message = make_lock_request(inode.id, lock);
     TaskScope cancellation;
-    if (request.should_wait && !is_unlock) {
+    if (!is_unlock) {
       message.mutable_lock()->set_wait_id(++last_wait_id_);
-      cancellation.spawn(cancel_when_interrupted(file.get(), &request, last_wait_id_));
+      message.mutable_lock()->set_queries_holder(!request.should_wait);
+      cancellation.spawn(request.should_wait
+                             ? cancel_when_interrupted(file.get(), &request, last_wait_id_)
+                             : cancel_after_query_timeout(file->inode, last_wait_id_));
     }
     const auto unanswered = unanswered_requests_.emplace(
         key, UnansweredRequest{.cancellation = is_unlock ? nullptr : caller_cancellation,
@@ -98,6 +107,25 @@ Task<> FileLocks::cancel_when_interrupted(OpenFile* file, const LockRequest* req
     co_await sleep_for(loop_, kInterruptionPollInterval);
   } while (!file->is_closed && !(request->is_interrupted && request->is_interrupted()));
   post_wait_cancellation(*file->inode, wait_id);
+}
+
+// It repeats, because a cancellation has no effect while its request still waits for a lease.
+Task<> FileLocks::cancel_after_query_timeout(InodePointer inode, uint64_t wait_id) {
+  while (true) {
+    co_await sleep_for(loop_, kQueryTimeout);
+    if (inode->session.has_lease()) post_wait_cancellation(*inode, wait_id);
+  }
+}
+
+void FileLocks::handle_query(Session& session, const proto::LockQuery& query) {
+  tasks_.spawn(answer_query(&session, query));
+}
+
+Task<> FileLocks::answer_query(Session* session, proto::LockQuery query) {
+  co_await kernel_cache_.wait_for_closes(query.inode_id());
+  proto::SessionRequest request;
+  *request.mutable_answer_lock_query() = std::move(query);
+  session->post(std::move(request));
 }
 
 bool FileLocks::withdraw_cancelled_requests(const CachedInode& inode, const OwnerKey& key) {

@@ -6,6 +6,7 @@
 
 #include "base/cancellation.h"
 #include "client/client.h"
+#include "client/kernel_cache.h"
 #include "client/open_file.h"
 
 namespace capfs {
@@ -15,7 +16,8 @@ namespace capfs {
 // the contracts.
 class FileLocks {
  public:
-  explicit FileLocks(EventLoop& loop) : loop_(loop) {}
+  FileLocks(EventLoop& loop, KernelCache& kernel_cache)
+      : loop_(loop), kernel_cache_(kernel_cache) {}
 
   Task<Result<std::optional<proto::FileLock>>> test_lock(std::shared_ptr<OpenFile> file,
                                                          proto::FileLock lock);
@@ -24,6 +26,7 @@ class FileLocks {
 
   // Releases the locks of the owners that have locked through no other open file.
   void handle_close(OpenFile& file);
+  void handle_query(Session& session, const proto::LockQuery& query);
   void handle_session_end(ShardId shard_id);
 
  private:
@@ -34,7 +37,7 @@ class FileLocks {
     bool is_cancelled() const { return cancellation != nullptr && cancellation->is_requested(); }
 
     const Cancellation* cancellation = nullptr;  // Null for an unlock.
-    uint64_t wait_id = 0;                        // 0 if the request does not wait.
+    uint64_t wait_id = 0;                        // 0 for an unlock.
     bool is_whole_file_unlock = false;
     // True if a close has sent an unlock after the request, which may have undone the grant.
     bool must_repeat = false;
@@ -47,13 +50,17 @@ class FileLocks {
   void record_reply(OpenFile& file, const proto::FileLock& lock,
                     const proto::OperationReply& reply);
   Task<> cancel_when_interrupted(OpenFile* file, const LockRequest* request, uint64_t wait_id);
+  Task<> cancel_after_query_timeout(InodePointer inode, uint64_t wait_id);
+  Task<> answer_query(Session* session, proto::LockQuery query);
 
   EventLoop& loop_;
+  KernelCache& kernel_cache_;
   // The owners that may hold a lock. No set is empty, and its order has no effect.
   std::map<OwnerKey, std::set<OpenFile*>> files_by_owner_;
   // The requests of one owner are in the order of the stream.
   std::multimap<OwnerKey, UnansweredRequest> unanswered_requests_;
   uint64_t last_wait_id_ = 0;
+  TaskScope tasks_;
 };
 
 }  // namespace capfs

@@ -48,6 +48,10 @@ class KernelCache {
   // within a second.
   virtual Task<> follow_move(InodeId /*directory_id*/, const std::string* /*name*/) { co_return; }
 
+  // The kernel reports a file's last close after close() has returned. Resumes when each close of
+  // the inode that has returned before this call has been passed to Client::close().
+  virtual Task<> wait_for_closes(InodeId /*inode_id*/) { co_return; }
+
   // An operation of this client, other than a write, has changed the inode's attributes. Called
   // before that operation completes. Must not block.
   virtual void invalidate_attributes(InodeId inode_id) = 0;

@@ -30,6 +30,7 @@ class SessionListener {
   virtual void handle_revoke(uint64_t event_sequence, const proto::Revoke& revoke) = 0;
   virtual void handle_attribute_query(uint64_t event_sequence,
                                       const proto::AttributeQuery& attribute_query) = 0;
+  virtual void handle_lock_query(ShardId shard_id, const proto::LockQuery& query) = 0;
   virtual std::vector<InodeId> find_progressing_revokes(ShardId shard_id) = 0;
   virtual void add_link_hints(proto::SessionRequest& request) = 0;
 

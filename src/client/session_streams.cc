@@ -317,6 +317,7 @@ void Session::handle_events(const proto::SessionEvents& events) {
     if (event.has_revoke()) listener_.handle_revoke(event.sequence(), event.revoke());
     if (event.has_attribute_query())
       listener_.handle_attribute_query(event.sequence(), event.attribute_query());
+    if (event.has_lock_query()) listener_.handle_lock_query(shard_id_, event.lock_query());
   }
   for (const proto::UnloggedReply& reply : events.unlogged_replies()) process_unlogged_reply(reply);
   if (processed_event_sequence_ - acknowledged_event_sequence_ >= kMaxUnacknowledgedEvents)

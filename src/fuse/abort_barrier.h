@@ -31,6 +31,7 @@ class AbortBarrier final : public KernelCache {
   Task<> follow_move(InodeId directory_id, const std::string* name) override {
     return inner_.follow_move(directory_id, name);
   }
+  Task<> wait_for_closes(InodeId inode_id) override { return inner_.wait_for_closes(inode_id); }
   void invalidate_attributes(InodeId inode_id) override { inner_.invalidate_attributes(inode_id); }
   void set_lease_deadline(ShardId shard_id, TimePoint deadline) override;
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/client.h"
+#include "fuse/connection.h"
 #include "fuse/entries/directory_follower.h"
 #include "fuse/eviction_descriptors.h"
 #include "fuse/nodes/system_node_kernel.h"
@@ -77,6 +78,11 @@ Task<> CacheInvalidator::invalidate_inode(InodeId inode_id, CapabilityBits lost_
 void CacheInvalidator::invalidate_entries(ShardId shard_id) {
   entries_.invalidate_shard(shard_id);
   follower_->schedule_process_scan();
+}
+
+Task<> CacheInvalidator::wait_for_closes(InodeId inode_id) {
+  const NodePointer node = nodes_.find_file_node(inode_id);
+  if (node) co_await connection_->wait_for_queued_requests(&loop_, node->id);
 }
 
 void CacheInvalidator::observe_name_revoke(InodeId inode_id) {

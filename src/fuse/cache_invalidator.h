@@ -12,6 +12,7 @@ class Client;
 
 namespace capfs::fuse {
 
+class Connection;
 class DirectoryFollower;
 class PinnedPageMonitor;
 
@@ -36,10 +37,12 @@ class CacheInvalidator final : public KernelCache {
   void invalidate_entries(ShardId shard_id) override;
   void observe_name_revoke(InodeId inode_id) override;
   Task<> follow_move(InodeId directory_id, const std::string* name) override;
+  Task<> wait_for_closes(InodeId inode_id) override;
   void invalidate_attributes(InodeId inode_id) override;
   void set_lease_deadline(ShardId shard_id, TimePoint deadline) override;
 
-  // Set it before the loop starts.
+  // Set these before the loop starts.
+  void set_connection(Connection* connection) { connection_ = connection; }
   void set_follower(DirectoryFollower* follower) { follower_ = follower; }
   // Set it before the loop starts.
   void set_client(Client* client) { client_ = client; }
@@ -67,6 +70,7 @@ class CacheInvalidator final : public KernelCache {
   EntryCache& entries_;
   Watchdog& watchdog_;
   const Duration call_timeout_;
+  Connection* connection_ = nullptr;
   DirectoryFollower* follower_ = nullptr;
   Client* client_ = nullptr;
   PinnedPageMonitor* pinned_pages_ = nullptr;

@@ -75,6 +75,7 @@ void Connection::start_threads(RequestReceiver* receiver, Watchdog* watchdog,
                                                   poll_duration);
   const auto process = std::bind_front(&Connection::process_message, this);
   kernel_threads_.emplace(RequestThreads::Options{.descriptor = get_device(),
+                                                  .barrier = &barrier_,
                                                   .max_thread_count = get_thread_count(),
                                                   .poll_duration = poll_duration,
                                                   .process_message = process,
@@ -99,6 +100,9 @@ bool Connection::was_resent(const fuse_in_header& header) const {
 }
 
 void Connection::process_message(std::string_view message) {
+  if (get_header(message).opcode == FUSE_NOTIFY_REPLY) {
+    return barrier_.observe_marker(get_header(message).unique);
+  }
   // The watchdog requeued it after this process had received it: it must not execute twice.
   if (is_resent(get_header(message))) {
     watchdog_->record_resent_request(get_header(message));

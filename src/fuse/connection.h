@@ -41,6 +41,11 @@ class Connection {
                      const std::function<void()>& on_closed);
   void stop_threads();
 
+  // As in RequestBarrier.
+  Task<> wait_for_queued_requests(EventLoop* loop, NodeId node_id) {
+    return barrier_.wait_for_queued_requests(loop, get_device(), node_id);
+  }
+
   // True once the watchdog has resent the request or a later one. The caller of a resent request
   // gets EIO, unless it is a page WRITE.
   bool was_resent(const fuse_in_header& header) const;
@@ -68,6 +73,7 @@ class Connection {
   std::atomic<bool> has_lost_watchdog_ = false;
   std::atomic<bool> has_received_destroy_ = false;
   bool is_initialized_ = false;
+  RequestBarrier barrier_;
   std::optional<RequestThreads> kernel_threads_;
   std::optional<RequestThreads> forwarding_threads_;
   std::unique_ptr<ReplyThreads> reply_threads_;

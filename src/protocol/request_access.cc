@@ -64,6 +64,7 @@ std::optional<RequestAccess> get_request_access(const proto::SessionRequest& req
     case Request::kReportNoSpace:
     case Request::kReportClose:
     case Request::kCancelLockWait:
+    case Request::kAnswerLockQuery:
     case Request::kCancelChange:
     case Request::kEndCreateBatch:
     case Request::kListLosses:

@@ -31,6 +31,10 @@ class ClientLockTest : public ClientFixture {
       co_return true;
     }(&get_writer().get_client(), holder_handle));
   }
+  static void queue_close(SimulatedClient& client, FileHandle handle) {
+    client.get_kernel_cache().queued_closes.emplace_back(
+        [&client, handle] { client.get_client().close(handle); });
+  }
   PendingTask<Result<void>> start_waiter() {
     auto waiter = get_reader().start(set_lock(get_reader(), waiter_handle, Lock::EXCLUSIVE, true));
     get_world().advance_time(1s);
@@ -107,6 +111,31 @@ TEST_F(ClientLockTest, LateCloseDoesNotReleaseALockInProgress) {
   get_world().advance_time(1s);
   EXPECT_ERROR(get_reader().run(set_lock(get_reader(), waiter_handle, Lock::SHARED)),
                ErrorCode::kWouldBlock);
+}
+
+TEST_F(ClientLockTest, QueuedCloseOfTheHolderCausesNoRefusal) {
+  queue_close(get_writer(), holder_handle);
+  EXPECT_OK(get_reader().run(set_lock(get_reader(), waiter_handle, Lock::EXCLUSIVE)));
+}
+
+TEST_F(ClientLockTest, QueuedCloseOfTheHolderCausesNoReportedConflict) {
+  Lock lock;
+  lock.set_type(Lock::EXCLUSIVE);
+  lock.set_end(kUnboundedEnd);
+  Client& client = get_reader().get_client();
+  EXPECT_TRUE(get_reader().run(client.test_lock(waiter_handle, lock)).value());
+  queue_close(get_writer(), holder_handle);
+  EXPECT_FALSE(get_reader().run(client.test_lock(waiter_handle, lock)).value());
+  EXPECT_OK(get_writer().run(
+      set_lock(get_writer(), open_file(get_writer(), "/file", true), Lock::EXCLUSIVE)));
+}
+
+TEST_F(ClientLockTest, UnresponsiveHolderCausesARefusalAfterTheTimeout) {
+  get_writer().get_kernel_cache().invalidation_delay = 1h;
+  const auto request = get_reader().start(set_lock(get_reader(), waiter_handle, Lock::EXCLUSIVE));
+  get_world().advance_time(4s);
+  ASSERT_TRUE(request.is_complete());
+  EXPECT_ERROR(request.get_result(), ErrorCode::kWouldBlock);
 }
 
 TEST_F(ClientLockTest, InterruptedWaiterHoldsNothing) {

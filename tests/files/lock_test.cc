@@ -115,6 +115,29 @@ TEST_F(LockTableTest, CancelledWaiterIsNeverGranted) {
   EXPECT_TRUE(is_granted(third, make_lock(Lock::EXCLUSIVE)));
 }
 
+TEST_F(LockTableTest, OnlyTheAnswerOfARemainingHolderRefusesARequest) {
+  ASSERT_TRUE(is_granted(first, make_flock(Lock::SHARED)));
+  ASSERT_TRUE(is_granted(second, make_flock(Lock::SHARED)));
+  ASSERT_TRUE(is_granted(third, make_flock(Lock::SHARED)));
+  Request request = make_flock(Lock::EXCLUSIVE, 1);
+  request.mutable_lock()->set_queries_holder(true);
+  const uint64_t sequence = third.submit(request);
+  Request answer;
+  answer.mutable_answer_lock_query()->set_inode_id(file_id);
+  answer.mutable_answer_lock_query()->set_session_id(third.get_id());
+  answer.mutable_answer_lock_query()->set_wait_id(1);
+
+  second.submit(answer);
+  ASSERT_TRUE(is_granted(first, make_flock(Lock::NONE)));
+  first.submit(answer);
+  EXPECT_TRUE(third.is_waiting(sequence));
+  EXPECT_FALSE(shard.get_state().get_tables().locks.is_blocking_others(second.get_id()));
+  second.submit(answer);
+  EXPECT_EQ(third.get_status(sequence), static_cast<int>(ErrorCode::kWouldBlock));
+  // The refused owner has kept its shared lock.
+  EXPECT_FALSE(is_granted(second, make_flock(Lock::EXCLUSIVE)));
+}
+
 TEST_F(LockTableTest, TwoFlockConversionsDoNotDeadlock) {
   ASSERT_TRUE(is_granted(first, make_flock(Lock::SHARED)));
   ASSERT_TRUE(is_granted(second, make_flock(Lock::SHARED)));

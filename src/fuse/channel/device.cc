@@ -70,6 +70,18 @@ void acquire_directory_lock(int device, NodeId directory_id) {
   send_message(device, 0, FUSE_NOTIFY_INVAL_ENTRY, {body.data(), body.size()});
 }
 
+bool queue_marker(int device, NodeId node_id, uint64_t marker_id) {
+  fuse_notify_retrieve_out body{.notify_unique = marker_id, .nodeid = node_id};
+  return send_message(device, 0, FUSE_NOTIFY_RETRIEVE, {&body, sizeof(body)});
+}
+
+bool has_queued_request(int device) {
+  pollfd state{.fd = device, .events = POLLIN};
+  while (poll(&state, 1, /*timeout=*/0) < 0 && errno == EINTR) {
+  }
+  return (state.revents & POLLIN) != 0;
+}
+
 bool is_connected(int device) {
   pollfd state{.fd = device};
   while (poll(&state, 1, /*timeout=*/0) < 0 && errno == EINTR) {

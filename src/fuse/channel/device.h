@@ -50,6 +50,12 @@ bool raise_node_size(int device, NodeId node_id, uint64_t size);
 // Takes and releases the directory's lock.
 void acquire_directory_lock(int device, NodeId directory_id);
 
+// Appends a FUSE_NOTIFY_REPLY with the number `marker_id` to the kernel's queue. `node_id` must be
+// a regular file. Never blocks.
+bool queue_marker(int device, NodeId node_id, uint64_t marker_id);
+// True if the kernel's queue has a request that no process has read.
+bool has_queued_request(int device);
+
 // False once the connection has been aborted or the file system unmounted.
 bool is_connected(int device);
 

@@ -29,6 +29,7 @@ constexpr Duration kMaxSpareDuration = 2ms;
 struct RequestThreads::ThreadState {
   Buffer buffer = Buffer::allocate(kMaxMessageBytes);
   std::string_view message;
+  std::optional<RequestBarrier::ReadScope> read_scope;
   bool is_buffer_adopted = false;
   std::vector<Callback> deferred_replies;
   bool has_large_reply = false;
@@ -72,6 +73,7 @@ void RequestThreads::run_thread() {
   current_state = &state;
   while (receive_message(state)) {
     options_.process_message(state.message);
+    state.read_scope.reset();
     state.message = {};
     for (Callback& reply : state.deferred_replies) reply();
     state.deferred_replies.clear();
@@ -90,6 +92,7 @@ bool RequestThreads::receive_message(ThreadState& state) {
     if (leave_unless_last()) return false;
   }
   for (bool is_first_read = true; !is_stopping_; is_first_read = false) {
+    if (options_.barrier != nullptr) state.read_scope.emplace(*options_.barrier);
     const ssize_t size =
         read(options_.descriptor, state.buffer.get_mutable_data(), state.buffer.size());
     if (size > 0) {
@@ -100,6 +103,7 @@ bool RequestThreads::receive_message(ThreadState& state) {
       observe_backlog(state, /*was_queued=*/is_first_read);
       return true;
     }
+    state.read_scope.reset();
     if (size == 0 || (errno != EINTR && errno != EAGAIN && errno != ENOENT)) {
       options_.on_closed();
       break;

@@ -11,6 +11,7 @@
 #include "base/buffer.h"
 #include "base/mutex.h"
 #include "base/thread_pool.h"
+#include "fuse/channel/request_barrier.h"
 
 namespace capfs::fuse {
 
@@ -23,7 +24,8 @@ namespace capfs::fuse {
 class RequestThreads {
  public:
   struct Options {
-    int descriptor = -1;  // Non-blocking.
+    int descriptor = -1;                // Non-blocking.
+    RequestBarrier* barrier = nullptr;  // Optional.
     size_t max_thread_count = 1;
     // During a burst of requests, a thread polls for this long before it ends or sleeps.
     Duration poll_duration{0};

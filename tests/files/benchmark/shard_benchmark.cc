@@ -72,6 +72,7 @@ class BareSession final : private SessionListener {
     session_id = handle.session_id();
   }
   void handle_report(const proto::InodeReport&, TimePoint) override {}
+  void handle_lock_query(ShardId, const proto::LockQuery&) override {}
   void handle_attribute_query(uint64_t, const proto::AttributeQuery&) override {}
   std::vector<InodeId> find_progressing_revokes(ShardId) override { return {}; }
   uint64_t get_map_version() const override { return 0; }

@@ -24,12 +24,18 @@ class RecordingKernelCache final : public KernelCache {
     ++shard_invalidation_count;
     return sleep_for(loop_, invalidation_delay);
   }
+  Task<> wait_for_closes(InodeId /*inode_id*/) override {
+    co_await sleep_for(loop_, invalidation_delay);
+    for (Callback& close : std::exchange(queued_closes, {})) close();
+  }
   void invalidate_attributes(InodeId /*inode_id*/) override {}
   void set_lease_deadline(ShardId /*shard_id*/, TimePoint /*deadline*/) override {}
 
   Duration invalidation_delay = 100us;
   std::vector<std::pair<InodeId, CapabilityBits>> invalidations;
   size_t shard_invalidation_count = 0;
+  // The closes that have returned, and of which the client has not been told.
+  std::vector<Callback> queued_closes;
 
  private:
   EventLoop& loop_;

@@ -19,6 +19,8 @@ enum class CommandFeature : uint8_t {
   kShardInodeOffsets = 5,
   // A revoke states whether it is for a write.
   kWriteRevokeFlag = 6,
+  // A lock request with `queries_holder` waits only for the answer to a LockQuery.
+  kLockQueries = 6,
 };
 
 constexpr bool has_feature(uint32_t format_version, CommandFeature feature) {

@@ -75,7 +75,7 @@ bool has_reply(const Request& request) {
          !request.has_acknowledge_revoke() && !request.has_answer_attribute_query() &&
          !request.has_release() && !request.has_cancel_lock_wait() &&
          !request.has_report_no_space() && !request.has_report_close() &&
-         !request.has_cancel_change();
+         !request.has_answer_lock_query() && !request.has_cancel_change();
 }
 
 void CommandExecutor::execute_step(const proto::FileCommand::Step& step) {
@@ -110,7 +110,7 @@ void CommandExecutor::end_session(const proto::FileCommand::EndSession& end) {
     effects_.changed_session_ids.insert(end.session_id());
     return;
   }
-  send_lock_replies(tables_.locks.remove_session(end.session_id()));
+  send_lock_events(tables_.locks.remove_session(end.session_id()));
   abort_transactions(end.session_id());
   tables_.scopes.remove_session(end.session_id());
   tables_.sessions.remove(end.session_id());
@@ -151,11 +151,17 @@ Result<void> CommandExecutor::start_operation(const Session& session, const Requ
     return {};
   }
   if (request.has_lock()) {
-    send_lock_replies(tables_.locks.execute(session.id, request.sequence(), request.lock()));
+    proto::LockOperation lock = request.lock();
+    if (!has_feature(CommandFeature::kLockQueries)) lock.clear_queries_holder();
+    send_lock_events(tables_.locks.execute(session.id, request.sequence(), lock));
+    return {};
+  }
+  if (request.has_answer_lock_query()) {
+    send_lock_events(tables_.locks.answer_query(session.id, request.answer_lock_query()));
     return {};
   }
   if (request.has_cancel_lock_wait()) {
-    send_lock_replies(tables_.locks.cancel_wait(session.id, request.cancel_lock_wait()));
+    send_lock_events(tables_.locks.cancel_wait(session.id, request.cancel_lock_wait()));
     return {};
   }
   if (!has_reply(request)) {
@@ -461,9 +467,14 @@ void CommandExecutor::send_reply(SessionId session_id, uint64_t request_sequence
   arbiter_.send_event(session_id, std::move(event));
 }
 
-void CommandExecutor::send_lock_replies(const LockTable::Replies& replies) {
-  for (const auto& [session_id, reply] : replies) {
-    send_reply(session_id, reply.request_sequence(), reply);
+void CommandExecutor::send_lock_events(const LockTable::Events& events) {
+  for (const auto& [session_id, event] : events) {
+    // Other sessions must not bring an unresponsive holder to its limit. The requester cancels.
+    if (event.has_lock_query() && tables_.sessions.find(session_id)->events.get_retained_bytes() >=
+                                      limits_.max_retained_event_bytes / 2) {
+      continue;
+    }
+    arbiter_.send_event(session_id, event);
   }
 }
 

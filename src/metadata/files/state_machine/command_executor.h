@@ -115,7 +115,7 @@ class CommandExecutor {
   void abort_transactions(SessionId session_id);
 
   void send_reply(SessionId session_id, uint64_t request_sequence, proto::OperationReply reply);
-  void send_lock_replies(const LockTable::Replies& replies);
+  void send_lock_events(const LockTable::Events& events);
   void send_error(SessionId session_id, uint64_t request_sequence, const Error& error);
 
   NamespaceStore& store_;

@@ -46,6 +46,12 @@ const Record* find_conflict(const std::vector<Record>& held, const Record& reque
   return conflict == held.end() ? nullptr : &*conflict;
 }
 
+bool has_queried_conflict(const std::vector<Record>& held, const Record& request) {
+  return std::ranges::any_of(held, [&](const Record& other) {
+    return other.session_id() == request.queried_session_id() && is_conflicting(other, request);
+  });
+}
+
 // True if `request` would remove or downgrade a lock of its owner.
 bool weakens_lock(const std::vector<Record>& held, const Record& request) {
   const Lock& lock = request.lock();
@@ -61,6 +67,7 @@ Record make_record(SessionId session_id, uint64_t request_sequence, const Operat
   record.set_session_id(session_id);
   record.set_request_sequence(request_sequence);
   record.set_wait_id(operation.wait_id());
+  record.set_is_test(operation.is_test());
   // The copy has no unknown fields.
   const Lock& source = operation.lock();
   Lock& copy = *record.mutable_lock();
@@ -76,15 +83,16 @@ Record make_record(SessionId session_id, uint64_t request_sequence, const Operat
 Record make_held_record(Record record, uint64_t begin, uint64_t end) {
   record.clear_request_sequence();
   record.clear_wait_id();
+  record.clear_queried_session_id();
   record.mutable_lock()->set_begin(begin);
   record.mutable_lock()->set_end(end);
   return record;
 }
 
 proto::OperationReply& add_reply(const std::vector<Record>& held, const Record& request,
-                                 const Result<void>& result, LockTable::Replies& replies) {
+                                 const Result<void>& result, LockTable::Events& events) {
   proto::OperationReply& reply =
-      replies.emplace_back(request.session_id(), proto::OperationReply()).second;
+      *events.emplace_back(request.session_id(), proto::SessionEvent()).second.mutable_reply();
   reply.set_request_sequence(request.request_sequence());
   reply.set_inode_id(request.inode_id());
   reply.set_owner_has_locks(std::ranges::any_of(
@@ -94,6 +102,32 @@ proto::OperationReply& add_reply(const std::vector<Record>& held, const Record& 
     reply.set_error_message(result.error().message);
   }
   return reply;
+}
+
+void add_refusal(const std::vector<Record>& held, const Record& request,
+                 LockTable::Events& events) {
+  const Record& conflict = *find_conflict(held, request);
+  if (!request.is_test()) {
+    add_reply(held, request,
+              make_error(ErrorCode::kWouldBlock, "inode_id={} is locked by session_id={}",
+                         request.inode_id(), conflict.session_id()),
+              events);
+    return;
+  }
+  Lock& reported = *add_reply(held, request, {}, events).mutable_conflicting_lock();
+  reported = conflict.lock();
+  reported.clear_owner();
+  if (conflict.session_id() != request.session_id()) reported.clear_process_id();
+}
+
+void query_holder(const std::vector<Record>& held, Record& request, LockTable::Events& events) {
+  request.set_queried_session_id(find_conflict(held, request)->session_id());
+  proto::LockQuery& query =
+      *events.emplace_back(request.queried_session_id(), proto::SessionEvent())
+           .second.mutable_lock_query();
+  query.set_inode_id(request.inode_id());
+  query.set_session_id(request.session_id());
+  query.set_wait_id(request.wait_id());
 }
 
 }  // namespace
@@ -121,33 +155,28 @@ std::vector<Record> LockTable::extract_records(std::vector<Record>& records, Pre
   return extracted;
 }
 
-LockTable::Replies LockTable::execute(SessionId session_id, uint64_t request_sequence,
-                                      const Operation& operation) {
+LockTable::Events LockTable::execute(SessionId session_id, uint64_t request_sequence,
+                                     const Operation& operation) {
   const Record request = make_record(session_id, request_sequence, operation);
   FileLocks& file = files_[operation.inode_id()];
-  Replies replies;
+  Events events;
   const Result<void> validity = validate_lock(request.lock());
   const Record* conflict = validity ? find_conflict(file.held, request) : nullptr;
-  if (!validity || operation.is_test()) {
-    proto::OperationReply& reply = add_reply(file.held, request, validity, replies);
-    if (conflict != nullptr) {
-      Lock& reported = *reply.mutable_conflicting_lock();
-      reported = conflict->lock();
-      reported.clear_owner();
-      if (conflict->session_id() != session_id) reported.clear_process_id();
-    }
+  if (!validity || (operation.is_test() && conflict == nullptr)) {
+    add_reply(file.held, request, validity, events);
   } else if (conflict == nullptr) {
     const bool may_unblock = !file.waiting.empty() && weakens_lock(file.held, request);
     const Result<void> result = assign_range(file, request);
-    add_reply(file.held, request, result, replies);
-    if (may_unblock) grant_waiters(file, request.lock().begin(), request.lock().end(), replies);
-  } else if (operation.wait_id() == 0) {
-    add_reply(file.held, request,
-              make_error(ErrorCode::kWouldBlock, "inode_id={} is locked by session_id={}",
-                         operation.inode_id(), conflict->session_id()),
-              replies);
+    add_reply(file.held, request, result, events);
+    if (may_unblock) grant_waiters(file, request.lock().begin(), request.lock().end(), events);
+  } else if (operation.queries_holder() && operation.wait_id() != 0 &&
+             check_capacity(file, session_id, 1)) {
+    add_record(file.waiting, request);
+    query_holder(file.held, file.waiting.back(), events);
+  } else if (operation.wait_id() == 0 || operation.is_test() || operation.queries_holder()) {
+    add_refusal(file.held, request, events);
   } else if (const Result<void> capacity = check_capacity(file, session_id, 1); !capacity) {
-    add_reply(file.held, request, capacity, replies);
+    add_reply(file.held, request, capacity, events);
   } else {
     // Otherwise two holders of a shared flock() that both convert it would deadlock.
     const bool has_released =
@@ -155,10 +184,10 @@ LockTable::Replies LockTable::execute(SessionId session_id, uint64_t request_seq
                                         return has_same_owner(held, request);
                                       }).empty();
     add_record(file.waiting, request);
-    if (has_released) grant_waiters(file, 0, kUnboundedEnd, replies);
+    if (has_released) grant_waiters(file, 0, kUnboundedEnd, events);
   }
-  erase_if_unused(operation.inode_id());
-  return replies;
+  finish_change(operation.inode_id(), events);
+  return events;
 }
 
 Result<void> LockTable::assign_range(FileLocks& file, const Record& request) {
@@ -211,7 +240,7 @@ Result<void> LockTable::check_capacity(const FileLocks& file, SessionId session_
                     session_lock_count, kMaxSessionLocks, file_lock_count, kMaxFileLocks);
 }
 
-void LockTable::grant_waiters(FileLocks& file, uint64_t begin, uint64_t end, Replies& replies) {
+void LockTable::grant_waiters(FileLocks& file, uint64_t begin, uint64_t end, Events& events) {
   // Many waiters usually wait for one lock, so the last conflict is tested first.
   const Record* conflict = nullptr;
   for (size_t index = 0; index < file.waiting.size();) {
@@ -228,13 +257,13 @@ void LockTable::grant_waiters(FileLocks& file, uint64_t begin, uint64_t end, Rep
       continue;
     }
     const Record waiter = candidate;
-    const bool may_downgrade = weakens_lock(file.held, waiter);
+    const bool may_downgrade = !waiter.is_test() && weakens_lock(file.held, waiter);
     extract_records(file.waiting, [&](const Record& other) {
       return other.session_id() == waiter.session_id() &&
              other.request_sequence() == waiter.request_sequence();
     });
-    const Result<void> result = assign_range(file, waiter);
-    add_reply(file.held, waiter, result, replies);
+    const Result<void> result = waiter.is_test() ? Result<void>() : assign_range(file, waiter);
+    add_reply(file.held, waiter, result, events);
     // A downgrade may unblock an earlier waiter.
     if (!may_downgrade) continue;
     index = 0;
@@ -243,23 +272,40 @@ void LockTable::grant_waiters(FileLocks& file, uint64_t begin, uint64_t end, Rep
   }
 }
 
-LockTable::Replies LockTable::cancel_wait(SessionId session_id,
-                                          const proto::CancelLockWait& cancellation) {
+LockTable::Events LockTable::cancel_wait(SessionId session_id,
+                                         const proto::CancelLockWait& cancellation) {
   FileLocks& file = files_[cancellation.inode_id()];
-  Replies replies;
+  Events events;
   for (const Record& waiter : extract_records(file.waiting, [&](const Record& other) {
          return other.session_id() == session_id && other.wait_id() == cancellation.wait_id();
        })) {
+    if (waiter.queried_session_id() != 0) {
+      add_refusal(file.held, waiter, events);
+      continue;
+    }
     add_reply(file.held, waiter,
               make_error(ErrorCode::kInterrupted, "wait_id={} was cancelled", waiter.wait_id()),
-              replies);
+              events);
   }
-  erase_if_unused(cancellation.inode_id());
-  return replies;
+  finish_change(cancellation.inode_id(), events);
+  return events;
 }
 
-LockTable::Replies LockTable::remove_session(SessionId session_id) {
-  Replies replies;
+LockTable::Events LockTable::answer_query(SessionId session_id, const proto::LockQuery& query) {
+  FileLocks& file = files_[query.inode_id()];
+  Events events;
+  for (const Record& waiter : extract_records(file.waiting, [&](const Record& other) {
+         return other.queried_session_id() == session_id &&
+                other.session_id() == query.session_id() && other.wait_id() == query.wait_id();
+       })) {
+    add_refusal(file.held, waiter, events);
+  }
+  finish_change(query.inode_id(), events);
+  return events;
+}
+
+LockTable::Events LockTable::remove_session(SessionId session_id) {
+  Events events;
   const auto belongs_to_session = [&](const Record& record) {
     return record.session_id() == session_id;
   };
@@ -268,14 +314,19 @@ LockTable::Replies LockTable::remove_session(SessionId session_id) {
     FileLocks& file = files_.at(inode_id);
     extract_records(file.waiting, belongs_to_session);
     extract_records(file.held, belongs_to_session);
-    grant_waiters(file, 0, kUnboundedEnd, replies);
-    erase_if_unused(inode_id);
+    grant_waiters(file, 0, kUnboundedEnd, events);
+    finish_change(inode_id, events);
   }
-  return replies;
+  return events;
 }
 
-void LockTable::erase_if_unused(InodeId inode_id) {
-  const FileLocks& file = files_.at(inode_id);
+void LockTable::finish_change(InodeId inode_id, Events& events) {
+  FileLocks& file = files_.at(inode_id);
+  for (Record& waiter : file.waiting) {
+    if (waiter.queried_session_id() != 0 && !has_queried_conflict(file.held, waiter)) {
+      query_holder(file.held, waiter, events);
+    }
+  }
   if (file.held.empty() && file.waiting.empty()) files_.erase(inode_id);
 }
 
@@ -306,7 +357,8 @@ bool LockTable::is_blocking_others(SessionId session_id) const {
     std::ranges::copy_if(file.held, std::back_inserter(own_locks),
                          [&](const Record& held) { return held.session_id() == session_id; });
     return std::ranges::any_of(file.waiting, [&](const Record& request) {
-      return request.session_id() != session_id && find_conflict(own_locks, request) != nullptr;
+      return request.session_id() != session_id && request.queried_session_id() == 0 &&
+             find_conflict(own_locks, request) != nullptr;
     });
   });
 }

@@ -17,24 +17,25 @@ namespace capfs::files {
 //
 // Invariant: no two held locks conflict, each waiting request conflicts with a held lock, and the
 // locks of one owner are disjoint and merged. Waiters are examined in arrival order. As in Linux, a
-// new request may pass them.
+// new request may pass them. The queried session of a waiting request has a conflicting lock.
 class LockTable {
  public:
-  // The caller sends each reply, which has its `request_sequence`, to the session.
-  using Replies = std::vector<std::pair<SessionId, proto::OperationReply>>;
+  // Replies and queries. The caller sends each to its session.
+  using Events = std::vector<std::pair<SessionId, proto::SessionEvent>>;
 
   // Executes the untrusted `operation`. A request that waits is answered by a later call.
-  Replies execute(SessionId session_id, uint64_t request_sequence,
-                  const proto::LockOperation& operation);
-  Replies cancel_wait(SessionId session_id, const proto::CancelLockWait& cancellation);
-  Replies remove_session(SessionId session_id);
+  Events execute(SessionId session_id, uint64_t request_sequence,
+                 const proto::LockOperation& operation);
+  Events cancel_wait(SessionId session_id, const proto::CancelLockWait& cancellation);
+  Events answer_query(SessionId session_id, const proto::LockQuery& query);
+  Events remove_session(SessionId session_id);
 
   // The results of these two are valid until the next change.
   std::span<const proto::SavedLock> get_held_locks(InodeId inode_id) const;
   std::vector<const proto::SavedLock*> list_waiting_requests() const;
   // Returns the session of a lock that conflicts with a waiting request.
   SessionId find_blocking_session(const proto::SavedLock& request) const;
-  // True if another session waits for a lock of `session_id`.
+  // True if another session waits for a lock of `session_id`, and not only for a query's answer.
   bool is_blocking_others(SessionId session_id) const;
   // Includes waiting requests.
   bool has_records(SessionId session_id) const {
@@ -67,8 +68,10 @@ class LockTable {
   template <typename Predicate>
   std::vector<Record> extract_records(std::vector<Record>& records, Predicate matches);
   // Requires that no lock outside [begin, end) was removed or weakened since the last call.
-  void grant_waiters(FileLocks& file, uint64_t begin, uint64_t end, Replies& replies);
-  void erase_if_unused(InodeId inode_id);
+  void grant_waiters(FileLocks& file, uint64_t begin, uint64_t end, Events& events);
+  // Sends a query for each request whose queried session no longer conflicts, and erases an unused
+  // file.
+  void finish_change(InodeId inode_id, Events& events);
 
   std::map<InodeId, FileLocks> files_;
   std::map<SessionId, SessionUsage> usage_;
