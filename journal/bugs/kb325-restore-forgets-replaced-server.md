@@ -11,7 +11,9 @@
 
 **Cost.** While that server is down, a read of a chunk that no member has waits for it. No format changes.
 
-**Limits.** A member has one `replaced_server_index`, and a displaced silent member takes precedence. So a replaced server is still forgotten if every
-member of its copyset is silent and displaced.
+**The last case.** A member has one `replaced_server_index`, and a displaced silent member takes precedence. So a replaced server was still forgotten if every
+member of its copyset was silent and displaced. Such a restore is now refused, and the error names the data servers to start. If they are lost for good,
+the new cluster must not list them.
 
-**Tests.** `MemberSelectionTest.SilentReplacedServerIsRetained`, `MemberSelectionTest.AnsweringReplacedServerIsRetainedOnlyWithChunks`.
+**Tests.** `MemberSelectionTest.SilentReplacedServerIsRetained`, `MemberSelectionTest.AnsweringReplacedServerIsRetainedOnlyWithChunks`,
+`MemberSelectionTest.RestoreThatWouldDropAReplacedServerIsRefused`.

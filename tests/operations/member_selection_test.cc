@@ -25,7 +25,7 @@ proto::CopysetMember restore_sole_member(bool lists_move, bool has_source_answer
       {.server = {.name = "data-0"}, .has_answered = has_source_answered},
       {.server = {.name = "data-1"}, .has_answered = true, .copyset_bytes = {1}}};
   proto::RestoreClusterMapRequest request;
-  *request.mutable_map() = select_restored_members(saved_map, inventories);
+  *request.mutable_map() = select_restored_members(saved_map, inventories).value();
   return plan_restored_map(map, request).value().copysets(0).members(0);
 }
 
@@ -53,7 +53,7 @@ proto::CopysetMember select_member_during_repair(const DataServerInventory& repl
   const std::vector<DataServerInventory> inventories{
       replaced_inventory,
       {.server = {.name = "data-1"}, .has_answered = true, .copyset_bytes = {1}}};
-  return select_restored_members(saved_map, inventories).copysets(0).members(0);
+  return select_restored_members(saved_map, inventories).value().copysets(0).members(0);
 }
 
 TEST(MemberSelectionTest, SilentReplacedServerIsRetained) {
@@ -70,6 +70,26 @@ TEST(MemberSelectionTest, AnsweringReplacedServerIsRetainedOnlyWithChunks) {
     EXPECT_EQ(member.server_index(), 1);
     EXPECT_EQ(member.has_replaced_server_index(), byte_count != 0);
   }
+}
+
+TEST(MemberSelectionTest, RestoreThatWouldDropAReplacedServerIsRefused) {
+  proto::ClusterMap saved_map;
+  for (const char* name : {"data-0", "data-1", "data-2"}) saved_map.add_servers()->set_name(name);
+  proto::CopysetMember& successor = *saved_map.add_copysets()->add_members();
+  successor.set_server_index(1);
+  successor.set_replaced_server_index(0);
+  std::vector<DataServerInventory> inventories{
+      {.server = {.name = "data-0"}},
+      {.server = {.name = "data-1"}},
+      {.server = {.name = "data-2"}, .has_answered = true, .copyset_bytes = {1}}};
+  const Result<proto::ClusterMap> refusal = select_restored_members(saved_map, inventories);
+  ASSERT_FALSE(refusal.has_value());
+  EXPECT_NE(refusal.error().message.find("start data-0, data-1 "), std::string::npos);
+
+  inventories[1].has_answered = true;
+  const Result<proto::ClusterMap> map = select_restored_members(saved_map, inventories);
+  ASSERT_TRUE(map.has_value());
+  EXPECT_TRUE(map->copysets(0).members(0).has_replaced_server_index());
 }
 
 }  // namespace

@@ -249,7 +249,8 @@ class BackupRestorer {
     }
     co_await wait_for_all(administrator_.get_loop(), std::move(queries));
     proto::RestoreClusterMapRequest request;
-    *request.mutable_map() = select_restored_members(manifest_.map(), inventories);
+    CAPFS_CO_ASSIGN_OR_RETURN(*request.mutable_map(),
+                              select_restored_members(manifest_.map(), inventories));
     request.set_restore_time_ns(wall_time_ns_);
     request.set_shard_count(shard_count);
     CAPFS_CO_RETURN_IF_ERROR(co_await administrator_.call_shard<proto::RestoreClusterMapResponse>(

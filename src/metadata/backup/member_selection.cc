@@ -1,5 +1,7 @@
 #include "metadata/backup/member_selection.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <map>
 #include <tuple>
@@ -65,7 +67,8 @@ void retain_silent_sources(const proto::Copyset& listed_copyset, const ServerSet
 
 // A replaced server of `listed_copyset` may still have the only copy of a chunk, unless it has
 // reported none. It stays with its successor, or else with any member that has no replaced server.
-void retain_replaced_servers(const proto::Copyset& listed_copyset, const ServerSet& silent_servers,
+// Returns false if there is no such member.
+bool retain_replaced_servers(const proto::Copyset& listed_copyset, const ServerSet& silent_servers,
                              const BytesByServer& holders, proto::Copyset& copyset) {
   for (const proto::CopysetMember& listed_member : listed_copyset.members()) {
     const ServerIndex index = listed_member.replaced_server_index();
@@ -79,14 +82,26 @@ void retain_replaced_servers(const proto::Copyset& listed_copyset, const ServerS
       if (successor == nullptr || member.server_index() == listed_member.server_index())
         successor = &member;
     }
-    if (successor != nullptr) successor->set_replaced_server_index(index);
+    if (successor == nullptr) return false;
+    successor->set_replaced_server_index(index);
   }
+  return true;
+}
+
+tl::unexpected<Error> make_silent_servers_error(const proto::ClusterMap& map, CopysetId copyset_id,
+                                                const ServerSet& silent_servers) {
+  std::vector<std::string> names;
+  for (const ServerIndex index : silent_servers) names.push_back(map.servers(index).name());
+  return make_error(ErrorCode::kNotPermitted,
+                    "copyset_id={} was under repair, and too few of its data servers answer; "
+                    "start {} and repeat the restore",
+                    copyset_id, fmt::format("{}", fmt::join(names, ", ")));
 }
 
 }  // namespace
 
-proto::ClusterMap select_restored_members(const proto::ClusterMap& saved_map,
-                                          std::span<const DataServerInventory> inventories) {
+Result<proto::ClusterMap> select_restored_members(
+    const proto::ClusterMap& saved_map, std::span<const DataServerInventory> inventories) {
   proto::ClusterMap map = find_newest_map(saved_map, inventories);
   if (map.copysets().empty()) return map;
   std::vector<BytesByServer> holders(map.copysets_size());
@@ -111,7 +126,9 @@ proto::ClusterMap select_restored_members(const proto::ClusterMap& saved_map,
     const proto::Copyset& listed_copyset = map.copysets(copyset_id % listed_count);
     proto::Copyset copyset = select_members(map, listed_copyset, holders[copyset_id]);
     retain_silent_sources(listed_copyset, silent_servers, copyset);
-    retain_replaced_servers(listed_copyset, silent_servers, holders[copyset_id], copyset);
+    if (!retain_replaced_servers(listed_copyset, silent_servers, holders[copyset_id], copyset)) {
+      return make_silent_servers_error(map, copyset_id, silent_servers);
+    }
     *(copyset_id < listed_count ? map.mutable_copysets(copyset_id) : map.add_copysets()) =
         std::move(copyset);
   }

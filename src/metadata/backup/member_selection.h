@@ -20,7 +20,9 @@ struct DataServerInventory {
 // precedence among the servers that store chunks, and fill the remaining positions. A listed
 // server that did not answer and is not selected becomes a `replaced_server_index`. Requires a
 // valid `saved_map`. The result is only an input of plan_restored_map(). A pure function.
-proto::ClusterMap select_restored_members(const proto::ClusterMap& saved_map,
-                                          std::span<const DataServerInventory> inventories);
+// Fails with kNotPermitted if the result cannot list a server that may have the only copy of a
+// chunk.
+Result<proto::ClusterMap> select_restored_members(const proto::ClusterMap& saved_map,
+                                                  std::span<const DataServerInventory> inventories);
 
 }  // namespace capfs
