@@ -12,6 +12,6 @@ answered this client. The writer is then stuck, and is evicted two leases later.
 **Rejected.** Counting only finished chunks would evict every writer during an outage of the data servers, and a writer on a slow link.
 
 **Remains.** A path that passes pings but no large packets still counts as progress.
-A link of 10 KiB/s that queues pings behind an upload counts as isolation, and its healthy writer is evicted (KB313).
+A link of 10 KiB/s that queues pings behind an upload counted as isolation, until [KB313](kb313-saturated-uplink-evicts-writer.md) was fixed.
 
 **Tests.** `writer_without_data_servers_blocks_readers.py`, `BlockedUploadTest`.

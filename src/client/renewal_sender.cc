@@ -15,6 +15,7 @@ constexpr Duration kDefaultAnswerTimeout = 500ms;
 constexpr Duration kMinCallTimeout = kRenewalHoldDuration + 100ms;
 constexpr Duration kSearchDelayPerSession = 10ms;
 constexpr Duration kMaxSearchDelay = 1500ms;
+constexpr uint32_t kSecondConnectionIndex = 1;
 
 }  // namespace
 
@@ -154,6 +155,7 @@ void RenewalSender::send_round(Priority priority, bool is_leader_silent) {
     }
   }
   if (answered_round_number_ == last_round_number_ || announced_address) silence_start_time_ = now;
+  if (needs_second_connection()) calls_.spawn(send_lease_only_copy(request));
   // Each probe doubles the length of the silence.
   leader_probe_time_ = now + std::max(get_silence_timeout(), now - silence_start_time_);
   early_time_ = request_probe_time_ = TimePoint::max();
@@ -180,6 +182,29 @@ Task<> RenewalSender::call_replica(Address address, proto::RenewSessionRequest r
   } else if (round.number > answered_round_number_) {
     record_failure(address, round);
   }
+}
+
+// A renewal cannot overtake the bytes in a socket. But a slow leader must not cause a handshake
+// with each of its clients, so the delay alone does not suffice.
+bool RenewalSender::needs_second_connection() const {
+  const Duration delay = std::max(loop_.get_time() - silence_start_time_, round_trip_time_);
+  return last_response_ && delay >= lease_duration_ / 20 &&
+         endpoint_.is_transferring(leader_address_, lease_duration_);
+}
+
+Task<> RenewalSender::send_lease_only_copy(proto::RenewSessionRequest request) {
+  const Address address = leader_address_;
+  const TimePoint send_time = loop_.get_time();
+  request.set_is_lease_only(true);
+  request.clear_resent_requests();
+  call_count_.Increment();
+  const auto reply = co_await endpoint_.call<proto::RenewSessionResponse>(
+      address, std::move(request),
+      {.timeout = lease_duration_,
+       .priority = Priority::kHigh,
+       .connection_index = kSecondConnectionIndex});
+  // The original renewal reports any error.
+  if (is_running_ && reply) handlers_.handle_answer(address, send_time, reply->body);
 }
 
 std::optional<proto::LeaderTime> RenewalSender::estimate_leader_time() const {

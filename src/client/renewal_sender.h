@@ -13,7 +13,8 @@ namespace capfs {
 
 // Decides when one session renews, and finds the shard's leader. It sends regular renewals to the
 // leader, early ones on request, and probes when an answer is overdue. It asks the other replicas
-// only if the leader has failed or is silent. See journal/renewals.md.
+// only if the leader has failed or is silent. While the client's own traffic may delay renewals, it
+// also sends copies on a second connection. See journal/renewals.md.
 class RenewalSender {
  public:
   struct Handlers {
@@ -68,6 +69,8 @@ class RenewalSender {
   void send_round(Priority priority, bool is_leader_silent);
   Task<> call_replica(Address address, proto::RenewSessionRequest request, Priority priority,
                       Round round);
+  bool needs_second_connection() const;
+  Task<> send_lease_only_copy(proto::RenewSessionRequest request);
   void record_answer(const Address& address, Round round,
                      const Result<proto::RenewSessionResponse>& answer);
   void record_failure(const Address& address, Round round);

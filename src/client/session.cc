@@ -205,6 +205,7 @@ proto::RenewSessionRequest Session::make_renewal(bool is_for_new_leader) {
   for (const InodeId inode_id : listener_.find_progressing_revokes(shard_id_)) {
     request.add_progressing_inode_ids(inode_id);
   }
+  report_delayed_answers(request);
   request.set_has_sent_queries(std::exchange(has_sent_queries_, false));
   request.set_attachment_epoch(attachment_.get_epoch());
   request.set_oldest_map_version(
@@ -229,7 +230,7 @@ void Session::handle_renewal(const Address& leader_address, TimePoint send_time,
     if (!has_required_map()) listener_.request_cluster_map();
     connect_to_followers(response->session_count());
     // The streams do not need a lease, and an invalidation may be waiting for them.
-    update_streams(leader_address, send_time, *response);
+    if (!response->is_lease_only()) update_streams(leader_address, send_time, *response);
     lease_duration_ = Duration(response->lease_duration_ns());
     extend_lease(send_time - Duration(response->confirmation_age_ns()));
   } else {

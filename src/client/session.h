@@ -211,6 +211,8 @@ class Session {
   void refuse_if_cancelled(proto::SessionRequest& request) const;
   Task<> send_at(TimePoint send_time, bool is_paced);
   void send_requests();
+  // Keeps the session from counting as stuck while events or their answers are behind a transfer.
+  void report_delayed_answers(proto::RenewSessionRequest& renewal) const;
   void add_outstanding_requests(proto::RenewSessionRequest& renewal);
   proto::SessionRequests make_message() const;
   bool send_message(const proto::SessionRequests& message);

@@ -267,6 +267,18 @@ void Session::send_requests() {
   }
 }
 
+void Session::report_delayed_answers(proto::RenewSessionRequest& renewal) const {
+  if (!stream_address_ || !endpoint_.is_transferring(*stream_address_, lease_duration_)) return;
+  renewal.set_is_transferring(true);
+  for (const UnacceptedRequest& entry : unaccepted_requests_) {
+    if (entry.request.has_acknowledge_revoke()) {
+      renewal.add_progressing_inode_ids(entry.request.acknowledge_revoke().inode_id());
+    } else if (entry.request.has_answer_attribute_query()) {
+      renewal.add_progressing_inode_ids(entry.request.answer_attribute_query().inode_id());
+    }
+  }
+}
+
 void Session::add_outstanding_requests(proto::RenewSessionRequest& renewal) {
   std::vector<const proto::SessionRequest*> requests = unsequenced_lookups_.list_requests();
   for (UnacceptedRequest& entry : unaccepted_requests_) {

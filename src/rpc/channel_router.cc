@@ -55,6 +55,9 @@ class ChannelRouter::ChannelTransport final : public Transport {
   bool is_open(ConnectionId connection_id) override {
     return get_owner(connection_id).is_open(get_inner_id(connection_id));
   }
+  bool is_transferring(ConnectionId connection_id, Duration max_idle_time) override {
+    return get_owner(connection_id).is_transferring(get_inner_id(connection_id), max_idle_time);
+  }
   void set_receiving(ConnectionId connection_id, bool is_enabled) override {
     if (!is_incoming(connection_id)) {
       outgoing_.set_receiving(connection_id, is_enabled);

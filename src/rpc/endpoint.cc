@@ -24,6 +24,7 @@ constexpr Duration kBackoffFailureDelay = 1ms;
 constexpr Duration kProbeTimeout = 3s;
 // Before its first frame, a connection may be waiting for its handshake at a busy server.
 constexpr Duration kFirstProbeTimeout = 20s;
+constexpr Duration kMaxTimeoutExtension = 10min;
 constexpr Duration kMinReplyRetryDelay = 1ms;
 constexpr Duration kMaxReplyRetryDelay = 32ms;
 constexpr Duration kReplyStallTimeout = 60s;
@@ -129,10 +130,16 @@ Task<Result<Buffer>> RpcEndpoint::call_untyped(Address address,
   const absl::Cleanup unregister_call = [&] { connection->pending_calls.erase(call_id); };
   const uint64_t initial_frame_count = connection->received_frame_count;
   std::optional<Result<Frame>> reply = co_await promise.wait_for(options.timeout);
+  // A repeated call would add to the transfer that delays this one.
+  const TimePoint max_deadline = loop_.get_time() + kMaxTimeoutExtension;
+  while (!reply && options.priority == Priority::kNormal && loop_.get_time() < max_deadline &&
+         transport_.is_transferring(connection->id, std::min(options.timeout, kProbeTimeout))) {
+    reply = co_await promise.wait_for(options.timeout);
+  }
   if (!reply) {
     if (connection->received_frame_count == initial_frame_count && !connection->is_probing &&
         !connection->is_closed) {
-      background_tasks_.spawn(probe_connection(connection, address.channel));
+      background_tasks_.spawn(probe_connection(connection, address.channel, options.timeout));
     }
     co_return make_error(ErrorCode::kTimeout, "no reply to {} from {} within timeout={}ms",
                          request->GetTypeName(), address.format(), options.timeout / 1ms);
@@ -185,6 +192,15 @@ void RpcEndpoint::prepare_connection(const Address& address) {
   if (!connection) return;
   send_control_frame((*connection)->id, EnvelopeKind::kPing,
                      {.priority = Priority::kDeferred, .channel = address.channel});
+}
+
+bool RpcEndpoint::is_transferring(const Address& address, Duration max_idle_time) const {
+  const Address socket_address = address.get_socket_address();
+  return std::any_of(outgoing_connections_.lower_bound({socket_address, 0}),
+                     outgoing_connections_.upper_bound({socket_address, UINT32_MAX}),
+                     [&](const auto& entry) {
+                       return transport_.is_transferring(entry.second->id, max_idle_time);
+                     });
 }
 
 std::optional<Address> RpcEndpoint::find_sender_address(const RequestContext& context) const {
@@ -396,7 +412,10 @@ void RpcEndpoint::abort_connection(ConnectionId connection_id, const Error& erro
 }
 
 // A timeout alone does not show a dead connection, because a handler may block for long.
-Task<> RpcEndpoint::probe_connection(ConnectionPointer connection, ChannelId channel) {
+Task<> RpcEndpoint::probe_connection(ConnectionPointer connection, ChannelId channel,
+                                     Duration call_timeout) {
+  // A ping or its reply would wait behind the transfer, which a new connection would have to repeat.
+  if (transport_.is_transferring(connection->id, kProbeTimeout)) co_return;
   connection->is_probing = true;
   const uint64_t initial_frame_count = connection->received_frame_count;
   send_control_frame(connection->id, EnvelopeKind::kPing,
@@ -405,6 +424,7 @@ Task<> RpcEndpoint::probe_connection(ConnectionPointer connection, ChannelId cha
   co_await sleep_for(loop_, timeout);
   connection->is_probing = false;
   if (connection->is_closed || connection->received_frame_count != initial_frame_count) co_return;
+  if (transport_.is_transferring(connection->id, call_timeout + timeout)) co_return;
   abort_connection(connection->id,
                    {ErrorCode::kUnavailable,
                     fmt::format("no reply to a ping within timeout={}ms", timeout / 1ms)});

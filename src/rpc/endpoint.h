@@ -32,7 +32,9 @@ struct RequestContext {
 };
 
 struct CallOptions {
-  Duration timeout = 5s;  // Ignored by one-way messages.
+  // Ignored by one-way messages. That of a kNormal call restarts, for up to 10 minutes, if it
+  // expires during a transfer on its connection.
+  Duration timeout = 5s;
   Priority priority = Priority::kNormal;
   // Selects one of several parallel connections to the same host and port.
   uint32_t connection_index = 0;
@@ -52,9 +54,9 @@ struct RpcLimits {
 
 // Typed calls and one-way messages over a Transport. The protobuf type of a request selects its
 // handler. Connections are opened on demand and reopened with backoff after a failure, and one that
-// stays silent while calls time out is replaced. All channels of a port share a connection. Nothing
-// is retried, and a handler may see a request twice. Owned by one event loop. `transport` must
-// outlive the endpoint.
+// transfers nothing while calls time out is replaced. All channels of a port share a connection.
+// Nothing is retried, and a handler may see a request twice. Owned by one event loop. `transport`
+// must outlive the endpoint.
 class RpcEndpoint : private TransportHandler {
  public:
   RpcEndpoint(EventLoop& loop, Transport& transport, RpcLimits limits = {});
@@ -121,6 +123,9 @@ class RpcEndpoint : private TransportHandler {
   // the endpoint there lists this client.
   void prepare_connection(const Address& address);
 
+  // Transport::is_transferring() for any connection that this endpoint has opened to `address`.
+  bool is_transferring(const Address& address, Duration max_idle_time) const;
+
   // Returns the address that sent the message of `context`, if this endpoint opened the connection.
   std::optional<Address> find_sender_address(const RequestContext& context) const;
 
@@ -182,7 +187,7 @@ class RpcEndpoint : private TransportHandler {
   void abort_connection(ConnectionId connection_id, const Error& error);
   void close_channel(Connection& connection, ChannelId channel);
   void report_disconnect(Address address, ChannelId channel);
-  Task<> probe_connection(ConnectionPointer connection, ChannelId channel);
+  Task<> probe_connection(ConnectionPointer connection, ChannelId channel, Duration call_timeout);
   bool send_message(ConnectionId connection_id, ChannelId channel,
                     const google::protobuf::MessageLite& message, CallOptions options);
   void send_control_frame(ConnectionId connection_id, EnvelopeKind kind, const Envelope& envelope);

@@ -54,6 +54,16 @@ void limit_incast(int descriptor, const std::string& remote_host) {
              kCongestionControl.size());
 }
 
+void set_max_pacing_rate(int descriptor, std::optional<uint32_t> bytes_per_second) {
+  const int value = static_cast<int>(bytes_per_second.value_or(UINT32_MAX));
+  std::ignore = set_socket_option(descriptor, {SOL_SOCKET, SO_MAX_PACING_RATE, value});
+}
+
+void enable_reset_on_close(int descriptor) {
+  const linger option{.l_onoff = 1, .l_linger = 0};
+  setsockopt(descriptor, SOL_SOCKET, SO_LINGER, &option, sizeof(option));
+}
+
 void set_receive_threshold(int descriptor, int byte_count) {
   std::ignore = set_socket_option(descriptor, {SOL_SOCKET, SO_RCVLOWAT, byte_count});
 }

@@ -2,6 +2,7 @@
 
 // System calls on a connected, non-blocking TCP socket.
 
+#include <optional>
 #include <span>
 #include <string_view>
 
@@ -11,6 +12,10 @@
 namespace capfs {
 
 Result<void> configure_socket(int descriptor);
+// nullopt removes the limit. It also applies to the bytes that the socket has already taken.
+void set_max_pacing_rate(int descriptor, std::optional<uint32_t> bytes_per_second);
+// Makes close() discard the unsent bytes and reset the connection.
+void enable_reset_on_close(int descriptor);
 // For a connection that shares a client's link with many others: selects CUBIC, which backs off
 // after a loss, so that together they do not overflow that link. Has no effect if
 // `remote_host` is a loopback address. See journal/source-selection.md.

@@ -8,6 +8,7 @@
 
 #include "rpc/frame_codec.h"
 #include "rpc/network_threads.h"
+#include "rpc/queue_delay_limiter.h"
 #include "rpc/send_queue.h"
 #include "rpc/tcp_socket.h"
 #include "rpc/tls_handshake.h"
@@ -28,6 +29,8 @@ constexpr size_t kMaxBatchExcess = 16 * kKiB;
 constexpr size_t kInputBufferSize = kBatchSize + (64 * kKiB);
 
 constexpr size_t kMaxUnreportedFrameSize = 16 * kKiB;
+// More than the pings and renewals that can accumulate on a dead connection.
+constexpr size_t kMinTransferBytes = 4 * kKiB;
 
 // Charged for the state of a received frame's handler.
 constexpr size_t kHandlerOverheadBytes = 2 * kKiB;
@@ -68,7 +71,8 @@ class SocketConnection final : public TlsConnection,
         send_queue_(options_.max_normal_queue_bytes, options_.max_high_queue_bytes),
         socket_(network_.io_context),
         deferral_timer_(network_.io_context),
-        budget_timer_(network_.io_context) {}
+        budget_timer_(network_.io_context),
+        pacing_timer_(network_.io_context) {}
 
   void start_handshake(const Parameters& parameters, FileDescriptor accepted_socket) {
     post_step([this, tls_context = parameters.tls_context, own_role = parameters.own_role,
@@ -100,6 +104,17 @@ class SocketConnection final : public TlsConnection,
       post_step([this] { return write_batch(); });
     }
     return {};
+  }
+
+  bool is_transferring(Duration max_idle_time) override {
+    const std::lock_guard lock(output_mutex_);
+    if (is_closed_ || !is_established_) return false;
+    const TcpState state = get_tcp_state(socket_.native_handle());
+    max_idle_time += 2 * state.round_trip_time;
+    // A peer that does not read still acknowledges the probes of its closed window.
+    return (state.get_backlog_bytes() >= kMinTransferBytes && state.is_send_window_open &&
+            state.acknowledgment_age < max_idle_time) ||
+           (has_partial_frame_ && state.received_data_age < max_idle_time);
   }
 
   void set_receiving(bool is_enabled) override {
@@ -237,6 +252,7 @@ class SocketConnection final : public TlsConnection,
     session_->set_input(ciphertext);
     std::vector<Frame> frames;
     const Result<void> decode_result = decode_frames(frames);
+    has_partial_frame_ = decoder_.has_partial_frame();
     Result<void> send_result = send_output();
     if (!frames.empty()) observer_->report_frames(connection_id_, std::move(frames));
     if (const size_t size = decoder_.get_partial_frame_size();
@@ -295,6 +311,7 @@ class SocketConnection final : public TlsConnection,
     session_->set_output(&network_.output_buffer);
     // The connection's thread meets an error again, and reports it.
     unsent_output_.assign(output, send_bytes(socket_.native_handle(), output).value_or(0));
+    monitor_queue_delay(output.size());
     output.clear();
     if (!unsent_output_.empty()) post_step([this] { return resume_output(); });
     return is_queue_empty;
@@ -356,7 +373,29 @@ class SocketConnection final : public TlsConnection,
     if (is_within_frame && !std::exchange(is_corked_, true)) set_corked(descriptor, true);
     Result<size_t> sent_size = send_bytes(descriptor, ciphertext);
     if (!is_within_frame && std::exchange(is_corked_, false)) set_corked(descriptor, false);
+    monitor_queue_delay(ciphertext.size());
     return sent_size;
+  }
+
+  // Called after each write to the socket. Small writes cause no timer.
+  void monitor_queue_delay(size_t written_bytes) {
+    if (written_bytes < kMinTransferBytes || is_monitoring_delay_.exchange(true)) return;
+    post_step([this] { return schedule_delay_sample(); });
+  }
+
+  // Repeats until the socket has neither a backlog nor a rate limit.
+  Result<void> schedule_delay_sample() {
+    pacing_timer_.expires_after(QueueDelayLimiter::kSampleInterval);
+    pacing_timer_.async_wait(make_handler([this](error_code /*error*/) -> Result<void> {
+      const std::lock_guard lock(output_mutex_);
+      const TcpState state = get_tcp_state(socket_.native_handle());
+      if (delay_limiter_.record_sample(state)) {
+        set_max_pacing_rate(socket_.native_handle(), delay_limiter_.get_rate_limit());
+      }
+      is_monitoring_delay_ = state.get_backlog_bytes() > 0 || delay_limiter_.get_rate_limit();
+      return is_monitoring_delay_ ? schedule_delay_sample() : Result<void>();
+    }));
+    return {};
   }
 
   void wait_for_output_space() {
@@ -399,6 +438,11 @@ class SocketConnection final : public TlsConnection,
 
   void release_resources() {
     const std::lock_guard lock(output_mutex_);
+    // The kernel would otherwise send the rest of an abandoned transfer.
+    if (is_established_ &&
+        get_tcp_state(socket_.native_handle()).unsent_bytes >= kMinTransferBytes) {
+      enable_reset_on_close(socket_.native_handle());
+    }
     send_closing_alert();
     is_closed_ = true;
     send_queue_.close();
@@ -421,7 +465,10 @@ class SocketConnection final : public TlsConnection,
   std::shared_ptr<MemoryAccount> send_account_;
   SendQueue send_queue_;
   std::atomic<bool> is_closed_ = false;
+  std::atomic<bool> is_established_ = false;
   std::atomic<bool> is_receiving_ = true;
+  std::atomic<bool> has_partial_frame_ = false;
+  std::atomic<bool> is_monitoring_delay_ = false;
   std::atomic<size_t> undelivered_bytes_ = 0;
 
   // Only the network thread uses the members below. After the
@@ -430,6 +477,8 @@ class SocketConnection final : public TlsConnection,
   Socket socket_;
   asio::steady_timer deferral_timer_;
   asio::steady_timer budget_timer_;
+  asio::steady_timer pacing_timer_;
+  QueueDelayLimiter delay_limiter_;
   Duration budget_poll_interval_ = kMinBudgetPollInterval;
   std::weak_ptr<TlsHandshake> handshake_;
   std::unique_ptr<TlsSession> session_;               // Null until the handshake is complete.
@@ -439,7 +488,6 @@ class SocketConnection final : public TlsConnection,
   std::string unsent_output_;  // Not empty exactly while resume_output() is pending.
   int receive_threshold_ = 1;
   bool is_corked_ = false;
-  bool is_established_ = false;
   bool is_waiting_for_input_ = false;
   bool is_waiting_for_budget_ = false;
 };

@@ -55,6 +55,7 @@ class TlsConnection {
 
   // As in Transport.
   virtual Result<void> send(Frame frame, Priority priority) = 0;
+  virtual bool is_transferring(Duration max_idle_time) = 0;
   virtual void set_receiving(bool is_enabled) = 0;
   virtual void close() = 0;
 

@@ -361,6 +361,11 @@ class SocketTransport final : public TlsTransport {
     return table_->find_connection(connection_id) != nullptr;
   }
 
+  bool is_transferring(ConnectionId connection_id, Duration max_idle_time) override {
+    const auto connection = table_->find_connection(connection_id);
+    return connection && connection->is_transferring(max_idle_time);
+  }
+
   void set_receiving(ConnectionId connection_id, bool is_enabled) override {
     if (const auto connection = table_->find_connection(connection_id)) {
       connection->set_receiving(is_enabled);

@@ -85,6 +85,9 @@ class Transport {
   // for `priority` is full, and kInvalidArgument if the frame exceeds a size limit.
   virtual Result<void> send(ConnectionId connection_id, Frame frame, Priority priority) = 0;
   virtual bool is_open(ConnectionId connection_id) = 0;
+  // True if the connection is in the middle of a transfer of several packets, in either direction,
+  // that has advanced within `max_idle_time` plus two round trips. It delays the frames behind it.
+  virtual bool is_transferring(ConnectionId connection_id, Duration max_idle_time) = 0;
   // Stops or resumes reading from the connection, which makes the sender's queue fill. A bounded
   // number of frames that were already read may still be delivered.
   virtual void set_receiving(ConnectionId connection_id, bool is_enabled) = 0;

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "client/access_fixture.h"
 #include "protocol/cluster.pb.h"
 
@@ -157,19 +155,13 @@ TEST_F(SlowUploadTest, SaturatedLinksCauseNoEvictionWithoutARevoke) {
   EXPECT_TRUE(has_content(read_file(get_reader(), "/file"), data));
 }
 
-// Expected failure: KB313. A fix must remove EXPECT_NONFATAL_FAILURE.
-TEST_F(SlowUploadTest, SaturatedLinksCauseNoEvictionExpectedFailure) {
+TEST_F(SlowUploadTest, SaturatedLinksCauseNoEviction) {
   start_upload(10 * kKiB);
   const auto read = get_reader().start(get_reader().read_file("/file"));
   wait_and_remove_rate_limit();
   ASSERT_TRUE(read.is_complete());
-  const bool is_saved = sync_file(get_writer(), handle).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_saved), "is_saved");
-  if (is_saved) {
-    EXPECT_TRUE(has_content(read.get_result(), data));
-  } else {
-    EXPECT_ERROR(read.get_result(), ErrorCode::kLostWrite);
-  }
+  EXPECT_TRUE(has_content(read.get_result(), data));
+  EXPECT_OK(sync_file(get_writer(), handle));
 }
 
 // The writer's flush must fetch a segment for a compaction. The parameter is `data_server_count`.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Expected failure: KB313 (race)
+# Slow: the link is limited for 50 s
 """A writer whose link to the data servers is slow, but drops no packet, keeps its buffered writes.
 
 The link sends 10 kB/s and queues 1,000 packets. The path to the metadata servers is unlimited. Another worker reads the file.

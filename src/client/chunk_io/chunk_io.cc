@@ -6,7 +6,6 @@
 namespace capfs {
 namespace {
 
-constexpr Duration kMinReadHedgeDelay = 200ms;
 // Longer than a primary needs to continue without a failed member.
 constexpr Duration kMinWriteHedgeDelay = 750ms;
 constexpr Duration kSpaceQueryTimeout = 1s;

@@ -11,6 +11,8 @@ namespace capfs {
 // An attempt on a silent server is kept this long, in case the server was only slow.
 inline constexpr Duration kAttemptSilenceTimeout = 5s;
 
+inline constexpr Duration kMinReadHedgeDelay = 200ms;
+
 // What the reads, or the writes, of one ChunkIo share.
 struct OperationContext {
   OperationContext(EventLoop& event_loop, DataServerCaller& server_caller,
@@ -58,7 +60,8 @@ struct OperationContext {
 
 // The failover and hedging of one read or write. A new attempt starts at once if every pending one
 // is on a failed server, and within the hedge budget if they are merely slow. A pending attempt is
-// never abandoned for slowness, so a slow cluster makes progress.
+// never abandoned for slowness, so a slow cluster makes progress, and is not repeated while the
+// client's own link delays it.
 template <typename T>
 class ChunkOperation {
  public:
@@ -145,6 +148,12 @@ class ChunkOperation {
       if (!attempt.result && context_.caller.has_failed(attempt.server_index)) continue;
       is_hedge = true;
       if (context_.caller.is_silent(attempt.server_index)) context_.map_fetcher.request_refresh();
+    }
+    if (context_.loop.get_time() - last_attempt_time_ >= kMinReadHedgeDelay &&
+        std::ranges::any_of(pending, [&](const Attempt& attempt) {
+          return !attempt.result && context_.caller.is_sharing_link(attempt.server_index);
+        })) {
+      return {};
     }
     if (is_hedge && !context_.hedge_policy.admit_hedge(pending.back().start_time,
                                                        static_cast<int>(pending.size()) - 1)) {

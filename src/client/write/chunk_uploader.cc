@@ -17,6 +17,7 @@ constexpr Duration kMaxNoSpaceRetryDelay = 1s;
 constexpr Duration kStallTimeout = 1s;
 // Much longer than the root shard needs to find that the data servers themselves have failed.
 constexpr Duration kIsolationTimeout = 15s;
+constexpr Duration kMaxTransferPause = 3s;
 constexpr Duration kMaxMapAge = 3s;
 constexpr Duration kFetchProbeDelay = 3s;
 constexpr Duration kFetchIsolationTimeout = 25s;
@@ -75,7 +76,10 @@ bool ChunkUploader::is_isolated() const {
     if (!is_writable(copyset)) continue;
     has_writable_copyset = true;
     for (const proto::CopysetMember& member : copyset.members()) {
-      if (is_active(member) && !caller.is_silent(member.server_index())) return false;
+      if (is_active(member) && (!caller.is_silent(member.server_index()) ||
+                                caller.is_transferring(member.server_index(), kMaxTransferPause))) {
+        return false;
+      }
     }
   }
   return has_writable_copyset;

@@ -47,7 +47,8 @@ class ChunkUploader {
     proto::TransferClass transfer_class;
   };
 
-  // True if the root shard calls a copyset writable, but no member of any answers this client.
+  // True if the root shard calls a copyset writable, but no member of any answers this client
+  // or exchanges chunk bytes with it.
   bool is_isolated() const;
   void probe_data_servers();
   Task<> monitor_isolation();

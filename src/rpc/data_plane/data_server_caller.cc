@@ -63,6 +63,16 @@ bool DataServerCaller::has_failed(ServerIndex server_index) const {
           !map_->servers(server_index).is_up() || get_silence(server_index) > kMaxCongestionDelay);
 }
 
+bool DataServerCaller::is_sharing_link(ServerIndex server_index) const {
+  // The shorter time is over when a server that was cut off has become silent.
+  const Duration max_idle_time = has_failed(server_index) ? kMinPingTimeout : kPingCallTimeout;
+  if (!is_transferring(server_index, max_idle_time)) return false;
+  for (ServerIndex index = 0; index < servers_.size(); ++index) {
+    if (index != server_index && is_transferring(index, kPingCallTimeout)) return true;
+  }
+  return false;
+}
+
 void DataServerCaller::probe_server(ServerIndex server_index) {
   Server& server = servers_.at(server_index);
   const TimePoint now = loop_.get_time();
@@ -137,7 +147,8 @@ Result<void> DataServerCaller::check_waiting_call(ServerIndex server_index, Time
   }
   // An old silence counts only once a ping of this call has gone unanswered too.
   if (get_silence(server_index) < silence_timeout ||
-      now - start_time < get_ping_timeout(servers_.at(server_index))) {
+      now - start_time < get_ping_timeout(servers_.at(server_index)) ||
+      is_sharing_link(server_index)) {
     return {};
   }
   return make_error(ErrorCode::kUnavailable, "server={} has been silent for {}ms",

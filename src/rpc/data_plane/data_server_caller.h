@@ -64,11 +64,19 @@ class DataServerCaller {
   // True if the server's pending calls should be repeated elsewhere. That follows from its silence,
   // except after recent congestion: then the map must confirm it, or the silence must be long.
   bool has_failed(ServerIndex server_index) const;
+  // True if a chunk is on its way to or from the server, which may delay every reply.
+  bool is_transferring(ServerIndex server_index, Duration max_idle_time) const {
+    return endpoint_.is_transferring(get_address(server_index), max_idle_time);
+  }
+  // True if transfers with the server and with another one are advancing. If they are slow, the
+  // cause is probably the caller's own link, on which a second attempt would only add load.
+  bool is_sharing_link(ServerIndex server_index) const;
   // Pings the server, and reports it if it is silent; both are rate-limited. A caller that avoids a
   // silent server must call this, so that the server's return is noticed.
   void probe_server(ServerIndex server_index);
   // For an operation that has waited for the server since `start_time`: probes the server if
-  // necessary, and fails with kUnavailable once it has been silent for `silence_timeout`.
+  // necessary, and fails with kUnavailable once it has been silent for `silence_timeout`, unless
+  // is_sharing_link().
   Result<void> check_waiting_call(ServerIndex server_index, TimePoint start_time,
                                   Duration silence_timeout);
   // Asks the root shard's leader to test the server. Rate-limited.

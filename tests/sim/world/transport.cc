@@ -11,6 +11,7 @@ namespace {
 // The bytes that may be in flight or unread on one connection.
 constexpr uint64_t kWindowBytes = 4 * kMiB;
 constexpr uint64_t kFrameOverheadBytes = 64;
+constexpr uint64_t kMinTransferBytes = 4 * kKiB;
 // With segmentation offload.
 constexpr uint64_t kMaxPacketBytes = 64 * kKiB;
 constexpr Duration kConnectRetryInterval = 250ms;
@@ -90,6 +91,8 @@ struct SimulatedTransport::Socket {
   uint64_t batch_bytes = 0;
   bool has_deferred_frame = false;
   Duration busy_until{};
+  // When the last frame of at least kMinTransferBytes has passed this host's interface.
+  Duration transfer_end_time{};
   // Of the last in-order frame towards this socket.
   Duration last_arrival_time{};
 };
@@ -287,6 +290,7 @@ void SimulatedTransport::transmit_frame(const SocketPointer& socket, Frame frame
         std::max(interface->send_end_time, get_time()) + interface->get_transfer_time(wire_size);
     socket->busy_until = std::max(socket->busy_until, interface->send_end_time);
   }
+  if (wire_size >= kMinTransferBytes) socket->transfer_end_time = socket->busy_until;
   Duration departure_time = socket->busy_until;
   if (HostProcessor* processor = network_.find_processor(host_)) {
     departure_time =
@@ -339,6 +343,7 @@ void SimulatedTransport::schedule_arrival(const SocketPointer& socket, Duration 
     if (HostInterface* interface = transport.network_.find_interface(transport.host_, wire_size)) {
       delivery_time = interface->receive_end_time =
           std::max(now, interface->receive_end_time + interface->get_transfer_time(wire_size));
+      socket->transfer_end_time = std::max(socket->transfer_end_time, *delivery_time);
     }
     if (HostProcessor* processor = transport.network_.find_processor(transport.host_)) {
       delivery_time = std::max(delivery_time.value_or(now),
@@ -393,6 +398,16 @@ void SimulatedTransport::schedule_failure(const SocketPointer& socket, Duration 
         socket->connection_id,
         {ErrorCode::kUnavailable, fmt::format("{}: host={}", reason, socket->remote_host)});
   });
+}
+
+// A transfer on an open link never pauses.
+bool SimulatedTransport::is_transferring(ConnectionId connection_id, Duration /*max_idle_time*/) {
+  const auto entry = sockets_.find(connection_id);
+  if (entry == sockets_.end()) return false;
+  const Socket& socket = *entry->second;
+  const SocketPointer peer = socket.get_open_peer();
+  return peer && !socket.outbound_link->is_blocked && !socket.inbound_link->is_blocked &&
+         std::max(socket.transfer_end_time, peer->transfer_end_time) > get_time();
 }
 
 void SimulatedTransport::set_receiving(ConnectionId connection_id, bool is_enabled) {

@@ -16,6 +16,7 @@ class SimulatedTransport final : public Transport {
   ConnectionId connect(const Address& address) override;
   Result<void> send(ConnectionId connection_id, Frame frame, Priority priority) override;
   bool is_open(ConnectionId connection_id) override { return sockets_.contains(connection_id); }
+  bool is_transferring(ConnectionId connection_id, Duration max_idle_time) override;
   void set_receiving(ConnectionId connection_id, bool is_enabled) override;
   void close(ConnectionId connection_id) override;
   bool has_handshake_backlog() override;

@@ -181,7 +181,10 @@ Result<void> LeaseTracker::renew_lease(const proto::RenewSessionRequest& request
   for (const auto& [sequence, inode_id] : outstanding_events) {
     const auto entry = old_times.find(sequence);
     Duration progress_time = entry == old_times.end() ? lease.start : entry->second;
-    if (progressing_ids.contains(inode_id)) progress_time = now;
+    if (progressing_ids.contains(inode_id) ||
+        (request.is_transferring() && sequence > request.received_event_sequence())) {
+      progress_time = now;
+    }
     if (now - progress_time >= lease_duration_) stuck_inode_id = inode_id;
     lease.progress_times.emplace(sequence, progress_time);
   }

@@ -283,8 +283,13 @@ Task<Result<proto::RenewSessionResponse>> SessionLeader::renew_session(
       make_error(ErrorCode::kBusy, "session_id={} was opened during its renewal", session_id);
   // The lease is extended at the receipt, so that a slow confirmation does not shorten it.
   if (const Result<const Session*> session = authenticate(context.peer, request.session())) {
-    CAPFS_CO_RETURN_IF_ERROR(term_->quota.assign_session(session_id, context.connection_id));
-    auto resent_requests = term_->events.attach(**session, context.connection_id, request);
+    std::optional<proto::SessionRequests> resent_requests;
+    if (!request.is_lease_only()) {
+      CAPFS_CO_RETURN_IF_ERROR(term_->quota.assign_session(session_id, context.connection_id));
+      resent_requests = term_->events.attach(**session, context.connection_id, request);
+    } else if (!find_connection(session_id)) {
+      co_return make_error(ErrorCode::kBusy, "session_id={} has no attachment", session_id);
+    }
     if (request.has_sent_queries()) term_->credits.record_demand(session_id, /*has_backlog=*/false);
     renewal =
         term_->leases.renew_lease(request, term_->proposals.list_unanswered_events(session_id));
@@ -303,6 +308,8 @@ Task<Result<proto::RenewSessionResponse>> SessionLeader::renew_session(
   CAPFS_CO_RETURN_IF_ERROR(renewal);
   update_credits();
   proto::RenewSessionResponse response = make_renewal_response(*session);
+  response.set_is_lease_only(request.is_lease_only());
+  if (!request.is_lease_only()) term_->events.describe_attachment(session_id, response);
   response.set_confirmation_age_ns(confirmation_age.value_or(0s).count());
   co_return response;
 }
@@ -356,7 +363,6 @@ proto::RenewSessionResponse SessionLeader::make_renewal_response(const Session& 
   response.set_has_queued_requests(term_->proposals.has_queued_requests(session.id));
   *response.mutable_credits() = term_->credits.get_credits(session.id, session_count);
   *response.mutable_reply_time() = term_->leases.get_leader_time();
-  term_->events.describe_attachment(session.id, response);
   return response;
 }
 
