@@ -27,6 +27,10 @@ and added servers for the repair. They now get their own copysets at once in tha
 commits its uploaded segments if a repair waits for them. `added_servers_give_no_space_after_power_loss.py` shows it. A segment that needs a compaction
 or another upload still holds the repair up.
 
-**Limit.** A shard's leader keeps the required version in memory. After an election, a client that has lost all its sessions and cannot
-reach the root shard could still write to two replaced members that are cut off from it too, for the 30 minutes of KB156. They send the
-chunk to the members when they return. This was read, not run.
+**The required version after an election.** A shard's leader first kept it in memory. A client that had lost all its sessions and could not
+reach the root shard could then write to two replaced members that were cut off from it too. The version is now a step of the log, and
+`RequireClusterMap` is answered only once it is applied. That costs one entry for each shard and map version that a repair asks for.
+`RequiredMapTest` covers the election, and detects `forget-required-map.patch`.
+
+Refusing a commit of chunks from an older map was considered, and not built. Such commits are legal until the shard has answered that no session
+has any. After that none can arrive: a session gets its first grant after a renewal, which names the version, and cannot commit another session's chunks.

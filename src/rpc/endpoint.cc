@@ -414,7 +414,8 @@ void RpcEndpoint::abort_connection(ConnectionId connection_id, const Error& erro
 // A timeout alone does not show a dead connection, because a handler may block for long.
 Task<> RpcEndpoint::probe_connection(ConnectionPointer connection, ChannelId channel,
                                      Duration call_timeout) {
-  // A ping or its reply would wait behind the transfer, which a new connection would have to repeat.
+  // A ping or its reply would wait behind the transfer, which a new connection would have to
+  // repeat.
   if (transport_.is_transferring(connection->id, kProbeTimeout)) co_return;
   connection->is_probing = true;
   const uint64_t initial_frame_count = connection->received_frame_count;

@@ -60,6 +60,9 @@ std::string format_step(const proto::FileCommand::Step& step) {
                        step.end_session().is_eviction());
   }
   if (step.has_erase_segments()) return "erase detached segments";
+  if (step.has_required_map_version()) {
+    return fmt::format("require map_version={}", step.required_map_version());
+  }
   if (!step.has_request()) {
     return fmt::format("transaction step_field={} ticket={}", static_cast<int>(step.step_case()),
                        step.freeze_lock().ticket() + step.release_lock().ticket() +

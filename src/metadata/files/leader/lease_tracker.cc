@@ -156,8 +156,7 @@ bool LeaseTracker::is_leader_unreachable() const {
   return unreachable_count > 0 && 2 * unreachable_count >= leases_.size() + opening_count;
 }
 
-bool LeaseTracker::require_map_version(uint64_t map_version) {
-  required_map_version_ = std::max(required_map_version_, map_version);
+bool LeaseTracker::has_older_chunks(uint64_t map_version) const {
   return std::ranges::any_of(
       leases_, [&](const auto& entry) { return entry.second.oldest_map_version < map_version; });
 }

@@ -56,9 +56,7 @@ class LeaseTracker {
   bool is_leader_unreachable() const;
 
   // Returns true if a session may commit a chunk that it sends under a map below `map_version`.
-  bool require_map_version(uint64_t map_version);
-  // The highest such version of this term, which renewals pass on to the clients.
-  uint64_t get_required_map_version() const { return required_map_version_; }
+  bool has_older_chunks(uint64_t map_version) const;
 
   // The next six require a known session.
 
@@ -138,7 +136,6 @@ class LeaseTracker {
   Duration running_time_{};
   Duration elapsed_time_{};
   bool are_renewals_late_ = false;
-  uint64_t required_map_version_ = 0;
   // A renewal that was sent at or after this time has arrived.
   TimePoint input_watermark_ = term_start_time_;
   absl::flat_hash_map<SessionId, Lease> leases_;

@@ -163,7 +163,7 @@ void SessionLeader::handle_effects(const CommandEffects& effects, Duration apply
     term_->proposals.add_transaction_step(step);
   }
   if (term_->proposals.can_build_batch()) proposals_queued_.notify_all();
-  if (effects.has_open_or_end) sessions_changed_.notify_all();
+  if (effects.has_open_or_end || effects.has_new_map_requirement) sessions_changed_.notify_all();
 }
 
 void SessionLeader::track_session(const Session& session) {
@@ -318,8 +318,18 @@ Task<Result<proto::RequireClusterMapResponse>> SessionLeader::require_cluster_ma
     RequestContext /*context*/, proto::RequireClusterMapRequest request) {
   CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
   CAPFS_CO_RETURN_IF_ERROR(check_leading());
+  // The answer also covers the sessions that later leaders open.
+  const auto is_logged = [&] {
+    return state_.get_tables().totals.required_map_version() >= request.map_version();
+  };
+  if (!is_logged()) {
+    proto::FileCommand::Step step;
+    step.set_required_map_version(request.map_version());
+    CAPFS_CO_RETURN_IF_ERROR(queue_step(step));
+    CAPFS_CO_RETURN_IF_ERROR(co_await wait_for_sessions(is_logged));
+  }
   proto::RequireClusterMapResponse response;
-  response.set_has_older_chunks(term_->leases.require_map_version(request.map_version()));
+  response.set_has_older_chunks(term_->leases.has_older_chunks(request.map_version()));
   co_return response;
 }
 
@@ -354,7 +364,7 @@ proto::RenewSessionResponse SessionLeader::make_renewal_response(const Session& 
   const size_t session_count = sessions_.get_sessions().size();
   proto::RenewSessionResponse response;
   response.set_session_count(session_count);
-  response.set_required_map_version(term_->leases.get_required_map_version());
+  response.set_required_map_version(state_.get_tables().totals.required_map_version());
   response.set_topology_version(context_.get_config().topology_version);
   response.set_lease_duration_ns(
       std::min(lease_duration_, get_max_lease_duration(session)).count());

@@ -21,6 +21,8 @@ enum class CommandFeature : uint8_t {
   kWriteRevokeFlag = 6,
   // A lock request with `queries_holder` waits only for the answer to a LockQuery.
   kLockQueries = 6,
+  // A step raises the version of the cluster map that clients need before they send chunks.
+  kRequiredMapVersion = 6,
 };
 
 constexpr bool has_feature(uint32_t format_version, CommandFeature feature) {

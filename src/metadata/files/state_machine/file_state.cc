@@ -78,6 +78,11 @@ Result<void> FileState::apply(std::string_view command_bytes, int64_t wall_time_
       namespace_.erase_detached_segments(WorkBudget(step.erase_segments().work_limit()));
       effects.has_segment_erasure = true;
     }
+    if (has_feature(command.format_version(), CommandFeature::kRequiredMapVersion) &&
+        step.required_map_version() > tables_.totals.required_map_version()) {
+      tables_.totals.set_required_map_version(step.required_map_version());
+      effects.has_new_map_requirement = true;
+    }
     if (!tables_.totals.administration().is_restoring()) executor.execute_step(step);
   }
   effects.remaining_work = budget.get_remaining_work();

@@ -55,6 +55,7 @@ struct CommandEffects {
   bool has_open_or_end = false;
   bool has_transaction_change = false;
   bool has_segment_erasure = false;
+  bool has_new_map_requirement = false;
   // For UnloggedHolders: the files for which a request needs a LogHolders step, those whose step
   // was applied, and the pins that were released under a scope.
   std::vector<InodeId> unlogged_inode_ids;
