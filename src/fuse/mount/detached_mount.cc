@@ -8,6 +8,7 @@
 #include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
+#include <unistd.h>
 
 #include <fstream>
 #include <map>
@@ -38,7 +39,7 @@ Result<DetachedMount> create_connected_mount(const char* type, const char* name,
                                              bool is_read_only) {
   DetachedMount mount{.device = FileDescriptor(open("/dev/fuse", O_RDWR | O_CLOEXEC))};
   CAPFS_RETURN_IF_ERROR(check_system_call(mount.device.get(), "open", "/dev/fuse"));
-  const std::map<std::string, std::string> options{
+  std::map<std::string, std::string> options{
       {"source", name},
       {"subtype", name},
       {"fd", std::to_string(mount.device.get())},
@@ -49,6 +50,9 @@ Result<DetachedMount> create_connected_mount(const char* type, const char* name,
       {"allow_other", ""},
       {is_read_only ? "ro" : "rw", ""},
   };
+  // With smaller blocks, the kernel zeroes the part of a page that is past its old i_size, and a
+  // READ for the other part does not show that.
+  if (std::string_view(type) == "fuseblk") options["blksize"] = std::to_string(getpagesize());
   const unsigned attributes = MOUNT_ATTR_NOSUID | MOUNT_ATTR_NODEV | MOUNT_ATTR_NOATIME |
                               (is_read_only ? MOUNT_ATTR_RDONLY : 0);
   CAPFS_ASSIGN_OR_RETURN(mount.root, create_mount(type, options, attributes));
