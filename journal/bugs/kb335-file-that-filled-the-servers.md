@@ -26,3 +26,4 @@ A writer that has suspended all its bits cannot read the file until its flush en
 **Limits.** A truncation of a file with a set-ID bit still fails with `ENOSPC`, because the caller could not clear the bit. The effects on `usage`, on `expire` and on the retry rate have no test of their own.
 
 **Tests.** `other_mount_cannot_remove_file_that_filled_servers.py`, `other_mount_cannot_truncate_file_that_filled_servers.py`, `FullServersTest.*OtherClient*`, `ShardedFullServersTest`.
+Only 2 of 1,800 ordinary simulator seeds served a truncation, so seeds above 800,000 keep the servers full for 20 s. Of those, 2,700 passed, a fifth served one, and 4 of 25 detect `keep-truncated-writes`. There is no Spin model.

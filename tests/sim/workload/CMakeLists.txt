@@ -33,6 +33,7 @@ set_tests_properties(Simulation.UnbatchedCreates PROPERTIES TIMEOUT 900 LABELS s
 add_test(NAME Simulation.ProtectedFiles COMMAND capfs_simulate --seeds 900001..900025)
 add_test(NAME Simulation.ShardedProtectedFiles
          COMMAND capfs_simulate --shards 2 --seeds 1900001..1900025)
-set_tests_properties(Simulation.ProtectedFiles Simulation.ShardedProtectedFiles PROPERTIES
-                     TIMEOUT 900 LABELS simulation)
+add_test(NAME Simulation.LongLackOfSpace COMMAND capfs_simulate --seeds 800001..800025)
+set_tests_properties(Simulation.ProtectedFiles Simulation.ShardedProtectedFiles
+                     Simulation.LongLackOfSpace PROPERTIES TIMEOUT 900 LABELS simulation)
 add_subdirectory(tests)

@@ -168,6 +168,10 @@ void AuthorityObserver::apply_step(const proto::FileCommand::Step& step, int64_t
         request.acquire().mixed_write().data();
   }
 
+  if (request.commit().serves_truncation())
+    recorder_.count_probe("commits that serve a truncation");
+  if (request.report_no_space().has_suspended_all_bits())
+    recorder_.count_probe("revokes widened for lack of space");
   if (!step.log_holders().session_ids().empty()) recorder_.count_probe("unlogged holders logged");
   if (step.has_decide() &&
       state_.get_tables().transactions.find_transaction(step.decide().ticket()) != nullptr) {

@@ -90,6 +90,11 @@ void FaultInjector::add_full_data_servers() {
                 {"full disks", &FaultInjector::fill_data_disks, false});
 }
 
+void FaultInjector::add_long_lack_of_space() {
+  kinds_.insert(kinds_.end(), kinds_.size(),
+                {"full disks", &FaultInjector::fill_data_disks, false, 20s});
+}
+
 void FaultInjector::inject_fault() {
   const FaultKind& kind = kinds_[random_.generate_below(kinds_.size())];
   Host& host = select_host();
@@ -99,6 +104,7 @@ void FaultInjector::inject_fault() {
 
   const Duration lease = cluster_.get_config().lease_duration;
   const Duration duration =
+      kind.min_duration +
       random_.generate_duration({1ms, select_one<Duration>(random_, {100ms, lease, 2 * lease})});
   spdlog::info("fault_id={} begins: {} at host={} for duration_ms={}", fault_count_ + 1, kind.name,
                host.simulated->get_name(), duration / 1ms);

@@ -19,6 +19,8 @@ class FaultInjector {
   void inject_fault();
   // Adds full data servers to the kinds of faults, as about a quarter of all.
   void add_full_data_servers();
+  // The same for long enough that the writers send several NoSpaceReports.
+  void add_long_lack_of_space();
   size_t get_fault_count() const { return fault_count_; }
   void end_all_faults();
   // Restarts the processes that have exited by themselves.
@@ -45,6 +47,7 @@ class FaultInjector {
     Injection inject;
     // It excludes the other such faults of the host.
     bool is_exclusive;
+    Duration min_duration{};
   };
 
   Callback degrade_network(Host& host);

@@ -71,7 +71,12 @@ class Simulation {
       workload_.add_temporary_files();
       faults_.add_full_data_servers();
     }
-    if (seed % 1'000'000 > 900'000) workload_.add_protected_files();
+    if (seed % 1'000'000 > 900'000) {
+      workload_.add_protected_files();
+    } else if (seed % 1'000'000 > 800'000) {
+      workload_.add_changes_that_free_space();
+      faults_.add_long_lack_of_space();
+    }
     recorder_.set_world(world_);
     spdlog::set_formatter(std::make_unique<SimulatedTimeFormatter>(world_));
   }

@@ -86,6 +86,12 @@ void Workload::add_temporary_files() {
   actions_.insert(actions_.end(), actions_.size() / 16, &Workload::write_temporary_file);
 }
 
+void Workload::add_changes_that_free_space() {
+  const size_t weight = actions_.size() / 4;
+  actions_.insert(actions_.end(), 2 * weight, &Workload::truncate_file);
+  actions_.insert(actions_.end(), weight, &Workload::remove_entry);
+}
+
 Task<> Workload::run_application(SystemCalls* calls) {
   Application application{.calls = *calls};
   while (!is_stopping_) {

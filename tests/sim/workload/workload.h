@@ -20,6 +20,8 @@ class Workload {
   void add_temporary_files();
   // Adds running programs, and the files of a write-once directory.
   void add_protected_files();
+  // Adds truncations and removals, which must not wait for full data servers.
+  void add_changes_that_free_space();
   void stop_applications() { is_stopping_ = true; }
 
  private:
