@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB12 (race)
 """A debugger attaches to a job during a contended append on a descriptor that another process shares.
 
 Correct: after each successful append, the position is the end of the file. WITHOUT_TRIGGER=1 omits the debugger.

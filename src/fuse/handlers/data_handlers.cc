@@ -218,7 +218,9 @@ HandlerTask DataHandlers::write_exclusively(Request* request, NodePointer node, 
   CAPFS_CO_RETURN_IF_ERROR(co_await context_.sizes.prepare_growth(node, end_offset));
   CAPFS_CO_ASSIGN_OR_RETURN(
       const PlacedWrite placed,
-      co_await place_write(&context_, node, call.thread_id, std::move(write), transfer));
+      co_await place_write(&context_, node, call.thread_id, std::move(write), transfer,
+                           std::bind_front(&DataHandlers::schedule_position_update, this, node,
+                                           handle, call.thread_id, /*needs_suspension=*/true)));
   context_.invalidator.invalidate_attributes(node->inode_id);
   // In the mixed state, a write that the shard has not executed is saved before it returns too.
   if (should_sync || (context_.client.is_mixed(node->inode_id) &&
@@ -242,10 +244,8 @@ HandlerTask DataHandlers::write_exclusively(Request* request, NodePointer node, 
   // The kernel derives the descriptor's position from the offset of its request.
   std::erase_if(append_positions_, [](const auto& entry) { return entry.second.use_count() == 1; });
   if (placed.advanced_descriptor && placed.result.offset + size != end_offset) {
-    auto& position = append_positions_[handle];
-    if (!position) position = std::make_shared<AppendPosition>();
-    co_await context_.kernel.schedule_position_update(node, call.thread_id,
-                                                      *placed.advanced_descriptor, position);
+    co_await schedule_position_update(node, handle, call.thread_id, /*needs_suspension=*/false,
+                                      *placed.advanced_descriptor);
   }
   const auto send_reply = [&] {
     if (!request->reply(fuse_reply_write, size)) return false;
@@ -261,6 +261,15 @@ HandlerTask DataHandlers::write_exclusively(Request* request, NodePointer node, 
       node, call, end_offset, placed.result.file_size, send_reply));
   node->direct_transfer_bytes += size;
   co_return {};
+}
+
+Task<bool> DataHandlers::schedule_position_update(NodePointer node, FileHandle handle,
+                                                  uint32_t thread_id, bool needs_suspension,
+                                                  int descriptor) {
+  auto& position = append_positions_[handle];
+  if (position.use_count() <= 1) position = std::make_shared<AppendPosition>();
+  return context_.kernel.schedule_position_update(node, thread_id, descriptor, position,
+                                                  needs_suspension);
 }
 
 HandlerTask DataHandlers::write_pages(Request* request, NodePointer node, WriteRequest write) {

@@ -41,6 +41,9 @@ class DataHandlers {
  private:
   HandlerTask write_exclusively(Request* request, NodePointer node, WriteRequest write,
                                 bool should_sync, std::optional<TransferContext> transfer);
+  // See SystemNodeKernel::schedule_position_update().
+  Task<bool> schedule_position_update(NodePointer node, FileHandle handle, uint32_t thread_id,
+                                      bool needs_suspension, int descriptor);
   void reply_data(Request& request, std::vector<Buffer> parts) const;
 
   const MountContext context_;

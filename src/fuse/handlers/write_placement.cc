@@ -86,11 +86,18 @@ Task<Result<PlacedWrite>> write_data(Client* client, WriteRequest write, bool ma
   co_return PlacedWrite{result, may_continue};
 }
 
+// Fails with kBusy unless the offset of `write` is the size of the file.
+Task<Result<PlacedWrite>> write_at_end(Client* client, WriteRequest write, bool may_continue) {
+  write.required_file_size = write.offset;
+  return write_data(client, std::move(write), may_continue);
+}
+
 }  // namespace
 
 Task<Result<PlacedWrite>> place_write(const MountContext* context, NodePointer node,
                                       uint32_t thread_id, WriteRequest write,
-                                      std::optional<TransferContext> transfer) {
+                                      std::optional<TransferContext> transfer,
+                                      CallerSuspender suspend_caller) {
   const SizeState& state = node->size_state;
   std::optional<uint64_t> continued_offset;
   if (const auto& call = state.answered_call; call && call->is_suspended) {
@@ -104,10 +111,8 @@ Task<Result<PlacedWrite>> place_write(const MountContext* context, NodePointer n
   // At the current end of the file, every kind of write has the same effect.
   const bool may_be_full = write.data.size() >= kMinSplitBytes;
   if (context->client.get_cached_size(node->inode_id, kExclusiveBits) == write.offset) {
-    write.required_file_size = write.offset;
-    Result<PlacedWrite> result = co_await write_data(&context->client, write, may_be_full);
+    Result<PlacedWrite> result = co_await write_at_end(&context->client, write, may_be_full);
     if (!has_error(result, ErrorCode::kBusy)) co_return result;
-    write.required_file_size.reset();
   }
   CAPFS_CO_ASSIGN_OR_RETURN(
       const std::optional<WriteCall> call,
@@ -125,10 +130,20 @@ Task<Result<PlacedWrite>> place_write(const MountContext* context, NodePointer n
     may_use_ring_position =
         co_await inspect_caller(&context->kernel, std::bind_front(is_ring_caller, thread_id));
   }
-  const bool is_offset_fixed =
+  bool is_offset_fixed =
       write.is_append && (may_use_ring_position ||
                           ((!call || !write.required_file_size) &&
                            should_refuse_untraceable_calls() && !can_move_append(thread_id, call)));
+  // After the append, a debugger could have attached first.
+  if (descriptor && !is_offset_fixed && !write.required_file_size &&
+      should_refuse_untraceable_calls()) {
+    // A suspended caller dies with the daemon, so an append at the kernel's size avoids that.
+    if (!context->client.is_mixed(node->inode_id)) {
+      Result<PlacedWrite> result = co_await write_at_end(&context->client, write, may_continue);
+      if (!has_error(result, ErrorCode::kBusy)) co_return result;
+    }
+    is_offset_fixed = !co_await suspend_caller(*descriptor);
+  }
   if (is_offset_fixed) write.required_file_size = write.offset;
   Result<PlacedWrite> placed =
       co_await write_data(&context->client, std::move(write), may_continue);

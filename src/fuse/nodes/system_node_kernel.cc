@@ -211,10 +211,11 @@ Task<> SystemNodeKernel::access_caller(Callback work) {
 
 // The kernel sets the position of lseek() from the reply, under the lock that orders the writes.
 // If the daemon cannot attach, lseek() takes that lock, or queues for it, during the write.
-Task<> SystemNodeKernel::schedule_position_update(NodePointer node, uint32_t thread_id,
-                                                  int descriptor,
-                                                  std::shared_ptr<AppendPosition> position) {
-  if (!position->thread_ids.insert(thread_id).second) co_return;
+Task<bool> SystemNodeKernel::schedule_position_update(NodePointer node, uint32_t thread_id,
+                                                      int descriptor,
+                                                      std::shared_ptr<AppendPosition> position,
+                                                      bool needs_suspension) {
+  if (!position->thread_ids.insert(thread_id).second) co_return true;
   const Promise<uint32_t> seeker_id(loop_);
   tracer_pool_->submit([=, this, node_id = node->id, inode_id = node->inode_id] {
     const auto copied_descriptor = std::make_shared<std::atomic<int>>(-1);
@@ -234,6 +235,7 @@ Task<> SystemNodeKernel::schedule_position_update(NodePointer node, uint32_t thr
     loop_.post([seeker_id, value = suspension.is_attached() ? 0 : get_own_procfs_thread_id()] {
       seeker_id.set_value(value);
     });
+    if (needs_suspension && !suspension.is_attached()) return;
     suspension.wait_for_stop();
     // The watchdog or an abort can fail the request. SEEK_SET needs none.
     if (lseek(file.get(), 0, SEEK_DATA) < 0 && errno != ENXIO &&
@@ -243,9 +245,10 @@ Task<> SystemNodeKernel::schedule_position_update(NodePointer node, uint32_t thr
   });
   const uint32_t awaited_id = co_await seeker_id.wait();
   while (awaited_id != 0 && position->thread_ids.contains(thread_id) &&
-         !is_thread_asleep(awaited_id)) {
+         (needs_suspension || !is_thread_asleep(awaited_id))) {
     co_await sleep_for(loop_, kPollInterval);
   }
+  co_return awaited_id == 0;
 }
 
 // write() stores the position after it has released the inode lock.

@@ -78,9 +78,11 @@ class SystemNodeKernel final : public NodeKernel {
   // Runs `work`, which may fault on the mount in another process's memory.
   Task<> access_caller(Callback work);
   // Call before the reply to a thread's write(). When that call ends, and before the thread
-  // continues, the position of its `descriptor` is corrected.
-  Task<> schedule_position_update(NodePointer node, uint32_t thread_id, int descriptor,
-                                  std::shared_ptr<AppendPosition> position);
+  // continues, the position of its `descriptor` is corrected. Returns false if the thread cannot be
+  // suspended for that. Without `needs_suspension`, the correction then races with the thread.
+  Task<bool> schedule_position_update(NodePointer node, uint32_t thread_id, int descriptor,
+                                      std::shared_ptr<AppendPosition> position,
+                                      bool needs_suspension);
   // If it returns true, the reply EINTR makes the thread repeat its truncate() or ftruncate().
   Task<bool> schedule_truncation_restart(uint32_t thread_id);
   // The same for any of `call_numbers` that fails with `error_number`.
