@@ -292,8 +292,10 @@ TEST_F(MountTest, EveryReadPastLostEndOfFileFails) {
       EXPECT_EQ(get_status(*reader).st_size, kMiB + 1);
       EXPECT_EQ(read_file_at(*reader, kMiB + 1, 1), tl::unexpected(EIO)) << call_name;
       EXPECT_EQ(read_file_at(*reader, kLostOffset, 1), tl::unexpected(EIO)) << call_name;
-      // The offset of an asynchronous read is unknown.
-      if (call_name == "AIO" || call_name.starts_with("io_uring")) continue;
+      EXPECT_EQ(lseek(direct_reader.get(), 0, SEEK_END), kMiB + 1) << call_name;
+      // The offset of an asynchronous read is unknown, and a cached one sends no READ.
+      if (reader == &cached_reader && (call_name == "AIO" || call_name.starts_with("io_uring")))
+        continue;
       EXPECT_EQ(read_file_at(*reader, 0, 1), "x") << call_name;
     }
     for (const int whence : {SEEK_DATA, SEEK_HOLE}) {

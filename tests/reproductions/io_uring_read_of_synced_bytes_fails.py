@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB18
 """An io_uring read of the synced bytes of a file that has lost an append succeeds."""
 from harness import Cluster, Result, compare_values, run_reproduction
 from support_io_uring import IORING_OP_READ, Ring

@@ -186,19 +186,23 @@ std::string read_stable_stack(uint32_t thread_id) {
   return stack;
 }
 
-std::string read_request_stack(uint32_t thread_id) {
+std::string wait_for_stable_stack(uint32_t thread_id, Duration timeout) {
   if (!can_read_stack(thread_id)) return {};
-  // The thread sends its request before it sleeps.
-  const auto deadline = std::chrono::steady_clock::now() + 60s;
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
   do {
     std::string stack = read_stable_stack(thread_id);
-    if (has_stack_frame(stack, "fuse_") || has_stack_frame(stack, "request_wait_answer")) {
-      return stack;
-    }
-    // It sleeps elsewhere, so the watchdog or a signal has ended the request.
-    if (!stack.empty()) break;
+    if (!stack.empty()) return stack;
     std::this_thread::sleep_for(kPollInterval);
   } while (std::chrono::steady_clock::now() < deadline && is_thread_alive(thread_id));
+  return {};
+}
+
+std::string read_request_stack(uint32_t thread_id) {
+  // The thread sends its request before it sleeps.
+  std::string stack = wait_for_stable_stack(thread_id, /*timeout=*/60s);
+  if (has_stack_frame(stack, "fuse_") || has_stack_frame(stack, "request_wait_answer"))
+    return stack;
+  // It sleeps elsewhere, so the watchdog or a signal has ended the request.
   return {};
 }
 

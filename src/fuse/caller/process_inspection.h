@@ -52,6 +52,8 @@ std::optional<Duration> read_process_cpu_time(uint32_t process_id);
 bool can_read_stack(uint32_t thread_id);
 // Returns the kernel stack of a thread that sleeps during the whole call, and otherwise nothing.
 std::string read_stable_stack(uint32_t thread_id);
+// Repeats read_stable_stack() until it succeeds, the thread exits or `timeout` has passed.
+std::string wait_for_stable_stack(uint32_t thread_id, Duration timeout);
 // Returns the kernel stack of a thread that waits for the daemon, once it sleeps. Returns nothing
 // unless can_read_stack().
 std::string read_request_stack(uint32_t thread_id);

@@ -13,8 +13,14 @@ namespace capfs::fuse {
 namespace {
 
 bool is_plain_read(const SystemCall& call) {
-  constexpr std::array kNumbers{SYS_read, SYS_pread64, SYS_readv, SYS_preadv, SYS_preadv2};
+  constexpr std::array kNumbers{SYS_read,    SYS_pread64, SYS_readv,   SYS_preadv,
+                                SYS_preadv2, SYS_execve,  SYS_execveat};
   return std::ranges::count(kNumbers, call.number) > 0;
+}
+
+bool is_in_ring_read(uint32_t thread_id) {
+  const std::string stack = wait_for_stable_stack(thread_id, /*timeout=*/60s);
+  return has_stack_frame(stack, " io_read+") || has_stack_frame(stack, " __io_read+");
 }
 
 // Returns the offset at `address` or, if that is 0, the position of `descriptor`.
@@ -77,7 +83,10 @@ ReadCall inspect_read_call(uint32_t thread_id) {
   using enum ReadCall::Kind;
   if (!can_inspect_thread(thread_id, geteuid())) return {thread_id, kHidden, std::nullopt};
   const std::optional<SystemCall> call = read_system_call(thread_id, /*timeout=*/60s);
-  if (!call) return {thread_id, is_tracing_denied(thread_id) ? kHidden : kOther, std::nullopt};
+  if (!call && is_tracing_denied(thread_id)) return {thread_id, kHidden, std::nullopt};
+  if (!call || call->number == SYS_io_uring_enter) {
+    return {thread_id, is_in_ring_read(thread_id) ? kRing : kOther, std::nullopt};
+  }
   const ReadCall::Kind kind = call->number == SYS_copy_file_range ? kCopy : kOther;
   return {thread_id, is_plain_read(*call) ? kPlain : kind, find_source_offset(thread_id, *call)};
 }

@@ -15,8 +15,9 @@ namespace capfs::fuse {
 
 struct ReadCall {
   enum class Kind : uint8_t {
-    kPlain,   // read() and its variants, which send READ or GETATTR by themselves.
+    kPlain,   // read(), its variants and execve(), which send READ or GETATTR by themselves.
     kCopy,    // copy_file_range(), which loads i_size before it reaches the read gate.
+    kRing,    // A read of io_uring. With direct_io, it sends READ if it starts below i_size.
     kOther,   // It loads i_size after the read gate.
     kHidden,  // Any of these, by a thread that the daemon cannot inspect.
   };

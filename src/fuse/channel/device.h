@@ -44,6 +44,9 @@ bool invalidate_node_pages(int device, NodeId node_id, PageRange range);
 // Evicts those of the nodes that are not in use. Requires Linux 6.18.
 bool prune_nodes(int device, std::vector<NodeId> node_ids);
 
+// With this i_size, the kernel reports no end of file by itself.
+inline constexpr uint64_t kUnreachableFileSize = uint64_t{1} << 60;
+
 // Raises i_size to `size` and changes no page. Then blocks if the page of the last byte is locked.
 bool raise_node_size(int device, NodeId node_id, uint64_t size);
 

@@ -208,6 +208,8 @@ HandlerTask AttributeHandlers::get_attributes(Request* request, NodePointer node
   if (request->is_answered()) co_return {};
   if (node->is_regular_file()) {
     CAPFS_CO_RETURN_IF_ERROR(co_await synchronize_size(node, has_handle, &result));
+    // A cached stat() would return the i_size of SizeSynchronizer::hide_end_of_file().
+    if (!result.attributes.incomplete_ranges().empty()) result.cache_timeout = 0s;
     context_.sizes.prepare_attribute_reply(*node, result.attributes.size());
   }
   if (result.attributes.link_count() > 0 && context_.unlinks.check_node(node->id)) {

@@ -2,8 +2,6 @@
 
 #include <fcntl.h>
 
-#include <thread>
-
 #include "fuse/caller/process_inspection.h"
 #include "fuse/handlers/caller_inspection.h"
 #include "fuse/mount/memory_reclaim.h"
@@ -20,16 +18,9 @@ bool is_waiting_in(std::string_view function_name, uint32_t thread_id) {
 
 // The thread need not wait for the daemon. True if that cannot be determined.
 bool may_be_mounting(uint32_t thread_id) {
-  constexpr Duration kPollInterval = 1ms;
-  constexpr Duration kSleepTimeout = 100ms;
   if (!can_read_stack(thread_id)) return true;
-  for (Duration waited_time{0}; waited_time < kSleepTimeout; waited_time += kPollInterval) {
-    const std::string stack = read_stable_stack(thread_id);
-    if (!stack.empty() || !is_thread_alive(thread_id))
-      return has_stack_frame(stack, kMountFunction);
-    std::this_thread::sleep_for(kPollInterval);
-  }
-  return true;
+  const std::string stack = wait_for_stable_stack(thread_id, /*timeout=*/100ms);
+  return stack.empty() ? is_thread_alive(thread_id) : has_stack_frame(stack, kMountFunction);
 }
 
 // An additional device of EROFS has no superblock, and an image need not start at offset 0. For a

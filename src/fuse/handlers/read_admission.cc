@@ -26,8 +26,12 @@ Task<Result<void>> admit_gated_read(const MountContext* context, InodeId inode_i
   const bool was_growing = node->size_state.is_growing;
   CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult file,
                             co_await context->client.get_attributes(inode_id));
-  CAPFS_CO_RETURN_IF_ERROR(check_end_of_file(file.attributes, call));
   const uint64_t size = file.attributes.size();
+  const Result<void> end_check = check_end_of_file(file.attributes, call);
+  if (!end_check && call.kind == kRing) {
+    co_return co_await context->sizes.hide_end_of_file(node, size);
+  }
+  CAPFS_CO_RETURN_IF_ERROR(end_check);
   CAPFS_CO_RETURN_IF_ERROR(
       co_await context->sizes.synchronize_size(node, size, /*is_exact=*/false));
   const uint64_t offset = call.offset.value_or(old_size);
@@ -44,7 +48,7 @@ Task<Result<void>> admit_cached_read(EventLoop* loop, const proto::Attributes* f
                                      uint32_t thread_id) {
   const ReadCall call =
       co_await run_offloaded(*loop, WorkKind::kDisk, std::bind_front(inspect_read_call, thread_id));
-  if (call.kind != kPlain) co_return {};
+  if (call.kind != kPlain && call.kind != kRing) co_return {};
   co_return check_end_of_file(*file, call);
 }
 

@@ -165,6 +165,8 @@ struct SizeState {
   // A thread that has loaded such a value may not have reached the gate yet.
   bool needs_copy_barrier = false;
   bool is_copy_barrier_running = false;
+  // A read that hide_end_of_file() has admitted may not have loaded i_size yet.
+  bool needs_ring_barrier = false;
   // The daemon is raising i_size, or waits for the hidden threads that have loaded the old value.
   bool is_growing = false;
   // By thread: the least value that its next copy can load, known from its last admission.

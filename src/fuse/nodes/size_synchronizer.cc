@@ -162,6 +162,8 @@ Task<Result<bool>> SizeSynchronizer::try_synchronization(NodePointer node, uint6
                                                          RevokeDelay delay) {
   SizeState& state = node->size_state;
   const Semaphore::Permit permit = co_await acquire_lock(state.size_lock);
+  if (std::exchange(state.needs_ring_barrier, false))
+    co_await kernel_.wait_for_readers(node->inode_id);
   Result<KernelAttributes> current = KernelAttributes{state.size, node->permissions};
   auto& call = state.answered_call;
   if (call && !call->has_applied_size)
@@ -309,6 +311,40 @@ bool SizeSynchronizer::admit_copy(Node& node, uint32_t thread_id, uint64_t offse
   if (min_sizes.size() == kMaxCopyThreadCount && !min_sizes.contains(thread_id)) min_sizes.clear();
   const uint64_t min_size = std::exchange(min_sizes[thread_id], std::min(file_size, state.size));
   return offset >= file_size || offset < std::max(state.min_outdated_size, min_size);
+}
+
+Task<Result<void>> SizeSynchronizer::hide_end_of_file(NodePointer node, uint64_t file_size) {
+  SizeState& state = node->size_state;
+  // SEEK_END holds the inode lock from its GETATTR until it has loaded i_size.
+  // It may wait for a reader barrier meanwhile, which can outlast `timeout_` on a loaded machine.
+  const Promise<InodeLock> future_lock = lock_inode(node);
+  const InodeLock lock = co_await future_lock.wait();
+  if (!lock) co_return make_error(ErrorCode::kIoError, "cannot lock inode_id={}", node->inode_id);
+  const Semaphore::Permit permit = co_await acquire_lock(state.size_lock);
+  co_await wait_for_lowering(node);
+  CAPFS_CO_RETURN_IF_ERROR(co_await wait_for_creators(node, kUnreachableFileSize));
+  CAPFS_CO_RETURN_IF_ERROR(co_await remove_padding(node, kUnreachableFileSize));
+  if (node->handles.writable_count > 0 || state.truncation_count > 0) {
+    co_return make_error(ErrorCode::kLostWrite,
+                         "inode_id={} may have lost a write past size={}, and is being changed",
+                         node->inode_id, file_size);
+  }
+  if (!has_size(*node, kUnreachableFileSize)) {
+    if (state.size < file_size) record_growth(state, state.size);
+    state.replaced_sizes.insert({state.size, kUnreachableFileSize});
+    state.size = kUnreachableFileSize;
+    state.relation = kAtMost;
+    co_await kernel_.raise_size(node->id, kUnreachableFileSize);
+    CAPFS_CO_ASSIGN_OR_RETURN(const KernelAttributes current,
+                              co_await kernel_.get_attributes(node->id));
+    if (current.size != kUnreachableFileSize) {
+      co_return make_error(ErrorCode::kIoError, "cannot raise i_size={} of inode_id={}",
+                           current.size, node->inode_id);
+    }
+    state.relation = kEqual;
+  }
+  state.needs_ring_barrier = true;
+  co_return {};
 }
 
 Task<> SizeSynchronizer::run_copy_barrier(NodePointer node) {

@@ -73,6 +73,11 @@ class SizeSynchronizer {
   // Call for a copy_file_range() that waits at the gate, once i_size covers `file_size`. Returns
   // false if it may have found the end of file there. Its repetition is then admitted.
   static bool admit_copy(Node& node, uint32_t thread_id, uint64_t offset, uint64_t file_size);
+  // For a read that waits at the gate with an unknown offset, and sends READ if that is below
+  // i_size. Raises i_size above every offset until the read has loaded it, as if the file had since
+  // been truncated. The caller admits the read before it suspends. Fails if the node is open for
+  // writing, because an append would start at that size.
+  Task<Result<void>> hide_end_of_file(NodePointer node, uint64_t file_size);
   // Call just before an entry reply, which must carry the returned size.
   uint64_t prepare_entry_reply(Node& node);
   // Call just before a GETATTR reply. stat() returns `file_size` even if the kernel discards it.

@@ -425,7 +425,6 @@ void WatchdogState::record_resent_request(const fuse_in_header& header) {
 }
 
 void invalidate_file_sizes(int device, dev_t device_number, const WatchdogState& state) {
-  constexpr uint64_t kUnreachableSize = uint64_t{1} << 60;
   std::vector<NodeId> node_ids(state.node_ids.begin(),
                                state.node_ids.begin() + state.used_slot_count);
   std::erase_if(node_ids, [](NodeId node_id) { return node_id == 0 || node_id == FUSE_ROOT_ID; });
@@ -433,7 +432,7 @@ void invalidate_file_sizes(int device, dev_t device_number, const WatchdogState&
   // A reader that still holds a last page would copy its padding.
   ReaderBarrier barrier;
   barrier.wait_for_file_system(device_number);
-  for (const NodeId node_id : node_ids) raise_node_size(device, node_id, kUnreachableSize);
+  for (const NodeId node_id : node_ids) raise_node_size(device, node_id, kUnreachableFileSize);
   // copy_file_range() loads the size before it reaches the gate.
   barrier.wait_for_file_system(device_number);
 }
