@@ -33,6 +33,9 @@ Three alternating runs on a loaded machine, in µs:
 | End the exemption at `fuse_request_end` | Not built: the kernel dirties and unpins later |
 | Subtract the pins of repaired reads, until `kfree` of their `fuse_io_args` | Chosen |
 
+**Cost:** In six runs at a load average near 70, the first fault of a writable mapping, which attaches the programs, took 4 to 7 ms four times, 107 ms and 494 ms.
+Allocating and freeing 40 MiB took 22 to 30 ms of CPU time before that fault, and 24 to 29 ms afterwards. Other mounts of the machine may have had their programs attached in both cases.
+
 The reverted version failed 2 of 3 scripts beside 8 busy loops on 4 cores, and `repaired_read_is_reported_as_lost.py` without them. These causes were found in its code and logs, and were fixed together:
 
 - The kernel also dirties the pages of a read that the daemon refuses, and io_uring repeats that read 128 times. Asynchronous reads had no exemption.

@@ -15,4 +15,9 @@ A thread without a visible descriptor delays the barrier only while it runs, or 
 
 **Failed attempt:** Checking only the openers missed an inherited descriptor.
 
-**Not covered, and never seen:** an uninspectable process that has inherited its descriptor, two processes that share one descriptor table, and a reader that sleeps in reclaim while it holds the page.
+**Second fix:** A process with one thread can hide a descriptor too, if another process shares its table and closes it (`reader_barrier_misses_shared_table.py`, which failed 3 of 3 runs). The barrier now checks each runnable process.
+A preempted thread without a visible descriptor delays it only inside `filemap_read` or `filemap_splice_read`, so a starved page fault no longer does.
+The median `fstat` after a remote append took 68, 71 and 40 ms instead of 51, 70 and 71 ms, in three runs of 60 at a load average near 70.
+
+**Not covered, and never seen:** an uninspectable process that has inherited its descriptor, and a reader that sleeps in reclaim while it holds the page.
+Waiting for each thread that sleeps inside a cached read was rejected, because most of them wait for a page that the daemon withholds until the barrier ends. Waiting only for stacks in reclaim was not built: no test puts a reader there.

@@ -41,7 +41,8 @@ def preempt_reader(task: Path, core: int, state: mmap.mmap) -> None:
             return
 
 
-def has_growth_waited(cluster: Cluster, process_id: int, thread_id: int, core: int) -> bool:
+def has_growth_waited(cluster: Cluster, process_id: int, thread_id: int, core: int,
+                      on_preempted: Callable[[], None] = lambda: None) -> bool:
     """Returns whether the reader has run between its preemption and the growth of the kernel's size."""
     task, state = Path(f"/proc/{process_id}/task/{thread_id}"), mmap.mmap(-1, 2)
     appender = os.open(cluster.mounts[1] / "file", os.O_WRONLY)
@@ -54,6 +55,7 @@ def has_growth_waited(cluster: Cluster, process_id: int, thread_id: int, core: i
     while state[0] == 0:
         require_condition(os.waitpid(child_id, os.WNOHANG)[0] == 0, "the reader was not preempted inside a read")
         time.sleep(0.001)
+    on_preempted()
     statistics = (task / "schedstat").read_text()
     os.pwrite(appender, b"x", FILE_SIZE)
     os.fstat(observer)

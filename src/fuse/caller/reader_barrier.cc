@@ -58,7 +58,7 @@ class RunnableThread {
     const Statistics statistics = read_statistics();
     // The stack is valid if the thread has had no core since the status was read.
     if (statistics.arrival_count <= count_context_switches(status) &&
-        (is_holder_ ? is_outside_read(stack) : !contains_text(stack, "filemap_"))) {
+        (is_holder_ ? is_outside_read(stack) : !is_in_cached_read(stack))) {
       return true;
     }
     if (statistics.cpu_time - cpu_time_ >= kProgressCpuTime) {
@@ -100,6 +100,10 @@ class RunnableThread {
     return switch_count;
   }
 
+  static bool is_in_cached_read(std::string_view stack) {
+    return contains_text(stack, "filemap_read") || contains_text(stack, "filemap_splice_read");
+  }
+
   // True if the kernel stack reaches an entry point and has no function of a read.
   static bool is_outside_read(std::string_view stack) {
     constexpr std::array kEntryPoints{" entry_SYSCALL", " ret_from_fork", " el0t_"};
@@ -125,7 +129,7 @@ ReaderBarrier::ProcessState ReaderBarrier::inspect_process(uint32_t process_id) 
   if (is_inspection_denied(process_id)) return process;
   process.may_read_any_file = has_many_descriptors(process_id);
   if (process.may_read_any_file) return process;
-  process.may_hide_descriptor = has_other_threads(process_id);
+  process.may_hide_descriptor = has_other_threads(process_id) || !is_thread_asleep(process_id);
   const auto descriptors = list_numbered_entries(fmt::format("/proc/{}/fd", process_id));
   if (!descriptors) return process;
   // A thread of the kernel, such as that of a loop device, needs no descriptor. Only the reply to a

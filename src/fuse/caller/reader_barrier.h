@@ -18,8 +18,8 @@ namespace capfs::fuse {
 // read() and splice() take a reference to a cached page and then load i_size, without a lock or a
 // sleep in between. The barrier returns when no thread can still be between those steps: each
 // runnable thread of each process that has the file open is preempted outside a read, or has slept,
-// exited or run far longer than the steps take. So has each thread of any other process with
-// several threads, unless its stack is outside the page cache. Thread-safe.
+// exited or run far longer than the steps take. So has each thread of any other process,
+// unless its stack is outside a cached read. Thread-safe.
 class ReaderBarrier {
  public:
   // Also checks the processes of the threads `opener_ids`: a descriptor may be closed during a
@@ -40,7 +40,8 @@ class ReaderBarrier {
     std::optional<Duration> cpu_time;
     std::vector<FileIdentity> open_files;
     bool may_read_any_file = false;
-    // A descriptor may be closed during another thread's read, or be in a thread's own table.
+    // A descriptor may be in a thread's own table. Another thread, or a process that shares the
+    // table, may close it during a read.
     bool may_hide_descriptor = false;
   };
   struct Candidates {
