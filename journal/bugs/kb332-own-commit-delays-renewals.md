@@ -33,7 +33,7 @@ The copy only extends the lease. If it moved the attachment, the streams would r
 
 The replaced connection was the suspect for the slow reads, but at 5 Mbit/s the hedges were their cause.
 The first limiter raised the rate while the smoothed round trip was low, which lags by many seconds, and dropped the limit after each chunk.
-The lapse in the last row preceded a lower threshold for the second connection, 5% of the lease instead of 10%.
+The lapse in the last row preceded a lower threshold for the second connection, 5% of the lease instead of 10%. With it, one run of the upload and one of a download at 1 Mbit/s had no lapse.
 
 **Cost.** One more connection for each affected client and server. A connection that sends 4 KiB at once makes two system calls every 250 ms. That was not measured.
 

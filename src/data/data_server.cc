@@ -171,6 +171,7 @@ class DataServerImplementation final : public DataServer {
     response.set_available_bytes(space.available_bytes);
     response.set_chunk_count(store_->get_chunk_count());
     response.set_stored_bytes(store_->get_stored_bytes());
+    response.set_transferred_bytes(store_->get_transferred_bytes());
     reconciler_.append_reports(response);
     co_return Reply<proto::HeartbeatResponse>{.body = std::move(response)};
   }

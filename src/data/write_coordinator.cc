@@ -1,5 +1,7 @@
 #include "data/write_coordinator.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include "data/chunk_messages.h"
 #include "rpc/data_plane/attempt_group.h"
 
@@ -34,6 +36,7 @@ class WriteCoordinator::Write {
   Task<Result<void>> run_until_durable() {
     while (context_.loop.get_time() - start_time_ < kWriteTimeout) {
       CAPFS_CO_ASSIGN_OR_RETURN(const bool is_durable, advance_members());
+      track_member_lag();
       if (is_durable) co_return {};
       if (const auto attempt = co_await attempts_.take_finished_attempt()) {
         CAPFS_CO_RETURN_IF_ERROR(record_attempt(*attempt));
@@ -48,6 +51,9 @@ class WriteCoordinator::Write {
     std::optional<uint64_t> stored_epoch;
     TimePoint send_time = TimePoint::min();
     std::optional<TimePoint> first_failure_time;
+    std::optional<TimePoint> first_send_time;
+    std::optional<Duration> latency;  // From `first_send_time` to the first success.
+    bool is_lag_recorded = false;
   };
 
   // Starts the attempts that the current epoch needs. Returns true if it needs none.
@@ -93,6 +99,40 @@ class WriteCoordinator::Write {
     return is_durable;
   }
 
+  // Returns the highest latency within the fastest write quorum, if one has stored the chunk.
+  std::optional<Duration> get_quorum_latency() const {
+    absl::InlinedVector<Duration, 4> latencies;
+    for (const auto& [server_index, progress] : members_) {
+      if (progress.latency) latencies.push_back(*progress.latency);
+    }
+    const int quorum = get_write_quorum(context_.caller.get_map()->copysets(key_.copyset_id));
+    if (std::ssize(latencies) < quorum) return std::nullopt;
+    std::ranges::sort(latencies);
+    return latencies[quorum - 1];
+  }
+
+  // Reports the members that this write and the earlier ones keep waiting for. Each latency counts
+  // from the member's own first attempt, because the others may have waited for a suspect.
+  void track_member_lag() {
+    const std::optional<Duration> quorum_latency = get_quorum_latency();
+    if (!quorum_latency) return;
+    const TimePoint now = context_.loop.get_time();
+    const MemberLagTracker::WriteSample sample{start_time_, chunk_.get_payload().bytes.size(),
+                                               *quorum_latency};
+    for (auto& [server_index, progress] : members_) {
+      if (!progress.first_send_time) continue;
+      MemberLagTracker& lag = coordinator_.member_lags_[server_index];
+      if (MemberLagTracker::is_late(sample,
+                                    progress.latency.value_or(now - *progress.first_send_time))) {
+        if (!std::exchange(progress.is_lag_recorded, true)) lag.record_late_write(sample, now);
+        if (const auto rate = lag.get_quorum_rate(now))
+          context_.caller.report_lag(server_index, *rate);
+      } else if (progress.latency && !std::exchange(progress.is_lag_recorded, true)) {
+        lag.record_timely_write(sample.size);
+      }
+    }
+  }
+
   bool is_likely_to_refuse(ServerIndex server_index) const {
     return context_.caller.get_map()->servers(server_index).is_full() ||
            coordinator_.refusing_servers_.contains(server_index) ||
@@ -116,6 +156,7 @@ class WriteCoordinator::Write {
       return {};
     }
     progress.send_time = now;
+    if (!progress.first_send_time) progress.first_send_time = now;
     attempts_.start_attempt(
         server_index, key_.copyset_id,
         is_local ? store_locally() : forward_chunk(server_index, member.join_epoch()));
@@ -129,6 +170,7 @@ class WriteCoordinator::Write {
     if (result) {
       coordinator_.refusing_servers_.erase(attempt.server_index);
       coordinator_.hedge_policy_.record_latency(now - attempt.start_time);
+      if (!progress.latency) progress.latency = now - progress.first_send_time.value_or(now);
       progress.stored_epoch = std::max(progress.stored_epoch.value_or(0), *result);
       return {};
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "data/member_lag_tracker.h"
 #include "data/server_context.h"
 #include "protocol/data.pb.h"
 #include "rpc/data_plane/hedge_policy.h"
@@ -25,6 +26,7 @@ class WriteCoordinator {
   Semaphore admitted_bytes_;
   HedgePolicy hedge_policy_;
   std::set<ServerIndex> refusing_servers_;  // Those whose last attempt to store a chunk failed.
+  std::map<ServerIndex, MemberLagTracker> member_lags_;
   Counter& degraded_write_count_;
 };
 

@@ -63,7 +63,8 @@ TEST_F(RenewalConnectionTest, RevokeBehindASlowReplyCountsAsProgress) {
   save_file(get_writer(), "/file", "old");
   EXPECT_TRUE(has_content(read_file(get_reader(), "/file"), "old"));
   ASSERT_OK(sync_file(get_writer(), write_inline_blocks()));
-  limit_rate(get_reader());
+  // A limit at the receiver would let the revoke overtake the reply.
+  cluster->get_network().set_host_rate(cluster->find_leader_host()->get_name(), kBytesPerSecond);
   const auto read = get_reader().start(get_reader().read_file("/image"));
   get_world().advance_time(1s);
   expect_success(get_writer().start(get_writer().save_file("/file", "new")));

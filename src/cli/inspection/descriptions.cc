@@ -82,6 +82,7 @@ std::string format_shard_ids(const std::vector<uint32_t>& shard_ids) {
 
 std::string_view get_state_name(const proto::DataServerStatus& server) {
   if (server.state() == proto::DataServerStatus::STATE_UP) return "up";
+  if (server.is_slow()) return "slow";
   return server.state() == proto::DataServerStatus::STATE_RECOVERING ? "recovering" : "down";
 }
 

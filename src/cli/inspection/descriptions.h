@@ -15,7 +15,7 @@ std::string format_count(uint64_t count, std::string_view noun);
 std::string format_list(const std::vector<std::string>& items, size_t total_count = 0);
 // Returns "shard 3" or "shards 0-5, 9". Requires ascending IDs.
 std::string format_shard_ids(const std::vector<uint32_t>& shard_ids);
-// Returns "up", "recovering" or "down".
+// Returns "up", "recovering", "slow" or "down".
 std::string_view get_state_name(const proto::DataServerStatus& server);
 // Rounds to 0.1 s.
 double convert_to_seconds(uint64_t duration_ns);

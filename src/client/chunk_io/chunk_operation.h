@@ -110,6 +110,10 @@ class ChunkOperation {
   virtual void record_failure(const Attempt& attempt) = 0;
   // Fails if the refusals so far decide the operation, whatever is still pending.
   virtual Result<void> check_final_error() const = 0;
+  // True if a pending attempt on the server should be repeated at once.
+  virtual bool has_server_failed(ServerIndex server_index) const {
+    return context_.caller.has_failed(server_index);
+  }
 
   OperationContext& get_context() const { return context_; }
   const AttemptGroup<T>& get_attempts() const { return attempts_; }
@@ -145,7 +149,7 @@ class ChunkOperation {
     }
     bool is_hedge = false;
     for (const Attempt& attempt : pending) {
-      if (!attempt.result && context_.caller.has_failed(attempt.server_index)) continue;
+      if (!attempt.result && has_server_failed(attempt.server_index)) continue;
       is_hedge = true;
       if (context_.caller.is_silent(attempt.server_index)) context_.map_fetcher.request_refresh();
     }

@@ -170,6 +170,12 @@ class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
     penalize_server(attempt.server_index);
   }
 
+  // An excluded server still answers pings, but can no longer be a primary.
+  bool has_server_failed(ServerIndex server_index) const override {
+    return ChunkOperation::has_server_failed(server_index) ||
+           !get_context().caller.get_map()->servers(server_index).is_up();
+  }
+
   Result<void> check_final_error() const override {
     CAPFS_RETURN_IF_ERROR(recipe_result_);
     if (full_copysets_.empty()) return {};

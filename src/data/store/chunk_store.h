@@ -62,6 +62,10 @@ class ChunkStore {
   const std::set<ChunkKey>& get_damaged_keys() const { return damaged_keys_; }
   size_t get_chunk_count() const { return index_.size(); }
   uint64_t get_stored_bytes() const { return stored_bytes_; }
+  // The chunk bytes that were written or read since the start.
+  uint64_t get_transferred_bytes() const {
+    return static_cast<uint64_t>(written_bytes_.Value() + read_bytes_.Value());
+  }
   uint64_t get_copyset_bytes(CopysetId copyset_id) const {
     const auto entry = copyset_bytes_.find(copyset_id);
     return entry == copyset_bytes_.end() ? 0 : entry->second;

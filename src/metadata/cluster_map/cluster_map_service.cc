@@ -76,6 +76,10 @@ class ClusterMapService final : public ReplicatedService {
         kAllRoles, [this](const RequestContext& request_context, const auto& report) {
           if (detector_) detector_->handle_suspicion(report, request_context.peer.role);
         });
+    endpoint.register_message_handler<proto::ReportLaggingMember>(
+        {Role::kServer}, [this](const RequestContext&, const auto& report) {
+          if (detector_) detector_->handle_lag_report(report);
+        });
   }
 
   void apply(const CommittedCommand& command) override {
@@ -203,8 +207,15 @@ class ClusterMapService final : public ReplicatedService {
       co_await sleep_for(loop, kStatusPollInterval);
       CAPFS_CO_RETURN_IF_ERROR(check_leading());
     }
-    co_return Reply<proto::GetDataStatusResponse>{
+    Reply<proto::GetDataStatusResponse> reply{
         .body = compute_data_status(map_, detector_->get_responses(mark), request)};
+    for (int index = 0; index < map_.servers_size(); ++index) {
+      if (!detector_->is_excluded_as_slow(index)) continue;
+      for (proto::DataServerStatus& server : *reply.body.mutable_servers()) {
+        if (server.name() == map_.servers(index).name()) server.set_is_slow(true);
+      }
+    }
+    co_return reply;
   }
 
   ReplicaContext& context_;

@@ -16,7 +16,8 @@ struct ClusterMapOptions {
   Duration replacement_delay = 30s;
   // A server that may have the last copy of a chunk is replaced only after this long.
   Duration abandonment_delay = 1h;
-  // How long a server stays down that the leader reaches but that other data servers do not.
+  // How long a server stays down that the leader reaches, but that other data servers do not, or
+  // that is slow.
   Duration exclusion_duration = 15s;
   // Of a new cluster. The first chunks can later spread over at most this many sets of servers.
   uint32_t min_copyset_count = 8;

@@ -63,9 +63,7 @@ CopysetHealth assess_copyset(const proto::Copyset& copyset, CopysetId copyset_id
     if (member.has_source_server_index()) continue;
     const proto::CopysetReport& report = find_report(*response, copyset_id);
     health.lost_chunk_count = std::max(health.lost_chunk_count, report.lost_chunk_count());
-    const bool is_replica = report.reconciled_epoch() >= member.join_epoch() &&
-                            report.damaged_chunk_count() == 0 && report.lost_chunk_count() == 0 &&
-                            !report.lacks_sources();
+    const bool is_replica = has_all_chunks(*response, copyset_id, member);
     health.replica_count += is_replica ? 1 : 0;
     health.stopping_replica_count += is_replica && is_stopping[member.server_index()] ? 1 : 0;
     if (is_replica && report.reconciled_epoch() >= latest_join_epoch) {
@@ -107,6 +105,13 @@ void count_moves(const proto::ClusterMap& map, HeartbeatResponses responses,
 }
 
 }  // namespace
+
+bool has_all_chunks(const proto::HeartbeatResponse& response, CopysetId copyset_id,
+                    const proto::CopysetMember& member) {
+  const proto::CopysetReport& report = find_report(response, copyset_id);
+  return report.reconciled_epoch() >= member.join_epoch() && report.damaged_chunk_count() == 0 &&
+         report.lost_chunk_count() == 0 && !report.lacks_sources();
+}
 
 proto::GetDataStatusResponse compute_data_status(const proto::ClusterMap& map,
                                                  HeartbeatResponses responses,

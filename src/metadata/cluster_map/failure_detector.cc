@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "metadata/cluster_map/data_status.h"
+
 namespace capfs {
 namespace {
 
@@ -78,6 +80,28 @@ void FailureDetector::handle_suspicion(const proto::SuspectDataServer& report, R
   }
 }
 
+void FailureDetector::handle_lag_report(const proto::ReportLaggingMember& report) {
+  const ServerIndex server_index = report.server_index();
+  if (server_index >= servers_.size() || is_down(servers_[server_index])) return;
+  Server& server = servers_[server_index];
+  server.slowness.record_report(loop_.get_time(), report.reporter_name(), report.quorum_rate());
+  if (!server.slowness.is_slow(loop_.get_time()) ||
+      !has_quorums_without(server_index, /*requires_replicas=*/true)) {
+    return;
+  }
+  spdlog::warn("excluding server={}, which stores chunks far more slowly than the others",
+               map_.servers(server_index).name());
+  exclude_server(server, options_.exclusion_duration);
+  server.was_excluded_as_slow = true;
+  publish_verdicts();
+}
+
+bool FailureDetector::is_excluded_as_slow(ServerIndex server_index) const {
+  const Server& server = servers_[server_index];
+  return server.was_excluded_as_slow && !server.is_unresponsive &&
+         loop_.get_time() < server.excluded_until;
+}
+
 // A fault that shows only under load recurs after each exclusion. The growing duration reaches
 // `replacement_delay`, and then the time that a backfill needs.
 void FailureDetector::exclude_server(Server& server, Duration min_duration) {
@@ -87,6 +111,7 @@ void FailureDetector::exclude_server(Server& server, Duration min_duration) {
       std::max(min_duration,
                has_recurred ? std::min(2 * server.exclusion_duration, kMaxExclusionDuration) : 0ns);
   server.excluded_until = now + server.exclusion_duration;
+  server.was_excluded_as_slow = false;
 }
 
 // A leader that is cut off from the data servers must not stop the clients that reach them.
@@ -125,6 +150,23 @@ bool FailureDetector::is_writable_without(ServerIndex server_index) const {
                     !is_down(servers_[member.server_index()]);
            }) >= get_write_quorum(copyset);
   });
+}
+
+bool FailureDetector::has_quorums_without(ServerIndex server_index, bool requires_replicas) const {
+  for (int copyset_id = 0; copyset_id < map_.copysets_size(); ++copyset_id) {
+    const proto::Copyset& copyset = map_.copysets(copyset_id);
+    if (find_member(copyset, server_index) == nullptr) continue;
+    const auto can_substitute = [&](const proto::CopysetMember& member) {
+      const Server& other = servers_[member.server_index()];
+      return member.server_index() != server_index && is_active(member) && !is_down(other) &&
+             (!requires_replicas ||
+              (other.response && has_all_chunks(*other.response, copyset_id, member)));
+    };
+    if (std::ranges::count_if(copyset.members(), can_substitute) < get_write_quorum(copyset)) {
+      return false;
+    }
+  }
+  return true;
 }
 
 std::vector<ServerVerdict> FailureDetector::get_verdicts() const {
@@ -171,9 +213,12 @@ std::vector<const proto::HeartbeatResponse*> FailureDetector::get_responses(uint
 
 void FailureDetector::publish_verdicts() {
   // An exclusion ends early if other servers have failed since, and none can do without this one.
+  // A slow server returns as soon as one of its copysets needs it.
   for (ServerIndex index = 0; index < servers_.size(); ++index) {
     Server& server = servers_[index];
-    if (loop_.get_time() < server.excluded_until && !is_writable_without(index)) {
+    if (loop_.get_time() >= server.excluded_until) continue;
+    if (!is_writable_without(index) ||
+        (server.was_excluded_as_slow && !has_quorums_without(index, /*requires_replicas=*/false))) {
       server.excluded_until = loop_.get_time();
     }
   }
@@ -261,6 +306,7 @@ Task<> FailureDetector::send_heartbeat(ServerIndex server_index) {
   server.response_time = loop_.get_time();
   if (has_returned) server.responsive_since = server.response_time;
   server.latency = server.response_time - send_time;
+  server.slowness.record_transferred_bytes(server.response_time, response.transferred_bytes());
   server.response_sequence = sequence;
   server.response = std::move(reply->body);
   server.consecutive_failure_count = 0;

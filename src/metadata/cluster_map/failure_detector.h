@@ -6,6 +6,7 @@
 
 #include "metadata/cluster_map/cluster_map_service.h"
 #include "metadata/cluster_map/map_planner.h"
+#include "metadata/cluster_map/slowness_detector.h"
 
 namespace capfs {
 
@@ -21,12 +22,14 @@ class FailureDetector {
   // Call after each change to the map, and once at the start.
   void handle_map_change();
   void handle_suspicion(const proto::SuspectDataServer& report, Role reporter_role);
+  void handle_lag_report(const proto::ReportLaggingMember& report);
   // Sends a heartbeat to each server at once. Returns a mark for has_completed_poll().
   uint64_t poll_servers();
   // True once each server that is up has answered or refused a heartbeat sent since `mark`.
   bool has_completed_poll(uint64_t mark) const;
 
   std::vector<ServerVerdict> get_verdicts() const;
+  bool is_excluded_as_slow(ServerIndex server_index) const;
   // Returns for each server the last response, if it is up and that response is to a heartbeat sent
   // since `mark`, and otherwise null.
   std::vector<const proto::HeartbeatResponse*> get_responses(uint64_t mark = 0) const;
@@ -48,10 +51,15 @@ class FailureDetector {
     std::map<std::string, TimePoint> silence_report_times;
     TimePoint excluded_until = TimePoint::min();
     Duration exclusion_duration{};  // Of the last exclusion.
+    bool was_excluded_as_slow = false;
+    SlownessDetector slowness;
   };
 
   bool is_down(const Server& server) const;
   bool is_writable_without(ServerIndex server_index) const;
+  // True if each copyset of the server has a write quorum of other members that are up and, with
+  // `requires_replicas`, have all its chunks.
+  bool has_quorums_without(ServerIndex server_index, bool requires_replicas) const;
   bool may_be_leader_fault(ServerIndex server_index) const;
   // True if the members that are down need not be sources for `report`.
   bool can_omit_down_members(const proto::CopysetReport& report) const;

@@ -66,7 +66,8 @@ bool DataServerCaller::has_failed(ServerIndex server_index) const {
 bool DataServerCaller::is_sharing_link(ServerIndex server_index) const {
   // The shorter time is over when a server that was cut off has become silent.
   const Duration max_idle_time = has_failed(server_index) ? kMinPingTimeout : kPingCallTimeout;
-  if (!is_transferring(server_index, max_idle_time)) return false;
+  if (!map_->servers(server_index).is_up() || !is_transferring(server_index, max_idle_time))
+    return false;
   for (ServerIndex index = 0; index < servers_.size(); ++index) {
     if (index != server_index && is_transferring(index, kPingCallTimeout)) return true;
   }
@@ -100,7 +101,23 @@ void DataServerCaller::report_server(ServerIndex server_index) {
   report.set_server_index(server_index);
   report.set_reporter_name(reporter_name_);
   report.set_silence_ms(get_silence(server_index) / 1ms);
-  // To every replica, because a search for the leader could wait on the same dead machine.
+  send_report(report);
+}
+
+void DataServerCaller::report_lag(ServerIndex server_index, uint64_t quorum_rate) {
+  if (!admit_event(loop_.get_time(), servers_.at(server_index).next_lag_report_time,
+                   kReportInterval)) {
+    return;
+  }
+  proto::ReportLaggingMember report;
+  report.set_server_index(server_index);
+  report.set_reporter_name(reporter_name_);
+  report.set_quorum_rate(quorum_rate);
+  send_report(report);
+}
+
+// To every replica, because a search for the leader could wait on the same dead machine.
+void DataServerCaller::send_report(const google::protobuf::MessageLite& report) {
   for (const Address& address : list_replica_addresses(config_, kRootShardId)) {
     endpoint_.send(address, report, {.priority = Priority::kHigh});
   }

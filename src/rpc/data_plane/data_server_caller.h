@@ -81,6 +81,8 @@ class DataServerCaller {
                                   Duration silence_timeout);
   // Asks the root shard's leader to test the server. Rate-limited.
   void report_server(ServerIndex server_index);
+  // Sends a ReportLaggingMember. Rate-limited.
+  void report_lag(ServerIndex server_index, uint64_t quorum_rate);
   // Opens the connections that the first calls to the server use, unless they exist.
   void prepare_connections(ServerIndex server_index);
   // The unfinished calls to the server.
@@ -99,6 +101,7 @@ class DataServerCaller {
     TimePoint congestion_time;
     TimePoint next_ping_time = TimePoint::min();
     TimePoint next_report_time = TimePoint::min();
+    TimePoint next_lag_report_time = TimePoint::min();
     TimePoint next_connection_test_time = TimePoint::min();
   };
 
@@ -110,6 +113,7 @@ class DataServerCaller {
   }
 
   Address get_address(ServerIndex server_index) const;
+  void send_report(const google::protobuf::MessageLite& report);
   Duration get_silence(ServerIndex server_index) const;
   Duration get_congestion_delay(const Server& server) const;
   Duration get_ping_timeout(const Server& server) const;
