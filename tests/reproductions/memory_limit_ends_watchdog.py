@@ -14,8 +14,8 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from harness import (ChildCall, Cluster, Result, compare_values, require_condition, run_command, run_reproduction,
-                     wait_until)
+from harness import (MNT_FORCE, ChildCall, Cluster, Result, compare_values, require_condition, run_command,
+                     run_reproduction, unmount_path, wait_until)
 
 HAS_TRIGGER = os.environ.get("WITHOUT_TRIGGER") != "1"
 FILE_COUNT, SIZE = 500, 1 << 20
@@ -35,6 +35,10 @@ def create_memory_cgroup() -> Iterator[Path]:
         (cgroup / "memory.limit_in_bytes").write_text(str(MEMORY_LIMIT))
         yield cgroup
     finally:
+        # After `umount -f`, a watchdog stays until the last descriptor is closed.
+        for process_id in (cgroup / "cgroup.procs").read_text().split():
+            with contextlib.suppress(OSError):
+                (cgroup.parent / "cgroup.procs").write_text(process_id)
         wait_until(lambda: not (cgroup / "tasks").read_text())
         cgroup.rmdir()
 
@@ -71,6 +75,8 @@ def check_behavior(cluster: Cluster) -> Result:
         finally:
             (scratch / "filler").unlink(missing_ok=True)
             daemon.kill()
+            # Without its watchdog, a killed daemon can wait for its own mount and stay in the cgroup (KB22).
+            unmount_path(mount_point, MNT_FORCE)
     return compare_values({"old_mappings": 0}, {"old_mappings": outcomes.count(b"old")})
 
 
