@@ -12,4 +12,4 @@
 
 **Test:** `write_by_non_member_keeps_set_group_id.py`.
 
-**Remains:** A truncation or `fallocate` keeps the bit of a file that its group cannot execute (read from the code). The bit gives no privilege in such a mode.
+A truncation, `fallocate` and `chown` kept the bit too. They now share `CallerRights::plan_privilege_clearing` with the write (`change_keeps_set_id_bits.py`); see [KB88](kb088-write-reverts-chmod.md).

@@ -125,8 +125,10 @@ void Connection::process_message(std::string_view message) {
 ssize_t Connection::write_reply(int device, iovec* parts, int part_count, void* connection) {
   if (!static_cast<Connection*>(connection)->is_initialized_ && part_count == 2 &&
       parts[1].iov_len == sizeof(fuse_init_out)) {
-    // libfuse 3.14 cannot request it.
-    static_cast<fuse_init_out*>(parts[1].iov_base)->flags2 |= kDirectIoAllowMmapFlag >> 32;
+    // libfuse 3.14 cannot request these.
+    auto& reply = *static_cast<fuse_init_out*>(parts[1].iov_base);
+    reply.flags |= FUSE_HANDLE_KILLPRIV_V2;
+    reply.flags2 |= kDirectIoAllowMmapFlag >> 32;
   }
   return writev(device, parts, part_count);
 }

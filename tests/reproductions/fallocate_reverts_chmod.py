@@ -2,15 +2,18 @@
 """The owner's fallocate, which clears the set-user-ID bit, does not undo another mount's chmod.
 
 On the other mount, root sets the mode 4777 and then 600. Correct: the mode is 600 after that, in every round.
+A second file has its allocations on a mount that cannot inspect its callers.
 With WITHOUT_TRIGGER=1, the first mode is 777.
 """
 import os
 import random
 import stat
 import time
+from pathlib import Path
 
 from harness import ChildCall, Cluster, Result, compare_values, run_reproduction, write_synced
 from support_clients import HAS_TRIGGER
+from support_hidden_callers import start_mount_with_hidden_callers
 
 USER_ID = 1001
 DURATION_SECONDS = 15
@@ -25,11 +28,10 @@ def allocate_repeatedly(descriptor: int) -> None:
         time.sleep(0.001)
 
 
-def check_behavior(cluster: Cluster) -> Result:
-    path = cluster.mounts[0] / "program"
+def get_final_mode(path: Path, allocating_mount: Path) -> str:
     write_synced(path, b"content")
     os.chown(path, USER_ID, USER_ID)
-    ChildCall(allocate_repeatedly, os.open(cluster.mounts[1] / "program", os.O_WRONLY))
+    ChildCall(allocate_repeatedly, os.open(allocating_mount / path.name, os.O_WRONLY))
     mode = 0o600
     deadline = time.monotonic() + DURATION_SECONDS
     while mode == 0o600 and time.monotonic() < deadline:
@@ -38,7 +40,13 @@ def check_behavior(cluster: Cluster) -> Result:
         path.chmod(0o600)
         time.sleep(0.03)
         mode = stat.S_IMODE(path.stat().st_mode)
-    return compare_values("600", f"{mode:o}")
+    return f"{mode:o}"
+
+
+def check_behavior(cluster: Cluster) -> Result:
+    mounts = {"visible": cluster.mounts[1], "hidden": start_mount_with_hidden_callers(cluster)}
+    return compare_values(dict.fromkeys(mounts, "600"),
+                          {name: get_final_mode(cluster.mounts[0] / name, mount) for name, mount in mounts.items()})
 
 
 run_reproduction(check_behavior, "--shards", "1")

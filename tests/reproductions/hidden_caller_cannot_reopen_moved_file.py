@@ -5,7 +5,8 @@
 Correct: the descriptor can be opened again. With WITHOUT_TRIGGER=1, the lock is not held.
 """
 from harness import Cluster, Result, compare_values, run_reproduction
-from support_pending_rename_barrier import CONTENT, start_mount_with_hidden_callers, use_path_descriptor
+from support_hidden_callers import start_mount_with_hidden_callers
+from support_pending_rename_barrier import CONTENT, use_path_descriptor
 
 
 def check_behavior(cluster: Cluster) -> Result:

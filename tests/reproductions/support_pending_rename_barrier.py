@@ -11,7 +11,7 @@ import threading
 from collections.abc import Iterator
 from pathlib import Path
 
-from harness import LIBC, Cluster, get_outcome, require_condition, wait_until, write_synced
+from harness import LIBC, get_outcome, require_condition, wait_until, write_synced
 from support_operations import HAS_TRIGGER
 from support_processes import read_process_file
 
@@ -59,11 +59,3 @@ def use_path_descriptor(mount_point: Path, other_mount_point: Path, name: str) -
                 "content": get_outcome(Path(f"/proc/self/fd/{descriptor}").read_bytes)}
     os.close(descriptor)
     return outcomes
-
-
-def start_mount_with_hidden_callers(cluster: Cluster) -> Path:
-    mount_point: Path = cluster.make_local_directory("mount")
-    prefix = ["unshare", "--pid", "--fork", "--kill-child", "sh", "-c", 'exec "$0" "$@" --allow-stale-end-of-file']
-    require_condition(cluster.start_mount("container", mount_point, prefix),
-                      "the mount in a new PID namespace has failed")
-    return mount_point

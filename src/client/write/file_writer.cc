@@ -33,7 +33,7 @@ bool can_write_mixed(const CachedInode& inode) {
          find_extended_attribute(inode.attributes, kFileCapabilitiesName) == nullptr;
 }
 
-// The kernel does this before a truncation, but not before a direct write.
+// The kernel does not do this before a direct write.
 Task<Result<void>> remove_file_capabilities(InodePointer inode) {
   proto::SessionRequest request;
   request.mutable_set_attributes()->set_inode_id(inode->id);

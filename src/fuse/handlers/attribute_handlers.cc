@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include "fuse/caller/caller_attributes.h"
-#include "fuse/caller/process_inspection.h"
 #include "fuse/caller/refusal_log.h"
 #include "fuse/handlers/caller_rights.h"
 #include "fuse/handlers/read_admission.h"
@@ -47,56 +46,51 @@ proto::SetAttributesOperation make_operation(InodeId inode_id, const struct stat
   return operation;
 }
 
-bool is_removing_privileges(uint32_t thread_id) {
-  const std::string stack = read_request_stack(thread_id);
-  return has_stack_frame(stack, "file_remove_privs") || has_stack_frame(stack, "fallocate");
-}
-
-// To clear the set-ID bits, the kernel sends the whole mode that it has read earlier. That would
-// undo another client's chmod, and the caller need not be the owner.
-Task<Result<AttributesResult>> change_attributes(const MountContext* context,
-                                                 const Request* request, NodePointer node,
-                                                 struct stat values, int fields) {
-  const proto::FileTime now = make_file_time(context->loop.get_wall_time_ns());
-  proto::SetAttributesOperation operation = make_operation(node->inode_id, values, fields, now);
-  const bool changes_owner = operation.has_uid() || operation.has_gid();
-  bool clears_bits = (changes_owner && !S_ISDIR(node->permissions.mode)) ||
-                     (operation.has_mode() && (fields & FUSE_SET_ATTR_SIZE) != 0);
-  // The request for fallocate() looks like a chmod.
-  const bool has_bits = clear_set_id_bits(node->permissions.mode) != node->permissions.mode;
-  const bool is_ambiguous = !clears_bits && operation.has_mode() &&
-                            node->handles.writable_count > 0 &&
-                            (has_bits || node->has_had_set_id_bits);
-  if (is_ambiguous) {
-    clears_bits =
-        co_await run_offloaded(context->loop, WorkKind::kCompute,
-                               std::bind_front(is_removing_privileges, request->get_header().pid));
-  }
-  // The caller's stack may be unreadable.
-  if (is_ambiguous && !clears_bits && has_bits) {
-    CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult file,
-                              co_await context->client.get_attributes(node->inode_id));
-    const uint32_t mode = file.attributes.mode() & ALLPERMS;
-    // Another client may have cleared the bits since the kernel has read them.
-    clears_bits = operation.mode() == clear_set_id_bits(mode);
-  }
-  if (clears_bits) operation.clear_mode();
-  operation.set_clears_set_id_bits(clears_bits);
-  constexpr int kTouchFields = FUSE_SET_ATTR_ATIME_NOW | FUSE_SET_ATTR_MTIME_NOW;
-  operation.set_accepts_writer((fields & kTouchFields) == kTouchFields && !changes_owner &&
-                               !operation.has_mode());
-  const CallerRights caller(context->loop, context->client, *request);
-  co_return co_await caller.set_attributes(std::move(operation));
-}
-
-// Only a regular file is kept while it is open. A removed working directory is not.
-proto::Attributes describe_removed_inode(const Node& node) {
+// The attributes that the kernel was last told.
+proto::Attributes describe_node(const Node& node) {
   proto::Attributes attributes;
   attributes.set_inode_id(node.inode_id);
   attributes.set_mode(node.permissions.mode);
   attributes.set_uid(node.permissions.uid);
   attributes.set_gid(node.permissions.gid);
   return attributes;
+}
+
+// Answers a SETATTR without fields for a file with set-ID bits. chown() sends it if it changes
+// neither ID, and the kernel has not checked the owner. A write or an allocation sends it too, and
+// its next request clears the bits for any caller.
+Task<Result<AttributesResult>> clear_bits_as_owner(Client* client, const CallerRights* caller,
+                                                   NodePointer node) {
+  proto::SetAttributesOperation operation;
+  operation.set_inode_id(node->inode_id);
+  operation.set_clears_set_id_bits(true);
+  Result<AttributesResult> result = co_await caller->set_attributes_as_owner(std::move(operation));
+  if (!has_error(result, ErrorCode::kNotPermitted) || node->handles.writable_count == 0) {
+    co_return result;
+  }
+  co_return co_await client->get_attributes(node->inode_id);
+}
+
+Task<Result<AttributesResult>> change_attributes(const MountContext* context,
+                                                 const CallerRights* caller, NodePointer node,
+                                                 struct stat values, int fields) {
+  const uint32_t mode = node->permissions.mode;
+  if (fields == 0 && !S_ISDIR(mode) && clear_set_id_bits(mode) != mode) {
+    co_return co_await clear_bits_as_owner(&context->client, caller, node);
+  }
+  const proto::FileTime now = make_file_time(context->loop.get_wall_time_ns());
+  proto::SetAttributesOperation operation = make_operation(node->inode_id, values, fields, now);
+  const bool changes_owner = operation.has_uid() || operation.has_gid();
+  if (changes_owner && !S_ISDIR(mode)) {
+    operation.set_clears_set_id_bits(true);
+    const auto clearing = co_await caller->plan_privilege_clearing(
+        describe_node(*node), /*keeps_set_id_bits=*/std::nullopt);
+    operation.set_clears_set_group_id(clearing && clearing->clears_set_group_id());
+  }
+  constexpr int kTouchFields = FUSE_SET_ATTR_ATIME_NOW | FUSE_SET_ATTR_MTIME_NOW;
+  operation.set_accepts_writer((fields & kTouchFields) == kTouchFields && !changes_owner &&
+                               !operation.has_mode());
+  co_return co_await caller->set_attributes(std::move(operation));
 }
 
 Task<bool> restart_truncation(const MountContext* context, Request* request, InodeId inode_id) {
@@ -109,10 +103,8 @@ Task<bool> restart_truncation(const MountContext* context, Request* request, Ino
   co_return true;
 }
 
-Task<> clear_bits_after_truncation(Client* client, NodePointer node) {
-  proto::SetAttributesOperation operation;
-  operation.set_inode_id(node->inode_id);
-  operation.set_clears_set_id_bits(true);
+Task<> clear_bits_after_truncation(Client* client, NodePointer node,
+                                   proto::SetAttributesOperation operation) {
   ++node->group->running_set_id_clearing_count;
   const Result<AttributesResult> result = co_await client->set_attributes(std::move(operation));
   --node->group->running_set_id_clearing_count;
@@ -184,8 +176,9 @@ HandlerTask AttributeHandlers::get_attributes(Request* request, NodePointer node
     }
     fetched->cache_timeout = 0s;
   }
+  // Only a regular file is kept while it is open. A removed working directory is not.
   if (has_error(fetched, ErrorCode::kStaleInode) && !node->is_regular_file()) {
-    fetched = AttributesResult{describe_removed_inode(*node)};
+    fetched = AttributesResult{describe_node(*node)};
   }
   CAPFS_CO_ASSIGN_OR_RETURN(AttributesResult result, std::move(fetched));
   node->set_permissions(get_permissions(result.attributes));
@@ -235,6 +228,8 @@ HandlerTask AttributeHandlers::get_attributes(Request* request, NodePointer node
 HandlerTask AttributeHandlers::set_attributes(Request* request, NodePointer node,
                                               struct stat values, int fields, FileHandle handle) {
   const uint32_t thread_id = request->get_header().pid;
+  const bool keeps_set_id_bits = (fields & FUSE_SET_ATTR_KILL_SUID) == 0;
+  fields &= ~FUSE_SET_ATTR_KILL_SUID;
   if (fields == FUSE_SET_ATTR_SIZE && handle != 0) {
     CAPFS_CO_ASSIGN_OR_RETURN(const bool is_admitted,
                               co_await admit_truncation(&context_, request, node, values.st_size));
@@ -279,14 +274,17 @@ HandlerTask AttributeHandlers::set_attributes(Request* request, NodePointer node
     CAPFS_CO_RETURN_IF_ERROR(co_await wait_for_set_id_clearing(&context_.loop, node));
   }
   AttributesResult result;
-  // The mode goes first, because the kernel clears the set-user-ID bit with a truncation.
+  const CallerRights caller(context_.loop, context_.client, *request);
   if (!is_truncation || (fields & kNonSizeFields) != 0) {
     CAPFS_CO_ASSIGN_OR_RETURN(result,
-                              co_await change_attributes(&context_, request, node, values, fields));
+                              co_await change_attributes(&context_, &caller, node, values, fields));
   }
   std::optional<uint64_t> truncated_size;
   RevokeDelay delay;
   if (is_truncation) {
+    auto clearing =
+        co_await caller.plan_privilege_clearing(describe_node(*node), keeps_set_id_bits);
+    if (clearing) CAPFS_CO_RETURN_IF_ERROR(co_await context_.client.set_attributes(*clearing));
     // This takes no access lock: its holder may be waiting for the node's dirty pages.
     truncated_size = values.st_size;
     delay = co_await context_.sizes.prepare_truncation(node);
@@ -298,16 +296,12 @@ HandlerTask AttributeHandlers::set_attributes(Request* request, NodePointer node
     }
     CAPFS_CO_ASSIGN_OR_RETURN(
         result, co_await context_.client.truncate(node->inode_id, values.st_size, handle));
-    if (clear_set_id_bits(result.attributes.mode()) != result.attributes.mode()) {
-      // The caller may change its credentials after the reply.
-      const bool is_privileged = co_await run_offloaded(
-          context_.loop, WorkKind::kCompute,
-          std::bind_front(can_keep_set_id_bits, thread_id, request->get_header().uid));
-      if (!is_privileged) {
-        // The change can wait for a revoke, that for the dirty pages, and those for this request.
-        co_await context_.pages.wait_unless_blocked(
-            node, clear_bits_after_truncation(&context_.client, node));
-      }
+    // Another client may have added privileges since the kernel has read the attributes.
+    clearing = co_await caller.plan_privilege_clearing(result.attributes, keeps_set_id_bits);
+    if (clearing) {
+      // The change can wait for a revoke, that for the dirty pages, and those for this request.
+      co_await context_.pages.wait_unless_blocked(
+          node, clear_bits_after_truncation(&context_.client, node, *std::move(clearing)));
       if (context_.client.get_cached_size(node->inode_id, kCache) &&
           !cancellation->is_requested()) {
         CAPFS_CO_ASSIGN_OR_RETURN(result, co_await context_.client.get_attributes(node->inode_id));

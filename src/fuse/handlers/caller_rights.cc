@@ -10,6 +10,7 @@
 
 #include "fuse/caller/process_inspection.h"
 #include "fuse/entries/directory_follower.h"
+#include "protocol/extended_attributes.h"
 #include "protocol/set_id_bits.h"
 
 namespace capfs::fuse {
@@ -49,27 +50,14 @@ bool has_supplementary_group(uint32_t thread_id, uint32_t gid) {
   return std::count(std::istream_iterator<uint32_t>(groups), {}, gid) > 0;
 }
 
-}  // namespace
-
+// CAP_FSETID counts only in the initial user namespace. Of hidden callers, user 0 has it.
 bool can_keep_set_id_bits(uint32_t thread_id, uint32_t uid) {
   if (!can_inspect_thread(thread_id, geteuid())) return uid == 0;
   const proto::Caller caller = read_overridden_owners(thread_id, CAP_TO_MASK(CAP_FSETID));
   return caller.overridden_owners_size() == 1 && caller.overridden_owners(0).count() == UINT32_MAX;
 }
 
-Task<Result<void>> clear_uncached_set_id_bits(EventLoop* loop, Client* client, InodeId inode_id,
-                                              fuse_in_header caller) {
-  CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult file, co_await client->get_attributes(inode_id));
-  if (clear_set_id_bits(file.attributes.mode()) == file.attributes.mode()) co_return {};
-  const bool is_privileged = co_await run_offloaded(
-      *loop, WorkKind::kCompute, std::bind_front(can_keep_set_id_bits, caller.pid, caller.uid));
-  if (is_privileged) co_return {};
-  proto::SetAttributesOperation operation;
-  operation.set_inode_id(inode_id);
-  operation.set_clears_set_id_bits(true);
-  CAPFS_CO_RETURN_IF_ERROR(co_await client->set_attributes(std::move(operation)));
-  co_return {};
-}
+}  // namespace
 
 template <typename Operation, typename Value>
 Task<Result<Value>> CallerRights::execute_change(Task<Result<Value>> (Client::*execute)(Operation),
@@ -116,18 +104,35 @@ Task<Result<AttributesResult>> CallerRights::change_owner(proto::SetAttributesOp
   co_return current ? std::move(current) : std::move(result);
 }
 
-Task<Result<void>> CallerRights::clear_privileges(InodeId inode_id) const {
-  CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult file, co_await client_.get_attributes(inode_id));
-  const uint32_t mode = file.attributes.mode();
+Task<std::optional<proto::SetAttributesOperation>> CallerRights::plan_privilege_clearing(
+    proto::Attributes file, std::optional<bool> keeps_set_id_bits) const {
+  const uint32_t mode = file.mode();
+  bool clears_bits = (mode & (S_ISUID | S_ISGID)) != 0 && !keeps_set_id_bits.value_or(false);
+  if (clears_bits && !keeps_set_id_bits) {
+    clears_bits = !co_await run_offloaded(
+        loop_, WorkKind::kCompute, std::bind_front(can_keep_set_id_bits, header_.pid, header_.uid));
+  }
   proto::SetAttributesOperation operation;
-  if ((clear_set_id_bits(mode) & S_ISGID) != 0) {
-    const bool is_member = co_await is_group_member(file.attributes.gid());
+  operation.set_inode_id(file.inode_id());
+  if (clears_bits && (clear_set_id_bits(mode) & S_ISGID) != 0) {
+    const bool is_member = co_await is_group_member(file.gid());
     operation.set_clears_set_group_id(!is_member);
   }
-  if (clear_set_id_bits(mode) == mode && !operation.clears_set_group_id()) co_return {};
-  operation.set_inode_id(inode_id);
-  operation.set_clears_set_id_bits(true);
-  CAPFS_CO_RETURN_IF_ERROR(co_await client_.set_attributes(std::move(operation)));
+  operation.set_clears_set_id_bits(
+      clears_bits && (clear_set_id_bits(mode) != mode || operation.clears_set_group_id()));
+  if (find_extended_attribute(file, kFileCapabilitiesName) != nullptr) {
+    operation.mutable_extended_attribute()->set_name(std::string(kFileCapabilitiesName));
+  }
+  if (!operation.clears_set_id_bits() && !operation.has_extended_attribute())
+    co_return std::nullopt;
+  co_return operation;
+}
+
+Task<Result<void>> CallerRights::clear_privileges(InodeId inode_id,
+                                                  std::optional<bool> keeps_set_id_bits) const {
+  CAPFS_CO_ASSIGN_OR_RETURN(AttributesResult file, co_await client_.get_attributes(inode_id));
+  auto operation = co_await plan_privilege_clearing(std::move(file.attributes), keeps_set_id_bits);
+  if (operation) CAPFS_CO_RETURN_IF_ERROR(co_await client_.set_attributes(*std::move(operation)));
   co_return {};
 }
 

@@ -21,8 +21,16 @@ class CallerRights {
       proto::SetAttributesOperation operation) const;
   Task<Result<void>> remove_entry(proto::RemoveOperation operation) const;
   Task<Result<void>> rename_entry(proto::RenameOperation operation) const;
-  // Clears the set-ID bits as Linux does before a write by a caller without CAP_FSETID.
-  Task<Result<void>> clear_privileges(InodeId inode_id) const;
+
+  // The kernel leaves the removal of set-ID bits and file capabilities to the daemon. For a change
+  // of the content, these do what Linux does. `keeps_set_id_bits` means that the caller has
+  // CAP_FSETID; without a value, /proc decides.
+  Task<Result<void>> clear_privileges(InodeId inode_id,
+                                      std::optional<bool> keeps_set_id_bits) const;
+  // Returns nullopt if `file` has nothing to clear.
+  Task<std::optional<proto::SetAttributesOperation>> plan_privilege_clearing(
+      proto::Attributes file, std::optional<bool> keeps_set_id_bits) const;
+
   // False for a supplementary group of a hidden caller.
   Task<bool> is_group_member(uint32_t gid) const;
 
@@ -40,14 +48,5 @@ class CallerRights {
   Client& client_;
   const fuse_in_header& header_;
 };
-
-// Reads CAP_FSETID from /proc, so it may block. The capability counts only in the initial user
-// namespace. Of hidden callers, user 0 has it.
-bool can_keep_set_id_bits(uint32_t thread_id, uint32_t uid);
-
-// For an allocation, the kernel clears only the set-ID bits of its cached mode. This
-// clears those of the file, unless `caller` has CAP_FSETID.
-Task<Result<void>> clear_uncached_set_id_bits(EventLoop* loop, Client* client, InodeId inode_id,
-                                              fuse_in_header caller);
 
 }  // namespace capfs::fuse

@@ -179,7 +179,8 @@ HandlerTask DataHandlers::write_direct(Request* request, NodePointer node, Write
   write.is_synchronous = options.should_sync && (transfer ? transfer->is_append : write.is_append);
   if (options.should_clear_privileges) {
     const CallerRights caller(context_.loop, context_.client, *request);
-    CAPFS_CO_RETURN_IF_ERROR(co_await caller.clear_privileges(node->inode_id));
+    CAPFS_CO_RETURN_IF_ERROR(
+        co_await caller.clear_privileges(node->inode_id, /*keeps_set_id_bits=*/false));
   }
   write.should_clear_set_id_bits = options.should_clear_privileges;
   const uint64_t offset = write.offset;
@@ -306,8 +307,9 @@ HandlerTask DataHandlers::allocate_range(Request* request, NodePointer node, Fil
                                    .should_keep_size = (mode & FALLOC_FL_KEEP_SIZE) != 0};
   const uint64_t range_end = allocation.offset + allocation.size;
   const uint64_t end_offset = allocation.should_keep_size ? 0 : range_end;
-  CAPFS_CO_RETURN_IF_ERROR(co_await clear_uncached_set_id_bits(
-      &context_.loop, &context_.client, node->inode_id, request->get_header()));
+  const CallerRights caller(context_.loop, context_.client, *request);
+  CAPFS_CO_RETURN_IF_ERROR(
+      co_await caller.clear_privileges(node->inode_id, /*keeps_set_id_bits=*/std::nullopt));
   co_await context_.sizes.wait_for_lowering(node);
   const Semaphore::Permit permit =
       co_await lock_access(&context_.loop, node, /*is_exclusive=*/true);

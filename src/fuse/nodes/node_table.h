@@ -43,7 +43,6 @@ struct Node : std::enable_shared_from_this<Node> {
   // A descriptor could map it shared and writable, so its pages may be dirty.
   bool is_writable() const { return handles.read_write_count > 0; }
   void set_permissions(const Permissions& new_permissions) {
-    has_had_set_id_bits |= (permissions.mode & (S_ISUID | S_ISGID)) != 0;
     has_unconfirmed_permissions |= std::exchange(permissions, new_permissions) != new_permissions;
   }
 
@@ -53,8 +52,6 @@ struct Node : std::enable_shared_from_this<Node> {
   uint64_t lookup_count = 0;  // 0 once the kernel has forgotten the node.
   bool has_received_forget = false;
   bool has_received_getattr = false;
-  // In an earlier value of `permissions`, on which a request of the kernel may be based.
-  bool has_had_set_id_bits = false;
 
   // What the kernel was last told.
   Permissions permissions;
