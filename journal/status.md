@@ -12,7 +12,6 @@ Fixed, without an independent test: KB333 (longest create 0.05 s in one run; mer
 
 | Commits | Subject | Missing |
 |---|---|---|
-| 191847a, 6caeaf5, 129084e (reverted) | KB1, 45, 178, 191, 192, 310, 336, 339 | Under load, `read_into_mapping_loses_data`, `blocked_read_into_mapping_loses_data` and `ring_read_into_mapping_loses_data_after_slot_reuse` got lost writes. The pin tracepoint is suspected; apply the io_uring probe separately |
 | 1af81e2, 58225f8 | KB80 | Most tests; `racing_directory_exchanges_cancel_out` may hang |
 | 0339d42, 4fedb1d, 18632cd | KB325, KB332 | No eviction in 7 runs, but 3 reads exceeded 120 s, unexplained |
 | ef3ca4b | KB329 | Never run; needs Linux 6.12 |

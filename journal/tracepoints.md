@@ -22,7 +22,8 @@ Three alternating runs on a loaded machine, in µs:
 
 ## Pinned pages
 
-`pin_tracer.bpf.c` is attached only while a file with an `O_RDWR` descriptor has had a page read, and for 2 s afterwards. It has run only on Linux 7.3.
+`pin_tracer.bpf.c` is attached only while a file with an `O_RDWR` descriptor has had a page read, and for 2 s afterwards. Two scripts passed with it on Debian's 6.12.117, and five on Debian's 7.3.11. The verifier of 6.12 rejected `tp_btf/kfree` for its `const void*` argument, so that program is a `raw_tp`.
+`blocked_read_into_mapping_loses_data.py` cannot finish on 6.12: `close` saves the file there, while the script has paused the data servers.
 
 | Option | Result |
 |---|---|

@@ -5,6 +5,8 @@
 #include <sys/mman.h>
 #include <sys/sysmacros.h>
 
+#include <cstring>
+
 namespace capfs::fuse {
 
 Result<std::unique_ptr<BpfObject>> BpfObject::load(std::span<const unsigned char> object_file,
@@ -37,7 +39,12 @@ int BpfObject::find_map(const char* name) const {
 }
 
 Result<FileDescriptor> BpfObject::attach_program(const char* name) const {
-  const int link = bpf_raw_tracepoint_open(nullptr, find_program(name));
+  const bpf_program* program = bpf_object__find_program_by_name(object_, name);
+  // A tp_btf program has named its tracepoint when it was loaded.
+  const char* tracepoint = bpf_program__type(program) == BPF_PROG_TYPE_RAW_TRACEPOINT
+                               ? std::strchr(bpf_program__section_name(program), '/') + 1
+                               : nullptr;
+  const int link = bpf_raw_tracepoint_open(tracepoint, bpf_program__fd(program));
   if (link < 0) return make_system_error(errno, fmt::format("cannot attach BPF program={}", name));
   return FileDescriptor(link);
 }

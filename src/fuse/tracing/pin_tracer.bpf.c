@@ -114,7 +114,8 @@ int BPF_PROG(observe_read, struct fuse_req* request) {
   return 0;
 }
 
-SEC("tp_btf/kfree")
+// Linux 6.12 cannot verify a tp_btf program that reads an argument of the type `const void*`.
+SEC("raw_tp/kfree")
 int BPF_PROG(observe_read_end, unsigned long call_site, const void* address) {
   if (state.repaired_read_count != 0 && bpf_map_lookup_elem(&repaired_reads, &address) &&
       bpf_map_delete_elem(&repaired_reads, &address) == 0) {
