@@ -41,6 +41,7 @@ write_input_archive() {
     ldd "$capfs" | awk '$3 ~ /^\// { print $3 }' | xargs cp --dereference -t "$files/usr/lib/x86_64-linux-gnu"
   fi
   cp -r "$repository_directory"/tests/{kernels,reproductions,support} "$files/tests"
+  cp "$script_directory"/reproductions/* "$files/tests/reproductions"
   cp "$script_directory/guest/run-command.service" "$files/etc/systemd/system"
   ln -s ../run-command.service "$files/etc/systemd/system/multi-user.target.wants"
   tar -cf "$run_directory/files.tar" -C "$files" etc tests usr

@@ -67,7 +67,7 @@ class ModelKernel : public NodeKernel {
     co_return PageWait::kNone;
   }
   Task<> start_write_back(NodeId /*node_id*/) override { co_return; }
-  Task<> evict_clean_pages(NodeId /*node_id*/) override { co_return; }
+  Task<> evict_clean_pages(NodeId /*node_id*/, uint64_t /*offset*/) override { co_return; }
   Task<> wait_for_write_back(NodeId /*node_id*/, RangeSet /*ranges*/) override { co_return; }
   Task<bool> has_copied_pages(NodeId /*node_id*/, RangeSet /*ranges*/) override { co_return false; }
   Task<bool> has_dirty_pages(NodeId /*node_id*/, PageRange /*range*/) override { co_return false; }

@@ -101,7 +101,8 @@ class RunnableThread {
   }
 
   static bool is_in_cached_read(std::string_view stack) {
-    return contains_text(stack, "filemap_read") || contains_text(stack, "filemap_splice_read");
+    return contains_text(stack, "filemap_read") || contains_text(stack, "filemap_splice_read") ||
+           contains_text(stack, "filemap_fault") || contains_text(stack, "page_cache_ra");
   }
 
   // True if the kernel stack reaches an entry point and has no function of a read.
@@ -109,7 +110,8 @@ class RunnableThread {
     constexpr std::array kEntryPoints{" entry_SYSCALL", " ret_from_fork", " el0t_"};
     const bool is_interrupted_in_user_mode =
         contains_text(stack, " irqentry_exit") && std::ranges::count(stack, '\n') == 2;
-    return !contains_text(stack, "_read") && !contains_text(stack, "copy_file_range") &&
+    return !is_in_cached_read(stack) && !contains_text(stack, "_read") &&
+           !contains_text(stack, "copy_file_range") &&
            (is_interrupted_in_user_mode ||
             std::ranges::any_of(kEntryPoints, std::bind_front(contains_text, stack)));
   }

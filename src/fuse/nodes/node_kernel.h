@@ -44,8 +44,9 @@ class NodeKernel {
                                               InvalidationThread thread) = 0;
   // An invalidation would write each dirty page with its own synchronous request.
   virtual Task<> start_write_back(NodeId node_id) = 0;
-  // Also starts the write-back. Skips the pages that are dirty, mapped, locked or pinned.
-  virtual Task<> evict_clean_pages(NodeId node_id) = 0;
+  // Evicts from `offset` on, and starts the write-back. Skips the pages that are dirty, mapped,
+  // locked or pinned.
+  virtual Task<> evict_clean_pages(NodeId node_id, uint64_t offset) = 0;
   // Call after invalidate_pages(). Resumes when each WRITE of the pages in `ranges` is answered.
   // Before Linux 6.16, a page is clean and removable as soon as it has been copied for its WRITE.
   virtual Task<> wait_for_write_back(NodeId node_id, RangeSet ranges) = 0;

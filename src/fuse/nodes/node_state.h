@@ -149,6 +149,9 @@ struct SizeState {
   // From this offset on, a cached page or one that a reader holds may have zero padding.
   uint64_t padding_offset = kUnboundedEnd;
   uint64_t padded_reply_count = 0;
+  // From this offset on, a read-ahead that has loaded i_size before a truncation may add pages. The
+  // kernel fills them with zeros, and sends no READ.
+  uint64_t unrequested_page_offset = kUnboundedEnd;
   // While the daemon's calls that lower the size run, the kernel may zero pages from this offset.
   uint64_t truncation_offset = kUnboundedEnd;
   uint32_t truncation_count = 0;

@@ -161,7 +161,7 @@ Task<> PageCache::run_calls(NodePointer node, RangeSet ranges) {
   // The invalidation itself writes back one page at a time. A job can keep storing to the pages in
   // front of it, until it reaches one that is evicted.
   while (!co_await invalidation->completion.wait_for(kWriteBackInterval)) {
-    if (node->is_writable()) co_await kernel_.evict_clean_pages(node->id);
+    if (node->is_writable()) co_await kernel_.evict_clean_pages(node->id, /*offset=*/0);
   }
 }
 

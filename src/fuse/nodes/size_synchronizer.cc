@@ -24,6 +24,12 @@ bool may_have_entry_size(const Node& node) {
          (state.has_other_entry_size || state.first_entry_size.value_or(state.size) != state.size);
 }
 
+// Call before the kernel lowers i_size to `new_size`.
+void record_lowering(Node& node, uint64_t new_size) {
+  uint64_t& offset = node.size_state.unrequested_page_offset;
+  if (node.handles.readable_count > 0) offset = std::min(offset, new_size);
+}
+
 void record_growth(SizeState& state, uint64_t old_size) {
   if (!state.is_gate_closed) return;
   state.min_outdated_size = std::min(state.min_outdated_size, old_size);
@@ -242,6 +248,7 @@ Task<Result<void>> SizeSynchronizer::wait_for_creators(NodePointer node, uint64_
 Task<> SizeSynchronizer::lower_size(NodePointer node, KernelAttributes attributes,
                                     RevokeDelay delay) {
   SizeState& state = node->size_state;
+  record_lowering(*node, attributes.size);
   ++state.truncation_count;
   state.truncation_offset = std::min(state.truncation_offset, attributes.size);
   const Promise<> completion(loop_);
@@ -260,6 +267,11 @@ Task<> SizeSynchronizer::wait_for_truncation(NodePointer node, Promise<> complet
 
 Task<Result<void>> SizeSynchronizer::remove_padding(NodePointer node, uint64_t new_size) {
   SizeState& state = node->size_state;
+  if (state.unrequested_page_offset < new_size) {
+    if (node->handles.readable_count > 0) co_await kernel_.wait_for_readers(node->inode_id);
+    co_await kernel_.evict_clean_pages(node->id, state.unrequested_page_offset);
+    state.unrequested_page_offset = kUnboundedEnd;
+  }
   while (state.padding_offset < new_size) {
     const uint64_t reply_count = state.padded_reply_count;
     co_await pages_.wait_unless_blocked(
@@ -590,7 +602,8 @@ Task<Result<void>> SizeSynchronizer::prepare_growth(NodePointer node, uint64_t e
     std::ignore = co_await try_synchronization(node, 0, nullptr);
     extend_revoke_delay(std::move(delay));
   }
-  if (end_offset <= node->size_state.padding_offset) co_return {};
+  const SizeState& state = node->size_state;
+  if (end_offset <= std::min(state.padding_offset, state.unrequested_page_offset)) co_return {};
   const Semaphore::Permit permit = co_await acquire_lock(node->size_state.size_lock);
   co_return co_await remove_padding(node, end_offset);
 }
@@ -685,6 +698,7 @@ Task<Result<void>> SizeSynchronizer::answer_setattr(NodePointer node, uint32_t t
   state.replaced_sizes.clear();
   if (!has_size(*node, size)) {
     if (size > state.size) record_growth(state, state.size);
+    if (size < state.size || state.relation == kUnknown) record_lowering(*node, size);
     state.answered_call->zeroed_bytes = {std::min(state.size, size)};
     state.relation = state.relation != kUnknown && state.size <= size ? kAtMost : kUnknown;
     state.size = size;

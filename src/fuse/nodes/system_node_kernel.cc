@@ -290,10 +290,10 @@ Task<> SystemNodeKernel::start_write_back(NodeId node_id) {
   co_await submit_call(*long_call_pool_, {node_id, O_RDONLY, action}).wait_for(timeout_);
 }
 
-Task<> SystemNodeKernel::evict_clean_pages(NodeId node_id) {
-  const auto action = [](int descriptor) {
+Task<> SystemNodeKernel::evict_clean_pages(NodeId node_id, uint64_t offset) {
+  const auto action = [offset](int descriptor) {
     raise_thread_priority();
-    return posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
+    return posix_fadvise(descriptor, static_cast<off_t>(offset), 0, POSIX_FADV_DONTNEED);
   };
   co_await submit_call(*long_call_pool_, {node_id, O_RDONLY, action}).wait_for(timeout_);
 }

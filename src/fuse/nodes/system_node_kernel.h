@@ -40,7 +40,7 @@ class SystemNodeKernel final : public NodeKernel {
   Task<PageWait> inspect_invalidation(NodeId node_id, PageRange page,
                                       InvalidationThread thread) override;
   Task<> start_write_back(NodeId node_id) override;
-  Task<> evict_clean_pages(NodeId node_id) override;
+  Task<> evict_clean_pages(NodeId node_id, uint64_t offset) override;
   Task<> wait_for_write_back(NodeId node_id, RangeSet ranges) override;
   Task<bool> has_copied_pages(NodeId node_id, RangeSet ranges) override;
   Task<bool> has_dirty_pages(NodeId node_id, PageRange range) override;
