@@ -33,9 +33,10 @@ struct stat convert_to_stat(const proto::Attributes& attributes) {
   status.st_blksize = kMaxTransferBytes;
   // Scripts size an image from `du`, so count what a local file system would allocate.
   constexpr uint64_t kAllocationUnit = 4 * kKiB;
-  const uint64_t unit_count = S_ISDIR(attributes.mode())
-                                  ? 1
-                                  : divide_rounding_up(attributes.allocated_bytes(), kAllocationUnit);
+  const uint64_t unit_count =
+      S_ISDIR(attributes.mode())
+          ? 1
+          : divide_rounding_up(attributes.allocated_bytes(), kAllocationUnit);
   status.st_blocks = static_cast<blkcnt_t>(unit_count * (kAllocationUnit / kStatBlockSize));
   status.st_atim = convert_to_timespec(attributes.access_time());
   status.st_mtim = convert_to_timespec(attributes.modification_time());
