@@ -83,7 +83,11 @@ ReadCall inspect_read_call(uint32_t thread_id) {
   using enum ReadCall::Kind;
   if (!can_inspect_thread(thread_id, geteuid())) return {thread_id, kHidden, std::nullopt};
   const std::optional<SystemCall> call = read_system_call(thread_id, /*timeout=*/60s);
-  if (!call && is_tracing_denied(thread_id)) return {thread_id, kHidden, std::nullopt};
+  // Without CAP_SYS_PTRACE both are denied, and reads are admitted; see "Privileges" in
+  // docs/kernel-interface.md.
+  if (!call && is_tracing_denied(thread_id) && !is_inspection_denied(thread_id)) {
+    return {thread_id, kHidden, std::nullopt};
+  }
   if (!call || call->number == SYS_io_uring_enter) {
     return {thread_id, is_in_ring_read(thread_id) ? kRing : kOther, std::nullopt};
   }
