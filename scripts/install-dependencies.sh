@@ -18,7 +18,7 @@ packages=(
   # The programs that tests/tools runs on mounts
   attr ccache fio git libc6-dev lmdb-utils make rsync sqlite3
   # tests/reproductions
-  cpio g++ iproute2 iptables nftables python3
+  cpio g++ iproute2 iptables nftables python3 runc
   # scripts/check-safeguards.sh
   patch
   # scripts/package.sh

@@ -7,40 +7,18 @@ overwrites and syncs files that a job outside the cgroup has mapped.
 Correct: each mapping shows the new bytes or the access fails.
 WITHOUT_TRIGGER=1 kills the daemon with SIGKILL instead.
 """
-import contextlib
 import mmap
 import os
 import time
-from collections.abc import Iterator
-from pathlib import Path
 
 from harness import (MNT_FORCE, ChildCall, Cluster, Result, compare_values, require_condition, run_command,
-                     run_reproduction, unmount_path, wait_until)
+                     run_reproduction, unmount_path)
+from support_cgroups import create_memory_cgroup
 
 HAS_TRIGGER = os.environ.get("WITHOUT_TRIGGER") != "1"
 FILE_COUNT, SIZE = 500, 1 << 20
 OFFSET = SIZE - 4096
 MEMORY_LIMIT = 256 << 20
-
-
-@contextlib.contextmanager
-def create_memory_cgroup() -> Iterator[Path]:
-    """Yields a new child of this process's version 1 memory cgroup."""
-    rows = [line.split(":") for line in Path("/proc/self/cgroup").read_text().splitlines()]
-    parents = [row[2] for row in rows if row[1] == "memory"]
-    require_condition(bool(parents), "the version 1 memory controller is not mounted")
-    cgroup = Path(f"/sys/fs/cgroup/memory{parents[0]}/capfs-test-{os.getpid()}")
-    cgroup.mkdir()
-    try:
-        (cgroup / "memory.limit_in_bytes").write_text(str(MEMORY_LIMIT))
-        yield cgroup
-    finally:
-        # After `umount -f`, a watchdog stays until the last descriptor is closed.
-        for process_id in (cgroup / "cgroup.procs").read_text().split():
-            with contextlib.suppress(OSError):
-                (cgroup.parent / "cgroup.procs").write_text(process_id)
-        wait_until(lambda: not (cgroup / "tasks").read_text())
-        cgroup.rmdir()
 
 
 def write_markers(cluster: Cluster, marker: bytes) -> None:
@@ -55,7 +33,7 @@ def check_behavior(cluster: Cluster) -> Result:
     write_markers(cluster, b"old")
     mount_point, scratch = cluster.make_local_directory("mount"), cluster.make_local_directory("scratch")
     run_command("mount", "-t", "tmpfs", "tmpfs", scratch)
-    with create_memory_cgroup() as cgroup:
+    with create_memory_cgroup(MEMORY_LIMIT) as cgroup:
         enter_cgroup = ["sh", "-c", 'echo $$ > "$0/cgroup.procs" && exec "$@"', cgroup]
         daemon = cluster.start_mount("worker", mount_point, enter_cgroup)
         require_condition(daemon is not None, "the client has not mounted")

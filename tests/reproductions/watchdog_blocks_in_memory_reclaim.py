@@ -10,34 +10,16 @@ import mmap
 import os
 import signal
 import subprocess
-from collections.abc import Iterator
 from pathlib import Path
 
 from harness import (MNT_FORCE, ChildCall, Cluster, Result, compare_values, require_condition, run_command, run_reproduction,
                      unmount_path, wait_until)
+from support_cgroups import create_memory_cgroup
 from support_clients import HAS_TRIGGER, MIB, has_cached_page
 from support_processes import is_stopped, read_process_file
 
 FREE_MIB = 64
 FILE_BYTES = 4 * MIB
-
-
-@contextlib.contextmanager
-def create_memory_cgroup() -> Iterator[Path]:
-    """Yields a new child of this process's version 1 memory cgroup."""
-    rows = [line.split(":") for line in Path("/proc/self/cgroup").read_text().splitlines()]
-    parents = [row[2] for row in rows if row[1] == "memory"]
-    require_condition(bool(parents), "the version 1 memory controller is not mounted")
-    cgroup = Path(f"/sys/fs/cgroup/memory{parents[0]}/capfs-test-{os.urandom(4).hex()}")
-    cgroup.mkdir()
-    try:
-        yield cgroup
-    finally:
-        for process_id in (cgroup / "cgroup.procs").read_text().split():
-            with contextlib.suppress(OSError):
-                (cgroup.parent / "cgroup.procs").write_text(process_id)
-        wait_until(lambda: not (cgroup / "tasks").read_text(), 60)
-        cgroup.rmdir()
 
 
 def map_new_file(path: Path) -> mmap.mmap:
