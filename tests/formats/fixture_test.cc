@@ -1,5 +1,7 @@
 // Every release's stored data must open whole. create_fixture.sh made the archives.
 
+#include <regex>
+
 #include "base/config_file.h"
 #include "cli/cli_test_helpers.h"
 #include "cli/cluster_directory.h"
@@ -9,6 +11,20 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// Before 0.5.0, st_blocks was not rounded up to 4 KiB, and was 0 for a directory.
+std::string round_block_counts(std::string tree) {
+  constexpr uint64_t kUnitBlockCount = 8;
+  const std::regex pattern(R"((\t(\w) \d+ \d+:\d+ links=\d+ inode=\d+ size=\d+ blocks=)(\d+))");
+  std::string rounded_tree;
+  for (std::smatch match; std::regex_search(tree, match, pattern); tree = match.suffix()) {
+    const uint64_t unit_count =
+        match[2] == "d" ? 1 : (std::stoull(match[3]) + kUnitBlockCount - 1) / kUnitBlockCount;
+    rounded_tree +=
+        fmt::format("{}{}{}", match.prefix().str(), match.str(1), unit_count * kUnitBlockCount);
+  }
+  return rounded_tree + tree;
+}
+
 class FixtureTest : public DevClusterTest, public testing::WithParamInterface<const char*> {
  public:
   void SetUp() override {
@@ -17,7 +33,7 @@ class FixtureTest : public DevClusterTest, public testing::WithParamInterface<co
     const fs::path archive = fmt::format(CAPFS_FORMATS_DIRECTORY "/fixtures/{}.tar.xz", GetParam());
     ASSERT_OK(run_program({"tar", "--extract", "--file", archive, "--directory", directory})
                   .check_success());
-    expected_tree = read_text(directory / "expected-tree.txt");
+    expected_tree = round_block_counts(read_text(directory / "expected-tree.txt"));
 
     const Result<ClusterConfig> config = read_cluster_config(cluster.get_cluster_file());
     ASSERT_OK(config);
