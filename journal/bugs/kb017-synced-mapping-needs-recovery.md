@@ -1,14 +1,33 @@
-# KB17: a synced file with cached pages gives `EIO` after its client dies
+# KB17: a synced file needed `recover` after its daemon's death
 
-**Found by:** `capfs check`; see [the dependency review](../dependency-review.md).
+**Found by** `capfs check`; see [the dependency review](../dependency-review.md).
 
-**Symptom:** The file is incomplete until `capfs recover`, although no store was lost.
+**Symptom.** A daemon died while a file had cached pages beside an `O_RDWR` descriptor. The file gave `EIO`, although everything was synced or nothing was changed.
 
-**Cause:** `fuse_page_mkwrite` sends no request. So after the `fsync`, a client that has stored again and one that has not send the servers the same messages.
+**Cause.** A store sends no request, so each such page has a write intent, which the end of the session makes incomplete. After a power loss that is the only correct answer. A surviving watchdog knows more, because its invalidation brings it every dirty page.
 
-**Fix:** None is possible while a page is cached beside an `O_RDWR` descriptor: a readable file would hide a lost store. A design review by a model tried to remove the pages at each `fsync`. One later load brought the error back, and `msync` with a scan of 16 MiB took 29 ms instead of 2.8 ms.
-More invalidations would also expose [KB45](kb045-read-into-mapping.md).
+## Design
 
-**Cost:** `capfs recover` restores every saved byte.
+1. The client marks a mapped file in shared memory while it has no change since its last `fsync`. Each change removes the mark before it is acknowledged.
+2. After the daemon's exit, the watchdog writes the marked files for which it has never received a page WRITE or a truncation to `watchdog.lock`. It writes none after an abort, which discards dirty pages without a request.
+3. The next daemon names them when it closes the previous session, and the shard drops their intents.
+4. If the session was evicted first, the daemon sends a Recover for that session. It has an effect only if `lost_session_id` shows that no other loss is involved.
 
-**Tests:** `synced_mapping_needs_recovery.py`, an expected failure.
+## Options
+
+| Option | Result |
+|---|---|
+| Remove the pages at each `fsync` | One later load brought the error back, and `msync` with a scan of 16 MiB took 29 ms instead of 2.8 ms. More invalidations would also expose [KB45](kb045-read-into-mapping.md) |
+| The watchdog tells the shard | It would need TLS, credentials and leader discovery. Not built |
+| Only step 4 | A reader that waits during an immediate restart would get `EIO` once. Not built |
+| An unconditional Recover | Hides an earlier or later loss of another client. Not built |
+| Mark each file whose changes are committed | A linker's output with a size and half of its pages would become readable. Not built |
+| Save the dirty pages for the next daemon | Helps only before the eviction, and a job's stores were not promised. Not built |
+
+## What remains
+
+The file gives `EIO` from the eviction until the restart, and after a reboot until `capfs recover`: `synced_mapping_needs_recovery.py` stays an expected failure. So does a file with a dirty page, such as SQLite's `-shm` file.
+
+## Tests
+
+`SyncedFileTest.*` in the simulated cluster, and `restarted_daemon_leaves_synced_mapping_incomplete.py`. The random workload of the simulator does not pass marks to a restarted client.
