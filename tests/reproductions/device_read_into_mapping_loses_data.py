@@ -17,7 +17,7 @@ def check_behavior(cluster: Cluster) -> Result:
     # The device ends with its last descriptor.
     run_command("losetup", "--detach", device)
     outcome = read_during_invalidation(cluster, "output", ["client-1"], content, lambda view: os.preadv(descriptor, [view], 0))
-    return compare_values("intact", "intact" if outcome.startswith("E") else outcome)
+    return compare_values("intact", "intact" if outcome == "EIO" else outcome)
 
 
 run_reproduction(check_behavior, "--shards", "1", "--lease", "30s")
