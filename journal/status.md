@@ -1,28 +1,41 @@
 # Status
 
+## Targets
+
 | Target | Latest figure |
 |---|---|
-| `.ci/run` in 25 minutes, 15 warm | **Missed:** 36 at afb625a, one run beside other load. Lint took 916 s and the ASan build 553 s on 12 cores; bc6e150 gives them idle cores (not measured). No precompiled headers yet |
-| `scripts/test.sh` in 12 minutes | Not measured whole: clusters take 416 s, serial scripts 400 s |
-| Handoff and tool targets | No work; as at ca5b182. `farm_handoff.py` has not run on the fixes |
+| `.ci/run` in 25 minutes with empty caches, and 15 warm | **Missed:** 25.1 minutes with empty caches at 82861be, and 26.2 partly warm beside other load at f822b29 |
+| `scripts/test.sh` in 12 minutes | **Missed:** clusters take about 420 s, and the serial scripts 400 s. Not measured whole |
+| The handoff | **All missed; no speed work yet.** [The figures at cedc4df](cost-of-correctness-fixes.md) equal those of ca5b182, except that `medium_ratio` is 5% worse |
+| Real tools | **No work**, and not measured |
 
-Fixed, without an independent test: KB333 (longest create 0.05 s in one run; merging one file's pending ranges and one inode's revokes are not paced), KB326, KB327. In part: KB13.
+## Open bugs
 
-## Unfinished fixes, in the history but not applied
+[The known issues](../docs/known-issues.md) has all of them. These need a decision or more work:
 
-| Commits | Subject | Missing |
-|---|---|---|
-| 1af81e2, 58225f8 | KB80 | Most tests; `racing_directory_exchanges_cancel_out` may hang |
-| 0339d42, 4fedb1d, 18632cd | KB325, KB332 | No eviction in 7 runs, but 3 reads exceeded 120 s, unexplained |
-| ef3ca4b | KB329 | Never run; needs Linux 6.12 |
+| Bugs | State |
+|---|---|
+| KB45, KB1, KB310 | Exact or `EIO` only with tracepoints. After a transfer of over 0.1 s, KB45 can briefly show old bytes; no test isolates that |
+| KB222, KB193, KB3, KB4 | Closed for write-once files only. Nothing was tried for KB222's `SIGBUS` |
+| KB381, KB5, KB375, KB17, KB18, KB331 | Narrowed. KB381, KB5 and KB1 have no expected-failure test for what remains. `PR_SET_IO_FLUSHER` (KB331) has never run |
+| KB395, KB396, KB397, KB389 | Found by independent tests of the latest fixes. No fix was attempted |
+| KB385 to KB388 | Found by an independent test of KB327, KB333 and KB13. Fixes of KB385 and KB386 were drafted, but not finished |
+| KB390 | `flush_silences_benchmark_readers.py` failed once, so **CI can fail on it**. [Two fixes failed](bugs/kb390-benchmark-loses-reader.md) |
+| KB11, KB342, KB343 | No fix was built. `FUSE_ALLOW_IDMAP` removes the user ID from most requests, and several modules read `st_ino` as the inode ID |
 
-## Open
+## Noticed
 
-All of [the known issues](../docs/known-issues.md), including KB334 (slow data server), KB340 (systemd remount), KB341 (Debian 13), KB342 (ID-mapped mounts), KB343 (32-bit `stat`), KB344 (`du`), KB345 and KB346 (slow mappings), and KB347 (slow remount).
+- KB329, KB380 and KB381 gave zeros only on Debian's kernels, so `.ci/run` cannot detect them. `scripts/test-kernels.sh` passed 52 tests at 9263e09, under emulation. Four slow scripts, and KB17's fix, are untested there.
+- On 6.12, `PunchedPageTest` gets `SIGBUS` (KB34), and two tests fail or hang because they assume `fuseblk`.
+- No independent test has covered KB17, KB9, KB64, KB328, KB334, EROFS images, hidden callers, or two mounts that rename one name.
+- KB335 widens revokes without a Spin model. The simulator's random workload lacks KB17's marks and KB337's late closes. KB170's refusal of a commit was not built; its journal file says why.
+- Without `CAP_SYS_RESOURCE`, the script of KB331 checks only the refusal. The io_uring tests take their expected result from the product's probe. The rounding of block counts in `FixtureTest` has had no second reader.
+- A daemon without `CAP_SYS_PTRACE` admits reads that it cannot inspect. Refusing them would close a part of KB13, but gives plain reads `EBUSY`.
+- A watchdog now has 22 MiB, which makes it a likelier victim of the out-of-memory killer outside systemd.
 
 ## Next steps
 
-1. Run the whole `.ci/run`; none has finished since the revert.
-2. Finish the commits above, then the page spool, KB330, KB331, KB16 and `scripts/test-kernels.sh`.
-3. Test a backup during a pending truncation. Review the changed `FullServersTest.OtherClientsFailAndWriterKeepsItsDataForManyLeases` and the simulator's new work limit.
-4. `capfs doctor`, Debian 13, the units' limits and the page on containers.
+1. Fix KB397, KB395 and KB396, and have the untested fixes tested independently.
+2. The main job: subscriptions, bytes in flight and racks; the page cache for small reads and passthrough writes. Both can build on `is_sealed`.
+3. ID-mapped mounts. Split `SizeSynchronizer`, and make the capability state of `CachedInode` private. Shorten the changelog.
+4. [CI time](ci-time.md): the serial scripts, and `pin_limit_ends_session`, which is the longest of the others.
