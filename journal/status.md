@@ -20,7 +20,7 @@
 | KB381, KB5, KB375, KB17, KB18, KB331 | Narrowed. KB381, KB5 and KB1 have no expected-failure test for what remains. `PR_SET_IO_FLUSHER` (KB331) has never run |
 | KB395, KB396, KB397, KB389 | Found by independent tests of the latest fixes. No fix was attempted |
 | KB385 to KB388 | Found by an independent test of KB327, KB333 and KB13. Fixes of KB385 and KB386 were drafted, but not finished |
-| KB390 | `flush_silences_benchmark_readers.py` failed once, so **CI can fail on it**. [Two fixes failed](bugs/kb390-benchmark-loses-reader.md) |
+| KB390 | `flush_silences_benchmark_readers.py` failed once, so **CI can fail on it**. [Two attempts showed no gain](bugs/kb390-benchmark-loses-reader.md) |
 | KB11, KB342, KB343 | No fix was built. `FUSE_ALLOW_IDMAP` removes the user ID from most requests, and several modules read `st_ino` as the inode ID |
 
 ## Noticed
@@ -31,6 +31,8 @@
 - KB335 widens revokes without a Spin model. The simulator's random workload lacks KB17's marks and KB337's late closes. KB170's refusal of a commit was not built; its journal file says why.
 - Without `CAP_SYS_RESOURCE`, the script of KB331 checks only the refusal. The io_uring tests take their expected result from the product's probe. The rounding of block counts in `FixtureTest` has had no second reader.
 - A daemon without `CAP_SYS_PTRACE` admits reads that it cannot inspect. Refusing them would close a part of KB13, but gives plain reads `EBUSY`.
+- Beside 8,000 other threads, two tests failed once each. `DescriptorLimitTest` exceeded 60 s (21 s otherwise), probably because the reader barrier scans all threads (KB345), which KB5's fix has made dearer.
+  `ClusterCheckTest.PassesWhileClientsReturnWithEmptyOrOldCache` ran too few operations in its 9 s to cover a read through an earlier descriptor; eight other runs had 4 to 22 of them.
 - A watchdog now has 22 MiB, which makes it a likelier victim of the out-of-memory killer outside systemd.
 
 ## Next steps

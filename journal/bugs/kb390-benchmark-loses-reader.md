@@ -10,7 +10,8 @@
 | A random poll interval, against synchronized replies | 44 | 34 | 15 |
 | `TCP_THIN_LINEAR_TIMEOUTS` | 96; 61 | 35; 47 | 24; 44 |
 
-Both were wrong guesses, and neither was kept.
+Neither was kept. Beside other load, one further run each gave 114 gaps of 5 or 6 s unchanged, and none with the socket option, so the counts vary too much to judge it.
+Samples of the sockets during a run showed no backoff, so the long gaps probably come from one burst, such as the start of the step.
 
-**Likely cause**, from reading the code. A gap of 5 s is a lost reply. The reader's endpoint then replaces the connection after 3 s more, and a handshake that
-also loses packets exceeds the rest of the 15 s. Why the losses of one connection are correlated is unknown, and so is whether 0.4.0 has the same rate.
+**Likely cause**, from reading the code. A gap of 5 s is a lost reply. The reader's endpoint then replaces the connection after 3 s more, and if the reply on the new
+one is lost too, the reader itself gives up after 15 s. No gap of 7 to 14 s was seen, which fits that. Whether 0.4.0 has the same rate is unknown.

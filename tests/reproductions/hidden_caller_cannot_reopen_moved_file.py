@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Expected failure: KB360
+# Expected failure: KB360 (race)
 """Another mount moves a file out of a directory whose kernel lock is held. A hidden caller opens the new name with O_PATH.
 
 Correct: the descriptor can be opened again. With WITHOUT_TRIGGER=1, the lock is not held.
