@@ -161,7 +161,7 @@ class ClusterCheckTest : public DevClusterTest {
 };
 
 TEST_F(ClusterCheckTest, PassesWithoutFaultsOrErrors) {
-  start_local_check(4s);
+  start_local_check(8s);
   json report = finish_check();
   EXPECT_EQ(report["verdict"], "pass");
   EXPECT_EQ(report["exceptions"]["size_after_lost_write"], 0);
@@ -176,7 +176,7 @@ TEST_F(ClusterCheckTest, PassesWithoutFaultsOrErrors) {
 }
 
 TEST_F(ClusterCheckTest, PassesWhileServersAreKilledAndPaused) {
-  start_local_check(9s);
+  start_local_check(18s);
   ASSERT_OK(cluster.restart_process(get_leader()));
   ASSERT_OK(cluster.restart_process("data-0"));
   ASSERT_OK(cluster.wait_until_healthy());
@@ -185,7 +185,7 @@ TEST_F(ClusterCheckTest, PassesWhileServersAreKilledAndPaused) {
 }
 
 TEST_F(ClusterCheckTest, PassesWhileServersReturnWithEmptyOrOldState) {
-  start_local_check(9s);
+  start_local_check(18s);
   restart_with_empty_state(get_leader());
   restart_with_empty_state("data-1");
   ASSERT_OK(cluster.wait_until_healthy());
@@ -195,7 +195,7 @@ TEST_F(ClusterCheckTest, PassesWhileServersReturnWithEmptyOrOldState) {
 }
 
 TEST_F(ClusterCheckTest, PassesWhileClientsAreKilledAndPaused) {
-  start_local_check(9s);
+  start_local_check(18s);
   ASSERT_OK(cluster.restart_process("client-0"));
   run_workload_briefly();
   const double initial_count = cluster.get_client_metric(1, "capfs_client_lost_sessions_total");
@@ -208,7 +208,7 @@ TEST_F(ClusterCheckTest, PassesWhileClientsAreKilledAndPaused) {
 }
 
 TEST_F(ClusterCheckTest, PassesWhileClientsReturnWithEmptyOrOldCache) {
-  start_local_check(9s);
+  start_local_check(18s);
   restart_with_old_state("client-0");
   restart_with_empty_state("client-1");
   finish_check();
@@ -245,7 +245,7 @@ TEST_F(ClusterCheckTest, PassesWhileSeparateWorkerIsKilledWithItsMount) {
                               "--rate=1000", "--recorder-timeout=20s"}})
         .value();
   };
-  start_recorder({"check", "record", "--listen", address}, 8s);
+  start_recorder({"check", "record", "--listen", address}, 16s);
   std::vector<Process> workers;
   workers.reserve(kMountCount);
   for (size_t index = 0; index < kMountCount; ++index) workers.push_back(start_worker(index));
