@@ -78,6 +78,19 @@ TEST_F(FullServersTest, OtherClientRemovesClosedFileBehindRevokeOfReader) {
   EXPECT_TRUE(get_world().run_until_complete(writer.start(writer.get_client().shut_down()), 10s));
 }
 
+TEST_F(FullServersTest, OtherClientRemovesOpenFileAfterLeaderCrash) {
+  SimulatedClient& writer = get_writer();
+  EXPECT_ERROR(read_file(get_reader(), "/file"), ErrorCode::kNoSpace);
+  cluster->find_leader_host()->crash_processes();
+  EXPECT_OK(get_reader().run(get_reader().remove_path("/file")));
+  EXPECT_ERROR(writer.run(writer.stat_path("/file")), ErrorCode::kNotFound);
+  get_world().advance_time(5 * cluster->get_config().lease_duration);
+  set_data_disk_conditions({});
+  get_world().advance_time(15s);
+  EXPECT_OK(sync_file(writer, handle));
+  EXPECT_TRUE(has_content(writer.run(writer.read_range(handle, 0, data.size())), data));
+}
+
 TEST_F(FullServersTest, FileThatOtherClientRemovesKeepsItsDataWhileItIsOpen) {
   SimulatedClient& writer = get_writer();
   EXPECT_OK(get_reader().run(get_reader().remove_path("/file")));

@@ -41,6 +41,7 @@ TEST_F(SimulationTest, SeedsReachTheRareEvents) {
                                        "capfs_peer_failed_requests_total",
                                        "capfs_peer_uploaded_bytes_total",
                                        "capfs_replica_installed_snapshots_total",
+                                       "continued ends of sessions",
                                        "empty disks",
                                        "errors: lost lock",
                                        "errors: lost write",
@@ -54,6 +55,7 @@ TEST_F(SimulationTest, SeedsReachTheRareEvents) {
                                        "old disks",
                                        "recovered files",
                                        "refused locks",
+                                       "steps that erase detached segments",
                                        "watchdog invalidations"};
   for (uint64_t seed = 1001; seed <= 1500 && !missing_probes.empty(); ++seed) {
     SimulationResult result = run_simulation(seed);
