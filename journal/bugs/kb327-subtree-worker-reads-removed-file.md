@@ -9,6 +9,6 @@
 **Fix.** A removed directory counts as outside the subtree.
 
 **Cost.** That also fails the descriptors and buffered writes of a file that is renamed and removed with its directory inside the subtree.
-Avoiding it needs a stored record of the removed directory's ancestors, which was not attempted.
+Avoiding it needs a stored record of the removed directory's ancestors, see [KB385](kb385-subtree-worker-loses-file-with-its-directory.md).
 
 **Test.** `subtree_worker_reads_removed_file.py`.

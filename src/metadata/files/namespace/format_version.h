@@ -23,6 +23,8 @@ enum class CommandFeature : uint8_t {
   kLockQueries = 6,
   // A step raises the version of the cluster map that clients need before they send chunks.
   kRequiredMapVersion = 6,
+  // A link extends Attributes::linked_parent_ids instead of clearing `moved_parent_id`.
+  kLinkedParents = 6,
 };
 
 constexpr bool has_feature(uint32_t format_version, CommandFeature feature) {

@@ -67,6 +67,19 @@ struct Location {
   std::optional<Attributes> child;
 };
 
+// Adds `parent_id` to the linked_parent_ids of a moved `inode`, or clears a full record.
+void record_linked_parent(InodeId parent_id, Attributes& inode) {
+  constexpr int kMaxLinkedParentCount = 8;
+  const auto& parent_ids = inode.linked_parent_ids();
+  if (inode.moved_parent_id() == 0 || std::ranges::count(parent_ids, parent_id) > 0) return;
+  if (parent_ids.size() < kMaxLinkedParentCount) {
+    inode.add_linked_parent_ids(parent_id);
+    return;
+  }
+  inode.clear_moved_parent_id();
+  inode.clear_linked_parent_ids();
+}
+
 // Builds one plan.
 class Planner {
  public:
@@ -232,7 +245,7 @@ class Planner {
     if (inode.link_count() >= kMaxLinkCount) return refuse_link(ErrorCode::kTooManyLinks);
     CAPFS_RETURN_IF_ERROR(set_entry(location, &inode));
     inode.set_link_count(inode.link_count() + 1);
-    inode.clear_moved_parent_id();
+    record_linked_parent(link.parent_id(), inode);
     add_subject(make_change(std::move(inode), Access::kChangeLinks));
     return {};
   }
@@ -315,8 +328,12 @@ class Planner {
       plan_.moves_directory = true;
     }
     if (!is_directory(inode) && source.parent.inode_id() != destination.parent.inode_id()) {
-      const bool is_recorded = records_parent && inode.link_count() == 1;
-      inode.set_moved_parent_id(is_recorded ? destination.parent.inode_id() : 0);
+      if (inode.link_count() > 1) {
+        record_linked_parent(destination.parent.inode_id(), inode);
+      } else {
+        inode.set_moved_parent_id(records_parent ? destination.parent.inode_id() : 0);
+        inode.clear_linked_parent_ids();
+      }
     }
     plan_.inodes.push_back(make_change(std::move(inode), Access::kChangeLinks));
     return {};
