@@ -33,7 +33,7 @@
 - Without `CAP_SYS_RESOURCE`, the script of KB331 checks only the refusal. The io_uring tests take their expected result from the product's probe.
 - A daemon without `CAP_SYS_PTRACE` admits reads that it cannot inspect. Refusing them would close a part of KB13, but gives plain reads `EBUSY`.
 - **Some tests fail on a slow machine.** With up to half of the CPU time stolen by the host, `directory_listings_exceed_memory_limit.py` exceeded 180 s (74 s otherwise). Beside 8,000 other threads, `DescriptorLimitTest` exceeded 60 s (21 s otherwise), probably because the reader barrier scans all threads (KB345).
-- Two cases of `ClusterCheckTest` ended inconclusive, without a read through an earlier descriptor, so the workloads now run twice as long. **That count has fallen, unexplained:** 41 and 63 at 82861be, and 11 to 24 now, for similar numbers of operations.
+- Two cases of `ClusterCheckTest` ended inconclusive, without a read through an earlier descriptor, so the workloads now run twice as long, with the same limit on an outage. **That count has fallen, unexplained:** 41 and 63 at 82861be, and 11 to 24 now, for similar numbers of operations.
 - After `SIGTERM`, the test runner leaves the daemons of running clusters behind, which exhaust the fanotify groups of the next run.
 - A watchdog now has 22 MiB, which makes it a likelier victim of the out-of-memory killer outside systemd.
 

@@ -123,6 +123,8 @@ class ClusterCheckTest : public DevClusterTest {
   // Returns the report of the run, and requires an intact file system after it.
   json finish_check() {
     json report = expect_pass_except_for_cached_files(recorder_result.get());
+    // The verdict accepts an outage of half the workload's duration.
+    EXPECT_GE(report["active_percent"], 75) << report;
     EXPECT_OK(cluster.wait_until_healthy());
     EXPECT_OK(run_capfs({"fsck", "--cluster", cluster.get_cluster_file()}).check_success());
     return report;
