@@ -110,6 +110,7 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
                          const MountResources& resources) {
   ClientOptions client_options = options.client_options;
   CAPFS_ASSIGN_OR_RETURN(client_options.instance_id, make_instance_id(options.cache_directory));
+  client_options.synced_files = resources.watchdog->get_previous_synced_files();
   client_options.sends_link_hints = !options.credentials.identity.scope.subtree.empty();
   ProcessRuntime runtime(config, options.credentials);
   CAPFS_ASSIGN_OR_RETURN(

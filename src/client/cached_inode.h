@@ -99,6 +99,12 @@ struct WriteState {
     sent_intent.add(0, kUnboundedEnd);
     logged_intent = sent_intent;
     is_new_file = true;
+    record_change();
+  }
+  // Call before a change can be acknowledged, and before a loss of pages is recorded.
+  void record_change() {
+    has_unsynced_change = true;
+    synced_mark.reset();
   }
   // An upper bound. Programs take a file without allocated blocks for one hole.
   uint64_t count_uncommitted_bytes() const {
@@ -147,6 +153,10 @@ struct WriteState {
   std::optional<TimePoint> compaction_deadline;
   // Set by page write-back, and cleared when a renewal reports it as progress of a revoke.
   bool has_recent_writeback = false;
+  // From record_change() until a sync has committed every change.
+  bool has_unsynced_change = false;
+  // The result of KernelCache::mark_synced().
+  std::shared_ptr<void> synced_mark;
 };
 
 // What the creator of a write-once file has told the shard about its writable handles.

@@ -148,6 +148,11 @@ struct Client::Components final : SessionListener {
     return kernel_cache.invalidate_shard(shard_id);
   }
 
+  void mark_if_synced(CachedInode& inode) {
+    if (inode.writes.has_unsynced_change || inode.writes.mapped_ranges.empty()) return;
+    inode.writes.synced_mark = kernel_cache.mark_synced({inode.id, inode.session.get_id()});
+  }
+
   Result<std::shared_ptr<OpenFile>> get_file(FileHandle handle) const {
     const auto position = open_files.find(handle);
     if (position != open_files.end()) return position->second;
@@ -210,6 +215,7 @@ Client::Client(EventLoop& loop, Transport& transport, Disk& disk, Metrics& metri
   loop.post([components = components_.get()] {
     components->request_topology();
     components->sessions.start_sessions();
+    components->recovery.start_recovery(components->sessions, components->options.synced_files);
     components->releaser.start_releasing_inodes();
   });
 }
@@ -351,6 +357,7 @@ Task<Result<ReadResult>> Client::read(ReadRequest request) {
         request.needs_exclusive_access
             ? components_->writer.prepare_mapped_writes(inode, request.offset, end, &protection)
             : acquire_bits(inode, bits, &protection)));
+    if (request.needs_exclusive_access) components_->mark_if_synced(*inode);
     CAPFS_CO_ASSIGN_OR_RETURN(const FillToken token, FillToken::issue(inode, kSharedBits));
     if (is_first_attempt) {
       components_->stager.record_read(*inode, request.offset, request.size);
@@ -484,6 +491,11 @@ Task<Result<void>> Client::sync(FileHandle handle) {
   CAPFS_CO_RETURN_IF_ERROR(co_await components_->flusher.flush(inode));
   Result<void> result = file->check_for_lost_writes();
   if (result) result = check_complete(inode->attributes);
+  if (result && inode->writes.dirty_data.empty() && !inode->writes.attribute_change &&
+      inode->unanswered_commit_count == 0) {
+    inode->writes.has_unsynced_change = false;
+    components_->mark_if_synced(*inode);
+  }
   co_await batch_ends;
   if (result) result = co_await components_->names.record_sync(inode);
   co_return result;

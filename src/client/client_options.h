@@ -4,6 +4,7 @@
 
 #include "base/ids.h"
 #include "base/units.h"
+#include "client/synced_file.h"
 
 namespace capfs {
 
@@ -31,6 +32,8 @@ struct ClientOptions {
   // client ends the sessions that an earlier one with the same nonempty value left open, so the
   // caller must ensure that the earlier one's kernel caches are invalid.
   std::string instance_id;
+  // The files that stay complete, or become so again, although such an earlier client has died.
+  std::vector<SyncedFile> synced_files;
   // The directory at which paths start.
   InodeId root_inode_id = kRootInodeId;
   // True if the certificate has a subtree, whose shards need a LinkHint for an unpinned file.

@@ -5,6 +5,7 @@
 #include "base/ids.h"
 #include "base/task.h"
 #include "base/units.h"
+#include "client/synced_file.h"
 #include "protocol/capabilities.h"
 
 namespace capfs {
@@ -55,6 +56,11 @@ class KernelCache {
   // An operation of this client, other than a write, has changed the inode's attributes. Called
   // before that operation completes. Must not block.
   virtual void invalidate_attributes(InodeId inode_id) = 0;
+
+  // Until the result is destroyed, only dirty pages of the file can be unsaved in that session. If
+  // the daemon dies meanwhile and the file has none, the next client may get it in
+  // ClientOptions::synced_files. Called again for each page read. Must not block.
+  virtual std::shared_ptr<void> mark_synced(SyncedFile /*file*/) { return nullptr; }
 
   // If the daemon neither moves `deadline` nor finishes invalidate_shard() by then, for example
   // because it is stopped, a watchdog must invalidate the shard. The authority may grant

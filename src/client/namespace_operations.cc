@@ -472,9 +472,11 @@ void NamespaceOperations::request_move_announcement(InodeId directory_id) {
   std::ignore = directory->session.submit(std::move(request));
 }
 
-Task<Result<void>> NamespaceOperations::clear_incomplete_ranges(InodePointer inode) {
+Task<Result<void>> NamespaceOperations::clear_incomplete_ranges(InodePointer inode,
+                                                                SessionId synced_session_id) {
   proto::SessionRequest request;
   request.mutable_recover()->set_inode_id(inode->id);
+  request.mutable_recover()->set_synced_session_id(synced_session_id);
   CAPFS_CO_RETURN_IF_ERROR(co_await execute_change(inode, std::move(request), {}));
   co_return Result<void>();
 }

@@ -30,7 +30,7 @@ constexpr int kCloseAttemptsAtShutdown = 3;
 Session::Session(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics,
                  const ClusterConfig& config, ShardId shard_id, std::string client_name,
                  uint64_t mount_id, SessionListener& listener, RenewalSchedule& renewal_schedule,
-                 proto::SessionHandle previous_handle)
+                 proto::CloseSessionRequest previous_close)
     : loop_(loop),
       endpoint_(endpoint),
       shard_id_(shard_id),
@@ -48,7 +48,7 @@ Session::Session(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics,
       attachment_count_(metrics.add_counter(
           "capfs_client_attachments_total",
           "Starts of a session's streams: at first, and after a new leader, connection or loss")),
-      is_previous_session_open_(previous_handle.session_id() != 0),
+      is_previous_session_open_(previous_close.session().session_id() != 0),
       may_have_earlier_losses_(is_previous_session_open_),
       lease_duration_(config.lease_duration),
       last_watch_time_(loop.get_time()),
@@ -64,7 +64,7 @@ Session::Session(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics,
       request_slots_(loop, kMaxWaitingRequests) {
   tasks_.spawn(watch_lease());
   // After a restart of all clients, the ends of sessions take seconds, and few requests need them.
-  if (is_previous_session_open_) tasks_.spawn(close_previous_session(std::move(previous_handle)));
+  if (is_previous_session_open_) tasks_.spawn(close_previous_session(std::move(previous_close)));
   tasks_.spawn(run_sessions());
 }
 
@@ -106,7 +106,9 @@ Task<> Session::run_sessions() {
     if (is_open_) co_await renewals_.run_renewals(leader_.get_address());
     // Closing releases the capabilities, so the kernel's caches must be invalid first.
     co_await stop_serving();
-    co_await close_session(handle_);
+    proto::CloseSessionRequest request;
+    *request.mutable_session() = handle_;
+    co_await close_session(std::move(request));
     handle_.Clear();
     state_changed_.notify_all();
   }
@@ -150,10 +152,8 @@ Task<> Session::open_session() {
   }
 }
 
-Task<> Session::close_session(proto::SessionHandle handle) {
-  if (handle.session_id() == 0) co_return;
-  proto::CloseSessionRequest request;
-  *request.mutable_session() = std::move(handle);
+Task<> Session::close_session(proto::CloseSessionRequest request) {
+  if (request.session().session_id() == 0) co_return;
   Backoff backoff = make_backoff();
   Duration timeout = kMinCloseTimeout;
   for (int attempt_count = 1;; ++attempt_count) {
@@ -173,8 +173,8 @@ Task<> Session::close_session(proto::SessionHandle handle) {
   }
 }
 
-Task<> Session::close_previous_session(proto::SessionHandle handle) {
-  co_await close_session(std::move(handle));
+Task<> Session::close_previous_session(proto::CloseSessionRequest request) {
+  co_await close_session(std::move(request));
   is_previous_session_open_ = false;
   state_changed_.notify_all();
 }

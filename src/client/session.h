@@ -54,11 +54,10 @@ class Session {
   // Runs while the reply is processed: after its reports, and before any later event.
   using ReplyHandler = std::function<void(const proto::OperationReply&)>;
 
-  // Also closes `previous_handle`, a session that an earlier process left open, unless it is
-  // empty.
+  // Also closes a session that an earlier process left open, unless `previous_close` is empty.
   Session(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics, const ClusterConfig& config,
           ShardId shard_id, std::string client_name, uint64_t mount_id, SessionListener& listener,
-          RenewalSchedule& renewal_schedule, proto::SessionHandle previous_handle);
+          RenewalSchedule& renewal_schedule, proto::CloseSessionRequest previous_close);
 
   // True if capabilities may be used at this moment.
   bool has_lease() const;
@@ -72,6 +71,7 @@ class Session {
   Task<Result<std::vector<InodeId>>> list_earlier_losses();
   // Increases when a session ends.
   uint64_t get_generation() const { return generation_; }
+  SessionId get_id() const { return handle_.session_id(); }
   uint64_t get_incarnation() const { return incarnation_; }
 
   // Appends `request` to the stream at once. A lookup bypasses the stream unless it could overtake
@@ -186,8 +186,8 @@ class Session {
 
   Task<> run_sessions();
   Task<> open_session();
-  Task<> close_session(proto::SessionHandle handle);
-  Task<> close_previous_session(proto::SessionHandle handle);
+  Task<> close_session(proto::CloseSessionRequest request);
+  Task<> close_previous_session(proto::CloseSessionRequest request);
   proto::RenewSessionRequest make_renewal(bool is_for_new_leader);
   void handle_renewal(const Address& leader_address, TimePoint send_time,
                       const Result<proto::RenewSessionResponse>& response);

@@ -82,10 +82,17 @@ Session& SessionTable::get_session(ShardId shard_id) {
   std::unique_ptr<Session>& session = sessions_[shard_id];
   if (!session) {
     while (std::cmp_less_equal(record_.sessions_size(), shard_id)) record_.add_sessions();
+    proto::CloseSessionRequest previous_close;
+    *previous_close.mutable_session() = record_.sessions(static_cast<int>(shard_id));
+    for (const SyncedFile& file : options_.synced_files) {
+      if (get_shard_id(file.inode_id) == shard_id &&
+          file.session_id == previous_close.session().session_id()) {
+        previous_close.add_synced_inode_ids(file.inode_id);
+      }
+    }
     session = std::make_unique<Session>(loop_, endpoint_, metrics_, config_, shard_id,
                                         options_.client_name, make_mount_id(options_.instance_id),
-                                        listener_, renewal_schedule_,
-                                        record_.sessions(static_cast<int>(shard_id)));
+                                        listener_, renewal_schedule_, std::move(previous_close));
   }
   return *session;
 }

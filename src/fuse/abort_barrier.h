@@ -33,6 +33,7 @@ class AbortBarrier final : public KernelCache {
   }
   Task<> wait_for_closes(InodeId inode_id) override { return inner_.wait_for_closes(inode_id); }
   void invalidate_attributes(InodeId inode_id) override { inner_.invalidate_attributes(inode_id); }
+  std::shared_ptr<void> mark_synced(SyncedFile file) override { return inner_.mark_synced(file); }
   void set_lease_deadline(ShardId shard_id, TimePoint deadline) override;
 
  private:

@@ -116,6 +116,12 @@ void CacheInvalidator::invalidate_attributes(InodeId inode_id) {
   }
 }
 
+std::shared_ptr<void> CacheInvalidator::mark_synced(SyncedFile file) {
+  // Another node gets pages only after another call.
+  const auto& nodes = nodes_.get_inode_nodes(file.inode_id);
+  return nodes.size() == 1 ? watchdog_.add_synced_file(nodes.front()->id, file) : nullptr;
+}
+
 void CacheInvalidator::set_lease_deadline(ShardId shard_id, TimePoint deadline) {
   watchdog_.set_deadline(shard_id, deadline);
 }

@@ -39,6 +39,7 @@ class CacheInvalidator final : public KernelCache {
   Task<> follow_move(InodeId directory_id, const std::string* name) override;
   Task<> wait_for_closes(InodeId inode_id) override;
   void invalidate_attributes(InodeId inode_id) override;
+  std::shared_ptr<void> mark_synced(SyncedFile file) override;
   void set_lease_deadline(ShardId shard_id, TimePoint deadline) override;
 
   // Set these before the loop starts.

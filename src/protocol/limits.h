@@ -32,6 +32,8 @@ inline constexpr uint64_t kUnsequencedFlag = uint64_t{1} << 63;
 inline constexpr size_t kMaxIntentRanges = 16;
 // A file with more incomplete ranges has the closest ones merged.
 inline constexpr size_t kMaxIncompleteRanges = 64;
+// In one CloseSessionRequest.
+inline constexpr size_t kMaxSyncedFiles = 8192;
 // The inode IDs that a session reserves at a time, for batched creates.
 inline constexpr uint64_t kReservedInodeIdCount = 4096;
 inline constexpr size_t kMaxReleaseItems = 4096;

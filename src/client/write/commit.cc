@@ -77,6 +77,7 @@ bool buffer_attribute_change(CachedInode& inode, const proto::SetAttributesOpera
       is_earlier(now, operation.modification_time())) {
     return false;
   }
+  writes.record_change();
   if (!writes.attribute_change)
     writes.attribute_change = std::make_unique<proto::CommitOperation>();
   writes.is_attribute_change_sent = false;

@@ -219,6 +219,7 @@ Task<Result<WriteResult>> FileWriter::write_back_page(std::shared_ptr<OpenFile> 
     inode->writes.has_recent_writeback |= !uploader_.is_stalled();
     co_await memory_.wait_for_release(kMemoryPollInterval);
   }
+  inode->writes.record_change();
   if (!request.is_current || request.is_current()) {
     CAPFS_CO_RETURN_IF_ERROR(buffer_pages(inode, request.offset, request.data));
   }
@@ -288,6 +289,7 @@ void FileWriter::buffer_write(const InodePointer& inode, uint64_t offset, const 
                               std::shared_ptr<DirtyChunk> chunk) {
   const uint64_t end = offset + data.size();
   WriteState& writes = inode->writes;
+  writes.record_change();
   if (chunk) {
     writes.dirty_data.write_chunk(offset, std::move(chunk));
   } else {
@@ -412,6 +414,7 @@ std::vector<InodePointer> FileWriter::list_mapped_files() const {
 void FileWriter::record_lost_pages(const InodePointer& inode) {
   if (!has_bits(inode->held_bits, kWrite)) return;
   spdlog::error("inode_id={} has lost dirty mapped pages", inode->id);
+  inode->writes.record_change();
   for (const proto::ByteRange& range : inode->writes.mapped_ranges.serialize()) {
     inode->writes.dirty_data.mark_as_lost(range.begin(), std::min(range.end(), inode->get_size()));
   }

@@ -435,6 +435,7 @@ Task<Result<proto::OperationReply>> Flusher::submit_change(const InodePointer& i
                                                            RangeSet intent,
                                                            Cancellation* cancellation,
                                                            std::function<void()> handle_success) {
+  inode->writes.record_change();
   inode->writes.change_cancellation = cancellation;
   // A commit cannot be withdrawn. It stays pending after the answer, so that the caller gets that.
   if (cancellation != nullptr) cancellation->set_pending_change([] {});

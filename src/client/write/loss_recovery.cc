@@ -1,5 +1,7 @@
 #include "client/write/loss_recovery.h"
 
+#include <spdlog/spdlog.h>
+
 #include "protocol/entry_name.h"
 
 namespace capfs {
@@ -54,6 +56,25 @@ Task<Result<RecoveryResult>> LossRecovery::recover_file(RecoveryRequest request)
   result.is_refused = request.requires_synced_size && has_only_unsynced_size(file);
   if (!result.is_refused) CAPFS_CO_RETURN_IF_ERROR(co_await names_.clear_incomplete_ranges(inode));
   co_return result;
+}
+
+Task<> LossRecovery::recover_synced_files(SessionTable* sessions, std::vector<SyncedFile> files) {
+  const Result<std::set<InodeId>> lost_ids = co_await sessions->list_earlier_losses();
+  if (!lost_ids)
+    co_return spdlog::warn("cannot list the earlier losses: {}", lost_ids.error().format());
+  for (const SyncedFile& file : files) {
+    if (!lost_ids->contains(file.inode_id)) continue;
+    if (const Result<void> result = co_await recover_synced_file(file); !result) {
+      spdlog::warn("cannot recover the synced inode_id={}: {}", file.inode_id,
+                   result.error().format());
+    }
+  }
+}
+
+Task<Result<void>> LossRecovery::recover_synced_file(SyncedFile file) {
+  CAPFS_CO_RETURN_IF_ERROR(co_await names_.get_attributes(file.inode_id));
+  CAPFS_CO_ASSIGN_OR_RETURN(const InodePointer inode, inodes_.get_inode(file.inode_id));
+  co_return co_await names_.clear_incomplete_ranges(inode, file.session_id);
 }
 
 Task<Result<void>> LossRecovery::remove_unchanged_file(InodeId parent_id, std::string name,

@@ -14,10 +14,18 @@ class LossRecovery {
   // See Client::recover().
   Task<Result<RecoveryResult>> recover_file(RecoveryRequest request);
 
+  // Makes those of `files` complete again whose sessions had ended before this client could close
+  // them.
+  void start_recovery(SessionTable& sessions, std::vector<SyncedFile> files) {
+    if (!files.empty()) tasks_.spawn(recover_synced_files(&sessions, std::move(files)));
+  }
+
   // Also removes a directory whose only entry is the marker of lost creates.
   Task<Result<void>> remove_entry(proto::RemoveOperation operation);
 
  private:
+  Task<> recover_synced_files(SessionTable* sessions, std::vector<SyncedFile> files);
+  Task<Result<void>> recover_synced_file(SyncedFile file);
   Task<bool> has_only_marker(InodeId directory_id);
   // Succeeds if there is none.
   Task<Result<void>> remove_marker(InodeId directory_id);
@@ -28,6 +36,7 @@ class LossRecovery {
   InodeTable& inodes_;
   NamespaceOperations& names_;
   CapabilityReleaser& releaser_;
+  TaskScope tasks_;
 };
 
 }  // namespace capfs

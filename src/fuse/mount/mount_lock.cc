@@ -29,6 +29,19 @@ std::optional<MountRecord> read_record(const std::filesystem::path& path,
   return record;
 }
 
+// A record without its end was cut short by a full disk.
+std::vector<SyncedFile> read_synced_files(const std::filesystem::path& path,
+                                          const std::string& instance_id) {
+  std::ifstream record(path);
+  std::string word;
+  if (!(record >> word) || word != "-" + instance_id) return {};
+  std::vector<SyncedFile> files;
+  for (SyncedFile file; record >> file.inode_id >> file.session_id;) files.push_back(file);
+  record.clear();
+  if (!(record >> word) || word != "end") return {};
+  return files;
+}
+
 bool wait_for_lock(const FileDescriptor& file, Duration timeout) {
   constexpr Duration kPollInterval = 10ms;
   for (Duration elapsed{0}; flock(file.get(), LOCK_EX | LOCK_NB) != 0; elapsed += kPollInterval) {
@@ -76,6 +89,7 @@ Result<MountLock> MountLock::acquire(const std::filesystem::path& cache_director
     evict_cached_pages(record->device_number);
     std::this_thread::sleep_for(lease_duration);
   }
+  lock.synced_files_ = read_synced_files(lock.path_, lock.instance_id_);
   // On a full or broken disk, record_mount() would fail only after the mount has appeared.
   CAPFS_RETURN_IF_ERROR(
       check_system_call(pwrite(lock.file_.get(), "-", 1, 0), "write", lock.path_));
@@ -89,6 +103,12 @@ Result<void> MountLock::record_mount(dev_t device_number) const {
 
 // Keeps the file's block, so that the next mount also starts on a full disk. After an error, that
 // mount only waits needlessly.
-void MountLock::record_invalidation() const { std::ignore = pwrite(file_.get(), "-", 1, 0); }
+void MountLock::record_invalidation(const std::vector<SyncedFile>& synced_files) const {
+  std::string text = "-" + instance_id_;
+  for (const SyncedFile& file : synced_files)
+    text += fmt::format(" {} {}", file.inode_id, file.session_id);
+  text += " end\n";
+  std::ignore = pwrite(file_.get(), text.data(), text.size(), 0);
+}
 
 }  // namespace capfs::fuse

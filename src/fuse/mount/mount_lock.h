@@ -4,15 +4,18 @@
 
 #include <filesystem>
 #include <string>
+#include <vector>
 
 #include "base/file_descriptor.h"
 #include "base/units.h"
+#include "client/synced_file.h"
 
 namespace capfs::fuse {
 
 // A lock in the cache directory that a daemon shares with its watchdog. A new daemon ends its
 // predecessor's sessions at once, so the kernel must no longer serve what it cached under them.
 // The file begins with "INSTANCE_ID DEVICE_NUMBER DAEMON_ID" while those caches may be valid.
+// Otherwise it begins with "-", or with "-INSTANCE_ID [INODE_ID SESSION_ID]... end".
 class MountLock {
  public:
   // Waits until the previous holders have exited, or fails with kBusy after about `lease_duration`.
@@ -25,7 +28,10 @@ class MountLock {
   int get_descriptor() const { return file_.get(); }
   // Call before the first reply that the kernel may cache.
   Result<void> record_mount(dev_t device_number) const;
-  void record_invalidation() const;
+  // `synced_files` are for the next mount's ClientOptions.
+  void record_invalidation(const std::vector<SyncedFile>& synced_files = {}) const;
+  // Those of the previous mount.
+  const std::vector<SyncedFile>& get_synced_files() const { return synced_files_; }
 
  private:
   MountLock() = default;
@@ -33,6 +39,7 @@ class MountLock {
   std::filesystem::path path_;
   std::string instance_id_;
   FileDescriptor file_;
+  std::vector<SyncedFile> synced_files_;
 };
 
 }  // namespace capfs::fuse

@@ -122,14 +122,24 @@ void Watchdog::close_gate_if_aborted() const {
   if (!is_connected(device_)) close_gate_after_abort(gate_, getpid(), device_number_);
 }
 
-std::vector<NodeId> Watchdog::take_discarded_nodes() {
-  std::vector<NodeId> node_ids;
-  if (!state_->has_discarded_pages.exchange(false)) return node_ids;
-  for (std::atomic<NodeId>& slot : state_->discarded_node_ids) {
-    if (const NodeId node_id = slot.exchange(0); node_id != 0) node_ids.push_back(node_id);
+std::shared_ptr<void> Watchdog::add_synced_file(NodeId node_id, SyncedFile file) {
+  if (free_synced_indexes_.empty()) {
+    if (used_synced_slot_count_ == state_->synced_files.size()) return nullptr;
+    free_synced_indexes_.push_back(used_synced_slot_count_++);
   }
-  if (state_->has_unlisted_discarded_pages.exchange(false)) node_ids.push_back(0);
-  return node_ids;
+  const size_t index = free_synced_indexes_.back();
+  free_synced_indexes_.pop_back();
+  WatchdogState::SyncedSlot& slot = state_->synced_files[index];
+  slot.file = file;
+  slot.node_id = node_id;
+  return {&slot, [this, index](WatchdogState::SyncedSlot* released_slot) {
+            released_slot->node_id = 0;
+            free_synced_indexes_.push_back(index);
+          }};
+}
+
+std::vector<NodeId> Watchdog::take_discarded_nodes() {
+  return state_->discarded_nodes.take_nodes();
 }
 
 void Watchdog::record_resent_request(const fuse_in_header& header) {

@@ -56,6 +56,13 @@ class Watchdog final : public NodeWatcher {
   // Thread-safe, and blocks. See close_gate_after_abort().
   void close_gate_if_aborted() const;
 
+  const std::vector<SyncedFile>& get_previous_synced_files() const {
+    return lock_.get_synced_files();
+  }
+  // See KernelCache::mark_synced(). Returns null if the table is full. The result must not outlive
+  // this object.
+  std::shared_ptr<void> add_synced_file(NodeId node_id, SyncedFile file);
+
   PageSpool& get_spool() { return *spool_; }
   // Returns each node once after the watchdog has failed the write-back of a page that did not fit
   // the spool. The ID 0 stands for the nodes that did not fit the table.
@@ -78,6 +85,8 @@ class Watchdog final : public NodeWatcher {
   pid_t process_id_ = -1;
   FileDescriptor forwarding_socket_;
   std::vector<Slot> free_slots_;
+  std::vector<size_t> free_synced_indexes_;
+  size_t used_synced_slot_count_ = 0;
   std::optional<WatchdogCgroups> cgroups_;
 };
 

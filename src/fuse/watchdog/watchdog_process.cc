@@ -118,14 +118,29 @@ class WatchdogProcess {
       invalidate_file_sizes(resources_.device, resources_.mount->get_device_number(),
                             *resources_.state);
     });
-    if (is_connected(resources_.device) || is_unmounted()) resources_.lock->record_invalidation();
+    // A page WRITE that the daemon had received may have outlasted its page.
+    next_resend_time_ = {};
+    do {
+      receive_request();
+    } while (may_have_resent_requests_);
+    if (is_connected(resources_.device) || has_received_destroy_) {
+      resources_.lock->record_invalidation(list_synced_files());
+    } else if (resources_.mount->is_superblock_destroyed()) {
+      // An abort leaves the pages until the unmount, and discards the dirty ones without a request.
+      resources_.lock->record_invalidation();
+    }
     deny_reads_until_unmounted();
   }
 
  private:
-  // Unlike an abort, which also ends the connection, an unmount leaves no user of the caches.
-  bool is_unmounted() const {
-    return has_received_destroy_ || resources_.mount->is_superblock_destroyed();
+  // Call when no page and no daemon thread remains.
+  std::vector<SyncedFile> list_synced_files() const {
+    std::vector<SyncedFile> files;
+    for (const WatchdogState::SyncedSlot& slot : resources_.state->synced_files) {
+      if (slot.node_id != 0 && !changed_nodes_.may_contain(slot.node_id))
+        files.push_back(slot.file);
+    }
+    return files;
   }
 
   // For a `job` that may drop the last reference to a detached mount, and then waits for the reply
@@ -342,6 +357,9 @@ class WatchdogProcess {
         header.opcode == FUSE_GETATTR) {
       return send_discarded_attributes(resources_.device, header);
     }
+    // The kernel holds page WRITEs back during a truncation.
+    if (is_page_write_back(message) || is_truncation(message))
+      changed_nodes_.insert_node(header.nodeid);
     if (header.opcode == FUSE_DESTROY) has_received_destroy_ = true;
     if (is_resent(header)) resources_.state->record_resent_request(header);
     const bool is_dead = wait_for_daemon_death(0s);
@@ -360,7 +378,7 @@ class WatchdogProcess {
   // Thread-safe.
   void fail_message(std::string_view message) {
     if (is_page_write_back(message)) {
-      resources_.state->record_discarded_pages(get_header(message).nodeid);
+      resources_.state->discarded_nodes.insert_node(get_header(message).nodeid);
     }
     fail_request(resources_.device, get_header(message),
                  is_daemon_dead_ || getppid() != resources_.daemon_id ? ENOTCONN : EIO);
@@ -391,6 +409,8 @@ class WatchdogProcess {
   bool has_link_failed_ = false;
   bool has_seen_abort_ = false;
   bool has_received_destroy_ = false;
+  // The nodes whose dirty pages this process may ever have received.
+  NodeIdSet changed_nodes_{};
   std::atomic<pid_t> mount_point_thread_id_ = -1;
   RequestRelay relay_{resources_.forwarding_socket, *resources_.spool, get_allocation_timeout(),
                       std::bind_front(&WatchdogProcess::fail_message, this)};
@@ -405,15 +425,6 @@ class WatchdogProcess {
 
 size_t count_invalidation_threads() {
   return std::clamp<size_t>(count_usable_cores(), 1, kMaxThreadCount);
-}
-
-void WatchdogState::record_discarded_pages(NodeId node_id) {
-  const auto try_store = [node_id](std::atomic<NodeId>& slot) {
-    NodeId old_id = 0;
-    return slot.compare_exchange_strong(old_id, node_id) || old_id == node_id;
-  };
-  if (std::ranges::none_of(discarded_node_ids, try_store)) has_unlisted_discarded_pages = true;
-  has_discarded_pages = true;
 }
 
 void WatchdogState::record_resent_request(const fuse_in_header& header) {

@@ -10,7 +10,9 @@
 #include "fuse/mount/kernel_mount.h"
 #include "fuse/mount/mount_lock.h"
 #include "fuse/watchdog/exit_detector.h"
+#include "fuse/watchdog/node_id_set.h"
 #include "fuse/watchdog/page_spool.h"
+#include "protocol/limits.h"
 
 namespace capfs::fuse {
 
@@ -28,11 +30,14 @@ struct WatchdogState {
     std::atomic<uint64_t> end;
   };
 
+  // The watchdog reads it only after the daemon's exit.
+  struct SyncedSlot {
+    SyncedFile file;
+    std::atomic<NodeId> node_id;  // 0 unless `file` is valid.
+  };
+
   // Either process calls it before it answers a resent request.
   void record_resent_request(const fuse_in_header& header);
-
-  // The watchdog calls it before it fails the write-back of a dirty page.
-  void record_discarded_pages(NodeId node_id);
 
   // The daemon's main thread may wait for a FLUSH of this mount before it sends its death signal.
   ExitDetector exit_detector;
@@ -40,11 +45,8 @@ struct WatchdogState {
   // True once the watchdog has all its threads.
   std::atomic<bool> is_ready;
   PageSpool::SharedState spool;
-  // Set after each change of the next two members.
-  std::atomic<bool> has_discarded_pages;
-  // A free slot is 0.
-  std::array<std::atomic<NodeId>, 1024> discarded_node_ids;
-  std::atomic<bool> has_unlisted_discarded_pages;
+  // The watchdog adds a node before it fails the write-back of a dirty page.
+  NodeIdSet discarded_nodes;
   // The unanswered requests up to this number may have been resent.
   std::atomic<uint64_t> max_resent_number;
   // On CLOCK_BOOTTIME, by shard.
@@ -56,6 +58,8 @@ struct WatchdogState {
   // An outdated or torn entry therefore costs only time.
   std::atomic<size_t> part_count;
   std::array<NodePart, 4096> parts;
+  // See KernelCache::mark_synced().
+  std::array<SyncedSlot, kMaxSyncedFiles> synced_files;
 };
 
 struct WatchdogResources {

@@ -30,6 +30,20 @@ class RecordingKernelCache final : public KernelCache {
   }
   void invalidate_attributes(InodeId /*inode_id*/) override {}
   void set_lease_deadline(ShardId /*shard_id*/, TimePoint /*deadline*/) override {}
+  std::shared_ptr<void> mark_synced(SyncedFile file) override {
+    const auto mark = std::make_shared<SyncedFile>(file);
+    synced_marks_[file.inode_id] = mark;
+    return mark;
+  }
+
+  // What the watchdog records if the client dies now, and no page is dirty.
+  std::vector<SyncedFile> list_synced_files() const {
+    std::vector<SyncedFile> files;
+    for (const auto& [inode_id, weak_mark] : synced_marks_) {
+      if (const auto mark = weak_mark.lock()) files.push_back(*mark);
+    }
+    return files;
+  }
 
   Duration invalidation_delay = 100us;
   std::vector<std::pair<InodeId, CapabilityBits>> invalidations;
@@ -39,6 +53,7 @@ class RecordingKernelCache final : public KernelCache {
 
  private:
   EventLoop& loop_;
+  std::map<InodeId, std::weak_ptr<SyncedFile>> synced_marks_;
 };
 
 // One run of a client process. The process must crash before this object is destroyed.

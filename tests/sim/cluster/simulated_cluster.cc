@@ -310,13 +310,15 @@ void SimulatedCluster::start_data_server(size_t index) {
   }
 }
 
-SimulatedClient& SimulatedCluster::start_client(size_t index, InodeId root_inode_id) {
+SimulatedClient& SimulatedCluster::start_client(size_t index, InodeId root_inode_id,
+                                                std::vector<SyncedFile> synced_files) {
   SimulatedHost& host = world_.get_host(fmt::format("client-{}", index));
   host.crash_processes();
   clients_.at(index).reset();
   ClientOptions client_options = options_.client_options;
   client_options.client_name = client_options.instance_id = host.get_name();
   client_options.root_inode_id = root_inode_id;
+  client_options.synced_files = std::move(synced_files);
   client_options.sends_link_hints = !host.certificate.scope.subtree.empty();
   clients_[index] = std::make_unique<SimulatedClient>(world_, host, config_, client_options,
                                                       options_.create_kernel_cache);

@@ -75,7 +75,8 @@ class SimulatedCluster {
   void start_metadata_server(size_t index);
   void start_data_server(size_t index);
   // Invalidates references to the previous client with this index.
-  SimulatedClient& start_client(size_t index, InodeId root_inode_id = kRootInodeId);
+  SimulatedClient& start_client(size_t index, InodeId root_inode_id = kRootInodeId,
+                                std::vector<SyncedFile> synced_files = {});
 
  private:
   template <typename Server>

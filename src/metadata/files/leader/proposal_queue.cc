@@ -158,12 +158,15 @@ void ProposalQueue::add_open_session(const SessionIdentity& identity) {
   add_step(0, command);
 }
 
-void ProposalQueue::add_end_session(SessionId session_id, bool is_eviction) {
+void ProposalQueue::add_end_session(
+    SessionId session_id, bool is_eviction,
+    const google::protobuf::RepeatedField<InodeId>& synced_inode_ids) {
   if (std::exchange(streams_[session_id].is_ending, true)) return;
   drop_held_requests(session_id);
   proto::FileCommand::EndSession& end = ends_.emplace_back();
   end.set_session_id(session_id);
   end.set_is_eviction(is_eviction);
+  *end.mutable_synced_inode_ids() = synced_inode_ids;
 }
 
 void ProposalQueue::add_transaction_step(const proto::FileCommand::Step& step) {

@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "metadata/files/leader/change_expiry.h"
 #include "protocol/client_name.h"
+#include "protocol/limits.h"
 #include "protocol/renewal.h"
 
 namespace capfs::files {
@@ -170,7 +171,8 @@ void SessionLeader::track_session(const Session& session) {
   term_->leases.add_session(session.id);
   if (session.unfinished_end) {
     term_->leases.stop_renewals(session.id);
-    term_->proposals.add_end_session(session.id, session.unfinished_end->is_eviction());
+    term_->proposals.add_end_session(session.id, session.unfinished_end->is_eviction(),
+                                     session.unfinished_end->synced_inode_ids());
     proposals_queued_.notify_all();
   }
   const EventStream& events = session.events;
@@ -392,8 +394,13 @@ Task<Result<proto::CloseSessionResponse>> SessionLeader::close_session(
   const auto has_ended = [&] { return sessions_.find(session_id) == nullptr; };
   if (!has_ended()) {
     CAPFS_CO_RETURN_IF_ERROR(authenticate(context.peer, request.session()));
+    if (std::cmp_greater(request.synced_inode_ids_size(), kMaxSyncedFiles)) {
+      co_return make_error(ErrorCode::kInvalidArgument,
+                           "synced_inode_ids has size={}, above the limit of {}",
+                           request.synced_inode_ids_size(), kMaxSyncedFiles);
+    }
     term_->leases.stop_renewals(session_id);
-    term_->proposals.add_end_session(session_id, /*is_eviction=*/false);
+    term_->proposals.add_end_session(session_id, /*is_eviction=*/false, request.synced_inode_ids());
     proposals_queued_.notify_all();
     CAPFS_CO_RETURN_IF_ERROR(co_await wait_for_sessions(has_ended));
   }

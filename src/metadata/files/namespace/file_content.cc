@@ -186,6 +186,7 @@ Result<proto::Attributes> apply_commit(NamespaceStore& store, SessionId session_
 
 void add_incomplete_ranges(const RangeSet& ranges, proto::Attributes& inode) {
   if (ranges.empty()) return;
+  inode.clear_lost_session_id();
   RangeSet incomplete_ranges(inode.incomplete_ranges());
   incomplete_ranges.add(ranges);
   incomplete_ranges.coarsen(kMaxIncompleteRanges);

@@ -23,6 +23,8 @@ enum class CommandFeature : uint8_t {
   kLockQueries = 6,
   // A step raises the version of the cluster map that clients need before they send chunks.
   kRequiredMapVersion = 6,
+  // The end of a session sets Attributes::lost_session_id.
+  kLostSessionIds = 6,
 };
 
 constexpr bool has_feature(uint32_t format_version, CommandFeature feature) {

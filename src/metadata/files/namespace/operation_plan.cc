@@ -188,10 +188,13 @@ class Planner {
 
   Result<void> add_recover(const proto::RecoverOperation& recover) {
     CAPFS_ASSIGN_OR_RETURN(Attributes inode, store_.get_inode(recover.inode_id()));
-    if (inode.incomplete_ranges().empty() || is_directory(inode)) {
+    const SessionId session_id = recover.synced_session_id();
+    if (inode.incomplete_ranges().empty() || is_directory(inode) ||
+        (session_id != 0 && session_id != inode.lost_session_id())) {
       add_subject({.attributes = std::move(inode)});
     } else {
       inode.clear_incomplete_ranges();
+      inode.clear_lost_session_id();
       add_subject(make_change(std::move(inode), Access::kChangeAttributes));
     }
     return {};

@@ -284,18 +284,21 @@ std::vector<Waiter> CapabilityArbiter::accept_attribute_query_answer(
   return served_waiters;
 }
 
-void CapabilityArbiter::remove_session(SessionId session_id, const proto::FileTime* loss_time) {
+void CapabilityArbiter::remove_session(SessionId session_id, const LossOptions& loss) {
   for (const Ticket ticket : tables_.waiters.list_tickets(session_id)) remove_waiter(ticket);
   const uint64_t mount_id = tables_.sessions.find(session_id)->identity.mount_id();
   WorkBudget& budget = store_.get_work_budget();
   for (const InodeId inode_id :
        tables_.capabilities.list_inodes(session_id, budget.get_remaining_work())) {
     if (budget.is_exhausted()) break;
-    if (const RangeSet* intent = tables_.capabilities.find_intent(session_id, inode_id)) {
+    const RangeSet* intent = tables_.capabilities.find_intent(session_id, inode_id);
+    if (intent != nullptr && !loss.synced_inode_ids.contains(inode_id)) {
       if (Result<proto::Attributes> inode = store_.get_inode(inode_id)) {
+        const bool was_complete = inode->incomplete_ranges().empty();
         add_incomplete_ranges(*intent, *inode);
+        if (was_complete && loss.should_record_session) inode->set_lost_session_id(session_id);
         // A program that compares times must not take its copy of the file for current.
-        if (loss_time != nullptr) set_write_time(*loss_time, *inode);
+        if (loss.time != nullptr) set_write_time(*loss.time, *inode);
         store_.put_inode(*inode);
         store_.record_loss(mount_id, inode_id);
       }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <set>
+#include <unordered_set>
 
 #include "metadata/files/state_machine/file_state.h"
 
@@ -66,10 +67,16 @@ class CapabilityArbiter {
   std::vector<Waiter> accept_attribute_query_answer(SessionId session_id,
                                                     const proto::AttributeQueryAnswer& answer);
 
-  // Drops the waiters and holders of a session, and turns its intents into incomplete ranges.
-  // Those files get the modification time `loss_time`, unless that is null. Stops when the work
-  // budget is exhausted.
-  void remove_session(SessionId session_id, const proto::FileTime* loss_time);
+  struct LossOptions {
+    // Unless it is null, the modification time of the files that become incomplete.
+    const proto::FileTime* time = nullptr;
+    bool should_record_session = false;
+    // These files stay complete.
+    std::unordered_set<InodeId> synced_inode_ids;
+  };
+  // Drops the waiters and holders of a session, and turns its intents into incomplete ranges. Stops
+  // when the work budget is exhausted.
+  void remove_session(SessionId session_id, const LossOptions& loss);
   // Deletes the inode if it has neither a link nor a pin, and then returns true.
   bool delete_unpinned_orphan(InodeId inode_id);
 

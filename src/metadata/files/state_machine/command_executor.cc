@@ -102,8 +102,11 @@ void CommandExecutor::open_session(const SessionIdentity& identity) {
 
 void CommandExecutor::end_session(const proto::FileCommand::EndSession& end) {
   if (tables_.sessions.find(end.session_id()) == nullptr) return;
-  arbiter_.remove_session(end.session_id(),
-                          has_feature(CommandFeature::kLossTimes) ? &time_ : nullptr);
+  arbiter_.remove_session(
+      end.session_id(),
+      {.time = has_feature(CommandFeature::kLossTimes) ? &time_ : nullptr,
+       .should_record_session = has_feature(CommandFeature::kLostSessionIds),
+       .synced_inode_ids = {end.synced_inode_ids().begin(), end.synced_inode_ids().end()}});
   if (tables_.capabilities.count_holders(end.session_id()) > 0) {
     tables_.sessions.find(end.session_id())->unfinished_end = end;
     abort_transactions(end.session_id());
@@ -331,7 +334,7 @@ Result<void> CommandExecutor::run_or_enqueue(Waiter waiter) {
   }
   CAPFS_ASSIGN_OR_RETURN(OperationPlan plan, std::move(local_plan));
   if (has_feature(CommandFeature::kLossTimes) && waiter.request.has_recover() &&
-      plan.inodes.front().is_modified) {
+      waiter.request.recover().synced_session_id() == 0 && plan.inodes.front().is_modified) {
     proto::FileTime& time = *plan.inodes.front().attributes.mutable_modification_time();
     time.set_seconds(kRecoveredFileSeconds);
     time.clear_nanoseconds();
