@@ -1,7 +1,5 @@
 # KB17: a synced file needed `recover` after its daemon's death
 
-**The fix below is 481e82e, and is not applied:** it has not passed the sanitizers or the serial scripts.
-
 **Found by** `capfs check`; see [the dependency review](../dependency-review.md).
 
 **Symptom.** A daemon died while a file had cached pages beside an `O_RDWR` descriptor. The file gave `EIO`, although everything was synced or nothing was changed.
