@@ -2,6 +2,7 @@
 
 #include "base/metrics.h"
 #include "client/chunk_io/cluster_map_fetcher.h"
+#include "client/chunk_io/server_latency_tracker.h"
 #include "client/chunk_io/transfer_window.h"
 #include "rpc/data_plane/attempt_group.h"
 #include "rpc/data_plane/hedge_policy.h"
@@ -23,18 +24,30 @@ struct OperationContext {
     return windows.try_emplace(transfer_class, loop, transfer_class).first->second;
   }
 
-  // Sends one attempt of a transfer of `size` bytes that `window` has admitted.
+  // Sends one attempt of a transfer of `size` bytes that `window` has admitted. The server forwards
+  // it to `forwarded_indexes`.
   template <typename Response, typename Request>
   Task<Result<Reply<Response>>> call_server(ServerIndex server_index, Request request,
-                                            Buffer payload, TransferWindow* window, uint32_t size) {
+                                            Buffer payload, TransferWindow* window, uint32_t size,
+                                            std::vector<ServerIndex> forwarded_indexes = {}) {
     *request.mutable_tag() = window->make_tag(size);
     // On a busy machine, a handshake takes longer than a short transfer.
     const bool avoids_handshake = request.tag().transfer_class() == proto::TRANSFER_CLASS_SHORT;
     const TimePoint start_time = loop.get_time();
+    std::vector<ServerIndex> server_indexes = std::move(forwarded_indexes);
+    server_indexes.push_back(server_index);
+    // The latency of a smaller transfer is not comparable.
+    if (size <= TransferWindow::kMaxExemptSize) server_indexes.clear();
+    latencies.record_start(server_indexes, start_time);
+    bool is_complete = false;
+    const absl::Cleanup end_transfer = [&] {
+      latencies.record_end(server_indexes, start_time, loop.get_time(), is_complete);
+    };
     CAPFS_CO_ASSIGN_OR_RETURN(
         auto reply, co_await caller.call<Response>(server_index, std::move(request), payload,
                                                    kAttemptSilenceTimeout, kDataCallTimeout,
                                                    Priority::kNormal, avoids_handshake));
+    is_complete = true;
     window->record_reply(size, loop.get_time() - start_time, reply.body.client_count(),
                          caller.get_map()->servers_size());
     map_fetcher.observe_version(server_index, reply.body.map_version());
@@ -46,6 +59,7 @@ struct OperationContext {
   DataServerCaller& caller;
   ClusterMapFetcher& map_fetcher;
   HedgePolicy hedge_policy;
+  ServerLatencyTracker latencies;
   // Servers whose last attempt failed or was overtaken, and until when others are preferred.
   std::map<ServerIndex, TimePoint> penalty_end_times;
   // The unfinished writes that each server stores, as the primary or not.
@@ -115,6 +129,11 @@ class ChunkOperation {
     return context_.caller.has_failed(server_index);
   }
 
+  // The servers that an attempt on `target` waits for.
+  virtual std::vector<ServerIndex> list_servers(Target target) const {
+    return {target.server_index};
+  }
+
   OperationContext& get_context() const { return context_; }
   const AttemptGroup<T>& get_attempts() const { return attempts_; }
 
@@ -124,6 +143,9 @@ class ChunkOperation {
   bool is_penalized(ServerIndex server_index) const {
     const auto entry = context_.penalty_end_times.find(server_index);
     return entry != context_.penalty_end_times.end() && context_.loop.get_time() < entry->second;
+  }
+  bool is_slow(ServerIndex server_index) const {
+    return context_.latencies.is_slow(server_index, context_.loop.get_time());
   }
 
  private:
@@ -153,6 +175,10 @@ class ChunkOperation {
       is_hedge = true;
       if (context_.caller.is_silent(attempt.server_index)) context_.map_fetcher.request_refresh();
     }
+    if (is_hedge) {
+      if (const std::optional<Target> target = select_faster_target())
+        return start_attempt(*target, is_hedge);
+    }
     if (context_.loop.get_time() - last_attempt_time_ >= kMinReadHedgeDelay &&
         std::ranges::any_of(pending, [&](const Attempt& attempt) {
           return !attempt.result && context_.caller.is_sharing_link(attempt.server_index);
@@ -164,14 +190,36 @@ class ChunkOperation {
       return {};
     }
     const std::optional<Target> target = select_target();
-    if (!target) return {};
-    CAPFS_ASSIGN_OR_RETURN(Task<Result<T>> task, make_attempt(*target));
+    return target ? start_attempt(*target, is_hedge) : Result<void>();
+  }
+
+  // Returns a target without a slow server, if the only attempt so far is overdue on one.
+  std::optional<Target> select_faster_target() {
+    if (attempt_count_ > 1) return std::nullopt;
+    const Attempt& attempt = attempts_.get_pending_attempts().front();
+    const auto is_overdue = [&](ServerIndex index) {
+      return context_.latencies.is_overdue(index, attempt.start_time, context_.loop.get_time());
+    };
+    if (std::ranges::none_of(list_servers({attempt.server_index, attempt.copyset_id}), is_overdue))
+      return std::nullopt;
+    const std::optional<Target> target = select_target();
+    if (!target ||
+        std::ranges::any_of(list_servers(*target),
+                            [&](ServerIndex index) { return is_slow(index); }) ||
+        !context_.latencies.admit_hedge()) {
+      return std::nullopt;
+    }
+    return target;
+  }
+
+  Result<void> start_attempt(Target target, bool is_hedge) {
+    CAPFS_ASSIGN_OR_RETURN(Task<Result<T>> task, make_attempt(target));
     ++attempt_count_;
-    last_attempt_map_version_ = map_version;
+    last_attempt_map_version_ = context_.caller.get_map()->version();
     last_attempt_time_ = context_.loop.get_time();
     context_.attempt_count.Increment();
     if (is_hedge) context_.hedge_count.Increment();
-    attempts_.start_attempt(target->server_index, target->copyset_id, std::move(task));
+    attempts_.start_attempt(target.server_index, target.copyset_id, std::move(task));
     return {};
   }
 

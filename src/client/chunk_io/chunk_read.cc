@@ -81,12 +81,9 @@ class ChunkRead final : public ChunkOperation<ChunkSlice> {
         continue;
       }
       const int pending_count = get_attempts().count_pending_attempts(index);
-      const std::tuple cost{!is_active(member) && pending_count == 0,
-                            pending_count,
-                            is_penalized(index),
-                            caller.count_calls(index),
-                            get_context().loop.generate_random(),
-                            index};
+      const std::tuple cost{!is_active(member) && pending_count == 0, pending_count,
+                            is_penalized(index) || is_slow(index),    caller.count_calls(index),
+                            get_context().loop.generate_random(),     index};
       if (!best || cost < *best) best = cost;
     }
     if (!best) return std::nullopt;

@@ -11,6 +11,14 @@ namespace {
 constexpr Duration kRefusalLifetime = 3s;
 constexpr uint32_t kSourceBytesPerCall = 256 * kKiB;
 
+std::vector<ServerIndex> list_active_servers(const proto::Copyset& copyset) {
+  std::vector<ServerIndex> server_indexes;
+  for (const proto::CopysetMember& member : copyset.members()) {
+    if (is_active(member)) server_indexes.push_back(member.server_index());
+  }
+  return server_indexes;
+}
+
 Task<Result<proto::ChunkReference>> write_to_primary(
     OperationContext* context, ServerIndex server_index, proto::WriteChunkRequest request,
     Buffer data, TransferWindow* window, std::vector<proto::ChunkId>* missing_source_ids) {
@@ -20,9 +28,13 @@ Task<Result<proto::ChunkReference>> write_to_primary(
   const absl::Cleanup end_write = [&] {
     for (const auto& member : members) --context->replica_write_counts[member.server_index()];
   };
-  CAPFS_CO_ASSIGN_OR_RETURN(const auto reply,
-                            co_await context->call_server<proto::WriteChunkResponse>(
-                                server_index, request, data, window, data.size()));
+  std::vector<ServerIndex> forwarded_indexes =
+      list_active_servers(map->copysets(request.chunk().copyset_id()));
+  std::erase(forwarded_indexes, server_index);
+  CAPFS_CO_ASSIGN_OR_RETURN(
+      const auto reply,
+      co_await context->call_server<proto::WriteChunkResponse>(
+          server_index, request, data, window, data.size(), std::move(forwarded_indexes)));
   if (reply.body.is_recipe_rejected()) {
     std::ranges::copy(reply.body.missing_source_ids(), std::back_inserter(*missing_source_ids));
     co_return make_error(ErrorCode::kNotFound, "server_index={} rejected the recipe", server_index);
@@ -51,6 +63,7 @@ class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
     bool has_silent_member = false;
     int attempt_count = 0;
     bool is_degraded = false;
+    int slow_member_count = 0;
     int pending_member_count = 0;  // Any member may be the one that delays a pending attempt.
     bool has_penalized_member = false;
     uint32_t write_count = 0;
@@ -58,7 +71,8 @@ class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
     auto operator<=>(const CopysetCost&) const = default;
   };
 
-  CopysetCost compute_cost(const proto::ClusterMap& map, CopysetId copyset_id) const {
+  CopysetCost compute_cost(const proto::ClusterMap& map, CopysetId copyset_id,
+                           const std::set<ServerIndex>& slow_indexes) const {
     const DataServerCaller& caller = get_context().caller;
     const proto::Copyset& copyset = map.copysets(copyset_id);
     CopysetCost cost{.is_full = has_full_member(map, copyset),
@@ -67,6 +81,7 @@ class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
     for (const proto::CopysetMember& member : copyset.members()) {
       if (!is_active(member)) continue;
       cost.has_silent_member |= caller.is_silent(member.server_index());
+      cost.slow_member_count += static_cast<int>(slow_indexes.contains(member.server_index()));
       for (const Attempt& attempt : get_attempts().get_pending_attempts()) {
         const proto::Copyset& pending_copyset = map.copysets(attempt.copyset_id);
         if (find_member(pending_copyset, member.server_index()) != nullptr) {
@@ -118,7 +133,9 @@ class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
       failed_targets_.clear();
     }
     const proto::ClusterMap& map = *caller.get_map();
+    std::set<ServerIndex> slow_indexes;
     for (int index = 0; index < map.servers_size(); ++index) {
+      if (is_slow(index)) slow_indexes.insert(index);
       if (map.servers(index).is_up() && caller.is_silent(index)) caller.probe_server(index);
     }
     std::optional<Target> best_target;
@@ -127,7 +144,7 @@ class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
     for (int step = 0; step < map.copysets_size(); ++step) {
       const CopysetId copyset_id = (random_offset + step) % map.copysets_size();
       if (!is_writable(map.copysets(copyset_id)) || full_copysets_.contains(copyset_id)) continue;
-      const CopysetCost cost = compute_cost(map, copyset_id);
+      const CopysetCost cost = compute_cost(map, copyset_id, slow_indexes);
       // The map's flag may be out of date, so a copyset that it calls full gets one attempt.
       if ((cost.is_full && !full_copysets_.empty()) || (best_target && cost >= best_cost)) continue;
       if (const auto primary = select_primary(map.copysets(copyset_id), copyset_id)) {
@@ -168,6 +185,10 @@ class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
     const uint64_t epoch = get_context().caller.get_map()->copysets(attempt.copyset_id).epoch();
     failed_targets_.insert({attempt.copyset_id, epoch, attempt.server_index});
     penalize_server(attempt.server_index);
+  }
+
+  std::vector<ServerIndex> list_servers(Target target) const override {
+    return list_active_servers(get_context().caller.get_map()->copysets(target.copyset_id));
   }
 
   // An excluded server still answers pings, but can no longer be a primary.
