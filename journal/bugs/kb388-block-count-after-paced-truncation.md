@@ -1,4 +1,4 @@
-# KB388: `st_blocks` stays too high after a paced truncation (open)
+# KB388: `st_blocks` stays too high after a paced truncation
 
 **Found by** an independent test of the fix of KB333, run by a model.
 
@@ -6,6 +6,9 @@
 
 **Cause.** `erase_detached_segments` lowers `allocated_bytes` without a revoke, so holders keep their cached attributes.
 
-**Option.** Revoke the attributes when an inode's last detached range is erased. That adds a revoke that no request waits for, also of a writer. Not built.
+| Option | Result |
+|---|---|
+| Revoke the attributes when the last detached range is erased | It adds a revoke that no request waits for, also of a writer. Not built |
+| **`Attributes.has_detached_segments`** makes each `stat` ask the shard | Chosen. It costs a round trip, and only until the erasure ends |
 
-**Test.** `truncation_leaves_old_block_count.py`, an expected failure.
+**Test.** `truncation_leaves_old_block_count.py`.

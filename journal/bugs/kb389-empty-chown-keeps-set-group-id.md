@@ -1,4 +1,4 @@
-# KB389: an empty chown keeps the set-group-ID bit (open)
+# KB389: an empty chown keeps the set-group-ID bit
 
 **Found by** an independent test, run by a model.
 
@@ -6,6 +6,6 @@
 
 **Cause**, from reading the code: the handling of a SETATTR without fields in `attribute_handlers.cc`.
 
-**Not fixed.** None was attempted.
+**Fix.** That SETATTR now applies the rule of a `chown` that changes an ID.
 
-**Test.** `empty_chown_keeps_set_group_id.py`, an expected failure.
+**Test.** `empty_chown_keeps_set_group_id.py`.

@@ -15,3 +15,5 @@ Samples of the sockets during a run showed no backoff, so the long gaps probably
 
 **Likely cause**, from reading the code. A gap of 5 s is a lost reply. The reader's endpoint then replaces the connection after 3 s more, and if the reply on the new
 one is lost too, the reader itself gives up after 15 s. No gap of 7 to 14 s was seen, which fits that. Whether 0.4.0 has the same rate is unknown.
+
+**Change.** A reader now waits four times as long for a reply as the coordinator waits for a poll, which keeps its limit of 15 s. The failure was too rare to show that this removes it.

@@ -5,6 +5,9 @@ namespace {
 
 // In addition to the poll interval, for which the coordinator delays its reply.
 constexpr Duration kReplyTimeout = 4s;
+// The coordinator shares its uplink with the measured traffic, so it can still receive the polls of
+// a worker that has lost several replies in a row. That worker must not exit.
+constexpr int kSilenceFactor = 4;
 
 }  // namespace
 
@@ -16,7 +19,7 @@ Result<void> run_coordinated_steps(RpcCaller& caller, const Address& coordinator
   request.set_format(std::string(protocol.format));
   *request.mutable_worker() = std::move(worker);
   bool is_running_step = false;
-  for (Duration timeout = join_timeout;; timeout = protocol.silence_timeout) {
+  for (Duration timeout = join_timeout;; timeout = kSilenceFactor * protocol.silence_timeout) {
     CAPFS_ASSIGN_OR_RETURN(
         const Response response,
         caller.call_until_answered<Response>(coordinator_address, request, timeout,

@@ -231,6 +231,9 @@ struct CachedInode {
   // The suspended bits cannot be given up until the data servers have space for the writes, or
   // can read the segment that these must be merged with.
   bool is_waiting_for_space = false;
+  // Set between two attempts of a flush that has reported a lack of space to the shard. Reads that
+  // need a suspended bit fail with it, as those of other clients do.
+  std::optional<Error> flush_error;
   bool is_pinned = false;
   bool is_acquiring = false;
   bool is_grant_requested = false;  // For a lookup whose entry is on another shard.

@@ -120,6 +120,7 @@ Task<bool> CapabilityReleaser::prepare_release(InodePointer inode, CapabilityBit
 Task<> CapabilityReleaser::commit_all_writes(InodePointer inode) {
   const uint64_t generation = inode->session.get_generation();
   TimePoint report_time;
+  bool has_reported = false;
   inode->writes.is_content_final = true;
   // The first flush also waits for a commit in progress.
   do {
@@ -135,8 +136,14 @@ Task<> CapabilityReleaser::commit_all_writes(InodePointer inode) {
     } else if (loop_.get_time() >= report_time && revoked_inodes_.contains(inode->id)) {
       co_await report_blocked_flush(inode, has_error(result, ErrorCode::kNoSpace));
       report_time = loop_.get_time() + kNoSpaceReportInterval;
+      has_reported = true;
+    }
+    if (has_reported && has_error(result, ErrorCode::kNoSpace)) {
+      inode->flush_error = result.error();
+      inode->changed.notify_all();
     }
     co_await sleep_for(loop_, kSpacePollInterval);
+    inode->flush_error.reset();
   } while (generation == inode->session.get_generation() &&
            (inode->writes.has_intent() || inode->writes.has_unanswered_truncation));
   inode->is_waiting_for_space = false;

@@ -53,6 +53,8 @@ Task<Result<void>> acquire_bits(InodePointer inode, CapabilityBits bits,
   while (!inode->can_use(bits) || inode->writes.has_detached_change()) {
     if (!inode->session.has_lease()) {
       CAPFS_CO_RETURN_IF_ERROR(co_await inode->session.wait_for_lease());
+    } else if (bits == kSharedBits && (inode->suspended_bits & bits) != 0 && inode->flush_error) {
+      co_return tl::unexpected(*inode->flush_error);
     } else if ((inode->suspended_bits & bits) != 0 || inode->is_acquiring ||
                inode->writes.has_detached_change()) {
       co_await inode->changed.wait();
@@ -236,6 +238,20 @@ void InodeTable::add_link_hints(proto::SessionRequest& request) const {
     if (inode)
       request.mutable_link_hints()->Add(inode->link_hints.rbegin(), inode->link_hints.rend());
   }
+}
+
+std::vector<InodeId> InodeTable::list_ancestors(InodeId directory_id) const {
+  std::vector<InodeId> ancestor_ids;
+  // A move of a directory revokes all its bits.
+  for (InodePointer inode = find_inode(directory_id);
+       inode && inode->id != kRootInodeId && inode->held_bits != 0;
+       inode = find_inode(ancestor_ids.back())) {
+    if (std::ranges::count(ancestor_ids, inode->attributes.parent_id()) > 0) break;
+    ancestor_ids.push_back(inode->attributes.parent_id());
+  }
+  std::ranges::reverse(ancestor_ids);
+  ancestor_ids.resize(std::min(ancestor_ids.size(), kMaxMovedAncestorCount));
+  return ancestor_ids;
 }
 
 void InodeTable::extend_listing(

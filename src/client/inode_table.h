@@ -47,6 +47,8 @@ class InodeTable {
   void record_link_hint(InodeId parent_id, const std::string& name, const CachedInode& child);
   void forget_link_hint(InodeId parent_id, const std::string& name, InodeId inode_id);
   void add_link_hints(proto::SessionRequest& request) const;
+  // Returns the ancestors of `directory_id` that held capabilities prove, the topmost first.
+  std::vector<InodeId> list_ancestors(InodeId directory_id) const;
   // Adds committed extents to a loaded page, or loads a page with them.
   void install_extent(CachedInode& inode, const proto::Extent& extent);
   void install_page(CachedInode& inode, uint64_t page_index, const proto::ExtentPage& page);

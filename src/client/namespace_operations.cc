@@ -228,6 +228,7 @@ Task<Result<EntryResult>> NamespaceOperations::look_up(InodeId parent_id, std::s
 std::optional<AttributesResult> NamespaceOperations::find_cached_attributes(
     const CachedInode& inode) const {
   if (!has_current_attributes(inode)) return std::nullopt;
+  if (inode.attributes.has_detached_segments()) return AttributesResult{inode.get_attributes()};
   return AttributesResult{inode.get_attributes(), inode.session.get_remaining_lease()};
 }
 
@@ -240,7 +241,9 @@ Task<Result<AttributesResult>> NamespaceOperations::get_attributes(InodeId inode
   };
   while (true) {
     while (inode->writes.has_detached_change()) co_await inode->changed.wait();
-    if (auto cached = find_cached_attributes(*inode)) co_return *std::move(cached);
+    if (!inode->attributes.has_detached_segments()) {
+      if (auto cached = find_cached_attributes(*inode)) co_return *std::move(cached);
+    }
     if (!inode->session.has_lease()) {
       CAPFS_CO_RETURN_IF_ERROR(co_await inode->session.wait_for_lease());
       continue;
@@ -434,6 +437,13 @@ Task<Result<void>> NamespaceOperations::rename(proto::RenameOperation operation)
                                                                operation.destination_name()));
   const bool is_exchange = operation.mode() == proto::RenameOperation::EXCHANGE;
   const bool may_replace = operation.mode() == proto::RenameOperation::REPLACE;
+  if (source.parent != destination.parent) {
+    const auto add_ancestors = [this](InodeId directory_id, auto* field) {
+      for (const InodeId inode_id : inodes_.list_ancestors(directory_id)) field->Add(inode_id);
+    };
+    add_ancestors(destination.parent->id, operation.mutable_destination_ancestor_ids());
+    if (is_exchange) add_ancestors(source.parent->id, operation.mutable_source_ancestor_ids());
+  }
   proto::SessionRequest request;
   *request.mutable_rename() = std::move(operation);
   const auto handle_success = [&](const proto::OperationReply& answer) {

@@ -59,4 +59,7 @@ inline constexpr size_t kMaxMixedReadBytes = kSegmentSize;
 inline constexpr size_t kMaxMixedWriteBytes = 4 * kKiB;
 inline constexpr Duration kMixedStateTimeout = 1s;
 
+// The size of Attributes::moved_ancestor_ids.
+inline constexpr size_t kMaxMovedAncestorCount = 16;
+
 }  // namespace capfs

@@ -172,6 +172,32 @@ TEST_F(SubtreeTest, OpenFileSurvivesWhileAnotherLinkIsInside) {
   EXPECT_TRUE(has_content(run(get_member().read_range(handle, 0, 99)), "/1/team/inside"));
 }
 
+TEST_F(SubtreeTest, OpenFileThatIsMovedOutIsRefusedAfterLinksOutside) {
+  SimulatedClient& writer = get_writer();
+  // The file is on shard 2, so only the operations below /2 need no transaction.
+  for (const std::string directory : {"/2", "/3"}) {
+    save_file(writer, "/1/team/file", "public");
+    const FileHandle handle = open_file(get_member(), "/file", false);
+    const auto read_content = [&] { return run(get_member().read_range(handle, 0, 99)); };
+    add_directory(directory + "/other", get_shard_id(get_inode_id(directory)));
+    ASSERT_OK(writer.run(rename_path(writer, "/1/team/file", directory + "/file")));
+    ASSERT_OK(writer.run(link_path(writer, directory + "/file", directory + "/link")));
+    EXPECT_ERROR(read_content(), kStale);
+    ASSERT_OK(writer.run(rename_path(writer, directory + "/link", directory + "/other/link")));
+    EXPECT_ERROR(read_content(), kStale);
+    ASSERT_OK(writer.run(writer.remove_path(directory + "/other/link")));
+    EXPECT_ERROR(read_content(), kStale);
+
+    ASSERT_OK(writer.run(link_path(writer, directory + "/file", directory + "/link")));
+    ASSERT_OK(writer.run(rename_path(writer, directory + "/link", "/1/team/link")));
+    EXPECT_TRUE(has_content(read_content(), "public"));
+    ASSERT_OK(writer.run(writer.remove_path("/1/team/link")));
+    ASSERT_OK(writer.run(rename_path(writer, directory + "/file", directory + "/other/file")));
+    EXPECT_ERROR(read_content(), kStale);
+  }
+  check_shards();
+}
+
 TEST_F(SubtreeTest, OpenFileSurvivesTheEndOfTheSession) {
   const FileHandle handle = open_file(get_member(), "/inside", false);
   get_client().abandon_sessions("test");

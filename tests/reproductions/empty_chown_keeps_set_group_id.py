@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB389
 """chown(-1, -1) by a non-member of the file's group treats mode 2666 as a local file system does (docs/posix.md).
 
 Correct: the owner's call clears the bit, and another user's fails with EPERM. `--control` verifies that on a local directory.

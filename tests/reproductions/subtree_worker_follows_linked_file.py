@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB386
 """A worker's open file leaves its subtree in one of several ways, and is then overwritten. No fault.
 
 Correct (S4): the worker cannot read the new content. WITHOUT_TRIGGER=1 omits the link outside the subtree.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB385
 """A job's open file is moved to another directory of its subtree, and removed with that directory. No fault.
 
 Correct: as on a local disk, the descriptor keeps the file. It reads the synced and the buffered bytes, and accepts

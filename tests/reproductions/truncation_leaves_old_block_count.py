@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB388 (race)
 """A large file with holes is truncated. No fault.
 
 Correct (docs/posix.md, Sparse files): st_blocks is too high only until the commit; this script allows 30 s more.

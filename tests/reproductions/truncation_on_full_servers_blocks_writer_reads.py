@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB397
 """On full data servers, a writer can still read its file after another mount has truncated it within the buffered bytes.
 
 Correct: the writer's read returns its data or ENOSPC within 25 s. WITHOUT_TRIGGER=1 omits the truncation, and

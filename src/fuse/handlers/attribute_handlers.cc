@@ -60,10 +60,11 @@ proto::Attributes describe_node(const Node& node) {
 // neither ID, and the kernel has not checked the owner. A write or an allocation sends it too, and
 // its next request clears the bits for any caller.
 Task<Result<AttributesResult>> clear_bits_as_owner(Client* client, const CallerRights* caller,
-                                                   NodePointer node) {
+                                                   NodePointer node, bool clears_set_group_id) {
   proto::SetAttributesOperation operation;
   operation.set_inode_id(node->inode_id);
   operation.set_clears_set_id_bits(true);
+  operation.set_clears_set_group_id(clears_set_group_id);
   Result<AttributesResult> result = co_await caller->set_attributes_as_owner(std::move(operation));
   if (!has_error(result, ErrorCode::kNotPermitted) || node->handles.writable_count == 0) {
     co_return result;
@@ -75,17 +76,21 @@ Task<Result<AttributesResult>> change_attributes(const MountContext* context,
                                                  const CallerRights* caller, NodePointer node,
                                                  struct stat values, int fields) {
   const uint32_t mode = node->permissions.mode;
-  if (fields == 0 && !S_ISDIR(mode) && clear_set_id_bits(mode) != mode) {
-    co_return co_await clear_bits_as_owner(&context->client, caller, node);
+  const bool changes_owner = (fields & (FUSE_SET_ATTR_UID | FUSE_SET_ATTR_GID)) != 0;
+  bool clears_set_group_id = false;
+  if ((fields == 0 || changes_owner) && !S_ISDIR(mode)) {
+    const auto clearing = co_await caller->plan_privilege_clearing(
+        describe_node(*node), /*keeps_set_id_bits=*/std::nullopt);
+    clears_set_group_id = clearing && clearing->clears_set_group_id();
+    if (fields == 0 && (clears_set_group_id || clear_set_id_bits(mode) != mode)) {
+      co_return co_await clear_bits_as_owner(&context->client, caller, node, clears_set_group_id);
+    }
   }
   const proto::FileTime now = make_file_time(context->loop.get_wall_time_ns());
   proto::SetAttributesOperation operation = make_operation(node->inode_id, values, fields, now);
-  const bool changes_owner = operation.has_uid() || operation.has_gid();
   if (changes_owner && !S_ISDIR(mode)) {
     operation.set_clears_set_id_bits(true);
-    const auto clearing = co_await caller->plan_privilege_clearing(
-        describe_node(*node), /*keeps_set_id_bits=*/std::nullopt);
-    operation.set_clears_set_group_id(clearing && clearing->clears_set_group_id());
+    operation.set_clears_set_group_id(clears_set_group_id);
   }
   constexpr int kTouchFields = FUSE_SET_ATTR_ATIME_NOW | FUSE_SET_ATTR_MTIME_NOW;
   operation.set_accepts_writer((fields & kTouchFields) == kTouchFields && !changes_owner &&

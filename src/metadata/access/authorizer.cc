@@ -138,9 +138,26 @@ Task<Result<void>> Authorizer::authorize_request(const AccessScope* scope, Sessi
   co_return {};
 }
 
+Task<Result<void>> Authorizer::check_moved_file(const AccessScope* scope,
+                                                const proto::Attributes* inode) {
+  Result<void> access =
+      co_await subtrees_.check_directory(scope->subtree, inode->moved_parent_id());
+  std::vector<InodeId> directory_ids(inode->linked_parent_ids().begin(),
+                                     inode->linked_parent_ids().end());
+  // A removed directory was inside if one of its former ancestors is.
+  if (has_error(access, ErrorCode::kStaleInode)) {
+    std::ranges::copy(inode->moved_ancestor_ids(), std::back_inserter(directory_ids));
+  }
+  for (const InodeId directory_id : directory_ids) {
+    if (access || has_error(access, ErrorCode::kOverloaded)) break;
+    access = co_await subtrees_.check_directory(scope->subtree, directory_id);
+  }
+  co_return access;
+}
+
 // Only a directory records its parent. Any other inode needs a pin, which an authorized request
 // has created, or a link in the subtree. A pin does not allow a new link, which would outlast it,
-// and allows nothing while the inode's only link is known to be outside.
+// and allows nothing while all links since the inode's last move are known to be outside.
 Task<Result<void>> Authorizer::check_inode(const AccessScope* scope, SessionId session_id,
                                            InodeId inode_id, proto::SessionRequest* request) {
   CAPFS_CO_ASSIGN_OR_RETURN(const auto inode, co_await records_.read_inode(inode_id));
@@ -148,11 +165,10 @@ Task<Result<void>> Authorizer::check_inode(const AccessScope* scope, SessionId s
   proto::SessionRequest::AuthorizedFile& file = *request->add_authorized_files();
   file.set_inode_id(inode_id);
   file.set_moved_parent_id(inode.moved_parent_id());
+  file.set_linked_parent_count(inode.linked_parent_ids_size());
   if (!request->has_link() && state_.get_tables().capabilities.find_holder(session_id, inode_id)) {
     if (inode.moved_parent_id() == 0) co_return {};
-    const Result<void> access =
-        co_await subtrees_.check_directory(scope->subtree, inode.moved_parent_id());
-    // A removed directory counts as outside, because its ancestors are unknown.
+    const Result<void> access = co_await check_moved_file(scope, &inode);
     if (access || has_error(access, ErrorCode::kOverloaded)) co_return access;
   }
   // This code makes the kernel look the path up again.

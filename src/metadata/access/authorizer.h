@@ -41,6 +41,8 @@ class Authorizer {
   bool has_unapplied_predecessor(SessionId session_id, uint64_t sequence) const;
   Task<Result<void>> authorize_request(const AccessScope* scope, SessionId session_id,
                                        proto::SessionRequest* request);
+  // Succeeds if a directory that has had a link to `inode` since its last move is in the subtree.
+  Task<Result<void>> check_moved_file(const AccessScope* scope, const proto::Attributes* inode);
   Task<Result<void>> check_inode(const AccessScope* scope, SessionId session_id, InodeId inode_id,
                                  proto::SessionRequest* request);
   Task<Result<Reply<proto::CheckSessionResponse>>> check_session(

@@ -25,6 +25,8 @@ enum class CommandFeature : uint8_t {
   kRequiredMapVersion = 6,
   // The end of a session sets Attributes::lost_session_id.
   kLostSessionIds = 6,
+  // A link extends Attributes::linked_parent_ids instead of clearing `moved_parent_id`.
+  kLinkedParents = 6,
 };
 
 constexpr bool has_feature(uint32_t format_version, CommandFeature feature) {

@@ -67,6 +67,19 @@ struct Location {
   std::optional<Attributes> child;
 };
 
+// Adds `parent_id` to the linked_parent_ids of a moved `inode`, or clears a full record.
+void record_linked_parent(InodeId parent_id, Attributes& inode) {
+  constexpr int kMaxLinkedParentCount = 8;
+  const auto& parent_ids = inode.linked_parent_ids();
+  if (inode.moved_parent_id() == 0 || std::ranges::count(parent_ids, parent_id) > 0) return;
+  if (parent_ids.size() < kMaxLinkedParentCount) {
+    inode.add_linked_parent_ids(parent_id);
+    return;
+  }
+  inode.clear_moved_parent_id();
+  inode.clear_linked_parent_ids();
+}
+
 // Builds one plan.
 class Planner {
  public:
@@ -235,7 +248,7 @@ class Planner {
     if (inode.link_count() >= kMaxLinkCount) return refuse_link(ErrorCode::kTooManyLinks);
     CAPFS_RETURN_IF_ERROR(set_entry(location, &inode));
     inode.set_link_count(inode.link_count() + 1);
-    inode.clear_moved_parent_id();
+    record_linked_parent(link.parent_id(), inode);
     add_subject(make_change(std::move(inode), Access::kChangeLinks));
     return {};
   }
@@ -286,8 +299,11 @@ class Planner {
     }
 
     if (!is_exchange) CAPFS_RETURN_IF_ERROR(set_entry(source, nullptr));
-    CAPFS_RETURN_IF_ERROR(move_child(source, destination, rename.records_parent()));
-    if (is_exchange) return move_child(destination, source, rename.records_parent());
+    CAPFS_RETURN_IF_ERROR(move_child(source, destination, rename.records_parent(),
+                                     rename.destination_ancestor_ids()));
+    if (is_exchange) {
+      return move_child(destination, source, rename.records_parent(), rename.source_ancestor_ids());
+    }
     if (!destination.child) return {};
     // As in Linux, this error takes precedence over a mismatch of the types.
     CAPFS_ASSIGN_OR_RETURN(const bool replaces_ancestor, is_below(source, *destination.child));
@@ -301,8 +317,8 @@ class Planner {
   }
 
   // Makes `destination` name the child of `source`.
-  Result<void> move_child(const Location& source, const Location& destination,
-                          bool records_parent) {
+  Result<void> move_child(const Location& source, const Location& destination, bool records_parent,
+                          const google::protobuf::RepeatedField<InodeId>& ancestor_ids) {
     Attributes inode = *source.child;
     // A rename publishes a file, and its success tells the writer that the file is durable.
     if (!inode.incomplete_ranges().empty()) {
@@ -318,8 +334,15 @@ class Planner {
       plan_.moves_directory = true;
     }
     if (!is_directory(inode) && source.parent.inode_id() != destination.parent.inode_id()) {
-      const bool is_recorded = records_parent && inode.link_count() == 1;
-      inode.set_moved_parent_id(is_recorded ? destination.parent.inode_id() : 0);
+      if (inode.link_count() > 1) {
+        record_linked_parent(destination.parent.inode_id(), inode);
+      } else {
+        inode.set_moved_parent_id(records_parent ? destination.parent.inode_id() : 0);
+        inode.clear_linked_parent_ids();
+        const int count = std::min<int>(ancestor_ids.size(), kMaxMovedAncestorCount);
+        inode.mutable_moved_ancestor_ids()->Assign(ancestor_ids.begin(),
+                                                   ancestor_ids.begin() + count);
+      }
     }
     plan_.inodes.push_back(make_change(std::move(inode), Access::kChangeLinks));
     return {};

@@ -98,9 +98,9 @@ void NamespaceStore::erase_segments(InodeId inode_id, uint64_t begin_index, uint
 }
 
 void NamespaceStore::limit_allocated_bytes(proto::Attributes& inode, uint64_t max_bytes) {
-  if (inode.allocated_bytes() <= max_bytes) return;
   proto::DetachedTotals totals = get_detached_totals(inode.inode_id());
-  if (totals.range_count() == 0) return;
+  inode.set_has_detached_segments(totals.range_count() > 0);
+  if (totals.range_count() == 0 || inode.allocated_bytes() <= max_bytes) return;
   totals.set_uncounted_bytes(totals.uncounted_bytes() + inode.allocated_bytes() - max_bytes);
   put_detached_totals(inode.inode_id(), totals);
   inode.set_allocated_bytes(max_bytes);
@@ -119,7 +119,8 @@ void NamespaceStore::erase_detached_segments(WorkBudget budget) {
       erased_bytes += replace_segment_record(inode_id, index, {});
     }
     const uint64_t counted_bytes = reattach_range(inode_id, range, erased, erased_bytes);
-    if (Result<proto::Attributes> inode = get_inode(inode_id); inode && counted_bytes > 0) {
+    if (Result<proto::Attributes> inode = get_inode(inode_id)) {
+      inode->set_has_detached_segments(get_detached_totals(inode_id).range_count() > 0);
       inode->set_allocated_bytes(inode->allocated_bytes() - counted_bytes);
       put_inode(*inode);
     }

@@ -57,12 +57,22 @@ void add_uncommitted_writes(const proto::AttributeQueryAnswer& answer, proto::At
   if (answer.has_modification_time() && time) set_write_time(*time, inode);
 }
 
+// Gives `plan` the effect that a link has without CommandFeature::kLinkedParents.
+void clear_parents_of_linked_files(OperationPlan& plan) {
+  for (PlannedInode& inode : plan.inodes) {
+    if (inode.attributes.linked_parent_ids().empty()) continue;
+    inode.attributes.clear_moved_parent_id();
+    inode.attributes.clear_linked_parent_ids();
+  }
+}
+
 }  // namespace
 
 Result<void> check_authorized_files(const NamespaceStore& store, const Request& request) {
   for (const Request::AuthorizedFile& file : request.authorized_files()) {
     const Result<proto::Attributes> inode = store.get_inode(file.inode_id());
-    if (inode && inode->moved_parent_id() != file.moved_parent_id()) {
+    if (inode && (inode->moved_parent_id() != file.moved_parent_id() ||
+                  std::cmp_less(inode->linked_parent_ids_size(), file.linked_parent_count()))) {
       return make_error(ErrorCode::kOverloaded,
                         "inode_id={} was moved after the request was authorized", file.inode_id());
     }
@@ -339,6 +349,7 @@ Result<void> CommandExecutor::run_or_enqueue(Waiter waiter) {
     time.set_seconds(kRecoveredFileSeconds);
     time.clear_nanoseconds();
   }
+  if (!has_feature(CommandFeature::kLinkedParents)) clear_parents_of_linked_files(plan);
   CAPFS_RETURN_IF_ERROR(check_pin_limit(waiter.session_id, plan));
   CAPFS_ASSIGN_OR_RETURN(const bool can_proceed, plan_write_once_access(waiter, plan));
   if (!can_proceed) return wait_for_event(std::move(waiter), {plan.inode_id, Access::kAwaitClose});

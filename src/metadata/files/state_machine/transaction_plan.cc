@@ -116,6 +116,8 @@ TransactionPlan plan_transaction(const RecordSet& records, const proto::SessionR
     }
     change.set_parent_id(inode.parent_id());
     change.set_moved_parent_id(inode.moved_parent_id());
+    *change.mutable_linked_parent_ids() = inode.linked_parent_ids();
+    *change.mutable_moved_ancestor_ids() = inode.moved_ancestor_ids();
   }
 
   TransactionPlan result;

@@ -170,7 +170,10 @@ std::vector<proto::Attributes> CommandExecutor::apply_changes(const proto::Shard
     if (!inode) continue;
     inode->set_link_count(inode->link_count() + change.link_count_change());
     inode->set_parent_id(change.parent_id());
-    inode->set_moved_parent_id(inode->link_count() > 1 ? 0 : change.moved_parent_id());
+    const bool has_unrecorded_link = inode->link_count() > 1 && change.linked_parent_ids().empty();
+    inode->set_moved_parent_id(has_unrecorded_link ? 0 : change.moved_parent_id());
+    *inode->mutable_linked_parent_ids() = change.linked_parent_ids();
+    *inode->mutable_moved_ancestor_ids() = change.moved_ancestor_ids();
     inodes[change.inode_id()] = *std::move(inode);
   }
   if (changes.has_new_inode()) {
