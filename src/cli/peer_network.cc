@@ -60,6 +60,8 @@ PeerMode select_peer_mode(const ClusterConfig& config, const std::string& name) 
 }
 
 CompressionMode select_compression_mode(const ClusterConfig& config, const std::string& name) {
+  if (name == "lz4") return CompressionMode::kLz4;
+  if (name == "zstd") return CompressionMode::kZstd;
   if (name != "auto") return name == "on" ? CompressionMode::kOn : CompressionMode::kOff;
   return has_local_data_servers(config) ? CompressionMode::kSlowLinkOnly
                                         : CompressionMode::kAdaptive;

@@ -13,7 +13,7 @@ inline const std::vector<std::string> kPeerModeNames{"auto", "off", "on", "refer
 // loopback: on one machine a peer adds a hop and no link.
 PeerMode select_peer_mode(const ClusterConfig& config, const std::string& name);
 
-inline const std::vector<std::string> kCompressionModeNames{"auto", "off", "on"};
+inline const std::vector<std::string> kCompressionModeNames{"auto", "lz4", "off", "on", "zstd"};
 // `name` is one of kCompressionModeNames.
 CompressionMode select_compression_mode(const ClusterConfig& config, const std::string& name);
 

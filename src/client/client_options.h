@@ -19,8 +19,11 @@ enum class PeerMode : uint8_t {
 
 enum class CompressionMode : uint8_t {
   kOff,
+  kLz4,
+  kZstd,
+  // Always compresses, with the codec that suits the bottleneck of the uploads.
   kOn,
-  // Compresses unless the CPU is the bottleneck of the uploads.
+  // Like kOn, but does not compress while even LZ4 is the bottleneck.
   kAdaptive,
   // Like kAdaptive, but only while the uploads are slow. For servers on the same machine.
   kSlowLinkOnly,

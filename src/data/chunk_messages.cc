@@ -50,8 +50,9 @@ proto::ReplicateChunkRequest make_replicate_request(const ChunkKey& key, const C
   reference.set_digest(std::string(get_view(chunk.digest)));
   reference.set_size(chunk.chunk_size);
   reference.set_copyset_id(key.copyset_id);
-  const Buffer payload = pack_slice(chunk, request);
-  request.set_payload_crc32c(compute_crc32c(payload.get_view()));
+  pack_slice(chunk, request);
+  if (!chunk.payload_checksum)
+    request.set_payload_crc32c(compute_payload_checksum(chunk.get_payload()));
   return request;
 }
 

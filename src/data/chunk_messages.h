@@ -34,7 +34,7 @@ Result<ChunkSlice> assemble_chunk(const Request& request, Buffer payload) {
   return chunk;
 }
 
-// Computes a CRC32C over the chunk, so call it off the event loop.
+// May compute a CRC32C over the chunk, so call it off the event loop.
 proto::ReplicateChunkRequest make_replicate_request(const ChunkKey& key, const ChunkSlice& chunk);
 
 }  // namespace capfs

@@ -253,12 +253,8 @@ class DataServerImplementation final : public DataServer {
     CAPFS_CO_RETURN_IF_ERROR(check_registered());
     CAPFS_CO_ASSIGN_OR_RETURN(const ChunkKey key, parse_key(request.chunk()));
     CAPFS_CO_ASSIGN_OR_RETURN(ChunkSlice chunk, assemble_chunk(request, payload));
-    const uint32_t checksum = co_await run_computation(
-        &context_.loop, payload.size(), [payload] { return compute_crc32c(payload.get_view()); });
-    if (checksum != request.payload_crc32c()) {
-      co_return make_error(ErrorCode::kCorrupt, "chunk={} has payload_crc32c={:#x}, expected {:#x}",
-                           key.format(), checksum, request.payload_crc32c());
-    }
+    CAPFS_CO_RETURN_IF_ERROR(co_await run_computation(
+        &context_.loop, payload.size(), [chunk] { return verify_chunk_payload(chunk); }));
     CAPFS_CO_RETURN_IF_ERROR(co_await store_->put_chunk(
         key, std::move(chunk),
         request.is_repair() ? WritePurpose::kRepair : WritePurpose::kNewData));
@@ -275,6 +271,9 @@ class DataServerImplementation final : public DataServer {
     Reply<proto::FetchChunkResponse> reply;
     reply.payload = pack_slice(chunk, reply.body);
     reply.body.set_chunk_size(chunk.chunk_size);
+    reply.body.set_payload_crc32c(co_await run_computation(
+        &context_.loop, reply.payload.size(),
+        [chunk] { return compute_payload_checksum(chunk.get_payload()); }));
     co_return reply;
   }
 

@@ -237,7 +237,8 @@ Task<Result<void>> WriteCoordinator::write_chunk(ChunkKey key, ChunkSlice chunk,
       co_await run_computation(&context_.loop, chunk.chunk_size,
                                [key, chunk, is_verified]() -> Result<proto::ReplicateChunkRequest> {
                                  auto checked_request = make_replicate_request(key, chunk);
-                                 if (!is_verified) CAPFS_RETURN_IF_ERROR(decode_chunk_slice(chunk));
+                                 if (!is_verified)
+                                   CAPFS_RETURN_IF_ERROR(verify_chunk_payload(chunk));
                                  return checked_request;
                                }));
   Write write(*this, key, std::move(chunk), std::move(request));

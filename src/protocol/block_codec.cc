@@ -1,5 +1,6 @@
 #include "protocol/block_codec.h"
 
+#include <lz4.h>
 #include <zstd.h>
 
 #include <array>
@@ -9,6 +10,7 @@
 #include <numeric>
 
 #include "base/check.h"
+#include "base/checksum.h"
 #include "base/disk.h"
 
 namespace capfs {
@@ -17,6 +19,10 @@ namespace {
 using StoredSize = boost::endian::little_uint32_t;
 
 constexpr int kZstdLevel = 1;
+// Takes 17% less CPU time than the default of 1, for 7% more bytes.
+constexpr int kLz4Acceleration = 4;
+// No LZ4 block starts with it: it would have 2 literals, and then a match at a distance above 252.
+constexpr std::string_view kZstdMagic = "\x28\xb5\x2f\xfd";
 // A block stays plain unless it shrinks by 1/8, because every reader pays for the decompression.
 constexpr size_t kMinSavingDivisor = 8;
 constexpr size_t kSampleRunCount = 32;
@@ -43,9 +49,14 @@ bool has_high_entropy(std::string_view block) {
 uint32_t encode_block(std::string_view block, Compression compression, char* output) {
   if (is_all_zeros(block)) return 0;
   if (compression == Compression::kNone || has_high_entropy(block)) return block.size();
+  const size_t max_size = block.size() - (block.size() / kMinSavingDivisor) - 1;
+  if (compression == Compression::kLz4) {
+    const int size = LZ4_compress_fast(block.data(), output, static_cast<int>(block.size()),
+                                       static_cast<int>(max_size), kLz4Acceleration);
+    return size <= 0 ? block.size() : size;
+  }
   thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
                                                                                   ZSTD_freeCCtx);
-  const size_t max_size = block.size() - (block.size() / kMinSavingDivisor) - 1;
   const size_t size =
       ZSTD_compressCCtx(context.get(), output, max_size, block.data(), block.size(), kZstdLevel);
   return ZSTD_isError(size) != 0 ? block.size() : size;
@@ -60,8 +71,11 @@ bool decode_block(std::string_view block, std::span<char> output) {
     std::memcpy(output.data(), block.data(), block.size());
     return true;
   }
-  // libzstd would also pass frames of its legacy formats to their own decoders.
-  if (!block.starts_with("\x28\xb5\x2f\xfd")) return false;
+  if (!block.starts_with(kZstdMagic)) {
+    const auto size = static_cast<int>(output.size());
+    return LZ4_decompress_safe(block.data(), output.data(), static_cast<int>(block.size()), size) ==
+           size;
+  }
   if (ZSTD_findFrameCompressedSize(block.data(), block.size()) != block.size()) return false;
   thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
                                                                                   ZSTD_freeDCtx);
@@ -155,9 +169,8 @@ Result<Buffer> decode_blocks(const EncodedBlocks& encoded, uint32_t plain_size) 
     const std::span output(plain.get_mutable_data() + (size_t{index} * kBlockSize),
                            get_plain_block_size(index, plain_size));
     if (!decode_block(encoded.get_block(index), output)) {
-      return make_error(ErrorCode::kCorrupt,
-                        "block_index={} is not a Zstandard frame of plain_size={}", index,
-                        output.size());
+      return make_error(ErrorCode::kCorrupt, "block_index={} does not decode to plain_size={}",
+                        index, output.size());
     }
   }
   return plain;
@@ -169,6 +182,10 @@ std::string format_size_table(std::span<const uint32_t> sizes) {
     table.append(reinterpret_cast<const char*>(size.data()), sizeof(size));
   }
   return table;
+}
+
+uint32_t compute_payload_checksum(const EncodedBlocks& encoded) {
+  return compute_crc32c(encoded.bytes.get_view(), compute_crc32c(format_size_table(encoded.sizes)));
 }
 
 Result<EncodedBlocks> read_encoded_blocks(DiskFile& file, uint64_t offset, uint32_t stored_size,

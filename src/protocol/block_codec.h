@@ -47,13 +47,13 @@ struct EncodedBlocks {
   EncodedBlocks slice_blocks(BlockRange blocks) const;
 
   // Of each block in `bytes`: 0 for zeros, the plain size for plain bytes, and otherwise that of a
-  // Zstandard frame. May be empty if every block is plain.
+  // Zstandard frame or an LZ4 block. May be empty if every block is plain.
   std::vector<uint32_t> sizes;
   Buffer bytes;
 };
 
 // Blocks of zeros are elided in either case.
-enum class Compression : uint8_t { kNone, kZstd };
+enum class Compression : uint8_t { kNone, kZstd, kLz4 };
 
 bool is_all_zeros(std::string_view bytes);
 
@@ -68,6 +68,8 @@ Result<Buffer> decode_blocks(const EncodedBlocks& encoded, uint32_t plain_size);
 
 // Returns `sizes` as they are stored on disk, in 4 bytes each.
 std::string format_size_table(std::span<const uint32_t> sizes);
+// Returns the CRC32C of the size table and the bytes.
+uint32_t compute_payload_checksum(const EncodedBlocks& encoded);
 // Reads `blocks` of the `stored_size` encoded bytes at `offset`. Fails with kCorrupt if
 // `size_table` does not add up to `stored_size` or the file ends early, or with the disk's error.
 Result<EncodedBlocks> read_encoded_blocks(DiskFile& file, uint64_t offset, uint32_t stored_size,

@@ -27,6 +27,7 @@ std::string hash_blocks(std::string_view data) {
 void ChunkSlice::set_payload(EncodedBlocks payload) {
   data = payload.sizes.empty() ? std::exchange(payload.bytes, {}) : Buffer();
   encoded = std::move(payload);
+  payload_checksum.reset();
 }
 
 std::string ChunkSlice::format_tables() const {
@@ -36,6 +37,7 @@ std::string ChunkSlice::format_tables() const {
 ChunkSlice ChunkSlice::slice_blocks(BlockRange range) const {
   ChunkSlice slice = *this;
   slice.blocks = range;
+  slice.payload_checksum.reset();
   range = range.make_relative(blocks.begin);
   if (!data.empty())
     slice.data = data.slice(range.get_byte_offset(), range.get_byte_count(data.size()));
@@ -77,9 +79,21 @@ Result<void> verify_chunk_slice(const ChunkSlice& slice) {
   return {};
 }
 
+Result<void> verify_chunk_payload(const ChunkSlice& slice) {
+  if (!slice.payload_checksum) {
+    CAPFS_RETURN_IF_ERROR(decode_chunk_slice(slice));
+    return {};
+  }
+  const uint32_t checksum = compute_payload_checksum(slice.get_payload());
+  if (checksum == *slice.payload_checksum) return {};
+  return make_error(ErrorCode::kCorrupt, "the payload has payload_crc32c={:#x}, expected {:#x}",
+                    checksum, *slice.payload_checksum);
+}
+
 ChunkSlice encode_chunk_slice(ChunkSlice slice, Compression compression) {
   EncodedBlocks encoded = encode_blocks(slice.data, compression);
   if (!encoded.sizes.empty()) slice.encoded = std::move(encoded);
+  slice.payload_checksum = compute_payload_checksum(slice.get_payload());
   return slice;
 }
 

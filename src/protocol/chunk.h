@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -39,6 +40,8 @@ struct ChunkSlice {
   // The plain bytes. Data servers pass an encoded slice on without them.
   Buffer data;
   EncodedBlocks encoded;  // Unused if it has no sizes.
+  // The result of compute_payload_checksum() when the payload was encoded or last verified.
+  std::optional<uint32_t> payload_checksum;
   // Of the whole chunk, or empty. A hint that the digest does not cover.
   std::string piece_list;
   // The serialized proto::ChunkDelta from which this client assembled the chunk, or empty. It is
@@ -53,7 +56,11 @@ ChunkSlice hash_chunk(Buffer data);
 // block of `data` matches its hash. Accepts untrusted input.
 Result<void> verify_chunk_slice(const ChunkSlice& slice);
 
-// Adds the encoded form of `slice.data`.
+// Fails with kCorrupt unless the payload matches `payload_checksum`. A slice without one is decoded
+// and verified against its digest instead. Accepts untrusted input.
+Result<void> verify_chunk_payload(const ChunkSlice& slice);
+
+// Adds the encoded form of `slice.data`, and its checksum.
 ChunkSlice encode_chunk_slice(ChunkSlice slice, Compression compression);
 // Derives `data` from the payload, and verifies it. Accepts untrusted input; fails with kCorrupt.
 Result<ChunkSlice> decode_chunk_slice(ChunkSlice slice);
@@ -65,6 +72,9 @@ Buffer pack_slice(const ChunkSlice& slice, Message& message) {
   message.set_block_hashes(slice.block_hashes);
   message.mutable_encoded_sizes()->Assign(payload.sizes.begin(), payload.sizes.end());
   message.set_piece_list(slice.piece_list);
+  if constexpr (requires { message.payload_crc32c(); }) {
+    if (slice.payload_checksum) message.set_payload_crc32c(*slice.payload_checksum);
+  }
   return std::move(payload.bytes);
 }
 
@@ -75,6 +85,9 @@ void unpack_slice(const Message& message, Buffer payload, ChunkSlice& slice) {
   const auto& sizes = message.encoded_sizes();
   slice.set_payload({{sizes.begin(), sizes.end()}, std::move(payload)});
   if (message.piece_list().size() <= kMaxPieceListSize) slice.piece_list = message.piece_list();
+  if constexpr (requires { message.payload_crc32c(); }) {
+    if (message.has_payload_crc32c()) slice.payload_checksum = message.payload_crc32c();
+  }
 }
 
 // Fails with kInvalidArgument unless `bytes` has the size of a digest.

@@ -75,7 +75,9 @@ Result<ChunkSlice> apply_recipe(const proto::ChunkRecipe& recipe, uint32_t chunk
                                                      copy.size(), offset);
   }
   return encode_chunk_slice(hash_chunk(std::move(data)),
-                            recipe.should_compress() ? Compression::kZstd : Compression::kNone);
+                            proto::ChunkRecipe::Codec_IsValid(recipe.compression())
+                                ? static_cast<Compression>(recipe.compression())
+                                : Compression::kNone);
 }
 
 }  // namespace capfs

@@ -25,10 +25,20 @@ class ChunkCompressorTest : public testing::Test {
     for (const auto& task : tasks) ASSERT_TRUE(world.run_until_complete(task));
   }
 
+  // Reports 64 uploads of 1 MiB, one after the other.
+  void record_transfers(ChunkCompressor& compressor, Duration duration) {
+    for (int count = 0; count < 64; ++count) {
+      world.advance_time(duration);
+      compressor.record_transfer(chunk, duration, /*transfer_count=*/1);
+    }
+  }
+
   sim::World world{1};
   sim::SimulatedProcess& process = world.get_host("client").start_process();
   Metrics metrics;
-  ChunkSlice chunk = hash_chunk(generate_blocks("trrrrrrrrrrrrrrr"));
+  // Both codecs shrink its first block.
+  ChunkSlice chunk = hash_chunk(Buffer::concatenate(std::array{
+      Buffer::copy_from(std::string(kBlockSize, 'a')), generate_blocks("rrrrrrrrrrrrrrr")}));
 };
 
 TEST_F(ChunkCompressorTest, FollowsTheBottleneck) {
@@ -36,14 +46,40 @@ TEST_F(ChunkCompressorTest, FollowsTheBottleneck) {
   compress_concurrently(compressor, 8);
   EXPECT_TRUE(is_compressing(compressor));
   compress_concurrently(compressor, 32);
+  EXPECT_EQ(compressor.select_compression(kMiB), Compression::kLz4);
+  compress_concurrently(compressor, 32);
   compressor.record_transfer(chunk, 5ms, /*transfer_count=*/4);
   EXPECT_FALSE(is_compressing(compressor));
   compressor.record_transfer(chunk, 50ms, /*transfer_count=*/32);
   EXPECT_TRUE(is_compressing(compressor));
 
-  compress_concurrently(compressor, 32);
+  compress_concurrently(compressor, 64);
   world.advance_time(1min);
   EXPECT_TRUE(is_compressing(compressor));
+}
+
+TEST_F(ChunkCompressorTest, UsesLz4OnlyOnAFastLink) {
+  for (const CompressionMode mode : {CompressionMode::kAdaptive, CompressionMode::kOn}) {
+    ChunkCompressor compressor = make_compressor(mode);
+    record_transfers(compressor, 8ms);
+    EXPECT_EQ(compressor.select_compression(kMiB), Compression::kZstd);
+    record_transfers(compressor, 1ms);
+    EXPECT_EQ(compressor.select_compression(kMiB), Compression::kLz4);
+    // A slow application is no evidence of a slow link, but a backlog is.
+    record_transfers(compressor, 8ms);
+    EXPECT_EQ(compressor.select_compression(kMiB), Compression::kLz4);
+    compressor.record_transfer(chunk, 500ms, /*transfer_count=*/32);
+    EXPECT_EQ(compressor.select_compression(kMiB), Compression::kZstd);
+  }
+}
+
+TEST_F(ChunkCompressorTest, SimultaneousAcknowledgementsAreNoEvidenceOfAFastLink) {
+  ChunkCompressor compressor = make_compressor(CompressionMode::kAdaptive);
+  world.advance_time(1s);
+  for (int index = 1; index <= 23; ++index) {
+    compressor.record_transfer(chunk, index * 10ms, /*transfer_count=*/1);
+  }
+  EXPECT_EQ(compressor.select_compression(kMiB), Compression::kZstd);
 }
 
 TEST_F(ChunkCompressorTest, CompressesForLocalServersOnlyWhileTheyAreSlow) {

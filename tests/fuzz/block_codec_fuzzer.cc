@@ -40,8 +40,9 @@ EncodedBlocks edit_block(FuzzedDataProvider& input, const ChunkSlice& chunk) {
 }
 
 void run_input(FuzzedDataProvider& input) {
-  const ChunkSlice chunk =
-      encode_chunk_slice(hash_chunk(generate_content(input)), Compression::kZstd);
+  const Buffer content = generate_content(input);
+  const ChunkSlice chunk = encode_chunk_slice(
+      hash_chunk(content), input.ConsumeBool() ? Compression::kLz4 : Compression::kZstd);
   CAPFS_CHECK(decode_chunk_slice(chunk), "an intact chunk of size={} fails", chunk.chunk_size);
   for (int step = 0; step < 16 && input.remaining_bytes() > 0; ++step) {
     ChunkSlice edited_chunk = chunk;

@@ -33,7 +33,8 @@ TEST(BlockCodecTest, IncompressibleBytesAreNotCopied) {
 }
 
 TEST(BlockCodecTest, DecodesWhatItEncodes) {
-  for (const Compression compression : {Compression::kNone, Compression::kZstd}) {
+  for (const Compression compression :
+       {Compression::kNone, Compression::kZstd, Compression::kLz4}) {
     expect_round_trip({}, compression);
     for (const char* kinds :
          {"z", "r", "t", "tzr", "rzt", "zzzzzzzzzzzzzzzz", "ztrztrztrztrztrt"}) {
@@ -66,6 +67,25 @@ TEST(BlockCodecTest, FrameMustDecodeToExactlyThePlainSize) {
   EXPECT_ERROR(decode_blocks(encoded, 5001), ErrorCode::kCorrupt);
   const uint32_t size = encoded.sizes.front() - 1;
   EXPECT_ERROR(decode_blocks({{size}, encoded.bytes.slice(0, size)}, 5000), ErrorCode::kCorrupt);
+}
+
+TEST(BlockCodecTest, Lz4BlockMustDecodeToExactlyThePlainSize) {
+  const Buffer plain = Buffer::copy_from(std::string(5000, 'a'));
+  const EncodedBlocks encoded = encode_blocks(plain, Compression::kLz4);
+  ASSERT_THAT(encoded.sizes, ElementsAre(Lt(100)));
+  EXPECT_NE(encoded.bytes.get_view(), encode_blocks(plain, Compression::kZstd).bytes.get_view());
+  EXPECT_OK(decode_blocks(encoded, 5000));
+  EXPECT_ERROR(decode_blocks(encoded, 4999), ErrorCode::kCorrupt);
+  EXPECT_ERROR(decode_blocks(encoded, 5001), ErrorCode::kCorrupt);
+  const uint32_t size = encoded.sizes.front() - 1;
+  EXPECT_ERROR(decode_blocks({{size}, encoded.bytes.slice(0, size)}, 5000), ErrorCode::kCorrupt);
+}
+
+TEST(BlockCodecTest, PayloadChecksumCoversTheSizes) {
+  ChunkSlice chunk = make_encoded_chunk("zr");
+  EXPECT_OK(verify_chunk_payload(chunk));
+  std::ranges::reverse(chunk.encoded.sizes);
+  EXPECT_ERROR(verify_chunk_payload(chunk), ErrorCode::kCorrupt);
 }
 
 TEST(BlockCodecTest, RefusesInconsistentSizes) {

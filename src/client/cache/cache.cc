@@ -57,6 +57,7 @@ ChunkSlice join_slices(std::vector<ChunkSlice> parts) {
   }
   result.data = Buffer::concatenate(plain_parts);
   result.encoded = {};
+  result.payload_checksum.reset();
   if (saved_bytes > 0) result.encoded = {std::move(sizes), Buffer::concatenate(payloads)};
   return result;
 }

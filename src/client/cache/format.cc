@@ -131,7 +131,8 @@ std::optional<IndexSlot> decode_index_slot(std::string_view bytes, std::string_v
                             .file_offset = encoded.file_offset,
                             .saved_bytes = encoded.saved_bytes}};
   if (!bytes.ends_with(get_bytes(compute_slot_checksum(bytes, segment_name))) ||
-      encoded.format_version != (is_version_1 ? 0 : kFormatVersion) ||
+      (is_version_1 ? encoded.format_version != 0
+                    : encoded.format_version < 2 || encoded.format_version > kFormatVersion) ||
       encoded.piece_list_size > kMaxPieceListSize || !is_consistent(slot.extent)) {
     return std::nullopt;
   }

@@ -10,7 +10,7 @@
 
 namespace capfs::cache {
 
-inline constexpr uint8_t kFormatVersion = 2;
+inline constexpr uint8_t kFormatVersion = 3;
 inline constexpr uint32_t kMaxRecordSize = 8 * kMiB;
 inline constexpr uint32_t kMaxBlockCount = kMaxChunkSize / kBlockSize;
 inline constexpr uint32_t kIndexSlotSize = 120;
@@ -72,7 +72,7 @@ uint32_t compute_block_checksum(const EntryKey& key, uint32_t block_index, std::
 
 // `segment_name` seeds the slot's checksum, so a slot is valid only in its own segment.
 std::string encode_index_slot(const IndexSlot& slot, std::string_view segment_name);
-// Returns nullopt unless `bytes` is a slot of either format version, with a valid checksum and
+// Returns nullopt unless `bytes` is a slot of any format version, with a valid checksum and
 // consistent fields.
 std::optional<IndexSlot> decode_index_slot(std::string_view bytes, std::string_view segment_name);
 

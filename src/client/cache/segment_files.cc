@@ -88,7 +88,7 @@ Result<SegmentFiles::Content> SegmentFiles::load_index() {
       const Buffer bytes,
       index_file_->read(0, std::min<uint64_t>(index_size, kMaxSlotCount * kIndexSlotSize)));
   bool has_format = false;
-  // A segment has one format version, and the checksums fail at the slot size of the other.
+  // A segment has one slot size, and the checksums fail at the other.
   for (const size_t slot_size : {kIndexSlotSize, kVersion1IndexSlotSize}) {
     if (has_format) break;
     size_t written_count = 0;

@@ -3,13 +3,14 @@
 #include "base/async.h"
 #include "base/metrics.h"
 #include "client/client_options.h"
+#include "client/link_rate_monitor.h"
 #include "protocol/chunk.h"
 
 namespace capfs {
 
-// Compresses the chunks that hold an upload slot, unless the CPU is the bottleneck. The slots
-// accumulate at the slower of compression and transfer, so no rate needs to be configured. See
-// journal/compression.md. Owned by one event loop.
+// Compresses the chunks that hold an upload slot, with the codec that suits the bottleneck:
+// Zstandard on a slow link, LZ4 on a fast one, and the next cheaper encoding while the slots
+// accumulate at the compression. See journal/cycles-per-byte.md. Owned by one event loop.
 class ChunkCompressor {
  public:
   // A stage with this many of the uploader's 32 slots is the bottleneck.
@@ -24,12 +25,21 @@ class ChunkCompressor {
   // Call when `chunk` is durable. `transfer_count` transfers, with this one, are in progress.
   void record_transfer(const ChunkSlice& chunk, Duration duration, uint32_t transfer_count);
 
+  bool is_link_fast() const { return link_.is_fast(); }
+
  private:
+  struct CodecState {
+    uint32_t pending_chunk_count = 0;
+    TimePoint backlog_expiry = TimePoint::min();
+    Counter& chunk_count;
+  };
+
   EventLoop& loop_;
   CompressionMode mode_;
   Counter& saved_byte_count_;
-  uint32_t pending_chunk_count_ = 0;
-  TimePoint cpu_backlog_expiry_ = TimePoint::min();
+  LinkRateMonitor link_;
+  CodecState lz4_;
+  CodecState zstd_;
   TimePoint slow_link_expiry_ = TimePoint::min();
 };
 

@@ -227,8 +227,8 @@ Task<> ChunkUploader::transfer_recipe(const Upload* upload, const ChunkSlice* sl
     std::optional<proto::ChunkRecipe> recipe =
         co_await build_recipe(&pieces_, slice, &missing_source_ids);
     if (!recipe) co_return;
-    recipe->set_should_compress(compressor_.select_compression(slice->chunk_size) !=
-                                Compression::kNone);
+    recipe->set_compression(
+        static_cast<proto::ChunkRecipe::Codec>(compressor_.select_compression(slice->chunk_size)));
     const size_t missing_count = missing_source_ids.size();
     ++transfer_count_;
     const Result<proto::ChunkReference> reference = co_await chunk_io_.write_recipe(

@@ -82,7 +82,7 @@ Task<Result<ChunkSlice>> ChunkCopier::fetch_chunk(ServerIndex server_index, Chun
   unpack_slice(reply.body, std::move(reply.payload), chunk);
   CAPFS_CO_ASSIGN_OR_RETURN(chunk, complete_chunk(std::move(chunk), reply.body.chunk_size()));
   CAPFS_CO_RETURN_IF_ERROR(co_await run_offloaded(context_.loop, WorkKind::kCompute,
-                                                  [chunk] { return decode_chunk_slice(chunk); }));
+                                                  [chunk] { return verify_chunk_payload(chunk); }));
   co_return chunk;
 }
 

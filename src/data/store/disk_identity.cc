@@ -22,14 +22,18 @@ Result<void> write_copies(Disk& disk, const proto::DataDiskIdentity& state) {
   return {};
 }
 
-// Rewrites a copy of the oldest version, so that the programs that would discard the newer records
+// Rewrites a copy of an earlier version, so that the programs that would discard the newer records
 // as damaged refuse the directory.
 Result<std::string> read_and_upgrade_copy(Disk& disk, const char* path) {
   Result<std::string> content =
       recover_checked_file(disk, path, kIdentityMagic, kStoreFormatVersion);
   if (!has_error(content, ErrorCode::kNotSupported)) return content;
-  Result<std::string> old_content =
-      read_checked_file(disk, path, kIdentityMagic, kOldestStoreFormatVersion);
+  Result<std::string> old_content = content;
+  for (uint32_t version = kOldestStoreFormatVersion;
+       version < kStoreFormatVersion && has_error(old_content, ErrorCode::kNotSupported);
+       ++version) {
+    old_content = read_checked_file(disk, path, kIdentityMagic, version);
+  }
   if (!old_content) return has_error(old_content, ErrorCode::kNotSupported) ? content : old_content;
   if (const Result<void> upgrade =
           write_checked_file(disk, path, kIdentityMagic, kStoreFormatVersion, *old_content);

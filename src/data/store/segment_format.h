@@ -14,8 +14,8 @@ namespace capfs {
 
 using SegmentId = uint32_t;
 
-// Also that of the disk identity. A record of version 1 is a valid record of version 2.
-inline constexpr uint32_t kStoreFormatVersion = 2;
+// Also that of the disk identity. A record of an earlier version is a valid record of this one.
+inline constexpr uint32_t kStoreFormatVersion = 3;
 inline constexpr uint32_t kOldestStoreFormatVersion = 1;
 inline constexpr uint32_t kSlotSize = 64;
 // Slot 0 holds the header, and each further slot describes one record.
