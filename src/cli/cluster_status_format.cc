@@ -150,6 +150,9 @@ void add_shard_problems(const ClusterConfig& config, const std::vector<ShardStat
       other_problems["the membership is changing"].push_back(shard_id);
     } else if (shard.statistics && shard.statistics->is_restoring()) {
       other_problems["a restore is in progress"].push_back(shard_id);
+    } else if (shard.statistics && shard.statistics->lacks_creation_token()) {
+      other_problems["mounts wait for the creation token or a restore (see the leader's log)"]
+          .push_back(shard_id);
     }
   }
   if (!leaderless_ids.empty()) {

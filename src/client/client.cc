@@ -264,6 +264,11 @@ Task<Result<EntryResult>> Client::create(proto::CreateOperation operation) {
   co_return co_await components_->names.create(std::move(operation));
 }
 
+void Client::finish_creation(InodeId inode_id) {
+  if (const InodePointer inode = components_->inodes.find_inode(inode_id))
+    announce_writer_close(*inode);
+}
+
 Task<Result<EntryResult>> Client::link(proto::LinkOperation operation) {
   return components_->names.link(std::move(operation));
 }

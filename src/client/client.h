@@ -170,6 +170,9 @@ class Client {
   Task<Result<DirectoryPage>> read_directory(InodeId inode_id, std::string after_name);
   // In a burst, the create of a regular file may return before it is logged; see CreateBatcher.
   Task<Result<EntryResult>> create(proto::CreateOperation operation);
+  // Call if no writable open follows the creation of `inode_id`. Readers of a write-once file would
+  // otherwise wait for the write-back delay.
+  void finish_creation(InodeId inode_id);
   Task<Result<EntryResult>> link(proto::LinkOperation operation);
   Task<Result<void>> remove(proto::RemoveOperation operation);
   // First commits the source's buffered writes or, for a directory, this client's writes below it.

@@ -37,6 +37,24 @@ bool is_hint_of_entry(InodeId parent_id, const std::string& name, const proto::L
   return hint.parent_id() == parent_id && hint.name() == name;
 }
 
+// True if a request for the shared bits may wait for the creator of a write-once file.
+bool may_await_creator(const CachedInode& inode) {
+  return is_write_once(inode.attributes) && !is_sealed(inode.attributes) &&
+         !inode.write_once.creator_generation;
+}
+
+// Refreshes the attributes after a delay, with a request that does not wait for the creator.
+Task<Result<void>> poll_attributes(InodePointer inode) {
+  constexpr Duration kPollInterval = 1s;
+  co_await inode->changed.wait_for(kPollInterval);
+  CAPFS_CO_RETURN_IF_ERROR(co_await check_not_cancelled());
+  proto::SessionRequest request;
+  request.mutable_get_attributes()->set_inode_id(inode->id);
+  const auto reply = co_await inode->session.execute_request(std::move(request));
+  if (!has_error(reply, ErrorCode::kSessionFenced)) CAPFS_CO_RETURN_IF_ERROR(reply);
+  co_return {};
+}
+
 }  // namespace
 
 OperationProtection protect_operation(const InodePointer& inode) {
@@ -55,6 +73,9 @@ Task<Result<void>> acquire_bits(InodePointer inode, CapabilityBits bits,
       CAPFS_CO_RETURN_IF_ERROR(co_await inode->session.wait_for_lease());
     } else if (bits == kSharedBits && (inode->suspended_bits & bits) != 0 && inode->flush_error) {
       co_return tl::unexpected(*inode->flush_error);
+    } else if (inode->is_acquiring && has_bits(bits, kWrite) && may_await_creator(*inode)) {
+      co_return make_error(ErrorCode::kNotPermitted,
+                           "inode_id={} is a write-once file of another client", inode->id);
     } else if ((inode->suspended_bits & bits) != 0 || inode->is_acquiring ||
                inode->writes.has_detached_change()) {
       co_await inode->changed.wait();
@@ -64,9 +85,16 @@ Task<Result<void>> acquire_bits(InodePointer inode, CapabilityBits bits,
       request.mutable_acquire()->set_is_exclusive(has_bits(bits, kWrite));
       request.mutable_acquire()->set_is_for_small_write(is_for_small_write);
       request.mutable_acquire()->set_accepts_stage(inode->stage.has_waiting_open());
-      request.mutable_acquire()->set_may_seal(is_write_once(inode->attributes) &&
-                                              !is_sealed(inode->attributes) &&
-                                              !inode->write_once.creator_generation);
+      request.mutable_acquire()->set_may_seal(may_await_creator(*inode));
+      Semaphore::Permit wait_slot;
+      if (may_await_creator(*inode) && !has_bits(bits, kWrite) &&
+          inode->attributes.write_once_state() == proto::Attributes::OPEN) {
+        wait_slot = inode->session.try_acquire_creator_wait_slot();
+        if (!wait_slot) {
+          CAPFS_CO_RETURN_IF_ERROR(co_await poll_attributes(inode));
+          continue;
+        }
+      }
       inode->is_acquiring = true;
       const auto reply = co_await inode->session.execute_request(
           std::move(request), [inode](const proto::OperationReply&) { inode->drop_stage_bit(); });

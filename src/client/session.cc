@@ -61,7 +61,8 @@ Session::Session(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics,
       attachment_ended_(loop),
       window_(loop),
       query_lock_(loop, 1),
-      request_slots_(loop, kMaxWaitingRequests) {
+      request_slots_(loop, kMaxWaitingRequests),
+      creator_wait_slots_(loop, kMaxWaitingRequests / 2) {
   tasks_.spawn(watch_lease());
   // After a restart of all clients, the ends of sessions take seconds, and few requests need them.
   if (is_previous_session_open_) tasks_.spawn(close_previous_session(std::move(previous_close)));

@@ -146,6 +146,10 @@ class Session {
   void suspend_paced_requests(const Address& address, Duration duration);
   void handle_disconnect(const Address& address) { renewals_.handle_disconnect(address); }
 
+  // Null if too many requests already wait for the creators of write-once files. Such a wait has no
+  // bound, so these requests must leave slots for the others.
+  Semaphore::Permit try_acquire_creator_wait_slot() { return creator_wait_slots_.try_acquire(); }
+
  private:
   struct PendingReply {
     TimePoint submit_time;
@@ -279,6 +283,7 @@ class Session {
   // Of the changes that wait for the shard to close their session.
   std::multiset<const Cancellation*> fenced_changes_;
   Semaphore request_slots_;
+  Semaphore creator_wait_slots_;
   uint64_t processed_event_sequence_ = 0;
   uint64_t acknowledged_event_sequence_ = 0;
   TimePoint acknowledgement_time_;

@@ -172,9 +172,11 @@ TEST_F(InitTest, EachMachineNeedsOnlyItsOwnFiles) {
   const fs::path worker_file = copy_machine_files("worker");
   fs::remove_all(directory);
 
-  EXPECT_TRUE(wait_until(
-      [&] { return run_capfs({"status", "--cluster", administrator_file}).exit_status == 0; }));
+  const auto run_status = [&] { return run_capfs({"status", "--cluster", administrator_file}); };
+  EXPECT_TRUE(
+      wait_until([&] { return run_status().output.find("creation token") != std::string::npos; }));
   std::ofstream(cluster.get_temporary_directory() / "metadata-0/state/new-file-system").close();
+  EXPECT_TRUE(wait_until([&] { return run_status().exit_status == 0; }));
   EXPECT_OK(run_capfs(add_namespace_option({"bench", "handoff", "--cluster", worker_file,
                                             "--size=1MB", "--rounds=1"}))
                 .check_success());

@@ -52,7 +52,9 @@ TEST_F(ContentTest, RandomCommitsMatchAModelOfTheContent) {
   std::vector<Source> expected_units;
   sim::Random random(1);
   uint64_t chunk_sequence = 0;
-  for (uint64_t version = 1; version <= 500; ++version) {
+  uint64_t version = 0;
+  for (int index = 0; index < 500; ++index) {
+    const size_t old_unit_count = expected_units.size();
     Request request = make_commit(file_id, {});
     if (random.generate_bool(0.3)) {
       expected_units.resize(random.generate_below(40));
@@ -71,6 +73,7 @@ TEST_F(ContentTest, RandomCommitsMatchAModelOfTheContent) {
         expected_units[begin + index] = is_hole ? Source() : Source(chunk_sequence, index * kUnit);
       }
     }
+    if (expected_units.size() != old_unit_count || !request.commit().extents().empty()) ++version;
     const proto::Attributes file = first.get_report(request).attributes();
     ASSERT_EQ(file.data_version(), version);
     std::vector<Source> units(file.size() / kUnit);

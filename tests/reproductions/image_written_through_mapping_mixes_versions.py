@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB439
 """A file-backed EROFS mount never mixes two versions of an image that its own mount has written through a mapping.
 
 The superblock is then in the page cache, but was in no reply to a read. Another mount overwrites the mounted image.

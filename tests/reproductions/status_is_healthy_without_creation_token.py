@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB440
 """`capfs status` does not call a cluster healthy that lets every mount wait for the creation token.
 
 All servers restart with empty disks. Correct: `status` exits with an error, or a new mount serves.

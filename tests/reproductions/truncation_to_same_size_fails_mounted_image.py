@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB438
 """A loop device fails only after another client has changed the data or the size of its image.
 
 Another mount truncates the image to its current size, as an idempotent `truncate -s` in a provisioning script does.

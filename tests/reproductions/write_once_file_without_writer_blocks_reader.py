@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB437
 """Another mount's open of a write-once file waits only for the creator's writable descriptors and mappings.
 
 The file is created with O_RDONLY | O_CREAT, as by flock(1), or with mknod. The write-back delay is 1 minute.

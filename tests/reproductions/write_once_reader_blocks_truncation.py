@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB436
 """An open that waits for the creator of a write-once file delays no other request on its mount.
 
 Correct: a truncation on the reader's mount fails with EPERM within 5 s.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB435 (race)
 """Opens that wait for the creators of write-once files delay no other request.
 
 One mount has 1,100 threads that each open a different file that its creator has not closed.

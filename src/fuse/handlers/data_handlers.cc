@@ -276,6 +276,9 @@ Task<bool> DataHandlers::schedule_position_update(NodePointer node, FileHandle h
 HandlerTask DataHandlers::write_pages(Request* request, NodePointer node, WriteRequest write) {
   const size_t size = write.data.size();
   co_await apply_late_zeroing(&context_, node, &write);
+  if (ImageGuard::has_erofs_superblock(write.offset, {write.data})) {
+    node->has_had_erofs_superblock = true;
+  }
   // Another copy of a resent request may have been answered, and followed by newer bytes. The
   // kernel takes only one reply, so a successful one proves that this has not happened.
   write.is_current = [&] {

@@ -255,6 +255,7 @@ HandlerTask EntryHandlers::create_inode(Request* request, NodePointer parent, st
   operation.set_symlink_target(std::move(symlink_target));
   CAPFS_CO_ASSIGN_OR_RETURN(const EntryResult result,
                             co_await context_.client.create(std::move(operation)));
+  context_.client.finish_creation(result.attributes->inode_id());
   Semaphore::Permit size_permit;
   const NodePointer known_node = context_.nodes.find_file_node(result.attributes->inode_id());
   if (known_node) size_permit = co_await context_.sizes.lock_size(*known_node);

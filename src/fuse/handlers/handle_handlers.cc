@@ -204,6 +204,8 @@ Task<Result<OpenResult>> HandleHandlers::create_and_open(Request* request,
   while (true) {
     const Result<EntryResult> created = co_await context_.client.create(operation);
     if (created) {
+      if (!has_write_access(flags))
+        context_.client.finish_creation(created->attributes->inode_id());
       co_return co_await context_.client.open(created->attributes->inode_id(),
                                               has_write_access(flags));
     }

@@ -51,7 +51,10 @@ Task<bool> ImageGuard::inspect_open(NodePointer node, FileHandle handle,
                                     const fuse_in_header* caller, uint64_t file_size) {
   if ((handles_.at(node->id).at(handle).flags & O_ACCMODE) != O_RDONLY) co_return false;
   bool is_mount = node->has_had_erofs_superblock;
-  if ((is_mount || may_be_embedded_image(*caller, file_size)) && can_read_stack(caller->pid)) {
+  // A dirty page may hold a superblock that the daemon has not seen.
+  const bool may_have_dirty_image = caller->uid == 0 && node->is_writable() && node->has_pages();
+  if ((is_mount || may_have_dirty_image || may_be_embedded_image(*caller, file_size)) &&
+      can_read_stack(caller->pid)) {
     is_mount = co_await inspect_caller(&context_.kernel,
                                        std::bind_front(is_waiting_in, kMountFunction, caller->pid));
   }

@@ -81,7 +81,7 @@ struct Node : std::enable_shared_from_this<Node> {
   // Evidence that the page cache would be worth its cost.
   uint64_t direct_transfer_bytes = 0;
   uint64_t small_direct_read_count = 0;
-  bool has_had_erofs_superblock = false;  // In the reply to a READ; see ImageGuard.
+  bool has_had_erofs_superblock = false;  // In a READ or a write-back; see ImageGuard.
   // Orders the writes and the page READs. Created at its first use.
   std::unique_ptr<Semaphore> access_lock;
   // Set while a truncation is unanswered, and fails it. The kernel then writes no dirty page back.

@@ -311,6 +311,7 @@ class FileService : public ReplicatedService {
     CAPFS_CO_RETURN_IF_ERROR(leader_.check_leading());
     proto::GetShardStatisticsResponse statistics = get_statistics(state_);
     statistics.set_is_overloaded(leader_.is_overloaded());
+    statistics.set_lacks_creation_token(co_await leader_.lacks_creation_token());
     co_return statistics;
   }
 

@@ -21,10 +21,11 @@ class FirstSessionGuard {
   // For a shard that has had no session and no restore. Fails with kNotLeader, so that the client
   // tries the other servers.
   Task<Result<void>> check_file_system();
+  // The part of that check which an administrator must act on in a new cluster.
+  Task<Result<void>> check_creation_token();
 
  private:
   Task<Result<void>> compare_incarnations();
-  Task<Result<void>> check_creation_token();
   Result<void> log_refusal(Result<void> refusal);
 
   ReplicaContext& context_;

@@ -223,6 +223,11 @@ void SessionLeader::record_opening(uint64_t key) {
   }
 }
 
+Task<bool> SessionLeader::lacks_creation_token() {
+  if (state_.get_tables().totals.last_session_id() != 0) co_return false;
+  co_return !co_await first_session_guard_.check_creation_token();
+}
+
 Task<Result<proto::OpenSessionResponse>> SessionLeader::open_session(
     RequestContext context, proto::OpenSessionRequest request) {
   CAPFS_CO_RETURN_IF_ERROR(check_leading());

@@ -37,6 +37,8 @@ class SessionLeader {
   // Call after each applied command.
   void handle_effects(const CommandEffects& effects, Duration apply_duration);
 
+  // True if the shard refuses its first session because no server has the creation token.
+  Task<bool> lacks_creation_token();
   // Call for each OpenSessionRequest, also if it is refused, and also outside a term.
   void record_opening(uint64_t key);
   Task<Result<proto::OpenSessionResponse>> open_session(RequestContext context,

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "metadata/files/namespace/format_version.h"
 #include "protocol/buffered_attributes.h"
 #include "protocol/extent_map.h"
 #include "protocol/file_time.h"
@@ -134,13 +135,18 @@ Result<proto::FileTime> validate_time(const proto::FileTime& time) {
 
 Result<proto::Attributes> apply_commit(NamespaceStore& store, SessionId session_id,
                                        uint64_t chunk_watermark,
-                                       const proto::CommitOperation& commit) {
+                                       const proto::CommitOperation& commit,
+                                       uint32_t format_version) {
   CAPFS_ASSIGN_OR_RETURN(proto::Attributes inode, store.get_inode(commit.inode_id()));
   CAPFS_ASSIGN_OR_RETURN(const proto::FileTime time, validate_time(commit.modification_time()));
   CAPFS_RETURN_IF_ERROR(validate_commit(commit));
   CAPFS_RETURN_IF_ERROR(validate_chunks(store, session_id, chunk_watermark, commit));
   CAPFS_ASSIGN_OR_RETURN(const auto segments, build_segments(store, commit));
 
+  const bool truncates_content =
+      commit.has_truncate_size() &&
+      (commit.truncate_size() != inode.size() || !inode.incomplete_ranges().empty() ||
+       !has_feature(format_version, CommandFeature::kIdempotentTruncation));
   NamespaceStore::SegmentChange change;
   if (commit.has_truncate_size()) {
     const uint64_t size = commit.truncate_size();
@@ -169,7 +175,7 @@ Result<proto::Attributes> apply_commit(NamespaceStore& store, SessionId session_
   }
   inode.set_allocated_bytes(inode.allocated_bytes() + change.added_bytes - change.removed_bytes);
   store.limit_allocated_bytes(inode, std::min(max_allocated_bytes, inode.size()));
-  if (commit.has_truncate_size() || commit.minimum_size() > 0 || commit.has_punched_range() ||
+  if (truncates_content || commit.minimum_size() > 0 || commit.has_punched_range() ||
       !commit.extents().empty()) {
     inode.set_data_version(inode.data_version() + 1);
     if (commit.intent().empty() &&

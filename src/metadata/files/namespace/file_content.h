@@ -14,7 +14,8 @@ Result<proto::FileTime> validate_time(const proto::FileTime& time);
 // failure changes nothing. The caller has checked the capability.
 Result<proto::Attributes> apply_commit(NamespaceStore& store, SessionId session_id,
                                        uint64_t chunk_watermark,
-                                       const proto::CommitOperation& commit);
+                                       const proto::CommitOperation& commit,
+                                       uint32_t format_version);
 
 // Keeps at most kMaxIncompleteRanges ranges, by merging.
 void add_incomplete_ranges(const RangeSet& ranges, proto::Attributes& inode);

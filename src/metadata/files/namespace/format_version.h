@@ -27,6 +27,8 @@ enum class CommandFeature : uint8_t {
   kLostSessionIds = 6,
   // A link extends Attributes::linked_parent_ids instead of clearing `moved_parent_id`.
   kLinkedParents = 6,
+  // A truncation of a complete file to its size keeps Attributes::data_version.
+  kIdempotentTruncation = 6,
 };
 
 constexpr bool has_feature(uint32_t format_version, CommandFeature feature) {

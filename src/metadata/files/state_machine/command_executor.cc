@@ -250,9 +250,10 @@ Result<void> CommandExecutor::commit(const Session& session, const Request& requ
     truncating_commit.set_truncate_size(truncation->request.acquire().truncate_size());
     *truncating_commit.mutable_modification_time() = time_;
   }
-  CAPFS_ASSIGN_OR_RETURN(const proto::Attributes inode,
-                         apply_commit(store_, session.id, session.chunk_watermark,
-                                      truncation != nullptr ? truncating_commit : operation));
+  CAPFS_ASSIGN_OR_RETURN(
+      const proto::Attributes inode,
+      apply_commit(store_, session.id, session.chunk_watermark,
+                   truncation != nullptr ? truncating_commit : operation, format_version_));
   if (!operation.lost_ranges().empty()) store_.record_loss(session.identity.mount_id(), inode_id);
   tables_.capabilities.set_intent(session.id, inode_id, RangeSet(operation.intent()));
   // Without a revoke, the client may resume its writes: a report can void its release.

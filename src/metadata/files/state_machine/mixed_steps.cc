@@ -88,7 +88,7 @@ bool CommandExecutor::execute_mixed_access(const Waiter& waiter, proto::Attribut
     *commit.mutable_modification_time() = time_;
     // Fails if the segment is full. The requester then compacts it under the exclusive bits.
     Result<proto::Attributes> result =
-        apply_commit(store_, session.id, session.chunk_watermark, commit);
+        apply_commit(store_, session.id, session.chunk_watermark, commit, format_version_);
     if (!result) return false;
     inode = *std::move(result);
     reply.mutable_mixed_access()->set_write_offset(offset);
