@@ -23,6 +23,11 @@ constexpr size_t kThreadCount = 16;
 constexpr size_t kReadSize = kMiB;
 constexpr uint64_t kStatBlockSize = 512;
 
+struct WarmOptions {
+  std::filesystem::path path;
+  bool should_follow = false;
+};
+
 struct ListedFile {
   std::filesystem::path path;
   uint64_t size = 0;
@@ -133,7 +138,14 @@ void read_files(const std::vector<ListedFile>& files, uint64_t cache_bytes, Cach
   }
 }
 
-Result<void> run_warm(const std::filesystem::path& path) {
+Result<void> run_warm(const WarmOptions& options) {
+  const std::filesystem::path& path = options.path;
+  if (options.should_follow) {
+    return follow_path(path, [&] {
+      fmt::print("Following {}.\n", escape_bytes(path.native()));
+      std::ignore = std::fflush(stdout);
+    });
+  }
   CAPFS_ASSIGN_OR_RETURN(const double cache_bytes,
                          read_mount_metric(path, "capfs_cache_disk_limit_bytes"));
   std::vector<ListedFile> files;
@@ -166,8 +178,10 @@ Result<void> run_warm(const std::filesystem::path& path) {
 
 void add_warm_command(Command parent) {
   Command warm = parent.add_subcommand("warm", "Fetch the files below a path into the cache");
-  warm.add_path({"PATH", "A file or directory on a mount", /*is_required=*/true},
-                warm.set_action(run_warm));
+  WarmOptions& options = warm.set_action(run_warm);
+  warm.add_path({"PATH", "A file or directory on a mount", /*is_required=*/true}, options.path);
+  warm.add_flag({"--follow", "Run until stopped, and fetch each file while it is being written"},
+                options.should_follow);
 }
 
 }  // namespace capfs

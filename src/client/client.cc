@@ -57,13 +57,17 @@ struct Client::Components final : SessionListener {
         chunks(loop, *chunk_io, *cache, delta, peers.get(), metrics),
         metadata(loop, inodes, *cache, metrics),
         reader(loop, chunks, metadata, *cache, options),
-        stager(loop, endpoint, inodes, metadata, reader, *cache,
+        follower(loop, inodes, reader, *cache, metrics, options),
+        subscriptions(loop, sessions, follower, config),
+        stager(loop, endpoint, inodes, subscriptions, metadata, reader, *cache,
                peers ? peers->stripes.get() : nullptr, metrics, options),
         prefetcher(loop, inodes, reader, metrics, options),
         subdirectories(loop, inodes, metadata, metrics, options),
         trees(loop, inodes, prefetcher, metrics, options),
         uploader(loop, *chunk_io, *cache, pieces, dirty_memory, metrics, options.compression_mode),
-        flusher(loop, inodes, uploader, reader, metadata, dirty_memory, metrics, options),
+        announcer(loop, endpoint, inodes, uploader),
+        flusher(loop, inodes, uploader, announcer, reader, metadata, dirty_memory, metrics,
+                options),
         releaser(loop, inodes, flusher, uploader, kernel_cache, metrics, options),
         mixed(reader, releaser, metrics),
         writer(loop, flusher, uploader, releaser, mixed, dirty_memory, options),
@@ -80,7 +84,7 @@ struct Client::Components final : SessionListener {
     register_inode_reporter(endpoint, inodes, uploader);
     if (!peers) return;
     revocations.add_endpoint(peers->endpoint);
-    peer_server.emplace(loop, *peers, inodes, metadata, chunks, metrics,
+    peer_server.emplace(loop, *peers, inodes, metadata, follower, chunks, metrics,
                         options.peer_upload_bytes_per_second);
   }
 
@@ -181,13 +185,16 @@ struct Client::Components final : SessionListener {
   const std::unique_ptr<PeerTransfer> peers;
   ChunkFetcher chunks;
   MetadataFetcher metadata;
-  std::optional<PeerServer> peer_server;
   FileReader reader;
+  FileFollower follower;
+  std::optional<PeerServer> peer_server;
+  SubscriptionTable subscriptions;
   FileStager stager;
   SiblingPrefetcher prefetcher;
   SubdirectoryPrefetcher subdirectories;
   TreePrefetcher trees;
   ChunkUploader uploader;
+  ChunkAnnouncer announcer;
   Flusher flusher;
   CapabilityReleaser releaser;
   MixedAccess mixed;
@@ -377,6 +384,7 @@ Task<Result<ReadResult>> Client::read(ReadRequest request) {
     };
     Result<ReadResult> result =
         co_await components_->reader.read(token, request.offset, request.size);
+    components_->follower.record_read(*inode, request.offset, request.size);
     // A fetch that delivers nothing may never end, so no revoke must wait for the next one.
     preempted_count = inode->discarded_chunk_count > discarded_count ? preempted_count + 1 : 0;
     if (has_error(result, ErrorCode::kStaleFill)) continue;
@@ -583,6 +591,12 @@ void Client::close(FileHandle handle) {
   if (!node.mapped()->is_writable) return;
   inode->is_writer_closed = --inode->writable_handle_count == 0;
   if (inode->is_writer_closed) components_->writer.handle_last_writer_close(inode);
+}
+
+Result<std::shared_ptr<void>> Client::subscribe(InodeId inode_id, bool is_directory,
+                                                const proto::Subscriber* subscriber) {
+  CAPFS_RETURN_IF_ERROR(components_->inodes.get_inode(inode_id));
+  return components_->subscriptions.subscribe(inode_id, is_directory, subscriber);
 }
 
 Cache& Client::get_cache() { return *components_->cache; }

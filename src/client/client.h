@@ -20,6 +20,10 @@
 
 namespace capfs {
 
+namespace proto {
+class Subscriber;
+}  // namespace proto
+
 // Never 0 and never reused.
 using FileHandle = uint64_t;
 
@@ -250,6 +254,11 @@ class Client {
   Task<Result<std::optional<proto::FileLock>>> test_lock(FileHandle handle, proto::FileLock lock);
   // True if an owner on this client has a lock on the file, or a cancelled request for one.
   bool has_locks(InodeId inode_id) const;
+
+  // Fetches the files at or below the inode while other clients write them, until the result is
+  // destroyed. Leaves out those that `subscriber`, unless it is null, may not read.
+  Result<std::shared_ptr<void>> subscribe(InodeId inode_id, bool is_directory,
+                                          const proto::Subscriber* subscriber = nullptr);
 
   Task<Result<DiskSpace>> get_space();
   Cache& get_cache();

@@ -36,6 +36,13 @@ class FillToken {
     return token;
   }
 
+  // For the inode of a FileFollower, whose chunks the writer may replace at any time.
+  static Result<FillToken> issue_for_subscription(InodePointer inode) {
+    CAPFS_ASSIGN_OR_RETURN(FillToken token, issue(std::move(inode), kStage));
+    token.data_version_.reset();
+    return token;
+  }
+
   // True if a commit may have replaced a chunk that was found under this token.
   bool may_cover_garbage() const { return data_version_ != inode_->attributes.data_version(); }
   bool is_stale() const {

@@ -2,9 +2,11 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <span>
+#include <thread>
 
 #include "base/file_descriptor.h"
 #include "base/text.h"
@@ -12,6 +14,16 @@
 
 namespace capfs {
 namespace {
+
+Result<int> send_ioctl(const FileDescriptor& file, const std::string& name, unsigned command,
+                       void* message) {
+  const int result = ioctl(file.get(), command, message);
+  if (result >= 0) return result;
+  if (errno == ENOTTY) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is not on a capfs mount", name);
+  }
+  return make_system_error(errno, "ioctl on " + name);
+}
 
 Result<int> send_command(const std::filesystem::path& path, int access_mode, unsigned command,
                          void* message) {
@@ -23,12 +35,7 @@ Result<int> send_command(const std::filesystem::path& path, int access_mode, uns
   }
   const FileDescriptor file(open(path.c_str(), access_mode | O_CLOEXEC));
   if (!file.is_open()) return make_system_error(errno, "cannot open " + name);
-  const int result = ioctl(file.get(), command, message);
-  if (result >= 0) return result;
-  if (errno == ENOTTY) {
-    return make_error(ErrorCode::kInvalidArgument, "{} is not on a capfs mount", name);
-  }
-  return make_system_error(errno, "ioctl on " + name);
+  return send_ioctl(file, name, command, message);
 }
 
 Result<CachePassResult> send_cache_command(const std::filesystem::path& path, unsigned command) {
@@ -96,6 +103,29 @@ Result<void> set_directory_policy(const std::filesystem::path& path, DirectoryPo
   CAPFS_RETURN_IF_ERROR(
       send_command(path, O_RDONLY | O_DIRECTORY, fuse::kSetPolicyCommand, &message));
   return {};
+}
+
+Result<void> follow_path(const std::filesystem::path& path,
+                         const std::function<void()>& handle_start) {
+  const std::string name = fmt::format("\"{}\"", escape_bytes(path.native()));
+  std::error_code error;
+  std::filesystem::path directory_path = std::filesystem::canonical(path, error);
+  if (error) return make_system_error(error.value(), "cannot find " + name);
+  CAPFS_RETURN_IF_ERROR(check_system_call(eaccess(path.c_str(), R_OK), "read", path));
+  fuse::SubscribeMessage message{};
+  if (!std::filesystem::is_directory(directory_path, error)) {
+    directory_path.filename().native().copy(message.name.data(), message.name.size() - 1);
+    directory_path = directory_path.parent_path();
+  }
+  const FileDescriptor directory(open(directory_path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  CAPFS_RETURN_IF_ERROR(check_system_call(directory.get(), "open", directory_path));
+  CAPFS_RETURN_IF_ERROR(send_ioctl(directory, name, fuse::kSubscribeCommand, &message));
+  handle_start();
+  // The repetition detects the end of the daemon.
+  while (true) {
+    std::this_thread::sleep_for(1s);
+    CAPFS_RETURN_IF_ERROR(send_ioctl(directory, name, fuse::kSubscribeCommand, &message));
+  }
 }
 
 Result<CachePassResult> verify_mount_cache(const std::filesystem::path& path) {

@@ -36,6 +36,11 @@ Result<DirectoryPolicy> get_directory_policy(const std::filesystem::path& path);
 // Changes no subdirectory. The caller must own the directory `path`, or have CAP_FOWNER.
 Result<void> set_directory_policy(const std::filesystem::path& path, DirectoryPolicy policy);
 
+// Makes the client fetch the files at or below `path` while they are being written, and then calls
+// `handle_start`. Returns only if that fails or the mount ends. It opens no regular file.
+Result<void> follow_path(const std::filesystem::path& path,
+                         const std::function<void()>& handle_start);
+
 // Run Cache::verify_entries() and Cache::clear_entries(). The caller must be root or the user of
 // the mount's daemon.
 Result<CachePassResult> verify_mount_cache(const std::filesystem::path& path);

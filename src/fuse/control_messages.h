@@ -6,6 +6,7 @@
 #include <sys/ioctl.h>
 
 #include <array>
+#include <climits>
 #include <cstdint>
 
 #include "client/cache/cache.h"
@@ -42,6 +43,11 @@ struct PolicyMessage {
   uint32_t is_write_once;
 };
 
+// The entry of the descriptor's directory to follow, or an empty name for the directory itself.
+struct SubscribeMessage {
+  std::array<char, NAME_MAX + 1> name;
+};
+
 inline constexpr unsigned kControlType = 0xC9;
 inline constexpr unsigned kReadMetricsTextCommand = _IOWR(kControlType, 1, MetricsTextMessage);
 inline constexpr unsigned kReadMetricValueCommand = _IOWR(kControlType, 2, MetricValueMessage);
@@ -52,6 +58,8 @@ inline constexpr unsigned kFlushCommand = _IO(kControlType, 4);
 // These two require a directory, and the second also its owner or CAP_FOWNER.
 inline constexpr unsigned kGetPolicyCommand = _IOR(kControlType, 32, PolicyMessage);
 inline constexpr unsigned kSetPolicyCommand = _IOW(kControlType, 33, PolicyMessage);
+// Requires a directory. Lasts until the descriptor is closed, and has no effect if it is repeated.
+inline constexpr unsigned kSubscribeCommand = _IOW(kControlType, 48, SubscribeMessage);
 // These two require root or the daemon's user.
 inline constexpr unsigned kVerifyCacheCommand = _IOR(kControlType, 16, CachePassResult);
 inline constexpr unsigned kClearCacheCommand = _IOR(kControlType, 17, CachePassResult);

@@ -199,6 +199,43 @@ TEST_F(StagingTest, ReplyAfterEvictionOfTheWriterIsDiscarded) {
                         ErrorCode::kLostWrite));
 }
 
+TEST_F(StagingTest, ResumesAfterALapseOfTheLease) {
+  start_cluster({.lease_duration = 10s});
+  start_flush();
+  hold_chunks(get_reader());
+  const auto read = start_read(get_reader());
+  // The shard gets the renewals, so the session survives.
+  const std::string reader = get_reader().get_host().get_name();
+  for (const std::string& host : cluster->list_metadata_hosts())
+    cluster->get_network().hold_frames(host, reader, [](const Frame&) { return true; });
+  while (get_reader().get_metric("capfs_client_lease_lapses_total") == 0)
+    get_world().advance_time(10ms);
+  expect_held_replies_discarded();
+  for (const std::string& host : cluster->list_metadata_hosts())
+    cluster->get_network().release_frames(host, reader);
+  get_world().advance_time(3s);
+  ASSERT_EQ(get_reader().get_metric("capfs_client_lost_sessions_total"), 0);
+  EXPECT_EQ(get_staged_bytes(), kCommittedSize);
+  finish_read(read);
+}
+
+TEST_F(StagingTest, ResumesAfterAFailover) {
+  start_flush();
+  SimulatedHost& leader = *cluster->find_leader_host();
+  ASSERT_OK(get_reader().run(get_reader().resolve_path("/image")));
+  cluster->get_network().hold_frames(leader.get_name(), get_reader().get_host().get_name(),
+                                     [digest = get_digest(0)](const Frame& frame) {
+                                       return frame.header.get_view().find(digest) !=
+                                              std::string::npos;
+                                     });
+  const auto read = start_read(get_reader());
+  ASSERT_EQ(get_staged_bytes(), 0);
+  leader.cut_power();
+  get_world().advance_time(8s);
+  EXPECT_EQ(get_staged_bytes(), kCommittedSize);
+  finish_read(read);
+}
+
 TEST_F(StagingTest, WaitingReadersFetchFromEachOther) {
   constexpr size_t kReaderCount = 16;
   start_cluster({.client_count = kReaderCount + 1});

@@ -110,6 +110,8 @@ TEST_P(WriteOnceTest, ReaderStagesDuringTheFlushAfterTheClose) {
   const FileHandle handle = start_file(content.substr(0, 8 * kMiB));
   ASSERT_OK(sync_file(get_writer(), handle));
   const auto read = start_waiting_read();
+  // The subscription of the waiting open has fetched the committed chunks.
+  ASSERT_OK(get_reader().run(get_reader().get_client().get_cache().clear_entries()));
   hold_chunks(get_writer());
   write_range(get_writer(), handle, 8 * kMiB, content.substr(8 * kMiB));
   get_writer().get_client().close(handle);

@@ -9,6 +9,11 @@ foreach(safeguard WAIT_FOR_ACKNOWLEDGEMENT FLUSH_BEFORE_ACKNOWLEDGEMENT RELEASE_
   capfs_add_model_test(CapabilityModel.FailsWithout_${safeguard} capabilities
                        "pan:1: assertion violated" -DWITHOUT_${safeguard})
 endforeach()
+capfs_add_model_test(SubscriptionModel.IsSafe subscriptions "errors: 0")
+foreach(safeguard SEPARATE_MAP FINAL_CHECK LATE_ANNOUNCEMENT_CHECK LATE_FILL_CHECK FEED_ID EXPIRY)
+  capfs_add_model_test(SubscriptionModel.FailsWithout_${safeguard} subscriptions
+                       "pan:1: assertion violated" -DWITHOUT_${safeguard})
+endforeach()
 capfs_add_model_test(WriteOnceModel.IsSafe write_protection "errors: 0")
 foreach(safeguard SEAL WAIT_FOR_CLOSE REOPEN_REQUEST)
   capfs_add_model_test(WriteOnceModel.FailsWithout_${safeguard} write_protection

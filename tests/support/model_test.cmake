@@ -4,7 +4,7 @@ function(capfs_add_model_test name model expected_output)
   set(directory ${CMAKE_CURRENT_BINARY_DIR}/${name})
   file(MAKE_DIRECTORY ${directory})
   add_test(NAME ${name} WORKING_DIRECTORY ${directory}
-           COMMAND spin ${ARGN} -run -O1 -DSAFETY -DNOREDUCE -m1000 -w22
+           COMMAND spin ${ARGN} -run -O1 -DSAFETY -DNOREDUCE -m100000 -w22
                    ${PROJECT_SOURCE_DIR}/models/${model}.pml)
   set_tests_properties(${name} PROPERTIES
                        PASS_REGULAR_EXPRESSION ${expected_output}

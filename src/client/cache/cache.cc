@@ -137,6 +137,14 @@ class TieredCache final : public Cache {
     enforce_memory_limit();
   }
 
+  void erase_chunk(const Digest& digest) override {
+    const EntryKey key{digest, EntryKind::kChunk};
+    recent_runs_.erase_runs(key);
+    disk_.unlink_entries(key);
+    enforce_memory_limit();
+    if (queued_runs_.get_block_mask(key) != 0) tasks_.spawn(erase_after_write(digest));
+  }
+
   Task<> wait_for_write_capacity() override {
     // Fetches do not wait, so they can keep the queue of a slow disk above the bound.
     const TimePoint start_time = loop_.get_time();
@@ -195,6 +203,11 @@ class TieredCache final : public Cache {
   }
 
  private:
+  Task<> erase_after_write(Digest digest) {
+    co_await flush();
+    erase_chunk(digest);
+  }
+
   BlockMask get_stored_mask(const EntryKey& key) const {
     return queued_runs_.get_block_mask(key) | disk_.get_block_mask(key);
   }

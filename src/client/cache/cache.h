@@ -59,6 +59,9 @@ class Cache {
   virtual void insert_blocks(ChunkSlice slice) = 0;
   // Frees the memory of a chunk that is unlikely to be read soon, if the disk tier has it.
   virtual void release_memory(const Digest& digest) = 0;
+  // Makes the cache forget a chunk that no file has. Its disk space is freed with its segment, and
+  // until then a restart may find it again.
+  virtual void erase_chunk(const Digest& digest) = 0;
   // Resumes when the memory that background disk writes hold is below its bound. The uploader
   // awaits it; fetches never do. It waits for at most 1 s, and not for a disk that has stopped
   // making progress.

@@ -109,6 +109,12 @@ uint32_t DiskTier::get_epoch() const {
          (inserted_bytes_ / bytes_per_epoch);
 }
 
+void DiskTier::unlink_entries(const EntryKey& key) {
+  for (uint32_t block_index = 0; block_index < kMaxBlockCount; ++block_index) {
+    while (Entry* entry = index_.find_entry(key, block_index)) index_.unlink_entry(*entry);
+  }
+}
+
 void DiskTier::record_hit(const EntryKey& key, uint32_t block_index) {
   Entry* entry = index_.find_entry(key, block_index);
   if (entry == nullptr) return;

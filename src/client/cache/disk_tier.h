@@ -17,6 +17,7 @@ class DiskTier {
            const DiskLimits& limits);
 
   BlockMask get_block_mask(const EntryKey& key) const { return index_.get_block_mask(key); }
+  void unlink_entries(const EntryKey& key);
   // Counts a use of the block's entry, wherever it was served from, towards keeping that entry.
   void record_hit(const EntryKey& key, uint32_t block_index);
 

@@ -12,13 +12,14 @@ constexpr Duration kDefaultFetchWait = 1min;
 }  // namespace
 
 PeerServer::PeerServer(EventLoop& loop, PeerTransfer& peers, InodeTable& inodes,
-                       MetadataFetcher& metadata, ChunkFetcher& chunks, Metrics& metrics,
-                       uint64_t upload_bytes_per_second)
+                       MetadataFetcher& metadata, FileFollower& follower, ChunkFetcher& chunks,
+                       Metrics& metrics, uint64_t upload_bytes_per_second)
     : loop_(loop),
       endpoint_(peers.endpoint),
       swarms_(*peers.swarms),
       inodes_(inodes),
       metadata_(metadata),
+      follower_(follower),
       chunks_(chunks),
       upload_bytes_per_second_(upload_bytes_per_second),
       request_slots_(loop, kMaxRequestCount),
@@ -40,10 +41,6 @@ Task<Result<PeerReply>> PeerServer::serve_chunk(proto::ReadPeerChunkRequest requ
   // One answer for every cause, so that a caller without the digest learns nothing.
   if (!reply) co_return make_error(ErrorCode::kNotFound, "this client cannot serve the chunk");
   reply->body.set_wait_us((loop_.get_time() - start_time) / 1us);
-  if (const InodePointer inode = inodes_.find_inode(request.inode_id())) {
-    if (const auto offset = swarms_.find_completed_offset(*inode))
-      reply->body.set_completed_offset(*offset);
-  }
   if (reply->body.is_fetching()) co_return reply;
   CAPFS_CO_RETURN_IF_ERROR(co_await wait_for_upload(reply->payload.size()));
   uploaded_bytes_.Increment(static_cast<double>(reply->payload.size()));
@@ -54,26 +51,33 @@ Task<Result<PeerReply>> PeerServer::find_chunk(const proto::ReadPeerChunkRequest
   const TimePoint deadline =
       loop_.get_time() +
       (request->max_wait_ms() == 0 ? kDefaultFetchWait : request->max_wait_ms() * 1ms);
-  InodePointer inode = inodes_.find_inode(request->inode_id());
-  if (inode) {
-    CAPFS_CO_ASSIGN_OR_RETURN(const auto relayed,
-                              co_await metadata_.find_relayed_extent(inode, request->offset()));
-    if (relayed.extent.chunk().digest() == request->digest()) {
-      const BlockRange blocks{request->begin_block(), request->end_block()};
-      const Result<ChunkSlice> slice = co_await chunks_.fetch_for_peer(
-          relayed.token, relayed.extent, blocks, request->rank(), deadline);
-      if (has_error(slice, ErrorCode::kTimeout)) {
-        PeerReply reply;
-        reply.body.set_is_fetching(true);
-        co_return reply;
-      }
-      CAPFS_CO_RETURN_IF_ERROR(slice);
-      if (request->has_part()) {
-        co_return co_await make_part_reply<PeerReply>(loop_, *slice, request->part());
-      }
-      co_return encode_peer_reply(*slice, blocks);
-    }
+  CAPFS_CO_ASSIGN_OR_RETURN(const auto relayed, co_await find_extent(request));
+  const BlockRange blocks{request->begin_block(), request->end_block()};
+  const Result<ChunkSlice> slice = co_await chunks_.fetch_for_peer(
+      relayed.token, relayed.extent, blocks, request->rank(), deadline);
+  PeerReply reply;
+  if (has_error(slice, ErrorCode::kTimeout)) {
+    reply.body.set_is_fetching(true);
+  } else if (!slice) {
+    co_return tl::unexpected(slice.error());
+  } else if (request->has_part()) {
+    CAPFS_CO_ASSIGN_OR_RETURN(reply,
+                              co_await make_part_reply<PeerReply>(loop_, *slice, request->part()));
+  } else {
+    reply = encode_peer_reply(*slice, blocks);
   }
+  if (const auto offset = swarms_.find_completed_offset(relayed.token.get_inode()))
+    reply.body.set_completed_offset(*offset);
+  co_return reply;
+}
+
+Task<Result<MetadataFetcher::RelayedExtent>> PeerServer::find_extent(
+    const proto::ReadPeerChunkRequest* request) {
+  auto relayed = co_await follower_.find_relayed_extent(request->inode_id(), request->offset(),
+                                                        request->digest());
+  const InodePointer inode = inodes_.find_inode(request->inode_id());
+  if (!relayed && inode) relayed = co_await metadata_.find_relayed_extent(inode, request->offset());
+  if (relayed && relayed->extent.chunk().digest() == request->digest()) co_return relayed;
   co_return make_error(ErrorCode::kNotFound, "inode_id={} has no such chunk", request->inode_id());
 }
 

@@ -1,5 +1,6 @@
 #include "client/read/file_stager.h"
 
+#include "client/read/cached_extent.h"
 #include "protocol/limits.h"
 
 namespace capfs {
@@ -15,13 +16,21 @@ constexpr uint64_t kFetchedBytesPerReadByte = 4;
 constexpr uint64_t kMaxReorderedReadCount = 4;
 constexpr size_t kStripeBatchSize = 3;
 
+Task<> restart_stages(Session* session) {
+  if (!co_await session->wait_for_lease()) co_return;
+  std::ignore =
+      co_await session->query<proto::RestartStagesResponse>(proto::RestartStagesRequest());
+}
+
 }  // namespace
 
 FileStager::FileStager(EventLoop& loop, RpcEndpoint& endpoint, InodeTable& inodes,
-                       MetadataFetcher& metadata, FileReader& reader, Cache& cache,
-                       StripeTable* stripes, Metrics& metrics, const ClientOptions& options)
+                       SubscriptionTable& subscriptions, MetadataFetcher& metadata,
+                       FileReader& reader, Cache& cache, StripeTable* stripes, Metrics& metrics,
+                       const ClientOptions& options)
     : loop_(loop),
       inodes_(inodes),
+      subscriptions_(subscriptions),
       metadata_(metadata),
       reader_(reader),
       cache_(cache),
@@ -32,7 +41,7 @@ FileStager::FileStager(EventLoop& loop, RpcEndpoint& endpoint, InodeTable& inode
                                              "Bytes fetched while an open waited for a flush")),
       window_bytes_(loop, options.read_ahead_bytes),
       small_file_window_bytes_(loop, options.read_ahead_bytes),
-      max_unread_bytes_(std::max(options.disk_cache_bytes / 2, options.memory_cache_bytes / 4)),
+      max_unread_bytes_(compute_max_unread_bytes(options)),
       unread_bytes_(loop, max_unread_bytes_) {
   endpoint.register_message_handler<proto::StageGrant>(
       {Role::kServer},
@@ -47,6 +56,8 @@ Task<Result<std::shared_ptr<WaitingOpen>>> FileStager::acquire_for_open(
   std::erase_if(inode->stage.opens, [](const auto& other) { return other.expired(); });
   open->is_scan = policy_.should_stage(open->program_name);
   if (open->is_scan || stripes_ != nullptr) inode->stage.opens.push_back(open);
+  if (open->is_scan && inode->attributes.write_once_state() == proto::Attributes::OPEN)
+    subscriptions_.subscribe_for_open(inode->id, open);
   CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(inode, kSharedBits, protection));
   if (open->is_waiting()) policy_.record_open(open, *inode);
   open->has_returned = true;
@@ -73,6 +84,11 @@ void FileStager::record_read(CachedInode& inode, uint64_t offset, uint32_t size)
 void FileStager::handle_lease_lapse(ShardId shard_id) {
   for (const auto& [inode_id, stage] : stages_) {
     if (get_shard_id(inode_id) == shard_id) stage->token.get_inode().drop_stage_bit();
+  }
+  for (const InodePointer& inode : inodes_.list_inodes()) {
+    if (get_shard_id(inode->id) != shard_id || !inode->stage.has_waiting_open()) continue;
+    tasks_.spawn(restart_stages(&inode->session));
+    break;
   }
 }
 
@@ -159,7 +175,7 @@ bool FileStager::can_fetch(const Stage& stage) const {
   // A full or broken disk, or other files, may leave less space than the cache's size.
   if (!stage.unread_segments.empty()) {
     const auto& extent = stage.unread_segments.begin()->second.first_extent;
-    if (extent && !is_cached(*extent)) return false;
+    if (extent && !is_cached(cache_, *extent)) return false;
   }
   if (has_bits(stage.token.get_inode().held_bits, kStage)) {
     // A segment that was committed early must outlast the fetches of all those before it.
@@ -191,7 +207,7 @@ Task<std::vector<proto::Extent>> FileStager::find_missing_extents(FillToken toke
   if (extents.empty()) {
     extents = (co_await metadata_.find_extents(token, offset, end)).value_or(extents);
   }
-  std::erase_if(extents, [this](const proto::Extent& extent) { return is_cached(extent); });
+  std::erase_if(extents, [this](const proto::Extent& extent) { return is_cached(cache_, extent); });
   co_return extents;
 }
 
@@ -205,12 +221,6 @@ Task<> FileStager::fetch_segment(std::shared_ptr<Stage> stage, uint64_t offset,
   }
   if (!has_bits(stage->token.get_inode().held_bits, kStage)) co_return;
   for (const proto::Extent& extent : extents) staged_byte_count_.Increment(extent.length());
-}
-
-bool FileStager::is_cached(const proto::Extent& extent) const {
-  if (!extent.has_chunk()) return true;
-  const Result<Digest> digest = parse_digest(extent.chunk().digest());
-  return digest && cache_.contains_blocks(*digest, get_extent_blocks(extent));
 }
 
 }  // namespace capfs

@@ -6,6 +6,7 @@
 
 #include "client/read/file_reader.h"
 #include "client/read/stage_policy.h"
+#include "client/subscriptions/subscription_table.h"
 
 namespace capfs {
 
@@ -15,9 +16,9 @@ namespace capfs {
 class FileStager {
  public:
   // `stripes` may be null.
-  FileStager(EventLoop& loop, RpcEndpoint& endpoint, InodeTable& inodes, MetadataFetcher& metadata,
-             FileReader& reader, Cache& cache, StripeTable* stripes, Metrics& metrics,
-             const ClientOptions& options);
+  FileStager(EventLoop& loop, RpcEndpoint& endpoint, InodeTable& inodes,
+             SubscriptionTable& subscriptions, MetadataFetcher& metadata, FileReader& reader,
+             Cache& cache, StripeTable* stripes, Metrics& metrics, const ClientOptions& options);
 
   // Does acquire_bits(kSharedBits) for a read-only open. The handle must keep the result.
   Task<Result<std::shared_ptr<WaitingOpen>>> acquire_for_open(InodePointer inode, Opener opener,
@@ -56,10 +57,10 @@ class FileStager {
   Task<std::vector<proto::Extent>> find_missing_extents(FillToken token, uint64_t offset);
   Task<> fetch_segment(std::shared_ptr<Stage> stage, uint64_t offset,
                        std::vector<proto::Extent> extents, Semaphore::Permit permit);
-  bool is_cached(const proto::Extent& extent) const;
 
   EventLoop& loop_;
   InodeTable& inodes_;
+  SubscriptionTable& subscriptions_;
   MetadataFetcher& metadata_;
   FileReader& reader_;
   Cache& cache_;

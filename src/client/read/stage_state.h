@@ -11,6 +11,7 @@
 namespace capfs {
 
 // A read-only open that has had to wait for its capability. It lives until the handle is closed.
+// A subscription is one that never returns.
 struct WaitingOpen {
   bool is_waiting() const { return !has_returned && !(is_cancelled && is_cancelled()); }
 

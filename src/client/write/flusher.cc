@@ -87,12 +87,13 @@ Task<> report_stalled_fetch(EventLoop* loop, ChunkUploader* uploader, InodePoint
 
 }  // namespace
 
-Flusher::Flusher(EventLoop& loop, InodeTable& inodes, ChunkUploader& uploader, FileReader& reader,
-                 MetadataFetcher& metadata, DirtyMemory& memory, Metrics& metrics,
-                 const ClientOptions& options)
+Flusher::Flusher(EventLoop& loop, InodeTable& inodes, ChunkUploader& uploader,
+                 ChunkAnnouncer& announcer, FileReader& reader, MetadataFetcher& metadata,
+                 DirtyMemory& memory, Metrics& metrics, const ClientOptions& options)
     : loop_(loop),
       inodes_(inodes),
       uploader_(uploader),
+      announcer_(announcer),
       reader_(reader),
       metadata_(metadata),
       memory_(memory),
@@ -117,6 +118,7 @@ void Flusher::seal_segment(CachedInode& inode, uint64_t segment_index, uint64_t 
       inode.writes.dirty_data.seal_segment(segment_index, min_bytes, memory_);
   if (!chunk) return;
   chunk->is_inline = can_be_inline(chunk->size);
+  if (!chunk->is_inline) announcer_.record_segment(inode, segment_index);
   if (!chunk->is_inline) uploader_.start_upload(inode.session, std::move(chunk), inode.get_size());
 }
 
@@ -419,6 +421,9 @@ void Flusher::apply_commit(CachedInode& inode, std::span<const SegmentCommit> se
         inodes_.install_extent(inode, extent);
       }
     }
+    // A compaction and a prepared write do not pass seal_segment().
+    if (std::ranges::any_of(segment.extents, &proto::Extent::has_chunk))
+      announcer_.record_segment(inode, segment.segment_index);
     std::set<const DirtyChunk*> removed_chunks;
     for (const DirtyData::Piece& piece : segment.pieces) {
       if (!removed_chunks.insert(piece.value.chunk.get()).second) continue;

@@ -4,6 +4,7 @@
 
 #include "client/inode_table.h"
 #include "client/read/file_reader.h"
+#include "client/subscriptions/chunk_announcer.h"
 #include "client/write/chunk_uploader.h"
 
 namespace capfs {
@@ -13,8 +14,8 @@ namespace capfs {
 // or if a repair waits for its chunks while the data servers are full.
 class Flusher {
  public:
-  Flusher(EventLoop& loop, InodeTable& inodes, ChunkUploader& uploader, FileReader& reader,
-          MetadataFetcher& metadata, DirtyMemory& memory, Metrics& metrics,
+  Flusher(EventLoop& loop, InodeTable& inodes, ChunkUploader& uploader, ChunkAnnouncer& announcer,
+          FileReader& reader, MetadataFetcher& metadata, DirtyMemory& memory, Metrics& metrics,
           const ClientOptions& options);
 
   // Seals the segment's unsealed writes, if they have at least `min_bytes`, and starts their
@@ -98,6 +99,7 @@ class Flusher {
   EventLoop& loop_;
   InodeTable& inodes_;
   ChunkUploader& uploader_;
+  ChunkAnnouncer& announcer_;
   FileReader& reader_;
   MetadataFetcher& metadata_;
   DirtyMemory& memory_;

@@ -12,6 +12,7 @@
 #include "fuse/entries/directory_follower.h"
 #include "protocol/extended_attributes.h"
 #include "protocol/set_id_bits.h"
+#include "protocol/subscription.pb.h"
 
 namespace capfs::fuse {
 namespace {
@@ -45,9 +46,9 @@ proto::Caller read_overridden_owners(uint32_t thread_id, uint64_t capability_mas
   return caller;
 }
 
-bool has_supplementary_group(uint32_t thread_id, uint32_t gid) {
+std::vector<uint32_t> read_supplementary_groups(uint32_t thread_id) {
   std::istringstream groups = read_status_field(thread_id, "Groups:");
-  return std::count(std::istream_iterator<uint32_t>(groups), {}, gid) > 0;
+  return {std::istream_iterator<uint32_t>(groups), {}};
 }
 
 // CAP_FSETID counts only in the initial user namespace. Of hidden callers, user 0 has it.
@@ -151,8 +152,18 @@ Task<Result<void>> CallerRights::rename_entry(proto::RenameOperation operation) 
 
 Task<bool> CallerRights::is_group_member(uint32_t gid) const {
   if (gid == header_.gid) co_return true;
-  co_return co_await run_offloaded(loop_, WorkKind::kCompute,
-                                   std::bind_front(has_supplementary_group, header_.pid, gid));
+  const proto::Subscriber caller = co_await read_subscriber();
+  co_return std::ranges::count(caller.gids(), gid) > 0;
+}
+
+Task<proto::Subscriber> CallerRights::read_subscriber() const {
+  const std::vector<uint32_t> gids = co_await run_offloaded(
+      loop_, WorkKind::kCompute, std::bind_front(read_supplementary_groups, header_.pid));
+  proto::Subscriber subscriber;
+  subscriber.set_uid(header_.uid);
+  subscriber.add_gids(header_.gid);
+  subscriber.mutable_gids()->Add(gids.begin(), gids.end());
+  co_return subscriber;
 }
 
 }  // namespace capfs::fuse

@@ -33,6 +33,8 @@ class CallerRights {
 
   // False for a supplementary group of a hidden caller.
   Task<bool> is_group_member(uint32_t gid) const;
+  // Without the supplementary groups of a hidden caller.
+  Task<proto::Subscriber> read_subscriber() const;
 
  private:
   // Resumes when the other mounts that use the inode have given their kernels the new owner.

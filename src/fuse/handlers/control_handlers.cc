@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "fuse/handlers/caller_rights.h"
+#include "protocol/subscription.pb.h"
 
 namespace capfs::fuse {
 namespace {
@@ -46,6 +47,10 @@ HandlerTask ControlHandlers::run_command(Request* request, NodePointer node, Fil
   if (command == kGetPolicyCommand) co_return co_await get_policy(request, node->inode_id);
   if (command == kSetPolicyCommand) {
     co_return co_await set_policy(request, node->inode_id, parse_message<PolicyMessage>(input));
+  }
+  if (command == kSubscribeCommand && !node->is_regular_file()) {
+    co_return co_await subscribe(request, node->inode_id, handle,
+                                 parse_message<SubscribeMessage>(input));
   }
   if (command == kFlushCommand && node->is_regular_file()) {
     // fsync() would write this node's own dirty pages back first.
@@ -97,6 +102,32 @@ HandlerTask ControlHandlers::set_policy(Request* request, InodeId inode_id,
   operation.set_is_write_once(message.is_write_once != 0);
   const CallerRights caller(context_.loop, context_.client, *request);
   CAPFS_CO_RETURN_IF_ERROR(co_await caller.set_attributes_as_owner(std::move(operation)));
+  request->reply(fuse_reply_ioctl, 0, nullptr, 0);
+  co_return {};
+}
+
+HandlerTask ControlHandlers::subscribe(Request* request, InodeId directory_id, uint64_t handle,
+                                       SubscribeMessage message) {
+  if (!subscriptions_.contains(handle)) {
+    const bool is_root = request->get_header().uid == 0;
+    const CallerRights caller(context_.loop, context_.client, *request);
+    const proto::Subscriber subscriber = co_await caller.read_subscriber();
+    const std::string name(message.name.begin(), std::ranges::find(message.name, '\0'));
+    InodeId inode_id = directory_id;
+    if (!name.empty()) {
+      CAPFS_CO_ASSIGN_OR_RETURN(const EntryResult entry,
+                                co_await context_.client.look_up(directory_id, name));
+      if (!entry.attributes || !S_ISREG(entry.attributes->mode()))
+        co_return make_error(ErrorCode::kNotFound, "inode_id={} has no such file", directory_id);
+      inode_id = entry.attributes->inode_id();
+    }
+    // The handle of a killed caller may already be released.
+    if (request->is_answered()) co_return {};
+    CAPFS_CO_ASSIGN_OR_RETURN(
+        auto subscription,
+        context_.client.subscribe(inode_id, name.empty(), is_root ? nullptr : &subscriber));
+    subscriptions_.emplace(handle, std::move(subscription));
+  }
   request->reply(fuse_reply_ioctl, 0, nullptr, 0);
   co_return {};
 }

@@ -18,8 +18,11 @@ class ControlHandlers {
                           std::string input);
   // Answers syncfs() and sync().
   HandlerTask sync_file_system(Request* request, NodePointer node);
+  void release_directory(uint64_t handle) { subscriptions_.erase(handle); }
 
  private:
+  HandlerTask subscribe(Request* request, InodeId directory_id, uint64_t handle,
+                        SubscribeMessage message);
   HandlerTask get_policy(Request* request, InodeId inode_id) const;
   HandlerTask set_policy(Request* request, InodeId inode_id, PolicyMessage message) const;
   HandlerTask recover_file(Request* request, InodeId inode_id, std::string input) const;
@@ -29,6 +32,7 @@ class ControlHandlers {
 
   const MountContext context_;
   HandleHandlers& handles_;
+  std::map<uint64_t, std::shared_ptr<void>> subscriptions_;  // By directory handle.
   uint64_t last_snapshot_id_ = 0;
   std::map<uint64_t, std::string> snapshots_;  // Those that are partly read.
 };

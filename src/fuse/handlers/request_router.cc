@@ -216,6 +216,7 @@ struct RequestRouter::Callbacks {
     operations.releasedir = [](fuse_req_t handle, fuse_ino_t, fuse_file_info* file) {
       submit_action(handle, [directory_handle = file->fh](RequestRouter& router) {
         router.directories_.release_directory(directory_handle);
+        router.control_.release_directory(directory_handle);
       });
       fuse_reply_err(handle, 0);
     };

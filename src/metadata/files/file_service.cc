@@ -12,6 +12,7 @@
 #include "metadata/files/leader/segment_eraser.h"
 #include "metadata/files/leader/session_leader.h"
 #include "metadata/files/leader/stage_sender.h"
+#include "metadata/files/subscriptions/subscription_server.h"
 #include "metadata/files/transactions/transaction_coordinator.h"
 #include "metadata/inspection/shard_inspector.h"
 #include "metadata/replica/call_forwarding.h"
@@ -41,6 +42,9 @@ class FileService : public ReplicatedService {
     register_call(kClientRoles, this, &FileService::serve_extents);
     register_call(kClientRoles, this, &FileService::serve_directory);
     register_call(kClientRoles, this, &FileService::serve_name_filter);
+    register_call(kClientRoles, this, &FileService::serve_stage_restart);
+    register_call(kClientRoles, &subscriptions_, &SubscriptionServer::announce_chunks);
+    register_call(kClientRoles, &subscriptions_, &SubscriptionServer::poll_subscription);
     register_call(kOperatorRoles, this, &FileService::serve_garbage_chunks);
     register_call(kOperatorRoles, this, &FileService::serve_live_chunks);
     register_call(kOperatorRoles, this, &FileService::serve_record_list);
@@ -86,6 +90,7 @@ class FileService : public ReplicatedService {
     leader_.handle_effects(effects_, apply_duration);
     if (segment_eraser_) segment_eraser_->handle_effects(effects_, apply_duration);
     if (stage_sender_) stage_sender_->handle_effects(effects_);
+    subscriptions_.handle_effects(effects_);
     if (effects_.has_transaction_change) participant_.notify_change();
   }
 
@@ -123,6 +128,7 @@ class FileService : public ReplicatedService {
     exporter_.end_term();
     coordinator_.reset();
     stage_sender_.reset();
+    subscriptions_.end_term();
     segment_eraser_.reset();
     leader_.end_term();
     participant_.notify_change();
@@ -205,6 +211,13 @@ class FileService : public ReplicatedService {
     CAPFS_CO_RETURN_IF_ERROR(co_await authorizer_.check_directory(caller.peer, request.inode_id()));
     CAPFS_CO_RETURN_IF_ERROR(leader_.authenticate(caller.peer, request.session()));
     co_return co_await name_filters_.read_filter(std::move(request));
+  }
+
+  Task<Result<proto::RestartStagesResponse>> serve_stage_restart(
+      RequestContext caller, proto::RestartStagesRequest request) {
+    CAPFS_CO_RETURN_IF_ERROR(leader_.authenticate(caller.peer, request.session()));
+    if (stage_sender_) stage_sender_->restart_stages(request.session().session_id());
+    co_return proto::RestartStagesResponse();
   }
 
   Task<Result<proto::ReadRecordResponse>> serve_record(RequestContext /*caller*/,
@@ -328,6 +341,7 @@ class FileService : public ReplicatedService {
   std::optional<TransactionCoordinator> coordinator_;  // While leading.
   std::optional<StageSender> stage_sender_;            // While leading.
   std::optional<SegmentEraser> segment_eraser_;        // While leading.
+  SubscriptionServer subscriptions_{context_, state_, leader_, participant_, authorizer_};
   ShardAdministration administration_{context_, state_, leader_};
   ShardExporter exporter_{context_, state_, store_};
   ShardInspector inspector_{context_, state_, leader_};

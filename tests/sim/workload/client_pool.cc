@@ -11,7 +11,9 @@ constexpr std::array kProbedMetrics{"capfs_cache_dropped_entries_total",
                                     "capfs_client_assembled_chunks_total",
                                     "capfs_client_compactions_total",
                                     "capfs_client_discarded_fills_total",
+                                    "capfs_client_dropped_followed_chunks_total",
                                     "capfs_client_encoding_saved_bytes_total",
+                                    "capfs_client_followed_bytes_total",
                                     "capfs_client_lease_lapses_total",
                                     "capfs_client_lost_sessions_total",
                                     "capfs_client_metadata_queries_total",
@@ -24,6 +26,14 @@ constexpr std::array kProbedMetrics{"capfs_cache_dropped_entries_total",
                                     "capfs_peer_hedges_total",
                                     "capfs_peer_uploaded_bytes_total"};
 
+// Each subscription ends after a random time, and the next one starts.
+Task<> repeat_subscriptions(SimulatedClient* client, Random* random) {
+  while (true) {
+    const auto subscription = client->get_client().subscribe(kRootInodeId, /*is_directory=*/true);
+    co_await sleep_for(client->get_process().get_loop(), random->generate_duration({1s, 20s}));
+  }
+}
+
 }  // namespace
 
 ClientPool::ClientPool(SimulatedCluster& cluster, Workload& workload, Recorder& recorder)
@@ -32,6 +42,17 @@ ClientPool::ClientPool(SimulatedCluster& cluster, Workload& workload, Recorder& 
       recorder_(recorder),
       entries_(cluster.get_client_count()) {
   for (size_t index = 0; index < entries_.size(); ++index) start_applications(index);
+}
+
+void ClientPool::add_subscriptions() {
+  has_subscriptions_ = true;
+  for (size_t index = 0; index < entries_.size(); ++index) start_subscriptions(index);
+}
+
+void ClientPool::start_subscriptions(size_t index) {
+  SimulatedClient& client = cluster_.get_client(index);
+  client.get_process().spawn_task(
+      repeat_subscriptions(&client, &cluster_.get_world().get_random()));
 }
 
 SystemCalls* ClientPool::find_calls(size_t index) {
@@ -82,6 +103,7 @@ void ClientPool::restart_client(size_t index) {
   record_exit(index);
   cluster_.start_client(index);
   start_applications(index);
+  if (has_subscriptions_) start_subscriptions(index);
 }
 
 void ClientPool::shut_down_client(size_t index) {

@@ -11,6 +11,8 @@ class ClientPool {
   // Starts the applications on the running clients.
   ClientPool(SimulatedCluster& cluster, Workload& workload, Recorder& recorder);
 
+  // Makes every client process follow the root directory, from now on.
+  void add_subscriptions();
   // Returns null unless the client's process is running.
   SystemCalls* find_calls(size_t index);
   bool has_running_application() const;
@@ -31,12 +33,14 @@ class ClientPool {
   };
 
   void start_applications(size_t index);
+  void start_subscriptions(size_t index);
   Task<> run_shutdown(size_t index);
 
   SimulatedCluster& cluster_;
   Workload& workload_;
   Recorder& recorder_;
   std::vector<Entry> entries_;
+  bool has_subscriptions_ = false;
 };
 
 }  // namespace capfs::sim

@@ -76,6 +76,8 @@ class Simulation {
     } else if (seed % 1'000'000 > 800'000) {
       workload_.add_changes_that_free_space();
       faults_.add_long_lack_of_space();
+    } else if (seed % 1'000'000 > 700'000) {
+      clients_.add_subscriptions();
     }
     recorder_.set_world(world_);
     spdlog::set_formatter(std::make_unique<SimulatedTimeFormatter>(world_));

@@ -13,6 +13,7 @@ constexpr size_t kTargetGrantBytes = 4 * kKiB;
 // The pause after a round. It bounds a shard's grants at 5,000 per second.
 constexpr Duration kPausePerGrant = 200us;
 constexpr Duration kMinPause = 2ms;
+constexpr Duration kDeferralDelay = 100ms;
 
 // Returns the revoke of a writer that has suspended its writes and has more of them to commit.
 std::optional<OutstandingRevoke> find_suspending_revoke(const CapabilityTable& capabilities,
@@ -36,7 +37,23 @@ StageSender::StageSender(ReplicaContext& context, const FileState& state,
           "capfs_shard_stage_grants_total", "Messages with extents for readers that await a flush",
           {{"shard", std::to_string(context.get_shard_id())}})),
       inodes_scheduled_(context.get_loop()) {
+  for (const auto& [ticket, waiter] : state.get_tables().waiters.get_waiters())
+    schedule_waiter(waiter);
   tasks_.spawn(run_rounds());
+}
+
+void StageSender::schedule_waiter(const Waiter& waiter) {
+  if (!waiter.request.acquire().accepts_stage()) return;
+  scheduled_inode_ids_.insert(waiter.request.acquire().inode_id());
+  inodes_scheduled_.notify_all();
+}
+
+void StageSender::restart_stages(SessionId session_id) {
+  const WaitQueue& waiters = state_.get_tables().waiters;
+  for (const Ticket ticket : waiters.list_tickets(session_id)) {
+    for (auto& [inode_id, flush] : flushes_) flush.receivers.erase(ticket);
+    schedule_waiter(waiters.get_waiters().at(ticket));
+  }
 }
 
 void StageSender::handle_effects(const CommandEffects& effects) {
@@ -47,7 +64,10 @@ void StageSender::handle_effects(const CommandEffects& effects) {
 
 Task<> StageSender::run_rounds() {
   while (true) {
-    while (scheduled_inode_ids_.empty()) co_await inodes_scheduled_.wait();
+    while (scheduled_inode_ids_.empty() && deferred_inode_ids_.empty())
+      co_await inodes_scheduled_.wait();
+    if (scheduled_inode_ids_.empty()) co_await inodes_scheduled_.wait_for(kDeferralDelay);
+    scheduled_inode_ids_.merge(std::exchange(deferred_inode_ids_, {}));
     size_t grant_count = 0;
     std::ignore = co_await context_.run_with_store([&] {
       forget_finished_flushes();
@@ -94,8 +114,15 @@ size_t StageSender::send_grants(InodeId inode_id) {
   for (const Ticket ticket : tables.waiters.find_leading_readers(inode_id)) {
     const Waiter& waiter = tables.waiters.get_waiters().at(ticket);
     const std::optional<ConnectionId> connection_id = leader_.find_connection(waiter.session_id);
-    if (!waiter.request.acquire().accepts_stage() || !connection_id) continue;
-    size_t& sent_count = flush.sent_segment_counts[ticket];
+    if (!waiter.request.acquire().accepts_stage()) continue;
+    if (!connection_id) {
+      deferred_inode_ids_.insert(inode_id);
+      continue;
+    }
+    // The previous connection may have lost grants.
+    Receiver& receiver = flush.receivers[ticket];
+    if (receiver.connection_id != *connection_id) receiver = {*connection_id};
+    size_t& sent_count = receiver.sent_segment_count;
     size_t end_index = sent_count;
     grant.clear_segments();
     for (size_t size = 0; end_index < flush.segments.size() && size < kTargetGrantBytes;) {

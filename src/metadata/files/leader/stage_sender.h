@@ -17,17 +17,25 @@ class StageSender {
 
   // Call after each applied command.
   void handle_effects(const CommandEffects& effects);
+  // Sends the grants of the session's waiting requests again, from their first segment.
+  void restart_stages(SessionId session_id);
 
  private:
+  struct Receiver {
+    ConnectionId connection_id = 0;
+    size_t sent_segment_count = 0;
+  };
+
   struct Flush {
     // The writer and the event sequence of its revoke.
     std::pair<SessionId, uint64_t> revoke_id;
     RangeSet scanned_segment_indices;
     std::vector<proto::ExtentPage> segments;
     size_t extent_count = 0;
-    std::map<Ticket, size_t> sent_segment_counts;
+    std::map<Ticket, Receiver> receivers;
   };
 
+  void schedule_waiter(const Waiter& waiter);
   Task<> run_rounds();
   // Returns the number of messages. Schedules the inode again if more remain.
   size_t send_grants(InodeId inode_id);
@@ -41,6 +49,8 @@ class StageSender {
   Counter& grant_count_;
   std::map<InodeId, Flush> flushes_;
   std::set<InodeId> scheduled_inode_ids_;
+  // Those with a reader that has not renewed its session in this term.
+  std::set<InodeId> deferred_inode_ids_;
   Condition inodes_scheduled_;
   TaskScope tasks_;
 };
