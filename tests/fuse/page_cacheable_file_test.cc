@@ -6,12 +6,14 @@
 
 #include "acceptance/acceptance_fixture.h"
 #include "fuse/stress_threads.h"
+#include "support/run_program.h"
 
 namespace capfs {
 namespace {
 
 // Not a multiple of the page size, so the last page has padding.
 constexpr size_t kFileSize = (256 * kKiB) + 100;
+constexpr size_t kLargeFileSize = 33 * kMiB;
 
 class PageCacheableFileTest : public MountTest {
  public:
@@ -33,6 +35,40 @@ class PageCacheableFileTest : public MountTest {
     return (residency & 1) != 0;
   }
 
+  static size_t count_cached_pages(const FileDescriptor& file, size_t size) {
+    const Mapping mapping(file, size);
+    std::vector<unsigned char> residency(divide_rounding_up(size, kPageSize));
+    EXPECT_EQ(get_errno(mincore(mapping.get_address(), size, residency.data())), 0);
+    return std::ranges::count_if(residency, [](unsigned char flags) { return (flags & 1) != 0; });
+  }
+
+  static void read_sequentially(const FileDescriptor& file, size_t size, size_t call_size) {
+    for (size_t offset = 0; offset < size; offset += call_size) {
+      ASSERT_TRUE(read_at(file, offset, call_size));
+    }
+  }
+
+  // Returns its path on mount 0.
+  std::string create_sparse_file(const std::string& name, size_t size = kLargeFileSize) const {
+    write_at(open_file(get_path(1, name), O_WRONLY | O_CREAT), size - 1, "x");
+    return get_path(0, name);
+  }
+
+  // Reads new files until mount 0 predicts calls of `call_size` from this program.
+  void establish_call_size(size_t call_size) {
+    ASSERT_TRUE(wait_until([&] {
+      const FileDescriptor file =
+          open_file(create_sparse_file(fmt::format("sample-{}", ++sample_count)), O_RDONLY);
+      if (uses_page_cache(file) == (call_size < kMiB)) return true;
+      read_sequentially(file, kLargeFileSize, call_size);
+      return false;
+    }));
+  }
+
+  double get_request_count() const {
+    return cluster.get_client_metric(0, "capfs_fuse_requests_total");
+  }
+
   FileDescriptor open_page_cacheable_file() const {
     FileDescriptor file;
     // A lapse of the lease drops the pages.
@@ -42,6 +78,8 @@ class PageCacheableFileTest : public MountTest {
     }));
     return file;
   }
+
+  size_t sample_count = 0;
 };
 
 class PageCacheableWriterTest : public PageCacheableFileTest,
@@ -121,17 +159,56 @@ TEST_F(PageCacheableFileTest, SmallAndRewrittenFilesKeepFollowingAppends) {
   }
 }
 
-TEST_F(PageCacheableFileTest, LargeNewFileUsesPageCacheAfterTwoPassesOrSmallReads) {
-  constexpr size_t kSize = 33 * kMiB;
-  for (const auto& [read_size, read_count] : {std::pair(kMiB, 2 * kSize / kMiB), {kPageSize, 64}}) {
-    const std::string name = std::to_string(read_size);
-    write_at(open_file(get_path(1, name), O_WRONLY | O_CREAT), kSize - 1, "x");
-    const FileDescriptor reader = open_file(get_path(0, name), O_RDONLY);
-    EXPECT_FALSE(uses_page_cache(open_file(get_path(0, name), O_RDONLY)));
+TEST_F(PageCacheableFileTest, SmallReadsOfLargeNewFileShareRequestsAndFollowSizeChanges) {
+  const FileDescriptor reader = open_file(create_sparse_file("file"), O_RDONLY);
+  const double initial_count = get_request_count();
+  read_sequentially(reader, kLargeFileSize, 10 * kKiB);
+  // The default read-ahead of 128 KiB would need 264.
+  EXPECT_LT(get_request_count() - initial_count, 200);
+  const FileDescriptor writer = open_file(get_path(1), O_WRONLY);
+  write_at(writer, kLargeFileSize, "y");
+  EXPECT_EQ(read_at(reader, kLargeFileSize - 1, 10), "xy");
+  ASSERT_EQ(get_errno(ftruncate(writer.get(), kLargeFileSize - 1)), 0);
+  EXPECT_EQ(read_at(reader, kLargeFileSize - 2, 10), std::string(1, '\0'));
+}
+
+TEST_F(PageCacheableFileTest, WritableMappingKeepsDefaultReadAhead) {
+  const FileDescriptor reader = open_file(create_sparse_file("other"), O_RDONLY);
+  const FileDescriptor file = open_file(create_sparse_file("file"), O_RDWR);
+  const Mapping mapping(file, kLargeFileSize);
+  ASSERT_TRUE(mapping.load(kLargeFileSize / 2, 1));
+  // Twice the read-ahead, and the fixed cost of a node.
+  EXPECT_LE(cluster.get_client_metric(0, "capfs_fuse_page_bytes"), kMiB);
+}
+
+TEST_F(PageCacheableFileTest, ProgramReturnsToPageCacheAfterSmallReads) {
+  establish_call_size(kMiB);
+  establish_call_size(64 * kKiB);
+}
+
+TEST_F(PageCacheableFileTest, ProgramReturnsToPageCacheIfItsFilesAreOpenedAgain) {
+  establish_call_size(kMiB);
+  const std::string path = create_sparse_file("reused");
+  read_sequentially(open_file(path, O_RDONLY), kLargeFileSize, kMiB);
+  EXPECT_TRUE(wait_until([&] {
+    open_file(path, O_RDONLY);
+    return uses_page_cache(
+        open_file(create_sparse_file(fmt::format("new-{}", ++sample_count)), O_RDONLY));
+  }));
+}
+
+TEST_F(PageCacheableFileTest, ProgramWithLargeReadsUsesPageCacheAfterTwoPassesOrSmallReads) {
+  constexpr size_t kSize = kLargeFileSize;
+  establish_call_size(kMiB);
+  for (const auto& [read_size, read_count] :
+       {std::pair(kPageSize, size_t{64}), {kMiB, 2 * kSize / kMiB}}) {
+    const std::string path = create_sparse_file(std::to_string(read_size));
+    const FileDescriptor reader = open_file(path, O_RDONLY);
+    EXPECT_FALSE(uses_page_cache(open_file(path, O_RDONLY)));
     for (size_t index = 0; index < read_count; ++index) {
       ASSERT_TRUE(read_at(reader, index * read_size % kSize, read_size));
     }
-    EXPECT_TRUE(uses_page_cache(open_file(get_path(0, name), O_RDONLY)));
+    EXPECT_TRUE(uses_page_cache(open_file(path, O_RDONLY)));
   }
 }
 
@@ -146,6 +223,7 @@ TEST_F(PageCacheableFileTest, SmallFileThatIsLockedAtEachOpenIsReadDirectly) {
 
 TEST_F(PageCacheableFileTest, SecondPassWithAnUnalignedBufferBypassesThePageCache) {
   constexpr size_t kSize = 80 * kMiB;
+  establish_call_size(kMiB);
   write_at(open_file(get_path(1, "large"), O_WRONLY | O_CREAT), kSize - 1, "x");
   const FileDescriptor reader = open_file(get_path(0, "large"), O_RDONLY);
   std::vector<char> buffer(kMiB + 1);
@@ -174,6 +252,63 @@ TEST_F(ShortLeasePageCacheTest, StoppedDaemonAndWatchdogServeNoOldRead) {
   ASSERT_OK(cluster.resume_process("client-0"));
   const ReadOutcome outcome = data.get();
   EXPECT_TRUE(outcome == "b" || outcome == tl::unexpected(EIO)) << testing::PrintToString(outcome);
+}
+
+// The page budget of this lease is 600 MiB.
+class SealedFileTest : public ShortLeasePageCacheTest {
+ public:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(ShortLeasePageCacheTest::SetUp());
+    ASSERT_EQ(run_capfs({"policy", "set", cluster.get_mount_path(1), "--write-once"}).exit_status,
+              0);
+  }
+
+  FileDescriptor open_cached_file() {
+    // Two commits would exclude any other file from the page cache.
+    {
+      const FileDescriptor writer = open_file(get_path(1), O_WRONLY | O_CREAT);
+      for (const char value : {'b', 'a'}) {
+        write_at(writer, 0, std::string(kFileSize, value));
+        EXPECT_EQ(get_errno(fsync(writer.get())), 0);
+      }
+    }
+    FileDescriptor reader = open_file(get_path(0), O_RDONLY);
+    EXPECT_EQ(read_at(reader, 0, kFileSize), std::string(kFileSize, 'a'));
+    return reader;
+  }
+};
+
+TEST_F(SealedFileTest, PagesNeedNoBudgetAndOutlastRevoke) {
+  const FileDescriptor reader = open_cached_file();
+  EXPECT_EQ(cluster.get_client_metric(0, "capfs_fuse_page_bytes"), 0);
+  ASSERT_EQ(get_errno(chmod(get_path(1).c_str(), 0600)), 0);
+  EXPECT_EQ(get_status(reader).st_mode & ALLPERMS, 0600);
+  EXPECT_EQ(count_cached_pages(reader, kFileSize), divide_rounding_up(kFileSize, kPageSize));
+}
+
+TEST_F(SealedFileTest, PagesOutlastLeaseButReadNeedsIt) {
+  const FileDescriptor reader = open_cached_file();
+  const Mapping mapping(reader, kFileSize);
+  ASSERT_OK(cluster.pause_process("client-0"));
+  // Returns after the eviction of the paused client.
+  ASSERT_EQ(get_errno(chmod(get_path(1).c_str(), 0600)), 0);
+  EXPECT_EQ(mapping.load(kFileSize - 1, 1), "a");
+  auto data = start_thread([&] { return read_at(reader, 0, 1); });
+  EXPECT_TRUE(is_blocked(data, 200ms));
+  ASSERT_OK(cluster.resume_process("client-0"));
+  const ReadOutcome outcome = data.get();
+  EXPECT_TRUE(outcome == "a" || outcome == tl::unexpected(EIO)) << testing::PrintToString(outcome);
+  EXPECT_EQ(count_cached_pages(reader, kFileSize), divide_rounding_up(kFileSize, kPageSize));
+}
+
+TEST_F(SealedFileTest, DeadMountServesNoPadding) {
+  const FileDescriptor reader = open_cached_file();
+  const Result<Process> watchdog = find_watchdog();
+  ASSERT_OK(watchdog);
+  ASSERT_OK(cluster.kill_process("client-0"));
+  ASSERT_TRUE(wait_until([&] { return !watchdog->is_running(); }));
+  EXPECT_FALSE(read_at(reader, 0, 1));
+  EXPECT_EQ(send_file_at(reader, kFileSize - 1, 10).value_or("a"), "a");
 }
 
 class RecentFileTest : public PageCacheableFileTest {

@@ -205,6 +205,10 @@ HandlerTask AttributeHandlers::get_attributes(Request* request, NodePointer node
   }
   if (request->is_answered()) co_return {};
   if (node->is_regular_file()) {
+    if (node->has_outdated_seal(result.attributes)) {
+      co_await context_.pages.remove_seal(node);
+      result.cache_timeout = 0s;
+    }
     CAPFS_CO_RETURN_IF_ERROR(co_await synchronize_size(node, has_handle, &result));
     // A cached stat() would return the i_size of SizeSynchronizer::hide_end_of_file().
     if (!result.attributes.incomplete_ranges().empty()) result.cache_timeout = 0s;

@@ -9,19 +9,9 @@
 #include "fuse/handlers/entry_handlers.h"
 #include "fuse/handlers/lock_handlers.h"
 #include "fuse/nodes/program_guard.h"
-#include "protocol/file_time.h"
 
 namespace capfs::fuse {
 namespace {
-
-// A smaller file saves requests only if it is opened repeatedly.
-constexpr uint64_t kMinCachedFileSize = 128 * kKiB;
-// A large new file is usually read once, and the page cache adds up to half to its CPU time.
-constexpr uint64_t kMaxNewCachedFileSize = 32 * kMiB;
-constexpr Duration kLargeFileMinPageCacheAge = 30s;
-// Filling the page cache slows a pass, which only a further pass repays.
-constexpr uint64_t kDirectPassCount = 2;
-constexpr uint64_t kMinSmallReadCount = 64;
 
 bool has_write_access(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
 
@@ -60,6 +50,7 @@ HandlerTask HandleHandlers::open_file(Request* request, NodePointer node, int fl
     file.direct_io = 1;
   }
   co_await context_.sizes.update_gate(node);
+  read_modes_.select_read_ahead(result.attributes.size(), file.direct_io != 0);
   context_.connection.run_reply(/*size=*/0, [this, request = std::move(*request), file,
                                              node_id = node->id]() mutable {
     if (request.reply(fuse_reply_open, &file)) return;
@@ -68,34 +59,11 @@ HandlerTask HandleHandlers::open_file(Request* request, NodePointer node, int fl
   co_return {};
 }
 
-// A file that is likely to change is read directly, because its pages would need a capability.
-bool HandleHandlers::should_use_page_cache(Node& node, const OpenResult& open, int flags) const {
-  const proto::Attributes& file = open.attributes;
-  const bool may_be_single_pass =
-      file.size() >
-          std::max(kMaxNewCachedFileSize, node.direct_transfer_bytes / kDirectPassCount) &&
-      node.small_direct_read_count < kMinSmallReadCount;
-  // A flush may last longer than kLargeFileMinPageCacheAge.
-  if (may_be_single_pass && open.is_staged) return false;
-  const Duration min_age = std::max<Duration>(context_.min_page_cache_age,
-                                              may_be_single_pass ? kLargeFileMinPageCacheAge : 0s);
-  const bool is_page_cacheable =
-      min_age == 0s ||
-      is_earlier(file.change_time(),
-                 make_file_time(context_.loop.get_wall_time_ns() - min_age.count()));
-  return is_page_cacheable && (flags & O_DIRECT) == 0 &&
-         node.handles.total_count == node.handles.readable_count && !node.is_writable() &&
-         node.handles.hidden_reader_count == 0 && file.finished_write_count() <= 1 &&
-         file.incomplete_ranges().empty() && images_.check_page_fill(node.id) &&
-         context_.pages.can_retain_file(file.size()) &&
-         (file.size() >= kMinCachedFileSize ||
-          (!has_seen_hidden_opener_ && context_.pages.admit_small_file(node)));
-}
-
 Task<Result<fuse_file_info>> HandleHandlers::register_handle(Request* request, NodePointer node,
                                                              const OpenResult* file, int flags) {
   const fuse_in_header* caller = &request->get_header();
   const bool is_opener_hidden = !can_inspect_thread(caller->pid, caller->uid);
+  if (node->has_outdated_seal(file->attributes)) co_await context_.pages.remove_seal(node);
   if (context_.sizes.needs_synchronization(*node, file->attributes.size())) {
     // A hidden or traced caller's append would be refused at a size that is too large.
     const bool is_exact = (flags & O_APPEND) != 0 &&
@@ -127,9 +95,8 @@ Task<Result<fuse_file_info>> HandleHandlers::register_handle(Request* request, N
   if ((flags & O_ACCMODE) != O_WRONLY)
     context_.kernel.add_reader(node->inode_id, file->handle, caller->pid);
   HandleState& handle = handles_[file->handle] = {flags, is_opener_hidden};
-  has_seen_hidden_opener_ |= handle.is_opener_hidden;
   count_handle(*node, handle, 1);
-  handle.has_direct_io = !should_use_page_cache(*node, *file, flags);
+  handle.has_direct_io = !read_modes_.add_handle(*request, *node, *file, flags, is_opener_hidden);
   images_.add_handle(*node, file->handle, flags, handle.has_direct_io, caller->pid);
   // FLUSH makes a close wait for the daemon and the inode lock. Without it, RELEASE ends the
   // descriptor's locks.
@@ -184,6 +151,7 @@ HandlerTask HandleHandlers::reply_creation(Request* request, const OpenResult* r
       node->lookup_count == 1 && SizeSynchronizer::has_size(*node, result->attributes.size())
           ? fuse_entry_param{.ino = node->id, .attr = convert_to_stat(result->attributes)}
           : make_entry(context_.sizes, *node, result->attributes);
+  read_modes_.select_read_ahead(result->attributes.size(), /*has_direct_io=*/true);
   if (file && delay && request->reply(fuse_reply_create, &entry, &*file)) {
     record_creation(context_.dentries, request->get_header(), *node);
     size_permit.reset();
@@ -271,6 +239,7 @@ void HandleHandlers::release_file(NodeId node_id, FileHandle handle) {
   if (!entry) return;
   context_.kernel.remove_reader(handle);
   images_.remove_handle(node_id, handle);
+  read_modes_.remove_handle(handle);
   if (const NodePointer node = context_.nodes.find_node(node_id)) {
     node->read_write_handles.erase(handle);
     count_handle(*node, entry.mapped(), -1);

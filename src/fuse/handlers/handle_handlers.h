@@ -5,6 +5,7 @@
 
 #include "fuse/handlers/image_guard.h"
 #include "fuse/handlers/mount_context.h"
+#include "fuse/handlers/read_mode_policy.h"
 
 namespace capfs::fuse {
 
@@ -12,8 +13,8 @@ namespace capfs::fuse {
 // read-only descriptor can be without direct_io.
 class HandleHandlers {
  public:
-  HandleHandlers(const MountContext& context, ImageGuard& images)
-      : context_(context), images_(images) {}
+  HandleHandlers(const MountContext& context, ImageGuard& images, ReadModePolicy& read_modes)
+      : context_(context), images_(images), read_modes_(read_modes) {}
 
   // `flags` are those of open().
   HandlerTask open_file(Request* request, NodePointer node, int flags);
@@ -44,14 +45,12 @@ class HandleHandlers {
   // Prepares the kernel's inode for a new descriptor. Closes the handle if it fails.
   Task<Result<fuse_file_info>> register_handle(Request* request, NodePointer node,
                                                const OpenResult* file, int flags);
-  bool should_use_page_cache(Node& node, const OpenResult& open, int flags) const;
   void count_handle(Node& node, const HandleState& handle, int increment);
 
   const MountContext context_;
   ImageGuard& images_;
+  ReadModePolicy& read_modes_;
   bool is_opening_stopped_ = false;
-  // Such a reader would keep a file with a cached last page from growing.
-  bool has_seen_hidden_opener_ = false;
   std::unordered_map<FileHandle, HandleState> handles_;
 };
 

@@ -27,8 +27,8 @@ RequestRouter::RequestRouter(const MountContext& context, NodeOpener& opener)
       attributes_(context, images_),
       entries_(context),
       directories_(context),
-      handles_(context, images_),
-      data_(context, images_),
+      handles_(context, images_, read_modes_),
+      data_(context, images_, read_modes_),
       control_(context, handles_),
       interrupt_monitor_(context.loop, context.connection.get_device()) {}
 

@@ -50,6 +50,7 @@ class RequestRouter final : public RequestReceiver {
   NodeOpener& opener_;
   Counter& request_counter_;
   ImageGuard images_{context_};
+  ReadModePolicy read_modes_{context_, images_};
   AttributeHandlers attributes_;
   EntryHandlers entries_;
   DirectoryHandlers directories_;

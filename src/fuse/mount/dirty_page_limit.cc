@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -10,6 +9,7 @@
 #include <charconv>
 
 #include "base/result.h"
+#include "fuse/mount/backing_device.h"
 
 namespace capfs::fuse {
 namespace {
@@ -44,9 +44,7 @@ uint64_t read_dirty_threshold_bytes(const FileDescriptor& statistics_file) {
 DirtyPageLimit::DirtyPageLimit(dev_t device_number, Duration lease_duration)
     : max_dirty_bytes_(lease_duration / 1ms * kDirtyBytesPerLeaseSecond / 1000),
       statistics_file_(open("/proc/vmstat", O_RDONLY | O_CLOEXEC)) {
-  const std::string path =
-      fmt::format("/sys/class/bdi/{}:{}{}/max_ratio_fine", major(device_number),
-                  minor(device_number), major(device_number) == 0 ? "" : "-fuseblk");
+  const std::string path = get_backing_device_path(device_number, "max_ratio_fine");
   ratio_file_ = FileDescriptor(open(path.c_str(), O_WRONLY | O_CLOEXEC));
   if (const Result<void> result = check_system_call(ratio_file_.get(), "open", path); !result) {
     spdlog::warn("cannot limit the dirty pages of mappings, which may then outlast a lease: {}",

@@ -34,6 +34,13 @@ struct DeferredRead {
   bool has_size_failure = false;
 };
 
+struct SealedVersion {
+  bool operator==(const SealedVersion&) const = default;
+
+  uint64_t data_version = 0;
+  uint64_t size = 0;
+};
+
 // Maintained by the PageCache.
 struct PageState {
   bool has_deferred_read(PageRange range) const {
@@ -46,6 +53,9 @@ struct PageState {
   // An upper bound of their bytes, and what they count against the page budget.
   uint64_t answered_bytes = 0;
   uint64_t accounted_bytes = 0;
+  // Set while the pages are those of a sealed file. They are then in no `ranges`, count against no
+  // budget, and outlast revokes and leases.
+  std::optional<SealedVersion> sealed_version;
   // The two newest generations of answered pages, while the node is writable.
   RangeSet newest_ranges;
   RangeSet recent_ranges;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <random>
 
+#include "protocol/write_once.h"
+
 namespace capfs::fuse {
 namespace {
 
@@ -20,6 +22,11 @@ NodeId generate_first_node_id() {
 }
 
 }  // namespace
+
+std::optional<SealedVersion> find_sealed_version(const proto::Attributes& file) {
+  if (!is_sealed(file) || !file.incomplete_ranges().empty()) return std::nullopt;
+  return SealedVersion{file.data_version(), file.size()};
+}
 
 struct stat convert_to_stat(const proto::Attributes& attributes) {
   struct stat status{};
@@ -186,10 +193,11 @@ void NodeTable::update_watchdog(Node& node) {
   const bool needs_slot = node.lookup_count > 0 &&
                           (node.has_cached_attributes || node.has_pages() ||
                            node.cacheable_request_count > 0 || node.handles.readable_count > 0);
+  if (node.watchdog_slot) watchdog_.update_node(*node.watchdog_slot, node.id, node.is_sealed());
   if (needs_slot == node.watchdog_slot.has_value()) return;
   const std::pair key(get_shard_id(node.inode_id), node.id);
   if (needs_slot) {
-    node.watchdog_slot = watchdog_.add_node(node.id);
+    node.watchdog_slot = watchdog_.add_node(node.id, node.is_sealed());
     if (node.watchdog_slot) watched_nodes_.emplace(key, &node);
   } else {
     watchdog_.remove_node(*std::exchange(node.watchdog_slot, std::nullopt));

@@ -23,6 +23,9 @@ namespace capfs::fuse {
 struct Node;
 using NodePointer = std::shared_ptr<Node>;
 
+// Returns nullopt unless each read of `file` will always have the same result.
+std::optional<SealedVersion> find_sealed_version(const proto::Attributes& file);
+
 // The nodes of one inode. It exists as long as one of them does. Only a directory has several
 // that the kernel knows.
 struct NodeGroup {
@@ -40,6 +43,11 @@ struct Node : std::enable_shared_from_this<Node> {
   bool is_regular_file() const { return S_ISREG(permissions.mode); }
   bool is_shared() const { return group->shared_node == this; }
   bool has_pages() const { return !pages.ranges.empty(); }
+  bool is_sealed() const { return pages.sealed_version.has_value(); }
+  // True if the restoration of a backup has undone the seal under which pages were cached.
+  bool has_outdated_seal(const proto::Attributes& file) const {
+    return is_sealed() && pages.sealed_version != find_sealed_version(file);
+  }
   // A descriptor could map it shared and writable, so its pages may be dirty.
   bool is_writable() const { return handles.read_write_count > 0; }
   void set_permissions(const Permissions& new_permissions) {
@@ -82,6 +90,7 @@ struct Node : std::enable_shared_from_this<Node> {
   uint64_t direct_transfer_bytes = 0;
   uint64_t small_direct_read_count = 0;
   bool has_had_erofs_superblock = false;  // In a READ or a write-back; see ImageGuard.
+  std::string last_reader_name;           // A program that has read much of it since the last open.
   // Orders the writes and the page READs. Created at its first use.
   std::unique_ptr<Semaphore> access_lock;
   // Set while a truncation is unanswered, and fails it. The kernel then writes no dirty page back.

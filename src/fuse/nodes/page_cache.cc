@@ -219,6 +219,26 @@ void PageCache::start_calls(Node& node, PageRange range) {
   }
 }
 
+void PageCache::apply_seal(Node& node, const proto::Attributes& file) {
+  const std::optional<SealedVersion> version = find_sealed_version(file);
+  if (!version || node.is_sealed() || node.pages.invalidation || node.pages.may_have_stores ||
+      node.handles.writable_count > 0) {
+    return;
+  }
+  forget_node(node);
+  node.pages.sealed_version = version;
+}
+
+Task<> PageCache::remove_seal(NodePointer node) {
+  // It stays meanwhile, so that each other caller waits too.
+  const std::optional<SealedVersion> old_version = node->pages.sealed_version;
+  node->pages.ranges.add(0, kUnboundedEnd);
+  co_await invalidate_pages(node);
+  if (node->pages.sealed_version != old_version) co_return;
+  node->pages.sealed_version.reset();
+  options_.on_pages_removed(*node);
+}
+
 void PageCache::defer_read(Node& node, uint64_t unique, const DeferredRead& read) {
   const std::shared_ptr<PageInvalidation>& invalidation = node.pages.invalidation;
   std::map<uint64_t, PageRange> blocked_calls;
@@ -248,8 +268,11 @@ bool PageCache::admit_small_file(Node& node) const {
 }
 
 Task<> PageCache::wait_for_page_admission(NodePointer node) {
-  while (node->pages.invalidation || total_page_bytes_ >= options_.budget_bytes ||
-         nodes_with_pages_.size() > options_.max_node_count) {
+  const auto exceeds_budget = [&] {
+    return !node->is_sealed() && (total_page_bytes_ >= options_.budget_bytes ||
+                                  nodes_with_pages_.size() > options_.max_node_count);
+  };
+  while (node->pages.invalidation || exceeds_budget()) {
     if (node->pages.invalidation) {
       co_await invalidation_ended_.wait();
     } else {
@@ -266,12 +289,13 @@ void PageCache::record_page_reply(Node& node, uint64_t unique, PageRange range) 
     return read.first <= unique && read.second.range.overlaps(range);
   });
   if (node.lookup_count == 0) return;
+  pages.answered_bytes += range.end - range.begin;
+  if (node.is_sealed()) return;
   if (pages.invalidation) pages.invalidation->answered_ranges.add(range.begin, range.end);
   pages.ranges.add(range.begin, range.end);
   if (pages.ranges.get_range_count() > kMaxRangesPerNode) {
     pages.ranges.coarsen(kMaxRangesPerNode / 2);
   }
-  pages.answered_bytes += range.end - range.begin;
   if (node.is_writable()) {
     if (pages.newest_ranges.get_byte_count() >= options_.budget_bytes / kGenerationsPerBudget) {
       pages.recent_ranges = std::exchange(pages.newest_ranges, {});

@@ -50,6 +50,11 @@ class PageCache {
   // false if another thread may then have the page's lock.
   Task<bool> remove_page(NodePointer node, PageRange page);
 
+  // Sets the node's `sealed_version` if `file` is sealed. The kernel must have the size of `file`.
+  void apply_seal(Node& node, const proto::Attributes& file);
+  // Removes all pages, and then clears `sealed_version`.
+  Task<> remove_seal(NodePointer node);
+
   // Call when a page READ arrives, before anything waits. The caller removes the entry of
   // `deferred_reads` if it does not call record_page_reply().
   void defer_read(Node& node, uint64_t unique, const DeferredRead& read);

@@ -97,15 +97,19 @@ void Watchdog::set_deadline(ShardId shard_id, TimePoint deadline) {
 
 TimePoint Watchdog::get_deadline(ShardId shard_id) const { return state_->deadlines.at(shard_id); }
 
-std::optional<Watchdog::Slot> Watchdog::add_node(NodeId node_id) {
+std::optional<Watchdog::Slot> Watchdog::add_node(NodeId node_id, bool is_sealed) {
   if (free_slots_.empty()) {
     if (state_->used_slot_count == state_->node_ids.size()) return std::nullopt;
     free_slots_.push_back(state_->used_slot_count++);
   }
   const Slot slot = free_slots_.back();
   free_slots_.pop_back();
-  state_->node_ids[slot] = node_id;
+  update_node(slot, node_id, is_sealed);
   return slot;
+}
+
+void Watchdog::update_node(Slot slot, NodeId node_id, bool is_sealed) {
+  state_->node_ids[slot] = is_sealed ? node_id | WatchdogState::kSealedNodeFlag : node_id;
 }
 
 void Watchdog::set_node_parts(const std::vector<std::pair<NodeId, PageRange>>& parts) {

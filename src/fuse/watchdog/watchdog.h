@@ -48,7 +48,8 @@ class Watchdog final : public NodeWatcher {
   void set_deadline(ShardId shard_id, TimePoint deadline);
   TimePoint get_deadline(ShardId shard_id) const;
 
-  std::optional<Slot> add_node(NodeId node_id) override;
+  std::optional<Slot> add_node(NodeId node_id, bool is_sealed) override;
+  void update_node(Slot slot, NodeId node_id, bool is_sealed) override;
   void remove_node(Slot slot) override;
   // Replaces WatchdogState::parts.
   void set_node_parts(const std::vector<std::pair<NodeId, PageRange>>& parts);

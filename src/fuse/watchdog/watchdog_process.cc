@@ -266,7 +266,11 @@ class WatchdogProcess {
     for (uint32_t slot = next_slot_++; slot < resources_.state->used_slot_count;
          slot = next_slot_++) {
       const NodeId node_id = resources_.state->node_ids[slot];
-      if (node_id != 0) invalidate_node_pages(resources_.device, node_id, {});
+      if ((node_id & WatchdogState::kSealedNodeFlag) != 0) {
+        invalidate_node_attributes(resources_.device, node_id & ~WatchdogState::kSealedNodeFlag);
+      } else if (node_id != 0) {
+        invalidate_node_pages(resources_.device, node_id, {});
+      }
     }
   }
 
@@ -438,7 +442,10 @@ void WatchdogState::record_resent_request(const fuse_in_header& header) {
 void invalidate_file_sizes(int device, dev_t device_number, const WatchdogState& state) {
   std::vector<NodeId> node_ids(state.node_ids.begin(),
                                state.node_ids.begin() + state.used_slot_count);
-  std::erase_if(node_ids, [](NodeId node_id) { return node_id == 0 || node_id == FUSE_ROOT_ID; });
+  std::erase_if(node_ids, [](NodeId node_id) {
+    return node_id == 0 || node_id == FUSE_ROOT_ID ||
+           (node_id & WatchdogState::kSealedNodeFlag) != 0;
+  });
   if (node_ids.empty() || !is_connected(device)) return;
   // A reader that still holds a last page would copy its padding.
   ReaderBarrier barrier;

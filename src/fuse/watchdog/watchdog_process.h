@@ -52,6 +52,8 @@ struct WatchdogState {
   // On CLOCK_BOOTTIME, by shard.
   std::array<std::atomic<TimePoint>, size_t{1} << (64 - kInodeSequenceBits)> deadlines;
   std::atomic<uint32_t> used_slot_count;
+  // Added to the ID of a node whose pages and size can never be old. No ID has this bit.
+  static constexpr NodeId kSealedNodeFlag = NodeId{1} << 63;
   // The nodes for which the kernel may cache pages or attributes. A free slot is 0.
   std::array<std::atomic<NodeId>, size_t{1} << 20> node_ids;
   // Ranges of the large nodes, which the watchdog invalidates in parallel beside the whole nodes.
