@@ -263,7 +263,8 @@ Task<Result<AttributesResult>> NamespaceOperations::get_attributes(InodeId inode
       continue;
     }
     // Only a directory without kList has kCache here. After the deadline, it asks for that bit.
-    if (inode->can_use(kCache) && loop_.get_time() < inode->directory.contention_deadline) {
+    if (inode->is_directory() && inode->can_use(kCache) &&
+        loop_.get_time() < inode->directory.contention_deadline) {
       if (!needs_directory_times) co_return AttributesResult{inode->get_attributes()};
       // The query is not part of the request stream.
       co_await wait_for_batched_creates(inode);
