@@ -15,6 +15,7 @@
 #include "client/read/stage_state.h"
 #include "client/session.h"
 #include "client/write/dirty_data.h"
+#include "client/write/untracked_writes.h"
 #include "protocol/capabilities.h"
 #include "protocol/extent_map.h"
 
@@ -163,7 +164,8 @@ struct WriteState {
 struct WriteOnceCreatorState {
   std::optional<uint64_t> creator_generation;  // Of the session, if this client is the creator.
   uint32_t opening_writer_count = 0;
-  bool is_close_sent = false;  // Since the last reopening.
+  bool is_close_sent = false;                               // Since the last reopening.
+  std::shared_ptr<const UntrackedWrites> untracked_writes;  // Null unless there can be some.
 };
 
 // The client's state for one inode or name ID. The InodeTable creates it, and releases it only

@@ -252,7 +252,8 @@ std::vector<InodeId> CapabilityReleaser::find_progressing_revokes(ShardId shard_
 void CapabilityReleaser::handle_session_end(ShardId shard_id) {
   for (const InodePointer& inode : inodes_.list_inodes()) {
     if (get_shard_id(inode->id) != shard_id) continue;
-    if (inode->writes.has_intent() || inode->unanswered_commit_count > 0) {
+    const auto untracked_writes = std::exchange(inode->write_once.untracked_writes, nullptr);
+    if (inode->writes.has_intent() || inode->unanswered_commit_count > 0 || untracked_writes) {
       spdlog::error("inode_id={} has lost its buffered writes: dirty_bytes={}", inode->id,
                     inode->writes.dirty_data.get_byte_count());
       inodes_.record_loss(*inode);

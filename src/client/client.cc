@@ -120,6 +120,7 @@ struct Client::Components final : SessionListener {
       if (!writes.has_unanswered_truncation) answer.set_size((*inode)->get_size());
       if (writes.modification_time) *answer.mutable_modification_time() = *writes.modification_time;
     }
+    add_untracked_writes(**inode, answer);
     (*inode)->session.post(std::move(request));
   }
 
@@ -251,7 +252,12 @@ Task<Result<EntryResult>> Client::look_up(InodeId parent_id, std::string name) {
 
 Task<Result<AttributesResult>> Client::get_attributes(InodeId inode_id,
                                                       bool needs_directory_times) {
-  return components_->names.get_attributes(inode_id, needs_directory_times);
+  CAPFS_CO_ASSIGN_OR_RETURN(AttributesResult result, co_await components_->names.get_attributes(
+                                                         inode_id, needs_directory_times));
+  if (const InodePointer inode = components_->inodes.find_inode(inode_id)) {
+    add_untracked_writes(*inode, result);
+  }
+  co_return result;
 }
 
 Task<Result<AttributesResult>> Client::set_attributes(proto::SetAttributesOperation operation) {
@@ -409,6 +415,9 @@ Task<Result<AttributesResult>> Client::truncate(InodeId inode_id, uint64_t size,
                                                 FileHandle handle) {
   CAPFS_CO_ASSIGN_OR_RETURN(const InodePointer inode, components_->inodes.get_inode(inode_id));
   const std::shared_ptr<OpenFile> file = components_->get_file(handle).value_or(nullptr);
+  if (!file && inode->write_once.untracked_writes) {
+    co_return make_error(ErrorCode::kBusy, "inode_id={} has untracked writes", inode_id);
+  }
   CAPFS_CO_RETURN_IF_ERROR(co_await components_->writer.truncate(inode, size, file));
   components_->kernel_cache.invalidate_attributes(inode_id);
   co_return AttributesResult{inode->get_attributes()};
@@ -512,6 +521,22 @@ Task<Result<void>> Client::sync(FileHandle handle) {
   co_await batch_ends;
   if (result) result = co_await components_->names.record_sync(inode);
   co_return result;
+}
+
+Task<Result<bool>> Client::flush_unsealed_file(InodeId inode_id) {
+  CAPFS_CO_ASSIGN_OR_RETURN(InodePointer inode, components_->inodes.get_inode(inode_id));
+  co_return co_await request_creator_flush(&components_->names, std::move(inode));
+}
+
+Task<Result<void>> Client::begin_untracked_writes(FileHandle handle,
+                                                  std::shared_ptr<const UntrackedWrites> copy) {
+  CAPFS_CO_ASSIGN_OR_RETURN(auto file, components_->get_writable_file(handle));
+  co_return co_await announce_untracked_writes(std::move(file), std::move(copy));
+}
+
+Task<Result<void>> Client::end_untracked_writes(FileHandle handle, bool is_lost) {
+  CAPFS_CO_ASSIGN_OR_RETURN(auto file, components_->get_writable_file(handle));
+  co_return co_await withdraw_untracked_writes(&components_->inodes, std::move(file), is_lost);
 }
 
 Task<Result<void>> Client::sync_directory(InodeId inode_id) {

@@ -14,6 +14,7 @@
 #include "client/client_options.h"
 #include "client/kernel_cache.h"
 #include "client/peer/peer_network.h"
+#include "client/write/untracked_writes.h"
 #include "protocol/range_set.h"
 #include "protocol/session.pb.h"
 #include "rpc/transport.h"
@@ -214,6 +215,18 @@ class Client {
   bool is_incomplete(InodeId inode_id) const;
   // Returns once all earlier writes to the file are committed.
   Task<Result<void>> sync(FileHandle handle);
+  // Makes the creator of an unsealed write-once file commit its buffered writes, without the seal
+  // that an open would cause. Returns false, without an effect, for any other file and for one of
+  // this session. Fails with kBusy while the creator has untracked writes.
+  Task<Result<bool>> flush_unsealed_file(InodeId inode_id);
+  // Declares that applications write to `copy`, which the caller copies through the writable
+  // `handle`. Until end_untracked_writes(), the attributes are those of `copy`, a truncation
+  // without a handle fails with kBusy, and the end of the session makes the whole file incomplete.
+  // Fails with kNotSupported unless the file is write-once, complete, and has no data.
+  Task<Result<void>> begin_untracked_writes(FileHandle handle,
+                                            std::shared_ptr<const UntrackedWrites> copy);
+  // Call once the copy can no longer change, and either was passed to write() or `is_lost`.
+  Task<Result<void>> end_untracked_writes(FileHandle handle, bool is_lost);
   // Returns once all earlier creates in the directory are logged. Fails if it is incomplete.
   Task<Result<void>> sync_directory(InodeId inode_id);
   // Commits every buffered write and batched create, without a call of the KernelCache. Fails with

@@ -44,6 +44,22 @@ Result<CachePassResult> send_cache_command(const std::filesystem::path& path, un
   return result;
 }
 
+// An open of another mount's write-once file would seal it. Returns false if `path` is no such
+// file, and also if it or its directory is inaccessible: an open then decides.
+Result<bool> flush_unsealed_file(const std::filesystem::path& path) {
+  std::error_code error;
+  const std::filesystem::path target =
+      std::filesystem::is_symlink(path, error) ? std::filesystem::canonical(path, error) : path;
+  if (error || eaccess(target.c_str(), R_OK) != 0) return false;
+  const FileDescriptor directory(
+      open((target.parent_path() / ".").c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  fuse::EntryNameMessage message{};
+  target.filename().native().copy(message.name.data(), message.name.size() - 1);
+  const int result = ioctl(directory.get(), fuse::kFlushUnsealedCommand, &message);
+  if (result >= 0 || !directory.is_open() || errno == ENOTTY) return result > 0;
+  return make_system_error(errno, fmt::format("ioctl on \"{}\"", escape_bytes(path.native())));
+}
+
 }  // namespace
 
 Result<std::string> read_mount_metrics(const std::filesystem::path& path) {
@@ -87,6 +103,8 @@ Result<RecoveryResult> recover_file(const std::filesystem::path& path, bool requ
 }
 
 Result<void> flush_file(const std::filesystem::path& path) {
+  CAPFS_ASSIGN_OR_RETURN(const bool is_flushed, flush_unsealed_file(path));
+  if (is_flushed) return {};
   CAPFS_RETURN_IF_ERROR(send_command(path, O_RDONLY, fuse::kFlushCommand, nullptr));
   return {};
 }

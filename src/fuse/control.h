@@ -26,7 +26,7 @@ Result<RecoveryResult> recover_file(const std::filesystem::path& path,
                                     bool requires_synced_size = false);
 
 // Commits the writes that any client has buffered for the regular file `path`. Fails if the file is
-// incomplete.
+// incomplete. Seals no write-once file in a directory that the caller may read.
 Result<void> flush_file(const std::filesystem::path& path);
 
 struct DirectoryPolicy {

@@ -48,6 +48,10 @@ struct SubscribeMessage {
   std::array<char, NAME_MAX + 1> name;
 };
 
+struct EntryNameMessage {
+  std::array<char, kMaxNameLength + 1> name;  // Ends with a null byte.
+};
+
 inline constexpr unsigned kControlType = 0xC9;
 inline constexpr unsigned kReadMetricsTextCommand = _IOWR(kControlType, 1, MetricsTextMessage);
 inline constexpr unsigned kReadMetricValueCommand = _IOWR(kControlType, 2, MetricValueMessage);
@@ -55,6 +59,8 @@ inline constexpr unsigned kReadMetricValueCommand = _IOWR(kControlType, 2, Metri
 inline constexpr unsigned kRecoverCommand = _IOWR(kControlType, 3, RecoverMessage);
 // As fsync(), which could not tell a capfs mount from another file system.
 inline constexpr unsigned kFlushCommand = _IO(kControlType, 4);
+// Client::flush_unsealed_file() for an entry of the descriptor's directory. Returns its result.
+inline constexpr unsigned kFlushUnsealedCommand = _IOW(kControlType, 34, EntryNameMessage);
 // These two require a directory, and the second also its owner or CAP_FOWNER.
 inline constexpr unsigned kGetPolicyCommand = _IOR(kControlType, 32, PolicyMessage);
 inline constexpr unsigned kSetPolicyCommand = _IOW(kControlType, 33, PolicyMessage);

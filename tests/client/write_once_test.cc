@@ -78,6 +78,87 @@ TEST_P(WriteOnceTest, LookupStatAndRefusedWriteDoNotSeal) {
   expect_sealed(path, "longer");
 }
 
+TEST_P(WriteOnceTest, FlushByOtherSessionCommitsWithoutSeal) {
+  const FileHandle handle = start_file("old");
+  const InodeId inode_id = get_inode_id(path);
+  EXPECT_EQ(get_writer().run(get_writer().get_client().flush_unsealed_file(inode_id)), false);
+  EXPECT_EQ(get_reader().run(get_reader().get_client().flush_unsealed_file(inode_id)), true);
+  EXPECT_FALSE(get_writer().get_client().get_cached_size(inode_id, kBuffer));
+  write_range(get_writer(), handle, 0, "new");
+  get_writer().get_client().close(handle);
+  expect_sealed(path, "new");
+  EXPECT_EQ(get_reader().run(get_reader().get_client().flush_unsealed_file(inode_id)), false);
+}
+
+class FixedCopy final : public UntrackedWrites {
+ public:
+  Status get_status() const override { return status; }
+
+  Status status;
+};
+
+class UntrackedWriteTest : public WriteOnceTest {
+ protected:
+  void SetUp() override {
+    WriteOnceTest::SetUp();
+    handle = open_file(get_writer(), path, true);
+    ASSERT_OK(get_writer().run(get_writer().get_client().begin_untracked_writes(handle, copy)));
+    copy->status.size = 5;
+    copy->status.modification_time.set_seconds(1000);
+    write_range(get_writer(), handle, 0, "bytes");
+  }
+  Result<void> end_untracked_writes(bool is_lost) {
+    return get_writer().run(get_writer().get_client().end_untracked_writes(handle, is_lost));
+  }
+  Result<bool> flush_remotely() {
+    return get_reader().run(get_reader().get_client().flush_unsealed_file(get_inode_id(path)));
+  }
+
+  const std::shared_ptr<FixedCopy> copy = std::make_shared<FixedCopy>();
+  FileHandle handle = 0;
+};
+
+TEST_P(UntrackedWriteTest, EvictionAfterRevokeMakesFileIncomplete) {
+  EXPECT_ERROR(flush_remotely(), ErrorCode::kBusy);
+  ASSERT_FALSE(get_writer().get_client().get_cached_size(get_inode_id(path), kWrite));
+  get_writer().get_client().abandon_sessions("the test evicts the writer");
+  EXPECT_ERROR(read_file(get_reader(), path), ErrorCode::kLostWrite);
+  EXPECT_ERROR(get_writer().get_client().check_handle(handle), ErrorCode::kLostWrite);
+}
+
+TEST_P(UntrackedWriteTest, EvictionAfterEndKeepsFileAndModificationTime) {
+  ASSERT_OK(end_untracked_writes(/*is_lost=*/false));
+  ASSERT_OK(get_writer().run(get_writer().get_client().sync(handle)));
+  get_writer().get_client().abandon_sessions("the test evicts the writer");
+  expect_sealed(path, "bytes");
+  EXPECT_EQ(get_reader().run(get_reader().stat_path(path)).value().modification_time().seconds(),
+            1000);
+}
+
+TEST_P(UntrackedWriteTest, LostCopyMakesFileIncomplete) {
+  EXPECT_ERROR(end_untracked_writes(/*is_lost=*/true), ErrorCode::kLostWrite);
+  get_writer().get_client().close(handle);
+  EXPECT_ERROR(read_file(get_reader(), path), ErrorCode::kLostWrite);
+}
+
+TEST_P(UntrackedWriteTest, EveryClientSeesSizeOfCopy) {
+  copy->status.size = 7;
+  for (SimulatedClient* client : {&get_writer(), &get_reader()}) {
+    EXPECT_EQ(client->run(client->stat_path(path)).value().size(), 7);
+  }
+  EXPECT_ERROR(get_writer().run(get_writer().truncate_path(path, 0)), ErrorCode::kBusy);
+}
+
+TEST_P(WriteOnceTest, UntrackedWritesRequireWriteOnceFileWithoutData) {
+  const auto copy = std::make_shared<FixedCopy>();
+  const auto begin_writes = [&](FileHandle handle) {
+    return get_writer().run(get_writer().get_client().begin_untracked_writes(handle, copy));
+  };
+  EXPECT_ERROR(begin_writes(open_file(get_writer(), "/2/mutable", true)), ErrorCode::kNotSupported);
+  copy->status.size = 3;
+  EXPECT_ERROR(begin_writes(start_file("old")), ErrorCode::kNotSupported);
+}
+
 TEST_P(WriteOnceTest, ChangeOfModeGrantsNoRead) {
   get_writer().get_client().close(start_file("old"));
   get_world().advance_time(1s);
@@ -156,6 +237,7 @@ TEST_P(WriteOnceTest, PolicyIsInheritedAcrossShardsAndAppliesAtCreation) {
 }
 
 INSTANTIATE_TEST_SUITE_P(GrantModes, WriteOnceTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(GrantModes, UntrackedWriteTest, testing::Bool());
 
 }  // namespace
 }  // namespace capfs::sim

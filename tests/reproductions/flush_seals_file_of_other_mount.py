@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB396
 """`capfs flush DIR` neither seals nor waits for another mount's files in a write-once directory.
 
 Correct: it exits within 10 s, and the creator can still append. WITHOUT_TRIGGER=1 flushes on the creator's mount.

@@ -1,5 +1,7 @@
 #include "client/write/write_once.h"
 
+#include "client/write/commit.h"
+#include "protocol/file_time.h"
 #include "protocol/write_once.h"
 
 namespace capfs {
@@ -9,6 +11,12 @@ bool is_announced_as_open(const CachedInode& inode) {
   return inode.attributes.write_once_state() == proto::Attributes::OPEN &&
          inode.write_once.creator_generation == inode.session.get_generation() &&
          !inode.write_once.is_close_sent;
+}
+
+Task<Result<void>> acquire_write_bits(const OpenFile* file, OperationProtection* protection) {
+  CAPFS_CO_RETURN_IF_ERROR(file->check_for_lost_writes());
+  CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(file->inode, kExclusiveBits, protection));
+  co_return file->check_for_lost_writes();
 }
 
 }  // namespace
@@ -45,6 +53,87 @@ void announce_writer_close(CachedInode& inode) {
   proto::SessionRequest request;
   request.mutable_report_close()->set_inode_id(inode.id);
   inode.session.post(std::move(request));
+}
+
+Task<Result<bool>> request_creator_flush(NamespaceOperations* names, InodePointer inode) {
+  CAPFS_CO_ASSIGN_OR_RETURN(AttributesResult file, co_await names->get_attributes(inode->id));
+  if (!is_write_once(file.attributes) || is_sealed(file.attributes) ||
+      inode->write_once.creator_generation == inode->session.get_generation()) {
+    co_return false;
+  }
+  proto::SessionRequest request;
+  request.mutable_get_attributes()->set_inode_id(inode->id);
+  request.mutable_get_attributes()->set_revokes_writer(true);
+  CAPFS_CO_RETURN_IF_ERROR(co_await inode->session.execute_request(std::move(request)));
+  CAPFS_CO_ASSIGN_OR_RETURN(file, co_await names->get_attributes(inode->id));
+  if (!file.attributes.incomplete_ranges().empty()) {
+    co_return make_error(ErrorCode::kLostWrite, "inode_id={} is incomplete", inode->id);
+  }
+  if (file.attributes.has_untracked_writes()) {
+    co_return make_error(ErrorCode::kBusy, "another mount is spooling inode_id={}", inode->id);
+  }
+  co_return true;
+}
+
+Task<Result<void>> announce_untracked_writes(std::shared_ptr<OpenFile> file,
+                                             std::shared_ptr<const UntrackedWrites> copy) {
+  const InodePointer& inode = file->inode;
+  OperationProtection protection;
+  CAPFS_CO_RETURN_IF_ERROR(co_await acquire_write_bits(file.get(), &protection));
+  const proto::Attributes attributes = inode->get_attributes();
+  if (!is_write_once(attributes) || attributes.allocated_bytes() > 0 ||
+      !attributes.incomplete_ranges().empty() || attributes.size() != copy->get_status().size) {
+    co_return make_error(ErrorCode::kNotSupported,
+                         "inode_id={} is not a complete write-once file without data", inode->id);
+  }
+  inode->write_once.untracked_writes = std::move(copy);
+  proto::CommitOperation commit;
+  commit.set_has_untracked_writes(true);
+  CAPFS_CO_RETURN_IF_ERROR(
+      co_await submit_commit(inode, std::move(commit), inode->writes.sent_intent));
+  co_return file->check_for_lost_writes();
+}
+
+Task<Result<void>> withdraw_untracked_writes(InodeTable* inodes, std::shared_ptr<OpenFile> file,
+                                             bool is_lost) {
+  const InodePointer& inode = file->inode;
+  // The end of the session has already withdrawn them.
+  if (!inode->write_once.untracked_writes) co_return file->check_for_lost_writes();
+  OperationProtection protection;
+  CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(inode, kExclusiveBits, &protection));
+  const auto copy = std::exchange(inode->write_once.untracked_writes, nullptr);
+  if (!copy) co_return file->check_for_lost_writes();
+  proto::CommitOperation commit;
+  commit.set_has_untracked_writes(false);
+  if (is_lost) commit.add_lost_ranges()->set_end(kUnboundedEnd);
+  WriteState& writes = inode->writes;
+  writes.modification_time = copy->get_status().modification_time;
+  writes.is_modification_time_sent = false;
+  writes.add_unsent_modification_time(commit);
+  CAPFS_CO_RETURN_IF_ERROR(co_await submit_commit(inode, std::move(commit), writes.sent_intent,
+                                                  [=](const proto::OperationReply&) {
+                                                    inode->writes.forget_sent_modification_time();
+                                                    if (is_lost) inodes->record_loss(*inode);
+                                                  }));
+  co_return file->check_for_lost_writes();
+}
+
+void add_untracked_writes(const CachedInode& inode, AttributesResult& result) {
+  if (!inode.write_once.untracked_writes) return;
+  const UntrackedWrites::Status status = inode.write_once.untracked_writes->get_status();
+  result.attributes.set_size(status.size);
+  result.attributes.set_allocated_bytes(status.allocated_bytes);
+  set_write_time(status.modification_time, result.attributes);
+  result.cache_timeout = 0s;
+}
+
+void add_untracked_writes(const CachedInode& inode, proto::AttributeQueryAnswer& answer) {
+  if (!inode.write_once.untracked_writes) return;
+  const UntrackedWrites::Status status = inode.write_once.untracked_writes->get_status();
+  answer.set_size(status.size);
+  answer.set_dirty_bytes(status.allocated_bytes -
+                         std::min(status.allocated_bytes, inode.attributes.allocated_bytes()));
+  *answer.mutable_modification_time() = status.modification_time;
 }
 
 }  // namespace capfs

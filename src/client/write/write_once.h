@@ -1,8 +1,9 @@
 #pragma once
 
-// Tells the shard whether this client has a writable handle of a write-once file that it created.
+// Tells the shard whether this client can still write a write-once file that it created.
 
 #include "client/namespace_operations.h"
+#include "client/open_file.h"
 
 namespace capfs {
 
@@ -13,5 +14,17 @@ Task<Result<void>> announce_writable_open(NamespaceOperations* names, InodePoint
 
 // Lets other clients seal the file, unless it has a writable handle or is getting one.
 void announce_writer_close(CachedInode& inode);
+
+// See Client::flush_unsealed_file().
+Task<Result<bool>> request_creator_flush(NamespaceOperations* names, InodePointer inode);
+
+// See Client::begin_untracked_writes() and Client::end_untracked_writes().
+Task<Result<void>> announce_untracked_writes(std::shared_ptr<OpenFile> file,
+                                             std::shared_ptr<const UntrackedWrites> copy);
+Task<Result<void>> withdraw_untracked_writes(InodeTable* inodes, std::shared_ptr<OpenFile> file,
+                                             bool is_lost);
+// These two add the untracked writes of `inode`, if it has some.
+void add_untracked_writes(const CachedInode& inode, AttributesResult& result);
+void add_untracked_writes(const CachedInode& inode, proto::AttributeQueryAnswer& answer);
 
 }  // namespace capfs

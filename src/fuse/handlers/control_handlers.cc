@@ -52,6 +52,10 @@ HandlerTask ControlHandlers::run_command(Request* request, NodePointer node, Fil
     co_return co_await subscribe(request, node->inode_id, handle,
                                  parse_message<SubscribeMessage>(input));
   }
+  if (command == kFlushUnsealedCommand && !node->is_regular_file()) {
+    co_return co_await flush_unsealed_file(request, node->inode_id,
+                                           parse_message<EntryNameMessage>(input));
+  }
   if (command == kFlushCommand && node->is_regular_file()) {
     // fsync() would write this node's own dirty pages back first.
     if (node->is_writable()) co_await context_.pages.invalidate_pages(node);
@@ -66,6 +70,20 @@ HandlerTask ControlHandlers::run_command(Request* request, NodePointer node, Fil
   } else {
     co_return co_await recover_file(request, node->inode_id, std::move(input));
   }
+  co_return {};
+}
+
+HandlerTask ControlHandlers::flush_unsealed_file(Request* request, InodeId directory_id,
+                                                 EntryNameMessage message) const {
+  message.name.back() = '\0';
+  const Result<EntryResult> entry =
+      co_await context_.client.look_up(directory_id, message.name.data());
+  bool is_flushed = false;
+  if (entry && entry->attributes && S_ISREG(entry->attributes->mode())) {
+    CAPFS_CO_ASSIGN_OR_RETURN(
+        is_flushed, co_await context_.client.flush_unsealed_file(entry->attributes->inode_id()));
+  }
+  request->reply(fuse_reply_ioctl, is_flushed ? 1 : 0, nullptr, 0);
   co_return {};
 }
 

@@ -25,6 +25,8 @@ class ControlHandlers {
                         SubscribeMessage message);
   HandlerTask get_policy(Request* request, InodeId inode_id) const;
   HandlerTask set_policy(Request* request, InodeId inode_id, PolicyMessage message) const;
+  HandlerTask flush_unsealed_file(Request* request, InodeId directory_id,
+                                  EntryNameMessage message) const;
   HandlerTask recover_file(Request* request, InodeId inode_id, std::string input) const;
   HandlerTask run_cache_pass(Request* request, bool should_clear) const;
   Result<void> read_metrics_text(MetricsTextMessage& message);

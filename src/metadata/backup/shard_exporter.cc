@@ -66,6 +66,7 @@ class PageBuilder {
       if (const auto intent = intents_.find(inode.inode_id()); intent != intents_.end()) {
         add_incomplete_ranges(intent->second, inode);
       }
+      if (inode.has_untracked_writes()) record_untracked_loss(inode);
       const bool has_segments = inode.allocated_bytes() > 0;
       if (has_segments && has_detached_ranges()) inode.clear_allocated_bytes();
       count_record(*records_.add_inodes() = inode);

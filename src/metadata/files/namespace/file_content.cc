@@ -9,6 +9,7 @@
 #include "protocol/extent_map.h"
 #include "protocol/file_time.h"
 #include "protocol/limits.h"
+#include "protocol/write_once.h"
 
 namespace capfs::files {
 namespace {
@@ -133,6 +134,14 @@ Result<proto::FileTime> validate_time(const proto::FileTime& time) {
   return copy_time(time);
 }
 
+void record_untracked_loss(proto::Attributes& inode) {
+  RangeSet whole_file;
+  whole_file.add(0, kUnboundedEnd);
+  add_incomplete_ranges(whole_file, inode);
+  inode.clear_has_untracked_writes();
+  inode.clear_lost_session_id();
+}
+
 Result<proto::Attributes> apply_commit(NamespaceStore& store, SessionId session_id,
                                        uint64_t chunk_watermark,
                                        const proto::CommitOperation& commit,
@@ -140,6 +149,14 @@ Result<proto::Attributes> apply_commit(NamespaceStore& store, SessionId session_
   CAPFS_ASSIGN_OR_RETURN(proto::Attributes inode, store.get_inode(commit.inode_id()));
   CAPFS_ASSIGN_OR_RETURN(const proto::FileTime time, validate_time(commit.modification_time()));
   CAPFS_RETURN_IF_ERROR(validate_commit(commit));
+  if (commit.has_has_untracked_writes()) {
+    if (!is_write_once(inode)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "has_untracked_writes requires a write-once file, but inode_id={} is not",
+                        inode.inode_id());
+    }
+    inode.set_has_untracked_writes(commit.has_untracked_writes());
+  }
   CAPFS_RETURN_IF_ERROR(validate_chunks(store, session_id, chunk_watermark, commit));
   CAPFS_ASSIGN_OR_RETURN(const auto segments, build_segments(store, commit));
 

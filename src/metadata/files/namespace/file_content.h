@@ -10,6 +10,9 @@ namespace capfs::files {
 // Fails with kInvalidArgument unless the nanoseconds are below one second.
 Result<proto::FileTime> validate_time(const proto::FileTime& time);
 
+// Turns Attributes::has_untracked_writes into an incomplete range for the whole file.
+void record_untracked_loss(proto::Attributes& inode);
+
 // Validates and applies the untrusted `commit` of a session, except for storing its intent. A
 // failure changes nothing. The caller has checked the capability.
 Result<proto::Attributes> apply_commit(NamespaceStore& store, SessionId session_id,

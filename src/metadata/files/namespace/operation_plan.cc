@@ -14,6 +14,7 @@
 #include "protocol/limits.h"
 #include "protocol/new_inode.h"
 #include "protocol/set_id_bits.h"
+#include "protocol/write_once.h"
 
 namespace capfs::files {
 namespace {
@@ -143,6 +144,8 @@ class Planner {
     if (operation.completes_lookup()) {
       add_found_inode(inode);
       if (operation.awaits_changes()) plan_.inodes.back().access = Access::kReadData;
+    } else if (operation.revokes_writer() && is_write_once(inode) && !is_sealed(inode)) {
+      add_subject({.attributes = inode, .access = Access::kChangeAttributes});
     } else if (!operation.announced_name().empty()) {
       CAPFS_RETURN_IF_ERROR(validate_name(operation.announced_name()));
       add_subject({.attributes = inode, .access = Access::kChangeAttributes});

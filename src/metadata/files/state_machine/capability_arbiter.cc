@@ -303,6 +303,13 @@ void CapabilityArbiter::remove_session(SessionId session_id, const LossOptions& 
         store_.record_loss(mount_id, inode_id);
       }
     }
+    if (Result<proto::Attributes> inode = store_.get_inode(inode_id);
+        inode && inode->has_untracked_writes() && inode->creator_session_id() == session_id) {
+      record_untracked_loss(*inode);
+      if (loss.time != nullptr) set_write_time(*loss.time, *inode);
+      store_.put_inode(*inode);
+      store_.record_loss(mount_id, inode_id);
+    }
     const Holder holder = tables_.capabilities.find_holder(session_id, inode_id).value();
     if (has_bits(holder.bits, kCreate)) {
       record_lost_creates(store_, tables_.transactions, inode_id);
