@@ -11,6 +11,7 @@
 #include "client/peer/peer_server.h"
 #include "client/read/file_stager.h"
 #include "client/read/hole_finder.h"
+#include "client/read/image_prefetcher.h"
 #include "client/write/commit.h"
 #include "client/write/file_writer.h"
 #include "client/write/loss_recovery.h"
@@ -61,6 +62,7 @@ struct Client::Components final : SessionListener {
         subscriptions(loop, sessions, follower, config),
         stager(loop, endpoint, inodes, subscriptions, metadata, reader, *cache,
                peers ? peers->stripes.get() : nullptr, metrics, options),
+        images(loop, metadata, reader, *cache, metrics, options),
         prefetcher(loop, inodes, reader, metrics, options),
         subdirectories(loop, inodes, metadata, metrics, options),
         trees(loop, inodes, prefetcher, metrics, options),
@@ -191,6 +193,7 @@ struct Client::Components final : SessionListener {
   std::optional<PeerServer> peer_server;
   SubscriptionTable subscriptions;
   FileStager stager;
+  ImagePrefetcher images;
   SiblingPrefetcher prefetcher;
   SubdirectoryPrefetcher subdirectories;
   TreePrefetcher trees;
@@ -388,9 +391,11 @@ Task<Result<ReadResult>> Client::read(ReadRequest request) {
       inode->starved_read_count -= starved_count;
       if (starved_count > 0) inode->changed.notify_all();
     };
+    const TimePoint start_time = components_->loop.get_time();
     Result<ReadResult> result =
         co_await components_->reader.read(token, request.offset, request.size);
     components_->follower.record_read(*inode, request.offset, request.size);
+    if (result) components_->images.record_read(token, *file, request.offset, end, start_time);
     // A fetch that delivers nothing may never end, so no revoke must wait for the next one.
     preempted_count = inode->discarded_chunk_count > discarded_count ? preempted_count + 1 : 0;
     if (has_error(result, ErrorCode::kStaleFill)) continue;

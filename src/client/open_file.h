@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/cached_inode.h"
+#include "client/read/image_prefetch_state.h"
 #include "client/read/read_ahead_planner.h"
 
 namespace capfs {
@@ -34,7 +35,8 @@ struct OpenFile {
   bool is_closed = false;
   bool is_program = false;
   ReadAheadPlanner read_ahead;
-  std::shared_ptr<WaitingOpen> waiting_open;  // Null unless the open has waited.
+  std::shared_ptr<ImagePrefetchState> image_prefetch;  // Null unless it is a mounted image.
+  std::shared_ptr<WaitingOpen> waiting_open;           // Null unless the open has waited.
 };
 
 }  // namespace capfs
