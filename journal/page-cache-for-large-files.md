@@ -47,3 +47,17 @@ After the daemon's death it also leaves the size alone: raising it would expose 
 
 A restore can undo a seal. Removing all sealed pages at the end of a session was rejected, because gigabytes of them would delay the pages that must be gone within the lease margin.
 Instead, each OPEN and GETATTR compares the seal's data version and size.
+
+## io_uring and AIO
+
+`fio`, random 4 KiB reads of a cached file of 64 MiB at depth 32, in thousands per second. The target is 50.
+
+| | `pread` | io_uring | AIO |
+|---|--:|--:|--:|
+| Without `O_DIRECT`, through the page cache | 381 | 279 | 262 |
+| `O_DIRECT`, two runs | 34; 8 | 25; 30 | 34; 19 |
+| The same with `FUSE_ASYNC_DIO` | 29; 9 | 42; 35 | 40; 40 |
+
+Direct reads miss the target. They run one at a time, so their roofline is one round trip each: 23,000 to 67,000 per second.
+`FUSE_ASYNC_DIO` gained a factor of 1.2 to 2.2, and still missed it on this loaded machine. It was not adopted, because it covers the whole connection. An asynchronous write would then release the inode lock
+before its reply, and the requests of one large append could arrive out of order. `SizeSynchronizer` and `place_write` rely on neither happening.

@@ -166,6 +166,7 @@ Task<> CacheInvalidator::revoke_nodes(std::vector<NodePointer> nodes, Capability
   std::vector<Task<>> tasks;
   for (const NodePointer& node : nodes) {
     invalidate_cached_attributes(*node);
+    node->size_state.new_hole = {0, 0};
     const CapabilityBits required_bits = node->is_writable() ? kCache | kBuffer : kCache;
     if (node->has_pages() && (lost_bits & required_bits) != 0)
       tasks.push_back(pages_.invalidate_pages(node));

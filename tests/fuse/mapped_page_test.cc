@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <sys/sendfile.h>
+#include <sys/uio.h>
 
 #include "acceptance/acceptance_fixture.h"
 #include "fuse/stress_threads.h"
@@ -132,6 +133,53 @@ TEST_F(MappedPageTest, ConflictingTransfersReadManyPagesPerGrant) {
 }
 
 // The parameter is the size of the hole, which starts inside the first page.
+TEST_F(MappedPageTest, ExtensionByTruncationNeedsNoReaderBarrierUntilAppend) {
+  const auto get_barrier_count = [&] {
+    return cluster.get_client_metric(0, "capfs_fuse_reader_barriers_total");
+  };
+  const FileDescriptor file = open_file(get_path(0, "growing"), O_RDWR | O_CREAT);
+  const Mapping mapping(file, 2 * kPageSize, PROT_READ | PROT_WRITE);
+  std::string expected;
+  for (char value = 'a'; value <= 'z'; ++value) {
+    ASSERT_EQ(get_errno(ftruncate(file.get(), static_cast<off_t>(expected.size() + 200))), 0);
+    EXPECT_EQ(mapping.load(expected.size(), 200), std::string(200, '\0'));
+    ASSERT_TRUE(mapping.store(expected.size(), std::string(200, value)));
+    expected.append(200, value);
+  }
+  // This removes the last page, which a reader may still hold at the append.
+  expected.push_back('\0');
+  ASSERT_EQ(get_errno(ftruncate(file.get(), static_cast<off_t>(expected.size()))), 0);
+  EXPECT_EQ(get_barrier_count(), 0);
+  write_at(file, expected.size(), "!");
+  EXPECT_EQ(get_barrier_count(), 1);
+  EXPECT_EQ(read_file(get_path(1, "growing")), expected + "!");
+}
+
+TEST_F(MappedPageTest, WritableMappingOfOtherMountCausesInspectionOnlyOfReadsIntoIt) {
+  const auto get_inspection_count = [&] {
+    return cluster.get_client_metric(1, "capfs_fuse_read_inspections_total");
+  };
+  const FileDescriptor output = open_file(get_path(0, "output"), O_RDWR | O_CREAT);
+  ASSERT_EQ(get_errno(ftruncate(output.get(), kPageSize)), 0);
+  const Mapping mapping(output, kPageSize, PROT_READ | PROT_WRITE);
+  ASSERT_TRUE(mapping.store(0, "a"));
+  // Its descriptor has direct_io.
+  const FileDescriptor input = open_file(get_path(1, "input"), O_RDWR | O_CREAT);
+  const std::string content(2 * kMiB, 'b');
+  write_at(input, 0, content + std::string(kPageSize, 'c'));
+  EXPECT_EQ(read_at(input, 0, content.size()), content);
+  EXPECT_EQ(get_inspection_count(), 0);
+
+  // Only the last request of this call has a part of the mapping.
+  std::string buffer(content.size(), '\0');
+  const std::array<iovec, 2> parts{
+      {{buffer.data(), buffer.size()}, {mapping.get_address(), kPageSize}}};
+  const ssize_t size = readv(input.get(), parts.data(), parts.size());
+  EXPECT_EQ(size, content.size() + kPageSize);
+  EXPECT_EQ(get_inspection_count(), 1);
+  EXPECT_EQ(read_file(get_path(1, "output")), std::string(kPageSize, 'c'));
+}
+
 class PunchedPageTest : public MappedPageTest, public testing::WithParamInterface<size_t> {};
 
 TEST_P(PunchedPageTest, StoreThatTheHoleHasZeroedNeverReappears) {

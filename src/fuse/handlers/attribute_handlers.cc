@@ -274,6 +274,7 @@ HandlerTask AttributeHandlers::set_attributes(Request* request, NodePointer node
   auto split_page = split_pages.end();
   const absl::Cleanup cleanup = [&] {
     if (split_page != split_pages.end()) split_pages.erase(split_page);
+    if (is_truncation) node->size_state.new_hole = {0, 0};
     --node->group->running_setattr_count;
     --node->running_change_count;
     if (node->interrupt_truncation == &interrupt) node->interrupt_truncation = nullptr;
@@ -303,6 +304,8 @@ HandlerTask AttributeHandlers::set_attributes(Request* request, NodePointer node
             std::bind_front(restart_truncation, &context_, request, node->inode_id))) {
       co_return {};
     }
+    if (const auto old_size = context_.client.get_cached_size(node->inode_id, kExclusiveBits))
+      node->size_state.new_hole = {*old_size, *truncated_size};
     CAPFS_CO_ASSIGN_OR_RETURN(
         result, co_await context_.client.truncate(node->inode_id, values.st_size, handle));
     // Another client may have added privileges since the kernel has read the attributes.

@@ -92,10 +92,9 @@ Result<std::vector<MappedBuffer>> MappedBufferWriter::select_pinned_buffers(
     ReadDestination destination, InodeId inode_id, const ReadRequest& read,
     const TransferContext& transfer) const {
   if (transfer.mapped_buffer_hash == 0) return std::vector<MappedBuffer>();
-  if (!destination.call || destination.call->first_offset > read.offset)
-    return refuse_read(inode_id);
+  if (!destination.call || transfer.call_offset > read.offset) return refuse_read(inode_id);
   std::vector<MappedBuffer>& buffers = destination.mapped_buffers;
-  select_buffers(buffers, read.offset - destination.call->first_offset, read.size);
+  select_buffers(buffers, read.offset - transfer.call_offset, read.size);
   if (matches_pinned_pages(buffers, transfer)) return buffers;
   std::erase_if(buffers, [&](const MappedBuffer& buffer) {
     return !is_in_capfs_file(buffer, /*is_exact=*/true);
@@ -154,14 +153,19 @@ Task<Result<std::vector<MappedBuffer>>> MappedBufferWriter::find_buffers(
   if (caller.pid == 0 && !is_asynchronous) co_return std::vector<MappedBuffer>();
   if (is_asynchronous || !can_inspect_thread(caller.pid, caller.uid))
     co_return has_mapped_buffer ? refuse_read(inode_id) : std::vector<MappedBuffer>();
-  if (!has_mapped_buffer && ((transfer && !transfer->may_continue) ||
-                             (mapped_nodes_.empty() && !has_announcement(std::nullopt)))) {
+  // With `may_continue`, the inspection saves an iovec array that could change before a later
+  // request reaches a mapping. That request would otherwise be refused.
+  const bool needs_inspection =
+      transfer ? has_mapped_buffer || (transfer->may_continue && !mapped_nodes_.empty())
+               : !mapped_nodes_.empty() || has_announcement(std::nullopt);
+  if (!needs_inspection) {
     CAPFS_CO_RETURN_IF_ERROR(record_read(caller, read, std::nullopt));
     co_return std::vector<MappedBuffer>();
   }
   std::optional<PreviousRead> previous;
   const auto& reads = previous_reads_[read.handle];
   if (const auto entry = reads.find(caller.pid); entry != reads.end()) previous = entry->second;
+  inspection_counter_.Increment();
   ReadDestination destination = co_await inspect_caller(
       &context_.kernel,
       std::bind_front(find_read_destination, caller.pid, inode_id, read.offset, previous));

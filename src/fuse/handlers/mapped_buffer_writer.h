@@ -16,7 +16,11 @@ namespace capfs::fuse {
 // loop. See journal/bugs/kb045-read-into-mapping.md.
 class MappedBufferWriter {
  public:
-  explicit MappedBufferWriter(const MountContext& context) : context_(context) {}
+  explicit MappedBufferWriter(const MountContext& context)
+      : context_(context),
+        inspection_counter_(
+            context.metrics.add_counter("capfs_fuse_read_inspections_total",
+                                        "Direct reads whose buffer was looked up in /proc")) {}
 
   // Call before a page READ of a writable node is answered.
   void track_node(NodeId node_id);
@@ -46,6 +50,7 @@ class MappedBufferWriter {
                                                           const TransferContext& transfer) const;
 
   const MountContext& context_;
+  Counter& inspection_counter_;
   // A daemon with `mapped_nodes_` announces that to the machine's other daemons: it locks the
   // byte of this file whose offset is its device number.
   const FileDescriptor announcements_{open("/dev/fuse", O_RDONLY | O_CLOEXEC)};

@@ -158,6 +158,9 @@ struct SizeState {
 
   // From this offset on, a cached page or one that a reader holds may have zero padding.
   uint64_t padding_offset = kUnboundedEnd;
+  uint64_t padding_end = 0;  // No such page ends later.
+  // The bytes that a running truncation appends, unless a revoke has interrupted it.
+  PageRange new_hole{0, 0};
   uint64_t padded_reply_count = 0;
   // From this offset on, a read-ahead that has loaded i_size before a truncation may add pages. The
   // kernel fills them with zeros, and sends no READ.

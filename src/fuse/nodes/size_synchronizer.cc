@@ -276,6 +276,14 @@ Task<Result<void>> SizeSynchronizer::remove_padding(NodePointer node, uint64_t n
     const uint64_t reply_count = state.padded_reply_count;
     co_await pages_.wait_unless_blocked(
         node, pages_.invalidate_pages(node, {make_page_range(state.padding_offset, 0).begin}));
+    // A reader that still holds a removed page copies zeros, which the hole has during its call.
+    if (state.new_hole.begin <= state.padding_offset && new_size <= state.new_hole.end) {
+      if (reply_count != state.padded_reply_count) continue;
+      const bool has_more_padding =
+          new_size < state.padding_end || node->pages.ranges.overlaps(new_size, kUnboundedEnd);
+      state.padding_offset = has_more_padding ? new_size : kUnboundedEnd;
+      break;
+    }
     // RELEASE arrives some time after close() has returned.
     for (Duration waited_time{0}; node->handles.hidden_reader_count > 0;
          waited_time += kPollInterval) {
@@ -297,6 +305,7 @@ Task<Result<void>> SizeSynchronizer::remove_padding(NodePointer node, uint64_t n
     if (reply_count == state.padded_reply_count) {
       const bool has_kept_page = node->pages.ranges.overlaps(new_size, kUnboundedEnd);
       state.padding_offset = has_kept_page ? new_size : kUnboundedEnd;
+      if (!has_kept_page) state.padding_end = 0;
     }
   }
   co_return {};
@@ -465,6 +474,7 @@ void SizeSynchronizer::record_page_reply(Node& node, uint64_t unique, PageRange 
   SizeState& state = node.size_state;
   if (range.end <= state.size) return;
   state.padding_offset = std::min(state.padding_offset, std::max(range.begin, state.size));
+  state.padding_end = std::max(state.padding_end, range.end);
   ++state.padded_reply_count;
 }
 
@@ -686,6 +696,7 @@ Task<Result<void>> SizeSynchronizer::answer_setattr(NodePointer node, uint32_t t
     co_await pages_.wait_unless_blocked(node, pages_.invalidate_pages(node, {last_page.begin}));
     if (node->pages.ranges.overlaps(size, kUnboundedEnd)) {
       state.padding_offset = std::min(state.padding_offset, size);
+      state.padding_end = std::max(state.padding_end, last_page.end);
     }
   }
   CAPFS_CO_RETURN_IF_ERROR(co_await wait_for_creators(node, size));

@@ -35,6 +35,7 @@ struct file {
 };
 struct kiocb {
   struct file* ki_filp;
+  __s64 ki_pos;
   void* ki_complete;
   int ki_flags;
 };

@@ -11,6 +11,8 @@ struct TransferContext {
   __u64 mapped_buffer_hash;
   // The same for hash_pinned_inode(), or 0 if such a part has already been removed from its file.
   __u64 mapped_inode_hash;
+  // The offset at which the call of such a READ has started.
+  __u64 call_offset;
   // A READ has the maximum page count, so its call may send another one.
   bool may_continue;
   bool is_append;

@@ -108,6 +108,7 @@ int BPF_PROG(observe_request, struct fuse_req* request) {
     struct RequestPages pages = {get_folios(arguments), BPF_CORE_READ(arguments, ap.descs)};
     bpf_loop(pages.folios.count, hash_mapped_part, &pages, 0);
     context.may_continue = pages.folios.count * state.page_size >= kMaxRequestBytes;
+    context.call_offset = BPF_CORE_READ(call, ki_pos);
     context.mapped_buffer_hash = pages.hash;
     context.mapped_inode_hash = pages.has_removed_page ? 0 : pages.inode_hash;
   }
