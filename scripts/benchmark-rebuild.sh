@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Usage: benchmark-rebuild.sh CAPFS_PROGRAM OLD_FILE NEW_FILE [CASE...]
 # Copies NEW_FILE through one mount of a new local cluster, and reads it through another one.
+# The mounts use pieces as on a slow link.
 # Prints both times, and the bytes at the mounts' sockets as shares of the file's nonzero bytes.
 #   empty      Neither mount has OLD_FILE.
 #   new        Both have it, and the copy gets a new name.
@@ -38,7 +39,7 @@ nonzero_bytes=$(perl -e '$/ = \4096; /[^\0]/ and $sum += length while <STDIN>; p
 for case_name in "$@"; do
   directory=$(mktemp -d)
   trap remove_cluster EXIT
-  "$program" dev up "$directory" >/dev/null
+  "$program" dev up "$directory" --pieces-on-fast-links >/dev/null
   if [[ $case_name != empty ]]; then
     save_file "$old_file" old
     verify_file old "$old_checksum"

@@ -52,6 +52,8 @@ void add_client_options(Command command, MountProcessOptions& options) {
                    client.batches_creates);
   command.add_choice({"--compression", "Whether to compress the file data that this mount writes"},
                      options.compression_mode_name, kCompressionModeNames);
+  command.add_flag({"--pieces-on-fast-links", "Transfer only the new pieces of a file on any link"},
+                   client.uses_pieces_on_fast_links);
   command.add_choice({"--peers", "Whether to exchange file data with other workers"},
                      options.peer_mode_name, kPeerModeNames);
   command.add_size({"--peer-upload-rate", "Limit of the bytes sent to other workers per second"},

@@ -48,6 +48,9 @@ struct ClientOptions {
   uint64_t dirty_memory_bytes = 256 * kMiB;
   uint64_t spill_bytes = 8 * kGiB;
   CompressionMode compression_mode = CompressionMode::kAdaptive;
+  // Saves about 90% of a rebuilt file's transfer and cache space also on a fast link. Off, because
+  // that read then takes up to 1.5 times as long. Turn it on if bytes cost more than time.
+  bool uses_pieces_on_fast_links = false;
   // Buffered writes are committed this long after the first of them.
   Duration write_back_delay = 5s;
   // A flush that readers wait for commits its durable segments this often at first. The interval

@@ -40,7 +40,8 @@ Result<void> check_part_ranges(const proto::ChunkPart& part, uint64_t min_offset
   return {};
 }
 
-Result<EncodedBlocks> extract_chunk_part(const ChunkSlice& slice, const proto::ChunkPart& part) {
+Result<EncodedBlocks> extract_chunk_part(const ChunkSlice& slice, const proto::ChunkPart& part,
+                                         Compression compression) {
   if (part.ranges().empty()) {
     if (!part.accepts_delta()) return EncodedBlocks{{}, Buffer::copy_from(slice.piece_list)};
     return EncodedBlocks{{},
@@ -55,7 +56,7 @@ Result<EncodedBlocks> extract_chunk_part(const ChunkSlice& slice, const proto::C
   for (const proto::ByteRange& range : part.ranges()) {
     CAPFS_ASSIGN_OR_RETURN(buffers.emplace_back(), extract_range(slice, range));
   }
-  return encode_blocks(Buffer::concatenate(buffers), Compression::kZstd);
+  return encode_blocks(Buffer::concatenate(buffers), compression);
 }
 
 Result<void> insert_chunk_part(const EncodedBlocks& bytes, const proto::ChunkPart& part,

@@ -24,7 +24,8 @@ Result<void> check_part_ranges(const proto::ChunkPart& part, uint64_t min_offset
 // `part`, compressed. Fails with kInvalidArgument unless the ranges ascend and lie in `slice`, and
 // with kCorrupt if `slice` cannot be decoded. Accepts an untrusted `part`. Call it off the event
 // loop.
-Result<EncodedBlocks> extract_chunk_part(const ChunkSlice& slice, const proto::ChunkPart& part);
+Result<EncodedBlocks> extract_chunk_part(const ChunkSlice& slice, const proto::ChunkPart& part,
+                                         Compression compression = Compression::kZstd);
 
 // The inverse of extract_chunk_part(), for ranges that lie in `chunk_data`. Fails with kCorrupt
 // unless the untrusted `bytes` decode to the size of the ranges.

@@ -21,6 +21,36 @@ Result<void> check_next_range(uint64_t begin, uint64_t end, uint64_t& min_offset
   return {};
 }
 
+// Decodes one block at a time, so that its plain bytes are still in the CPU's cache for the copy.
+class BlockDecoder {
+ public:
+  // `source` has the blocks of the range of its chunk that starts at `offset`.
+  Result<void> copy_bytes(const ChunkSlice& source, uint32_t offset, std::span<char> output) {
+    const EncodedBlocks payload = source.get_payload();
+    CAPFS_RETURN_IF_ERROR(
+        check_encoded_sizes(payload, source.blocks.get_byte_count(source.chunk_size)));
+    while (!output.empty()) {
+      const BlockRange block = get_covering_blocks(offset, offset + 1);
+      if (&source != source_ || block.begin != block_index_) {
+        CAPFS_ASSIGN_OR_RETURN(
+            plain_, decode_blocks(payload.slice_blocks(block.make_relative(source.blocks.begin)),
+                                  block.get_byte_count(source.chunk_size)));
+        source_ = &source;
+        block_index_ = block.begin;
+      }
+      const size_t size = plain_.get_view().copy(output.data(), output.size(), offset % kBlockSize);
+      output = output.subspan(size);
+      offset += size;
+    }
+    return {};
+  }
+
+ private:
+  const ChunkSlice* source_ = nullptr;
+  uint32_t block_index_ = 0;
+  Buffer plain_;
+};
+
 }  // namespace
 
 Result<std::vector<BlockRange>> find_recipe_blocks(const proto::ChunkRecipe& recipe,
@@ -57,23 +87,34 @@ Result<std::vector<BlockRange>> find_recipe_blocks(const proto::ChunkRecipe& rec
   return source_blocks;
 }
 
+EncodedBlocks elide_zero_blocks(const Buffer& plain) {
+  EncodedBlocks encoded = encode_blocks(plain, Compression::kNone);
+  return encoded.sizes.empty() ? EncodedBlocks() : encoded;
+}
+
+Result<Buffer> copy_recipe_bytes(const proto::ChunkRecipe& recipe, uint32_t chunk_size,
+                                 std::span<const ChunkSlice> sources,
+                                 const EncodedBlocks& literal_bytes) {
+  Buffer data = Buffer::allocate(chunk_size);
+  char* const output = data.get_mutable_data();
+  uint32_t offset = 0;
+  BlockDecoder decoder;
+  for (const proto::ChunkRecipe::Copy& copy : recipe.copies()) {
+    std::fill(output + offset, output + copy.offset(), '\0');
+    CAPFS_RETURN_IF_ERROR(decoder.copy_bytes(sources[copy.source_index()], copy.source_offset(),
+                                             {output + copy.offset(), copy.size()}));
+    offset = copy.offset() + copy.size();
+  }
+  std::fill(output + offset, output + chunk_size, '\0');
+  CAPFS_RETURN_IF_ERROR(insert_chunk_part(literal_bytes, recipe.literal_part(), data));
+  return data;
+}
+
 Result<ChunkSlice> apply_recipe(const proto::ChunkRecipe& recipe, uint32_t chunk_size,
                                 std::span<const ChunkSlice> sources,
                                 const EncodedBlocks& literal_bytes) {
-  Buffer data = Buffer::allocate(chunk_size);
-  std::fill_n(data.get_mutable_data(), chunk_size, '\0');
-  CAPFS_RETURN_IF_ERROR(insert_chunk_part(literal_bytes, recipe.literal_part(), data));
-  std::vector<Buffer> source_data;
-  for (const ChunkSlice& source : sources) {
-    const uint32_t size = source.blocks.get_byte_count(source.chunk_size);
-    CAPFS_ASSIGN_OR_RETURN(source_data.emplace_back(), decode_blocks(source.get_payload(), size));
-  }
-  for (const proto::ChunkRecipe::Copy& copy : recipe.copies()) {
-    const uint32_t offset =
-        copy.source_offset() - sources[copy.source_index()].blocks.get_byte_offset();
-    source_data[copy.source_index()].get_view().copy(data.get_mutable_data() + copy.offset(),
-                                                     copy.size(), offset);
-  }
+  CAPFS_ASSIGN_OR_RETURN(Buffer data,
+                         copy_recipe_bytes(recipe, chunk_size, sources, literal_bytes));
   return encode_chunk_slice(hash_chunk(std::move(data)),
                             proto::ChunkRecipe::Codec_IsValid(recipe.compression())
                                 ? static_cast<Compression>(recipe.compression())

@@ -67,6 +67,40 @@ class DeltaReadTest : public ClientFixture {
 
 TEST_F(DeltaReadTest, ReaderFetchesOnlyNewPieces) { EXPECT_LT(read_new_version(), kMaxDeltaBytes); }
 
+TEST_F(DeltaReadTest, ReaderCachesOnlyNewPiecesAndRereadsWithoutATransfer) {
+  const double initial_bytes = get_reader().get_metric("capfs_cache_disk_bytes");
+  read_new_version();
+  get_world().advance_time(1s);
+  EXPECT_LT(get_reader().get_metric("capfs_cache_disk_bytes") - initial_bytes, kMaxDeltaBytes);
+  cluster->start_client(1);
+  EXPECT_LT(read_new_version(), 4 * kKiB);
+}
+
+TEST_F(DeltaReadTest, FastLinkRequestsNoListsUntilItSlowsDown) {
+  const std::string content = generate_bytes(32 * kMiB);
+  save_file(get_writer(), "/large", content);
+  read_on_all_readers("/large", content);
+  const double initial_count = get_list_request_count();
+  read_new_version();
+  EXPECT_EQ(get_list_request_count(), initial_count);
+
+  new_content.insert(0, content, 1, 8 * kMiB);
+  save_file(get_writer(), "/new", new_content);
+  cluster->get_network().set_host_rate("client-1", 4 * kMiB);
+  read_new_version();
+  new_content.insert(0, "prefix");
+  save_file(get_writer(), "/new", new_content);
+  EXPECT_LT(read_new_version(), 2 * kMaxDeltaBytes);
+}
+
+TEST_F(DeltaReadTest, OptionKeepsPiecesOnAFastLink) {
+  prepare_files({.client_options = {.uses_pieces_on_fast_links = true}});
+  const std::string content = generate_bytes(32 * kMiB);
+  save_file(get_writer(), "/large", content);
+  read_on_all_readers("/large", content);
+  EXPECT_LT(read_new_version(), kMaxDeltaBytes);
+}
+
 TEST_F(DeltaReadTest, IndexSurvivesARestart) {
   cluster->start_client(1);
   EXPECT_LT(read_new_version(), kMaxDeltaBytes);

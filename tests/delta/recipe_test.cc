@@ -57,6 +57,19 @@ TEST_F(RecipeTest, NewVersionOutlivesItsSources) {
   EXPECT_TRUE(has_content(read_file(cluster->start_client(1), "/new"), new_content));
 }
 
+TEST_F(RecipeTest, WriterCachesOnlyNewPieces) {
+  const double initial_bytes = get_writer().get_metric("capfs_cache_disk_bytes");
+  save_new_version("/new");
+  get_world().advance_time(1s);
+  EXPECT_LT(get_writer().get_metric("capfs_cache_disk_bytes") - initial_bytes, kMaxRecipeBytes);
+  EXPECT_TRUE(has_content(read_file(cluster->start_client(0), "/new"), new_content));
+}
+
+TEST_F(RecipeTest, WriterSendsNoRecipesOnAFastLink) {
+  save_file(get_writer(), "/large", generate_bytes(32 * kMiB));
+  EXPECT_GT(save_new_version("/new"), kFileSize * 9 / 10);
+}
+
 TEST_F(RecipeTest, WriterSendsRecipesAfterARestart) {
   cluster->start_client(0);
   EXPECT_LT(save_new_version("/new"), kMaxRecipeBytes);

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "client/cache/disk_tier.h"
+#include "client/cache/recipe_store.h"
 
 namespace capfs::cache {
 namespace {
@@ -37,31 +38,6 @@ void check_slice(const ChunkSlice& slice) {
               slice.blocks.begin, slice.blocks.end, slice.data.size());
 }
 
-// `parts` are consecutive. They keep their encoding, so that a peer receives them compressed.
-ChunkSlice join_slices(std::vector<ChunkSlice> parts) {
-  if (parts.size() == 1) return std::move(parts.front());
-  ChunkSlice result = parts.front();
-  result.blocks.end = parts.back().blocks.end;
-  std::vector<Buffer> plain_parts;
-  std::vector<Buffer> payloads;
-  std::vector<uint32_t> sizes;
-  uint32_t saved_bytes = 0;
-  for (const ChunkSlice& part : parts) {
-    const EncodedBlocks payload = part.get_payload();
-    for (uint32_t index = 0; index < part.blocks.end - part.blocks.begin; ++index) {
-      sizes.push_back(payload.get_block(index).size());
-    }
-    plain_parts.push_back(part.data);
-    payloads.push_back(payload.bytes);
-    saved_bytes += part.get_saved_bytes();
-  }
-  result.data = Buffer::concatenate(plain_parts);
-  result.encoded = {};
-  result.payload_checksum.reset();
-  if (saved_bytes > 0) result.encoded = {std::move(sizes), Buffer::concatenate(payloads)};
-  return result;
-}
-
 Counter& add_read_counter(Metrics& metrics, const std::string& result) {
   return metrics.add_counter("capfs_cache_reads_total", "Cache reads of blocks and records",
                              {{"result", result}});
@@ -83,11 +59,12 @@ class TieredCache final : public Cache {
                                         "Memory of cached blocks and queued cache writes")),
         queued_gauge_(
             metrics.add_gauge("capfs_cache_queued_bytes", "Memory of queued cache writes")),
-        disk_(loop, disk, metrics, binding_,
-              {.disk_bytes = options.disk_bytes,
-               .spill_bytes = options.spill_bytes,
-               .max_entry_count =
-                   std::max(kMinEntryLimit, options.disk_bytes / kDiskBytesPerEntry)}) {}
+        disk_(
+            loop, disk, metrics, binding_,
+            {.disk_bytes = options.disk_bytes,
+             .spill_bytes = options.spill_bytes,
+             .max_entry_count = std::max(kMinEntryLimit, options.disk_bytes / kDiskBytesPerEntry)}),
+        recipes_(loop, disk_, metrics) {}
 
   Task<std::optional<ChunkSlice>> read_blocks(Digest digest, uint32_t chunk_size,
                                               BlockRange blocks) override {
@@ -102,7 +79,7 @@ class TieredCache final : public Cache {
     if (!is_valid_range(blocks, kMaxBlockCount)) co_return std::nullopt;
     const EntryKey key{digest, EntryKind::kChunk};
     std::optional<BlockRun> run = find_resident_run(key, blocks);
-    if (!run) run = co_await disk_.read_run(key, blocks, ReadStage::kChecksummed);
+    if (!run) run = co_await read_from_disk(key, blocks, ReadStage::kChecksummed);
     if (!run) co_return std::nullopt;
     co_return std::move(run->slice);
   }
@@ -130,6 +107,18 @@ class TieredCache final : public Cache {
     insert_in_memory(run);
   }
 
+  void insert_derived_chunk(ChunkSlice chunk, ChunkDerivation derivation) override {
+    const EntryKey key{chunk.digest, EntryKind::kChunk};
+    if (chunk.data.size() != chunk.chunk_size || get_stored_mask(key) != 0) {
+      insert_blocks(std::move(chunk));
+      return;
+    }
+    check_slice(chunk);
+    const BlockRun run{key, std::move(chunk)};
+    queue_write(run, std::move(derivation));
+    insert_in_memory(run);
+  }
+
   void release_memory(const Digest& digest) override {
     const EntryKey key{digest, EntryKind::kChunk};
     if ((recent_runs_.get_block_mask(key) & ~get_stored_mask(key)) != 0) return;
@@ -141,6 +130,7 @@ class TieredCache final : public Cache {
     const EntryKey key{digest, EntryKind::kChunk};
     recent_runs_.erase_runs(key);
     disk_.unlink_entries(key);
+    recipes_.erase_chunk(digest);
     enforce_memory_limit();
     if (queued_runs_.get_block_mask(key) != 0) tasks_.spawn(erase_after_write(digest));
   }
@@ -209,7 +199,20 @@ class TieredCache final : public Cache {
   }
 
   BlockMask get_stored_mask(const EntryKey& key) const {
+    if (has_recipe(key)) return make_block_mask({0, kMaxBlockCount});
     return queued_runs_.get_block_mask(key) | disk_.get_block_mask(key);
+  }
+
+  bool has_recipe(const EntryKey& key) const {
+    return key.kind == EntryKind::kChunk && recipes_.contains_chunk(key.digest);
+  }
+
+  Task<std::optional<BlockRun>> read_from_disk(EntryKey key, BlockRange blocks, ReadStage stage) {
+    std::optional<BlockRun> run = co_await disk_.read_run(key, blocks, stage);
+    if (run || !has_recipe(key)) co_return run;
+    std::optional<ChunkSlice> slice = co_await recipes_.read_blocks(key.digest, blocks, stage);
+    if (!slice) co_return std::nullopt;
+    co_return BlockRun{key, *std::move(slice)};
   }
 
   bool contains_entry(const EntryKey& key, BlockRange blocks) const {
@@ -231,7 +234,7 @@ class TieredCache final : public Cache {
       std::optional<BlockRun> run = find_resident_run(key, blocks);
       if (!run) {
         if (contains_entry(key, blocks))
-          run = co_await disk_.read_run(key, blocks, ReadStage::kHashed);
+          run = co_await read_from_disk(key, blocks, ReadStage::kHashed);
         if (!run) {
           misses_.Increment();
           co_return std::nullopt;
@@ -263,7 +266,7 @@ class TieredCache final : public Cache {
     queued_gauge_.Set(get_queued_bytes());
   }
 
-  void queue_write(BlockRun run) {
+  void queue_write(BlockRun run, std::optional<ChunkDerivation> derivation = std::nullopt) {
     if (queued_sequences_.empty()) {
       last_progress_time_ = loop_.get_time();
     } else if (get_queued_bytes() + MemoryStore::get_charged_bytes(run) + kWriteOverheadBytes >
@@ -272,13 +275,17 @@ class TieredCache final : public Cache {
       return;
     }
     queued_runs_.insert_run(run);
-    tasks_.spawn(run_write(run.key, std::move(run.slice)));
+    tasks_.spawn(run_write(run.key, std::move(run.slice), std::move(derivation)));
   }
 
-  Task<> run_write(EntryKey key, ChunkSlice slice) {
+  Task<> run_write(EntryKey key, ChunkSlice slice, std::optional<ChunkDerivation> derivation) {
     const uint32_t begin_block = slice.blocks.begin;
     const auto sequence = queued_sequences_.insert(queued_sequences_.end(), next_write_sequence_++);
-    if (!co_await disk_.write_slice(key.kind, std::move(slice))) skipped_writes_.Increment();
+    bool is_written = false;
+    if (derivation) is_written = co_await recipes_.write_chunk(slice, *std::move(derivation));
+    if (!is_written && !co_await disk_.write_slice(key.kind, std::move(slice))) {
+      skipped_writes_.Increment();
+    }
     queued_sequences_.erase(sequence);
     queued_runs_.erase_run(key, begin_block);
     last_progress_time_ = loop_.get_time();
@@ -303,6 +310,7 @@ class TieredCache final : public Cache {
   Gauge& memory_gauge_;
   Gauge& queued_gauge_;
   DiskTier disk_;
+  RecipeStore recipes_;
   TaskScope tasks_;
 };
 

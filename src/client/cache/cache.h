@@ -8,6 +8,7 @@
 #include "base/disk.h"
 #include "base/metrics.h"
 #include "protocol/chunk.h"
+#include "protocol/piece.pb.h"
 
 namespace capfs {
 
@@ -24,6 +25,13 @@ struct CachePassResult {
   uint64_t entry_count = 0;
   uint64_t byte_count = 0;
   uint64_t damaged_entry_count = 0;
+};
+
+// How a whole chunk derives from other chunks.
+struct ChunkDerivation {
+  proto::ChunkRecipe recipe;
+  // Those of `recipe.literal_part()`, if the caller has them in encoded form.
+  std::optional<EncodedBlocks> literal_bytes;
 };
 
 // A dirty chunk on the cache disk, which is never evicted. Destroying the handle turns the chunk
@@ -57,6 +65,9 @@ class Cache {
   virtual bool contains_blocks(const Digest& digest, BlockRange blocks) const = 0;
   // Makes the verified `slice` readable at once, and writes it to disk in the background.
   virtual void insert_blocks(ChunkSlice slice) = 0;
+  // Like insert_blocks() for a whole `chunk`. If the disk has enough of the sources in
+  // `derivation`, it stores references to them instead of the blocks.
+  virtual void insert_derived_chunk(ChunkSlice chunk, ChunkDerivation derivation) = 0;
   // Frees the memory of a chunk that is unlikely to be read soon, if the disk tier has it.
   virtual void release_memory(const Digest& digest) = 0;
   // Makes the cache forget a chunk that no file has. Its disk space is freed with its segment, and

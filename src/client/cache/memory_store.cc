@@ -16,6 +16,32 @@ BlockRun BlockRun::slice_blocks(uint32_t block_index, uint32_t end_block) const 
   return range.contains(slice.blocks) ? *this : BlockRun{key, slice.slice_blocks(range)};
 }
 
+ChunkSlice join_slices(std::vector<ChunkSlice> parts) {
+  if (parts.size() == 1) return std::move(parts.front());
+  ChunkSlice result = parts.front();
+  result.blocks.end = parts.back().blocks.end;
+  const bool has_data =
+      std::ranges::none_of(parts, [](const ChunkSlice& part) { return part.data.empty(); });
+  std::vector<Buffer> plain_parts;
+  std::vector<Buffer> payloads;
+  std::vector<uint32_t> sizes;
+  uint32_t saved_bytes = 0;
+  for (const ChunkSlice& part : parts) {
+    const EncodedBlocks payload = part.get_payload();
+    for (uint32_t index = 0; index < part.blocks.end - part.blocks.begin; ++index) {
+      sizes.push_back(payload.get_block(index).size());
+    }
+    plain_parts.push_back(part.data);
+    payloads.push_back(payload.bytes);
+    saved_bytes += part.get_saved_bytes();
+  }
+  result.data = has_data ? Buffer::concatenate(plain_parts) : Buffer();
+  result.encoded = {};
+  result.payload_checksum.reset();
+  if (saved_bytes > 0) result.encoded = {std::move(sizes), Buffer::concatenate(payloads)};
+  return result;
+}
+
 bool MemoryStore::Position::operator<(const Position& other) const {
   const int order = std::memcmp(key.digest.data(), other.key.digest.data(), key.digest.size());
   if (order != 0) return order < 0;

@@ -16,6 +16,10 @@ struct BlockRun {
   ChunkSlice slice;  // A record has the blocks [0, 1).
 };
 
+// `parts` are consecutive. They keep their encoding, so that a peer receives them compressed. The
+// result has its plain bytes if each part has.
+ChunkSlice join_slices(std::vector<ChunkSlice> parts);
+
 // Block runs in memory, in least-recently-used order. No run of a key contains another.
 class MemoryStore {
  public:

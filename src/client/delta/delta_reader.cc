@@ -1,5 +1,8 @@
 #include "client/delta/delta_reader.h"
 
+#include "client/delta/recipe_builder.h"
+#include "protocol/chunk_recipe.h"
+
 namespace capfs {
 namespace {
 
@@ -9,6 +12,8 @@ constexpr uint64_t kMaxMissBudget = 128;
 // transfer when its first similar chunk arrives.
 constexpr uint64_t kMinProbedFileSize = 4 * kMiB;
 constexpr uint64_t kFileBytesPerProbe = 16 * kMiB;
+// A fast link delivers a whole read-ahead window sooner.
+constexpr Duration kSlowTransferDuration = 500ms;
 constexpr size_t kMaxProbedFileCount = 16;
 // Unneeded ranges from peers are limited to this fraction of the reused bytes.
 constexpr int64_t kDeltaBudgetDivisor = 64;
@@ -23,7 +28,8 @@ std::optional<ChunkSlice> complete_chunk(PieceMatch match, const ChunkDelta& del
   chunk.piece_list = delta.piece_list;
   if (delta.bytes.bytes.size() <= kMaxForwardedDeltaSize)
     chunk.delta = serialize_chunk_delta(delta);
-  return encode_chunk_slice(std::move(chunk), Compression::kNone);
+  chunk.encoded = elide_zero_blocks(chunk.data);
+  return chunk;
 }
 
 }  // namespace
@@ -56,12 +62,15 @@ Task<Result<std::optional<ChunkSlice>>> ChunkAssembly::read_chunk(PartReader rea
     delta.part = match->missing_part;
     CAPFS_CO_ASSIGN_OR_RETURN(delta.bytes, co_await read_part(delta.part));
   }
+  ChunkDerivation derivation{make_recipe(*match), delta.bytes};
+  *derivation.recipe.mutable_literal_part() = delta.part;
   std::optional<ChunkSlice> chunk =
       co_await run_offloaded(reader_.loop_, WorkKind::kCompute,
                              [match = *std::move(match), delta, digest = chunk_.digest()] {
                                return complete_chunk(match, delta, digest);
                              });
   if (chunk) {
+    derivation_ = std::move(derivation);
     reused_bytes_ = chunk_.size() - count_part_bytes(delta.part);
     budget_bytes =
         std::min(budget_bytes + (reused_bytes_ / kDeltaBudgetDivisor), kMaxDeltaBudgetBytes);
@@ -76,6 +85,7 @@ Task<Result<std::optional<ChunkSlice>>> ChunkAssembly::read_chunk(PartReader rea
 DeltaReader::DeltaReader(EventLoop& loop, PieceCache& pieces, Metrics& metrics)
     : loop_(loop),
       pieces_(pieces),
+      link_(loop),
       miss_budget_(kInitialMissBudget),
       list_request_count_(metrics.add_counter("capfs_client_piece_list_requests_total",
                                               "Requests for the piece list of a chunk")),
@@ -89,6 +99,7 @@ DeltaReader::DeltaReader(EventLoop& loop, PieceCache& pieces, Metrics& metrics)
 std::shared_ptr<ChunkAssembly> DeltaReader::start_assembly(const proto::ChunkReference& chunk,
                                                            const proto::Attributes& file) {
   if (chunk.size() < kMinListedChunkSize || pieces_.is_empty()) return nullptr;
+  if (!pieces_.is_worth_using(link_)) return nullptr;
   // The data version would differ for each step of a staged flush.
   const FileVersion version(file.inode_id(), file.modification_time().seconds(),
                             file.modification_time().nanoseconds());
@@ -100,6 +111,11 @@ std::shared_ptr<ChunkAssembly> DeltaReader::start_assembly(const proto::ChunkRef
   }
   if (miss_budget_ == 0) return nullptr;
   return std::make_shared<ChunkAssembly>(*this, chunk);
+}
+
+void DeltaReader::record_transfer(const ChunkSlice& slice, Duration duration) {
+  link_.record_transfer(slice.data.size() - slice.get_saved_bytes(), duration);
+  if (duration > kSlowTransferDuration) link_.record_slow_link();
 }
 
 void DeltaReader::record_fill(const proto::ChunkReference& chunk, const ChunkSlice& slice) {

@@ -5,6 +5,7 @@
 
 #include "base/ids.h"
 #include "client/delta/piece_cache.h"
+#include "client/link_rate_monitor.h"
 #include "protocol/chunk_part.h"
 
 namespace capfs {
@@ -26,6 +27,8 @@ class ChunkAssembly {
 
   // The bytes that a successful attempt did not fetch.
   uint32_t get_reused_bytes() const { return reused_bytes_; }
+  // Set by a successful attempt.
+  const std::optional<ChunkDerivation>& get_derivation() const { return derivation_; }
 
  private:
   Task<Result<ChunkDelta>> request_delta(const PartReader* read_part);
@@ -33,6 +36,7 @@ class ChunkAssembly {
   DeltaReader& reader_;
   proto::ChunkReference chunk_;
   uint32_t reused_bytes_ = 0;
+  std::optional<ChunkDerivation> derivation_;
   bool is_abandoned_ = false;
 };
 
@@ -47,6 +51,8 @@ class DeltaReader {
                                                 const proto::Attributes& file);
   // Call it for each fetched `slice` that enters the cache.
   void record_fill(const proto::ChunkReference& chunk, const ChunkSlice& slice);
+  // Call it when the blocks of `slice` have arrived, `duration` after their request.
+  void record_transfer(const ChunkSlice& slice, Duration duration);
 
  private:
   friend class ChunkAssembly;
@@ -55,6 +61,7 @@ class DeltaReader {
 
   EventLoop& loop_;
   PieceCache& pieces_;
+  LinkRateMonitor link_;
   // Lists are requested until this many more chunks have had too few cached pieces.
   uint32_t miss_budget_;
   // A list request accepts the sender's ranges while this is positive. Reused bytes raise it, and

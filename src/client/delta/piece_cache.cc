@@ -29,9 +29,10 @@ bool has_sufficient_copies(const PieceMatch& match) {
 }  // namespace
 
 PieceCache::PieceCache(EventLoop& loop, Disk& disk, Cache& cache, Metrics& metrics,
-                       uint64_t cache_bytes)
+                       uint64_t cache_bytes, bool is_used_on_fast_links)
     : loop_(loop),
       cache_(cache),
+      is_used_on_fast_links_(is_used_on_fast_links),
       index_(compute_index_capacity(cache_bytes)),
       // The hash table, which is not stored, takes a third of the index.
       log_(std::make_shared<PieceLog>(disk, compute_index_capacity(cache_bytes) * 2 / 3)),

@@ -4,6 +4,7 @@
 #include "client/delta/piece_index.h"
 #include "client/delta/piece_log.h"
 #include "client/delta/piece_matcher.h"
+#include "client/link_rate_monitor.h"
 
 namespace capfs {
 
@@ -15,11 +16,16 @@ inline constexpr uint32_t kMinReuseDivisor = 4;
 class PieceCache {
  public:
   // The capacity of the index follows `cache_bytes`, up to 224 MiB.
-  PieceCache(EventLoop& loop, Disk& disk, Cache& cache, Metrics& metrics, uint64_t cache_bytes);
+  PieceCache(EventLoop& loop, Disk& disk, Cache& cache, Metrics& metrics, uint64_t cache_bytes,
+             bool is_used_on_fast_links = false);
 
   // Call it when blocks of `chunk` enter the cache. Ignores an empty or malformed `piece_list`.
   void add_chunk(const proto::ChunkReference& chunk, std::string piece_list);
 
+  // On a fast link, an assembly takes longer than a transfer.
+  bool is_worth_using(const LinkRateMonitor& link) const {
+    return is_used_on_fast_links_ || !link.is_fast();
+  }
   bool is_empty() const { return is_loaded_ && index_.get_used_bytes() == 0; }
   size_t estimate_indexed_piece_count(std::span<const Piece> pieces) const {
     return index_.estimate_piece_count(pieces);
@@ -42,6 +48,7 @@ class PieceCache {
 
   EventLoop& loop_;
   Cache& cache_;
+  bool is_used_on_fast_links_;
   PieceIndex index_;
   std::shared_ptr<PieceLog> log_;
   std::vector<std::string> unwritten_records_;

@@ -29,6 +29,8 @@ std::vector<std::optional<PieceCopy>> find_listed_pieces(
     for (const Piece& piece : parse_piece_list(source.piece_list(), source.chunk().size())) {
       if (piece.hash != kZeroPieceHash) listed_pieces.try_emplace(piece.hash, piece);
     }
+    const bool is_whole_source_usable =
+        !is_usable || is_usable(source.chunk(), {0, get_block_count(source.chunk().size())});
     size_t match_count = 0;
     std::vector<std::pair<size_t, PieceCopy>> new_matches;
     for (size_t index = 0; index < pieces.size(); ++index) {
@@ -36,7 +38,8 @@ std::vector<std::optional<PieceCopy>> find_listed_pieces(
       if (entry == listed_pieces.end()) continue;
       const auto [offset, size, hash] = entry->second;
       if (size != pieces[index].size ||
-          (is_usable && !is_usable(source.chunk(), get_covering_blocks(offset, offset + size)))) {
+          (!is_whole_source_usable &&
+           !is_usable(source.chunk(), get_covering_blocks(offset, offset + size)))) {
         continue;
       }
       ++match_count;

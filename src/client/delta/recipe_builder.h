@@ -4,6 +4,8 @@
 
 namespace capfs {
 
+proto::ChunkRecipe make_recipe(const PieceMatch& match);
+
 // Returns a recipe for the whole `chunk`, unless it would save too little. Its sources may have
 // been collected, and its copies rest on piece hashes, so the data server may reject it.
 Task<std::optional<proto::ChunkRecipe>> build_recipe(

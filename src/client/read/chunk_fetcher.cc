@@ -154,12 +154,12 @@ std::shared_ptr<ChunkFetcher::Transfer> ChunkFetcher::start_transfer(Transfer tr
 
 Task<> ChunkFetcher::run_transfer(std::shared_ptr<Transfer> transfer, FetchPurpose purpose) {
   const auto position = transfers_.emplace(transfer->digest, transfer);
-  const TimePoint start_time = loop_.get_time();
+  transfer->start_time = loop_.get_time();
   transfer->result = co_await read_blocks(transfer.get(), purpose);
   if (transfer->stripe_route && *transfer->result) {
     const size_t byte_count = (*transfer->result)->data.size();
     peers_->stripes->record_fetch(transfer->token.get_inode(), transfer->rank.value_or(kServerRank),
-                                  byte_count, loop_.get_time() - start_time);
+                                  byte_count, loop_.get_time() - transfer->start_time);
     // No peer will ask for these blocks, and fresh memory for the next ones costs more than the
     // disk.
     if (transfer->rank == kLeafRank && purpose == FetchPurpose::kDemand &&
@@ -258,7 +258,12 @@ Result<ChunkSlice> ChunkFetcher::complete_fill(const Transfer& transfer, ChunkSl
   byte_count.Increment(static_cast<double>(slice.data.size() - reused_bytes));
   piece_byte_count_.Increment(reused_bytes);
   delta_.record_fill(transfer.extent.chunk(), slice);
-  cache_.insert_blocks(slice);
+  if (transfer.assembly && transfer.assembly->get_derivation()) {
+    cache_.insert_derived_chunk(slice, *transfer.assembly->get_derivation());
+  } else {
+    delta_.record_transfer(slice, loop_.get_time() - transfer.start_time);
+    cache_.insert_blocks(slice);
+  }
   return slice;
 }
 

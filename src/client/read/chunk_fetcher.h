@@ -51,6 +51,7 @@ class ChunkFetcher {
     // Unset while the source is undecided.
     std::optional<FetchRank> rank{};
     std::optional<Result<ChunkSlice>> result{};
+    TimePoint start_time{};
     std::shared_ptr<ChunkAssembly> assembly{};
     std::optional<PeerRoute> stripe_route{};
   };

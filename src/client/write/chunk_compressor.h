@@ -25,7 +25,7 @@ class ChunkCompressor {
   // Call when `chunk` is durable. `transfer_count` transfers, with this one, are in progress.
   void record_transfer(const ChunkSlice& chunk, Duration duration, uint32_t transfer_count);
 
-  bool is_link_fast() const { return link_.is_fast(); }
+  const LinkRateMonitor& get_link() const { return link_; }
 
  private:
   struct CodecState {

@@ -177,7 +177,9 @@ Task<> ChunkUploader::upload_chunk(const Upload* upload) {
     }
     slice = *std::move(restored_slice);
   }
-  co_await transfer_recipe(upload, &slice);
+  std::optional<proto::ChunkRecipe> recipe;
+  if (pieces_.is_worth_using(compressor_.get_link()))
+    recipe = co_await transfer_recipe(upload, &slice);
   if (!chunk.reference) {
     slice = co_await compressor_.compress_chunk(std::move(slice));
     co_await transfer_chunk(upload, slice);
@@ -190,7 +192,11 @@ Task<> ChunkUploader::upload_chunk(const Upload* upload) {
   slot.reset();
   co_await cache_.wait_for_write_capacity();
   const Digest digest = slice.digest;
-  cache_.insert_blocks(std::move(slice));
+  if (recipe) {
+    cache_.insert_derived_chunk(std::move(slice), {.recipe = *std::move(recipe)});
+  } else {
+    cache_.insert_blocks(std::move(slice));
+  }
   // A full chunk is part of a large file, which would otherwise displace the whole memory cache.
   if (chunk.size == kMaxChunkSize) cache_.release_memory(digest);
 }
@@ -221,23 +227,26 @@ void ChunkUploader::Upload::finish_write(const Result<proto::ChunkReference>& re
   });
 }
 
-Task<> ChunkUploader::transfer_recipe(const Upload* upload, const ChunkSlice* slice) {
+Task<std::optional<proto::ChunkRecipe>> ChunkUploader::transfer_recipe(const Upload* upload,
+                                                                       const ChunkSlice* slice) {
   std::vector<proto::ChunkId> missing_source_ids;
   for (int count = 0; count < kMaxRecipeCount; ++count) {
     std::optional<proto::ChunkRecipe> recipe =
         co_await build_recipe(&pieces_, slice, &missing_source_ids);
-    if (!recipe) co_return;
+    if (!recipe) break;
     recipe->set_compression(
         static_cast<proto::ChunkRecipe::Codec>(compressor_.select_compression(slice->chunk_size)));
     const size_t missing_count = missing_source_ids.size();
     ++transfer_count_;
     const Result<proto::ChunkReference> reference = co_await chunk_io_.write_recipe(
-        *slice, *std::move(recipe), upload->make_id_allocator(), &missing_source_ids);
+        *slice, *recipe, upload->make_id_allocator(), &missing_source_ids);
     --transfer_count_;
     upload->finish_write(reference);
     progress_.notify_all();
-    if (upload->chunk->reference || missing_source_ids.size() == missing_count) co_return;
+    if (upload->chunk->reference) co_return recipe;
+    if (missing_source_ids.size() == missing_count) break;
   }
+  co_return std::nullopt;
 }
 
 Task<> ChunkUploader::transfer_chunk(const Upload* upload, ChunkSlice slice) {

@@ -57,8 +57,9 @@ class ChunkUploader {
   // Frees the memory of `chunk` and of its `slice` if the cache disk takes it.
   Task<> spill_chunk(DirtyChunk* chunk, ChunkSlice* slice);
   // Sends a recipe if stored chunks have enough pieces of `slice`, and another one if some of those
-  // chunks were collected.
-  Task<> transfer_recipe(const Upload* upload, const ChunkSlice* slice);
+  // chunks were collected. Returns the recipe that made the chunk durable.
+  Task<std::optional<proto::ChunkRecipe>> transfer_recipe(const Upload* upload,
+                                                          const ChunkSlice* slice);
   Task<> transfer_chunk(const Upload* upload, ChunkSlice slice);
   void adapt_concurrency(Duration upload_duration);
   void release_memory(DirtyChunk& chunk);

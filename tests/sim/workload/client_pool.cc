@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::array kProbedMetrics{"capfs_cache_dropped_entries_total",
                                     "capfs_cache_evicted_segments_total",
+                                    "capfs_cache_recipes_total",
                                     "capfs_chunk_hedges_total",
                                     "capfs_client_assembled_chunks_total",
                                     "capfs_client_compactions_total",

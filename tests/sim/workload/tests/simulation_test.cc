@@ -26,6 +26,7 @@ TEST_F(SimulationTest, SeedDeterminesTheRun) {
 
 TEST_F(SimulationTest, SeedsReachTheRareEvents) {
   std::set<std::string> missing_probes{"capfs_cache_dropped_entries_total",
+                                       "capfs_cache_recipes_total",
                                        "capfs_shard_name_filter_builds_total",
                                        "capfs_client_assembled_chunks_total",
                                        "capfs_client_compactions_total",
