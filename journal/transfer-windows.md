@@ -41,7 +41,7 @@ The twenty writers with 350 MB instead of 1 GB, one run each. The figures are th
 | 350 MB, median and p99 s | 8.7, 11.1 | 10.3, 12.2 | 10.5, 11.8 |
 | One writer, 100 MB to 64 readers, p99 s of two rounds | 2.33, 2.15 | 2.34, 2.02 | 2.26, 2.18 |
 
-Swarm members stay exempt: limiting them gained nothing clear, and on a slow link their delay comes from their peers' traffic.
+Limiting swarm members gained nothing clear here. They are limited since the [link window](link-window.md).
 Unlike in the simulator, large files lose 9 to 18%. In a run of an earlier version, the servers were 65% busy instead of 69%.
 
 With 1 GB files, the p99 was 967 ms (1,326) for 1 MB against 157 idle, and 1,121 ms (2,043) for 10 MB against 262. **The worst writers miss the target with 8 times

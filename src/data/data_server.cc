@@ -203,6 +203,7 @@ class DataServerImplementation final : public DataServer {
 
   HandlerTask<proto::WriteChunkResponse> write_chunk(RequestContext sender,
                                                      proto::WriteChunkRequest request) {
+    const TimePoint start_time = context_.loop.get_time();
     CAPFS_CO_ASSIGN_OR_RETURN(const ChunkKey key, parse_key(request.chunk()));
     CAPFS_CO_RETURN_IF_ERROR(co_await write_authorizer_.check_write(
         std::move(sender.peer), request.chunk().id(), request.session_key()));
@@ -219,10 +220,12 @@ class DataServerImplementation final : public DataServer {
           key, *std::move(chunk), /*is_verified=*/request.has_recipe()));
     }
     reply.body.set_map_version(get_map_version());
+    reply.body.set_service_us((context_.loop.get_time() - start_time) / 1us);
     co_return reply;
   }
 
   HandlerTask<proto::ReadChunkResponse> read_chunk(proto::ReadChunkRequest request, Buffer) {
+    const TimePoint start_time = context_.loop.get_time();
     CAPFS_CO_ASSIGN_OR_RETURN(const ChunkKey key, parse_key(request.chunk()));
     CAPFS_CO_ASSIGN_OR_RETURN(const Digest digest, parse_digest(request.chunk().digest()));
     CAPFS_CO_ASSIGN_OR_RETURN(
@@ -237,6 +240,7 @@ class DataServerImplementation final : public DataServer {
     }
     reply.body.set_client_count(readers_.record_request(request.tag(), context_.loop.get_time()));
     reply.body.set_map_version(get_map_version());
+    reply.body.set_service_us((context_.loop.get_time() - start_time) / 1us);
     co_return reply;
   }
 

@@ -105,6 +105,48 @@ TEST_F(SlowUplinkTest, FewUploadsShareIt) {
   EXPECT_OK(save.get_result());
 }
 
+// A client that is alone saturates its own link with a large file, and also transfers small ones.
+class OwnLinkTest : public ClientFixture, public testing::WithParamInterface<uint64_t> {
+ protected:
+  static constexpr uint64_t kBulkSize = 128 * kMiB;
+
+  static Duration get_link_duration(uint64_t size) {
+    return Duration(size * std::nano::den / GetParam());
+  }
+
+  // Runs `transfer_small_file` beside `bulk`, which has just started.
+  template <typename T>
+  void check_latency_and_throughput(const PendingTask<T>& bulk,
+                                    const std::function<void()>& transfer_small_file) {
+    const Duration start_time = get_world().get_time();
+    get_world().advance_time(get_link_duration(kBulkSize / 2));
+    const Duration small_start_time = get_world().get_time();
+    transfer_small_file();
+    EXPECT_LT((get_world().get_time() - small_start_time) / 1ms,
+              (get_link_duration(4 * kMiB) + 80ms) / 1ms);
+    ASSERT_TRUE(get_world().run_until_complete(bulk));
+    EXPECT_OK(bulk.get_result());
+    EXPECT_LT((get_world().get_time() - start_time) / 1ms,
+              (get_link_duration(kBulkSize * 21 / 20) + 50ms) / 1ms);
+  }
+};
+
+TEST_P(OwnLinkTest, SmallTransferPassesABulkTransferThatKeepsTheLinkBusy) {
+  cluster->get_network().set_host_rate("client-0", GetParam());
+  cluster->get_network().set_host_rate("client-1", GetParam());
+  // The first write waits for the data servers to join.
+  save_file(get_writer(), "/first", generate_bytes(kMiB));
+  const std::string small_data = generate_bytes(kMiB);
+  check_latency_and_throughput(
+      get_writer().start(get_writer().save_file("/large", generate_bytes(kBulkSize))),
+      [&] { save_file(get_writer(), "/small", small_data); });
+  check_latency_and_throughput(get_reader().start(get_reader().read_file("/large")), [&] {
+    EXPECT_TRUE(has_content(read_file(get_reader(), "/small"), small_data));
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(LinkRates, OwnLinkTest, testing::Values(50 * kMiB, 125 * kMiB, kGiB));
+
 class TransferWindowTest : public testing::Test {
  protected:
   void TearDown() override { world.crash_all_processes(); }
@@ -119,9 +161,19 @@ class TransferWindowTest : public testing::Test {
     return 100 - waiters.get_task_count();
   }
 
-  void record_replies(Duration latency, uint32_t client_count) {
-    for (int index = 0; index < 200; ++index)
-      window.record_reply(kMiB, latency, client_count, /*server_count=*/6);
+  // Records the replies of a client that keeps its window full.
+  void record_replies(Duration service_time, uint32_t client_count, Duration network_time = 0ms) {
+    TaskScope admissions;
+    TaskScope waiters;
+    for (int index = 0; index < 100; ++index)
+      waiters.spawn(window.admit_transfer(kMiB, &admissions));
+    for (int index = 0; index < 200; ++index) {
+      window.record_reply({.size = kMiB,
+                           .latency = service_time + network_time,
+                           .service_time = service_time,
+                           .client_count = client_count,
+                           .server_count = 6});
+    }
   }
 
   World world{1};
@@ -129,7 +181,7 @@ class TransferWindowTest : public testing::Test {
                         proto::TRANSFER_CLASS_BULK};
 };
 
-TEST_F(TransferWindowTest, ShrinksOnlyWithBothDelayAndCompetitors) {
+TEST_F(TransferWindowTest, DelayInAServerShrinksItOnlyWithCompetitors) {
   record_replies(10ms, 100);
   EXPECT_EQ(count_admissions(), 64);
   record_replies(1s, 1);
@@ -138,6 +190,22 @@ TEST_F(TransferWindowTest, ShrinksOnlyWithBothDelayAndCompetitors) {
   EXPECT_EQ(count_admissions(), 2);
   record_replies(10ms, 100);
   EXPECT_EQ(count_admissions(), 64);
+}
+
+TEST_F(TransferWindowTest, DelayInTheNetworkShrinksItButALongRoundTripDoesNot) {
+  record_replies(1ms, 1, /*network_time=*/100ms);
+  EXPECT_EQ(count_admissions(), 64);
+  record_replies(1ms, 1, /*network_time=*/300ms);
+  EXPECT_EQ(count_admissions(), 3);
+  record_replies(1ms, 1, /*network_time=*/100ms);
+  EXPECT_EQ(count_admissions(), 64);
+}
+
+TEST_F(TransferWindowTest, PermitTimeoutFollowsTheLatency) {
+  record_replies(20ms, 1);
+  record_replies(0ms, 1, /*network_time=*/30ms);
+  EXPECT_EQ(count_admissions(100ms), 3);
+  EXPECT_EQ(count_admissions(150ms), 6);
 }
 
 TEST_F(TransferWindowTest, StuckTransfersDoNotBlockLaterOnes) {

@@ -4,6 +4,7 @@
 #include "client/chunk_io/cluster_map_fetcher.h"
 #include "client/chunk_io/server_latency_tracker.h"
 #include "client/chunk_io/transfer_window.h"
+#include "protocol/chunk_part.h"
 #include "rpc/data_plane/attempt_group.h"
 #include "rpc/data_plane/hedge_policy.h"
 
@@ -13,6 +14,14 @@ namespace capfs {
 inline constexpr Duration kAttemptSilenceTimeout = 5s;
 
 inline constexpr Duration kMinReadHedgeDelay = 200ms;
+
+// The bytes that `request` moves for a transfer of `size` bytes. A piece list counts as none.
+inline uint32_t count_requested_bytes(const proto::ReadChunkRequest& request, uint32_t size) {
+  return request.has_part() ? count_part_bytes(request.part()) : size;
+}
+inline uint32_t count_requested_bytes(const proto::WriteChunkRequest& /*request*/, uint32_t size) {
+  return size;
+}
 
 // What the reads, or the writes, of one ChunkIo share.
 struct OperationContext {
@@ -36,8 +45,9 @@ struct OperationContext {
     const TimePoint start_time = loop.get_time();
     std::vector<ServerIndex> server_indexes = std::move(forwarded_indexes);
     server_indexes.push_back(server_index);
-    // The latency of a smaller transfer is not comparable.
-    if (size <= TransferWindow::kMaxExemptSize) server_indexes.clear();
+    const bool is_small = count_requested_bytes(request, size) <= TransferWindow::kMaxExemptSize;
+    // The latency of a small transfer is not comparable.
+    if (is_small) server_indexes.clear();
     latencies.record_start(server_indexes, start_time);
     bool is_complete = false;
     const absl::Cleanup end_transfer = [&] {
@@ -48,8 +58,12 @@ struct OperationContext {
                                                    kAttemptSilenceTimeout, kDataCallTimeout,
                                                    Priority::kNormal, avoids_handshake));
     is_complete = true;
-    window->record_reply(size, loop.get_time() - start_time, reply.body.client_count(),
-                         caller.get_map()->servers_size());
+    window->record_reply({.size = size,
+                          .is_small_part = is_small,
+                          .latency = loop.get_time() - start_time,
+                          .service_time = reply.body.service_us() * 1us,
+                          .client_count = reply.body.client_count(),
+                          .server_count = static_cast<uint32_t>(caller.get_map()->servers_size())});
     map_fetcher.observe_version(server_index, reply.body.map_version());
     transferred_bytes.Increment(static_cast<double>(payload.size() + reply.payload.size()));
     co_return reply;

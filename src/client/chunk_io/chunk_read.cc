@@ -28,7 +28,10 @@ Task<Result<ChunkSlice>> read_from_server(OperationContext* context, TransferWin
     CAPFS_CO_ASSIGN_OR_RETURN(std::optional<ChunkSlice> chunk,
                               co_await assembly->read_chunk(std::bind_front(
                                   &read_part, context, window, server_index, request)));
-    if (chunk) co_return *std::move(chunk);
+    if (chunk) {
+      window->record_reused_bytes(assembly->get_reused_bytes());
+      co_return *std::move(chunk);
+    }
   }
   ChunkSlice slice{.chunk_size = request.chunk().size(),
                    .blocks = {request.begin_block(), request.end_block()}};

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/block_codec.h"
+
 namespace capfs {
 namespace {
 
@@ -13,7 +15,10 @@ constexpr uint64_t kMinBulkWindowBytes = 2 * kMiB;
 constexpr uint64_t kSharedBytesPerServer = 4 * kMiB;
 constexpr Duration kTargetQueueDelay = 25ms;
 constexpr Duration kBaseLatencyLifetime = 10min;
-constexpr Duration kPermitTimeout = 500ms;
+// Keeps a link busy while one transfer is being verified and another one requested.
+constexpr uint64_t kMinLinkWindowBytes = 3 * kMiB;
+constexpr Duration kMaxPermitTimeout = 500ms;
+constexpr Duration kPermitPollInterval = 25ms;
 constexpr Duration kIdleTimeout = 1s;
 
 }  // namespace
@@ -27,6 +32,7 @@ TransferWindow::TransferWindow(EventLoop& loop, proto::TransferClass transfer_cl
     : loop_(loop),
       transfer_class_(transfer_class),
       client_id_(loop.generate_random()),
+      link_limited_bytes_(kInitialWindowBytes),
       share_bytes_(kInitialWindowBytes),
       pending_bytes_(loop, share_bytes_),
       reply_time_(loop.get_time()) {}
@@ -48,28 +54,67 @@ proto::TransferTag TransferWindow::make_tag(uint32_t size) const {
   return tag;
 }
 
-void TransferWindow::record_reply(uint32_t size, Duration latency, uint32_t client_count,
-                                  uint32_t server_count) {
-  if (is_exempt(size)) return;
+Duration TransferWindow::BaseLatency::record_sample(Duration latency, TimePoint now) {
+  if (latency < value || now >= expiry_time) *this = {latency, now + kBaseLatencyLifetime};
+  return value;
+}
+
+void TransferWindow::record_reply(const ReplySample& reply) {
+  if (is_exempt(reply.size)) return;
   reply_time_ = loop_.get_time();
-  if (latency < base_latency_ || reply_time_ >= base_latency_expiry_) {
-    base_latency_ = latency;
-    base_latency_expiry_ = reply_time_ + kBaseLatencyLifetime;
+  update_server_limit(reply);
+  if (!reply.is_small_part) {
+    mean_latency_ = ((3 * mean_latency_.value_or(reply.latency)) + reply.latency) / 4;
+    update_link_limit(reply);
   }
+  update_capacity();
+}
+
+void TransferWindow::record_reused_bytes(uint32_t size) {
+  raise_link_limit(size / 2);
+  update_capacity();
+}
+
+void TransferWindow::update_server_limit(const ReplySample& reply) {
+  const Duration base_latency = base_latency_.record_sample(reply.latency, reply_time_);
   const uint64_t min_bytes =
       transfer_class_ == proto::TRANSFER_CLASS_SHORT ? kMinShortWindowBytes : kMinBulkWindowBytes;
   const uint64_t target_share_bytes =
-      client_count <= 1 ? kMaxWindowBytes
-                        : std::clamp(kSharedBytesPerServer * server_count / client_count, min_bytes,
-                                     kMaxWindowBytes);
+      reply.client_count <= 1
+          ? kMaxWindowBytes
+          : std::clamp(kSharedBytesPerServer * reply.server_count / reply.client_count, min_bytes,
+                       kMaxWindowBytes);
   // Grows gradually, because the first of several clients that start together is counted alone.
-  share_bytes_ = std::min(target_share_bytes, share_bytes_ + (uint64_t{2} * size));
+  share_bytes_ = std::min(target_share_bytes, share_bytes_ + (uint64_t{2} * reply.size));
   // The replies of one full window change it by half.
-  const uint64_t step_bytes = size / 2;
-  delay_limited_bytes_ = latency > base_latency_ + kTargetQueueDelay
+  const uint64_t step_bytes = reply.size / 2;
+  delay_limited_bytes_ = reply.latency > base_latency + kTargetQueueDelay
                              ? delay_limited_bytes_ - std::min(delay_limited_bytes_, step_bytes)
                              : std::min(kMaxWindowBytes, delay_limited_bytes_ + step_bytes);
-  update_capacity();
+}
+
+// The network holds about twice the bandwidth-delay product, plus kTargetQueueDelay.
+void TransferWindow::update_link_limit(const ReplySample& reply) {
+  const Duration latency = reply.latency - std::min(reply.latency, reply.service_time);
+  // Transfers that share a link end together, so more are needed to fill it during their service.
+  const Duration max_latency = (2 * base_network_latency_.record_sample(latency, reply_time_)) +
+                               kTargetQueueDelay + std::min(reply.service_time, kTargetQueueDelay);
+  if (latency > max_latency) {
+    link_limited_bytes_ = std::max(kMinLinkWindowBytes, link_limited_bytes_ - (reply.size / 2));
+  } else {
+    raise_link_limit(2 * latency < max_latency ? reply.size : reply.size / 4);
+  }
+}
+
+// Only a full window shows that the link can take more.
+void TransferWindow::raise_link_limit(uint32_t step_bytes) {
+  if (pending_bytes_.get_used_count() + kMaxChunkSize <= link_limited_bytes_) return;
+  link_limited_bytes_ = std::min(kMaxWindowBytes, link_limited_bytes_ + step_bytes);
+}
+
+Duration TransferWindow::get_permit_timeout() const {
+  return std::min(kMaxPermitTimeout,
+                  (3 * mean_latency_.value_or(kMaxPermitTimeout)) + kTargetQueueDelay);
 }
 
 bool TransferWindow::is_exempt(uint32_t size) const {
@@ -77,11 +122,15 @@ bool TransferWindow::is_exempt(uint32_t size) const {
 }
 
 void TransferWindow::update_capacity() {
-  pending_bytes_.set_capacity(std::max(share_bytes_, delay_limited_bytes_));
+  pending_bytes_.set_capacity(
+      std::min(link_limited_bytes_, std::max(share_bytes_, delay_limited_bytes_)));
 }
 
 Task<> TransferWindow::hold_permit(Semaphore::Permit permit) {
-  co_await sleep_for(loop_, kPermitTimeout);
+  const TimePoint start_time = loop_.get_time();
+  while (loop_.get_time() - start_time < get_permit_timeout()) {
+    co_await sleep_for(loop_, kPermitPollInterval);
+  }
   permit.reset();
 }
 

@@ -219,12 +219,14 @@ Task<Result<ChunkSlice>> ChunkFetcher::read_blocks(Transfer* transfer, FetchPurp
 Task<Result<ChunkSlice>> ChunkFetcher::read_from_servers(const Transfer* transfer,
                                                          FetchPurpose purpose) {
   const CachedInode& inode = transfer->token.get_inode();
-  // Other readers wait for a member of a swarm, and the tracker already limits its load.
-  const proto::TransferClass transfer_class =
-      transfer->stripe_route || (peers_ != nullptr && peers_->swarms->find_completed_offset(inode))
-          ? proto::TRANSFER_CLASS_UNLIMITED
-          : classify_transfer(inode.get_content_attributes().size(),
-                              transfer->blocks.get_byte_count(transfer->extent.chunk().size()));
+  proto::TransferClass transfer_class =
+      classify_transfer(inode.get_content_attributes().size(),
+                        transfer->blocks.get_byte_count(transfer->extent.chunk().size()));
+  // Other readers wait for the owner of a stripe, and a demand read must pass read-ahead.
+  if (transfer->stripe_route ||
+      (purpose == FetchPurpose::kDemand && transfer_class == proto::TRANSFER_CLASS_BULK)) {
+    transfer_class = proto::TRANSFER_CLASS_UNLIMITED;
+  }
   Semaphore& slots =
       purpose == FetchPurpose::kDemand || transfer_class == proto::TRANSFER_CLASS_SHORT
           ? demand_slots_

@@ -1,0 +1,40 @@
+# A window for the client's own link
+
+## Problem
+
+A client without competitors had 32 chunks in flight, on up to 24 connections. At 1 Gbit/s that is 270 ms of data, where 3 chunks fill the link. A small file got
+a twentieth of the link, the switch dropped packets, and a lost last packet cost 200 ms. A handoff of 1 MB needs about 30 ms of link time.
+
+The [transfer windows](transfer-windows.md) did not limit such a client, because its latency may come from a slow disk, which needs many requests.
+
+## Choice
+
+A reply reports its time in the server, so the client knows the time in the network. That alone drives a second limit. A read that an application waits for bypasses the window.
+
+## Measurements
+
+One reader, six data servers, 1 Gbit/s with a queue of 10 ms, 300 MB, on a loaded machine. "Small" is the median handoff of 1 MB, whose writer or reader also transfers the large file.
+Large transfers are multiples of the link's time. Cells list the runs.
+
+| | Small beside an upload, ms | Upload | Small beside a download, ms | Download | Dropped packets |
+|---|---|---|---|---|---|
+| No limit | 229, 354, 378, 242 | 1.06, 1.06, 1.08, 1.05 | 252, 173, 194, 206 | 1.09, 1.06, 1.09, 1.06 | 376 to 473 |
+| Network time below twice the lowest plus 25 ms | 106, 95 | 1.12, 1.11 | 84, 99 | 1.05, 1.04 | 142, 111 |
+| Plus 10 ms instead | 100, 99 | 1.18, 1.19 | 99, 87 | 1.04, 1.05 | 83, 67 |
+| Plus 3 ms, and at least 2 MiB | 65 | 1.41 | 80 | 1.05 | 40 |
+| Plus 25 ms and the whole time in the server | 329 | 1.14 | 91 | 1.05 | 131 |
+| **Plus 25 ms and up to 25 ms of that time** | 155, 131 | 1.09, 1.08 | 105, 113 | 1.04, 1.04 | 81, 69 |
+
+Uploads that share a link end together and then wait for replication together, so a tight window leaves the link idle. Allowing for the whole time in the server is unstable,
+because a larger window lengthens it.
+
+An upload of 50 MB took 1.11 to 1.56 times the link's time without the limit, with a retransmission timeout in many runs, and 1.13 to 1.22 with it.
+At 20 Gbit/s, where the processors limit the rate, uploads and downloads did not change beyond the noise.
+
+## Failed attempts
+
+- **Piece lists counted as chunks.** Their replies took under 1 ms, so the window grew to 32 MiB at the start of each read. `OwnLinkTest` found it. Such replies are no longer samples, and reused bytes grow the window instead.
+- **A fixed window over peers and servers together.** With 12 readers, 8 or 4 MiB raised a large handoff from 1.7 to between 2.0 and 2.9 times the link's time, on a heavily loaded machine.
+  A request that waits at a peer for its chunk holds the window without using the link.
+- **BBR for all sockets** quadrupled the dropped packets, and the small handoff still took over 1 s beside a swarm.
+- **Send buffers of 128 KiB** dropped a quarter as many packets, but gained no clear time. They [cost throughput](fan-out-rate.md#the-send-buffer) on longer round trips.
