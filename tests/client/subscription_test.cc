@@ -286,6 +286,22 @@ TEST_F(SubscriptionTest, UnreadChunksTakeHalfOfTheCache) {
   EXPECT_TRUE(has_content(read_file(get_reader(), "/1/file"), content));
 }
 
+TEST_F(SubscriptionTest, FilesThatWereReadDoNotDisplaceUnreadChunks) {
+  start_subscribed_cluster({.client_options = {.memory_cache_bytes = 8 * kMiB,
+                                               .disk_cache_bytes = 64 * kMiB,
+                                               .read_ahead_bytes = kMiB}});
+  for (int index = 0; index < 4; ++index) {
+    const std::string path = fmt::format("/1/file-{}", index);
+    const std::string content = start_file(path, 24 * kMiB);
+    close_file();
+    get_world().advance_time(15s);
+    expect_read_without_download(content, path);
+    // A second read makes a file hot.
+    get_world().advance_time(15s);
+    if (index % 2 == 1) expect_read_without_download(content, path);
+  }
+}
+
 TEST_F(SubscriptionTest, OpenThatWaitsInAWriteOnceDirectorySubscribes) {
   proto::SetAttributesOperation operation;
   operation.set_inode_id(get_inode_id("/2"));

@@ -126,6 +126,10 @@ class TieredCache final : public Cache {
     enforce_memory_limit();
   }
 
+  std::shared_ptr<void> mark_as_unread(const Digest& digest) override {
+    return disk_.mark_as_unread(digest);
+  }
+
   void erase_chunk(const Digest& digest) override {
     const EntryKey key{digest, EntryKind::kChunk};
     recent_runs_.erase_runs(key);

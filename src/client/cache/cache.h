@@ -70,6 +70,10 @@ class Cache {
   virtual void insert_derived_chunk(ChunkSlice chunk, ChunkDerivation derivation) = 0;
   // Frees the memory of a chunk that is unlikely to be read soon, if the disk tier has it.
   virtual void release_memory(const Digest& digest) = 0;
+  // For a chunk that is about to be fetched long before its read. While the result exists, the disk
+  // tier evicts it after all others, and counts no read of it as a reuse. Destroy the result before
+  // the cache.
+  virtual std::shared_ptr<void> mark_as_unread(const Digest& digest) = 0;
   // Makes the cache forget a chunk that no file has. Its disk space is freed with its segment, and
   // until then a restart may find it again.
   virtual void erase_chunk(const Digest& digest) = 0;

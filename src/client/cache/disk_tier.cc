@@ -22,6 +22,8 @@ constexpr Duration kEpochDuration = 5s;
 constexpr uint64_t kEpochCountPerCapacity = 8;
 constexpr uint32_t kMinHitEpochDistance = 2;
 constexpr uint8_t kMaxHitCount = 3;
+// Outlasts every entry that is hot when it is written. It is finite, so that an eviction ends.
+constexpr uint8_t kUnreadHitCount = kMaxHitCount + 1;
 
 Extent make_extent(EntryKind kind, const ChunkSlice& slice) {
   return {.key = {slice.digest, kind},
@@ -107,6 +109,16 @@ uint32_t DiskTier::get_epoch() const {
   // The offset lets the first hit on an entry of an earlier process count.
   return kMinHitEpochDistance + ((loop_.get_time() - start_time_) / kEpochDuration) +
          (inserted_bytes_ / bytes_per_epoch);
+}
+
+std::shared_ptr<void> DiskTier::mark_as_unread(const Digest& digest) {
+  return {this, [this, digest, position = unread_digests_.insert(digest)](void*) {
+            unread_digests_.erase(position);
+            if (Entry* entry = index_.find_entry({digest, EntryKind::kChunk}, 0)) {
+              entry->hit_count = 0;
+              entry->last_use_epoch = get_epoch();
+            }
+          }};
 }
 
 void DiskTier::unlink_entries(const EntryKey& key) {
@@ -272,6 +284,7 @@ Task<Result<DiskTier::WrittenEntry>> DiskTier::append_entry(Extent extent, Chunk
   index_.unlink_covered_entries(entry);
   entry.verified_blocks = make_block_mask(extent.get_blocks());
   entry.last_use_epoch = get_epoch();
+  if (unread_digests_.contains(extent.key.digest)) entry.hit_count = kUnreadHitCount;
   co_return WrittenEntry{&entry, std::move(pin)};
 }
 

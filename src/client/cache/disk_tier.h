@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "client/cache/cache.h"
 #include "client/cache/memory_store.h"
 #include "client/cache/segment_log.h"
@@ -17,6 +19,7 @@ class DiskTier {
            const DiskLimits& limits);
 
   BlockMask get_block_mask(const EntryKey& key) const { return index_.get_block_mask(key); }
+  std::shared_ptr<void> mark_as_unread(const Digest& digest);  // See Cache.
   void unlink_entries(const EntryKey& key);
   // Counts a use of the block's entry, wherever it was served from, towards keeping that entry.
   void record_hit(const EntryKey& key, uint32_t block_index);
@@ -73,6 +76,7 @@ class DiskTier {
   DiskIndex index_;
   SegmentLog log_;
   TimePoint start_time_;
+  std::multiset<Digest> unread_digests_;
   uint64_t inserted_bytes_ = 0;
   uint64_t spilled_bytes_ = 0;
   std::optional<Promise<Result<ChunkSlice>>> overdue_read_;

@@ -147,7 +147,10 @@ Task<> FileStager::run_stage(std::shared_ptr<Stage> stage) {
     if (*offset < stage->read_offset) continue;
     std::vector<proto::Extent> extents = co_await find_missing_extents(token, *offset);
     if (extents.empty()) continue;
-    stage->unread_segments[*offset].cache_space = std::move(cache_space);
+    UnreadSegment& segment = stage->unread_segments[*offset];
+    segment.cache_space = std::move(cache_space);
+    for (const proto::Extent& extent : extents)
+      segment.unread_marks.push_back(mark_as_unread(cache_, extent));
     tasks_.spawn(fetch_segment(stage, *offset, std::move(extents), std::move(permit)));
   }
   const auto entry = stages_.find(inode.id);

@@ -29,6 +29,7 @@ class FileStager {
  private:
   struct UnreadSegment {
     Semaphore::Permit cache_space;
+    std::vector<std::shared_ptr<void>> unread_marks;
     // Set once the segment has been fetched.
     std::optional<proto::Extent> first_extent;
   };

@@ -196,7 +196,8 @@ bool FileFollower::reserve_space(FollowedFile& file, const proto::Extent& extent
   while (!space && evict_idle_file()) space = unread_bytes_.try_acquire(size);
   if (!space) return false;
   requested_byte_count_.Increment(size);
-  file.unread_chunks.try_emplace(key, std::move(space), file.is_finished);
+  file.unread_chunks.try_emplace(key, std::move(space), mark_as_unread(cache_, extent),
+                                 file.is_finished);
   return true;
 }
 

@@ -34,6 +34,7 @@ class FileFollower {
  private:
   struct FetchedChunk {
     Semaphore::Permit cache_space;
+    std::shared_ptr<void> unread_mark;
     bool is_committed = false;
     bool is_requested_by_peer = false;  // Before its own fetch.
   };
