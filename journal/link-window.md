@@ -31,6 +31,16 @@ because a larger window lengthens it.
 An upload of 50 MB took 1.11 to 1.56 times the link's time without the limit, with a retransmission timeout in many runs, and 1.13 to 1.22 with it.
 At 20 Gbit/s, where the processors limit the rate, uploads and downloads did not change beyond the noise.
 
+Twenty writers on the same links, of which ten hand over 100 MB each and ten repeat 1 MB, three runs each on a loaded machine. The servers' links need 4 s.
+
+| | Slowest large handoff, s | Small, median ms | Small, p90 ms |
+|---|---|---|---|
+| Before | 6.6, 6.4, 6.9 | 199, 220, 198 | 481, 512, 445 |
+| With the link window and [slow servers avoided](slow-data-servers.md) | 6.4, 7.6, 6.6 | 201, 188, 211 | 446, 321, 352 |
+
+There the servers are the bottleneck, and the clients' shares already limited the windows.
+In `read_ahead_fills_own_link.py`, the median count of pending requests fell from 19.5 to 4.
+
 ## Failed attempts
 
 - **Piece lists counted as chunks.** Their replies took under 1 ms, so the window grew to 32 MiB at the start of each read. `OwnLinkTest` found it. Such replies are no longer samples, and reused bytes grow the window instead.

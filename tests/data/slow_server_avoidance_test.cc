@@ -79,6 +79,17 @@ TEST_P(SlowServerAvoidanceTest, WritesAvoidASlowServerUntilItRecovers) {
   EXPECT_GT(count_chunks_on_server(0), kChunkCount / 3);
 }
 
+TEST_P(SlowServerAvoidanceTest, PausedServerDoesNotStallTransfers) {
+  measure_writes();
+  cluster.get_host(0).pause_processes();
+  EXPECT_LT(measure_reads(), 1.15);
+  cluster.get_host(0).resume_processes();
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  measure_writes();
+  cluster.get_host(1).pause_processes();
+  EXPECT_LT(measure_writes(), 1.2);
+}
+
 TEST_P(SlowServerAvoidanceTest, ReadsAvoidASlowServer) {
   measure_writes();
   set_server_rate(0, kLinkRate / 50);
