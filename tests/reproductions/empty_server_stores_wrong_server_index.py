@@ -18,6 +18,8 @@ def check_behavior(cluster):
     run_administrator_command(cluster, "server", "add", "metadata-5", "--role", "metadata", "--address",
                               f"{host}:9105", "--failure-domain", "rack-5")
     cluster.start_process("metadata-5")
+    # The cluster has had no mount, and the only creation token leaves with metadata-0.
+    (cluster.get_state_directory("metadata-5") / "new-file-system").touch()
     run_administrator_command(cluster, "server", "drain", "metadata-0", "--wait")
     run_administrator_command(cluster, "server", "remove", "metadata-0")
     cluster.cluster_file.write_text(run_administrator_command(cluster, "config").stdout)
