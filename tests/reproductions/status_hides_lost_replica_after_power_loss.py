@@ -16,6 +16,8 @@ EXPECTED_TEXT = "metadata-0, which runs but has lost its replica). If"
 
 def check_behavior(cluster: Cluster) -> Result:
     wait_until_healthy(cluster)
+    # The cluster has had no mount, and the first server loses the only creation token.
+    (cluster.get_state_directory(NAMES[1]) / "new-file-system").touch()
     stop_processes(cluster, NAMES, signal.SIGKILL)
     if HAS_TRIGGER:
         shutil.rmtree(cluster.get_state_directory(NAMES[0]))
