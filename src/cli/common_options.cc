@@ -50,6 +50,9 @@ void add_client_options(Command command, MountProcessOptions& options) {
                    options.should_wait_on_close);
   command.add_flag({"--batch-creates", "Return from a burst of creates before they are saved"},
                    client.batches_creates);
+  command.add_text({"--spooled-programs",
+                    "Programs whose new write-once files use passthrough, such as tar,mkfs.*"},
+                   options.spooled_programs);
   command.add_choice({"--compression", "Whether to compress the file data that this mount writes"},
                      options.compression_mode_name, kCompressionModeNames);
   command.add_flag({"--pieces-on-fast-links", "Transfer only the new pieces of a file on any link"},

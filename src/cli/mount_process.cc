@@ -1,6 +1,7 @@
 #include "cli/mount_process.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
@@ -106,6 +107,12 @@ std::unique_ptr<Tracer> load_tracer(const fuse::KernelMount& mount, std::string_
   return nullptr;
 }
 
+// Empty also without a usable cache disk.
+std::vector<std::string> list_spooled_programs(const MountProcessOptions& options) {
+  if (options.client_options.spill_bytes == 0) return {};
+  return absl::StrSplit(options.spooled_programs, ',', absl::SkipWhitespace());
+}
+
 Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig& config,
                          const MountResources& resources) {
   ClientOptions client_options = options.client_options;
@@ -171,6 +178,8 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   fuse::PinnedPageMonitor pinned_pages(loop, client, kernel, invalidator.get_pages(),
                                        std::move(pin_tracer));
   invalidator.set_pinned_pages(&pinned_pages);
+  fuse::SpoolTable spools(loop, client, connection, kernel, metrics,
+                          {options.cache_directory, list_spooled_programs(options)});
   fuse::RequestRouter router({loop,
                               client,
                               connection,
@@ -187,6 +196,7 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
                               unlinks,
                               locations,
                               follower,
+                              spools,
                               metrics,
                               options.should_wait_on_close || !connection.get_mount().has_syncfs(),
                               options.min_page_cache_age,
@@ -221,11 +231,14 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
           ? fuse::shut_down_images(connection.get_mount(), clone)
           : Result<void>();
   run_task_and_wait(loop, router.withdraw_aborted_changes());
+  const Result<void> spool_result = run_task_and_wait(loop, spools.shut_down());
   Result<void> result = run_task_and_wait(loop, client.shut_down());
+  if (result) result = spool_result;
   // From now on the request threads fail every request, so that no invalidation stays blocked.
   runtime.stop_loops();
   abort_barrier.cancel_tasks();
   router.fail_waiting_requests();
+  spools.cancel_tasks();
   sizes.cancel_tasks();
   mappings.cancel_tasks();
   pinned_pages.cancel_tasks();
@@ -282,7 +295,7 @@ Result<void> run_mount_process(MountProcessOptions options) {
           {.mount_point = mount_point,
            .is_read_only = options.is_read_only || options.credentials.identity.scope.is_read_only,
            .allows_ineffective_syncfs = options.allows_ineffective_syncfs},
-          fuse::RequestRouter::get_operations()));
+          fuse::RequestRouter::get_operations(), !list_spooled_programs(options).empty()));
   CAPFS_ASSIGN_OR_RETURN(
       resources.watchdog,
       fuse::Watchdog::start(resources.connection->get_device(), resources.connection->get_mount(),

@@ -24,6 +24,12 @@ struct MountProcessOptions {
   bool allows_ineffective_syncfs = false;
   // Makes close() of a writable descriptor wait like fsync(). Implied by an ineffective syncfs().
   bool should_wait_on_close = false;
+  // Comma-separated patterns of the programs that write new write-once files through passthrough.
+  // That makes tar and mkfs 3 to 5 times as fast. It is off because msync() and RWF_DSYNC of those
+  // programs save nothing, a synced file is incomplete if its client dies before the close, and
+  // EROFS needs a loop device. Turn it on for tools that write archives and images in small calls.
+  // See journal/spooled-writes.md.
+  std::string spooled_programs;
   // The value of --peers, which replaces `client_options.peer_mode`.
   std::string peer_mode_name = "auto";
   // The same for --compression and `client_options.compression_mode`.

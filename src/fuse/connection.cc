@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "fuse/channel/passthrough.h"
 #include "fuse/channel/request.h"
 #include "fuse/mount/kernel_features.h"
 
@@ -37,9 +38,11 @@ void negotiate_features(void* /*connection*/, fuse_conn_info* features) {
 }  // namespace
 
 Result<std::unique_ptr<Connection>> Connection::mount(const KernelMount::Options& options,
-                                                      const fuse_lowlevel_ops& operations) {
+                                                      const fuse_lowlevel_ops& operations,
+                                                      bool needs_passthrough) {
   CAPFS_ASSIGN_OR_RETURN(std::unique_ptr<KernelMount> mount, KernelMount::create(options));
   std::unique_ptr<Connection> connection(new Connection(std::move(mount)));
+  connection->needs_passthrough_ = needs_passthrough;
   fuse_lowlevel_ops all_operations = operations;
   all_operations.init = negotiate_features;
   connection->session_ = create_libfuse_session(all_operations, connection.get());
@@ -129,6 +132,7 @@ ssize_t Connection::write_reply(int device, iovec* parts, int part_count, void* 
     auto& reply = *static_cast<fuse_init_out*>(parts[1].iov_base);
     reply.flags |= FUSE_HANDLE_KILLPRIV_V2;
     reply.flags2 |= kDirectIoAllowMmapFlag >> 32;
+    if (static_cast<Connection*>(connection)->needs_passthrough_) request_passthrough(reply);
   }
   return writev(device, parts, part_count);
 }

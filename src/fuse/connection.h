@@ -24,7 +24,8 @@ class Connection {
  public:
   // Mounts, and starts no thread. The kernel queues requests until start_threads().
   static Result<std::unique_ptr<Connection>> mount(const KernelMount::Options& options,
-                                                   const fuse_lowlevel_ops& operations);
+                                                   const fuse_lowlevel_ops& operations,
+                                                   bool needs_passthrough = false);
   // Stops the threads and unmounts. Every request must have been answered.
   ~Connection();
 
@@ -73,6 +74,7 @@ class Connection {
   std::atomic<bool> has_lost_watchdog_ = false;
   std::atomic<bool> has_received_destroy_ = false;
   bool is_initialized_ = false;
+  bool needs_passthrough_ = false;
   RequestBarrier barrier_;
   std::optional<RequestThreads> kernel_threads_;
   std::optional<RequestThreads> forwarding_threads_;

@@ -7,6 +7,7 @@
 #include "fuse/caller/refusal_log.h"
 #include "fuse/handlers/caller_rights.h"
 #include "fuse/handlers/read_admission.h"
+#include "fuse/handlers/spool_handlers.h"
 #include "fuse/handlers/truncation_origin.h"
 #include "fuse/nodes/program_guard.h"
 #include "protocol/file_time.h"
@@ -65,6 +66,8 @@ Task<Result<AttributesResult>> clear_bits_as_owner(Client* client, const CallerR
   operation.set_inode_id(node->inode_id);
   operation.set_clears_set_id_bits(true);
   operation.set_clears_set_group_id(clears_set_group_id);
+  // A passthrough write has no next request.
+  if (node->is_spooled()) co_return co_await client->set_attributes(std::move(operation));
   Result<AttributesResult> result = co_await caller->set_attributes_as_owner(std::move(operation));
   if (!has_error(result, ErrorCode::kNotPermitted) || node->handles.writable_count == 0) {
     co_return result;
@@ -239,6 +242,14 @@ HandlerTask AttributeHandlers::set_attributes(Request* request, NodePointer node
   const uint32_t thread_id = request->get_header().pid;
   const bool keeps_set_id_bits = (fields & FUSE_SET_ATTR_KILL_SUID) == 0;
   fields &= ~FUSE_SET_ATTR_KILL_SUID;
+  SpoolTable::AdmissionPointer admission;
+  if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
+    CAPFS_CO_ASSIGN_OR_RETURN(admission, co_await context_.spools.admit_truncation(node));
+  }
+  if (node->is_spooled()) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await change_spooled_attributes(&context_, request, node, values,
+                                                                &fields, keeps_set_id_bits));
+  }
   if (fields == FUSE_SET_ATTR_SIZE && handle != 0) {
     CAPFS_CO_ASSIGN_OR_RETURN(const bool is_admitted,
                               co_await admit_truncation(&context_, request, node, values.st_size));
@@ -285,7 +296,9 @@ HandlerTask AttributeHandlers::set_attributes(Request* request, NodePointer node
   }
   AttributesResult result;
   const CallerRights caller(context_.loop, context_.client, *request);
-  if (!is_truncation || (fields & kNonSizeFields) != 0) {
+  if (admission && !is_truncation && (fields & kNonSizeFields) == 0) {
+    CAPFS_CO_ASSIGN_OR_RETURN(result, co_await context_.client.get_attributes(node->inode_id));
+  } else if (!is_truncation || (fields & kNonSizeFields) != 0) {
     CAPFS_CO_ASSIGN_OR_RETURN(result,
                               co_await change_attributes(&context_, &caller, node, values, fields));
   }

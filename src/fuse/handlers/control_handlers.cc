@@ -151,6 +151,7 @@ HandlerTask ControlHandlers::subscribe(Request* request, InodeId directory_id, u
 }
 
 HandlerTask ControlHandlers::sync_file_system(Request* /*request*/, NodePointer /*node*/) {
+  const Result<void> spool_result = co_await context_.spools.save_all_files();
   // The kernel only starts the write-back of dirty mapped pages.
   for (const InodeId inode_id : context_.client.list_mapped_inodes()) {
     for (const NodePointer& node : context_.nodes.get_inode_nodes(inode_id)) {
@@ -158,7 +159,8 @@ HandlerTask ControlHandlers::sync_file_system(Request* /*request*/, NodePointer 
     }
   }
   CAPFS_CO_RETURN_IF_ERROR(co_await context_.pinned_pages.prepare_sync(std::nullopt));
-  co_return co_await context_.client.sync_all();
+  CAPFS_CO_RETURN_IF_ERROR(co_await context_.client.sync_all());
+  co_return spool_result;
 }
 
 HandlerTask ControlHandlers::run_cache_pass(Request* request, bool should_clear) const {

@@ -10,6 +10,7 @@
 #include "fuse/handlers/caller_rights.h"
 #include "fuse/handlers/late_zeroing.h"
 #include "fuse/handlers/ring_position_guard.h"
+#include "fuse/handlers/spool_handlers.h"
 #include "fuse/handlers/write_placement.h"
 #include "fuse/nodes/write_back_barrier.h"
 
@@ -315,6 +316,7 @@ HandlerTask DataHandlers::allocate_range(Request* request, NodePointer node, Fil
   const CallerRights caller(context_.loop, context_.client, *request);
   CAPFS_CO_RETURN_IF_ERROR(
       co_await caller.clear_privileges(node->inode_id, /*keeps_set_id_bits=*/std::nullopt));
+  if (node->is_spooled()) co_return co_await allocate_spooled_range(&context_, node, allocation);
   co_await context_.sizes.wait_for_lowering(node);
   const Semaphore::Permit permit =
       co_await lock_access(&context_.loop, node, /*is_exclusive=*/true);
@@ -340,10 +342,13 @@ void DataHandlers::release_handle(NodeId node_id, FileHandle handle) {
   mapped_buffers_.observe_release(node_id, handle);
 }
 
-HandlerTask DataHandlers::seek_file(Request* request, NodePointer /*node*/, FileHandle handle,
+HandlerTask DataHandlers::seek_file(Request* request, NodePointer node, FileHandle handle,
                                     off_t offset, int whence) {
   std::optional<uint64_t> position;
-  if (offset >= 0) {
+  if (offset >= 0 && node->is_spooled()) {
+    CAPFS_CO_ASSIGN_OR_RETURN(position,
+                              co_await seek_spooled_file(&context_, node, offset, whence));
+  } else if (offset >= 0) {
     const SeekTarget target = whence == SEEK_DATA ? SeekTarget::kData : SeekTarget::kHole;
     CAPFS_CO_ASSIGN_OR_RETURN(position, co_await context_.client.seek(handle, offset, target));
   }

@@ -375,7 +375,12 @@ HandlerTask EntryHandlers::rename_entry(Request* request, NodePointer parent, st
   for (const EntryName* entry : {&source.entry, &destination.entry}) {
     CAPFS_CO_ASSIGN_OR_RETURN(const EntryResult renamed,
                               co_await context_.client.look_up(entry->directory_id, entry->name));
-    if (renamed.attributes) renamed_ids.push_back(renamed.attributes->inode_id());
+    if (renamed.attributes) {
+      renamed_ids.push_back(renamed.attributes->inode_id());
+      CAPFS_CO_RETURN_IF_ERROR(co_await (S_ISDIR(renamed.attributes->mode())
+                                             ? context_.spools.save_all_files()
+                                             : context_.spools.save_file(renamed_ids.back())));
+    }
     if (mode != proto::RenameOperation::EXCHANGE) break;
   }
 

@@ -24,6 +24,11 @@ void reply_bytes(Request& request, const std::string& bytes, size_t buffer_size)
 HandlerTask ExtendedAttributeHandlers::get_value(Request* request, NodePointer node,
                                                  std::string name, size_t buffer_size) {
   CAPFS_CO_RETURN_IF_ERROR(validate_extended_attribute_name(name));
+  // Makes a passthrough write call set_value(); see SpoolTable::fence_writers().
+  if (node->spool.is_lost && name == kFileCapabilitiesName && buffer_size == 0) {
+    request->reply(fuse_reply_xattr, 1);
+    co_return {};
+  }
   CAPFS_CO_ASSIGN_OR_RETURN(
       const AttributesResult result,
       co_await context_.client.get_attributes(node->inode_id, /*needs_directory_times=*/false));
@@ -54,6 +59,10 @@ HandlerTask ExtendedAttributeHandlers::set_value(Request* request, NodePointer n
                                                  std::string name, std::optional<std::string> value,
                                                  int flags) {
   CAPFS_CO_RETURN_IF_ERROR(validate_extended_attribute_name(name));
+  if (node->spool.is_lost && name == kFileCapabilitiesName) {
+    request->reply_status(EIO);
+    co_return {};
+  }
   if (value && value->size() > kMaxExtendedAttributeBytes) {
     request->reply_status(ENOSPC);
     co_return {};

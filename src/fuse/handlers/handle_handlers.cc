@@ -39,6 +39,8 @@ HandlerTask HandleHandlers::open_file(Request* request, NodePointer node, int fl
                       .is_cancelled = [request] { return request->is_answered(); },
                       .is_execution = (flags & kExecutionFlag) != 0};
   CAPFS_CO_RETURN_IF_ERROR(co_await check_remote_program_use(&context_.client, node, flags));
+  CAPFS_CO_ASSIGN_OR_RETURN(auto admission,
+                            co_await context_.spools.admit_open(request, node, flags));
   CAPFS_CO_ASSIGN_OR_RETURN(
       const OpenResult result,
       co_await context_.client.open(node->inode_id, has_write_access(flags), opener));
@@ -51,9 +53,10 @@ HandlerTask HandleHandlers::open_file(Request* request, NodePointer node, int fl
   }
   co_await context_.sizes.update_gate(node);
   read_modes_.select_read_ahead(result.attributes.size(), file.direct_io != 0);
-  context_.connection.run_reply(/*size=*/0, [this, request = std::move(*request), file,
+  const BackingId backing_id = co_await attach_spool(request, std::move(admission), &result, flags);
+  context_.connection.run_reply(/*size=*/0, [this, request = std::move(*request), file, backing_id,
                                              node_id = node->id]() mutable {
-    if (request.reply(fuse_reply_open, &file)) return;
+    if (reply_open(request, file, backing_id)) return;
     context_.loop.dispatch([this, node_id, handle = file.fh] { release_file(node_id, handle); });
   });
   co_return {};
@@ -107,6 +110,15 @@ Task<Result<fuse_file_info>> HandleHandlers::register_handle(Request* request, N
                            .fh = file->handle};
 }
 
+Task<BackingId> HandleHandlers::attach_spool(const Request* request,
+                                             SpoolTable::AdmissionPointer admission,
+                                             const OpenResult* file, int flags) {
+  if (!admission) co_return 0;
+  handles_.at(file->handle).admission = admission;
+  co_await context_.spools.start_spool(request, admission.get(), file->attributes, flags);
+  co_return admission->get_backing_id();
+}
+
 void HandleHandlers::count_handle(Node& node, const HandleState& handle, int increment) {
   const int access_mode = handle.flags & O_ACCMODE;
   HandleCounts& counts = node.handles;
@@ -142,7 +154,10 @@ HandlerTask HandleHandlers::create_file(Request* request, NodePointer parent, st
 
 HandlerTask HandleHandlers::reply_creation(Request* request, const OpenResult* result, int flags) {
   const NodePointer node = context_.nodes.look_up_node(result->attributes);
+  const auto admission = co_await context_.spools.admit_open(request, node, flags);
   const Result<fuse_file_info> file = co_await register_handle(request, node, result, flags);
+  const BackingId backing_id =
+      file && admission ? co_await attach_spool(request, *admission, result, flags) : 0;
   const Result<RevokeDelay> delay = co_await context_.sizes.prepare_creation(node);
   Semaphore::Permit size_permit;
   if (node->lookup_count > 1) size_permit = co_await context_.sizes.lock_size(*node);
@@ -152,7 +167,7 @@ HandlerTask HandleHandlers::reply_creation(Request* request, const OpenResult* r
           ? fuse_entry_param{.ino = node->id, .attr = convert_to_stat(result->attributes)}
           : make_entry(context_.sizes, *node, result->attributes);
   read_modes_.select_read_ahead(result->attributes.size(), /*has_direct_io=*/true);
-  if (file && delay && request->reply(fuse_reply_create, &entry, &*file)) {
+  if (admission && file && delay && reply_create(*request, entry, *file, backing_id)) {
     record_creation(context_.dentries, request->get_header(), *node);
     size_permit.reset();
     co_await context_.sizes.update_gate(node);
@@ -161,6 +176,7 @@ HandlerTask HandleHandlers::reply_creation(Request* request, const OpenResult* r
   if (file) release_file(node->id, result->handle);
   context_.nodes.forget_node(*node, 1);
   if (node->lookup_count == 0) context_.pages.forget_node(*node);
+  CAPFS_CO_RETURN_IF_ERROR(admission);
   CAPFS_CO_RETURN_IF_ERROR(file);
   CAPFS_CO_RETURN_IF_ERROR(delay);
   co_return {};
@@ -224,6 +240,7 @@ HandlerTask HandleHandlers::flush_file(Request* request, NodePointer node, FileH
 }
 
 HandlerTask HandleHandlers::sync_file(Request* request, NodePointer node, FileHandle handle) {
+  CAPFS_CO_RETURN_IF_ERROR(co_await context_.spools.save_file(node->inode_id));
   CAPFS_CO_RETURN_IF_ERROR(co_await context_.pinned_pages.prepare_sync(node->inode_id));
   co_await context_.mappings.release_if_unmapped(node, request->get_header().pid);
   co_return co_await context_.client.sync(handle);
@@ -235,6 +252,10 @@ Task<> HandleHandlers::stop_opening_files() {
 }
 
 void HandleHandlers::release_file(NodeId node_id, FileHandle handle) {
+  if (const NodePointer node = context_.nodes.find_node(node_id);
+      node && handle == kInternalHandle) {
+    --node->spool.internal_handle_count;
+  }
   const auto entry = handles_.extract(handle);
   if (!entry) return;
   context_.kernel.remove_reader(handle);

@@ -36,6 +36,7 @@ class HandleHandlers {
     int flags = 0;
     bool is_opener_hidden = false;
     bool has_direct_io = true;
+    SpoolTable::AdmissionPointer admission = nullptr;
   };
 
   Task<Result<OpenResult>> create_and_open(Request* request, proto::CreateOperation operation,
@@ -45,6 +46,9 @@ class HandleHandlers {
   // Prepares the kernel's inode for a new descriptor. Closes the handle if it fails.
   Task<Result<fuse_file_info>> register_handle(Request* request, NodePointer node,
                                                const OpenResult* file, int flags);
+  // Returns the backing file for the reply to the open of the registered `file`, or 0.
+  Task<BackingId> attach_spool(const Request* request, SpoolTable::AdmissionPointer admission,
+                               const OpenResult* file, int flags);
   void count_handle(Node& node, const HandleState& handle, int increment);
 
   const MountContext context_;

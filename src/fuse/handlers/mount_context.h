@@ -12,6 +12,7 @@
 #include "fuse/nodes/node_table.h"
 #include "fuse/nodes/system_node_kernel.h"
 #include "fuse/pinned_page_monitor.h"
+#include "fuse/spool/spool_table.h"
 #include "fuse/tracing/transfer_tracer.h"
 
 namespace capfs::fuse {
@@ -36,6 +37,7 @@ struct MountContext {
   PendingUnlinks& unlinks;
   DirectoryLocations& locations;
   DirectoryFollower& follower;
+  SpoolTable& spools;
   Metrics& metrics;
   bool should_wait_on_close;
   Duration min_page_cache_age;

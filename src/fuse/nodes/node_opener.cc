@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "fuse/caller/file_leases.h"
+#include "fuse/channel/passthrough.h"
 
 namespace capfs::fuse {
 
@@ -60,10 +61,20 @@ Result<FileDescriptor> NodeOpener::ThreadScope::check_descriptor(FileDescriptor 
   return make_system_error(error_number, fmt::format("cannot open node_id={}", node_id_));
 }
 
-bool NodeOpener::answer_own_request(Request& request, const Node& node) {
+bool NodeOpener::answer_own_request(Request& request, Node& node) {
   const MutexLock lock(mutex_);
   const auto target = targets_.find(request.get_header().pid);
   if (target == targets_.end()) return false;
+  if (request.get_header().opcode == FUSE_OPEN) {
+    if (node.is_spooled()) {
+      if (reply_open(request, {.noflush = 1, .fh = kInternalHandle}, node.spool.backing_id)) {
+        ++node.spool.internal_handle_count;
+      }
+      return true;
+    }
+    // If the kernel refuses the reply, the count stays too high, which only prevents a spool.
+    ++node.spool.internal_handle_count;
+  }
   if (target->second.hook && target->second.node_id == node.id &&
       target->second.hooked_opcode == request.get_header().opcode) {
     std::exchange(target->second.hook, nullptr)(request);

@@ -48,7 +48,7 @@ class NodeOpener {
   // False if nodes are opened through the mount point, which can fail permanently.
   bool has_clone() const { return clone_.is_open(); }
   // Answers `request` and returns true if it is from a ThreadScope. Call it on the event loop.
-  bool answer_own_request(Request& request, const Node& node);
+  bool answer_own_request(Request& request, Node& node);
   // Returns attributes for a reply, and makes the kernel discard them.
   struct stat make_discarded_status(const Node& node) const;
 

@@ -16,6 +16,7 @@
 namespace capfs::fuse {
 
 struct PageInvalidation;
+class SpoolFile;
 
 struct Permissions {
   bool operator==(const Permissions&) const = default;
@@ -89,6 +90,17 @@ struct HandleCounts {
   int writable_count = 0;
   // Opened by execve().
   int program_count = 0;
+};
+
+// Maintained by the SpoolTable.
+struct SpoolState {
+  // While it is set, each open must use passthrough, and the kernel maintains i_size by itself.
+  std::shared_ptr<const SpoolFile> file;
+  int32_t backing_id = 0;
+  bool is_lost = false;
+  uint32_t admission_count = 0;
+  // The daemon's own descriptors; see NodeOpener.
+  uint32_t internal_handle_count = 0;
 };
 
 // How the kernel's i_size relates to SizeState::size.

@@ -50,6 +50,7 @@ struct Node : std::enable_shared_from_this<Node> {
   }
   // A descriptor could map it shared and writable, so its pages may be dirty.
   bool is_writable() const { return handles.read_write_count > 0; }
+  bool is_spooled() const { return spool.file != nullptr; }
   void set_permissions(const Permissions& new_permissions) {
     has_unconfirmed_permissions |= std::exchange(permissions, new_permissions) != new_permissions;
   }
@@ -86,6 +87,7 @@ struct Node : std::enable_shared_from_this<Node> {
   std::set<uint64_t> read_write_handles;
   PageState pages;
   SizeState size_state;
+  SpoolState spool;
   // Evidence that the page cache would be worth its cost.
   uint64_t direct_transfer_bytes = 0;
   uint64_t small_direct_read_count = 0;

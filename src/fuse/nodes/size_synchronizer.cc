@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "fuse/nodes/spool_file.h"
+
 namespace capfs::fuse {
 namespace {
 
@@ -105,6 +107,7 @@ Task<Semaphore::Permit> SizeSynchronizer::acquire_lock(std::unique_ptr<Semaphore
 }
 
 bool SizeSynchronizer::needs_synchronization(const Node& node, uint64_t file_size) const {
+  if (node.is_spooled()) return false;
   return !has_size(node, file_size) || node.has_unconfirmed_permissions ||
          may_have_entry_size(node) || can_open_gate(node);
 }
@@ -115,6 +118,7 @@ Task<Result<RevokeDelay>> SizeSynchronizer::synchronize_size(NodePointer node, u
   const SizeState& state = node->size_state;
   RevokeDelay delay;
   for (Duration waited_time{0}; waited_time < timeout_;) {
+    if (node->is_spooled()) co_return delay;
     // Results without a capability can arrive out of order, so they never lower the size.
     const std::optional<uint64_t> cached_size = get_cached_size(*node, kSharedBits);
     const bool is_shrinking = cached_size.value_or(file_size) < state.size;
@@ -168,6 +172,7 @@ Task<Result<bool>> SizeSynchronizer::try_synchronization(NodePointer node, uint6
                                                          RevokeDelay delay) {
   SizeState& state = node->size_state;
   const Semaphore::Permit permit = co_await acquire_lock(state.size_lock);
+  if (node->is_spooled()) co_return true;
   if (std::exchange(state.needs_ring_barrier, false))
     co_await kernel_.wait_for_readers(node->inode_id);
   Result<KernelAttributes> current = KernelAttributes{state.size, node->permissions};
@@ -317,7 +322,7 @@ void SizeSynchronizer::set_relation(Node& node, SizeRelation relation) {
 }
 
 bool SizeSynchronizer::needs_closed_gate(const Node& node) const {
-  if (node.handles.readable_count == 0) return false;
+  if (node.handles.readable_count == 0 || node.is_spooled()) return false;
   const SizeState& state = node.size_state;
   const SizeRelation relation =
       state.answered_call ? state.answered_call->final_relation : state.relation;
@@ -449,8 +454,10 @@ Task<> SizeSynchronizer::update_gate(NodePointer node) {
 
 uint64_t SizeSynchronizer::prepare_entry_reply(Node& node) {
   SizeState& state = node.size_state;
-  if (state.relation != kEqual || may_have_entry_size(node) || node.pages.may_have_stores)
+  if (state.relation != kEqual || may_have_entry_size(node) || node.pages.may_have_stores ||
+      node.is_spooled()) {
     kernel_.invalidate_attributes(node.id);
+  }
   if (!state.first_entry_size) state.first_entry_size = state.size;
   state.has_other_entry_size |= state.first_entry_size != state.size;
   return state.size;
@@ -683,6 +690,10 @@ Task<Result<void>> SizeSynchronizer::answer_setattr(NodePointer node, uint32_t t
                                                     std::optional<uint64_t> truncated_size,
                                                     std::function<bool(uint64_t)> send_reply) {
   SizeState& state = node->size_state;
+  if (node->is_spooled()) {
+    send_reply(node->spool.file->get_status().size);
+    co_return {};
+  }
   // If the reply raised the size, the kernel would zero the new bytes at an unknown later time.
   if (truncated_size > state.size)
     std::ignore = co_await try_synchronization(node, *truncated_size, nullptr);
@@ -725,6 +736,7 @@ void SizeSynchronizer::extend_revoke_delay(RevokeDelay delay) {
 
 Task<std::shared_ptr<void>> SizeSynchronizer::prepare_revoke(NodePointer node,
                                                              CapabilityBits lost_bits) {
+  if (node->is_spooled()) co_return nullptr;
   SizeState& state = node->size_state;
   const bool should_follow = has_bits(lost_bits, kCache) && node->handles.append_count > 0 &&
                              state.follow_count < kMaxFollowCount &&

@@ -23,6 +23,8 @@ using RevokeDelay = std::shared_ptr<void>;
 // 4. No page READ is answered with data that an unfinished call may still zero.
 // 5. While a readable descriptor is open and the file may exceed i_size, the read gate is closed.
 //    That includes an incomplete file.
+//
+// A spooled node is exempt: it has no pages, and only the kernel knows its size in time.
 class SizeSynchronizer {
  public:
   // The part of the Client with the same names.
@@ -82,6 +84,7 @@ class SizeSynchronizer {
   uint64_t prepare_entry_reply(Node& node);
   // Call just before a GETATTR reply. stat() returns `file_size` even if the kernel discards it.
   void prepare_attribute_reply(const Node& node, uint64_t file_size) {
+    if (node.is_spooled()) return;
     // For a new modification time, the kernel would remove the pages, even those that a read pins.
     if (!has_size(node, file_size) || node.pages.may_have_stores)
       kernel_.invalidate_attributes(node.id);
