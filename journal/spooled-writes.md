@@ -26,6 +26,8 @@ Only passthrough removes the round trip. It cannot be revoked, so it needs a fil
 `mkfs.erofs` finally writes metadata into most segments. With one hash for each segment, it uploaded the image nearly twice: the data servers needed 6.5 to 7.0 CPU-s/GB instead of 4.0.
 What remains is the upload that lags behind the tool: 0.12 to 0.22 s. With the pattern `*`, the artifacts of `dd`, `cp`, `zstd`, `mksquashfs`, `ld.bfd` and `ld.lld` verified too.
 
+The cost for small files: `tar -x` of 763 headers, with `syncfs`, took 4.5 s when spooled, and 2.2 s in an ordinary directory (one run).
+
 ## Decisions
 
 **Off by default, and by program.** The plan was to spool every new write-once file. Three findings changed it:
