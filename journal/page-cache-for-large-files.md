@@ -40,6 +40,17 @@ Nothing at `open` tells that pass from a handoff, so only "always" would meet th
 
 A file above the page budget displaces its own pages, once per budget. That is still far cheaper than a round trip per call.
 
+## Result
+
+One run of each binary, as ratios to a local directory. Both verified every artifact. The newer one also has other changes of the same day.
+
+| | `tar -x` | `fsck.erofs` | Sparse `cp` | `unsquashfs` | `strip` | `cp` | `cat` | `sha256sum` |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| c900498 | 4.0 | 17.2 | 2.9 | 1.4 | 2.1 | 2.5 | 2.9 | 2.2 |
+| Afterwards | 1.2 | 2.6 | 1.8 | 0.9 | 1.4 | 1.7 | 1.9 | 1.9 |
+
+The input of `sha256sum` is still read directly: `mkfs.ext4` syncs several times, so its image does not count as written once, unless it is sealed.
+
 ## Sealed files
 
 A sealed file's pages are in no range set, so no revoke, lapse or budget removes them, and they hold no descriptor. The watchdog invalidates only the attributes of such a node, which keeps `read` tied to the lease.

@@ -292,10 +292,13 @@ TEST_F(SealedFileTest, PagesOutlastLeaseButReadNeedsIt) {
   ASSERT_OK(cluster.pause_process("client-0"));
   // Returns after the eviction of the paused client.
   ASSERT_EQ(get_errno(chmod(get_path(1).c_str(), 0600)), 0);
-  EXPECT_EQ(mapping.load(kFileSize - 1, 1), "a");
+  // A missing page would block until the daemon continues.
+  auto mapped_byte = start_thread([&] { return mapping.load(kFileSize - 1, 1); });
+  EXPECT_FALSE(is_blocked(mapped_byte, 20s));
   auto data = start_thread([&] { return read_at(reader, 0, 1); });
   EXPECT_TRUE(is_blocked(data, 200ms));
   ASSERT_OK(cluster.resume_process("client-0"));
+  EXPECT_EQ(mapped_byte.get(), "a");
   const ReadOutcome outcome = data.get();
   EXPECT_TRUE(outcome == "a" || outcome == tl::unexpected(EIO)) << testing::PrintToString(outcome);
   EXPECT_EQ(count_cached_pages(reader, kFileSize), divide_rounding_up(kFileSize, kPageSize));
