@@ -16,3 +16,6 @@ foreach(benchmark IN ITEMS rpc_benchmark tls_benchmark)
   target_include_directories(${benchmark} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${benchmark} PRIVATE capfs_rpc)
 endforeach()
+
+add_executable(delay_switch benchmark/delay_switch.cc)
+target_link_libraries(delay_switch PRIVATE capfs_base CLI11::CLI11)
