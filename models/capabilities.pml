@@ -29,12 +29,15 @@
 #define get_max(left, right) ((left) > (right) -> (left) : (right))
 #define is_conflict(left, right) ((left) + (right) > EXCLUSIVE)
 #define has_lease(client) ((client) == 1 || client_lease > 0)
-#define get_usable_bits(client) (has_lease(client) -> cached_bits[client] : NONE)
+#define get_unreleased_bits(client) \
+  (is_release_sent[client] -> get_min(cached_bits[client], SHARED) : cached_bits[client])
+#define get_usable_bits(client) (has_lease(client) -> get_unreleased_bits(client) : NONE)
 
-mtype = {ACQUIRE, COMMIT, FINAL_SIZE, ACKNOWLEDGE, RELEASE, GRANT, COMMIT_REPLY, REVOKE};
+mtype = {ACQUIRE, COMMIT, LAST_COMMIT, FINAL_SIZE, ACKNOWLEDGE, RELEASE, GRANT, COMMIT_REPLY, REVOKE};
 
 /* ACQUIRE(bits), COMMIT(version or 0, intent), ACKNOWLEDGE, RELEASE(processed reports).
- * FINAL_SIZE is a commit of other segments by a client that has suspended its writes. */
+ * FINAL_SIZE is a commit of other segments by a client that has suspended its writes.
+ * LAST_COMMIT(version, has seen a revoke that retains SHARED) has `releases_write_bits`. */
 chan requests[2] = [7] of {mtype, byte, bool};
 /* GRANT and COMMIT_REPLY(bits, version, is_incomplete), REVOKE(retained bits). */
 chan events[2] = [4] of {mtype, byte, byte, bool};
@@ -72,6 +75,7 @@ bool is_suspended[2];
 bool has_suspended; /* Once in a run. */
 bool is_acquiring[2];
 bool is_committing[2];
+bool is_release_sent[2];
 bool is_intent_requested[2];
 byte processed_report_count[2];
 byte request_count[2];
@@ -158,6 +162,18 @@ inline apply_request() {
         apply_commit();
         has_intent[client] = flag;
         send_report(COMMIT_REPLY, client)
+     :: kind == LAST_COMMIT ->
+        assert(held_bits[client] == EXCLUSIVE);
+        apply_commit();
+        reduce_bits(client, SHARED);
+        if
+        :: flag ->
+           has_final_size[client] = false;
+           is_revoking[client] = false;
+           retained_bits[client] = NONE
+        :: else
+        fi;
+        send_report(COMMIT_REPLY, client)
      :: kind == FINAL_SIZE ->
         send_report(COMMIT_REPLY, client);
         has_final_size[client] = is_revoking[client]
@@ -226,6 +242,16 @@ inline process_report(report_kind) {
      stage_version[client] = 0
 #endif
   :: else -> is_committing[client] = false; may_buffer[client] = is_intent_requested[client]
+  fi;
+  if
+  :: report_kind == COMMIT_REPLY && is_release_sent[client] ->
+     is_release_sent[client] = false;
+#ifdef WITHOUT_DROP_AFTER_LAST_COMMIT
+     is_suspended[client] = false
+#else
+     drop_bits(SHARED)
+#endif
+  :: else
   fi
 }
 
@@ -277,6 +303,21 @@ active [2] proctype run_session() {
        requests[client] ! FINAL_SIZE, 0, false
      }
   :: d_step { can_commit && is_dirty[client] -> send_commit(false) }
+  /* The shard ignores the later acknowledgement of a revoke that this commit has ended. */
+  :: d_step {
+       can_commit && is_dirty[client] && is_suspended[client] ->
+       flag = events[client] ? [REVOKE, SHARED, _, _];
+       if
+       :: flag -> events[client] ? _, _, _, _
+       :: else
+       fi;
+       requests[client] ! LAST_COMMIT, cached_version[client], flag;
+       is_dirty[client] = false;
+       is_committing[client] = true;
+       is_release_sent[client] = true;
+       is_intent_requested[client] = false;
+       may_buffer[client] = false
+     }
   :: d_step {
        can_request && cached_bits[client] != NONE && is_clean ->
        request_count[client]++;

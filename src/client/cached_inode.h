@@ -40,6 +40,7 @@ struct DirectoryState {
   std::multiset<std::string> changing_names;
   // Until then the shard is unlikely to grant kList, so the times come from unlogged queries.
   TimePoint contention_deadline;
+  bool is_list_bit_requested = false;
   bool has_running_attributes_query = false;
   // The result of the next such query, for the callers that arrived during the running one.
   std::shared_ptr<std::optional<Result<proto::Attributes>>> next_queried_attributes;
@@ -138,6 +139,10 @@ struct WriteState {
   const Cancellation* change_cancellation = nullptr;
   // No write or truncation can follow before kWrite is given up, so readers may stage the file.
   bool is_content_final = false;
+  // The release in progress takes only kWriteBits, and no page write-back can follow. So the commit
+  // that empties the intent carries that release, and then sets `is_release_sent`.
+  bool may_commit_release = false;
+  bool is_release_sent = false;
   // This client has created the file, and has had kWrite ever since.
   bool is_new_file = false;
   // The fields of a buffered change of attributes, until the commit with them is answered.
@@ -274,6 +279,8 @@ struct CachedInode {
   // Increases whenever the data has changed while this client had no kWrite.
   uint64_t external_change_count = 0;
   bool is_write_back_urgent = false;
+  // The write-back of a closed file waits for its uploads, or for the commit with its release.
+  bool is_finishing_writes = false;
   Condition write_back_requested;
 
   // The cached entries that name this inode, as parent and name.

@@ -62,7 +62,8 @@ CapabilityReleaser::CapabilityReleaser(EventLoop& loop, InodeTable& inodes, Flus
       released_inode_count_(metrics.add_counter("capfs_client_released_inodes_total",
                                                 "Unused inodes whose pin was released")) {}
 
-Task<bool> CapabilityReleaser::prepare_release(InodePointer inode, CapabilityBits retained_bits) {
+Task<bool> CapabilityReleaser::prepare_release(InodePointer inode, CapabilityBits retained_bits,
+                                               bool* is_release_sent) {
   const uint64_t generation = inode->session.get_generation();
   const auto lock = co_await inode->release_lock.acquire();
   // Lets the operations that the latest grant has woken take their protection.
@@ -104,8 +105,11 @@ Task<bool> CapabilityReleaser::prepare_release(InodePointer inode, CapabilityBit
   inode->is_invalidating_kernel = false;
   if (has_bits(inode->held_bits & released_bits, kWrite) &&
       generation == inode->session.get_generation()) {
+    inode->writes.may_commit_release =
+        (inode->held_bits & released_bits) == kWriteBits && inode->writes.mapped_ranges.empty();
     inode->writes.mapped_ranges = {};
     co_await commit_all_writes(inode);
+    if (is_release_sent != nullptr) *is_release_sent = inode->writes.is_release_sent;
   }
   // report_blocked_flush() may have let another client remove or truncate the file.
   const CapabilityBits additional_bits = inode->suspended_bits & retained_bits;
@@ -267,7 +271,9 @@ void CapabilityReleaser::handle_session_end(ShardId shard_id) {
 
 Task<> CapabilityReleaser::release_bits(InodePointer inode, CapabilityBits bits) {
   if ((inode->held_bits & bits) == 0) co_return;
-  if (!co_await prepare_release(inode, kAllBits & ~bits)) co_return;
+  bool is_release_sent = false;
+  if (!co_await prepare_release(inode, kAllBits & ~bits, &is_release_sent) || is_release_sent)
+    co_return;
   proto::SessionRequest request;
   add_release_item(*inode, request);
   inode->session.post(std::move(request));

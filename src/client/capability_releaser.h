@@ -32,8 +32,9 @@ class CapabilityReleaser {
 
  private:
   // Returns false if the session ended meanwhile. The caller tells the authority before it
-  // suspends.
-  Task<bool> prepare_release(InodePointer inode, CapabilityBits retained_bits);
+  // suspends. Sets `*is_release_sent` if the last commit has released the bits.
+  Task<bool> prepare_release(InodePointer inode, CapabilityBits retained_bits,
+                             bool* is_release_sent = nullptr);
   // Resumes when the inode has no write intent, or its session has ended.
   Task<> commit_all_writes(InodePointer inode);
   // Widens the running release. Returns false if the session ended meanwhile.

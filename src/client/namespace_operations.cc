@@ -11,6 +11,8 @@
 namespace capfs {
 namespace {
 
+constexpr Duration kListBitRequestDelay = 20ms;
+
 bool is_known_absent(const DirectoryState& directory, const std::string& name) {
   if (directory.absent_names.contains(name)) return true;
   if (directory.filter && directory.filter->is_known_absent(name)) return true;
@@ -262,10 +264,16 @@ Task<Result<AttributesResult>> NamespaceOperations::get_attributes(InodeId inode
       co_await inode->changed.wait();
       continue;
     }
-    // Only a directory without kList has kCache here. After the deadline, it asks for that bit.
-    if (inode->is_directory() && inode->can_use(kCache) &&
-        loop_.get_time() < inode->directory.contention_deadline) {
-      if (!needs_directory_times) co_return AttributesResult{inode->get_attributes()};
+    // After the deadline, a directory asks for kList.
+    const bool lacks_only_list_bit = inode->is_directory() && inode->can_use(kCache);
+    const bool is_contended = loop_.get_time() < inode->directory.contention_deadline;
+    if (lacks_only_list_bit && !needs_directory_times) {
+      if (!is_contended && !inode->directory.is_list_bit_requested) {
+        tasks_.spawn(request_list_bit(inode));
+      }
+      co_return AttributesResult{inode->get_attributes()};
+    }
+    if (lacks_only_list_bit && is_contended) {
       // The query is not part of the request stream.
       co_await wait_for_batched_creates(inode);
       const auto attributes = co_await metadata_.read_directory_attributes(inode);
@@ -283,6 +291,17 @@ Task<Result<AttributesResult>> NamespaceOperations::get_attributes(InodeId inode
       co_return AttributesResult{expose_lost_tail(reply->inodes(0).attributes())};
     }
   }
+}
+
+Task<> NamespaceOperations::request_list_bit(InodePointer directory) {
+  directory->directory.is_list_bit_requested = true;
+  // The lookup that follows a permission check may make this request unnecessary.
+  co_await sleep_for(loop_, kListBitRequestDelay);
+  if (!directory->can_use(kList) && loop_.get_time() >= directory->directory.contention_deadline) {
+    std::ignore =
+        co_await directory->session.execute_request(make_get_attributes_request(directory->id));
+  }
+  directory->directory.is_list_bit_requested = false;
 }
 
 Task<Result<DirectoryPage>> NamespaceOperations::read_directory(InodeId inode_id,

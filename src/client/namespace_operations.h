@@ -77,6 +77,8 @@ class NamespaceOperations {
                     const proto::OperationReply& reply, InodeId inode_id);
   Task<Result<DirectoryPage>> read_page(InodePointer directory, std::string after_name);
   std::optional<AttributesResult> find_cached_attributes(const CachedInode& inode) const;
+  // Makes the attributes of `directory` cacheable again, while no caller waits for them.
+  Task<> request_list_bit(InodePointer directory);
   // Executes a change on the shard of `inode`. `changed_entries` are not served meanwhile.
   Task<Result<proto::OperationReply>> execute_change(InodePointer inode,
                                                      proto::SessionRequest request,
@@ -94,6 +96,7 @@ class NamespaceOperations {
   KernelCache& kernel_cache_;
   RemovalMonitor removals_;
   Counter& cold_failed_lookup_count_;
+  TaskScope tasks_;
 };
 
 }  // namespace capfs

@@ -5,7 +5,7 @@ capfs_add_model_test(CapabilityModel.IsSafe capabilities "errors: 0")
 foreach(safeguard WAIT_FOR_ACKNOWLEDGEMENT FLUSH_BEFORE_ACKNOWLEDGEMENT RELEASE_SEQUENCE INTENT
                   EARLY_INTENT_REDUCTION FENCE LEASE_FROM_SEND_TIME RENEWAL_REFUSAL TIMER_RESTART
                   LEADER_CONFIRMATION STAGE_SUSPENSION STAGE_INTENT_CHECK
-                  STAGE_REQUEST_CHECK STAGE_LEASE_CHECK)
+                  STAGE_REQUEST_CHECK STAGE_LEASE_CHECK DROP_AFTER_LAST_COMMIT)
   capfs_add_model_test(CapabilityModel.FailsWithout_${safeguard} capabilities
                        "pan:1: assertion violated" -DWITHOUT_${safeguard})
 endforeach()

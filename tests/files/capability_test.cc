@@ -47,6 +47,48 @@ TEST_F(CapabilityTest, StormOfReadersCostsOneRevokeAndLinearWork) {
   EXPECT_EQ(first.get_error(make_truncate(file_id, 0)), ErrorCode::kCapabilityNotHeld);
 }
 
+Request make_releasing_commit(InodeId inode_id) {
+  Request request = make_commit(inode_id, {make_inline_extent(0, "x")});
+  request.mutable_commit()->set_releases_write_bits(true);
+  return request;
+}
+
+TEST_F(CapabilityTest, ReleasingCommitAcknowledgesTheReceivedRevokeOfAReader) {
+  const uint64_t read = second.submit(make_acquire(file_id, kSharedBits));
+  ASSERT_EQ(first.take_revokes().size(), 1);
+  EXPECT_EQ(first.get_report(make_releasing_commit(file_id)).bits(), kSharedBits | kName);
+  ASSERT_FALSE(second.is_waiting(read));
+  EXPECT_EQ(find_subject(second.find_reply(read).value()).attributes().size(), 1);
+}
+
+TEST_F(CapabilityTest, ReleasingCommitDoesNotAcknowledgeARevokeThatItCrosses) {
+  const uint64_t read = second.submit(make_acquire(file_id, kSharedBits));
+  first.submit(make_releasing_commit(file_id));
+  EXPECT_TRUE(second.is_waiting(read));
+  EXPECT_EQ(first.acknowledge_revokes(), 1);
+  EXPECT_FALSE(second.is_waiting(read));
+}
+
+TEST_F(CapabilityTest, ReleasingCommitDoesNotAcknowledgeARevokeOfTheSharedBits) {
+  const uint64_t write = second.submit(make_acquire(file_id, kExclusiveBits));
+  const Events revokes = first.take_revokes();
+  first.submit(make_releasing_commit(file_id));
+  EXPECT_TRUE(second.is_waiting(write));
+  first.submit(make_acknowledgement(revokes.at(0)));
+  EXPECT_FALSE(second.is_waiting(write));
+}
+
+TEST_F(CapabilityTest, RenameBehindARefusedCommitFails) {
+  Request rename = make_rename(kRoot, "file", kRoot, "published");
+  rename.mutable_rename()->set_committed_inode_id(file_id);
+  Request invalid_commit = make_releasing_commit(file_id);
+  invalid_commit.mutable_commit()->mutable_extents(0)->set_length(2);
+  EXPECT_EQ(first.get_error(invalid_commit), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(first.get_error(rename), ErrorCode::kLostWrite);
+  first.submit(make_releasing_commit(file_id));
+  EXPECT_EQ(first.get_inode_id(rename), file_id);
+}
+
 TEST_F(CapabilityTest, WriterWaitsForEveryReaderWithLinearWork) {
   first.submit(make_unpin(file_id));
   const std::vector<TestSession*> holders = open_sessions(500);

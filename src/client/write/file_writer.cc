@@ -229,7 +229,7 @@ Task<Result<WriteResult>> FileWriter::write_back_page(std::shared_ptr<OpenFile> 
 Result<void> FileWriter::buffer_pages(const InodePointer& inode, uint64_t offset,
                                       const Buffer& data) {
   // The store has already returned, so earlier losses of the handle must not discard it too.
-  if (!has_bits(inode->held_bits, kExclusiveBits)) {
+  if (!has_bits(inode->held_bits, kExclusiveBits) || inode->writes.is_release_sent) {
     ++inode->loss_count;
     return make_error(ErrorCode::kLostWrite,
                       "page write-back at offset={} of inode_id={} without kBuffer", offset,
@@ -435,6 +435,25 @@ void FileWriter::handle_last_writer_close(const InodePointer& inode) {
   schedule_write_back(inode, /*is_urgent=*/true);
 }
 
+// The bits are suspended only after the uploads, so that a program can reopen the file during them.
+// Other files are often reopened at once, as by appends, and keep the bits until the commit's
+// reply.
+Task<> FileWriter::finish_new_file(InodePointer inode) {
+  const auto is_finished = [&inode] {
+    return inode->writes.is_new_file && inode->writable_handle_count == 0 &&
+           inode->suspended_bits == 0 && !inode->writes.dirty_data.empty();
+  };
+  if (!is_finished()) co_return;
+  inode->is_finishing_writes = true;
+  const uint64_t dirty_bytes = inode->writes.dirty_data.get_byte_count();
+  if (co_await flusher_.upload_writes(inode) && is_finished() &&
+      inode->writes.dirty_data.get_byte_count() <= dirty_bytes) {
+    co_await releaser_.release_bits(inode, kWriteBits);
+  }
+  inode->is_finishing_writes = false;
+  inode->changed.notify_all();
+}
+
 Task<> FileWriter::run_write_back(InodePointer inode) {
   co_await yield_to_loop(loop_);
   while (has_bits(inode->held_bits, kWrite)) {
@@ -442,6 +461,7 @@ Task<> FileWriter::run_write_back(InodePointer inode) {
       co_await inode->write_back_requested.wait_for(options_.write_back_delay);
     }
     inode->is_write_back_urgent = false;
+    co_await finish_new_file(inode);
     const Result<void> result = co_await flusher_.flush(inode);
     if (!result || !inode->writes.dirty_data.empty()) continue;
     if (inode->writable_handle_count == 0) {

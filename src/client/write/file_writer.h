@@ -85,6 +85,8 @@ class FileWriter {
   // `chunk` is null, or is the uploaded `data`, which then must be within one segment.
   void buffer_write(const InodePointer& inode, uint64_t offset, const Buffer& data,
                     std::shared_ptr<DirtyChunk> chunk = nullptr);
+  // Commits a closed file that this client has created, and releases kWriteBits in that commit.
+  Task<> finish_new_file(InodePointer inode);
   Task<> run_write_back(InodePointer inode);
 
   EventLoop& loop_;

@@ -149,6 +149,26 @@ Task<Result<void>> Flusher::flush(InodePointer inode) {
   co_return Result<void>();
 }
 
+Task<bool> Flusher::upload_writes(InodePointer inode) {
+  const Flush flush{inode, inode->session.get_generation()};
+  const DirtyData& dirty_data = inode->writes.dirty_data;
+  for (const uint64_t index : dirty_data.list_segments()) seal_segment(*inode, index, 1);
+  // A strong reference would keep the upload of a truncated chunk running.
+  std::vector<std::weak_ptr<DirtyChunk>> chunks;
+  for (const DirtyData::Piece& piece : dirty_data.find_pieces(0, kUnboundedEnd)) {
+    chunks.push_back(piece.value.chunk);
+  }
+  while (flush.check_session() && !uploader_.is_out_of_space()) {
+    while (!chunks.empty() &&
+           (chunks.back().expired() || chunks.back().lock()->is_ready_to_commit())) {
+      chunks.pop_back();
+    }
+    if (chunks.empty()) co_return true;
+    co_await uploader_.wait_for_progress();
+  }
+  co_return false;
+}
+
 Task<size_t> Flusher::wait_for_step(Flush* flush, std::span<SegmentCommit> segments) {
   const CachedInode& inode = *flush->inode;
   const auto is_durable = [](const SegmentCommit& segment) {
@@ -401,6 +421,11 @@ Task<Result<void>> Flusher::commit_segments(const Flush* flush, std::span<Segmen
   RangeSet intent = get_retained_intent(inode);
   for (const auto& [begin, end, piece] : writes.dirty_data.find_pieces(0, kUnboundedEnd)) {
     if (!committed_chunks.contains(piece.chunk.get())) add_affected_range(begin, end, size, intent);
+  }
+  if (writes.may_commit_release && writes.is_content_final && intent.empty() &&
+      lost_ranges.empty() && inode.program_handle_count == 0) {
+    commit.set_releases_write_bits(true);
+    writes.is_release_sent = true;
   }
   const auto reply =
       co_await submit_commit(flush->inode, std::move(commit), std::move(intent),

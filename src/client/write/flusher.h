@@ -28,6 +28,9 @@ class Flusher {
   // Keeps the writes buffered, and fails with kNoSpace if the data servers are full, or with
   // kIoError if a segment that needs a compaction has been unreadable for a minute.
   Task<Result<void>> flush(InodePointer inode);
+  // Starts the uploads of the writes that have returned, and waits for them without a commit.
+  // Returns false as soon as the data servers are full or the session ends.
+  Task<bool> upload_writes(InodePointer inode);
   // Flushes the files concurrently. Never fails with kLostWrite; the InodeTable records the losses.
   Task<Result<void>> flush_files(std::vector<InodePointer> files);
 

@@ -24,13 +24,23 @@ bool may_be_child(const CachedInode& file, InodeId directory_id) {
          });
 }
 
+// Returns true if the unanswered commit of `file` has all its writes, and releases kWriteBits.
+Task<bool> wait_for_last_commit(InodePointer file) {
+  const WriteState& writes = file->writes;
+  while (file->is_finishing_writes && !writes.is_release_sent && !file->is_waiting_for_space) {
+    co_await file->changed.wait();
+  }
+  // A file without data needs record_sync().
+  co_return writes.is_release_sent && !writes.dirty_data.empty();
+}
+
 }  // namespace
 
 Task<Result<void>> RenamePublisher::rename(proto::RenameOperation operation) {
   const auto suspension = batcher_.suspend_batches();
   co_await batcher_.end_batches();
   CAPFS_CO_RETURN_IF_ERROR(
-      co_await save_entry(operation.source_parent_id(), operation.source_name()));
+      co_await save_entry(operation.source_parent_id(), operation.source_name(), &operation));
   if (operation.mode() == proto::RenameOperation::EXCHANGE) {
     CAPFS_CO_RETURN_IF_ERROR(
         co_await save_entry(operation.destination_parent_id(), operation.destination_name()));
@@ -39,13 +49,22 @@ Task<Result<void>> RenamePublisher::rename(proto::RenameOperation operation) {
   co_return co_await names_.rename(std::move(operation));
 }
 
-Task<Result<void>> RenamePublisher::save_entry(InodeId parent_id, std::string name) {
+Task<Result<void>> RenamePublisher::save_entry(InodeId parent_id, std::string name,
+                                               proto::RenameOperation* following_rename) {
   CAPFS_CO_ASSIGN_OR_RETURN(const EntryResult found,
                             co_await names_.look_up(parent_id, std::move(name)));
   const InodePointer inode =
       found.attributes ? inodes_.find_inode(found.attributes->inode_id()) : nullptr;
   if (!inode) co_return Result<void>();
-  co_return co_await (inode->is_directory() ? save_directory(inode->id) : save_file(inode));
+  if (inode->is_directory()) co_return co_await save_directory(inode->id);
+  const uint64_t loss_count = inode->loss_count;
+  if (following_rename != nullptr && get_shard_id(inode->id) == get_shard_id(parent_id) &&
+      co_await wait_for_last_commit(inode)) {
+    following_rename->set_committed_inode_id(inode->id);
+  } else {
+    CAPFS_CO_RETURN_IF_ERROR(co_await save_file(inode));
+  }
+  co_return inode->check_loss_count(loss_count);
 }
 
 Task<Result<void>> RenamePublisher::save_file(InodePointer file) {

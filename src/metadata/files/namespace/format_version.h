@@ -29,6 +29,8 @@ enum class CommandFeature : uint8_t {
   kLinkedParents = 6,
   // A truncation of a complete file to its size keeps Attributes::data_version.
   kIdempotentTruncation = 6,
+  // CommitOperation::releases_write_bits and RenameOperation::committed_inode_id.
+  kReleasingCommits = 6,
 };
 
 constexpr bool has_feature(uint32_t format_version, CommandFeature feature) {

@@ -210,6 +210,19 @@ void CapabilityArbiter::acknowledge_revoke(SessionId session_id,
   insert_all(scheduled_tickets_, tables_.waiters.list_tickets(session_id, inode_id));
 }
 
+void CapabilityArbiter::release_write_bits(SessionId session_id, InodeId inode_id,
+                                           uint64_t acknowledged_event_sequence) {
+  const Holder old_holder = tables_.capabilities.find_holder(session_id, inode_id).value();
+  Holder holder = old_holder;
+  holder.bits &= ~kWriteBits;
+  if (holder.revoke && holder.revoke->event_sequence <= acknowledged_event_sequence &&
+      has_bits(kWriteBits, holder.revoke->revoked_bits)) {
+    holder.revoke.reset();
+    insert_all(scheduled_tickets_, tables_.waiters.list_tickets(session_id, inode_id));
+  }
+  reduce_holder(session_id, inode_id, old_holder, holder);
+}
+
 void CapabilityArbiter::release(SessionId session_id, uint64_t acknowledged_event_sequence,
                                 const proto::ReleaseOperation::Item& item) {
   const auto old_holder = tables_.capabilities.find_holder(session_id, item.inode_id());

@@ -60,6 +60,9 @@ class CapabilityArbiter {
   // These three ignore input that is out of date or matches no holder.
   void acknowledge_revoke(SessionId session_id,
                           const proto::RevokeAcknowledgement& acknowledgement);
+  // For CommitOperation::releases_write_bits. Requires that the session is a holder.
+  void release_write_bits(SessionId session_id, InodeId inode_id,
+                          uint64_t acknowledged_event_sequence);
   void release(SessionId session_id, uint64_t acknowledged_event_sequence,
                const proto::ReleaseOperation::Item& item);
   // Removes and returns the waiters that `answer` serves, and sends a new attribute query for the

@@ -158,6 +158,12 @@ Result<void> CommandExecutor::start_operation(const Session& session, const Requ
                       request.refusal().error_message());
   }
   if (request.has_commit()) return commit(session, request);
+  if (const InodeId inode_id = request.rename().committed_inode_id();
+      inode_id != 0 && has_feature(CommandFeature::kReleasingCommits) &&
+      tables_.capabilities.find_intent(session.id, inode_id) != nullptr) {
+    return make_error(ErrorCode::kLostWrite, "committed_inode_id={} has uncommitted writes",
+                      inode_id);
+  }
   if (request.create().batched_inode_id() != 0) return execute_batched_create(session, request);
   if (request.has_end_create_batch()) {
     end_create_batch(session, request);
@@ -256,8 +262,10 @@ Result<void> CommandExecutor::commit(const Session& session, const Request& requ
                    truncation != nullptr ? truncating_commit : operation, format_version_));
   if (!operation.lost_ranges().empty()) store_.record_loss(session.identity.mount_id(), inode_id);
   tables_.capabilities.set_intent(session.id, inode_id, RangeSet(operation.intent()));
-  // Without a revoke, the client may resume its writes: a report can void its release.
-  if (holder.revoke && has_bits(holder.revoke->revoked_bits, kWrite)) {
+  if (operation.releases_write_bits() && has_feature(CommandFeature::kReleasingCommits)) {
+    arbiter_.release_write_bits(session.id, inode_id, request.acknowledged_event_sequence());
+  } else if (holder.revoke && has_bits(holder.revoke->revoked_bits, kWrite)) {
+    // Without a revoke, the client may resume its writes: a report can void its release.
     holder.revoke->final_size = std::min(operation.final_size(), kMaxFileSize);
     tables_.capabilities.set_holder(session.id, inode_id, holder);
     effects_.staged_inode_ids.push_back(inode_id);
