@@ -105,7 +105,8 @@ TEST_F(PeerProtocolTest, PeerWaitsOnlyForAFetchOfALowerRank) {
   EXPECT_FALSE(read.is_complete());
   // Client 2 gives up on its silent peer, and forwards the chunk when a data server has sent it.
   EXPECT_TRUE(has_content(request_chunk("client-2", content), content));
-  EXPECT_EQ(cluster->get_client(2).get_metric("capfs_peer_hedges_total"), 1);
+  // One for each range of the chunk.
+  EXPECT_EQ(cluster->get_client(2).get_metric("capfs_peer_hedges_total"), 8);
 }
 
 TEST_F(PeerProtocolTest, RequestThatOutlastsItsMaximumWaitTransfersNothing) {

@@ -8,7 +8,6 @@
 namespace capfs::sim {
 namespace {
 
-constexpr DurationRange kLatency{900us, 1100us};
 // A loop device sends one request of up to this size at a time.
 constexpr uint64_t kKernelReadSize = kMiB;
 constexpr Duration kWarmUpDuration = 10s;
@@ -115,7 +114,7 @@ class ScenarioRun {
 
   void set_link_conditions() {
     SimulatedNetwork& network = cluster_.get_network();
-    const LinkConditions conditions{.latency = kLatency, .bytes_per_second = 100'000'000'000};
+    const LinkConditions conditions{.latency = {scenario_.latency * 9 / 10, scenario_.latency * 11 / 10}, .bytes_per_second = 100'000'000'000};
     network.set_default_conditions(conditions);
     for (const std::string& host : cluster_.list_data_hosts()) {
       network.set_host_rate(host, scenario_.link_bytes_per_second);

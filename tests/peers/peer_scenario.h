@@ -36,6 +36,7 @@ struct PeerScenario {
   // one block to this many.
   uint32_t max_range_block_count = 0;
   uint32_t stripe_count = ClientOptions().stripe_count;
+  Duration latency = 1ms;  // Of a packet, within 10%.
   // Of a packet between two readers, if not 0.
   Duration peer_latency{};
   // They close the file after a fifth of those ranges.

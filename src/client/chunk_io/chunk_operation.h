@@ -41,7 +41,7 @@ struct OperationContext {
                                             std::vector<ServerIndex> forwarded_indexes = {}) {
     *request.mutable_tag() = window->make_tag(size);
     // On a busy machine, a handshake takes longer than a short transfer.
-    const bool avoids_handshake = request.tag().transfer_class() == proto::TRANSFER_CLASS_SHORT;
+    const bool avoids_handshake = window == &get_window(proto::TRANSFER_CLASS_SHORT);
     const TimePoint start_time = loop.get_time();
     std::vector<ServerIndex> server_indexes = std::move(forwarded_indexes);
     server_indexes.push_back(server_index);

@@ -16,6 +16,7 @@ constexpr double kMaxServerShare = 0.03;
 constexpr double kMinOptionalServerShare = 1.0 / 3;
 // Of the members of a chunk's swarm.
 constexpr double kTreeFanOut = 3;
+constexpr double kSplitTreeFanOut = 2;
 constexpr double kRelayFraction = 0.4;
 constexpr uint64_t kMinLongReadBytes = 128 * kMiB;
 
@@ -67,7 +68,9 @@ double PeerRoute::compute_source_cost(const SwarmPlan::Member& member) const {
   if (origin_) return 0;
   // Earlier members would upload too many copies, and later ones would add levels.
   const double root_count = std::max(1.0, compute_server_reader_count());
-  const double parent_index = (plan_->own_member.join_index - root_count) / kTreeFanOut;
+  // The first member has no range before it has the whole chunk.
+  if (plan_->splits_chunk && member.join_index == 0) return kSplitTreeFanOut;
+  const double parent_index = (plan_->own_member.join_index - root_count) / (plan_->splits_chunk ? kSplitTreeFanOut : kTreeFanOut);
   return std::abs(
       std::log2((root_count + member.join_index) / (root_count + std::max(0.0, parent_index))));
 }

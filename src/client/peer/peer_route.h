@@ -33,6 +33,8 @@ struct SwarmPlan {
   double server_reader_count = 0;
   // They supply this many more in the time that the levels of a swarm would add.
   double burst_reader_count = 0;
+  // The members of this chunk's swarm fetch and relay it in ranges.
+  bool splits_chunk = false;
   // False while readers that started at the same time may not have joined.
   bool is_stable = true;
   // As in JoinSwarmRequest.
@@ -69,6 +71,10 @@ class PeerRoute {
   bool is_relay() const { return is_relay_rank(rank_); }
   // Returns the number of sources for which a new connection pays off.
   size_t get_min_source_count() const;
+  // The first member does not, because it is usually the only one.
+  bool should_split_chunk() const {
+    return plan_ && plan_->splits_chunk && plan_->own_member.join_index > 0;
+  }
   bool is_stable() const { return !plan_ || plan_->is_stable; }
   uint64_t get_completed_offset() const { return plan_ ? plan_->own_member.completed_offset : 0; }
 

@@ -18,6 +18,9 @@ constexpr uint64_t kMaxRelayDistance = 16 * kMiB;
 constexpr double kSwarmDelayBytes = 6 * kMiB;
 // Among members that also fetch a large file, the levels take at least this many times as long.
 constexpr double kBusySwarmDelayFactor = 8;
+// The levels of a swarm that relays ranges add the time of one chunk, or this many round trips.
+constexpr double kSplitSwarmRoundTripCount = 12;
+constexpr std::chrono::duration<double> kAssumedChunkDuration = 8ms;
 constexpr uint64_t kServersPerChunk = 3;
 
 constexpr Duration kLongLifetime = 60s;
@@ -129,6 +132,10 @@ void SwarmTable::estimate_server_capacity(SwarmPlan& plan, uint64_t size) const 
   };
   if (size <= kMaxSmallFileSize && std::ranges::any_of(file_swarms_, is_fetching_large_file)) {
     plan.burst_reader_count *= kBusySwarmDelayFactor;
+    plan.splits_chunk = false;
+  } else if (plan.splits_chunk) {
+    const double delay_ratio = kSplitSwarmRoundTripCount * tracker_round_trip_ / kAssumedChunkDuration;
+    plan.burst_reader_count = std::min(plan.burst_reader_count, plan.server_reader_count * std::max(1.0, delay_ratio));
   }
 }
 
@@ -138,10 +145,15 @@ Task<PeerRoute> SwarmTable::find_referral(const proto::Extent* extent) {
   const uint64_t swarm_id =
       mix_bits(mix_bits(mix_bits(id.shard_id()) + id.session_id()) + id.sequence());
   const std::shared_ptr<SwarmPlan> plan = make_plan();
+  plan->splits_chunk = options_.peer_mode != PeerMode::kReferrals;
+  const TimePoint start_time = loop_.get_time();
   const auto response = co_await tracker_.join_swarm(
       swarm_id, plan.get(),
       options_.peer_mode == PeerMode::kReferrals ? kLongLifetime : kShortLifetime);
   if (!response) co_return {};
+  // The lowest recent sample has no queueing.
+  const Duration round_trip = loop_.get_time() - start_time;
+  tracker_round_trip_ = tracker_round_trip_ == 0s ? round_trip : std::min(round_trip, tracker_round_trip_ * 9 / 8);
   plan->apply_response(*response);
   estimate_server_capacity(*plan, extent->chunk().size());
   co_return PeerRoute(plan);

@@ -75,6 +75,7 @@ class SwarmTable {
   SwarmPlan::Member own_member_;
   const ClientOptions& options_;
   std::map<uint64_t, std::shared_ptr<FileSwarm>> file_swarms_;
+  Duration tracker_round_trip_{};  // 0 before the first referral.
   TaskScope tasks_;
 };
 

@@ -122,6 +122,10 @@ Task<Result<ChunkSlice>> ChunkFetcher::fetch_for_peer(FillToken token, proto::Ex
     transfer = start_transfer(std::move(relay), FetchPurpose::kRelay);
   }
   while (!transfer->result) {
+    if (const ChunkSlice* range = transfer->split_fetch.find_range(blocks)) {
+      CAPFS_CO_RETURN_IF_ERROR(token.check());
+      co_return *range;
+    }
     if (transfer->rank && *transfer->rank >= requester_rank) {
       co_return make_error(ErrorCode::kNotFound, "the fetch has rank={}, expected less than {}",
                            *transfer->rank, requester_rank);
@@ -202,6 +206,15 @@ Task<Result<ChunkSlice>> ChunkFetcher::read_blocks(Transfer* transfer, FetchPurp
   }
   transfer->rank = membership.route.get_rank();
   transfer->changed.notify_all();
+  if (membership.route.should_split_chunk() && !transfer->assembly) {
+    CAPFS_CO_ASSIGN_OR_RETURN(
+        ChunkSlice chunk,
+        co_await transfer->split_fetch.read_chunk(
+            &loop_, chunk_size,
+            std::bind_front(&ChunkFetcher::read_range, this, transfer, membership.route, purpose),
+            &transfer->changed));
+    co_return complete_fill(*transfer, std::move(chunk), server_byte_count_);
+  }
   if (membership.route.get_rank() != kServerRank) {
     CAPFS_CO_RETURN_IF_ERROR(transfer->token.check());
     const auto request = make_peer_request(inode.id, extent, transfer->blocks);
@@ -216,8 +229,29 @@ Task<Result<ChunkSlice>> ChunkFetcher::read_blocks(Transfer* transfer, FetchPurp
   co_return co_await read_from_servers(transfer, purpose);
 }
 
+Task<Result<ChunkSlice>> ChunkFetcher::read_range(Transfer* transfer, PeerRoute route,
+                                                  FetchPurpose purpose, BlockRange blocks) {
+  CAPFS_CO_RETURN_IF_ERROR(transfer->token.check());
+  if (!route.is_server_reader()) {
+    const proto::Extent& extent = transfer->extent;
+    const auto request = make_peer_request(transfer->token.get_inode().id, extent, blocks);
+    if (auto range = co_await peers_->reader.read_chunk(
+            std::move(route), request, std::bind_front(&decode_peer_reply, request, extent.chunk().size()))) {
+      transfer->peer_range_bytes += range->data.size();
+      co_return *std::move(range);
+    }
+  }
+  co_return co_await request_from_servers(transfer, blocks, purpose);
+}
+
 Task<Result<ChunkSlice>> ChunkFetcher::read_from_servers(const Transfer* transfer,
                                                          FetchPurpose purpose) {
+  CAPFS_CO_ASSIGN_OR_RETURN(ChunkSlice slice, co_await request_from_servers(transfer, transfer->blocks, purpose));
+  co_return complete_fill(*transfer, std::move(slice), server_byte_count_);
+}
+
+Task<Result<ChunkSlice>> ChunkFetcher::request_from_servers(const Transfer* transfer, BlockRange blocks,
+                                                            FetchPurpose purpose) {
   const CachedInode& inode = transfer->token.get_inode();
   proto::TransferClass transfer_class =
       classify_transfer(inode.get_content_attributes().size(),
@@ -235,8 +269,8 @@ Task<Result<ChunkSlice>> ChunkFetcher::read_from_servers(const Transfer* transfe
     auto permit = co_await slots.acquire();
     CAPFS_CO_RETURN_IF_ERROR(transfer->token.check());
     Result<ChunkSlice> slice = co_await chunk_io_.read_chunk(
-        transfer->extent.chunk(), transfer->blocks, transfer->assembly.get(), transfer_class);
-    if (slice) co_return complete_fill(*transfer, *std::move(slice), server_byte_count_);
+        transfer->extent.chunk(), blocks, transfer->assembly.get(), transfer_class);
+    if (slice) co_return slice;
     CAPFS_CO_RETURN_IF_ERROR(transfer->token.check());
     if (!has_error(slice, ErrorCode::kUnavailable)) co_return tl::unexpected(slice.error());
     permit.reset();
@@ -257,7 +291,8 @@ Result<ChunkSlice> ChunkFetcher::complete_fill(const Transfer& transfer, ChunkSl
   }
   CAPFS_RETURN_IF_ERROR(transfer.token.check());
   const uint32_t reused_bytes = transfer.assembly ? transfer.assembly->get_reused_bytes() : 0;
-  byte_count.Increment(static_cast<double>(slice.data.size() - reused_bytes));
+  byte_count.Increment(static_cast<double>(slice.data.size() - reused_bytes - transfer.peer_range_bytes));
+  peer_byte_count_.Increment(transfer.peer_range_bytes);
   piece_byte_count_.Increment(reused_bytes);
   delta_.record_fill(transfer.extent.chunk(), slice);
   if (transfer.assembly && transfer.assembly->get_derivation()) {

@@ -7,6 +7,7 @@
 #include "client/chunk_io/chunk_io.h"
 #include "client/fill_token.h"
 #include "client/peer/peer_transfer.h"
+#include "client/read/split_fetch.h"
 
 namespace capfs {
 
@@ -54,13 +55,19 @@ class ChunkFetcher {
     TimePoint start_time{};
     std::shared_ptr<ChunkAssembly> assembly{};
     std::optional<PeerRoute> stripe_route{};
+    SplitFetch split_fetch{};
+    uint32_t peer_range_bytes = 0;  // Of `split_fetch`.
   };
 
   std::shared_ptr<Transfer> find_transfer(const Digest& digest, BlockRange blocks) const;
   std::shared_ptr<Transfer> start_transfer(Transfer transfer, FetchPurpose purpose);
   Task<> run_transfer(std::shared_ptr<Transfer> transfer, FetchPurpose purpose);
   Task<Result<ChunkSlice>> read_blocks(Transfer* transfer, FetchPurpose purpose);
+  // Returns one range of a SplitFetch, and caches nothing.
+  Task<Result<ChunkSlice>> read_range(Transfer* transfer, PeerRoute route, FetchPurpose purpose, BlockRange blocks);
   Task<Result<ChunkSlice>> read_from_servers(const Transfer* transfer, FetchPurpose purpose);
+  // Caches nothing.
+  Task<Result<ChunkSlice>> request_from_servers(const Transfer* transfer, BlockRange blocks, FetchPurpose purpose);
   // Caches and returns `slice`, unless the token has become stale.
   Result<ChunkSlice> complete_fill(const Transfer& transfer, ChunkSlice slice, Counter& byte_count);
 

@@ -22,6 +22,8 @@ int main(int argument_count, char** arguments) {
   application.add_option("--readers-per-server", scenario.readers_per_data_server);
   application.add_option("--read-ahead", scenario.read_ahead_bytes)
       ->transform(CLI::AsSizeValue(false));
+  application.add_option_function<int64_t>(
+      "--latency-us", [&](int64_t count) { scenario.latency = std::chrono::microseconds(count); });
   application.add_flag("--dirty", scenario.is_dirty);
   application.add_option("--start-spread", scenario.start_spread);
   application.add_option("--slow", scenario.slow_reader_count);

@@ -1,0 +1,59 @@
+// The readers of a small file relay its chunk in ranges. Times are simulated, in units of the link's
+// time for the file.
+
+#include "client/read/split_fetch.h"
+
+#include "client/client_fixture.h"
+#include "peers/peer_scenario.h"
+#include "support/block_content.h"
+
+namespace capfs::sim {
+namespace {
+
+constexpr PeerScenario kBurst{.file_size = 1'000'000, .latency = 100us};
+
+TEST(SplitFetchScenarioTest, LevelsOfASwarmOverlap) {
+  const PeerScenarioResult result = run_peer_scenario(kBurst);
+  EXPECT_EQ(result.failed_read_count, 0);
+  // The three replicas alone would take 8, and each level of whole chunks 3.
+  EXPECT_LT(result.relative_times.back(), 4.5);
+  EXPECT_LT(result.get_server_share(), 0.4);
+  EXPECT_EQ(result.server_bytes + result.peer_bytes, kBurst.reader_count * kBurst.file_size);
+}
+
+TEST(SplitFetchScenarioTest, CorruptingAndDyingRelaysCauseNoWrongByte) {
+  PeerScenario scenario = kBurst;
+  scenario.corrupting_reader_count = 6;
+  scenario.dying_reader_count = 3;
+  scenario.failure_time = 1;
+  const PeerScenarioResult result = run_peer_scenario(scenario);
+  EXPECT_EQ(result.failed_read_count, 0);
+  EXPECT_GT(result.wrong_reply_count, 0);
+}
+
+using SplitFetchTest = ClientFixture;
+
+Task<Result<ChunkSlice>> read_range(ChunkSlice chunk, BlockRange blocks) {
+  ChunkSlice range = chunk.slice_blocks(blocks);
+  // A source may also send a range without a size table.
+  if (blocks.begin == 2) range.encoded = {};
+  co_return range;
+}
+
+TEST_F(SplitFetchTest, ConcatenatesPlainAndEncodedRanges) {
+  const ChunkSlice chunk = make_encoded_chunk("tzrtrzt");
+  EventLoop& loop = get_reader().get_process().get_loop();
+  Condition changed(loop);
+  SplitFetch fetch;
+  const Result<ChunkSlice> result = get_reader().run(
+      fetch.read_chunk(&loop, chunk.chunk_size, std::bind_front(read_range, chunk), &changed));
+  ASSERT_OK(result);
+  EXPECT_OK(verify_chunk_slice(*result));
+  EXPECT_OK(decode_chunk_slice(*result));
+  EXPECT_GT(result->get_saved_bytes(), 0);
+  EXPECT_NE(fetch.find_range({4, 5}), nullptr);
+  EXPECT_EQ(fetch.find_range({3, 5}), nullptr);
+}
+
+}  // namespace
+}  // namespace capfs::sim
