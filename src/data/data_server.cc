@@ -13,6 +13,7 @@
 #include "data/healing/scrubber.h"
 #include "data/healing/stray_chunks.h"
 #include "data/recipe_assembler.h"
+#include "data/scattered_payloads.h"
 #include "data/swarm_tracker.h"
 #include "data/write_authorizer.h"
 #include "data/write_coordinator.h"
@@ -45,6 +46,7 @@ class DataServerImplementation final : public DataServer {
         caller_(loop, endpoint_, config_, name_),
         context_{loop, endpoint_, metrics, config_, options_, *identity_, *store_, caller_, {}},
         coordinator_(context_),
+        scattered_payloads_(context_),
         recipes_(context_),
         queries_(context_),
         reconciler_(context_, queries_),
@@ -55,6 +57,8 @@ class DataServerImplementation final : public DataServer {
     add_handler(kAllRoles, &Self::get_map);
     endpoint_.register_call_handler<proto::WriteChunkRequest, proto::WriteChunkResponse>(
         kAllRoles, std::bind_front(&Self::write_chunk, this));
+    endpoint_.register_call_handler<proto::ScatterRangeRequest, proto::ScatterRangeResponse>(
+        kAllRoles, std::bind_front(&Self::receive_range, this));
     add_handler(kAllRoles, &Self::read_chunk);
     endpoint_.register_call_handler<proto::JoinSwarmRequest, proto::JoinSwarmResponse>(
         {Role::kWorker}, std::bind_front(&Self::join_swarm, this));
@@ -201,6 +205,27 @@ class DataServerImplementation final : public DataServer {
     return parse_chunk_key(reference.copyset_id(), reference.id());
   }
 
+  HandlerTask<proto::ScatterRangeResponse> receive_range(RequestContext sender,
+                                                         proto::ScatterRangeRequest request) {
+    CAPFS_CO_ASSIGN_OR_RETURN(const ChunkKey key, parse_chunk_key(request.copyset_id(), request.chunk_id()));
+    const bool is_forwarded = sender.peer.role == Role::kServer;
+    if (!is_forwarded) {
+      CAPFS_CO_RETURN_IF_ERROR(co_await write_authorizer_.check_write(
+          std::move(sender.peer), request.chunk_id(), request.session_key()));
+    }
+    CAPFS_CO_RETURN_IF_ERROR(scattered_payloads_.add_range(key, request, sender.payload));
+    if (!is_forwarded) co_await scattered_payloads_.forward_range(std::move(request), std::move(sender.payload));
+    co_return Reply<proto::ScatterRangeResponse>();
+  }
+
+  // Sets `*payload` if it was scattered. Returns false if a range is missing.
+  Task<bool> restore_payload(bool is_scattered, ChunkKey key, Buffer* payload) {
+    if (!is_scattered) co_return true;
+    const std::optional<Buffer> bytes = co_await scattered_payloads_.take_payload(key);
+    if (bytes) *payload = *bytes;
+    co_return bytes.has_value();
+  }
+
   HandlerTask<proto::WriteChunkResponse> write_chunk(RequestContext sender,
                                                      proto::WriteChunkRequest request) {
     const TimePoint start_time = context_.loop.get_time();
@@ -210,14 +235,16 @@ class DataServerImplementation final : public DataServer {
     Reply<proto::WriteChunkResponse> reply;
     reply.body.set_client_count(writers_.record_request(request.tag(), context_.loop.get_time()));
     std::optional<ChunkSlice> chunk;
-    if (request.has_recipe()) {
+    if (!co_await restore_payload(request.is_scattered(), key, &sender.payload)) {
+      reply.body.set_lacks_scattered_payload(true);
+    } else if (request.has_recipe()) {
       chunk = co_await recipes_.assemble_chunk(&request, std::move(sender.payload), &reply.body);
     } else {
       CAPFS_CO_ASSIGN_OR_RETURN(chunk, assemble_chunk(request, std::move(sender.payload)));
     }
     if (chunk) {
       CAPFS_CO_RETURN_IF_ERROR(co_await coordinator_.write_chunk(
-          key, *std::move(chunk), /*is_verified=*/request.has_recipe()));
+          key, *std::move(chunk), /*is_verified=*/request.has_recipe(), request.is_scattered()));
     }
     reply.body.set_map_version(get_map_version());
     reply.body.set_service_us((context_.loop.get_time() - start_time) / 1us);
@@ -256,6 +283,11 @@ class DataServerImplementation final : public DataServer {
                                                              Buffer payload) {
     CAPFS_CO_RETURN_IF_ERROR(check_registered());
     CAPFS_CO_ASSIGN_OR_RETURN(const ChunkKey key, parse_key(request.chunk()));
+    Reply<proto::ReplicateChunkResponse> reply;
+    if (!co_await restore_payload(request.is_scattered(), key, &payload)) {
+      reply.body.set_lacks_scattered_payload(true);
+      co_return reply;
+    }
     CAPFS_CO_ASSIGN_OR_RETURN(ChunkSlice chunk, assemble_chunk(request, payload));
     CAPFS_CO_RETURN_IF_ERROR(co_await run_computation(
         &context_.loop, payload.size(), [chunk] { return verify_chunk_payload(chunk); }));
@@ -263,7 +295,6 @@ class DataServerImplementation final : public DataServer {
         key, std::move(chunk),
         request.is_repair() ? WritePurpose::kRepair : WritePurpose::kNewData));
     // Read after the insertion: a listing that missed the chunk was made in this epoch or earlier.
-    Reply<proto::ReplicateChunkResponse> reply;
     reply.body.set_epoch(context_.get_epoch(key.copyset_id));
     co_return reply;
   }
@@ -330,6 +361,7 @@ class DataServerImplementation final : public DataServer {
   DataServerCaller caller_;
   ServerContext context_;
   WriteCoordinator coordinator_;
+  ScatteredPayloads scattered_payloads_;
   RecipeAssembler recipes_;
   ShardQueries queries_;
   Reconciler reconciler_;

@@ -316,7 +316,15 @@ TEST_F(AuthorizationTest, DataServerAcceptsOnlyChunksOfTheWritersOwnSession) {
     request.mutable_chunk()->set_size(chunk.chunk_size);
     request.set_block_hashes(chunk.block_hashes);
     request.set_session_key(key);
-    return caller.call_server<proto::WriteChunkResponse>(get_data_address(0), request, chunk.data);
+    proto::ScatterRangeRequest range;
+    *range.mutable_chunk_id() = request.chunk().id();
+    range.set_total_size(chunk.chunk_size);
+    range.set_session_key(key);
+    const auto range_reply =
+        caller.call_server<proto::ScatterRangeResponse>(get_data_address(0), range, chunk.data);
+    auto reply = caller.call_server<proto::WriteChunkResponse>(get_data_address(0), request, chunk.data);
+    EXPECT_EQ(has_error(range_reply, kDenied), has_error(reply, kDenied));
+    return reply;
   };
   const SessionId session_id = owner.open_session(1, /*key=*/11).session_id();
   sibling.open_session(1, /*key=*/22);

@@ -124,7 +124,7 @@ void DataCluster::restart_client() {
       ChunkIo::create(client_process_->get_loop(), *client_endpoint_, client_metrics_, config_);
 }
 
-Task<Result<WrittenChunk>> DataCluster::write_uncommitted(size_t size) {
+Task<Result<WrittenChunk>> DataCluster::write_uncommitted(size_t size, proto::TransferClass transfer_class) {
   const Buffer data = Buffer::copy_from(world_.get_random().generate_bytes(size));
   std::vector<uint64_t> sequences;
   Result<proto::ChunkReference> reference = co_await chunk_io_->write_chunk(
@@ -135,7 +135,7 @@ Task<Result<WrittenChunk>> DataCluster::write_uncommitted(size_t size) {
         const auto shard_id = static_cast<ShardId>(sequence % config_.shard_count);
         return ChunkKey{0, shard_id, 1, sequence}.get_chunk_id();
       },
-      proto::TRANSFER_CLASS_BULK);
+      transfer_class);
   for (const uint64_t sequence : sequences) {
     if (reference && reference->id().sequence() == sequence) continue;
     references_.reserved_sequences.erase(sequence);
@@ -169,8 +169,8 @@ Task<Result<void>> DataCluster::read_and_compare(WrittenChunk chunk,
   co_return {};
 }
 
-Result<WrittenChunk> DataCluster::write_chunk(size_t size) {
-  auto chunk = world_.run_task(*client_process_, write_uncommitted(size), kOperationTimeout);
+Result<WrittenChunk> DataCluster::write_chunk(size_t size, proto::TransferClass transfer_class) {
+  auto chunk = world_.run_task(*client_process_, write_uncommitted(size, transfer_class), kOperationTimeout);
   if (chunk) commit_chunk(*chunk);
   return chunk;
 }

@@ -2,6 +2,7 @@
 
 #include "base/metrics.h"
 #include "client/chunk_io/cluster_map_fetcher.h"
+#include "client/chunk_io/scatter_policy.h"
 #include "client/chunk_io/server_latency_tracker.h"
 #include "client/chunk_io/transfer_window.h"
 #include "protocol/chunk_part.h"
@@ -74,6 +75,7 @@ struct OperationContext {
   ClusterMapFetcher& map_fetcher;
   HedgePolicy hedge_policy;
   ServerLatencyTracker latencies;
+  ScatterPolicy scatter_policy;
   // Servers whose last attempt failed or was overtaken, and until when others are preferred.
   std::map<ServerIndex, TimePoint> penalty_end_times;
   // The unfinished writes that each server stores, as the primary or not.

@@ -19,22 +19,63 @@ std::vector<ServerIndex> list_active_servers(const proto::Copyset& copyset) {
   return server_indexes;
 }
 
+Task<> send_range(OperationContext* context, ServerIndex server_index,
+                  proto::ScatterRangeRequest request, Buffer bytes) {
+  context->transferred_bytes.Increment(static_cast<double>(bytes.size()));
+  // The primary reports a missing range.
+  std::ignore = co_await context->caller.call<proto::ScatterRangeResponse>(
+      server_index, std::move(request), std::move(bytes), kAttemptSilenceTimeout, kDataCallTimeout,
+      Priority::kNormal, /*avoids_handshake=*/true);
+}
+
+// Sends the ranges of `payload` to `server_indexes` in turn, until `calls` is destroyed.
+void scatter_payload(OperationContext& context, const proto::WriteChunkRequest& write,
+                     const Buffer& payload, const std::vector<ServerIndex>& server_indexes,
+                     TaskScope& calls) {
+  proto::ScatterRangeRequest request;
+  *request.mutable_chunk_id() = write.chunk().id();
+  request.set_copyset_id(write.chunk().copyset_id());
+  request.set_total_size(payload.size());
+  request.set_session_key(write.session_key());
+  for (size_t offset = 0, index = 0; offset < payload.size(); offset += ScatterPolicy::kRangeSize) {
+    request.set_offset(offset);
+    calls.spawn(send_range(&context, server_indexes[index++ % server_indexes.size()], request,
+                           payload.slice(offset, std::min<size_t>(ScatterPolicy::kRangeSize, payload.size() - offset))));
+  }
+}
+
 Task<Result<proto::ChunkReference>> write_to_primary(
     OperationContext* context, ServerIndex server_index, proto::WriteChunkRequest request,
     Buffer data, TransferWindow* window, std::vector<proto::ChunkId>* missing_source_ids) {
   const ClusterMapPointer map = context->caller.get_map();
   const auto& members = map->copysets(request.chunk().copyset_id()).members();
   for (const auto& member : members) ++context->replica_write_counts[member.server_index()];
+  ScatterPolicy& policy = context->scatter_policy;
+  ++policy.pending_write_count;
   const absl::Cleanup end_write = [&] {
+    --policy.pending_write_count;
     for (const auto& member : members) --context->replica_write_counts[member.server_index()];
   };
   std::vector<ServerIndex> forwarded_indexes =
       list_active_servers(map->copysets(request.chunk().copyset_id()));
+  const TimePoint start_time = context->loop.get_time();
+  const bool is_scattered = request.is_scattered() && forwarded_indexes.size() > 1 &&
+                            policy.should_scatter(data.size(), start_time);
+  request.set_is_scattered(is_scattered);
+  TaskScope range_calls;
+  if (is_scattered) scatter_payload(*context, request, data, forwarded_indexes, range_calls);
   std::erase(forwarded_indexes, server_index);
-  CAPFS_CO_ASSIGN_OR_RETURN(
-      const auto reply,
-      co_await context->call_server<proto::WriteChunkResponse>(
-          server_index, request, data, window, data.size(), std::move(forwarded_indexes)));
+  const auto call_primary = [&] {
+    return context->call_server<proto::WriteChunkResponse>(
+        server_index, request, request.is_scattered() ? Buffer() : data, window, data.size(), forwarded_indexes);
+  };
+  CAPFS_CO_ASSIGN_OR_RETURN(auto reply, co_await call_primary());
+  if (reply.body.lacks_scattered_payload()) {
+    request.set_is_scattered(false);
+    CAPFS_CO_ASSIGN_OR_RETURN(reply, co_await call_primary());
+  }
+  const TimePoint now = context->loop.get_time();
+  policy.record_write(data.size(), now - start_time, is_scattered, now);
   if (reply.body.is_recipe_rejected()) {
     std::ranges::copy(reply.body.missing_source_ids(), std::back_inserter(*missing_source_ids));
     co_return make_error(ErrorCode::kNotFound, "server_index={} rejected the recipe", server_index);
@@ -92,6 +133,11 @@ class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
       cost.write_count += get_context().replica_write_counts[member.server_index()];
     }
     return cost;
+  }
+
+  bool is_healthy(CopysetId copyset_id) const {
+    const CopysetCost cost = compute_cost(*get_context().caller.get_map(), copyset_id, {});
+    return !cost.is_full && !cost.has_silent_member && !cost.has_penalized_member;
   }
 
   // The copied bytes that a primary would fetch from other servers, in units of pending calls.
@@ -166,6 +212,10 @@ class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
     request.set_session_key(get_context().session_keys[reference.id().shard_id()]);
     if (recipe_ != nullptr) *request.mutable_recipe() = *recipe_;
     Buffer payload = pack_slice(chunk_, request);
+    // write_to_primary() has the remaining conditions.
+    request.set_is_scattered(recipe_ == nullptr && attempted_copysets_.empty() &&
+                             &window_ == &get_context().get_window(proto::TRANSFER_CLASS_SHORT) &&
+                             is_healthy(target.copyset_id));
     attempted_copysets_.insert(target.copyset_id);
     return write_to_primary(&get_context(), target.server_index, std::move(request),
                             std::move(payload), &window_, &missing_source_ids_);
