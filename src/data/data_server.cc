@@ -207,14 +207,16 @@ class DataServerImplementation final : public DataServer {
 
   HandlerTask<proto::ScatterRangeResponse> receive_range(RequestContext sender,
                                                          proto::ScatterRangeRequest request) {
-    CAPFS_CO_ASSIGN_OR_RETURN(const ChunkKey key, parse_chunk_key(request.copyset_id(), request.chunk_id()));
+    CAPFS_CO_ASSIGN_OR_RETURN(const ChunkKey key,
+                              parse_chunk_key(request.copyset_id(), request.chunk_id()));
     const bool is_forwarded = sender.peer.role == Role::kServer;
     if (!is_forwarded) {
       CAPFS_CO_RETURN_IF_ERROR(co_await write_authorizer_.check_write(
           std::move(sender.peer), request.chunk_id(), request.session_key()));
     }
     CAPFS_CO_RETURN_IF_ERROR(scattered_payloads_.add_range(key, request, sender.payload));
-    if (!is_forwarded) co_await scattered_payloads_.forward_range(std::move(request), std::move(sender.payload));
+    if (!is_forwarded)
+      co_await scattered_payloads_.forward_range(std::move(request), std::move(sender.payload));
     co_return Reply<proto::ScatterRangeResponse>();
   }
 

@@ -24,13 +24,14 @@ ScatteredPayloads::ScatteredPayloads(ServerContext& context)
 Result<void> ScatteredPayloads::add_range(const ChunkKey& key,
                                           const proto::ScatterRangeRequest& request, Buffer bytes) {
   if (context_.find_own_membership(key.copyset_id) == nullptr) {
-    return make_error(ErrorCode::kStaleEpoch, "this server is not an active member of copyset_id={}",
-                      key.copyset_id);
+    return make_error(ErrorCode::kStaleEpoch,
+                      "this server is not an active member of copyset_id={}", key.copyset_id);
   }
   if (payloads_.size() >= kMaxPayloadCount && !payloads_.contains(key)) {
     return make_error(ErrorCode::kOverloaded, "payload_count={} is reached", kMaxPayloadCount);
   }
-  Payload& payload = payloads_.try_emplace(key, Payload{.total_size = request.total_size()}).first->second;
+  Payload& payload =
+      payloads_.try_emplace(key, Payload{.total_size = request.total_size()}).first->second;
   if (expiry_.get_task_count() == 0) expiry_.spawn(remove_expired_payloads());
   const uint64_t end = request.offset() + bytes.size();
   const auto next = payload.ranges.lower_bound(request.offset());
@@ -40,9 +41,10 @@ Result<void> ScatteredPayloads::add_range(const ChunkKey& key,
   if (bytes.empty() || request.total_size() != payload.total_size ||
       payload.total_size > kMaxChunkSize || request.offset() < free_begin || end > free_end ||
       payload.ranges.size() >= kMaxRangeCount) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "range=[{},{}) of total_size={} is empty, overlaps another or exceeds a limit",
-                      request.offset(), end, request.total_size());
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "range=[{},{}) of total_size={} is empty, overlaps another or exceeds a limit",
+        request.offset(), end, request.total_size());
   }
   payload.received_bytes += bytes.size();
   payload.expiry_time = context_.loop.get_time() + kPayloadLifetime;
@@ -84,11 +86,13 @@ Task<std::optional<Buffer>> ScatteredPayloads::take_payload(ChunkKey key) {
   }
   complete_count_.Increment();
   std::vector<Buffer> parts;
-  for (const auto node = payloads_.extract(key); const auto& [offset, bytes] : node.mapped().ranges) {
+  for (const auto node = payloads_.extract(key);
+       const auto& [offset, bytes] : node.mapped().ranges) {
     parts.push_back(bytes);
   }
-  co_return co_await run_computation(&context_.loop, received_bytes,
-                                     [parts = std::move(parts)] { return Buffer::concatenate(parts); });
+  co_return co_await run_computation(&context_.loop, received_bytes, [parts = std::move(parts)] {
+    return Buffer::concatenate(parts);
+  });
 }
 
 Task<> ScatteredPayloads::remove_expired_payloads() {

@@ -17,7 +17,8 @@ class ScatteredPayloads {
 
   // Fails with kInvalidArgument for a range outside its payload, with kStaleEpoch unless this
   // server is an active member, or with kOverloaded.
-  Result<void> add_range(const ChunkKey& key, const proto::ScatterRangeRequest& request, Buffer bytes);
+  Result<void> add_range(const ChunkKey& key, const proto::ScatterRangeRequest& request,
+                         Buffer bytes);
   // Sends a range that add_range() has accepted to the other active members.
   Task<> forward_range(proto::ScatterRangeRequest request, Buffer bytes);
   // Removes and returns the payload. Returns nullopt once no missing range has arrived for a while.

@@ -158,9 +158,10 @@ class WriteCoordinator::Write {
     progress.send_time = now;
     const bool omits_payload = request_.is_scattered() && !progress.first_send_time;
     if (!progress.first_send_time) progress.first_send_time = now;
-    attempts_.start_attempt(
-        server_index, key_.copyset_id,
-        is_local ? store_locally() : forward_chunk(server_index, member.join_epoch(), omits_payload));
+    attempts_.start_attempt(server_index, key_.copyset_id,
+                            is_local
+                                ? store_locally()
+                                : forward_chunk(server_index, member.join_epoch(), omits_payload));
     return {};
   }
 
@@ -196,13 +197,16 @@ class WriteCoordinator::Write {
     co_return context_.get_epoch(key_.copyset_id);
   }
 
-  Task<Result<uint64_t>> forward_chunk(ServerIndex server_index, uint64_t join_epoch, bool omits_payload) {
+  Task<Result<uint64_t>> forward_chunk(ServerIndex server_index, uint64_t join_epoch,
+                                       bool omits_payload) {
     proto::ReplicateChunkRequest request = request_;
     request.set_is_scattered(omits_payload);
     CAPFS_CO_ASSIGN_OR_RETURN(
         const auto reply,
         co_await context_.caller.call<proto::ReplicateChunkResponse>(
-            server_index, std::move(request), omits_payload ? Buffer() : chunk_.get_payload().bytes, kMemberFailureTimeout, kDataCallTimeout, Priority::kNormal, /*avoids_handshake=*/omits_payload));
+            server_index, std::move(request), omits_payload ? Buffer() : chunk_.get_payload().bytes,
+            kMemberFailureTimeout, kDataCallTimeout, Priority::kNormal,
+            /*avoids_handshake=*/omits_payload));
     if (omits_payload && reply.body.lacks_scattered_payload()) {
       co_return co_await forward_chunk(server_index, join_epoch, /*omits_payload=*/false);
     }
@@ -227,7 +231,8 @@ WriteCoordinator::WriteCoordinator(ServerContext& context)
       degraded_write_count_(context.metrics.add_counter(
           "capfs_data_degraded_writes_total", "Chunks acknowledged while a member was down")) {}
 
-Task<Result<void>> WriteCoordinator::write_chunk(ChunkKey key, ChunkSlice chunk, bool is_verified, bool is_scattered) {
+Task<Result<void>> WriteCoordinator::write_chunk(ChunkKey key, ChunkSlice chunk, bool is_verified,
+                                                 bool is_scattered) {
   if (context_.find_own_membership(key.copyset_id) == nullptr) {
     co_return make_error(ErrorCode::kStaleEpoch,
                          "this server is not an active member of copyset_id={} in map_version={}",

@@ -18,7 +18,8 @@ class WriteCoordinator {
   // kCorrupt, kNoSpace or kOverloaded. After a failure, the stored copies become garbage.
   // `is_verified` means that the caller has computed the digest from the bytes. With
   // `is_scattered`, a member gets the payload only if it lacks it.
-  Task<Result<void>> write_chunk(ChunkKey key, ChunkSlice chunk, bool is_verified, bool is_scattered);
+  Task<Result<void>> write_chunk(ChunkKey key, ChunkSlice chunk, bool is_verified,
+                                 bool is_scattered);
 
  private:
   class Write;

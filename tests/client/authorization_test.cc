@@ -322,7 +322,8 @@ TEST_F(AuthorizationTest, DataServerAcceptsOnlyChunksOfTheWritersOwnSession) {
     range.set_session_key(key);
     const auto range_reply =
         caller.call_server<proto::ScatterRangeResponse>(get_data_address(0), range, chunk.data);
-    auto reply = caller.call_server<proto::WriteChunkResponse>(get_data_address(0), request, chunk.data);
+    auto reply =
+        caller.call_server<proto::WriteChunkResponse>(get_data_address(0), request, chunk.data);
     EXPECT_EQ(has_error(range_reply, kDenied), has_error(reply, kDenied));
     return reply;
   };

@@ -124,7 +124,8 @@ void DataCluster::restart_client() {
       ChunkIo::create(client_process_->get_loop(), *client_endpoint_, client_metrics_, config_);
 }
 
-Task<Result<WrittenChunk>> DataCluster::write_uncommitted(size_t size, proto::TransferClass transfer_class) {
+Task<Result<WrittenChunk>> DataCluster::write_uncommitted(size_t size,
+                                                          proto::TransferClass transfer_class) {
   const Buffer data = Buffer::copy_from(world_.get_random().generate_bytes(size));
   std::vector<uint64_t> sequences;
   Result<proto::ChunkReference> reference = co_await chunk_io_->write_chunk(
@@ -170,7 +171,8 @@ Task<Result<void>> DataCluster::read_and_compare(WrittenChunk chunk,
 }
 
 Result<WrittenChunk> DataCluster::write_chunk(size_t size, proto::TransferClass transfer_class) {
-  auto chunk = world_.run_task(*client_process_, write_uncommitted(size, transfer_class), kOperationTimeout);
+  auto chunk =
+      world_.run_task(*client_process_, write_uncommitted(size, transfer_class), kOperationTimeout);
   if (chunk) commit_chunk(*chunk);
   return chunk;
 }

@@ -65,14 +65,16 @@ class DataCluster {
 
   // One call of ChunkIo::write_chunk() with random data. The chunk is not committed yet, but does
   // not become garbage.
-  Task<Result<WrittenChunk>> write_uncommitted(size_t size, proto::TransferClass transfer_class = proto::TRANSFER_CLASS_BULK);
+  Task<Result<WrittenChunk>> write_uncommitted(
+      size_t size, proto::TransferClass transfer_class = proto::TRANSFER_CLASS_BULK);
   void commit_chunk(const WrittenChunk& chunk);
   void unreference_chunk(const WrittenChunk& chunk);
   // One call of ChunkIo::read_chunk(). Adds a test failure if it returns wrong bytes.
   Task<Result<void>> read_and_compare(WrittenChunk chunk, std::optional<BlockRange> blocks = {});
 
   // Blocking forms. The plural ones run concurrently, and add a test failure for each error.
-  Result<WrittenChunk> write_chunk(size_t size, proto::TransferClass transfer_class = proto::TRANSFER_CLASS_BULK);
+  Result<WrittenChunk> write_chunk(
+      size_t size, proto::TransferClass transfer_class = proto::TRANSFER_CLASS_BULK);
   Result<void> read_chunk(const WrittenChunk& chunk, std::optional<BlockRange> blocks = {});
   std::vector<WrittenChunk> write_chunks(size_t count, size_t size);
   void read_chunks(const std::vector<WrittenChunk>& chunks);

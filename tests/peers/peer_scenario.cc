@@ -114,7 +114,9 @@ class ScenarioRun {
 
   void set_link_conditions() {
     SimulatedNetwork& network = cluster_.get_network();
-    const LinkConditions conditions{.latency = {scenario_.latency * 9 / 10, scenario_.latency * 11 / 10}, .bytes_per_second = 100'000'000'000};
+    const LinkConditions conditions{
+        .latency = {scenario_.latency * 9 / 10, scenario_.latency * 11 / 10},
+        .bytes_per_second = 100'000'000'000};
     network.set_default_conditions(conditions);
     for (const std::string& host : cluster_.list_data_hosts()) {
       network.set_host_rate(host, scenario_.link_bytes_per_second);

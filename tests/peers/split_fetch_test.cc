@@ -1,5 +1,5 @@
-// The readers of a small file relay its chunk in ranges. Times are simulated, in units of the link's
-// time for the file.
+// The readers of a small file relay its chunk in ranges. Times are simulated, in units of the
+// link's time for the file.
 
 #include "client/read/split_fetch.h"
 

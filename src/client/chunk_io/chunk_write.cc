@@ -40,7 +40,8 @@ void scatter_payload(OperationContext& context, const proto::WriteChunkRequest& 
   for (size_t offset = 0, index = 0; offset < payload.size(); offset += ScatterPolicy::kRangeSize) {
     request.set_offset(offset);
     calls.spawn(send_range(&context, server_indexes[index++ % server_indexes.size()], request,
-                           payload.slice(offset, std::min<size_t>(ScatterPolicy::kRangeSize, payload.size() - offset))));
+                           payload.slice(offset, std::min<size_t>(ScatterPolicy::kRangeSize,
+                                                                  payload.size() - offset))));
   }
 }
 
@@ -66,8 +67,9 @@ Task<Result<proto::ChunkReference>> write_to_primary(
   if (is_scattered) scatter_payload(*context, request, data, forwarded_indexes, range_calls);
   std::erase(forwarded_indexes, server_index);
   const auto call_primary = [&] {
-    return context->call_server<proto::WriteChunkResponse>(
-        server_index, request, request.is_scattered() ? Buffer() : data, window, data.size(), forwarded_indexes);
+    return context->call_server<proto::WriteChunkResponse>(server_index, request,
+                                                           request.is_scattered() ? Buffer() : data,
+                                                           window, data.size(), forwarded_indexes);
   };
   CAPFS_CO_ASSIGN_OR_RETURN(auto reply, co_await call_primary());
   if (reply.body.lacks_scattered_payload()) {

@@ -6,7 +6,8 @@ namespace capfs {
 
 // Decides whether a write sends its payload in ranges to all members of its copyset. That takes
 // about a third of the time of a write through the primary, for 8 times the messages. So it is for
-// the few chunks of a small file, on a network whose ranges arrive well within the servers' timeout.
+// the few chunks of a small file, on a network whose ranges arrive well within the servers'
+// timeout.
 class ScatterPolicy {
  public:
   static constexpr uint32_t kRangeSize = 128 * kKiB;

@@ -70,7 +70,8 @@ double PeerRoute::compute_source_cost(const SwarmPlan::Member& member) const {
   const double root_count = std::max(1.0, compute_server_reader_count());
   // The first member has no range before it has the whole chunk.
   if (plan_->splits_chunk && member.join_index == 0) return kSplitTreeFanOut;
-  const double parent_index = (plan_->own_member.join_index - root_count) / (plan_->splits_chunk ? kSplitTreeFanOut : kTreeFanOut);
+  const double parent_index = (plan_->own_member.join_index - root_count) /
+                              (plan_->splits_chunk ? kSplitTreeFanOut : kTreeFanOut);
   return std::abs(
       std::log2((root_count + member.join_index) / (root_count + std::max(0.0, parent_index))));
 }

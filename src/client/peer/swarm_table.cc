@@ -18,7 +18,8 @@ constexpr uint64_t kMaxRelayDistance = 16 * kMiB;
 constexpr double kSwarmDelayBytes = 6 * kMiB;
 // Among members that also fetch a large file, the levels take at least this many times as long.
 constexpr double kBusySwarmDelayFactor = 8;
-// The levels of a swarm that relays ranges add the time of one chunk, or this many round trips.
+// The levels of a swarm that relays ranges add this part of a chunk's time, or the round trips.
+constexpr double kMinSplitSwarmDelayRatio = 0.6;
 constexpr double kSplitSwarmRoundTripCount = 12;
 constexpr std::chrono::duration<double> kAssumedChunkDuration = 8ms;
 constexpr uint64_t kServersPerChunk = 3;
@@ -134,8 +135,10 @@ void SwarmTable::estimate_server_capacity(SwarmPlan& plan, uint64_t size) const 
     plan.burst_reader_count *= kBusySwarmDelayFactor;
     plan.splits_chunk = false;
   } else if (plan.splits_chunk) {
-    const double delay_ratio = kSplitSwarmRoundTripCount * tracker_round_trip_ / kAssumedChunkDuration;
-    plan.burst_reader_count = std::min(plan.burst_reader_count, plan.server_reader_count * std::max(1.0, delay_ratio));
+    const double delay_ratio =
+        kSplitSwarmRoundTripCount * tracker_round_trip_ / kAssumedChunkDuration;
+    plan.burst_reader_count =
+        std::min(plan.burst_reader_count, plan.server_reader_count * std::max(kMinSplitSwarmDelayRatio, delay_ratio));
   }
 }
 
@@ -153,7 +156,8 @@ Task<PeerRoute> SwarmTable::find_referral(const proto::Extent* extent) {
   if (!response) co_return {};
   // The lowest recent sample has no queueing.
   const Duration round_trip = loop_.get_time() - start_time;
-  tracker_round_trip_ = tracker_round_trip_ == 0s ? round_trip : std::min(round_trip, tracker_round_trip_ * 9 / 8);
+  tracker_round_trip_ =
+      tracker_round_trip_ == 0s ? round_trip : std::min(round_trip, tracker_round_trip_ * 9 / 8);
   plan->apply_response(*response);
   estimate_server_capacity(*plan, extent->chunk().size());
   co_return PeerRoute(plan);

@@ -236,7 +236,8 @@ Task<Result<ChunkSlice>> ChunkFetcher::read_range(Transfer* transfer, PeerRoute 
     const proto::Extent& extent = transfer->extent;
     const auto request = make_peer_request(transfer->token.get_inode().id, extent, blocks);
     if (auto range = co_await peers_->reader.read_chunk(
-            std::move(route), request, std::bind_front(&decode_peer_reply, request, extent.chunk().size()))) {
+            std::move(route), request,
+            std::bind_front(&decode_peer_reply, request, extent.chunk().size()))) {
       transfer->peer_range_bytes += range->data.size();
       co_return *std::move(range);
     }
@@ -246,11 +247,13 @@ Task<Result<ChunkSlice>> ChunkFetcher::read_range(Transfer* transfer, PeerRoute 
 
 Task<Result<ChunkSlice>> ChunkFetcher::read_from_servers(const Transfer* transfer,
                                                          FetchPurpose purpose) {
-  CAPFS_CO_ASSIGN_OR_RETURN(ChunkSlice slice, co_await request_from_servers(transfer, transfer->blocks, purpose));
+  CAPFS_CO_ASSIGN_OR_RETURN(ChunkSlice slice,
+                            co_await request_from_servers(transfer, transfer->blocks, purpose));
   co_return complete_fill(*transfer, std::move(slice), server_byte_count_);
 }
 
-Task<Result<ChunkSlice>> ChunkFetcher::request_from_servers(const Transfer* transfer, BlockRange blocks,
+Task<Result<ChunkSlice>> ChunkFetcher::request_from_servers(const Transfer* transfer,
+                                                            BlockRange blocks,
                                                             FetchPurpose purpose) {
   const CachedInode& inode = transfer->token.get_inode();
   proto::TransferClass transfer_class =
@@ -291,7 +294,8 @@ Result<ChunkSlice> ChunkFetcher::complete_fill(const Transfer& transfer, ChunkSl
   }
   CAPFS_RETURN_IF_ERROR(transfer.token.check());
   const uint32_t reused_bytes = transfer.assembly ? transfer.assembly->get_reused_bytes() : 0;
-  byte_count.Increment(static_cast<double>(slice.data.size() - reused_bytes - transfer.peer_range_bytes));
+  byte_count.Increment(
+      static_cast<double>(slice.data.size() - reused_bytes - transfer.peer_range_bytes));
   peer_byte_count_.Increment(transfer.peer_range_bytes);
   piece_byte_count_.Increment(reused_bytes);
   delta_.record_fill(transfer.extent.chunk(), slice);

@@ -64,10 +64,12 @@ class ChunkFetcher {
   Task<> run_transfer(std::shared_ptr<Transfer> transfer, FetchPurpose purpose);
   Task<Result<ChunkSlice>> read_blocks(Transfer* transfer, FetchPurpose purpose);
   // Returns one range of a SplitFetch, and caches nothing.
-  Task<Result<ChunkSlice>> read_range(Transfer* transfer, PeerRoute route, FetchPurpose purpose, BlockRange blocks);
+  Task<Result<ChunkSlice>> read_range(Transfer* transfer, PeerRoute route, FetchPurpose purpose,
+                                      BlockRange blocks);
   Task<Result<ChunkSlice>> read_from_servers(const Transfer* transfer, FetchPurpose purpose);
   // Caches nothing.
-  Task<Result<ChunkSlice>> request_from_servers(const Transfer* transfer, BlockRange blocks, FetchPurpose purpose);
+  Task<Result<ChunkSlice>> request_from_servers(const Transfer* transfer, BlockRange blocks,
+                                                FetchPurpose purpose);
   // Caches and returns `slice`, unless the token has become stale.
   Result<ChunkSlice> complete_fill(const Transfer& transfer, ChunkSlice slice, Counter& byte_count);
 

@@ -34,7 +34,8 @@ ChunkSlice concatenate_ranges(const std::vector<ChunkSlice>& ranges) {
     }
   }
   chunk.data = Buffer::concatenate(plain_parts);
-  if (saved_bytes > 0) chunk.encoded = {std::move(encoded_sizes), Buffer::concatenate(encoded_parts)};
+  if (saved_bytes > 0)
+    chunk.encoded = {std::move(encoded_sizes), Buffer::concatenate(encoded_parts)};
   return chunk;
 }
 

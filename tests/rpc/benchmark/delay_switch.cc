@@ -45,7 +45,8 @@ struct SwitchOptions {
 
 FileDescriptor open_device(const std::string& namespace_path) {
   const FileDescriptor network(open(namespace_path.c_str(), O_RDONLY));
-  CAPFS_CHECK(setns(network.get(), CLONE_NEWNET) == 0, "setns of {}: errno={}", namespace_path, errno);
+  CAPFS_CHECK(setns(network.get(), CLONE_NEWNET) == 0, "setns of {}: errno={}", namespace_path,
+              errno);
   FileDescriptor device(open("/dev/net/tun", O_RDWR | O_NONBLOCK));
   ifreq request{};
   std::string_view("link0").copy(request.ifr_name, IFNAMSIZ - 1);
@@ -68,7 +69,8 @@ class DelaySwitch {
     while (true) {
       const nanoseconds idle_time =
           packets_.empty() ? kMaxSleepDuration : packets_.begin()->first - Clock::now();
-      const timespec timeout{0, std::clamp(idle_time - kPollingDuration, {}, kMaxSleepDuration).count()};
+      const timespec timeout{
+          0, std::clamp(idle_time - kPollingDuration, {}, kMaxSleepDuration).count()};
       ppoll(polls_.data(), polls_.size(), &timeout, nullptr);
       for (size_t index = 0; index < hosts_.size(); ++index) {
         if (polls_[index].revents != 0) receive_packets(hosts_[index]);
