@@ -138,7 +138,8 @@ void SwarmTable::estimate_server_capacity(SwarmPlan& plan, uint64_t size) const 
     const double delay_ratio =
         kSplitSwarmRoundTripCount * tracker_round_trip_ / kAssumedChunkDuration;
     plan.burst_reader_count =
-        std::min(plan.burst_reader_count, plan.server_reader_count * std::max(kMinSplitSwarmDelayRatio, delay_ratio));
+        std::min(plan.burst_reader_count,
+                 plan.server_reader_count * std::max(kMinSplitSwarmDelayRatio, delay_ratio));
   }
 }
 
