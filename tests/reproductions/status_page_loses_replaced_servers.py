@@ -30,6 +30,8 @@ def check_behavior(cluster: Cluster) -> Result:
         run_administrator_command(cluster, "server", "add", name, "--role", "metadata", "--address",
                                   f"{host}:{9000 + index}", "--failure-domain", name)
         cluster.start_process(name)
+    # The cluster has had no mount, and the only creation token leaves with metadata-0.
+    (cluster.get_state_directory("metadata-3") / "new-file-system").touch()
     run_administrator_command(cluster, "server", "drain", *old_names, "--wait")
     run_administrator_command(cluster, "server", "remove", *old_names)
     cluster.cluster_file.write_text(run_administrator_command(cluster, "config").stdout)

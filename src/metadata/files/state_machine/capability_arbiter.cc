@@ -331,7 +331,8 @@ void CapabilityArbiter::remove_session(SessionId session_id, const LossOptions& 
     const bool changes_records =
         (holder.bits & (kWrite | kCreate)) != 0 || store_.is_orphan(inode_id);
     reduce_holder(session_id, inode_id, holder, std::nullopt);
-    budget.charge_work(changes_records ? 4 * kRecordWork : kHolderWork);
+    // Reading the inode costs half as much as rewriting it.
+    budget.charge_work(changes_records ? 4 * kRecordWork : kHolderWork + (kRecordWork / 2));
   }
   if (tables_.capabilities.count_holders(session_id) > 0) return;
   store_.get_garbage_log().add_range(session_id, tables_.sessions.find(session_id)->chunk_watermark,
