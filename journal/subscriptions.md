@@ -21,6 +21,37 @@ Only the last was built.
 The subscriber keeps the announced extents in a second `CachedInode` with only `kStage`. The fetcher and the swarm need no change, and no read can find those extents.
 Segments are announced in the order of the writes, because a member's `completed_offset` promises everything before it. One slow upload therefore delays the subscribers.
 
+## Results
+
+`farm_handoff.py`, with the slowest reader's time over the link's time. Both targets (1.1; 0.1) are missed with 24 readers.
+
+| Setting | `renamed_ratio` | `paced_ratio` |
+|---|--:|--:|
+| Before: idle machine, 24 readers | 2.02 | 1.21 |
+| d4794e8: the same, three runs | 1.19 to 1.31; once 1.93 | 0.26 to 0.28 |
+| Loaded machine, 12 readers | 1.21, 1.24 | 0.22 |
+| Loaded, 1 reader | 0.97 | 0.11, 0.36 |
+| Loaded, 6 readers at 10 Gbit/s, where the writer is the limit; before | 2.8; 5.9 | 1.75; 5.0 |
+| Simulated, 400 MB, where a read costs no time: 24; 200 readers | not run; 1.38 | 0.05; 0.10 |
+
+With 20 concurrent writers of 20 MiB and 6 subscribers, the three sampled mounts each fetched every byte once.
+The run with 1.93 was the first on a new virtual machine, and its readers filled the page cache with untouched memory, which is the likely cause.
+
+## Profile of the missed targets
+
+In `paced` on the idle machine, close and rename take 0.04 to 0.1 s and the open 0.01 to 0.06 s. The other 0.9 s are the 24 concurrent passes over the mounts' own caches, 12 GB on 32 virtual cores.
+The half of the file that is in memory takes 0.16 s per 100 MB, and the half on the cache disk 0.2 to 0.25.
+
+| CPU-seconds of all 24 passes | |
+|---|--:|
+| FUSE's copy to the reader | 8.7 |
+| Reading and checking the cache disk, in parallel with it | 5.3 |
+| Wake-ups and polling of the request threads | 5.3 |
+| The benchmark's reader: its comparison; the rest | 2.2; 2.8 |
+
+The copy and the comparison alternate in each reader, and take 0.45 s of its 0.4 s. One reader alone needs 0.39 s for everything. So the remainder is the machine's memory bandwidth, which real workers do not share.
+The page cache would add a copy, and cannot be filled before the grant (I6). Passthrough reads break I8. Neither was tried. `renamed` is its upload, 0.85 to 1.05, plus the same pass.
+
 ## Failures
 
 | Failure | Found by | Fix |

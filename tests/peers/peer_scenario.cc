@@ -35,6 +35,8 @@ class ScenarioRun {
                   .client_options =
                       {.memory_cache_bytes =
                            (128 * kMiB) +
+                           // Unread chunks may take a quarter.
+                           (scenario.subscribed_write_rate > 0 ? 2 * scenario.file_size : 0) +
                            (scenario.peer_mode == PeerMode::kOff ? 0 : 2 * scenario.file_size),
                        .disk_cache_bytes = scenario.disk_cache_bytes,
                        .dirty_memory_bytes = ClientOptions().dirty_memory_bytes +
@@ -55,11 +57,12 @@ class ScenarioRun {
       cluster_.get_network().set_host_rate(writer.get_host().get_name(),
                                            2 * scenario_.link_bytes_per_second);
     }
-    write_file(writer);
+    if (scenario_.subscribed_write_rate == 0) write_file(writer);
     if (!scenario_.is_dirty) get_world().advance_time(kWarmUpDuration);
     assign_kinds();
     set_link_conditions();
     const size_t initial_connection_count = count_connections();
+    if (scenario_.subscribed_write_rate > 0) write_file_for_subscribers(writer);
     for (Reader& reader : readers_) reader.client->get_process().spawn_task(read_file(&reader));
     get_world().advance_time(duration_cast<Duration>(link_time_ * scenario_.failure_time));
     inject_failures();
@@ -84,6 +87,30 @@ class ScenarioRun {
     Result<void> result = writer.run(writer.write_range(handle, 0, content_));
     if (result && !scenario_.is_dirty) result = writer.run(writer.get_client().sync(handle));
     CAPFS_CHECK(result.has_value(), "the write failed: {}", result.error().format());
+    writer.get_client().close(handle);
+  }
+
+  static Task<> follow_root(SimulatedClient* client) {
+    const auto subscription = client->get_client().subscribe(kRootInodeId, /*is_directory=*/true);
+    co_await sleep_for(client->get_process().get_loop(), 24h);
+  }
+
+  void write_file_for_subscribers(SimulatedClient& writer) {
+    for (const Reader& reader : readers_)
+      reader.client->get_process().spawn_task(follow_root(reader.client));
+    get_world().advance_time(1s);
+    cluster_.get_network().set_host_rate(writer.get_host().get_name(),
+                                         scenario_.link_bytes_per_second);
+    const FileHandle handle = writer.run(writer.open_path("/image", true)).value();
+    const double segment_fraction =
+        static_cast<double>(kMiB) / static_cast<double>(content_.size());
+    for (uint64_t offset = 0; offset < content_.size(); offset += kMiB) {
+      get_world().advance_time(
+          duration_cast<Duration>(link_time_ * segment_fraction / scenario_.subscribed_write_rate));
+      const Result<void> result =
+          writer.run(writer.write_range(handle, offset, content_.substr(offset, kMiB)));
+      CAPFS_CHECK(result.has_value(), "the write failed: {}", result.error().format());
+    }
     writer.get_client().close(handle);
   }
 

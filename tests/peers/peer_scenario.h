@@ -26,6 +26,9 @@ struct PeerScenario {
   uint64_t read_ahead_bytes = ClientOptions().read_ahead_bytes;
   // The readers open the file before the writer has flushed it, and therefore stage it.
   bool is_dirty = false;
+  // If not 0, the readers subscribe first. The writer produces the file at this fraction of the
+  // link rate, and the readers open it after the last write.
+  double subscribed_write_rate = 0;
   // Each reader starts at a random time within this fraction of the link's time for the file.
   double start_spread = 0;
   // With a tenth of the link rate.

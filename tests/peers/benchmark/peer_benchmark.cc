@@ -25,6 +25,7 @@ int main(int argument_count, char** arguments) {
   application.add_option_function<int64_t>(
       "--latency-us", [&](int64_t count) { scenario.latency = std::chrono::microseconds(count); });
   application.add_flag("--dirty", scenario.is_dirty);
+  application.add_option("--subscribed-write-rate", scenario.subscribed_write_rate);
   application.add_option("--start-spread", scenario.start_spread);
   application.add_option("--slow", scenario.slow_reader_count);
   application.add_option("--partial", scenario.partial_reader_count);
