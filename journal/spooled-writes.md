@@ -67,3 +67,8 @@ Profile of the daemon under `mkfs.erofs`, at about 60 µs per request, as shares
 
 Each write is one request: there is no GETXATTR, no inspection of the caller and no change of thread. So removing the whole handler would gain about a tenth. The rest is two wake-ups per call.
 Without polling, `tar -c` took 1.6 to 2.1 s against 1.8 to 2.4 s, which is within the noise. Sharing the caller's core was slower and erratic under load, as the first table shows. Nothing was changed.
+
+## KB450: a link emptied a later copy
+
+An independent test, run by a model, found that `copy_file_range` copied no byte after `link` of a spooled file. The reply to LINK always installs its size, and carried the node's recorded size of 0.
+It now has the spool file's size. The test is `link_empties_copy_of_spooled_file.py`.

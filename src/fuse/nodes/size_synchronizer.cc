@@ -458,6 +458,7 @@ uint64_t SizeSynchronizer::prepare_entry_reply(Node& node) {
       node.is_spooled()) {
     kernel_.invalidate_attributes(node.id);
   }
+  if (node.is_spooled()) return node.spool.file->get_status().size;
   if (!state.first_entry_size) state.first_entry_size = state.size;
   state.has_other_entry_size |= state.first_entry_size != state.size;
   return state.size;
