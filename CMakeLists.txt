@@ -81,7 +81,7 @@ endif()
 capfs_add_layer(raft capfs_base)
 capfs_add_layer(metadata capfs_raft capfs_rpc absl::btree absl::flat_hash_map Boost::context
                 PkgConfig::ROCKSDB)
-capfs_add_layer(data capfs_rpc absl::btree)
+capfs_add_layer(data capfs_rpc absl::btree absl::flat_hash_set)
 capfs_add_layer(client capfs_rpc absl::flat_hash_map)
 capfs_add_layer(fuse capfs_client PkgConfig::BPF PkgConfig::FUSE PkgConfig::URING)
 capfs_embed_bpf_program(capfs_fuse src/fuse/tracing/pin_tracer.bpf.c)

@@ -1,5 +1,7 @@
 # Source selection
 
+Files above 16 MiB now use the [swarm scheduler](swarm-scheduler.md).
+
 ## Problem
 
 The rows of [peer transfer](peer-transfer.md) were near the link only for large files on equal machines. With 500 one-core readers, 1 MB took 14.0 s and

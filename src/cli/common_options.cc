@@ -59,6 +59,7 @@ void add_client_options(Command command, MountProcessOptions& options) {
                    client.uses_pieces_on_fast_links);
   command.add_choice({"--peers", "Whether to exchange file data with other workers"},
                      options.peer_mode_name, kPeerModeNames);
+  command.add_text({"--failure-domain", "This worker's RACK or ZONE/RACK"}, client.failure_domain);
   command.add_size({"--peer-upload-rate", "Limit of the bytes sent to other workers per second"},
                    client.peer_upload_bytes_per_second, kMiB);
   command.add_duration({"--poll-duration", "Limit of the polling for the kernel's next request"},

@@ -89,6 +89,8 @@ struct ClientOptions {
   // The least recently used capabilities beyond these bounds are released.
   size_t max_cached_inodes = 50000;
   uint64_t metadata_memory_bytes = 128 * kMiB;
+  // RACK or ZONE/RACK. If it is empty, all peers and data servers are equally distant.
+  std::string failure_domain{};
   PeerMode peer_mode = PeerMode::kTrees;
   uint64_t peer_upload_bytes_per_second = 2 * kGiB;
   // A smaller chunk is not worth a round trip to the tracker. The smallest file with a swarm of its

@@ -6,6 +6,7 @@
 #include "base/event_loop.h"
 #include "base/metrics.h"
 #include "base/result.h"
+#include "protocol/network_location.h"
 #include "protocol/peer_address.h"
 
 namespace capfs {
@@ -23,22 +24,26 @@ class SwarmTracker {
 
  private:
   struct Member {
+    RingPosition get_ring_point() const { return description.ring_point(); }
+
     RingPosition position = 0;
     proto::SwarmMember description{};
+    NetworkLocation location{};
     TimePoint renewal_time{};
     TimePoint expiry_time{};
     bool is_idle = false;
   };
 
   struct Swarm {
-    // Returns the index of the first member whose position is at least `position`.
+    // Returns the index of the member with `position`, or the number of members.
     size_t find_index(RingPosition position) const;
-    bool has_member(RingPosition position) const;
+    RingPosition select_ring_point(const proto::JoinSwarmRequest& request,
+                                   RingPosition position) const;
     proto::JoinSwarmResponse make_plan(size_t own_index,
                                        const proto::JoinSwarmRequest& request) const;
     proto::JoinSwarmResponse make_stripe_plan(size_t own_index, uint32_t stripe_count) const;
 
-    std::vector<Member> members;  // By ascending position.
+    std::vector<Member> members;  // By ascending ring point.
     uint32_t join_count = 0;
   };
 

@@ -85,9 +85,30 @@ TEST(PeerScenarioTest, FasterProcessorsUploadMore) {
 }
 
 TEST(PeerScenarioTest, SlowReadersDoNotSetTheRateOfTheOthers) {
-  const PeerScenarioResult result = run_verified({.file_size = 256 * kMiB, .slow_reader_count = 2});
+  const PeerScenario scenario{.file_size = 128 * kMiB, .rack_count = 3, .slow_reader_count = 2};
+  const PeerScenarioResult result = run_verified(scenario);
   // A slow reader takes 10.
-  EXPECT_LT(result.relative_times.back(), 6);
+  EXPECT_LT(result.relative_times.back(), 1.4);
+  EXPECT_LT(result.slow_reader_uploaded_bytes, 0.1 * scenario.file_size);
+}
+
+TEST(PeerScenarioTest, ChunkEntersEachRackAndZoneAboutOnce) {
+  const PeerScenario scenario{.file_size = 128 * kMiB, .rack_count = 4, .zone_count = 2};
+  const PeerScenarioResult result = run_verified(scenario);
+  EXPECT_LT(result.copies_per_rack, 1.2);
+  EXPECT_NEAR(result.cross_rack_bytes / (4 * scenario.file_size), result.copies_per_rack, 0.02);
+  EXPECT_GE(result.cross_zone_bytes, 2 * scenario.file_size);
+  EXPECT_LT(result.cross_zone_bytes, 1.3 * 2 * scenario.file_size);
+  // Without failure domains, the uplinks take 2.5.
+  EXPECT_LT(result.relative_times.back(), 1.3);
+}
+
+TEST(PeerScenarioTest, SilentReadersCostTheirRacksFewRoundTrips) {
+  const PeerScenarioResult result =
+      run_verified({.file_size = 128 * kMiB, .rack_count = 3, .dying_reader_count = 3});
+  // 0.3 s in all, the start of the swarm included.
+  EXPECT_LT(result.relative_times.back(), 1.25);
+  EXPECT_LT(result.copies_per_rack, 1.25);
 }
 
 TEST(PeerScenarioTest, RelayedChunksOfALongReadLeaveTheMemory) {

@@ -32,12 +32,13 @@ class PeerProtocolTest : public ClientFixture {
     RpcEndpoint endpoint(process.get_loop(), process.get_peer_transport());
     proto::ReadPeerChunkRequest request = make_peer_request(inode_id, make_extent(data), blocks);
     request.set_rank(rank);
+    request.set_is_query(is_query);
     request.set_max_wait_ms(max_wait / 1ms);
     auto reply = get_world().run_task(
         process, endpoint.call<proto::ReadPeerChunkResponse>({host, 7300}, request));
     process.crash();
     CAPFS_RETURN_IF_ERROR(reply);
-    if (reply->body.is_fetching()) return std::string(reply->payload.get_view());
+    if (is_query || reply->body.is_fetching()) return std::string(reply->payload.get_view());
     CAPFS_ASSIGN_OR_RETURN(const ChunkSlice slice, decode_peer_reply(request, data.size(), *reply));
     return std::string(slice.data.get_view());
   }
@@ -55,7 +56,14 @@ class PeerProtocolTest : public ClientFixture {
   std::string content;
   InodeId inode_id = 0;
   Duration max_wait{};
+  bool is_query = false;
 };
+
+TEST_F(PeerProtocolTest, QueryMustNameTheDigestAndReturnsNoData) {
+  is_query = true;
+  EXPECT_EQ(request_chunk("client-1", content).value(), "");
+  EXPECT_ERROR(request_chunk("client-1", generate_bytes(kMiB)), ErrorCode::kNotFound);
+}
 
 TEST_F(PeerProtocolTest, RequestMustNameTheDigestAndComeFromAWorker) {
   EXPECT_TRUE(has_content(request_chunk("client-1", content), content));
@@ -132,6 +140,24 @@ TEST_F(PeerProtocolTest, LeastRecentlyUsedConnectionsAreClosed) {
   }
   EXPECT_EQ(process.get_peer_transport().get_connection_count(), kMaxPeerCount);
   get_world().crash_all_processes();
+}
+
+using NearReplicaTest = ClientFixture;
+
+TEST_F(NearReplicaTest, ReaderUsesTheReplicaInItsRackUntilThatFails) {
+  // A simulated server's failure domain is its name.
+  start_cluster({.client_failure_domains = {"data-1"}});
+  const std::string content = generate_bytes(8 * kMiB);
+  save_file(get_writer(), "/first", content);
+  save_file(get_writer(), "/second", generate_bytes(kMiB));
+  const auto get_crossing_bytes = [&] {
+    return get_reader().get_metric("capfs_client_cross_domain_bytes_total", {{"boundary", "rack"}});
+  };
+  ASSERT_TRUE(has_content(read_file(get_reader(), "/first"), content));
+  EXPECT_EQ(get_crossing_bytes(), 0);
+  get_world().get_host("data-1").cut_power();
+  ASSERT_OK(read_file(get_reader(), "/second"));
+  EXPECT_GE(get_crossing_bytes(), kMiB);
 }
 
 }  // namespace

@@ -22,6 +22,17 @@ struct Reader {
   double bytes_uploaded_before_close = 0;
 };
 
+std::vector<std::string> list_failure_domains(const PeerScenario& scenario) {
+  std::vector<std::string> domains;
+  domains.reserve(scenario.rack_count);
+  for (size_t index = 0; index < scenario.rack_count; ++index) {
+    domains.push_back(scenario.zone_count == 0
+                          ? fmt::format("rack{}", index)
+                          : fmt::format("zone{}/rack{}", index % scenario.zone_count, index));
+  }
+  return domains;
+}
+
 class ScenarioRun {
  public:
   explicit ScenarioRun(const PeerScenario& scenario)
@@ -46,7 +57,10 @@ class ScenarioRun {
                        .peer_upload_bytes_per_second = scenario.upload_bytes_per_second,
                        .readers_per_data_server = scenario.readers_per_data_server,
                        .stripe_count = scenario.stripe_count,
-                       .should_warm_connections = scenario.should_warm_connections}}),
+                       .should_warm_connections = scenario.should_warm_connections},
+                  .client_failure_domains = scenario.are_racks_configured
+                                                ? list_failure_domains(scenario)
+                                                : std::vector<std::string>()}),
         content_(get_world().get_random().generate_bytes(scenario.file_size)),
         readers_(scenario.reader_count) {}
 
@@ -61,6 +75,7 @@ class ScenarioRun {
     if (!scenario_.is_dirty) get_world().advance_time(kWarmUpDuration);
     assign_kinds();
     set_link_conditions();
+    assign_racks();
     const size_t initial_connection_count = count_connections();
     if (scenario_.subscribed_write_rate > 0) write_file_for_subscribers(writer);
     for (Reader& reader : readers_) reader.client->get_process().spawn_task(read_file(&reader));
@@ -74,6 +89,11 @@ class ScenarioRun {
       CAPFS_CHECK(get_world().run_until([&] { return is_finished(reader); }, 1h), "a read hangs");
     }
     PeerScenarioResult result = collect_result();
+    for (const std::string& rack : list_failure_domains(scenario_)) {
+      result.copies_per_rack +=
+          static_cast<double>(cluster_.get_network().get_rack_uplink(rack).received_bytes) /
+          static_cast<double>(scenario_.file_size * scenario_.rack_count);
+    }
     result.new_connection_count =
         std::max(count_connections(), initial_connection_count) - initial_connection_count;
     return result;
@@ -167,6 +187,16 @@ class ScenarioRun {
           link.conditions->latency = {scenario_.peer_latency, scenario_.peer_latency};
         }
       }
+    }
+  }
+
+  void assign_racks() {
+    const std::vector<std::string> racks = list_failure_domains(scenario_);
+    for (size_t index = 0; !racks.empty() && index <= readers_.size(); ++index) {
+      const std::string& rack = racks[index % racks.size()];
+      cluster_.get_network().set_host_rack(cluster_.get_client(index).get_host().get_name(), rack);
+      cluster_.get_network().get_rack_uplink(rack).interface.bytes_per_second = std::llround(
+          scenario_.rack_uplink_factor * static_cast<double>(scenario_.link_bytes_per_second));
     }
   }
 
@@ -266,6 +296,11 @@ class ScenarioRun {
       result.peer_bytes += peer_bytes;
       result.staged_bytes += client.get_metric("capfs_client_staged_bytes_total");
       result.uploaded_bytes += uploaded_bytes;
+      if (reader.kind == ReaderKind::kSlow) result.slow_reader_uploaded_bytes += uploaded_bytes;
+      result.cross_rack_bytes +=
+          client.get_metric("capfs_client_cross_domain_bytes_total", {{"boundary", "rack"}});
+      result.cross_zone_bytes +=
+          client.get_metric("capfs_client_cross_domain_bytes_total", {{"boundary", "zone"}});
       result.hedge_count += client.get_metric("capfs_peer_hedges_total");
       result.refused_request_count +=
           client.get_metric("capfs_peer_failed_requests_total", {{"cause", "refused"}});

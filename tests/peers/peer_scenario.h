@@ -31,6 +31,12 @@ struct PeerScenario {
   double subscribed_write_rate = 0;
   // Each reader starts at a random time within this fraction of the link's time for the file.
   double start_spread = 0;
+  // Client K is in rack K modulo `rack_count`, and rack R in zone R modulo `zone_count`. The
+  // servers are outside all racks. 0 means none.
+  size_t rack_count = 0;
+  size_t zone_count = 0;
+  double rack_uplink_factor = 2;     // Times the link rate.
+  bool are_racks_configured = true;  // Otherwise the clients have no failure domain.
   // With a tenth of the link rate.
   size_t slow_reader_count = 0;
   // They read 6% of the chunks, each its own random choice.
@@ -67,6 +73,10 @@ struct PeerScenarioResult {
   double refused_request_count = 0;
   double wrong_reply_count = 0;
   double tracker_request_count = 0;
+  double cross_rack_bytes = 0;  // By the readers' metrics.
+  double cross_zone_bytes = 0;
+  double slow_reader_uploaded_bytes = 0;
+  double copies_per_rack = 0;       // Of the file, through an uplink.
   size_t new_connection_count = 0;  // To peers, during the reads.
   double min_uploaded_bytes = std::numeric_limits<double>::max();
   // For each early reader, what it sent after it had closed the file.

@@ -79,6 +79,33 @@ TEST_F(SwarmTrackerTest, PlanIsSmallAndListsEveryConnectedMember) {
             30);
 }
 
+TEST_F(SwarmTrackerTest, EachMemberOfARackIsItsOnlyEntryForAFairShareOfTheChunks) {
+  constexpr uint16_t kRackCount = 12;
+  constexpr uint16_t kRackSize = 8;
+  constexpr int kChunkCount = 200;
+  const auto fetch_rack_plan = [&](uint16_t port) {
+    proto::JoinSwarmRequest request = make_request(port);
+    request.set_rack_id(1 + (port % kRackCount));
+    request.set_needs_even_spacing(true);
+    auto plan = std::make_shared<SwarmPlan>(SwarmPlan::Member{
+        .address = make_address(port), .location = {.rack_id = request.rack_id()}});
+    plan->apply_response(send(request).value());
+    return plan;
+  };
+  for (uint16_t port = 1; port <= kRackCount * kRackSize; ++port) fetch_rack_plan(port);
+  int total_entry_count = 0;
+  for (uint16_t port = 1; port <= kRackCount * kRackSize; ++port) {
+    const auto plan = fetch_rack_plan(port);
+    int entry_count = 0;
+    for (uint64_t index = 0; index < kChunkCount; ++index) {
+      entry_count += PeerRoute(plan, /*swarm_id=*/0, index * kMiB).has_near_source() ? 0 : 1;
+    }
+    EXPECT_NEAR(entry_count, double{kChunkCount} / kRackSize, 3) << "port=" << port;
+    total_entry_count += entry_count;
+  }
+  EXPECT_EQ(total_entry_count, kRackCount * kChunkCount);
+}
+
 TEST_F(SwarmTrackerTest, MemberThatHasTheChunkIsASourceAtAnyRank) {
   proto::JoinSwarmRequest request = make_request(1);
   request.set_completed_offset(32 * kMiB);
@@ -104,10 +131,12 @@ TEST_F(SwarmTrackerTest, MembersAreBoundedAndExpire) {
   EXPECT_EQ(join(1000).member_count(), 1);
 }
 
-TEST_F(SwarmTrackerTest, MemberOfAnEarlierTrackerKeepsItsJoinIndex) {
+TEST_F(SwarmTrackerTest, MemberOfAnEarlierTrackerKeepsItsJoinIndexAndRingPoint) {
   proto::JoinSwarmRequest request = make_request(1);
   request.set_join_index(7);
+  request.set_ring_point(9);
   EXPECT_EQ(send(request)->join_index(), 7);
+  EXPECT_EQ(send(request)->ring_point(), 9);
   EXPECT_EQ(join(2).join_index(), 8);
 }
 

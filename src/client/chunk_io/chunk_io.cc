@@ -13,12 +13,14 @@ constexpr Duration kSpaceQueryTimeout = 1s;
 class ClusterChunkIo final : public ChunkIo {
  public:
   ClusterChunkIo(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics,
-                 const ClusterConfig& config)
+                 const ClusterConfig& config, NetworkLocation location)
       : root_shard_(endpoint, config, kRootShardId),
         caller_(loop, endpoint, config, /*reporter_name=*/""),
         map_fetcher_(loop, endpoint, config, caller_, root_shard_),
         reads_(loop, caller_, map_fetcher_, metrics, "read", kMinReadHedgeDelay),
-        writes_(loop, caller_, map_fetcher_, metrics, "write", kMinWriteHedgeDelay) {}
+        writes_(loop, caller_, map_fetcher_, metrics, "write", kMinWriteHedgeDelay) {
+    reads_.traffic.emplace(metrics, location, "server");
+  }
 
   void set_session_key(ShardId shard_id, uint64_t key) override {
     writes_.session_keys[shard_id] = key;
@@ -67,8 +69,8 @@ class ClusterChunkIo final : public ChunkIo {
 }  // namespace
 
 std::unique_ptr<ChunkIo> ChunkIo::create(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics,
-                                         const ClusterConfig& config) {
-  return std::make_unique<ClusterChunkIo>(loop, endpoint, metrics, config);
+                                         const ClusterConfig& config, NetworkLocation location) {
+  return std::make_unique<ClusterChunkIo>(loop, endpoint, metrics, config, location);
 }
 
 }  // namespace capfs

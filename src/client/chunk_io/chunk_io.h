@@ -9,6 +9,7 @@
 #include "client/chunk_io/cluster_map_fetcher.h"
 #include "protocol/chunk.h"
 #include "protocol/data.pb.h"
+#include "protocol/network_location.h"
 #include "protocol/piece.pb.h"
 #include "protocol/types.pb.h"
 #include "rpc/data_plane/data_server_caller.h"
@@ -27,7 +28,8 @@ class ChunkIo {
   using ChunkIdAllocator = std::function<Result<proto::ChunkId>()>;
 
   static std::unique_ptr<ChunkIo> create(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics,
-                                         const ClusterConfig& config);
+                                         const ClusterConfig& config,
+                                         NetworkLocation location = {});
   virtual ~ChunkIo() = default;
 
   // Later writes present `key` as proof that the shard's session in a chunk's ID is this client's.

@@ -2,6 +2,7 @@
 
 #include "base/metrics.h"
 #include "client/chunk_io/cluster_map_fetcher.h"
+#include "client/chunk_io/domain_traffic_counter.h"
 #include "client/chunk_io/scatter_policy.h"
 #include "client/chunk_io/server_latency_tracker.h"
 #include "client/chunk_io/transfer_window.h"
@@ -67,7 +68,16 @@ struct OperationContext {
                           .server_count = static_cast<uint32_t>(caller.get_map()->servers_size())});
     map_fetcher.observe_version(server_index, reply.body.map_version());
     transferred_bytes.Increment(static_cast<double>(payload.size() + reply.payload.size()));
+    if (traffic) traffic->record_bytes(get_distance(server_index), reply.payload.size());
     co_return reply;
+  }
+
+  NetworkDistance get_distance(ServerIndex server_index) const {
+    const proto::ClusterMap& map = *caller.get_map();
+    if (!traffic || std::cmp_greater_equal(server_index, map.servers_size()))
+      return NetworkDistance::kRemote;
+    return traffic->get_distance(
+        compute_network_location(map.servers(static_cast<int>(server_index)).failure_domain()));
   }
 
   EventLoop& loop;
@@ -82,6 +92,7 @@ struct OperationContext {
   std::map<ServerIndex, uint32_t> replica_write_counts;
   std::map<ShardId, uint64_t> session_keys;
   std::map<proto::TransferClass, TransferWindow> windows;
+  std::optional<DomainTrafficCounter> traffic;  // Only for reads.
   Counter& attempt_count;
   Counter& failed_attempt_count;
   Counter& hedge_count;

@@ -75,7 +75,8 @@ class ChunkRead final : public ChunkOperation<ChunkSlice> {
     if (copyset == nullptr) return std::nullopt;
     DataServerCaller& caller = get_context().caller;
     // A member that the map calls down comes last, but is tried: the map may be out of date.
-    std::optional<std::tuple<bool, int, bool, uint32_t, uint64_t, ServerIndex>> best;
+    std::optional<std::tuple<bool, int, bool, NetworkDistance, uint32_t, uint64_t, ServerIndex>>
+        best;
     for (const proto::CopysetMember& member : list_sources(*copyset)) {
       const ServerIndex index = member.server_index();
       if (failures_.contains(index)) continue;
@@ -84,13 +85,17 @@ class ChunkRead final : public ChunkOperation<ChunkSlice> {
         continue;
       }
       const int pending_count = get_attempts().count_pending_attempts(index);
-      const std::tuple cost{!is_active(member) && pending_count == 0, pending_count,
-                            is_penalized(index) || is_slow(index),    caller.count_calls(index),
-                            get_context().loop.generate_random(),     index};
+      const std::tuple cost{!is_active(member) && pending_count == 0,
+                            pending_count,
+                            is_penalized(index) || is_slow(index),
+                            get_context().get_distance(index),
+                            caller.count_calls(index),
+                            get_context().loop.generate_random(),
+                            index};
       if (!best || cost < *best) best = cost;
     }
     if (!best) return std::nullopt;
-    return Target{std::get<5>(*best), request_.chunk().copyset_id()};
+    return Target{std::get<6>(*best), request_.chunk().copyset_id()};
   }
 
   Result<Task<Result<ChunkSlice>>> make_attempt(Target target) override {

@@ -30,9 +30,13 @@ Task<> warm_connections(EventLoop* loop, DataServerCaller* caller, TrackerClient
       co_await sleep_for(*loop, kConnectionInterval);
     }
     // The first plan lacks the clients that start at the same time.
-    if (interval == kMinRoundInterval || peers->list_connected_positions().size() >= kWarmPeerCount)
-      continue;
+    if (interval == kMinRoundInterval) continue;
+    const bool has_enough_peers = peers->list_connected_positions().size() >= kWarmPeerCount;
     for (const SwarmPlan::Member& member : plan.members) {
+      if (has_enough_peers && compute_distance(plan.own_member.location, member.location) !=
+                                  NetworkDistance::kSameRack) {
+        continue;
+      }
       peers->connect_peer(member.address, plan.own_member.address);
       co_await sleep_for(*loop, kConnectionInterval);
     }

@@ -59,7 +59,8 @@ double compute_decay(std::chrono::duration<double> age) {
 
 }  // namespace
 
-PeerReader::PeerReader(EventLoop& loop, RpcEndpoint& endpoint, PeerTable& peers, Metrics& metrics)
+PeerReader::PeerReader(EventLoop& loop, RpcEndpoint& endpoint, PeerTable& peers, Metrics& metrics,
+                       NetworkLocation location)
     : loop_(loop),
       endpoint_(endpoint),
       peers_(peers),
@@ -70,7 +71,10 @@ PeerReader::PeerReader(EventLoop& loop, RpcEndpoint& endpoint, PeerTable& peers,
                                        "Chunk requests sent elsewhere because a peer was slow")),
       miss_count_(add_error_counter(metrics, "refused")),
       failure_count_(add_error_counter(metrics, "unreachable")),
-      wrong_reply_count_(add_error_counter(metrics, "wrong_data")) {}
+      wrong_reply_count_(add_error_counter(metrics, "wrong_data")),
+      traffic_(metrics, location, "peer"),
+      scheduler_(loop, endpoint, peers, hedge_count_,
+                 std::bind_front(&PeerReader::record_failure, this)) {}
 
 Task<std::optional<ChunkSlice>> PeerReader::read_chunk(PeerRoute route,
                                                        proto::ReadPeerChunkRequest request,
@@ -87,6 +91,13 @@ Task<std::optional<ChunkSlice>> PeerReader::read_chunk(PeerRoute route,
   const auto read = std::make_shared<Read>(std::move(route), std::move(request), std::move(decoder),
                                            Condition(loop_));
   read->assembly = std::move(assembly);
+  if (read->route.is_large_file()) {
+    co_return co_await scheduler_.read_chunk(read->route, read->request,
+                                             [this, read](Address address) {
+                                               request_count_.Increment();
+                                               return call_peer(read.get(), std::move(address));
+                                             });
+  }
   const TimePoint start_time = loop_.get_time();
   while (true) {
     Selection selection = select_source(*read);
@@ -184,9 +195,22 @@ PeerReader::Selection PeerReader::select_source(const Read& read) {
   double best_time = 0;
   size_t source_count = 0;
   std::vector<Address> unconnected_sources;
-  for (PeerSource& source : read.route.list_sources()) {
+  std::vector<PeerSource> sources = read.route.list_sources();
+  std::erase_if(sources, [&](const PeerSource& source) {
+    return read.used_sources.contains(source.address) || peers_.has_failed(source.address);
+  });
+  // No chunk crosses a boundary while a connected member inside is expected to have it.
+  NetworkDistance max_distance = NetworkDistance::kRemote;
+  for (const PeerSource& source : sources) {
+    const Peer* const peer = peers_.find_peer(source.address);
+    if (peer != nullptr && peer->state == Peer::State::kConnected &&
+        !read.fetching_sources.contains(source.address)) {
+      max_distance = std::min(max_distance, source.distance);
+    }
+  }
+  for (PeerSource& source : sources) {
+    if (source.distance > max_distance) continue;
     Address& address = source.address;
-    if (read.used_sources.contains(address) || peers_.has_failed(address)) continue;
     const Peer* const peer = peers_.find_peer(address);
     if (peer == nullptr || peer->state != Peer::State::kConnected) {
       unconnected_sources.push_back(std::move(address));
@@ -268,6 +292,11 @@ Task<Result<PeerReply>> PeerReader::send_request(Read* read, Address address,
   const TimePoint now = loop_.get_time();
   Peer& peer = *peers_.find_peer(address);
   peer.penalty_end_time = peer.exclusion_end_time;
+  traffic_.record_bytes(traffic_.get_distance(read->route.find_location(address)),
+                        reply.payload.size());
+  if (read->route.is_large_file()) {
+    scheduler_.record_progress(address, read->request.inode_id(), read->route, reply.body);
+  }
   if (reply.body.has_completed_offset()) {
     const double lag_bytes = static_cast<double>(read->route.get_completed_offset()) -
                              static_cast<double>(reply.body.completed_offset());

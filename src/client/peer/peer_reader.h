@@ -5,10 +5,12 @@
 #include <set>
 
 #include "base/metrics.h"
+#include "client/chunk_io/domain_traffic_counter.h"
 #include "client/delta/delta_reader.h"
 #include "client/peer/peer_messages.h"
 #include "client/peer/peer_route.h"
 #include "client/peer/peer_table.h"
+#include "client/peer/swarm_scheduler.h"
 #include "rpc/data_plane/hedge_policy.h"
 
 namespace capfs {
@@ -20,7 +22,8 @@ class PeerReader {
   // Verifies a reply, and fails with kCorrupt if it is wrong. May run on another thread.
   using ReplyDecoder = std::function<Result<ChunkSlice>(PeerReply)>;
 
-  PeerReader(EventLoop& loop, RpcEndpoint& endpoint, PeerTable& peers, Metrics& metrics);
+  PeerReader(EventLoop& loop, RpcEndpoint& endpoint, PeerTable& peers, Metrics& metrics,
+             NetworkLocation location = {});
 
   // Sends `request` to the sources of `route`, and returns the first reply that `decoder` accepts.
   // Returns nullopt, in bounded time, if the caller should ask the data servers.
@@ -30,6 +33,7 @@ class PeerReader {
                                              std::shared_ptr<ChunkAssembly> assembly = nullptr);
   // Runs and measures `read`, which asks the data servers after read_chunk() has returned nullopt.
   Task<Result<ChunkSlice>> measure_server_read(Task<Result<ChunkSlice>> read);
+  Duration get_delivery_interval() const { return scheduler_.get_delivery_interval(); }
 
  private:
   // Shared by a read and its requests, which may outlast it.
@@ -83,6 +87,8 @@ class PeerReader {
   Counter& miss_count_;
   Counter& failure_count_;
   Counter& wrong_reply_count_;
+  DomainTrafficCounter traffic_;
+  SwarmScheduler scheduler_;
   TaskScope tasks_;
 };
 

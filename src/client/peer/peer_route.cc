@@ -1,5 +1,6 @@
 #include "client/peer/peer_route.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include "protocol/limits.h"
@@ -24,12 +25,14 @@ constexpr uint64_t kMinLongReadBytes = 128 * kMiB;
 
 void SwarmPlan::apply_response(const proto::JoinSwarmResponse& response) {
   own_member.join_index = response.join_index();
+  own_member.ring_point = response.ring_point();
   member_count = response.member_count();
   members.clear();
   for (const proto::SwarmMember& member : response.members()) {
     const Address address = decode_peer_address(member.address());
     members.emplace_back(address, compute_ring_position(address), member.join_index(),
-                         member.completed_offset());
+                         member.completed_offset(),
+                         NetworkLocation{member.zone_id(), member.rack_id()}, member.ring_point());
   }
 }
 
@@ -43,7 +46,8 @@ PeerRoute::PeerRoute(std::shared_ptr<const SwarmPlan> plan, uint64_t swarm_id, u
       rank_(compute_rank(plan_->own_member)) {}
 
 FetchRank PeerRoute::compute_rank(const SwarmPlan::Member& member) const {
-  return 1 + (origin_ ? (member.position - *origin_) / 2 : member.join_index);
+  return 1 + (origin_ ? (member.ring_point.value_or(member.position) - *origin_) / 2
+                      : member.join_index);
 }
 
 double PeerRoute::estimate_index(FetchRank rank) const {
@@ -54,15 +58,30 @@ std::vector<PeerSource> PeerRoute::list_sources() const {
   std::vector<PeerSource> sources;
   if (!plan_) return sources;
   for (const SwarmPlan::Member& member : plan_->members) {
-    const FetchRank rank = compute_rank(member);
-    if (offset_ < member.completed_offset) {
-      sources.emplace_back(member.address, !is_relay_rank(rank), compute_source_cost(member));
-    } else if (rank < rank_) {
-      sources.emplace_back(member.address, false, compute_source_cost(member));
-    }
+    if (!is_source(member)) continue;
+    sources.emplace_back(member.address,
+                         offset_ < member.completed_offset && !is_relay_rank(compute_rank(member)),
+                         compute_source_cost(member), get_distance(member));
   }
   return sources;
 }
+
+bool PeerRoute::is_source(const SwarmPlan::Member& member) const {
+  return offset_ < member.completed_offset || compute_rank(member) < rank_;
+}
+
+bool PeerRoute::has_near_source() const {
+  return std::ranges::any_of(plan_->members, [this](const SwarmPlan::Member& member) {
+    return get_distance(member) != NetworkDistance::kRemote && is_source(member);
+  });
+}
+
+NetworkLocation PeerRoute::find_location(const Address& address) const {
+  const auto member = std::ranges::find(plan_->members, address, &SwarmPlan::Member::address);
+  return member == plan_->members.end() ? NetworkLocation() : member->location;
+}
+
+double PeerRoute::get_relative_rank() const { return rank_ / kRingRankCount; }
 
 double PeerRoute::compute_source_cost(const SwarmPlan::Member& member) const {
   if (origin_) return 0;
@@ -86,7 +105,10 @@ double PeerRoute::compute_server_reader_count() const {
 }
 
 bool PeerRoute::is_server_reader() const {
-  return !plan_ || estimate_index(rank_) < compute_server_reader_count();
+  if (!plan_) return true;
+  // The burst saves a small file the levels of a swarm, for a number of bytes that is constant.
+  if (!plan_->is_large_file && estimate_index(rank_) < plan_->burst_reader_count) return true;
+  return has_server_rank() && !has_near_source();
 }
 
 bool PeerRoute::is_optional_server_reader() const {
@@ -94,7 +116,7 @@ bool PeerRoute::is_optional_server_reader() const {
   // A smaller share would occupy the servers and save the members almost no time.
   const double reader_count = kMaxServerUtilization * plan_->server_reader_count;
   return reader_count > kMinOptionalServerShare * plan_->member_count &&
-         estimate_index(rank_) < reader_count;
+         estimate_index(rank_) < reader_count && !has_near_source();
 }
 
 bool PeerRoute::is_relay_rank(FetchRank rank) const {

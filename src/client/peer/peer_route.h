@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/network_location.h"
 #include "protocol/peer_address.h"
 
 namespace capfs {
@@ -22,6 +23,9 @@ struct SwarmPlan {
     uint32_t join_index = 0;
     // The member has probably cached the file up to here.
     uint64_t completed_offset = 0;
+    NetworkLocation location{};
+    // Determines the ranks. The tracker assigns it.
+    std::optional<RingPosition> ring_point{};
   };
 
   void apply_response(const proto::JoinSwarmResponse& response);
@@ -37,6 +41,7 @@ struct SwarmPlan {
   bool splits_chunk = false;
   // False while readers that started at the same time may not have joined.
   bool is_stable = true;
+  bool is_large_file = false;  // Its chunks are read through the SwarmScheduler.
   // As in JoinSwarmRequest.
   uint32_t stripe_count = 0;
   bool is_idle = false;
@@ -47,6 +52,7 @@ struct PeerSource {
   bool needs_disk = false;  // The member has probably released the chunk's memory.
   // Is added to the expected completion time, in units of one transfer from this source.
   double cost = 0;
+  NetworkDistance distance = NetworkDistance::kRemote;
 };
 
 // Where to fetch one chunk. Without a plan, the data servers are the only source.
@@ -60,10 +66,29 @@ class PeerRoute {
   PeerRoute(std::shared_ptr<const SwarmPlan> plan, uint64_t swarm_id, uint64_t offset);
 
   FetchRank get_rank() const { return rank_; }
+  // From 0 for the lowest rank on the ring to 1 for the highest.
+  double get_relative_rank() const;
   // The remaining methods follow the changes of the plan.
   // Returns the members that have a lower rank or have cached the chunk.
   std::vector<PeerSource> list_sources() const;
-  // True if this client has one of the lowest ranks, which idle data servers supply.
+  // The next seven require a plan.
+  const std::vector<SwarmPlan::Member>& get_members() const { return plan_->members; }
+  bool is_source(const SwarmPlan::Member& member) const;
+  // True if the member is a source only by its rank.
+  bool is_predecessor(const SwarmPlan::Member& member) const {
+    return offset_ >= member.completed_offset && compute_rank(member) < rank_;
+  }
+  NetworkDistance get_distance(const SwarmPlan::Member& member) const {
+    return compute_distance(plan_->own_member.location, member.location);
+  }
+  // True if a source is in this client's rack or zone.
+  bool has_near_source() const;
+  // True for the lowest ranks, which idle data servers supply.
+  bool has_server_rank() const { return estimate_index(rank_) < compute_server_reader_count(); }
+  // Returns an unknown location if the plan does not list `address`.
+  NetworkLocation find_location(const Address& address) const;
+  bool is_large_file() const { return plan_ && plan_->is_large_file; }
+  // True if this client has such a rank, and no near source.
   bool is_server_reader() const;
   // True for the next ranks, which the data servers supply only while they are much faster.
   bool is_optional_server_reader() const;

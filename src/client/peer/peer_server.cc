@@ -17,6 +17,7 @@ PeerServer::PeerServer(EventLoop& loop, PeerTransfer& peers, InodeTable& inodes,
     : loop_(loop),
       endpoint_(peers.endpoint),
       swarms_(*peers.swarms),
+      reader_(peers.reader),
       inodes_(inodes),
       metadata_(metadata),
       follower_(follower),
@@ -41,7 +42,8 @@ Task<Result<PeerReply>> PeerServer::serve_chunk(proto::ReadPeerChunkRequest requ
   // One answer for every cause, so that a caller without the digest learns nothing.
   if (!reply) co_return make_error(ErrorCode::kNotFound, "this client cannot serve the chunk");
   reply->body.set_wait_us((loop_.get_time() - start_time) / 1us);
-  if (reply->body.is_fetching()) co_return reply;
+  reply->body.set_delivery_interval_us(reader_.get_delivery_interval() / 1us);
+  if (reply->body.is_fetching() || request.is_query()) co_return reply;
   CAPFS_CO_RETURN_IF_ERROR(co_await wait_for_upload(reply->payload.size()));
   uploaded_bytes_.Increment(static_cast<double>(reply->payload.size()));
   co_return reply;
@@ -53,21 +55,24 @@ Task<Result<PeerReply>> PeerServer::find_chunk(const proto::ReadPeerChunkRequest
       (request->max_wait_ms() == 0 ? kDefaultFetchWait : request->max_wait_ms() * 1ms);
   CAPFS_CO_ASSIGN_OR_RETURN(const auto relayed, co_await find_extent(request));
   const BlockRange blocks{request->begin_block(), request->end_block()};
-  const Result<ChunkSlice> slice = co_await chunks_.fetch_for_peer(
-      relayed.token, relayed.extent, blocks, request->rank(), deadline);
+  Result<ChunkSlice> slice;
+  // A query must not read the disk.
+  if (!request->is_query() || !chunks_.is_cached(relayed.extent)) {
+    slice = co_await chunks_.fetch_for_peer(relayed.token, relayed.extent, blocks, request->rank(),
+                                            deadline);
+  }
   PeerReply reply;
   if (has_error(slice, ErrorCode::kTimeout)) {
     reply.body.set_is_fetching(true);
   } else if (!slice) {
     co_return tl::unexpected(slice.error());
-  } else if (request->has_part()) {
+  } else if (request->has_part() && !request->is_query()) {
     CAPFS_CO_ASSIGN_OR_RETURN(reply,
                               co_await make_part_reply<PeerReply>(loop_, *slice, request->part()));
-  } else {
+  } else if (!request->is_query()) {
     reply = encode_peer_reply(*slice, blocks);
   }
-  if (const auto offset = swarms_.find_completed_offset(relayed.token.get_inode()))
-    reply.body.set_completed_offset(*offset);
+  swarms_.describe_progress(relayed.token.get_inode(), reply.body);
   co_return reply;
 }
 

@@ -29,6 +29,7 @@ class PeerServer {
   EventLoop& loop_;
   RpcEndpoint& endpoint_;
   const SwarmTable& swarms_;
+  const PeerReader& reader_;
   InodeTable& inodes_;
   MetadataFetcher& metadata_;
   FileFollower& follower_;

@@ -1,12 +1,27 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 
+#include "base/ids.h"
 #include "protocol/peer_address.h"
 #include "rpc/endpoint.h"
 
 namespace capfs {
+
+// What a member of a large file's swarm said in its last reply.
+struct PeerProgress {
+  bool has_chunk(const proto::ReadPeerChunkRequest& request) const {
+    return request.inode_id() == inode_id &&
+           std::ranges::find(fetched_offsets, request.offset()) != fetched_offsets.end();
+  }
+
+  InodeId inode_id = 0;
+  std::vector<uint64_t> fetched_offsets;
+  bool is_trailing = false;  // It receives chunks too late to be waited for.
+  bool is_silent = false;    // A query has been overdue since then.
+};
 
 // This client's connection to another client, and its measurements of that client.
 struct Peer {
@@ -24,6 +39,11 @@ struct Peer {
   // Until then, the peer is tried last, or not at all.
   TimePoint penalty_end_time = TimePoint::min();
   TimePoint exclusion_end_time = TimePoint::min();
+  // The rest belongs to the SwarmScheduler.
+  PeerProgress progress;
+  std::optional<Duration> round_trip_time;  // The least one.
+  uint32_t transfer_count = 0;              // The part of `request_count` that returns data.
+  double window = 1;                        // The limit of `transfer_count`.
 };
 
 // Enough for the warm connections and the stripe owners of three files. With fewer, each renewal of

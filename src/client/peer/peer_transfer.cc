@@ -10,14 +10,17 @@ std::unique_ptr<PeerTransfer> PeerTransfer::create(EventLoop& loop, const PeerNe
                                                    ChunkIo& chunk_io, Metrics& metrics,
                                                    const ClientOptions& options) {
   if (network.transport == nullptr || options.peer_mode == PeerMode::kOff) return nullptr;
-  auto peers = std::make_unique<PeerTransfer>(loop, *network.transport, chunk_io, metrics);
+  const NetworkLocation location = compute_network_location(options.failure_domain);
+  auto peers =
+      std::make_unique<PeerTransfer>(loop, *network.transport, chunk_io, metrics, location);
   const Result<Address> address = network.start_listening();
   if (!address) {
     spdlog::warn("peer transfer is off: {}", address.error().message);
     return nullptr;
   }
   spdlog::debug("serving peers on address={}", address->format());
-  const SwarmPlan::Member own_member{*address, compute_ring_position(*address)};
+  const SwarmPlan::Member own_member{
+      .address = *address, .position = compute_ring_position(*address), .location = location};
   peers->swarms = std::make_unique<SwarmTable>(loop, peers->tracker, own_member, options);
   peers->stripes =
       std::make_unique<StripeTable>(loop, peers->tracker, peers->table, own_member, options);

@@ -13,10 +13,11 @@ struct PeerTransfer {
   static std::unique_ptr<PeerTransfer> create(EventLoop& loop, const PeerNetwork& network,
                                               ChunkIo& chunk_io, Metrics& metrics,
                                               const ClientOptions& options);
-  PeerTransfer(EventLoop& loop, Transport& transport, ChunkIo& chunk_io, Metrics& metrics)
+  PeerTransfer(EventLoop& loop, Transport& transport, ChunkIo& chunk_io, Metrics& metrics,
+               NetworkLocation location)
       : endpoint(loop, transport),
         table(loop, endpoint),
-        reader(loop, endpoint, table, metrics),
+        reader(loop, endpoint, table, metrics, location),
         tracker(loop, chunk_io, table) {}
 
   RpcEndpoint endpoint;

@@ -46,8 +46,9 @@ bool is_scattered(const CachedInode& inode, const proto::Extent& extent, uint64_
 }
 
 PeerRoute make_direct_route(const SwarmPlan::Member& source, FetchRank rank) {
-  return PeerRoute(std::make_shared<const SwarmPlan>(SwarmPlan{
-      .own_member = {.address = {}, .join_index = rank - 1}, .members = {{source.address}}}));
+  return PeerRoute(std::make_shared<const SwarmPlan>(
+      SwarmPlan{.own_member = {.address = {}, .join_index = rank - 1},
+                .members = {{.address = source.address, .location = source.location}}}));
 }
 
 }  // namespace

@@ -9,6 +9,8 @@ namespace {
 
 // In units of ClientOptions::min_peer_chunk_bytes.
 constexpr uint64_t kMinSwarmFileSize = 8;
+constexpr uint64_t kMaxUnscheduledFileSize = 32;
+constexpr size_t kMaxFetchedOffsetCount = 48;
 // A reader is scanning a file if it has read this fraction of the data before its position.
 constexpr double kMinScannedFraction = 0.25;
 
@@ -122,6 +124,22 @@ std::optional<uint64_t> SwarmTable::find_completed_offset(const CachedInode& ino
   return swarm->plan->own_member.completed_offset;
 }
 
+void SwarmTable::record_fetch(const CachedInode& inode, uint64_t offset) {
+  const auto swarm = find_file_swarm(inode);
+  if (!swarm || !swarm->plan->is_large_file) return;
+  swarm->fetched_offsets.push_back(offset);
+  if (swarm->fetched_offsets.size() > kMaxFetchedOffsetCount) swarm->fetched_offsets.pop_front();
+}
+
+void SwarmTable::describe_progress(const CachedInode& inode,
+                                   proto::ReadPeerChunkResponse& response) const {
+  const auto swarm = find_file_swarm(inode);
+  if (!swarm) return;
+  response.set_completed_offset(swarm->plan->own_member.completed_offset);
+  response.mutable_fetched_offsets()->Add(swarm->fetched_offsets.begin(),
+                                          swarm->fetched_offsets.end());
+}
+
 // The servers need size * reader_count / capacity, and a swarm size + kSwarmDelayBytes.
 void SwarmTable::estimate_server_capacity(SwarmPlan& plan, uint64_t size) const {
   const uint64_t server_count = std::min<uint64_t>(
@@ -129,7 +147,7 @@ void SwarmTable::estimate_server_capacity(SwarmPlan& plan, uint64_t size) const 
   plan.server_reader_count = options_.readers_per_data_server * static_cast<double>(server_count);
   plan.burst_reader_count = plan.server_reader_count * kSwarmDelayBytes / static_cast<double>(size);
   const auto is_fetching_large_file = [](const auto& entry) {
-    return entry.second->is_large_file && !entry.second->pending_offsets.empty();
+    return entry.second->plan->is_large_file && !entry.second->pending_offsets.empty();
   };
   if (size <= kMaxSmallFileSize && std::ranges::any_of(file_swarms_, is_fetching_large_file)) {
     plan.burst_reader_count *= kBusySwarmDelayFactor;
@@ -183,7 +201,7 @@ std::shared_ptr<SwarmTable::FileSwarm> SwarmTable::join_file_swarm(const CachedI
 
 Task<> SwarmTable::renew_membership(std::shared_ptr<FileSwarm> swarm, uint64_t file_size) {
   SwarmPlan& plan = *swarm->plan;
-  swarm->is_large_file = file_size > kMaxSmallFileSize;
+  plan.is_large_file = file_size > kMaxUnscheduledFileSize * options_.min_peer_chunk_bytes;
   std::optional<ServerIndex> tracker_index;
   TimePoint plan_acceptance_time = TimePoint::min();
   Duration interval = kMinRenewalInterval;

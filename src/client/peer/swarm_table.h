@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <set>
@@ -42,6 +43,10 @@ class SwarmTable {
   bool is_relay(const CachedInode& inode, uint64_t offset) const;
   // Returns nullopt unless this client is scanning the file.
   std::optional<uint64_t> find_completed_offset(const CachedInode& inode) const;
+  // Call when the chunk at `offset` has entered the cache.
+  void record_fetch(const CachedInode& inode, uint64_t offset);
+  // Tells a peer which chunks this client has, if it is scanning the file.
+  void describe_progress(const CachedInode& inode, proto::ReadPeerChunkResponse& response) const;
 
  private:
   struct FileSwarm {
@@ -55,8 +60,8 @@ class SwarmTable {
     TimePoint last_fetch_time;
     uint64_t requested_offset = 0;  // The end of the furthest fetch.
     std::multiset<uint64_t> pending_offsets;
-    uint64_t relayed_bytes = 0;  // Fetched because a peer asked first.
-    bool is_large_file = false;
+    uint64_t relayed_bytes = 0;            // Fetched because a peer asked first.
+    std::deque<uint64_t> fetched_offsets;  // The latest ones.
   };
 
   std::shared_ptr<SwarmPlan> make_plan() const { return std::make_shared<SwarmPlan>(own_member_); }

@@ -23,6 +23,10 @@ Task<Result<proto::JoinSwarmResponse>> TrackerClient::join_swarm(uint64_t swarm_
   *request.mutable_address() = encode_peer_address(plan->own_member.address);
   request.set_lifetime_ms(lifetime / 1ms);
   request.set_completed_offset(plan->own_member.completed_offset);
+  request.set_zone_id(plan->own_member.location.zone_id);
+  request.set_rack_id(plan->own_member.location.rack_id);
+  request.set_needs_even_spacing(plan->is_large_file && request.rack_id() != 0);
+  if (plan->own_member.ring_point) request.set_ring_point(*plan->own_member.ring_point);
   request.set_stripe_count(plan->stripe_count);
   request.set_is_idle(plan->is_idle);
   if (plan->stripe_count > 0 && !plan->members.empty()) {

@@ -305,6 +305,9 @@ Result<ChunkSlice> ChunkFetcher::complete_fill(const Transfer& transfer, ChunkSl
     delta_.record_transfer(slice, loop_.get_time() - transfer.start_time);
     cache_.insert_blocks(slice);
   }
+  if (peers_ != nullptr && slice.data.size() == slice.chunk_size) {
+    peers_->swarms->record_fetch(transfer.token.get_inode(), transfer.extent.offset());
+  }
   return slice;
 }
 

@@ -7,6 +7,7 @@
 #include "client/chunk_io/chunk_io.h"
 #include "client/fill_token.h"
 #include "client/peer/peer_transfer.h"
+#include "client/read/cached_extent.h"
 #include "client/read/split_fetch.h"
 
 namespace capfs {
@@ -37,6 +38,7 @@ class ChunkFetcher {
   // fetch_extent(). Fails with kTimeout if the fetch, which continues, outlasts `deadline`.
   Task<Result<ChunkSlice>> fetch_for_peer(FillToken token, proto::Extent extent, BlockRange blocks,
                                           FetchRank requester_rank, TimePoint deadline);
+  bool is_cached(const proto::Extent& extent) const { return capfs::is_cached(cache_, extent); }
   // True if peers are likely to ask for the chunk of `extent`, which should then stay in memory.
   bool is_relayed(const CachedInode& inode, const proto::Extent& extent) const {
     return peers_ != nullptr && peers_->swarms->is_relay(inode, extent.offset());

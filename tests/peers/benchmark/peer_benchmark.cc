@@ -27,6 +27,10 @@ int main(int argument_count, char** arguments) {
   application.add_flag("--dirty", scenario.is_dirty);
   application.add_option("--subscribed-write-rate", scenario.subscribed_write_rate);
   application.add_option("--start-spread", scenario.start_spread);
+  application.add_option("--racks", scenario.rack_count);
+  application.add_option("--zones", scenario.zone_count);
+  application.add_option("--uplink-factor", scenario.rack_uplink_factor);
+  application.add_option("--configured-racks", scenario.are_racks_configured);
   application.add_option("--slow", scenario.slow_reader_count);
   application.add_option("--partial", scenario.partial_reader_count);
   application.add_option("--range-blocks", scenario.max_range_block_count);
@@ -44,13 +48,14 @@ int main(int argument_count, char** arguments) {
   const auto file_size = static_cast<double>(scenario.file_size);
   fmt::print(
       "median={:.2f} p99={:.2f} server_share={:.3f} upload={:.2f}..{:.2f} wasted={:.3f} hedges={} "
-      "refused={} connections={} tracker_requests={} partial_fetched={:.3f} failed={}\n",
+      "refused={} connections={} tracker_requests={} partial_fetched={:.3f} copies_per_rack={:.2f} "
+      "failed={}\n",
       times.at(times.size() / 2), times.at(capfs::divide_rounding_up(times.size() * 99, 100) - 1),
       result.get_server_share(), result.min_uploaded_bytes / file_size,
       result.max_uploaded_bytes / file_size,
       (result.uploaded_bytes - result.peer_bytes) / (result.server_bytes + result.peer_bytes),
       result.hedge_count, result.refused_request_count, result.max_connection_count,
       result.tracker_request_count, result.max_partial_reader_bytes / file_size,
-      result.failed_read_count);
+      result.copies_per_rack, result.failed_read_count);
   return result.failed_read_count == 0 ? 0 : 1;
 }

@@ -317,6 +317,10 @@ SimulatedClient& SimulatedCluster::start_client(size_t index, InodeId root_inode
   clients_.at(index).reset();
   ClientOptions client_options = options_.client_options;
   client_options.client_name = client_options.instance_id = host.get_name();
+  if (!options_.client_failure_domains.empty()) {
+    const std::vector<std::string>& domains = options_.client_failure_domains;
+    client_options.failure_domain = domains[index % domains.size()];
+  }
   client_options.root_inode_id = root_inode_id;
   client_options.synced_files = std::move(synced_files);
   client_options.sends_link_hints = !host.certificate.scope.subtree.empty();

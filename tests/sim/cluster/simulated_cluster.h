@@ -23,6 +23,8 @@ struct ClusterOptions {
   bool has_unlogged_grants = false;
   files::FileLimits file_limits;
   ClientOptions client_options;
+  // Client K has the element K modulo the size.
+  std::vector<std::string> client_failure_domains;
   DataServerOptions data_server_options;
   // The cluster sets config, server_index, shard_id and store_factory.
   ReplicaOptions replica_options;

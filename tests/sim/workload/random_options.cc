@@ -48,6 +48,9 @@ ClusterOptions generate_cluster_options(uint64_t seed) {
            .min_peer_chunk_bytes = select_one<uint32_t>(random, {1, 1, kKiB, 64 * kKiB}),
            .readers_per_data_server = 0,
            .stripe_count = 2},
+      .client_failure_domains = seed % 2 == 0 ? std::vector<std::string>()
+                                              : std::vector<std::string>{"east/rack1", "east/rack1",
+                                                                         "east/rack2", "data-0"},
       .data_server_options = {.collection_interval = select_duration({200ms, 1s}),
                               .garbage_retention = seed % 3 * 4s,
                               .scrub_interval = 4s},

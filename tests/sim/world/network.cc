@@ -3,6 +3,11 @@
 #include "sim/world/transport.h"
 
 namespace capfs::sim {
+namespace {
+
+constexpr uint64_t kMinLimitedFrameSize = 16 * kKiB;
+
+}  // namespace
 
 void SimulatedNetwork::partition_hosts(const std::vector<std::string>& left,
                                        const std::vector<std::string>& right) {
@@ -44,9 +49,33 @@ void SimulatedNetwork::release_frames(const std::string& source, const std::stri
 }
 
 HostInterface* SimulatedNetwork::find_interface(const std::string& host, uint64_t wire_size) {
-  if (wire_size < 16 * kKiB) return nullptr;
+  if (wire_size < kMinLimitedFrameSize) return nullptr;
   const auto entry = interfaces_.find(host);
   return entry == interfaces_.end() ? nullptr : &entry->second;
+}
+
+Duration SimulatedNetwork::pass_uplinks(const std::string& source, const std::string& destination,
+                                        uint64_t wire_size, Duration time) {
+  const auto find_uplink = [this](const std::string& host) {
+    const auto entry = uplinks_by_host_.find(host);
+    return entry == uplinks_by_host_.end() ? nullptr : entry->second;
+  };
+  if (wire_size < kMinLimitedFrameSize) return time;
+  RackUplink* const source_uplink = find_uplink(source);
+  RackUplink* const destination_uplink = find_uplink(destination);
+  if (source_uplink == destination_uplink) return time;
+  if (destination_uplink != nullptr) destination_uplink->received_bytes += wire_size;
+  for (const auto& [uplink, end_time] :
+       {std::pair(source_uplink, &HostInterface::send_end_time),
+        std::pair(destination_uplink, &HostInterface::receive_end_time)}) {
+    if (uplink == nullptr || uplink->interface.bytes_per_second == 0) continue;
+    // From now, because frames are not sent in the order of their departures.
+    HostInterface& interface = uplink->interface;
+    interface.*end_time = std::max(interface.*end_time, scheduler_.get_time()) +
+                          interface.get_transfer_time(wire_size);
+    time = std::max(time, interface.*end_time);
+  }
+  return time;
 }
 
 HostProcessor* SimulatedNetwork::find_processor(const std::string& host) {

@@ -58,6 +58,12 @@ struct HostInterface {
   Duration receive_end_time{};
 };
 
+// The link between a rack and the rest of the network.
+struct RackUplink {
+  HostInterface interface{};  // Without a rate, it only counts.
+  uint64_t received_bytes = 0;
+};
+
 // The links between hosts, which are named by Address::host. A fault applies to the frames that
 // leave the sender's queue while it is active.
 class SimulatedNetwork {
@@ -75,6 +81,11 @@ class SimulatedNetwork {
   void set_host_rate(const std::string& host, uint64_t bytes_per_second) {
     interfaces_[host].bytes_per_second = bytes_per_second;
   }
+  // A large frame between `host` and a host outside `rack` also passes the rack's uplink.
+  void set_host_rack(const std::string& host, const std::string& rack) {
+    uplinks_by_host_[host] = &get_rack_uplink(rack);
+  }
+  RackUplink& get_rack_uplink(const std::string& rack) { return uplinks_[rack]; }
   // Gives `host` a finite capacity. Call it once. By default, network work takes no time.
   HostProcessor& set_host_costs(const std::string& host, const HostCosts& costs) {
     return processors_.try_emplace(host, scheduler_, costs).first->second;
@@ -126,12 +137,17 @@ class SimulatedNetwork {
   bool is_host_powered(const std::string& host) const;
   // Returns null if no host rate applies to a frame of `wire_size`.
   HostInterface* find_interface(const std::string& host, uint64_t wire_size);
+  // Returns the time at which a frame that leaves `source` at `time` has passed the rack uplinks.
+  Duration pass_uplinks(const std::string& source, const std::string& destination,
+                        uint64_t wire_size, Duration time);
 
   Scheduler& scheduler_;
   LinkConditions conditions_;
   uint64_t queue_capacity_bytes_ = 64 * kMiB;
   std::map<std::pair<std::string, std::string>, Link> links_;
   std::map<std::string, HostInterface> interfaces_;
+  std::map<std::string, RackUplink> uplinks_;
+  std::map<std::string, RackUplink*> uplinks_by_host_;
   std::map<std::string, HostProcessor> processors_;
   std::map<std::string, bool> is_powered_by_host_;
   std::map<Address, SimulatedTransport*> listeners_;

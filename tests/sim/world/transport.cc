@@ -303,7 +303,9 @@ void SimulatedTransport::transmit_frame(const SocketPointer& socket, Frame frame
     frame.payload = corrupt_payload(frame.payload, random);
   }
 
-  Duration arrival_time = departure_time + network_.generate_latency(link);
+  Duration arrival_time =
+      network_.pass_uplinks(host_, socket->remote_host, wire_size, departure_time) +
+      network_.generate_latency(link);
   const SocketPointer peer = socket->get_open_peer();
   if (!peer) {
     if (!socket->inbound_link->is_blocked && network_.is_host_powered(socket->remote_host)) {
