@@ -23,17 +23,19 @@ Segments are announced in the order of the writes, because a member's `completed
 
 ## Results
 
-`farm_handoff.py`, with the slowest reader's time over the link's time. Both targets (1.1; 0.1) are missed with 24 readers.
+`farm_handoff.py`, with the slowest reader's time over the link's time. Both targets (1.1; 0.1) were missed with 24 readers, which were not measured again after 9c9a912.
 
 | Setting | `renamed_ratio` | `paced_ratio` |
 |---|--:|--:|
 | Before: idle machine, 24 readers | 2.02 | 1.21 |
 | d4794e8: the same, three runs | 1.19 to 1.31; once 1.93 | 0.26 to 0.28 |
 | Loaded machine, 12 readers | 1.21, 1.24 | 0.22 |
+| The same with the swarm scheduler of 9c9a912, one run | 1.01 | 0.18 |
 | Loaded, 1 reader | 0.97 | 0.11, 0.36 |
 | Loaded, 6 readers at 10 Gbit/s, where the writer is the limit; before | 2.8; 5.9 | 1.75; 5.0 |
 | Simulated, 400 MB, where a read costs no time: 24; 200 readers | not run; 1.38 | 0.05; 0.10 |
 
+With 12 readers on the loaded machine, a subscription takes 50 MB from 0.9 s to 0.66 and 0.82 s. Up to 10 MB its effect is within the noise.
 With 20 concurrent writers of 20 MiB and 6 subscribers, the three sampled mounts each fetched every byte once.
 The run with 1.93 was the first on a new virtual machine, and its readers filled the page cache with untouched memory, which is the likely cause.
 
