@@ -41,6 +41,34 @@ Twenty writers on the same links, of which ten hand over 100 MB each and ten rep
 There the servers are the bottleneck, and the clients' shares already limited the windows.
 In `read_ahead_fills_own_link.py`, the median count of pending requests fell from 19.5 to 4.
 
+## Small files beside a swarm
+
+`farm_handoff.py` with 24 readers on an idle machine, with the [swarm scheduler](swarm-scheduler.md), before small files were relayed in ranges. An idle handoff of 1 MB took 120 ms.
+Each cell is the median of eight handoffs beside 500 MB, or the large handoff's multiple of the link's time, for two runs.
+
+| | Small, ms | Large | Dropped packets |
+|---|---|---|---|
+| No further limit | 396, 426 | 1.28, 1.26 | 654, 624 |
+| **2 peer and 2 server requests, for 1 s after a small fetch** | 262, 261 | 1.33, 1.28 | 298, 446 |
+| 1 and 1, for 1 s | 213, 220 | 1.38, 1.39 | 527, 486 |
+| 2 and 1, for 100 ms | 337, 358 | 1.29, 1.31 | 572, 566 |
+| 0 and 1, for 50 ms | 392, 341 | 1.29, 1.32 | 675, 588 |
+| BBR | 394, 384 | 1.29, 1.33 | 74, 66 |
+| Send buffers of 256 KiB | 322, 379 | 1.32, 1.28 | 6, 8 |
+| Send buffers of 128 KiB | 332, 299 | 1.30, 1.28 | 0, 0 |
+| Send buffers of 64 KiB | 265, 319 | 1.31, 1.27 | 0, 0 |
+| 64 KiB, and 2 and 1 for 1 s | 220, 200 | 1.37, 1.33 | 0, 0 |
+
+The code limits only the peer requests, and by the measured rate, so that a fast link stays full. That form was measured in the simulator:
+in `BusySwarmTest`, a small read takes 16 instead of 42 ms, and the large reads 1% longer. A run on a loaded machine was inconclusive.
+
+**The targets of 100 ms and a maximum of 200 ms are missed.** Without a limit, the writer's close and rename took about 75 ms, and the slowest reader 340 ms more.
+Retransmission timeouts no longer explain it: a run had at most 4, and rows without any loss are still slow. A swarm fills its links only if several transfers share each,
+so a small transfer gets a fraction of a link at each hop, and each round trip waits in queues of 10 ms. The first small file of a series finds the full window, and took about 400 ms in most rows.
+A pause that starts with the fetch comes too late, because the chunks are already requested.
+
+Not built: a sender that paces its bulk sockets while it sends a small file, separate sockets for small files, and DSCP marks for switches with priority queues.
+
 ## Failed attempts
 
 - **Piece lists counted as chunks.** Their replies took under 1 ms, so the window grew to 32 MiB at the start of each read. `OwnLinkTest` found it. Such replies are no longer samples, and reused bytes grow the window instead.

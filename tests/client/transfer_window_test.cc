@@ -147,6 +147,41 @@ TEST_P(OwnLinkTest, SmallTransferPassesABulkTransferThatKeepsTheLinkBusy) {
 
 INSTANTIATE_TEST_SUITE_P(LinkRates, OwnLinkTest, testing::Values(50 * kMiB, 125 * kMiB, kGiB));
 
+using BusySwarmTest = ClientFixture;
+
+TEST_F(BusySwarmTest, MembersShortenTheirQueuesWhileTheyFetchSmallFiles) {
+  constexpr size_t kReaderCount = 8;
+  constexpr int kRoundCount = 8;
+  start_cluster(
+      {.client_count = 1 + kReaderCount, .client_options = {.readers_per_data_server = 0}});
+  save_file(get_writer(), "/large", generate_bytes(64 * kMiB));
+  std::vector<PendingTask<Result<std::string>>> reads;
+  for (size_t index = 1; index <= kReaderCount; ++index) {
+    SimulatedClient& client = cluster->get_client(index);
+    cluster->get_network().set_host_rate(client.get_host().get_name(), 50 * kMiB);
+    reads.push_back(client.start(client.read_file("/large")));
+  }
+  const Duration start_time = get_world().get_time();
+  get_world().advance_time(300ms);
+  Duration total_latency{};
+  for (int round = 0; round < kRoundCount; ++round) {
+    const std::string path = fmt::format("/small-{}", round);
+    const std::string data = generate_bytes(200 * kKiB);
+    save_file(get_writer(), path, data);
+    const Duration read_time = get_world().get_time();
+    EXPECT_TRUE(has_content(read_file(get_reader(), path), data));
+    total_latency += get_world().get_time() - read_time;
+    get_world().advance_time(30ms);
+  }
+  // With the usual window, the mean is 42 ms and the large reads take 1,635 ms.
+  EXPECT_LT(total_latency / kRoundCount / 1ms, 30);
+  for (const auto& read : reads) {
+    ASSERT_TRUE(get_world().run_until_complete(read));
+    EXPECT_OK(read.get_result());
+  }
+  EXPECT_LT((get_world().get_time() - start_time) / 1ms, 1900);
+}
+
 class TransferWindowTest : public testing::Test {
  protected:
   void TearDown() override { world.crash_all_processes(); }

@@ -34,6 +34,7 @@ class PeerReader {
   // Runs and measures `read`, which asks the data servers after read_chunk() has returned nullopt.
   Task<Result<ChunkSlice>> measure_server_read(Task<Result<ChunkSlice>> read);
   Duration get_delivery_interval() const { return scheduler_.get_delivery_interval(); }
+  void record_small_fetch() { scheduler_.record_small_fetch(); }
 
  private:
   // Shared by a read and its requests, which may outlast it.

@@ -27,6 +27,10 @@ constexpr double kMinWindow = 4;
 constexpr double kMinCatchUpWindow = 8;
 constexpr uint64_t kCatchUpLagBytes = 6 * kMiB;
 constexpr Duration kCatchUpDuration = 250ms;
+// After the fetch of a small file; see journal/link-window.md.
+constexpr Duration kLowDelayDuration = 1s;
+constexpr Duration kLowTargetDelay = 15ms;
+constexpr int64_t kMinLowDelayWindow = 2;
 constexpr double kMaxWindow = 64;
 constexpr double kWindowStep = 0.5;
 // Other members wait for the chunks of which this client has a low rank. The lowest rank starts
@@ -303,7 +307,16 @@ const Address* SwarmScheduler::select_holder(const Read& read) {
 }
 
 double SwarmScheduler::get_window() const {
-  return loop_.get_time() < catch_up_end_time_ ? std::max(window_, kMinCatchUpWindow) : window_;
+  const TimePoint now = loop_.get_time();
+  const double window = now < catch_up_end_time_ ? std::max(window_, kMinCatchUpWindow) : window_;
+  if (now >= low_delay_end_time_ || !delivery_interval_) return window;
+  const int64_t delivery_count =
+      (kLowTargetDelay + (2 * round_trip_time_)) / std::max<Duration>(*delivery_interval_, 1us);
+  return std::min(window, static_cast<double>(std::max(kMinLowDelayWindow, delivery_count)));
+}
+
+void SwarmScheduler::record_small_fetch() {
+  low_delay_end_time_ = loop_.get_time() + kLowDelayDuration;
 }
 
 void SwarmScheduler::start_transfers() {
@@ -346,7 +359,8 @@ void SwarmScheduler::record_transfer(Peer& peer, Duration duration) {
   update_average(delivery_interval_, now - std::exchange(interval_start_time_, now));
   update_average(transfer_duration_, duration);
   hedge_policy_.record_latency(*transfer_duration_);
-  const Duration target_duration = kTargetDelay + (2 * peer.round_trip_time.value_or(0s));
+  round_trip_time_ = peer.round_trip_time.value_or(0s);
+  const Duration target_duration = kTargetDelay + (2 * round_trip_time_);
   if (duration > target_duration) {
     window_ = std::max(kMinWindow, window_ - kWindowStep);
   } else if (transfer_count_ >= window_) {

@@ -32,6 +32,9 @@ class SwarmScheduler {
                        const proto::ReadPeerChunkResponse& response);
   // Returns the time in which this client receives one chunk while it has transfers in flight.
   Duration get_delivery_interval() const;
+  // Call for each fetch of a small file. For a short time, the window then leaves this client's
+  // link almost no queue.
+  void record_small_fetch();
 
  private:
   struct Call {
@@ -90,6 +93,8 @@ class SwarmScheduler {
   uint32_t transfer_count_ = 0;  // Of the reads that have a `transfer_call`.
   double window_;
   TimePoint catch_up_end_time_ = TimePoint::min();
+  TimePoint low_delay_end_time_ = TimePoint::min();
+  Duration round_trip_time_{};  // To the peer of the last transfer.
   // Moving averages.
   std::optional<Duration> transfer_duration_;
   std::optional<Duration> delivery_interval_;

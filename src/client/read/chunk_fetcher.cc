@@ -193,6 +193,10 @@ Task<Result<ChunkSlice>> ChunkFetcher::read_blocks(Transfer* transfer, FetchPurp
   if (peers_ == nullptr) co_return co_await read_from_servers(transfer, purpose);
 
   CachedInode& inode = transfer->token.get_inode();
+  // The start of a large file that is still being written does not count.
+  if (inode.get_content_attributes().size() <= kMaxSmallFileSize && !inode.is_staging()) {
+    peers_->reader.record_small_fetch();
+  }
   if (purpose != FetchPurpose::kRelay) {
     transfer->stripe_route = peers_->stripes->find_route(inode, extent);
   }
