@@ -46,20 +46,12 @@ Result<void> configure_socket(int descriptor) {
 }
 
 void limit_incast(int descriptor, const std::string& remote_host) {
+  constexpr std::string_view kCongestionControl = "cubic";
   boost::system::error_code error;
   if (boost::asio::ip::make_address(remote_host, error).is_loopback()) return;
-  set_congestion_control(descriptor, "cubic");
-}
-
-std::string get_congestion_control(int descriptor) {
-  std::array<char, 32> name{};
-  socklen_t size = name.size() - 1;
-  getsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), &size);
-  return name.data();
-}
-
-void set_congestion_control(int descriptor, std::string_view name) {
-  setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size());
+  // If the host does not permit this algorithm, its default stays.
+  setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),
+             kCongestionControl.size());
 }
 
 void set_max_pacing_rate(int descriptor, std::optional<uint32_t> bytes_per_second) {

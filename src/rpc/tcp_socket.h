@@ -20,9 +20,6 @@ void enable_reset_on_close(int descriptor);
 // after a loss, so that together they do not overflow that link. Has no effect if
 // `remote_host` is a loopback address. See journal/source-selection.md.
 void limit_incast(int descriptor, const std::string& remote_host);
-std::string get_congestion_control(int descriptor);
-// Has no effect if the host does not permit the algorithm.
-void set_congestion_control(int descriptor, std::string_view name);
 // Makes the socket readable only once it has `byte_count` bytes, or is closed.
 void set_receive_threshold(int descriptor, int byte_count);
 // Makes the socket acknowledge every second segment. After an idle period it would acknowledge

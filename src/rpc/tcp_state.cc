@@ -24,7 +24,6 @@ TcpState get_tcp_state(int descriptor) {
           .in_flight_bytes = backlog_bytes - unsent_bytes,
           .acknowledged_bytes = info.tcpi_bytes_acked,
           .round_trip_time = info.tcpi_rtt * 1us,
-          .min_round_trip_time = info.tcpi_min_rtt * 1us,
           .acknowledgment_age = info.tcpi_last_ack_recv * 1ms,
           .received_data_age = info.tcpi_last_data_recv * 1ms,
           .is_send_window_open = info.tcpi_snd_wnd >= info.tcpi_snd_mss};

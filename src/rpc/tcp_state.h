@@ -14,7 +14,6 @@ struct TcpState {
   uint64_t in_flight_bytes = 0;     // Sent, but not acknowledged.
   uint64_t acknowledged_bytes = 0;  // Since the start of the connection.
   Duration round_trip_time{};       // Smoothed.
-  Duration min_round_trip_time{};
   Duration acknowledgment_age = Duration::max();
   Duration received_data_age = Duration::max();
   bool is_send_window_open = false;

@@ -6,7 +6,6 @@
 #include <boost/asio/steady_timer.hpp>
 #include <mutex>
 
-#include "rpc/congestion_selector.h"
 #include "rpc/frame_codec.h"
 #include "rpc/network_threads.h"
 #include "rpc/queue_delay_limiter.h"
@@ -191,7 +190,7 @@ class SocketConnection final : public TlsConnection,
                         get_peer().name);
     }
     if (get_peer().role == Role::kWorker || own_role_ != Role::kServer) {
-      configure_congestion_control();
+      limit_incast(socket_.native_handle(), peer_address_.host);
     }
     // Servers are exempt, because two that replicate to each other could deadlock.
     if (budgets_ && get_peer().role != Role::kServer) {
@@ -301,32 +300,6 @@ class SocketConnection final : public TlsConnection,
     return {};
   }
 
-  void configure_congestion_control() {
-    const int descriptor = socket_.native_handle();
-    const bool is_bbr_default = get_congestion_control(descriptor) == "bbr";
-    limit_incast(descriptor, peer_address_.host);
-    // A member of a swarm spreads one long transfer over many connections, as short bursts.
-    if (is_bbr_default && get_congestion_control(descriptor) == "cubic" &&
-        options_.listener_role == Role::kServer &&
-        get_tcp_state(descriptor).min_round_trip_time >= CongestionSelector::kMinRoundTripTime) {
-      congestion_selector_.emplace();
-    }
-  }
-
-  // Requires `output_mutex_`.
-  Result<size_t> write_to_socket(std::string_view ciphertext) {
-    using Action = CongestionSelector::Action;
-    const int descriptor = socket_.native_handle();
-    const Action action = congestion_selector_
-                              ? congestion_selector_->record_write(ciphertext.size(),
-                                                                   std::chrono::steady_clock::now())
-                              : Action::kNone;
-    // Selecting the current algorithm would keep its state.
-    if (action != Action::kNone) set_congestion_control(descriptor, "cubic");
-    if (action == Action::kStartBbr) set_congestion_control(descriptor, "bbr");
-    return send_bytes(descriptor, ciphertext);
-  }
-
   // Writes on the calling thread. Returns false if write_batch() must follow.
   bool try_write_directly() {
     const std::unique_lock lock(output_mutex_, std::try_to_lock);
@@ -337,7 +310,7 @@ class SocketConnection final : public TlsConnection,
     session_->flush();
     session_->set_output(&network_.output_buffer);
     // The connection's thread meets an error again, and reports it.
-    unsent_output_.assign(output, write_to_socket(output).value_or(0));
+    unsent_output_.assign(output, send_bytes(socket_.native_handle(), output).value_or(0));
     monitor_queue_delay(output.size());
     output.clear();
     if (!unsent_output_.empty()) post_step([this] { return resume_output(); });
@@ -398,7 +371,7 @@ class SocketConnection final : public TlsConnection,
     const int descriptor = socket_.native_handle();
     const bool is_within_frame = !unencrypted_.payload.empty();
     if (is_within_frame && !std::exchange(is_corked_, true)) set_corked(descriptor, true);
-    Result<size_t> sent_size = write_to_socket(ciphertext);
+    Result<size_t> sent_size = send_bytes(descriptor, ciphertext);
     if (!is_within_frame && std::exchange(is_corked_, false)) set_corked(descriptor, false);
     monitor_queue_delay(ciphertext.size());
     return sent_size;
@@ -515,7 +488,6 @@ class SocketConnection final : public TlsConnection,
   std::string unsent_output_;  // Not empty exactly while resume_output() is pending.
   int receive_threshold_ = 1;
   bool is_corked_ = false;
-  std::optional<CongestionSelector> congestion_selector_;
   bool is_waiting_for_input_ = false;
   bool is_waiting_for_budget_ = false;
 };
