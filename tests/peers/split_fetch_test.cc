@@ -40,13 +40,36 @@ Task<Result<ChunkSlice>> read_range(ChunkSlice chunk, BlockRange blocks) {
   co_return range;
 }
 
+Task<Result<ChunkSlice>> read_range_slowly(EventLoop* loop, int* start_count, ChunkSlice chunk,
+                                           BlockRange blocks) {
+  ++*start_count;
+  co_await sleep_for(*loop, 1s);
+  co_return chunk.slice_blocks(blocks);
+}
+
+TEST_F(SplitFetchTest, LimitsTheConcurrentRanges) {
+  const ChunkSlice chunk = hash_chunk(Buffer::copy_from(generate_bytes(kMiB)));
+  EventLoop& loop = get_reader().get_process().get_loop();
+  Condition changed(loop);
+  SplitFetch fetch;
+  int start_count = 0;
+  const auto read = get_reader().start(fetch.read_chunk(
+      &loop, chunk.chunk_size, std::bind_front(read_range_slowly, &loop, &start_count, chunk),
+      &changed, /*max_range_count=*/3));
+  get_world().advance_time(500ms);
+  EXPECT_EQ(start_count, 3);
+  ASSERT_TRUE(get_world().run_until_complete(read));
+  EXPECT_EQ(start_count, 8);
+}
+
 TEST_F(SplitFetchTest, ConcatenatesPlainAndEncodedRanges) {
   const ChunkSlice chunk = make_encoded_chunk("tzrtrzt");
   EventLoop& loop = get_reader().get_process().get_loop();
   Condition changed(loop);
   SplitFetch fetch;
-  const Result<ChunkSlice> result = get_reader().run(
-      fetch.read_chunk(&loop, chunk.chunk_size, std::bind_front(read_range, chunk), &changed));
+  const Result<ChunkSlice> result =
+      get_reader().run(fetch.read_chunk(&loop, chunk.chunk_size, std::bind_front(read_range, chunk),
+                                        &changed, /*max_range_count=*/2));
   ASSERT_OK(result);
   EXPECT_OK(verify_chunk_slice(*result));
   EXPECT_OK(decode_chunk_slice(*result));

@@ -23,6 +23,7 @@ constexpr double kBusySwarmDelayFactor = 8;
 // The levels of a swarm that relays ranges add this part of a chunk's time, or the round trips.
 constexpr double kMinSplitSwarmDelayRatio = 0.6;
 constexpr double kSplitSwarmRoundTripCount = 12;
+constexpr double kMaxSplitRootDelayRatio = 2;
 constexpr std::chrono::duration<double> kAssumedChunkDuration = 8ms;
 constexpr uint64_t kServersPerChunk = 3;
 
@@ -158,6 +159,11 @@ void SwarmTable::estimate_server_capacity(SwarmPlan& plan, uint64_t size) const 
     plan.burst_reader_count =
         std::min(plan.burst_reader_count,
                  plan.server_reader_count * std::max(kMinSplitSwarmDelayRatio, delay_ratio));
+    // Few of the many members that then use the data servers relay anything.
+    if (delay_ratio > kMaxSplitRootDelayRatio &&
+        plan.own_member.join_index < plan.burst_reader_count) {
+      plan.splits_chunk = false;
+    }
   }
 }
 

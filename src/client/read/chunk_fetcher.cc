@@ -6,6 +6,8 @@ namespace capfs {
 namespace {
 
 constexpr uint64_t kMaxConcurrentTransfers = 32;
+// Of one SplitFetch. The replies of several servers would overflow the queue of the client's link.
+constexpr uint32_t kMaxConcurrentServerRanges = 4;
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kRelayPollInterval = 20ms;
 // A smaller fetch has mostly bytes that the application has not read yet.
@@ -211,13 +213,16 @@ Task<Result<ChunkSlice>> ChunkFetcher::read_blocks(Transfer* transfer, FetchPurp
   transfer->rank = membership.route.get_rank();
   transfer->changed.notify_all();
   if (membership.route.should_split_chunk() && !transfer->assembly) {
-    CAPFS_CO_ASSIGN_OR_RETURN(
-        ChunkSlice chunk,
-        co_await transfer->split_fetch.read_chunk(
-            &loop_, chunk_size,
-            std::bind_front(&ChunkFetcher::read_range, this, transfer, membership.route, purpose),
-            &transfer->changed));
-    co_return complete_fill(*transfer, std::move(chunk), server_byte_count_);
+    Result<ChunkSlice> chunk = co_await transfer->split_fetch.read_chunk(
+        &loop_, chunk_size,
+        std::bind_front(&ChunkFetcher::read_range, this, transfer, membership.route, purpose),
+        &transfer->changed,
+        membership.route.is_server_reader() ? kMaxConcurrentServerRanges : UINT32_MAX);
+    // complete_fill() counts and discards the bytes that have arrived.
+    const ChunkSlice* first_range = transfer->split_fetch.find_range({0, 1});
+    if (!chunk && first_range != nullptr && transfer->token.is_stale()) chunk = *first_range;
+    CAPFS_CO_RETURN_IF_ERROR(chunk);
+    co_return complete_fill(*transfer, *std::move(chunk), server_byte_count_);
   }
   if (membership.route.get_rank() != kServerRank) {
     CAPFS_CO_RETURN_IF_ERROR(transfer->token.check());

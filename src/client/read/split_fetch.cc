@@ -6,7 +6,8 @@ namespace {
 constexpr uint32_t kBlocksPerRange = 2;
 
 Task<> store_range(Task<Result<ChunkSlice>> read, std::optional<Result<ChunkSlice>>* range,
-                   Condition* changed) {
+                   Semaphore* slots, Condition* changed) {
+  const Semaphore::Permit slot = co_await slots->acquire();
   *range = co_await read;
   changed->notify_all();
 }
@@ -42,13 +43,15 @@ ChunkSlice concatenate_ranges(const std::vector<ChunkSlice>& ranges) {
 }  // namespace
 
 Task<Result<ChunkSlice>> SplitFetch::read_chunk(EventLoop* loop, uint32_t chunk_size,
-                                                RangeReader read_range, Condition* changed) {
+                                                RangeReader read_range, Condition* changed,
+                                                uint32_t max_range_count) {
   const uint32_t block_count = get_block_count(chunk_size);
   ranges_.resize(divide_rounding_up(block_count, kBlocksPerRange));
+  Semaphore slots(*loop, max_range_count);
   std::vector<Task<>> reads;
   for (uint32_t begin = 0; begin < block_count; begin += kBlocksPerRange) {
     reads.push_back(store_range(read_range({begin, std::min(begin + kBlocksPerRange, block_count)}),
-                                &ranges_[begin / kBlocksPerRange], changed));
+                                &ranges_[begin / kBlocksPerRange], &slots, changed));
   }
   co_await wait_for_all(*loop, std::move(reads));
   std::vector<ChunkSlice> slices;

@@ -16,9 +16,10 @@ class SplitFetch {
  public:
   using RangeReader = std::function<Task<Result<ChunkSlice>>(BlockRange)>;
 
+  // Reads `max_range_count` ranges at once.
   // Notifies `changed` after each range. Fails with the error of the first range that has failed.
   Task<Result<ChunkSlice>> read_chunk(EventLoop* loop, uint32_t chunk_size, RangeReader read_range,
-                                      Condition* changed);
+                                      Condition* changed, uint32_t max_range_count);
   // Returns null unless one verified range contains `blocks`.
   const ChunkSlice* find_range(BlockRange blocks) const;
 
