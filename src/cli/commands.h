@@ -27,6 +27,8 @@ void add_inspection_commands(Command parent);
 void add_cache_commands(Command parent);
 // policy set, policy get
 void add_policy_commands(Command parent);
+// clone
+void add_clone_command(Command parent);
 // client list, client evict
 void add_client_commands(Command parent);
 // backup, collection

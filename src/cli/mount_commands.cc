@@ -161,6 +161,7 @@ void add_mount_commands(Command parent) {
   add_warm_command(parent);
   add_cache_commands(parent);
   add_policy_commands(parent);
+  add_clone_command(parent);
 
   Command metrics = parent.add_subcommand("metrics", "Print the metrics of a mount's client");
   metrics.add_path({"PATH", "A file or directory on the mount", /*is_required=*/true},

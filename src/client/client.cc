@@ -15,6 +15,7 @@
 #include "client/write/commit.h"
 #include "client/write/file_writer.h"
 #include "client/write/loss_recovery.h"
+#include "client/write/range_copier.h"
 #include "client/write/rename_publisher.h"
 #include "client/write/write_once.h"
 #include "rpc/revocation_follower.h"
@@ -26,6 +27,7 @@ namespace {
 // After this many consecutive attempts of one read whose bytes came too late, revokes wait for its
 // fetch.
 constexpr int kMaxPreemptedReadAttempts = 2;
+constexpr size_t kMaxPlacementHintCount = 4096;
 
 Result<void> check_complete(const proto::Attributes& inode) {
   if (inode.incomplete_ranges().empty()) return {};
@@ -75,6 +77,7 @@ struct Client::Components final : SessionListener {
         releaser(loop, inodes, flusher, uploader, kernel_cache, metrics, options),
         mixed(reader, releaser, metrics),
         writer(loop, flusher, uploader, releaser, mixed, dirty_memory, options),
+        copier(loop, flusher, metadata, *chunk_io, metrics, options),
         batcher(loop, inodes, metrics, options),
         filters(loop, inodes, metrics, options),
         names(loop, inodes, metadata, filters, prefetcher, subdirectories, trees, batcher,
@@ -205,6 +208,7 @@ struct Client::Components final : SessionListener {
   CapabilityReleaser releaser;
   MixedAccess mixed;
   FileWriter writer;
+  RangeCopier copier;
   CreateBatcher batcher;
   NameFilterFetcher filters;
   NamespaceOperations names;
@@ -216,6 +220,7 @@ struct Client::Components final : SessionListener {
   FileHandle last_handle = 0;
   // New directories go to the shards in rotation, which balances them better than chance.
   uint64_t next_directory_index = loop.generate_random();
+  std::map<std::pair<InodeId, std::string>, ShardId> placement_hints;
   TopologyRefresher topology{loop, endpoint, config};
 };
 
@@ -276,6 +281,12 @@ Task<Result<DirectoryPage>> Client::read_directory(InodeId inode_id, std::string
 Task<Result<EntryResult>> Client::create(proto::CreateOperation operation) {
   CAPFS_CO_RETURN_IF_ERROR(components_->writer.check_accepting_writes());
   const uint32_t shard_count = components_->config.get_placement_shard_count();
+  if (S_ISDIR(operation.mode())) {
+    const auto hint =
+        components_->placement_hints.extract({operation.parent_id(), operation.name()});
+    if (hint && hint.mapped() < components_->config.shard_count)
+      operation.set_shard_id(hint.mapped());
+  }
   if (S_ISDIR(operation.mode()) && !operation.has_shard_id() && shard_count > 1) {
     operation.set_shard_id(static_cast<ShardId>(components_->next_directory_index++ % shard_count));
   }
@@ -285,6 +296,12 @@ Task<Result<EntryResult>> Client::create(proto::CreateOperation operation) {
 void Client::finish_creation(InodeId inode_id) {
   if (const InodePointer inode = components_->inodes.find_inode(inode_id))
     announce_writer_close(*inode);
+}
+
+void Client::set_placement_hint(InodeId parent_id, std::string name, ShardId shard_id) {
+  auto& hints = components_->placement_hints;
+  if (hints.size() == kMaxPlacementHintCount) hints.erase(hints.begin());
+  hints[{parent_id, std::move(name)}] = shard_id;
 }
 
 Task<Result<EntryResult>> Client::link(proto::LinkOperation operation) {
@@ -435,6 +452,15 @@ Task<Result<uint64_t>> Client::allocate(AllocateRequest request) {
   CAPFS_CO_RETURN_IF_ERROR(co_await components_->writer.allocate(file, request));
   components_->kernel_cache.invalidate_attributes(file->inode->id);
   co_return file->inode->get_reported_size();
+}
+
+Task<Result<uint64_t>> Client::copy_range(CopyRequest request) {
+  CAPFS_CO_RETURN_IF_ERROR(components_->writer.check_accepting_writes());
+  CAPFS_CO_ASSIGN_OR_RETURN(const auto source, components_->get_file(request.source_handle));
+  CAPFS_CO_ASSIGN_OR_RETURN(const auto file, components_->get_writable_file(request.handle));
+  const Result<uint64_t> size = co_await components_->copier.copy_range(source, file, request);
+  if (size) components_->kernel_cache.invalidate_attributes(file->inode->id);
+  co_return size;
 }
 
 Task<Result<std::optional<uint64_t>>> Client::seek(FileHandle handle, uint64_t offset,

@@ -114,6 +114,15 @@ struct AllocateRequest {
   bool should_keep_size = false;
 };
 
+// As copy_file_range().
+struct CopyRequest {
+  FileHandle source_handle = 0;
+  uint64_t source_offset = 0;
+  FileHandle handle = 0;
+  uint64_t offset = 0;
+  uint64_t size = 0;
+};
+
 enum class SeekTarget : uint8_t { kData, kHole };
 
 struct LockRequest {
@@ -178,6 +187,8 @@ class Client {
   // Call if no writable open follows the creation of `inode_id`. Readers of a write-once file would
   // otherwise wait for the write-back delay.
   void finish_creation(InodeId inode_id);
+  // If the next create of `name` in `parent_id` makes a directory, it does so on `shard_id`.
+  void set_placement_hint(InodeId parent_id, std::string name, ShardId shard_id);
   Task<Result<EntryResult>> link(proto::LinkOperation operation);
   Task<Result<void>> remove(proto::RemoveOperation operation);
   // First commits the source's buffered writes or, for a directory, this client's writes below it.
@@ -196,6 +207,9 @@ class Client {
   Task<Result<AttributesResult>> truncate(InodeId inode_id, uint64_t size, FileHandle handle = 0);
   // Committed when it returns. Returns the size of the file.
   Task<Result<uint64_t>> allocate(AllocateRequest request);
+  // Copies a nonempty prefix of the range on the servers, commits it, and returns its length. Fails
+  // with kNotSupported, without an effect, if the caller must read and write the bytes instead.
+  Task<Result<uint64_t>> copy_range(CopyRequest request);
   // As lseek(), in blocks of 4 KiB, with nullopt for ENXIO. Buffered writes and the pages of
   // writable mappings are data. An incomplete file has no holes.
   Task<Result<std::optional<uint64_t>>> seek(FileHandle handle, uint64_t offset, SeekTarget target);

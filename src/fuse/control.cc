@@ -109,6 +109,20 @@ Result<void> flush_file(const std::filesystem::path& path) {
   return {};
 }
 
+Result<uint64_t> get_data_version(const std::filesystem::path& path) {
+  uint64_t data_version = 0;
+  CAPFS_RETURN_IF_ERROR(send_command(path, O_RDONLY, fuse::kGetDataVersionCommand, &data_version));
+  return data_version;
+}
+
+Result<void> set_placement_hint(const std::filesystem::path& path, InodeId inode_id) {
+  fuse::PlacementMessage message{.inode_id = inode_id};
+  path.filename().native().copy(message.name.data(), kMaxNameLength);
+  CAPFS_RETURN_IF_ERROR(send_command(path.parent_path(), O_RDONLY | O_DIRECTORY,
+                                     fuse::kSetPlacementCommand, &message));
+  return {};
+}
+
 Result<DirectoryPolicy> get_directory_policy(const std::filesystem::path& path) {
   fuse::PolicyMessage message{};
   CAPFS_RETURN_IF_ERROR(

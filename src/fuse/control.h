@@ -29,6 +29,13 @@ Result<RecoveryResult> recover_file(const std::filesystem::path& path,
 // incomplete. Seals no write-once file in a directory that the caller may read.
 Result<void> flush_file(const std::filesystem::path& path);
 
+// Like flush_file(), also for a directory. The result increases with each later change to the
+// file's content or to the directory's entries.
+Result<uint64_t> get_data_version(const std::filesystem::path& path);
+
+// Makes the next mkdir() of `path` on this mount use the shard of `inode_id`.
+Result<void> set_placement_hint(const std::filesystem::path& path, InodeId inode_id);
+
 struct DirectoryPolicy {
   bool is_write_once = false;
 };

@@ -52,6 +52,12 @@ struct EntryNameMessage {
   std::array<char, kMaxNameLength + 1> name;  // Ends with a null byte.
 };
 
+// Makes the next mkdir() of `name` in the descriptor's directory use the shard of `inode_id`.
+struct PlacementMessage {
+  uint64_t inode_id;
+  std::array<char, kMaxNameLength + 1> name;
+};
+
 inline constexpr unsigned kControlType = 0xC9;
 inline constexpr unsigned kReadMetricsTextCommand = _IOWR(kControlType, 1, MetricsTextMessage);
 inline constexpr unsigned kReadMetricValueCommand = _IOWR(kControlType, 2, MetricValueMessage);
@@ -66,6 +72,9 @@ inline constexpr unsigned kGetPolicyCommand = _IOR(kControlType, 32, PolicyMessa
 inline constexpr unsigned kSetPolicyCommand = _IOW(kControlType, 33, PolicyMessage);
 // Requires a directory. Lasts until the descriptor is closed, and has no effect if it is repeated.
 inline constexpr unsigned kSubscribeCommand = _IOW(kControlType, 48, SubscribeMessage);
+inline constexpr unsigned kSetPlacementCommand = _IOW(kControlType, 64, PlacementMessage);
+// Commits the buffered writes or creates, and returns Attributes::data_version.
+inline constexpr unsigned kGetDataVersionCommand = _IOR(kControlType, 65, uint64_t);
 // These two require root or the daemon's user.
 inline constexpr unsigned kVerifyCacheCommand = _IOR(kControlType, 16, CachePassResult);
 inline constexpr unsigned kClearCacheCommand = _IOR(kControlType, 17, CachePassResult);

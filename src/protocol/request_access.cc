@@ -36,6 +36,9 @@ std::optional<RequestAccess> get_request_access(const proto::SessionRequest& req
                            .is_write = request.acquire().is_exclusive()};
     case Request::kCommit:  // The state machine requires kWrite on the inode.
       return RequestAccess{.is_write = true};
+    case Request::kCopy:  // The state machine requires kWrite on the destination.
+      if (!request.copy().has_source()) return RequestAccess{.is_write = true};
+      return RequestAccess{.inode_ids = {request.copy().source().inode_id()}, .is_write = true};
     case Request::kSetAttributes:
       return RequestAccess{.inode_ids = {request.set_attributes().inode_id()}, .is_write = true};
     case Request::kRecover:

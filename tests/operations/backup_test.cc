@@ -1,5 +1,6 @@
 #include "metadata/backup/backup.h"
 
+#include "client/file_copy.h"
 #include "files/counting_store.h"
 #include "metadata/backup/retaining_store.h"
 #include "operations/operations_fixture.h"
@@ -120,6 +121,24 @@ TEST_F(BackupTest, DirectoryWithUnloggedCreatesIsRestoredAsIncomplete) {
   EXPECT_TRUE(reader.run(reader.get_client().recover({.inode_id = *marker_id})).value().is_removed);
   EXPECT_ERROR(read_file(reader, marker_path), ErrorCode::kNotFound);
   expect_no_fault();
+}
+
+TEST_F(BackupTest, RestoreRebuildsTheReferenceCountsOfClones) {
+  start_backed_up_cluster();
+  const std::string content = generate_bytes(100 * kKiB);
+  save_file(get_writer(), "/1/source", content);
+  ASSERT_OK(get_writer().run(copy_file(&get_writer(), "/1/source", "/1/clone")));
+  get_world().advance_time(10s);
+  ASSERT_OK(run(create_backup(&*administrator, get_backup_disk())));
+  restore_cluster();
+  ASSERT_OK(run(set_collection_paused(&*administrator, false)));
+
+  ASSERT_OK(get_writer().run(get_writer().remove_path("/1/source")));
+  get_world().advance_time(60s);
+  EXPECT_TRUE(has_content(read_file(get_reader(), "/1/clone"), content));
+  expect_no_fault();
+  ASSERT_OK(get_writer().run(get_writer().remove_path("/1/clone")));
+  EXPECT_TRUE(get_world().run_until([&] { return count_chunks() == 0; }));
 }
 
 TEST_F(BackupTest, ClientFromBeforeTheRestoreIsFenced) {

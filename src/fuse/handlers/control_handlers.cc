@@ -56,10 +56,17 @@ HandlerTask ControlHandlers::run_command(Request* request, NodePointer node, Fil
     co_return co_await flush_unsealed_file(request, node->inode_id,
                                            parse_message<EntryNameMessage>(input));
   }
+  if (command == kSetPlacementCommand) {
+    auto message = parse_message<PlacementMessage>(input);
+    message.name.back() = '\0';
+    context_.client.set_placement_hint(node->inode_id, message.name.data(),
+                                       get_shard_id(message.inode_id));
+    request->reply(fuse_reply_ioctl, 0, nullptr, 0);
+    co_return {};
+  }
+  if (command == kGetDataVersionCommand) co_return co_await get_data_version(request, node, handle);
   if (command == kFlushCommand && node->is_regular_file()) {
-    // fsync() would write this node's own dirty pages back first.
-    if (node->is_writable()) co_await context_.pages.invalidate_pages(node);
-    CAPFS_CO_RETURN_IF_ERROR(co_await handles_.sync_file(request, node, handle));
+    CAPFS_CO_RETURN_IF_ERROR(co_await flush_file(request, node, handle));
     request->reply(fuse_reply_ioctl, 0, nullptr, 0);
     co_return {};
   }
@@ -84,6 +91,25 @@ HandlerTask ControlHandlers::flush_unsealed_file(Request* request, InodeId direc
         is_flushed, co_await context_.client.flush_unsealed_file(entry->attributes->inode_id()));
   }
   request->reply(fuse_reply_ioctl, is_flushed ? 1 : 0, nullptr, 0);
+  co_return {};
+}
+
+HandlerTask ControlHandlers::flush_file(Request* request, NodePointer node,
+                                        FileHandle handle) const {
+  // fsync() would write this node's own dirty pages back first.
+  if (node->is_writable()) co_await context_.pages.invalidate_pages(node);
+  co_return co_await handles_.sync_file(request, node, handle);
+}
+
+HandlerTask ControlHandlers::get_data_version(Request* request, NodePointer node,
+                                              FileHandle handle) const {
+  CAPFS_CO_RETURN_IF_ERROR(co_await (node->is_regular_file()
+                                         ? flush_file(request, node, handle)
+                                         : context_.client.sync_directory(node->inode_id)));
+  CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult current,
+                            co_await context_.client.get_attributes(node->inode_id));
+  const uint64_t data_version = current.attributes.data_version();
+  request->reply(fuse_reply_ioctl, 0, &data_version, sizeof(data_version));
   co_return {};
 }
 

@@ -27,6 +27,8 @@ class ControlHandlers {
   HandlerTask set_policy(Request* request, InodeId inode_id, PolicyMessage message) const;
   HandlerTask flush_unsealed_file(Request* request, InodeId directory_id,
                                   EntryNameMessage message) const;
+  HandlerTask flush_file(Request* request, NodePointer node, FileHandle handle) const;
+  HandlerTask get_data_version(Request* request, NodePointer node, FileHandle handle) const;
   HandlerTask recover_file(Request* request, InodeId inode_id, std::string input) const;
   HandlerTask run_cache_pass(Request* request, bool should_clear) const;
   Result<void> read_metrics_text(MetricsTextMessage& message);

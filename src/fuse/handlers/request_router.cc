@@ -29,6 +29,7 @@ RequestRouter::RequestRouter(const MountContext& context, NodeOpener& opener)
       directories_(context),
       handles_(context, images_, read_modes_),
       data_(context, images_, read_modes_),
+      copies_(context, images_),
       control_(context, handles_),
       interrupt_monitor_(context.loop, context.connection.get_device()) {}
 
@@ -251,6 +252,16 @@ struct RequestRouter::Callbacks {
     operations.fallocate = [](fuse_req_t handle, fuse_ino_t, int mode, off_t offset, off_t size,
                               fuse_file_info* file) {
       submit(handle, kOnFatalSignal, &DataHandlers::allocate_range, file->fh, mode, offset, size);
+    };
+    operations.copy_file_range = [](fuse_req_t handle, fuse_ino_t, off_t source_offset,
+                                    fuse_file_info* source, fuse_ino_t destination_id, off_t offset,
+                                    fuse_file_info* destination, size_t size, int) {
+      submit(handle, kOnFatalSignal, &CopyHandler::copy_range, destination_id,
+             {.source_handle = source->fh,
+              .source_offset = static_cast<uint64_t>(source_offset),
+              .handle = destination->fh,
+              .offset = static_cast<uint64_t>(offset),
+              .size = size});
     };
     operations.lseek = [](fuse_req_t handle, fuse_ino_t, off_t offset, int whence,
                           fuse_file_info* file) {

@@ -4,6 +4,7 @@
 
 #include "fuse/handlers/attribute_handlers.h"
 #include "fuse/handlers/control_handlers.h"
+#include "fuse/handlers/copy_handler.h"
 #include "fuse/handlers/data_handlers.h"
 #include "fuse/handlers/directory_handlers.h"
 #include "fuse/handlers/entry_handlers.h"
@@ -56,13 +57,15 @@ class RequestRouter final : public RequestReceiver {
   DirectoryHandlers directories_;
   HandleHandlers handles_;
   DataHandlers data_;
+  CopyHandler copies_;
   ControlHandlers control_;
   LockHandlers locks_{context_};
   ExtendedAttributeHandlers extended_attributes_{context_};
   const std::tuple<AttributeHandlers*, EntryHandlers*, DirectoryHandlers*, HandleHandlers*,
-                   DataHandlers*, ControlHandlers*, LockHandlers*, ExtendedAttributeHandlers*>
-      handlers_{&attributes_, &entries_, &directories_, &handles_,
-                &data_,       &control_, &locks_,       &extended_attributes_};
+                   DataHandlers*, CopyHandler*, ControlHandlers*, LockHandlers*,
+                   ExtendedAttributeHandlers*>
+      handlers_{&attributes_, &entries_, &directories_,        &handles_, &data_, &copies_,
+                &control_,    &locks_,   &extended_attributes_};
   InterruptMonitor interrupt_monitor_;
   TaskScope tasks_;
 };

@@ -8,12 +8,14 @@ namespace {
 // A shorter range may match the wrong write by chance.
 constexpr uint64_t kMinIdentifyingBytes = 8;
 
-// A write, a hole, or a truncation, which sets the bytes from the new size on to zero.
+// A write, a copy, a hole, or a truncation, which sets the bytes from the new size on to zero.
 struct Mutation {
   bool is_truncation() const { return end_offset == kUnboundedEnd; }
   bool may_extend_file() const {
     return !is_truncation() && operation->kind != OperationKind::kPunchHole;
   }
+  bool is_copy() const { return operation != nullptr && operation->kind == OperationKind::kCopy; }
+  // Not for a copy.
   bool has_bytes(uint64_t offset, std::string_view bytes) const {
     if (operation != nullptr && operation->is_write()) {
       return operation->data.get_view().substr(offset - begin_offset, bytes.size()) == bytes;
@@ -36,22 +38,32 @@ struct Mutation {
   // Where later reads have found it, and have found older bytes.
   RangeSet present_ranges;
   RangeSet absent_ranges;
+  // The check of this copy's source is running. A copy cannot be its own source.
+  bool is_being_resolved = false;
 };
 
 class FileChecker {
  public:
-  FileChecker(const History& history, InodeId inode_id, std::vector<const Operation*> operations)
+  // `files` has the sources of the copies, by inode.
+  FileChecker(const History& history, std::map<InodeId, FileChecker>& files, InodeId inode_id,
+              std::vector<const Operation*> operations)
       : history_(history),
+        files_(files),
         record_(history.get_inode(inode_id)),
         operations_(std::move(operations)) {}
 
-  Result<void> check_operations() {
+  Result<void> collect_mutations() {
     mutations_.emplace_back();
     for (const InodeRecord::MixedWrite& write : record_.mixed_writes) {
       CAPFS_RETURN_IF_ERROR(add_mixed_write(write));
     }
     for (const Operation* operation : operations_) add_mutation(*operation);
     std::ranges::sort(mutations_, std::greater(), &Mutation::end);
+    return {};
+  }
+
+  // Call after collect_mutations() of all files.
+  Result<void> check_operations() {
     for (const Operation* operation : operations_) {
       if (operation->has_succeeded()) CAPFS_RETURN_IF_ERROR(check_operation(*operation));
     }
@@ -94,7 +106,7 @@ class FileChecker {
       add_write(operation);
     }
     const bool is_truncation = operation.kind == OperationKind::kTruncate;
-    if ((is_truncation || operation.is_allocation()) &&
+    if ((is_truncation || operation.is_range_change()) &&
         (operation.has_succeeded() || operation.has_unknown_outcome())) {
       mutations_.push_back(
           {.operation = &operation,
@@ -150,6 +162,10 @@ class FileChecker {
         return check_size(operation, operation.data.empty() ? 0 : end_offset,
                           is_short ? end_offset : kUnboundedEnd, &Mutation::recovery_tick);
       }
+      case OperationKind::kCopy:
+        return files_.at(operation.source_inode_id)
+            .check_size(operation, operation.source_offset + operation.size, kUnboundedEnd,
+                        &Mutation::recovery_tick);
       case OperationKind::kAppend:
         return check_size(operation, operation.offset, operation.offset, &Mutation::loss_tick);
       case OperationKind::kStat:
@@ -182,8 +198,8 @@ class FileChecker {
         if (write.end < base.start) break;
         if (!write.may_extend_file() || write.start >= observer.end) continue;
         if (write.operation == &observer) continue;
-        if (write.*exemption < observer.end) {
-          // A part of the write may remain, or a page that was mapped in the hole before it.
+        if (write.*exemption < observer.end || (write.is_copy() && write.has_unknown_outcome)) {
+          // A part of it may remain, or a page that was mapped in the hole before it.
           possible_size = std::max(possible_size, std::min(write.end_offset, maximum));
         } else if (!write.has_unknown_outcome && write.start > base.end &&
                    write.end < observer.start) {
@@ -195,6 +211,21 @@ class FileChecker {
       if (certain_size <= maximum && std::max(certain_size, possible_size) >= minimum) return {};
     }
     return make_violation("wrong file size", observer);
+  }
+
+  // A copy has the bytes that a read of its source could have returned while it ran.
+  bool has_bytes(Mutation& mutation, uint64_t offset, std::string_view bytes) {
+    if (!mutation.is_copy()) return mutation.has_bytes(offset, bytes);
+    if (std::exchange(mutation.is_being_resolved, true)) return false;
+    const Operation& copy = *mutation.operation;
+    const Operation read{.kind = OperationKind::kCopy,
+                         .start = copy.start,
+                         .end = copy.end,
+                         .offset = copy.source_offset + (offset - copy.offset),
+                         .data = Buffer::copy_from(bytes)};
+    const bool is_possible = files_.at(copy.source_inode_id).check_bytes(read).has_value();
+    mutation.is_being_resolved = false;
+    return is_possible;
   }
 
   Result<void> check_bytes(const Operation& read) {
@@ -237,8 +268,8 @@ class FileChecker {
   }
 
   // No mutation begins or ends inside [begin, end).
-  static Result<void> check_range(const Operation& read, const std::vector<Mutation*>& mutations,
-                                  uint64_t begin, uint64_t end) {
+  Result<void> check_range(const Operation& read, const std::vector<Mutation*>& mutations,
+                           uint64_t begin, uint64_t end) {
     const std::string_view bytes = read.data.get_view().substr(begin - read.offset, end - begin);
     const Mutation* replacement = nullptr;
     std::vector<Mutation*> sources;
@@ -246,7 +277,7 @@ class FileChecker {
     for (Mutation* mutation : mutations) {
       if (mutation->begin_offset > begin || mutation->end_offset < end) continue;
       if (replacement != nullptr && mutation->end < replacement->start) break;
-      if (mutation->has_bytes(begin, bytes)) {
+      if (has_bytes(*mutation, begin, bytes)) {
         sources.push_back(mutation);
       } else if (sources.empty() && mutation->final_tick < read.start) {
         lost_writes.push_back(mutation);
@@ -264,6 +295,8 @@ class FileChecker {
                       replacement->operation ? replacement->operation->format() : "a new file"),
           read);
     }
+    // The read of has_bytes() may not have happened, so it is no evidence.
+    if (read.kind == OperationKind::kCopy) return {};
     if (sources.size() == 1 && sources.front()->final_tick < read.start &&
         bytes.size() >= kMinIdentifyingBytes) {
       sources.front()->present_ranges.add(begin, end);
@@ -281,6 +314,7 @@ class FileChecker {
   }
 
   const History& history_;
+  std::map<InodeId, FileChecker>& files_;
   const InodeRecord& record_;
   std::vector<const Operation*> operations_;
   std::set<const Operation*> mixed_calls_;
@@ -296,9 +330,12 @@ Result<void> check_file_contents(const History& history) {
     if (operation.entry.parent_id == 0)
       operations_by_inode[operation.inode_id].push_back(&operation);
   }
+  std::map<InodeId, FileChecker> files;
   for (auto& [inode_id, operations] : operations_by_inode) {
-    CAPFS_RETURN_IF_ERROR(FileChecker(history, inode_id, std::move(operations)).check_operations());
+    const auto entry = files.try_emplace(inode_id, history, files, inode_id, std::move(operations));
+    CAPFS_RETURN_IF_ERROR(entry.first->second.collect_mutations());
   }
+  for (auto& [inode_id, file] : files) CAPFS_RETURN_IF_ERROR(file.check_operations());
   return {};
 }
 

@@ -36,7 +36,7 @@ bool has_requested_intent(const History& history, const SessionRecord& session, 
     return operation.client_index == session.client_index && is_on_inode &&
            operation.start < session.end && session.start < operation.end &&
            (kind == kCreate || kind == kWrite || kind == kAppend || kind == kMapPage ||
-            kind == kTruncate || operation.is_allocation());
+            kind == kTruncate || operation.is_range_change());
   });
 }
 
@@ -157,6 +157,8 @@ bool is_error_explained(const History& history, const Operation& operation) {
       return true;  // See check_namespace().
     case ErrorCode::kWouldBlock:
       return operation.kind == OperationKind::kLock;  // See check_locks().
+    case ErrorCode::kNotSupported:
+      return operation.kind == OperationKind::kCopy;
     case ErrorCode::kBusy:
       return operation.kind == OperationKind::kRecover && has_concurrent_change(history, operation);
     case ErrorCode::kNotPermitted:
@@ -170,7 +172,7 @@ bool is_error_explained(const History& history, const Operation& operation) {
     case ErrorCode::kLostWrite:
       return is_lost_write_explained(history, operation);
     case ErrorCode::kSessionFenced:
-      return (operation.open_start == 0 || operation.is_write() || operation.is_allocation()) &&
+      return (operation.open_start == 0 || operation.is_write() || operation.is_range_change()) &&
              has_lost_session(history, operation.client_index, 0, operation.end);
     case ErrorCode::kNoSpace:
       return history.has_fault(FaultEffect::kNoSpace, operation.client_index, operation.start,

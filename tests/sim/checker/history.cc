@@ -8,9 +8,9 @@ namespace capfs::sim {
 namespace {
 
 constexpr std::array kKindNames{
-    "look_up",    "list",       "stat", "chmod",  "set_attribute", "create", "link",   "remove",
-    "rename",     "exchange",   "open", "read",   "map_page",      "write",  "append", "truncate",
-    "punch_hole", "zero_range", "lock", "unlock", "sync",          "recover"};
+    "look_up",    "list",       "stat", "chmod", "set_attribute", "create", "link",   "remove",
+    "rename",     "exchange",   "open", "read",  "map_page",      "write",  "append", "truncate",
+    "punch_hole", "zero_range", "copy", "lock",  "unlock",        "sync",   "recover"};
 static_assert(kKindNames.size() == static_cast<size_t>(OperationKind::kRecover) + 1);
 
 void set_child(Timeline<Listing>& timeline, Tick tick, const std::string& name, InodeId inode_id) {
@@ -44,6 +44,9 @@ std::string Operation::format() const {
   std::string text = fmt::format("{} client={} inode_id={} ticks=[{},{}] time_us=[{},{}]",
                                  kKindNames.at(static_cast<size_t>(kind)), client_index, inode_id,
                                  start, end, start_time / 1us, end_time / 1us);
+  if (source_inode_id != 0) {
+    text += fmt::format(" source_inode_id={} source_offset={}", source_inode_id, source_offset);
+  }
   if (entry.parent_id != 0) text += fmt::format(" entry={}/{}", entry.parent_id, entry.name);
   if (destination.parent_id != 0) {
     text += fmt::format(" destination={}/{}", destination.parent_id, destination.name);
@@ -127,7 +130,7 @@ Tick History::find_earliest_view(const Operation& observer) const {
   for (const Operation& other : operations) {
     const bool is_change = other.kind == kChangeMode || other.kind == kTruncate ||
                            other.kind == kRecover || other.kind == kChangeAttribute ||
-                           other.is_allocation() ||
+                           other.is_range_change() ||
                            (other.entry.parent_id != 0 && other.kind != kLookUp);
     if (is_change && other.client_index == observer.client_index &&
         get_effect_deadline(other) > observer.start) {

@@ -71,6 +71,7 @@ enum class OperationKind : uint8_t {
   kTruncate,
   kPunchHole,  // Keeps the size.
   kZeroRange,  // Also raises the size to the end of the range, which may be empty.
+  kCopy,       // Its `size` is the requested one, or after a success the copied one.
   kLock,
   kUnlock,
   kSync,
@@ -81,8 +82,10 @@ enum class OperationKind : uint8_t {
 struct Operation {
   bool has_succeeded() const { return !error && !is_interrupted; }
   bool is_write() const { return kind == OperationKind::kWrite || kind == OperationKind::kAppend; }
-  bool is_allocation() const {
-    return kind == OperationKind::kPunchHole || kind == OperationKind::kZeroRange;
+  // True for the changes of a range that are committed when they return.
+  bool is_range_change() const {
+    return kind == OperationKind::kPunchHole || kind == OperationKind::kZeroRange ||
+           kind == OperationKind::kCopy;
   }
   // True if a change may or may not have happened.
   bool has_unknown_outcome() const;
@@ -112,6 +115,9 @@ struct Operation {
   // The requested bytes of a read or a hole, the new size of a truncation or the result of a stat.
   uint64_t size = 0;
   Buffer data;
+  // For a copy.
+  InodeId source_inode_id = 0;
+  uint64_t source_offset = 0;
   // The result of a stat, or the argument of kChangeMode or kChangeAttribute.
   InodeState state;
   Duration modification_time{};   // The result of a stat.

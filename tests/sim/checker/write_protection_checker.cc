@@ -15,8 +15,8 @@ bool has_ended_session(const History& history, size_t client_index, Tick start, 
 Result<void> check_program(const History& history, const Operation& program) {
   for (const Operation& change : history.operations) {
     if (change.inode_id == program.inode_id && change.client_index != program.client_index &&
-        (change.is_write() || change.kind == kTruncate) && change.has_succeeded() &&
-        program.end < change.start && change.end < program.program_end &&
+        (change.is_write() || change.kind == kTruncate || change.kind == kCopy) &&
+        change.has_succeeded() && program.end < change.start && change.end < program.program_end &&
         !has_ended_session(history, program.client_index, program.start, change.end)) {
       return make_violation("a running program was changed", change);
     }
@@ -32,7 +32,8 @@ Result<void> check_write_protection(const History& history) {
     if (operation.program_end) CAPFS_RETURN_IF_ERROR(check_program(history, operation));
     const InodeRecord& inode = history.get_inode(operation.inode_id);
     if (!inode.is_write_once) continue;
-    const bool is_change = operation.is_write() || operation.kind == kTruncate;
+    const bool is_change =
+        operation.is_write() || operation.kind == kTruncate || operation.kind == kCopy;
     if (is_change && inode.seal_tick < operation.start) {
       return make_violation("a sealed file was changed", operation);
     }

@@ -34,7 +34,10 @@ add_test(NAME Simulation.ProtectedFiles COMMAND capfs_simulate --seeds 900001..9
 add_test(NAME Simulation.ShardedProtectedFiles
          COMMAND capfs_simulate --shards 2 --seeds 1900001..1900025)
 add_test(NAME Simulation.LongLackOfSpace COMMAND capfs_simulate --seeds 800001..800025)
+add_test(NAME Simulation.Copies COMMAND capfs_simulate --seeds 600001..600025)
+add_test(NAME Simulation.ShardedCopies COMMAND capfs_simulate --shards 2 --seeds 1600001..1600025)
 add_test(NAME Simulation.Subscriptions COMMAND capfs_simulate --shards 2 --seeds 700001..700025)
 set_tests_properties(Simulation.ProtectedFiles Simulation.ShardedProtectedFiles Simulation.Subscriptions
+                     Simulation.Copies Simulation.ShardedCopies
                      Simulation.LongLackOfSpace PROPERTIES TIMEOUT 900 LABELS simulation)
 add_subdirectory(tests)

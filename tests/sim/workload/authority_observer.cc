@@ -20,6 +20,7 @@ namespace {
 // See docs/formats/namespace.md.
 constexpr char kEntryTable = 'e';
 constexpr char kInodeTable = 'i';
+constexpr char kSegmentTable = 's';
 
 constexpr size_t kCommandsPerFullCheck = 128;
 
@@ -72,6 +73,11 @@ std::string format_step(const proto::FileCommand::Step& step) {
   std::string text =
       fmt::format("session_id={} sequence={} operation_field={}", step.request().session_id(),
                   request.sequence(), static_cast<int>(request.operation_case()));
+  if (request.has_copy()) {
+    const proto::CopyOperation& copy = request.copy();
+    text += fmt::format(" copy inode_id={} range=[{},{}) source_inode_id={}", copy.inode_id(),
+                        copy.range().begin(), copy.range().end(), copy.source().inode_id());
+  }
   if (!request.has_commit()) return text;
   const proto::CommitOperation& commit = request.commit();
   text += fmt::format(" commit inode_id={}", commit.inode_id());
@@ -118,7 +124,8 @@ void AuthorityObserver::observe_command(const CommittedCommand& command) {
 
 void AuthorityObserver::check_committed_chunks(const proto::SessionRequest& request) {
   if (!request.released_chunk_ranges().empty()) recorder_.count_probe("released chunk ranges");
-  for (const proto::Extent& extent : request.commit().extents()) {
+  for (const proto::Extent& extent :
+       request.has_copy() ? request.copy().extents() : request.commit().extents()) {
     if (!extent.has_chunk()) continue;
     proto::FindGarbageChunksRequest query;
     *query.add_chunk_ids() = extent.chunk().id();
@@ -127,6 +134,33 @@ void AuthorityObserver::check_committed_chunks(const proto::SessionRequest& requ
     recorder_.report_violation(make_error(
         ErrorCode::kCorrupt, "session_id={} commits the chunk with sequence={}, which is garbage",
         extent.chunk().id().session_id(), extent.chunk().id().sequence()));
+  }
+}
+
+void AuthorityObserver::count_references(std::string_view key, int increment) {
+  const auto record = records_.find(key);
+  if (key.front() != kSegmentTable || record == records_.end()) return;
+  const auto segment = parse_record<proto::ExtentPage>(record->second);
+  for (const proto::Extent& extent : segment.extents()) {
+    if (!extent.has_chunk()) continue;
+    const std::pair chunk(extent.chunk().id().session_id(), extent.chunk().id().sequence());
+    reference_counts_[chunk] += increment;
+    changed_chunks_.insert(chunk);
+  }
+}
+
+void AuthorityObserver::check_changed_chunks() {
+  for (const auto& chunk : std::exchange(changed_chunks_, {})) {
+    proto::ChunkId id;
+    id.set_session_id(chunk.first);
+    id.set_sequence(chunk.second);
+    const uint64_t stored_count = state_.get_namespace().get_reference_count(id);
+    if (stored_count > 1) recorder_.count_probe("changes to the references of shared chunks");
+    if ((stored_count > 0) == (reference_counts_.at(chunk) > 0)) continue;
+    recorder_.report_violation(make_error(
+        ErrorCode::kCorrupt,
+        "the chunk with session_id={} sequence={} has reference_count={}, but extent_count={}",
+        chunk.first, chunk.second, stored_count, reference_counts_.at(chunk)));
   }
 }
 
@@ -200,6 +234,7 @@ void AuthorityObserver::apply_step(const proto::FileCommand::Step& step, int64_t
         history.advance_tick(),
         state_.get_tables().capabilities.find_intent(session_id, inode_id) != nullptr);
   }
+  check_changed_chunks();
   record_mixed_writes();
   record_stage_holders();
   recorder_.report_violation(files::check_table_invariants(state_.get_tables()));
@@ -468,13 +503,16 @@ std::optional<std::string> AuthorityObserver::get(std::string_view key) {
 }
 
 void AuthorityObserver::put(std::string_view key, std::string_view value) {
+  count_references(key, -1);
   records_.insert_or_assign(std::string(key), value);
+  count_references(key, 1);
   if (key.front() == kEntryTable)
     record_entry(parse_entry_key(key), parse_record<proto::DirectoryEntry>(value).inode_id());
   if (key.front() == kInodeTable) record_inode(parse_record<proto::Attributes>(value));
 }
 
 void AuthorityObserver::erase(std::string_view key) {
+  count_references(key, -1);
   records_.erase(std::string(key));
   if (key.front() == kEntryTable) record_entry(parse_entry_key(key), 0);
 }

@@ -41,6 +41,10 @@ class AuthorityObserver final : private KeyValueStore {
   void apply_step(const proto::FileCommand::Step& step, int64_t wall_time_ns);
   // Requires that the data servers may not have deleted a chunk that `request` commits.
   void check_committed_chunks(const proto::SessionRequest& request);
+  // Counts the references of a segment's record, independently of the shard's chunk index.
+  void count_references(std::string_view key, int increment);
+  // Requires that the data servers may not delete a chunk that a segment references (I10).
+  void check_changed_chunks();
   // Call after each step, before its replies can be acknowledged.
   void record_mixed_writes();
   void record_stage_holders();
@@ -66,6 +70,9 @@ class AuthorityObserver final : private KeyValueStore {
   uint64_t remaining_work_ = 0;  // Of the current command.
   std::map<uint64_t, size_t> command_hashes_;
   std::map<InodeId, uint64_t> data_versions_;
+  // Both by session and sequence. The second has those whose references the step has changed.
+  std::map<std::pair<SessionId, uint64_t>, int64_t> reference_counts_;
+  std::set<std::pair<SessionId, uint64_t>> changed_chunks_;
   // The inodes that lose a change when the holder of an ending session is dropped.
   std::map<InodeId, SessionId> expected_incomplete_ids_;
   // By client and inode: the last request that has had kStage, and the segments that it covered.

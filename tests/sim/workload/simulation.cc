@@ -78,6 +78,9 @@ class Simulation {
       faults_.add_long_lack_of_space();
     } else if (seed % 1'000'000 > 700'000) {
       clients_.add_subscriptions();
+    } else if (seed % 1'000'000 > 600'000) {
+      if (seed % 13 < 3) workload_.add_protected_files();
+      workload_.add_copies();
     }
     recorder_.set_world(world_);
     spdlog::set_formatter(std::make_unique<SimulatedTimeFormatter>(world_));
@@ -255,10 +258,22 @@ class Simulation {
     if (!descriptor) co_return;
     co_await calls->recover_file(inode_id);
     RangeSet written_ranges;
+    bool has_copy = false;
     for (const Operation& operation : recorder_.get_history().operations) {
       if (operation.inode_id != inode_id || operation.kind == OperationKind::kRead) continue;
+      has_copy |= operation.kind == OperationKind::kCopy;
       written_ranges.add(operation.offset, operation.offset + operation.data.size());
     }
+    // A copy has the ranges of its source.
+    authorities_.at(get_shard_id(inode_id))
+        .get_state()
+        .get_namespace()
+        .scan_segments(inode_id, 0, kUnboundedEnd, [&](uint64_t, const proto::ExtentPage& page) {
+          for (const proto::Extent& extent : page.extents()) {
+            if (has_copy) written_ranges.add(extent.offset(), extent.offset() + extent.length());
+          }
+          return has_copy;
+        });
     for (const proto::ByteRange& range : written_ranges.serialize()) {
       const auto size = static_cast<uint32_t>(range.end() - range.begin() + 1);
       if (co_await calls->read_direct(*descriptor, range.begin(), size)) continue;

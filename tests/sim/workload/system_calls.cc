@@ -316,6 +316,25 @@ Task<> SystemCalls::allocate_range(Descriptor descriptor, AllocateRequest reques
       operation, co_await run_size_change(descriptor.inode_id, client_.allocate(request)));
 }
 
+Task<uint64_t> SystemCalls::copy_range(Descriptor source, Descriptor destination,
+                                       CopyRequest request) {
+  request.source_handle = source.handle;
+  request.handle = destination.handle;
+  Operation& operation = start_operation(kCopy, destination, request.offset, request.size);
+  operation.source_inode_id = source.inode_id;
+  operation.source_offset = request.source_offset;
+  co_await kernel_.write_back_pages(source.inode_id);
+  const Result<uint64_t> result =
+      co_await run_size_change(destination.inode_id, client_.copy_range(request));
+  if (result) {
+    operation.size = *result;
+    const bool is_shared = get_shard_id(source.inode_id) == get_shard_id(destination.inode_id);
+    recorder_.count_probe(is_shared ? "copies within a shard" : "copies between shards");
+  }
+  recorder_.finish_operation(operation, result);
+  co_return result.value_or(0);
+}
+
 Task<> SystemCalls::seek_data(Descriptor descriptor, uint64_t offset) {
   constexpr uint64_t kMaxCheckedBytes = 256 * kKiB;
   Operation& operation = start_operation(kRead, descriptor, offset);

@@ -49,6 +49,8 @@ class SystemCalls {
   Task<> truncate_file(InodeId inode_id, uint64_t size);
   // `request` must punch a hole or extend the file.
   Task<> allocate_range(Descriptor descriptor, AllocateRequest request);
+  // Returns the number of copied bytes.
+  Task<uint64_t> copy_range(Descriptor source, Descriptor destination, CopyRequest request);
   // Records the bytes that SEEK_DATA skips as a read of zeros.
   Task<> seek_data(Descriptor descriptor, uint64_t offset);
   Task<> sync_file(Descriptor descriptor);

@@ -22,6 +22,8 @@ class Workload {
   void add_protected_files();
   // Adds truncations and removals, which must not wait for full data servers.
   void add_changes_that_free_space();
+  // Adds copies between files, which share or duplicate chunks.
+  void add_copies();
   void stop_applications() { is_stopping_ = true; }
 
  private:
@@ -62,6 +64,9 @@ class Workload {
   Task<> remove_all_files(Application* application);
   Task<> write_temporary_file(Application* application);
   Task<> recover_directory(Application* application);
+
+  // This one is in copy_actions.cc.
+  Task<> copy_file(Application* application);
 
   // These four are in protected_file_actions.cc.
   Task<> run_program(Application* application);

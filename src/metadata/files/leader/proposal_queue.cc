@@ -190,9 +190,12 @@ void ProposalQueue::add_step(SessionId requesting_session_id, const proto::FileC
       request.release().items(),
       [&](const auto& item) { return state_.get_namespace().is_orphan(item.inode_id()); });
   const size_t erasure_cost = command.steps(0).erase_segments().work_limit() / kWorkPerCost;
+  const proto::ByteRange& copied_range = request.copy().range();
+  const size_t copy_cost = std::min((copied_range.end() - copied_range.begin()) / kSegmentSize,
+                                    state_.get_limits().max_command_work / kWorkPerCost);
   steps_.push_back({.requesting_session_id = requesting_session_id,
                     .cost = 1 + (bytes.size() / kBytesPerCost) + (sibling_count / 2) +
-                            orphan_count + erasure_cost,
+                            orphan_count + erasure_cost + copy_cost,
                     .bytes = std::move(bytes)});
   queued_bytes_ += steps_.back().get_charged_bytes();
   queued_cost_ += steps_.back().cost;

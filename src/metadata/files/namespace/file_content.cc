@@ -31,7 +31,7 @@ Result<void> validate_ranges(std::string_view field_name, const ByteRanges& rang
   return {};
 }
 
-// The chunk index has no reference counts, so each chunk must enter exactly one segment, once.
+// A client cannot prove that a chunk is still live, so each of its chunks enters one segment, once.
 Result<void> validate_chunks(const NamespaceStore& store, SessionId session_id,
                              uint64_t chunk_watermark, const proto::CommitOperation& commit) {
   std::map<uint64_t, const proto::Extent*> first_extents;
@@ -147,7 +147,7 @@ Result<proto::Attributes> apply_commit(NamespaceStore& store, SessionId session_
                                        const proto::CommitOperation& commit,
                                        uint32_t format_version) {
   CAPFS_ASSIGN_OR_RETURN(proto::Attributes inode, store.get_inode(commit.inode_id()));
-  CAPFS_ASSIGN_OR_RETURN(const proto::FileTime time, validate_time(commit.modification_time()));
+  CAPFS_RETURN_IF_ERROR(validate_time(commit.modification_time()));
   CAPFS_RETURN_IF_ERROR(validate_commit(commit));
   if (commit.has_has_untracked_writes()) {
     if (!is_write_once(inode)) {
@@ -158,6 +158,13 @@ Result<proto::Attributes> apply_commit(NamespaceStore& store, SessionId session_
     inode.set_has_untracked_writes(commit.has_untracked_writes());
   }
   CAPFS_RETURN_IF_ERROR(validate_chunks(store, session_id, chunk_watermark, commit));
+  return apply_valid_commit(store, std::move(inode), commit, format_version);
+}
+
+Result<proto::Attributes> apply_valid_commit(NamespaceStore& store, proto::Attributes inode,
+                                             const proto::CommitOperation& commit,
+                                             uint32_t format_version) {
+  CAPFS_ASSIGN_OR_RETURN(const proto::FileTime time, validate_time(commit.modification_time()));
   CAPFS_ASSIGN_OR_RETURN(const auto segments, build_segments(store, commit));
 
   const bool truncates_content =

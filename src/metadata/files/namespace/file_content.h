@@ -20,6 +20,11 @@ Result<proto::Attributes> apply_commit(NamespaceStore& store, SessionId session_
                                        const proto::CommitOperation& commit,
                                        uint32_t format_version);
 
+// The same for a `commit` to `inode` whose extents are valid, and have live or committable chunks.
+Result<proto::Attributes> apply_valid_commit(NamespaceStore& store, proto::Attributes inode,
+                                             const proto::CommitOperation& commit,
+                                             uint32_t format_version);
+
 // Keeps at most kMaxIncompleteRanges ranges, by merging.
 void add_incomplete_ranges(const RangeSet& ranges, proto::Attributes& inode);
 

@@ -27,6 +27,8 @@ enum class CommandFeature : uint8_t {
   kLostSessionIds = 6,
   // A link extends Attributes::linked_parent_ids instead of clearing `moved_parent_id`.
   kLinkedParents = 6,
+  // A CopyOperation is executed, so several segments may reference one chunk.
+  kCopies = 6,
   // A truncation of a complete file to its size keeps Attributes::data_version.
   kIdempotentTruncation = 6,
   // CommitOperation::releases_write_bits and RenameOperation::committed_inode_id.

@@ -116,6 +116,8 @@ class NamespaceStore final : public NamespaceView {
   const GarbageLog& get_garbage_log() const { return garbage_log_; }
   // A chunk is live while a segment references it.
   bool is_chunk_live(const proto::ChunkId& chunk_id) const;
+  // The number of those segments, including detached ones.
+  uint64_t get_reference_count(const proto::ChunkId& chunk_id) const;
   // Counts the live chunks of a session with a sequence in [begin_sequence, end_sequence).
   uint64_t count_live_chunks(SessionId session_id, uint64_t begin_sequence,
                              uint64_t end_sequence) const;
@@ -154,5 +156,8 @@ class NamespaceStore final : public NamespaceView {
   GarbageLog garbage_log_;
   WorkBudget work_budget_;
 };
+
+// The work of writing or erasing the record of `segment` and those of both chunk tables.
+uint64_t get_segment_work(const proto::ExtentPage& segment);
 
 }  // namespace capfs::files

@@ -29,10 +29,19 @@ uint64_t sum_lengths(const proto::ExtentPage& segment) {
   return length;
 }
 
-// Counts the segment's record and those of both chunk tables.
-uint64_t get_erasure_work(const proto::ExtentPage& segment) {
-  const uint64_t chunk_count = std::ranges::count_if(segment.extents(), &proto::Extent::has_chunk);
-  return kRecordWork * (1 + (2 * chunk_count));
+// Returns 0 without a record. An empty value means 1, as in the formats without shared chunks.
+uint64_t read_reference_count(KeyValueStore& store, const std::string& key) {
+  const std::optional<std::string> value = store.get(key);
+  if (!value) return 0;
+  if (value->empty()) return 1;
+  CAPFS_CHECK(value->size() == sizeof(uint64_t),
+              "the metadata store has a corrupt reference count at key={}", escape_bytes(key));
+  return boost::endian::load_big_u64(reinterpret_cast<const unsigned char*>(value->data()));
+}
+
+void write_reference_count(KeyValueStore& store, const std::string& key, uint64_t count) {
+  const uint64_t encoded = boost::endian::native_to_big(count);
+  store.put(key, {reinterpret_cast<const char*>(&encoded), count == 1 ? 0 : sizeof(encoded)});
 }
 
 // The result adds the visited indices to `segment_indices` until `budget` is exhausted, and then
@@ -45,7 +54,7 @@ NamespaceStore::SegmentVisitor make_erasure_selector(WorkBudget& budget,
       stop_index = segment_index;
       return false;
     }
-    budget.charge_work(get_erasure_work(segment));
+    budget.charge_work(get_segment_work(segment));
     segment_indices.push_back(segment_index);
     return true;
   };
@@ -56,6 +65,11 @@ IndexRange parse_detached_range(std::string_view key, std::string_view value) {
 }
 
 }  // namespace
+
+uint64_t get_segment_work(const proto::ExtentPage& segment) {
+  const uint64_t chunk_count = std::ranges::count_if(segment.extents(), &proto::Extent::has_chunk);
+  return kRecordWork * (1 + (2 * chunk_count));
+}
 
 proto::ExtentPage NamespaceStore::get_segment(InodeId inode_id, uint64_t segment_index) const {
   const std::optional<IndexRange> range = find_detached_range(inode_id, segment_index);
@@ -170,10 +184,15 @@ uint64_t NamespaceStore::replace_segment_record(InodeId inode_id, uint64_t segme
   auto dropped_keys = make_chunk_keys(old_segment);
   for (const auto& keys : make_chunk_keys(segment)) {
     if (dropped_keys.erase(keys) > 0) continue;
-    store_.put(keys.first, "");
-    store_.put(keys.second, "");
+    const uint64_t reference_count = read_reference_count(store_, keys.first);
+    write_reference_count(store_, keys.first, reference_count + 1);
+    if (reference_count == 0) store_.put(keys.second, "");
   }
   for (const auto& keys : dropped_keys) {
+    if (const uint64_t count = read_reference_count(store_, keys.first); count > 1) {
+      write_reference_count(store_, keys.first, count - 1);
+      continue;
+    }
     store_.erase(keys.first);
     store_.erase(keys.second);
     const uint64_t sequence = parse_key_field(keys.first, 1);
@@ -267,8 +286,12 @@ InodeId NamespaceStore::advance_erasure_cursor() {
 }
 
 bool NamespaceStore::is_chunk_live(const proto::ChunkId& chunk_id) const {
-  return store_.get(make_key(Table::kChunks, {chunk_id.session_id(), chunk_id.sequence()}))
-      .has_value();
+  return get_reference_count(chunk_id) > 0;
+}
+
+uint64_t NamespaceStore::get_reference_count(const proto::ChunkId& chunk_id) const {
+  return read_reference_count(
+      store_, make_key(Table::kChunks, {chunk_id.session_id(), chunk_id.sequence()}));
 }
 
 uint64_t NamespaceStore::count_live_chunks(SessionId session_id, uint64_t begin_sequence,

@@ -220,6 +220,9 @@ Result<void> CommandExecutor::start_operation(const Session& session, const Requ
                       session.id, waiter_count, kMaxWaitingRequests,
                       session.events.get_retained_bytes(), limits_.max_retained_event_bytes);
   }
+  if (request.has_copy() && has_feature(CommandFeature::kCopies)) {
+    return execute_copy(session, request);
+  }
   if (request.has_list_losses()) {
     send_reply(session.id, request.sequence(), list_losses(store_, session, request.list_losses()));
     return {};

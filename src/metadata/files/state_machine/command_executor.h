@@ -79,6 +79,9 @@ class CommandExecutor {
   Result<bool> plan_write_once_access(const Waiter& waiter, OperationPlan& plan) const;
   void close_write_once_file(SessionId session_id, InodeId inode_id);
 
+  // This one is in copy_steps.cc.
+  Result<void> execute_copy(const Session& session, const proto::SessionRequest& request);
+
   // These two are in mixed_steps.cc, and take an AcquireOperation.
   void record_alternation(const Waiter& waiter);
   // Returns false, without an effect, if the request must get its bits instead.

@@ -160,10 +160,11 @@ class NamespaceChecker {
       byte_count += extent.length();
       const ChunkKey key = make_chunk_key(extent.chunk().id());
       if (!extent.has_chunk() || !segment_chunks.insert(key).second) continue;
-      verdict_.require(store_.is_chunk_live(extent.chunk().id()) &&
-                           copyset_ids_.emplace(key, extent.chunk().copyset_id()).second,
-                       "the chunk of inode_id={} at offset={} is shared or not in the index",
-                       inode_id, extent.offset());
+      ++reference_counts_[key];
+      const CopysetId copyset_id = extent.chunk().copyset_id();
+      verdict_.require(copyset_ids_.emplace(key, copyset_id).first->second == copyset_id,
+                       "the chunk of inode_id={} at offset={} has two copysets", inode_id,
+                       extent.offset());
     }
     return byte_count;
   }
@@ -225,6 +226,16 @@ class NamespaceChecker {
   }
 
   void check_chunk_index() {
+    for (const auto& [key, expected_count] : reference_counts_) {
+      proto::ChunkId chunk_id;
+      chunk_id.set_session_id(key.first);
+      chunk_id.set_sequence(key.second);
+      const uint64_t stored_count = store_.get_reference_count(chunk_id);
+      verdict_.require(stored_count == expected_count,
+                       "the chunk with session_id={} sequence={} has reference_count={}, "
+                       "expected {}",
+                       key.first, key.second, stored_count, expected_count);
+    }
     std::map<CopysetId, std::vector<ChunkKey>> expected_chunks;
     for (const auto& [key, copyset_id] : copyset_ids_) expected_chunks[copyset_id].push_back(key);
     for (const auto& [copyset_id, expected_keys] : expected_chunks) {
@@ -274,6 +285,7 @@ class NamespaceChecker {
   Verdict verdict_;
   std::map<InodeId, proto::Attributes> inodes_;
   std::map<ChunkKey, CopysetId> copyset_ids_;
+  std::map<ChunkKey, uint64_t> reference_counts_;
   std::map<InodeId, uint64_t> detached_bytes_;
   uint64_t detached_range_count_ = 0;
   uint64_t record_count_ = 0;  // Entries, segments, orphans, and detached ranges and totals.

@@ -426,6 +426,17 @@ TEST_F(CheckerTest, RejectsASizeThatMissesAnAllocation) {
   expect_violation("wrong file size");
 }
 
+TEST_F(CheckerTest, RejectsACopyWithALaterWriteOfItsSource) {
+  constexpr InodeId kCopyId = 3;
+  add_operation(
+      {.kind = kCopy, .inode_id = kCopyId, .size = kOldBytes.size(), .source_inode_id = kFileId});
+  add_write(kNewBytes);
+  add_read(kOldBytes).inode_id = kCopyId;
+  EXPECT_OK(check_history(history));
+  add_read(kNewBytes).inode_id = kCopyId;
+  expect_violation("wrong bytes in [0,16)");
+}
+
 TEST_F(CheckerTest, RejectsConflictingLocks) {
   add_lock(kLock, kWriter, proto::FileLock::SHARED);
   Operation& second_lock = add_lock(kLock, kReader, proto::FileLock::SHARED);
