@@ -40,7 +40,8 @@ bool is_hint_of_entry(InodeId parent_id, const std::string& name, const proto::L
 // True if a request for the shared bits may wait for the creator of a write-once file.
 bool may_await_creator(const CachedInode& inode) {
   return is_write_once(inode.attributes) && !is_sealed(inode.attributes) &&
-         !inode.write_once.creator_generation;
+         !inode.write_once.creator_generation &&
+         inode.attributes.creator_session_id() != inode.session.get_id();
 }
 
 // Refreshes the attributes after a delay, with a request that does not wait for the creator.
