@@ -52,6 +52,19 @@ The second row failed because the windows hide a peer's load from each of its re
 Among unequal processors (`--data-servers 3 --size 128MiB --processor-rate 100000000`), the scheduler took 3.52 against 3.16 before: the slowest reader's 4 transfers queue behind its uploads.
 Longer queries and a larger share for the servers changed nothing. A window of 8 while a member is 6 MiB behind gives 3.28, and for another seed 3.14 against 3.19.
 
+## The start of a large swarm
+
+160 readers in 4 racks, with 3 data servers, took 1.47 for 200 MB. The rate was 89% of the link's in the end, but about 50% for the first 1.2 s: each early member saw a small swarm,
+and queued its first chunks at the servers. Larger windows and faster uplinks changed nothing.
+
+| Change | Time | Cost |
+|---|---|---|
+| Roots wait for the second plan, 25 ms later | 1.26 | 24 readers at 10 Gbit/s, 200 MB: 1.55 against 1.30 before the scheduler |
+| The order of transfers counts the levels below a rank | 1.25; 92% in the end | None found |
+| A growing swarm renews after 5 ms | Not repeated | None: 1.30 at 10 Gbit/s, and 1.12 against 1.11 for 1 GB |
+
+With starts spread over one link time, 1.7 copies enter a rack. Using each peer's latest read position instead of the tracker's did not change that, and was removed.
+
 ## Real processes
 
 `benchmarks/farm_handoff.py` on a loaded machine, 1 Gbit/s, 500 MB, 12 readers in 2 racks, one run each.

@@ -103,6 +103,11 @@ TEST(PeerScenarioTest, ChunkEntersEachRackAndZoneAboutOnce) {
   EXPECT_LT(result.relative_times.back(), 1.3);
 }
 
+TEST(PeerScenarioTest, FirstMembersOfALargeSwarmLeaveTheDataServersToItsLowestRanks) {
+  const PeerScenario scenario{.data_server_count = 3, .reader_count = 100, .file_size = 32 * kMiB};
+  EXPECT_LT(run_verified(scenario).server_bytes, 4.5 * scenario.file_size);
+}
+
 TEST(PeerScenarioTest, SilentReadersCostTheirRacksFewRoundTrips) {
   const PeerScenarioResult result =
       run_verified({.file_size = 128 * kMiB, .rack_count = 3, .dying_reader_count = 3});

@@ -15,6 +15,7 @@ constexpr Duration kMinHedgeDelay = kMaxFetchWait + 200ms;
 constexpr Duration kBusyLinkHedgeDelay = 2s;
 constexpr Duration kLinkIdleTimeout = 100ms;
 constexpr Duration kPollInterval = 50ms;
+constexpr Duration kPlanPollInterval = 2ms;
 // Ends a request that hedging has long since replaced, and a read whose sources keep fetching.
 constexpr Duration kRequestTimeout = 10s;
 constexpr Duration kMinServerFallbackDelay = 3s;
@@ -81,9 +82,9 @@ Task<std::optional<ChunkSlice>> PeerReader::read_chunk(PeerRoute route,
                                                        ReplyDecoder decoder,
                                                        std::shared_ptr<ChunkAssembly> assembly) {
   // The first members of a large swarm see a small one, and must not queue whole windows.
-  while (!route.is_stable() && route.is_server_reader() &&
-         server_read_count_ >= kMaxOptionalServerReadCount) {
-    co_await server_read_ended_.wait_for(kPollInterval);
+  while (route.should_wait_for_plan() || (!route.is_stable() && route.is_server_reader() &&
+                                          server_read_count_ >= kMaxOptionalServerReadCount)) {
+    co_await server_read_ended_.wait_for(kPlanPollInterval);
   }
   if (should_use_servers(route)) co_return std::nullopt;
   request.set_rank(route.get_rank());

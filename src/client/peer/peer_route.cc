@@ -111,6 +111,11 @@ bool PeerRoute::is_server_reader() const {
   return has_server_rank() && !has_near_source();
 }
 
+bool PeerRoute::should_wait_for_plan() const {
+  return plan_ && plan_->is_growing &&
+         (plan_->own_member.location.rack_id == 0 ? has_server_rank() : !has_near_source());
+}
+
 bool PeerRoute::is_optional_server_reader() const {
   if (!origin_) return false;
   // A smaller share would occupy the servers and save the members almost no time.

@@ -41,6 +41,9 @@ struct SwarmPlan {
   bool splits_chunk = false;
   // False while readers that started at the same time may not have joined.
   bool is_stable = true;
+  // The swarm of a large file exceeds the data servers' capacity, and the next plan is likely to
+  // list many more members.
+  bool is_growing = false;
   bool is_large_file = false;  // Its chunks are read through the SwarmScheduler.
   // As in JoinSwarmRequest.
   uint32_t stripe_count = 0;
@@ -100,6 +103,8 @@ class PeerRoute {
   bool should_split_chunk() const {
     return plan_ && plan_->splits_chunk && plan_->own_member.join_index > 0;
   }
+  // True if the next plan is likely to have a nearer source, or to rule out the data servers.
+  bool should_wait_for_plan() const;
   bool is_stable() const { return !plan_ || plan_->is_stable; }
   uint64_t get_completed_offset() const { return plan_ ? plan_->own_member.completed_offset : 0; }
 

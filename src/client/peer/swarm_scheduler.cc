@@ -34,8 +34,10 @@ constexpr int64_t kMinLowDelayWindow = 2;
 constexpr double kMaxWindow = 64;
 constexpr double kWindowStep = 0.5;
 // Other members wait for the chunks of which this client has a low rank. The lowest rank starts
-// this many reads earlier than the highest.
+// this many reads earlier than the highest, and earlier still for each level of the swarm below it.
 constexpr double kRankOrderWeight = 16;
+constexpr double kLevelOrderWeight = 8;
+constexpr double kMinRelativeRank = 0.01;
 
 // Members that fetch from one holder in different orders can then supply each other.
 constexpr double kRandomOrderWeight = 16;
@@ -59,6 +61,11 @@ constexpr Duration kProbeInterval = 100ms;
 
 bool is_connected(const Peer* peer) {
   return peer != nullptr && peer->state == Peer::State::kConnected;
+}
+
+double compute_order_offset(double relative_rank) {
+  return (kRankOrderWeight * relative_rank) +
+         (kLevelOrderWeight * std::log2(relative_rank + kMinRelativeRank));
 }
 
 Duration compute_query_wait(std::optional<Duration> transfer_duration) {
@@ -87,7 +94,7 @@ Task<std::optional<ChunkSlice>> SwarmScheduler::read_chunk(PeerRoute route,
                                                            proto::ReadPeerChunkRequest request,
                                                            Transfer transfer) {
   const double order = static_cast<double>(read_count_++) +
-                       (kRankOrderWeight * route.get_relative_rank()) +
+                       compute_order_offset(route.get_relative_rank()) +
                        (kRandomOrderWeight * generate_fraction());
   const auto read = std::make_shared<Read>(std::move(route), std::move(request),
                                            std::move(transfer), Condition(loop_), order);

@@ -33,6 +33,9 @@ constexpr Duration kShortLifetime = 2s;
 // Plans change quickly while simultaneous readers join, so the interval starts short and doubles.
 constexpr Duration kMinRenewalInterval = 25ms;
 constexpr Duration kStableRenewalInterval = 100ms;
+// Reads wait while each renewal finds this many times as many members.
+constexpr double kFastGrowthFactor = 1.25;
+constexpr Duration kGrowthRenewalInterval = 5ms;
 constexpr Duration kMaxRenewalInterval = 1s;
 constexpr Duration kIdleTimeout = 1s;
 // A new tracker knows all members once each has renewed. Until then, the old plan is better.
@@ -217,13 +220,17 @@ Task<> SwarmTable::renew_membership(std::shared_ptr<FileSwarm> swarm, uint64_t f
     if (previous_index != tracker_index && !plan.members.empty()) {
       plan_acceptance_time = loop_.get_time() + kTrackerChangeDelay;
     }
+    const uint32_t previous_member_count = plan.member_count;
     if (response && loop_.get_time() >= plan_acceptance_time) plan.apply_response(*response);
     estimate_server_capacity(plan, file_size);
     plan.is_stable = interval >= kStableRenewalInterval;
+    plan.is_growing = plan.is_large_file && !plan.is_stable &&
+                      plan.member_count > plan.server_reader_count &&
+                      plan.member_count > kFastGrowthFactor * previous_member_count;
     swarm->has_asked_tracker = true;
     swarm->plan_changed.notify_all();
-    co_await sleep_for(loop_, interval);
-    interval = std::min(2 * interval, kMaxRenewalInterval);
+    co_await sleep_for(loop_, plan.is_growing ? kGrowthRenewalInterval : interval);
+    if (!plan.is_growing) interval = std::min(2 * interval, kMaxRenewalInterval);
   } while (!swarm->pending_offsets.empty() ||
            loop_.get_time() - swarm->last_fetch_time < kIdleTimeout);
 
