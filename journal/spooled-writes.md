@@ -72,3 +72,9 @@ Without polling, `tar -c` took 1.6 to 2.1 s against 1.8 to 2.4 s, which is withi
 
 An independent test, run by a model, found that `copy_file_range` copied no byte after `link` of a spooled file. The reply to LINK always installs its size, and carried the node's recorded size of 0.
 It now has the spool file's size. The test is `link_empties_copy_of_spooled_file.py`.
+
+## KB451: another mount's rename saved nothing
+
+The same test found that another mount could rename a spooled file over a saved one. The revoke commits only the write buffer, so the writer's death then lost both versions.
+The shard now refuses that rename with `EAGAIN`, unless the client says that it has saved the file. Waiting was rejected, because the caller holds its directories' locks and the writer's descriptor can stay open.
+The test is `remote_rename_does_not_save_spooled_file.py`.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB451
 """Another mount renames a spooled file over a saved one. Then the writer's daemon is killed.
 
 Correct (docs/consistency.md): a rename that returns has saved its source, so `capfs recover` restores every byte that

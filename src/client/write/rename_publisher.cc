@@ -42,8 +42,8 @@ Task<Result<void>> RenamePublisher::rename(proto::RenameOperation operation) {
   CAPFS_CO_RETURN_IF_ERROR(
       co_await save_entry(operation.source_parent_id(), operation.source_name(), &operation));
   if (operation.mode() == proto::RenameOperation::EXCHANGE) {
-    CAPFS_CO_RETURN_IF_ERROR(
-        co_await save_entry(operation.destination_parent_id(), operation.destination_name()));
+    CAPFS_CO_RETURN_IF_ERROR(co_await save_entry(operation.destination_parent_id(),
+                                                 operation.destination_name(), &operation));
   }
   operation.set_records_parent(true);
   co_return co_await names_.rename(std::move(operation));
@@ -51,6 +51,8 @@ Task<Result<void>> RenamePublisher::rename(proto::RenameOperation operation) {
 
 Task<Result<void>> RenamePublisher::save_entry(InodeId parent_id, std::string name,
                                                proto::RenameOperation* following_rename) {
+  const bool is_source =
+      parent_id == following_rename->source_parent_id() && name == following_rename->source_name();
   CAPFS_CO_ASSIGN_OR_RETURN(const EntryResult found,
                             co_await names_.look_up(parent_id, std::move(name)));
   const InodePointer inode =
@@ -58,7 +60,10 @@ Task<Result<void>> RenamePublisher::save_entry(InodeId parent_id, std::string na
   if (!inode) co_return Result<void>();
   if (inode->is_directory()) co_return co_await save_directory(inode->id);
   const uint64_t loss_count = inode->loss_count;
-  if (following_rename != nullptr && get_shard_id(inode->id) == get_shard_id(parent_id) &&
+  if (inode->write_once.creator_generation == inode->session.get_generation()) {
+    following_rename->add_saved_inode_ids(inode->id);
+  }
+  if (is_source && get_shard_id(inode->id) == get_shard_id(parent_id) &&
       co_await wait_for_last_commit(inode)) {
     following_rename->set_committed_inode_id(inode->id);
   } else {

@@ -38,10 +38,10 @@ class RenamePublisher {
   Task<> record_sync(InodePointer file, Result<void>* combined_result);
   // has_remaining_loss() for this process alone.
   Task<Result<bool>> has_own_loss();
-  // With `following_rename`, it may return before a commit's reply, and then makes that operation
-  // depend on the commit.
+  // For the source of `following_rename`, it may return before a commit's reply, and makes that
+  // operation depend on the commit.
   Task<Result<void>> save_entry(InodeId parent_id, std::string name,
-                                proto::RenameOperation* following_rename = nullptr);
+                                proto::RenameOperation* following_rename);
   Task<Result<void>> save_directory(InodeId directory_id);
   Task<Result<void>> save_file(InodePointer file);
   Task<> save_mapped_pages(InodePointer file);

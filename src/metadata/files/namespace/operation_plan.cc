@@ -302,10 +302,10 @@ class Planner {
     }
 
     if (!is_exchange) CAPFS_RETURN_IF_ERROR(set_entry(source, nullptr));
-    CAPFS_RETURN_IF_ERROR(move_child(source, destination, rename.records_parent(),
-                                     rename.destination_ancestor_ids()));
+    CAPFS_RETURN_IF_ERROR(
+        move_child(source, destination, rename, rename.destination_ancestor_ids()));
     if (is_exchange) {
-      return move_child(destination, source, rename.records_parent(), rename.source_ancestor_ids());
+      return move_child(destination, source, rename, rename.source_ancestor_ids());
     }
     if (!destination.child) return {};
     // As in Linux, this error takes precedence over a mismatch of the types.
@@ -320,12 +320,17 @@ class Planner {
   }
 
   // Makes `destination` name the child of `source`.
-  Result<void> move_child(const Location& source, const Location& destination, bool records_parent,
+  Result<void> move_child(const Location& source, const Location& destination,
+                          const proto::RenameOperation& rename,
                           const google::protobuf::RepeatedField<InodeId>& ancestor_ids) {
     Attributes inode = *source.child;
     // A rename publishes a file, and its success tells the writer that the file is durable.
     if (!inode.incomplete_ranges().empty()) {
       return source.make_failure(ErrorCode::kLostWrite, "is incomplete");
+    }
+    if (inode.has_untracked_writes() &&
+        std::ranges::count(rename.saved_inode_ids(), inode.inode_id()) == 0) {
+      return source.make_failure(ErrorCode::kWouldBlock, "is being spooled by another mount");
     }
     CAPFS_RETURN_IF_ERROR(set_entry(destination, &inode));
     if (is_directory(inode) && inode.parent_id() != destination.parent.inode_id()) {
@@ -340,7 +345,7 @@ class Planner {
       if (inode.link_count() > 1) {
         record_linked_parent(destination.parent.inode_id(), inode);
       } else {
-        inode.set_moved_parent_id(records_parent ? destination.parent.inode_id() : 0);
+        inode.set_moved_parent_id(rename.records_parent() ? destination.parent.inode_id() : 0);
         inode.clear_linked_parent_ids();
         const int count = std::min<int>(ancestor_ids.size(), kMaxMovedAncestorCount);
         inode.mutable_moved_ancestor_ids()->Assign(ancestor_ids.begin(),
