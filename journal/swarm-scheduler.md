@@ -75,3 +75,32 @@ With starts spread over one link time, 1.7 copies enter a rack. Using each peer'
 | `racks_ratio`; `copies_per_rack` | 1.94; 1.56 | 1.16; 1.09 | 1.13; 1.05 |
 | 2 slow readers | 1.90 | 1.33 | 1.18 |
 | 2 paused readers | 1.71 | 1.28 | 1.15 |
+
+## Missed targets
+
+On an idle machine with 24 readers in 3 racks, as medians of three runs, and without the wait for a growing swarm:
+
+| Figure | ca5b182 | f530da4 | Target |
+|---|--:|--:|--:|
+| `copies_per_rack` | 3.62 | 1.04 | 1.2 |
+| `racks_ratio` | 2.29 | 1.24 | 1.2 |
+| `dirty_ratio` | 1.31 | 1.24 | 1.1 |
+| `slow_nodes_ratio` | 1.41 | 1.48 | 1.25 |
+| `paused_nodes_ratio` | 1.31 | 1.39 | 1.25 |
+
+The last two got worse, and were not traced at that size. A guess is that a whole rack now waits for its entry's read from the slow or paused data server.
+With 12 readers, the links of a `dirty` run carried 64% in the first 0.25 s, 82% in the next, and 90 to 99% from then on.
+
+**3,000 simulated readers miss 1.3.** With 75 racks and 32 data servers, 400 MB took 1.49 before the wait for a growing swarm, with 1.14 copies per rack. That run needs 45 minutes and 23 GB.
+Later runs with that wait were stopped early, and give only the readers' mean rate:
+
+| Readers; racks; data servers | Percent of the link's rate |
+|---|---|
+| 160; 4; 3 | 92 |
+| 450; 75; 32 | 92 to 95, also with five times faster uplinks |
+| 1,000; 25; 12 | 75; 78 with connections to all sources from the start |
+| 3,000; 75; 32 | 65; 80 after 128 MiB, when members connect to all sources |
+| The same with a read-ahead of 64 MiB | About 80 from the start, without those connections |
+
+The servers were half idle. More sources and a longer read-ahead each help, and were not tried together. What limits the rate at 80% is unknown.
+Without racks, 300 readers of 200 MB take 1.16, against 1.28 before the scheduler.

@@ -1,6 +1,6 @@
 # KB31: a simulated swarm collapses with a read-ahead of 64 MiB
 
-**Found by** the [fan-out measurements](../fan-out-rate.md). It still occurs, and no read fails. One run each, at commit 3a5b7d9:
+**Found by** the [fan-out measurements](../fan-out-rate.md). No read failed. One run each, at commit 3a5b7d9:
 
 ```sh
 peer_benchmark --readers 500 --data-servers 16 --size 400000000 --link-rate 37500000 --read-ahead SIZE
@@ -11,4 +11,6 @@ peer_benchmark --readers 500 --data-servers 16 --size 400000000 --link-rate 3750
 | 16 MiB | 1.39 | 880 |
 | 64 MiB | 8.91 | 85,301 |
 
-**Cause and fix.** Not investigated; no attempt was made.
+**Cause.** Not isolated. Each chunk of the read-ahead was requested from a peer before that had it, so the queues grew with the read-ahead.
+
+**Fix.** The [swarm scheduler](../swarm-scheduler.md) bounds the bytes in flight separately. The run with 64 MiB now takes 1.12, with 2,962 refusals. It needs several minutes, so no test repeats it.
