@@ -56,7 +56,8 @@ TEST_F(SimulationTest, SeedsReachTheRareEvents) {
                                        "recovered files",
                                        "refused locks",
                                        "watchdog invalidations"};
-  for (uint64_t seed = 1001; seed <= 1500 && !missing_probes.empty(); ++seed) {
+  // The rarest event, a refused mapped page, occurs in about one of 300 seeds.
+  for (uint64_t seed = 1001; seed <= 3000 && !missing_probes.empty(); ++seed) {
     SimulationResult result = run_simulation(seed);
     ASSERT_OK(result.verdict) << "seed=" << seed;
     EXPECT_GE(result.probes["operations"], kMinOperationCount);
