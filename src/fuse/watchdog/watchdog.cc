@@ -10,6 +10,7 @@
 
 #include "base/log.h"
 #include "fuse/nodes/read_gate.h"
+#include "fuse/restart/restart_state.h"
 #include "fuse/watchdog/watchdog_process.h"
 
 namespace capfs::fuse {
@@ -23,7 +24,8 @@ constexpr uint64_t kSpoolCapacityBytes = kGiB;
 
 Result<std::unique_ptr<Watchdog>> Watchdog::start(int device, const KernelMount& mount,
                                                   const ReadGate* gate, MountLock lock,
-                                                  uint32_t shard_count, Duration lease_duration) {
+                                                  uint32_t shard_count, Duration lease_duration,
+                                                  RestartState* restart) {
   CAPFS_RETURN_IF_ERROR(lock.record_mount(mount.get_device_number()));
   std::unique_ptr<Watchdog> watchdog(
       new Watchdog(device, mount.get_device_number(), gate, std::move(lock)));
@@ -58,8 +60,10 @@ Result<std::unique_ptr<Watchdog>> Watchdog::start(int device, const KernelMount&
                           .forwarding_socket = child_socket.get(),
                           .spool = watchdog->spool_.get(),
                           .lock = &watchdog->lock_,
-                          .lease_duration = lease_duration});
+                          .lease_duration = lease_duration,
+                          .restart = restart});
   }
+  if (restart != nullptr) restart->watchdog_id = watchdog->process_id_;
   watchdog->state_->exit_detector.watch_current_thread();
   while (!watchdog->state_->is_ready) {
     if (waitpid(watchdog->process_id_, nullptr, WNOHANG) != 0) {

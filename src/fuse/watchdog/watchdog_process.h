@@ -9,14 +9,15 @@
 #include "fuse/channel/device.h"
 #include "fuse/mount/kernel_mount.h"
 #include "fuse/mount/mount_lock.h"
+#include "fuse/nodes/node_id_set.h"
 #include "fuse/watchdog/exit_detector.h"
-#include "fuse/watchdog/node_id_set.h"
 #include "fuse/watchdog/page_spool.h"
 #include "protocol/limits.h"
 
 namespace capfs::fuse {
 
 class ReadGate;
+struct RestartState;
 
 // Returns the number of threads that can invalidate the parts of one node in parallel.
 size_t count_invalidation_threads();
@@ -74,6 +75,7 @@ struct WatchdogResources {
   const PageSpool* spool;
   const MountLock* lock;  // Held until the process exits.
   Duration lease_duration;
+  RestartState* restart;  // May be null.
 };
 
 // Makes splice() and asynchronous reads fail after the connection has ended, instead of reporting
