@@ -30,4 +30,15 @@ The prefetch is read-ahead under the reader's token, so a revoke ends it.
 A trace of the first variant showed that the prefetch took 2 s, but began after 7 s. The counted waits were only half of the elapsed time, and the probes had measured half of the later rate.
 The two changes were not timed separately.
 
-**Limit.** The swarm does not see the prefetch as a scan while demand reads continue, so many readers exchange it through [stripes](partial-read-stripes.md). No simulation covers that.
+## Many readers
+
+The first version made 24 readers slower: 34 and 40 s instead of 18 and 26 on an idle machine. Each fetched the whole image, and those copies delayed the demand reads of all.
+On one machine they also share its cores and its one switch, so real machines may lose less. The prefetch now stays off when the [stripes'](partial-read-stripes.md) tracker counts more than 4 readers. That number was not tuned.
+
+| 24 readers of 1 GiB, on a machine without other work | Seconds |
+|---|--:|
+| Before any prefetch, c900498 | 11.1; 8.9 |
+| Every reader prefetches | 28.4 |
+| With the limit | 14.0; 8.0 |
+
+One reader of 2 GiB then took 4.5 s, in one run. The limit does not apply where there are no stripes: without peer transfer, or for a small image.

@@ -9,7 +9,10 @@ class ImagePrefetchTest : public ClientFixture {
   static constexpr uint32_t kReadSize = 4 * kKiB;
 
   void SetUp() override {
-    ClientFixture::SetUp();
+    ClusterOptions options{.client_count = 6};
+    options.client_options.peer_mode = PeerMode::kTrees;
+    options.client_options.stripe_count = 4;
+    start_cluster(options);
     image = generate_bytes(kImageSize);
     save_file(get_writer(), "/image", image);
     cluster->get_network().set_default_conditions({.latency = {1ms, 1ms}});
@@ -62,6 +65,20 @@ TEST_F(ImagePrefetchTest, FewReadsFetchNothing) {
 }
 
 TEST_F(ImagePrefetchTest, FileThatIsNotMountedIsNotFetched) {
+  read_scattered_blocks(300);
+  get_world().advance_time(1s);
+  EXPECT_EQ(get_prefetched_bytes(), 0);
+}
+
+TEST_F(ImagePrefetchTest, ImageWithFiveReadersIsNotFetched) {
+  for (size_t index = 2; index < 6; ++index) {
+    SimulatedClient& client = cluster->get_client(index);
+    const FileHandle other_handle = open_file(client, "/image", false);
+    for (uint64_t offset = kImageSize - kMiB; offset > 70 * kMiB; offset -= kMiB) {
+      ASSERT_OK(client.run(client.read_range(other_handle, offset, kReadSize)));
+    }
+  }
+  get_reader().get_client().pin_version(handle);
   read_scattered_blocks(300);
   get_world().advance_time(1s);
   EXPECT_EQ(get_prefetched_bytes(), 0);

@@ -87,6 +87,11 @@ std::optional<PeerRoute> StripeTable::find_route(CachedInode& inode, const proto
   return PeerRoute();
 }
 
+uint64_t StripeTable::count_readers(const CachedInode& inode) const {
+  const auto swarm = find_swarm(inode);
+  return swarm ? swarm->plan.member_count : 0;
+}
+
 std::optional<PeerRoute> StripeTable::find_relay_route(const CachedInode& inode,
                                                        const proto::Extent& extent) {
   const auto swarm = find_owned_swarm(inode, extent.offset());

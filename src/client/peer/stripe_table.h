@@ -33,6 +33,8 @@ class StripeTable {
                     Duration duration);
   // A peer's request at `offset` extends the membership, also after the file was closed.
   void record_request(const CachedInode& inode, uint64_t offset);
+  // The number of clients that read parts of `inode`, or 0 if the tracker has not reported it.
+  uint64_t count_readers(const CachedInode& inode) const;
 
  private:
   struct StripeSwarm {

@@ -19,6 +19,8 @@ constexpr Duration kMinProbeDuration = 50ms;
 // The decision is repeated after this many bytes, because other readers may lower the rate.
 constexpr uint64_t kBatchBytes = 128 * kMiB;
 constexpr Duration kIdleTimeout = 2s;
+// More readers compete for the same servers, so whole copies would delay their demand reads.
+constexpr uint64_t kMaxReaderCount = 4;
 
 // True if the scattered reads have waited for longer than the rest of the image would cost.
 bool is_profitable(const ImagePrefetchState& state, const proto::Attributes& image) {
@@ -32,11 +34,13 @@ bool is_profitable(const ImagePrefetchState& state, const proto::Attributes& ima
 }  // namespace
 
 ImagePrefetcher::ImagePrefetcher(EventLoop& loop, MetadataFetcher& metadata, FileReader& reader,
-                                 Cache& cache, Metrics& metrics, const ClientOptions& options)
+                                 Cache& cache, const StripeTable* stripes, Metrics& metrics,
+                                 const ClientOptions& options)
     : loop_(loop),
       metadata_(metadata),
       reader_(reader),
       cache_(cache),
+      stripes_(stripes),
       prefetched_byte_count_(
           metrics.add_counter("capfs_client_image_prefetch_bytes_total",
                               "Bytes of mounted images fetched in the background")),
@@ -57,17 +61,23 @@ void ImagePrefetcher::record_read(const FillToken& token, OpenFile& file, uint64
   if (begin > state.sequence_offset + kMaxScatteredBytes) return;
   state.wait_time += now - wait_start_time;
   if (++state.scattered_read_count < kMinScatteredReadCount || state.is_running ||
-      state.next_offset >= inode.attributes.size() || !is_profitable(state, inode.attributes)) {
+      state.next_offset >= inode.attributes.size() || !is_profitable(state, inode.attributes) ||
+      has_many_readers(inode)) {
     return;
   }
   state.is_running = true;
   tasks_.spawn(run_prefetch(token, file.image_prefetch));
 }
 
+bool ImagePrefetcher::has_many_readers(const CachedInode& inode) const {
+  return stripes_ != nullptr && stripes_->count_readers(inode) > kMaxReaderCount;
+}
+
 Task<> ImagePrefetcher::run_prefetch(FillToken token, StatePointer state) {
   const proto::Attributes& image = token.get_inode().attributes;
   const auto is_useful = [&] {
-    return !token.is_stale() && state->next_offset < image.size() &&
+    return !token.is_stale() && !has_many_readers(token.get_inode()) &&
+           state->next_offset < image.size() &&
            loop_.get_time() < state->last_read_time + kIdleTimeout;
   };
   if (!state->bytes_per_second) {

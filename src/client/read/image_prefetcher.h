@@ -9,8 +9,9 @@ namespace capfs {
 // cost. See journal/image-prefetch.md.
 class ImagePrefetcher {
  public:
+  // `stripes` may be null.
   ImagePrefetcher(EventLoop& loop, MetadataFetcher& metadata, FileReader& reader, Cache& cache,
-                  Metrics& metrics, const ClientOptions& options);
+                  const StripeTable* stripes, Metrics& metrics, const ClientOptions& options);
 
   // Call when the read [begin, end) of `file`, which began at `start_time`, has finished.
   void record_read(const FillToken& token, OpenFile& file, uint64_t begin, uint64_t end,
@@ -19,6 +20,7 @@ class ImagePrefetcher {
  private:
   using StatePointer = std::shared_ptr<ImagePrefetchState>;
 
+  bool has_many_readers(const CachedInode& inode) const;
   Task<> run_prefetch(FillToken token, StatePointer state);
   // Fetches the next `byte_count` missing bytes, and measures their rate.
   Task<> fetch_batch(FillToken token, StatePointer state, uint64_t byte_count);
@@ -29,6 +31,7 @@ class ImagePrefetcher {
   MetadataFetcher& metadata_;
   FileReader& reader_;
   Cache& cache_;
+  const StripeTable* stripes_;
   Counter& prefetched_byte_count_;
   const uint64_t max_image_bytes_;
   const uint64_t window_size_;
