@@ -29,7 +29,7 @@ These are from a loaded machine, mostly single runs:
 | Cached 4 KiB reads per second at depth 32 | **260,000**; 19,000 to 34,000 with `O_DIRECT` | 50,000 |
 | Rebuilt over cold at 1 Gbit/s: CPU time; cache writes | 0.96; **0.05** | 0.8; 0.2 |
 | Clone of 4 GiB, in s | **0.21**; 0.27 to 0.35 between shards | 0.3 |
-| `.ci/run`, in minutes | 18.4 at c900498, and about 20 now with a warm cache | 25 cold, 15 warm |
+| `.ci/run`, in minutes | 18.4 at c900498; 18.6 at 33978b5, with a partly warm cache and no other load | 25 cold, 15 warm |
 
 Scale, Jobs survive, Space and undo, and the release check have nothing on main.
 
