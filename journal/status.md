@@ -53,6 +53,7 @@ Each range has its own journal entry and passed its own tests, but had no saniti
 | KB45, KB1, KB310 | Exact or `EIO` only with tracepoints. After a transfer of over 0.1 s, KB45 can briefly show old bytes; no test isolates that |
 | KB222, KB193, KB3, KB4 | Closed for write-once files only. Nothing was tried for KB222's `SIGBUS` |
 | KB381, KB5, KB375, KB17, KB18, KB331, KB345 | Narrowed. KB381, KB5, KB1 and KB345 have no expected-failure test |
+| KB465, KB475 | Fixed only in the unapplied ranges. Neither these nor KB441 have an expected-failure test on main |
 | KB387, KB395, KB11, KB342, KB343 | No fix was built. KB395 is a regression. `FUSE_ALLOW_IDMAP` removes the user ID from most requests |
 | KB390 | One change, whose effect is unproven. It has not failed since |
 | [KB441](bugs/kb441-checker-rejects-paged-listing.md) | Simulator seed 1625 fails, by its trace through a fault of the checker |
