@@ -18,7 +18,7 @@
 | Option | Result |
 |---|---|
 | Remove the pages at each `fsync` | One later load brought the error back, and `msync` with a scan of 16 MiB took 29 ms instead of 2.8 ms. More invalidations would also expose [KB45](kb045-read-into-mapping.md) |
-| The watchdog tells the shard | It would need TLS, credentials and leader discovery. Not built |
+| The watchdog tells the shard | Built later, in a child process; see [dead holders](../dead-holders.md) |
 | Only step 4 | A reader that waits during an immediate restart would get `EIO` once. Not built |
 | An unconditional Recover | Hides an earlier or later loss of another client. Not built |
 | Mark each file whose changes are committed | A linker's output with a size and half of its pages would become readable. Not built |
@@ -26,7 +26,7 @@
 
 ## What remains
 
-The file gives `EIO` from the eviction until the restart, and after a reboot until `capfs recover`: `synced_mapping_needs_recovery.py` stays an expected failure. So does a file with a dirty page, such as SQLite's `-shm` file.
+If the watchdog reaches no leader, the file gives `EIO` from the eviction until the restart. After a reboot it does so until `capfs recover`: `synced_mapping_needs_recovery.py` stays an expected failure. So does a file with a dirty page, such as SQLite's `-shm` file.
 
 ## Tests
 

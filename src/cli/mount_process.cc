@@ -17,6 +17,7 @@
 #include "cli/monitoring/metrics_server.h"
 #include "cli/peer_network.h"
 #include "cli/process_runtime.h"
+#include "cli/session_closer.h"
 #include "fuse/abort_barrier.h"
 #include "fuse/channel/thread_priority.h"
 #include "fuse/handlers/request_router.h"
@@ -298,9 +299,10 @@ Result<void> run_mount_process(MountProcessOptions options) {
           fuse::RequestRouter::get_operations(), !list_spooled_programs(options).empty()));
   CAPFS_ASSIGN_OR_RETURN(
       resources.watchdog,
-      fuse::Watchdog::start(resources.connection->get_device(), resources.connection->get_mount(),
-                            resources.gate.get(), std::move(lock), kMaxShardCount,
-                            config.lease_duration));
+      fuse::Watchdog::start(
+          resources.connection->get_device(), resources.connection->get_mount(),
+          resources.gate.get(), std::move(lock), kMaxShardCount, config.lease_duration,
+          std::bind_front(close_dead_sessions, std::cref(options), std::cref(config))));
   if (!options.should_share_cgroup) resources.watchdog->leave_daemon_cgroup();
   return serve_mount(options, config, resources);
 }

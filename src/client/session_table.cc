@@ -7,13 +7,10 @@
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/shard_placement.h"
+#include "client/session_record.h"
 
 namespace capfs {
 namespace {
-
-constexpr const char* kRecordPath = "sessions";
-constexpr uint32_t kRecordMagic = 0x53534643;  // "CFSS"
-constexpr uint32_t kRecordFormatVersion = 1;
 
 uint64_t make_mount_id(const std::string& instance_id) {
   if (instance_id.empty()) return 0;
@@ -33,15 +30,8 @@ SessionTable::SessionTable(EventLoop& loop, RpcEndpoint& endpoint, Disk& disk, M
       config_(config),
       options_(options),
       listener_(listener),
+      record_(read_session_record(disk, config.cluster_id, options.instance_id)),
       renewal_schedule_(loop) {
-  const auto content = read_checked_file(disk, kRecordPath, kRecordMagic, kRecordFormatVersion);
-  if (!content || !record_.ParseFromString(*content) || options.instance_id.empty() ||
-      record_.instance_id() != options.instance_id || record_.cluster_id() != config.cluster_id) {
-    record_.Clear();
-  }
-  record_.set_cluster_id(config.cluster_id);
-  record_.set_instance_id(options.instance_id);
-
   endpoint.register_message_handler<proto::SessionEvents>(
       {Role::kServer}, [this](const RequestContext&, const proto::SessionEvents& events) {
         const auto position = sessions_.find(events.shard_id());
@@ -82,17 +72,10 @@ Session& SessionTable::get_session(ShardId shard_id) {
   std::unique_ptr<Session>& session = sessions_[shard_id];
   if (!session) {
     while (std::cmp_less_equal(record_.sessions_size(), shard_id)) record_.add_sessions();
-    proto::CloseSessionRequest previous_close;
-    *previous_close.mutable_session() = record_.sessions(static_cast<int>(shard_id));
-    for (const SyncedFile& file : options_.synced_files) {
-      if (get_shard_id(file.inode_id) == shard_id &&
-          file.session_id == previous_close.session().session_id()) {
-        previous_close.add_synced_inode_ids(file.inode_id);
-      }
-    }
-    session = std::make_unique<Session>(loop_, endpoint_, metrics_, config_, shard_id,
-                                        options_.client_name, make_mount_id(options_.instance_id),
-                                        listener_, renewal_schedule_, std::move(previous_close));
+    session = std::make_unique<Session>(
+        loop_, endpoint_, metrics_, config_, shard_id, options_.client_name,
+        make_mount_id(options_.instance_id), listener_, renewal_schedule_,
+        make_close_request(record_, shard_id, options_.synced_files));
   }
   return *session;
 }
@@ -103,14 +86,11 @@ void SessionTable::record_session(ShardId shard_id, const proto::SessionHandle& 
   if (tasks_.get_task_count() == 0) tasks_.spawn(write_record());
 }
 
-// The record needs no sync, because a reboot changes `instance_id` and so invalidates it.
 Task<> SessionTable::write_record() {
   while (std::exchange(is_record_stale_, false)) {
     const Result<void> result = co_await run_offloaded(
-        loop_, WorkKind::kDisk, [disk = &disk_, content = record_.SerializeAsString()] {
-          return write_checked_file(*disk, kRecordPath, kRecordMagic, kRecordFormatVersion, content,
-                                    /*should_sync=*/false);
-        });
+        loop_, WorkKind::kDisk,
+        [disk = &disk_, record = record_] { return write_session_record(*disk, record); });
     if (!result) spdlog::warn("cannot record the open sessions: {}", result.error().format());
   }
 }

@@ -12,6 +12,7 @@ from harness import (Cluster, Result, compare_values, describe_content, require_
                      write_synced)
 
 CONTENT = b"x" * 8192
+CLOSER_MESSAGE = "sessions of the dead mount daemon"
 EXPECTED_STATES = {"unchanged": "intact", "synced": "intact", "dirty": "EIO", "written_back": "EIO", "written": "EIO"}
 
 
@@ -36,7 +37,13 @@ def restart_writer(cluster: Cluster, should_evict: bool) -> dict[str, str]:
     writer, reader = (mount / str(should_evict) for mount in cluster.mounts)
     writer.mkdir()
     mappings = [map_file(writer / name) for name in EXPECTED_STATES]
+    # Without the record, the watchdog cannot end the session, as when no server answers it.
+    record_path = cluster.get_state_directory("client-0") / "sessions"
+    hidden_path = record_path.rename(record_path.with_name("hidden"))
     cluster.stop_process("client-0", signal.SIGKILL)
+    log_path = cluster.directory / "log" / "client-0.log"
+    require_condition(wait_until(lambda: log_path.read_text().count(CLOSER_MESSAGE) > should_evict), "no closer has run")
+    hidden_path.rename(record_path)
     if should_evict:
         require_condition(describe_content(reader / "dirty", CONTENT) == "EIO", "the dirty page was not reported as lost")
     cluster.start_process("client-0")

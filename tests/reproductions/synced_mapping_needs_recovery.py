@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Expected failure: KB17 (race)
-"""A file whose mapped stores are all synced stays readable when its mount dies."""
+"""A file whose mapped stores are all synced stays readable when its worker dies."""
 import mmap
 import os
 import signal
@@ -17,6 +17,8 @@ def check_behavior(cluster: Cluster) -> Result:
     mapping[:] = CONTENT
     mapping.flush()
     os.fsync(descriptor)
+    # As after a power loss, nothing on the worker ends its session.
+    (cluster.get_state_directory("client-0") / "sessions").unlink()
     cluster.send_signal("client-0", signal.SIGKILL)
     return compare_values("intact", describe_content(cluster.mounts[1] / "file", CONTENT))
 

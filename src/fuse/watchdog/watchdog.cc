@@ -23,7 +23,8 @@ constexpr uint64_t kSpoolCapacityBytes = kGiB;
 
 Result<std::unique_ptr<Watchdog>> Watchdog::start(int device, const KernelMount& mount,
                                                   const ReadGate* gate, MountLock lock,
-                                                  uint32_t shard_count, Duration lease_duration) {
+                                                  uint32_t shard_count, Duration lease_duration,
+                                                  SessionCloser session_closer) {
   CAPFS_RETURN_IF_ERROR(lock.record_mount(mount.get_device_number()));
   std::unique_ptr<Watchdog> watchdog(
       new Watchdog(device, mount.get_device_number(), gate, std::move(lock)));
@@ -58,7 +59,8 @@ Result<std::unique_ptr<Watchdog>> Watchdog::start(int device, const KernelMount&
                           .forwarding_socket = child_socket.get(),
                           .spool = watchdog->spool_.get(),
                           .lock = &watchdog->lock_,
-                          .lease_duration = lease_duration});
+                          .lease_duration = lease_duration,
+                          .session_closer = std::move(session_closer)});
   }
   watchdog->state_->exit_detector.watch_current_thread();
   while (!watchdog->state_->is_ready) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -24,11 +25,17 @@ struct WatchdogState;
 // thread-safe.
 class Watchdog final : public NodeWatcher {
  public:
+  // Runs in a child of the watchdog after the daemon's death, if the kernel's caches are invalid.
+  // The next daemon waits until `mount_lock` is closed.
+  using SessionCloser = std::function<Result<void>(const std::vector<SyncedFile>& synced_files,
+                                                   FileDescriptor mount_lock)>;
+
   // Forks. The process may have no other thread than those of base/, and the calling thread must
   // live as long as the mount.
   static Result<std::unique_ptr<Watchdog>> start(int device, const KernelMount& mount,
                                                  const ReadGate* gate, MountLock lock,
-                                                 uint32_t shard_count, Duration lease_duration);
+                                                 uint32_t shard_count, Duration lease_duration,
+                                                 SessionCloser session_closer);
   // Ends the process, so the kernel's caches must be invalid. After an abort, the process stays to
   // keep the read gate closed.
   ~Watchdog() override;

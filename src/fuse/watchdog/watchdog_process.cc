@@ -95,7 +95,8 @@ class WatchdogProcess {
     resources_.state->is_ready = true;
   }
 
-  void run() {
+  // Returns the synced files, or nullopt if the connection was aborted.
+  std::optional<std::vector<SyncedFile>> run() {
     while (!wait_for_daemon_death(get_sleep_duration())) {
       update_dirty_page_limit();
       if (gate_thread_.is_idle()) maintain_gate();
@@ -123,13 +124,16 @@ class WatchdogProcess {
     do {
       receive_request();
     } while (may_have_resent_requests_);
+    std::optional<std::vector<SyncedFile>> synced_files;
     if (is_connected(resources_.device) || has_received_destroy_) {
-      resources_.lock->record_invalidation(list_synced_files());
+      synced_files = list_synced_files();
+      resources_.lock->record_invalidation(*synced_files);
     } else if (resources_.mount->is_superblock_destroyed()) {
       // An abort leaves the pages until the unmount, and discards the dirty ones without a request.
       resources_.lock->record_invalidation();
     }
     deny_reads_until_unmounted();
+    return synced_files;
   }
 
  private:
@@ -425,6 +429,23 @@ class WatchdogProcess {
   ThreadPool pool_{"capfs-watchdog", kPoolThreadCount};
 };
 
+// Forks, so that neither the read gate nor the next mount waits for a server.
+void start_session_closer(const WatchdogResources& resources,
+                          const std::vector<SyncedFile>& synced_files) {
+  if (fork_without_log_thread() != 0) return;
+  set_thread_name("capfs-closer");
+  close_other_descriptors({STDERR_FILENO, resources.lock->get_descriptor()});
+  initialize_log();
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigprocmask(SIG_SETMASK, &signals, nullptr);
+  const Result<void> result =
+      resources.session_closer(synced_files, FileDescriptor(resources.lock->get_descriptor()));
+  if (!result) spdlog::warn("cannot end the dead daemon's sessions: {}", result.error().message);
+  flush_log();
+  _exit(0);
+}
+
 }  // namespace
 
 size_t count_invalidation_threads() {
@@ -481,9 +502,10 @@ void run_watchdog_process(const WatchdogResources& resources) {
        resources.gate == nullptr ? -1 : resources.gate->get_enabling_descriptor()});
   initialize_log();
   WatchdogProcess process(resources);
-  process.run();
+  const std::optional<std::vector<SyncedFile>> synced_files = process.run();
   // A thread that waits for the reply to a DESTROY would keep all descriptors open.
   close(resources.device);
+  if (synced_files) start_session_closer(resources, *synced_files);
   flush_log();
   _exit(0);
 }

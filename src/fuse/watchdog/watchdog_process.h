@@ -12,6 +12,7 @@
 #include "fuse/watchdog/exit_detector.h"
 #include "fuse/watchdog/node_id_set.h"
 #include "fuse/watchdog/page_spool.h"
+#include "fuse/watchdog/watchdog.h"
 #include "protocol/limits.h"
 
 namespace capfs::fuse {
@@ -74,6 +75,7 @@ struct WatchdogResources {
   const PageSpool* spool;
   const MountLock* lock;  // Held until the process exits.
   Duration lease_duration;
+  Watchdog::SessionCloser session_closer;
 };
 
 // Makes splice() and asynchronous reads fail after the connection has ended, instead of reporting
