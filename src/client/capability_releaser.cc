@@ -206,6 +206,7 @@ void CapabilityReleaser::handle_revoke(uint64_t event_sequence, const proto::Rev
   if (has_bits((*inode)->held_bits & ~revoke.retained_bits(), kBuffer)) {
     write_revoke_count_.Increment();
   }
+  if (!has_bits(revoke.retained_bits(), kCache)) replacements_.record_revoke(**inode);
   tasks_.spawn(run_revoke(*inode, event_sequence, revoke));
   if (has_bits(revoke.retained_bits(), kName)) return;
   for (InodePointer& sibling : removals_.predict_removals(**inode)) {
@@ -295,6 +296,9 @@ void CapabilityReleaser::start_releasing_inodes() { tasks_.spawn(release_inodes_
 
 Task<> CapabilityReleaser::release_inodes_periodically() {
   while (true) {
+    for (auto& [inode, bits] : replacements_.take_idle_releases()) {
+      tasks_.spawn(release_bits(std::move(inode), bits));
+    }
     const std::vector<InodePointer> selected = inodes_.select_for_release(kReleaseBatchSize);
     std::vector<Task<>> releases;
     releases.reserve(selected.size());

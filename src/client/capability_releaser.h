@@ -6,6 +6,7 @@
 #include "client/inode_table.h"
 #include "client/kernel_cache.h"
 #include "client/removal_predictor.h"
+#include "client/replacement_predictor.h"
 #include "client/write/flusher.h"
 
 namespace capfs {
@@ -59,6 +60,7 @@ class CapabilityReleaser {
   Counter& released_inode_count_;
   std::multimap<InodeId, CachedInode*> revoked_inodes_;
   RemovalPredictor removals_{loop_, inodes_};
+  ReplacementPredictor replacements_{loop_, inodes_};
   TaskScope tasks_;
 };
 
