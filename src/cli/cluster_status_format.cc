@@ -329,13 +329,19 @@ std::string format_shard_text(const ClusterConfig& config, const ShardStatus& sh
   return text + "\n";
 }
 
+std::string format_scrub_age(const DataServerStatus& server) {
+  if (!server.has_scrub_age_seconds()) return "";
+  const std::chrono::duration<double> age(server.scrub_age_seconds());
+  return fmt::format(", scrubbed {:.1f} h ago", age / 1h);
+}
+
 std::string format_data_text(const proto::GetDataStatusResponse& data) {
   std::string text = "\nData servers\n";
   for (const DataServerStatus& server : data.servers()) {
-    text += fmt::format("  {:<12} {:<12} {} chunks, {} stored, {} free{}\n", server.name(),
+    text += fmt::format("  {:<12} {:<12} {} chunks, {} stored, {} free{}{}\n", server.name(),
                         get_state_name(server), server.chunk_count(),
                         format_bytes(server.stored_bytes()), format_bytes(server.available_bytes()),
-                        server.is_full() ? " (full)" : "");
+                        server.is_full() ? " (full)" : "", format_scrub_age(server));
   }
   return text;
 }
@@ -374,13 +380,16 @@ Json convert_shard_to_json(const ClusterConfig& config, const ShardStatus& shard
 Json convert_data_to_json(const proto::GetDataStatusResponse& data) {
   Json servers = Json::array();
   for (const DataServerStatus& server : data.servers()) {
-    servers.push_back({{"name", server.name()},
-                       {"state", get_state_name(server)},
-                       {"is_full", server.is_full()},
-                       {"chunk_count", server.chunk_count()},
-                       {"stored_bytes", server.stored_bytes()},
-                       {"available_bytes", server.available_bytes()},
-                       {"total_bytes", server.total_bytes()}});
+    servers.push_back(
+        {{"name", server.name()},
+         {"state", get_state_name(server)},
+         {"is_full", server.is_full()},
+         {"chunk_count", server.chunk_count()},
+         {"stored_bytes", server.stored_bytes()},
+         {"available_bytes", server.available_bytes()},
+         {"total_bytes", server.total_bytes()},
+         {"scrub_age_seconds",
+          server.has_scrub_age_seconds() ? Json(server.scrub_age_seconds()) : Json()}});
   }
   return {{"is_writable", data.is_writable()},
           {"is_fully_replicated", data.is_fully_replicated()},

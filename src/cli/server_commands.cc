@@ -29,6 +29,7 @@ struct ServerOptions {
   std::optional<int> ready_descriptor;
   std::optional<Address> metrics_listen_address;
   RocksDbOptions store_options;
+  ClusterMapOptions map_options;
   DataServerOptions data_options;
 };
 
@@ -100,7 +101,8 @@ Result<void> run_metadata_server(const ServerOptions& options) {
   ChannelRouter router(*listener);
   const absl::Cleanup listener_remover = [&] { runtime.remove_transport(listener); };
   const std::unique_ptr<Transport> transport = router.create_transport(loop, *network->transport);
-  ThreadedReplicaLauncher launcher(runtime, loop, router, *process.disk, store_options);
+  ThreadedReplicaLauncher launcher(runtime, loop, router, *process.disk, store_options,
+                                   options.map_options);
   ReplicaSupervisor supervisor(loop, *transport, *process.disk, runtime.get_config(), options.name,
                                launcher);
   const absl::Cleanup loop_stopper = [&] { runtime.stop_loops(); };
@@ -173,10 +175,15 @@ ServerOptions& add_server_options(Command command, Result<void> (*run)(const Ser
 void add_server_commands(Command parent) {
   Command metadata = parent.add_subcommand(
       "metadata-server", "Run the replicas of the shards that are assigned to a server");
+  ServerOptions& options = add_server_options(metadata, run_metadata_server);
   metadata.add_size({"--store-cache-size",
                      "Limit of the RocksDB cache of all shards; their memtables get as much again"},
-                    add_server_options(metadata, run_metadata_server).store_options.cache_bytes,
-                    kMiB);
+                    options.store_options.cache_bytes, kMiB);
+  metadata.add_duration({"--replacement-delay", "Time after which a dead data server is replaced"},
+                        options.map_options.replacement_delay);
+  metadata.add_flag(
+      {"--allow-shared-domains", "Put two copies in one failure domain if another is full"},
+      options.map_options.allows_shared_domains);
 
   const Command data = parent.add_subcommand("data-server", "Run a data server");
   add_data_server_options(data, add_server_options(data, run_data_server).data_options);

@@ -17,11 +17,13 @@ Task<> start_and_report(Replica* replica, EventLoop* caller_loop, Promise<Result
 ThreadedReplicaLauncher::ThreadedReplicaLauncher(ProcessRuntime& runtime,
                                                  EventLoop& supervisor_loop, ChannelRouter& router,
                                                  PosixDisk& disk,
-                                                 const RocksDbOptions& store_options)
+                                                 const RocksDbOptions& store_options,
+                                                 const ClusterMapOptions& map_options)
     : runtime_(runtime),
       supervisor_loop_(supervisor_loop),
       router_(router),
       disk_(disk),
+      map_options_(map_options),
       store_factory_(create_rocksdb_store_factory(disk.get_directory(), store_options)) {}
 
 Task<Result<void>> ThreadedReplicaLauncher::start_replica(ClusterConfig config,
@@ -38,7 +40,8 @@ Task<Result<void>> ThreadedReplicaLauncher::start_replica(ClusterConfig config,
                                            {.config = std::move(config),
                                             .server_index = server_index,
                                             .shard_id = shard_id,
-                                            .store_factory = store_factory_});
+                                            .store_factory = store_factory_},
+                                           map_options_);
   const Promise<Result<void>> promise(supervisor_loop_);
   network->loop->post([&hosted, promise, caller_loop = &supervisor_loop_] {
     hosted.start_task.spawn(start_and_report(hosted.replica.get(), caller_loop, promise));

@@ -4,6 +4,7 @@
 
 #include "base/posix_disk.h"
 #include "cli/process_runtime.h"
+#include "metadata/cluster_map/cluster_map_service.h"
 #include "metadata/metadata_server.h"
 #include "metadata/topology/replica_supervisor.h"
 #include "rpc/channel_router.h"
@@ -16,7 +17,8 @@ class ThreadedReplicaLauncher final : public ReplicaLauncher {
  public:
   ThreadedReplicaLauncher(ProcessRuntime& runtime, EventLoop& supervisor_loop,
                           ChannelRouter& router, PosixDisk& disk,
-                          const RocksDbOptions& store_options);
+                          const RocksDbOptions& store_options,
+                          const ClusterMapOptions& map_options);
 
   Task<Result<void>> start_replica(ClusterConfig config, uint32_t server_index,
                                    ShardId shard_id) override;
@@ -39,6 +41,7 @@ class ThreadedReplicaLauncher final : public ReplicaLauncher {
   EventLoop& supervisor_loop_;
   ChannelRouter& router_;
   PosixDisk& disk_;
+  const ClusterMapOptions map_options_;
   StoreFactory store_factory_;
   std::map<ShardId, HostedReplica> replicas_;
 };

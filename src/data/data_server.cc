@@ -68,7 +68,7 @@ class DataServerImplementation final : public DataServer {
     add_handler({Role::kServer}, &Self::list_chunks);
     add_handler({Role::kServer, Role::kAdministrator}, &Self::find_missing_chunks);
     tasks_.spawn(follow_topology(&loop, &endpoint_, &config_, [this] { listen_on_new_address(); }));
-    tasks_.spawn(run_scrubber(&context_));
+    tasks_.spawn(run_scrubber(&context_, &disk));
     tasks_.spawn(run_stray_chunk_transfer(&context_, &queries_));
   }
 
@@ -176,6 +176,10 @@ class DataServerImplementation final : public DataServer {
     response.set_chunk_count(store_->get_chunk_count());
     response.set_stored_bytes(store_->get_stored_bytes());
     response.set_transferred_bytes(store_->get_transferred_bytes());
+    if (context_.last_scrub_time_ns != 0) {
+      const Duration age(context_.loop.get_wall_time_ns() - context_.last_scrub_time_ns);
+      response.set_scrub_age_seconds(std::max(age, 0ns) / 1s);
+    }
     reconciler_.append_reports(response);
     co_return Reply<proto::HeartbeatResponse>{.body = std::move(response)};
   }

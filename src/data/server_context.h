@@ -52,6 +52,8 @@ struct ServerContext {
   TimePoint map_confirmation_time{};
   // From the last heartbeat. `config` has fewer shards until the topology arrives.
   uint32_t announced_shard_count = 0;
+  // The wall time at which the last scrub pass ended. 0 if none has.
+  int64_t last_scrub_time_ns = 0;
 };
 
 }  // namespace capfs

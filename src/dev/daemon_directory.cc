@@ -159,6 +159,8 @@ Result<std::vector<std::string>> DaemonDirectory::build_arguments(DaemonId id) c
   } else {
     arguments.emplace_back(id.kind == DaemonKind::kData ? "data-server" : "metadata-server");
     if (id.kind == DaemonKind::kData) options = arguments_.data_server_options;
+    // A process restarts faster than a machine.
+    if (id.kind == DaemonKind::kMetadata) options["--replacement-delay"] = "30s";
     options["--ready-fd"] = std::to_string(kExtraDescriptorNumber);
   }
   if (!arguments_.metrics_host.empty()) {

@@ -8,12 +8,13 @@
 namespace capfs {
 
 std::unique_ptr<Replica> create_metadata_replica(const ReplicaEnvironment& environment,
-                                                 ReplicaOptions options) {
+                                                 ReplicaOptions options,
+                                                 const ClusterMapOptions& map_options) {
   std::vector<ServiceFactory> factories{{ServiceId::kFiles, create_file_service},
                                         {ServiceId::kRevocations, create_revocation_service}};
   if (options.shard_id == kRootShardId) {
-    factories.push_back({ServiceId::kClusterMap, [](ReplicaContext& context) {
-                           return create_cluster_map_service(context);
+    factories.push_back({ServiceId::kClusterMap, [map_options](ReplicaContext& context) {
+                           return create_cluster_map_service(context, map_options);
                          }});
     factories.push_back({ServiceId::kTopology, create_topology_service});
   }

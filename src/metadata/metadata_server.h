@@ -1,5 +1,6 @@
 #pragma once
 
+#include "metadata/cluster_map/cluster_map_service.h"
 #include "metadata/replica/replica.h"
 #include "metadata/store/store_factories.h"
 
@@ -13,6 +14,7 @@ namespace capfs {
 //       {.config = config, .server_index = 1, .shard_id = 0, .store_factory = store_factory});
 //   Result<void> result = co_await replica->start();  // On `loop`.
 std::unique_ptr<Replica> create_metadata_replica(const ReplicaEnvironment& environment,
-                                                 ReplicaOptions options);
+                                                 ReplicaOptions options,
+                                                 const ClusterMapOptions& map_options = {});
 
 }  // namespace capfs

@@ -61,7 +61,10 @@ sim::SimulatedHost& DataCluster::get_metadata_host(size_t server_index) {
 
 void DataCluster::add_server_to_config() {
   const std::string name = fmt::format("data-{}", servers_.size());
-  config_.data_servers.push_back({name, {name, kPort}, name});
+  config_.data_servers.push_back(
+      {name,
+       {name, kPort},
+       fmt::format("data-{}", servers_.size() % options_.failure_domain_count)});
   servers_.emplace_back();
 }
 

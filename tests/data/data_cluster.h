@@ -18,6 +18,7 @@ namespace capfs {
 struct DataClusterOptions {
   uint64_t seed = 1;
   size_t data_server_count = 3;
+  size_t failure_domain_count = SIZE_MAX;  // Server K is in domain K modulo this.
   uint32_t replica_count = 3;
   size_t metadata_server_count = 1;
   uint32_t shard_count = 1;

@@ -418,6 +418,22 @@ TEST(ScrubTest, ScrubbingRepairsSlotsAndIdentityFiles) {
   expect_replica_count(cluster, chunks, 3);
 }
 
+TEST(ScrubTest, PassContinuesAfterRestartsAndStatusShowsItsAge) {
+  DataCluster cluster({.server_options = {.scrub_interval = 10min}});
+  cluster.write_chunks(100, 1000);
+  // Each process saves its position once, after a tenth of the chunks.
+  for (int restart_count = 0; restart_count < 11; ++restart_count) {
+    if (restart_count < 10) EXPECT_FALSE(cluster.get_status().servers(0).has_scrub_age_seconds());
+    ASSERT_OK(cluster.restart_server(0));
+    cluster.get_world().advance_time(61s);
+  }
+  ASSERT_OK(cluster.restart_server(0));
+  cluster.get_world().advance_time(100s);
+  const proto::DataServerStatus server = cluster.get_status().servers(0);
+  EXPECT_GE(server.scrub_age_seconds(), 100);
+  EXPECT_LE(server.scrub_age_seconds(), 230);
+}
+
 TEST(ScrubTest, KnownDamageSurvivesARestart) {
   DataCluster cluster;
   const WrittenChunk chunk = cluster.write_chunks(1, 1000).at(0);

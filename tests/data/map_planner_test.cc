@@ -30,7 +30,7 @@ struct PlannedMap {
   }
 
   void apply_plan() {
-    map = plan_cluster_map(map, config, 1, verdicts).value_or(map);
+    map = plan_cluster_map(map, config, 1, verdicts, 1, {}, allows_shared_domains).value_or(map);
     EXPECT_OK(validate_cluster_map(map, config.cluster_id));
   }
 
@@ -53,6 +53,7 @@ struct PlannedMap {
   ClusterConfig config{.cluster_id = "test"};
   proto::ClusterMap map;
   std::vector<ServerVerdict> verdicts;
+  bool allows_shared_domains = false;
 };
 
 TEST(MapPlannerTest, CopysetsSpanFailureDomainsAndAreBalanced) {
@@ -90,6 +91,54 @@ TEST(MapPlannerTest, AddedServersGetCopysetsWhileFullOnesCannotMove) {
   planned.verdicts.resize(6, {.state = State::kUp, .boot_id = 1});
   planned.apply_plan();
   EXPECT_GT(planned.count_copysets(3), 0);
+}
+
+TEST(MapPlannerTest, SmallChangesOfFreeSpaceKeepTheMap) {
+  PlannedMap planned(6, 3);
+  for (ServerVerdict& verdict : planned.verdicts) verdict.available_bytes = kGiB;
+  int change_count = 0;
+  for (uint64_t mebibytes = 1024; mebibytes > 0; --mebibytes) {
+    const uint64_t version = planned.map.version();
+    for (const uint64_t jitter : {0, 4, 0}) {
+      planned.verdicts[0].available_bytes = (mebibytes + jitter) * kMiB;
+      planned.apply_plan();
+    }
+    if (mebibytes > 100) change_count += static_cast<int>(planned.map.version() - version);
+  }
+  EXPECT_LE(change_count, 20);
+  EXPECT_EQ(planned.map.servers(0).skipped_write_percent(), 100);
+  EXPECT_EQ(planned.map.servers(1).skipped_write_percent(), 0);
+}
+
+TEST(MapPlannerTest, FullServerThatIsAloneInItsDomainCausesOneOverflowCopyset) {
+  PlannedMap planned(5, 3);
+  const int copyset_count = planned.map.copysets_size();
+  planned.verdicts[2].is_full = true;
+  planned.apply_plan();
+  EXPECT_EQ(planned.map.copysets_size(), copyset_count);
+  planned.allows_shared_domains = true;
+  planned.apply_plan();
+  planned.apply_plan();
+  ASSERT_EQ(planned.map.copysets_size(), copyset_count + 1);
+  EXPECT_FALSE(has_full_member(planned.map, planned.map.copysets(copyset_count)));
+}
+
+TEST(MapPlannerTest, LastServersWithRoomGetACopyset) {
+  PlannedMap planned(20, 20);
+  for (size_t index = 3; index < 20; ++index) planned.verdicts[index * 7 % 20].is_full = true;
+  const int copyset_count = planned.map.copysets_size();
+  planned.apply_plan();
+  ASSERT_EQ(planned.map.copysets_size(), copyset_count + 1);
+  EXPECT_EQ(get_member_set(planned.map.copysets(copyset_count)), (ServerSet{0, 7, 14}));
+}
+
+TEST(MapPlannerTest, OverflowCopysetIsNeverInOneDomain) {
+  PlannedMap planned(6, 2);
+  const int copyset_count = planned.map.copysets_size();
+  planned.allows_shared_domains = true;
+  for (const int index : {1, 3, 5}) planned.verdicts[index].is_full = true;
+  planned.apply_plan();
+  EXPECT_EQ(planned.map.copysets_size(), copyset_count);
 }
 
 TEST(MapPlannerTest, RestartStartsANewEpoch) {

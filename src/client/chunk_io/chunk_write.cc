@@ -19,6 +19,21 @@ std::vector<ServerIndex> list_active_servers(const proto::Copyset& copyset) {
   return server_indexes;
 }
 
+// Counts the pairs of members in one failure domain, without the additional member of a move.
+int count_shared_domains(const proto::ClusterMap& map, const proto::Copyset& copyset) {
+  int pair_count = 0;
+  for (const proto::CopysetMember& first : copyset.members()) {
+    const std::string& domain = map.servers(first.server_index()).failure_domain();
+    if (domain.empty() || first.has_source_server_index()) continue;
+    for (const proto::CopysetMember& second : copyset.members()) {
+      pair_count += static_cast<int>(second.server_index() < first.server_index() &&
+                                     !second.has_source_server_index() &&
+                                     map.servers(second.server_index()).failure_domain() == domain);
+    }
+  }
+  return pair_count;
+}
+
 Task<> send_range(OperationContext* context, ServerIndex server_index,
                   proto::ScatterRangeRequest request, Buffer bytes) {
   context->transferred_bytes.Increment(static_cast<double>(bytes.size()));
@@ -109,18 +124,22 @@ class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
     int slow_member_count = 0;
     int pending_member_count = 0;  // Any member may be the one that delays a pending attempt.
     bool has_penalized_member = false;
+    int shared_domain_count = 0;
+    int skipped_member_count = 0;  // See DataServerEntry.skipped_write_percent.
     uint32_t write_count = 0;
 
     auto operator<=>(const CopysetCost&) const = default;
   };
 
   CopysetCost compute_cost(const proto::ClusterMap& map, CopysetId copyset_id,
-                           const std::set<ServerIndex>& slow_indexes) const {
+                           const std::set<ServerIndex>& slow_indexes,
+                           uint32_t random_percentile) const {
     const DataServerCaller& caller = get_context().caller;
     const proto::Copyset& copyset = map.copysets(copyset_id);
     CopysetCost cost{.is_full = has_full_member(map, copyset),
                      .attempt_count = static_cast<int>(attempted_copysets_.count(copyset_id)),
-                     .is_degraded = is_degraded(copyset)};
+                     .is_degraded = is_degraded(copyset),
+                     .shared_domain_count = count_shared_domains(map, copyset)};
     for (const proto::CopysetMember& member : copyset.members()) {
       if (!is_active(member)) continue;
       cost.has_silent_member |= caller.is_silent(member.server_index());
@@ -132,13 +151,15 @@ class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
         }
       }
       cost.has_penalized_member |= is_penalized(member.server_index());
+      cost.skipped_member_count += static_cast<int>(
+          random_percentile < map.servers(member.server_index()).skipped_write_percent());
       cost.write_count += get_context().replica_write_counts[member.server_index()];
     }
     return cost;
   }
 
   bool is_healthy(CopysetId copyset_id) const {
-    const CopysetCost cost = compute_cost(*get_context().caller.get_map(), copyset_id, {});
+    const CopysetCost cost = compute_cost(*get_context().caller.get_map(), copyset_id, {}, 0);
     return !cost.is_full && !cost.has_silent_member && !cost.has_penalized_member;
   }
 
@@ -189,10 +210,11 @@ class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
     std::optional<Target> best_target;
     CopysetCost best_cost;
     const uint64_t random_offset = get_context().loop.generate_random() >> 1;
+    const uint32_t random_percentile = (random_offset >> 32) % 100;
     for (int step = 0; step < map.copysets_size(); ++step) {
       const CopysetId copyset_id = (random_offset + step) % map.copysets_size();
       if (!is_writable(map.copysets(copyset_id)) || full_copysets_.contains(copyset_id)) continue;
-      const CopysetCost cost = compute_cost(map, copyset_id, slow_indexes);
+      const CopysetCost cost = compute_cost(map, copyset_id, slow_indexes, random_percentile);
       // The map's flag may be out of date, so a copyset that it calls full gets one attempt.
       if ((cost.is_full && !full_copysets_.empty()) || (best_target && cost >= best_cost)) continue;
       if (const auto primary = select_primary(map.copysets(copyset_id), copyset_id)) {

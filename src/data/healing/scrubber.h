@@ -5,7 +5,7 @@
 namespace capfs {
 
 // Reads every chunk once per `scrub_interval`, at an even pace, so that the store marks the damaged
-// ones for repair. Never returns.
-Task<> run_scrubber(ServerContext* context);
+// ones for repair. It keeps its position on `disk`. Never returns.
+Task<> run_scrubber(ServerContext* context, Disk* disk);
 
 }  // namespace capfs

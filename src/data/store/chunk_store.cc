@@ -306,10 +306,6 @@ std::vector<ChunkKey> ChunkStore::list_keys(const ChunkKey& first_key, size_t ma
   return keys;
 }
 
-ChunkKey ChunkStore::get_key_at(size_t index) const {
-  return std::next(index_.begin(), static_cast<ptrdiff_t>(index))->first;
-}
-
 DiskSpace ChunkStore::get_space(WritePurpose purpose) const {
   DiskSpace space = writer_.get_space();
   uint64_t reserve = std::min(reserved_bytes_, space.total_bytes / kMaxReserveDivisor);

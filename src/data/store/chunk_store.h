@@ -57,8 +57,6 @@ class ChunkStore {
   AppendPosition get_append_position() const { return writer_.get_append_position(); }
   // Returns up to `max_count` keys of the copyset of `first_key` that are not below it, ascending.
   std::vector<ChunkKey> list_keys(const ChunkKey& first_key, size_t max_count) const;
-  // Requires index < get_chunk_count(). Takes linear time.
-  ChunkKey get_key_at(size_t index) const;
   const std::set<ChunkKey>& get_damaged_keys() const { return damaged_keys_; }
   size_t get_chunk_count() const { return index_.size(); }
   uint64_t get_stored_bytes() const { return stored_bytes_; }

@@ -159,7 +159,8 @@ class ClusterMapService final : public ReplicatedService {
     const std::optional<proto::ClusterMap> next = plan_cluster_map(
         map_, context_.get_config(), context_.get_incarnation(), detector_->get_verdicts(),
         options_.min_copyset_count,
-        move_counter_.get_move_limited_ids(context_.get_config().rebalance_generation));
+        move_counter_.get_move_limited_ids(context_.get_config().rebalance_generation),
+        options_.allows_shared_domains);
     if (!next) return;
     is_proposing_ = context_.propose(ServiceId::kClusterMap, next->SerializeAsString()).has_value();
   }

@@ -29,6 +29,8 @@ proto::DataServerStatus make_server_status(const proto::DataServerEntry& server,
   status.set_chunk_count(response->chunk_count());
   status.set_stored_bytes(response->stored_bytes());
   status.set_is_full(response->is_full());
+  if (response->has_scrub_age_seconds())
+    status.set_scrub_age_seconds(response->scrub_age_seconds());
   return status;
 }
 

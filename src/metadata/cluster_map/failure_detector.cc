@@ -22,6 +22,8 @@ constexpr Duration kMaxRefusalLatency = 500ms;
 // How long a leader tries to transfer its role before it makes the last copyset unwritable.
 constexpr Duration kLeadershipTransferTimeout = 2s;
 constexpr Duration kDiskExclusionDuration = 5s;
+// Limits `replacement_delay` for a server that is not merely rebooting.
+constexpr Duration kFaultyServerReplacementDelay = 30s;
 // An exclusion that starts within this time of the previous one's end lasts twice as long.
 constexpr Duration kExclusionRecurrenceWindow = 1min;
 constexpr Duration kMaxExclusionDuration = 10min;
@@ -103,7 +105,7 @@ bool FailureDetector::is_excluded_as_slow(ServerIndex server_index) const {
 }
 
 // A fault that shows only under load recurs after each exclusion. The growing duration reaches
-// `replacement_delay`, and then the time that a backfill needs.
+// kFaultyServerReplacementDelay, and then the time that a backfill needs.
 void FailureDetector::exclude_server(Server& server, Duration min_duration) {
   const TimePoint now = loop_.get_time();
   const bool has_recurred = now - kExclusionRecurrenceWindow < server.excluded_until;
@@ -176,9 +178,13 @@ std::vector<ServerVerdict> FailureDetector::get_verdicts() const {
     if (may_be_leader_fault(verdicts.size() - 1)) continue;
     if (is_down(server)) {
       const Duration down_time = get_down_duration(server);
-      verdict = {.state = ServerVerdict::State::kDown,
-                 .is_replaceable = down_time >= options_.replacement_delay,
-                 .is_abandoned = down_time >= options_.abandonment_delay};
+      const bool may_be_rebooting =
+          server.is_unresponsive && is_in_service(map_.servers(verdicts.size() - 1));
+      verdict = {
+          .state = ServerVerdict::State::kDown,
+          .is_replaceable = down_time >= options_.replacement_delay ||
+                            (!may_be_rebooting && down_time >= kFaultyServerReplacementDelay),
+          .is_abandoned = down_time >= options_.abandonment_delay};
       verdict.can_send_chunks = !server.is_unresponsive && server.response &&
                                 server.response->is_disk_failing() &&
                                 server.response->chunk_count() != 0;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "metadata/cluster_map/copyset_mover.h"
+#include "metadata/cluster_map/write_shares.h"
 
 namespace capfs {
 namespace {
@@ -70,10 +71,16 @@ class MapBuilder {
   }
 
   // Replaces a server that is down, or a full one in the copysets in which it is an unfilled spare.
+  // Before its replacement delay has passed, a server loses only the copysets with one active
+  // member.
   void replace_server(ServerIndex server_index) {
     std::erase_if(copysets_by_server_[server_index], [&](CopysetId copyset_id) {
       const proto::Copyset& copyset = map_.copysets(copyset_id);
       const proto::CopysetMember& old_member = *find_member(copyset, server_index);
+      if (!is_active(old_member) && !verdicts_[server_index].is_replaceable &&
+          count_active_members(copyset) != 1) {
+        return false;
+      }
       if (is_active(old_member) &&
           (!old_member.has_replaced_server_index() || is_complete(old_member, copyset_id) ||
            count_missing_bytes(server_index, copyset_id) == 0)) {
@@ -170,9 +177,7 @@ class MapBuilder {
         while (members.size() < replica_count) {
           const std::optional<ServerIndex> next = select_server(members);
           // A copyset keeps its members, so it waits for a server in the best failure domain.
-          if (!next || count_same_domain(map_, *next, members) > count_min_same_domain(members)) {
-            break;
-          }
+          if (!next || has_needless_sharing(*next, members)) break;
           members.insert(*next);
         }
         if (members.size() == replica_count && existing_sets.insert(members).second) {
@@ -180,6 +185,34 @@ class MapBuilder {
         }
       }
     }
+  }
+
+  // Adds a copyset of servers with room if no copyset has only such members.
+  void add_overflow_copyset(size_t replica_count, bool allows_shared_domains) {
+    ServerSet nearly_full_indexes;
+    for (int index = 0; index < map_.servers_size(); ++index) {
+      if (is_nearly_full(map_.servers(index))) nearly_full_indexes.insert(index);
+    }
+    const auto has_nearly_full_member = [&](const proto::Copyset& copyset) {
+      return std::ranges::any_of(copyset.members(), [&](const proto::CopysetMember& member) {
+        return nearly_full_indexes.contains(member.server_index());
+      });
+    };
+    if (map_.copysets().empty() || !std::ranges::all_of(map_.copysets(), has_nearly_full_member) ||
+        map_.copysets_size() >= kMaxCopysetsPerServer * map_.servers_size()) {
+      return;
+    }
+    ServerSet members;
+    while (members.size() < replica_count) {
+      const std::optional<ServerIndex> next =
+          select_server(members, std::nullopt, nearly_full_indexes);
+      if (!next || (!allows_shared_domains && has_needless_sharing(*next, members))) return;
+      members.insert(*next);
+    }
+    // The loss of one failure domain must leave a copy.
+    const int same_domain_count = count_same_domain(map_, *members.begin(), members);
+    if (replica_count == 1 || std::cmp_less(same_domain_count, replica_count))
+      append_copyset(members);
   }
 
  private:
@@ -255,6 +288,10 @@ class MapBuilder {
     return min_count;
   }
 
+  bool has_needless_sharing(ServerIndex server_index, const ServerSet& members) const {
+    return count_same_domain(map_, server_index, members) > count_min_same_domain(members);
+  }
+
   // What `server_index` has yet to copy in order to match the largest member of the copyset.
   uint64_t count_missing_bytes(ServerIndex server_index, CopysetId copyset_id) const {
     uint64_t size = 0;
@@ -282,8 +319,9 @@ class MapBuilder {
 
   // Returns the best server to add to `members`, as a spare in `copyset_id` or for a new copyset.
   // The latter may never have been up: the first copysets are made before any server has started.
-  std::optional<ServerIndex> select_server(
-      const ServerSet& members, std::optional<CopysetId> copyset_id = std::nullopt) const {
+  std::optional<ServerIndex> select_server(const ServerSet& members,
+                                           std::optional<CopysetId> copyset_id = std::nullopt,
+                                           const ServerSet& excluded_indexes = {}) const {
     std::vector<int> shared_counts(map_.servers_size());
     for (const ServerIndex server_index : members) {
       for (const CopysetId shared_id : copysets_by_server_[server_index]) {
@@ -296,7 +334,8 @@ class MapBuilder {
     for (ServerIndex index = 0; index < shared_counts.size(); ++index) {
       const proto::DataServerEntry& server = map_.servers(index);
       const bool is_available = server.is_up() || (!copyset_id && server.boot_id() == 0);
-      if (members.contains(index) || !is_available || server.is_full() || !is_in_service(server))
+      if (members.contains(index) || excluded_indexes.contains(index) || !is_available ||
+          server.is_full() || !is_in_service(server))
         continue;
       const std::tuple cost{count_same_domain(map_, index, members),
                             copyset_id && !has_room(index, *copyset_id),
@@ -341,7 +380,7 @@ int count_same_domain(const proto::ClusterMap& map, ServerIndex server_index,
 std::optional<proto::ClusterMap> plan_cluster_map(
     const proto::ClusterMap& map, const ClusterConfig& config, uint64_t incarnation,
     std::span<const ServerVerdict> verdicts, uint32_t min_copyset_count,
-    const std::set<CopysetId>& move_limited_copyset_ids) {
+    const std::set<CopysetId>& move_limited_copyset_ids, bool allows_shared_domains) {
   proto::ClusterMap next = map;
   next.set_format_version(kClusterMapFormatVersion);
   next.set_cluster_id(config.cluster_id);
@@ -351,8 +390,11 @@ std::optional<proto::ClusterMap> plan_cluster_map(
   builder.apply_config(config);
   for (ServerIndex index = 0; index < verdicts.size(); ++index) builder.apply_verdict(index);
   for (ServerIndex index = 0; index < verdicts.size(); ++index) {
-    if (verdicts[index].is_replaceable || verdicts[index].is_full) builder.replace_server(index);
+    if (verdicts[index].state == ServerVerdict::State::kDown || verdicts[index].is_full) {
+      builder.replace_server(index);
+    }
   }
+  update_write_shares(next, verdicts);
   builder.finish_replacements();
   move_copysets(next, config.rebalance_generation, verdicts, move_limited_copyset_ids);
   builder.index_copysets();
@@ -360,7 +402,9 @@ std::optional<proto::ClusterMap> plan_cluster_map(
   if (next.balanced_generation() != map.balanced_generation()) builder.mark_all_servers_unplaced();
   if (map.copysets().empty() || next.balanced_generation() >= config.rebalance_generation ||
       builder.is_blocked()) {
-    builder.add_copysets(std::max(config.data_replica_count, count_replicas(map)));
+    const uint32_t replica_count = std::max(config.data_replica_count, count_replicas(map));
+    builder.add_copysets(replica_count);
+    builder.add_overflow_copyset(replica_count, allows_shared_domains);
   }
   if (map.copysets().empty()) builder.duplicate_copysets(min_copyset_count);
 

@@ -48,10 +48,11 @@ int count_same_domain(const proto::ClusterMap& map, ServerIndex server_index,
 
 // Returns the successor of `map`, or nullopt if nothing has to change. `verdicts` has one element
 // for each server of `map`. The first map has at least `min_copyset_count` copysets. Rebalancing
-// does not move `move_limited_copyset_ids` to even out the servers. A pure function.
+// does not move `move_limited_copyset_ids` to even out the servers. See ClusterMapOptions for
+// `allows_shared_domains`. A pure function.
 std::optional<proto::ClusterMap> plan_cluster_map(
     const proto::ClusterMap& map, const ClusterConfig& config, uint64_t incarnation,
     std::span<const ServerVerdict> verdicts, uint32_t min_copyset_count = 1,
-    const std::set<CopysetId>& move_limited_copyset_ids = {});
+    const std::set<CopysetId>& move_limited_copyset_ids = {}, bool allows_shared_domains = false);
 
 }  // namespace capfs

@@ -1,0 +1,70 @@
+#include "data/data_cluster.h"
+
+namespace capfs {
+namespace {
+
+constexpr size_t kChunkSize = 64 * kKiB;
+
+uint64_t get_chunk_count(DataCluster& cluster, int server_index) {
+  return cluster.get_status().servers(server_index).chunk_count();
+}
+
+void set_capacity(DataCluster& cluster, size_t server_index, uint64_t byte_count) {
+  cluster.get_disk(server_index).set_conditions({.capacity_bytes = byte_count});
+}
+
+TEST(PlacementTest, WritesFollowFreeSpace) {
+  for (const size_t concurrent_count : {1, 50}) {
+    DataCluster cluster({.data_server_count = 6, .server_options = {.reserved_bytes = 0}});
+    for (size_t index = 0; index < 6; ++index)
+      set_capacity(cluster, index, index == 0 ? kGiB : 5 * kGiB);
+    cluster.get_world().advance_time(2s);
+    cluster.restart_client();
+    for (size_t count = 0; count < 500; count += concurrent_count)
+      cluster.write_chunks(concurrent_count, 1000);
+    // Each server gets 250 of evenly spread chunks, and the small one 58 in proportion to its size.
+    EXPECT_NEAR(get_chunk_count(cluster, 0), 58, 35) << "concurrent_count=" << concurrent_count;
+  }
+}
+
+TEST(PlacementTest, FullServerThatIsAloneInItsDomainRefusesNoWrite) {
+  DataCluster cluster({.data_server_count = 5,
+                       .failure_domain_count = 3,
+                       .server_options = {.reserved_bytes = 0},
+                       .map_options = {.allows_shared_domains = true}});
+  constexpr size_t kLoneIndex = 2;
+  set_capacity(cluster, kLoneIndex, 16 * kMiB);
+  cluster.get_world().advance_time(2s);
+  cluster.write_chunks(20, kChunkSize);
+  EXPECT_EQ(get_chunk_count(cluster, kLoneIndex), 20) << "a chunk is in two domains without need";
+
+  for (int round = 0; round < 20; ++round) {
+    for (const WrittenChunk& chunk : cluster.write_chunks(20, kChunkSize)) {
+      EXPECT_EQ(cluster.count_replicas(chunk), 3);
+    }
+  }
+  EXPECT_TRUE(cluster.get_status().servers(kLoneIndex).is_full());
+  EXPECT_TRUE(cluster.get_status().is_writable());
+}
+
+TEST(ReplacementDelayTest, DeadServerIsReplacedAfterTenMinutes) {
+  DataCluster cluster({.data_server_count = 6, .map_options = {}});
+  cluster.write_chunks(40, 1000);
+  cluster.get_host(0).crash_processes();
+  EXPECT_FALSE(cluster.wait_until_replicated(590s));
+  EXPECT_TRUE(cluster.wait_until_replicated(60s));
+}
+
+TEST(ReplacementDelayTest, LastCopyIsRepairedAtOnce) {
+  DataCluster cluster({.data_server_count = 6, .map_options = {}});
+  const auto chunks = cluster.write_chunks(40, 1000);
+  const proto::Copyset copyset = cluster.get_map().copysets(chunks[0].reference.copyset_id());
+  for (const int index : {0, 1})
+    cluster.get_host(copyset.members(index).server_index()).crash_processes();
+  cluster.get_world().advance_time(10s);
+  EXPECT_EQ(cluster.count_replicas(chunks[0]), 2);
+  for (const WrittenChunk& chunk : chunks) EXPECT_GE(cluster.count_replicas(chunk), 2);
+}
+
+}  // namespace
+}  // namespace capfs
