@@ -35,3 +35,4 @@ It is saved once a minute, so a server that always restarts sooner makes no prog
 
 Placement groups and a byte rate for repairs, automatic rebalancing, several disks per server, and runs with 10 million chunks. The scrub's age has no metric and is not on the status page.
 The tests are simulated (`PlacementTest`, `ReplacementDelayTest`, `MapPlannerTest`, `ScrubTest`); no real cluster had disks of different sizes for long.
+No whole CI run and no sanitizer build has had these changes. The simulator passed 210 seeds, and about half of the reproduction scripts on full or failed data servers ran and passed.

@@ -7,6 +7,7 @@ that still serves its cache, so the wait can end early only if the holder's mach
 
 After its last invalidation the watchdog forks `capfs-closer`, which sends the `CloseSession` requests of a restarted daemon, with the synced files of
 [KB17](bugs/kb017-synced-mapping-needs-recovery.md). The roofline is the invalidation, one handshake and one log entry per shard, in parallel.
+On a loaded machine, three overwrites with `fsync` ended 0.21 to 0.27 s after the holder's `SIGKILL`; before, 9.9 to 10.0 s.
 
 - It holds `watchdog.lock` while it reads the file `sessions`. Otherwise it could read, and end, the sessions of the next daemon.
 - It does not run after an aborted connection, whose cached attributes stay valid.
@@ -36,4 +37,6 @@ The first replacement of a name still waits for the lease, and so does one of an
 - The simulator's random workload has no closer. No Spin model changed, because both parts send existing messages at moments at which those were already allowed.
 - The `kill` rows of `docs/failures.md` that have a dead client predate the closer. `capfs bench failover`, `storm` and `publish` were not run with it.
   With `kill` they now exercise a closed session, and only `stop` exercises an eviction.
+- No whole CI run and no sanitizer build has had these changes. Most tests that kill a daemon have passed, but none with more than three mounts or a simulated network.
+  Those that do not hide `sessions` no longer reach an eviction.
 - The cost of idle releases was not measured on real mounts.
