@@ -76,6 +76,10 @@ void set_corked(int descriptor, bool is_corked) {
   std::ignore = set_socket_option(descriptor, {IPPROTO_TCP, TCP_CORK, is_corked ? 1 : 0});
 }
 
+void push_unsent_bytes(int descriptor) {
+  std::ignore = set_socket_option(descriptor, {IPPROTO_TCP, TCP_NODELAY, 1});
+}
+
 int take_socket_error(int descriptor) {
   int error_number = 0;
   socklen_t size = sizeof(error_number);

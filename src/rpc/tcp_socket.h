@@ -27,6 +27,8 @@ void set_receive_threshold(int descriptor, int byte_count);
 void delay_acknowledgments(int descriptor);
 // A corked socket sends only full segments. Uncorking sends the remainder.
 void set_corked(int descriptor, bool is_corked);
+// Makes the kernel try to transmit the unsent bytes now, within the congestion window.
+void push_unsent_bytes(int descriptor);
 // Returns the errno of a finished connect(), or 0.
 int take_socket_error(int descriptor);
 // Returns the filled part of `buffer`, which may be empty. The end of the stream is an error.

@@ -29,4 +29,9 @@ TcpState get_tcp_state(int descriptor) {
           .is_send_window_open = info.tcpi_snd_wnd >= info.tcpi_snd_mss};
 }
 
+bool has_unsent_bytes(int descriptor) {
+  int byte_count = 0;
+  return ioctl(descriptor, SIOCOUTQNSD, &byte_count) == 0 && byte_count > 0;
+}
+
 }  // namespace capfs

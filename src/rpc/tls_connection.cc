@@ -39,6 +39,9 @@ constexpr size_t kMinReadSize = 4 * kKiB;
 constexpr Duration kMinBudgetPollInterval = 1ms;
 constexpr Duration kMaxBudgetPollInterval = 128ms;
 
+// A socket with unsent bytes is checked for a stall at this interval, or twice per round trip.
+constexpr Duration kMinStallCheckInterval = 4ms;
+
 // Waking the connection's thread takes longer than sending a frame of this size.
 constexpr size_t kMaxDirectFrameSize = 80 * kKiB;
 
@@ -72,7 +75,8 @@ class SocketConnection final : public TlsConnection,
         socket_(network_.io_context),
         deferral_timer_(network_.io_context),
         budget_timer_(network_.io_context),
-        pacing_timer_(network_.io_context) {}
+        pacing_timer_(network_.io_context),
+        stall_timer_(network_.io_context) {}
 
   void start_handshake(const Parameters& parameters, FileDescriptor accepted_socket) {
     post_step([this, tls_context = parameters.tls_context, own_role = parameters.own_role,
@@ -312,6 +316,7 @@ class SocketConnection final : public TlsConnection,
     // The connection's thread meets an error again, and reports it.
     unsent_output_.assign(output, send_bytes(socket_.native_handle(), output).value_or(0));
     monitor_queue_delay(output.size());
+    monitor_unsent_bytes();
     output.clear();
     if (!unsent_output_.empty()) post_step([this] { return resume_output(); });
     return is_queue_empty;
@@ -374,6 +379,7 @@ class SocketConnection final : public TlsConnection,
     Result<size_t> sent_size = send_bytes(descriptor, ciphertext);
     if (!is_within_frame && std::exchange(is_corked_, false)) set_corked(descriptor, false);
     monitor_queue_delay(ciphertext.size());
+    monitor_unsent_bytes();
     return sent_size;
   }
 
@@ -394,6 +400,29 @@ class SocketConnection final : public TlsConnection,
       }
       is_monitoring_delay_ = state.get_backlog_bytes() > 0 || delay_limiter_.get_rate_limit();
       return is_monitoring_delay_ ? schedule_delay_sample() : Result<void>();
+    }));
+    return {};
+  }
+
+  // Called after each write to the socket. See TcpState::is_send_stalled().
+  void monitor_unsent_bytes() {
+    if (is_monitoring_stall_ || !has_unsent_bytes(socket_.native_handle()) ||
+        is_monitoring_stall_.exchange(true)) {
+      return;
+    }
+    post_step([this] { return schedule_stall_check(kMinStallCheckInterval); });
+  }
+
+  // Repeats until the socket has no unsent bytes, or the peer stops reading.
+  Result<void> schedule_stall_check(Duration delay) {
+    stall_timer_.expires_after(delay);
+    stall_timer_.async_wait(make_handler([this](error_code /*error*/) -> Result<void> {
+      const std::lock_guard lock(output_mutex_);
+      const TcpState state = get_tcp_state(socket_.native_handle());
+      if (state.is_send_stalled()) push_unsent_bytes(socket_.native_handle());
+      is_monitoring_stall_ = state.unsent_bytes > 0 && state.is_send_window_open;
+      if (!is_monitoring_stall_) return {};
+      return schedule_stall_check(std::max(kMinStallCheckInterval, state.round_trip_time / 2));
     }));
     return {};
   }
@@ -469,6 +498,7 @@ class SocketConnection final : public TlsConnection,
   std::atomic<bool> is_receiving_ = true;
   std::atomic<bool> has_partial_frame_ = false;
   std::atomic<bool> is_monitoring_delay_ = false;
+  std::atomic<bool> is_monitoring_stall_ = false;
   std::atomic<size_t> undelivered_bytes_ = 0;
 
   // Only the network thread uses the members below. After the
@@ -478,6 +508,7 @@ class SocketConnection final : public TlsConnection,
   asio::steady_timer deferral_timer_;
   asio::steady_timer budget_timer_;
   asio::steady_timer pacing_timer_;
+  asio::steady_timer stall_timer_;
   QueueDelayLimiter delay_limiter_;
   Duration budget_poll_interval_ = kMinBudgetPollInterval;
   std::weak_ptr<TlsHandshake> handshake_;

@@ -182,6 +182,31 @@ TEST_F(BusySwarmTest, MembersShortenTheirQueuesWhileTheyFetchSmallFiles) {
   EXPECT_LT((get_world().get_time() - start_time) / 1ms, 1900);
 }
 
+TEST_F(BusySwarmTest, MemberFetchesASmallFileInRanges) {
+  start_cluster({.client_count = 3});
+  save_file(get_writer(), "/large", generate_bytes(64 * kMiB));
+  const std::string data = generate_bytes(kMiB);
+  save_file(get_writer(), "/small", data);
+  SimulatedClient& member = cluster->get_client(2);
+  const std::string member_name = member.get_host().get_name();
+  cluster->get_network().set_host_rate(member_name, 50 * kMiB);
+  const auto large_read = member.start(member.read_file("/large"));
+  get_world().advance_time(300ms);
+  const auto range_count = std::make_shared<int>(0);
+  for (const std::string& host_name : cluster->list_data_hosts()) {
+    cluster->get_network().hold_frames(host_name, member_name, [=](const Frame& frame) {
+      if (frame.payload.size() == 128 * kKiB) ++*range_count;
+      return false;
+    });
+  }
+  // The first member of a chunk's swarm does not use ranges.
+  EXPECT_TRUE(has_content(read_file(get_reader(), "/small"), data));
+  EXPECT_TRUE(has_content(read_file(member, "/small"), data));
+  EXPECT_EQ(*range_count, 8);
+  EXPECT_FALSE(large_read.is_complete());
+  ASSERT_TRUE(get_world().run_until_complete(large_read));
+}
+
 class TransferWindowTest : public testing::Test {
  protected:
   void TearDown() override { world.crash_all_processes(); }

@@ -1,12 +1,15 @@
 #include <arpa/inet.h>
 #include <gmock/gmock.h>
 #include <netinet/tcp.h>
+#include <sched.h>
 #include <sys/socket.h>
 
 #include <condition_variable>
+#include <cstdlib>
 #include <deque>
 #include <filesystem>
 #include <latch>
+#include <thread>
 
 #include "rpc/network_threads.h"
 #include "rpc/raw_client.h"
@@ -167,6 +170,33 @@ TEST_F(TlsTransportTest, SocketIsUncorkedAfterALargeFrame) {
     client->wait_for_frames(frame_count);
     EXPECT_EQ(count_corked_sockets(), 0) << "size=" << size;
   }
+}
+
+void run_command(const char* command) {
+  // NOLINTNEXTLINE(cert-env33-c,concurrency-mt-unsafe): the commands are literals.
+  CAPFS_CHECK(std::system(command) == 0, "command={} failed", command);
+}
+
+TEST_F(TlsTransportTest, FrameThatTheLocalQueueDropsIsSentBeforeTheProbeTimeout) {
+  // Only this thread, and the threads and processes that it starts, enter the new namespace.
+  std::jthread([&] {
+    if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "requires CAP_SYS_ADMIN";
+    run_command("ip link set lo up");
+    // The kernel's probe timeout then exceeds kEventTimeout.
+    run_command("ip route replace table local local 127.0.0.1 dev lo rto_min 100s");
+    start_server(server_credentials);
+    client.emplace(worker_credentials);
+    const auto [client_id, server_id] = open_connection();
+    // The reply acknowledges all bytes of the client.
+    ASSERT_OK(server->send(server_id, "reply"));
+    client->wait_for_frames(1);
+
+    run_command("tc qdisc add dev lo root pfifo limit 0");
+    ASSERT_OK(client->send(client_id, "dropped"));
+    run_command("until tc -s qdisc show dev lo | grep -q 'dropped [1-9]'; do sleep 0.01; done");
+    run_command("tc qdisc delete dev lo root");
+    EXPECT_EQ(server->wait_for_frames(2).back().frame.header.get_view(), "dropped");
+  }).join();
 }
 
 TEST_F(TlsTransportTest, BothSidesLearnRoleAndName) {

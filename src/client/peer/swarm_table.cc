@@ -155,7 +155,6 @@ void SwarmTable::estimate_server_capacity(SwarmPlan& plan, uint64_t size) const 
   };
   if (size <= kMaxSmallFileSize && std::ranges::any_of(file_swarms_, is_fetching_large_file)) {
     plan.burst_reader_count *= kBusySwarmDelayFactor;
-    plan.splits_chunk = false;
   } else if (plan.splits_chunk) {
     const double delay_ratio =
         kSplitSwarmRoundTripCount * tracker_round_trip_ / kAssumedChunkDuration;

@@ -28,11 +28,11 @@ class ConnectionSelector {
   }
 
   // Counts a call on `connection_index` until the result is destroyed. The selector must outlive
-  // the result.
-  [[nodiscard]] auto track_call(uint32_t connection_index) {
+  // the result. `opens_connection` is false for a call that is sent on another connection.
+  [[nodiscard]] auto track_call(uint32_t connection_index, bool opens_connection) {
     uint32_t* call_count = &call_counts_.at(connection_index);
     ++*call_count;
-    max_used_index_ = std::max(max_used_index_, connection_index);
+    if (opens_connection) max_used_index_ = std::max(max_used_index_, connection_index);
     return absl::Cleanup([call_count] { --*call_count; });
   }
 

@@ -40,7 +40,7 @@ class DataServerCaller {
     Server& server = servers_.at(server_index);
     const uint32_t connection_index = avoids_handshake ? server.connections.select_used_connection()
                                                        : server.connections.select_connection();
-    const auto tracked_call = server.connections.track_call(connection_index);
+    const auto tracked_call = server.connections.track_call(connection_index, priority != Priority::kHigh);
 
     const TimePoint start_time = loop_.get_time();
     const Promise<Result<Reply<Response>>> reply(loop_);
