@@ -183,11 +183,11 @@ TEST_F(BusySwarmTest, MembersShortenTheirQueuesWhileTheyFetchSmallFiles) {
 }
 
 TEST_F(BusySwarmTest, MemberFetchesASmallFileInRanges) {
-  start_cluster({.client_count = 3});
+  start_cluster({.client_count = 2});
   save_file(get_writer(), "/large", generate_bytes(64 * kMiB));
   const std::string data = generate_bytes(kMiB);
   save_file(get_writer(), "/small", data);
-  SimulatedClient& member = cluster->get_client(2);
+  SimulatedClient& member = get_reader();
   const std::string member_name = member.get_host().get_name();
   cluster->get_network().set_host_rate(member_name, 50 * kMiB);
   const auto large_read = member.start(member.read_file("/large"));
@@ -199,8 +199,6 @@ TEST_F(BusySwarmTest, MemberFetchesASmallFileInRanges) {
       return false;
     });
   }
-  // The first member of a chunk's swarm does not use ranges.
-  EXPECT_TRUE(has_content(read_file(get_reader(), "/small"), data));
   EXPECT_TRUE(has_content(read_file(member, "/small"), data));
   EXPECT_EQ(*range_count, 8);
   EXPECT_FALSE(large_read.is_complete());

@@ -39,6 +39,8 @@ struct SwarmPlan {
   double burst_reader_count = 0;
   // The members of this chunk's swarm fetch and relay it in ranges.
   bool splits_chunk = false;
+  // This member also fetches a large file, so one connection gets a small share of a link.
+  bool is_busy = false;
   // False while readers that started at the same time may not have joined.
   bool is_stable = true;
   // The swarm of a large file exceeds the data servers' capacity, and the next plan is likely to
@@ -99,9 +101,9 @@ class PeerRoute {
   bool is_relay() const { return is_relay_rank(rank_); }
   // Returns the number of sources for which a new connection pays off.
   size_t get_min_source_count() const;
-  // The first member does not, because it is usually the only one.
+  // The first member is usually the only one, so it does only if it is busy.
   bool should_split_chunk() const {
-    return plan_ && plan_->splits_chunk && plan_->own_member.join_index > 0;
+    return plan_ && plan_->splits_chunk && (plan_->own_member.join_index > 0 || plan_->is_busy);
   }
   // True if the next plan is likely to have a nearer source, or to rule out the data servers.
   bool should_wait_for_plan() const;

@@ -40,7 +40,9 @@ class DataServerCaller {
     Server& server = servers_.at(server_index);
     const uint32_t connection_index = avoids_handshake ? server.connections.select_used_connection()
                                                        : server.connections.select_connection();
-    const auto tracked_call = server.connections.track_call(connection_index, priority != Priority::kHigh);
+    using enum ConnectionSelector::CallKind;
+    const auto transfer_kind = avoids_handshake ? kShort : kBulk;
+    const auto tracked_call = server.connections.track_call(connection_index, priority == Priority::kHigh ? kControl : transfer_kind);
 
     const TimePoint start_time = loop_.get_time();
     const Promise<Result<Reply<Response>>> reply(loop_);
@@ -87,6 +89,10 @@ class DataServerCaller {
   void prepare_connections(ServerIndex server_index);
   // The unfinished calls to the server.
   uint32_t count_calls(ServerIndex server_index) const;
+  // True if a call with `avoids_handshake` would wait behind a call without it.
+  bool is_blocked_by_bulk(ServerIndex server_index) const {
+    return servers_.at(server_index).connections.is_blocked_by_bulk();
+  }
 
  private:
   struct Server {
