@@ -76,7 +76,8 @@ class ChunkRead final : public ChunkOperation<ChunkSlice> {
     DataServerCaller& caller = get_context().caller;
     const bool is_short = &window_ == &get_context().get_window(proto::TRANSFER_CLASS_SHORT);
     // A member that the map calls down comes last, but is tried: the map may be out of date.
-    std::optional<std::tuple<bool, int, bool, NetworkDistance, bool, uint32_t, uint64_t, ServerIndex>>
+    std::optional<
+        std::tuple<bool, int, bool, NetworkDistance, bool, uint32_t, uint64_t, ServerIndex>>
         best;
     for (const proto::CopysetMember& member : list_sources(*copyset)) {
       const ServerIndex index = member.server_index();
@@ -86,14 +87,11 @@ class ChunkRead final : public ChunkOperation<ChunkSlice> {
         continue;
       }
       const int pending_count = get_attempts().count_pending_attempts(index);
-      const std::tuple cost{!is_active(member) && pending_count == 0,
-                            pending_count,
-                            is_penalized(index) || is_slow(index),
-                            get_context().get_distance(index),
-                            is_short && caller.is_blocked_by_bulk(index),
-                            caller.count_calls(index),
-                            get_context().loop.generate_random(),
-                            index};
+      const std::tuple cost{
+          !is_active(member) && pending_count == 0,     pending_count,
+          is_penalized(index) || is_slow(index),        get_context().get_distance(index),
+          is_short && caller.is_blocked_by_bulk(index), caller.count_calls(index),
+          get_context().loop.generate_random(),         index};
       if (!best || cost < *best) best = cost;
     }
     if (!best) return std::nullopt;

@@ -153,7 +153,8 @@ void SwarmTable::estimate_server_capacity(SwarmPlan& plan, uint64_t size) const 
   const auto is_fetching_large_file = [](const auto& entry) {
     return entry.second->plan->is_large_file && !entry.second->pending_offsets.empty();
   };
-  plan.is_busy = size <= kMaxSmallFileSize && std::ranges::any_of(file_swarms_, is_fetching_large_file);
+  plan.is_busy =
+      size <= kMaxSmallFileSize && std::ranges::any_of(file_swarms_, is_fetching_large_file);
   if (plan.is_busy) {
     plan.burst_reader_count *= kBusySwarmDelayFactor;
   } else if (plan.splits_chunk) {

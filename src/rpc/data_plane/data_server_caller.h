@@ -42,7 +42,8 @@ class DataServerCaller {
                                                        : server.connections.select_connection();
     using enum ConnectionSelector::CallKind;
     const auto transfer_kind = avoids_handshake ? kShort : kBulk;
-    const auto tracked_call = server.connections.track_call(connection_index, priority == Priority::kHigh ? kControl : transfer_kind);
+    const auto tracked_call = server.connections.track_call(
+        connection_index, priority == Priority::kHigh ? kControl : transfer_kind);
 
     const TimePoint start_time = loop_.get_time();
     const Promise<Result<Reply<Response>>> reply(loop_);
