@@ -194,7 +194,8 @@ TEST_F(TlsTransportTest, FrameThatTheLocalQueueDropsIsSentBeforeTheProbeTimeout)
     run_command("tc qdisc add dev lo root pfifo limit 0");
     ASSERT_OK(client->send(client_id, "dropped"));
     run_command("until tc -s qdisc show dev lo | grep -q 'dropped [1-9]'; do sleep 0.01; done");
-    run_command("tc qdisc delete dev lo root");
+    // During a deletion, the device would discard a packet without reporting it to TCP.
+    run_command("tc qdisc change dev lo root pfifo limit 1000");
     EXPECT_EQ(server->wait_for_frames(2).back().frame.header.get_view(), "dropped");
   }).join();
 }
