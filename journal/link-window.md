@@ -67,7 +67,7 @@ Retransmission timeouts no longer explain it: a run had at most 4, and rows with
 so a small transfer gets a fraction of a link at each hop, and each round trip waits in queues of 10 ms. The first small file of a series finds the full window, and took about 400 ms in most rows.
 A pause that starts with the fetch comes too late, because the chunks are already requested.
 
-Not built: a sender that paces its bulk sockets while it sends a small file, separate sockets for small files, and DSCP marks for switches with priority queues.
+[Later work](small-files-beside-a-swarm.md) found stalls that the count of timeouts omits. Not built: a sender that paces its bulk sockets while it sends a small file, separate sockets for small files, and DSCP marks for switches with priority queues.
 
 ## Failed attempts
 
