@@ -37,7 +37,16 @@ Each cell lists the series.
 | **All four changes**, at three times the load average | 181, 165, 167 | 248, 212, 230 | 1.64, 1.25, 1.23 |
 | The first three, directly afterwards, under rising load | 186, 268, 450 | 230, 308, 488 | 1.24, 1.61, 1.82 |
 
-**The target of 100 ms is missed, and the maximum of 200 ms in most series.** No run had 24 readers, another rate or a longer round trip.
+`farm_handoff.py --readers 12` itself, two alternating runs each at a load average of 40:
+
+| | Before | After |
+|---|---|---|
+| `loaded_small_ms`; `loaded_small_max_ms` | 200, 216; 419, 277 | 165, 165; 188, 203 |
+| `small_ms` | 63, 54 | 46, 52 |
+| `dirty_ratio`; `racks_ratio` | 1.11, 1.13; 1.14, 1.08 | 1.10, 1.08; 1.13, 1.11 |
+| `reader_cpu_seconds_per_gb` | 4.9, 5.4 | 5.1, 4.9 |
+
+**The target of 100 ms is missed, and the maximum is at about its limit of 200 ms.** No run had 24 readers, another rate or a longer round trip.
 
 ## Prototypes that were not kept
 
@@ -57,3 +66,5 @@ One window for servers and peers together was not tried again.
 ## A race in the first test
 
 The test of the retry first deleted the queue that drops. During a deletion the device discards packets without telling TCP, so a retry was sometimes lost. It now raises the queue's limit.
+
+With only the first three changes, `SeedsReachTheRareEvents` did not reach "mapped pages refused" in its 500 seeds. It passes with all four. Probably the event is so rare that any change of timing can remove it; that was not investigated.
