@@ -51,7 +51,10 @@ std::string Operation::format() const {
   if (destination.parent_id != 0) {
     text += fmt::format(" destination={}/{}", destination.parent_id, destination.name);
   }
-  if (kind == OperationKind::kList) text += fmt::format(" listing={}", listing);
+  if (kind == OperationKind::kList) {
+    text +=
+        fmt::format(" after_name={} listing={} is_last_page={}", after_name, listing, is_last_page);
+  }
   if (state.mode != 0) {
     text += fmt::format(" mode={:#o} link_count={} is_incomplete={}", state.mode, state.link_count,
                         state.is_incomplete());

@@ -122,7 +122,10 @@ struct Operation {
   InodeState state;
   Duration modification_time{};   // The result of a stat.
   bool has_removed_file = false;  // The result of kRecover.
+  // For kList: one page. It covers the names after `after_name`, up to its last one or to the end.
   Listing listing;
+  std::string after_name;
+  bool is_last_page = true;
   proto::FileLock lock;
   // For a kOpen that executes the file: when its handle was closed, or kNever.
   std::optional<Tick> program_end;

@@ -54,19 +54,29 @@ Result<void> check_source_is_saved(const History& history, const Operation& rena
   return {};
 }
 
+// Returns the entries of `listing` that the page of `operation` covers.
+Listing select_page(const Listing& listing, const Operation& operation) {
+  const bool is_bounded = !operation.is_last_page && !operation.listing.empty();
+  Listing page(listing.upper_bound(operation.after_name), listing.end());
+  if (is_bounded) page.erase(page.upper_bound(operation.listing.rbegin()->first), page.end());
+  return page;
+}
+
 // A listing may lack transactions that were decided after its start and that its shard had not yet
 // applied. It must still be one state of that shard, with every change from before its start.
 bool is_current_stored_listing(const History& history, const Operation& operation) {
   const InodeRecord& directory = history.get_inode(operation.inode_id);
   const auto has_stale_name = [&](const Listing& listing) {
-    return std::ranges::any_of(listing, [&](const auto& entry) {
+    return std::ranges::any_of(select_page(listing, operation), [&](const auto& entry) {
       return !history.find_children({operation.inode_id, entry.first}, operation)
                   .contains(find_child(operation.listing, entry.first));
     });
   };
-  return directory.stored_listing.has_value_during(
-             operation.start, operation.end,
-             [&](const Listing& listing) { return listing == operation.listing; }) &&
+  return directory.stored_listing.has_value_during(operation.start, operation.end,
+                                                   [&](const Listing& listing) {
+                                                     return select_page(listing, operation) ==
+                                                            operation.listing;
+                                                   }) &&
          !has_stale_name(operation.listing) &&
          !directory.listing.has_value_during(operation.start, operation.end, has_stale_name);
 }
@@ -102,7 +112,9 @@ Result<void> check_result(const History& history, const Operation& operation) {
       return make_violation("an incomplete file was renamed", operation);
     case OperationKind::kList:
       if (had_value(inode.listing,
-                    [&](const Listing& other) { return other == operation.listing; }) ||
+                    [&](const Listing& other) {
+                      return select_page(other, operation) == operation.listing;
+                    }) ||
           is_current_stored_listing(history, operation)) {
         break;
       }

@@ -41,17 +41,20 @@ Task<InodeId> SystemCalls::look_up(EntryName entry) {
 }
 
 Task<Listing> SystemCalls::list_directory(InodeId inode_id) {
-  Operation& operation = start_operation({.kind = kList, .inode_id = inode_id});
-  Listing& listing = operation.listing;
-  Result<DirectoryPage> page;
-  do {
-    page =
-        co_await client_.read_directory(inode_id, listing.empty() ? "" : listing.rbegin()->first);
-    if (!page) break;
-    for (const auto& entry : page->entries) listing[entry.name()] = entry.inode_id();
-  } while (!page->is_last_page);
-  recorder_.finish_operation(operation, page);
-  co_return operation.listing;
+  Listing listing;
+  for (bool has_next_page = true; has_next_page;) {
+    Operation& operation = start_operation({.kind = kList, .inode_id = inode_id});
+    if (!listing.empty()) operation.after_name = listing.rbegin()->first;
+    const Result<DirectoryPage> page =
+        co_await client_.read_directory(inode_id, operation.after_name);
+    if (page) {
+      for (const auto& entry : page->entries) operation.listing[entry.name()] = entry.inode_id();
+      operation.is_last_page = page->is_last_page;
+    }
+    has_next_page = recorder_.finish_operation(operation, page) && !page->is_last_page;
+    listing.insert(operation.listing.begin(), operation.listing.end());
+  }
+  co_return listing;
 }
 
 Task<std::optional<proto::Attributes>> SystemCalls::stat_inode(InodeId inode_id) {

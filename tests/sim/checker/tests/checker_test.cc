@@ -317,6 +317,22 @@ TEST_F(CheckerTest, RejectsAStaleListing) {
   expect_violation("stale listing");
 }
 
+TEST_F(CheckerTest, AcceptsPagesThatOmitOnlyTheNamesOfOtherPages) {
+  add_operation({.kind = kLink, .entry = {kRootInodeId, "z"}},
+                [&] { set_listing({{entry.name, kFileId}, {"z", kFileId}}); });
+  add_operation({.kind = kList,
+                 .inode_id = kRootInodeId,
+                 .listing = {{entry.name, kFileId}},
+                 .is_last_page = false});
+  add_operation({.kind = kList,
+                 .inode_id = kRootInodeId,
+                 .listing = {{"z", kFileId}},
+                 .after_name = entry.name});
+  EXPECT_OK(check_history(history));
+  add_operation({.kind = kList, .inode_id = kRootInodeId, .after_name = entry.name});
+  expect_violation("stale listing");
+}
+
 // Two concurrent operations add the names "first" and "second", in this order.
 class ConcurrentListingTest : public CheckerTest {
  protected:
