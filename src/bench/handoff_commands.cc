@@ -1,3 +1,4 @@
+#include "base/whole_file.h"
 #include "bench/benchmark_mounts.h"
 #include "bench/commands.h"
 #include "bench/handoff_image.h"
@@ -22,6 +23,7 @@ struct HandoffOptions {
   std::optional<Address> listen_address;
   Duration timeout = 10min;
   bool is_json = false;
+  std::filesystem::path timeline_file;
   OptionValues given_client_options;
   MountProcessOptions client_options;  // Only validates the given options.
 };
@@ -114,6 +116,9 @@ Result<void> run_handoff(const HandoffOptions& options) {
       const HandoffReport report,
       run_handoff_writer(workload, plan.mount_points.front(), *coordinator, options.timeout));
   fmt::print("{}", options.is_json ? report.format_json() : report.format_text());
+  if (!options.timeline_file.empty()) {
+    CAPFS_RETURN_IF_ERROR(write_whole_file(options.timeline_file, report.get_timeline(), 0644));
+  }
   return report.check_outcomes();
 }
 
@@ -150,6 +155,8 @@ void add_handoff_commands(Command parent) {
   HandoffOptions& options = writer.set_action(run_handoff);
   add_cluster_options(writer, options.access);
   writer.add_flag({"--json", "Print a JSON object"}, options.is_json);
+  writer.add_path({"--timeline", "Write the times of every reader to this file, as JSON lines"},
+                  options.timeline_file);
   writer.add_count({"--readers", "Default: one for each existing mount after the first, or 2"},
                    options.reader_count, 1, kMaxMountCount);
   add_workload_options(writer, options.workload);

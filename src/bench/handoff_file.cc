@@ -7,7 +7,9 @@
 
 #include "base/units.h"
 #include "bench/handoff_image.h"
+#include "bench/handoff_report.h"
 #include "bench/pattern_file.h"
+#include "bench/report_units.h"
 #include "bench/source_file.h"
 
 namespace capfs {
@@ -66,11 +68,13 @@ Result<void> verify_hash(const FileDescriptor& file, const proto::HandoffRead& r
 }
 
 Result<void> verify_content(const std::filesystem::path& path, const proto::HandoffRead& read,
-                            uint64_t order_seed, const std::function<void()>& on_opened) {
+                            uint64_t order_seed, std::vector<double>& call_times_ms,
+                            const std::function<void()>& on_opened) {
   // As for a user, the first open of an image is that of mount(8).
   if (read.is_image()) return verify_image(path, read, order_seed, on_opened);
   CAPFS_ASSIGN_OR_RETURN(PatternFile file, PatternFile::open(path, O_RDONLY, read.content_seed()));
   on_opened();
+  file.record_read_times(call_times_ms);
   CAPFS_RETURN_IF_ERROR(file.verify_size(read.file_size()));
   if (read.has_content_hash()) return verify_hash(std::move(file).release_descriptor(), read);
   if (read.is_partial()) return verify_random_blocks(file, read, order_seed);
@@ -103,11 +107,15 @@ proto::HandoffOutcome verify_handoff_file(const std::filesystem::path& mount_poi
   const std::filesystem::path path = get_handoff_path(mount_point, read);
   proto::HandoffOutcome outcome;
   const TimePoint start_time = std::chrono::steady_clock::now();
-  const Result<void> result = verify_content(path, read, order_seed, [&] {
-    outcome.set_open_ms(
-        std::chrono::duration<double, std::milli>(std::chrono::steady_clock::now() - start_time)
-            .count());
-  });
+  const auto get_elapsed_ms = [&] {
+    return convert_to_ms(std::chrono::steady_clock::now() - start_time);
+  };
+  std::vector<double> call_times_ms;
+  const Result<void> result = verify_content(path, read, order_seed, call_times_ms,
+                                             [&] { outcome.set_open_ms(get_elapsed_ms()); });
+  outcome.set_duration_ms(get_elapsed_ms());
+  outcome.set_call_median_ms(compute_percentile(call_times_ms, 50));
+  outcome.set_call_p99_ms(compute_percentile(call_times_ms, 99));
   if (result) {
     outcome.set_kind(proto::HandoffOutcome::KIND_VERIFIED);
   } else {

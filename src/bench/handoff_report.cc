@@ -7,6 +7,37 @@
 #include "bench/report_units.h"
 
 namespace capfs {
+namespace {
+
+std::string format_line(const nlohmann::ordered_json& json) {
+  return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
+}
+
+// The times of the reads count from the last write().
+std::string format_round(const std::vector<ReadSample>& samples, const WriterSample& writer) {
+  nlohmann::ordered_json reads = nlohmann::ordered_json::array();
+  for (const auto& [reader_name, outcome, end_time] : samples) {
+    const double end_ms = convert_to_ms(end_time - writer.last_write_time);
+    reads.push_back({{"reader", reader_name},
+                     {"is_verified", outcome.kind() == proto::HandoffOutcome::KIND_VERIFIED},
+                     {"start_ms", end_ms - outcome.duration_ms()},
+                     {"opened_ms", end_ms - outcome.duration_ms() + outcome.open_ms()},
+                     {"end_ms", end_ms},
+                     {"call_median_ms", outcome.call_median_ms()},
+                     {"call_p99_ms", outcome.call_p99_ms()},
+                     {"server_bytes", outcome.server_bytes()},
+                     {"peer_bytes", outcome.peer_bytes()}});
+  }
+  const auto last_write_time = std::chrono::system_clock::now().time_since_epoch() -
+                               (std::chrono::steady_clock::now() - writer.last_write_time);
+  return format_line({{"size_bytes", writer.file_size},
+                      {"dirty_bytes", writer.dirty_bytes},
+                      {"write_ms", convert_to_ms(writer.last_write_time - writer.start_time)},
+                      {"last_write_unix_ms", convert_to_ms(last_write_time)},
+                      {"reads", std::move(reads)}});
+}
+
+}  // namespace
 
 double compute_percentile(std::vector<double> values, uint32_t percent) {
   if (values.empty()) return NAN;
@@ -26,6 +57,7 @@ void HandoffReport::add_outcomes(const std::vector<ReadSample>& samples) {
 
 void HandoffReport::add_times(const std::vector<ReadSample>& samples, const WriterSample& writer) {
   workload_.file_size = writer.file_size;
+  timeline_ += format_round(samples, writer);
   const auto file_size = static_cast<double>(writer.file_size);
   const auto nonzero_bytes = static_cast<double>(std::max<uint64_t>(writer.nonzero_bytes, 1));
   writer_times_ms_.push_back(convert_to_ms(writer.end_time - writer.start_time));
@@ -59,10 +91,13 @@ void HandoffReport::add_times(const std::vector<ReadSample>& samples, const Writ
 }
 
 void HandoffReport::add_link_rates(const std::vector<ReadSample>& samples) {
+  nlohmann::ordered_json rates = nlohmann::ordered_json::object();
   for (const ReadSample& sample : samples) {
     if (sample.outcome.kind() != proto::HandoffOutcome::KIND_VERIFIED) continue;
     link_rates_.push_back(sample.outcome.link_bytes_per_second());
+    rates[sample.reader_name] = link_rates_.back();
   }
+  timeline_ += format_line({{"link_bytes_per_second", std::move(rates)}});
 }
 
 double HandoffReport::compute_link_time_ratio() const {

@@ -53,6 +53,8 @@ class HandoffReport {
   std::string format_text() const;
   // An infinite time is null.
   std::string format_json() const;
+  // One JSON object for each round and link test, with the times of every reader.
+  const std::string& get_timeline() const { return timeline_; }
 
  private:
   // The 99th percentile of the verified reads, each divided by (dirty bytes + size) / link rate.
@@ -60,6 +62,7 @@ class HandoffReport {
   double compute_server_share() const { return server_bytes_ / (server_bytes_ + peer_bytes_); }
 
   HandoffWorkload workload_;
+  std::string timeline_;
   std::vector<double> link_rates_;
   std::vector<double> dirty_byte_counts_;
   std::vector<double> sent_fractions_;

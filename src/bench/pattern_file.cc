@@ -9,6 +9,7 @@
 #include "base/text.h"
 #include "base/units.h"
 #include "bench/interruption.h"
+#include "bench/report_units.h"
 
 namespace capfs {
 
@@ -37,10 +38,14 @@ Result<void> PatternFile::write_range(uint64_t offset, uint64_t size) const {
 Result<void> PatternFile::verify_range(uint64_t offset, uint64_t size) const {
   std::vector<char> buffer(std::min(size, kMiB));
   for (const uint64_t end_offset = offset + size; offset < end_offset;) {
+    const TimePoint start_time = std::chrono::steady_clock::now();
     const ssize_t read_size =
         ::pread(file_.get(), buffer.data(), std::min(end_offset - offset, kMiB),
                 static_cast<off_t>(offset));
     if (read_size < 0) return make_system_error(errno, fmt::format("read at offset {}", offset));
+    if (read_times_ms_ != nullptr) {
+      read_times_ms_->push_back(convert_to_ms(std::chrono::steady_clock::now() - start_time));
+    }
     if (read_size == 0) return make_error(ErrorCode::kCorrupt, "end of file at offset {}", offset);
     if (const auto wrong_offset =
             pattern_.find_mismatch(offset, {buffer.data(), static_cast<size_t>(read_size)})) {

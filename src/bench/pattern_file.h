@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <vector>
 
 #include "base/file_descriptor.h"
 #include "base/result.h"
@@ -22,6 +23,8 @@ class PatternFile {
   // Another size is kIoError if the last byte is unreadable, which marks a lost end of file.
   Result<void> verify_size(uint64_t expected_size) const;
   void set_content_seed(uint64_t content_seed) { pattern_ = ContentPattern(content_seed); }
+  // Makes verify_range() append the duration of each system call to `times_ms`.
+  void record_read_times(std::vector<double>& times_ms) { read_times_ms_ = &times_ms; }
   Result<void> sync_file() const;
   void drop_cached_pages() const;
   FileDescriptor release_descriptor() && { return std::move(file_); }
@@ -32,6 +35,7 @@ class PatternFile {
 
   FileDescriptor file_;
   ContentPattern pattern_;
+  std::vector<double>* read_times_ms_ = nullptr;
 };
 
 // Opens or creates `path` without truncating it, writes its first `size` bytes, and returns it.

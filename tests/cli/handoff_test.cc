@@ -1,4 +1,5 @@
 #include <csignal>
+#include <fstream>
 #include <future>
 
 #include "base/config_file.h"
@@ -110,6 +111,23 @@ TEST_F(HandoffTest, RebuildFetchesOnlyTheChangedChunks) {
   EXPECT_GT(report.at("fetched_fraction_max"), 0);
   EXPECT_LT(report.at("fetched_fraction_max"), 0.5);
   EXPECT_TRUE(report.at("link_median_bytes_per_second").is_number());
+}
+
+TEST_F(HandoffTest, TimelineOrdersThePhasesOfEveryReader) {
+  const fs::path timeline_file = cluster.get_cluster_file().parent_path() / "timeline.jsonl";
+  expect_success(run_handoff({"--timeline", timeline_file}), 2);
+  std::ifstream timeline(timeline_file);
+  int read_count = 0;
+  for (std::string line; std::getline(timeline, line);) {
+    const auto round = nlohmann::json::parse(line);
+    for (const auto& read : round.at("reads")) {
+      ++read_count;
+      EXPECT_LT(read.at("start_ms"), read.at("opened_ms"));
+      EXPECT_LT(read.at("opened_ms"), read.at("end_ms"));
+      EXPECT_GT(read.at("call_p99_ms"), 0);
+    }
+  }
+  EXPECT_EQ(read_count, 4);
 }
 
 TEST_F(HandoffTest, TemporaryMountsFetchFromTheirPeers) {
