@@ -25,7 +25,8 @@ DIRECT_DEPENDENCIES: dict[str, list[str]] = {
 
 # A subdirectory may include only earlier ones. "." is the directory itself.
 SUBDIRECTORY_ORDERS = {
-    "fuse": ["channel", "tracing", "caller", "mount", "nodes", "entries", "watchdog", ".", "spool", "handlers"],
+    "fuse": ["channel", "tracing", "caller", "mount", "nodes", "entries", "restart", "watchdog", ".", "spool",
+             "handlers"],
     "metadata/files": ["namespace", "tables", "state_machine", "leader", "transactions", "subscriptions", "."],
 }
 

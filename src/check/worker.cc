@@ -83,8 +83,15 @@ void Worker::poll_lost_sessions(bool is_required,
       read_mount_metric(options_.directory, "capfs_client_lost_sessions_total");
   // A dead mount is evident in the errors of its calls.
   if (!count) return;
-  // A restarted daemon counts from 0.
-  if (*count != 0 && *count != lost_session_count_.value_or(*count)) report_loss(poll_time_);
+  const Result<double> restart_count =
+      read_mount_metric(options_.directory, "capfs_fuse_restarts_total");
+  if (!restart_count) return;
+  // A restarted daemon counts its sessions from 0.
+  if ((*count != 0 && *count != lost_session_count_.value_or(*count)) ||
+      *restart_count > restart_count_.value_or(*restart_count)) {
+    report_loss(poll_time_);
+  }
+  restart_count_ = *restart_count;
   lost_session_count_ = *count;
   poll_time_ = start_time;
 }

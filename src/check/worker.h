@@ -74,6 +74,7 @@ class Worker : public std::enable_shared_from_this<Worker> {
   std::multiset<uint64_t> acquired_names_;
   std::mutex poll_mutex_;
   std::optional<double> lost_session_count_;
+  std::optional<double> restart_count_;
   TimePoint poll_time_;
 };
 

@@ -25,7 +25,6 @@ void wait_for_orphans() {
 }
 
 [[noreturn]] void run_supervisor(pid_t daemon_id, const sigset_t& signals) {
-  constexpr int kSignalStatusBase = 128;
   set_thread_name("capfs-init");
   while (true) {
     int signal_number = 0;
@@ -33,15 +32,19 @@ void wait_for_orphans() {
     if (signal_number != SIGCHLD) kill(daemon_id, signal_number);
     int status = 0;
     for (pid_t child_id = 0; (child_id = waitpid(-1, &status, WNOHANG)) > 0;) {
-      if (child_id != daemon_id) continue;
-      if (WIFEXITED(status)) _exit(WEXITSTATUS(status));
-      wait_for_orphans();
-      _exit(kSignalStatusBase + WTERMSIG(status));
+      if (child_id == daemon_id) exit_with_daemon_status(status);
     }
   }
 }
 
 }  // namespace
+
+void exit_with_daemon_status(int status) {
+  constexpr int kSignalStatusBase = 128;
+  if (WIFEXITED(status)) _exit(WEXITSTATUS(status));
+  wait_for_orphans();
+  _exit(kSignalStatusBase + WTERMSIG(status));
+}
 
 Result<void> supervise_daemon_in_container() {
   if (fuse::is_in_initial_pid_namespace() || (getpid() != 1 && getppid() != 1)) return {};

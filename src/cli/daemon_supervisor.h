@@ -12,4 +12,7 @@ namespace capfs {
 // child's status. If a signal has ended the child, it first waits up to 60 s for the watchdog.
 Result<void> supervise_daemon_in_container();
 
+// Exits as described above. `status` is from waitpid().
+[[noreturn]] void exit_with_daemon_status(int status);
+
 }  // namespace capfs

@@ -143,6 +143,10 @@ void add_mount_commands(Command parent) {
                     process_options.peer_listen_address);
   mount.add_path({"--result-file", "Receives the error at the exit, or becomes empty"},
                  mount_options.result_file);
+  mount.add_flag({"--restart", "Replace a crashed daemon, and keep the mount and its descriptors"},
+                 process_options.should_restart);
+  mount.add_path({"--pid-file", "With --restart, receives the process ID of each daemon"},
+                 process_options.pid_file);
   add_metrics_option(mount, process_options.metrics_listen_address);
   add_client_options(mount, process_options);
 

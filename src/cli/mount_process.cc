@@ -1,5 +1,6 @@
 #include "cli/mount_process.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
@@ -17,6 +18,7 @@
 #include "cli/monitoring/metrics_server.h"
 #include "cli/peer_network.h"
 #include "cli/process_runtime.h"
+#include "cli/restart_supervisor.h"
 #include "cli/session_closer.h"
 #include "fuse/abort_barrier.h"
 #include "fuse/channel/thread_priority.h"
@@ -67,6 +69,7 @@ struct MountResources {
   std::unique_ptr<fuse::Watchdog> watchdog;
   std::unique_ptr<PosixDisk> disk;
   fuse::RingOffsetSupport ring_offset_support;
+  fuse::RestartState* restart = nullptr;  // Null if a crash ends the mount.
 };
 
 // Returns null if the process lacks the privilege and `options` accept that.
@@ -114,6 +117,11 @@ std::vector<std::string> list_spooled_programs(const MountProcessOptions& option
   return absl::StrSplit(options.spooled_programs, ',', absl::SkipWhitespace());
 }
 
+bool has_fixed_port(const MountProcessOptions& options) {
+  return (options.peer_listen_address && options.peer_listen_address->port != 0) ||
+         options.metrics_listen_address;
+}
+
 Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig& config,
                          const MountResources& resources) {
   ClientOptions client_options = options.client_options;
@@ -130,6 +138,11 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   Metrics& metrics = runtime.get_metrics();
   metrics.add_gauge("capfs_cache_disk_limit_bytes", "Limit of the disk cache")
       .Set(static_cast<double>(client_options.disk_cache_bytes));
+  const uint64_t restart_count =
+      resources.restart == nullptr ? 0 : resources.restart->generation - 1;
+  metrics
+      .add_counter("capfs_fuse_restarts_total", "Crashed daemons of this mount that were replaced")
+      .Increment(static_cast<double>(restart_count));
   fuse::Connection& connection = *resources.connection;
   fuse::Watchdog& watchdog = *resources.watchdog;
   const auto transfers = load_tracer<fuse::TransferTracer>(
@@ -145,6 +158,9 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   fuse::EntryCache entries(loop, dentries, metrics, fuse::SystemDentryKernel::get_pin_limit());
   fuse::PendingUnlinks unlinks(dentries);
   fuse::DirectoryLocations locations(loop, dentries, nodes, entries, metrics);
+  std::optional<fuse::NodeRecorder> node_recorder;
+  if (resources.restart != nullptr)
+    node_recorder.emplace(*resources.restart, nodes, locations, entries);
   const std::unique_ptr<fuse::ReadGate>& gate = resources.gate;
   fuse::SystemNodeKernel kernel(loop, connection.get_device(), opener, gate.get(), metrics,
                                 fuse::CacheInvalidator::get_call_timeout(config.lease_duration));
@@ -181,6 +197,7 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   invalidator.set_pinned_pages(&pinned_pages);
   fuse::SpoolTable spools(loop, client, connection, kernel, metrics,
                           {options.cache_directory, list_spooled_programs(options)});
+  fuse::MountRecorder recorder(loop, client, resources.restart);
   fuse::RequestRouter router({loop,
                               client,
                               connection,
@@ -198,16 +215,21 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
                               locations,
                               follower,
                               spools,
+                              recorder,
                               metrics,
                               options.should_wait_on_close || !connection.get_mount().has_syncfs(),
                               options.min_page_cache_age,
                               resources.ring_offset_support,
                               transfers.get()},
                              opener);
+  if (restart_count > 0) {
+    router.get_restorer().start_restoration(resources.restart, &*node_recorder, &clone);
+  }
   runtime.start_loops();
   // It renews the leases.
   loop.post(fuse::raise_thread_priority);
   if (gate) {
+    if (resources.restart != nullptr) gate->set_records(&resources.restart->gate_events);
     gate->start_thread(&loop, &opener, std::bind_front(&fuse::RequestRouter::admit_read, &router),
                        fuse::SystemDentryKernel::get_pin_limit() / 16);
   }
@@ -226,6 +248,7 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   spdlog::info("mounted on \"{}\"", escape_bytes(connection.get_mount_point().native()));
 
   wait_for_termination();
+  if (resources.restart != nullptr) resources.restart->cancel_restarts();
   spdlog::info("committing the buffered writes and unmounting");
   const Result<void> image_result =
       fuse::is_connected(connection.get_device()) && !connection.is_unmounted()
@@ -239,6 +262,7 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   runtime.stop_loops();
   abort_barrier.cancel_tasks();
   router.fail_waiting_requests();
+  recorder.cancel_tasks();
   spools.cancel_tasks();
   sizes.cancel_tasks();
   mappings.cancel_tasks();
@@ -272,6 +296,9 @@ Result<std::string> make_instance_id(const std::filesystem::path& cache_director
 }
 
 Result<void> run_mount_process(MountProcessOptions options) {
+  if (options.should_restart && !options.spooled_programs.empty()) {
+    spdlog::warn("a crashed daemon is not restarted, because of --spooled-programs");
+  }
   fuse::request_io_flusher_state();
   CAPFS_RETURN_IF_ERROR(supervise_daemon_in_container());
   CAPFS_ASSIGN_OR_RETURN(const ClusterConfig config, read_cluster_config(options.cluster_file));
@@ -297,12 +324,24 @@ Result<void> run_mount_process(MountProcessOptions options) {
            .is_read_only = options.is_read_only || options.credentials.identity.scope.is_read_only,
            .allows_ineffective_syncfs = options.allows_ineffective_syncfs},
           fuse::RequestRouter::get_operations(), !list_spooled_programs(options).empty()));
+  // An unmount waits for FUSE_DESTROY while the supervisor has the device.
+  const absl::Cleanup cancel_restarts = [&resources] {
+    if (resources.restart != nullptr) resources.restart->cancel_restarts();
+  };
+  if (options.should_restart) {
+    CAPFS_ASSIGN_OR_RETURN(resources.restart, fuse::RestartState::create(has_fixed_port(options)));
+    CAPFS_RETURN_IF_ERROR(supervise_restarts(*resources.restart, options.pid_file));
+    // The next daemon could not take over a file whose writes bypass the connection.
+    if (!options.spooled_programs.empty()) resources.restart->cancel_restarts();
+    if (resources.restart->generation > 1) lock.load_synced_files();
+  }
   CAPFS_ASSIGN_OR_RETURN(
       resources.watchdog,
       fuse::Watchdog::start(
           resources.connection->get_device(), resources.connection->get_mount(),
           resources.gate.get(), std::move(lock), kMaxShardCount, config.lease_duration,
-          std::bind_front(close_dead_sessions, std::cref(options), std::cref(config))));
+          std::bind_front(close_dead_sessions, std::cref(options), std::cref(config)),
+          resources.restart));
   if (!options.should_share_cgroup) resources.watchdog->leave_daemon_cgroup();
   return serve_mount(options, config, resources);
 }

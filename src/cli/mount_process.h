@@ -49,6 +49,11 @@ struct MountProcessOptions {
   // Keeps the watchdog in the daemon's cgroup, for a supervisor that allows no process outside.
   // Off, because a frozen cgroup then leaves old pages in mappings. See journal/watchdog.md.
   bool should_share_cgroup = false;
+  // Replaces a crashed daemon, and keeps the mount and its descriptors. mount.capfs turns it on. It
+  // is off here because the started process is then not the daemon. See journal/daemon-restart.md.
+  bool should_restart = false;
+  // With `should_restart`, it names the current daemon.
+  std::filesystem::path pid_file;
 };
 
 // Returns ClientOptions::instance_id for an existing `cache_directory`.

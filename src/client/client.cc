@@ -380,6 +380,24 @@ Task<Result<OpenResult>> Client::open(InodeId inode_id, bool is_writable, Opener
                        inode->is_staging() && inode->stage.has_scanning_reader()};
 }
 
+void Client::skip_handles(FileHandle last_handle) { components_->last_handle = last_handle; }
+
+Result<void> Client::restore_handle(const RestoredHandle& restored) {
+  CAPFS_ASSIGN_OR_RETURN(const InodePointer inode,
+                         components_->inodes.get_inode(restored.inode_id));
+  const auto file = std::make_shared<OpenFile>(
+      inode, restored.is_writable, inode->loss_count - (restored.has_lost_writes ? 1 : 0),
+      inode->external_change_count);
+  file->has_lost_lock = restored.has_lost_lock;
+  file->is_program = restored.is_program;
+  if (restored.link_hint && inode->link_hints.empty()) inode->link_hints = {*restored.link_hint};
+  ++inode->handle_count;
+  if (restored.is_writable) ++inode->writable_handle_count;
+  if (restored.is_program) ++inode->program_handle_count;
+  components_->open_files.emplace(restored.handle, file);
+  return {};
+}
+
 Task<Result<ReadResult>> Client::read(ReadRequest request) {
   CAPFS_CO_ASSIGN_OR_RETURN(const auto file, components_->get_file(request.handle));
   const InodePointer& inode = file->inode;
@@ -506,6 +524,12 @@ bool Client::is_incomplete(InodeId inode_id) const {
   return inode && !inode->attributes.incomplete_ranges().empty();
 }
 
+bool Client::has_unsaved_writes(InodeId inode_id) const {
+  const InodePointer inode = components_->inodes.find_inode(inode_id);
+  return inode && (!inode->writes.dirty_data.empty() || inode->unanswered_commit_count > 0 ||
+                   inode->writes.has_unanswered_truncation);
+}
+
 bool Client::is_mixed(InodeId inode_id) const {
   const InodePointer inode = components_->inodes.find_inode(inode_id);
   return inode && inode->is_mixed;
@@ -514,6 +538,11 @@ bool Client::is_mixed(InodeId inode_id) const {
 bool Client::has_dropped_link_hints(InodeId inode_id) const {
   const InodePointer inode = components_->inodes.find_inode(inode_id);
   return inode && inode->has_dropped_link_hints;
+}
+
+const proto::LinkHint* Client::find_link_hint(InodeId inode_id) const {
+  const InodePointer inode = components_->inodes.find_inode(inode_id);
+  return inode && !inode->link_hints.empty() ? &inode->link_hints.back() : nullptr;
 }
 
 Task<Result<void>> Client::set_lock(LockRequest request) {
@@ -628,6 +657,21 @@ Result<void> Client::check_handle(FileHandle handle) const {
 
 void Client::pin_version(FileHandle handle) {
   if (const auto file = components_->get_file(handle)) (*file)->is_version_pinned = true;
+}
+
+std::optional<uint64_t> Client::get_pinned_version(FileHandle handle) const {
+  const auto file = components_->get_file(handle);
+  if (!file || !(*file)->check_version()) return std::nullopt;
+  return (*file)->inode->attributes.data_version();
+}
+
+Task<> Client::restore_pinned_version(FileHandle handle, std::optional<uint64_t> version) {
+  const std::shared_ptr<OpenFile> file = components_->get_file(handle).value_or(nullptr);
+  if (!file) co_return;
+  const bool has_attributes = (co_await get_attributes(file->inode->id)).has_value();
+  const bool is_current = has_attributes && version == file->inode->attributes.data_version();
+  file->initial_change_count = file->inode->external_change_count - (is_current ? 0 : 1);
+  file->is_version_pinned = true;
 }
 
 Result<void> Client::check_version(FileHandle handle) const {

@@ -60,6 +60,17 @@ struct OpenResult {
   bool is_staged = false;        // The call has waited for a flush, and fetched during it.
 };
 
+// A handle of an earlier client of the same mount.
+struct RestoredHandle {
+  FileHandle handle = 0;
+  InodeId inode_id = 0;
+  bool is_writable = false;
+  bool is_program = false;
+  bool has_lost_writes = false;
+  bool has_lost_lock = false;
+  std::optional<proto::LinkHint> link_hint;  // From Client::find_link_hint().
+};
+
 struct ReadRequest {
   FileHandle handle = 0;
   uint64_t offset = 0;
@@ -200,6 +211,10 @@ class Client {
 
   // Opens a regular file. Waits for another client's buffered writes to be committed.
   Task<Result<OpenResult>> open(InodeId inode_id, bool is_writable, Opener opener = {});
+  // Makes open() return only handles above `last_handle`. Call it before the first open.
+  void skip_handles(FileHandle last_handle);
+  // Adds a skipped handle, in the state that the end of a session would leave. Sends no request.
+  Result<void> restore_handle(const RestoredHandle& restored);
   Task<Result<ReadResult>> read(ReadRequest request);
   // Writes all of the data or none. After kSessionFenced, it is unknown which.
   Task<Result<WriteResult>> write(WriteRequest request);
@@ -225,8 +240,12 @@ class Client {
   bool is_mixed(InodeId inode_id) const;
   // True if a subtree's shard may report the file as removed until one of its names is looked up.
   bool has_dropped_link_hints(InodeId inode_id) const;
+  // Returns the latest name by which a subtree's shard can verify the file, or null.
+  const proto::LinkHint* find_link_hint(InodeId inode_id) const;
   // By the last known attributes, which are current if get_cached_size() returns a value.
   bool is_incomplete(InodeId inode_id) const;
+  // True if the end of the session could lose a write that the client has accepted.
+  bool has_unsaved_writes(InodeId inode_id) const;
   // Returns once all earlier writes to the file are committed.
   Task<Result<void>> sync(FileHandle handle);
   // Makes the creator of an unsealed write-once file commit its buffered writes, without the seal
@@ -262,6 +281,10 @@ class Client {
   // once another client has changed the file's data since the open. In the mixed state, a write
   // through another handle of this client can count as such a change.
   void pin_version(FileHandle handle);
+  // Returns the data version that `handle` has seen, or nullopt if check_version() fails.
+  std::optional<uint64_t> get_pinned_version(FileHandle handle) const;
+  // As pin_version(), for a restored handle. `version` is from get_pinned_version().
+  Task<> restore_pinned_version(FileHandle handle, std::optional<uint64_t> version);
   // By the last known attributes.
   Result<void> check_version(FileHandle handle) const;
   // Fails with kLostLock, for good, once a lock of `handle` has ended with its session.

@@ -51,9 +51,9 @@ Result<void> write_run_file(const std::filesystem::path& path, const std::string
   return make_system_error(errno, "write " + escape_bytes(path.native()));
 }
 
-// A client's watchdog is its child.
+// A client's watchdog is its child or, below a supervisor, its grandchild.
 void resume_with_children(const Process& process) {
-  for (const Process& child : process.list_children()) child.send_signal(SIGCONT);
+  for (const Process& child : process.list_children()) resume_with_children(child);
   process.send_signal(SIGCONT);
 }
 
@@ -126,9 +126,14 @@ Result<std::string> DaemonDirectory::read_identity(const Process& process) const
   return fmt::format("{}\n{}{}\n", process.get_id(), identity, status.st_ino);
 }
 
+bool DaemonDirectory::is_supervised(DaemonId id) const {
+  return id.kind == DaemonKind::kClient && arguments_.client_options.contains(kRestartOption);
+}
+
 Result<void> DaemonDirectory::write_run_files(DaemonId id, const Process& process) const {
   CAPFS_ASSIGN_OR_RETURN(const std::string identity, read_identity(process));
   CAPFS_RETURN_IF_ERROR(write_run_file(get_path("run", id, ".identity"), identity));
+  if (is_supervised(id)) return {};
   return write_run_file(get_path("run", id, ".pid"), fmt::format("{}\n", process.get_id()));
 }
 
@@ -156,6 +161,7 @@ Result<std::vector<std::string>> DaemonDirectory::build_arguments(DaemonId id) c
   if (is_client) {
     arguments.insert(arguments.end(), {"mount", get_mount_point(id.index)});
     options = arguments_.client_options;
+    if (is_supervised(id)) options["--pid-file"] = get_path("run", id, ".pid");
   } else {
     arguments.emplace_back(id.kind == DaemonKind::kData ? "data-server" : "metadata-server");
     if (id.kind == DaemonKind::kData) options = arguments_.data_server_options;

@@ -12,6 +12,9 @@
 
 namespace capfs {
 
+// With this client option, the started process supervises the daemon, which writes the PID file.
+inline constexpr const char* kRestartOption = "--restart";
+
 enum class DaemonKind : uint8_t { kMetadata, kData, kClient };
 
 struct DaemonId {
@@ -85,6 +88,7 @@ class DaemonDirectory {
   std::filesystem::path get_path(const char* subdirectory, DaemonId id, const char* suffix) const;
   Result<FileDescriptor> lock_directory() const;
   Result<std::string> read_identity(const Process& process) const;
+  bool is_supervised(DaemonId id) const;
   Result<void> write_run_files(DaemonId id, const Process& process) const;
   Result<std::vector<std::string>> build_arguments(DaemonId id) const;
   Result<void> spawn_unless_running(DaemonId id);

@@ -36,6 +36,7 @@ struct UpOptions {
   std::optional<uint32_t> metadata_server_count;
   std::optional<uint32_t> data_server_count;
   bool serves_metrics = false;
+  bool restarts_clients = false;
   ClusterSettings cluster_settings;
   OptionValues given_client_options;
   OptionValues given_data_server_options;
@@ -131,6 +132,7 @@ Result<void> check_fixed_options(const UpOptions& options, const ClusterConfig& 
 void update_settings(const UpOptions& options, DevSettings& settings) {
   settings.mount_count = options.mount_count.value_or(settings.mount_count);
   settings.serves_metrics |= options.serves_metrics;
+  if (options.restarts_clients) settings.client_options[kRestartOption] = "true";
   for (const auto& [name, value] : options.given_client_options) {
     settings.client_options[name] = value;
   }
@@ -281,6 +283,8 @@ void add_up_command(Command parent) {
   command.add_count({"--data-servers", "Default: 3"}, options.data_server_count, 1, 1024);
   command.add_flag({"--metrics", "Serve the metrics of each process, and write DIR/prometheus.yml"},
                    options.serves_metrics);
+  command.add_flag({"--restart-clients", "Replace each crashed client daemon, and keep its mount"},
+                   options.restarts_clients);
   add_cluster_settings_options(command, options.cluster_settings, kDefaultShardCount);
   add_client_options(command.add_group("Options of each client", &options.given_client_options),
                      options.client_options);

@@ -102,12 +102,27 @@ bool Connection::was_resent(const fuse_in_header& header) const {
   return watchdog_->was_resent(get_request_number(header));
 }
 
+void Connection::inherit_requests(std::unordered_map<uint64_t, bool> requests) {
+  const MutexLock lock(inheritance_mutex_);
+  inherited_requests_ = std::move(requests);
+  resend_requests(get_device());
+}
+
+std::optional<bool> Connection::take_inherited_request(const fuse_in_header& header) {
+  if (!is_resent(header)) return std::nullopt;
+  const MutexLock lock(inheritance_mutex_);
+  const auto entry = inherited_requests_.extract(get_request_number(header));
+  return entry ? std::optional(entry.mapped()) : std::nullopt;
+}
+
 void Connection::process_message(std::string_view message) {
   if (get_header(message).opcode == FUSE_NOTIFY_REPLY) {
     return barrier_.observe_marker(get_header(message).unique);
   }
-  // The watchdog requeued it after this process had received it: it must not execute twice.
-  if (is_resent(get_header(message))) {
+  if (const std::optional<bool> is_executable = take_inherited_request(get_header(message))) {
+    if (!*is_executable) return receiver_->fail_inherited_request(get_header(message));
+  } else if (is_resent(get_header(message))) {
+    // The watchdog requeued it after this process had received it: it must not execute twice.
     watchdog_->record_resent_request(get_header(message));
     if (is_metadata_change(message)) return receiver_->fail_resent_request(get_header(message));
     // See DataHandlers::write_pages().

@@ -5,8 +5,10 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <unordered_map>
 
 #include "base/event_loop.h"
+#include "base/mutex.h"
 #include "base/result.h"
 #include "base/thread_pool.h"
 #include "fuse/channel/device.h"
@@ -42,6 +44,10 @@ class Connection {
                      const std::function<void()>& on_closed);
   void stop_threads();
 
+  // Takes over the unanswered requests of a crashed daemon. `requests` has their numbers, and
+  // whether each may be executed. Call it before start_threads().
+  void inherit_requests(std::unordered_map<uint64_t, bool> requests);
+
   // As in RequestBarrier.
   Task<> wait_for_queued_requests(EventLoop* loop, NodeId node_id) {
     return barrier_.wait_for_queued_requests(loop, get_device(), node_id);
@@ -66,6 +72,8 @@ class Connection {
 
   static ssize_t write_reply(int device, iovec* parts, int part_count, void* connection);
   void process_message(std::string_view message);
+  // Returns the value from inherit_requests(), once.
+  std::optional<bool> take_inherited_request(const fuse_in_header& header);
 
   const std::unique_ptr<KernelMount> mount_;
   fuse_session* session_ = nullptr;
@@ -76,6 +84,8 @@ class Connection {
   bool is_initialized_ = false;
   bool needs_passthrough_ = false;
   RequestBarrier barrier_;
+  Mutex inheritance_mutex_;
+  std::unordered_map<uint64_t, bool> inherited_requests_ ABSL_GUARDED_BY(inheritance_mutex_);
   std::optional<RequestThreads> kernel_threads_;
   std::optional<RequestThreads> forwarding_threads_;
   std::unique_ptr<ReplyThreads> reply_threads_;

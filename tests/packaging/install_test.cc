@@ -101,7 +101,7 @@ TEST_F(InstallTest, MountHelperMountsAndItsUnmountCommits) {
   EXPECT_EQ(read_text(cluster.get_mount_path(0) / "file"), "content");
 
   // The cache directory is free at once.
-  ASSERT_OK(run_helper("ro").check_success());
+  ASSERT_OK(run_helper("ro,restart=false").check_success());
   EXPECT_EQ(read_text(mount_point / "file"), "content");
   EXPECT_FALSE(std::ofstream(mount_point / "other"));
 
@@ -118,7 +118,7 @@ TEST_F(InstallTest, MountHelperMountsAndItsUnmountCommits) {
         .check_success();
   };
   ASSERT_OK(kill_daemon());
-  EXPECT_OK(run_helper("").check_success());
+  EXPECT_OK(run_helper("restart=false").check_success());
   EXPECT_EQ(read_text(mount_point / "file"), "content");
   EXPECT_OK(kill_daemon());
   EXPECT_OK(run_program({prefix / "sbin/umount.fuseblk.capfs", mount_point}).check_success());

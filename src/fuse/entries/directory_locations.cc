@@ -103,6 +103,7 @@ void DirectoryLocations::mark_uncertain(NodeId node_id) {
   if (const DentryPointer dentry = find_dentry(node_id)) {
     dentry->is_uncertain = true;
     ++dentry->reply_count;
+    if (record_handler_) record_handler_(node_id, &dentry->location, /*is_uncertain=*/true);
   }
 }
 
@@ -120,6 +121,7 @@ void DirectoryLocations::set_location(NodeId node_id, const DentryLocation& loca
   ++dentry->reply_count;
   dentry->is_uncertain = false;
   dentry->is_superseded = false;
+  if (record_handler_) record_handler_(node_id, &location, /*is_uncertain=*/false);
 }
 
 void DirectoryLocations::forget_node(NodeId node_id) {
@@ -127,6 +129,7 @@ void DirectoryLocations::forget_node(NodeId node_id) {
     nodes_by_location_.erase({item.mapped()->location, node_id});
     nodes_by_location_.erase({item.mapped()->previous_location, node_id});
     ++item.mapped()->reply_count;
+    if (record_handler_) record_handler_(node_id, nullptr, /*is_uncertain=*/false);
   }
 }
 

@@ -28,6 +28,11 @@ class DirectoryLocations {
   DirectoryLocations(EventLoop& loop, DentryKernel& kernel, NodeTable& nodes, EntryCache& entries,
                      Metrics& metrics);
 
+  // `handler` gets each change of a node's location, which is null once it has none, and whether
+  // that is uncertain. It may be null.
+  using RecordHandler = std::function<void(NodeId, const DentryLocation*, bool)>;
+  void set_record_handler(RecordHandler handler) { record_handler_ = std::move(handler); }
+
   bool is_movable(NodeId node_id) const { return dentries_.contains(node_id); }
   // True while an application renames or removes the dentry.
   bool is_changing(NodeId node_id) const;
@@ -46,6 +51,8 @@ class DirectoryLocations {
   NodePointer add_private_node(const proto::Attributes& directory, const DentryLocation& location);
   // Call when the kernel moves the dentry, after a rename through this mount.
   void record_rename(const Node& node, const DentryLocation& destination);
+  // Call when the kernel is known to have the dentry at `location`.
+  void set_location(NodeId node_id, const DentryLocation& location);
   // No application gets the node until move_dentry() has succeeded.
   void mark_uncertain(NodeId node_id);
   // Call when the kernel removes or replaces the dentry at `location`. It marks that inode as dead,
@@ -78,7 +85,6 @@ class DirectoryLocations {
   using DentryPointer = std::shared_ptr<Dentry>;
 
   DentryPointer find_dentry(NodeId node_id) const;
-  void set_location(NodeId node_id, const DentryLocation& location);
   Task<> run_move(NodePointer node, DentryPointer dentry, DentryLocation destination);
 
   EventLoop& loop_;
@@ -86,6 +92,7 @@ class DirectoryLocations {
   NodeTable& nodes_;
   EntryCache& entries_;
   Counter& move_counter_;
+  RecordHandler record_handler_;
   std::unordered_map<NodeId, DentryPointer> dentries_;
   std::set<std::pair<DentryLocation, NodeId>> nodes_by_location_;
   uint64_t last_move_id_ = 0;

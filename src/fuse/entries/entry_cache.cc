@@ -178,6 +178,7 @@ Task<bool> EntryCache::pin_dentry(EntryPointer entry) {
     // reply. An expiry could not wait for that walk, so it gets no timeout unless that is excluded.
     if (!entry->pin && !kernel_.is_created_by_only_lookup(node_id)) return LookupReply{node_id, 0s};
     entry->has_timeout = entry->has_unapplied_timeout = true;
+    if (record_handler_) record_handler_(entry->name, &entry->target);
     return LookupReply{node_id, kEntryTimeout};
   };
   const DentryPin pin = co_await kernel_.start_walk(std::move(walk)).wait();
@@ -284,6 +285,50 @@ Task<> EntryCache::run_expiry(EntryPointer entry) {
   erase_entry(*entry);
 }
 
+void EntryCache::expire_inherited_entry(const EntryName& name, const EntryTarget& target) {
+  const EntryPointer entry = add_entry(name, target);
+  entry->has_timeout = entry->is_expiring = true;
+  set_fence(*entry, true);
+  tasks_.spawn(run_inherited_expiry(entry));
+}
+
+Task<> EntryCache::run_inherited_expiry(EntryPointer entry) {
+  entry->pin = co_await pin_inherited_dentry(entry);
+  if (!entry->pin) co_return erase_entry(*entry);
+  entry->needs_lock = false;
+  set_fence(*entry, true);
+  co_await run_expiry(entry);
+}
+
+// Returns null if the name has no timeout, or the kernel has evicted its directory.
+Task<DentryPin> EntryCache::pin_inherited_dentry(EntryPointer entry) {
+  // Without a LOOKUP, a walk can also fail because the watchdog has found the daemon stopped.
+  constexpr int kMaxFailureCount = 6;
+  Duration blocked_delay = 100ms;
+  const auto has_lookup = std::make_shared<bool>(false);
+  Semaphore::Permit slot = co_await expiry_slots_.acquire();
+  for (int failure_count = 0; !*has_lookup && failure_count < kMaxFailureCount;) {
+    Walk walk = make_walk(entry->target.parent_node_id, entry->name);
+    walk.answer_lookup = [has_lookup]() -> std::optional<LookupReply> {
+      *has_lookup = true;
+      return std::nullopt;
+    };
+    const Promise<DentryPin> outcome = kernel_.start_walk(std::move(walk));
+    if (const std::optional<DentryPin> pin = co_await outcome.wait_for(blocked_delay)) {
+      if (*pin) co_return *pin;
+      ++failure_count;
+      continue;
+    }
+    // The walk of an evicted dentry waits for the directory's lock. Its holder may wait for the
+    // fence, or for this expiry, and then has a dentry that the next walk finds.
+    slot.reset();
+    blocked_delay *= 2;
+    entry->needs_lock = true;
+    set_fence(*entry, true);
+  }
+  co_return nullptr;
+}
+
 Task<bool> EntryCache::try_expiry(EntryPointer entry) {
   const Semaphore::Permit slot = co_await expiry_slots_.acquire();
   if (!is_hashed(*entry)) co_return false;
@@ -367,6 +412,7 @@ EntryCache::EntryPointer EntryCache::add_entry(const EntryName& name, const Entr
 
 void EntryCache::erase_entry(Entry& entry) {
   set_fence(entry, false);
+  if (record_handler_) record_handler_(entry.name, nullptr);
   end_deferral(entry);
   entry.is_erased = true;
   entry.pin = nullptr;

@@ -56,6 +56,15 @@ class EntryCache {
     node_retirement_handler_ = std::move(handler);
   }
 
+  // `handler` gets each name before a reply gives it a timeout, and again with a null target once
+  // it has none. It may be null.
+  void set_record_handler(std::function<void(const EntryName&, const EntryTarget*)> handler) {
+    record_handler_ = std::move(handler);
+  }
+  // Starts to expire a name that a crashed daemon has cached, and fences its directory meanwhile.
+  // That directory's attributes must be invalid.
+  void expire_inherited_entry(const EntryName& name, const EntryTarget& target);
+
   // Call before choosing the node of a directory for a reply. After the end of a session, its
   // dentry may still be cached under an old name, and must not move.
   void observe_directory_name(const EntryName& name, InodeId directory_id) const;
@@ -126,6 +135,8 @@ class EntryCache {
   Task<> expire_entries(std::vector<EntryPointer> entries);
   Task<> expire_all_entries(Callback on_expired);
   Task<> run_expiry(EntryPointer entry);
+  Task<> run_inherited_expiry(EntryPointer entry);
+  Task<DentryPin> pin_inherited_dentry(EntryPointer entry);
   // Returns false if it must be repeated.
   Task<bool> try_expiry(EntryPointer entry);
   // Resumes when no reply can hash the dentry of the entry's directory again.
@@ -142,6 +153,7 @@ class EntryCache {
   Gauge& entry_gauge_;
   Counter& expiry_counter_;
   std::function<void(NodeId)> node_retirement_handler_;
+  std::function<void(const EntryName&, const EntryTarget*)> record_handler_;
   bool is_stopped_ = false;
   size_t running_grant_count_ = 0;
   std::multimap<EntryName, std::function<bool(NodeId)>> changing_names_;

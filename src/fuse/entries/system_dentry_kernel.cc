@@ -125,6 +125,7 @@ void SystemDentryKernel::answer_lookup(Request& request, const std::optional<Loo
   const fuse_entry_param entry{.ino = node->id,
                                .attr = opener_.make_discarded_status(*node),
                                .entry_timeout = convert_to_seconds(reply->entry_timeout)};
+  nodes_.record_node(*node, /*pending_lookup_count=*/1);
   if (request.reply(fuse_reply_entry, &entry)) ++node->lookup_count;
 }
 

@@ -186,6 +186,7 @@ HandlerTask ControlHandlers::sync_file_system(Request* /*request*/, NodePointer 
   }
   CAPFS_CO_RETURN_IF_ERROR(co_await context_.pinned_pages.prepare_sync(std::nullopt));
   CAPFS_CO_RETURN_IF_ERROR(co_await context_.client.sync_all());
+  context_.recorder.update_all_files();
   co_return spool_result;
 }
 

@@ -226,6 +226,7 @@ HandlerTask DataHandlers::write_exclusively(Request* request, NodePointer node, 
                            std::bind_front(&DataHandlers::schedule_position_update, this, node,
                                            handle, call.thread_id, /*needs_suspension=*/true)));
   context_.invalidator.invalidate_attributes(node->inode_id);
+  context_.recorder.record_write(node->inode_id);
   // In the mixed state, a write that the shard has not executed is saved before it returns too.
   if (should_sync || (context_.client.is_mixed(node->inode_id) &&
                       context_.client.get_cached_size(node->inode_id, kBuffer))) {
@@ -243,6 +244,7 @@ HandlerTask DataHandlers::write_exclusively(Request* request, NodePointer node, 
       saving = context_.client.check_handle(handle);
     }
     CAPFS_CO_RETURN_IF_ERROR(saving);
+    context_.recorder.update_file(node->inode_id);
   }
   if (placed.may_continue) call.append_end_offset = placed.result.offset + size;
   // The kernel derives the descriptor's position from the offset of its request.
@@ -292,6 +294,7 @@ HandlerTask DataHandlers::write_pages(Request* request, NodePointer node, WriteR
     return true;
   };
   CAPFS_CO_RETURN_IF_ERROR(co_await context_.client.write(std::move(write)));
+  context_.recorder.record_write(node->inode_id);
   context_.invalidator.invalidate_attributes(node->inode_id);
   request->reply(fuse_reply_write, size);
   co_return {};
@@ -325,6 +328,9 @@ HandlerTask DataHandlers::allocate_range(Request* request, NodePointer node, Fil
   CAPFS_CO_RETURN_IF_ERROR(co_await context_.sizes.prepare_growth(node, end_offset));
   CAPFS_CO_ASSIGN_OR_RETURN(const uint64_t file_size,
                             co_await context_.client.allocate(allocation));
+  // The allocation is saved, but has changed the version of an image.
+  context_.recorder.record_write(node->inode_id);
+  context_.recorder.update_file(node->inode_id);
   // The kernel zeroes the bytes by which it raises the size, so the daemon raises it first.
   std::ignore = co_await context_.sizes.try_synchronization(node, file_size, nullptr);
   const uint64_t old_size = node->size_state.size;

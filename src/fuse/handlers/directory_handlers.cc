@@ -3,6 +3,7 @@
 namespace capfs::fuse {
 namespace {
 
+constexpr uint64_t kDotEntryCount = 2;
 constexpr uint64_t kMaxListedBytes = 256 * kMiB;
 // Before the offset of a READDIR, so that a short seekdir() always works.
 constexpr uint64_t kMinRetainedEntryCount = 1024;
@@ -48,6 +49,7 @@ void DirectoryHandlers::Listing::add_entry(proto::DirectoryEntry entry) {
 void DirectoryHandlers::Listing::drop_entries(uint64_t end_offset) {
   for (; first_offset < end_offset && !entries.empty(); ++first_offset) {
     *total_bytes -= estimate_entry_bytes(entries.front());
+    dropped_name = std::move(*entries.front().mutable_name());
     entries.pop_front();
   }
 }
@@ -61,6 +63,9 @@ HandlerTask DirectoryHandlers::open_directory(Request* request, NodePointer /*no
 HandlerTask DirectoryHandlers::read_directory(Request* request, NodePointer node, uint64_t handle,
                                               uint64_t offset, size_t size) {
   node->last_listing_thread_id = request->get_header().pid;
+  if (handle < context_.recorder.get_handle_base() && !listings_.contains(handle)) {
+    CAPFS_CO_RETURN_IF_ERROR(restore_listing(handle, offset));
+  }
   const auto entry = listings_.find(handle);
   if (entry == listings_.end()) {
     co_return make_error(ErrorCode::kInvalidArgument, "handle={} is not an open directory", handle);
@@ -73,7 +78,7 @@ HandlerTask DirectoryHandlers::read_directory(Request* request, NodePointer node
     }
   };
   // The first reply includes real entries, to save a request.
-  while (!listing->is_complete && listing->get_end_offset() <= std::max<uint64_t>(offset, 2)) {
+  while (!listing->is_complete && listing->get_end_offset() <= std::max(offset, kDotEntryCount)) {
     CAPFS_CO_RETURN_IF_ERROR(co_await extend_listing(node->inode_id, listing.get()));
     limit_memory();
   }
@@ -84,8 +89,46 @@ HandlerTask DirectoryHandlers::read_directory(Request* request, NodePointer node
                          "listings exceeded max_listed_bytes={}",
                          node->inode_id, offset, kMaxListedBytes);
   }
+  if (context_.recorder.is_enabled() && !request->is_answered())
+    record_listing(handle, *listing, offset, size);
   request->reply(reply_entries, &listing->entries, listing->first_offset, offset, size);
   co_return {};
+}
+
+Result<void> DirectoryHandlers::restore_listing(uint64_t handle, uint64_t offset) {
+  const auto listing = std::make_shared<Listing>(listed_bytes_);
+  if (offset > kDotEntryCount) {
+    const ListingRecord* record = context_.recorder.find_listing(handle);
+    const size_t index = record != nullptr && record->positions[1].offset == offset ? 1 : 0;
+    // An index into a new listing would skip or repeat entries if the directory has changed.
+    if (record == nullptr || record->positions[index].offset != offset) {
+      return make_error(ErrorCode::kIoError,
+                        "offset={} of directory handle={} has ended with the previous daemon",
+                        offset, handle);
+    }
+    listing->first_offset = offset;
+    listing->last_name = listing->dropped_name = record->positions[index].previous_name.get_text();
+  }
+  listings_.emplace(handle, listing);
+  return {};
+}
+
+void DirectoryHandlers::record_listing(uint64_t handle, const Listing& listing, uint64_t offset,
+                                       size_t size) {
+  if (offset > listing.get_end_offset()) return context_.recorder.remove_listing(handle);
+  const auto make_position = [&listing](uint64_t position_offset) {
+    const uint64_t index = position_offset - listing.first_offset;
+    return ListingRecord::Position{
+        position_offset,
+        RecordedName(index == 0 ? listing.dropped_name : listing.entries[index - 1].name())};
+  };
+  uint64_t end_offset = offset;
+  for (size_t used_size = 0; end_offset < listing.get_end_offset(); ++end_offset) {
+    const std::string& name = listing.entries[end_offset - listing.first_offset].name();
+    used_size += fuse_add_direntry(nullptr, nullptr, 0, name.c_str(), nullptr, 0);
+    if (used_size > size) break;
+  }
+  context_.recorder.record_listing(handle, {{make_position(offset), make_position(end_offset)}});
 }
 
 HandlerTask DirectoryHandlers::sync_directory(Request* /*request*/, NodePointer node) {

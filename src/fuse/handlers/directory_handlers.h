@@ -20,7 +20,10 @@ class DirectoryHandlers {
   HandlerTask read_directory(Request* request, NodePointer node, uint64_t handle, uint64_t offset,
                              size_t size);
   HandlerTask sync_directory(Request* request, NodePointer node);
-  void release_directory(uint64_t handle) { listings_.erase(handle); }
+  void release_directory(uint64_t handle) {
+    listings_.erase(handle);
+    context_.recorder.remove_listing(handle);
+  }
 
  private:
   struct Listing {
@@ -37,13 +40,18 @@ class DirectoryHandlers {
     std::deque<proto::DirectoryEntry> entries;  // "." and ".." have the offsets 0 and 1.
     uint64_t first_offset = 0;
     std::string last_name;
+    // The name before `first_offset`.
+    std::string dropped_name;
     bool is_complete = false;
   };
 
+  // Continues the listing of a crashed daemon's handle at `offset`.
+  Result<void> restore_listing(uint64_t handle, uint64_t offset);
+  void record_listing(uint64_t handle, const Listing& listing, uint64_t offset, size_t size);
   Task<Result<void>> extend_listing(InodeId inode_id, Listing* listing);
 
   const MountContext context_;
-  uint64_t next_handle_ = kInternalHandle + 1;
+  uint64_t next_handle_ = context_.recorder.get_handle_base() + kInternalHandle + 1;
   // Of all listings, which the handlers of requests may keep beyond this object.
   const std::shared_ptr<uint64_t> listed_bytes_ = std::make_shared<uint64_t>(0);
   // Null before the first READDIR. The handler of an interrupted request may still share one.

@@ -403,6 +403,7 @@ HandlerTask EntryHandlers::rename_entry(Request* request, NodePointer parent, st
   // No revoke precedes this client's own change, and a directory can have further nodes.
   for (const InodeId inode_id : renamed_ids) {
     context_.entries.get_rename_barrier().observe_name_loss(inode_id, inode_id);
+    context_.recorder.update_link_hints(inode_id);
   }
   observe_exclusive_lock(context_.entries, *request, *parent);
   observe_exclusive_lock(context_.entries, *request, *new_parent);

@@ -71,7 +71,7 @@ class EntryHandlers {
   // Those that the kernel has not forgotten.
   std::unordered_map<NodeId, Placeholder> placeholders_;
   // Above the IDs of NodeTable.
-  NodeId next_placeholder_id_ = NodeId{1} << 63;
+  NodeId next_placeholder_id_ = (NodeId{1} << 63) + context_.recorder.get_handle_base();
 };
 
 }  // namespace capfs::fuse

@@ -94,13 +94,16 @@ Task<Result<fuse_file_info>> HandleHandlers::register_handle(Request* request, N
                          node->inode_id);
   }
   if (node->handles.writable_count == 0) node->size_state.discard_replaced_sizes();
-  if ((flags & O_ACCMODE) == O_RDWR) node->read_write_handles.insert(file->handle);
-  if ((flags & O_ACCMODE) != O_WRONLY)
-    context_.kernel.add_reader(node->inode_id, file->handle, caller->pid);
-  HandleState& handle = handles_[file->handle] = {flags, is_opener_hidden};
-  count_handle(*node, handle, 1);
+  HandleState& handle = add_handle(*node, file->handle, {flags, is_opener_hidden}, caller->pid);
   handle.has_direct_io = !read_modes_.add_handle(*request, *node, *file, flags, is_opener_hidden);
   images_.add_handle(*node, file->handle, flags, handle.has_direct_io, caller->pid);
+  context_.recorder.add_handle(file->handle, {.node_id = node->id,
+                                              .inode_id = node->inode_id,
+                                              .open_request_number = get_request_number(*caller),
+                                              .flags = flags,
+                                              .opener_id = caller->pid,
+                                              .is_opener_hidden = is_opener_hidden,
+                                              .has_direct_io = handle.has_direct_io});
   // FLUSH makes a close wait for the daemon and the inode lock. Without it, RELEASE ends the
   // descriptor's locks.
   const bool needs_flush = has_write_access(flags) || context_.client.has_locks(node->inode_id);
@@ -108,6 +111,21 @@ Task<Result<fuse_file_info>> HandleHandlers::register_handle(Request* request, N
                            .keep_cache = 1,
                            .noflush = !needs_flush,
                            .fh = file->handle};
+}
+
+HandleHandlers::HandleState& HandleHandlers::add_handle(Node& node, FileHandle handle,
+                                                        HandleState state, uint32_t opener_id) {
+  if ((state.flags & O_ACCMODE) == O_RDWR) node.read_write_handles.insert(handle);
+  if ((state.flags & O_ACCMODE) != O_WRONLY)
+    context_.kernel.add_reader(node.inode_id, handle, opener_id);
+  count_handle(node, state, 1);
+  return handles_[handle] = std::move(state);
+}
+
+void HandleHandlers::restore_handle(Node& node, FileHandle handle, const HandleRecord& record) {
+  add_handle(node, handle, {record.flags, record.is_opener_hidden, record.has_direct_io},
+             record.opener_id);
+  images_.add_handle(node, handle, record.flags, record.has_direct_io, record.opener_id);
 }
 
 Task<BackingId> HandleHandlers::attach_spool(const Request* request,
@@ -232,6 +250,7 @@ HandlerTask HandleHandlers::flush_file(Request* request, NodePointer node, FileH
   if (context_.client.has_locks(node->inode_id)) {
     CAPFS_CO_RETURN_IF_ERROR(co_await context_.client.set_lock(
         {.handle = handle, .lock = convert_record_lock({.l_type = F_UNLCK}, lock_owner)}));
+    context_.recorder.update_file(node->inode_id);
   }
   if (!is_writable(handle)) co_return {};
   if (context_.should_wait_on_close) co_return co_await sync_file(request, node, handle);
@@ -243,7 +262,9 @@ HandlerTask HandleHandlers::sync_file(Request* request, NodePointer node, FileHa
   CAPFS_CO_RETURN_IF_ERROR(co_await context_.spools.save_file(node->inode_id));
   CAPFS_CO_RETURN_IF_ERROR(co_await context_.pinned_pages.prepare_sync(node->inode_id));
   co_await context_.mappings.release_if_unmapped(node, request->get_header().pid);
-  co_return co_await context_.client.sync(handle);
+  CAPFS_CO_RETURN_IF_ERROR(co_await context_.client.sync(handle));
+  context_.recorder.update_file(node->inode_id);
+  co_return {};
 }
 
 Task<> HandleHandlers::stop_opening_files() {
@@ -258,6 +279,7 @@ void HandleHandlers::release_file(NodeId node_id, FileHandle handle) {
   }
   const auto entry = handles_.extract(handle);
   if (!entry) return;
+  context_.recorder.remove_handle(handle);
   context_.kernel.remove_reader(handle);
   images_.remove_handle(node_id, handle);
   read_modes_.remove_handle(handle);

@@ -27,6 +27,9 @@ class HandleHandlers {
   // The kernel may already have forgotten the node.
   void release_file(NodeId node_id, FileHandle handle);
 
+  // Adds a descriptor of a crashed daemon, which the client already has.
+  void restore_handle(Node& node, FileHandle handle, const HandleRecord& record);
+
   bool is_writable(FileHandle handle) const;
   // Resumes when no file is open. Each later open fails.
   Task<> stop_opening_files();
@@ -49,6 +52,7 @@ class HandleHandlers {
   // Returns the backing file for the reply to the open of the registered `file`, or 0.
   Task<BackingId> attach_spool(const Request* request, SpoolTable::AdmissionPointer admission,
                                const OpenResult* file, int flags);
+  HandleState& add_handle(Node& node, FileHandle handle, HandleState state, uint32_t opener_id);
   void count_handle(Node& node, const HandleState& handle, int increment);
 
   const MountContext context_;

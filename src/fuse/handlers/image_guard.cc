@@ -80,8 +80,11 @@ Task<> ImageGuard::inspect_statfs(NodePointer node, uint32_t thread_id) {
   if (!std::ranges::all_of(handles, has_other_opener)) std::erase_if(handles, has_other_opener);
   for (const auto& [handle, state] : handles) {
     pin_version(node->id, handle, /*is_file_backed_mount=*/false);
-    if (!independence && (state.flags & O_ACCMODE) == O_RDWR)
+    if (!independence && (state.flags & O_ACCMODE) == O_RDWR) {
       write_refusals_.emplace(handle, independence.error());
+      context_.recorder.change_handle(handle,
+                                      [](HandleRecord& record) { record.is_write_refused = true; });
+    }
   }
 }
 
@@ -135,6 +138,11 @@ void ImageGuard::pin_version(NodeId node_id, FileHandle handle, bool is_file_bac
   if (is_file_backed_mount || !entry->second.at(handle).has_direct_io)
     page_readers_.emplace(node_id, handle);
   context_.client.pin_version(handle);
+  context_.recorder.change_handle(handle, [&](HandleRecord& record) {
+    record.is_image = true;
+    record.is_file_backed_mount |= is_file_backed_mount;
+    record.image_version = context_.client.get_pinned_version(handle);
+  });
 }
 
 }  // namespace capfs::fuse

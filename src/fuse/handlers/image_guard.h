@@ -31,6 +31,10 @@ class ImageGuard {
   // Call before such bytes are the reply to a READ of `thread_id` through `handle`.
   Task<> inspect_superblock_read(NodePointer node, FileHandle handle, uint32_t thread_id);
 
+  // Some kernels read the metadata of EROFS from the page cache even through a handle with
+  // direct_io.
+  void pin_version(NodeId node_id, FileHandle handle, bool is_file_backed_mount);
+
   // Fails while an image handle of an outdated version could read the node's pages without a
   // request.
   Result<void> check_page_fill(NodeId node_id) const;
@@ -47,9 +51,6 @@ class ImageGuard {
 
   // Returns a copy, which outlasts a suspension.
   NodeHandles list_handles(NodeId node_id) const;
-  // Some kernels read the metadata of EROFS from the page cache even through a handle with
-  // direct_io.
-  void pin_version(NodeId node_id, FileHandle handle, bool is_file_backed_mount);
 
   const MountContext context_;
   std::unordered_map<NodeId, NodeHandles> handles_;

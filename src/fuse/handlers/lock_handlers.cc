@@ -57,8 +57,14 @@ HandlerTask LockHandlers::set_lock(Request* request, NodePointer node, FileHandl
   };
   // The session withdraws a killed caller's request. After its exit, `lock.owner` may identify
   // another process, so this handler must send no unlock.
-  co_return co_await context_.client.set_lock(
-      {handle, std::move(lock), should_wait, is_interrupted});
+  CAPFS_CO_RETURN_IF_ERROR(
+      co_await context_.client.set_lock({handle, lock, should_wait, is_interrupted}));
+  if (lock.type() == Lock::SHARED || lock.type() == Lock::EXCLUSIVE) {
+    context_.recorder.record_lock(handle);
+  } else {
+    context_.recorder.update_file(node->inode_id);
+  }
+  co_return {};
 }
 
 }  // namespace capfs::fuse

@@ -12,6 +12,7 @@
 #include "fuse/nodes/node_table.h"
 #include "fuse/nodes/system_node_kernel.h"
 #include "fuse/pinned_page_monitor.h"
+#include "fuse/restart/mount_recorder.h"
 #include "fuse/spool/spool_table.h"
 #include "fuse/tracing/transfer_tracer.h"
 
@@ -38,6 +39,7 @@ struct MountContext {
   DirectoryLocations& locations;
   DirectoryFollower& follower;
   SpoolTable& spools;
+  MountRecorder& recorder;
   Metrics& metrics;
   bool should_wait_on_close;
   Duration min_page_cache_age;

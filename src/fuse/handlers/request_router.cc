@@ -44,6 +44,7 @@ Task<> RequestRouter::run_handler(Request request, Interruption interruption,
   if (!node) co_return co_await entries_.answer_unknown_node(&request, request.get_header().nodeid);
   if (context_.dentries.answer_own_request(request, *node, context_.sizes)) co_return;
   if (opener_.answer_own_request(request, *node)) co_return;
+  if (!restorer_.is_finished()) co_await restorer_.wait_until_finished();
   if (request.get_header().opcode == FUSE_LOOKUP) {
     const Result<void> enabling = co_await context_.kernel.enable_read_gate();
     if (!enabling) co_return request.reply_error(enabling.error());
@@ -77,6 +78,18 @@ Task<> RequestRouter::fail_after_handler(fuse_in_header header) {
   fail_request(context_.connection.get_device(), header, EIO);
 }
 
+void RequestRouter::fail_inherited_request(const fuse_in_header& header) {
+  context_.loop.dispatch([this, header] { tasks_.spawn(fail_after_old_session(header)); });
+}
+
+// The shard has ended the crashed daemon's session before it answers in the new one.
+Task<> RequestRouter::fail_after_old_session(fuse_in_header header) {
+  if (const NodePointer node = context_.nodes.find_node(header.nodeid)) {
+    std::ignore = co_await context_.client.get_attributes(node->inode_id);
+  }
+  fail_request(context_.connection.get_device(), header, EIO);
+}
+
 // An open file needs the MountClone for its read gate and its size.
 Task<> RequestRouter::release_nodes(Callback on_released) {
   co_await handles_.stop_opening_files();
@@ -105,6 +118,21 @@ struct RequestRouter::Callbacks {
   static void submit_action(fuse_req_t handle, Action action) {
     auto* router = static_cast<RequestRouter*>(&Connection::get_receiver(handle));
     router->context_.loop.dispatch([router, action = std::move(action)] { action(*router); });
+  }
+
+  // The next daemon would keep a handle whose RELEASE was answered before its record was erased.
+  template <typename Action>
+  static void submit_release(fuse_req_t handle, Action action) {
+    auto* router = static_cast<RequestRouter*>(&Connection::get_receiver(handle));
+    Request request(handle, get_header(RequestThreads::get_current_message()));
+    Request deferred_request =
+        router->context_.recorder.is_enabled() ? std::move(request) : Request(nullptr, {});
+    router->context_.loop.dispatch(
+        [router, action = std::move(action), request = std::move(deferred_request)]() mutable {
+          action(*router);
+          request.reply_status(0);
+        });
+    request.reply_status(0);  // NOLINT(bugprone-use-after-move): then it has no effect.
   }
 
   static void forget_nodes(fuse_req_t handle, size_t count, fuse_forget_data* items) {
@@ -215,11 +243,10 @@ struct RequestRouter::Callbacks {
       submit(handle, kOnFatalSignal, &DirectoryHandlers::read_directory, file->fh, offset, size);
     };
     operations.releasedir = [](fuse_req_t handle, fuse_ino_t, fuse_file_info* file) {
-      submit_action(handle, [directory_handle = file->fh](RequestRouter& router) {
+      submit_release(handle, [directory_handle = file->fh](RequestRouter& router) {
         router.directories_.release_directory(directory_handle);
         router.control_.release_directory(directory_handle);
       });
-      fuse_reply_err(handle, 0);
     };
     operations.fsyncdir = [](fuse_req_t handle, fuse_ino_t, int, fuse_file_info*) {
       submit(handle, kOnFatalSignal, &DirectoryHandlers::sync_directory);
@@ -243,11 +270,10 @@ struct RequestRouter::Callbacks {
       submit(handle, kOnFatalSignal, &HandleHandlers::sync_file, file->fh);
     };
     operations.release = [](fuse_req_t handle, fuse_ino_t node_id, fuse_file_info* file) {
-      submit_action(handle, [node_id, file_handle = file->fh](RequestRouter& router) {
+      submit_release(handle, [node_id, file_handle = file->fh](RequestRouter& router) {
         router.handles_.release_file(node_id, file_handle);
         router.data_.release_handle(node_id, file_handle);
       });
-      fuse_reply_err(handle, 0);
     };
     operations.fallocate = [](fuse_req_t handle, fuse_ino_t, int mode, off_t offset, off_t size,
                               fuse_file_info* file) {

@@ -11,6 +11,7 @@
 #include "fuse/handlers/extended_attribute_handlers.h"
 #include "fuse/handlers/handle_handlers.h"
 #include "fuse/handlers/lock_handlers.h"
+#include "fuse/handlers/mount_restorer.h"
 #include "fuse/handlers/read_admission.h"
 
 namespace capfs::fuse {
@@ -25,21 +26,28 @@ class RequestRouter final : public RequestReceiver {
 
   // See ReadGate::Admission.
   Task<Result<void>> admit_read(InodeId inode_id, ReadCall call) {
-    return admit_gated_read(&context_, inode_id, call);
+    co_await restorer_.wait_until_finished();
+    co_return co_await admit_gated_read(&context_, inode_id, call);
   }
 
   void fail_resent_request(const fuse_in_header& header) override;
+  void fail_inherited_request(const fuse_in_header& header) override;
+  MountRestorer& get_restorer() { return restorer_; }
 
   // Call before Client::shut_down(), after which no cancellation reaches a shard.
   Task<> withdraw_aborted_changes() { return interrupt_monitor_.withdraw_aborted_changes(); }
   // Call after the loop has stopped. Later requests fail on their request thread.
-  void fail_waiting_requests() { tasks_.cancel_all(); }
+  void fail_waiting_requests() {
+    restorer_.cancel_tasks();
+    tasks_.cancel_all();
+  }
   // Runs `on_released` once no file is open and the daemon has closed its descriptors of the nodes.
   void start_unmount(Callback on_released) { tasks_.spawn(release_nodes(std::move(on_released))); }
 
  private:
   Task<> release_nodes(Callback on_released);
   Task<> fail_after_handler(fuse_in_header header);
+  Task<> fail_after_old_session(fuse_in_header header);
   struct Callbacks;
 
   template <typename Handlers, typename... Parameters>
@@ -66,6 +74,7 @@ class RequestRouter final : public RequestReceiver {
                    ExtendedAttributeHandlers*>
       handlers_{&attributes_, &entries_, &directories_,        &handles_, &data_, &copies_,
                 &control_,    &locks_,   &extended_attributes_};
+  MountRestorer restorer_{context_, handles_, images_};
   InterruptMonitor interrupt_monitor_;
   TaskScope tasks_;
 };

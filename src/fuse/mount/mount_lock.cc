@@ -89,12 +89,14 @@ Result<MountLock> MountLock::acquire(const std::filesystem::path& cache_director
     evict_cached_pages(record->device_number);
     std::this_thread::sleep_for(lease_duration);
   }
-  lock.synced_files_ = read_synced_files(lock.path_, lock.instance_id_);
+  lock.load_synced_files();
   // On a full or broken disk, record_mount() would fail only after the mount has appeared.
   CAPFS_RETURN_IF_ERROR(
       check_system_call(pwrite(lock.file_.get(), "-", 1, 0), "write", lock.path_));
   return lock;
 }
+
+void MountLock::load_synced_files() { synced_files_ = read_synced_files(path_, instance_id_); }
 
 Result<void> MountLock::record_mount(dev_t device_number) const {
   const std::string text = fmt::format("{} {} {}\n", instance_id_, device_number, getpid());

@@ -30,6 +30,8 @@ class MountLock {
   Result<void> record_mount(dev_t device_number) const;
   // `synced_files` are for the next mount's ClientOptions.
   void record_invalidation(const std::vector<SyncedFile>& synced_files = {}) const;
+  // Reads those of the last record_invalidation(), which another process may have called.
+  void load_synced_files();
   // Those of the previous mount.
   const std::vector<SyncedFile>& get_synced_files() const { return synced_files_; }
 

@@ -108,6 +108,7 @@ void NodeOpener::answer_lookup(Request& request, NodeId node_id) {
   const NodePointer node = nodes_.find_node(node_id);
   if (!node) return request.reply_status(ENOENT);
   const fuse_entry_param entry{.ino = node_id, .attr = make_discarded_status(*node)};
+  nodes_.record_node(*node, /*pending_lookup_count=*/1);
   if (request.reply(fuse_reply_entry, &entry)) ++node->lookup_count;
 }
 

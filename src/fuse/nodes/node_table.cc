@@ -107,17 +107,40 @@ NodePointer NodeTable::look_up_node(const proto::Attributes& attributes) {
     if (Node* shared_node = group->second.shared_node) {
       ++shared_node->lookup_count;
       shared_node->set_permissions(get_permissions(attributes));
+      record_node(*shared_node);
       return shared_node->shared_from_this();
     }
   }
   NodePointer node = add_private_node(attributes);
   node->group->shared_node = node.get();
+  record_node(*node);
   return node;
 }
 
 NodePointer NodeTable::add_private_node(const proto::Attributes& attributes) {
   enforce_limit();
-  return add_node(next_node_id_++, attributes);
+  NodePointer node = add_node(next_node_id_++, attributes);
+  record_node(*node);
+  return node;
+}
+
+void NodeTable::record_node(const Node& node, uint64_t pending_lookup_count) const {
+  if (record_handler_ && node.id != FUSE_ROOT_ID)
+    record_handler_(node, node.lookup_count + pending_lookup_count);
+}
+
+Node& NodeTable::restore_node(NodeId node_id, const proto::Attributes& attributes, bool is_shared) {
+  // Pruning needs ascending IDs. The gap skips those of the nodes that the kernel has forgotten.
+  constexpr NodeId kNodeIdGap = NodeId{1} << 36;
+  next_node_id_ = std::max(next_node_id_, node_id + kNodeIdGap);
+  Node& node = *add_node(node_id, attributes);
+  // A regular file has only one node.
+  if (is_shared || node.is_regular_file()) node.group->shared_node = &node;
+  node.has_received_forget = true;
+  node.has_unconfirmed_permissions = true;
+  node.size_state.relation = SizeRelation::kUnknown;
+  node.size_state.has_other_entry_size = true;
+  return node;
 }
 
 void NodeTable::enforce_limit() {
@@ -162,6 +185,7 @@ void NodeTable::forget_node(Node& node, uint64_t lookup_count) {
   if (node.id == FUSE_ROOT_ID) return;
   node.has_received_forget = true;
   node.lookup_count -= std::min(node.lookup_count, lookup_count);
+  record_node(node);
   if (node.lookup_count > 0) return;
   make_private(node);
   update_watchdog(node);
@@ -190,6 +214,7 @@ bool NodeTable::is_retrying(uint32_t thread_id) const {
 
 void NodeTable::update_watchdog(Node& node) {
   if (cache_change_handler_) cache_change_handler_(node);
+  record_node(node);
   const bool needs_slot = node.lookup_count > 0 &&
                           (node.has_cached_attributes || node.has_pages() ||
                            node.cacheable_request_count > 0 || node.handles.readable_count > 0);

@@ -124,6 +124,16 @@ class NodeTable {
     cache_change_handler_ = std::move(handler);
   }
 
+  // `handler` gets a node and an upper bound of the kernel's lookup count, before each reply that
+  // depends on them. It may be null.
+  void set_record_handler(std::function<void(const Node&, uint64_t)> handler) {
+    record_handler_ = std::move(handler);
+  }
+  // Call before an entry reply whose lookup is counted afterwards, with `pending_lookup_count` 1.
+  void record_node(const Node& node, uint64_t pending_lookup_count = 0) const;
+  // Adds a node that the kernel has from a crashed daemon. Its size and permissions are unknown.
+  Node& restore_node(NodeId node_id, const proto::Attributes& attributes, bool is_shared);
+
   // Returns null if the kernel has forgotten the node.
   NodePointer find_node(NodeId node_id) const;
   // Returns null unless the inode is a regular file that the kernel knows.
@@ -162,6 +172,7 @@ class NodeTable {
   size_t max_node_count_ = std::numeric_limits<size_t>::max();
   std::function<void(std::vector<NodeId>)> prune_;
   std::function<void(const Node&)> cache_change_handler_;
+  std::function<void(const Node&, uint64_t)> record_handler_;
   NodeId next_pruning_node_id_ = 0;
   NodeId next_node_id_;
   // A retry that ends in an error leaves its entry.

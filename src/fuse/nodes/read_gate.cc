@@ -123,10 +123,11 @@ void ReadGate::deny_next_event(Duration timeout) const {
 }
 
 // An answer names its event by the number of the daemon's descriptor.
-void ReadGate::deny_received_events() const {
+void ReadGate::deny_received_events(const GateEventRecords* kept_events) const {
   constexpr int kMaxDescriptorCount = 1 << 20;
   const int descriptor_count = std::min(getdtablesize(), kMaxDescriptorCount);
   for (int descriptor = 0; descriptor < descriptor_count; ++descriptor) {
+    if (kept_events != nullptr && kept_events->has_event(descriptor)) continue;
     send_response(event_group_, descriptor, EIO);
   }
 }
@@ -163,6 +164,7 @@ void ReadGate::stop_thread() {
 
 void ReadGate::receive_events(EventLoop* loop, NodeOpener* opener) {
   set_thread_name("fuse-read-gate");
+  if (records_ != nullptr) admit_inherited_reads(loop);
   // The kernel opens the file for each event.
   const NodeOpener::ThreadScope scope(*opener, /*node_id=*/0);
   std::array<pollfd, 2> sources{
@@ -182,23 +184,57 @@ void ReadGate::receive_events(EventLoop* loop, NodeOpener* opener) {
         statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status) == 0;
     // Only the number is needed for the answer, and the open file would keep the mount busy.
     dup3(stop_event_.get(), file.get(), O_CLOEXEC);
+    if (has_status) record_event(event.fd, status.stx_ino, event.pid);
     if (!has_status || is_in_plain_read(event.pid)) {
-      send_response(event_group_, file.get(), has_status ? 0 : EIO);
+      answer_event(event.fd, has_status ? 0 : EIO);
     } else {
-      ++admission_count_;
       std::move(end_examination).Cancel();
-      inspection_pool_->submit([this, loop, file = std::move(file), inode_id = status.stx_ino,
-                                thread_id = event.pid]() mutable {
-        const ReadCall call = inspect_read_call(thread_id);
-        loop->post([this, file = std::move(file), inode_id, call]() mutable {
-          tasks_.spawn(admit_read(std::move(file), inode_id, call));
-        });
-      });
+      start_admission(loop, std::move(file), event.fd, status.stx_ino, event.pid);
     }
   }
 }
 
-Task<> ReadGate::admit_read(FileDescriptor file, InodeId inode_id, ReadCall call) {
+// A new event could get the number of an inherited one, so none is received meanwhile.
+void ReadGate::admit_inherited_reads(EventLoop* loop) {
+  for (int number = 0; number < GateEventRecords::kCapacity; ++number) {
+    if (!records_->has_event(number)) continue;
+    const GateEventRecords::Event& event = records_->events[number];
+    if (is_in_plain_read(event.thread_id)) {
+      answer_event(number, 0);
+    } else {
+      ++unexamined_count_;
+      start_admission(loop, FileDescriptor(), number, event.inode_id, event.thread_id);
+    }
+  }
+  pollfd stop{.fd = stop_event_.get(), .events = POLLIN};
+  while (admission_count_ > 0 && poll(&stop, 1, /*timeout=*/1) <= 0) {
+  }
+}
+
+void ReadGate::start_admission(EventLoop* loop, FileDescriptor file, int number, InodeId inode_id,
+                               uint32_t thread_id) {
+  ++admission_count_;
+  inspection_pool_->submit([=, this, file = std::move(file)]() mutable {
+    const ReadCall call = inspect_read_call(thread_id);
+    loop->post([this, file = std::move(file), number, inode_id, call]() mutable {
+      tasks_.spawn(admit_read(std::move(file), number, inode_id, call));
+    });
+  });
+}
+
+void ReadGate::record_event(int number, InodeId inode_id, uint32_t thread_id) const {
+  if (records_ == nullptr || number >= GateEventRecords::kCapacity) return;
+  records_->events[number].thread_id = thread_id;
+  records_->events[number].inode_id = inode_id;
+}
+
+// After a crash between the two steps, the watchdog denies the event.
+void ReadGate::answer_event(int number, int error_number) const {
+  record_event(number, /*inode_id=*/0, /*thread_id=*/0);
+  send_response(event_group_, number, error_number);
+}
+
+Task<> ReadGate::admit_read(FileDescriptor file, int number, InodeId inode_id, ReadCall call) {
   --unexamined_count_;
   const Result<void> result = co_await admission_(inode_id, call);
   const bool should_restart =
@@ -206,15 +242,15 @@ Task<> ReadGate::admit_read(FileDescriptor file, InodeId inode_id, ReadCall call
   int error_number = result ? 0 : convert_to_errno(result.error().code);
   // If the call cannot be restarted, this error makes cp continue with read().
   if (should_restart) error_number = ETXTBSY;
-  auto answer_event = [this, file = std::move(file), error_number] {
-    send_response(event_group_, file.get(), error_number);
+  auto end_admission = [this, file = std::move(file), number, error_number] {
+    answer_event(number, error_number);
     --admission_count_;
   };
   if (should_restart) {
     inspection_pool_->submit(
-        [call, deny_call = std::move(answer_event)] { restart_copy(call.thread_id, deny_call); });
+        [call, deny_call = std::move(end_admission)] { restart_copy(call.thread_id, deny_call); });
   } else {
-    answer_event();
+    end_admission();
   }
 }
 

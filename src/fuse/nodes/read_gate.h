@@ -7,6 +7,7 @@
 #include "base/event_loop.h"
 #include "base/thread_pool.h"
 #include "fuse/caller/read_call.h"
+#include "fuse/nodes/gate_event_records.h"
 #include "fuse/nodes/node_opener.h"
 
 namespace capfs::fuse {
@@ -47,12 +48,15 @@ class ReadGate {
   bool is_closed_for_all_nodes() const;
   // Call only after the connection is aborted. Returns after one event or `timeout`.
   void deny_next_event(Duration timeout) const;
-  // Denies the events that the daemon had received and not answered when it exited.
-  void deny_received_events() const;
+  // Denies the events that the daemon had received and not answered when it exited, except
+  // those in `kept_events`.
+  void deny_received_events(const GateEventRecords* kept_events = nullptr) const;
   bool has_received_events() const { return admission_count_ > 0; }
   // Denies the events that nobody has received. Meanwhile no thread can open a descriptor.
   void deny_queued_events() const;
 
+  // Keeps the unanswered events in `records`. The thread first answers those of a crashed daemon.
+  void set_records(GateEventRecords* records) { records_ = records; }
   // Each running admission has a descriptor. Above `max_admission_count`, events wait in the
   // kernel.
   void start_thread(EventLoop* loop, NodeOpener* opener, Admission admission,
@@ -64,7 +68,13 @@ class ReadGate {
   ReadGate() = default;
 
   void receive_events(EventLoop* loop, NodeOpener* opener);
-  Task<> admit_read(FileDescriptor file, InodeId inode_id, ReadCall call);
+  void admit_inherited_reads(EventLoop* loop);
+  // `file` reserves `number`, unless the event is inherited.
+  void start_admission(EventLoop* loop, FileDescriptor file, int number, InodeId inode_id,
+                       uint32_t thread_id);
+  Task<> admit_read(FileDescriptor file, int number, InodeId inode_id, ReadCall call);
+  void record_event(int number, InodeId inode_id, uint32_t thread_id) const;
+  void answer_event(int number, int error_number) const;
 
   // Requests and ignores the event for the whole file system. Its last close waits for every
   // unanswered event of `event_group_`, so each process must close that group first.
@@ -72,6 +82,7 @@ class ReadGate {
   FileDescriptor event_group_;
   FileDescriptor stop_event_;
   Admission admission_;
+  GateEventRecords* records_ = nullptr;
   size_t max_admission_count_ = 0;
   std::atomic<size_t> admission_count_ = 0;
   // The events that may have left the kernel's queue, and have not reached the event loop.

@@ -490,6 +490,16 @@ Task<Result<void>> SystemNodeKernel::enable_read_gate() {
   co_return {};
 }
 
+Task<> SystemNodeKernel::reopen_all_read_gates() {
+  if (gate_ == nullptr) co_return;
+  std::ignore = co_await run_short_call(FUSE_ROOT_ID, O_PATH, [this](int descriptor) {
+    const FileDescriptor root(fcntl(descriptor, F_DUPFD_CLOEXEC, 0));
+    if (!root.is_open()) return -1;
+    gate_->reopen_all_nodes(root);
+    return 0;
+  });
+}
+
 Task<> SystemNodeKernel::remove_read_gate(NodeId node_id) {
   if (gate_ == nullptr) co_return;
   std::ignore =

@@ -71,6 +71,8 @@ class SystemNodeKernel final : public NodeKernel {
   // Call for each LOOKUP, which precedes any open(). Only the first calls wait; see
   // ReadGate::enable_events().
   Task<Result<void>> enable_read_gate();
+  // Undoes ReadGate::close_all_nodes() of a crashed daemon's watchdog.
+  Task<> reopen_all_read_gates();
   // Resumes when the inode has at least `min_count` links. Nothing may change i_size meanwhile.
   Task<> raise_link_count(NodeId node_id, uint32_t min_count);
   // See has_mapping(). Also true if the thread is hidden or its address space stays locked.

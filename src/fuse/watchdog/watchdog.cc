@@ -10,6 +10,7 @@
 
 #include "base/log.h"
 #include "fuse/nodes/read_gate.h"
+#include "fuse/restart/restart_state.h"
 #include "fuse/watchdog/watchdog_process.h"
 
 namespace capfs::fuse {
@@ -24,7 +25,8 @@ constexpr uint64_t kSpoolCapacityBytes = kGiB;
 Result<std::unique_ptr<Watchdog>> Watchdog::start(int device, const KernelMount& mount,
                                                   const ReadGate* gate, MountLock lock,
                                                   uint32_t shard_count, Duration lease_duration,
-                                                  SessionCloser session_closer) {
+                                                  SessionCloser session_closer,
+                                                  RestartState* restart) {
   CAPFS_RETURN_IF_ERROR(lock.record_mount(mount.get_device_number()));
   std::unique_ptr<Watchdog> watchdog(
       new Watchdog(device, mount.get_device_number(), gate, std::move(lock)));
@@ -60,8 +62,10 @@ Result<std::unique_ptr<Watchdog>> Watchdog::start(int device, const KernelMount&
                           .spool = watchdog->spool_.get(),
                           .lock = &watchdog->lock_,
                           .lease_duration = lease_duration,
-                          .session_closer = std::move(session_closer)});
+                          .session_closer = std::move(session_closer),
+                          .restart = restart});
   }
+  if (restart != nullptr) restart->watchdog_id = watchdog->process_id_;
   watchdog->state_->exit_detector.watch_current_thread();
   while (!watchdog->state_->is_ready) {
     if (waitpid(watchdog->process_id_, nullptr, WNOHANG) != 0) {

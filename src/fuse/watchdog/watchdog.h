@@ -18,6 +18,7 @@ namespace capfs::fuse {
 
 class KernelMount;
 class ReadGate;
+struct RestartState;
 struct WatchdogState;
 
 // The daemon's side of a child process that invalidates the kernel's caches when a lease deadline
@@ -31,11 +32,12 @@ class Watchdog final : public NodeWatcher {
                                                    FileDescriptor mount_lock)>;
 
   // Forks. The process may have no other thread than those of base/, and the calling thread must
-  // live as long as the mount.
+  // live as long as the mount. `restart` is null if a crash ends the mount.
   static Result<std::unique_ptr<Watchdog>> start(int device, const KernelMount& mount,
                                                  const ReadGate* gate, MountLock lock,
                                                  uint32_t shard_count, Duration lease_duration,
-                                                 SessionCloser session_closer);
+                                                 SessionCloser session_closer,
+                                                 RestartState* restart);
   // Ends the process, so the kernel's caches must be invalid. After an abort, the process stays to
   // keep the read gate closed.
   ~Watchdog() override;

@@ -22,6 +22,8 @@
 #include "fuse/mount/dirty_page_limit.h"
 #include "fuse/mount/page_eviction.h"
 #include "fuse/nodes/read_gate.h"
+#include "fuse/watchdog/core_dump_detector.h"
+#include "fuse/watchdog/handover.h"
 #include "fuse/watchdog/job_thread.h"
 #include "fuse/watchdog/request_relay.h"
 #include "fuse/watchdog/resident_memory.h"
@@ -95,7 +97,7 @@ class WatchdogProcess {
     resources_.state->is_ready = true;
   }
 
-  // Returns the synced files, or nullopt if the connection was aborted.
+  // Returns the synced files, or nullopt if the connection was aborted or has another daemon.
   std::optional<std::vector<SyncedFile>> run() {
     while (!wait_for_daemon_death(get_sleep_duration())) {
       update_dirty_page_limit();
@@ -106,6 +108,10 @@ class WatchdogProcess {
       gate_thread_.start_job();
       wait_for_invalidation();
       if (gate_thread_.wait_until_idle(get_allocation_timeout())) maintain_gate();
+    }
+    if (resources_.restart != nullptr) {
+      if (hand_over_mount()) return std::nullopt;
+      resources_.restart->cancel_restarts();
     }
     start_invalidation();
     if (is_connected(resources_.device))
@@ -137,9 +143,28 @@ class WatchdogProcess {
   }
 
  private:
+  bool may_restart() const {
+    return resources_.restart != nullptr && !resources_.restart->is_cancelled;
+  }
+
+  // Returns true once another daemon serves the mount.
+  bool hand_over_mount() {
+    is_daemon_dead_ = true;
+    dirty_page_limit_.throttle_stores();
+    Handover handover(resources_, [this] { return read_message(); }, changed_nodes_);
+    if (!handover.prepare_kernel(gate_thread_)) return false;
+    resources_.lock->record_invalidation(list_synced_files());
+    // A later daemon may change those files.
+    has_handed_over_ = true;
+    resources_.restart->has_daemon_faulted = has_daemon_faulted_;
+    handover.publish_state();
+    return handover.wait_for_successor();
+  }
+
   // Call when no page and no daemon thread remains.
   std::vector<SyncedFile> list_synced_files() const {
     std::vector<SyncedFile> files;
+    if (has_handed_over_) return files;
     for (const WatchdogState::SyncedSlot& slot : resources_.state->synced_files) {
       if (slot.node_id != 0 && !changed_nodes_.may_contain(slot.node_id))
         files.push_back(slot.file);
@@ -254,7 +279,9 @@ class WatchdogProcess {
     std::array<pollfd, 2> events{
         {{.fd = death_signal_.get(), .events = POLLIN}, {.fd = timer_.get(), .events = POLLIN}}};
     ppoll(events.data(), events.size(), &expiry.it_value, nullptr);
-    is_daemon_dead_ = events[0].revents != 0 || resources_.state->exit_detector.detect_exit();
+    has_daemon_faulted_ = timeout > 0s && core_dump_detector_.is_dumping_core();
+    is_daemon_dead_ = has_daemon_faulted_ || events[0].revents != 0 ||
+                      resources_.state->exit_detector.detect_exit();
     return is_daemon_dead_;
   }
 
@@ -292,6 +319,7 @@ class WatchdogProcess {
     const TimePoint blocked_time = read_boot_time() + kBlockedInvalidationDelay;
     while (!std::ranges::all_of(invalidation_threads_, &JobThread::is_idle)) {
       const bool is_dead = wait_for_daemon_death(0s);
+      if (is_dead && may_restart()) return;
       if (!is_dead && !has_expired_deadline()) break;
       if (take_expired_deadlines()) start_invalidation();
       if (is_dead || read_boot_time() >= blocked_time) {
@@ -404,6 +432,7 @@ class WatchdogProcess {
   const WatchdogResources resources_;
   const FileDescriptor death_signal_ = open_signal_descriptor(kDaemonDeathSignal);
   const FileDescriptor timer_{timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC)};
+  const CoreDumpDetector core_dump_detector_{resources_.daemon_id};
   DirtyPageLimit dirty_page_limit_{resources_.mount->get_device_number(),
                                    resources_.lease_duration};
   std::vector<TimePoint> handled_deadlines_;
@@ -417,6 +446,8 @@ class WatchdogProcess {
   bool has_link_failed_ = false;
   bool has_seen_abort_ = false;
   bool has_received_destroy_ = false;
+  bool has_handed_over_ = false;
+  bool has_daemon_faulted_ = false;
   // The nodes whose dirty pages this process may ever have received.
   NodeIdSet changed_nodes_{};
   std::atomic<pid_t> mount_point_thread_id_ = -1;

@@ -9,8 +9,8 @@
 #include "fuse/channel/device.h"
 #include "fuse/mount/kernel_mount.h"
 #include "fuse/mount/mount_lock.h"
+#include "fuse/nodes/node_id_set.h"
 #include "fuse/watchdog/exit_detector.h"
-#include "fuse/watchdog/node_id_set.h"
 #include "fuse/watchdog/page_spool.h"
 #include "fuse/watchdog/watchdog.h"
 #include "protocol/limits.h"
@@ -18,6 +18,7 @@
 namespace capfs::fuse {
 
 class ReadGate;
+struct RestartState;
 
 // Returns the number of threads that can invalidate the parts of one node in parallel.
 size_t count_invalidation_threads();
@@ -76,6 +77,7 @@ struct WatchdogResources {
   const MountLock* lock;  // Held until the process exits.
   Duration lease_duration;
   Watchdog::SessionCloser session_closer;
+  RestartState* restart;  // May be null.
 };
 
 // Makes splice() and asynchronous reads fail after the connection has ended, instead of reporting

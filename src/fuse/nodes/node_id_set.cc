@@ -1,4 +1,4 @@
-#include "fuse/watchdog/node_id_set.h"
+#include "fuse/nodes/node_id_set.h"
 
 #include <algorithm>
 

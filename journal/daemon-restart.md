@@ -1,0 +1,55 @@
+# Replacing a crashed daemon
+
+**Goal.** A crash of a mount's daemon fails no job that had nothing to lose. [The manual](../docs/kernel-interface.md#restarts) has the behaviour.
+
+## Design
+
+A single-threaded supervisor mounts, and then forks each daemon. So a successor inherits the FUSE device, the negotiated libfuse session, the fanotify groups, the
+locks and the `RestartState`, and nothing is serialized. Each daemon forks its own watchdog, as before.
+
+| Step | Process | Code |
+|---|---|---|
+| Record nodes, dentries, descriptors, listings and gate events before each reply | Daemon | `NodeRecorder`, `MountRecorder`, `RecordTable` |
+| Hold the requests, invalidate, close the read gate, wait for the readers | Old watchdog | `Handover`, `SplitInvalidation` |
+| Count the crash, and fork | Supervisor | `restart_supervisor.cc` |
+| Restore, end the old sessions, close each open file's gate, expire the cached names, resend | New daemon | `MountRestorer` |
+| Exit, or fail all requests if no successor gets that far | Old watchdog | `Handover::wait_for_successor()` |
+
+| Decision | Rejected | Reason |
+|---|---|---|
+| The watchdog invalidates around each unanswered page READ | Failing those READs, as without a restart | A fault that fails twice is a `SIGBUS` |
+| The watchdog lists which requests the dead daemon had never received | Failing every resent request | Its own RESEND marks them all. Only a change that was in progress gets `EIO` |
+| The successor starts while threads of the dead daemon sleep in the kernel | Waiting for its exit | They wait for locks of held requests. Only a fixed port requires the wait, and then held requests fail after 200 ms |
+| Each cached name is expired by a walk | `FUSE_NOTIFY_INC_EPOCH`; `FUSE_NOTIFY_INVAL_ENTRY` | From the kernel's source, not tried: the first detaches the mounts below a name; the second needs directory locks that held requests have |
+| A writable descriptor fails if its file had unsaved writes within the last 100 ms | Failing it if the file is incomplete; or if it was not synced | Another client may recover the file first; a log that is never synced would always fail |
+| A listing continues after its last name | Continuing at its index | `rm -r` would skip entries |
+| The successor answers the gate events that the dead daemon had received | Denying them | A `sendfile` follower got `EIO` in 4 of 8 crashes, and now in none |
+| The supervisor's death kills the daemon | Running on without it | A service manager knows only the supervisor |
+
+## Results
+
+RESULTS
+
+**Wrong guesses.** The first run under `capfs check` reported 196 violations. The checker allows a lost write only after a fault, and saw none, because a new daemon counts lost sessions
+from 0. It now reads `capfs_fuse_restarts_total` too. `SIGABRT` hung the mount where `SIGKILL` did not: [KB465](bugs/kb465-core-dump-hangs-mount.md).
+
+## Missing
+
+| Gap | Effect | Next step |
+|---|---|---|
+| A removed or replaced file loses its pin with the old session | Its descriptors get `ESTALE`, and its running programs `SIGBUS` | Let `CloseSessionRequest` move the pins to the new session |
+| The restoration waits for the attributes of each writable or image descriptor | A shard without a leader blocks the whole mount meanwhile | Make only that handle's requests wait |
+| The dead daemon's gate thread was opening an event's file | That read gets `EPERM` or `EIO`: 1 of 3,532 `sendfile` calls in 22 crashes | Receive events into the `RestartState`, and let the watchdog answer that OPEN |
+| `RenameBarrier` and `PendingUnlinks` start empty | Read from the code: a rename or unlink whose requests straddle the crash lacks those safeguards | Run a lock barrier on each restored directory |
+| The spool table is not recorded, and only one link hint of each open file | `--spooled-programs` turns restarts off. Read from the code: under a subtree certificate, a descriptor whose recorded name is gone, or a bind mount of one file, gets `ESTALE` | A `RecordTable` for each |
+| FORGETs that the dead daemon or the watchdog has read are lost | Those nodes stay in the daemon's table | Let `Handover` subtract them |
+| The successor reaches the mount through its mount point | No restart after `umount -l`, or while it is covered | Let the supervisor keep a clone |
+| No simulator or Spin model of the handover. Not run under systemd, sanitizers, without privileges, in a container or on another kernel | | |
+
+## Planned takeover: not started
+
+`capfs mount --takeover` and `capfs dev restart` do not exist. They can reuse the records and `MountRestorer`, and need:
+
+1. `RestartState` in a `memfd` with a format version, and a socket in the cache directory over which the supervisor passes it, the device, the gate, the locks and the INIT request to a new supervisor.
+2. A drain in the old daemon: stop reading requests of applications, finish the received ones, and `sync_all()`. All inherited requests are then executable, and no descriptor has lost writes. Resume after a timeout.
+3. Sessions that outlive the daemon, so that locks and pins stay: record their handles, stream and chunk sequences and locks, and release all bits.

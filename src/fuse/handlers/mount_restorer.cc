@@ -1,0 +1,108 @@
+#include "fuse/handlers/mount_restorer.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include "fuse/nodes/program_guard.h"
+
+namespace capfs::fuse {
+namespace {
+
+RestoredHandle convert_record(FileHandle handle, const HandleRecord& record) {
+  std::optional<proto::LinkHint> hint;
+  if (record.hint_parent_id != 0) {
+    hint.emplace().set_inode_id(record.inode_id);
+    hint->set_parent_id(record.hint_parent_id);
+    hint->set_name(record.hint_name.get_text());
+  }
+  return {.handle = handle,
+          .inode_id = record.inode_id,
+          .is_writable = (record.flags & O_ACCMODE) != O_RDONLY,
+          .is_program = (record.flags & kExecutionFlag) != 0,
+          .has_lost_writes = record.has_lost_writes || record.is_write_refused,
+          .has_lost_lock = record.may_have_lock,
+          .link_hint = std::move(hint)};
+}
+
+}  // namespace
+
+void MountRestorer::start_restoration(RestartState* state, NodeRecorder* nodes,
+                                      const MountClone* clone) {
+  std::unordered_map<uint64_t, bool> requests;
+  // A later daemon must not take a request for unexecuted that this one has received.
+  const size_t request_count = state->inherited_request_count.exchange(0);
+  for (size_t index = 0; index < request_count; ++index) {
+    const RestartState::InheritedRequest& request = state->inherited_requests[index];
+    requests.emplace(request.number, request.is_executable);
+  }
+  Handles handles;
+  for (const auto& [handle, record] : context_.recorder.take_inherited_handles()) {
+    const NodePointer node = context_.nodes.find_node(record.node_id);
+    if (!node || requests.contains(record.open_request_number) ||
+        !context_.client.restore_handle(convert_record(handle, record))) {
+      context_.recorder.remove_handle(handle);
+      continue;
+    }
+    handles_.restore_handle(*node, handle, record);
+    handles.emplace_back(handle, record);
+  }
+  context_.connection.inherit_requests(std::move(requests));
+  is_finished_ = false;
+  tasks_.spawn(restore_kernel_state(state, nodes, clone, std::move(handles)));
+}
+
+Task<> MountRestorer::wait_until_finished() {
+  while (!is_finished_) co_await finished_.wait();
+}
+
+Task<> MountRestorer::restore_kernel_state(RestartState* state, NodeRecorder* nodes,
+                                           const MountClone* clone, Handles handles) {
+  do {
+    co_await sleep_for(context_.loop, 1ms);
+  } while (clone->is_opening());
+  std::vector<Task<>> steps;
+  std::set<NodeId> open_node_ids;
+  for (const auto& [handle, record] : handles) {
+    const NodePointer node = context_.nodes.find_node(record.node_id);
+    if (node && open_node_ids.insert(node->id).second) steps.push_back(restore_open_node(node));
+    // A write depends on the file's attributes. A plain reader need not delay the other shards.
+    if (record.is_image || (record.flags & O_ACCMODE) != O_RDONLY) {
+      steps.push_back(reopen_file(handle, record));
+    } else {
+      tasks_.spawn(reopen_file(handle, record));
+    }
+  }
+  nodes->expire_inherited_entries();
+  if (!steps.empty()) co_await wait_for_all(context_.loop, std::move(steps));
+  co_await context_.kernel.reopen_all_read_gates();
+  state->restored_generation = state->generation.load();
+  is_finished_ = true;
+  finished_.notify_all();
+  spdlog::info("restored the mount with handle_count={}", handles.size());
+}
+
+Task<> MountRestorer::restore_open_node(NodePointer node) {
+  SizeState& state = node->size_state;
+  if (const auto current = co_await context_.kernel.get_attributes(node->id)) {
+    state.size = current->size;
+    node->permissions = current->permissions;
+  }
+  // A copy_file_range() that waits at the gate may have loaded any earlier size.
+  if (node->handles.readable_count > 0) state.min_outdated_size = 0;
+  co_await context_.sizes.update_gate(node);
+}
+
+// Pins the inode, so that a later removal keeps its data.
+Task<> MountRestorer::reopen_file(FileHandle handle, HandleRecord record) {
+  if (record.is_image) {
+    co_await context_.client.restore_pinned_version(handle, record.image_version);
+    images_.pin_version(record.node_id, handle, record.is_file_backed_mount);
+  } else if ((record.flags & kExecutionFlag) != 0) {
+    // Only a holder of the bits can refuse another client's write to a running program.
+    std::ignore = co_await context_.client.hold_capability(record.inode_id, kSharedBits);
+  } else {
+    std::ignore = co_await context_.client.get_attributes(record.inode_id);
+  }
+}
+
+}  // namespace capfs::fuse

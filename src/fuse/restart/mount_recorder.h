@@ -1,0 +1,69 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "client/client.h"
+#include "fuse/restart/restart_state.h"
+
+namespace capfs::fuse {
+
+// Keeps the daemon's descriptors in the RestartState. Each record is written before the reply that
+// depends on it, and a possible loss is withdrawn only once it is excluded. Without a state, no
+// method has an effect. Owned by the event loop.
+class MountRecorder {
+ public:
+  // `state` may be null.
+  MountRecorder(EventLoop& loop, Client& client, RestartState* state);
+
+  // Call after the loop has stopped, before the client is destroyed.
+  void cancel_tasks() { tasks_.cancel_all(); }
+  bool is_enabled() const { return tables_.has_value(); }
+  uint64_t get_handle_base() const { return state_ == nullptr ? 0 : state_->get_handle_base(); }
+
+  // Returns the descriptors of the crashed daemon, with the losses that the crash has caused.
+  std::vector<std::pair<FileHandle, HandleRecord>> take_inherited_handles();
+
+  void add_handle(FileHandle handle, HandleRecord record);
+  void change_handle(FileHandle handle, const std::function<void(HandleRecord&)>& change);
+  void remove_handle(FileHandle handle);
+  // Call after the client has accepted a write.
+  void record_write(InodeId inode_id);
+  // Call after the client has granted a lock.
+  void record_lock(FileHandle handle);
+  // Call after a sync or an unlock. It also runs periodically, and so follows the write-back.
+  void update_file(InodeId inode_id);
+  void update_all_files();
+  // Call after a rename of the file.
+  void update_link_hints(InodeId inode_id);
+
+  void record_listing(uint64_t handle, const ListingRecord& record);
+  // Returns null unless the handle has had a READDIR.
+  const ListingRecord* find_listing(uint64_t handle) const;
+  void remove_listing(uint64_t handle);
+
+ private:
+  struct Tables {
+    RestartState::HandleRecords handles;
+    RestartState::UnsavedFileRecords unsaved_files;
+    RestartState::ListingRecords listings;
+  };
+
+  void copy_link_hint(HandleRecord& record) const;
+  void change_file_handles(InodeId inode_id,
+                           const std::function<void(FileHandle, HandleRecord&)>& change);
+  Task<> run_updates();
+
+  EventLoop& loop_;
+  Client& client_;
+  RestartState* const state_;
+  std::optional<Tables> tables_;
+  std::set<std::pair<InodeId, FileHandle>> file_handles_;
+  // The files that have an UnsavedFileRecord, or a handle with `may_have_lock`.
+  std::set<InodeId> polled_inode_ids_;
+  Condition file_added_;
+  TaskScope tasks_;
+};
+
+}  // namespace capfs::fuse

@@ -1,0 +1,96 @@
+#include "fuse/restart/node_recorder.h"
+
+#include <fmt/format.h>
+
+namespace capfs::fuse {
+
+NodeRecorder::NodeRecorder(RestartState& state, NodeTable& nodes, DirectoryLocations& locations,
+                           EntryCache& entries)
+    : nodes_(nodes),
+      locations_(locations),
+      entries_(entries),
+      node_records_(state.nodes),
+      directory_records_(state.directories),
+      entry_records_(state.entries) {
+  restore_nodes();
+  nodes_.set_record_handler(std::bind_front(&NodeRecorder::record_node, this));
+  locations_.set_record_handler(std::bind_front(&NodeRecorder::record_location, this));
+  entries_.set_record_handler(std::bind_front(&NodeRecorder::record_entry, this));
+}
+
+NodeRecorder::~NodeRecorder() {
+  nodes_.set_record_handler(nullptr);
+  locations_.set_record_handler(nullptr);
+  entries_.set_record_handler(nullptr);
+}
+
+void NodeRecorder::restore_nodes() {
+  for (const auto& [node_id, record] : node_records_.list_records()) {
+    proto::Attributes attributes;
+    attributes.set_inode_id(record.inode_id);
+    attributes.set_mode(record.mode);
+    attributes.set_size(record.size);
+    Node& node = nodes_.restore_node(node_id, attributes, record.is_shared);
+    node.lookup_count = record.lookup_count;
+    node.pages.sealed_version = record.sealed_version;
+  }
+  for (const auto& [node_id, record] : directory_records_.list_records()) {
+    if (!nodes_.find_node(node_id)) {
+      directory_records_.erase_record(node_id);
+      continue;
+    }
+    locations_.set_location(
+        node_id, {record.parent_node_id, {record.parent_inode_id, record.name.get_text()}});
+    if (record.is_uncertain) locations_.mark_uncertain(node_id);
+  }
+}
+
+void NodeRecorder::expire_inherited_entries() {
+  for (const auto& [key, record] : entry_records_.list_records()) {
+    const NodePointer node = nodes_.find_node(record.node_id);
+    if (!node) {
+      entry_records_.erase_record(key);
+      continue;
+    }
+    entries_.expire_inherited_entry({record.parent_inode_id, record.name.get_text()},
+                                    {.parent_node_id = record.parent_node_id,
+                                     .node_id = record.node_id,
+                                     .name_id = record.name_id,
+                                     .inode_id = node->inode_id,
+                                     .is_directory = S_ISDIR(node->permissions.mode)});
+  }
+}
+
+void NodeRecorder::record_node(const Node& node, uint64_t lookup_count) {
+  if (lookup_count == 0) return node_records_.erase_record(node.id);
+  const NodeRecord record{.inode_id = node.inode_id,
+                          .lookup_count = lookup_count,
+                          .size = node.size_state.size,
+                          .mode = node.permissions.mode,
+                          .is_shared = node.is_shared(),
+                          .sealed_version = node.pages.sealed_version};
+  const NodeRecord* old_record = node_records_.find_record(node.id);
+  if (old_record == nullptr || *old_record != record) node_records_.put_record(node.id, record);
+}
+
+void NodeRecorder::record_location(NodeId node_id, const DentryLocation* location,
+                                   bool is_uncertain) {
+  if (location == nullptr) return directory_records_.erase_record(node_id);
+  directory_records_.put_record(node_id, {.parent_node_id = location->parent_node_id,
+                                          .parent_inode_id = location->entry.directory_id,
+                                          .name = RecordedName(location->entry.name),
+                                          .node_id = node_id,
+                                          .is_uncertain = is_uncertain});
+}
+
+void NodeRecorder::record_entry(const EntryName& name, const EntryTarget* target) {
+  const uint64_t key = std::hash<std::string>()(fmt::format("{}/{}", name.directory_id, name.name));
+  if (target == nullptr) return entry_records_.erase_record(key);
+  entry_records_.put_record(key, {.parent_node_id = target->parent_node_id,
+                                  .parent_inode_id = name.directory_id,
+                                  .name = RecordedName(name.name),
+                                  .node_id = target->node_id,
+                                  .name_id = target->name_id});
+}
+
+}  // namespace capfs::fuse

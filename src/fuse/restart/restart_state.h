@@ -1,0 +1,151 @@
+#pragma once
+
+// The memory that outlives a crashed daemon. See docs/kernel-interface.md, "Restarts".
+
+#include <sys/types.h>
+
+#include <climits>
+#include <csignal>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+#include "base/result.h"
+#include "fuse/nodes/gate_event_records.h"
+#include "fuse/nodes/node_id_set.h"
+#include "fuse/nodes/node_state.h"
+#include "fuse/restart/record_table.h"
+
+namespace capfs::fuse {
+
+class RecordedName {
+ public:
+  RecordedName() = default;
+  explicit RecordedName(std::string_view name) : size_(name.copy(bytes_.data(), bytes_.size())) {}
+  bool operator==(const RecordedName&) const = default;
+  std::string get_text() const { return {bytes_.data(), size_}; }
+
+ private:
+  std::array<char, NAME_MAX> bytes_{};
+  uint8_t size_ = 0;
+};
+
+// The key is the node ID.
+struct NodeRecord {
+  bool operator==(const NodeRecord&) const = default;
+
+  InodeId inode_id = 0;
+  // Never below the kernel's count.
+  uint64_t lookup_count = 0;
+  uint64_t size = 0;
+  uint32_t mode = 0;
+  bool is_shared = false;
+  std::optional<SealedVersion> sealed_version;
+};
+
+// A dentry. The key is `node_id` for the location of a directory, and a hash of the name for an
+// entry that may have a timeout.
+struct DentryRecord {
+  NodeId parent_node_id = 0;
+  InodeId parent_inode_id = 0;
+  RecordedName name;
+  NodeId node_id = 0;
+  InodeId name_id = 0;
+  bool is_uncertain = false;
+};
+
+// A descriptor of a regular file. The key is the handle.
+struct HandleRecord {
+  bool operator==(const HandleRecord&) const = default;
+
+  NodeId node_id = 0;
+  InodeId inode_id = 0;
+  // The kernel has no such descriptor if that request is unanswered.
+  uint64_t open_request_number = 0;
+  int flags = 0;
+  uint32_t opener_id = 0;
+  bool is_opener_hidden = false;
+  bool has_direct_io = true;
+  bool may_have_lock = false;
+  bool has_lost_writes = false;
+  bool is_image = false;
+  bool is_file_backed_mount = false;
+  bool is_write_refused = false;
+  // The data version of an image, or nullopt if that is outdated.
+  std::optional<uint64_t> image_version{};
+  // See Client::find_link_hint(). The ID is 0 without a hint.
+  InodeId hint_parent_id = 0;
+  RecordedName hint_name{};
+};
+
+// A file that may have unsaved writes. The key is the inode ID.
+struct UnsavedFileRecord {};
+
+// The two ends of the last reply to READDIR. The key is the handle.
+struct ListingRecord {
+  struct Position {
+    uint64_t offset = 0;
+    RecordedName previous_name;
+  };
+
+  std::array<Position, 2> positions;
+};
+
+// Makes the supervisor examine the RestartState.
+inline constexpr int kRestartStateSignal = SIGUSR1;
+
+// Shared by the supervisor and by all its daemons and their watchdogs. Initially zero.
+struct RestartState {
+  using NodeRecords = RecordTable<NodeRecord, size_t{1} << 23>;
+  using DirectoryRecords = RecordTable<DentryRecord, size_t{1} << 21>;
+  using EntryRecords = RecordTable<DentryRecord, size_t{1} << 16>;
+  using HandleRecords = RecordTable<HandleRecord, size_t{1} << 20>;
+  using UnsavedFileRecords = RecordTable<UnsavedFileRecord, size_t{1} << 21>;
+  using ListingRecords = RecordTable<ListingRecord, size_t{1} << 18>;
+
+  struct InheritedRequest {
+    uint64_t number;
+    // False if the crashed daemon may have applied its change.
+    bool is_executable;
+  };
+
+  // Maps a state that is never unmapped. Call it in the supervisor.
+  static Result<RestartState*> create(bool needs_daemon_exit);
+
+  bool has_overflowed() const;
+  // No daemon is started afterwards, and the supervisor closes its descriptors.
+  void cancel_restarts();
+  // Each daemon's handles are above this value, and above those of its predecessors.
+  uint64_t get_handle_base() const;
+
+  pid_t supervisor_id;
+  // The daemon listens on a fixed port, which it keeps until its last thread has exited.
+  bool needs_daemon_exit;
+  std::atomic<bool> is_cancelled;
+  // Counts the daemons, from 1.
+  std::atomic<uint64_t> generation;
+  // That of the current daemon, or 0.
+  std::atomic<pid_t> watchdog_id;
+  // The last crashed daemon whose watchdog has finished the Handover.
+  std::atomic<uint64_t> handed_over_generation;
+  // The last daemon whose own watchdog covers all restored nodes.
+  std::atomic<uint64_t> restored_generation;
+
+  // From a Handover to the next daemon.
+  std::atomic<bool> has_daemon_faulted;
+  std::atomic<size_t> inherited_request_count;
+  std::array<InheritedRequest, size_t{1} << 18> inherited_requests;
+  NodeIdSet lost_page_nodes;
+  std::atomic<bool> has_unlisted_lost_pages;
+
+  GateEventRecords gate_events;
+  NodeRecords::Storage nodes;
+  DirectoryRecords::Storage directories;
+  EntryRecords::Storage entries;
+  HandleRecords::Storage handles;
+  UnsavedFileRecords::Storage unsaved_files;
+  ListingRecords::Storage listings;
+};
+
+}  // namespace capfs::fuse
