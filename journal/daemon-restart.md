@@ -28,7 +28,14 @@ locks and the `RestartState`, and nothing is serialized. Each daemon forks its o
 
 ## Results
 
-RESULTS
+On four cores of a loaded machine, with two mounts and `SIGKILL`:
+
+| Test | Result |
+|---|---|
+| `restart_under_check.py`, 814 crashes in 680 s | No wrong byte, size or name, no lost synced write and no hung call, with 858 recoveries. 18 files had KB17, and one worker got `SIGKILL`, presumably from KB24 |
+| `restart_under_load.py`, 3 runs of 8 crashes during a handoff | Restored after a median of 0.30 to 0.65 s, at most 0.74 s. No duplicated append, false `EEXIST` or `SIGBUS`. The appender and the `mkdir` loop together got `EIO` 4 to 8 times in each run |
+
+Not measured: the cost of the records without a crash, and a restart with hundreds of thousands of nodes or a full entry cache.
 
 **Wrong guesses.** The first run under `capfs check` reported 196 violations. The checker allows a lost write only after a fault, and saw none, because a new daemon counts lost sessions
 from 0. It now reads `capfs_fuse_restarts_total` too. `SIGABRT` hung the mount where `SIGKILL` did not: [KB465](bugs/kb465-core-dump-hangs-mount.md).
@@ -40,6 +47,7 @@ from 0. It now reads `capfs_fuse_restarts_total` too. `SIGABRT` hung the mount w
 | A removed or replaced file loses its pin with the old session | Its descriptors get `ESTALE`, and its running programs `SIGBUS` | Let `CloseSessionRequest` move the pins to the new session |
 | The restoration waits for the attributes of each writable or image descriptor | A shard without a leader blocks the whole mount meanwhile | Make only that handle's requests wait |
 | The dead daemon's gate thread was opening an event's file | That read gets `EPERM` or `EIO`: 1 of 3,532 `sendfile` calls in 22 crashes | Receive events into the `RestartState`, and let the watchdog answer that OPEN |
+| KB24 remains | A crash during a contended append kills the appender | Mark the descriptor as failed until its position is corrected, and drop `PTRACE_O_EXITKILL` |
 | `RenameBarrier` and `PendingUnlinks` start empty | Read from the code: a rename or unlink whose requests straddle the crash lacks those safeguards | Run a lock barrier on each restored directory |
 | The spool table is not recorded, and only one link hint of each open file | `--spooled-programs` turns restarts off. Read from the code: under a subtree certificate, a descriptor whose recorded name is gone, or a bind mount of one file, gets `ESTALE` | A `RecordTable` for each |
 | FORGETs that the dead daemon or the watchdog has read are lost | Those nodes stay in the daemon's table | Let `Handover` subtract them |
