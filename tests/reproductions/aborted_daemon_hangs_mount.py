@@ -9,7 +9,8 @@ import signal
 import time
 from pathlib import Path
 
-from harness import ChildCall, Cluster, Result, compare_values, is_running, is_serving, run_reproduction, wait_until
+from harness import (ChildCall, Cluster, Result, compare_values, get_outcome, is_running, is_serving, run_reproduction,
+                     wait_until)
 
 ROUND_COUNT = 6
 
@@ -22,14 +23,25 @@ def walk_directories(root: Path, round_index: int) -> None:
         path.rmdir()
 
 
+def stop_during_own_request(process_id: int) -> bool:
+    os.kill(process_id, signal.SIGSTOP)
+    time.sleep(0.01)
+    if any("request_wait_answer" in get_outcome((task / "wchan").read_text)
+           for task in Path(f"/proc/{process_id}/task").iterdir()):
+        return True
+    os.kill(process_id, signal.SIGCONT)
+    return False
+
+
 def check_behavior(cluster: Cluster) -> Result:
     for round_index in range(ROUND_COUNT):
         wait_until(lambda: is_serving(cluster.mounts[0]))
         daemon_id = cluster.get_process_id("client-0")
         jobs = [ChildCall(walk_directories, cluster.mounts[0], round_index * 4 + index) for index in range(4)]
-        time.sleep(0.3)
+        wait_until(lambda: stop_during_own_request(daemon_id), 5)
         os.kill(daemon_id, signal.SIGABRT)
-        if not wait_until(lambda: not is_running(daemon_id), 60):
+        os.kill(daemon_id, signal.SIGCONT)
+        if not wait_until(lambda: not is_running(daemon_id), 30):
             return compare_values("an exit", "a hang")
         for job in jobs:
             job.wait_for_outcome(60)
