@@ -205,6 +205,8 @@ Result<std::unique_ptr<PosixDisk>> PosixDisk::open(const std::filesystem::path& 
   return std::unique_ptr<PosixDisk>(new PosixDisk(directory, std::move(descriptor)));
 }
 
+void PosixDisk::unlock_directory() const { flock(descriptor_.get(), LOCK_UN); }
+
 bool PosixDisk::is_on_tmpfs() const {
   struct statfs status{};
   return fstatfs(descriptor_.get(), &status) == 0 && status.f_type == TMPFS_MAGIC;

@@ -18,6 +18,8 @@ class PosixDisk final : public Disk {
   static Result<std::unique_ptr<PosixDisk>> open(const std::filesystem::path& directory);
 
   const std::filesystem::path& get_directory() const { return directory_; }
+  // Releases the lock, also for the processes that share it.
+  void unlock_directory() const;
   // Applies a PageCacheLimiter, with a sixteenth of the machine's memory, to the files that are
   // opened afterwards.
   void limit_page_cache();

@@ -160,7 +160,7 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   fuse::DirectoryLocations locations(loop, dentries, nodes, entries, metrics);
   std::optional<fuse::NodeRecorder> node_recorder;
   if (resources.restart != nullptr)
-    node_recorder.emplace(*resources.restart, nodes, locations, entries);
+    node_recorder.emplace(*resources.restart, nodes, locations, entries, unlinks);
   const std::unique_ptr<fuse::ReadGate>& gate = resources.gate;
   fuse::SystemNodeKernel kernel(loop, connection.get_device(), opener, gate.get(), metrics,
                                 fuse::CacheInvalidator::get_call_timeout(config.lease_duration));

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "client/file_inheritor.h"
 #include "client/file_locks.h"
 #include "client/inode_reporter.h"
 #include "client/mixed_access.h"
@@ -144,6 +145,9 @@ struct Client::Components final : SessionListener {
     sessions.record_session(shard_id, handle);
     chunk_io->set_session_key(shard_id, handle.key());
   }
+  Task<> inherit_files(Session* session, proto::SessionHandle predecessor) override {
+    return inheritor.inherit_files(session, std::move(predecessor));
+  }
   void handle_session_end(ShardId shard_id) override {
     kernel_cache.invalidate_entries(shard_id);
     locks.handle_session_end(shard_id);
@@ -218,6 +222,7 @@ struct Client::Components final : SessionListener {
   RenamePublisher publisher;
   Counter& cold_open_count;
   FileLocks locks{loop, kernel_cache};
+  FileInheritor inheritor{inodes, locks};
   FileHandle last_handle = 0;
   // New directories go to the shards in rotation, which balances them better than chance.
   uint64_t next_directory_index = loop.generate_random();
@@ -383,19 +388,39 @@ Task<Result<OpenResult>> Client::open(InodeId inode_id, bool is_writable, Opener
 void Client::skip_handles(FileHandle last_handle) { components_->last_handle = last_handle; }
 
 Result<void> Client::restore_handle(const RestoredHandle& restored) {
-  CAPFS_ASSIGN_OR_RETURN(const InodePointer inode,
-                         components_->inodes.get_inode(restored.inode_id));
-  const auto file = std::make_shared<OpenFile>(
-      inode, restored.is_writable, inode->loss_count - (restored.has_lost_writes ? 1 : 0),
-      inode->external_change_count);
-  file->has_lost_lock = restored.has_lost_lock;
-  file->is_program = restored.is_program;
-  if (restored.link_hint && inode->link_hints.empty()) inode->link_hints = {*restored.link_hint};
-  ++inode->handle_count;
-  if (restored.is_writable) ++inode->writable_handle_count;
-  if (restored.is_program) ++inode->program_handle_count;
-  components_->open_files.emplace(restored.handle, file);
+  CAPFS_ASSIGN_OR_RETURN(auto file, components_->inheritor.restore_file(restored));
+  components_->open_files.emplace(restored.handle, std::move(file));
   return {};
+}
+
+Task<> Client::wait_for_inheritance(InodeId inode_id) {
+  return components_->sessions.get_session(get_shard_id(inode_id)).wait_for_predecessor();
+}
+
+Task<Result<void>> Client::flush_written_files() {
+  return components_->flusher.flush_files(components_->writer.list_written_files());
+}
+
+Task<Result<void>> Client::release_write_bits() {
+  const auto suspension = components_->batcher.suspend_batches();
+  co_await components_->batcher.end_batches();
+  // The handles report a loss.
+  std::ignore = co_await components_->releaser.release_all_write_bits();
+  co_return co_await components_->sessions.wait_for_posted_requests();
+}
+
+Result<void> Client::check_inheritable() const {
+  for (const InodePointer& inode : components_->inodes.list_inodes()) {
+    if ((inode->held_bits & (kWriteBits | kCreate)) != 0 || has_unsaved_writes(inode->id)) {
+      return make_error(ErrorCode::kBusy, "inode_id={} is still being written", inode->id);
+    }
+  }
+  return components_->sessions.check_inheritable();
+}
+
+std::vector<LockOwner> Client::list_lock_owners(FileHandle handle) const {
+  const auto file = components_->get_file(handle);
+  return file ? components_->locks.list_owners(**file) : std::vector<LockOwner>();
 }
 
 Task<Result<ReadResult>> Client::read(ReadRequest request) {

@@ -60,6 +60,12 @@ struct OpenResult {
   bool is_staged = false;        // The call has waited for a flush, and fetched during it.
 };
 
+// See proto::FileLock.
+struct LockOwner {
+  uint64_t id = 0;
+  bool is_flock = false;
+};
+
 // A handle of an earlier client of the same mount.
 struct RestoredHandle {
   FileHandle handle = 0;
@@ -69,6 +75,8 @@ struct RestoredHandle {
   bool has_lost_writes = false;
   bool has_lost_lock = false;
   std::optional<proto::LinkHint> link_hint;  // From Client::find_link_hint().
+  // From Client::list_lock_owners(). Their locks are lost if the earlier session has ended.
+  std::vector<LockOwner> lock_owners;
 };
 
 struct ReadRequest {
@@ -213,8 +221,18 @@ class Client {
   Task<Result<OpenResult>> open(InodeId inode_id, bool is_writable, Opener opener = {});
   // Makes open() return only handles above `last_handle`. Call it before the first open.
   void skip_handles(FileHandle last_handle);
-  // Adds a skipped handle, in the state that the end of a session would leave. Sends no request.
+  // Adds a skipped handle, whose pin the client takes from the earlier client's session. Call it
+  // before the loop starts.
   Result<void> restore_handle(const RestoredHandle& restored);
+  // Resumes when the restored handles of that inode's shard have their pins and locks, or have lost
+  // them, and the earlier client's session is closed.
+  Task<> wait_for_inheritance(InodeId inode_id);
+  // Commits the writes so far. Unlike sync_all(), it leaves a loss unreported.
+  Task<Result<void>> flush_written_files();
+  // Commits all writes and creates, and resumes when the shards have taken back the write bits.
+  Task<Result<void>> release_write_bits();
+  // Fails unless a successor would lose nothing if this process ended at this moment.
+  Result<void> check_inheritable() const;
   Task<Result<ReadResult>> read(ReadRequest request);
   // Writes all of the data or none. After kSessionFenced, it is unknown which.
   Task<Result<WriteResult>> write(WriteRequest request);
@@ -304,6 +322,8 @@ class Client {
   Task<Result<std::optional<proto::FileLock>>> test_lock(FileHandle handle, proto::FileLock lock);
   // True if an owner on this client has a lock on the file, or a cancelled request for one.
   bool has_locks(InodeId inode_id) const;
+  // The owners that have locked through `handle`, and may still have a lock.
+  std::vector<LockOwner> list_lock_owners(FileHandle handle) const;
 
   // Fetches the files at or below the inode while other clients write them, until the result is
   // destroyed. Leaves out those that `subscriber`, unless it is null, may not read.

@@ -158,9 +158,23 @@ void FileLocks::record_reply(OpenFile& file, const proto::FileLock& lock,
   if (!reply.owner_has_locks()) {
     files_by_owner_.erase(key);
   } else if (reply.error_code() == 0 && lock.type() != proto::FileLock::NONE) {
-    files_by_owner_[key].insert(&file);
-    if (file.is_closed) handle_close(file);
+    add_owner(file, {lock.owner(), lock.is_flock()});
   }
+}
+
+void FileLocks::add_owner(OpenFile& file, LockOwner owner) {
+  files_by_owner_[{file.inode->id, owner.is_flock, owner.id}].insert(&file);
+  if (file.is_closed) handle_close(file);
+}
+
+std::vector<LockOwner> FileLocks::list_owners(OpenFile& file) const {
+  std::vector<LockOwner> owners;
+  for (auto next = files_by_owner_.lower_bound({file.inode->id, false, 0});
+       next != files_by_owner_.end() && std::get<0>(next->first) == file.inode->id; ++next) {
+    const auto [inode_id, is_flock, owner] = next->first;
+    if (next->second.contains(&file)) owners.push_back({owner, is_flock});
+  }
+  return owners;
 }
 
 bool FileLocks::has_locks(InodeId inode_id) const {

@@ -23,6 +23,9 @@ class FileLocks {
                                                          proto::FileLock lock);
   Task<Result<void>> set_lock(std::shared_ptr<OpenFile> file, LockRequest request);
   bool has_locks(InodeId inode_id) const;
+  std::vector<LockOwner> list_owners(OpenFile& file) const;
+  // Call when the session has got locks of `owner`, who has locked through `file`.
+  void add_owner(OpenFile& file, LockOwner owner);
 
   // Releases the locks of the owners that have locked through no other open file.
   void handle_close(OpenFile& file);

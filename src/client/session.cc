@@ -175,14 +175,27 @@ Task<> Session::close_session(proto::CloseSessionRequest request) {
 }
 
 Task<> Session::close_previous_session(proto::CloseSessionRequest request) {
+  co_await listener_.inherit_files(this, request.session());
   co_await close_session(std::move(request));
   is_previous_session_open_ = false;
   state_changed_.notify_all();
 }
 
+Task<> Session::wait_for_predecessor() {
+  while (is_previous_session_open_) co_await state_changed_.wait();
+}
+
+Task<Result<void>> Session::wait_for_posted_requests() {
+  // Only a request with a reply is confirmed at once. This one has no effect.
+  proto::SessionRequest request;
+  request.mutable_list_losses()->set_after_inode_id(make_inode_id(shard_id_, 0));
+  CAPFS_CO_RETURN_IF_ERROR(co_await execute_request(std::move(request)));
+  co_return {};
+}
+
 Task<Result<std::vector<InodeId>>> Session::list_earlier_losses() {
   // The end of that session records its losses.
-  while (is_previous_session_open_) co_await state_changed_.wait();
+  co_await wait_for_predecessor();
   std::vector<InodeId> inode_ids;
   while (may_have_earlier_losses_) {
     proto::SessionRequest request;

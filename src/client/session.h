@@ -20,6 +20,8 @@
 
 namespace capfs {
 
+class Session;
+
 // Receives a session's events, in stream order, and the changes of its lease.
 class SessionListener {
  public:
@@ -35,6 +37,11 @@ class SessionListener {
   virtual void add_link_hints(proto::SessionRequest& request) = 0;
 
   virtual void handle_session_open(ShardId shard_id, const proto::SessionHandle& handle) = 0;
+  // Runs before the session of an earlier process is closed, and during the constructor of
+  // `session`.
+  virtual Task<> inherit_files(Session* /*session*/, proto::SessionHandle /*predecessor*/) {
+    co_return;
+  }
   // Every capability, pin and buffered write of the shard is void.
   virtual void handle_session_end(ShardId shard_id) = 0;
   // As KernelCache::set_lease_deadline() and KernelCache::invalidate_shard().
@@ -66,11 +73,16 @@ class Session {
   Duration get_remaining_lease() const { return serve_deadline_ - loop_.get_time(); }
   // Fails after close(), and between sessions while the shard refuses the certificate.
   Task<Result<void>> wait_for_lease();
+  // Resumes when the session of an earlier process, if there was one, is closed.
+  Task<> wait_for_predecessor();
+  // Resumes when the shard has executed the requests so far. Fails if the session ends first.
+  Task<Result<void>> wait_for_posted_requests();
   // Returns the inodes of this shard that are still incomplete after a loss of this mount, if an
   // earlier process had a session here. Asks the shard until its answer is empty once.
   Task<Result<std::vector<InodeId>>> list_earlier_losses();
   // Increases when a session ends.
   uint64_t get_generation() const { return generation_; }
+  ShardId get_shard() const { return shard_id_; }
   SessionId get_id() const { return handle_.session_id(); }
   uint64_t get_incarnation() const { return incarnation_; }
 

@@ -88,10 +88,11 @@ void SessionTable::record_session(ShardId shard_id, const proto::SessionHandle& 
 
 Task<> SessionTable::write_record() {
   while (std::exchange(is_record_stale_, false)) {
-    const Result<void> result = co_await run_offloaded(
+    record_result_ = co_await run_offloaded(
         loop_, WorkKind::kDisk,
         [disk = &disk_, record = record_] { return write_session_record(*disk, record); });
-    if (!result) spdlog::warn("cannot record the open sessions: {}", result.error().format());
+    if (!record_result_)
+      spdlog::warn("cannot record the open sessions: {}", record_result_.error().format());
   }
 }
 
@@ -104,6 +105,23 @@ Task<Result<std::set<InodeId>>> SessionTable::list_earlier_losses() {
     lost_ids.insert(inode_ids.begin(), inode_ids.end());
   }
   co_return lost_ids;
+}
+
+Task<Result<void>> SessionTable::wait_for_posted_requests() {
+  for (const auto& [shard_id, session] : sessions_) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await session->wait_for_posted_requests());
+  }
+  co_return {};
+}
+
+Result<void> SessionTable::check_inheritable() const {
+  for (const auto& [shard_id, session] : sessions_) {
+    if (!session->has_lease()) {
+      return make_error(ErrorCode::kUnavailable, "shard_id={} has granted no lease", shard_id);
+    }
+  }
+  if (tasks_.get_task_count() == 0) return record_result_;
+  return make_error(ErrorCode::kBusy, "the record of the sessions is being written");
 }
 
 void SessionTable::abandon_sessions(std::string_view reason) {

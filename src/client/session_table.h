@@ -27,6 +27,10 @@ class SessionTable {
   void record_session(ShardId shard_id, const proto::SessionHandle& handle);
   // Session::list_earlier_losses() for all shards.
   Task<Result<std::set<InodeId>>> list_earlier_losses();
+  // Session::wait_for_posted_requests() for all shards.
+  Task<Result<void>> wait_for_posted_requests();
+  // Fails unless each session has a lease, and a later process would find it in the record.
+  Result<void> check_inheritable() const;
   void abandon_sessions(std::string_view reason);
   Task<> close_sessions();
 
@@ -42,6 +46,7 @@ class SessionTable {
   SessionListener& listener_;
   proto::SessionFile record_;
   bool is_record_stale_ = false;
+  Result<void> record_result_;
   RenewalSchedule renewal_schedule_;
   std::map<ShardId, std::unique_ptr<Session>> sessions_;
   TaskScope tasks_;

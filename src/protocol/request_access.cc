@@ -71,6 +71,7 @@ std::optional<RequestAccess> get_request_access(const proto::SessionRequest& req
     case Request::kCancelChange:
     case Request::kEndCreateBatch:
     case Request::kListLosses:
+    case Request::kInherit:  // The state machine requires the key of the predecessor.
       return RequestAccess();
     case Request::kRefusal:
       break;

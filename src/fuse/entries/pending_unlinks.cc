@@ -9,6 +9,7 @@ constexpr size_t kMaxAwaitedCallerCount = 64;
 
 PendingUnlinks::Scope PendingUnlinks::begin_unlink(NodeId node_id, NodeId parent_id) {
   const auto unlink = unlinks_[node_id] = std::make_shared<Unlink>(parent_id);
+  if (record_handler_) record_handler_(node_id, parent_id);
   return {this, [unlink](void*) { unlink->is_answered = true; }};
 }
 
@@ -23,10 +24,14 @@ bool PendingUnlinks::check_node(NodeId node_id) {
   return true;
 }
 
+void PendingUnlinks::forget_node(NodeId node_id) {
+  if (unlinks_.erase(node_id) > 0 && record_handler_) record_handler_(node_id, 0);
+}
+
 Task<> PendingUnlinks::wait_for_caller(NodeId node_id, std::shared_ptr<Unlink> unlink) {
   co_await kernel_.start_lock_barrier(unlink->parent_id).wait();
   const auto position = unlinks_.find(node_id);
-  if (position != unlinks_.end() && position->second == unlink) unlinks_.erase(position);
+  if (position != unlinks_.end() && position->second == unlink) forget_node(node_id);
 }
 
 }  // namespace capfs::fuse

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <unordered_map>
 
@@ -19,12 +20,18 @@ class PendingUnlinks {
 
   explicit PendingUnlinks(DentryKernel& kernel) : kernel_(kernel) {}
 
+  // `handler` gets each node with its directory, and again with 0 once it has no pending unlink. It
+  // may be null.
+  void set_record_handler(std::function<void(NodeId, NodeId)> handler) {
+    record_handler_ = std::move(handler);
+  }
+
   // Call before a request removes a name of `node_id` from `parent_id`.
   Scope begin_unlink(NodeId node_id, NodeId parent_id);
   // Call before a reply with a link count above 0. If it returns true, the kernel must discard that
   // count or get a higher one. It also starts to wait for the end of the caller's system call.
   bool check_node(NodeId node_id);
-  void forget_node(NodeId node_id) { unlinks_.erase(node_id); }
+  void forget_node(NodeId node_id);
 
  private:
   struct Unlink {
@@ -36,6 +43,7 @@ class PendingUnlinks {
   Task<> wait_for_caller(NodeId node_id, std::shared_ptr<Unlink> unlink);
 
   DentryKernel& kernel_;
+  std::function<void(NodeId, NodeId)> record_handler_;
   // The caller holds the node's lock, so a node has at most one.
   std::unordered_map<NodeId, std::shared_ptr<Unlink>> unlinks_;
   TaskScope tasks_;

@@ -13,6 +13,7 @@ constexpr size_t kMaxEarlyBarrierCount = 64;
 void RenameBarrier::record_name(InodeId directory_id, const std::string& name,
                                 const EntryTarget& target, bool has_name_bit) {
   const LinkKey link{target.inode_id, target.parent_node_id};
+  if (record_handler_) record_handler_({link.first, link.second, directory_id}, true);
   if (!has_name_bit) return add_lost_name(link, target.inode_id, {directory_id, name});
   const auto [position, is_new] =
       covered_names_.try_emplace({link, target.name_id}, CoveredName{directory_id, name});
@@ -66,6 +67,14 @@ void RenameBarrier::erase_lost_name(LinkKey link) {
   barriers_.at({link.second, name.barrier_id}).inode_ids.erase(link.first);
 }
 
+void RenameBarrier::forget_lost_name(LinkKey link) {
+  erase_lost_name(link);
+  const auto covered = covered_names_.lower_bound({link, 0});
+  if (record_handler_ && (covered == covered_names_.end() || covered->first.first != link)) {
+    record_handler_({link.first, link.second}, false);
+  }
+}
+
 void RenameBarrier::observe_exclusive_lock(NodeId parent_node_id) {
   complete_barriers({parent_node_id, UINT64_MAX});
 }
@@ -113,7 +122,7 @@ void RenameBarrier::complete_barriers(BarrierKey last_key) {
     const auto next = barriers_.lower_bound({last_key.first, 0});
     if (next == barriers_.end() || next->first > last_key) return;
     const std::set<InodeId>& inode_ids = next->second.inode_ids;
-    while (!inode_ids.empty()) erase_lost_name({*inode_ids.begin(), last_key.first});
+    while (!inode_ids.empty()) forget_lost_name({*inode_ids.begin(), last_key.first});
     next->second.completion->is_complete = true;
     next->second.completion->completed.notify_all();
     barriers_.erase(next);
@@ -128,7 +137,7 @@ void RenameBarrier::forget_node(NodeId node_id, InodeId inode_id, bool is_last_n
   for (auto next = lost_names_.lower_bound({inode_id, 0});
        next != lost_names_.end() && next->first.first == inode_id;) {
     const auto barrier = barriers_.find({next->first.second, next->second.barrier_id});
-    erase_lost_name((next++)->first);
+    forget_lost_name((next++)->first);
     if (!barrier->second.is_started && barrier->second.inode_ids.empty()) barriers_.erase(barrier);
   }
 }

@@ -35,7 +35,23 @@ class RenameBarrier {
   RenameBarrier(EventLoop& loop, std::function<Task<>(NodeId, InodeId)> wait_for_renames)
       : loop_(loop), wait_for_renames_(std::move(wait_for_renames)) {}
 
-  // Call for each LOOKUP reply with a node. `has_name_bit` means that kName covers `name`.
+  // A node that has, or has just lost, a name in a directory node.
+  struct Link {
+    InodeId inode_id = 0;
+    NodeId parent_node_id = 0;
+    InodeId directory_id = 0;
+  };
+  // `handler` gets each link that may need a barrier, and again, with false, once it needs none. It
+  // may be null.
+  void set_record_handler(std::function<void(const Link&, bool)> handler) {
+    record_handler_ = std::move(handler);
+  }
+  // For a link of an earlier daemon, whose reply a running rename may have.
+  void restore_link(const Link& link) {
+    add_lost_name({link.inode_id, link.parent_node_id}, link.inode_id, {link.directory_id, ""});
+  }
+
+  // Call before each LOOKUP reply with a node. `has_name_bit` means that kName covers `name`.
   void record_name(InodeId directory_id, const std::string& name, const EntryTarget& target,
                    bool has_name_bit);
   // Call when the names under kName of the IDs from `first_id` to `last_id` may change.
@@ -78,6 +94,8 @@ class RenameBarrier {
   void lose_covered_names(InodeId first_id, InodeId last_id);
   void add_lost_name(LinkKey link, InodeId name_id, CoveredName name);
   void erase_lost_name(LinkKey link);
+  // Also withdraws the record, unless the link has a covered name.
+  void forget_lost_name(LinkKey link);
   CompletionPointer start_barrier(BarrierKey key);
   Task<> run_barrier(BarrierKey key, InodeId directory_id);
   // Ends the directory's barriers up to `last_key`.
@@ -85,6 +103,7 @@ class RenameBarrier {
 
   EventLoop& loop_;
   const std::function<Task<>(NodeId, InodeId)> wait_for_renames_;
+  std::function<void(const Link&, bool)> record_handler_;
   // By the link and its name ID.
   std::map<std::pair<LinkKey, InodeId>, CoveredName> covered_names_;
   std::map<LinkKey, LostName> lost_names_;

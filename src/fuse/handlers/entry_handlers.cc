@@ -231,11 +231,13 @@ HandlerTask EntryHandlers::look_up(Request* request, NodePointer parent, std::st
     reply_placeholder(*request, *result.attributes, barrier);
     co_return {};
   }
+  if (result.attributes && !request->is_answered()) {
+    renames.record_name(parent->inode_id, name, make_target(*parent, result), result.is_cacheable);
+  }
   const NodePointer node = reply_entry(*request, *parent, name, result,
                                        /*needs_private_directory=*/needs_other_node);
   if (!node) co_return {};
   const EntryTarget target = make_target(*parent, result, node->id);
-  renames.record_name(parent->inode_id, name, target, result.is_cacheable);
   // The walk that caches the name could make the kernel discard the new owner in this reply.
   const bool has_new_permissions =
       S_ISDIR(node->permissions.mode) && node->has_unconfirmed_permissions;

@@ -21,7 +21,8 @@ RestoredHandle convert_record(FileHandle handle, const HandleRecord& record) {
           .is_program = (record.flags & kExecutionFlag) != 0,
           .has_lost_writes = record.has_lost_writes || record.is_write_refused,
           .has_lost_lock = record.may_have_lock,
-          .link_hint = std::move(hint)};
+          .link_hint = std::move(hint),
+          .lock_owners = {}};
 }
 
 }  // namespace
@@ -92,8 +93,9 @@ Task<> MountRestorer::restore_open_node(NodePointer node) {
   co_await context_.sizes.update_gate(node);
 }
 
-// Pins the inode, so that a later removal keeps its data.
+// Also pins the inode if the earlier session has ended, so that a later removal keeps its data.
 Task<> MountRestorer::reopen_file(FileHandle handle, HandleRecord record) {
+  co_await context_.client.wait_for_inheritance(record.inode_id);
   if (record.is_image) {
     co_await context_.client.restore_pinned_version(handle, record.image_version);
     images_.pin_version(record.node_id, handle, record.is_file_backed_mount);

@@ -5,14 +5,21 @@
 namespace capfs::fuse {
 
 NodeRecorder::NodeRecorder(RestartState& state, NodeTable& nodes, DirectoryLocations& locations,
-                           EntryCache& entries)
+                           EntryCache& entries, PendingUnlinks& unlinks)
     : nodes_(nodes),
       locations_(locations),
       entries_(entries),
+      unlinks_(unlinks),
       node_records_(state.nodes),
       directory_records_(state.directories),
-      entry_records_(state.entries) {
+      entry_records_(state.entries),
+      link_records_(state.links),
+      unlink_records_(state.unlinks) {
   restore_nodes();
+  restore_running_calls();
+  entries_.get_rename_barrier().set_record_handler(
+      std::bind_front(&NodeRecorder::record_link, this));
+  unlinks_.set_record_handler(std::bind_front(&NodeRecorder::record_unlink, this));
   nodes_.set_record_handler(std::bind_front(&NodeRecorder::record_node, this));
   locations_.set_record_handler(std::bind_front(&NodeRecorder::record_location, this));
   entries_.set_record_handler(std::bind_front(&NodeRecorder::record_entry, this));
@@ -22,6 +29,8 @@ NodeRecorder::~NodeRecorder() {
   nodes_.set_record_handler(nullptr);
   locations_.set_record_handler(nullptr);
   entries_.set_record_handler(nullptr);
+  entries_.get_rename_barrier().set_record_handler(nullptr);
+  unlinks_.set_record_handler(nullptr);
 }
 
 void NodeRecorder::restore_nodes() {
@@ -43,6 +52,36 @@ void NodeRecorder::restore_nodes() {
         node_id, {record.parent_node_id, {record.parent_inode_id, record.name.get_text()}});
     if (record.is_uncertain) locations_.mark_uncertain(node_id);
   }
+}
+
+void NodeRecorder::restore_running_calls() {
+  for (const auto& [key, link] : link_records_.list_records()) {
+    if (nodes_.find_node(link.parent_node_id) && !nodes_.get_inode_nodes(link.inode_id).empty()) {
+      entries_.get_rename_barrier().restore_link(link);
+    } else {
+      link_records_.erase_record(key);
+    }
+  }
+  for (const auto& [node_id, parent_id] : unlink_records_.list_records()) {
+    if (nodes_.find_node(node_id)) {
+      unlinks_.begin_unlink(node_id, parent_id);
+    } else {
+      unlink_records_.erase_record(node_id);
+    }
+  }
+}
+
+void NodeRecorder::record_link(const RenameBarrier::Link& link, bool needs_barrier) {
+  const std::array<uint64_t, 2> ids{link.inode_id, link.parent_node_id};
+  const uint64_t key =
+      std::hash<std::string_view>()({reinterpret_cast<const char*>(ids.data()), sizeof(ids)});
+  if (!needs_barrier) return link_records_.erase_record(key);
+  if (link_records_.find_record(key) == nullptr) link_records_.put_record(key, link);
+}
+
+void NodeRecorder::record_unlink(NodeId node_id, NodeId parent_id) {
+  if (parent_id == 0) return unlink_records_.erase_record(node_id);
+  unlink_records_.put_record(node_id, parent_id);
 }
 
 void NodeRecorder::expire_inherited_entries() {

@@ -2,6 +2,7 @@
 
 #include "fuse/entries/directory_locations.h"
 #include "fuse/entries/entry_cache.h"
+#include "fuse/entries/pending_unlinks.h"
 #include "fuse/nodes/node_table.h"
 #include "fuse/restart/restart_state.h"
 
@@ -13,7 +14,7 @@ class NodeRecorder {
  public:
   // Restores the nodes and the locations of the directories. Call it before the loop starts.
   NodeRecorder(RestartState& state, NodeTable& nodes, DirectoryLocations& locations,
-               EntryCache& entries);
+               EntryCache& entries, PendingUnlinks& unlinks);
   NodeRecorder(const NodeRecorder&) = delete;
   NodeRecorder& operator=(const NodeRecorder&) = delete;
   ~NodeRecorder();
@@ -24,16 +25,23 @@ class NodeRecorder {
 
  private:
   void restore_nodes();
+  // A rename or unlink of the earlier daemon may still run in the kernel.
+  void restore_running_calls();
   void record_node(const Node& node, uint64_t lookup_count);
   void record_location(NodeId node_id, const DentryLocation* location, bool is_uncertain);
   void record_entry(const EntryName& name, const EntryTarget* target);
+  void record_link(const RenameBarrier::Link& link, bool needs_barrier);
+  void record_unlink(NodeId node_id, NodeId parent_id);
 
   NodeTable& nodes_;
   DirectoryLocations& locations_;
   EntryCache& entries_;
+  PendingUnlinks& unlinks_;
   RestartState::NodeRecords node_records_;
   RestartState::DirectoryRecords directory_records_;
   RestartState::EntryRecords entry_records_;
+  RestartState::LinkRecords link_records_;
+  RestartState::UnlinkRecords unlink_records_;
 };
 
 }  // namespace capfs::fuse

@@ -19,7 +19,8 @@ Result<RestartState*> RestartState::create(bool needs_daemon_exit) {
 
 bool RestartState::has_overflowed() const {
   return nodes.has_overflowed || directories.has_overflowed || entries.has_overflowed ||
-         handles.has_overflowed || unsaved_files.has_overflowed || listings.has_overflowed;
+         links.has_overflowed || unlinks.has_overflowed || handles.has_overflowed ||
+         unsaved_files.has_overflowed || listings.has_overflowed;
 }
 
 void RestartState::cancel_restarts() {

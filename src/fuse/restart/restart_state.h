@@ -12,6 +12,7 @@
 
 #include "base/ids.h"
 #include "base/result.h"
+#include "fuse/entries/rename_barrier.h"
 #include "fuse/nodes/gate_event_records.h"
 #include "fuse/nodes/node_id_set.h"
 #include "fuse/nodes/node_state.h"
@@ -100,6 +101,10 @@ struct RestartState {
   using NodeRecords = RecordTable<NodeRecord, size_t{1} << 23>;
   using DirectoryRecords = RecordTable<DentryRecord, size_t{1} << 21>;
   using EntryRecords = RecordTable<DentryRecord, size_t{1} << 16>;
+  // The key is a hash of the inode and the parent node.
+  using LinkRecords = RecordTable<RenameBarrier::Link, size_t{1} << 23>;
+  // From a node with a pending unlink to the node of that directory.
+  using UnlinkRecords = RecordTable<NodeId, size_t{1} << 21>;
   using HandleRecords = RecordTable<HandleRecord, size_t{1} << 20>;
   using UnsavedFileRecords = RecordTable<UnsavedFileRecord, size_t{1} << 21>;
   using ListingRecords = RecordTable<ListingRecord, size_t{1} << 18>;
@@ -143,6 +148,8 @@ struct RestartState {
   NodeRecords::Storage nodes;
   DirectoryRecords::Storage directories;
   EntryRecords::Storage entries;
+  LinkRecords::Storage links;
+  UnlinkRecords::Storage unlinks;
   HandleRecords::Storage handles;
   UnsavedFileRecords::Storage unsaved_files;
   ListingRecords::Storage listings;

@@ -112,6 +112,7 @@ class WatchdogProcess {
     if (resources_.restart != nullptr) {
       if (hand_over_mount()) return std::nullopt;
       resources_.restart->cancel_restarts();
+      has_later_daemon_ = resources_.restart->generation != generation_;
     }
     start_invalidation();
     if (is_connected(resources_.device))
@@ -139,7 +140,8 @@ class WatchdogProcess {
       resources_.lock->record_invalidation();
     }
     deny_reads_until_unmounted();
-    return synced_files;
+    // The record of the sessions may then be that daemon's, whose own watchdog ends them.
+    return has_later_daemon_ ? std::nullopt : synced_files;
   }
 
  private:
@@ -153,9 +155,8 @@ class WatchdogProcess {
     dirty_page_limit_.throttle_stores();
     Handover handover(resources_, [this] { return read_message(); }, changed_nodes_);
     if (!handover.prepare_kernel(gate_thread_)) return false;
-    resources_.lock->record_invalidation(list_synced_files());
-    // A later daemon may change those files.
-    has_handed_over_ = true;
+    handed_over_files_ = list_synced_files();
+    resources_.lock->record_invalidation(*handed_over_files_);
     resources_.restart->has_daemon_faulted = has_daemon_faulted_;
     handover.publish_state();
     return handover.wait_for_successor();
@@ -164,7 +165,9 @@ class WatchdogProcess {
   // Call when no page and no daemon thread remains.
   std::vector<SyncedFile> list_synced_files() const {
     std::vector<SyncedFile> files;
-    if (has_handed_over_) return files;
+    // That daemon may have changed the files.
+    if (has_later_daemon_) return files;
+    if (handed_over_files_) return *handed_over_files_;
     for (const WatchdogState::SyncedSlot& slot : resources_.state->synced_files) {
       if (slot.node_id != 0 && !changed_nodes_.may_contain(slot.node_id))
         files.push_back(slot.file);
@@ -446,7 +449,11 @@ class WatchdogProcess {
   bool has_link_failed_ = false;
   bool has_seen_abort_ = false;
   bool has_received_destroy_ = false;
-  bool has_handed_over_ = false;
+  const uint64_t generation_ =
+      resources_.restart == nullptr ? 0 : resources_.restart->generation.load();
+  bool has_later_daemon_ = false;
+  // The Handover empties `changed_nodes_`.
+  std::optional<std::vector<SyncedFile>> handed_over_files_;
   bool has_daemon_faulted_ = false;
   // The nodes whose dirty pages this process may ever have received.
   NodeIdSet changed_nodes_{};

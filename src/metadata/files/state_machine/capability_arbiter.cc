@@ -192,6 +192,15 @@ proto::InodeReport CapabilityArbiter::report_inode(const Session& session,
   return report;
 }
 
+void CapabilityArbiter::add_pin(SessionId session_id, InodeId inode_id, CapabilityBits bits) {
+  const Holder old_holder =
+      tables_.capabilities.find_holder(session_id, inode_id).value_or(Holder{});
+  Holder holder = old_holder;
+  holder.bits |= bits;
+  if (holder.revoke) holder.revoke->is_pin_released = false;
+  reduce_holder(session_id, inode_id, old_holder, holder);
+}
+
 void CapabilityArbiter::acknowledge_revoke(SessionId session_id,
                                            const proto::RevokeAcknowledgement& acknowledgement) {
   const InodeId inode_id = acknowledgement.inode_id();

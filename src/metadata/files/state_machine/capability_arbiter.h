@@ -55,6 +55,8 @@ class CapabilityArbiter {
   // Pins the inode, adds `granted_bits`, and returns the report for the session's next event.
   proto::InodeReport report_inode(const Session& session, const proto::Attributes& inode,
                                   CapabilityBits granted_bits, bool includes_first_page = true);
+  // Pins an existing inode without a report. `bits` is kExecute or 0.
+  void add_pin(SessionId session_id, InodeId inode_id, CapabilityBits bits);
   uint64_t send_event(SessionId session_id, proto::SessionEvent event);
 
   // These three ignore input that is out of date or matches no holder.

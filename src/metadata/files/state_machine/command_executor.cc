@@ -165,6 +165,7 @@ Result<void> CommandExecutor::start_operation(const Session& session, const Requ
                       inode_id);
   }
   if (request.create().batched_inode_id() != 0) return execute_batched_create(session, request);
+  if (request.has_inherit()) return inherit_files(session, request);
   if (request.has_end_create_batch()) {
     end_create_batch(session, request);
     return {};

@@ -82,6 +82,11 @@ class CommandExecutor {
   // This one is in copy_steps.cc.
   Result<void> execute_copy(const Session& session, const proto::SessionRequest& request);
 
+  // These two are in inheritance_steps.cc.
+  Result<void> inherit_files(const Session& session, const proto::SessionRequest& request);
+  void inherit_pin(const Session& session, SessionId predecessor_id,
+                   const proto::InheritOperation::Item& item, proto::OperationReply& reply);
+
   // These two are in mixed_steps.cc, and take an AcquireOperation.
   void record_alternation(const Waiter& waiter);
   // Returns false, without an effect, if the request must get its bits instead.

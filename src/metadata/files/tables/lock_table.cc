@@ -320,6 +320,49 @@ LockTable::Events LockTable::remove_session(SessionId session_id) {
   return events;
 }
 
+Result<LockTable::Events> LockTable::move_locks(SessionId predecessor_id, SessionId successor_id,
+                                                const proto::InheritOperation& operation) {
+  const auto make_matcher = [](SessionId session_id, const Lock& lock_owner) {
+    Record owner;
+    owner.set_session_id(session_id);
+    *owner.mutable_lock() = lock_owner;
+    return std::bind_front(has_same_owner, std::move(owner));
+  };
+  const auto count_records = [this](SessionId session_id) {
+    const auto usage = usage_.find(session_id);
+    return usage == usage_.end() ? 0 : usage->second.record_count;
+  };
+  std::vector<const proto::InheritOperation::Item*> items;
+  for (const proto::InheritOperation::Item& item : operation.items()) {
+    if (!item.has_lock_owner() ||
+        std::ranges::none_of(get_held_locks(item.inode_id()),
+                             make_matcher(predecessor_id, item.lock_owner()))) {
+      continue;
+    }
+    const FileLocks& file = files_.at(item.inode_id());
+    const auto is_successor_record = make_matcher(successor_id, item.lock_owner());
+    if (std::ranges::any_of(file.held, is_successor_record) ||
+        std::ranges::any_of(file.waiting, is_successor_record) ||
+        count_records(predecessor_id) + count_records(successor_id) > kMaxSessionLocks) {
+      return make_error(
+          ErrorCode::kNoLocks,
+          "session_id={} has locks that exclude those of session_id={} on inode_id={}",
+          successor_id, predecessor_id, item.inode_id());
+    }
+    items.push_back(&item);
+  }
+  Events events;
+  for (const proto::InheritOperation::Item* item : items) {
+    std::vector<Record>& held = files_.at(item->inode_id()).held;
+    for (Record& record : extract_records(held, make_matcher(predecessor_id, item->lock_owner()))) {
+      record.set_session_id(successor_id);
+      add_record(held, std::move(record));
+    }
+    finish_change(item->inode_id(), events);
+  }
+  return events;
+}
+
 void LockTable::finish_change(InodeId inode_id, Events& events) {
   FileLocks& file = files_.at(inode_id);
   for (Record& waiter : file.waiting) {

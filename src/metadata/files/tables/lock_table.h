@@ -29,6 +29,10 @@ class LockTable {
   Events cancel_wait(SessionId session_id, const proto::CancelLockWait& cancellation);
   Events answer_query(SessionId session_id, const proto::LockQuery& query);
   Events remove_session(SessionId session_id);
+  // Moves the held locks of each `lock_owner` in `operation`. Fails, without any effect, if the
+  // successor already has a record of such an owner, or could exceed its limit.
+  Result<Events> move_locks(SessionId predecessor_id, SessionId successor_id,
+                            const proto::InheritOperation& operation);
 
   // The results of these two are valid until the next change.
   std::span<const proto::SavedLock> get_held_locks(InodeId inode_id) const;
