@@ -24,6 +24,9 @@ locks and the `RestartState`, and nothing is serialized. Each daemon forks its o
 | A writable descriptor fails if its file had unsaved writes within the last 100 ms | Failing it if the file is incomplete; or if it was not synced | Another client may recover the file first; a log that is never synced would always fail |
 | A listing continues after its last name | Continuing at its index | `rm -r` would skip entries |
 | The successor answers the gate events that the dead daemon had received | Denying them | A `sendfile` follower got `EIO` in 4 of 8 crashes, and now in none |
+| An `InheritOperation` in the new session's stream takes the pins of the open files | A list in `CloseSessionRequest`; a GetAttributes for each file before the close | A repeated close cannot tell whether the first one or an eviction ended the session. GetAttributes cannot reach a removed file under a subtree certificate, and moves no lock |
+| The links of `RenameBarrier` and the `PendingUnlinks` are recorded | A lock barrier on each restored directory | That takes time in proportion to the directories, and lookups would need placeholders meanwhile. A restored link starts its barrier only at a lookup |
+| A watchdog that has handed over starts the `capfs-closer` only if no later daemon was forked | Always | The record of the sessions may name those of a running daemon |
 | The supervisor's death kills the daemon | Running on without it | A service manager knows only the supervisor |
 
 ## Results
@@ -44,11 +47,9 @@ from 0. It now reads `capfs_fuse_restarts_total` too. `SIGABRT` hung the mount w
 
 | Gap | Effect | Next step |
 |---|---|---|
-| A removed or replaced file loses its pin with the old session | Its descriptors get `ESTALE`, and its running programs `SIGBUS` | Let `CloseSessionRequest` move the pins to the new session |
 | The restoration waits for the attributes of each writable or image descriptor | A shard without a leader blocks the whole mount meanwhile | Make only that handle's requests wait |
 | The dead daemon's gate thread was opening an event's file | That read gets `EPERM` or `EIO`: 1 of 3,532 `sendfile` calls in 22 crashes | Receive events into the `RestartState`, and let the watchdog answer that OPEN |
 | KB24 remains | A crash during a contended append kills the appender | Mark the descriptor as failed until its position is corrected, and drop `PTRACE_O_EXITKILL` |
-| `RenameBarrier` and `PendingUnlinks` start empty | Read from the code: a rename or unlink whose requests straddle the crash lacks those safeguards | Run a lock barrier on each restored directory |
 | The spool table is not recorded, and only one link hint of each open file | `--spooled-programs` turns restarts off. Read from the code: under a subtree certificate, a descriptor whose recorded name is gone, or a bind mount of one file, gets `ESTALE` | A `RecordTable` for each |
 | FORGETs that the dead daemon or the watchdog has read are lost | Those nodes stay in the daemon's table | Let `Handover` subtract them |
 | The successor reaches the mount through its mount point | No restart after `umount -l`, or while it is covered | Let the supervisor keep a clone |

@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """With --restart-clients, descriptors, mappings, directories, mounts and programs outlive a crashed daemon.
 
-Correct: everything without unsaved writes or a lock continues, and sees the later changes of another mount. The other
-descriptors fail with EIO, also after a second crash. The daemon exits after the unmount.
+Correct: everything without unsaved writes or a lock continues, also for a removed or replaced file, and sees the later
+changes of another mount. The other descriptors fail with EIO, also after a second crash.
+The daemon exits after the unmount.
 """
 import fcntl
 import mmap
@@ -65,6 +66,14 @@ def check_behavior(cluster: Cluster) -> Result:
     for _ in range(10):  # The kernel caches the name.
         (local / "replaced").read_bytes()
         time.sleep(0.05)
+    temporary = open_file(local / "temporary", os.O_RDWR | os.O_CREAT)
+    (local / "temporary").unlink()
+    write_and_sync(temporary, b"one")
+    write_synced(remote / "artifact", b"old")
+    artifact = mmap.mmap(open_file(local / "artifact"), 3, prot=mmap.PROT_READ)
+    for name in ("artifact", "cat"):
+        write_synced(remote / "replacement", b"new")
+        (remote / "replacement").rename(remote / name)
     unsaved = open_file(local / "unsaved", os.O_WRONLY | os.O_CREAT)
     os.write(unsaved, b"lost")
 
@@ -83,6 +92,8 @@ def check_behavior(cluster: Cluster) -> Result:
         "sendfile": get_outcome(send_tail, log, 3),
         "replaced": get_outcome((local / "replaced").read_bytes),
         "removed": get_outcome(os.pread, removed, 3, 0),
+        "temporary": (write_and_sync(temporary, b"two"), get_outcome(os.pread, temporary, 6, 0)),
+        "artifact": ChildCall(artifact.__getitem__, slice(0, 3)).wait_for_outcome(30),
         "synced": (write_and_sync(synced, b"two"), get_outcome((remote / "synced").read_bytes)),
         "unsaved": (write_and_sync(unsaved, b"x"), get_outcome((remote / "unsaved").read_bytes)),
         **{name: (get_outcome((remote / name).read_bytes), write_and_sync(descriptor, b"x"))
@@ -98,6 +109,7 @@ def check_behavior(cluster: Cluster) -> Result:
     }
     os.chdir("/")
     mapping.close()
+    artifact.close()
     for _, writable_mapping in writable_mappings.values():
         writable_mapping.close()
     os.closerange(min(reader, unsaved), 1024)
@@ -107,6 +119,7 @@ def check_behavior(cluster: Cluster) -> Result:
     actual["exit"] = wait_until(lambda: not is_running(daemon_id), 60)
     return compare_values({
         "read": b"new", "mapping": b"new", "sendfile": b"more", "replaced": b"new", "removed": b"old",
+        "temporary": ("ok", b"onetwo"), "artifact": b"old",
         "synced": ("ok", b"onetwo"), "unsaved": ("EIO", "EIO"), "locked": "EIO", "lock": None, "unlocked": "ok",
         "directory": (b"old", True, str(local / "work")), "bind_mount": b"old", "submount": True, "listing": True,
         "saved_store": (b"new", "ok"), "lost_store": ("EIO", "EIO"), "program": b"input", "exit": True}, actual)

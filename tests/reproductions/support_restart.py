@@ -16,6 +16,10 @@ def count_restorations(cluster: Cluster, name: str) -> int:
     return (cluster.directory / "log" / f"{name}.log").read_text(errors="replace").count("restored the mount")
 
 
+def get_supervisor_id(cluster: Cluster, name: str = "client-0") -> int:
+    return int((cluster.directory / "run" / f"{name}.identity").read_text().split()[0])
+
+
 def crash_daemon(cluster: Cluster, name: str = "client-0") -> None:
     """Returns once the next daemon has restored the mount."""
     restoration_count = count_restorations(cluster, name)
