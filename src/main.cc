@@ -21,6 +21,7 @@ int main(int argument_count, char** arguments) {
     capfs::add_doctor_command(root);
     capfs::add_administrator_commands(root);
     capfs::add_tree_commands(root);
+    capfs::add_quota_commands(root);
     capfs::add_dev_commands(root);
     capfs::add_check_commands(root.add_subcommand("check", "Check the consistency of mounts"));
     const capfs::Command bench = root.add_subcommand("bench", "Run a benchmark");

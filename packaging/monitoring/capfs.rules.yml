@@ -96,6 +96,17 @@ groups:
         annotations:
           summary: '{{ $value }} files have lost buffered writes, and fail reads. Replace them or run `capfs recover`.'
 
+      - alert: CapfsQuotaNearlyExhausted
+        expr: |
+          max by (cluster, path) (
+            capfs_quota_used_bytes / (capfs_quota_max_bytes > 0) >= 0.9
+            or capfs_quota_used_files / (capfs_quota_max_files > 0) >= 0.9
+          )
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.path }} uses {{ $value | humanizePercentage }} of its quota. Remove files or run `capfs quota set`.'
+
       - alert: CapfsCertificateExpiring
         expr: capfs_certificate_expiry_timestamp_seconds - time() < 7 * 86400
         labels: {severity: warning}

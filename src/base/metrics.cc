@@ -28,6 +28,11 @@ Gauge& Metrics::add_gauge(const std::string& name, const std::string& help, cons
   return family.Add(escape_labels(labels));
 }
 
+void Metrics::remove_gauge(const std::string& name, const std::string& help, const Labels& labels) {
+  auto& family = prometheus::BuildGauge().Name(name).Help(help).Register(registry_);
+  family.Remove(&family.Add(escape_labels(labels)));
+}
+
 Histogram& Metrics::add_histogram(const std::string& name, const std::string& help,
                                   const std::vector<double>& bucket_bounds, const Labels& labels) {
   auto& family = prometheus::BuildHistogram().Name(name).Help(help).Register(registry_);

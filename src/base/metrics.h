@@ -23,6 +23,8 @@ class Metrics {
 
   Counter& add_counter(const std::string& name, const std::string& help, const Labels& labels = {});
   Gauge& add_gauge(const std::string& name, const std::string& help, const Labels& labels = {});
+  // Destroys the gauge that add_gauge() returns for these arguments.
+  void remove_gauge(const std::string& name, const std::string& help, const Labels& labels);
   // `bucket_bounds` are the ascending upper bounds, without infinity.
   Histogram& add_histogram(const std::string& name, const std::string& help,
                            const std::vector<double>& bucket_bounds, const Labels& labels = {});

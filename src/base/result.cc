@@ -24,6 +24,7 @@ constexpr auto kErrnoMappings = std::to_array<ErrnoMapping>({
     {ErrorCode::kFileTooLarge, EFBIG},
     {ErrorCode::kNoSpace, ENOSPC},
     {ErrorCode::kNoSpace, EDQUOT},
+    {ErrorCode::kQuotaExceeded, EDQUOT},  // The quota of a local disk gives kNoSpace.
     {ErrorCode::kPermissionDenied, EACCES},
     {ErrorCode::kNotPermitted, EPERM},
     {ErrorCode::kNotSupported, EOPNOTSUPP},

@@ -45,6 +45,7 @@ enum class ErrorCode : uint8_t {
   kLostLock = 31,     // A lock that was taken through the descriptor ended with its session.
   kNoAttribute = 32,
   kProgramRunning = 33,  // Another client executes the file.
+  kQuotaExceeded = 60,
 };
 
 struct Error {

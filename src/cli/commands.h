@@ -21,6 +21,8 @@ void add_administrator_commands(Command parent);
 void add_topology_commands(Command parent);
 // usage, expire
 void add_tree_commands(Command parent);
+// quota set, quota get
+void add_quota_commands(Command parent);
 // top, inspect
 void add_inspection_commands(Command parent);
 // cache stats, cache verify, cache clear

@@ -248,6 +248,7 @@ struct CachedInode {
   // Mixed writes that are giving up the bits. The KernelCache must not wait for their calls.
   uint32_t releasing_write_count = 0;
   TimePoint buffer_grant_time;
+  TimePoint quota_report_time;  // When the quotas in `attributes` were last current.
   // The ranges [first, second) of the calls that wait in widen_intent().
   std::list<std::pair<uint64_t, uint64_t>> awaited_intents;
   // Granted as the sibling of another entry, and not looked up since.

@@ -16,6 +16,7 @@
 #include "client/write/commit.h"
 #include "client/write/file_writer.h"
 #include "client/write/loss_recovery.h"
+#include "client/write/quota_guard.h"
 #include "client/write/range_copier.h"
 #include "client/write/rename_publisher.h"
 #include "client/write/write_once.h"
@@ -80,6 +81,7 @@ struct Client::Components final : SessionListener {
         mixed(reader, releaser, metrics),
         writer(loop, flusher, uploader, releaser, mixed, dirty_memory, options),
         copier(loop, flusher, metadata, *chunk_io, metrics, options),
+        quotas(loop, flusher, metrics),
         batcher(loop, inodes, metrics, options),
         filters(loop, inodes, metrics, options),
         names(loop, inodes, metadata, filters, prefetcher, subdirectories, trees, batcher,
@@ -160,6 +162,9 @@ struct Client::Components final : SessionListener {
   void request_topology() override { topology.request_refresh(); }
   uint64_t get_map_version() const override { return chunk_io->get_caller().get_map()->version(); }
   void request_cluster_map() override { chunk_io->get_map_fetcher().request_refresh(); }
+  void handle_exhausted_quotas(ShardId shard_id, std::span<const InodeId> quota_ids) override {
+    quotas.handle_exhausted_quotas(shard_id, quota_ids);
+  }
   Task<> invalidate_shard(ShardId shard_id) override {
     stager.handle_lease_lapse(shard_id);
     return kernel_cache.invalidate_shard(shard_id);
@@ -214,6 +219,7 @@ struct Client::Components final : SessionListener {
   MixedAccess mixed;
   FileWriter writer;
   RangeCopier copier;
+  QuotaGuard quotas;
   CreateBatcher batcher;
   NameFilterFetcher filters;
   NamespaceOperations names;
@@ -286,6 +292,10 @@ Task<Result<DirectoryPage>> Client::read_directory(InodeId inode_id, std::string
 
 Task<Result<EntryResult>> Client::create(proto::CreateOperation operation) {
   CAPFS_CO_RETURN_IF_ERROR(components_->writer.check_accepting_writes());
+  if (const InodePointer parent = components_->inodes.find_inode(operation.parent_id());
+      parent && components_->quotas.may_limit(*parent)) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await components_->quotas.admit_create(parent));
+  }
   const uint32_t shard_count = components_->config.get_placement_shard_count();
   if (S_ISDIR(operation.mode())) {
     const auto hint =
@@ -311,6 +321,10 @@ void Client::set_placement_hint(InodeId parent_id, std::string name, ShardId sha
 }
 
 Task<Result<EntryResult>> Client::link(proto::LinkOperation operation) {
+  if (const InodePointer inode = components_->inodes.find_inode(operation.inode_id());
+      inode && !inode->cached_links.empty()) {
+    operation.set_source_parent_id(inode->cached_links.begin()->first);
+  }
   return components_->names.link(std::move(operation));
 }
 
@@ -319,7 +333,13 @@ Task<Result<void>> Client::remove(proto::RemoveOperation operation) {
 }
 
 Task<Result<void>> Client::rename(proto::RenameOperation operation) {
-  return components_->publisher.rename(std::move(operation));
+  if (const InodePointer parent = components_->inodes.find_inode(operation.destination_parent_id());
+      parent && components_->quotas.may_limit(*parent)) {
+    CAPFS_CO_ASSIGN_OR_RETURN(const InodePointer source_parent,
+                              components_->inodes.get_inode(operation.source_parent_id()));
+    CAPFS_CO_RETURN_IF_ERROR(co_await components_->quotas.admit_rename(source_parent, parent));
+  }
+  co_return co_await components_->publisher.rename(std::move(operation));
 }
 
 Task<> Client::announce_move(InodeId directory_id, std::string name) {
@@ -476,6 +496,10 @@ Task<Result<ReadResult>> Client::read(ReadRequest request) {
 
 Task<Result<WriteResult>> Client::write(WriteRequest request) {
   CAPFS_CO_ASSIGN_OR_RETURN(auto file, components_->get_writable_file(request.handle));
+  if (components_->quotas.may_limit(*file->inode) && !request.is_page_writeback) {
+    CAPFS_CO_RETURN_IF_ERROR(
+        co_await components_->quotas.admit_write(file->inode, request.data.size()));
+  }
   co_return co_await components_->writer.write(std::move(file), std::move(request));
 }
 
@@ -486,6 +510,11 @@ Task<Result<AttributesResult>> Client::truncate(InodeId inode_id, uint64_t size,
   if (!file && inode->write_once.untracked_writes) {
     co_return make_error(ErrorCode::kBusy, "inode_id={} has untracked writes", inode_id);
   }
+  // A store through a mapping cannot be refused, so the extension that precedes it is.
+  if (components_->quotas.may_limit(*inode) && inode->can_use(kSharedBits) &&
+      size > inode->get_size()) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await components_->quotas.admit_write(inode, 0));
+  }
   CAPFS_CO_RETURN_IF_ERROR(co_await components_->writer.truncate(inode, size, file));
   components_->kernel_cache.invalidate_attributes(inode_id);
   co_return AttributesResult{inode->get_attributes()};
@@ -493,6 +522,9 @@ Task<Result<AttributesResult>> Client::truncate(InodeId inode_id, uint64_t size,
 
 Task<Result<uint64_t>> Client::allocate(AllocateRequest request) {
   CAPFS_CO_ASSIGN_OR_RETURN(const auto file, components_->get_writable_file(request.handle));
+  if (components_->quotas.may_limit(*file->inode) && !request.should_punch_hole) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await components_->quotas.admit_write(file->inode, 0));
+  }
   CAPFS_CO_RETURN_IF_ERROR(co_await components_->writer.allocate(file, request));
   components_->kernel_cache.invalidate_attributes(file->inode->id);
   co_return file->inode->get_reported_size();
@@ -502,6 +534,11 @@ Task<Result<uint64_t>> Client::copy_range(CopyRequest request) {
   CAPFS_CO_RETURN_IF_ERROR(components_->writer.check_accepting_writes());
   CAPFS_CO_ASSIGN_OR_RETURN(const auto source, components_->get_file(request.source_handle));
   CAPFS_CO_ASSIGN_OR_RETURN(const auto file, components_->get_writable_file(request.handle));
+  if (components_->quotas.may_limit(*file->inode)) {
+    // Callers pass a size far beyond the end of the source.
+    const uint64_t byte_count = std::min(request.size, source->inode->get_size());
+    CAPFS_CO_RETURN_IF_ERROR(co_await components_->quotas.admit_write(file->inode, byte_count));
+  }
   const Result<uint64_t> size = co_await components_->copier.copy_range(source, file, request);
   if (size) components_->kernel_cache.invalidate_attributes(file->inode->id);
   co_return size;
@@ -737,6 +774,11 @@ Task<Result<DiskSpace>> Client::get_space() {
     CAPFS_CO_RETURN_IF_ERROR(components_->writer.check_accepting_writes());
     co_await sleep_for(components_->loop, kRetryDelay);
   }
+}
+
+Task<Result<proto::QuotaReport>> Client::get_quotas(InodeId inode_id, bool is_optional) {
+  CAPFS_CO_ASSIGN_OR_RETURN(InodePointer inode, components_->inodes.get_inode(inode_id));
+  co_return co_await query_quotas(std::move(inode), is_optional);
 }
 
 std::vector<std::pair<InodeId, CapabilityBits>> Client::list_usable_bits() const {

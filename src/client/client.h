@@ -22,6 +22,7 @@
 namespace capfs {
 
 namespace proto {
+class QuotaReport;
 class Subscriber;
 }  // namespace proto
 
@@ -331,6 +332,9 @@ class Client {
                                           const proto::Subscriber* subscriber = nullptr);
 
   Task<Result<DiskSpace>> get_space();
+  // Returns the quotas that apply to the inode, the outermost first. Fails instead of waiting for a
+  // leader if the call `is_optional`.
+  Task<Result<proto::QuotaReport>> get_quotas(InodeId inode_id, bool is_optional = false);
   Cache& get_cache();
   // The bits that operations may rely on at this moment, by ascending inode.
   std::vector<std::pair<InodeId, CapabilityBits>> list_usable_bits() const;

@@ -242,6 +242,8 @@ void Session::handle_renewal(const Address& leader_address, TimePoint send_time,
     }
     required_map_version_ = std::max(required_map_version_, response->required_map_version());
     if (!has_required_map()) listener_.request_cluster_map();
+    const auto& quota_ids = response->exhausted_quota_ids();
+    listener_.handle_exhausted_quotas(shard_id_, std::span(quota_ids.data(), quota_ids.size()));
     connect_to_followers(response->session_count());
     // The streams do not need a lease, and an invalidation may be waiting for them.
     if (!response->is_lease_only()) update_streams(leader_address, send_time, *response);

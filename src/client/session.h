@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <span>
 #include <vector>
 
 #include "base/cancellation.h"
@@ -52,6 +53,8 @@ class SessionListener {
   // The version of the client's cluster map, and a request for a newer one.
   virtual uint64_t get_map_version() const = 0;
   virtual void request_cluster_map() = 0;
+  // Called with each renewal. The IDs are in ascending order.
+  virtual void handle_exhausted_quotas(ShardId /*shard_id*/, std::span<const InodeId> /*ids*/) {}
 };
 
 // The client's connection to one shard: the request and event streams of session.proto, and the

@@ -11,6 +11,7 @@
 #include "base/file_descriptor.h"
 #include "base/text.h"
 #include "fuse/control_messages.h"
+#include "protocol/quota.pb.h"
 
 namespace capfs {
 namespace {
@@ -135,6 +136,18 @@ Result<void> set_directory_policy(const std::filesystem::path& path, DirectoryPo
   CAPFS_RETURN_IF_ERROR(
       send_command(path, O_RDONLY | O_DIRECTORY, fuse::kSetPolicyCommand, &message));
   return {};
+}
+
+Result<proto::QuotaReport> read_directory_quotas(const std::filesystem::path& path) {
+  fuse::QuotasMessage message{};
+  CAPFS_RETURN_IF_ERROR(
+      send_command(path, O_RDONLY | O_DIRECTORY, fuse::kGetQuotasCommand, &message));
+  proto::QuotaReport report;
+  if (message.size <= message.data.size() &&
+      report.ParseFromArray(message.data.data(), static_cast<int>(message.size))) {
+    return report;
+  }
+  return make_error(ErrorCode::kCorrupt, "cannot parse the quotas of size={}", message.size);
 }
 
 Result<void> follow_path(const std::filesystem::path& path,

@@ -43,6 +43,9 @@ Result<DirectoryPolicy> get_directory_policy(const std::filesystem::path& path);
 // Changes no subdirectory. The caller must own the directory `path`, or have CAP_FOWNER.
 Result<void> set_directory_policy(const std::filesystem::path& path, DirectoryPolicy policy);
 
+// Returns the quotas that apply to the directory `path`, the outermost first.
+Result<proto::QuotaReport> read_directory_quotas(const std::filesystem::path& path);
+
 // Makes the client fetch the files at or below `path` while they are being written, and then calls
 // `handle_start`. Returns only if that fails or the mount ends. It opens no regular file.
 Result<void> follow_path(const std::filesystem::path& path,

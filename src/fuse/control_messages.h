@@ -43,6 +43,12 @@ struct PolicyMessage {
   uint32_t is_write_once;
 };
 
+// A serialized QuotaReport. It omits the outermost quotas if not all fit.
+struct QuotasMessage {
+  uint32_t size;
+  std::array<char, 16000> data;
+};
+
 // The entry of the descriptor's directory to follow, or an empty name for the directory itself.
 struct SubscribeMessage {
   std::array<char, NAME_MAX + 1> name;
@@ -75,6 +81,7 @@ inline constexpr unsigned kSubscribeCommand = _IOW(kControlType, 48, SubscribeMe
 inline constexpr unsigned kSetPlacementCommand = _IOW(kControlType, 64, PlacementMessage);
 // Commits the buffered writes or creates, and returns Attributes::data_version.
 inline constexpr unsigned kGetDataVersionCommand = _IOR(kControlType, 65, uint64_t);
+inline constexpr unsigned kGetQuotasCommand = _IOR(kControlType, 96, QuotasMessage);
 // These two require root or the daemon's user.
 inline constexpr unsigned kVerifyCacheCommand = _IOR(kControlType, 16, CachePassResult);
 inline constexpr unsigned kClearCacheCommand = _IOR(kControlType, 17, CachePassResult);

@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include "protocol/quota.h"
+
 namespace capfs {
 
 proto::Attributes make_new_inode(InodeId inode_id, const proto::CreateOperation& create,
@@ -22,6 +24,9 @@ proto::Attributes make_new_inode(InodeId inode_id, const proto::CreateOperation&
   }
   if (S_ISREG(create.mode()) && parent.policy().is_write_once()) {
     inode.set_write_once_state(proto::Attributes::OPEN);
+  }
+  if (auto quotas = make_inherited_quotas(parent)) {
+    *inode.mutable_inherited_quotas() = *std::move(quotas);
   }
   *inode.mutable_access_time() = time;
   *inode.mutable_modification_time() = time;

@@ -3,12 +3,21 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+
+#include "protocol/quota.h"
+
 namespace capfs {
 
 using Kind = TreeFault::Kind;
 
 void TreeChecker::add_inode(const proto::Attributes& inode) {
   inodes_[inode.inode_id()] = {inode.mode() & S_IFMT, inode.link_count(), inode.parent_id()};
+  if (inode.has_inherited_quotas()) inherited_quotas_[inode.inode_id()] = inode.inherited_quotas();
+  if (!S_ISDIR(inode.mode())) return;
+  if (std::optional<proto::InheritedQuotas> quotas = make_inherited_quotas(inode)) {
+    child_quotas_[inode.inode_id()] = needs_quota_scan(inode) ? std::nullopt : std::move(quotas);
+  }
 }
 
 void TreeChecker::add_entry(InodeId parent_id, const proto::DirectoryEntry& entry) {
@@ -20,6 +29,7 @@ std::vector<TreeFault> TreeChecker::find_faults() const {
   find_entry_faults(faults);
   find_link_faults(faults);
   find_cycles(faults);
+  find_quota_faults(faults);
   return faults;
 }
 
@@ -69,6 +79,29 @@ void TreeChecker::find_cycles(std::vector<TreeFault>& faults) const {
       faults.emplace_back(Kind::kCycle, next->first,
                           fmt::format("inode_id={} is in a cycle of directories", next->first));
     }
+  }
+}
+
+void TreeChecker::find_quota_faults(std::vector<TreeFault>& faults) const {
+  if (child_quotas_.empty() && inherited_quotas_.empty()) return;
+  const proto::InheritedQuotas none;
+  for (const auto& [inode_id, entry] : entries_by_inode_) {
+    const auto parent = child_quotas_.find(entry.parent_id);
+    if (parent != child_quotas_.end() && !parent->second) continue;
+    const auto child = inherited_quotas_.find(inode_id);
+    const proto::InheritedQuotas& actual = child == inherited_quotas_.end() ? none : child->second;
+    // A file may have inherited its quotas through another link.
+    if (!S_ISDIR(entry.type) && actual.directory_id() != entry.parent_id) continue;
+    const proto::InheritedQuotas expected =
+        parent == child_quotas_.end() ? none : parent->second.value_or(none);
+    std::vector<QuotaId> expected_ids(expected.quota_ids().begin(), expected.quota_ids().end());
+    std::erase(expected_ids, inode_id);
+    if (std::ranges::equal(actual.quota_ids(), expected_ids)) continue;
+    faults.emplace_back(
+        Kind::kWrongQuotas, inode_id,
+        fmt::format("inode_id={} counts for the quotas of version={}, but parent_id={} has others "
+                    "with version={}",
+                    inode_id, actual.version(), entry.parent_id, expected.version()));
   }
 }
 

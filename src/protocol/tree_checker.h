@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -10,7 +11,14 @@
 namespace capfs {
 
 struct TreeFault {
-  enum class Kind : uint8_t { kOrphan, kCycle, kWrongLinkCount, kDanglingEntry, kMismatchedEntry };
+  enum class Kind : uint8_t {
+    kOrphan,
+    kCycle,
+    kWrongLinkCount,
+    kDanglingEntry,
+    kMismatchedEntry,
+    kWrongQuotas,
+  };
 
   Kind kind = Kind::kOrphan;
   InodeId inode_id = 0;
@@ -42,9 +50,14 @@ class TreeChecker {
   void find_entry_faults(std::vector<TreeFault>& faults) const;
   void find_link_faults(std::vector<TreeFault>& faults) const;
   void find_cycles(std::vector<TreeFault>& faults) const;
+  void find_quota_faults(std::vector<TreeFault>& faults) const;
 
   std::map<InodeId, Inode> inodes_;
   std::multimap<InodeId, Entry> entries_by_inode_;
+  // These two omit the inodes that have never had a quota.
+  std::map<InodeId, proto::InheritedQuotas> inherited_quotas_;
+  // What the children of a directory have, or nullopt while it needs a scan.
+  std::map<InodeId, std::optional<proto::InheritedQuotas>> child_quotas_;
 };
 
 }  // namespace capfs

@@ -182,3 +182,23 @@ tests:
           - exp_labels: {cluster: c, instance: a, severity: warning}
             exp_annotations:
               summary: 'The certificate of a expires within 7 days. Run `capfs certificate renew`.'
+
+  - interval: 1m
+    input_series:
+      - {series: 'capfs_quota_used_bytes{cluster="c", instance="a", path="/bytes"}', values: 80x9 95x30}
+      - {series: 'capfs_quota_max_bytes{cluster="c", instance="a", path="/bytes"}', values: 100x40}
+      - {series: 'capfs_quota_used_bytes{cluster="c", instance="a", path="/files"}', values: 500x40}
+      - {series: 'capfs_quota_max_bytes{cluster="c", instance="a", path="/files"}', values: 0x40}
+      - {series: 'capfs_quota_used_files{cluster="c", instance="a", path="/files"}', values: 1x9 10x30}
+      - {series: 'capfs_quota_max_files{cluster="c", instance="a", path="/files"}', values: 10x40}
+    alert_rule_test:
+      - {alertname: CapfsQuotaNearlyExhausted, eval_time: 10m}
+      - alertname: CapfsQuotaNearlyExhausted
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {cluster: c, path: /bytes, severity: warning}
+            exp_annotations:
+              summary: '/bytes uses 95% of its quota. Remove files or run `capfs quota set`.'
+          - exp_labels: {cluster: c, path: /files, severity: warning}
+            exp_annotations:
+              summary: '/files uses 100% of its quota. Remove files or run `capfs quota set`.'

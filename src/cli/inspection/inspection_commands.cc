@@ -6,7 +6,6 @@
 #include "cli/inspection/file_report.h"
 #include "cli/inspection/top.h"
 #include "metadata/inspection/inspection_calls.h"
-#include "rpc/access_scope.h"
 
 namespace capfs {
 namespace {
@@ -35,15 +34,12 @@ Result<void> run_top(const InspectionOptions& options) {
 }
 
 Result<void> run_inspect(const InspectionOptions& options) {
-  CAPFS_ASSIGN_OR_RETURN(std::optional<MountedPath> path, find_mounted_path(options.path));
-  if (!path) {
-    CAPFS_ASSIGN_OR_RETURN(path.emplace().path, normalize_path(options.path.native()));
-  }
+  CAPFS_ASSIGN_OR_RETURN(const MountedPath path, resolve_cluster_path(options.path));
   // Unlike open(), this needs no leader of the root shard.
   CAPFS_ASSIGN_OR_RETURN(auto caller,
                          RpcCaller::create(options.administrator.access, Role::kAdministrator));
   AdministratorSession session(std::move(caller), options.administrator.timeout);
-  CAPFS_ASSIGN_OR_RETURN(const auto fields, query_file_report(session, *path, options.row_count));
+  CAPFS_ASSIGN_OR_RETURN(const auto fields, query_file_report(session, path, options.row_count));
   nlohmann::ordered_json report{{"path", escape_bytes(options.path.native())}};
   report.update(fields);
   fmt::print("{}", options.is_json ? report.dump(2) + "\n"

@@ -63,4 +63,11 @@ Result<std::optional<MountedPath>> find_mounted_path(const fs::path& path) {
   return std::nullopt;
 }
 
+Result<MountedPath> resolve_cluster_path(const fs::path& path) {
+  CAPFS_ASSIGN_OR_RETURN(std::optional<MountedPath> mounted, find_mounted_path(path));
+  if (mounted) return *std::move(mounted);
+  CAPFS_ASSIGN_OR_RETURN(std::string normalized_path, normalize_path(path.native()));
+  return MountedPath{.path = std::move(normalized_path)};
+}
+
 }  // namespace capfs

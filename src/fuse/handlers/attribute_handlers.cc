@@ -7,6 +7,7 @@
 #include "fuse/caller/refusal_log.h"
 #include "fuse/handlers/caller_rights.h"
 #include "fuse/handlers/read_admission.h"
+#include "fuse/handlers/space_report.h"
 #include "fuse/handlers/spool_handlers.h"
 #include "fuse/handlers/truncation_origin.h"
 #include "fuse/nodes/program_guard.h"
@@ -355,15 +356,11 @@ HandlerTask AttributeHandlers::read_link(Request* request, NodePointer node) {
 }
 
 HandlerTask AttributeHandlers::get_space(Request* request, NodePointer node) {
-  constexpr uint64_t kBlockSize = 4 * kKiB;
   co_await images_.inspect_statfs(node, request->get_header().pid);
   CAPFS_CO_ASSIGN_OR_RETURN(const DiskSpace space, co_await context_.client.get_space());
-  const struct statvfs status{.f_bsize = kBlockSize,
-                              .f_frsize = kBlockSize,
-                              .f_blocks = space.total_bytes / kBlockSize,
-                              .f_bfree = space.available_bytes / kBlockSize,
-                              .f_bavail = space.available_bytes / kBlockSize,
-                              .f_namemax = kMaxNameLength};
+  const Result<proto::QuotaReport> quotas =
+      co_await context_.client.get_quotas(node->inode_id, /*is_optional=*/true);
+  const struct statvfs status = describe_space(space, quotas.value_or(proto::QuotaReport()));
   request->reply(fuse_reply_statfs, &status);
   co_return {};
 }

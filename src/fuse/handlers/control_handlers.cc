@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "fuse/handlers/caller_rights.h"
+#include "protocol/quota.pb.h"
 #include "protocol/subscription.pb.h"
 
 namespace capfs::fuse {
@@ -64,6 +65,7 @@ HandlerTask ControlHandlers::run_command(Request* request, NodePointer node, Fil
     request->reply(fuse_reply_ioctl, 0, nullptr, 0);
     co_return {};
   }
+  if (command == kGetQuotasCommand) co_return co_await get_quotas(request, node->inode_id);
   if (command == kGetDataVersionCommand) co_return co_await get_data_version(request, node, handle);
   if (command == kFlushCommand && node->is_regular_file()) {
     CAPFS_CO_RETURN_IF_ERROR(co_await flush_file(request, node, handle));
@@ -110,6 +112,16 @@ HandlerTask ControlHandlers::get_data_version(Request* request, NodePointer node
                             co_await context_.client.get_attributes(node->inode_id));
   const uint64_t data_version = current.attributes.data_version();
   request->reply(fuse_reply_ioctl, 0, &data_version, sizeof(data_version));
+  co_return {};
+}
+
+HandlerTask ControlHandlers::get_quotas(Request* request, InodeId inode_id) const {
+  CAPFS_CO_ASSIGN_OR_RETURN(proto::QuotaReport report,
+                            co_await context_.client.get_quotas(inode_id));
+  QuotasMessage message{};
+  while (report.ByteSizeLong() > message.data.size()) report.mutable_quotas()->DeleteSubrange(0, 1);
+  message.size = report.SerializeAsString().copy(message.data.data(), message.data.size());
+  request->reply(fuse_reply_ioctl, 0, &message, sizeof(message));
   co_return {};
 }
 

@@ -25,6 +25,7 @@ class ControlHandlers {
                         SubscribeMessage message);
   HandlerTask get_policy(Request* request, InodeId inode_id) const;
   HandlerTask set_policy(Request* request, InodeId inode_id, PolicyMessage message) const;
+  HandlerTask get_quotas(Request* request, InodeId inode_id) const;
   HandlerTask flush_unsealed_file(Request* request, InodeId directory_id,
                                   EntryNameMessage message) const;
   HandlerTask flush_file(Request* request, NodePointer node, FileHandle handle) const;

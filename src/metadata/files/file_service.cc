@@ -12,6 +12,7 @@
 #include "metadata/files/leader/segment_eraser.h"
 #include "metadata/files/leader/session_leader.h"
 #include "metadata/files/leader/stage_sender.h"
+#include "metadata/files/quotas/quota_service.h"
 #include "metadata/files/subscriptions/subscription_server.h"
 #include "metadata/files/transactions/transaction_coordinator.h"
 #include "metadata/inspection/shard_inspector.h"
@@ -45,6 +46,10 @@ class FileService : public ReplicatedService {
     register_call(kClientRoles, this, &FileService::serve_stage_restart);
     register_call(kClientRoles, &subscriptions_, &SubscriptionServer::announce_chunks);
     register_call(kClientRoles, &subscriptions_, &SubscriptionServer::poll_subscription);
+    register_call(kClientRoles, &quotas_, &QuotaService::check_quotas);
+    register_call(kOperatorRoles, &quotas_, &QuotaService::get_usage);
+    register_call(kServerRoles, &quotas_, &QuotaService::inherit_quotas);
+    register_call({Role::kAdministrator}, &quotas_, &QuotaService::set_limits);
     register_call(kOperatorRoles, this, &FileService::serve_garbage_chunks);
     register_call(kOperatorRoles, this, &FileService::serve_live_chunks);
     register_call(kOperatorRoles, this, &FileService::serve_record_list);
@@ -91,6 +96,7 @@ class FileService : public ReplicatedService {
     if (segment_eraser_) segment_eraser_->handle_effects(effects_, apply_duration);
     if (stage_sender_) stage_sender_->handle_effects(effects_);
     subscriptions_.handle_effects(effects_);
+    quotas_.handle_effects(effects_);
     if (effects_.has_transaction_change) participant_.notify_change();
   }
 
@@ -122,9 +128,11 @@ class FileService : public ReplicatedService {
     stage_sender_.emplace(context_, state_, leader_);
     coordinator_.emplace(context_, state_, leader_, participant_);
     exporter_.start_term(coordinator_->get_decision_gate());
+    quotas_.start_term(coordinator_->get_decision_gate());
   }
 
   void stop_leading() override {
+    quotas_.end_term();
     exporter_.end_term();
     coordinator_.reset();
     stage_sender_.reset();
@@ -342,6 +350,7 @@ class FileService : public ReplicatedService {
   std::optional<StageSender> stage_sender_;            // While leading.
   std::optional<SegmentEraser> segment_eraser_;        // While leading.
   SubscriptionServer subscriptions_{context_, state_, leader_, participant_, authorizer_};
+  QuotaService quotas_{context_, state_, leader_, participant_, authorizer_};
   ShardAdministration administration_{context_, state_, leader_};
   ShardExporter exporter_{context_, state_, store_};
   ShardInspector inspector_{context_, state_, leader_};

@@ -148,6 +148,8 @@ bool is_running_program_explained(const History& history, const Operation& opera
 }
 
 bool is_error_explained(const History& history, const Operation& operation) {
+  const bool is_move = operation.destination.parent_id != 0 &&
+                       operation.destination.parent_id != operation.entry.parent_id;
   switch (operation.error->code) {
     case ErrorCode::kNotFound:
     case ErrorCode::kAlreadyExists:
@@ -165,6 +167,12 @@ bool is_error_explained(const History& history, const Operation& operation) {
       return is_write_once_refusal_explained(history, operation);
     case ErrorCode::kProgramRunning:
       return is_running_program_explained(history, operation);
+    case ErrorCode::kCrossShard:
+      return history.has_quotas && (operation.kind == OperationKind::kLink || is_move);
+    case ErrorCode::kQuotaExceeded:
+      return history.has_quotas && operation.kind != OperationKind::kPunchHole &&
+             (operation.kind == OperationKind::kCreate || operation.is_write() ||
+              operation.kind == OperationKind::kTruncate || operation.is_range_change() || is_move);
     case ErrorCode::kLostLock:
       return is_lost_lock_explained(history, operation);
     case ErrorCode::kStaleInode:

@@ -240,6 +240,7 @@ struct History {
   // The upper bits of a key name the shard, as in an inode ID.
   std::map<SessionId, SessionRecord> sessions;
   std::deque<FaultRecord> faults;
+  bool has_quotas = false;
 
   // Changes that have returned, and are therefore in the timelines, but not yet in the log.
   std::map<InodeId, const Operation*> unlogged_creates;

@@ -40,4 +40,6 @@ add_test(NAME Simulation.Subscriptions COMMAND capfs_simulate --shards 2 --seeds
 set_tests_properties(Simulation.ProtectedFiles Simulation.ShardedProtectedFiles Simulation.Subscriptions
                      Simulation.Copies Simulation.ShardedCopies
                      Simulation.LongLackOfSpace PROPERTIES TIMEOUT 900 LABELS simulation)
+add_test(NAME Simulation.Quotas COMMAND capfs_simulate --shards 3 --seeds 400001..400025)
+set_tests_properties(Simulation.Quotas PROPERTIES TIMEOUT 900 LABELS simulation)
 add_subdirectory(tests)

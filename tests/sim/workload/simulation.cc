@@ -14,6 +14,7 @@
 #include "sim/checker/checker.h"
 #include "sim/workload/authority_observer.h"
 #include "sim/workload/fault_injector.h"
+#include "sim/workload/quota_administrator.h"
 #include "sim/workload/random_options.h"
 #include "sim/workload/random_selection.h"
 #include "sim/workload/reconfigurer.h"
@@ -81,6 +82,10 @@ class Simulation {
     } else if (seed % 1'000'000 > 600'000) {
       if (seed % 13 < 3) workload_.add_protected_files();
       workload_.add_copies();
+    }
+    if (seed % 1'000'000 > 400'000 && seed % 1'000'000 <= 500'000) {
+      if (seed % 2 == 0) workload_.add_copies();
+      quotas_ = std::make_unique<QuotaAdministrator>(cluster_, recorder_);
     }
     recorder_.set_world(world_);
     spdlog::set_formatter(std::make_unique<SimulatedTimeFormatter>(world_));
@@ -201,6 +206,7 @@ class Simulation {
     CAPFS_RETURN_IF_ERROR(
         wait_until("the cluster has formed", [&] { return is_metadata_replicated(); }));
     if (reconfigurer_) reconfigurer_->start_changes();
+    if (quotas_) quotas_->start_changes();
     Random& random = world_.get_random();
     const DurationRange interval{0ms, select_one<Duration>(random, {300ms, 1s, 3s})};
     while (faults_.get_fault_count() == 0 || (get_operation_count() < kMinOperationCount &&
@@ -227,6 +233,7 @@ class Simulation {
       }));
     }
     workload_.stop_applications();
+    if (quotas_) quotas_->stop_changes();
     CAPFS_RETURN_IF_ERROR(wait_until("all operations finish", [&] {
       faults_.restart_exited_processes();
       return !clients_.has_running_application();
@@ -284,10 +291,11 @@ class Simulation {
   }
 
   Result<void> check_healing() {
-    CAPFS_RETURN_IF_ERROR(wait_until("all sessions, transactions and locks have ended", [&] {
+    CAPFS_RETURN_IF_ERROR(wait_until("all sessions, transactions, locks and scans have ended", [&] {
       return std::ranges::all_of(authorities_, [](const AuthorityObserver& authority) {
         const files::FileTables& tables = authority.get_state().get_tables();
         return tables.sessions.get_sessions().empty() &&
+               authority.get_state().get_namespace().get_totals().pending_quota_scan_count() == 0 &&
                tables.transactions.get_transactions().empty() &&
                tables.transactions.get_locks().empty();
       });
@@ -392,6 +400,8 @@ class Simulation {
       if (operation.error->code == ErrorCode::kLostLock) recorder_.count_probe("errors: lost lock");
       if (operation.error->code == ErrorCode::kWouldBlock) recorder_.count_probe("refused locks");
       if (operation.error->code == ErrorCode::kNoSpace) recorder_.count_probe("errors: no space");
+      if (operation.error->code == ErrorCode::kQuotaExceeded)
+        recorder_.count_probe("errors: quota exceeded");
       if (operation.error->code == ErrorCode::kStaleInode)
         recorder_.count_probe("errors: stale inode");
       if (operation.error->code == ErrorCode::kSessionFenced)
@@ -407,6 +417,7 @@ class Simulation {
   SimulatedProcess& administrator_;
   RpcEndpoint endpoint_;
   std::unique_ptr<Reconfigurer> reconfigurer_;
+  std::unique_ptr<QuotaAdministrator> quotas_;
   Workload workload_;
   ClientPool clients_;
   FaultInjector faults_;

@@ -193,9 +193,12 @@ void ProposalQueue::add_step(SessionId requesting_session_id, const proto::FileC
   const proto::ByteRange& copied_range = request.copy().range();
   const size_t copy_cost = std::min((copied_range.end() - copied_range.begin()) / kSegmentSize,
                                     state_.get_limits().max_command_work / kWorkPerCost);
+  const proto::QuotaChange& quota_change = command.steps(0).change_quotas();
+  size_t quota_cost = quota_change.finished_scans_size();
+  for (const auto& group : quota_change.inherit().groups()) quota_cost += group.inode_ids_size();
   steps_.push_back({.requesting_session_id = requesting_session_id,
                     .cost = 1 + (bytes.size() / kBytesPerCost) + (sibling_count / 2) +
-                            orphan_count + erasure_cost + copy_cost,
+                            orphan_count + erasure_cost + copy_cost + (quota_cost / 2),
                     .bytes = std::move(bytes)});
   queued_bytes_ += steps_.back().get_charged_bytes();
   queued_cost_ += steps_.back().cost;

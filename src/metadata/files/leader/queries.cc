@@ -100,6 +100,8 @@ proto::ListRecordsResponse list_records(const FileState& state,
     record.set_link_count(inode.link_count());
     record.set_parent_id(inode.parent_id());
     *record.mutable_change_time() = inode.change_time();
+    if (inode.has_inherited_quotas()) *record.mutable_inherited_quotas() = inode.inherited_quotas();
+    if (inode.has_directory_quota()) *record.mutable_directory_quota() = inode.directory_quota();
     return response.inodes_size() < kMaxListedRecordCount;
   };
   const NamespaceStore& store = state.get_namespace();

@@ -373,6 +373,7 @@ proto::RenewSessionResponse SessionLeader::make_renewal_response(const Session& 
   response.set_session_count(session_count);
   response.set_required_map_version(state_.get_tables().totals.required_map_version());
   response.set_topology_version(context_.get_config().topology_version);
+  for (const InodeId quota_id : exhausted_quota_ids_) response.add_exhausted_quota_ids(quota_id);
   response.set_lease_duration_ns(
       std::min(lease_duration_, get_max_lease_duration(session)).count());
   response.set_accepted_request_sequence(session.accepted_request_sequence);

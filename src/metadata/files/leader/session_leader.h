@@ -51,6 +51,11 @@ class SessionLeader {
       RequestContext context, proto::RequireClusterMapRequest request);
   void receive_requests(const RequestContext& context, proto::SessionRequests message);
 
+  // Every renewal reports these from now on.
+  void set_exhausted_quotas(std::vector<InodeId> quota_ids) {
+    exhausted_quota_ids_ = std::move(quota_ids);
+  }
+
   // Lets an open session's lease run out. Returns false if it was not renewable.
   bool stop_renewals(SessionId session_id);
 
@@ -132,6 +137,7 @@ class SessionLeader {
   TimePoint term_end_time_ = TimePoint::min();
   TimePoint overdue_notice_time_ = TimePoint::min();
   uint64_t ended_term_count_ = 0;
+  std::vector<InodeId> exhausted_quota_ids_;
   Condition term_started_;
   Condition proposals_queued_;
   Condition events_scheduled_;

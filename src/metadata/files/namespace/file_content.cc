@@ -207,6 +207,9 @@ Result<proto::Attributes> apply_valid_commit(NamespaceStore& store, proto::Attri
       inode.set_finished_write_count(std::min(inode.finished_write_count() + 1, 2U));
     }
   }
+  if (inode.link_count() == 0 && inode.has_inherited_quotas() && change.added_bytes > 0) {
+    inode.set_is_written_after_removal(true);
+  }
   apply_buffered_attributes(commit, inode);
   if (commit.has_modification_time()) set_write_time(time, inode);
   add_incomplete_ranges(RangeSet(commit.lost_ranges()), inode);

@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <limits>
 
+#include "metadata/files/namespace/quota_accounting.h"
 #include "metadata/files/namespace/record_keys.h"
+#include "protocol/quota.h"
 
 namespace capfs::files {
 namespace {
@@ -165,6 +167,21 @@ void NamespaceStore::replace_totals(const proto::Attributes* old_inode,
   };
   if (old_inode != nullptr) add_inode(*old_inode, -1);
   if (new_inode != nullptr) add_inode(*new_inode, 1);
+  replace_quota_usage(old_inode, new_inode, totals_);
+  const bool was_listed = old_inode != nullptr && needs_quota_scan(*old_inode);
+  if (new_inode != nullptr && needs_quota_scan(*new_inode)) {
+    if (!was_listed) store_.put(make_key(Table::kQuotaScans, {new_inode->inode_id()}), "");
+  } else if (was_listed) {
+    store_.erase(make_key(Table::kQuotaScans, {old_inode->inode_id()}));
+  }
+}
+
+void NamespaceStore::scan_quota_scans(InodeId first_inode_id,
+                                      const Visitor<InodeId>& visitor) const {
+  store_.scan(
+      make_key(Table::kQuotaScans, {first_inode_id}),
+      make_prefix_end(make_key(Table::kQuotaScans, {})),
+      [&](std::string_view key, std::string_view) { return visitor(parse_key_field(key, 0)); });
 }
 
 void NamespaceStore::scan_inodes(const Visitor<const proto::Attributes&>& visitor,

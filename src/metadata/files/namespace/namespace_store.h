@@ -68,6 +68,8 @@ class NamespaceStore final : public NamespaceView {
   void delete_inode(InodeId inode_id);
   void scan_inodes(const Visitor<const proto::Attributes&>& visitor,
                    InodeId after_inode_id = 0) const;
+  // Visits the directories from `first_inode_id` on for which needs_quota_scan() holds.
+  void scan_quota_scans(InodeId first_inode_id, const Visitor<InodeId>& visitor) const;
 
   std::optional<proto::DirectoryEntry> find_entry(InodeId parent_id,
                                                   std::string_view name) const override;

@@ -9,6 +9,7 @@
 #include "metadata/files/namespace/ancestry.h"
 #include "metadata/files/namespace/file_content.h"
 #include "metadata/files/namespace/permission_check.h"
+#include "metadata/files/namespace/quota_inheritance.h"
 #include "protocol/entry_name.h"
 #include "protocol/extended_attributes.h"
 #include "protocol/limits.h"
@@ -450,6 +451,7 @@ Result<OperationPlan> plan_operation(const NamespaceView& store,
   CAPFS_RETURN_IF_ERROR(planner.add_operation(request));
   OperationPlan plan = planner.take_plan();
   CAPFS_RETURN_IF_ERROR(check_permissions(store, request, plan));
+  CAPFS_RETURN_IF_ERROR(apply_quota_rules(store, request, plan));
   return plan;
 }
 

@@ -20,6 +20,7 @@ enum class Table : char {
   kCopysetChunks = 'l',
   kMountLosses = 'm',
   kOrphans = 'o',
+  kQuotaScans = 'q',
   kSegments = 's',
 };
 

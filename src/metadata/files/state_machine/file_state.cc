@@ -7,6 +7,7 @@
 #include <limits>
 
 #include "metadata/administration/shard_administration.h"
+#include "metadata/files/namespace/quota_inheritance.h"
 #include "metadata/files/state_machine/command_executor.h"
 #include "metadata/files/state_machine/invariants.h"
 #include "protocol/file_time.h"
@@ -74,6 +75,10 @@ Result<void> FileState::apply(std::string_view command_bytes, int64_t wall_time_
   CommandExecutor executor(namespace_, tables_, limits_, time, command.format_version(), effects);
   for (const proto::FileCommand::Step& step : command.steps()) {
     if (step.has_administer()) apply_administration(step.administer(), namespace_, tables_);
+    if (step.has_change_quotas()) {
+      apply_quota_change(step.change_quotas(), namespace_);
+      effects.quota_change_nonces.push_back(step.change_quotas().nonce());
+    }
     if (step.has_erase_segments()) {
       namespace_.erase_detached_segments(WorkBudget(step.erase_segments().work_limit()));
       effects.has_segment_erasure = true;

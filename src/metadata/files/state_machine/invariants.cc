@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "metadata/files/namespace/quota_accounting.h"
 #include "metadata/files/state_machine/capability_arbiter.h"
 #include "protocol/extent_map.h"
 #include "protocol/limits.h"
@@ -260,6 +261,7 @@ class NamespaceChecker {
     for (const auto& [inode_id, inode] : inodes_) {
       expected.set_allocated_bytes(expected.allocated_bytes() + inode.allocated_bytes());
       loss_count += inode.lost_mount_ids().size();
+      replace_quota_usage(nullptr, &inode, expected);
       if (inode.link_count() > 0 && !inode.incomplete_ranges().empty()) {
         expected.set_incomplete_file_count(expected.incomplete_file_count() + 1);
       }
@@ -268,8 +270,8 @@ class NamespaceChecker {
                      "the totals differ from inode_count={} allocated_bytes={} "
                      "incomplete_file_count={}",
                      inodes_.size(), expected.allocated_bytes(), expected.incomplete_file_count());
-    const uint64_t expected_count =
-        record_count_ + inodes_.size() + loss_count + (2 * copyset_ids_.size());
+    const uint64_t expected_count = record_count_ + inodes_.size() + loss_count +
+                                    expected.pending_quota_scan_count() + (2 * copyset_ids_.size());
     const uint64_t stored_count = store_.count_records();
     verdict_.require(stored_count == expected_count, "the store has record_count={}, expected {}",
                      stored_count, expected_count);

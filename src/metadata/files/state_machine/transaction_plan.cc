@@ -96,6 +96,8 @@ TransactionPlan plan_transaction(const RecordSet& records, const proto::SessionR
     proto::ShardChanges::Entry& change = *shard.changes.add_entries();
     change.set_parent_id(planned.parent_id);
     *change.mutable_entry() = planned.entry;
+    change.set_parent_quota_version(
+        records.get_inode(planned.parent_id)->directory_quota().version());
   }
   for (const PlannedInode& planned : plan->inodes) {
     if (!planned.is_modified || planned.access == Access::kChangeEntries) continue;
@@ -118,6 +120,7 @@ TransactionPlan plan_transaction(const RecordSet& records, const proto::SessionR
     change.set_moved_parent_id(inode.moved_parent_id());
     *change.mutable_linked_parent_ids() = inode.linked_parent_ids();
     *change.mutable_moved_ancestor_ids() = inode.moved_ancestor_ids();
+    if (inode.has_inherited_quotas()) *change.mutable_inherited_quotas() = inode.inherited_quotas();
   }
 
   TransactionPlan result;

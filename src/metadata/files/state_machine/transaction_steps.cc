@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metadata/files/namespace/quota_inheritance.h"
 #include "metadata/files/state_machine/command_executor.h"
 #include "metadata/files/state_machine/transaction_plan.h"
 
@@ -163,6 +164,10 @@ std::vector<proto::Attributes> CommandExecutor::apply_changes(const proto::Shard
     store_.put_entry(change.parent_id(), entry);
     tables_.directory_changes.record_change(change.parent_id(), session_id);
     record_entry_change(entry.name(), time_, *parent);
+    // The child has inherited outdated quotas, and a running scan may have passed its name.
+    if (change.parent_quota_version() != parent->directory_quota().version()) {
+      restart_quota_scan(*parent);
+    }
     inodes[change.parent_id()] = *std::move(parent);
   }
   for (const proto::ShardChanges::Inode& change : changes.inodes()) {
@@ -174,6 +179,10 @@ std::vector<proto::Attributes> CommandExecutor::apply_changes(const proto::Shard
     inode->set_moved_parent_id(has_unrecorded_link ? 0 : change.moved_parent_id());
     *inode->mutable_linked_parent_ids() = change.linked_parent_ids();
     *inode->mutable_moved_ancestor_ids() = change.moved_ancestor_ids();
+    if (change.link_count_change() >= 0) {
+      set_inherited_quotas(change.has_inherited_quotas() ? &change.inherited_quotas() : nullptr,
+                           *inode);
+    }
     inodes[change.inode_id()] = *std::move(inode);
   }
   if (changes.has_new_inode()) {

@@ -1,0 +1,158 @@
+#include "metadata/files/namespace/quota_inheritance.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <set>
+
+#include "protocol/quota.h"
+
+namespace capfs::files {
+namespace {
+
+using proto::Attributes;
+
+void handle_quota_change(const std::vector<QuotaId>& old_quota_ids, Attributes& directory) {
+  if (list_applicable_quotas(directory) == old_quota_ids) return;
+  directory.mutable_directory_quota()->set_version(directory.directory_quota().version() + 1);
+  restart_quota_scan(directory);
+}
+
+// Returns the quotas that the children of `directory_id` have once all scans have finished.
+Result<std::vector<QuotaId>> list_ancestor_quotas(const NamespaceView& store,
+                                                  InodeId directory_id) {
+  std::vector<QuotaId> quota_ids;
+  // The root directory is its own parent.
+  for (std::set<InodeId> visited_ids; visited_ids.insert(directory_id).second;) {
+    CAPFS_ASSIGN_OR_RETURN(const Attributes directory, store.get_inode(directory_id));
+    if (directory.directory_quota().has_limits()) quota_ids.push_back(directory_id);
+    directory_id = directory.parent_id();
+  }
+  return quota_ids;
+}
+
+// Returns a directory that has, or has had, a link of the file that `request` links or moves to
+// `parent_id`, or 0.
+InodeId find_source_directory(const proto::SessionRequest& request, const Attributes& file,
+                              InodeId parent_id) {
+  if (request.has_rename()) {
+    const proto::RenameOperation& rename = request.rename();
+    return parent_id == rename.source_parent_id() ? rename.destination_parent_id()
+                                                  : rename.source_parent_id();
+  }
+  if (request.link().source_parent_id() != 0) return request.link().source_parent_id();
+  return file.has_inherited_quotas() ? file.inherited_quotas().directory_id()
+                                     : file.moved_parent_id();
+}
+
+Result<void> check_linked_file(const NamespaceView& store, const proto::SessionRequest& request,
+                               const Attributes& file, const Attributes& parent) {
+  if (list_applicable_quotas(file) == list_applicable_quotas(parent)) return {};
+  // A scan may have reached only one of them, so the ancestors decide.
+  const auto source_quota_ids =
+      list_ancestor_quotas(store, find_source_directory(request, file, parent.inode_id()));
+  const auto parent_quota_ids = list_ancestor_quotas(store, parent.inode_id());
+  if (source_quota_ids && parent_quota_ids && *source_quota_ids == *parent_quota_ids) return {};
+  return make_error(ErrorCode::kCrossShard,
+                    "inode_id={} has a link under other quotas than those of parent_id={}",
+                    file.inode_id(), parent.inode_id());
+}
+
+Attributes* find_planned_inode(OperationPlan& plan, InodeId inode_id) {
+  for (PlannedInode& inode : plan.inodes) {
+    if (inode.attributes.inode_id() == inode_id) return &inode.attributes;
+  }
+  return nullptr;
+}
+
+void set_limits(const proto::SetQuotaRequest& request, NamespaceStore& store) {
+  Result<Attributes> directory = get_directory(store, request.directory_id());
+  if (!directory) return;
+  const std::vector<QuotaId> old_quota_ids = list_applicable_quotas(*directory);
+  proto::QuotaLimits limits = directory->directory_quota().limits();
+  if (request.has_max_bytes()) limits.set_max_bytes(request.max_bytes());
+  if (request.has_max_file_count()) limits.set_max_file_count(request.max_file_count());
+  limits.set_path(request.path());
+  if (limits.max_bytes() != 0 || limits.max_file_count() != 0) {
+    *directory->mutable_directory_quota()->mutable_limits() = std::move(limits);
+  } else if (directory->has_directory_quota()) {
+    directory->mutable_directory_quota()->clear_limits();
+  }
+  handle_quota_change(old_quota_ids, *directory);
+  store.put_inode(*directory);
+}
+
+// Returns false if `inode` has certainly left the directory.
+bool may_be_child(const Attributes& inode, InodeId directory_id) {
+  if (S_ISDIR(inode.mode())) return inode.parent_id() == directory_id;
+  return inode.moved_parent_id() == 0 || inode.moved_parent_id() == directory_id ||
+         std::ranges::count(inode.linked_parent_ids(), directory_id) > 0;
+}
+
+void inherit_quotas(const proto::InheritedQuotas& quotas, InodeId inode_id, NamespaceStore& store) {
+  Result<Attributes> inode = store.get_inode(inode_id);
+  if (!inode || !may_be_child(*inode, quotas.directory_id())) return;
+  const proto::InheritedQuotas& current = inode->inherited_quotas();
+  if (current.directory_id() == quotas.directory_id() && current.version() >= quotas.version()) {
+    return;
+  }
+  set_inherited_quotas(&quotas, *inode);
+  store.put_inode(*inode);
+}
+
+}  // namespace
+
+Result<void> apply_quota_rules(const NamespaceView& store, const proto::SessionRequest& request,
+                               OperationPlan& plan) {
+  for (const PlannedEntry& planned : plan.entries) {
+    Attributes* child = find_planned_inode(plan, planned.entry.inode_id());
+    const Attributes* parent = find_planned_inode(plan, planned.parent_id);
+    if (child == nullptr || parent == nullptr) continue;
+    if (child->link_count() > 1 && (request.has_link() || request.has_rename())) {
+      CAPFS_RETURN_IF_ERROR(check_linked_file(store, request, *child, *parent));
+    }
+    const std::optional<proto::InheritedQuotas> quotas = make_inherited_quotas(*parent);
+    set_inherited_quotas(quotas ? &*quotas : nullptr, *child);
+  }
+  return {};
+}
+
+void set_inherited_quotas(const proto::InheritedQuotas* quotas, Attributes& inode) {
+  if (quotas == nullptr && !inode.has_inherited_quotas()) return;
+  const std::vector<QuotaId> old_quota_ids = list_applicable_quotas(inode);
+  inode.clear_inherited_quotas();
+  if (quotas != nullptr) *inode.mutable_inherited_quotas() = *quotas;
+  if (!S_ISDIR(inode.mode())) return;
+  // After an inversion of two nested directories, the new parent may still have this one's quota.
+  if (quotas != nullptr) {
+    auto& quota_ids = *inode.mutable_inherited_quotas()->mutable_quota_ids();
+    quota_ids.erase(std::remove(quota_ids.begin(), quota_ids.end(), inode.inode_id()),
+                    quota_ids.end());
+  }
+  handle_quota_change(old_quota_ids, inode);
+}
+
+void restart_quota_scan(Attributes& directory) {
+  proto::DirectoryQuota& quota = *directory.mutable_directory_quota();
+  quota.set_scan_id(quota.scan_id() + 1);
+  quota.set_needs_scan(true);
+}
+
+void apply_quota_change(const proto::QuotaChange& change, NamespaceStore& store) {
+  if (change.has_set_limits()) set_limits(change.set_limits(), store);
+  for (const proto::InheritQuotasRequest::Group& group : change.inherit().groups()) {
+    for (const InodeId inode_id : group.inode_ids())
+      inherit_quotas(group.quotas(), inode_id, store);
+  }
+  for (const proto::QuotaChange::FinishedScan& scan : change.finished_scans()) {
+    Result<Attributes> directory = store.get_inode(scan.directory_id());
+    if (!directory || !needs_quota_scan(*directory) ||
+        directory->directory_quota().scan_id() != scan.scan_id()) {
+      continue;
+    }
+    directory->mutable_directory_quota()->clear_needs_scan();
+    store.put_inode(*directory);
+  }
+}
+
+}  // namespace capfs::files
