@@ -1,3 +1,4 @@
+#include "client/access_fixture.h"
 #include "metadata/administration/quota_calls.h"
 #include "metadata/administration/tree_scan.h"
 #include "metadata/backup/backup.h"
@@ -268,6 +269,23 @@ TEST_F(QuotaTest, EveryEnclosingQuotaApplies) {
   EXPECT_EQ(get_usage("/1/inner"), Usage(10, 2));
   EXPECT_ERROR(run(change_limits("/1/file", 1, 0)), ErrorCode::kNotDirectory);
   check_shards();
+}
+
+TEST_F(QuotaTest, WorkerWithASubtreeIsLimitedAndCannotChangeItsQuota) {
+  set_quota("/1", kMiB);
+  set_quota("/2", kMiB);
+  get_world().get_host("client-1").certificate.scope = {.subtree = "/1"};
+  SimulatedClient& worker = cluster->start_client(1, get_inode_id("/1"));
+  EXPECT_EQ(fill_file(worker, open_file(worker, "/file", true)).size(), kMiB);
+  EXPECT_FALSE(worker.run(worker.get_client().get_quotas(get_inode_id("/2"))));
+
+  RawCaller caller(*cluster, "worker", {.role = Role::kWorker, .name = "worker"});
+  proto::SetQuotaRequest request;
+  request.set_directory_id(get_inode_id("/1"));
+  request.set_max_bytes(0);
+  EXPECT_ERROR(caller.call_shard<proto::ChangeQuotasResponse>(1, request),
+               ErrorCode::kPermissionDenied);
+  EXPECT_ERROR(create_file(worker, "/other"), ErrorCode::kQuotaExceeded);
 }
 
 TEST_F(QuotaTest, RestoreKeepsLimitsAndFinishesTheCount) {
