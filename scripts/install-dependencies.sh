@@ -10,7 +10,7 @@ packages=(
   # Libraries
   libabsl-dev libbpf-dev libcli11-dev libexpected-dev libfmt-dev libfuse3-dev libisal-dev liburing-dev
   libjemalloc-dev libprotobuf-dev librocksdb-dev libspdlog-dev libssl-dev libtomlplusplus-dev
-  liblz4-dev libxxhash-dev libzstd-dev llvm-19-dev nlohmann-json3-dev prometheus-cpp-dev
+  libcurl4-openssl-dev liblz4-dev libxxhash-dev libzstd-dev llvm-19-dev nlohmann-json3-dev prometheus-cpp-dev
   # Mounting
   fuse3 mount util-linux
   # Tests. Spin compiles its verifiers with gcc.

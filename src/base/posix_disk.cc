@@ -192,17 +192,23 @@ class PosixFile final : public DiskFile {
 
 }  // namespace
 
-Result<std::unique_ptr<PosixDisk>> PosixDisk::open(const std::filesystem::path& directory) {
+Result<std::unique_ptr<PosixDisk>> PosixDisk::open_unlocked(
+    const std::filesystem::path& directory) {
   CAPFS_RETURN_IF_ERROR(create_private_directories(directory));
   FileDescriptor descriptor(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   CAPFS_RETURN_IF_ERROR(check_system_call(descriptor.get(), "open state directory", directory));
-  const int status = flock(descriptor.get(), LOCK_EX | LOCK_NB);
+  return std::unique_ptr<PosixDisk>(new PosixDisk(directory, std::move(descriptor)));
+}
+
+Result<std::unique_ptr<PosixDisk>> PosixDisk::open(const std::filesystem::path& directory) {
+  CAPFS_ASSIGN_OR_RETURN(std::unique_ptr<PosixDisk> disk, open_unlocked(directory));
+  const int status = flock(disk->descriptor_.get(), LOCK_EX | LOCK_NB);
   if (status != 0 && errno == EWOULDBLOCK) {
     return make_error(ErrorCode::kBusy, "state directory {} is locked by another capfs process",
                       escape_bytes(directory.native()));
   }
   CAPFS_RETURN_IF_ERROR(check_system_call(status, "lock", directory));
-  return std::unique_ptr<PosixDisk>(new PosixDisk(directory, std::move(descriptor)));
+  return disk;
 }
 
 void PosixDisk::unlock_directory() const { flock(descriptor_.get(), LOCK_UN); }

@@ -16,6 +16,8 @@ class PosixDisk final : public Disk {
   // Creates `directory` and its parents if they are missing, and locks it until the object is
   // destroyed or the process exits. Fails with kBusy if another PosixDisk holds the lock.
   static Result<std::unique_ptr<PosixDisk>> open(const std::filesystem::path& directory);
+  // Like open(), without the lock, for a directory that several processes share.
+  static Result<std::unique_ptr<PosixDisk>> open_unlocked(const std::filesystem::path& directory);
 
   const std::filesystem::path& get_directory() const { return directory_; }
   // Releases the lock, also for the processes that share it.

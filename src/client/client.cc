@@ -354,6 +354,12 @@ Task<Result<RecoveryResult>> Client::recover(RecoveryRequest request) {
   return components_->recovery.recover_file(request);
 }
 
+Task<Result<void>> Client::add_incomplete_ranges(FileHandle handle, RangeSet ranges) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const auto file, components_->get_writable_file(handle));
+  CAPFS_CO_RETURN_IF_ERROR(co_await components_->flusher.flush(file->inode));
+  co_return co_await commit_incomplete_ranges(file, std::move(ranges));
+}
+
 Task<Result<OpenResult>> Client::open(InodeId inode_id, bool is_writable, Opener opener) {
   CAPFS_CO_ASSIGN_OR_RETURN(const InodePointer inode, components_->inodes.get_inode(inode_id));
   if (std::exchange(inode->has_cold_lookup, false) || !inode->can_use(kSharedBits)) {

@@ -311,6 +311,9 @@ class Client {
   // After the last writable handle, starts the write-back and does not wait for it. Operations
   // that are still running on the handle complete normally.
   void close(FileHandle handle);
+  // Commits the earlier writes, then makes `ranges` incomplete. For the copy of an incomplete file:
+  // no handle or sync of this client reports a loss.
+  Task<Result<void>> add_incomplete_ranges(FileHandle handle, RangeSet ranges);
   // Accepts the last committed version of an incomplete file, or removes its name. Always removes
   // the marker of a directory's lost creates. Fails with kBusy if the file changes before a
   // removal.

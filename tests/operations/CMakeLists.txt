@@ -1,1 +1,1 @@
-capfs_add_test(operations capfs_sim_cluster)
+capfs_add_test(operations capfs_backup capfs_sim_cluster)

@@ -22,11 +22,15 @@ class OperationsFixture : public ShardedFixture {
     start_administrator();
   }
 
-  // Starts with the original cluster.toml.
-  void start_administrator() {
-    if (process_ != nullptr) process_->crash();
+  void stop_administrator() {
+    if (process_ != nullptr) std::exchange(process_, nullptr)->crash();
     administrator.reset();
     endpoint_.reset();
+  }
+
+  // Starts with the original cluster.toml.
+  void start_administrator() {
+    stop_administrator();
     process_ = &get_world().get_host("administrator").start_process(Role::kAdministrator);
     config_ = cluster->get_config();
     endpoint_.emplace(process_->get_loop(), process_->get_transport());

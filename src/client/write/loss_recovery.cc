@@ -2,7 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "client/write/commit.h"
 #include "protocol/entry_name.h"
+#include "protocol/limits.h"
 
 namespace capfs {
 namespace {
@@ -22,6 +24,22 @@ proto::RemoveOperation make_removal(InodeId parent_id, std::string_view name) {
 }
 
 }  // namespace
+
+Task<Result<void>> commit_incomplete_ranges(std::shared_ptr<OpenFile> file, RangeSet ranges) {
+  const InodePointer& inode = file->inode;
+  for (ByteRanges remaining = ranges.serialize(); !remaining.empty();) {
+    OperationProtection protection;
+    CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(inode, kExclusiveBits, &protection));
+    CAPFS_CO_RETURN_IF_ERROR(file->check_for_lost_writes());
+    proto::CommitOperation commit;
+    while (!remaining.empty() && std::cmp_less(commit.lost_ranges_size(), kMaxIntentRanges)) {
+      commit.mutable_lost_ranges()->AddAllocated(remaining.ReleaseLast());
+    }
+    CAPFS_CO_RETURN_IF_ERROR(
+        co_await submit_commit(inode, std::move(commit), inode->writes.sent_intent));
+  }
+  co_return file->check_for_lost_writes();
+}
 
 Task<Result<RecoveryResult>> LossRecovery::recover_file(RecoveryRequest request) {
   CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult current,

@@ -2,8 +2,12 @@
 
 #include "client/capability_releaser.h"
 #include "client/namespace_operations.h"
+#include "client/open_file.h"
 
 namespace capfs {
+
+// See Client::add_incomplete_ranges().
+Task<Result<void>> commit_incomplete_ranges(std::shared_ptr<OpenFile> file, RangeSet ranges);
 
 // Ends the incomplete state of files and directories. See journal/recovery-and-retries.md.
 class LossRecovery {

@@ -114,6 +114,10 @@ Task<Result<void>> GarbageCollector::collect_candidates(ShardId shard_id) {
   do {
     CAPFS_CO_ASSIGN_OR_RETURN(const auto report,
                               co_await queries_.find_garbage(shard_id, {}, shard.generation));
+    if (shard.awaited_hold_id && shard.awaited_hold_id != report.oldest_hold_id) {
+      shard.awaited_hold_id.reset();
+      shard.scan_cursor.emplace();
+    }
     if (report.candidate_ranges.empty()) {
       if (shard.generation < report.garbage_generation) {
         shard.generation = report.garbage_generation;
@@ -160,6 +164,7 @@ Task<Result<void>> GarbageCollector::collect_keys(ShardId shard_id, std::vector<
   CAPFS_CO_ASSIGN_OR_RETURN(const auto report,
                             co_await queries_.find_garbage(shard_id, std::move(keys)));
   for (const ChunkKey& key : report.garbage_keys) garbage_.add_garbage(key);
+  if (report.has_held_chunks) shards_[shard_id].awaited_hold_id = report.oldest_hold_id;
   if (report.garbage_generation >= min_generation) co_return {};
   co_return make_error(ErrorCode::kNotLeader, "shard_id={} has garbage_generation={}, below {}",
                        shard_id, report.garbage_generation, min_generation);

@@ -9,7 +9,7 @@ namespace capfs {
 
 // Deletes the chunks that their shard declares garbage. It examines each new chunk once, and then
 // only when the shard lists it as a candidate. It scans all chunks of a shard after a start, and
-// when it has missed candidates.
+// when it has missed candidates, or a backup has held some.
 class GarbageCollector {
  public:
   GarbageCollector(ServerContext& context, ShardQueries& queries);
@@ -21,6 +21,8 @@ class GarbageCollector {
     std::optional<ChunkKey> scan_cursor;  // Set during a scan.
     std::deque<ChunkKey> new_keys;
     bool has_dropped_new_keys = false;
+    // Set if a backup holds an examined chunk: the shard's oldest hold at that time.
+    std::optional<uint64_t> awaited_hold_id;
   };
 
   void record_new_chunk(const ChunkKey& key);

@@ -62,7 +62,9 @@ Task<Result<ShardQueries::GarbageReport>> ShardQueries::find_garbage(
   }
   GarbageReport report{
       .garbage_generation = response.garbage_generation(),
-      .candidate_ranges = {response.candidate_ranges().begin(), response.candidate_ranges().end()}};
+      .candidate_ranges = {response.candidate_ranges().begin(), response.candidate_ranges().end()},
+      .has_held_chunks = response.has_held_chunks(),
+      .oldest_hold_id = response.oldest_hold_id()};
   for (const uint32_t index : response.garbage_indices()) {
     if (index >= keys.size()) {
       co_return make_error(ErrorCode::kCorrupt, "garbage_index={} is not below chunk_count={}",

@@ -15,6 +15,8 @@ class ShardQueries {
     std::vector<ChunkKey> garbage_keys;
     uint64_t garbage_generation = 0;
     std::vector<proto::ChunkRange> candidate_ranges;
+    bool has_held_chunks = false;
+    uint64_t oldest_hold_id = 0;
   };
   struct LivePage {
     std::vector<ChunkKey> keys;

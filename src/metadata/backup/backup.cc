@@ -14,7 +14,6 @@ namespace {
 
 using Control = proto::ControlExportRequest;
 
-constexpr const char* kManifestPath = "manifest";
 constexpr uint32_t kManifestMagic = 0x4d424643;  // "CFBM"
 constexpr uint32_t kPageMagic = 0x50424643;      // "CFBP"
 constexpr uint32_t kBackupFormatVersion = 2;
@@ -72,17 +71,30 @@ bool is_draining(const proto::ClusterMap& map, const std::string& server_name) {
   return server != map.servers().end() && server->state() == proto::TopologyServer::DRAINING;
 }
 
-// One attempt to create a backup.
-class BackupWriter {
+Task<Result<void>> write_page(Disk* disk, proto::BackupPage page) {
+  co_return write_checked_file(*disk, get_page_path(page.shard_id(), page.page_index()), kPageMagic,
+                               kBackupFormatVersion, page.SerializeAsString());
+}
+
+Task<Result<void>> control_hold(Administrator* administrator, Control request, ShardId shard_id) {
+  CAPFS_CO_RETURN_IF_ERROR(
+      co_await administrator->call_shard<proto::ControlExportResponse>(shard_id, request));
+  co_return {};
+}
+
+class NamespaceExport {
  public:
-  BackupWriter(Administrator& administrator, Disk& disk)
-      : administrator_(administrator), disk_(disk) {
+  NamespaceExport(Administrator& administrator, uint64_t backup_id, bool holds_chunks,
+                  ExportHandler handle_page)
+      : administrator_(administrator),
+        holds_chunks_(holds_chunks),
+        handle_page_(std::move(handle_page)) {
     manifest_.set_cluster_id(administrator.get_config().cluster_id);
-    manifest_.set_backup_id(administrator.get_loop().generate_random() | 1);
+    manifest_.set_backup_id(backup_id);
     manifest_.set_wall_time_ns(administrator.get_loop().get_wall_time_ns());
   }
 
-  Task<Result<proto::BackupManifest>> write_backup() {
+  Task<Result<proto::BackupManifest>> read_namespace() {
     CAPFS_CO_RETURN_IF_ERROR(co_await administrator_.refresh_topology());
     // The other shards are still forming, and have no inode.
     while (std::cmp_less(manifest_.shards_size(),
@@ -99,8 +111,6 @@ class BackupWriter {
     CAPFS_CO_ASSIGN_OR_RETURN(*manifest_.mutable_revocations(),
                               co_await administrator_.call_shard<proto::Revocations>(
                                   kRootShardId, proto::GetRevocationsRequest()));
-    CAPFS_CO_RETURN_IF_ERROR(write_checked_file(
-        disk_, kManifestPath, kManifestMagic, kBackupFormatVersion, manifest_.SerializeAsString()));
     co_return manifest_;
   }
 
@@ -115,18 +125,19 @@ class BackupWriter {
       co_return make_error(ErrorCode::kStaleEpoch, "shards were added during the backup");
     }
     co_return co_await administrator_.run_on_shards(
-        std::bind_front(&BackupWriter::write_pages, this), manifest_.shards_size());
+        std::bind_front(&NamespaceExport::read_pages, this), manifest_.shards_size());
   }
 
   Task<Result<void>> control_shards(Control::Step step) {
-    return administrator_.run_on_shards(std::bind_front(&BackupWriter::control_shard, this, step),
-                                        manifest_.shards_size());
+    return administrator_.run_on_shards(
+        std::bind_front(&NamespaceExport::control_shard, this, step), manifest_.shards_size());
   }
 
   Task<Result<void>> control_shard(Control::Step step, ShardId shard_id) {
     Control request;
     request.set_backup_id(manifest_.backup_id());
     request.set_step(step);
+    request.set_holds_chunks(holds_chunks_);
     CAPFS_CO_ASSIGN_OR_RETURN(
         const auto response,
         co_await administrator_.call_shard<proto::ControlExportResponse>(shard_id, request));
@@ -137,7 +148,7 @@ class BackupWriter {
     co_return {};
   }
 
-  Task<Result<void>> write_pages(ShardId shard_id) {
+  Task<Result<void>> read_pages(ShardId shard_id) {
     proto::BackupManifest::Shard& shard = *manifest_.mutable_shards(static_cast<int>(shard_id));
     proto::ReadExportRequest request;
     request.set_backup_id(manifest_.backup_id());
@@ -151,17 +162,16 @@ class BackupWriter {
       page.set_shard_id(shard_id);
       page.set_page_index(shard.page_count());
       *page.mutable_records() = std::move(*response.mutable_records());
-      CAPFS_CO_RETURN_IF_ERROR(write_checked_file(disk_, get_page_path(shard_id, page.page_index()),
-                                                  kPageMagic, kBackupFormatVersion,
-                                                  page.SerializeAsString()));
       shard.set_page_count(shard.page_count() + 1);
       shard.set_inode_count(shard.inode_count() + page.records().inodes_size());
+      CAPFS_CO_RETURN_IF_ERROR(co_await handle_page_(std::move(page)));
     }
     co_return {};
   }
 
   Administrator& administrator_;
-  Disk& disk_;
+  bool holds_chunks_;
+  ExportHandler handle_page_;
   proto::BackupManifest manifest_;
 };
 
@@ -184,13 +194,8 @@ class BackupRestorer {
     CAPFS_CO_RETURN_IF_ERROR(co_await begin_shard(kRootShardId));
     CAPFS_CO_RETURN_IF_ERROR(co_await administrator_.run_on_shards(
         std::bind_front(&BackupRestorer::fill_shard, this), shard_count));
-    const proto::Revocations revocations = co_await collect_revocations();
-    for (const proto::Revocation& revocation : revocations.entries()) {
-      proto::AddRevocationRequest request;
-      *request.mutable_revocation() = revocation;
-      CAPFS_CO_RETURN_IF_ERROR(
-          co_await administrator_.call_shard<proto::AddRevocationResponse>(kRootShardId, request));
-    }
+    CAPFS_CO_RETURN_IF_ERROR(
+        co_await restore_revocations(&administrator_, co_await collect_revocations()));
     CAPFS_CO_RETURN_IF_ERROR(co_await restore_copysets(shard_count));
     co_await wait_for_old_leases(start_time);
     for (ShardId shard_id = shard_count; shard_id-- > 0;) {
@@ -383,14 +388,48 @@ class BackupRestorer {
 
 }  // namespace
 
+Task<Result<proto::BackupManifest>> export_namespace(Administrator* administrator,
+                                                     uint64_t backup_id, bool holds_chunks,
+                                                     ExportHandler handle_page) {
+  co_return co_await NamespaceExport(*administrator, backup_id, holds_chunks,
+                                     std::move(handle_page))
+      .read_namespace();
+}
+
+Task<Result<void>> control_holds(Administrator* administrator, uint64_t backup_id,
+                                 Control::Step step) {
+  Control request;
+  request.set_backup_id(backup_id);
+  request.set_step(step);
+  return administrator->run_on_shards(std::bind_front(&control_hold, administrator, request),
+                                      administrator->get_config().get_placement_shard_count());
+}
+
+Task<Result<void>> restore_revocations(Administrator* administrator,
+                                       proto::Revocations revocations) {
+  for (const proto::Revocation& revocation : revocations.entries()) {
+    proto::AddRevocationRequest request;
+    *request.mutable_revocation() = revocation;
+    CAPFS_CO_RETURN_IF_ERROR(
+        co_await administrator->call_shard<proto::AddRevocationResponse>(kRootShardId, request));
+  }
+  co_return {};
+}
+
 Task<Result<proto::BackupManifest>> create_backup(Administrator* administrator, Disk* disk) {
   CAPFS_CO_ASSIGN_OR_RETURN(const std::vector<std::string> names, disk->list_directory(""));
-  if (std::ranges::count(names, kManifestPath) != 0) {
+  if (std::ranges::count(names, kMetadataManifestPath) != 0) {
     co_return make_error(ErrorCode::kAlreadyExists, "the directory already has a backup");
   }
   for (int attempt_count = 1;; ++attempt_count) {
     Result<proto::BackupManifest> manifest =
-        co_await BackupWriter(*administrator, *disk).write_backup();
+        co_await export_namespace(administrator, administrator->get_loop().generate_random() | 1,
+                                  /*holds_chunks=*/false, std::bind_front(&write_page, disk));
+    if (manifest) {
+      CAPFS_CO_RETURN_IF_ERROR(write_checked_file(*disk, kMetadataManifestPath, kManifestMagic,
+                                                  kBackupFormatVersion,
+                                                  manifest->SerializeAsString()));
+    }
     if (!has_error(manifest, ErrorCode::kStaleEpoch) || attempt_count == kMaxAttemptCount)
       co_return manifest;
     spdlog::warn("starting the backup again: {}", manifest.error().message);
@@ -399,8 +438,8 @@ Task<Result<proto::BackupManifest>> create_backup(Administrator* administrator, 
 }
 
 Result<proto::BackupManifest> verify_backup(Disk& disk) {
-  CAPFS_ASSIGN_OR_RETURN(
-      auto manifest, read_backup_file<proto::BackupManifest>(disk, kManifestPath, kManifestMagic));
+  CAPFS_ASSIGN_OR_RETURN(auto manifest, read_backup_file<proto::BackupManifest>(
+                                            disk, kMetadataManifestPath, kManifestMagic));
   for (int shard_id = 0; shard_id < manifest.shards_size(); ++shard_id) {
     for (uint64_t page_index = 0; page_index < manifest.shards(shard_id).page_count();
          ++page_index) {

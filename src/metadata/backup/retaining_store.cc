@@ -17,11 +17,13 @@ void RetainingStore::close_view() {
 
 void RetainingStore::put(std::string_view key, std::string_view value) {
   retain_value(key);
+  holds_.record_insertion(key);
   store_.put(key, value);
 }
 
 void RetainingStore::erase(std::string_view key) {
   retain_value(key);
+  holds_.record_erasure(key);
   store_.erase(key);
 }
 

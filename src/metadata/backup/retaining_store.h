@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/units.h"
+#include "metadata/backup/chunk_holds.h"
 #include "metadata/store/key_value_store.h"
 
 namespace capfs {
@@ -18,6 +19,8 @@ class RetainingStore final : public KeyValueStore {
   void close_view();
   // Read-only. Returns null after close_view(), or once the retained values exceed the limit.
   KeyValueStore* find_view() { return is_view_open_ ? &view_ : nullptr; }
+  // They observe every write.
+  ChunkHolds& get_holds() { return holds_; }
 
   std::optional<std::string> get(std::string_view key) override { return store_.get(key); }
   void put(std::string_view key, std::string_view value) override;
@@ -43,6 +46,7 @@ class RetainingStore final : public KeyValueStore {
 
   KeyValueStore& store_;
   size_t max_retained_bytes_;
+  ChunkHolds holds_;
   View view_{*this};
   bool is_view_open_ = false;
   // nullopt for a key that did not exist.

@@ -13,6 +13,7 @@ using Control = proto::ControlExportRequest;
 // The longest delay of transactions that an administrator's death can cause.
 constexpr Duration kMaxPauseDuration = 3s;
 constexpr Duration kIdleTimeout = 30s;
+constexpr Duration kHoldTimeout = 60s;
 constexpr Duration kPollInterval = 2ms;
 constexpr Duration kExpiryInterval = 250ms;
 // A page is read on the replica's loop, so both limits are small.
@@ -146,6 +147,7 @@ void ShardExporter::start_term(Semaphore& decision_gate) {
 void ShardExporter::end_term() {
   expiry_task_.cancel_all();
   end_export();
+  store_.get_holds().end_expired_holds(TimePoint::max());
   decision_gate_ = nullptr;
 }
 
@@ -158,6 +160,7 @@ void ShardExporter::end_export() {
 Task<> ShardExporter::expire_exports() {
   while (true) {
     co_await sleep_for(context_.get_loop(), kExpiryInterval);
+    store_.get_holds().end_expired_holds(context_.get_loop().get_time());
     if (!export_) continue;
     // A job that waits for the disk may be using the export and its view.
     std::ignore = co_await context_.run_with_store([this] {
@@ -216,12 +219,29 @@ void ShardExporter::begin_export(Export& current) {
   current.batch_directory_ids = tables.capabilities.list_batch_directories();
 }
 
+Result<void> ShardExporter::renew_hold(uint64_t backup_id) {
+  const TimePoint now = context_.get_loop().get_time();
+  if (const auto current = get_export(backup_id); current && (*current)->has_resumed) {
+    (*current)->deadline = now + kIdleTimeout;
+  }
+  if (store_.get_holds().renew_hold(backup_id, now + kHoldTimeout)) return {};
+  return make_interruption_error(context_.get_shard_id());
+}
+
 Task<Result<proto::ControlExportResponse>> ShardExporter::control_export(RequestContext /*caller*/,
                                                                          Control request) {
   CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
   proto::ControlExportResponse response;
   if (request.step() == Control::END) {
     if (get_export(request.backup_id())) end_export();
+    co_return response;
+  }
+  if (request.step() == Control::END_HOLD) {
+    store_.get_holds().end_hold(request.backup_id());
+    co_return response;
+  }
+  if (request.step() == Control::RENEW_HOLD) {
+    CAPFS_CO_RETURN_IF_ERROR(renew_hold(request.backup_id()));
     co_return response;
   }
   if (state_.get_tables().totals.administration().is_restoring()) {
@@ -233,8 +253,13 @@ Task<Result<proto::ControlExportResponse>> ShardExporter::control_export(Request
     co_return response;
   }
   CAPFS_CO_ASSIGN_OR_RETURN(Export* const current, get_export(request.backup_id()));
-  if (request.step() == Control::BEGIN && current->is_paused && !current->counters)
+  if (request.step() == Control::BEGIN && current->is_paused && !current->counters) {
+    if (request.holds_chunks()) {
+      CAPFS_CO_RETURN_IF_ERROR(store_.get_holds().begin_hold(
+          request.backup_id(), context_.get_loop().get_time() + kHoldTimeout));
+    }
     begin_export(*current);
+  }
   if (!current->counters) co_return make_interruption_error(context_.get_shard_id());
   *response.mutable_counters() = *current->counters;
   if (request.step() == Control::RESUME) {

@@ -41,6 +41,7 @@ class ShardExporter {
   Result<proto::ReadExportResponse> read_page(const proto::ReadExportRequest& request);
   void begin_export(Export& current);
   void end_export();
+  Result<void> renew_hold(uint64_t backup_id);
   Result<Export*> get_export(uint64_t backup_id);
 
   ReplicaContext& context_;

@@ -276,7 +276,7 @@ class FileService : public ReplicatedService {
       return find_garbage_candidates(state_, request);
     }));
     if (!response.garbage_indices().empty()) {
-      auto query = [request = std::move(request), response](const NamespaceStore& store) {
+      auto query = [request, response](const NamespaceStore& store) {
         return exclude_live_chunks(store, request, response);
       };
       CAPFS_CO_ASSIGN_OR_RETURN(
@@ -284,6 +284,7 @@ class FileService : public ReplicatedService {
           co_await query_namespace_snapshot<proto::FindGarbageChunksResponse>(std::move(query)));
     }
     // A backup that began before the snapshot may need a chunk that the snapshot lacks.
+    store_.get_holds().exclude_held_chunks(request, response);
     if (state_.get_tables().totals.administration().is_collection_paused()) {
       response.clear_garbage_indices();
       response.set_is_collection_paused(true);

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <set>
+
+#include "backup/repository_lock.h"
+#include "protocol/chunk.h"
+
+namespace capfs {
+
+using DigestSet = absl::flat_hash_set<Digest>;
+
+// The blobs of a repository by digest, stored in packs. Keeps the location of each in memory.
+// `repository` must outlive it.
+class BlobStore {
+ public:
+  explicit BlobStore(Repository& repository)
+      : repository_(repository), upload_finished_(repository.get_loop()) {}
+
+  // Call once, first. The blobs of a missing pack, or of one with a damaged index, are absent.
+  Task<Result<void>> load_indexes();
+  bool has_blob(const Digest& digest) const { return locations_.contains(digest); }
+
+  // Returns the plain bytes, verified against `digest`. Fails with kNotFound or kCorrupt.
+  Task<Result<Buffer>> read_blob(Digest digest);
+  // Returns `digests` in the order of their storage, the absent ones first.
+  std::vector<Digest> sort_digests(const DigestSet& digests) const;
+
+  // Does nothing for a known digest. The blob is durable and readable after flush_blobs().
+  Task<Result<void>> add_blob(Digest digest, Buffer plain);
+  // Call while no add_blob() runs. Also fails if a pack has disappeared since it was loaded.
+  Task<Result<void>> flush_blobs();
+  uint64_t get_written_bytes() const { return written_bytes_; }
+
+  // Removes the packs without a blob of `used_digests`, and rewrites those that are less than half
+  // used. Returns the size of the removed packs less that of the new ones.
+  Task<Result<uint64_t>> remove_unused_blobs(const DigestSet* used_digests, RepositoryLock* lock);
+
+ private:
+  struct Location {
+    uint32_t pack_index = 0;
+    uint32_t offset = 0;
+    uint32_t size = 0;
+  };
+  struct Pack {
+    std::string name;  // Empty for a removed pack, and for the open one.
+    uint64_t size = 0;
+  };
+  struct OpenPack {
+    uint32_t pack_index = 0;
+    TimePoint deadline;
+    proto::PackIndex index;
+    std::string content;
+  };
+
+  Task<Result<void>> load_index(std::string name);
+  Task<Result<void>> append_blob(Digest digest, std::string stored_blob);
+  Task<Result<void>> upload_open_pack();
+  Task<Result<void>> move_blob(Digest digest);
+  Task<Result<void>> remove_unlisted_packs(RepositoryLock* lock);
+
+  Repository& repository_;
+  std::vector<Pack> packs_;
+  absl::flat_hash_map<Digest, Location> locations_;
+  std::set<std::string> damaged_index_names_;
+  std::optional<OpenPack> open_pack_;
+  size_t upload_count_ = 0;
+  Condition upload_finished_;
+  Result<void> upload_result_;  // The first error.
+  uint64_t written_bytes_ = 0;
+};
+
+}  // namespace capfs

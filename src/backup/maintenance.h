@@ -1,0 +1,24 @@
+#pragma once
+
+// The verification and the pruning of backups with data.
+
+#include "backup/blob_store.h"
+#include "backup/progress.h"
+
+namespace capfs {
+
+// Reads every blob of `backups` once, and verifies its digest. Logs each damaged or missing one.
+Task<Result<void>> verify_data_backups(Repository* repository, std::vector<StoredBackup> backups,
+                                       BackupProgress* progress);
+
+struct PruningResult {
+  size_t removed_count = 0;
+  uint64_t freed_bytes = 0;
+};
+
+// Removes all but the newest `kept_count` backups, and the blobs that only those have used. Removes
+// nothing if the catalog of a kept backup is unreadable.
+Task<Result<PruningResult>> prune_backups(Repository* repository, BlobStore* blobs,
+                                          RepositoryLock* lock, uint32_t kept_count);
+
+}  // namespace capfs

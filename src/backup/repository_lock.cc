@@ -1,0 +1,85 @@
+#include "backup/repository_lock.h"
+
+#include <spdlog/spdlog.h>
+
+namespace capfs {
+namespace {
+
+constexpr const char* kLockDirectory = "locks";
+constexpr const char* kHeartbeatName = "locks/heartbeat";
+constexpr Duration kHeartbeatInterval = 1s;
+constexpr Duration kHeartbeatTimeout = 15s;
+
+std::string get_lock_path(const std::string& name) {
+  return fmt::format("{}/{}", kLockDirectory, name);
+}
+
+}  // namespace
+
+RepositoryLock::RepositoryLock(Repository& repository)
+    : repository_(repository),
+      name_(get_content_name(std::to_string(repository.get_loop().generate_random()))),
+      heartbeat_lock_(repository.get_loop(), 1) {}
+
+// Of two processes that start together, at least one lists the other's lock.
+Task<Result<void>> RepositoryLock::acquire_lock() {
+  CAPFS_CO_RETURN_IF_ERROR(co_await repository_.write_object(get_lock_path(name_), name_));
+  CAPFS_CO_ASSIGN_OR_RETURN(auto names, co_await repository_.list_objects(kLockDirectory));
+  std::erase_if(names,
+                [&](const std::string& name) { return name == name_ || !is_content_name(name); });
+  if (!names.empty()) CAPFS_CO_RETURN_IF_ERROR(co_await wait_for_heartbeat_timeout());
+  for (const std::string& name : names) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await repository_.remove_object(get_lock_path(name)));
+  }
+  tasks_.spawn(send_heartbeats());
+  co_return co_await check_lock();
+}
+
+Task<Result<void>> RepositoryLock::check_lock() {
+  const Result<Buffer> content = co_await repository_.read_object(get_lock_path(name_));
+  if (has_error(content, ErrorCode::kNotFound)) {
+    co_return make_error(ErrorCode::kBusy, "another backup has taken over the lock of the target");
+  }
+  CAPFS_CO_RETURN_IF_ERROR(content);
+  co_return {};
+}
+
+Task<> RepositoryLock::release_lock() {
+  const Semaphore::Permit permit = co_await heartbeat_lock_.acquire();
+  tasks_.cancel_all();
+  // The next writer takes over a lock that remains.
+  std::ignore = co_await repository_.remove_object(get_lock_path(name_));
+}
+
+Task<Result<std::string>> RepositoryLock::read_heartbeat() {
+  const Result<Buffer> content = co_await repository_.read_object(kHeartbeatName);
+  if (has_error(content, ErrorCode::kNotFound)) co_return "";
+  CAPFS_CO_RETURN_IF_ERROR(content);
+  co_return std::string(content->get_view());
+}
+
+Task<Result<void>> RepositoryLock::wait_for_heartbeat_timeout() {
+  spdlog::info("the target is locked; waiting up to {} s for a heartbeat of the other backup",
+               kHeartbeatTimeout / 1s);
+  CAPFS_CO_ASSIGN_OR_RETURN(const std::string first_heartbeat, co_await read_heartbeat());
+  for (Duration delay = 0s; delay < kHeartbeatTimeout; delay += kHeartbeatInterval) {
+    co_await sleep_for(repository_.get_loop(), kHeartbeatInterval);
+    CAPFS_CO_ASSIGN_OR_RETURN(const std::string heartbeat, co_await read_heartbeat());
+    if (heartbeat != first_heartbeat) {
+      co_return make_error(ErrorCode::kBusy, "another backup to this target is running");
+    }
+  }
+  co_return {};
+}
+
+Task<> RepositoryLock::send_heartbeats() {
+  for (uint64_t sequence = 0;; ++sequence) {
+    Semaphore::Permit permit = co_await heartbeat_lock_.acquire();
+    std::ignore =
+        co_await repository_.write_object(kHeartbeatName, fmt::format("{} {}", name_, sequence));
+    permit.reset();
+    co_await sleep_for(repository_.get_loop(), kHeartbeatInterval);
+  }
+}
+
+}  // namespace capfs
