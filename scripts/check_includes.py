@@ -28,7 +28,8 @@ DIRECT_DEPENDENCIES: dict[str, list[str]] = {
 SUBDIRECTORY_ORDERS = {
     "fuse": ["channel", "tracing", "caller", "mount", "nodes", "entries", "restart", "watchdog", ".", "spool",
              "handlers"],
-    "metadata/files": ["namespace", "tables", "state_machine", "leader", "transactions", "subscriptions", "quotas", "."],
+    "metadata/files": ["namespace", "tables", "state_machine", "leader", "transactions", "trash", "subscriptions",
+                       "quotas", "."],
 }
 
 

@@ -22,6 +22,7 @@ int main(int argument_count, char** arguments) {
     capfs::add_administrator_commands(root);
     capfs::add_tree_commands(root);
     capfs::add_quota_commands(root);
+    capfs::add_trash_commands(root);
     capfs::add_dev_commands(root);
     capfs::add_check_commands(root.add_subcommand("check", "Check the consistency of mounts"));
     const capfs::Command bench = root.add_subcommand("bench", "Run a benchmark");

@@ -29,6 +29,8 @@ void add_inspection_commands(Command parent);
 void add_cache_commands(Command parent);
 // policy set, policy get
 void add_policy_commands(Command parent);
+// remove, trash list, trash restore, trash purge
+void add_trash_commands(Command parent);
 // clone
 void add_clone_command(Command parent);
 // client list, client evict

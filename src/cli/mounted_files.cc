@@ -155,4 +155,23 @@ Result<void> visit_mounted_files(const std::filesystem::path& path, std::string_
   return make_error(ErrorCode::kIoError, "paths that could not be {}: {}", participle, error_count);
 }
 
+Result<void> append_subdirectories(const std::filesystem::path& directory,
+                                   std::vector<std::filesystem::path>& paths) {
+  const std::string operation = "list " + escape_bytes(directory.native());
+  struct stat parent{};
+  if (stat(directory.c_str(), &parent) != 0) return make_system_error(errno, operation);
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
+       entry.increment(error)) {
+    std::error_code ignored_error;  // The entry was removed.
+    if (struct stat child{}; entry->is_directory(ignored_error) &&
+                             lstat(entry->path().c_str(), &child) == 0 && S_ISDIR(child.st_mode) &&
+                             child.st_dev == parent.st_dev) {
+      paths.push_back(entry->path());
+    }
+  }
+  if (error) return make_system_error(error.value(), operation);
+  return {};
+}
+
 }  // namespace capfs

@@ -1,7 +1,5 @@
-#include <sys/stat.h>
-
-#include "base/text.h"
 #include "cli/commands.h"
+#include "cli/mounted_files.h"
 #include "fuse/control.h"
 
 namespace capfs {
@@ -11,34 +9,36 @@ struct PolicyOptions {
   std::filesystem::path directory;
   bool sets_write_once = false;
   bool clears_write_once = false;
+  std::optional<Duration> trash_retention;
+  bool clears_trash = false;
 };
 
-// Appends the subdirectories of `directory` that are on the same mount to `paths`.
-Result<void> append_subdirectories(const std::filesystem::path& directory,
-                                   std::vector<std::filesystem::path>& paths) {
-  const std::string operation = "list " + escape_bytes(directory.native());
-  struct stat parent{};
-  if (stat(directory.c_str(), &parent) != 0) return make_system_error(errno, operation);
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
-       entry.increment(error)) {
-    std::error_code ignored_error;  // The entry was removed.
-    if (struct stat child{}; entry->is_directory(ignored_error) &&
-                             lstat(entry->path().c_str(), &child) == 0 && S_ISDIR(child.st_mode) &&
-                             child.st_dev == parent.st_dev) {
-      paths.push_back(entry->path());
-    }
+Result<DirectoryPolicy> make_policy(const PolicyOptions& options) {
+  constexpr std::chrono::days kMaxTrashRetention(3650);
+  if ((options.sets_write_once && options.clears_write_once) ||
+      (options.trash_retention && options.clears_trash)) {
+    return make_error(ErrorCode::kInvalidArgument, "an option and its --no- form are both given");
   }
-  if (error) return make_system_error(error.value(), operation);
-  return {};
+  DirectoryPolicy policy;
+  if (options.sets_write_once || options.clears_write_once) {
+    policy.is_write_once = options.sets_write_once;
+  }
+  if (options.trash_retention || options.clears_trash) {
+    const Duration retention = options.trash_retention.value_or(0s);
+    if (retention > kMaxTrashRetention) {
+      return make_error(ErrorCode::kInvalidArgument, "--trash-retention is above {} days",
+                        kMaxTrashRetention.count());
+    }
+    policy.trash_retention_seconds = std::chrono::ceil<std::chrono::seconds>(retention).count();
+  }
+  if (policy.is_write_once || policy.trash_retention_seconds) return policy;
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "one of --write-once, --no-write-once, --trash-retention and --no-trash is required");
 }
 
 Result<void> run_set(const PolicyOptions& options) {
-  if (options.sets_write_once == options.clears_write_once) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "exactly one of --write-once and --no-write-once is required");
-  }
-  const DirectoryPolicy policy{.is_write_once = options.sets_write_once};
+  CAPFS_ASSIGN_OR_RETURN(const DirectoryPolicy policy, make_policy(options));
   // A directory is listed after its change, so a new subdirectory either inherits or is listed.
   CAPFS_RETURN_IF_ERROR(set_directory_policy(options.directory, policy));
   std::vector<std::filesystem::path> pending_paths;
@@ -60,7 +60,9 @@ Result<void> run_set(const PolicyOptions& options) {
 
 Result<void> run_get(const PolicyOptions& options) {
   CAPFS_ASSIGN_OR_RETURN(const DirectoryPolicy policy, get_directory_policy(options.directory));
-  fmt::print("write-once: {}\n", policy.is_write_once ? "on" : "off");
+  fmt::print("write-once: {}\n", policy.is_write_once.value_or(false) ? "on" : "off");
+  const std::chrono::seconds retention(policy.trash_retention_seconds.value_or(0));
+  if (retention > 0s) fmt::print("trash-retention: {}\n", format_duration(retention));
   return {};
 }
 
@@ -77,6 +79,9 @@ void add_policy_commands(Command parent) {
   set.add_flag({"--write-once", "Seal each new file when another mount opens it"},
                options.sets_write_once);
   set.add_flag({"--no-write-once", "Make new files mutable"}, options.clears_write_once);
+  set.add_duration({"--trash-retention", "Keep removed and replaced entries for this long"},
+                   options.trash_retention);
+  set.add_flag({"--no-trash", "Keep only what `remove` and `expire` take"}, options.clears_trash);
   Command get = policy.add_subcommand("get", "Print the policy of a directory");
   get.add_path(directory, get.set_action(run_get).directory);
 }

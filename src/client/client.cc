@@ -342,6 +342,14 @@ Task<Result<void>> Client::rename(proto::RenameOperation operation) {
   co_return co_await components_->publisher.rename(std::move(operation));
 }
 
+Task<Result<DirectoryPage>> Client::read_trash(InodeId directory_id, std::string after_name) {
+  return components_->names.read_trash(directory_id, std::move(after_name));
+}
+
+Task<Result<void>> Client::change_trash(proto::TrashOperation operation) {
+  return components_->names.change_trash(std::move(operation));
+}
+
 Task<> Client::announce_move(InodeId directory_id, std::string name) {
   return components_->names.announce_move(directory_id, std::move(name));
 }

@@ -213,6 +213,9 @@ class Client {
   Task<Result<void>> remove(proto::RemoveOperation operation);
   // First commits the source's buffered writes or, for a directory, this client's writes below it.
   Task<Result<void>> rename(proto::RenameOperation operation);
+  // As read_directory(), for the trash entries. See TrashManager for the permissions of both.
+  Task<Result<DirectoryPage>> read_trash(InodeId directory_id, std::string after_name);
+  Task<Result<void>> change_trash(proto::TrashOperation operation);
   // Call after the rename of a directory. Resumes after KernelCache::follow_move() of its holders.
   Task<> announce_move(InodeId directory_id, std::string name);
   // Call from KernelCache::observe_name_revoke(), to be such a holder again right after the change.

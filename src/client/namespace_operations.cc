@@ -484,6 +484,38 @@ Task<Result<void>> NamespaceOperations::rename(proto::RenameOperation operation)
   co_return Result<void>();
 }
 
+Task<Result<DirectoryPage>> NamespaceOperations::read_trash(InodeId directory_id,
+                                                            std::string after_name) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const InodePointer directory, inodes_.get_inode(directory_id));
+  proto::ReadDirectoryRequest request;
+  request.set_inode_id(directory_id);
+  request.set_after_name(std::move(after_name));
+  request.set_lists_trash(true);
+  while (true) {
+    // The query needs a pin, as in read_page().
+    if (directory->held_bits == 0) {
+      const auto reply =
+          co_await directory->session.execute_request(make_get_attributes_request(directory_id));
+      if (has_error(reply, ErrorCode::kSessionFenced)) continue;
+      CAPFS_CO_RETURN_IF_ERROR(reply);
+    }
+    CAPFS_CO_RETURN_IF_ERROR(co_await directory->session.wait_for_lease());
+    const auto response = co_await directory->session.query<proto::ReadDirectoryResponse>(request);
+    if (has_error(response, ErrorCode::kSessionFenced)) continue;
+    CAPFS_CO_RETURN_IF_ERROR(response);
+    co_return DirectoryPage{{response->entries().begin(), response->entries().end()},
+                            response->is_last_page()};
+  }
+}
+
+Task<Result<void>> NamespaceOperations::change_trash(proto::TrashOperation operation) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const InodePointer parent, inodes_.get_inode(operation.parent_id()));
+  proto::SessionRequest request;
+  *request.mutable_trash() = std::move(operation);
+  CAPFS_CO_RETURN_IF_ERROR(co_await execute_change(parent, std::move(request), {}));
+  co_return Result<void>();
+}
+
 Task<> NamespaceOperations::announce_move(InodeId directory_id, std::string name) {
   const Result<InodePointer> directory = inodes_.get_inode(directory_id);
   if (!directory) co_return;

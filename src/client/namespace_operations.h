@@ -47,6 +47,8 @@ class NamespaceOperations {
   Task<Result<void>> remove(proto::RemoveOperation operation);
   // The caller saves the source first; see RenamePublisher.
   Task<Result<void>> rename(proto::RenameOperation operation);
+  Task<Result<DirectoryPage>> read_trash(InodeId directory_id, std::string after_name);
+  Task<Result<void>> change_trash(proto::TrashOperation operation);
   Task<> announce_move(InodeId directory_id, std::string name);
   void request_move_announcement(InodeId directory_id);
   // See proto::RecoverOperation.

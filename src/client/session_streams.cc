@@ -18,8 +18,8 @@ constexpr size_t kMaxResentBytes = 8 * kKiB;
 bool is_cancellable(const proto::SessionRequest& request) {
   return request.has_set_attributes() || request.has_create() || request.has_link() ||
          request.has_remove() || request.has_rename() || request.has_recover() ||
-         request.acquire().has_mixed_write() || request.acquire().may_seal() ||
-         request.acquire().has_truncate_size() ||
+         request.has_trash() || request.acquire().has_mixed_write() ||
+         request.acquire().may_seal() || request.acquire().has_truncate_size() ||
          (request.lock().lock().type() != proto::FileLock::NONE && !request.lock().is_test());
 }
 

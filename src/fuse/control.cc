@@ -128,11 +128,15 @@ Result<DirectoryPolicy> get_directory_policy(const std::filesystem::path& path) 
   fuse::PolicyMessage message{};
   CAPFS_RETURN_IF_ERROR(
       send_command(path, O_RDONLY | O_DIRECTORY, fuse::kGetPolicyCommand, &message));
-  return DirectoryPolicy{.is_write_once = message.is_write_once != 0};
+  return DirectoryPolicy{.is_write_once = message.is_write_once != 0,
+                         .trash_retention_seconds = message.trash_retention_seconds};
 }
 
 Result<void> set_directory_policy(const std::filesystem::path& path, DirectoryPolicy policy) {
-  fuse::PolicyMessage message{.is_write_once = policy.is_write_once ? 1U : 0U};
+  fuse::PolicyMessage message{
+      .is_write_once = fuse::kUnchangedPolicy,
+      .trash_retention_seconds = policy.trash_retention_seconds.value_or(fuse::kUnchangedPolicy)};
+  if (policy.is_write_once) message.is_write_once = *policy.is_write_once ? 1 : 0;
   CAPFS_RETURN_IF_ERROR(
       send_command(path, O_RDONLY | O_DIRECTORY, fuse::kSetPolicyCommand, &message));
   return {};
@@ -148,6 +152,23 @@ Result<proto::QuotaReport> read_directory_quotas(const std::filesystem::path& pa
     return report;
   }
   return make_error(ErrorCode::kCorrupt, "cannot parse the quotas of size={}", message.size);
+}
+
+Result<proto::TrashCommandResult> send_trash_command(const FileDescriptor& directory,
+                                                     const std::filesystem::path& path,
+                                                     const proto::TrashCommand& command) {
+  const std::string name = fmt::format("\"{}\"", escape_bytes(path.native()));
+  fuse::TrashMessage message{.size = static_cast<uint32_t>(command.ByteSizeLong())};
+  if (!command.SerializeToArray(message.data.data(), sizeof(message.data))) {
+    return make_error(ErrorCode::kNameTooLong, "a name in {} is too long", name);
+  }
+  CAPFS_RETURN_IF_ERROR(send_ioctl(directory, name, fuse::kTrashCommand, &message));
+  proto::TrashCommandResult result;
+  if (message.size > message.data.size() ||
+      !result.ParseFromArray(message.data.data(), static_cast<int>(message.size))) {
+    return make_error(ErrorCode::kCorrupt, "the mount of {} has sent an invalid reply", name);
+  }
+  return result;
 }
 
 Result<void> follow_path(const std::filesystem::path& path,

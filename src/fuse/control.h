@@ -7,9 +7,11 @@
 #include <filesystem>
 #include <string>
 
+#include "base/file_descriptor.h"
 #include "base/metrics.h"
 #include "base/result.h"
 #include "client/client.h"
+#include "protocol/trash.pb.h"
 
 namespace capfs {
 
@@ -36,8 +38,10 @@ Result<uint64_t> get_data_version(const std::filesystem::path& path);
 // Makes the next mkdir() of `path` on this mount use the shard of `inode_id`.
 Result<void> set_placement_hint(const std::filesystem::path& path, InodeId inode_id);
 
+// A change ignores the fields without a value.
 struct DirectoryPolicy {
-  bool is_write_once = false;
+  std::optional<bool> is_write_once = std::nullopt;
+  std::optional<uint32_t> trash_retention_seconds = std::nullopt;  // 0 disables the trash.
 };
 Result<DirectoryPolicy> get_directory_policy(const std::filesystem::path& path);
 // Changes no subdirectory. The caller must own the directory `path`, or have CAP_FOWNER.
@@ -45,6 +49,11 @@ Result<void> set_directory_policy(const std::filesystem::path& path, DirectoryPo
 
 // Returns the quotas that apply to the directory `path`, the outermost first.
 Result<proto::QuotaReport> read_directory_quotas(const std::filesystem::path& path);
+
+// `directory` is a readable descriptor of `path`.
+Result<proto::TrashCommandResult> send_trash_command(const FileDescriptor& directory,
+                                                     const std::filesystem::path& path,
+                                                     const proto::TrashCommand& command);
 
 // Makes the client fetch the files at or below `path` while they are being written, and then calls
 // `handle_start`. Returns only if that fails or the mount ends. It opens no regular file.

@@ -6,6 +6,7 @@
 #include <sys/ioctl.h>
 
 #include <array>
+#include <cerrno>
 #include <climits>
 #include <cstdint>
 
@@ -39,8 +40,18 @@ struct RecoverMessage {
   std::array<std::array<uint64_t, 2>, kMaxIncompleteRanges> lost_ranges;
 };
 
+inline constexpr uint32_t kUnchangedPolicy = UINT32_MAX;
+
+// In a change, each field may be kUnchangedPolicy.
 struct PolicyMessage {
   uint32_t is_write_once;
+  uint32_t trash_retention_seconds;
+};
+
+// In: a serialized proto::TrashCommand. Out: a serialized proto::TrashCommandResult.
+struct TrashMessage {
+  uint32_t size;
+  std::array<char, 16000> data;
 };
 
 // A serialized QuotaReport. It omits the outermost quotas if not all fit.
@@ -64,6 +75,10 @@ struct PlacementMessage {
   std::array<char, kMaxNameLength + 1> name;
 };
 
+// Reports the success of an announced rmdir(). After the status 0, the kernel would free every
+// cached dentry of the tree before the call returns, and keep the parent locked meanwhile.
+inline constexpr int kTreeRemovedStatus = EINPROGRESS;
+
 inline constexpr unsigned kControlType = 0xC9;
 inline constexpr unsigned kReadMetricsTextCommand = _IOWR(kControlType, 1, MetricsTextMessage);
 inline constexpr unsigned kReadMetricValueCommand = _IOWR(kControlType, 2, MetricValueMessage);
@@ -82,6 +97,8 @@ inline constexpr unsigned kSetPlacementCommand = _IOW(kControlType, 64, Placemen
 // Commits the buffered writes or creates, and returns Attributes::data_version.
 inline constexpr unsigned kGetDataVersionCommand = _IOR(kControlType, 65, uint64_t);
 inline constexpr unsigned kGetQuotasCommand = _IOR(kControlType, 96, QuotasMessage);
+// Requires a directory.
+inline constexpr unsigned kTrashCommand = _IOWR(kControlType, 70, TrashMessage);
 // These two require root or the daemon's user.
 inline constexpr unsigned kVerifyCacheCommand = _IOR(kControlType, 16, CachePassResult);
 inline constexpr unsigned kClearCacheCommand = _IOR(kControlType, 17, CachePassResult);

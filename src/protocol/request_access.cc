@@ -49,6 +49,8 @@ std::optional<RequestAccess> get_request_access(const proto::SessionRequest& req
       return RequestAccess{.entries = {make_entry(request.create())}, .is_write = true};
     case Request::kRemove:
       return RequestAccess{.entries = {make_entry(request.remove())}, .is_write = true};
+    case Request::kTrash:
+      return RequestAccess{.entries = {make_entry(request.trash())}, .is_write = true};
     case Request::kLink:
       return RequestAccess{.inode_ids = {request.link().inode_id()},
                            .entries = {make_entry(request.link())},

@@ -21,7 +21,7 @@ void TreeChecker::add_inode(const proto::Attributes& inode) {
 }
 
 void TreeChecker::add_entry(InodeId parent_id, const proto::DirectoryEntry& entry) {
-  entries_by_inode_.emplace(entry.inode_id(), Entry{parent_id, entry.type()});
+  entries_by_inode_.emplace(entry.inode_id(), Entry{parent_id, entry.type(), entry.has_trash()});
 }
 
 std::vector<TreeFault> TreeChecker::find_faults() const {
@@ -87,7 +87,7 @@ void TreeChecker::find_quota_faults(std::vector<TreeFault>& faults) const {
   const proto::InheritedQuotas none;
   for (const auto& [inode_id, entry] : entries_by_inode_) {
     const auto parent = child_quotas_.find(entry.parent_id);
-    if (parent != child_quotas_.end() && !parent->second) continue;
+    if (entry.is_in_trash || (parent != child_quotas_.end() && !parent->second)) continue;
     const auto child = inherited_quotas_.find(inode_id);
     const proto::InheritedQuotas& actual = child == inherited_quotas_.end() ? none : child->second;
     // A file may have inherited its quotas through another link.

@@ -45,6 +45,7 @@ class TreeChecker {
   struct Entry {
     InodeId parent_id = 0;
     uint32_t type = 0;
+    bool is_in_trash = false;
   };
 
   void find_entry_faults(std::vector<TreeFault>& faults) const;

@@ -55,6 +55,36 @@ class BackupTest : public OperationsFixture {
   double count_chunks() { return cluster->sum_data_metric("capfs_data_chunks"); }
 };
 
+TEST_F(BackupTest, RestoredTrashStaysHiddenAndRestorableUntilItExpires) {
+  start_backed_up_cluster();
+  proto::SetAttributesOperation policy;
+  policy.set_inode_id(get_inode_id("/1"));
+  policy.set_trash_retention_seconds(120);
+  ASSERT_OK(get_writer().run(get_writer().get_client().set_attributes(policy)));
+  for (const char* path : {"/1/expired", "/1/kept"}) {
+    add_file(path, 2);
+    ASSERT_OK(get_writer().run(get_writer().remove_path(path)));
+  }
+  ASSERT_OK(run(create_backup(&*administrator, get_backup_disk())));
+  restore_cluster();
+  expect_no_fault();
+
+  SimulatedClient& client = get_reader();
+  const auto list_trash = [&] {
+    return client.run(client.get_client().read_trash(policy.inode_id(), "")).value().entries;
+  };
+  EXPECT_TRUE(client.run(client.list_directory("/1")).value().empty());
+  proto::TrashOperation restore;
+  restore.set_parent_id(policy.inode_id());
+  restore.set_name(list_trash().at(1).name());
+  restore.set_restored_name("kept");
+  ASSERT_OK(client.run(client.get_client().change_trash(restore)));
+  get_world().advance_time(125s);
+  EXPECT_TRUE(list_trash().empty());
+  EXPECT_TRUE(has_content(read_file(client, "/1/kept"), "/1/kept"));
+  expect_no_fault();
+}
+
 TEST_F(BackupTest, RestoredFilesReadCorrectlyOrFail) {
   start_backed_up_cluster();
   hand_off_files(20);

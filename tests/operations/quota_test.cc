@@ -94,6 +94,39 @@ class QuotaTest : public OperationsFixture {
   }
 };
 
+TEST_F(QuotaTest, TrashCountsOnlyAfterItsRestore) {
+  set_quota("/1", kMiB);
+  add_directory("/1/tree", 2);
+  add_directory("/1/tree/deep", 3);
+  add_file("/1/tree/deep/file", 1);
+  add_file("/1/file", 1);
+  const Usage full_usage = get_usage("/1");
+  Client& client = get_writer().get_client();
+  proto::RemoveOperation removal;
+  removal.set_parent_id(get_inode_id("/1"));
+  removal.set_trash_mode(proto::RemoveOperation::ALWAYS);
+  removal.mutable_remover()->set_is_privileged(true);
+  for (const std::string name : {"file", "tree"}) {
+    removal.set_name(name);
+    removal.set_is_directory(name == "tree");
+    ASSERT_OK(get_writer().run(client.remove(removal)));
+  }
+  get_world().advance_time(2s);
+  EXPECT_EQ(get_usage("/1"), Usage());
+  check_shards();
+
+  const DirectoryPage trash = get_writer().run(client.read_trash(removal.parent_id(), "")).value();
+  for (const proto::DirectoryEntry& entry : trash.entries) {
+    proto::TrashOperation restore;
+    restore.set_parent_id(removal.parent_id());
+    restore.set_name(entry.name());
+    restore.set_restored_name(std::to_string(entry.inode_id()));
+    ASSERT_OK(get_writer().run(client.change_trash(restore)));
+  }
+  EXPECT_EQ(get_usage("/1"), full_usage);
+  check_shards();
+}
+
 TEST_F(QuotaTest, WritesStopAtTheLimitAndRemovalFreesIt) {
   set_quota("/1", kMiB);
   const FileHandle handle = open_file(get_writer(), "/1/file", true);

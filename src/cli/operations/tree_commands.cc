@@ -12,6 +12,7 @@
 #include "cli/operations/administrator_session.h"
 #include "metadata/administration/tree_scan.h"
 #include "protocol/access.pb.h"
+#include "protocol/trash.h"
 #include "rpc/access_scope.h"
 
 namespace capfs {
@@ -24,14 +25,15 @@ struct TreeOptions {
   uint32_t depth = 1;
   std::optional<Duration> minimum_age;
   bool is_dry_run = false;
+  bool skips_trash = false;
 };
 
 struct Usage {
   // A file with several links counts once in total.
   void add_file(const proto::Attributes& inode) {
     ++file_count;
-    size_bytes += inode.size() / inode.link_count();
-    stored_bytes += inode.allocated_bytes() / inode.link_count();
+    size_bytes += inode.size() / count_visible_links(inode);
+    stored_bytes += inode.allocated_bytes() / count_visible_links(inode);
   }
 
   uint64_t file_count = 0;
@@ -159,7 +161,7 @@ class Expiry {
 
   // Returns nothing if the inode has no link left, or has changed in more than the loss of one.
   Task<std::optional<proto::Attributes>> read_unlinked_inode(proto::Attributes previous) {
-    if (previous.link_count() == 1) co_return std::nullopt;
+    if (count_visible_links(previous) == 1) co_return std::nullopt;
     const auto result = co_await client_.get_attributes(previous.inode_id());
     if (!result && !has_error(result, ErrorCode::kStaleInode))
       result_ = tl::unexpected(result.error());
@@ -167,7 +169,7 @@ class Expiry {
       return std::tuple(inode.data_version(), inode.mode(), inode.uid(), inode.gid(),
                         inode.modification_time().SerializeAsString());
     };
-    if (!result || result->attributes.link_count() != previous.link_count() - 1 ||
+    if (!result || count_visible_links(result->attributes) != count_visible_links(previous) - 1 ||
         get_state(result->attributes) != get_state(previous)) {
       co_return std::nullopt;
     }
@@ -211,6 +213,8 @@ class Expiry {
       operation.set_parent_id(entry->directory_id);
       operation.set_name(entry->name);
       operation.set_required_path(root_path);
+      operation.set_trash_mode(options_.skips_trash ? proto::RemoveOperation::NEVER
+                                                    : proto::RemoveOperation::ALWAYS);
       *operation.mutable_unchanged_inode() = std::move(inode);
       const Result<void> removal = co_await remove_unless_written(std::move(operation));
       // The file has changed, moved or gone since the scan.
@@ -297,6 +301,7 @@ void add_tree_commands(Command parent) {
   expire.add_duration({"--older-than", "Since the file's last change", /*is_required=*/true},
                       expire_options.minimum_age);
   expire.add_flag({"--dry-run", "Only list the files"}, expire_options.is_dry_run);
+  expire.add_flag({"--no-trash", "Free the space at once"}, expire_options.skips_trash);
 }
 
 }  // namespace capfs

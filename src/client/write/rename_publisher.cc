@@ -1,5 +1,7 @@
 #include "client/write/rename_publisher.h"
 
+#include "protocol/trash.h"
+
 namespace capfs {
 namespace {
 
@@ -148,7 +150,7 @@ bool RenamePublisher::may_be_below(const CachedInode& file, InodeId directory_id
 Task<Result<bool>> RenamePublisher::confirm_loss(InodeId inode_id) {
   const Result<AttributesResult> current = co_await names_.get_attributes(inode_id);
   if (!has_error(current, ErrorCode::kStaleInode)) CAPFS_CO_RETURN_IF_ERROR(current);
-  const bool is_incomplete = current && current->attributes.link_count() > 0 &&
+  const bool is_incomplete = current && count_visible_links(current->attributes) > 0 &&
                              !current->attributes.incomplete_ranges().empty();
   if (!is_incomplete) inodes_.forget_loss(inode_id);
   co_return is_incomplete;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/trash.h"
+
 namespace capfs::fuse {
 namespace {
 
@@ -25,7 +27,7 @@ constexpr size_t kMaxTaskCount = 2 * kMaxBackgroundNodeCount;
 
 bool DirectoryFollower::has_old_parent(const Node& node,
                                        const proto::Attributes& attributes) const {
-  if (!S_ISDIR(attributes.mode()) || attributes.link_count() == 0 ||
+  if (!S_ISDIR(attributes.mode()) || count_visible_links(attributes) == 0 ||
       !locations_.is_movable(node.id)) {
     return false;
   }
@@ -245,7 +247,7 @@ Task<Result<std::vector<InodeId>>> DirectoryFollower::list_path(InodeId director
     }
     if (std::ranges::count(path, inode_id) > 0) co_return std::vector<InodeId>();
     auto directory = co_await client_.get_attributes(inode_id, /*needs_directory_times=*/false);
-    if (directory && directory->attributes.link_count() == 0) {
+    if (directory && count_visible_links(directory->attributes) == 0) {
       directory = make_error(ErrorCode::kStaleInode, "inode_id={} is removed", inode_id);
     }
     if (!path.empty() && has_error(directory, ErrorCode::kStaleInode)) {

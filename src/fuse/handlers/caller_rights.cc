@@ -13,6 +13,7 @@
 #include "protocol/extended_attributes.h"
 #include "protocol/set_id_bits.h"
 #include "protocol/subscription.pb.h"
+#include "protocol/trash.h"
 
 namespace capfs::fuse {
 namespace {
@@ -51,10 +52,10 @@ std::vector<uint32_t> read_supplementary_groups(uint32_t thread_id) {
   return {std::istream_iterator<uint32_t>(groups), {}};
 }
 
-// CAP_FSETID counts only in the initial user namespace. Of hidden callers, user 0 has it.
-bool can_keep_set_id_bits(uint32_t thread_id, uint32_t uid) {
+// The capability counts only in the initial user namespace. Of hidden callers, user 0 has it.
+bool has_global_capability(uint32_t thread_id, uint32_t uid, int capability) {
   if (!can_inspect_thread(thread_id, geteuid())) return uid == 0;
-  const proto::Caller caller = read_overridden_owners(thread_id, CAP_TO_MASK(CAP_FSETID));
+  const proto::Caller caller = read_overridden_owners(thread_id, CAP_TO_MASK(capability));
   return caller.overridden_owners_size() == 1 && caller.overridden_owners(0).count() == UINT32_MAX;
 }
 
@@ -111,7 +112,8 @@ Task<std::optional<proto::SetAttributesOperation>> CallerRights::plan_privilege_
   bool clears_bits = (mode & (S_ISUID | S_ISGID)) != 0 && !keeps_set_id_bits.value_or(false);
   if (clears_bits && !keeps_set_id_bits) {
     clears_bits = !co_await run_offloaded(
-        loop_, WorkKind::kCompute, std::bind_front(can_keep_set_id_bits, header_.pid, header_.uid));
+        loop_, WorkKind::kCompute,
+        std::bind_front(has_global_capability, header_.pid, header_.uid, CAP_FSETID));
   }
   proto::SetAttributesOperation operation;
   operation.set_inode_id(file.inode_id());
@@ -164,6 +166,18 @@ Task<proto::Subscriber> CallerRights::read_subscriber() const {
   subscriber.add_gids(header_.gid);
   subscriber.mutable_gids()->Add(gids.begin(), gids.end());
   co_return subscriber;
+}
+
+Task<proto::Remover> CallerRights::read_remover() const {
+  const proto::Subscriber caller = co_await read_subscriber();
+  proto::Remover remover;
+  remover.set_uid(caller.uid());
+  *remover.mutable_gids() = caller.gids();
+  remover.mutable_gids()->Truncate(std::min(caller.gids_size(), kMaxRemoverGroupCount));
+  remover.set_is_privileged(co_await run_offloaded(
+      loop_, WorkKind::kCompute,
+      std::bind_front(has_global_capability, header_.pid, header_.uid, CAP_DAC_OVERRIDE)));
+  co_return remover;
 }
 
 }  // namespace capfs::fuse

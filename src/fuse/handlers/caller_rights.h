@@ -35,6 +35,7 @@ class CallerRights {
   Task<bool> is_group_member(uint32_t gid) const;
   // Without the supplementary groups of a hidden caller.
   Task<proto::Subscriber> read_subscriber() const;
+  Task<proto::Remover> read_remover() const;
 
  private:
   // Resumes when the other mounts that use the inode have given their kernels the new owner.

@@ -57,6 +57,10 @@ HandlerTask ControlHandlers::run_command(Request* request, NodePointer node, Fil
     co_return co_await flush_unsealed_file(request, node->inode_id,
                                            parse_message<EntryNameMessage>(input));
   }
+  if (command == kTrashCommand && !node->is_regular_file()) {
+    co_return co_await trash_.run_command(request, node->inode_id, handle,
+                                          parse_message<TrashMessage>(input));
+  }
   if (command == kSetPlacementCommand) {
     auto message = parse_message<PlacementMessage>(input);
     message.name.back() = '\0';
@@ -145,8 +149,9 @@ HandlerTask ControlHandlers::recover_file(Request* request, InodeId inode_id,
 HandlerTask ControlHandlers::get_policy(Request* request, InodeId inode_id) const {
   CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult directory,
                             co_await context_.client.get_attributes(inode_id));
-  const PolicyMessage message{.is_write_once =
-                                  directory.attributes.policy().is_write_once() ? 1U : 0U};
+  const proto::DirectoryPolicy& policy = directory.attributes.policy();
+  const PolicyMessage message{.is_write_once = policy.is_write_once() ? 1U : 0U,
+                              .trash_retention_seconds = policy.trash_retention_seconds()};
   request->reply(fuse_reply_ioctl, 0, &message, sizeof(message));
   co_return {};
 }
@@ -155,7 +160,12 @@ HandlerTask ControlHandlers::set_policy(Request* request, InodeId inode_id,
                                         PolicyMessage message) const {
   proto::SetAttributesOperation operation;
   operation.set_inode_id(inode_id);
-  operation.set_is_write_once(message.is_write_once != 0);
+  if (message.is_write_once != kUnchangedPolicy) {
+    operation.set_is_write_once(message.is_write_once != 0);
+  }
+  if (message.trash_retention_seconds != kUnchangedPolicy) {
+    operation.set_trash_retention_seconds(message.trash_retention_seconds);
+  }
   const CallerRights caller(context_.loop, context_.client, *request);
   CAPFS_CO_RETURN_IF_ERROR(co_await caller.set_attributes_as_owner(std::move(operation)));
   request->reply(fuse_reply_ioctl, 0, nullptr, 0);

@@ -5,20 +5,24 @@
 
 #include "fuse/control_messages.h"
 #include "fuse/handlers/handle_handlers.h"
+#include "fuse/handlers/trash_handlers.h"
 
 namespace capfs::fuse {
 
 // The commands of control_messages.h. Any user who can open a path on the mount can send them.
 class ControlHandlers {
  public:
-  ControlHandlers(const MountContext& context, HandleHandlers& handles)
-      : context_(context), handles_(handles) {}
+  ControlHandlers(const MountContext& context, HandleHandlers& handles, TrashHandlers& trash)
+      : context_(context), handles_(handles), trash_(trash) {}
 
   HandlerTask run_command(Request* request, NodePointer node, FileHandle handle, unsigned command,
                           std::string input);
   // Answers syncfs() and sync().
   HandlerTask sync_file_system(Request* request, NodePointer node);
-  void release_directory(uint64_t handle) { subscriptions_.erase(handle); }
+  void release_directory(uint64_t handle) {
+    subscriptions_.erase(handle);
+    trash_.release_directory(handle);
+  }
 
  private:
   HandlerTask subscribe(Request* request, InodeId directory_id, uint64_t handle,
@@ -37,6 +41,7 @@ class ControlHandlers {
 
   const MountContext context_;
   HandleHandlers& handles_;
+  TrashHandlers& trash_;
   std::map<uint64_t, std::shared_ptr<void>> subscriptions_;  // By directory handle.
   uint64_t last_snapshot_id_ = 0;
   std::map<uint64_t, std::string> snapshots_;  // Those that are partly read.

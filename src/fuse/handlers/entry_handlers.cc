@@ -327,6 +327,7 @@ HandlerTask EntryHandlers::remove_entry(Request* request, NodePointer parent, st
   operation.set_parent_id(parent->inode_id);
   operation.set_name(name);
   operation.set_is_directory(is_directory);
+  trash_.apply_announcement(*request, operation);
   const CallerRights caller(context_.loop, context_.client, *request);
   if (!is_directory) {
     co_return co_await run_unlink(parent, name, caller.remove_entry(std::move(operation)));
@@ -335,11 +336,16 @@ HandlerTask EntryHandlers::remove_entry(Request* request, NodePointer parent, st
   const std::optional<InodeId> expected_id = removals_.admit_removal(*request, {location});
   if (!expected_id) co_return co_await removals_.request_retry(request, {location});
   operation.set_expected_inode_id(*expected_id);
+  const bool is_announced = operation.has_remover();
   const Result<void> result = co_await caller.remove_entry(std::move(operation));
   if (has_error(result, ErrorCode::kBusy))
     co_return co_await removals_.request_retry(request, {location});
   CAPFS_CO_RETURN_IF_ERROR(result);
-  context_.locations.record_removal(location, /*replacement=*/nullptr);
+  if (is_announced) {
+    request->reply_status(kTreeRemovedStatus);
+  } else {
+    context_.locations.record_removal(location, /*replacement=*/nullptr);
+  }
   co_return {};
 }
 

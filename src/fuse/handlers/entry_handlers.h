@@ -5,6 +5,7 @@
 
 #include "fuse/entries/removal_guard.h"
 #include "fuse/handlers/mount_context.h"
+#include "fuse/handlers/trash_handlers.h"
 
 namespace capfs::fuse {
 
@@ -26,7 +27,8 @@ Task<EntryCache::ChangeScope> begin_entry_change(EntryCache& entries, const Requ
 // The requests that resolve or change names.
 class EntryHandlers {
  public:
-  explicit EntryHandlers(const MountContext& context) : context_(context) {}
+  EntryHandlers(const MountContext& context, const TrashHandlers& trash)
+      : context_(context), trash_(trash) {}
 
   HandlerTask look_up(Request* request, NodePointer parent, std::string name);
   HandlerTask create_inode(Request* request, NodePointer parent, std::string name, mode_t mode,
@@ -67,6 +69,7 @@ class EntryHandlers {
   Task<Result<NodePointer>> find_renamed_directory(DentryLocation location);
 
   const MountContext context_;
+  const TrashHandlers& trash_;
   RemovalGuard removals_{context_.nodes, context_.entries, context_.locations};
   // Those that the kernel has not forgotten.
   std::unordered_map<NodeId, Placeholder> placeholders_;

@@ -25,12 +25,13 @@ RequestRouter::RequestRouter(const MountContext& context, NodeOpener& opener)
       request_counter_(
           context.metrics.add_counter("capfs_fuse_requests_total", "Requests from the kernel")),
       attributes_(context, images_),
-      entries_(context),
+      trash_(context),
+      entries_(context, trash_),
       directories_(context),
       handles_(context, images_, read_modes_),
       data_(context, images_, read_modes_),
       copies_(context, images_),
-      control_(context, handles_),
+      control_(context, handles_, trash_),
       interrupt_monitor_(context.loop, context.connection.get_device()) {}
 
 template <typename Handlers, typename... Parameters>

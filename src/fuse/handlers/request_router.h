@@ -61,6 +61,7 @@ class RequestRouter final : public RequestReceiver {
   ImageGuard images_{context_};
   ReadModePolicy read_modes_{context_, images_};
   AttributeHandlers attributes_;
+  TrashHandlers trash_;
   EntryHandlers entries_;
   DirectoryHandlers directories_;
   HandleHandlers handles_;

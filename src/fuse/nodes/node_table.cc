@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <random>
 
+#include "protocol/trash.h"
 #include "protocol/write_once.h"
 
 namespace capfs::fuse {
@@ -32,7 +33,7 @@ struct stat convert_to_stat(const proto::Attributes& attributes) {
   struct stat status{};
   status.st_ino = attributes.inode_id();
   status.st_mode = attributes.mode();
-  status.st_nlink = attributes.link_count();
+  status.st_nlink = count_visible_links(attributes);
   status.st_uid = attributes.uid();
   status.st_gid = attributes.gid();
   status.st_rdev = attributes.device();

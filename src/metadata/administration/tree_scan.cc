@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include "protocol/trash.h"
+
 namespace capfs {
 namespace {
 
@@ -56,7 +58,7 @@ Task<Result<std::vector<ScannedEntry>>> TreeScan::fetch_entries(Page page) {
   std::vector<ScannedEntry> entries;
   for (const proto::DirectoryEntry& entry : listing.entries()) {
     const auto inode = inodes.find(entry.inode_id());
-    if (inode == inodes.end() || inode->second.link_count() == 0) continue;
+    if (inode == inodes.end() || count_visible_links(inode->second) == 0) continue;
     entries.push_back({page.directory_path, page.directory_id, entry.name(), inode->second});
     if (S_ISDIR(entry.type())) {
       pending_pages_.push_back({page.directory_path + "/" + entry.name(), entry.inode_id(), ""});

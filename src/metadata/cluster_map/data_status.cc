@@ -160,8 +160,10 @@ Result<proto::GetDataSpaceResponse> compute_data_space(HeartbeatResponses respon
   uint64_t total_bytes = 0;
   uint64_t available_bytes = 0;
   uint32_t up_count = 0;
+  uint32_t writable_count = 0;
   for (const proto::HeartbeatResponse* response : responses) {
     if (response == nullptr) continue;
+    if (!response->is_full()) ++writable_count;
     total_bytes += response->total_bytes();
     available_bytes += response->available_bytes();
     ++up_count;
@@ -170,6 +172,7 @@ Result<proto::GetDataSpaceResponse> compute_data_space(HeartbeatResponses respon
   proto::GetDataSpaceResponse space;
   space.set_total_bytes(total_bytes / std::min(replica_count, up_count));
   space.set_available_bytes(available_bytes / std::min(replica_count, up_count));
+  space.set_is_full(writable_count < std::min(replica_count, up_count));
   return space;
 }
 

@@ -15,6 +15,7 @@
 #include "metadata/files/quotas/quota_service.h"
 #include "metadata/files/subscriptions/subscription_server.h"
 #include "metadata/files/transactions/transaction_coordinator.h"
+#include "metadata/files/trash/trash_purger.h"
 #include "metadata/inspection/shard_inspector.h"
 #include "metadata/replica/call_forwarding.h"
 
@@ -63,6 +64,7 @@ class FileService : public ReplicatedService {
     register_call(kServerRoles, this, &FileService::serve_freeze);
     register_call(kServerRoles, this, &FileService::serve_release);
     register_call(kServerRoles, this, &FileService::serve_attempt);
+    register_call(kServerRoles, this, &FileService::serve_purge);
     register_call({Role::kAdministrator}, &administration_, &ShardAdministration::list_sessions);
     register_call({Role::kAdministrator}, &administration_, &ShardAdministration::evict_session);
     register_call({Role::kAdministrator}, &administration_, &ShardAdministration::administer_shard);
@@ -97,6 +99,7 @@ class FileService : public ReplicatedService {
     if (stage_sender_) stage_sender_->handle_effects(effects_);
     subscriptions_.handle_effects(effects_);
     quotas_.handle_effects(effects_);
+    if (trash_purger_) trash_purger_->handle_effects(effects_);
     if (effects_.has_transaction_change) participant_.notify_change();
   }
 
@@ -127,6 +130,7 @@ class FileService : public ReplicatedService {
     segment_eraser_.emplace(context_.get_loop(), state_, leader_);
     stage_sender_.emplace(context_, state_, leader_);
     coordinator_.emplace(context_, state_, leader_, participant_);
+    trash_purger_.emplace(context_, state_, leader_, participant_, *coordinator_);
     exporter_.start_term(coordinator_->get_decision_gate());
     quotas_.start_term(coordinator_->get_decision_gate());
   }
@@ -134,6 +138,7 @@ class FileService : public ReplicatedService {
   void stop_leading() override {
     quotas_.end_term();
     exporter_.end_term();
+    trash_purger_.reset();
     coordinator_.reset();
     stage_sender_.reset();
     subscriptions_.end_term();
@@ -257,6 +262,12 @@ class FileService : public ReplicatedService {
     co_return response;
   }
 
+  Task<Result<proto::PurgeDirectoryResponse>> serve_purge(RequestContext /*caller*/,
+                                                          proto::PurgeDirectoryRequest request) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
+    co_return co_await trash_purger_->get_eraser().serve_directory(std::move(request));
+  }
+
   // `query` takes the namespace, and owns what else it uses.
   template <typename Response, typename Query>
   Task<Result<Response>> query_namespace_snapshot(Query query) {
@@ -350,6 +361,7 @@ class FileService : public ReplicatedService {
   std::optional<TransactionCoordinator> coordinator_;  // While leading.
   std::optional<StageSender> stage_sender_;            // While leading.
   std::optional<SegmentEraser> segment_eraser_;        // While leading.
+  std::optional<TrashPurger> trash_purger_;            // While leading.
   SubscriptionServer subscriptions_{context_, state_, leader_, participant_, authorizer_};
   QuotaService quotas_{context_, state_, leader_, participant_, authorizer_};
   ShardAdministration administration_{context_, state_, leader_};

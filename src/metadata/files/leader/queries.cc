@@ -3,6 +3,7 @@
 #include "metadata/files/namespace/file_content.h"
 #include "metadata/files/namespace/operation_plan.h"
 #include "protocol/limits.h"
+#include "protocol/trash.h"
 #include "protocol/write_once.h"
 
 namespace capfs::files {
@@ -28,6 +29,18 @@ void add_directory_page(const FileState& state, InodeId directory_id, std::strin
   state.get_namespace().scan_entries(
       directory_id, after_name, [&](const proto::DirectoryEntry& entry) {
         response.set_is_last_page(response.entries_size() < int{kMaxDirectoryPageEntries});
+        if (response.is_last_page()) *response.add_entries() = entry;
+        return response.is_last_page();
+      });
+}
+
+void add_trash_page(const FileState& state, InodeId directory_id, std::string_view after_name,
+                    proto::ReadDirectoryResponse& response) {
+  response.set_is_last_page(true);
+  state.get_namespace().scan_stored_entries(
+      directory_id, after_name, [&](const proto::DirectoryEntry& entry) {
+        if (!entry.has_trash()) return false;
+        response.set_is_last_page(response.entries_size() < kMaxTrashPageEntries);
         if (response.is_last_page()) *response.add_entries() = entry;
         return response.is_last_page();
       });
@@ -78,6 +91,8 @@ Result<proto::ReadDirectoryResponse> read_directory(const FileState& state,
   response.set_data_version(directory.data_version());
   if (request.reads_attributes()) {
     *response.mutable_attributes() = directory;
+  } else if (request.lists_trash()) {
+    add_trash_page(state, directory.inode_id(), request.after_name(), response);
   } else {
     add_directory_page(state, directory.inode_id(), request.after_name(), response);
   }

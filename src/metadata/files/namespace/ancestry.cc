@@ -6,11 +6,14 @@
 #include "rpc/access_scope.h"
 
 namespace capfs::files {
+namespace {
 
-Result<bool> is_in_subtree(const NamespaceView& store, proto::Attributes directory,
-                           InodeId ancestor_id) {
+// Tests whether `directory` or one of its ancestors satisfies `predicate`.
+template <typename Predicate>
+Result<bool> has_ancestor(const NamespaceView& store, proto::Attributes directory,
+                          Predicate predicate) {
   std::set<InodeId> visited_ids;
-  while (directory.inode_id() != ancestor_id) {
+  while (!predicate(directory)) {
     if (directory.inode_id() == kRootInodeId) return false;
     // Records that were read from several shards at different times may show a cycle.
     if (!visited_ids.insert(directory.inode_id()).second) {
@@ -20,6 +23,24 @@ Result<bool> is_in_subtree(const NamespaceView& store, proto::Attributes directo
     CAPFS_ASSIGN_OR_RETURN(directory, store.get_inode(directory.parent_id()));
   }
   return true;
+}
+
+}  // namespace
+
+Result<bool> is_in_subtree(const NamespaceView& store, proto::Attributes directory,
+                           InodeId ancestor_id) {
+  return has_ancestor(store, std::move(directory), [ancestor_id](const proto::Attributes& inode) {
+    return inode.inode_id() == ancestor_id;
+  });
+}
+
+Result<void> check_outside_trash(const NamespaceView& store, const proto::Attributes& directory) {
+  CAPFS_ASSIGN_OR_RETURN(const bool is_in_trash,
+                         has_ancestor(store, directory, [](const proto::Attributes& inode) {
+                           return inode.trashed_link_count() > 0;
+                         }));
+  if (!is_in_trash) return {};
+  return make_error(ErrorCode::kNotFound, "inode_id={} is in a removed tree", directory.inode_id());
 }
 
 Result<void> check_required_path(const NamespaceView& store, const proto::RemoveOperation& remove) {

@@ -33,6 +33,8 @@ enum class CommandFeature : uint8_t {
   kIdempotentTruncation = 6,
   // CommitOperation::releases_write_bits and RenameOperation::committed_inode_id.
   kReleasingCommits = 6,
+  // Removals may keep their entry in the trash, and a single shard also runs transactions.
+  kTrash = 6,
 };
 
 constexpr bool has_feature(uint32_t format_version, CommandFeature feature) {

@@ -8,6 +8,7 @@
 #include "metadata/files/namespace/quota_accounting.h"
 #include "metadata/files/namespace/record_keys.h"
 #include "protocol/quota.h"
+#include "protocol/trash.h"
 
 namespace capfs::files {
 namespace {
@@ -101,7 +102,7 @@ InodeId NamespaceStore::allocate_name_id() {
 
 void NamespaceStore::put_inode(const proto::Attributes& inode) {
   if (!inode.lost_mount_ids().empty() &&
-      (inode.incomplete_ranges().empty() || inode.link_count() == 0)) {
+      (inode.incomplete_ranges().empty() || count_visible_links(inode) == 0)) {
     for (const uint64_t mount_id : inode.lost_mount_ids()) {
       store_.erase(make_key(Table::kMountLosses, {mount_id, inode.inode_id()}));
     }
@@ -161,7 +162,7 @@ void NamespaceStore::replace_totals(const proto::Attributes* old_inode,
   const auto add_inode = [this](const proto::Attributes& inode, uint64_t factor) {
     totals_.set_inode_count(totals_.inode_count() + factor);
     totals_.set_allocated_bytes(totals_.allocated_bytes() + (factor * inode.allocated_bytes()));
-    if (inode.link_count() > 0 && !inode.incomplete_ranges().empty()) {
+    if (count_visible_links(inode) > 0 && !inode.incomplete_ranges().empty()) {
       totals_.set_incomplete_file_count(totals_.incomplete_file_count() + factor);
     }
   };
@@ -211,6 +212,7 @@ bool NamespaceStore::has_entries(InodeId directory_id) const {
 }
 
 void NamespaceStore::put_entry(InodeId parent_id, const proto::DirectoryEntry& entry) {
+  if (is_trash_name(entry.name())) update_trash_index(parent_id, entry);
   const std::string key = make_entry_key(parent_id, entry.name());
   if (entry.inode_id() == 0) {
     store_.erase(key);
@@ -223,6 +225,14 @@ void NamespaceStore::put_entry(InodeId parent_id, const proto::DirectoryEntry& e
 
 void NamespaceStore::scan_entries(InodeId parent_id, std::string_view after_name,
                                   const Visitor<const proto::DirectoryEntry&>& visitor) const {
+  // Sorts after every trash name and before every other name.
+  static const std::string kTrashNameEnd = '\0' + std::string(kMaxTrashNameLength, '\xff');
+  scan_stored_entries(parent_id, std::max<std::string_view>(after_name, kTrashNameEnd), visitor);
+}
+
+void NamespaceStore::scan_stored_entries(
+    InodeId parent_id, std::string_view after_name,
+    const Visitor<const proto::DirectoryEntry&>& visitor) const {
   store_.scan(make_entry_key(parent_id, after_name) + '\0',
               make_prefix_end(make_entry_key(parent_id, "")),
               [&](std::string_view key, std::string_view value) {
@@ -242,7 +252,7 @@ void NamespaceStore::scan_all_entries(
 
 uint64_t NamespaceStore::count_records() const {
   uint64_t record_count = 0;
-  store_.scan(make_key(Table::kChunks, {}), make_prefix_end(make_key(Table::kSegments, {})),
+  store_.scan(make_key(Table::kChunks, {}), make_prefix_end(make_key(Table::kTrashExpiries, {})),
               [&](std::string_view, std::string_view) { return ++record_count > 0; });
   return record_count;
 }

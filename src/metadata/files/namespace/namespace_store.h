@@ -74,11 +74,17 @@ class NamespaceStore final : public NamespaceView {
   std::optional<proto::DirectoryEntry> find_entry(InodeId parent_id,
                                                   std::string_view name) const override;
   bool has_entries(InodeId directory_id) const override;
+  bool has_trash(InodeId directory_id) const override;
   // An `entry` with inode_id 0 erases the name.
   void put_entry(InodeId parent_id, const proto::DirectoryEntry& entry);
-  // Visits the entries after `after_name` in byte order.
+  // Visits the entries after `after_name` in byte order, except the trash entries.
   void scan_entries(InodeId parent_id, std::string_view after_name,
                     const Visitor<const proto::DirectoryEntry&>& visitor) const;
+  // Also visits the trash entries, which come first.
+  void scan_stored_entries(InodeId parent_id, std::string_view after_name,
+                           const Visitor<const proto::DirectoryEntry&>& visitor) const;
+  // Visits the trash entries of all directories with their parent, by ascending expiry.
+  void scan_trash_by_expiry(const Visitor<InodeId, const proto::DirectoryEntry&>& visitor) const;
 
   // Visits the entries of all directories after the given one, by parent and name.
   void scan_all_entries(InodeId after_parent_id, std::string_view after_name,
@@ -132,6 +138,9 @@ class NamespaceStore final : public NamespaceView {
 
  private:
   void replace_totals(const proto::Attributes* old_inode, const proto::Attributes* new_inode);
+
+  // Call before `entry`, which has a trash name, is stored.
+  void update_trash_index(InodeId parent_id, const proto::DirectoryEntry& entry);
 
   proto::ExtentPage get_segment_record(InodeId inode_id, uint64_t segment_index) const;
   // Updates the chunk index, and returns the length of the old record's extents.

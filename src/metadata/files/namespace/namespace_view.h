@@ -19,7 +19,9 @@ class NamespaceView {
   virtual Result<proto::Attributes> get_inode(InodeId inode_id) const = 0;
   virtual std::optional<proto::DirectoryEntry> find_entry(InodeId parent_id,
                                                           std::string_view name) const = 0;
+  // The first ignores the trash entries, and the second all others.
   virtual bool has_entries(InodeId directory_id) const = 0;
+  virtual bool has_trash(InodeId directory_id) const = 0;
   // Returns the ID for a new inode on `shard_id`. Fails with kCrossShard or kNoSpace.
   virtual Result<InodeId> get_new_inode_id(ShardId shard_id) const = 0;
 };

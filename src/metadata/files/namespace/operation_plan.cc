@@ -10,11 +10,13 @@
 #include "metadata/files/namespace/file_content.h"
 #include "metadata/files/namespace/permission_check.h"
 #include "metadata/files/namespace/quota_inheritance.h"
+#include "metadata/files/namespace/trash_plan.h"
 #include "protocol/entry_name.h"
 #include "protocol/extended_attributes.h"
 #include "protocol/limits.h"
 #include "protocol/new_inode.h"
 #include "protocol/set_id_bits.h"
+#include "protocol/trash.h"
 #include "protocol/write_once.h"
 
 namespace capfs::files {
@@ -103,9 +105,11 @@ class Planner {
       case Request::kLink:
         return add_link(request.link());
       case Request::kRemove:
-        return add_remove(request.remove());
+        return add_remove(request);
       case Request::kRename:
-        return add_rename(request.rename());
+        return add_rename(request);
+      case Request::kTrash:
+        return plan_trash_operation(store_, request, plan_);
       case Request::kRecover:
         return add_recover(request.recover());
       default:
@@ -189,6 +193,10 @@ class Planner {
       CAPFS_RETURN_IF_ERROR(get_directory(store_, inode.inode_id()));
       inode.mutable_policy()->set_is_write_once(operation.is_write_once());
     }
+    if (operation.has_trash_retention_seconds()) {
+      CAPFS_RETURN_IF_ERROR(get_directory(store_, inode.inode_id()));
+      inode.mutable_policy()->set_trash_retention_seconds(operation.trash_retention_seconds());
+    }
     if (operation.has_access_time()) {
       CAPFS_ASSIGN_OR_RETURN(*inode.mutable_access_time(), validate_time(operation.access_time()));
     }
@@ -248,7 +256,7 @@ class Planner {
                         inode.inode_id(), inode.mode(), inode.link_count());
     };
     if (is_directory(inode)) return refuse_link(ErrorCode::kNotPermitted);
-    if (inode.link_count() == 0) return refuse_link(ErrorCode::kNotFound);
+    if (count_visible_links(inode) == 0) return refuse_link(ErrorCode::kNotFound);
     if (inode.link_count() >= kMaxLinkCount) return refuse_link(ErrorCode::kTooManyLinks);
     CAPFS_RETURN_IF_ERROR(set_entry(location, &inode));
     inode.set_link_count(inode.link_count() + 1);
@@ -257,7 +265,8 @@ class Planner {
     return {};
   }
 
-  Result<void> add_remove(const proto::RemoveOperation& remove) {
+  Result<void> add_remove(const proto::SessionRequest& request) {
+    const proto::RemoveOperation& remove = request.remove();
     CAPFS_ASSIGN_OR_RETURN(const Location location, resolve(remove.parent_id(), remove.name()));
     CAPFS_RETURN_IF_ERROR(location.require_present());
     CAPFS_RETURN_IF_ERROR(location.require_inode(remove.expected_inode_id()));
@@ -271,13 +280,15 @@ class Planner {
       return make_error(ErrorCode::kBusy, "inode_id={} has changed or was replaced",
                         remove.unchanged_inode().inode_id());
     }
-    CAPFS_ASSIGN_OR_RETURN(PlannedInode removed, make_unlinked(location, remove.is_directory()));
+    CAPFS_ASSIGN_OR_RETURN(PlannedInode removed,
+                           make_unlinked(location, remove.is_directory(), request));
     CAPFS_RETURN_IF_ERROR(set_entry(location, nullptr));
     add_subject(std::move(removed));
     return {};
   }
 
-  Result<void> add_rename(const proto::RenameOperation& rename) {
+  Result<void> add_rename(const proto::SessionRequest& request) {
+    const proto::RenameOperation& rename = request.rename();
     using Rename = proto::RenameOperation;
     if (!Rename::Mode_IsValid(rename.mode())) {
       return make_error(ErrorCode::kInvalidArgument, "rename mode={} is unknown",
@@ -306,16 +317,21 @@ class Planner {
     CAPFS_RETURN_IF_ERROR(
         move_child(source, destination, rename, rename.destination_ancestor_ids()));
     if (is_exchange) {
-      return move_child(destination, source, rename, rename.source_ancestor_ids());
+      CAPFS_RETURN_IF_ERROR(move_child(destination, source, rename, rename.source_ancestor_ids()));
     }
-    if (!destination.child) return {};
+    // A purge relies on it that no directory leaves or enters its tree.
+    if (plan_.moves_directory && request.trash_time_ns() != 0) {
+      CAPFS_RETURN_IF_ERROR(check_outside_trash(store_, source.parent));
+      CAPFS_RETURN_IF_ERROR(check_outside_trash(store_, destination.parent));
+    }
+    if (is_exchange || !destination.child) return {};
     // As in Linux, this error takes precedence over a mismatch of the types.
     CAPFS_ASSIGN_OR_RETURN(const bool replaces_ancestor, is_below(source, *destination.child));
     if (replaces_ancestor) {
       return destination.make_failure(ErrorCode::kDirectoryNotEmpty, "contains the source");
     }
     CAPFS_ASSIGN_OR_RETURN(PlannedInode replaced,
-                           make_unlinked(destination, is_directory(*source.child)));
+                           make_unlinked(destination, is_directory(*source.child), request));
     plan_.inodes.push_back(std::move(replaced));
     return {};
   }
@@ -386,24 +402,26 @@ class Planner {
     return location;
   }
 
-  // Returns the child of `location` without that link.
-  Result<PlannedInode> make_unlinked(const Location& location, bool expects_directory) const {
+  // Returns the child of `location` without that link, or with the link in the trash.
+  Result<PlannedInode> make_unlinked(const Location& location, bool expects_directory,
+                                     const proto::SessionRequest& request) {
     Attributes inode = *location.child;
     if (is_directory(inode) != expects_directory) {
       return expects_directory
                  ? location.make_failure(ErrorCode::kNotDirectory, "is not a directory")
                  : location.make_failure(ErrorCode::kIsDirectory, "is a directory");
     }
-    if (expects_directory && store_.has_entries(inode.inode_id())) {
+    if (expects_directory && !is_tree_removal(request) && store_.has_entries(inode.inode_id())) {
       return location.make_failure(ErrorCode::kDirectoryNotEmpty, "is not empty");
     }
-    inode.set_link_count(inode.link_count() - 1);
+    CAPFS_RETURN_IF_ERROR(
+        plan_link_removal(store_, request, location.parent, location.name, inode, plan_));
     return make_change(std::move(inode), Access::kChangeLinks);
   }
 
   // A null `inode` removes the entry.
   Result<void> set_entry(const Location& location, const Attributes* inode) {
-    if (location.parent.link_count() == 0) {
+    if (count_visible_links(location.parent) == 0) {
       return location.make_failure(ErrorCode::kNotFound, "is in a removed directory");
     }
     PlannedEntry& planned = plan_.entries.emplace_back();

@@ -1,10 +1,12 @@
 #include "metadata/files/namespace/permission_check.h"
 
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 
 #include "protocol/request_access.h"
+#include "protocol/trash.h"
 
 namespace capfs::files {
 namespace {
@@ -38,15 +40,22 @@ Result<void> check_squashed_change(const proto::SetAttributesOperation& change,
   const bool has_group_zero = (change.has_gid() ? change.gid() : inode.gid()) == 0;
   const bool adds_set_group_id = (change.mode() & ~inode.mode() & S_ISGID) != 0;
   const bool is_refused =
-      inode.uid() == 0
-          ? change.has_mode() || change.has_uid() || change.has_gid() || change.has_is_write_once()
-          : (change.has_uid() && change.uid() == 0) ||
-                (has_group_zero && (inode.gid() != 0 || adds_set_group_id));
+      inode.uid() == 0 ? change.has_mode() || change.has_uid() || change.has_gid() ||
+                             change.has_is_write_once() || change.has_trash_retention_seconds()
+                       : (change.has_uid() && change.uid() == 0) ||
+                             (has_group_zero && (inode.gid() != 0 || adds_set_group_id));
   if (!is_refused) return {};
   return make_error(
       ErrorCode::kNotPermitted,
       "root squash: only root may make this change to the owner or mode of inode_id={}",
       inode.inode_id());
+}
+
+Result<void> check_squashed_sticky_removal(const Attributes& parent, const Attributes& child) {
+  if (parent.uid() != 0 || child.uid() != 0) return {};
+  return make_error(ErrorCode::kNotPermitted,
+                    "root squash: inode_id={} in the sticky parent_id={} belongs to root",
+                    child.inode_id(), parent.inode_id());
 }
 
 const proto::Caller* find_removing_caller(const proto::SessionRequest& request) {
@@ -62,11 +71,7 @@ Result<void> check_entry_change(const NamespaceView& store, const proto::Session
   const auto entry = store.find_entry(planned.parent_id, planned.entry.name());
   if (!entry) return {};
   CAPFS_ASSIGN_OR_RETURN(const Attributes child, store.get_inode(entry->inode_id()));
-  if (request.squashes_root() && parent.uid() == 0 && child.uid() == 0) {
-    return make_error(ErrorCode::kNotPermitted,
-                      "root squash: inode_id={} in the sticky parent_id={} belongs to root",
-                      child.inode_id(), parent.inode_id());
-  }
+  if (request.squashes_root()) CAPFS_RETURN_IF_ERROR(check_squashed_sticky_removal(parent, child));
   const proto::Caller* caller = find_removing_caller(request);
   if (caller == nullptr || caller->uid() == parent.uid()) return {};
   return check_owner(*caller, child);
@@ -107,6 +112,20 @@ Result<void> check_permissions(const NamespaceView& store, const proto::SessionR
     CAPFS_RETURN_IF_ERROR(check_squashed_write(inode));
   }
   return {};
+}
+
+Result<void> check_removal_permission(const proto::Remover& remover, const Attributes& directory,
+                                      const Attributes* child) {
+  CAPFS_RETURN_IF_ERROR(check_directory_access(remover, directory, R_OK | W_OK | X_OK));
+  if (remover.squashes_root()) CAPFS_RETURN_IF_ERROR(check_squashed_write(directory));
+  if ((directory.mode() & S_ISVTX) == 0 || child == nullptr) return {};
+  if (remover.squashes_root()) {
+    CAPFS_RETURN_IF_ERROR(check_squashed_sticky_removal(directory, *child));
+  }
+  if (remover.is_privileged() || remover.uid() == directory.uid()) return {};
+  proto::Caller caller;
+  caller.set_uid(remover.uid());
+  return check_owner(caller, *child);
 }
 
 Result<void> check_commit_permissions(const NamespaceView& store,

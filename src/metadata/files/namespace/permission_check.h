@@ -9,6 +9,12 @@ namespace capfs::files {
 Result<void> check_permissions(const NamespaceView& store, const proto::SessionRequest& request,
                                const OperationPlan& plan);
 
+// Tests whether `remover` may list `directory` and remove an entry of it. Needs the entry's `child`
+// only in a sticky directory. Fails like check_permissions().
+Result<void> check_removal_permission(const proto::Remover& remover,
+                                      const proto::Attributes& directory,
+                                      const proto::Attributes* child);
+
 // Applies root squash to the buffered mode in the commit of `request`.
 Result<void> check_commit_permissions(const NamespaceView& store,
                                       const proto::SessionRequest& request);

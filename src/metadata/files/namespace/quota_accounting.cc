@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/quota.h"
+#include "protocol/trash.h"
 
 namespace capfs::files {
 namespace {
@@ -28,7 +29,7 @@ void update_usage(UsageList& quotas, QuotaId quota_id, Update update) {
 
 // The unsigned arithmetic wraps, so a `factor` of -1 subtracts.
 void add_inode(const proto::Attributes& inode, uint64_t factor, proto::NamespaceTotals& totals) {
-  if (inode.link_count() > 0 || inode.is_written_after_removal()) {
+  if (count_visible_links(inode) > 0 || inode.is_written_after_removal()) {
     for (const QuotaId quota_id : inode.inherited_quotas().quota_ids()) {
       update_usage(*totals.mutable_quotas(), quota_id, [&](proto::QuotaUsage& quota) {
         quota.set_used_bytes(quota.used_bytes() + (factor * inode.allocated_bytes()));

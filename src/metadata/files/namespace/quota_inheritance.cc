@@ -6,6 +6,7 @@
 #include <set>
 
 #include "protocol/quota.h"
+#include "protocol/trash.h"
 
 namespace capfs::files {
 namespace {
@@ -84,19 +85,25 @@ void set_limits(const proto::SetQuotaRequest& request, NamespaceStore& store) {
 
 // Returns false if `inode` has certainly left the directory.
 bool may_be_child(const Attributes& inode, InodeId directory_id) {
-  if (S_ISDIR(inode.mode())) return inode.parent_id() == directory_id;
+  if (S_ISDIR(inode.mode())) {
+    return inode.parent_id() == directory_id && inode.trashed_link_count() == 0;
+  }
   return inode.moved_parent_id() == 0 || inode.moved_parent_id() == directory_id ||
          std::ranges::count(inode.linked_parent_ids(), directory_id) > 0;
 }
 
-void inherit_quotas(const proto::InheritedQuotas& quotas, InodeId inode_id, NamespaceStore& store) {
+void inherit_quotas(const proto::InheritQuotasRequest::Group& group, InodeId inode_id,
+                    NamespaceStore& store) {
+  const proto::InheritedQuotas& quotas = group.quotas();
   Result<Attributes> inode = store.get_inode(inode_id);
   if (!inode || !may_be_child(*inode, quotas.directory_id())) return;
   const proto::InheritedQuotas& current = inode->inherited_quotas();
-  if (current.directory_id() == quotas.directory_id() && current.version() >= quotas.version()) {
+  if (current.directory_id() != quotas.directory_id() || current.version() < quotas.version()) {
+    set_inherited_quotas(&quotas, *inode);
+  } else if (!S_ISDIR(inode->mode()) || group.trash_retention_seconds() == 0) {
     return;
   }
-  set_inherited_quotas(&quotas, *inode);
+  inherit_trash_retention(group.trash_retention_seconds(), *inode);
   store.put_inode(*inode);
 }
 
@@ -108,7 +115,15 @@ Result<void> apply_quota_rules(const NamespaceView& store, const proto::SessionR
     Attributes* child = find_planned_inode(plan, planned.entry.inode_id());
     const Attributes* parent = find_planned_inode(plan, planned.parent_id);
     if (child == nullptr || parent == nullptr) continue;
-    if (child->link_count() > 1 && (request.has_link() || request.has_rename())) {
+    if (planned.entry.has_trash()) {
+      // A file stops counting with its last visible link, and a tree through a scan.
+      if (S_ISDIR(child->mode())) set_inherited_quotas(nullptr, *child);
+      continue;
+    }
+    if (request.has_rename() && plan.moves_directory) {
+      inherit_trash_retention(parent->policy().trash_retention_seconds(), *child);
+    }
+    if (count_visible_links(*child) > 1 && (request.has_link() || request.has_rename())) {
       CAPFS_RETURN_IF_ERROR(check_linked_file(store, request, *child, *parent));
     }
     const std::optional<proto::InheritedQuotas> quotas = make_inherited_quotas(*parent);
@@ -138,11 +153,17 @@ void restart_quota_scan(Attributes& directory) {
   quota.set_needs_scan(true);
 }
 
+void inherit_trash_retention(uint32_t seconds, Attributes& inode) {
+  if (!S_ISDIR(inode.mode()) || inode.policy().trash_retention_seconds() >= seconds) return;
+  inode.mutable_policy()->set_trash_retention_seconds(seconds);
+  inode.set_passes_trash_retention(true);
+  restart_quota_scan(inode);
+}
+
 void apply_quota_change(const proto::QuotaChange& change, NamespaceStore& store) {
   if (change.has_set_limits()) set_limits(change.set_limits(), store);
   for (const proto::InheritQuotasRequest::Group& group : change.inherit().groups()) {
-    for (const InodeId inode_id : group.inode_ids())
-      inherit_quotas(group.quotas(), inode_id, store);
+    for (const InodeId inode_id : group.inode_ids()) inherit_quotas(group, inode_id, store);
   }
   for (const proto::QuotaChange::FinishedScan& scan : change.finished_scans()) {
     Result<Attributes> directory = store.get_inode(scan.directory_id());
@@ -151,6 +172,7 @@ void apply_quota_change(const proto::QuotaChange& change, NamespaceStore& store)
       continue;
     }
     directory->mutable_directory_quota()->clear_needs_scan();
+    directory->clear_passes_trash_retention();
     store.put_inode(*directory);
   }
 }

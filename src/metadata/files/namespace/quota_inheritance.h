@@ -18,6 +18,9 @@ void set_inherited_quotas(const proto::InheritedQuotas* quotas, proto::Attribute
 // Makes the scan of `directory` start again from its first entry.
 void restart_quota_scan(proto::Attributes& directory);
 
+// Raises the trash retention of a directory to `seconds`, and lets a scan do so for those below it.
+void inherit_trash_retention(uint32_t seconds, proto::Attributes& inode);
+
 // Executes that step of the log.
 void apply_quota_change(const proto::QuotaChange& change, NamespaceStore& store);
 

@@ -22,6 +22,7 @@ enum class Table : char {
   kOrphans = 'o',
   kQuotaScans = 'q',
   kSegments = 's',
+  kTrashExpiries = 't',
 };
 
 // Returns the table's byte followed by the big-endian `fields`.

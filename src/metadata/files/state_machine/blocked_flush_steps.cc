@@ -5,6 +5,7 @@
 #include "metadata/files/state_machine/command_executor.h"
 #include "protocol/limits.h"
 #include "protocol/set_id_bits.h"
+#include "protocol/trash.h"
 
 namespace capfs::files {
 namespace {
@@ -63,7 +64,7 @@ bool CommandExecutor::is_removal(const Waiter& waiter, InodeId inode_id) const {
   const Result<OperationPlan> plan = plan_operation(store_, waiter.request, time_);
   return inode && plan && std::ranges::any_of(plan->inodes, [&](const PlannedInode& planned) {
            return planned.attributes.inode_id() == inode_id &&
-                  planned.attributes.link_count() < inode->link_count();
+                  has_lost_link(*inode, planned.attributes);
          });
 }
 

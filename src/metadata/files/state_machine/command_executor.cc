@@ -4,6 +4,7 @@
 
 #include "metadata/files/namespace/file_content.h"
 #include "metadata/files/namespace/permission_check.h"
+#include "metadata/files/namespace/trash_plan.h"
 #include "metadata/files/state_machine/chunk_release.h"
 #include "metadata/files/state_machine/create_batches.h"
 #include "metadata/files/state_machine/sibling_grants.h"
@@ -93,7 +94,9 @@ void CommandExecutor::execute_step(const proto::FileCommand::Step& step) {
   if (step.has_end_session()) end_session(step.end_session());
   if (step.has_request()) accept_request(step.request());
   if (step.has_log_holders()) log_holders(step.log_holders());
-  if (tables_.totals.has_other_shards()) execute_transaction_step(step);
+  if (tables_.totals.has_other_shards() || has_feature(CommandFeature::kTrash)) {
+    execute_transaction_step(step);
+  }
   run_scheduled_waiters();
   tables_.totals.set_garbage_generation(tables_.totals.garbage_generation() +
                                         store_.get_garbage_log().finish_step());
@@ -235,8 +238,16 @@ Result<void> CommandExecutor::start_operation(const Session& session, const Requ
     return {};
   }
   tables_.totals.set_last_ticket(tables_.totals.last_ticket() + 1);
-  return run_or_enqueue(
-      {.ticket = tables_.totals.last_ticket(), .session_id = session.id, .request = request});
+  Waiter waiter{
+      .ticket = tables_.totals.last_ticket(), .session_id = session.id, .request = request};
+  if (has_feature(CommandFeature::kTrash)) {
+    CAPFS_RETURN_IF_ERROR(prepare_trash_request(time_, waiter.request));
+    if (request.has_trash()) {
+      CAPFS_RETURN_IF_ERROR(check_waiting_size(request));
+      return begin_transaction(std::move(waiter));
+    }
+  }
+  return run_or_enqueue(std::move(waiter));
 }
 
 Result<void> CommandExecutor::commit(const Session& session, const Request& request) {

@@ -117,6 +117,7 @@ class CommandExecutor {
   std::vector<proto::Attributes> apply_changes(const proto::ShardChanges& changes,
                                                SessionId session_id);
   Result<void> begin_transaction(Waiter waiter);
+  void begin_leader_transaction(const proto::SessionRequest& request);
   void decide_transaction(const proto::FileCommand::Decide& decide);
   void finish_transaction(const proto::FileCommand::Finish& finish);
   // Drops those of the session that have no decision.

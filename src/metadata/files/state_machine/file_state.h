@@ -64,6 +64,8 @@ struct CommandEffects {
   // For the StageSender: the files with a new step of a flush, or a new waiter that accepts kStage.
   std::vector<InodeId> staged_inode_ids;
   std::vector<uint64_t> quota_change_nonces;
+  // For the EntryEraser: the results of the transactions without a session.
+  std::vector<proto::OperationReply> leader_replies;
   // The number of times that a waiting request was examined.
   uint64_t waiter_check_count = 0;
   // The unused part of the command's work_limit.

@@ -8,6 +8,7 @@
 #include "metadata/files/state_machine/capability_arbiter.h"
 #include "protocol/extent_map.h"
 #include "protocol/limits.h"
+#include "protocol/trash.h"
 #include "protocol/tree_checker.h"
 
 namespace capfs::files {
@@ -110,8 +111,9 @@ void check_lock(const FileTables& tables, const proto::SavedTransactionLock& loc
     }
   }
   for (const InodeId name_id : lock.name_ids()) require_revoked(name_id, kAllBits);
-  for (const proto::EntryKey& key : lock_set.entries())
-    require_revoked(key.parent_id(), kList | kCreate);
+  for (const proto::EntryKey& key : lock_set.entries()) {
+    if (!is_trash_name(key.name())) require_revoked(key.parent_id(), kList | kCreate);
+  }
 }
 
 class NamespaceChecker {
@@ -136,8 +138,9 @@ class NamespaceChecker {
 
  private:
   void check_directory(const proto::Attributes& directory) {
-    store_.scan_entries(directory.inode_id(), "", [&](const proto::DirectoryEntry& entry) {
+    store_.scan_stored_entries(directory.inode_id(), "", [&](const proto::DirectoryEntry& entry) {
       ++record_count_;
+      if (entry.has_trash()) ++trash_entry_count_;
       const bool is_remote = get_shard_id(entry.inode_id()) != store_.get_shard_id();
       return verdict_.require(is_remote == is_name_id(entry.name_id()),
                               "the entry of inode_id={} in parent_id={} has name_id={}",
@@ -256,13 +259,14 @@ class NamespaceChecker {
     expected.set_last_name_sequence(store_.get_totals().last_name_sequence());
     expected.set_erasure_inode_id(store_.get_totals().erasure_inode_id());
     expected.set_detached_range_count(detached_range_count_);
+    expected.set_trash_entry_count(trash_entry_count_);
     expected.set_inode_count(inodes_.size());
     uint64_t loss_count = 0;
     for (const auto& [inode_id, inode] : inodes_) {
       expected.set_allocated_bytes(expected.allocated_bytes() + inode.allocated_bytes());
       loss_count += inode.lost_mount_ids().size();
       replace_quota_usage(nullptr, &inode, expected);
-      if (inode.link_count() > 0 && !inode.incomplete_ranges().empty()) {
+      if (count_visible_links(inode) > 0 && !inode.incomplete_ranges().empty()) {
         expected.set_incomplete_file_count(expected.incomplete_file_count() + 1);
       }
     }
@@ -270,6 +274,7 @@ class NamespaceChecker {
                      "the totals differ from inode_count={} allocated_bytes={} "
                      "incomplete_file_count={}",
                      inodes_.size(), expected.allocated_bytes(), expected.incomplete_file_count());
+    record_count_ += trash_entry_count_;  // The index by expiry.
     const uint64_t expected_count = record_count_ + inodes_.size() + loss_count +
                                     expected.pending_quota_scan_count() + (2 * copyset_ids_.size());
     const uint64_t stored_count = store_.count_records();
@@ -290,6 +295,7 @@ class NamespaceChecker {
   std::map<ChunkKey, uint64_t> reference_counts_;
   std::map<InodeId, uint64_t> detached_bytes_;
   uint64_t detached_range_count_ = 0;
+  uint64_t trash_entry_count_ = 0;
   uint64_t record_count_ = 0;  // Entries, segments, orphans, and detached ranges and totals.
 };
 

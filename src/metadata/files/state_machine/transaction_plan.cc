@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "metadata/files/tables/transaction_table.h"
+#include "protocol/trash.h"
 
 namespace capfs::files {
 namespace {
@@ -17,7 +18,7 @@ void add_entry_lock(const PlannedEntry& planned, proto::LockSet& lock_set) {
 
 void add_inode_lock(const proto::Attributes& inode, proto::LockSet& lock_set) {
   lock_set.add_inode_ids(inode.inode_id());
-  if (S_ISDIR(inode.mode()) && inode.link_count() == 0) {
+  if (S_ISDIR(inode.mode()) && count_visible_links(inode) == 0) {
     lock_set.add_removed_directory_ids(inode.inode_id());
   }
 }
@@ -77,6 +78,12 @@ bool RecordSet::has_entries(InodeId directory_id) const {
   return get_record(directory_id, request).has_entries();
 }
 
+bool RecordSet::has_trash(InodeId directory_id) const {
+  proto::ReadRecordRequest request;
+  request.set_directory_id(directory_id);
+  return get_record(directory_id, request).has_trash();
+}
+
 Result<InodeId> RecordSet::get_new_inode_id(ShardId shard_id) const {
   CAPFS_RETURN_IF_ERROR(check_shard(shard_id));
   if (reserved_inode_id_ == 0) return make_inode_id(shard_id, kMaxInodeSequence);
@@ -84,7 +91,8 @@ Result<InodeId> RecordSet::get_new_inode_id(ShardId shard_id) const {
   return make_error(ErrorCode::kNoSpace, "shard_id={} has no inode ID left", shard_id);
 }
 
-TransactionPlan plan_transaction(const RecordSet& records, const proto::SessionRequest& request) {
+TransactionPlan plan_transaction(const NamespaceView& records,
+                                 const proto::SessionRequest& request) {
   // Each shard takes the times from its own log.
   const Result<OperationPlan> plan = plan_operation(records, request, proto::FileTime());
   if (!plan) return {.reply = make_error_reply(plan.error())};
@@ -111,9 +119,11 @@ TransactionPlan plan_transaction(const RecordSet& records, const proto::SessionR
     add_inode_lock(inode, shard.lock_set);
     proto::ShardChanges::Inode& change = *shard.changes.add_inodes();
     change.set_inode_id(inode.inode_id());
-    change.set_link_count_change(static_cast<int32_t>(
-        inode.link_count() - records.get_inode(inode.inode_id())->link_count()));
-    if (change.link_count_change() < 0 && !S_ISDIR(inode.mode())) {
+    const proto::Attributes old_inode = records.get_inode(inode.inode_id()).value();
+    change.set_link_count_change(static_cast<int32_t>(inode.link_count() - old_inode.link_count()));
+    change.set_trashed_link_count(inode.trashed_link_count());
+    change.set_min_trash_retention_seconds(inode.policy().trash_retention_seconds());
+    if (has_lost_link(old_inode, inode) && !S_ISDIR(inode.mode())) {
       shard.lock_set.add_unlinked_file_ids(inode.inode_id());
     }
     change.set_parent_id(inode.parent_id());

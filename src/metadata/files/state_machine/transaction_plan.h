@@ -21,6 +21,7 @@ class RecordSet final : public NamespaceView {
   std::optional<proto::DirectoryEntry> find_entry(InodeId parent_id,
                                                   std::string_view name) const override;
   bool has_entries(InodeId directory_id) const override;
+  bool has_trash(InodeId directory_id) const override;
   Result<InodeId> get_new_inode_id(ShardId shard_id) const override;
 
   struct MissingRecord {
@@ -56,7 +57,8 @@ struct TransactionPlan {
 };
 
 // Plans an operation that changes entries, and divides the plan by shard.
-TransactionPlan plan_transaction(const RecordSet& records, const proto::SessionRequest& request);
+TransactionPlan plan_transaction(const NamespaceView& records,
+                                 const proto::SessionRequest& request);
 bool has_equal_locks(const TransactionPlan& left, const TransactionPlan& right);
 
 }  // namespace capfs::files

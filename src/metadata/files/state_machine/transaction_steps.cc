@@ -5,6 +5,7 @@
 #include "metadata/files/namespace/quota_inheritance.h"
 #include "metadata/files/state_machine/command_executor.h"
 #include "metadata/files/state_machine/transaction_plan.h"
+#include "protocol/trash.h"
 
 namespace capfs::files {
 namespace {
@@ -21,6 +22,7 @@ void CommandExecutor::execute_transaction_step(const proto::FileCommand::Step& s
   }
   if (step.has_decide()) decide_transaction(step.decide());
   if (step.has_finish()) finish_transaction(step.finish());
+  if (step.has_leader_request()) begin_leader_transaction(step.leader_request());
 }
 
 // ---- Locks ----
@@ -64,11 +66,12 @@ void CommandExecutor::grant_or_enqueue(Lock lock) {
   const proto::LockSet& lock_set = lock.request().lock_set();
   Waiter waiter{.ticket = lock.ticket(), .session_id = lock.session_id()};
   std::optional<InodeId> awaited_id = tables_.transactions.find_conflict(lock_set);
+  const bool has_conflict = awaited_id.has_value();
   for (const InodeId inode_id : lock_set.inode_ids()) {
+    // One round of LogHolders steps serves all inodes, and the lock waits for the last step.
+    if (has_feature(CommandFeature::kTrash) ? has_conflict : awaited_id.has_value()) break;
     const Result<proto::Attributes> inode = store_.get_inode(inode_id);
-    if (!awaited_id && inode && request_unlogged_holders(*inode, Access::kChangeLinks)) {
-      awaited_id = inode_id;
-    }
+    if (inode && request_unlogged_holders(*inode, Access::kChangeLinks)) awaited_id = inode_id;
   }
   if (awaited_id) {
     waiter.claims = {{*awaited_id, Access::kAwaitUnlock}};
@@ -83,6 +86,7 @@ void CommandExecutor::grant_or_enqueue(Lock lock) {
   };
   for (const InodeId inode_id : lock_set.inode_ids()) add_claim(inode_id, Access::kChangeLinks);
   for (const proto::EntryKey& key : lock_set.entries()) {
+    if (is_trash_name(key.name())) continue;  // No client caches it.
     add_claim(key.parent_id(), Access::kChangeEntries);
     const auto entry = store_.find_entry(key.parent_id(), key.name());
     if (!entry || entry->name_id() == 0) continue;
@@ -159,9 +163,10 @@ std::vector<proto::Attributes> CommandExecutor::apply_changes(const proto::Shard
     proto::DirectoryEntry entry = change.entry();
     if (entry.inode_id() != 0 && get_shard_id(entry.inode_id()) != store_.get_shard_id()) {
       entry.set_name_id(store_.allocate_name_id());
-      results.push_back(make_name_attributes(entry));
+      if (!entry.has_trash()) results.push_back(make_name_attributes(entry));
     }
     store_.put_entry(change.parent_id(), entry);
+    if (is_trash_name(entry.name())) continue;
     tables_.directory_changes.record_change(change.parent_id(), session_id);
     record_entry_change(entry.name(), time_, *parent);
     // The child has inherited outdated quotas, and a running scan may have passed its name.
@@ -174,6 +179,8 @@ std::vector<proto::Attributes> CommandExecutor::apply_changes(const proto::Shard
     Result<proto::Attributes> inode = store_.get_inode(change.inode_id());
     if (!inode) continue;
     inode->set_link_count(inode->link_count() + change.link_count_change());
+    inode->set_trashed_link_count(change.trashed_link_count());
+    inherit_trash_retention(change.min_trash_retention_seconds(), *inode);
     inode->set_parent_id(change.parent_id());
     const bool has_unrecorded_link = inode->link_count() > 1 && change.linked_parent_ids().empty();
     inode->set_moved_parent_id(has_unrecorded_link ? 0 : change.moved_parent_id());
@@ -216,6 +223,15 @@ Result<void> CommandExecutor::begin_transaction(Waiter waiter) {
   return {};
 }
 
+void CommandExecutor::begin_leader_transaction(const proto::SessionRequest& request) {
+  tables_.totals.set_last_ticket(tables_.totals.last_ticket() + 1);
+  const Result<void> result =
+      begin_transaction({.ticket = tables_.totals.last_ticket(), .request = request});
+  if (result) return;
+  effects_.leader_replies.emplace_back(make_error_reply(result.error()))
+      .set_request_sequence(request.sequence());
+}
+
 void CommandExecutor::decide_transaction(const proto::FileCommand::Decide& decide) {
   const proto::SavedTransaction* found = tables_.transactions.find_transaction(decide.ticket());
   if (found == nullptr || found->has_decision()) return;
@@ -236,9 +252,13 @@ void CommandExecutor::finish_transaction(const proto::FileCommand::Finish& finis
   const proto::Decision& decision = transaction.decision();
   const std::vector<proto::Attributes> inodes =
       release_lock(decision.local_commit().ticket(), decision.local_commit().changes());
+  proto::OperationReply reply = transaction.has_decision() ? decision.reply() : finish.reply();
+  if (transaction.session_id() == 0) {
+    effects_.leader_replies.emplace_back(reply).set_request_sequence(
+        transaction.request().sequence());
+  }
   const Session* session = tables_.sessions.find(transaction.session_id());
   if (session == nullptr) return;
-  proto::OperationReply reply = transaction.has_decision() ? decision.reply() : finish.reply();
   for (const proto::Attributes& inode : inodes) {
     const CapabilityBits bits = arbiter_.select_grantable_bits(
         session->id, inode.inode_id(), is_name_id(inode.inode_id()) ? kName : 0);

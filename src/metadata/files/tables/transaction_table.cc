@@ -3,13 +3,10 @@
 #include <algorithm>
 #include <set>
 
-#include "protocol/limits.h"
+#include "protocol/trash.h"
 
 namespace capfs::files {
 namespace {
-
-// A rename changes two entries and the links of two inodes.
-constexpr int kMaxLockedRecordCount = 2;
 
 template <typename Map>
 const typename Map::mapped_type* find_value(const Map& values, const typename Map::key_type& key) {
@@ -30,7 +27,8 @@ Result<void> validate_lock_set(const proto::LockSet& lock_set, ShardId shard_id)
     is_valid &= inode_ids.contains(inode_id);
   }
   for (const proto::EntryKey& key : lock_set.entries()) {
-    is_valid &= get_shard_id(key.parent_id()) == shard_id && key.name().size() <= kMaxNameLength;
+    is_valid &=
+        get_shard_id(key.parent_id()) == shard_id && key.name().size() <= kMaxTrashNameLength;
   }
   if (is_valid) return {};
   return make_error(ErrorCode::kInvalidArgument,
@@ -195,6 +193,11 @@ std::optional<proto::DirectoryEntry> LocalView::find_entry(InodeId parent_id,
 bool LocalView::has_entries(InodeId directory_id) const {
   if (!transactions_.list_frozen_entry_locks(directory_id).empty()) frozen_inode_id_ = directory_id;
   return store_.has_entries(directory_id);
+}
+
+bool LocalView::has_trash(InodeId directory_id) const {
+  if (!transactions_.list_frozen_entry_locks(directory_id).empty()) frozen_inode_id_ = directory_id;
+  return store_.has_trash(directory_id);
 }
 
 }  // namespace capfs::files

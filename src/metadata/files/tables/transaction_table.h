@@ -13,6 +13,8 @@ namespace capfs::files {
 inline constexpr InodeId kMoveLockId = 0;
 // Per coordinating shard. Further requests fail with kOverloaded.
 inline constexpr size_t kMaxTransactionCount = 4096;
+// The entries, and the inodes, of one lock. Only a purge locks more than three.
+inline constexpr int kMaxLockedRecordCount = 128;
 
 // Fails with kInvalidArgument unless `lock_set` is small, has no duplicate and is on `shard_id`.
 Result<void> validate_lock_set(const proto::LockSet& lock_set, ShardId shard_id);
@@ -80,6 +82,7 @@ class LocalView final : public NamespaceView {
   std::optional<proto::DirectoryEntry> find_entry(InodeId parent_id,
                                                   std::string_view name) const override;
   bool has_entries(InodeId directory_id) const override;
+  bool has_trash(InodeId directory_id) const override;
   Result<InodeId> get_new_inode_id(ShardId shard_id) const override {
     return store_.get_new_inode_id(shard_id);
   }

@@ -114,15 +114,35 @@ Task<TransactionPlan> TransactionCoordinator::read_and_plan(proto::SessionReques
       reserved_inode_id);
 }
 
-Task<std::optional<proto::OperationReply>> TransactionCoordinator::run_attempt(
-    const proto::SavedTransaction* transaction, TransactionPlan plan) {
-  Attempt attempt{.transaction_ticket = transaction->ticket()};
+TransactionCoordinator::Attempt TransactionCoordinator::begin_attempt(Ticket transaction_ticket) {
+  Attempt attempt{.transaction_ticket = transaction_ticket};
   attempt.id.set_shard_id(context_.get_shard_id());
   attempt.id.set_nonce(context_.get_loop().generate_random());
   running_attempt_nonces_.insert(attempt.id.nonce());
+  return attempt;
+}
 
+Task<> TransactionCoordinator::run_local_change(proto::LockSet lock_set,
+                                                std::function<proto::ShardChanges()> make_changes) {
+  Attempt attempt = begin_attempt(/*transaction_ticket=*/0);
+  TransactionPlan plan;
+  plan.shards.push_back({.shard_id = context_.get_shard_id(), .lock_set = std::move(lock_set)});
+  co_await acquire_locks(&attempt, &plan, /*session_id=*/0);
+  proto::ReleaseLockRequest commit = make_release_request(attempt.locks.front().ticket);
+  // After a storage error, the commit has no changes.
+  std::ignore =
+      co_await context_.run_with_store([&] { *commit.mutable_changes() = make_changes(); });
+  co_await release_lock(context_.get_shard_id(), std::move(commit));
+  running_attempt_nonces_.erase(attempt.id.nonce());
+}
+
+Task<std::optional<proto::OperationReply>> TransactionCoordinator::run_attempt(
+    const proto::SavedTransaction* transaction, TransactionPlan plan) {
+  Attempt attempt = begin_attempt(transaction->ticket());
+  // The requester of a TrashOperation does not update its caches, so it keeps no bits.
+  const SessionId session_id = transaction->request().has_trash() ? 0 : transaction->session_id();
   std::optional<proto::OperationReply> reply;
-  if (co_await acquire_locks(&attempt, &plan, transaction->session_id())) {
+  if (co_await acquire_locks(&attempt, &plan, session_id)) {
     TransactionPlan locked_plan =
         co_await read_and_plan(transaction->request(), attempt.reserved_inode_id);
     if (locked_plan.shards.empty()) reply = locked_plan.reply;
@@ -159,7 +179,8 @@ Task<bool> TransactionCoordinator::acquire_locks(Attempt* attempt, const Transac
     HeldLock& lock = attempt->locks.emplace_back(shard.shard_id);
     proto::AcquireLockResponse response;
     while (!response.is_granted()) {
-      if (table_.find_transaction(attempt->transaction_ticket) == nullptr) co_return false;
+      const Ticket ticket = attempt->transaction_ticket;
+      if (ticket != 0 && table_.find_transaction(ticket) == nullptr) co_return false;
       response = co_await call_shard<proto::AcquireLockResponse, proto::AcquireLockRequest>(
           shard.shard_id, request, Priority::kNormal, acquire_locally);
       lock.ticket = response.ticket();

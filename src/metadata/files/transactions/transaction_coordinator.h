@@ -24,6 +24,10 @@ class TransactionCoordinator {
   bool has_attempt_ended(uint64_t nonce) const;
   // Each attempt holds one unit from before its decision until it is finished on every shard.
   Semaphore& get_decision_gate() { return decision_gate_; }
+  // Locks records of this shard, and applies the result of `make_changes`, which may read the store
+  // and runs under the lock.
+  Task<> run_local_change(proto::LockSet lock_set,
+                          std::function<proto::ShardChanges()> make_changes);
 
  private:
   struct HeldLock {
@@ -31,13 +35,14 @@ class TransactionCoordinator {
     Ticket ticket = 0;
   };
   struct Attempt {
-    Ticket transaction_ticket = 0;
+    Ticket transaction_ticket = 0;  // 0 for run_local_change().
     proto::AttemptId id;
     // In the order of TransactionPlan::shards. Only the last one may be waiting.
     std::vector<HeldLock> locks;
     InodeId reserved_inode_id = 0;
   };
 
+  Attempt begin_attempt(Ticket transaction_ticket);
   Task<> start_transactions();
   Task<> run_transaction(proto::SavedTransaction transaction);
   // Repeats `evaluate`, and reads the records that it needs, until none is missing.

@@ -51,6 +51,7 @@ Task<Result<proto::ReadRecordResponse>> TransactionParticipant::read_record(
       if (entry) *response.mutable_entry() = *entry;
     } else if (request.has_directory_id()) {
       response.set_has_entries(view.has_entries(request.directory_id()));
+      response.set_has_trash(view.has_trash(request.directory_id()));
     } else if (const Result<proto::Attributes> inode = view.get_inode(request.inode_id())) {
       *response.mutable_inode() = *inode;
     }

@@ -1,0 +1,117 @@
+#include "cli/trash_directory.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "base/text.h"
+#include "cli/mounted_files.h"
+#include "fuse/control.h"
+#include "fuse/control_messages.h"
+#include "protocol/trash.h"
+
+namespace capfs {
+namespace {
+
+// With this many names, a command fits into one ioctl().
+constexpr size_t kMaxCommandEntryCount = 24;
+
+}  // namespace
+
+Result<TrashDirectory> TrashDirectory::open(const std::filesystem::path& path) {
+  FileDescriptor descriptor(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  CAPFS_RETURN_IF_ERROR(check_system_call(descriptor.get(), "open", path));
+  return TrashDirectory(path, std::move(descriptor));
+}
+
+Result<void> TrashDirectory::check_write_access() const {
+  return check_system_call(faccessat(descriptor_.get(), ".", W_OK, AT_EACCESS), "change", path_);
+}
+
+Result<void> TrashDirectory::remove_entry(const std::string& name) const {
+  struct stat status{};
+  CAPFS_RETURN_IF_ERROR(
+      check_system_call(fstatat(descriptor_.get(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW),
+                        "remove", path_ / name));
+  proto::TrashCommand command;
+  command.set_announced_name(name);
+  CAPFS_RETURN_IF_ERROR(send_trash_command(descriptor_, path_, command));
+  const int result =
+      unlinkat(descriptor_.get(), name.c_str(), S_ISDIR(status.st_mode) ? AT_REMOVEDIR : 0);
+  if (result != 0 && errno == fuse::kTreeRemovedStatus) return {};
+  return check_system_call(result, "remove", path_ / name);
+}
+
+Result<std::vector<proto::DirectoryEntry>> TrashDirectory::list_entries(
+    const std::optional<std::string>& name) const {
+  const std::string prefix = name ? make_trash_prefix(*name) : "";
+  std::vector<proto::DirectoryEntry> entries;
+  proto::TrashCommand command;
+  command.set_list_after_name(prefix);
+  while (true) {
+    CAPFS_ASSIGN_OR_RETURN(const auto page, send_trash_command(descriptor_, path_, command));
+    for (const proto::DirectoryEntry& entry : page.entries()) {
+      if (entry.name().starts_with(prefix)) entries.push_back(entry);
+    }
+    const std::string& next_name = page.next_after_name();
+    if (next_name.empty() || !next_name.starts_with(prefix)) return entries;
+    command.set_list_after_name(next_name);
+  }
+}
+
+Result<uint64_t> TrashDirectory::restore_entries(
+    const std::vector<proto::TrashCommand::Restore>& restores, uint64_t earliest_removal_ns) const {
+  uint64_t restored_count = 0;
+  for (size_t index = 0; index < restores.size();) {
+    CAPFS_RETURN_IF_ERROR(check_write_access());
+    proto::TrashCommand command;
+    command.mutable_restore()->set_earliest_removal_ns(earliest_removal_ns);
+    for (const size_t end = std::min(index + kMaxCommandEntryCount, restores.size());
+         index < end;) {
+      *command.mutable_restore()->add_entries() = restores[index++];
+    }
+    const auto result = send_trash_command(descriptor_, path_, command);
+    if (has_error(result, ErrorCode::kNotFound) || has_error(result, ErrorCode::kAlreadyExists)) {
+      return make_error(result.error().code,
+                        "another process has restored, purged or created an entry of \"{}\"",
+                        escape_bytes(path_.native()));
+    }
+    CAPFS_RETURN_IF_ERROR(result);
+    restored_count += result->restored_count();
+  }
+  return restored_count;
+}
+
+Result<void> TrashDirectory::expire_entries(
+    const std::vector<proto::DirectoryEntry>& entries) const {
+  for (size_t index = 0; index < entries.size();) {
+    CAPFS_RETURN_IF_ERROR(check_write_access());
+    proto::TrashCommand command;
+    for (const size_t end = std::min(index + kMaxCommandEntryCount, entries.size()); index < end;) {
+      command.mutable_purge()->add_trash_names(entries[index++].name());
+    }
+    CAPFS_RETURN_IF_ERROR(send_trash_command(descriptor_, path_, command));
+  }
+  return {};
+}
+
+Result<void> visit_trash_directories(
+    const std::filesystem::path& path,
+    const std::function<Result<void>(const TrashDirectory&)>& visit_directory) {
+  for (std::vector pending_paths{path}; !pending_paths.empty();) {
+    const std::filesystem::path next_path = std::move(pending_paths.back());
+    pending_paths.pop_back();
+    const Result<TrashDirectory> directory = TrashDirectory::open(next_path);
+    if (next_path != path && (has_error(directory, ErrorCode::kNotFound) ||
+                              has_error(directory, ErrorCode::kPermissionDenied))) {
+      continue;
+    }
+    if (!directory) return tl::unexpected(directory.error());
+    const Result<void> listing = append_subdirectories(next_path, pending_paths);
+    if (has_error(listing, ErrorCode::kNotFound)) continue;
+    CAPFS_RETURN_IF_ERROR(listing);
+    CAPFS_RETURN_IF_ERROR(visit_directory(*directory));
+  }
+  return {};
+}
+
+}  // namespace capfs

@@ -1,0 +1,51 @@
+#include "fuse/handlers/trash_handlers.h"
+
+#include "client/trash_manager.h"
+#include "fuse/handlers/caller_rights.h"
+
+namespace capfs::fuse {
+
+HandlerTask TrashHandlers::run_command(Request* request, InodeId directory_id, uint64_t handle,
+                                       TrashMessage message) {
+  proto::TrashCommand command;
+  if (message.size > message.data.size() ||
+      !command.ParseFromArray(message.data.data(), static_cast<int>(message.size))) {
+    co_return make_error(ErrorCode::kInvalidArgument, "the command of size={} does not parse",
+                         message.size);
+  }
+  const uint32_t thread_id = request->get_header().pid;
+  const CallerRights caller(context_.loop, context_.client, *request);
+  const proto::Remover user = co_await caller.read_remover();
+  // The handle of a killed caller may already be released.
+  if (request->is_answered()) co_return {};
+  TrashManager manager(context_.loop, context_.client, user, directory_id);
+  proto::TrashCommandResult result;
+  if (command.has_announced_name()) {
+    announcements_[handle] = {thread_id, directory_id, command.announced_name(), user};
+  } else if (command.has_restore()) {
+    CAPFS_CO_ASSIGN_OR_RETURN(result, co_await manager.restore_entries(command.restore()));
+  } else if (command.has_purge()) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await manager.expire_entries(command.purge()));
+  } else {
+    CAPFS_CO_ASSIGN_OR_RETURN(
+        result, co_await manager.list_entries(command.list_after_name(), message.data.size()));
+  }
+  message.size = result.SerializeAsString().copy(message.data.data(), message.data.size());
+  request->reply(fuse_reply_ioctl, 0, &message, sizeof(message));
+  co_return {};
+}
+
+void TrashHandlers::apply_announcement(const Request& request,
+                                       proto::RemoveOperation& operation) const {
+  const fuse_in_header& header = request.get_header();
+  for (const auto& [handle, announcement] : announcements_) {
+    if (announcement.thread_id == header.pid && announcement.remover.uid() == header.uid &&
+        announcement.directory_id == operation.parent_id() &&
+        announcement.name == operation.name()) {
+      operation.set_trash_mode(proto::RemoveOperation::ALWAYS);
+      *operation.mutable_remover() = announcement.remover;
+    }
+  }
+}
+
+}  // namespace capfs::fuse

@@ -1,0 +1,79 @@
+#include "metadata/files/trash/tree_walk.h"
+
+namespace capfs::files {
+namespace {
+
+constexpr size_t kMaxRunningStepCount = 64;
+
+}  // namespace
+
+TreeWalk::TreeWalk(EventLoop& loop, Caller call_shard, Mode mode, const proto::DirectoryEntry& root)
+    : call_shard_(std::move(call_shard)), mode_(mode), step_finished_(loop) {
+  add_directory(/*parent_id=*/0, root);
+}
+
+Task<Result<void>> TreeWalk::visit_directories() {
+  while (result_ && (!pending_steps_.empty() || running_step_count_ > 0)) {
+    if (pending_steps_.empty() || running_step_count_ == kMaxRunningStepCount) {
+      co_await step_finished_.wait();
+      continue;
+    }
+    proto::PurgeDirectoryRequest request = std::move(pending_steps_.back());
+    pending_steps_.pop_back();
+    ++running_step_count_;
+    tasks_.spawn(run_step(std::move(request)));
+  }
+  co_return result_;
+}
+
+void TreeWalk::add_directory(InodeId parent_id, const proto::DirectoryEntry& entry) {
+  // A trash entry inside the tree was removed with its own permissions.
+  const proto::Remover& remover =
+      entry.has_trash() ? entry.trash().remover() : directories_.at(parent_id).remover;
+  if (mode_ == Mode::kCheckPermissions && remover.is_privileged() && !remover.squashes_root()) {
+    return;
+  }
+  // A rename can list a directory twice.
+  if (!directories_.try_emplace(entry.inode_id(), parent_id, entry.name(), remover).second) return;
+  if (parent_id != 0) ++directories_.at(parent_id).unfinished_count;
+  add_page(entry.inode_id(), "");
+}
+
+void TreeWalk::add_page(InodeId directory_id, const std::string& after_name) {
+  Directory& directory = directories_.at(directory_id);
+  ++directory.unfinished_count;
+  proto::PurgeDirectoryRequest& request = pending_steps_.emplace_back();
+  request.set_directory_id(directory_id);
+  request.set_after_name(after_name);
+  if (mode_ == Mode::kCheckPermissions) *request.mutable_checked_remover() = directory.remover;
+}
+
+void TreeWalk::finish_part(InodeId directory_id) {
+  while (directory_id != 0 && --directories_.at(directory_id).unfinished_count == 0) {
+    const Directory directory = std::move(directories_.extract(directory_id).mapped());
+    if (mode_ == Mode::kErase && directory.parent_id != 0) {
+      proto::PurgeDirectoryRequest& request = pending_steps_.emplace_back();
+      request.set_directory_id(directory.parent_id);
+      request.set_subdirectory_name(directory.name);
+      return;
+    }
+    directory_id = directory.parent_id;
+  }
+}
+
+Task<> TreeWalk::run_step(proto::PurgeDirectoryRequest request) {
+  const InodeId directory_id = request.directory_id();
+  const proto::PurgeDirectoryResponse response = co_await call_shard_(std::move(request));
+  if (!response.refusal().empty()) {
+    result_ = make_error(ErrorCode::kPermissionDenied, "{}", response.refusal());
+  }
+  if (!response.next_after_name().empty()) add_page(directory_id, response.next_after_name());
+  for (const proto::DirectoryEntry& entry : response.subdirectories()) {
+    add_directory(directory_id, entry);
+  }
+  finish_part(directory_id);
+  --running_step_count_;
+  step_finished_.notify_all();
+}
+
+}  // namespace capfs::files

@@ -1,0 +1,45 @@
+#pragma once
+
+// A trash entry is an entry of the directory that it was removed from, under a trash name: a null
+// byte, the old name, a slash and the time of the removal. See docs/protocol/trash.md.
+
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "protocol/limits.h"
+#include "protocol/types.pb.h"
+
+namespace capfs {
+
+inline constexpr Duration kDefaultTrashRetention = std::chrono::hours(24);
+inline constexpr int kMaxTrashPageEntries = 128;
+inline constexpr int kMaxRemoverGroupCount = 256;
+inline constexpr size_t kTrashTimeLength = 16;
+inline constexpr size_t kMaxTrashNameLength = kMaxNameLength + 2 + kTrashTimeLength;
+
+inline bool is_trash_name(std::string_view name) { return name.starts_with('\0'); }
+
+// The common prefix of all trash names of `name`, which sort by their time.
+std::string make_trash_prefix(std::string_view name);
+std::string make_trash_name(std::string_view name, uint64_t removal_time_ns);
+// Both require the name of a trash entry.
+std::string_view get_original_name(std::string_view trash_name);
+uint64_t get_removal_time_ns(std::string_view trash_name);
+
+// As st_nlink.
+inline uint32_t count_visible_links(const proto::Attributes& inode) {
+  return inode.link_count() - inode.trashed_link_count();
+}
+
+// True if a link was deleted or moved to the trash.
+inline bool has_lost_link(const proto::Attributes& old_inode, const proto::Attributes& new_inode) {
+  return new_inode.link_count() < old_inode.link_count() ||
+         count_visible_links(new_inode) < count_visible_links(old_inode);
+}
+
+// `access_mode` is as for access(). Fails with kPermissionDenied.
+Result<void> check_directory_access(const proto::Remover& user, const proto::Attributes& directory,
+                                    uint32_t access_mode);
+
+}  // namespace capfs
