@@ -23,6 +23,9 @@ constexpr int kSendIntervalGain = 4;
 constexpr Duration kMaxQueueingDelay = kToleratedQueueingDelay + 500ms;
 constexpr int kRiseDivisor = 4;
 constexpr int kFallDivisor = 8;
+// Above this delay, the average rises twice as fast and falls half as fast, which damps the
+// oscillation of the queues. One slow confirmation stays below it. See journal/unlogged-grants.md.
+constexpr Duration kCongestedQueueingDelay = 2 * kToleratedQueueingDelay;
 
 constexpr Duration kSiblingLookupInterval = 10ms;
 constexpr int kSiblingLookupBurstCount = 16;
@@ -57,7 +60,8 @@ void CreditPolicy::update_credits(Duration queue_wait) {
                             kMinPoolSize, kMaxPoolSize);
     const Duration change =
         std::min(std::exchange(recent_delay_, {}), kMaxQueueingDelay) - queueing_delay_;
-    queueing_delay_ += change / (change > 0s ? kRiseDivisor : kFallDivisor);
+    const int factor = queueing_delay_ > kCongestedQueueingDelay ? 2 : 1;
+    queueing_delay_ += change / (change > 0s ? kRiseDivisor / factor : kFallDivisor * factor);
     if (++update_count_ % kUpdatesPerDemandPeriod != 0) continue;
     active_sessions_.start_period();
     backlogged_sessions_.start_period();
