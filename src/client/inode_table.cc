@@ -357,6 +357,11 @@ std::vector<InodePointer> InodeTable::select_for_release(size_t max_count) {
   }
 
   size_t remaining_count = inodes_.size() - selected.size();
+  // Each release is a log entry on every shard that it touches, so a full table releases in
+  // batches.
+  const size_t max_inode_count = options_.max_cached_inodes;
+  const size_t target_count =
+      max_inode_count - (remaining_count > max_inode_count ? max_inode_count / 64 : 0);
   uint64_t remaining_bytes = memory_bytes_;
   std::map<ShardId, size_t> excess_counts;
   for (const auto& [shard_id, count] : shard_inode_counts_) {
@@ -366,7 +371,7 @@ std::vector<InodePointer> InodeTable::select_for_release(size_t max_count) {
        ++next) {
     const bool exceeds_memory = remaining_bytes > options_.metadata_memory_bytes;
     const auto excess = excess_counts.find(get_shard_id(*next));
-    if (remaining_count <= options_.max_cached_inodes && !exceeds_memory) {
+    if (remaining_count <= target_count && !exceeds_memory) {
       if (excess_counts.empty()) break;
       if (excess == excess_counts.end()) continue;
     }
