@@ -1,5 +1,7 @@
 # Read capabilities: logged, or a logged superset
 
+The choice below lasted until 5692070. [Unlogged grants](unlogged-grants.md) has its successor.
+
 ## Problem
 
 Every lookup was a log entry: 240,000 per second at the farm's peak, applied by every replica, and each with a replication round trip and a synced

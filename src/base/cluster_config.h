@@ -88,11 +88,6 @@ struct ClusterConfig {
   std::optional<uint32_t> metadata_replica_count;  // See get_metadata_replica_count().
   uint32_t data_replica_count = 3;
   Duration lease_duration = 10s;
-  // The leader grants read capabilities from its memory, under a logged superset. That saves a cold
-  // lookup the replication round trip and the synced write. It is off because, after a failover, a
-  // dead worker delays changes to files that it never opened. Turn it on where the servers' disks
-  // sync slowly and files are rarely changed or removed. See journal/read-capabilities.md.
-  bool has_unlogged_grants = false;
   std::vector<ServerConfig> metadata_servers;
   std::vector<ServerConfig> data_servers;
 

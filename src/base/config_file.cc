@@ -23,6 +23,7 @@ Result<ClusterConfig> read_root_table(const TableReader& root) {
         "format_version",
         fmt::format("{} is not supported; this program reads {}", format_version, kFormatVersion));
   }
+  // Files of 0.4.0 may have read_capabilities, which is ignored.
   CAPFS_RETURN_IF_ERROR(
       root.check_keys({"format_version", "cluster_id", "shard_count", "metadata_replica_count",
                        "data_replica_count", "lease_duration", "read_capabilities",
@@ -70,13 +71,12 @@ Result<ClusterConfig> parse_cluster_config(std::string_view text, std::string_vi
 std::string format_cluster_config(const ClusterConfig& config) {
   return fmt::format(
       "format_version = {}\ncluster_id = {}\nshard_count = {}\n{}data_replica_count = {}\n"
-      "lease_duration = \"{}\"\n{}{}{}",
+      "lease_duration = \"{}\"\n{}{}",
       kFormatVersion, quote_string(config.cluster_id), config.shard_count,
       config.metadata_replica_count
           ? fmt::format("metadata_replica_count = {}\n", *config.metadata_replica_count)
           : "",
       config.data_replica_count, format_duration(config.lease_duration),
-      config.has_unlogged_grants ? "read_capabilities = \"superset\"\n" : "",
       format_servers("metadata_servers", config.metadata_servers),
       format_servers("data_servers", config.data_servers));
 }

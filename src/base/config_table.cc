@@ -14,11 +14,6 @@ Result<std::string> parse_failure_domain(std::string_view text) {
   return std::string(text);
 }
 
-Result<bool> parse_is_superset(std::string_view text) {
-  if (text == "logged" || text == "superset") return text == "superset";
-  return make_error(ErrorCode::kInvalidArgument, R"(expected "logged" or "superset")");
-}
-
 Result<Duration> parse_lease_duration(std::string_view text) {
   CAPFS_ASSIGN_OR_RETURN(const Duration duration, parse_duration(text));
   if (duration >= kMinLeaseDuration && duration <= kMaxLeaseDuration) return duration;
@@ -76,10 +71,6 @@ Result<void> read_cluster_settings(const TableReader& root, ClusterConfig& confi
   if (root.has_key("lease_duration")) {
     CAPFS_ASSIGN_OR_RETURN(config.lease_duration,
                            root.read_string("lease_duration", parse_lease_duration));
-  }
-  if (root.has_key("read_capabilities")) {
-    CAPFS_ASSIGN_OR_RETURN(config.has_unlogged_grants,
-                           root.read_string("read_capabilities", parse_is_superset));
   }
   return {};
 }

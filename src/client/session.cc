@@ -315,6 +315,7 @@ void Session::abandon_session(std::string_view reason) {
   stream_address_.reset();
   unaccepted_requests_.clear();
   unsequenced_lookups_.clear();
+  grant_declarer_ = {};
   last_request_sequence_ = sent_request_sequence_ = last_ordered_sequence_ =
       last_release_sequence_ = 0;
   processed_event_sequence_ = acknowledged_event_sequence_ = 0;

@@ -12,6 +12,7 @@
 #include "base/cancellation.h"
 #include "base/metrics.h"
 #include "client/chunk_sequences.h"
+#include "client/grant_declarer.h"
 #include "client/renewal_sender.h"
 #include "client/request_window.h"
 #include "client/stream_attachment.h"
@@ -291,6 +292,7 @@ class Session {
   uint64_t last_ordered_sequence_ = 0;
   uint64_t last_release_sequence_ = 0;
   UnsequencedLookups unsequenced_lookups_;
+  GrantDeclarer grant_declarer_;
   bool is_send_scheduled_ = false;
   TimePoint delayed_send_time_ = TimePoint::max();
   TimePoint batch_deadline_;

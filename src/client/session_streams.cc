@@ -4,6 +4,7 @@
 
 #include "client/session.h"
 #include "protocol/limits.h"
+#include "protocol/unlogged_grants.h"
 
 namespace capfs {
 namespace {
@@ -35,6 +36,7 @@ void Session::append_request(proto::SessionRequest request, Semaphore::Permit cr
   request.set_sequence(++last_request_sequence_);
   request.set_acknowledged_event_sequence(acknowledged_event_sequence_);
   request.set_chunk_watermark(posted_watermark_);
+  grant_declarer_.declare_grants(request);
   if (request.operation_case() != proto::SessionRequest::OPERATION_NOT_SET &&
       !request.has_release() && !request.has_lookup() && !request.has_grant_directories()) {
     last_ordered_sequence_ = last_request_sequence_;
@@ -45,7 +47,8 @@ void Session::append_request(proto::SessionRequest request, Semaphore::Permit cr
                         (request.has_commit() && loop_.get_time() < batch_deadline_);
   if (request.has_release()) last_release_sequence_ = last_request_sequence_;
   const Duration batching_delay = can_wait ? kMaxSendDelay : 0s;
-  schedule_send(credit ? get_pacing_delay() : batching_delay);
+  // The next message carries a bare declaration; at the latest, one follows the next renewal.
+  if (!is_bare_declaration(request)) schedule_send(credit ? get_pacing_delay() : batching_delay);
   unaccepted_requests_.push_back({std::move(request), std::move(credit), loop_.get_time()});
 }
 
@@ -216,8 +219,10 @@ void Session::update_streams(const Address& leader_address, TimePoint renewal_se
   if (!response.has_queued_requests()) {
     unsequenced_lookups_.release_credits(response.received_message_count());
   }
+  grant_declarer_.observe_serial(response.base_grant_serial());
   // An acknowledgement costs a log step, and the next request carries one anyway.
-  if ((processed_event_sequence_ != acknowledged_event_sequence_ &&
+  if (grant_declarer_.is_declaration_due() ||
+      (processed_event_sequence_ != acknowledged_event_sequence_ &&
        loop_.get_time() >= acknowledgement_time_ + lease_duration_) ||
       chunk_sequences_.get_watermark() != posted_watermark_ ||
       chunk_sequences_.has_released_ranges()) {
@@ -240,7 +245,9 @@ bool Session::send_message(const proto::SessionRequests& message) {
   if (!stream_address_ || !endpoint_.send(*stream_address_, message)) return false;
   attachment_.count_sent_message();
   last_send_time_ = loop_.get_time();
-  renewals_.expect_events();
+  if (message.requests().empty() || !std::ranges::all_of(message.requests(), is_bare_declaration)) {
+    renewals_.expect_events();
+  }
   return true;
 }
 
@@ -248,23 +255,26 @@ void Session::send_requests() {
   delayed_send_time_ = TimePoint::max();
   if (was_paused()) abandon_session("the process was paused for longer than the lease");
   if (!stream_address_) return;
-  if (proto::SessionRequests lookups = make_message();
-      unsequenced_lookups_.take_unsent(lookups) && !send_message(lookups)) {
-    unsequenced_lookups_.mark_all_unsent();
-  }
   auto next = std::ranges::upper_bound(unaccepted_requests_, sent_request_sequence_, {},
                                        &UnacceptedRequest::get_sequence);
-  while (next != unaccepted_requests_.end()) {
+  do {
     proto::SessionRequests batch = make_message();
+    const bool has_lookups = unsequenced_lookups_.take_unsent(batch);
+    uint64_t last_sequence = sent_request_sequence_;
     for (size_t byte_count = 0; next != unaccepted_requests_.end() && byte_count < kMaxRequestBytes;
          ++next) {
       refuse_if_cancelled(next->request);
       byte_count += next->request.ByteSizeLong();
       *batch.add_requests() = next->request;
+      last_sequence = next->get_sequence();
     }
-    if (!send_message(batch)) return;
-    sent_request_sequence_ = std::prev(next)->get_sequence();
-  }
+    if (batch.requests().empty()) return;
+    if (!send_message(batch)) {
+      if (has_lookups) unsequenced_lookups_.mark_all_unsent();
+      return;
+    }
+    sent_request_sequence_ = last_sequence;
+  } while (next != unaccepted_requests_.end());
 }
 
 void Session::report_delayed_answers(proto::RenewSessionRequest& renewal) const {
@@ -370,10 +380,11 @@ void Session::process_unlogged_reply(const proto::UnloggedReply& unlogged) {
     pending->second.preliminary_reply = std::make_unique<proto::OperationReply>(unlogged.reply());
     return;
   }
-  if (!unlogged.reply().inodes().empty() &&
-      (unlogged.event_sequence() != processed_event_sequence_ ||
-       unlogged.accepted_request_sequence() < last_release_sequence_)) {
-    // A revoke or a release may have overtaken the grant, so the lookup is repeated in the stream.
+  const bool is_grant = !unlogged.reply().inodes().empty();
+  if (is_grant && (!grant_declarer_.observe_serial(unlogged.grant_serial()) ||
+                   unlogged.event_sequence() != processed_event_sequence_ ||
+                   unlogged.accepted_request_sequence() < last_release_sequence_)) {
+    // A declaration, revoke or release may have overtaken the grant. The stream repeats the lookup.
     post(unsequenced_lookups_.get_request(pending->first));
     unsequenced_lookups_.remove_lookup(pending->first);
     auto node = pending_replies_.extract(pending);
@@ -382,6 +393,8 @@ void Session::process_unlogged_reply(const proto::UnloggedReply& unlogged) {
     return;
   }
   unsequenced_lookups_.remove_lookup(pending->first);
+  if (is_grant) grant_declarer_.add_grant(unlogged.reply().inode_id());
+  if (grant_declarer_.is_declaration_due()) post({});
   // At another position in the stream, the result is valid but must not be cached.
   if (unlogged.event_sequence() != processed_event_sequence_) pending->second.handle_reply = {};
   process_reply(unlogged.reply());

@@ -59,6 +59,15 @@ TEST(ConfigFileTest, AcceptsWhatEditorsSave) {
   }
 }
 
+TEST(ConfigFileTest, IgnoresReadCapabilities) {
+  for (const std::string_view mode : {"logged", "superset"}) {
+    const Result<ClusterConfig> config = parse_cluster_config(
+        fmt::format("read_capabilities = \"{}\"\n{}", mode, kSample), "sample");
+    ASSERT_OK(config);
+    EXPECT_EQ(format_cluster_config(*config), kSample);
+  }
+}
+
 TEST(ConfigFileTest, ErrorNamesFileLineAndCause) {
   struct Case {
     std::string_view old_text;

@@ -9,11 +9,11 @@ namespace {
 
 using Lock = proto::FileLock;
 
-// The reader is replaced. The parameter is ClusterOptions::has_unlogged_grants.
-class InheritanceTest : public ShardedFixture, public testing::WithParamInterface<bool> {
+// The reader is replaced.
+class InheritanceTest : public ShardedFixture {
  protected:
   void SetUp() override {
-    start_sharded_cluster({.has_unlogged_grants = GetParam()});
+    start_sharded_cluster({});
     save_file(get_writer(), path, "old");
   }
   void TearDown() override { check_shards(); }
@@ -63,7 +63,7 @@ class InheritanceTest : public ShardedFixture, public testing::WithParamInterfac
   std::vector<RestoredHandle> handles;
 };
 
-TEST_P(InheritanceTest, ReplacedFileStaysUntilItsLastClose) {
+TEST_F(InheritanceTest, ReplacedFileStaysUntilItsLastClose) {
   const FileHandle handle = add_handle(path, /*is_writable=*/false);
   add_file(path, 1);
   start_successor();
@@ -74,7 +74,7 @@ TEST_P(InheritanceTest, ReplacedFileStaysUntilItsLastClose) {
                ErrorCode::kStaleInode);
 }
 
-TEST_P(InheritanceTest, FileThatIsRemovedDuringTheReplacementStays) {
+TEST_F(InheritanceTest, FileThatIsRemovedDuringTheReplacementStays) {
   const FileHandle handle = add_handle(path, /*is_writable=*/false);
   get_reader().get_process().crash();
   const auto removal = get_writer().start(get_writer().remove_path(path));
@@ -85,7 +85,7 @@ TEST_P(InheritanceTest, FileThatIsRemovedDuringTheReplacementStays) {
   EXPECT_TRUE(has_content(read_handle(handle), "old"));
 }
 
-TEST_P(InheritanceTest, RunningProgramRefusesAWaitingWriter) {
+TEST_F(InheritanceTest, RunningProgramRefusesAWaitingWriter) {
   const FileHandle handle = add_handle(path, /*is_writable=*/false, /*is_program=*/true);
   get_reader().get_process().crash();
   auto write = get_writer().start(get_writer().save_file(path, "new"));
@@ -96,7 +96,7 @@ TEST_P(InheritanceTest, RunningProgramRefusesAWaitingWriter) {
   EXPECT_TRUE(has_content(read_handle(handle), "old"));
 }
 
-TEST_P(InheritanceTest, LocksAndWritesOutlastATakeover) {
+TEST_F(InheritanceTest, LocksAndWritesOutlastATakeover) {
   const FileHandle handle = add_handle(path, /*is_writable=*/true);
   for (uint64_t owner = 0; owner <= kMaxInheritedItems; ++owner) {
     ASSERT_OK(get_reader().run(set_lock(get_reader(), handle, owner)));
@@ -118,7 +118,7 @@ TEST_P(InheritanceTest, LocksAndWritesOutlastATakeover) {
   EXPECT_OK(waiter.get_result());
 }
 
-TEST_P(InheritanceTest, LockOfAnEvictedPredecessorIsLost) {
+TEST_F(InheritanceTest, LockOfAnEvictedPredecessorIsLost) {
   const FileHandle handle = add_handle(path, /*is_writable=*/true);
   ASSERT_OK(get_reader().run(set_lock(get_reader(), handle, 0)));
   prepare_takeover();
@@ -129,7 +129,7 @@ TEST_P(InheritanceTest, LockOfAnEvictedPredecessorIsLost) {
   EXPECT_ERROR(sync_file(get_reader(), handle), ErrorCode::kLostLock);
 }
 
-TEST_P(InheritanceTest, WriteOnceFileStaysOpenUntilTheSuccessorClosesIt) {
+TEST_F(InheritanceTest, WriteOnceFileStaysOpenUntilTheSuccessorClosesIt) {
   proto::SetAttributesOperation policy;
   policy.set_inode_id(get_inode_id("/2"));
   policy.set_is_write_once(true);
@@ -146,7 +146,7 @@ TEST_P(InheritanceTest, WriteOnceFileStaysOpenUntilTheSuccessorClosesIt) {
   EXPECT_TRUE(has_content(read.get_result(), "firstsecond"));
 }
 
-TEST_P(InheritanceTest, SubtreeClientKeepsARemovedFile) {
+TEST_F(InheritanceTest, SubtreeClientKeepsARemovedFile) {
   get_world().get_host("client-1").certificate.scope.subtree = "/1";
   const InodeId root_id = get_inode_id("/1");
   cluster->start_client(1, root_id);
@@ -155,8 +155,6 @@ TEST_P(InheritanceTest, SubtreeClientKeepsARemovedFile) {
   start_successor();
   EXPECT_TRUE(has_content(read_handle(handle), "old"));
 }
-
-INSTANTIATE_TEST_SUITE_P(GrantModes, InheritanceTest, testing::Bool());
 
 }  // namespace
 }  // namespace capfs::sim

@@ -21,9 +21,7 @@ class TrashTest : public AccessFixture {
   void SetUp() override { start_trash_cluster(/*seed=*/1); }
 
   void start_trash_cluster(uint64_t seed) {
-    start_sharded_cluster({.seed = seed,
-                           .has_unlogged_grants = true,
-                           .data_server_options = {.garbage_retention = 0s}});
+    start_sharded_cluster({.seed = seed, .data_server_options = {.garbage_retention = 0s}});
   }
 
   // Four directories on three shards, and files on their directory's shard and on another.

@@ -6,11 +6,10 @@
 namespace capfs::sim {
 namespace {
 
-// The parameter is ClusterOptions::has_unlogged_grants.
-class WriteOnceTest : public ShardedFixture, public testing::WithParamInterface<bool> {
+class WriteOnceTest : public ShardedFixture {
  protected:
   void SetUp() override {
-    start_sharded_cluster({.has_unlogged_grants = GetParam()});
+    start_sharded_cluster({});
     ASSERT_OK(set_policy("/1", true));
   }
   void TearDown() override { check_shards(); }
@@ -46,7 +45,7 @@ class WriteOnceTest : public ShardedFixture, public testing::WithParamInterface<
   Cancellation cancellation;
 };
 
-TEST_P(WriteOnceTest, OpenWaitsForLastWritableHandleAndSeals) {
+TEST_F(WriteOnceTest, OpenWaitsForLastWritableHandleAndSeals) {
   const FileHandle first_handle = start_file("old");
   const auto read = start_waiting_read();
   const FileHandle second_handle = open_file(get_writer(), path, true);
@@ -61,7 +60,7 @@ TEST_P(WriteOnceTest, OpenWaitsForLastWritableHandleAndSeals) {
   EXPECT_OK(get_reader().run(get_reader().remove_path("/2/moved")));
 }
 
-TEST_P(WriteOnceTest, LookupStatAndRefusedWriteDoNotSeal) {
+TEST_F(WriteOnceTest, LookupStatAndRefusedWriteDoNotSeal) {
   for (int index = 0; index < 8; ++index) save_file(get_writer(), fmt::format("/1/{}", index), "x");
   get_writer().get_client().close(start_file("old"));
   get_world().advance_time(10s);
@@ -78,7 +77,7 @@ TEST_P(WriteOnceTest, LookupStatAndRefusedWriteDoNotSeal) {
   expect_sealed(path, "longer");
 }
 
-TEST_P(WriteOnceTest, FlushByOtherSessionCommitsWithoutSeal) {
+TEST_F(WriteOnceTest, FlushByOtherSessionCommitsWithoutSeal) {
   const FileHandle handle = start_file("old");
   const InodeId inode_id = get_inode_id(path);
   EXPECT_EQ(get_writer().run(get_writer().get_client().flush_unsealed_file(inode_id)), false);
@@ -118,7 +117,7 @@ class UntrackedWriteTest : public WriteOnceTest {
   FileHandle handle = 0;
 };
 
-TEST_P(UntrackedWriteTest, EvictionAfterRevokeMakesFileIncomplete) {
+TEST_F(UntrackedWriteTest, EvictionAfterRevokeMakesFileIncomplete) {
   EXPECT_ERROR(flush_remotely(), ErrorCode::kBusy);
   ASSERT_FALSE(get_writer().get_client().get_cached_size(get_inode_id(path), kWrite));
   get_writer().get_client().abandon_sessions("the test evicts the writer");
@@ -126,7 +125,7 @@ TEST_P(UntrackedWriteTest, EvictionAfterRevokeMakesFileIncomplete) {
   EXPECT_ERROR(get_writer().get_client().check_handle(handle), ErrorCode::kLostWrite);
 }
 
-TEST_P(UntrackedWriteTest, EvictionAfterEndKeepsFileAndModificationTime) {
+TEST_F(UntrackedWriteTest, EvictionAfterEndKeepsFileAndModificationTime) {
   ASSERT_OK(end_untracked_writes(/*is_lost=*/false));
   ASSERT_OK(get_writer().run(get_writer().get_client().sync(handle)));
   get_writer().get_client().abandon_sessions("the test evicts the writer");
@@ -135,13 +134,13 @@ TEST_P(UntrackedWriteTest, EvictionAfterEndKeepsFileAndModificationTime) {
             1000);
 }
 
-TEST_P(UntrackedWriteTest, LostCopyMakesFileIncomplete) {
+TEST_F(UntrackedWriteTest, LostCopyMakesFileIncomplete) {
   EXPECT_ERROR(end_untracked_writes(/*is_lost=*/true), ErrorCode::kLostWrite);
   get_writer().get_client().close(handle);
   EXPECT_ERROR(read_file(get_reader(), path), ErrorCode::kLostWrite);
 }
 
-TEST_P(UntrackedWriteTest, EveryClientSeesSizeOfCopy) {
+TEST_F(UntrackedWriteTest, EveryClientSeesSizeOfCopy) {
   copy->status.size = 7;
   for (SimulatedClient* client : {&get_writer(), &get_reader()}) {
     EXPECT_EQ(client->run(client->stat_path(path)).value().size(), 7);
@@ -149,7 +148,7 @@ TEST_P(UntrackedWriteTest, EveryClientSeesSizeOfCopy) {
   EXPECT_ERROR(get_writer().run(get_writer().truncate_path(path, 0)), ErrorCode::kBusy);
 }
 
-TEST_P(WriteOnceTest, UntrackedWritesRequireWriteOnceFileWithoutData) {
+TEST_F(WriteOnceTest, UntrackedWritesRequireWriteOnceFileWithoutData) {
   const auto copy = std::make_shared<FixedCopy>();
   const auto begin_writes = [&](FileHandle handle) {
     return get_writer().run(get_writer().get_client().begin_untracked_writes(handle, copy));
@@ -159,7 +158,7 @@ TEST_P(WriteOnceTest, UntrackedWritesRequireWriteOnceFileWithoutData) {
   EXPECT_ERROR(begin_writes(start_file("old")), ErrorCode::kNotSupported);
 }
 
-TEST_P(WriteOnceTest, ChangeOfModeGrantsNoRead) {
+TEST_F(WriteOnceTest, ChangeOfModeGrantsNoRead) {
   get_writer().get_client().close(start_file("old"));
   get_world().advance_time(1s);
   ASSERT_OK(get_reader().run(get_reader().stat_path(path)));
@@ -171,7 +170,7 @@ TEST_P(WriteOnceTest, ChangeOfModeGrantsNoRead) {
   expect_sealed(path, "old");
 }
 
-TEST_P(WriteOnceTest, CancelledOpenDoesNotSeal) {
+TEST_F(WriteOnceTest, CancelledOpenDoesNotSeal) {
   const FileHandle handle = start_file("old");
   auto task = get_reader().read_file(path);
   task.set_cancellation(&cancellation);
@@ -186,7 +185,7 @@ TEST_P(WriteOnceTest, CancelledOpenDoesNotSeal) {
   save_file(get_writer(), path, "new");
 }
 
-TEST_P(WriteOnceTest, ReaderStagesDuringTheFlushAfterTheClose) {
+TEST_F(WriteOnceTest, ReaderStagesDuringTheFlushAfterTheClose) {
   const std::string content = generate_bytes(12 * kMiB);
   const FileHandle handle = start_file(content.substr(0, 8 * kMiB));
   ASSERT_OK(sync_file(get_writer(), handle));
@@ -202,7 +201,7 @@ TEST_P(WriteOnceTest, ReaderStagesDuringTheFlushAfterTheClose) {
   expect_sealed(path, content);
 }
 
-TEST_P(WriteOnceTest, DeathOfCreatorEndsTheWait) {
+TEST_F(WriteOnceTest, DeathOfCreatorEndsTheWait) {
   const FileHandle handle = start_file("old");
   ASSERT_OK(sync_file(get_writer(), handle));
   const InodeId inode_id = get_inode_id(path);
@@ -219,12 +218,12 @@ TEST_P(WriteOnceTest, DeathOfCreatorEndsTheWait) {
   expect_sealed(path, "old");
 }
 
-TEST_P(WriteOnceTest, FileThatWasNeverOpenedIsSealed) {
+TEST_F(WriteOnceTest, FileThatWasNeverOpenedIsSealed) {
   ASSERT_OK(get_writer().run(get_writer().create_path(path, S_IFREG | 0644)));
   expect_sealed(path, "");
 }
 
-TEST_P(WriteOnceTest, PolicyIsInheritedAcrossShardsAndAppliesAtCreation) {
+TEST_F(WriteOnceTest, PolicyIsInheritedAcrossShardsAndAppliesAtCreation) {
   add_directory("/1/child", 3);
   save_file(get_writer(), "/1/child/file", "old");
   ASSERT_OK(set_policy("/1/child", false));
@@ -235,9 +234,6 @@ TEST_P(WriteOnceTest, PolicyIsInheritedAcrossShardsAndAppliesAtCreation) {
   for (const char* mutable_path : {"/1/child/later", "/1/moved"})
     save_file(get_reader(), mutable_path, "new");
 }
-
-INSTANTIATE_TEST_SUITE_P(GrantModes, WriteOnceTest, testing::Bool());
-INSTANTIATE_TEST_SUITE_P(GrantModes, UntrackedWriteTest, testing::Bool());
 
 }  // namespace
 }  // namespace capfs::sim

@@ -9,6 +9,12 @@ foreach(safeguard WAIT_FOR_ACKNOWLEDGEMENT FLUSH_BEFORE_ACKNOWLEDGEMENT RELEASE_
   capfs_add_model_test(CapabilityModel.FailsWithout_${safeguard} capabilities
                        "pan:1: assertion violated" -DWITHOUT_${safeguard})
 endforeach()
+capfs_add_model_test(UnloggedGrantModel.IsSafe unlogged_grants "errors: 0")
+foreach(safeguard LEADER_MEMORY INHERITED_SCOPES DECLARATION REQUESTER_AS_HOLDER REVOKE_CHECK
+                  SERIAL_CHECK EVENT_CHECK RELEASE_CHECK)
+  capfs_add_model_test(UnloggedGrantModel.FailsWithout_${safeguard} unlogged_grants
+                       "pan:1: assertion violated" -DWITHOUT_${safeguard})
+endforeach()
 capfs_add_model_test(SubscriptionModel.IsSafe subscriptions "errors: 0")
 foreach(safeguard SEPARATE_MAP FINAL_CHECK LATE_ANNOUNCEMENT_CHECK LATE_FILL_CHECK FEED_ID EXPIRY)
   capfs_add_model_test(SubscriptionModel.FailsWithout_${safeguard} subscriptions

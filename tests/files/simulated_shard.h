@@ -27,6 +27,7 @@ class SimulatedReplica : public ReplicaContext {
   KeyValueStore& get_store() override { return store_; }
   uint64_t get_incarnation() const override { return 0xcafe; }
   bool is_leading() const override { return is_leading_; }
+  uint64_t get_term() const override { return term_ + 1; }
   Duration get_time_since_previous_leader() const override { return time_since_previous_leader; }
   Result<void> propose(ServiceId service_id, std::string command) override;
   Task<Result<void>> confirm_leadership() override;

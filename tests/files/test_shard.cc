@@ -102,7 +102,8 @@ proto::InodeReport find_subject(const proto::OperationReply& reply) {
 void TestShard::apply_step(const proto::FileCommand::Step& step, uint32_t format_version) {
   proto::FileCommand command;
   command.set_format_version(format_version);
-  if (format_version == kFormatVersion)
+  command.MergeFrom(header_);
+  if (command.format_version() == kFormatVersion)
     command.set_work_limit(state_.get_limits().max_command_work);
   *command.add_steps() = step;
   const std::string bytes = command.SerializeAsString();

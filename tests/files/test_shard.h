@@ -73,6 +73,9 @@ class TestShard {
   // For large tests: checks only at the destruction, and does not reload the second replica.
   void defer_checks() { checks_each_command_ = false; }
 
+  // Later commands have the fields of `header`, which also overrides their format version.
+  void set_command_header(proto::FileCommand header) { header_ = std::move(header); }
+
   void apply_step(const proto::FileCommand::Step& step, uint32_t format_version = kFormatVersion);
   TestSession& open_session();
   void evict(const TestSession& session);
@@ -99,6 +102,7 @@ class TestShard {
   FileState state_;
   FileState reloaded_state_;
   std::deque<TestSession> sessions_;
+  proto::FileCommand header_;
   bool checks_each_command_ = true;
   int64_t wall_time_ns_ = Duration(1'700'000'000s).count();
   uint64_t waiter_check_count_ = 0;

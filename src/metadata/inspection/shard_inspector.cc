@@ -229,12 +229,16 @@ Task<Result<proto::InspectInodeResponse>> ShardInspector::inspect_inode(
 
 void ShardInspector::add_holders(size_t row_count, proto::InspectInodeResponse& response) const {
   const InodeId inode_id = response.attributes().inode_id();
-  const std::vector<SessionId> session_ids = tables_.capabilities.find_holders(inode_id, {});
+  std::vector<SessionId> session_ids = tables_.capabilities.find_holders(inode_id, {});
+  for (const SessionId session_id : leader_.list_unlogged_holders(inode_id)) {
+    if (!tables_.capabilities.find_holder(session_id, inode_id)) session_ids.push_back(session_id);
+  }
   response.set_holder_count(session_ids.size());
   for (const bool is_queried : {true, false}) {
     for (const SessionId session_id : session_ids) {
       if (std::cmp_equal(response.holders_size(), row_count)) return;
-      const Holder holder = tables_.capabilities.find_holder(session_id, inode_id).value();
+      const Holder holder = tables_.capabilities.find_holder(session_id, inode_id)
+                                .value_or(Holder{.bits = kUnloggedBits});
       if (is_queried != (holder.revoke || (holder.bits & (kWriteBits | kCreate)) != 0)) continue;
       proto::InspectInodeResponse::Holder& row = *response.add_holders();
       row.set_session_id(session_id);

@@ -120,6 +120,8 @@ class ReplicaHost final : public Replica, private ReplicaContext {
     return driver_->propose(encode_command(service_id, loop_.get_wall_time_ns(), command));
   }
 
+  uint64_t get_term() const override { return driver_->get_node().get_term(); }
+
   Duration get_time_since_previous_leader() const override {
     return driver_->get_node().count_ticks_since_previous_leader() * raft::kTickInterval;
   }

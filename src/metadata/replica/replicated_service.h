@@ -69,6 +69,8 @@ class ReplicaContext {
   // True from start_leading() until the leadership ends. stop_leading() follows at once, unless
   // the store is busy.
   virtual bool is_leading() const = 0;
+  // The Raft term of this leadership. Valid in start_leading().
+  virtual uint64_t get_term() const = 0;
   // No earlier leader began a successful confirmation within this time. Valid in start_leading().
   virtual Duration get_time_since_previous_leader() const { return 0s; }
   virtual std::optional<uint32_t> find_leader_server_index() const { return std::nullopt; }

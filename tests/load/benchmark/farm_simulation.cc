@@ -24,7 +24,6 @@ struct SimulationOptions {
   Duration duration = 10s;
   uint32_t filter_bytes_per_miss = ClientOptions().name_filter_bytes_per_miss;
   bool has_power_loss = false;
-  bool has_unlogged_grants = false;
 };
 
 void print_server_totals(SimulatedFarm& farm) {
@@ -58,7 +57,6 @@ Result<void> run_simulation(const SimulationOptions& options) {
        .data_server_count = 6,
        .client_count = options.client_count,
        .shard_count = options.shard_count,
-       .has_unlogged_grants = options.has_unlogged_grants,
        .client_options = {.sibling_count = 0,
                           .name_filter_bytes_per_miss = options.filter_bytes_per_miss}},
       step);
@@ -102,8 +100,6 @@ void add_options(Command command) {
   command.add_duration({"--duration", "Of the load"}, options.duration);
   command.add_flag({"--power-loss", "Of a leader, a data server and 5% of the clients"},
                    options.has_power_loss);
-  command.add_flag({"--superset", "As read_capabilities = \"superset\""},
-                   options.has_unlogged_grants);
 }
 
 }  // namespace

@@ -191,7 +191,6 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options)
               .shard_count = options_.shard_count,
               .metadata_replica_count = options_.metadata_replica_count,
               .lease_duration = options_.lease_duration,
-              .has_unlogged_grants = options_.has_unlogged_grants,
               .metadata_servers = make_server_configs("metadata", options_.metadata_server_count),
               .data_servers = make_server_configs("data", options_.data_server_count)},
       data_servers_(options_.data_server_count),

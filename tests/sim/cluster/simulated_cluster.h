@@ -20,7 +20,6 @@ struct ClusterOptions {
   uint32_t shard_count = 1;
   std::optional<uint32_t> metadata_replica_count;
   Duration lease_duration = 10s;
-  bool has_unlogged_grants = false;
   files::FileLimits file_limits;
   ClientOptions client_options;
   // Client K has the element K modulo the size.

@@ -111,7 +111,7 @@ void AuthorityObserver::observe_command(const CommittedCommand& command) {
   command_hashes_.emplace(command.index, hash);
   const auto parsed = parse_record<proto::FileCommand>(command.bytes);
   has_other_shards_ = parsed.has_other_shards();
-  has_unlogged_grants_ = parsed.has_unlogged_grants();
+  has_listing_scopes_ = parsed.has_listing_scopes();
   remaining_work_ = parsed.work_limit();
   for (const proto::FileCommand::Step& step : parsed.steps())
     apply_step(step, command.wall_time_ns);
@@ -207,6 +207,7 @@ void AuthorityObserver::apply_step(const proto::FileCommand::Step& step, int64_t
   if (request.report_no_space().has_suspended_all_bits())
     recorder_.count_probe("revokes widened for lack of space");
   if (!step.log_holders().session_ids().empty()) recorder_.count_probe("unlogged holders logged");
+  if (!request.declared_inode_ids().empty()) recorder_.count_probe("unlogged grants declared");
   if (step.has_decide() &&
       state_.get_tables().transactions.find_transaction(step.decide().ticket()) != nullptr) {
     record_decision(step.decide().decision());
@@ -214,7 +215,7 @@ void AuthorityObserver::apply_step(const proto::FileCommand::Step& step, int64_t
 
   proto::FileCommand command;
   command.set_has_other_shards(has_other_shards_);
-  command.set_has_unlogged_grants(has_unlogged_grants_);
+  command.set_has_listing_scopes(has_listing_scopes_);
   command.set_format_version(files::kFormatVersion);
   command.set_work_limit(remaining_work_);
   *command.add_steps() = step;
@@ -387,7 +388,7 @@ CapabilityBits AuthorityObserver::get_held_bits(size_t client_index, InodeId ino
       bits |= holder->bits;
     const Result<proto::Attributes> inode = state_.get_namespace().get_inode(inode_id);
     if (inode && files::may_have_unlogged_holders(tables, *inode) &&
-        tables.scopes.has_scope(session_id, inode->scope_id())) {
+        files::has_scope(tables, session_id, inode->scope_id())) {
       bits |= files::kUnloggedBits;
     }
   }

@@ -66,7 +66,7 @@ class AuthorityObserver final : private KeyValueStore {
   std::map<std::string, std::string, std::less<>> records_;
   files::FileState state_{*this, shard_id_};
   bool has_other_shards_ = false;
-  bool has_unlogged_grants_ = false;
+  bool has_listing_scopes_ = false;
   uint64_t remaining_work_ = 0;  // Of the current command.
   std::map<uint64_t, size_t> command_hashes_;
   std::map<InodeId, uint64_t> data_versions_;

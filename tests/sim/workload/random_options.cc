@@ -19,7 +19,6 @@ ClusterOptions generate_cluster_options(uint64_t seed) {
       .data_server_count = random.generate_between(3, 6),
       .client_count = random.generate_between(2, 5),
       .lease_duration = select_duration({1s, 2s, 2s, 4s, 10s}),
-      .has_unlogged_grants = seed % 4 == 3,
       // With the lowest limit, each command erases one segment or drops one holder.
       .file_limits = seed % 5 < 2 ? files::FileLimits{.max_command_work = 1} : files::FileLimits(),
       .client_options =

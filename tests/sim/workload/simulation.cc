@@ -82,6 +82,8 @@ class Simulation {
     } else if (seed % 1'000'000 > 600'000) {
       if (seed % 13 < 3) workload_.add_protected_files();
       workload_.add_copies();
+    } else if (seed % 1'000'000 > 200'000 && seed % 1'000'000 <= 300'000) {
+      workload_.add_cold_reads();
     }
     if (seed % 1'000'000 > 400'000 && seed % 1'000'000 <= 500'000) {
       if (seed % 2 == 0) workload_.add_copies();

@@ -20,6 +20,8 @@ class Workload {
   void add_temporary_files();
   // Adds running programs, and the files of a write-once directory.
   void add_protected_files();
+  // Adds cold lookups in directories that seldom change, which get unlogged grants.
+  void add_cold_reads();
   // Adds truncations and removals, which must not wait for full data servers.
   void add_changes_that_free_space();
   // Adds copies between files, which share or duplicate chunks.
@@ -41,6 +43,9 @@ class Workload {
   Task<> write_many_segments(Application* application);
   // Leaves several segments dirty or, the next time, opens that file and reads them.
   Task<> hand_off_file(Application* application);
+  // These two are in cold_reads.cc.
+  Task<> publish_directory(Application* application);
+  Task<> use_published_file(Application* application);
   Task<> write_fragments(Application* application);
   Task<> write_shifted_content(Application* application);
   Task<> read_shifted_content(Application* application);
@@ -99,6 +104,8 @@ class Workload {
   DurationRange idle_time_;
   double descent_rate_;
   uint64_t last_lock_owner_ = 0;
+  InodeId published_directory_id_ = 0;
+  uint64_t published_use_count_ = 0;
   // The directory that fill_new_directory() has made last, or 0.
   std::optional<EntryName> handoff_entry_;
   InodeId filled_directory_id_ = 0;

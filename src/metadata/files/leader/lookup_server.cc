@@ -25,7 +25,7 @@ LookupServer::LookupServer(ReplicaContext& context, const FileState& state, File
       name_filters_(name_filters),
       credits_(credits),
       handlers_(std::move(handlers)),
-      holders_(state),
+      holders_(state, context.get_term()),
       lookups_queued_(context.get_loop()) {
   tasks_.spawn(serve_queued_lookups());
 }
@@ -77,7 +77,7 @@ void LookupServer::serve_lookup(const Session& session, proto::SessionRequest re
       state_.get_namespace().find_entry(lookup.parent_id(), lookup.name()).has_value();
   if (lookup.has_siblings() && !(has_entry && credits_.admit_sibling_lookup()))
     lookup.clear_siblings();
-  if (context_.get_config().has_unlogged_grants && grant_unlogged(session, request)) return;
+  if (has_entry && grant_unlogged(session, request)) return;
   proto::UnloggedReply unlogged;
   unlogged.mutable_reply()->set_request_sequence(request.sequence());
   const bool needs_log = has_entry || !can_fail_unlogged(session, request);
@@ -115,15 +115,16 @@ bool LookupServer::grant_unlogged(const Session& session, const proto::SessionRe
   if (!entry || lookup.has_siblings()) return false;
   const Result<proto::Attributes> inode = view.get_inode(entry->inode_id());
   if (!inode || view.get_frozen_inode_id()) return false;
-  auto report = holders_.grant_file(session.id, lookup.parent_id(), *inode);
-  if (!report) return false;
+  auto grant = holders_.grant_file(session.id, lookup.parent_id(), *inode);
+  if (!grant) return false;
   metrics_.count_event(FileMetrics::Event::kUnloggedLookup);
   proto::UnloggedReply unlogged;
   unlogged.set_event_sequence(session.events.get_last_sequence());
   unlogged.set_accepted_request_sequence(session.accepted_request_sequence);
   unlogged.mutable_reply()->set_request_sequence(request.sequence());
   unlogged.mutable_reply()->set_inode_id(inode->inode_id());
-  *unlogged.mutable_reply()->add_inodes() = *std::move(report);
+  unlogged.set_grant_serial(grant->serial);
+  *unlogged.mutable_reply()->add_inodes() = std::move(grant->report);
   handlers_.send_reply(session.id, std::move(unlogged));
   return true;
 }

@@ -13,9 +13,9 @@
 
 namespace capfs::files {
 
-// Serves the unsequenced lookups of one term of leadership. It answers those that fail and grant
-// nothing from the applied state, and passes the others to the log. It works in short slices, so
-// that renewals and Raft messages do not wait behind a flood. See docs/protocol/sessions.md.
+// Serves the unsequenced lookups of one term of leadership. It answers from the applied state those
+// that fail or have an unlogged grant, and passes the others to the log. It works in short slices,
+// so that renewals and Raft messages do not wait behind a flood. See docs/protocol/lookups.md.
 class LookupServer {
  public:
   struct Handlers {

@@ -5,6 +5,7 @@
 #include "metadata/files/state_machine/command_executor.h"
 #include "metadata/replica/replicated_service.h"
 #include "protocol/limits.h"
+#include "protocol/unlogged_grants.h"
 
 namespace capfs::files {
 namespace {
@@ -55,6 +56,10 @@ proto::FileCommand::Request make_logged_request(SessionId session_id,
   logged.mutable_request()->set_sequence(request.sequence());
   logged.mutable_request()->set_acknowledged_event_sequence(request.acknowledged_event_sequence());
   logged.mutable_request()->set_chunk_watermark(request.chunk_watermark());
+  if (request.declared_inode_ids_size() <= kMaxDeclaredGrantCount) {
+    *logged.mutable_request()->mutable_declared_inode_ids() = request.declared_inode_ids();
+    logged.mutable_request()->set_declared_grant_serial(request.declared_grant_serial());
+  }
   return logged;
 }
 
@@ -133,6 +138,7 @@ void ProposalQueue::release_held_requests(SessionId session_id) {
   std::vector<Step> steps = std::exchange(streams_[session_id].held_steps, {});
   for (const Step& step : steps) queued_cost_ += step.cost;
   steps_.insert(steps_.begin(), std::move_iterator(steps.begin()), std::move_iterator(steps.end()));
+  has_due_steps_ |= !steps.empty();
 }
 
 void ProposalQueue::drop_held_requests(SessionId session_id) {
@@ -163,6 +169,7 @@ void ProposalQueue::add_end_session(
     const google::protobuf::RepeatedField<InodeId>& synced_inode_ids) {
   if (std::exchange(streams_[session_id].is_ending, true)) return;
   drop_held_requests(session_id);
+  end_deferral();
   proto::FileCommand::EndSession& end = ends_.emplace_back();
   end.set_session_id(session_id);
   end.set_is_eviction(is_eviction);
@@ -193,15 +200,18 @@ void ProposalQueue::add_step(SessionId requesting_session_id, const proto::FileC
   const proto::ByteRange& copied_range = request.copy().range();
   const size_t copy_cost = std::min((copied_range.end() - copied_range.begin()) / kSegmentSize,
                                     state_.get_limits().max_command_work / kWorkPerCost);
+  const size_t declaration_cost = request.declared_inode_ids_size() / 4;
   const proto::QuotaChange& quota_change = command.steps(0).change_quotas();
   size_t quota_cost = quota_change.finished_scans_size();
   for (const auto& group : quota_change.inherit().groups()) quota_cost += group.inode_ids_size();
   steps_.push_back({.requesting_session_id = requesting_session_id,
                     .cost = 1 + (bytes.size() / kBytesPerCost) + (sibling_count / 2) +
-                            orphan_count + erasure_cost + copy_cost + (quota_cost / 2),
+                            orphan_count + erasure_cost + copy_cost + (quota_cost / 2) +
+                            declaration_cost,
                     .bytes = std::move(bytes)});
   queued_bytes_ += steps_.back().get_charged_bytes();
   queued_cost_ += steps_.back().cost;
+  has_due_steps_ |= !is_bare_declaration(request) || queued_cost_ >= get_max_batch_cost();
 }
 
 size_t ProposalQueue::get_max_proposed_cost() const {
@@ -211,7 +221,7 @@ size_t ProposalQueue::get_max_proposed_cost() const {
 }
 
 bool ProposalQueue::can_propose_steps() const {
-  return !steps_.empty() && proposed_cost_ < get_max_proposed_cost();
+  return has_due_steps_ && proposed_cost_ < get_max_proposed_cost();
 }
 
 // An end follows the requests of its session.
@@ -226,7 +236,7 @@ ProposalQueue::Batch ProposalQueue::build_batch(const LeaseTracker& leases,
   proto::FileCommand header;
   header.set_format_version(kFormatVersion);
   header.set_has_other_shards(config.shard_count > 1);
-  header.set_has_unlogged_grants(config.has_unlogged_grants);
+  header.set_has_listing_scopes(true);
   for (size_t holder_count = 0; holder_count < state_.get_limits().max_ended_holders_per_command &&
                                 can_propose_end(batch.end_count);) {
     const proto::FileCommand::EndSession& end = ends_[batch.end_count++];
@@ -270,6 +280,7 @@ void ProposalQueue::record_proposal(const Batch& batch, TimePoint now) {
     }
     steps_.pop_front();
   }
+  has_due_steps_ &= !steps_.empty();
   if (batch.has_empty_command()) return;
   const auto next_end = ends_.begin() + static_cast<ptrdiff_t>(batch.end_count);
   proposals_.push_back({.ends = {ends_.begin(), next_end},

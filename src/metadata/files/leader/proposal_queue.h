@@ -25,9 +25,11 @@ class ProposalQueue {
   // `state` must outlive the queue.
   explicit ProposalQueue(const FileState& state) : state_(state) {}
 
-  // Queues `request` only if it is the next of `session`. The client resends the others.
+  // Queues `request` only if it is the next of `session`. The client resends the others. One that
+  // only declares grants waits for another step, or for end_deferral().
   Admission add_request(const Session& session, proto::SessionRequest request);
   Admission add_unsequenced_lookup(SessionId session_id, proto::SessionRequest request);
+  void end_deferral() { has_due_steps_ = !steps_.empty(); }
   // Returns the last request of `session` that is applied, proposed or queued.
   uint64_t get_received_sequence(const Session& session) const;
   // Returns the session's outstanding revokes and attribute queries, by event sequence, without
@@ -112,6 +114,7 @@ class ProposalQueue {
 
   const FileState& state_;
   std::deque<Step> steps_;
+  bool has_due_steps_ = false;  // False while `steps_` is empty or deferred.
   std::deque<proto::FileCommand::EndSession> ends_;
   absl::flat_hash_map<SessionId, Stream> streams_;
   size_t queued_bytes_ = 0;

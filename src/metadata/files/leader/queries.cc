@@ -2,6 +2,7 @@
 
 #include "metadata/files/namespace/file_content.h"
 #include "metadata/files/namespace/operation_plan.h"
+#include "metadata/files/state_machine/command_executor.h"
 #include "protocol/limits.h"
 #include "protocol/trash.h"
 #include "protocol/write_once.h"
@@ -15,9 +16,7 @@ Result<void> check_pin(const FileState& state, const proto::SessionHandle& sessi
                        InodeId inode_id) {
   if (state.get_tables().capabilities.find_holder(session.session_id(), inode_id)) return {};
   const Result<proto::Attributes> inode = state.get_namespace().get_inode(inode_id);
-  if (inode && state.get_tables().scopes.has_scope(session.session_id(), inode->scope_id())) {
-    return {};
-  }
+  if (inode && has_scope(state.get_tables(), session.session_id(), inode->scope_id())) return {};
   return make_error(ErrorCode::kCapabilityNotHeld, "session_id={} has not pinned inode_id={}",
                     session.session_id(), inode_id);
 }

@@ -22,11 +22,13 @@ constexpr Duration kElectionSuspension = 1s;
 constexpr Duration kAttachmentSuspension = 700ms;
 
 // Above this, the client has ignored kOverloaded or acknowledges no events. The limit leaves room
-// for the replies of all waiting requests, and for a revoke and an attribute query per holder.
-bool is_above_event_limit(const FileState& state, const Session& session) {
+// for the replies of all waiting requests, and for a revoke and an attribute query per holder. Only
+// declarations of grants that were never made can exceed the limit on holders.
+bool is_above_session_limits(const FileState& state, const Session& session) {
   const size_t holder_count = state.get_tables().capabilities.count_holders(session.id);
-  return session.events.get_retained_bytes() >
-         (4 * state.get_limits().max_retained_event_bytes) + (holder_count * kKiB);
+  return holder_count > 2 * kMaxSessionPinCount ||
+         session.events.get_retained_bytes() >
+             (4 * state.get_limits().max_retained_event_bytes) + (holder_count * kKiB);
 }
 
 }  // namespace
@@ -152,6 +154,9 @@ void SessionLeader::track_sessions(const CommandEffects& effects) {
       revoke_timer_.handle_session_end(session_id);
     }
   }
+  for (const auto& [session_id, serial] : effects.declared_serials) {
+    if (const Session* session = sessions_.find(session_id)) track_session(*session);
+  }
 }
 
 void SessionLeader::handle_effects(const CommandEffects& effects, Duration apply_duration) {
@@ -185,7 +190,7 @@ void SessionLeader::track_session(const Session& session) {
     }
   }
   // The eviction must still wait for the end of the lease that the client has.
-  if (is_above_event_limit(state_, session) && term_->leases.check_renewable(session.id)) {
+  if (is_above_session_limits(state_, session) && term_->leases.check_renewable(session.id)) {
     spdlog::warn("shard {}: refusing session_id={} with unacknowledged_event_bytes={}",
                  context_.get_shard_id(), session.id, events.get_retained_bytes());
     term_->leases.stop_renewals(session.id);
@@ -377,6 +382,7 @@ proto::RenewSessionResponse SessionLeader::make_renewal_response(const Session& 
   response.set_lease_duration_ns(
       std::min(lease_duration_, get_max_lease_duration(session)).count());
   response.set_accepted_request_sequence(session.accepted_request_sequence);
+  response.set_base_grant_serial(term_->lookups->get_holders().get_base_serial());
   response.set_received_request_sequence(term_->proposals.get_received_sequence(session));
   response.set_has_queued_requests(term_->proposals.has_queued_requests(session.id));
   *response.mutable_credits() = term_->credits.get_credits(session.id, session_count);
@@ -513,7 +519,8 @@ Task<> SessionLeader::run_lease_timer() {
     revoke_timer_.publish_oldest_age();
     queue_evictions();
     term_->events.schedule_retries();
-    if (term_->events.has_scheduled_sessions()) events_scheduled_.notify_all();
+    term_->proposals.end_deferral();
+    wake_senders();
   }
 }
 

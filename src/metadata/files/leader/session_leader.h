@@ -63,6 +63,9 @@ class SessionLeader {
   std::optional<ConnectionId> find_connection(SessionId session_id) const {
     return term_ ? term_->events.find_connection(session_id) : std::nullopt;
   }
+  std::vector<SessionId> list_unlogged_holders(InodeId inode_id) const {
+    return term_ ? term_->lookups->get_holders().list_holders(inode_id) : std::vector<SessionId>();
+  }
   // Requires an open session.
   Duration get_remaining_lease(SessionId session_id) const {
     return term_ ? term_->leases.get_remaining_lease(session_id) : 0s;

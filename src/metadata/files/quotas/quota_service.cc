@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "metadata/files/state_machine/command_executor.h"
 #include "protocol/quota.h"
 
 namespace capfs::files {
@@ -56,6 +57,7 @@ Task<Result<proto::QuotaReport>> QuotaService::check_quotas(RequestContext calle
   if (S_ISDIR(inode.mode())) {
     CAPFS_CO_RETURN_IF_ERROR(co_await authorizer_.check_directory(caller.peer, inode.inode_id()));
   } else if (!caller.peer.scope.subtree.empty() &&
+             !has_scope(state_.get_tables(), request.session().session_id(), inode.scope_id()) &&
              !state_.get_tables().capabilities.find_holder(request.session().session_id(),
                                                            inode.inode_id())) {
     co_return make_error(ErrorCode::kPermissionDenied, "session_id={} has not pinned inode_id={}",

@@ -10,6 +10,7 @@
 #include "metadata/files/state_machine/sibling_grants.h"
 #include "protocol/file_time.h"
 #include "protocol/limits.h"
+#include "protocol/unlogged_grants.h"
 #include "protocol/write_once.h"
 
 namespace capfs::files {
@@ -142,9 +143,10 @@ void CommandExecutor::accept_request(const proto::FileCommand::Request& logged) 
   if (!is_unsequenced_lookup(request)) {
     if (request.sequence() != session->accepted_request_sequence + 1) return;
     session->accepted_request_sequence = request.sequence();
+    add_declared_holders(session->id, request);
   }
   session->events.acknowledge(request.acknowledged_event_sequence());
-  effects_.changed_session_ids.insert(session->id);
+  if (!is_bare_declaration(request)) effects_.changed_session_ids.insert(session->id);
 
   const Result<void> result = logged.oversized_bytes() == 0
                                   ? start_operation(*session, request)
@@ -208,9 +210,6 @@ Result<void> CommandExecutor::start_operation(const Session& session, const Requ
     }
     for (const proto::ReleaseOperation::Item& item : request.release().items()) {
       arbiter_.release(session.id, request.acknowledged_event_sequence(), item);
-      if (tables_.totals.has_unlogged_grants() && !item.retains_pin()) {
-        effects_.released_pins.emplace_back(session.id, item.inode_id());
-      }
     }
     return {};
   }
@@ -380,7 +379,7 @@ Result<void> CommandExecutor::run_or_enqueue(Waiter waiter) {
   waiter.claims.clear();
   for (const PlannedInode& inode : plan.inodes) {
     if (!inode.access) continue;
-    if (request_unlogged_holders(inode.attributes, *inode.access)) {
+    if (request_unlogged_holders(waiter.session_id, inode.attributes, *inode.access)) {
       return wait_for_unlock(std::move(waiter), inode.attributes.inode_id());
     }
     const Claim claim{inode.attributes.inode_id(), *inode.access};

@@ -12,6 +12,9 @@ bool has_reply(const proto::SessionRequest& request);
 Result<void> check_authorized_files(const NamespaceStore& store,
                                     const proto::SessionRequest& request);
 
+// Tests whether the session may hold, without a log entry, the files whose scope_id is
+// `directory_id`. See docs/protocol/lookups.md.
+bool has_scope(const FileTables& tables, SessionId session_id, InodeId directory_id);
 // Tests whether the leader, or an earlier one, may have granted the file without a log entry.
 bool may_have_unlogged_holders(const FileTables& tables, const proto::Attributes& inode);
 
@@ -98,10 +101,16 @@ class CommandExecutor {
   Result<void> execute_batched_create(const Session& session, const proto::SessionRequest& request);
   void end_create_batch(const Session& session, const proto::SessionRequest& request);
 
-  // These three are in scope_steps.cc.
-  // Returns true if `access` must wait for a LogHolders step, as it waits for a lock.
-  bool request_unlogged_holders(const proto::Attributes& inode, Access access);
+  // These are in scope_steps.cc.
+  // Returns true if the `access` of `session_id`, which may be 0, must wait for a LogHolders step,
+  // as it waits for a lock.
+  bool request_unlogged_holders(SessionId session_id, const proto::Attributes& inode,
+                                Access access);
+  // Requires may_have_unlogged_holders(). Has no effect unless the session has the file's scope.
+  void add_scoped_holder(SessionId session_id, const proto::Attributes& inode);
+  void add_declared_holders(SessionId session_id, const proto::SessionRequest& request);
   void log_holders(const proto::FileCommand::LogHolders& logged);
+  bool should_restore_scope(const proto::Attributes& inode) const;
   void extend_scopes(const Waiter& waiter, const OperationPlan& plan);
 
   // These are in transaction_steps.cc.

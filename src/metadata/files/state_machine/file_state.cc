@@ -69,6 +69,7 @@ Result<void> FileState::apply(std::string_view command_bytes, int64_t wall_time_
   namespace_.initialize(time);
   tables_.directory_changes.advance_clock(wall_time_ns);
   if (command.has_other_shards()) tables_.totals.set_has_other_shards(true);
+  if (command.has_listing_scopes()) tables_.totals.set_has_listing_scopes(true);
   tables_.totals.set_has_unlogged_grants(command.has_unlogged_grants());
   WorkBudget& budget = namespace_.get_work_budget();
   budget = command.has_work_limit() ? WorkBudget(command.work_limit()) : WorkBudget();

@@ -50,17 +50,18 @@ struct FileTables {
 
 // What the leader must act on after a command.
 struct CommandEffects {
-  // The sessions that were opened or ended, accepted a request or have new events.
+  // The sessions that were opened or ended, accepted a request other than a bare declaration, or
+  // have new events.
   std::set<SessionId> changed_session_ids;
   bool has_open_or_end = false;
   bool has_transaction_change = false;
   bool has_segment_erasure = false;
   bool has_new_map_requirement = false;
   // For UnloggedHolders: the files for which a request needs a LogHolders step, those whose step
-  // was applied, and the pins that were released under a scope.
+  // was applied, and the SessionRequest::declared_grant_serial of the accepted requests.
   std::vector<InodeId> unlogged_inode_ids;
   std::vector<InodeId> logged_inode_ids;
-  std::vector<std::pair<SessionId, InodeId>> released_pins;
+  std::vector<std::pair<SessionId, uint64_t>> declared_serials;
   // For the StageSender: the files with a new step of a flush, or a new waiter that accepts kStage.
   std::vector<InodeId> staged_inode_ids;
   std::vector<uint64_t> quota_change_nonces;

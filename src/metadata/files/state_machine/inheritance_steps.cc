@@ -43,7 +43,7 @@ void CommandExecutor::inherit_pin(const Session& session, SessionId predecessor_
   Result<proto::Attributes> file = store_.get_inode(item.inode_id());
   if (!file || !S_ISREG(file->mode()) ||
       (!tables_.capabilities.find_holder(predecessor_id, item.inode_id()) &&
-       !tables_.scopes.has_scope(predecessor_id, file->scope_id()))) {
+       !has_scope(tables_, predecessor_id, file->scope_id()))) {
     return;
   }
   const bool has_writer =

@@ -61,7 +61,7 @@ void check_waiter(const FileTables& tables, const Waiter& waiter, Verdict& verdi
           "has no session");
   if (waiter.claims.front().access == Access::kAwaitUnlock) {
     require(tables.transactions.is_locked(waiter.claims.front().inode_id) ||
-                tables.scopes.get_last_serial() > 0,
+                tables.totals.has_listing_scopes() || tables.scopes.get_last_serial() > 0,
             "waits for no lock");
     return;
   }

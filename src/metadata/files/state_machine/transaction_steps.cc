@@ -71,7 +71,9 @@ void CommandExecutor::grant_or_enqueue(Lock lock) {
     // One round of LogHolders steps serves all inodes, and the lock waits for the last step.
     if (has_feature(CommandFeature::kTrash) ? has_conflict : awaited_id.has_value()) break;
     const Result<proto::Attributes> inode = store_.get_inode(inode_id);
-    if (inode && request_unlogged_holders(*inode, Access::kChangeLinks)) awaited_id = inode_id;
+    if (inode && request_unlogged_holders(lock.session_id(), *inode, Access::kChangeLinks)) {
+      awaited_id = inode_id;
+    }
   }
   if (awaited_id) {
     waiter.claims = {{*awaited_id, Access::kAwaitUnlock}};
@@ -182,6 +184,7 @@ std::vector<proto::Attributes> CommandExecutor::apply_changes(const proto::Shard
     inode->set_trashed_link_count(change.trashed_link_count());
     inherit_trash_retention(change.min_trash_retention_seconds(), *inode);
     inode->set_parent_id(change.parent_id());
+    if (tables_.totals.has_listing_scopes()) inode->clear_scope_id();
     const bool has_unrecorded_link = inode->link_count() > 1 && change.linked_parent_ids().empty();
     inode->set_moved_parent_id(has_unrecorded_link ? 0 : change.moved_parent_id());
     *inode->mutable_linked_parent_ids() = change.linked_parent_ids();

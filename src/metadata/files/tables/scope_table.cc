@@ -27,11 +27,11 @@ bool ScopeTable::has_any_scope(InodeId directory_id) const {
   return first != serials_.get().end() && first->first.first == directory_id;
 }
 
-std::vector<SessionId> ScopeTable::list_sessions(InodeId directory_id, uint64_t max_serial) const {
+std::vector<SessionId> ScopeTable::list_sessions(InodeId directory_id) const {
   std::vector<SessionId> session_ids;
   for (auto next = serials_.get().lower_bound({directory_id, 0});
        next != serials_.get().end() && next->first.first == directory_id; ++next) {
-    if (next->second <= max_serial) session_ids.push_back(next->first.second);
+    session_ids.push_back(next->first.second);
   }
   return session_ids;
 }

@@ -8,9 +8,8 @@
 
 namespace capfs::files {
 
-// The logged superset of the unlogged holders. A session with a scope on a directory may hold
-// kUnloggedBits, and the pin, on each file whose scope_id is that directory. A scope ends with its
-// session. Empty unless ClusterConfig::has_unlogged_grants is set.
+// The scopes that commands with FileCommand::has_unlogged_grants create, so that their replay gives
+// the same state. Such a scope ends with its session. All later scopes are holders of kList.
 class ScopeTable {
  public:
   // Has no effect beyond a limit per session.
@@ -22,7 +21,7 @@ class ScopeTable {
   bool has_any_scope(InodeId directory_id) const;
   // Scopes are numbered from 1, in the order of their creation.
   uint64_t get_last_serial() const { return last_serial_; }
-  std::vector<SessionId> list_sessions(InodeId directory_id, uint64_t max_serial) const;
+  std::vector<SessionId> list_sessions(InodeId directory_id) const;
 
   SectionWriter capture() const;
   // Requires an empty table.
@@ -34,6 +33,7 @@ class ScopeTable {
   uint64_t last_serial_ = 0;
 };
 
+// What the leader grants, together with the pin, without a log entry.
 inline constexpr CapabilityBits kUnloggedBits = kSharedBits | kName;
 
 }  // namespace capfs::files
