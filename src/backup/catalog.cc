@@ -4,6 +4,7 @@
 #include <boost/endian/conversion.hpp>
 
 #include "base/text.h"
+#include "protocol/trash.h"
 
 namespace capfs {
 namespace {
@@ -146,8 +147,12 @@ Task<Result<proto::Attributes>> CatalogReader::read_inode(InodeId inode_id) {
 
 Task<Result<CatalogReader::Batch<Entry>>> CatalogReader::read_entries(
     InodeId directory_id, std::optional<int> page_index) {
-  return read_batch<Entry>(&manifest_.entry_pages(), directory_id, encode_number(directory_id),
-                           page_index);
+  CAPFS_CO_ASSIGN_OR_RETURN(auto batch,
+                            co_await read_batch<Entry>(&manifest_.entry_pages(), directory_id,
+                                                       encode_number(directory_id), page_index));
+  std::erase_if(batch.records,
+                [](const Entry& record) { return is_trash_name(record.entry().name()); });
+  co_return batch;
 }
 
 Task<Result<CatalogReader::Batch<Segment>>> CatalogReader::read_segments(

@@ -61,7 +61,7 @@ class CatalogReader {
   Task<Result<proto::Attributes>> read_inode(InodeId inode_id);
   // Follows no symbolic link. Fails with kNotFound.
   Task<Result<InodeId>> resolve_path(std::vector<std::string> names);
-  // `page_index` is nullopt for the first batch.
+  // `page_index` is nullopt for the first batch. Omits the trash.
   Task<Result<Batch<proto::BackupRecords::Entry>>> read_entries(InodeId directory_id,
                                                                 std::optional<int> page_index);
   Task<Result<Batch<proto::BackupRecords::Segment>>> read_segments(InodeId inode_id,

@@ -62,6 +62,10 @@ Task<Result<void>> restore_attributes(Client* client, InodeId inode_id, proto::A
   }
   operation.clear_extended_attribute();
   if (S_ISDIR(saved.mode())) operation.set_is_write_once(saved.policy().is_write_once());
+  // A directory without a retention keeps that of the destination.
+  if (const uint32_t seconds = saved.policy().trash_retention_seconds(); seconds > 0) {
+    operation.set_trash_retention_seconds(seconds);
+  }
   operation.set_uid(saved.uid());
   operation.set_gid(saved.gid());
   operation.set_mode(saved.mode() & ALLPERMS);

@@ -5,6 +5,7 @@
 #include "backup/data_restore.h"
 #include "operations/operations_fixture.h"
 #include "protocol/entry_name.h"
+#include "protocol/trash.h"
 #include "protocol/write_once.h"
 
 namespace capfs::sim {
@@ -176,7 +177,7 @@ class DataBackupTest : public OperationsFixture {
       const proto::Attributes inode = reader.run(reader.stat_path(root + path)).value();
       tree[path] = fmt::format(
           "mode={:o} owner={}:{} links={} size={} bytes={} time={}.{} target={} write_once={},{}",
-          inode.mode(), inode.uid(), inode.gid(), inode.link_count(), inode.size(),
+          inode.mode(), inode.uid(), inode.gid(), count_visible_links(inode), inode.size(),
           inode.allocated_bytes(), inode.modification_time().seconds(),
           inode.modification_time().nanoseconds(), inode.symlink_target(), is_write_once(inode),
           inode.policy().is_write_once());
@@ -227,6 +228,34 @@ TEST_F(DataBackupTest, PathOfAnOlderBackupIsRestoredBesideTheCurrentOne) {
   ASSERT_OK(restore_path({{"tree", "1"}, {"tree", "1"}}, 1));
   expect_all_files(get_reader());
   EXPECT_THAT(list_names("/"), ElementsAre("copy", "tree"));
+}
+
+TEST_F(DataBackupTest, RetentionIsRestoredWithoutTheTrash) {
+  proto::SetAttributesOperation change;
+  change.set_trash_retention_seconds(3600);
+  set_attributes("/", change);
+  create_sample_tree();
+  for (const char* path : {"/link", "/a/empty"}) remove_file(path);
+  const auto count_trash_entries = [&] {
+    return get_reader()
+        .run(get_reader().get_client().read_trash(get_inode_id("/a"), ""))
+        .value()
+        .entries.size();
+  };
+  ASSERT_EQ(count_trash_entries(), 1);
+  const Tree tree = read_tree();
+  ASSERT_OK(back_up());
+  ASSERT_OK(restore_path({{"a"}, {"copy"}}));
+  EXPECT_EQ(read_tree("/copy"), read_tree("/a"));
+  EXPECT_THAT(list_names("/"), ElementsAre("a", "copy"));
+
+  start_empty_cluster(kShardCount);
+  ASSERT_OK(restore_path());
+  EXPECT_EQ(read_tree(), tree);
+  EXPECT_EQ(count_trash_entries(), 0);
+  remove_file("/a/fifo");
+  EXPECT_EQ(count_trash_entries(), 1);
+  EXPECT_EQ(check_files().value().faults, std::vector<std::string>());
 }
 
 TEST_F(DataBackupTest, RecordsOfOneInodeMaySpanPages) {
