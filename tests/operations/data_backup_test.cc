@@ -389,7 +389,8 @@ TEST_F(DataBackupTest, KilledBackupReleasesItsChunksAndResumes) {
   start_administrator();
   EXPECT_EQ(count_chunks(), 60);
   EXPECT_LT(back_up().value().written_bytes, 35 * (20 * kKiB));
-  EXPECT_TRUE(get_world().run_until([&] { return count_chunks() == 59; }, 90s));
+  get_world().advance_time(90s);
+  EXPECT_EQ(count_chunks(), 59);
   start_empty_cluster(kShardCount);
   ASSERT_OK(restore_path());
   expect_all_files(get_reader());
