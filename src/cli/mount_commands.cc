@@ -29,9 +29,13 @@ Result<InodeId> find_mount_root(const MountOptions& options, const AccessScope& 
   CAPFS_ASSIGN_OR_RETURN(
       const std::string path,
       normalize_path(options.subdirectory.empty() ? scope.subtree : options.subdirectory));
-  if (path.empty() && scope.subtree.empty()) return kRootInodeId;
+  // A takeover first proves that the cluster accepts the new configuration and credentials.
+  const bool should_take_over = options.process_options.should_take_over;
+  if (path.empty() && scope.subtree.empty() && !should_take_over) return kRootInodeId;
   CAPFS_ASSIGN_OR_RETURN(const auto caller, RpcCaller::create(options.access, Role::kWorker));
-  return resolve_directory(*caller, path, kResolutionTimeout);
+  return resolve_directory(
+      *caller, path,
+      should_take_over ? options.process_options.takeover_timeout : kResolutionTimeout);
 }
 
 Result<void> run_mount(const MountOptions& options) {
@@ -145,8 +149,14 @@ void add_mount_commands(Command parent) {
                  mount_options.result_file);
   mount.add_flag({"--restart", "Replace a crashed daemon, and keep the mount and its descriptors"},
                  process_options.should_restart);
-  mount.add_path({"--pid-file", "With --restart, receives the process ID of each daemon"},
+  mount.add_path({"--pid-file", "Receives the process ID of each daemon"},
                  process_options.pid_file);
+  mount.add_path({"--lock-file", "Locked until the last daemon of the mount has exited"},
+                 process_options.lock_file);
+  mount.add_flag({"--takeover", "Replace the running daemon, and keep its descriptors and locks"},
+                 process_options.should_take_over);
+  mount.add_duration({"--takeover-timeout", "Time for the running daemon to save its writes"},
+                     process_options.takeover_timeout);
   add_metrics_option(mount, process_options.metrics_listen_address);
   add_client_options(mount, process_options);
 

@@ -3,10 +3,13 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "base/buffer_pool.h"
 #include "base/checksum.h"
@@ -20,6 +23,7 @@
 #include "cli/process_runtime.h"
 #include "cli/restart_supervisor.h"
 #include "cli/session_closer.h"
+#include "cli/takeover.h"
 #include "fuse/abort_barrier.h"
 #include "fuse/channel/thread_priority.h"
 #include "fuse/handlers/request_router.h"
@@ -62,15 +66,6 @@ Result<fuse::MountLock> claim_usable_cache_directory(MountProcessOptions& option
                options.cache_directory.native(), lock.error().message);
   return claim_cache_directory(options.cache_directory, options.mount_point, config);
 }
-
-struct MountResources {
-  std::unique_ptr<fuse::ReadGate> gate;
-  std::unique_ptr<fuse::Connection> connection;
-  std::unique_ptr<fuse::Watchdog> watchdog;
-  std::unique_ptr<PosixDisk> disk;
-  fuse::RingOffsetSupport ring_offset_support;
-  fuse::RestartState* restart = nullptr;  // Null if a crash ends the mount.
-};
 
 // Returns null if the process lacks the privilege and `options` accept that.
 Result<std::unique_ptr<fuse::ReadGate>> create_read_gate(const MountProcessOptions& options) {
@@ -138,11 +133,13 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   Metrics& metrics = runtime.get_metrics();
   metrics.add_gauge("capfs_cache_disk_limit_bytes", "Limit of the disk cache")
       .Set(static_cast<double>(client_options.disk_cache_bytes));
-  const uint64_t restart_count =
-      resources.restart == nullptr ? 0 : resources.restart->generation - 1;
+  fuse::RestartState& restart = *resources.restart;
   metrics
       .add_counter("capfs_fuse_restarts_total", "Crashed daemons of this mount that were replaced")
-      .Increment(static_cast<double>(restart_count));
+      .Increment(static_cast<double>(restart.crash_count));
+  metrics
+      .add_counter("capfs_fuse_takeovers_total", "Running daemons of this mount that were replaced")
+      .Increment(static_cast<double>(restart.generation - 1 - restart.crash_count));
   fuse::Connection& connection = *resources.connection;
   fuse::Watchdog& watchdog = *resources.watchdog;
   const auto transfers = load_tracer<fuse::TransferTracer>(
@@ -158,9 +155,7 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   fuse::EntryCache entries(loop, dentries, metrics, fuse::SystemDentryKernel::get_pin_limit());
   fuse::PendingUnlinks unlinks(dentries);
   fuse::DirectoryLocations locations(loop, dentries, nodes, entries, metrics);
-  std::optional<fuse::NodeRecorder> node_recorder;
-  if (resources.restart != nullptr)
-    node_recorder.emplace(*resources.restart, nodes, locations, entries, unlinks);
+  fuse::NodeRecorder node_recorder(restart, nodes, locations, entries, unlinks);
   const std::unique_ptr<fuse::ReadGate>& gate = resources.gate;
   fuse::SystemNodeKernel kernel(loop, connection.get_device(), opener, gate.get(), metrics,
                                 fuse::CacheInvalidator::get_call_timeout(config.lease_duration));
@@ -197,7 +192,7 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   invalidator.set_pinned_pages(&pinned_pages);
   fuse::SpoolTable spools(loop, client, connection, kernel, metrics,
                           {options.cache_directory, list_spooled_programs(options)});
-  fuse::MountRecorder recorder(loop, client, resources.restart);
+  fuse::MountRecorder recorder(loop, client, restart);
   fuse::RequestRouter router({loop,
                               client,
                               connection,
@@ -222,14 +217,15 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
                               resources.ring_offset_support,
                               transfers.get()},
                              opener);
-  if (restart_count > 0) {
-    router.get_restorer().start_restoration(resources.restart, &*node_recorder, &clone);
+  if (restart.generation > 1) {
+    router.get_restorer().start_restoration(&restart, &node_recorder, &clone);
   }
+  const TakeoverListener takeovers(options, config, resources);
   runtime.start_loops();
   // It renews the leases.
   loop.post(fuse::raise_thread_priority);
   if (gate) {
-    if (resources.restart != nullptr) gate->set_records(&resources.restart->gate_events);
+    gate->set_records(&restart.gate_events);
     gate->start_thread(&loop, &opener, std::bind_front(&fuse::RequestRouter::admit_read, &router),
                        fuse::SystemDentryKernel::get_pin_limit() / 16);
   }
@@ -247,8 +243,8 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   }
   spdlog::info("mounted on \"{}\"", escape_bytes(connection.get_mount_point().native()));
 
-  wait_for_termination();
-  if (resources.restart != nullptr) resources.restart->cancel_restarts();
+  takeovers.serve_until_termination(loop, router.get_drainer(), recorder);
+  restart.cancel_restarts();
   spdlog::info("committing the buffered writes and unmounting");
   const Result<void> image_result =
       fuse::is_connected(connection.get_device()) && !connection.is_unmounted()
@@ -281,6 +277,69 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   return result ? image_result : result;
 }
 
+// Does not sync: the file is meaningless after a power loss.
+void write_pid_file(const std::filesystem::path& path) {
+  if (path.empty()) return;
+  const std::string temporary_path = path.native() + ".next";
+  if (!(std::ofstream(temporary_path) << getpid() << '\n'
+                                      << std::flush) ||
+      rename(temporary_path.c_str(), path.c_str()) != 0) {
+    spdlog::warn("{}", check_system_call(-1, "write", path).error().message);
+  }
+}
+
+// Returns a descriptor that only the exit closes, or -1 for an empty `path`.
+Result<int> acquire_exit_lock(const std::filesystem::path& path) {
+  if (path.empty()) return -1;
+  FileDescriptor file(open(path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  CAPFS_RETURN_IF_ERROR(check_system_call(file.get(), "open", path));
+  CAPFS_RETURN_IF_ERROR(check_system_call(flock(file.get(), LOCK_EX), "lock", path));
+  return file.release();
+}
+
+// The counterpart of take_over_mount().
+Result<fuse::MountLock> create_mount(MountProcessOptions& options, const ClusterConfig& config,
+                                     MountResources& resources) {
+  CAPFS_ASSIGN_OR_RETURN(resources.exit_lock, acquire_exit_lock(options.lock_file));
+  CAPFS_ASSIGN_OR_RETURN(fuse::MountLock lock, claim_usable_cache_directory(options, config));
+  CAPFS_ASSIGN_OR_RETURN(const std::filesystem::path mount_point,
+                         fuse::prepare_mount_point(options.mount_point));
+  // Before the mount appears, which its caller takes as success.
+  CAPFS_RETURN_IF_ERROR(check_metrics_address(options.metrics_listen_address));
+  CAPFS_RETURN_IF_ERROR(create_read_gate(options));
+  CAPFS_RETURN_IF_ERROR(check_watchdog_cgroup(options));
+  block_termination_signals();
+  std::signal(SIGHUP, [](int) { request_termination(); });
+
+  resources.ring_offset_support = fuse::probe_ring_offsets().value_or(fuse::RingOffsetSupport());
+  CAPFS_ASSIGN_OR_RETURN(resources.restart_file, fuse::RestartState::create_file());
+  CAPFS_ASSIGN_OR_RETURN(resources.restart, fuse::RestartState::map_file(resources.restart_file));
+  CAPFS_ASSIGN_OR_RETURN(resources.gate, create_read_gate(options));
+  CAPFS_ASSIGN_OR_RETURN(resources.disk, PosixDisk::open(options.cache_directory));
+  CAPFS_ASSIGN_OR_RETURN(
+      resources.connection,
+      fuse::Connection::mount({.mount_point = mount_point,
+                               .is_read_only = options.is_mount_read_only(),
+                               .allows_ineffective_syncfs = options.allows_ineffective_syncfs},
+                              fuse::RequestRouter::get_operations(),
+                              !list_spooled_programs(options).empty()));
+  return lock;
+}
+
+// First makes the checks of create_mount(), because a later failure ends the mount.
+Result<fuse::MountLock> replace_daemon(const MountProcessOptions& options,
+                                       const ClusterConfig& config, MountResources& resources) {
+  if (!options.allows_stale_end_of_file) CAPFS_RETURN_IF_ERROR(fuse::check_process_privileges());
+  CAPFS_RETURN_IF_ERROR(check_watchdog_cgroup(options));
+  if (!options.lock_file.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--takeover excludes --lock-file, and keeps the lock of the running daemon");
+  }
+  std::signal(SIGHUP, [](int) { request_termination(); });
+  resources.ring_offset_support = fuse::probe_ring_offsets().value_or(fuse::RingOffsetSupport());
+  return take_over_mount(options, config, resources);
+}
+
 }  // namespace
 
 Result<std::string> make_instance_id(const std::filesystem::path& cache_directory) {
@@ -300,41 +359,30 @@ Result<void> run_mount_process(MountProcessOptions options) {
     spdlog::warn("a crashed daemon is not restarted, because of --spooled-programs");
   }
   fuse::request_io_flusher_state();
+  const pid_t initial_process_id = getpid();
   CAPFS_RETURN_IF_ERROR(supervise_daemon_in_container());
   CAPFS_ASSIGN_OR_RETURN(const ClusterConfig config, read_cluster_config(options.cluster_file));
-  CAPFS_ASSIGN_OR_RETURN(fuse::MountLock lock, claim_usable_cache_directory(options, config));
-  CAPFS_ASSIGN_OR_RETURN(const std::filesystem::path mount_point,
-                         fuse::prepare_mount_point(options.mount_point));
-  // Before the mount appears, which its caller takes as success.
-  CAPFS_RETURN_IF_ERROR(check_metrics_address(options.metrics_listen_address));
-  CAPFS_RETURN_IF_ERROR(create_read_gate(options));
-  CAPFS_RETURN_IF_ERROR(check_watchdog_cgroup(options));
-  block_termination_signals();
-  std::signal(SIGHUP, [](int) { request_termination(); });
-
   MountResources resources;
-  resources.ring_offset_support = fuse::probe_ring_offsets().value_or(fuse::RingOffsetSupport());
-  CAPFS_ASSIGN_OR_RETURN(resources.gate, create_read_gate(options));
-  CAPFS_ASSIGN_OR_RETURN(resources.disk, PosixDisk::open(options.cache_directory));
+  resources.is_container_init = getpid() != initial_process_id;
+  CAPFS_ASSIGN_OR_RETURN(fuse::MountLock lock, options.should_take_over
+                                                   ? replace_daemon(options, config, resources)
+                                                   : create_mount(options, config, resources));
   resources.disk->limit_page_cache();
-  CAPFS_ASSIGN_OR_RETURN(
-      resources.connection,
-      fuse::Connection::mount(
-          {.mount_point = mount_point,
-           .is_read_only = options.is_read_only || options.credentials.identity.scope.is_read_only,
-           .allows_ineffective_syncfs = options.allows_ineffective_syncfs},
-          fuse::RequestRouter::get_operations(), !list_spooled_programs(options).empty()));
+  fuse::RestartState& restart = *resources.restart;
   // An unmount waits for FUSE_DESTROY while the supervisor has the device.
-  const absl::Cleanup cancel_restarts = [&resources] {
-    if (resources.restart != nullptr) resources.restart->cancel_restarts();
-  };
+  const absl::Cleanup cancel_restarts = [&restart] { restart.cancel_restarts(); };
+  restart.needs_daemon_exit = has_fixed_port(options);
   if (options.should_restart) {
-    CAPFS_ASSIGN_OR_RETURN(resources.restart, fuse::RestartState::create(has_fixed_port(options)));
-    CAPFS_RETURN_IF_ERROR(supervise_restarts(*resources.restart, options.pid_file));
-    // The next daemon could not take over a file whose writes bypass the connection.
-    if (!options.spooled_programs.empty()) resources.restart->cancel_restarts();
-    if (resources.restart->generation > 1) lock.load_synced_files();
+    CAPFS_RETURN_IF_ERROR(supervise_restarts(restart));
+  } else {
+    restart.supervisor_id = 0;
+    ++restart.generation;
   }
+  // Before the first reply, so that the caller of any completed request finds this daemon.
+  write_pid_file(options.pid_file);
+  // The next daemon could not take over a file whose writes bypass the connection.
+  if (!options.spooled_programs.empty()) restart.cancel_restarts();
+  if (restart.generation > 1) lock.load_synced_files();
   CAPFS_ASSIGN_OR_RETURN(
       resources.watchdog,
       fuse::Watchdog::start(

@@ -9,6 +9,10 @@
 namespace capfs {
 
 struct MountProcessOptions {
+  bool is_mount_read_only() const {
+    return is_read_only || credentials.identity.scope.is_read_only;
+  }
+
   std::filesystem::path cluster_file;
   Credentials credentials;
   // Created if it is missing. One mount uses it at a time.
@@ -17,7 +21,6 @@ struct MountProcessOptions {
   std::filesystem::path mount_point;
   // `instance_id` is ignored: the mount derives it from the boot and `cache_directory`.
   ClientOptions client_options;
-  // Also true if the certificate is read-only.
   bool is_read_only = false;
   // Mounts even if the kernel cannot forward syncfs(), which then succeeds and saves nothing. For
   // unprivileged users and kernels before 6.18. See journal/mount-life-cycle.md.
@@ -52,8 +55,13 @@ struct MountProcessOptions {
   // Replaces a crashed daemon, and keeps the mount and its descriptors. mount.capfs turns it on. It
   // is off here because the started process is then not the daemon. See journal/daemon-restart.md.
   bool should_restart = false;
-  // With `should_restart`, it names the current daemon.
+  // Names the current daemon.
   std::filesystem::path pid_file;
+  // Locked until the last daemon of the mount has exited.
+  std::filesystem::path lock_file;
+  // Replaces the running daemon of `mount_point`, which has `takeover_timeout` to drain.
+  bool should_take_over = false;
+  Duration takeover_timeout = 60s;
 };
 
 // Returns ClientOptions::instance_id for an existing `cache_directory`.

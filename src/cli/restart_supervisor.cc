@@ -6,8 +6,6 @@
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
-#include <fstream>
-
 #include "base/file_descriptor.h"
 #include "base/log.h"
 #include "base/thread_pool.h"
@@ -30,34 +28,26 @@ bool is_process_running(pid_t process_id) {
   return process.is_open() && poll(&exit_event, 1, /*timeout=*/0) == 0;
 }
 
-// Does not sync: the file is meaningless after a power loss.
-void write_pid_file(const std::filesystem::path& path, pid_t process_id) {
-  if (path.empty()) return;
-  const std::string temporary_path = path.native() + ".next";
-  if (!(std::ofstream(temporary_path) << process_id << '\n'
-                                      << std::flush) ||
-      rename(temporary_path.c_str(), path.c_str()) != 0) {
-    spdlog::warn("{}", check_system_call(-1, "write", path).error().message);
-  }
-}
-
 class RestartSupervisor {
  public:
   RestartSupervisor(fuse::RestartState& state, const sigset_t& signals)
       : state_(state), signals_(signals) {}
 
   // Returns once the next daemon may start. Otherwise it exits.
-  void wait_for_crash(pid_t daemon_id) {
+  void wait_for_crash(pid_t daemon_id, uint64_t generation) {
     daemon_id_ = daemon_id;
     daemon_status_.reset();
     const Clock::time_point start_time = Clock::now();
     // A thread that waits for a held request delays the status, so the watchdog reports the crash.
-    while (state_.handed_over_generation != state_.generation) {
-      if (state_.is_cancelled || (daemon_status_ && !is_process_running(state_.watchdog_id))) {
-        exit_after_daemon();
-      }
-      handle_next_signal();
+    while (state_.handed_over_generation < generation) {
+      const bool has_ended =
+          state_.is_cancelled || (daemon_status_ && !is_process_running(state_.watchdog_id));
+      // After a handover, the watchdog's ID can be that of a successor.
+      if (has_ended && state_.handed_over_generation < generation) cancel_restarts_and_exit();
+      if (!has_ended) handle_next_signal();
     }
+    // The state now belongs to the process that has taken over.
+    if (state_.drained_generation >= generation) exit_with_daemon();
     reap_children();
     const bool is_fault =
         state_.has_daemon_faulted ||
@@ -68,13 +58,18 @@ class RestartSupervisor {
     if (unstable_count_ >= kMaxUnstableDaemonCount) {
       spdlog::error("not restarting the mount daemon after crash_count={} early crashes in a row",
                     unstable_count_);
-      exit_after_daemon();
+      cancel_restarts_and_exit();
     }
-    if (is_terminating_ || state_.is_cancelled) exit_after_daemon();
+    if (is_terminating_ || state_.is_cancelled) cancel_restarts_and_exit();
   }
 
-  [[noreturn]] void exit_after_daemon() {
+  [[noreturn]] void cancel_restarts_and_exit() {
     state_.is_cancelled = true;
+    exit_with_daemon();
+  }
+
+ private:
+  [[noreturn]] void exit_with_daemon() {
     // The connection and the locks must end with the daemon and its watchdog.
     close_range(STDERR_FILENO + 1, ~0U, 0);
     while (!daemon_status_) handle_next_signal();
@@ -82,7 +77,6 @@ class RestartSupervisor {
     exit_with_daemon_status(*daemon_status_);
   }
 
- private:
   void handle_next_signal() {
     // The watchdog is no child of this process while a thread of its daemon remains.
     const timespec timeout{.tv_sec = 1};
@@ -112,7 +106,7 @@ class RestartSupervisor {
 
 }  // namespace
 
-Result<void> supervise_restarts(fuse::RestartState& state, const std::filesystem::path& pid_file) {
+Result<void> supervise_restarts(fuse::RestartState& state) {
   sigset_t signals;
   sigset_t old_signals;
   sigemptyset(&signals);
@@ -123,28 +117,28 @@ Result<void> supervise_restarts(fuse::RestartState& state, const std::filesystem
   prctl(PR_SET_CHILD_SUBREAPER, 1);
   std::array<char, 16> daemon_name{};
   prctl(PR_GET_NAME, daemon_name.data());
+  state.supervisor_id = getpid();
   RestartSupervisor supervisor(state, signals);
   while (true) {
     state.watchdog_id = 0;
-    ++state.generation;
+    const uint64_t generation = ++state.generation;
     const pid_t daemon_id = fork_without_log_thread();
     if (daemon_id == 0) break;
     if (daemon_id < 0) {
       const auto error = make_system_error(errno, "cannot fork the daemon");
-      if (state.generation == 1) return error;
+      if (generation == 1) return error;
       spdlog::error("{}", error.value().message);
-      supervisor.exit_after_daemon();
+      supervisor.cancel_restarts_and_exit();
     }
     set_thread_name("capfs-restart");
-    supervisor.wait_for_crash(daemon_id);
+    supervisor.wait_for_crash(daemon_id, generation);
+    ++state.crash_count;
   }
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != state.supervisor_id) _exit(EXIT_FAILURE);
   set_thread_name(daemon_name.data());
   pthread_sigmask(SIG_SETMASK, &old_signals, nullptr);
   initialize_log();
-  // Before the first reply, so that the caller of any completed request finds this daemon.
-  write_pid_file(pid_file, getpid());
   return {};
 }
 

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <filesystem>
-
 #include "base/result.h"
 #include "fuse/restart/restart_state.h"
 
@@ -11,8 +9,8 @@ namespace capfs {
 // inherits the caller's mount and descriptors, and is killed with the caller. The process may have
 // no other thread than those of base/.
 //
-// The caller becomes "capfs-restart". It forwards SIGTERM, SIGINT and SIGHUP, writes each daemon's
-// process ID to `pid_file` unless that is empty, and exits with the status of the last daemon.
-Result<void> supervise_restarts(fuse::RestartState& state, const std::filesystem::path& pid_file);
+// The caller becomes "capfs-restart". It forwards SIGTERM, SIGINT and SIGHUP, and exits with the
+// status of the last daemon, also after a takeover.
+Result<void> supervise_restarts(fuse::RestartState& state);
 
 }  // namespace capfs

@@ -201,18 +201,46 @@ Result<void> DaemonDirectory::spawn_unless_running(DaemonId id) {
     CAPFS_ASSIGN_OR_RETURN(ready_pipe, create_pipe());
   }
 
+  CAPFS_ASSIGN_OR_RETURN(StartedDaemon daemon, spawn_daemon(id, std::move(ready_pipe)));
+  Result<void> result = write_run_files(id, daemon.process);
+  if (!result) daemon.process.send_signal(SIGKILL);
+  started_daemons_.emplace(id, std::move(daemon));
+  return result;
+}
+
+Result<DaemonDirectory::StartedDaemon> DaemonDirectory::spawn_daemon(
+    DaemonId id, Pipe ready_pipe, const std::vector<std::string>& additional_arguments) const {
   SpawnOptions options{.output_file = get_path("log", id, ".log"),
                        .extra_descriptor = ready_pipe.write_end.get(),
                        .is_detached = true};
   CAPFS_ASSIGN_OR_RETURN(options.arguments, build_arguments(id));
+  std::ranges::copy(additional_arguments, std::back_inserter(options.arguments));
   std::error_code error;
   const uint64_t log_size = std::filesystem::file_size(options.output_file, error);
   CAPFS_ASSIGN_OR_RETURN(Process process, Process::spawn(options));
-  Result<void> result = write_run_files(id, process);
-  if (!result) process.send_signal(SIGKILL);
-  started_daemons_.emplace(
-      id, StartedDaemon{std::move(process), error ? 0 : log_size, std::move(ready_pipe.read_end)});
-  return result;
+  return StartedDaemon{std::move(process), error ? 0 : log_size, std::move(ready_pipe.read_end)};
+}
+
+// The lock keeps another command from taking the client for stopped once the old process has
+// exited.
+Result<void> DaemonDirectory::run_takeover(DaemonId id) {
+  CAPFS_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_directory());
+  const std::optional<Process> old_process = find_process(id);
+  if (!old_process) {
+    return make_error(ErrorCode::kNotFound, "{} is not running; use `capfs dev start`",
+                      id.get_name());
+  }
+  resume_with_children(*old_process);
+  CAPFS_ASSIGN_OR_RETURN(StartedDaemon daemon, spawn_daemon(id, {}, {"--takeover"}));
+  const Process& process = started_daemons_.emplace(id, std::move(daemon)).first->second.process;
+  while (!old_process->wait_for_exit(kPollInterval)) CAPFS_RETURN_IF_ERROR(check_exit(id));
+  CAPFS_RETURN_IF_ERROR(check_exit(id));
+  return write_run_files(id, process);
+}
+
+Result<void> DaemonDirectory::replace_client(DaemonId id) {
+  CAPFS_RETURN_IF_ERROR(run_takeover(id));
+  return start_working_mounts({id});
 }
 
 Result<void> DaemonDirectory::check_exit(DaemonId id) {

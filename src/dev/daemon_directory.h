@@ -68,6 +68,9 @@ class DaemonDirectory {
   // Like start_daemons(), and waits until the mounts answer requests.
   Result<void> start_working_mounts(const std::vector<DaemonId>& client_ids);
 
+  // Replaces a running client by a takeover, after whose failure that client continues.
+  Result<void> replace_client(DaemonId id);
+
   // Stops the clients and removes their mounts, then stops the servers. A client is killed if it
   // has not flushed and exited within `flush_timeout`, or once `can_flush`, if set, returns false.
   // Continues after an error, and returns the first.
@@ -92,6 +95,10 @@ class DaemonDirectory {
   Result<void> write_run_files(DaemonId id, const Process& process) const;
   Result<std::vector<std::string>> build_arguments(DaemonId id) const;
   Result<void> spawn_unless_running(DaemonId id);
+  Result<StartedDaemon> spawn_daemon(
+      DaemonId id, Pipe ready_pipe,
+      const std::vector<std::string>& additional_arguments = {}) const;
+  Result<void> run_takeover(DaemonId id);
   Result<void> check_exit(DaemonId id);
   Result<void> check_started(const std::vector<DaemonId>& ids);
   // Returns the running ones.

@@ -226,8 +226,7 @@ struct StartOptions {
   std::string name;
 };
 
-Result<void> run_start(const StartOptions& options) {
-  CAPFS_ASSIGN_OR_RETURN(const DevCluster cluster, load_cluster(options.directory));
+Result<DaemonId> find_daemon_id(const DevCluster& cluster, const StartOptions& options) {
   std::vector<DaemonId> ids = cluster.list_servers();
   std::ranges::copy(cluster.list_clients(), std::back_inserter(ids));
   const auto id = std::ranges::find(ids, options.name, &DaemonId::get_name);
@@ -238,13 +237,28 @@ Result<void> run_start(const StartOptions& options) {
                       escape_bytes(options.name), cluster.config.metadata_servers.size(),
                       cluster.config.data_servers.size(), cluster.settings.mount_count);
   }
+  return *id;
+}
+
+Result<void> run_start(const StartOptions& options) {
+  CAPFS_ASSIGN_OR_RETURN(const DevCluster cluster, load_cluster(options.directory));
+  CAPFS_ASSIGN_OR_RETURN(const DaemonId id, find_daemon_id(cluster, options));
   DaemonDirectory daemons = cluster.open_daemons();
-  if (const std::optional<Process> process = daemons.find_process(*id);
+  if (const std::optional<Process> process = daemons.find_process(id);
       process && !process->wait_for_exit(kPreviousExitTimeout)) {
     return make_error(ErrorCode::kBusy, "{} is already running, as process {}", options.name,
                       process->get_id());
   }
-  return stop_after_failure(daemons, daemons.start_daemons({*id}));
+  return stop_after_failure(daemons, daemons.start_daemons({id}));
+}
+
+Result<void> run_restart(const StartOptions& options) {
+  CAPFS_ASSIGN_OR_RETURN(const DevCluster cluster, load_cluster(options.directory));
+  CAPFS_ASSIGN_OR_RETURN(const DaemonId id, find_daemon_id(cluster, options));
+  DaemonDirectory daemons = cluster.open_daemons();
+  if (id.kind == DaemonKind::kClient) return daemons.replace_client(id);
+  CAPFS_RETURN_IF_ERROR(daemons.stop_daemons({id}, /*flush_timeout=*/0s));
+  return stop_after_failure(daemons, daemons.start_daemons({id}));
 }
 
 struct DownOptions {
@@ -270,6 +284,12 @@ Result<void> run_down(const DownOptions& options) {
 
 void add_directory_argument(Command command, std::filesystem::path& directory) {
   command.add_path({"DIR", "The cluster's directory", /*is_required=*/true}, directory);
+}
+
+void add_daemon_command(Command command, Result<void> (*action)(const StartOptions&)) {
+  StartOptions& options = command.set_action(action);
+  add_directory_argument(command, options.directory);
+  command.add_text({"NAME", "metadata-K, data-K or client-K", /*is_required=*/true}, options.name);
 }
 
 void add_up_command(Command parent) {
@@ -299,11 +319,10 @@ void add_dev_commands(Command parent) {
   Command dev = parent.add_subcommand("dev", "Manage a cluster on this machine");
   add_up_command(dev);
 
-  Command start = dev.add_subcommand("start", "Start one process that has exited");
-  StartOptions& start_options = start.set_action(run_start);
-  add_directory_argument(start, start_options.directory);
-  start.add_text({"NAME", "metadata-K, data-K or client-K", /*is_required=*/true},
-                 start_options.name);
+  add_daemon_command(dev.add_subcommand("start", "Start one process that has exited"), run_start);
+  add_daemon_command(
+      dev.add_subcommand("restart", "Replace one process; a client keeps its mount and locks"),
+      run_restart);
 
   Command down = dev.add_subcommand("down", "Unmount and stop everything, and keep the data");
   DownOptions& down_options = down.set_action(run_down);

@@ -43,24 +43,36 @@ Result<std::unique_ptr<Connection>> Connection::mount(const KernelMount::Options
   CAPFS_ASSIGN_OR_RETURN(std::unique_ptr<KernelMount> mount, KernelMount::create(options));
   std::unique_ptr<Connection> connection(new Connection(std::move(mount)));
   connection->needs_passthrough_ = needs_passthrough;
+  CAPFS_RETURN_IF_ERROR(connection->start_session(operations));
+  return connection;
+}
+
+Result<std::unique_ptr<Connection>> Connection::adopt(std::unique_ptr<KernelMount> mount,
+                                                      const fuse_lowlevel_ops& operations) {
+  std::unique_ptr<Connection> connection(new Connection(std::move(mount)));
+  connection->is_adopted_ = true;
+  CAPFS_RETURN_IF_ERROR(connection->start_session(operations));
+  return connection;
+}
+
+Result<void> Connection::start_session(const fuse_lowlevel_ops& operations) {
   fuse_lowlevel_ops all_operations = operations;
   all_operations.init = negotiate_features;
-  connection->session_ = create_libfuse_session(all_operations, connection.get());
+  session_ = create_libfuse_session(all_operations, this);
 
   const fuse_custom_io hooks{.writev = write_reply,
                              .read = [](int device, void* buffer, size_t size, void*) {
                                return read(device, buffer, size);
                              }};
-  if (connection->session_ == nullptr ||
-      fuse_session_custom_io(connection->session_, &hooks, connection->mount_->release_device()) !=
-          0 ||
-      fcntl(connection->get_device(), F_SETFL, O_NONBLOCK) != 0) {
+  if (session_ == nullptr ||
+      fuse_session_custom_io(session_, &hooks, mount_->release_device()) != 0 ||
+      fcntl(get_device(), F_SETFL, O_NONBLOCK) != 0) {
     return make_error(ErrorCode::kIoError, "cannot create the libfuse session");
   }
-  connection->process_message(connection->mount_->get_init_request());
-  connection->is_initialized_ = true;
-  connection->reply_pool_ = std::make_unique<ThreadPool>("fuse-reply", get_thread_count());
-  return connection;
+  process_message(mount_->get_init_request());
+  is_initialized_ = true;
+  reply_pool_ = std::make_unique<ThreadPool>("fuse-reply", get_thread_count());
+  return {};
 }
 
 Connection::~Connection() {
@@ -143,6 +155,9 @@ void Connection::process_message(std::string_view message) {
 ssize_t Connection::write_reply(int device, iovec* parts, int part_count, void* connection) {
   if (!static_cast<Connection*>(connection)->is_initialized_ && part_count == 2 &&
       parts[1].iov_len == sizeof(fuse_init_out)) {
+    if (static_cast<Connection*>(connection)->is_adopted_) {
+      return static_cast<ssize_t>(parts[0].iov_len + parts[1].iov_len);
+    }
     // libfuse 3.14 cannot request these.
     auto& reply = *static_cast<fuse_init_out*>(parts[1].iov_base);
     reply.flags |= FUSE_HANDLE_KILLPRIV_V2;

@@ -28,6 +28,9 @@ class Connection {
   static Result<std::unique_ptr<Connection>> mount(const KernelMount::Options& options,
                                                    const fuse_lowlevel_ops& operations,
                                                    bool needs_passthrough = false);
+  // The same for a mount whose INIT request another process has answered.
+  static Result<std::unique_ptr<Connection>> adopt(std::unique_ptr<KernelMount> mount,
+                                                   const fuse_lowlevel_ops& operations);
   // Stops the threads and unmounts. Every request must have been answered.
   ~Connection();
 
@@ -44,7 +47,7 @@ class Connection {
                      const std::function<void()>& on_closed);
   void stop_threads();
 
-  // Takes over the unanswered requests of a crashed daemon. `requests` has their numbers, and
+  // Takes over the unanswered requests of an earlier daemon. `requests` has their numbers, and
   // whether each may be executed. Call it before start_threads().
   void inherit_requests(std::unordered_map<uint64_t, bool> requests);
 
@@ -70,6 +73,7 @@ class Connection {
  private:
   explicit Connection(std::unique_ptr<KernelMount> mount) : mount_(std::move(mount)) {}
 
+  Result<void> start_session(const fuse_lowlevel_ops& operations);
   static ssize_t write_reply(int device, iovec* parts, int part_count, void* connection);
   void process_message(std::string_view message);
   // Returns the value from inherit_requests(), once.
@@ -82,6 +86,7 @@ class Connection {
   std::atomic<bool> has_lost_watchdog_ = false;
   std::atomic<bool> has_received_destroy_ = false;
   bool is_initialized_ = false;
+  bool is_adopted_ = false;
   bool needs_passthrough_ = false;
   RequestBarrier barrier_;
   Mutex inheritance_mutex_;

@@ -15,10 +15,22 @@
 #include "fuse/caller/process_inspection.h"
 
 namespace capfs::fuse {
+namespace {
+
+std::shared_mutex& get_exit_mutex() {
+  static std::shared_mutex mutex;
+  return mutex;
+}
+
+}  // namespace
+
+std::unique_lock<std::shared_mutex> try_exclude_suspensions() {
+  return {get_exit_mutex(), std::try_to_lock};
+}
 
 CallerSuspension::CallerSuspension(uint32_t thread_id, const std::vector<int64_t>& call_numbers,
                                    long trace_options)
-    : thread_id_(static_cast<pid_t>(thread_id)) {
+    : exit_lock_(get_exit_mutex()), thread_id_(static_cast<pid_t>(thread_id)) {
   const std::optional<SystemCall> call = read_system_call(thread_id, /*timeout=*/60s);
   if (!call || std::ranges::count(call_numbers, call->number) == 0) return;
   raw_call_number_ = call->raw_number;

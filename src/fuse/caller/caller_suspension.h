@@ -3,6 +3,8 @@
 #include <sys/types.h>
 
 #include <initializer_list>
+#include <mutex>
+#include <shared_mutex>
 #include <vector>
 
 #include "base/file_descriptor.h"
@@ -34,12 +36,17 @@ class CallerSuspension {
   void restart_call(std::initializer_list<int> error_numbers);
 
  private:
+  const std::shared_lock<std::shared_mutex> exit_lock_;
   const pid_t thread_id_;
   int64_t raw_call_number_ = 0;
   bool is_attached_ = false;
   bool is_stopped_ = false;
   long intercepted_signal_ = 0;
 };
+
+// Owns no lock while a CallerSuspension exists. Otherwise none begins while the result lives, so
+// the daemon's exit harms no caller.
+std::unique_lock<std::shared_mutex> try_exclude_suspensions();
 
 // False if the thread has a tracer, may not be traced, or a seccomp filter denies the daemon the
 // calls of this file.

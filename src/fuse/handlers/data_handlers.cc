@@ -116,6 +116,13 @@ HandlerTask DataHandlers::read_pages(Request* request, NodePointer node, ReadReq
   RevokeDelay delay;
   bool is_superblock_inspected = false;
   while (!request->is_answered()) {
+    // A writable page needs the write bits, which a drain must release.
+    if (node->is_writable() && drainer_.is_holding()) {
+      permit.reset();
+      delay.reset();
+      co_await drainer_.wait_for_release();
+      continue;
+    }
     if (!permit) {
       delay.reset();
       permit = co_await lock_access(&context_.loop, node, /*is_exclusive=*/false);

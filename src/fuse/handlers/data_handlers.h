@@ -3,6 +3,7 @@
 #include "fuse/handlers/image_guard.h"
 #include "fuse/handlers/mapped_buffer_writer.h"
 #include "fuse/handlers/mount_context.h"
+#include "fuse/handlers/mount_drainer.h"
 #include "fuse/handlers/read_mode_policy.h"
 
 namespace capfs::fuse {
@@ -20,8 +21,9 @@ struct WriteOptions {
 // READ and WRITE. A write bypasses the page cache, and first invalidates the pages that it changes.
 class DataHandlers {
  public:
-  DataHandlers(const MountContext& context, ImageGuard& images, ReadModePolicy& read_modes)
-      : context_(context), images_(images), read_modes_(read_modes) {}
+  DataHandlers(const MountContext& context, ImageGuard& images, ReadModePolicy& read_modes,
+               MountDrainer& drainer)
+      : context_(context), images_(images), read_modes_(read_modes), drainer_(drainer) {}
 
   // For read() and its relatives. The kernel keeps nothing.
   HandlerTask read_direct(Request* request, NodePointer node, ReadRequest read, bool has_o_direct);
@@ -50,6 +52,7 @@ class DataHandlers {
   const MountContext context_;
   ImageGuard& images_;
   ReadModePolicy& read_modes_;
+  MountDrainer& drainer_;
   MappedBufferWriter mapped_buffers_{context_};
   std::unordered_map<FileHandle, std::shared_ptr<AppendPosition>> append_positions_;
 };

@@ -39,6 +39,18 @@ int reply_entries(fuse_req_t handle, const std::deque<proto::DirectoryEntry>* en
   return fuse_reply_buf(handle, buffer.data(), used_size);
 }
 
+std::optional<std::string> find_previous_name(const ListingRecord* record, uint64_t offset) {
+  if (record == nullptr) return std::nullopt;
+  if (offset == record->end_offset) return record->last_name.get_text();
+  uint64_t name_offset = record->first_offset;
+  for (size_t index = 0; index < record->name_byte_count; ++name_offset) {
+    const std::string_view name = &record->name_bytes[index];
+    if (name_offset == offset) return std::string(name);
+    index += name.size() + 1;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 void DirectoryHandlers::Listing::add_entry(proto::DirectoryEntry entry) {
@@ -89,8 +101,7 @@ HandlerTask DirectoryHandlers::read_directory(Request* request, NodePointer node
                          "listings exceeded max_listed_bytes={}",
                          node->inode_id, offset, kMaxListedBytes);
   }
-  if (context_.recorder.is_enabled() && !request->is_answered())
-    record_listing(handle, *listing, offset, size);
+  if (!request->is_answered()) record_listing(handle, *listing, offset, size);
   request->reply(reply_entries, &listing->entries, listing->first_offset, offset, size);
   co_return {};
 }
@@ -98,16 +109,16 @@ HandlerTask DirectoryHandlers::read_directory(Request* request, NodePointer node
 Result<void> DirectoryHandlers::restore_listing(uint64_t handle, uint64_t offset) {
   const auto listing = std::make_shared<Listing>(listed_bytes_);
   if (offset > kDotEntryCount) {
-    const ListingRecord* record = context_.recorder.find_listing(handle);
-    const size_t index = record != nullptr && record->positions[1].offset == offset ? 1 : 0;
     // An index into a new listing would skip or repeat entries if the directory has changed.
-    if (record == nullptr || record->positions[index].offset != offset) {
+    const std::optional<std::string> name =
+        find_previous_name(context_.recorder.find_listing(handle), offset);
+    if (!name) {
       return make_error(ErrorCode::kIoError,
                         "offset={} of directory handle={} has ended with the previous daemon",
                         offset, handle);
     }
     listing->first_offset = offset;
-    listing->last_name = listing->dropped_name = record->positions[index].previous_name.get_text();
+    listing->last_name = listing->dropped_name = *name;
   }
   listings_.emplace(handle, listing);
   return {};
@@ -116,19 +127,24 @@ Result<void> DirectoryHandlers::restore_listing(uint64_t handle, uint64_t offset
 void DirectoryHandlers::record_listing(uint64_t handle, const Listing& listing, uint64_t offset,
                                        size_t size) {
   if (offset > listing.get_end_offset()) return context_.recorder.remove_listing(handle);
-  const auto make_position = [&listing](uint64_t position_offset) {
-    const uint64_t index = position_offset - listing.first_offset;
-    return ListingRecord::Position{
-        position_offset,
-        RecordedName(index == 0 ? listing.dropped_name : listing.entries[index - 1].name())};
+  const auto get_previous_name = [&listing](uint64_t entry_offset) -> const std::string& {
+    const uint64_t index = entry_offset - listing.first_offset;
+    return index == 0 ? listing.dropped_name : listing.entries[index - 1].name();
   };
-  uint64_t end_offset = offset;
-  for (size_t used_size = 0; end_offset < listing.get_end_offset(); ++end_offset) {
-    const std::string& name = listing.entries[end_offset - listing.first_offset].name();
-    used_size += fuse_add_direntry(nullptr, nullptr, 0, name.c_str(), nullptr, 0);
+  ListingRecord record{.first_offset = offset, .end_offset = offset, .last_name = {}};
+  for (size_t used_size = 0; record.end_offset < listing.get_end_offset(); ++record.end_offset) {
+    used_size += fuse_add_direntry(nullptr, nullptr, 0,
+                                   get_previous_name(record.end_offset + 1).c_str(), nullptr, 0);
     if (used_size > size) break;
   }
-  context_.recorder.record_listing(handle, {{make_position(offset), make_position(end_offset)}});
+  for (; offset < record.end_offset; ++offset) {
+    const std::string& name = get_previous_name(offset);
+    if (record.name_byte_count + name.size() >= record.name_bytes.size()) break;
+    record.name_byte_count +=
+        name.copy(&record.name_bytes[record.name_byte_count], name.size()) + 1;
+  }
+  record.last_name = RecordedName(get_previous_name(record.end_offset));
+  context_.recorder.record_listing(handle, record);
 }
 
 HandlerTask DirectoryHandlers::sync_directory(Request* /*request*/, NodePointer node) {

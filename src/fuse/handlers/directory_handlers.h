@@ -45,7 +45,7 @@ class DirectoryHandlers {
     bool is_complete = false;
   };
 
-  // Continues the listing of a crashed daemon's handle at `offset`.
+  // Continues the listing of an earlier daemon's handle at `offset`.
   Result<void> restore_listing(uint64_t handle, uint64_t offset);
   void record_listing(uint64_t handle, const Listing& listing, uint64_t offset, size_t size);
   Task<Result<void>> extend_listing(InodeId inode_id, Listing* listing);

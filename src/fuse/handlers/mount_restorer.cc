@@ -8,7 +8,8 @@
 namespace capfs::fuse {
 namespace {
 
-RestoredHandle convert_record(FileHandle handle, const HandleRecord& record) {
+RestoredHandle convert_record(FileHandle handle, const HandleRecord& record,
+                              std::vector<LockOwner> lock_owners) {
   std::optional<proto::LinkHint> hint;
   if (record.hint_parent_id != 0) {
     hint.emplace().set_inode_id(record.inode_id);
@@ -20,9 +21,9 @@ RestoredHandle convert_record(FileHandle handle, const HandleRecord& record) {
           .is_writable = (record.flags & O_ACCMODE) != O_RDONLY,
           .is_program = (record.flags & kExecutionFlag) != 0,
           .has_lost_writes = record.has_lost_writes || record.is_write_refused,
-          .has_lost_lock = record.may_have_lock,
+          .has_lost_lock = record.may_have_lock && lock_owners.empty(),
           .link_hint = std::move(hint),
-          .lock_owners = {}};
+          .lock_owners = std::move(lock_owners)};
 }
 
 }  // namespace
@@ -36,11 +37,12 @@ void MountRestorer::start_restoration(RestartState* state, NodeRecorder* nodes,
     const RestartState::InheritedRequest& request = state->inherited_requests[index];
     requests.emplace(request.number, request.is_executable);
   }
+  auto lock_owners = context_.recorder.take_inherited_lock_owners();
   Handles handles;
   for (const auto& [handle, record] : context_.recorder.take_inherited_handles()) {
     const NodePointer node = context_.nodes.find_node(record.node_id);
     if (!node || requests.contains(record.open_request_number) ||
-        !context_.client.restore_handle(convert_record(handle, record))) {
+        !context_.client.restore_handle(convert_record(handle, record, lock_owners[handle]))) {
       context_.recorder.remove_handle(handle);
       continue;
     }
@@ -67,7 +69,7 @@ Task<> MountRestorer::restore_kernel_state(RestartState* state, NodeRecorder* no
     const NodePointer node = context_.nodes.find_node(record.node_id);
     if (node && open_node_ids.insert(node->id).second) steps.push_back(restore_open_node(node));
     // A write depends on the file's attributes. A plain reader need not delay the other shards.
-    if (record.is_image || (record.flags & O_ACCMODE) != O_RDONLY) {
+    if (record.is_image || record.may_have_lock || (record.flags & O_ACCMODE) != O_RDONLY) {
       steps.push_back(reopen_file(handle, record));
     } else {
       tasks_.spawn(reopen_file(handle, record));
@@ -77,6 +79,8 @@ Task<> MountRestorer::restore_kernel_state(RestartState* state, NodeRecorder* no
   if (!steps.empty()) co_await wait_for_all(context_.loop, std::move(steps));
   co_await context_.kernel.reopen_all_read_gates();
   state->restored_generation = state->generation.load();
+  // No move of a working directory is announced to this daemon before it has looked its path up.
+  context_.follower.schedule_process_scan();
   is_finished_ = true;
   finished_.notify_all();
   spdlog::info("restored the mount with handle_count={}", handles.size());
@@ -96,6 +100,7 @@ Task<> MountRestorer::restore_open_node(NodePointer node) {
 // Also pins the inode if the earlier session has ended, so that a later removal keeps its data.
 Task<> MountRestorer::reopen_file(FileHandle handle, HandleRecord record) {
   co_await context_.client.wait_for_inheritance(record.inode_id);
+  if (record.may_have_lock) context_.recorder.record_lock(handle);
   if (record.is_image) {
     co_await context_.client.restore_pinned_version(handle, record.image_version);
     images_.pin_version(record.node_id, handle, record.is_file_backed_mount);

@@ -6,7 +6,7 @@
 
 namespace capfs::fuse {
 
-// Gives a daemon the descriptors of its crashed predecessor, and makes the kernel's remaining state
+// Gives a daemon the descriptors of its predecessor, and makes the kernel's remaining state
 // safe. Until is_finished(), only the daemon's own requests may be answered. Owned by the event
 // loop.
 class MountRestorer {

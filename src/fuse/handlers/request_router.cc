@@ -1,5 +1,6 @@
 #include "fuse/handlers/request_router.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/xattr.h>
@@ -29,13 +30,13 @@ RequestRouter::RequestRouter(const MountContext& context, NodeOpener& opener)
       entries_(context, trash_),
       directories_(context),
       handles_(context, images_, read_modes_),
-      data_(context, images_, read_modes_),
+      data_(context, images_, read_modes_, drainer_),
       copies_(context, images_),
       control_(context, handles_, trash_),
       interrupt_monitor_(context.loop, context.connection.get_device()) {}
 
 template <typename Handlers, typename... Parameters>
-Task<> RequestRouter::run_handler(Request request, Interruption interruption,
+Task<> RequestRouter::run_handler(Request request, RequestKind kind, Interruption interruption,
                                   HandlerTask (Handlers::*handler)(Request*, NodePointer,
                                                                    Parameters...),
                                   Parameters... arguments) {
@@ -57,6 +58,12 @@ Task<> RequestRouter::run_handler(Request request, Interruption interruption,
   });
   const InterruptMonitor::Registration registration(interrupt_monitor_, request, cancellation,
                                                     interruption);
+  const bool is_change = kind.type != RequestKind::Type::kRepeatable;
+  if (is_change && drainer_.is_holding()) co_await drainer_.hold_change(&request, node, kind);
+  if (is_change) drainer_.begin_change();
+  const absl::Cleanup end_change = [&] {
+    if (is_change) drainer_.end_change();
+  };
   HandlerTask task =
       (std::get<Handlers*>(handlers_)->*handler)(&request, node, std::move(arguments)...);
   task.set_cancellation(&cancellation);
@@ -73,10 +80,12 @@ void RequestRouter::fail_resent_request(const fuse_in_header& header) {
 
 Task<> RequestRouter::fail_after_handler(fuse_in_header header) {
   constexpr Duration kPollInterval = 10ms;
+  drainer_.begin_change();
   while (interrupt_monitor_.is_waiting(get_request_number(header))) {
     co_await sleep_for(context_.loop, kPollInterval);
   }
   fail_request(context_.connection.get_device(), header, EIO);
+  drainer_.end_change();
 }
 
 void RequestRouter::fail_inherited_request(const fuse_in_header& header) {
@@ -85,10 +94,12 @@ void RequestRouter::fail_inherited_request(const fuse_in_header& header) {
 
 // The shard has ended the crashed daemon's session before it answers in the new one.
 Task<> RequestRouter::fail_after_old_session(fuse_in_header header) {
+  drainer_.begin_change();
   if (const NodePointer node = context_.nodes.find_node(header.nodeid)) {
     std::ignore = co_await context_.client.get_attributes(node->inode_id);
   }
   fail_request(context_.connection.get_device(), header, EIO);
+  drainer_.end_change();
 }
 
 // An open file needs the MountClone for its read gate and its size.
@@ -107,10 +118,12 @@ struct RequestRouter::Callbacks {
                      std::type_identity_t<Parameters>... arguments) {
     auto* router = static_cast<RequestRouter*>(&Connection::get_receiver(handle));
     Request request(handle, get_header(RequestThreads::get_current_message()));
-    router->context_.loop.dispatch([router, interruption, handler, request = std::move(request),
+    const RequestKind kind = classify_request(RequestThreads::get_current_message());
+    router->context_.loop.dispatch([router, kind, interruption, handler,
+                                    request = std::move(request),
                                     ... arguments = std::move(arguments)]() mutable {
-      router->tasks_.spawn(
-          router->run_handler(std::move(request), interruption, handler, std::move(arguments)...));
+      router->tasks_.spawn(router->run_handler(std::move(request), kind, interruption, handler,
+                                               std::move(arguments)...));
     });
   }
 
@@ -126,14 +139,11 @@ struct RequestRouter::Callbacks {
   static void submit_release(fuse_req_t handle, Action action) {
     auto* router = static_cast<RequestRouter*>(&Connection::get_receiver(handle));
     Request request(handle, get_header(RequestThreads::get_current_message()));
-    Request deferred_request =
-        router->context_.recorder.is_enabled() ? std::move(request) : Request(nullptr, {});
     router->context_.loop.dispatch(
-        [router, action = std::move(action), request = std::move(deferred_request)]() mutable {
+        [router, action = std::move(action), request = std::move(request)]() mutable {
           action(*router);
           request.reply_status(0);
         });
-    request.reply_status(0);  // NOLINT(bugprone-use-after-move): then it has no effect.
   }
 
   static void forget_nodes(fuse_req_t handle, size_t count, fuse_forget_data* items) {

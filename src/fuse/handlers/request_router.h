@@ -11,6 +11,7 @@
 #include "fuse/handlers/extended_attribute_handlers.h"
 #include "fuse/handlers/handle_handlers.h"
 #include "fuse/handlers/lock_handlers.h"
+#include "fuse/handlers/mount_drainer.h"
 #include "fuse/handlers/mount_restorer.h"
 #include "fuse/handlers/read_admission.h"
 
@@ -33,12 +34,14 @@ class RequestRouter final : public RequestReceiver {
   void fail_resent_request(const fuse_in_header& header) override;
   void fail_inherited_request(const fuse_in_header& header) override;
   MountRestorer& get_restorer() { return restorer_; }
+  MountDrainer& get_drainer() { return drainer_; }
 
   // Call before Client::shut_down(), after which no cancellation reaches a shard.
   Task<> withdraw_aborted_changes() { return interrupt_monitor_.withdraw_aborted_changes(); }
   // Call after the loop has stopped. Later requests fail on their request thread.
   void fail_waiting_requests() {
     restorer_.cancel_tasks();
+    drainer_.cancel_tasks();
     tasks_.cancel_all();
   }
   // Runs `on_released` once no file is open and the daemon has closed its descriptors of the nodes.
@@ -51,7 +54,7 @@ class RequestRouter final : public RequestReceiver {
   struct Callbacks;
 
   template <typename Handlers, typename... Parameters>
-  Task<> run_handler(Request request, Interruption interruption,
+  Task<> run_handler(Request request, RequestKind kind, Interruption interruption,
                      HandlerTask (Handlers::*handler)(Request*, NodePointer, Parameters...),
                      Parameters... arguments);
 
@@ -65,6 +68,8 @@ class RequestRouter final : public RequestReceiver {
   EntryHandlers entries_;
   DirectoryHandlers directories_;
   HandleHandlers handles_;
+  MountRestorer restorer_{context_, handles_, images_};
+  MountDrainer drainer_{context_, restorer_};
   DataHandlers data_;
   CopyHandler copies_;
   ControlHandlers control_;
@@ -75,7 +80,6 @@ class RequestRouter final : public RequestReceiver {
                    ExtendedAttributeHandlers*>
       handlers_{&attributes_, &entries_, &directories_,        &handles_, &data_, &copies_,
                 &control_,    &locks_,   &extended_attributes_};
-  MountRestorer restorer_{context_, handles_, images_};
   InterruptMonitor interrupt_monitor_;
   TaskScope tasks_;
 };

@@ -35,6 +35,22 @@ Result<std::unique_ptr<KernelMount>> KernelMount::create(const Options& options)
   return mount;
 }
 
+Result<std::unique_ptr<KernelMount>> KernelMount::adopt(const std::filesystem::path& mount_point,
+                                                        dev_t device_number,
+                                                        std::string init_request,
+                                                        FileDescriptor mount_namespace,
+                                                        FileDescriptor device) {
+  std::unique_ptr<KernelMount> mount(new KernelMount({.mount_point = mount_point}));
+  mount->mount_namespace_ = std::move(mount_namespace);
+  mount->device_ = std::move(device);
+  mount->init_request_ = std::move(init_request);
+  CAPFS_RETURN_IF_ERROR(mount->record_identity(open_mount_point(mount_point)));
+  if (mount->device_number_ == device_number) return mount;
+  mount->mount_id_.reset();
+  return make_error(ErrorCode::kNotFound, "\"{}\" no longer leads to the mount",
+                    escape_bytes(mount_point.native()));
+}
+
 KernelMount::~KernelMount() {
   // First, because nobody would answer FUSE_DESTROY.
   device_ = {};

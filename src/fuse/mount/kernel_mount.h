@@ -26,6 +26,11 @@ class KernelMount {
   // Mounts, after it has made the directory below inaccessible. Fails if the kernel lacks a
   // required feature. The process must have one thread.
   static Result<std::unique_ptr<KernelMount>> create(const Options& options);
+  // Takes the mount of another process, which must be on `mount_point` and have `device_number`.
+  static Result<std::unique_ptr<KernelMount>> adopt(const std::filesystem::path& mount_point,
+                                                    dev_t device_number, std::string init_request,
+                                                    FileDescriptor mount_namespace,
+                                                    FileDescriptor device);
   // Unmounts if is_attached(). The descriptor from release_device() must be closed.
   ~KernelMount();
 

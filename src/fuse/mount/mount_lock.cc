@@ -15,10 +15,7 @@
 namespace capfs::fuse {
 namespace {
 
-struct MountRecord {
-  dev_t device_number = 0;
-  uint32_t daemon_id = 0;  // Release 0.2.0 does not write it.
-};
+constexpr const char* kFileName = "watchdog.lock";
 
 std::optional<MountRecord> read_record(const std::filesystem::path& path,
                                        const std::string& instance_id) {
@@ -62,12 +59,24 @@ bool abort_mount_of_killed_daemon(const std::filesystem::path& mount_point,
 
 }  // namespace
 
+MountLock MountLock::adopt(const std::filesystem::path& cache_directory, std::string instance_id,
+                           FileDescriptor file) {
+  MountLock lock;
+  lock.path_ = cache_directory / kFileName;
+  lock.instance_id_ = std::move(instance_id);
+  lock.file_ = std::move(file);
+  return lock;
+}
+
+std::optional<MountRecord> MountLock::find_mount(const std::filesystem::path& cache_directory,
+                                                 const std::string& instance_id) {
+  return read_record(cache_directory / kFileName, instance_id);
+}
+
 Result<MountLock> MountLock::acquire(const std::filesystem::path& cache_directory,
                                      const std::filesystem::path& mount_point,
                                      std::string instance_id, Duration lease_duration) {
-  MountLock lock;
-  lock.path_ = cache_directory / "watchdog.lock";
-  lock.instance_id_ = std::move(instance_id);
+  MountLock lock = adopt(cache_directory, std::move(instance_id), {});
   lock.file_ =
       FileDescriptor(open(lock.path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
   CAPFS_RETURN_IF_ERROR(check_system_call(lock.file_.get(), "open", lock.path_));

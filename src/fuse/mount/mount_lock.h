@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -11,6 +12,11 @@
 #include "client/synced_file.h"
 
 namespace capfs::fuse {
+
+struct MountRecord {
+  dev_t device_number = 0;
+  uint32_t daemon_id = 0;  // Release 0.2.0 does not write it.
+};
 
 // A lock in the cache directory that a daemon shares with its watchdog. A new daemon ends its
 // predecessor's sessions at once, so the kernel must no longer serve what it cached under them.
@@ -24,6 +30,13 @@ class MountLock {
   static Result<MountLock> acquire(const std::filesystem::path& cache_directory,
                                    const std::filesystem::path& mount_point,
                                    std::string instance_id, Duration lease_duration);
+
+  // Takes the lock that another process holds through `file`.
+  static MountLock adopt(const std::filesystem::path& cache_directory, std::string instance_id,
+                         FileDescriptor file);
+  // Returns the values of record_mount(), unless the kernel's caches were invalidated since.
+  static std::optional<MountRecord> find_mount(const std::filesystem::path& cache_directory,
+                                               const std::string& instance_id);
 
   int get_descriptor() const { return file_.get(); }
   // Call before the first reply that the kernel may cache.

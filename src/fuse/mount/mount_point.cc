@@ -26,17 +26,6 @@ constexpr const char* kGuardName = "unmounted-capfs";
 constexpr Duration kProbeTimeout = 2s;
 constexpr Duration kProbePollInterval = 5ms;
 
-// Unlike realpath(), sends no request to a file system that is mounted on `path`.
-Result<std::filesystem::path> resolve_directory(const std::filesystem::path& path) {
-  const std::string description = fmt::format("mount point \"{}\"", escape_bytes(path.native()));
-  const FileDescriptor directory = open_mount_point(path);
-  if (!directory.is_open()) return make_system_error(errno, description);
-  std::error_code error;
-  auto resolved_path = std::filesystem::read_symlink(get_descriptor_path(directory), error);
-  if (error) return make_system_error(error.value(), "cannot resolve " + description);
-  return resolved_path;
-}
-
 bool has_succeeded(int wait_status) {
   return WIFEXITED(wait_status) && WEXITSTATUS(wait_status) == 0;
 }
@@ -135,13 +124,23 @@ bool abort_mount(const std::filesystem::path& path, dev_t device_number) {
   return umount2(get_descriptor_path(root).c_str(), MNT_FORCE) == 0 || errno == EBUSY;
 }
 
+Result<std::filesystem::path> resolve_mount_point(const std::filesystem::path& path) {
+  const std::string description = fmt::format("mount point \"{}\"", escape_bytes(path.native()));
+  const FileDescriptor directory = open_mount_point(path);
+  if (!directory.is_open()) return make_system_error(errno, description);
+  std::error_code error;
+  auto resolved_path = std::filesystem::read_symlink(get_descriptor_path(directory), error);
+  if (error) return make_system_error(error.value(), "cannot resolve " + description);
+  return resolved_path;
+}
+
 Result<std::filesystem::path> prepare_mount_point(const std::filesystem::path& path) {
   if (!FileDescriptor(open("/dev/fuse", O_RDWR | O_CLOEXEC)).is_open()) {
     return make_system_error(errno,
                              "cannot open /dev/fuse (load the fuse module; a container also needs "
                              "--device /dev/fuse)");
   }
-  CAPFS_ASSIGN_OR_RETURN(std::filesystem::path mount_point, resolve_directory(path));
+  CAPFS_ASSIGN_OR_RETURN(std::filesystem::path mount_point, resolve_mount_point(path));
   while (true) {
     const FileDescriptor root = open_mount_point(mount_point);
     if (!has_capfs_mount(mount_point) || !is_daemon_dead(get_descriptor_path(root))) break;

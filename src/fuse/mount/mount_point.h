@@ -35,6 +35,10 @@ Result<void> detach_mount(const FileDescriptor& root, const std::filesystem::pat
 // not `device_number`, or the caller lacks the privilege.
 bool abort_mount(const std::filesystem::path& path, dev_t device_number);
 
+// Returns the canonical form of any `path`. Unlike realpath(), it sends no request to a file system
+// that is mounted there.
+Result<std::filesystem::path> resolve_mount_point(const std::filesystem::path& path);
+
 // Checks that FUSE is available and that `path` is a directory with at most an autofs mount and a
 // guard on it, after it has removed a capfs mount whose daemon is dead. Returns the canonical path.
 Result<std::filesystem::path> prepare_mount_point(const std::filesystem::path& path);

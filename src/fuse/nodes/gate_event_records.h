@@ -21,6 +21,8 @@ struct GateEventRecords {
 
   bool has_event(int number) const { return number < kCapacity && events[number].inode_id != 0; }
 
+  // True once an event has had no record.
+  std::atomic<bool> has_overflowed;
   // By the number of the event's descriptor.
   std::array<Event, kCapacity> events;
 };

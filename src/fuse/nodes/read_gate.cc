@@ -49,22 +49,28 @@ void send_response(const FileDescriptor& group, int descriptor, int error_number
 }  // namespace
 
 Result<std::unique_ptr<ReadGate>> ReadGate::create() {
-  std::unique_ptr<ReadGate> gate(new ReadGate());
+  std::array<FileDescriptor, 2> groups;
   // Each event blocks a thread, which bounds the queue, and each mark belongs to an open file.
   constexpr unsigned kFlags = FAN_CLASS_PRE_CONTENT | FAN_CLOEXEC | FAN_NONBLOCK | FAN_REPORT_TID |
                               FAN_UNLIMITED_QUEUE | FAN_UNLIMITED_MARKS;
-  for (FileDescriptor* group : {&gate->event_group_, &gate->enabling_group_}) {
-    *group = FileDescriptor(fanotify_init(kFlags, O_RDONLY | O_LARGEFILE | O_CLOEXEC));
-    if (group->is_open()) continue;
+  for (FileDescriptor& group : groups) {
+    group = FileDescriptor(fanotify_init(kFlags, O_RDONLY | O_LARGEFILE | O_CLOEXEC));
+    if (group.is_open()) continue;
     return make_system_error(
         errno, errno == EMFILE
                    ? "fanotify_init, with two groups of fs.fanotify.max_user_groups for each mount"
                    : "fanotify_init");
   }
   // An exiting process releases its highest descriptor first.
-  if (gate->event_group_.get() < gate->enabling_group_.get()) {
-    std::swap(gate->event_group_, gate->enabling_group_);
-  }
+  std::ranges::sort(groups, {}, &FileDescriptor::get);
+  return adopt_groups(std::move(groups[0]), std::move(groups[1]));
+}
+
+Result<std::unique_ptr<ReadGate>> ReadGate::adopt_groups(FileDescriptor enabling_group,
+                                                         FileDescriptor event_group) {
+  std::unique_ptr<ReadGate> gate(new ReadGate());
+  gate->enabling_group_ = std::move(enabling_group);
+  gate->event_group_ = std::move(event_group);
   gate->stop_event_ = FileDescriptor(eventfd(0, EFD_CLOEXEC));
   if (!gate->stop_event_.is_open()) return make_system_error(errno, "eventfd");
   return gate;
@@ -170,12 +176,14 @@ void ReadGate::receive_events(EventLoop* loop, NodeOpener* opener) {
   std::array<pollfd, 2> sources{
       {{.fd = stop_event_.get(), .events = POLLIN}, {.fd = event_group_.get(), .events = POLLIN}}};
   while (poll(sources.data(), sources.size(), /*timeout=*/-1) < 0 || sources[0].revents == 0) {
-    if (admission_count_ >= max_admission_count_) {
+    if (is_paused_ || admission_count_ >= max_admission_count_) {
       std::this_thread::sleep_for(1ms);
       continue;
     }
     ++unexamined_count_;
     absl::Cleanup end_examination = [this] { --unexamined_count_; };
+    // is_idle() may have missed the count.
+    if (is_paused_) continue;
     fanotify_event_metadata event{};
     if (read(event_group_.get(), &event, sizeof(event)) != sizeof(event)) continue;
     FileDescriptor file(event.fd);
@@ -223,7 +231,8 @@ void ReadGate::start_admission(EventLoop* loop, FileDescriptor file, int number,
 }
 
 void ReadGate::record_event(int number, InodeId inode_id, uint32_t thread_id) const {
-  if (records_ == nullptr || number >= GateEventRecords::kCapacity) return;
+  if (records_ == nullptr) return;
+  if (number >= GateEventRecords::kCapacity) return records_->has_overflowed.store(true);
   records_->events[number].thread_id = thread_id;
   records_->events[number].inode_id = inode_id;
 }

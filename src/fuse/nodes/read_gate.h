@@ -23,6 +23,9 @@ class ReadGate {
 
   // Fails without CAP_SYS_ADMIN.
   static Result<std::unique_ptr<ReadGate>> create();
+  // Takes the groups of another process's gate. `event_group` must have the higher number.
+  static Result<std::unique_ptr<ReadGate>> adopt_groups(FileDescriptor enabling_group,
+                                                        FileDescriptor event_group);
 
   // True if a read waits whose admission has not started.
   bool has_unexamined_events() const;
@@ -61,6 +64,10 @@ class ReadGate {
   // kernel.
   void start_thread(EventLoop* loop, NodeOpener* opener, Admission admission,
                     size_t max_admission_count);
+  // While it is paused, the thread leaves new events in the kernel's queue.
+  void set_paused(bool is_paused) { is_paused_ = is_paused; }
+  // True if the thread is paused, and each event that it has received is recorded or answered.
+  bool is_idle() const { return is_paused_ && unexamined_count_ == 0; }
   // Call after the loop has stopped, while requests are still answered.
   void stop_thread();
 
@@ -87,6 +94,7 @@ class ReadGate {
   std::atomic<size_t> admission_count_ = 0;
   // The events that may have left the kernel's queue, and have not reached the event loop.
   std::atomic<size_t> unexamined_count_ = 0;
+  std::atomic<bool> is_paused_ = false;
   std::optional<ThreadPool> inspection_pool_;
   std::thread thread_;
   TaskScope tasks_;

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <span>
+
 namespace capfs::fuse {
 namespace {
 
@@ -10,52 +12,80 @@ constexpr Duration kUpdateInterval = 100ms;
 
 }  // namespace
 
-MountRecorder::MountRecorder(EventLoop& loop, Client& client, RestartState* state)
+MountRecorder::MountRecorder(EventLoop& loop, Client& client, RestartState& state)
     : loop_(loop), client_(client), state_(state), file_added_(loop) {
-  if (state == nullptr) return;
-  tables_.emplace(RestartState::HandleRecords(state->handles),
-                  RestartState::UnsavedFileRecords(state->unsaved_files),
-                  RestartState::ListingRecords(state->listings));
-  client_.skip_handles(state->get_handle_base());
+  client_.skip_handles(state.get_handle_base());
   tasks_.spawn(run_updates());
 }
 
 std::vector<std::pair<FileHandle, HandleRecord>> MountRecorder::take_inherited_handles() {
-  std::vector<std::pair<FileHandle, HandleRecord>> handles = tables_->handles.list_records();
+  std::vector<std::pair<FileHandle, HandleRecord>> handles = handles_.list_records();
   for (auto& [handle, record] : handles) {
     const int access_mode = record.flags & O_ACCMODE;
-    if (access_mode != O_RDONLY && tables_->unsaved_files.find_record(record.inode_id) != nullptr) {
+    if (access_mode != O_RDONLY && unsaved_files_.find_record(record.inode_id) != nullptr) {
       record.has_lost_writes = true;
     }
     if (access_mode == O_RDWR &&
-        (state_->has_unlisted_lost_pages || state_->lost_page_nodes.may_contain(record.node_id))) {
+        (state_.has_unlisted_lost_pages || state_.lost_page_nodes.may_contain(record.node_id))) {
       record.has_lost_writes = true;
     }
     add_handle(handle, record);
   }
   // Only now, because this daemon may crash too.
-  for (const auto& [inode_id, record] : tables_->unsaved_files.list_records()) {
-    tables_->unsaved_files.erase_record(inode_id);
+  for (const auto& [inode_id, record] : unsaved_files_.list_records()) {
+    unsaved_files_.erase_record(inode_id);
   }
-  state_->lost_page_nodes.take_nodes();
-  state_->has_unlisted_lost_pages = false;
+  state_.lost_page_nodes.take_nodes();
+  state_.has_unlisted_lost_pages = false;
   return handles;
 }
 
+std::map<FileHandle, std::vector<LockOwner>> MountRecorder::take_inherited_lock_owners() {
+  std::map<FileHandle, std::vector<LockOwner>> owners;
+  if (state_.drained_generation + 1 != state_.generation) return owners;
+  for (const auto& owner : std::span(state_.lock_owners).first(state_.lock_owner_count)) {
+    owners[owner.handle].push_back({owner.owner_id, owner.is_flock});
+  }
+  return owners;
+}
+
+Result<void> MountRecorder::record_final_state() {
+  update_all_files();
+  size_t owner_count = 0;
+  for (const auto& [inode_id, handle] : file_handles_) {
+    const bool has_lost_lock = !client_.check_locks(handle);
+    const std::vector<LockOwner> owners =
+        has_lost_lock ? std::vector<LockOwner>() : client_.list_lock_owners(handle);
+    if (owner_count + owners.size() > state_.lock_owners.size()) {
+      return make_error(ErrorCode::kOverloaded, "the mount has more than {} owners of locks",
+                        state_.lock_owners.size());
+    }
+    for (const LockOwner& owner : owners) {
+      state_.lock_owners[owner_count++] = {handle, owner.id, owner.is_flock};
+    }
+    change_handle(handle, [&, file_handle = handle](HandleRecord& record) {
+      record.may_have_lock = has_lost_lock || !owners.empty();
+      copy_handle_state(file_handle, record);
+      copy_link_hint(record);
+    });
+  }
+  state_.lock_owner_count = owner_count;
+  return {};
+}
+
 void MountRecorder::add_handle(FileHandle handle, HandleRecord record) {
-  if (!tables_) return;
   copy_link_hint(record);
-  tables_->handles.put_record(handle, record);
+  handles_.put_record(handle, record);
   file_handles_.emplace(record.inode_id, handle);
 }
 
 void MountRecorder::change_handle(FileHandle handle,
                                   const std::function<void(HandleRecord&)>& change) {
-  const HandleRecord* old_record = tables_ ? tables_->handles.find_record(handle) : nullptr;
+  const HandleRecord* old_record = handles_.find_record(handle);
   if (old_record == nullptr) return;
   HandleRecord record = *old_record;
   change(record);
-  if (record != *old_record) tables_->handles.put_record(handle, record);
+  if (record != *old_record) handles_.put_record(handle, record);
 }
 
 void MountRecorder::change_file_handles(
@@ -64,6 +94,13 @@ void MountRecorder::change_file_handles(
        entry != file_handles_.end() && entry->first == inode_id; ++entry) {
     change_handle(entry->second, std::bind_front(change, entry->second));
   }
+}
+
+void MountRecorder::copy_handle_state(FileHandle handle, HandleRecord& record) const {
+  if (has_error(client_.check_handle(handle), ErrorCode::kLostWrite)) {
+    record.has_lost_writes = true;
+  }
+  if (record.is_image) record.image_version = client_.get_pinned_version(handle);
 }
 
 void MountRecorder::copy_link_hint(HandleRecord& record) const {
@@ -79,15 +116,15 @@ void MountRecorder::update_link_hints(InodeId inode_id) {
 }
 
 void MountRecorder::remove_handle(FileHandle handle) {
-  const HandleRecord* record = tables_ ? tables_->handles.find_record(handle) : nullptr;
+  const HandleRecord* record = handles_.find_record(handle);
   if (record == nullptr) return;
   file_handles_.erase({record->inode_id, handle});
-  tables_->handles.erase_record(handle);
+  handles_.erase_record(handle);
 }
 
 void MountRecorder::record_write(InodeId inode_id) {
-  if (!tables_ || tables_->unsaved_files.find_record(inode_id) != nullptr) return;
-  tables_->unsaved_files.put_record(inode_id, {});
+  if (unsaved_files_.find_record(inode_id) != nullptr) return;
+  unsaved_files_.put_record(inode_id, {});
   polled_inode_ids_.insert(inode_id);
   file_added_.notify_all();
 }
@@ -106,13 +143,10 @@ void MountRecorder::update_file(InodeId inode_id) {
   change_file_handles(inode_id, [&](FileHandle handle, HandleRecord& record) {
     // The end of a session drops the locks and the buffered writes, and the handle keeps failing.
     if (!has_locks && client_.check_locks(handle)) record.may_have_lock = false;
-    if (has_error(client_.check_handle(handle), ErrorCode::kLostWrite)) {
-      record.has_lost_writes = true;
-    }
-    if (record.is_image) record.image_version = client_.get_pinned_version(handle);
+    copy_handle_state(handle, record);
   });
   if (client_.has_unsaved_writes(inode_id)) return;
-  tables_->unsaved_files.erase_record(inode_id);
+  unsaved_files_.erase_record(inode_id);
   if (!has_locks) polled_inode_ids_.erase(inode_id);
 }
 
@@ -131,15 +165,13 @@ Task<> MountRecorder::run_updates() {
 }
 
 void MountRecorder::record_listing(uint64_t handle, const ListingRecord& record) {
-  if (tables_) tables_->listings.put_record(handle, record);
+  listings_.put_record(handle, record);
 }
 
 const ListingRecord* MountRecorder::find_listing(uint64_t handle) const {
-  return tables_ ? tables_->listings.find_record(handle) : nullptr;
+  return listings_.find_record(handle);
 }
 
-void MountRecorder::remove_listing(uint64_t handle) {
-  if (tables_) tables_->listings.erase_record(handle);
-}
+void MountRecorder::remove_listing(uint64_t handle) { listings_.erase_record(handle); }
 
 }  // namespace capfs::fuse

@@ -10,20 +10,22 @@
 namespace capfs::fuse {
 
 // Keeps the daemon's descriptors in the RestartState. Each record is written before the reply that
-// depends on it, and a possible loss is withdrawn only once it is excluded. Without a state, no
-// method has an effect. Owned by the event loop.
+// depends on it, and a possible loss is withdrawn only once it is excluded. Owned by the
+// event loop.
 class MountRecorder {
  public:
-  // `state` may be null.
-  MountRecorder(EventLoop& loop, Client& client, RestartState* state);
+  MountRecorder(EventLoop& loop, Client& client, RestartState& state);
 
   // Call after the loop has stopped, before the client is destroyed.
   void cancel_tasks() { tasks_.cancel_all(); }
-  bool is_enabled() const { return tables_.has_value(); }
-  uint64_t get_handle_base() const { return state_ == nullptr ? 0 : state_->get_handle_base(); }
+  uint64_t get_handle_base() const { return state_.get_handle_base(); }
 
-  // Returns the descriptors of the crashed daemon, with the losses that the crash has caused.
+  // Returns the descriptors of the previous daemon, with the losses that a crash has caused.
   std::vector<std::pair<FileHandle, HandleRecord>> take_inherited_handles();
+  // Empty after a crash.
+  std::map<FileHandle, std::vector<LockOwner>> take_inherited_lock_owners();
+  // Makes the records exact, and adds the owners of locks. Call it just before a drained exit.
+  Result<void> record_final_state();
 
   void add_handle(FileHandle handle, HandleRecord record);
   void change_handle(FileHandle handle, const std::function<void(HandleRecord&)>& change);
@@ -44,12 +46,7 @@ class MountRecorder {
   void remove_listing(uint64_t handle);
 
  private:
-  struct Tables {
-    RestartState::HandleRecords handles;
-    RestartState::UnsavedFileRecords unsaved_files;
-    RestartState::ListingRecords listings;
-  };
-
+  void copy_handle_state(FileHandle handle, HandleRecord& record) const;
   void copy_link_hint(HandleRecord& record) const;
   void change_file_handles(InodeId inode_id,
                            const std::function<void(FileHandle, HandleRecord&)>& change);
@@ -57,8 +54,10 @@ class MountRecorder {
 
   EventLoop& loop_;
   Client& client_;
-  RestartState* const state_;
-  std::optional<Tables> tables_;
+  RestartState& state_;
+  RestartState::HandleRecords handles_{state_.handles};
+  RestartState::UnsavedFileRecords unsaved_files_{state_.unsaved_files};
+  RestartState::ListingRecords listings_{state_.listings};
   std::set<std::pair<InodeId, FileHandle>> file_handles_;
   // The files that have an UnsavedFileRecord, or a handle with `may_have_lock`.
   std::set<InodeId> polled_inode_ids_;

@@ -5,16 +5,23 @@
 
 namespace capfs::fuse {
 
-Result<RestartState*> RestartState::create(bool needs_daemon_exit) {
-  void* memory = mmap(nullptr, sizeof(RestartState), PROT_READ | PROT_WRITE,
-                      MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+Result<FileDescriptor> RestartState::create_file() {
+  FileDescriptor file(memfd_create("capfs-restart-state", MFD_CLOEXEC));
+  if (file.is_open() && ftruncate(file.get(), sizeof(RestartState)) == 0) return file;
+  return make_system_error(errno, "cannot create the restart state");
+}
+
+Result<RestartState*> RestartState::map_file(const FileDescriptor& file) {
+  void* memory =
+      mmap(nullptr, sizeof(RestartState), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
   if (memory == MAP_FAILED) return make_system_error(errno, "cannot map the restart state");
   // A core dump would allocate every page.
   madvise(memory, sizeof(RestartState), MADV_DONTDUMP);
-  auto* state = static_cast<RestartState*>(memory);
-  state->supervisor_id = getpid();
-  state->needs_daemon_exit = needs_daemon_exit;
-  return state;
+  return static_cast<RestartState*>(memory);
+}
+
+bool RestartState::may_have_successor() const {
+  return !is_cancelled && (supervisor_id != 0 || drained_generation == generation);
 }
 
 bool RestartState::has_overflowed() const {
@@ -24,7 +31,8 @@ bool RestartState::has_overflowed() const {
 }
 
 void RestartState::cancel_restarts() {
-  if (!is_cancelled.exchange(true)) kill(supervisor_id, kRestartStateSignal);
+  const pid_t process_id = supervisor_id;
+  if (!is_cancelled.exchange(true) && process_id != 0) kill(process_id, kRestartStateSignal);
 }
 
 uint64_t RestartState::get_handle_base() const {

@@ -1,6 +1,6 @@
 #pragma once
 
-// The memory that outlives a crashed daemon. See docs/kernel-interface.md, "Restarts".
+// The memory that outlives a daemon. See docs/kernel-interface.md, "Restarts".
 
 #include <sys/types.h>
 
@@ -10,6 +10,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/file_descriptor.h"
 #include "base/ids.h"
 #include "base/result.h"
 #include "fuse/entries/rename_barrier.h"
@@ -83,14 +84,16 @@ struct HandleRecord {
 // A file that may have unsaved writes. The key is the inode ID.
 struct UnsavedFileRecord {};
 
-// The two ends of the last reply to READDIR. The key is the handle.
+// The offsets at which a listing can continue after the last reply to READDIR. The key is the
+// handle.
 struct ListingRecord {
-  struct Position {
-    uint64_t offset = 0;
-    RecordedName previous_name;
-  };
-
-  std::array<Position, 2> positions;
+  uint64_t first_offset = 0;
+  // The name before each offset from `first_offset` on, with a null byte after each. A caller takes
+  // only a part of a reply if its buffer is smaller than a page, and then that reply fits here.
+  uint32_t name_byte_count = 0;
+  std::array<char, 4096 + NAME_MAX + 1> name_bytes{};
+  uint64_t end_offset = 0;
+  RecordedName last_name;
 };
 
 // Makes the supervisor examine the RestartState.
@@ -98,6 +101,10 @@ inline constexpr int kRestartStateSignal = SIGUSR1;
 
 // Shared by the supervisor and by all its daemons and their watchdogs. Initially zero.
 struct RestartState {
+  // A takeover needs the same value in both programs. Raise it with each change to the layout or
+  // the meaning of this state, of the passed descriptors, or of the reply to FUSE_INIT.
+  static constexpr uint32_t kFormatVersion = 1;
+
   using NodeRecords = RecordTable<NodeRecord, size_t{1} << 23>;
   using DirectoryRecords = RecordTable<DentryRecord, size_t{1} << 21>;
   using EntryRecords = RecordTable<DentryRecord, size_t{1} << 16>;
@@ -107,7 +114,7 @@ struct RestartState {
   using UnlinkRecords = RecordTable<NodeId, size_t{1} << 21>;
   using HandleRecords = RecordTable<HandleRecord, size_t{1} << 20>;
   using UnsavedFileRecords = RecordTable<UnsavedFileRecord, size_t{1} << 21>;
-  using ListingRecords = RecordTable<ListingRecord, size_t{1} << 18>;
+  using ListingRecords = RecordTable<ListingRecord, size_t{1} << 16>;
 
   struct InheritedRequest {
     uint64_t number;
@@ -115,27 +122,46 @@ struct RestartState {
     bool is_executable;
   };
 
-  // Maps a state that is never unmapped. Call it in the supervisor.
-  static Result<RestartState*> create(bool needs_daemon_exit);
+  struct InheritedLockOwner {
+    uint64_t handle;
+    uint64_t owner_id;
+    bool is_flock;
+  };
+
+  // Returns the memory of an empty state.
+  static Result<FileDescriptor> create_file();
+  // The state is never unmapped.
+  static Result<RestartState*> map_file(const FileDescriptor& file);
 
   bool has_overflowed() const;
+  // For the watchdog of a daemon that has ended.
+  bool may_have_successor() const;
   // No daemon is started afterwards, and the supervisor closes its descriptors.
   void cancel_restarts();
   // Each daemon's handles are above this value, and above those of its predecessors.
   uint64_t get_handle_base() const;
 
-  pid_t supervisor_id;
+  // 0 if a crash ends the mount.
+  std::atomic<pid_t> supervisor_id;
   // The daemon listens on a fixed port, which it keeps until its last thread has exited.
   bool needs_daemon_exit;
   std::atomic<bool> is_cancelled;
   // Counts the daemons, from 1.
   std::atomic<uint64_t> generation;
+  std::atomic<uint64_t> crash_count;
   // That of the current daemon, or 0.
   std::atomic<pid_t> watchdog_id;
-  // The last crashed daemon whose watchdog has finished the Handover.
+  // The last daemon whose watchdog has finished the Handover.
   std::atomic<uint64_t> handed_over_generation;
   // The last daemon whose own watchdog covers all restored nodes.
   std::atomic<uint64_t> restored_generation;
+
+  // The last daemon that has exited for a takeover: it has saved all writes, and has executed none
+  // of its unanswered changes. These four are from that daemon.
+  std::atomic<uint64_t> drained_generation;
+  std::atomic<pid_t> successor_id;
+  std::atomic<size_t> lock_owner_count;
+  std::array<InheritedLockOwner, size_t{1} << 18> lock_owners;
 
   // From a Handover to the next daemon.
   std::atomic<bool> has_daemon_faulted;

@@ -10,6 +10,7 @@
 #include "base/thread_start.h"
 #include "fuse/caller/process_inspection.h"
 #include "fuse/caller/reader_barrier.h"
+#include "fuse/channel/request_kind.h"
 #include "fuse/mount/mount_clone.h"
 #include "fuse/nodes/read_gate.h"
 
@@ -23,17 +24,6 @@ constexpr Duration kBlockingTruncationTimeout = 200ms;
 // After this time without the end of a step, any held request may be the cause.
 constexpr Duration kBlockedStepTimeout = 2s;
 constexpr int kSuccessorPollMilliseconds = 5;
-
-// True if a second execution changes nothing that the first one has not. The locks of the crashed
-// daemon end with its sessions, and OPEN never truncates.
-bool is_repeatable(const fuse_in_header& header) {
-  constexpr std::array kOpcodes{
-      FUSE_LOOKUP,  FUSE_GETATTR,    FUSE_READLINK, FUSE_OPEN,      FUSE_READ,     FUSE_STATFS,
-      FUSE_RELEASE, FUSE_FSYNC,      FUSE_FLUSH,    FUSE_LISTXATTR, FUSE_GETXATTR, FUSE_OPENDIR,
-      FUSE_READDIR, FUSE_RELEASEDIR, FUSE_FSYNCDIR, FUSE_GETLK,     FUSE_SETLK,    FUSE_SETLKW,
-      FUSE_LSEEK,   FUSE_SYNCFS,     FUSE_DESTROY};
-  return std::ranges::count(kOpcodes, header.opcode) > 0;
-}
 
 bool takes_reply(const fuse_in_header& header) {
   constexpr std::array kOpcodes{FUSE_FORGET, FUSE_BATCH_FORGET, FUSE_INTERRUPT, FUSE_NOTIFY_REPLY};
@@ -67,7 +57,15 @@ bool Handover::prepare_kernel(const JobThread& gate_thread) {
                                            : "the mount point no longer leads to the mount");
     return false;
   }
-  spdlog::warn("the mount daemon has died: holding the requests for its successor");
+  if (is_drained_) {
+    // The daemon has saved the pages, or recorded their loss.
+    changed_nodes_.take_nodes();
+    while (hold_next_request()) {
+    }
+    are_resent_requests_unexecuted_ = true;
+  } else {
+    spdlog::warn("the mount daemon has died: holding the requests for its successor");
+  }
   hold_received_requests();
   invalidate_nodes();
   while (!gate_thread.is_idle()) hold_next_request();
@@ -79,7 +77,9 @@ bool Handover::prepare_kernel(const JobThread& gate_thread) {
   hold_requests_during([this] {
     // The next daemon does not know which readers hold a last page, and may raise the size.
     ReaderBarrier().wait_for_file_system(resources_.mount->get_device_number());
-    if (resources_.gate != nullptr) resources_.gate->deny_received_events(&restart_.gate_events);
+    if (resources_.gate != nullptr && (!is_drained_ || restart_.gate_events.has_overflowed)) {
+      resources_.gate->deny_received_events(&restart_.gate_events);
+    }
   });
   // A read-ahead that had loaded the size before a truncation may have added pages of zeros.
   invalidate_nodes();
@@ -103,21 +103,30 @@ void Handover::publish_state() {
     restart_.inherited_requests[request_count++] = {number, request.is_executable};
   }
   restart_.inherited_request_count = request_count;
+  // A successor replaces it.
+  const pid_t supervisor_id = restart_.supervisor_id;
   restart_.handed_over_generation = generation_;
-  kill(restart_.supervisor_id, kRestartStateSignal);
+  if (supervisor_id != 0) kill(supervisor_id, kRestartStateSignal);
 }
 
 bool Handover::wait_for_successor() const {
-  const FileDescriptor supervisor(
-      static_cast<int>(syscall(SYS_pidfd_open, restart_.supervisor_id, 0)));
+  const pid_t process_id = is_drained_ ? restart_.successor_id : restart_.supervisor_id;
+  const FileDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, process_id, 0)));
   while (restart_.restored_generation <= generation_) {
-    pollfd exit_event{.fd = supervisor.get(), .events = POLLIN};
-    if (restart_.is_cancelled || !supervisor.is_open() ||
+    pollfd exit_event{.fd = process.get(), .events = POLLIN};
+    if (restart_.is_cancelled || !process.is_open() ||
         poll(&exit_event, 1, kSuccessorPollMilliseconds) > 0) {
       return false;
     }
   }
   return true;
+}
+
+bool Handover::is_executable(std::string_view message) const {
+  const fuse_in_header& header = get_header(message);
+  return !is_resent(header) || classify_request(message).type == RequestKind::Type::kRepeatable ||
+         (are_resent_requests_unexecuted_ &&
+          get_request_number(header) > resources_.state->max_resent_number);
 }
 
 bool Handover::hold_next_request() {
@@ -135,9 +144,9 @@ bool Handover::hold_next_request() {
   } else {
     const auto [entry, is_new] = held_requests_.try_emplace(
         get_request_number(header),
-        HeldRequest{header, !is_resent(header) || is_repeatable(header), is_truncation(message)});
+        HeldRequest{header, is_executable(message), is_truncation(message)});
     entry->second.header = header;
-    if (is_new && is_truncation(message) && is_resent(header)) {
+    if (is_new && is_truncation(message) && !entry->second.is_executable) {
       changed_nodes_.insert_node(header.nodeid);
     }
     if (is_new && is_page_read(message)) {
@@ -195,8 +204,12 @@ void Handover::invalidate_nodes() {
     hold_received_requests();
     resend_time = Clock::now();
     fail_held_requests([&](const HeldRequest& request) {
+      // A drained daemon has left no dirty page.
+      const Duration timeout = is_drained_             ? resources_.lease_duration / 2
+                               : request.is_truncation ? kBlockingTruncationTimeout
+                                                       : kBlockedStepTimeout;
       return invalidation_.is_invalidating(request.header.nodeid) &&
-             (request.is_truncation || resend_time - start_time >= kBlockedStepTimeout);
+             resend_time - start_time >= timeout;
     });
   }
 }
@@ -217,7 +230,8 @@ void Handover::wait_for_daemon_threads() {
   while (getppid() == resources_.daemon_id) {
     hold_received_requests();
     if (has_running_thread(resources_.daemon_id)) continue;
-    if (!restart_.needs_daemon_exit) return;
+    // A drained daemon has closed its ports.
+    if (!restart_.needs_daemon_exit || is_drained_) return;
     if (Clock::now() - start_time >= kBlockingTruncationTimeout) {
       fail_held_requests(
           [](const HeldRequest& request) { return request.header.opcode != FUSE_RELEASE; });

@@ -10,9 +10,9 @@
 
 namespace capfs::fuse {
 
-// The watchdog's work between a crash and the next daemon. It invalidates the kernel's caches and
-// closes the read gate for all nodes, so that the crashed daemon's sessions may end. The requests
-// of applications stay unanswered, except for the write-back of dirty pages, which fails.
+// The watchdog's work between a daemon's crash or drain and the next daemon. It invalidates the
+// kernel's caches and closes the read gate for all nodes, so that the old sessions may end. The
+// requests of applications stay unanswered, except for the write-back of dirty pages, which fails.
 class Handover {
  public:
   // `read_message` returns a request, or nothing after a short timeout. `changed_nodes` gets the
@@ -38,6 +38,7 @@ class Handover {
     bool is_truncation = false;
   };
 
+  bool is_executable(std::string_view message) const;
   // Returns false if the kernel's queue is empty.
   bool hold_next_request();
   void hold_received_requests();
@@ -52,6 +53,9 @@ class Handover {
   NodeIdSet& changed_nodes_;
   RestartState& restart_ = *resources_.restart;
   const uint64_t generation_ = restart_.generation;
+  const bool is_drained_ = restart_.drained_generation == generation_;
+  // Set after a drain, once no request is queued that was resent after a missed lease deadline.
+  bool are_resent_requests_unexecuted_ = false;
   SplitInvalidation invalidation_{resources_.device};
   std::map<uint64_t, HeldRequest> held_requests_;  // By request number.
   std::atomic<pid_t> job_thread_id_ = -1;

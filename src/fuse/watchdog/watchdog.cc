@@ -65,7 +65,7 @@ Result<std::unique_ptr<Watchdog>> Watchdog::start(int device, const KernelMount&
                           .session_closer = std::move(session_closer),
                           .restart = restart});
   }
-  if (restart != nullptr) restart->watchdog_id = watchdog->process_id_;
+  restart->watchdog_id = watchdog->process_id_;
   watchdog->state_->exit_detector.watch_current_thread();
   while (!watchdog->state_->is_ready) {
     if (waitpid(watchdog->process_id_, nullptr, WNOHANG) != 0) {

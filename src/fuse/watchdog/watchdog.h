@@ -32,7 +32,7 @@ class Watchdog final : public NodeWatcher {
                                                    FileDescriptor mount_lock)>;
 
   // Forks. The process may have no other thread than those of base/, and the calling thread must
-  // live as long as the mount. `restart` is null if a crash ends the mount.
+  // live as long as the mount.
   static Result<std::unique_ptr<Watchdog>> start(int device, const KernelMount& mount,
                                                  const ReadGate* gate, MountLock lock,
                                                  uint32_t shard_count, Duration lease_duration,
@@ -46,6 +46,8 @@ class Watchdog final : public NodeWatcher {
   // gate's group would allow. Call it at the shutdown, while a thread fails all requests: it can
   // drop the last reference to the mount, and then waits for the reply to a DESTROY.
   void deny_waiting_reads() const;
+
+  const MountLock& get_lock() const { return lock_; }
 
   // See WatchdogCgroups.
   void leave_daemon_cgroup() { cgroups_.emplace(process_id_); }

@@ -109,11 +109,9 @@ class WatchdogProcess {
       wait_for_invalidation();
       if (gate_thread_.wait_until_idle(get_allocation_timeout())) maintain_gate();
     }
-    if (resources_.restart != nullptr) {
-      if (hand_over_mount()) return std::nullopt;
-      resources_.restart->cancel_restarts();
-      has_later_daemon_ = resources_.restart->generation != generation_;
-    }
+    if (resources_.restart->may_have_successor() && hand_over_mount()) return std::nullopt;
+    resources_.restart->cancel_restarts();
+    has_later_daemon_ = resources_.restart->generation != generation_;
     start_invalidation();
     if (is_connected(resources_.device))
       spdlog::warn("the mount daemon has died: invalidating the kernel's caches");
@@ -145,10 +143,6 @@ class WatchdogProcess {
   }
 
  private:
-  bool may_restart() const {
-    return resources_.restart != nullptr && !resources_.restart->is_cancelled;
-  }
-
   // Returns true once another daemon serves the mount.
   bool hand_over_mount() {
     is_daemon_dead_ = true;
@@ -322,7 +316,7 @@ class WatchdogProcess {
     const TimePoint blocked_time = read_boot_time() + kBlockedInvalidationDelay;
     while (!std::ranges::all_of(invalidation_threads_, &JobThread::is_idle)) {
       const bool is_dead = wait_for_daemon_death(0s);
-      if (is_dead && may_restart()) return;
+      if (is_dead && resources_.restart->may_have_successor()) return;
       if (!is_dead && !has_expired_deadline()) break;
       if (take_expired_deadlines()) start_invalidation();
       if (is_dead || read_boot_time() >= blocked_time) {
@@ -449,8 +443,7 @@ class WatchdogProcess {
   bool has_link_failed_ = false;
   bool has_seen_abort_ = false;
   bool has_received_destroy_ = false;
-  const uint64_t generation_ =
-      resources_.restart == nullptr ? 0 : resources_.restart->generation.load();
+  const uint64_t generation_ = resources_.restart->generation;
   bool has_later_daemon_ = false;
   // The Handover empties `changed_nodes_`.
   std::optional<std::vector<SyncedFile>> handed_over_files_;

@@ -77,7 +77,7 @@ struct WatchdogResources {
   const MountLock* lock;  // Held until the process exits.
   Duration lease_duration;
   Watchdog::SessionCloser session_closer;
-  RestartState* restart;  // May be null.
+  RestartState* restart;
 };
 
 // Makes splice() and asynchronous reads fail after the connection has ended, instead of reporting

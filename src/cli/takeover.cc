@@ -1,0 +1,325 @@
+#include "cli/takeover.h"
+
+#include <poll.h>
+#include <spdlog/spdlog.h>
+#include <sys/signalfd.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+
+#include "base/log.h"
+#include "base/text.h"
+#include "cli/monitoring/metrics_server.h"
+#include "cli/process_runtime.h"
+#include "cli/takeover.pb.h"
+#include "fuse/caller/process_inspection.h"
+#include "fuse/handlers/request_router.h"
+#include "fuse/mount/mount_point.h"
+
+namespace capfs {
+namespace {
+
+using Properties = std::map<std::string, std::string>;
+
+// The indexes of the passed descriptors. An exiting process releases the highest one first; see
+// ReadGate and KernelMount.
+enum DescriptorIndex : uint8_t {
+  kExitLock,
+  kMountLock,
+  kRestartFile,
+  kEnablingGroup,
+  kEventGroup,
+  kMountNamespace,
+  kDevice,
+  kDescriptorCount,
+};
+
+constexpr Duration kRequestTimeout = 5s;
+// Beyond the timeout of the drain, whose last attempt may take longer.
+constexpr Duration kResponseTimeout = 30s;
+constexpr const char* kReadGateProperty = "read gate (see --allow-stale-end-of-file)";
+constexpr const char* kSyncfsProperty = "syncfs (see --allow-ineffective-syncfs)";
+constexpr const char* kMetricsProperty = "--metrics-listen (which is in use)";
+
+// Returns those that are the same for all daemons of one mount.
+Properties describe_mount(const MountProcessOptions& options, const ClusterConfig& config) {
+  Properties properties{
+      {"state format", fmt::format("{} with {} bytes", fuse::RestartState::kFormatVersion,
+                                   sizeof(fuse::RestartState))},
+      {"cluster", config.cluster_id},
+      {"certificate name", options.credentials.identity.name},
+      {"root inode (see --subdirectory)", std::to_string(options.client_options.root_inode_id)},
+      {"--read-only", fmt::format("{}", options.is_mount_read_only())},
+      {"--spooled-programs", options.spooled_programs}};
+  for (const std::string type : {"mnt", "pid"}) {
+    std::error_code ignored_error;
+    properties[type + " namespace"] =
+        std::filesystem::read_symlink("/proc/self/ns/" + type, ignored_error);
+  }
+  return properties;
+}
+
+proto::TakeoverRequest make_request(const MountProcessOptions& options,
+                                    const ClusterConfig& config) {
+  Properties properties = describe_mount(options, config);
+  if (!options.allows_stale_end_of_file) properties[kReadGateProperty] = "true";
+  if (!options.allows_ineffective_syncfs && !options.is_mount_read_only()) {
+    properties[kSyncfsProperty] = "true";
+  }
+  if (!check_metrics_address(options.metrics_listen_address)) {
+    properties[kMetricsProperty] = options.metrics_listen_address->format();
+  }
+  proto::TakeoverRequest request;
+  request.mutable_properties()->insert(properties.begin(), properties.end());
+  request.set_timeout_ns(options.takeover_timeout.count());
+  return request;
+}
+
+Result<void> check_properties(const proto::TakeoverRequest& request, Properties own_properties) {
+  for (const auto& [name, value] :
+       Properties(request.properties().begin(), request.properties().end())) {
+    if (own_properties[name] == value) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "its {} is \"{}\", and the new process needs \"{}\"", escape_bytes(name),
+                      escape_bytes(own_properties[name]), escape_bytes(value));
+  }
+  return {};
+}
+
+// The process keeps its descriptors while one of its threads waits for a held request.
+void close_listening_sockets() {
+  for (const uint32_t number :
+       fuse::list_numbered_entries("/proc/self/fd").value_or(std::vector<uint32_t>())) {
+    const auto descriptor = static_cast<int>(number);
+    int is_listening = 0;
+    socklen_t size = sizeof(is_listening);
+    if (getsockopt(descriptor, SOL_SOCKET, SO_ACCEPTCONN, &is_listening, &size) == 0 &&
+        is_listening != 0) {
+      shutdown(descriptor, SHUT_RDWR);
+    }
+  }
+}
+
+Result<fuse::MountRecord> find_running_mount(const MountProcessOptions& options,
+                                             const std::string& instance_id) {
+  const auto mount = fuse::MountLock::find_mount(options.cache_directory, instance_id);
+  struct statx status{};
+  if (mount &&
+      statx(fuse::open_mount_point(options.mount_point).get(), "",
+            AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &status) == 0 &&
+      makedev(status.stx_dev_major, status.stx_dev_minor) == mount->device_number) {
+    return *mount;
+  }
+  return make_error(
+      ErrorCode::kNotFound, "no daemon with the cache directory \"{}\" serves a mount on \"{}\"",
+      escape_bytes(options.cache_directory.native()), escape_bytes(options.mount_point.native()));
+}
+
+Result<void> wait_for_handover(const fuse::RestartState& state) {
+  const FileDescriptor watchdog(
+      static_cast<int>(syscall(SYS_pidfd_open, state.watchdog_id.load(), 0)));
+  while (state.handed_over_generation != state.generation) {
+    pollfd exit_event{.fd = watchdog.get(), .events = POLLIN};
+    if (state.is_cancelled || !watchdog.is_open() || poll(&exit_event, 1, /*timeout=*/1) > 0) {
+      return make_error(ErrorCode::kIoError,
+                        "the mount has ended during the takeover; its writes are saved");
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<fuse::MountLock> take_over_mount(const MountProcessOptions& options,
+                                        const ClusterConfig& config, MountResources& resources) {
+  if (!options.spooled_programs.empty()) {
+    return make_error(ErrorCode::kNotSupported, "--takeover excludes --spooled-programs");
+  }
+  CAPFS_ASSIGN_OR_RETURN(std::string instance_id, make_instance_id(options.cache_directory));
+  CAPFS_ASSIGN_OR_RETURN(const fuse::MountRecord mount, find_running_mount(options, instance_id));
+  CAPFS_ASSIGN_OR_RETURN(const std::filesystem::path mount_point,
+                         fuse::resolve_mount_point(options.mount_point));
+  const auto refuse = [&mount](const Error& error) {
+    return make_error(error.code, "cannot take over from daemon_id={}: {}", mount.daemon_id,
+                      error.message);
+  };
+  const Result<TakeoverPeer> daemon = connect_for_takeover(mount);
+  if (!daemon) return refuse(daemon.error());
+  CAPFS_RETURN_IF_ERROR(
+      send_takeover_message(*daemon, make_request(options, config).SerializeAsString()));
+
+  // A signal must not end this process once the daemon may have exited. It ends the connection
+  // instead, after which the daemon can send no response.
+  block_termination_signals();
+  const auto deadline =
+      std::chrono::steady_clock::now() + options.takeover_timeout + kResponseTimeout;
+  Result<TakeoverMessage> message;
+  while (has_error(message = receive_takeover_message(*daemon, 100ms), ErrorCode::kTimeout)) {
+    if (wait_for_termination(0s) || std::chrono::steady_clock::now() >= deadline) {
+      shutdown(daemon->socket.get(), SHUT_RDWR);
+      message = receive_takeover_message(*daemon, 0s);
+      if (message) break;
+      return refuse({ErrorCode::kTimeout, "no response before the timeout or a signal"});
+    }
+  }
+  if (!message) return refuse(message.error());
+  proto::TakeoverResponse response;
+  if (!response.ParseFromString(message->bytes) || !response.refusal().empty() ||
+      response.has_descriptor_size() != kDescriptorCount ||
+      std::cmp_not_equal(std::ranges::count(response.has_descriptor(), true),
+                         message->descriptors.size())) {
+    return refuse({ErrorCode::kBusy, response.refusal() + "; it keeps serving the mount"});
+  }
+
+  std::array<FileDescriptor, kDescriptorCount> descriptors;
+  auto next_descriptor = message->descriptors.begin();
+  for (int index = 0; index < kDescriptorCount; ++index) {
+    if (response.has_descriptor(index)) descriptors.at(index) = std::move(*next_descriptor++);
+  }
+  resources.exit_lock = descriptors[kExitLock].release();
+  resources.restart_file = std::move(descriptors[kRestartFile]);
+  CAPFS_ASSIGN_OR_RETURN(resources.restart, fuse::RestartState::map_file(resources.restart_file));
+  if (descriptors[kEventGroup].is_open()) {
+    CAPFS_ASSIGN_OR_RETURN(resources.gate,
+                           fuse::ReadGate::adopt_groups(std::move(descriptors[kEnablingGroup]),
+                                                        std::move(descriptors[kEventGroup])));
+  }
+  CAPFS_RETURN_IF_ERROR(wait_for_handover(*resources.restart));
+  CAPFS_ASSIGN_OR_RETURN(
+      auto kernel_mount,
+      fuse::KernelMount::adopt(mount_point, mount.device_number, response.init_request(),
+                               std::move(descriptors[kMountNamespace]),
+                               std::move(descriptors[kDevice])));
+  CAPFS_ASSIGN_OR_RETURN(
+      resources.connection,
+      fuse::Connection::adopt(std::move(kernel_mount), fuse::RequestRouter::get_operations()));
+  CAPFS_ASSIGN_OR_RETURN(resources.disk, PosixDisk::open(options.cache_directory));
+  return fuse::MountLock::adopt(options.cache_directory, std::move(instance_id),
+                                std::move(descriptors[kMountLock]));
+}
+
+TakeoverListener::TakeoverListener(const MountProcessOptions& options, const ClusterConfig& config,
+                                   const MountResources& resources)
+    : options_(options), config_(config), resources_(resources) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal_number : {SIGTERM, SIGINT}) sigaddset(&signals, signal_number);
+  termination_signals_ = FileDescriptor(signalfd(-1, &signals, SFD_CLOEXEC));
+  Result<FileDescriptor> listener =
+      termination_signals_.is_open()
+          ? listen_for_takeover({resources.connection->get_mount().get_device_number(),
+                                 static_cast<uint32_t>(getpid())})
+          : make_system_error(errno, "signalfd");
+  if (listener) {
+    listener_ = std::move(*listener);
+  } else {
+    spdlog::warn("no process can take over this mount: {}", listener.error().message);
+  }
+}
+
+void TakeoverListener::serve_until_termination(SystemEventLoop& loop, fuse::MountDrainer& drainer,
+                                               fuse::MountRecorder& recorder) const {
+  constexpr Duration kAcceptRetryDelay = 10ms;
+  while (listener_.is_open()) {
+    std::array<pollfd, 2> events{{{.fd = termination_signals_.get(), .events = POLLIN},
+                                  {.fd = listener_.get(), .events = POLLIN}}};
+    if (poll(events.data(), events.size(), /*timeout=*/-1) <= 0) continue;
+    if (events[0].revents != 0) break;
+    const Result<TakeoverPeer> successor = accept_takeover(listener_);
+    if (!successor) {
+      std::this_thread::sleep_for(kAcceptRetryDelay);
+      continue;
+    }
+    proto::TakeoverResponse response;
+    response.set_refusal(serve_successor(*successor, loop, drainer, recorder).error().message);
+    spdlog::warn("refusing the takeover by process_id={}: {}", successor->process_id,
+                 response.refusal());
+    std::ignore = send_takeover_message(*successor, response.SerializeAsString());
+  }
+  wait_for_termination();
+}
+
+Result<void> TakeoverListener::serve_successor(const TakeoverPeer& successor, SystemEventLoop& loop,
+                                               fuse::MountDrainer& drainer,
+                                               fuse::MountRecorder& recorder) const {
+  CAPFS_ASSIGN_OR_RETURN(const TakeoverMessage message,
+                         receive_takeover_message(successor, kRequestTimeout));
+  proto::TakeoverRequest request;
+  if (!request.ParseFromString(message.bytes) || request.properties().empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "the request is malformed");
+  }
+  Properties properties = describe_mount(options_, config_);
+  properties[kReadGateProperty] = fmt::format("{}", resources_.gate != nullptr);
+  properties[kSyncfsProperty] = fmt::format("{}", resources_.connection->get_mount().has_syncfs());
+  if (options_.metrics_listen_address) {
+    properties[kMetricsProperty] = options_.metrics_listen_address->format();
+  }
+  CAPFS_RETURN_IF_ERROR(check_properties(request, std::move(properties)));
+  if (resources_.is_container_init) {
+    return make_error(ErrorCode::kNotSupported, "its exit would end the container");
+  }
+  spdlog::info("draining the mount for a takeover by process_id={}", successor.process_id);
+  return tl::unexpected(run_task_and_wait(
+      loop,
+      drainer.drain_and_exit(
+          {.timeout = Duration(request.timeout_ns()),
+           .gate = resources_.gate.get(),
+           .check_continuation = [&] { return check_continuation(successor); },
+           .exit_daemon = [&] { return pass_mount_and_exit(successor, recorder).error(); }})));
+}
+
+Result<void> TakeoverListener::check_continuation(const TakeoverPeer& successor) const {
+  std::array<pollfd, 2> events{{{.fd = termination_signals_.get(), .events = POLLIN},
+                                {.fd = successor.socket.get(), .events = POLLIN}}};
+  poll(events.data(), events.size(), /*timeout=*/0);
+  if (events[0].revents != 0 || resources_.restart->is_cancelled) {
+    return make_error(ErrorCode::kUnavailable, "it is shutting down");
+  }
+  if (events[1].revents != 0)
+    return make_error(ErrorCode::kUnavailable, "the new process has ended");
+  if (!resources_.restart->has_overflowed()) return {};
+  return make_error(ErrorCode::kOverloaded, "its state has exceeded the restart tables");
+}
+
+Result<void> TakeoverListener::pass_mount_and_exit(const TakeoverPeer& successor,
+                                                   fuse::MountRecorder& recorder) const {
+  const fuse::KernelMount& mount = resources_.connection->get_mount();
+  if (!mount.is_attached() || !fuse::is_connected(resources_.connection->get_device())) {
+    return make_error(ErrorCode::kNotFound, "the mount point no longer leads to the mount");
+  }
+  CAPFS_RETURN_IF_ERROR(recorder.record_final_state());
+  CAPFS_RETURN_IF_ERROR(check_continuation(successor));
+
+  std::array<int, kDescriptorCount> numbers{};
+  numbers[kExitLock] = resources_.exit_lock;
+  numbers[kMountLock] = resources_.watchdog->get_lock().get_descriptor();
+  numbers[kRestartFile] = resources_.restart_file.get();
+  numbers[kEnablingGroup] = resources_.gate ? resources_.gate->get_enabling_descriptor() : -1;
+  numbers[kEventGroup] = resources_.gate ? resources_.gate->get_descriptor() : -1;
+  numbers[kMountNamespace] = mount.get_namespace_descriptor();
+  numbers[kDevice] = resources_.connection->get_device();
+  proto::TakeoverResponse response;
+  response.set_init_request(mount.get_init_request());
+  std::vector<int> descriptors;
+  for (const int number : numbers) {
+    response.add_has_descriptor(number >= 0);
+    if (number >= 0) descriptors.push_back(number);
+  }
+
+  // Before the response, so that a crash starts no second successor.
+  fuse::RestartState& state = *resources_.restart;
+  state.successor_id = successor.process_id;
+  const uint64_t previous_generation = state.drained_generation.exchange(state.generation);
+  if (Result<void> result =
+          send_takeover_message(successor, response.SerializeAsString(), descriptors);
+      !result) {
+    state.drained_generation = previous_generation;
+    return result;
+  }
+  spdlog::info("passing the mount to process_id={}", successor.process_id);
+  close_listening_sockets();
+  resources_.disk->unlock_directory();
+  flush_log();
+  _exit(EXIT_SUCCESS);
+}
+
+}  // namespace capfs
