@@ -1,8 +1,8 @@
-"""Crashes the daemons of a cluster that has --restart-clients."""
+"""Replaces the daemons of a cluster: by a crash if it has --restart-clients, or by a takeover."""
 import os
 import signal
 
-from harness import Cluster, get_outcome, require_condition, wait_until
+from harness import CAPFS, Cluster, get_outcome, require_condition, run_command, wait_until
 
 DEV_OPTIONS = ("--restart-clients", "--shards", "2", "--mounts", "2")
 
@@ -25,6 +25,10 @@ def crash_daemon(cluster: Cluster, name: str = "client-0") -> None:
     restoration_count = count_restorations(cluster, name)
     cluster.send_signal(name, signal.SIGKILL)
     wait_for_restoration(cluster, name, restoration_count + 1)
+
+
+def take_over_daemon(cluster: Cluster, name: str = "client-0") -> None:
+    run_command(CAPFS, "dev", "restart", cluster.directory, name)
 
 
 def write_and_sync(descriptor: int, content: bytes) -> object:
