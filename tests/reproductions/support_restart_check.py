@@ -27,11 +27,15 @@ def run_worker(cluster: Cluster, index: int, address: str) -> list[int]:
 def replace_repeatedly(cluster: Cluster, index: int, replace_daemon: Replacement) -> int:
     end_time = time.monotonic() + DURATION_SECONDS
     replacement_count = 0
+    duration = 0.0
     while True:
-        time.sleep(random.uniform(1, 1.1))  # The supervisor stops after several daemons that end within a second.
+        # The supervisor stops after several daemons that end within a second, and a mostly paused run is inconclusive.
+        time.sleep(max(random.uniform(1, 1.1), 2 * duration))
         if time.monotonic() > end_time:
             return replacement_count
+        start_time = time.monotonic()
         replace_daemon(cluster, f"client-{index}")
+        duration = time.monotonic() - start_time
         replacement_count += 1
 
 

@@ -92,10 +92,12 @@ void RequestRouter::fail_inherited_request(const fuse_in_header& header) {
   context_.loop.dispatch([this, header] { tasks_.spawn(fail_after_old_session(header)); });
 }
 
-// The shard has ended the crashed daemon's session before it answers in the new one.
+// The change can take effect until the crashed daemon's session has ended, and a decided transaction
+// until the shard answers for the inode.
 Task<> RequestRouter::fail_after_old_session(fuse_in_header header) {
   drainer_.begin_change();
   if (const NodePointer node = context_.nodes.find_node(header.nodeid)) {
+    co_await context_.client.wait_for_inheritance(node->inode_id);
     std::ignore = co_await context_.client.get_attributes(node->inode_id);
   }
   fail_request(context_.connection.get_device(), header, EIO);
