@@ -139,11 +139,15 @@ TEST_F(InheritanceTest, WriteOnceFileStaysOpenUntilTheSuccessorClosesIt) {
   auto read = get_writer().start(get_writer().read_file("/2/file"));
   prepare_takeover();
   start_successor();
-  EXPECT_FALSE(read.is_complete());
   write_range(get_reader(), handle, 5, "second");
+  // A crash leaves the write bits with the predecessor.
+  ASSERT_OK(sync_file(get_reader(), handle));
+  start_successor();
+  EXPECT_FALSE(read.is_complete());
+  write_range(get_reader(), handle, 11, "third");
   close_handle(handle);
   ASSERT_TRUE(read.is_complete());
-  EXPECT_TRUE(has_content(read.get_result(), "firstsecond"));
+  EXPECT_TRUE(has_content(read.get_result(), "firstsecondthird"));
 }
 
 TEST_F(InheritanceTest, SubtreeClientKeepsARemovedFile) {

@@ -50,7 +50,8 @@ void CommandExecutor::inherit_pin(const Session& session, SessionId predecessor_
       tables_.capabilities.has_other_holder(item.inode_id(), /*session_id=*/0, kWriteBits);
   arbiter_.add_pin(session.id, item.inode_id(),
                    item.is_running_program() && !has_writer ? kExecute : 0);
-  if (item.is_writable() && !has_writer && !file->has_untracked_writes() &&
+  // A crashed predecessor still has kWrite. No request seals the file before that is gone.
+  if (item.is_writable() && !file->has_untracked_writes() &&
       file->write_once_state() == proto::Attributes::OPEN &&
       file->creator_session_id() == predecessor_id) {
     file->set_creator_session_id(session.id);
