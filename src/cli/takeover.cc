@@ -305,6 +305,8 @@ Result<void> TakeoverListener::pass_mount_and_exit(const TakeoverPeer& successor
     if (number >= 0) descriptors.push_back(number);
   }
 
+  fuse::DeviceAccess& device_access = resources_.connection->get_device_access();
+  device_access.suspend_calls();
   // Before the response, so that a crash starts no second successor.
   fuse::RestartState& state = *resources_.restart;
   state.successor_id = successor.process_id;
@@ -313,6 +315,7 @@ Result<void> TakeoverListener::pass_mount_and_exit(const TakeoverPeer& successor
           send_takeover_message(successor, response.SerializeAsString(), descriptors);
       !result) {
     state.drained_generation = previous_generation;
+    device_access.resume_calls();
     return result;
   }
   spdlog::info("passing the mount to process_id={}", successor.process_id);

@@ -9,6 +9,7 @@
 
 #include "fuse/channel/passthrough.h"
 #include "fuse/channel/request.h"
+#include "fuse/channel/request_kind.h"
 #include "fuse/mount/kernel_features.h"
 
 namespace capfs::fuse {
@@ -91,6 +92,7 @@ void Connection::start_threads(RequestReceiver* receiver, Watchdog* watchdog,
   const auto process = std::bind_front(&Connection::process_message, this);
   kernel_threads_.emplace(RequestThreads::Options{.descriptor = get_device(),
                                                   .barrier = &barrier_,
+                                                  .access = &device_access_,
                                                   .max_thread_count = get_thread_count(),
                                                   .poll_duration = poll_duration,
                                                   .process_message = process,
@@ -127,13 +129,19 @@ std::optional<bool> Connection::take_inherited_request(const fuse_in_header& hea
   return entry ? std::optional(entry.mapped()) : std::nullopt;
 }
 
+// A dying thread can take a request after the old watchdog has made its list.
+bool Connection::is_repeatable_inherited_request(std::string_view message) const {
+  return !watchdog_->has_resent_requests() &&
+         classify_request(message).type == RequestKind::Type::kRepeatable;
+}
+
 void Connection::process_message(std::string_view message) {
   if (get_header(message).opcode == FUSE_NOTIFY_REPLY) {
     return barrier_.observe_marker(get_header(message).unique);
   }
   if (const std::optional<bool> is_executable = take_inherited_request(get_header(message))) {
     if (!*is_executable) return receiver_->fail_inherited_request(get_header(message));
-  } else if (is_resent(get_header(message))) {
+  } else if (is_resent(get_header(message)) && !is_repeatable_inherited_request(message)) {
     // The watchdog requeued it after this process had received it: it must not execute twice.
     watchdog_->record_resent_request(get_header(message));
     if (is_metadata_change(message)) return receiver_->fail_resent_request(get_header(message));
@@ -164,6 +172,7 @@ ssize_t Connection::write_reply(int device, iovec* parts, int part_count, void* 
     reply.flags2 |= kDirectIoAllowMmapFlag >> 32;
     if (static_cast<Connection*>(connection)->needs_passthrough_) request_passthrough(reply);
   }
+  const DeviceAccess::Scope scope(static_cast<Connection*>(connection)->device_access_);
   return writev(device, parts, part_count);
 }
 

@@ -46,6 +46,7 @@ class Connection {
   void start_threads(RequestReceiver* receiver, Watchdog* watchdog, Duration poll_duration,
                      const std::function<void()>& on_closed);
   void stop_threads();
+  DeviceAccess& get_device_access() { return device_access_; }
 
   // Takes over the unanswered requests of an earlier daemon. `requests` has their numbers, and
   // whether each may be executed. Call it before start_threads().
@@ -76,6 +77,7 @@ class Connection {
   Result<void> start_session(const fuse_lowlevel_ops& operations);
   static ssize_t write_reply(int device, iovec* parts, int part_count, void* connection);
   void process_message(std::string_view message);
+  bool is_repeatable_inherited_request(std::string_view message) const;
   // Returns the value from inherit_requests(), once.
   std::optional<bool> take_inherited_request(const fuse_in_header& header);
 
@@ -89,6 +91,7 @@ class Connection {
   bool is_adopted_ = false;
   bool needs_passthrough_ = false;
   RequestBarrier barrier_;
+  DeviceAccess device_access_;
   Mutex inheritance_mutex_;
   std::unordered_map<uint64_t, bool> inherited_requests_ ABSL_GUARDED_BY(inheritance_mutex_);
   std::optional<RequestThreads> kernel_threads_;

@@ -93,8 +93,7 @@ bool RequestThreads::receive_message(ThreadState& state) {
   }
   for (bool is_first_read = true; !is_stopping_; is_first_read = false) {
     if (options_.barrier != nullptr) state.read_scope.emplace(*options_.barrier);
-    const ssize_t size =
-        read(options_.descriptor, state.buffer.get_mutable_data(), state.buffer.size());
+    const ssize_t size = read_message(state.buffer);
     if (size > 0) {
       state.message = state.buffer.get_view().substr(0, size);
       const bool is_burst = is_first_read || Clock::now() - start_time < options_.poll_duration;
@@ -119,6 +118,12 @@ bool RequestThreads::receive_message(ThreadState& state) {
   const MutexLock lock(mutex_);
   --thread_count_;
   return false;
+}
+
+ssize_t RequestThreads::read_message(Buffer& buffer) const {
+  std::optional<DeviceAccess::Scope> scope;
+  if (options_.access != nullptr) scope.emplace(*options_.access);
+  return read(options_.descriptor, buffer.get_mutable_data(), buffer.size());
 }
 
 bool RequestThreads::leave_unless_last() {

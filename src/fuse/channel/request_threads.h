@@ -11,6 +11,7 @@
 #include "base/buffer.h"
 #include "base/mutex.h"
 #include "base/thread_pool.h"
+#include "fuse/channel/device_access.h"
 #include "fuse/channel/request_barrier.h"
 
 namespace capfs::fuse {
@@ -26,6 +27,7 @@ class RequestThreads {
   struct Options {
     int descriptor = -1;                // Non-blocking.
     RequestBarrier* barrier = nullptr;  // Optional.
+    DeviceAccess* access = nullptr;     // Optional.
     size_t max_thread_count = 1;
     // During a burst of requests, a thread polls for this long before it ends or sleeps.
     Duration poll_duration{0};
@@ -53,6 +55,7 @@ class RequestThreads {
   void run_thread();
   // Returns false if the thread must end. It is then no longer counted.
   bool receive_message(ThreadState& state);
+  ssize_t read_message(Buffer& buffer) const;
   // Returns true, and no longer counts the thread, if another one remains.
   bool leave_unless_last();
   void sleep_until_readable();

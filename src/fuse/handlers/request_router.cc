@@ -92,8 +92,8 @@ void RequestRouter::fail_inherited_request(const fuse_in_header& header) {
   context_.loop.dispatch([this, header] { tasks_.spawn(fail_after_old_session(header)); });
 }
 
-// The change can take effect until the crashed daemon's session has ended, and a decided transaction
-// until the shard answers for the inode.
+// The change can take effect until the crashed daemon's session has ended, and a decided
+// transaction until the shard answers for the inode.
 Task<> RequestRouter::fail_after_old_session(fuse_in_header header) {
   drainer_.begin_change();
   if (const NodePointer node = context_.nodes.find_node(header.nodeid)) {

@@ -160,6 +160,8 @@ bool Watchdog::was_resent(uint64_t request_number) const {
   return request_number <= state_->max_resent_number;
 }
 
+bool Watchdog::has_resent_requests() const { return state_->has_resent_requests; }
+
 void Watchdog::remove_node(Slot slot) {
   state_->node_ids[slot] = 0;
   free_slots_.push_back(slot);

@@ -83,6 +83,7 @@ class Watchdog final : public NodeWatcher {
   // Thread-safe. See WatchdogState.
   void record_resent_request(const fuse_in_header& header);
   bool was_resent(uint64_t request_number) const;
+  bool has_resent_requests() const;
 
  private:
   Watchdog(int device, dev_t device_number, const ReadGate* gate, MountLock lock)

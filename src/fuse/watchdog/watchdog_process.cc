@@ -377,6 +377,7 @@ class WatchdogProcess {
   // Unless `is_blocked`, it leaves the daemon's requests alone, and forwards all that it can.
   void receive_request(bool is_blocked = true) {
     if (is_blocked && read_boot_time() >= next_resend_time_) {
+      resources_.state->has_resent_requests = true;
       resend_requests(resources_.device);
       next_resend_time_ = read_boot_time() + kResendInterval;
     }

@@ -49,6 +49,8 @@ struct WatchdogState {
   PageSpool::SharedState spool;
   // The watchdog adds a node before it fails the write-back of a dirty page.
   NodeIdSet discarded_nodes;
+  // Set before the first time that this watchdog resends the requests of a running daemon.
+  std::atomic<bool> has_resent_requests;
   // The unanswered requests up to this number may have been resent.
   std::atomic<uint64_t> max_resent_number;
   // On CLOCK_BOOTTIME, by shard.
