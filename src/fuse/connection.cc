@@ -129,19 +129,20 @@ std::optional<bool> Connection::take_inherited_request(const fuse_in_header& hea
   return entry ? std::optional(entry.mapped()) : std::nullopt;
 }
 
-// A dying thread can take a request after the old watchdog has made its list.
-bool Connection::is_repeatable_inherited_request(std::string_view message) const {
-  return !watchdog_->has_resent_requests() &&
-         classify_request(message).type == RequestKind::Type::kRepeatable;
-}
-
 void Connection::process_message(std::string_view message) {
   if (get_header(message).opcode == FUSE_NOTIFY_REPLY) {
     return barrier_.observe_marker(get_header(message).unique);
   }
   if (const std::optional<bool> is_executable = take_inherited_request(get_header(message))) {
     if (!*is_executable) return receiver_->fail_inherited_request(get_header(message));
-  } else if (is_resent(get_header(message)) && !is_repeatable_inherited_request(message)) {
+  } else if (is_resent(get_header(message)) && !watchdog_->has_resent_requests()) {
+    // An INTERRUPT has the flag of its inherited request. Any other request was taken by a dying
+    // thread after the old watchdog had made its list.
+    if (get_header(message).opcode != FUSE_INTERRUPT &&
+        classify_request(message).type != RequestKind::Type::kRepeatable) {
+      return receiver_->fail_inherited_request(get_header(message));
+    }
+  } else if (is_resent(get_header(message))) {
     // The watchdog requeued it after this process had received it: it must not execute twice.
     watchdog_->record_resent_request(get_header(message));
     if (is_metadata_change(message)) return receiver_->fail_resent_request(get_header(message));

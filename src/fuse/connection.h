@@ -77,7 +77,6 @@ class Connection {
   Result<void> start_session(const fuse_lowlevel_ops& operations);
   static ssize_t write_reply(int device, iovec* parts, int part_count, void* connection);
   void process_message(std::string_view message);
-  bool is_repeatable_inherited_request(std::string_view message) const;
   // Returns the value from inherit_requests(), once.
   std::optional<bool> take_inherited_request(const fuse_in_header& header);
 

@@ -7,6 +7,7 @@ import ctypes
 import fcntl
 import mmap
 import os
+import signal
 import struct
 from pathlib import Path
 
@@ -44,15 +45,18 @@ def check_behavior(cluster: Cluster) -> Result:
     run_command(CAPFS, "policy", "set", remote / "sealed", "--write-once")
     for name in ("flock", "lockf", "awaited", "mapped"):
         write_synced(remote / name, b"old")
-    # The waiter inherits no descriptor of this process.
-    waiter = ChildCall(lambda: wait_until((remote / "is_locked").exists, 60) and lock_file(local / "awaited", flags=0))
+    # The waiters inherit no descriptor of this process.
+    waiter, killed_waiter = (
+        ChildCall(lambda: wait_until((remote / "is_locked").exists, 60) and lock_file(local / "awaited", flags=0))
+        for _ in range(2))
     descriptors = {name: os.open(local / name, os.O_RDWR | os.O_CREAT)
                    for name in ("flock", "lockf", "mapped", "buffered", "sealed/file", "removed")}
     awaited = os.open(remote / "awaited", os.O_RDWR)
     fcntl.flock(awaited, fcntl.LOCK_EX)
     (remote / "is_locked").touch()
-    require_condition(wait_until(lambda: "fuse_setlk" in read_process_file(waiter.process_id, "stack"), 60),
-                      "the waiter has not requested its lock")
+    for call in waiter, killed_waiter:
+        require_condition(wait_until(lambda: "fuse_setlk" in read_process_file(call.process_id, "stack"), 60),
+                          "a waiter has not requested its lock")
     fcntl.flock(descriptors["flock"], fcntl.LOCK_EX)
     fcntl.lockf(descriptors["lockf"], fcntl.LOCK_EX)
     mapping = mmap.mmap(descriptors["mapped"], 3)
@@ -74,7 +78,9 @@ def check_behavior(cluster: Cluster) -> Result:
     def try_remote_locks() -> list[object]:
         return [get_outcome(lock_file, remote / "flock"), get_outcome(lock_file, remote / "lockf", fcntl.lockf)]
 
-    actual: dict[str, object] = {"held": try_remote_locks(), "has_waiter_ended": waiter.receiver.poll(0)}
+    os.kill(killed_waiter.process_id, signal.SIGKILL)
+    actual: dict[str, object] = {"killed_waiter": killed_waiter.wait_for_outcome(60), "held": try_remote_locks(),
+                                 "has_waiter_ended": waiter.receiver.poll(0)}
     os.close(awaited)
     actual["waiter"] = waiter.wait_for_outcome(60)
     actual["store"] = get_outcome((remote / "mapped").read_bytes)
@@ -94,7 +100,7 @@ def check_behavior(cluster: Cluster) -> Result:
     return compare_values({
         "held": ["EAGAIN", "EAGAIN"], "has_waiter_ended": False, "waiter": None, "store": b"new", "writes": {"ok"},
         "removed": b"onetwo", "closes": {None}, "contents": {b"onetwo"}, "released": [None, None], "listing": True,
-        "getcwd": True, "exits": True, "metric": True}, actual)
+        "killed_waiter": "SIGKILL", "getcwd": True, "exits": True, "metric": True}, actual)
 
 
 run_reproduction(check_behavior, "--shards", "2", "--write-back-delay", "10m", "--metrics")
