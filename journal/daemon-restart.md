@@ -1,6 +1,6 @@
 # Replacing a crashed daemon
 
-**Goal.** A crash of a mount's daemon fails no job that had nothing to lose. [The manual](../docs/kernel-interface.md#restarts) has the behaviour.
+**Goal.** A crash of a mount's daemon fails no job that had nothing to lose. [The manual](../docs/kernel-interface.md#restarts) has the behaviour, and a [takeover](takeover.md) builds on it.
 
 ## Design
 
@@ -38,10 +38,18 @@ On four cores of a loaded machine, with two mounts and `SIGKILL`:
 | `restart_under_check.py`, 814 crashes in 680 s | No wrong byte, size or name, no lost synced write and no hung call, with 858 recoveries. 18 files had KB17, and one worker got `SIGKILL`, presumably from KB24 |
 | `restart_under_load.py`, 3 runs of 8 crashes during a handoff | Restored after a median of 0.30 to 0.65 s, at most 0.74 s. No duplicated append, false `EEXIST` or `SIGBUS`. The appender and the `mkdir` loop together got `EIO` 4 to 8 times in each run |
 
-Not measured: the cost of the records without a crash, and a restart with hundreds of thousands of nodes or a full entry cache.
+[The takeover](takeover.md#results) has the cost of the records, and the time with many nodes.
 
 **Wrong guesses.** The first run under `capfs check` reported 196 violations. The checker allows a lost write only after a fault, and saw none, because a new daemon counts lost sessions
 from 0. It now reads `capfs_fuse_restarts_total` too. `SIGABRT` hung the mount where `SIGKILL` did not: [KB465](bugs/kb465-core-dump-hangs-mount.md).
+
+Later tests found three more faults:
+
+| Fault | Cause |
+|---|---|
+| KB482: an open write-once file was sealed with its synced prefix | The creator's role passed only if no session had `kWrite`, which a crashed one still has. The simulated test covered only a drained predecessor |
+| `getcwd` kept the old path after another mount's rename | The new daemon held no `kName`, so it got no announcement. It now scans the working directories, as after a lost session |
+| A signal for one inherited call failed the earlier ones with `EINTR` | See [the takeover](takeover.md#wrong-guesses) |
 
 ## Missing
 
@@ -53,12 +61,4 @@ from 0. It now reads `capfs_fuse_restarts_total` too. `SIGABRT` hung the mount w
 | The spool table is not recorded, and only one link hint of each open file | `--spooled-programs` turns restarts off. Read from the code: under a subtree certificate, a descriptor whose recorded name is gone, or a bind mount of one file, gets `ESTALE` | A `RecordTable` for each |
 | FORGETs that the dead daemon or the watchdog has read are lost | Those nodes stay in the daemon's table | Let `Handover` subtract them |
 | The successor reaches the mount through its mount point | No restart after `umount -l`, or while it is covered | Let the supervisor keep a clone |
-| No simulator or Spin model of the handover. Not run under systemd, sanitizers, without privileges, in a container or on another kernel | | |
-
-## Planned takeover: not started
-
-`capfs mount --takeover` and `capfs dev restart` do not exist. They can reuse the records and `MountRestorer`, and need:
-
-1. `RestartState` in a `memfd` with a format version, and a socket in the cache directory over which the supervisor passes it, the device, the gate, the locks and the INIT request to a new supervisor.
-2. A drain in the old daemon: stop reading requests of applications, finish the received ones, and `sync_all()`. All inherited requests are then executable, and no descriptor has lost writes. Resume after a timeout.
-3. Sessions that outlive the daemon, so that locks and pins stay: record their handles, stream and chunk sequences and locks, and release all bits.
+| The simulator covers only the `InheritOperation`, and Spin nothing. Not run under systemd, sanitizers, without privileges, in a container or on another kernel | | |
