@@ -69,7 +69,7 @@ class ScenarioRun {
     if (scenario_.is_dirty) {
       get_world().advance_time(kWarmUpDuration);
       cluster_.get_network().set_host_rate(writer.get_host().get_name(),
-                                           2 * scenario_.link_bytes_per_second);
+                                           scenario_.dirty_writer_rate_factor * scenario_.link_bytes_per_second);
     }
     if (scenario_.subscribed_write_rate == 0) write_file(writer);
     if (!scenario_.is_dirty) get_world().advance_time(kWarmUpDuration);
@@ -165,8 +165,8 @@ class ScenarioRun {
         .latency = {scenario_.latency * 9 / 10, scenario_.latency * 11 / 10},
         .bytes_per_second = 100'000'000'000};
     network.set_default_conditions(conditions);
-    for (const std::string& host : cluster_.list_data_hosts()) {
-      network.set_host_rate(host, scenario_.link_bytes_per_second);
+    for (size_t index = 0; index < scenario_.data_server_count; ++index) {
+      network.set_host_rate(cluster_.list_data_hosts()[index], scenario_.link_bytes_per_second / (index < scenario_.slow_data_server_count ? 10 : 1));
     }
     for (const Reader& reader : readers_) {
       const std::string& host = reader.client->get_host().get_name();
@@ -203,6 +203,9 @@ class ScenarioRun {
   void inject_failures() {
     for (const Reader& reader : readers_) {
       if (reader.kind == ReaderKind::kDying) reader.client->get_host().cut_power();
+    }
+    for (size_t index = 0; index < scenario_.dying_data_server_count; ++index) {
+      get_world().get_host(cluster_.list_data_hosts()[index]).cut_power();
     }
     if (!scenario_.does_tracker_die) return;
     std::map<double, size_t> indices_by_load;

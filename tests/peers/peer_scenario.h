@@ -26,6 +26,7 @@ struct PeerScenario {
   uint64_t read_ahead_bytes = ClientOptions().read_ahead_bytes;
   // The readers open the file before the writer has flushed it, and therefore stage it.
   bool is_dirty = false;
+  uint64_t dirty_writer_rate_factor = 2;  // Times the link rate.
   // If not 0, the readers subscribe first. The writer produces the file at this fraction of the
   // link rate, and the readers open it after the last write.
   double subscribed_write_rate = 0;
@@ -39,6 +40,7 @@ struct PeerScenario {
   bool are_racks_configured = true;  // Otherwise the clients have no failure domain.
   // With a tenth of the link rate.
   size_t slow_reader_count = 0;
+  size_t slow_data_server_count = 0;
   // They read 6% of the chunks, each its own random choice.
   size_t partial_reader_count = 0;
   // If not 0, every reader reads 6% of the file, in random ranges whose sizes are log-uniform from
@@ -56,6 +58,7 @@ struct PeerScenario {
   // busiest tracker.
   size_t dying_reader_count = 0;
   bool does_tracker_die = false;
+  size_t dying_data_server_count = 0;  // The first ones.
   double failure_time = 0.3;
 };
 

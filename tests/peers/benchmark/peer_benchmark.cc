@@ -25,6 +25,7 @@ int main(int argument_count, char** arguments) {
   application.add_option_function<int64_t>(
       "--latency-us", [&](int64_t count) { scenario.latency = std::chrono::microseconds(count); });
   application.add_flag("--dirty", scenario.is_dirty);
+  application.add_option("--writer-rate-factor", scenario.dirty_writer_rate_factor);
   application.add_option("--subscribed-write-rate", scenario.subscribed_write_rate);
   application.add_option("--start-spread", scenario.start_spread);
   application.add_option("--racks", scenario.rack_count);
@@ -32,6 +33,7 @@ int main(int argument_count, char** arguments) {
   application.add_option("--uplink-factor", scenario.rack_uplink_factor);
   application.add_option("--configured-racks", scenario.are_racks_configured);
   application.add_option("--slow", scenario.slow_reader_count);
+  application.add_option("--slow-servers", scenario.slow_data_server_count);
   application.add_option("--partial", scenario.partial_reader_count);
   application.add_option("--range-blocks", scenario.max_range_block_count);
   application.add_option("--stripes", scenario.stripe_count)->check(CLI::PositiveNumber);
@@ -39,6 +41,7 @@ int main(int argument_count, char** arguments) {
   application.add_option("--failure-time", scenario.failure_time);
   application.add_option("--corrupting", scenario.corrupting_reader_count);
   application.add_option("--dying", scenario.dying_reader_count);
+  application.add_option("--dying-servers", scenario.dying_data_server_count);
   application.add_flag("--dying-tracker", scenario.does_tracker_die);
   CLI11_PARSE(application, argument_count, arguments);
   spdlog::set_level(spdlog::level::err);
