@@ -92,6 +92,30 @@ TEST(PeerScenarioTest, SlowReadersDoNotSetTheRateOfTheOthers) {
   EXPECT_LT(result.slow_reader_uploaded_bytes, 0.1 * scenario.file_size);
 }
 
+TEST(PeerScenarioTest, SlowReadersDoNotSetTheRateOfTheOthersWithoutRacks) {
+  const PeerScenario scenario{.file_size = 256 * kMiB, .slow_reader_count = 2};
+  const PeerScenarioResult result = run_verified(scenario);
+  // A slow reader takes 10.
+  EXPECT_LT(result.relative_times.back(), 1.3);
+  EXPECT_LT(result.slow_reader_uploaded_bytes, 0.1 * scenario.file_size);
+}
+
+TEST(PeerScenarioTest, SlowDataServerDoesNotSetTheRateOfAStagedFile) {
+  double time_sum = 0;
+  for (const uint64_t seed : {1, 2, 3}) {
+    time_sum += run_verified({.seed = seed,
+                              .reader_count = 12,
+                              .file_size = 200 * kMiB,
+                              .is_dirty = true,
+                              .dirty_write_rate = 10,
+                              .rack_count = 3,
+                              .slow_data_server_count = 1})
+                    .relative_times.back();
+  }
+  // The upload is the limit if only some of the five other servers are primaries.
+  EXPECT_LT(time_sum / 3, 1.2);
+}
+
 TEST(PeerScenarioTest, ChunkEntersEachRackAndZoneAboutOnce) {
   const PeerScenario scenario{.file_size = 128 * kMiB, .rack_count = 4, .zone_count = 2};
   const PeerScenarioResult result = run_verified(scenario);

@@ -33,6 +33,11 @@ std::vector<std::string> list_failure_domains(const PeerScenario& scenario) {
   return domains;
 }
 
+// Returns 0 if the file is written at once, before the links have their rates.
+double get_write_rate(const PeerScenario& scenario) {
+  return std::max(scenario.subscribed_write_rate, scenario.dirty_write_rate);
+}
+
 class ScenarioRun {
  public:
   explicit ScenarioRun(const PeerScenario& scenario)
@@ -47,7 +52,7 @@ class ScenarioRun {
                       {.memory_cache_bytes =
                            (128 * kMiB) +
                            // Unread chunks may take a quarter.
-                           (scenario.subscribed_write_rate > 0 ? 2 * scenario.file_size : 0) +
+                           (get_write_rate(scenario) > 0 ? 2 * scenario.file_size : 0) +
                            (scenario.peer_mode == PeerMode::kOff ? 0 : 2 * scenario.file_size),
                        .disk_cache_bytes = scenario.disk_cache_bytes,
                        .dirty_memory_bytes = ClientOptions().dirty_memory_bytes +
@@ -69,15 +74,16 @@ class ScenarioRun {
     if (scenario_.is_dirty) {
       get_world().advance_time(kWarmUpDuration);
       cluster_.get_network().set_host_rate(writer.get_host().get_name(),
-                                           scenario_.dirty_writer_rate_factor * scenario_.link_bytes_per_second);
+                                           2 * scenario_.link_bytes_per_second);
     }
-    if (scenario_.subscribed_write_rate == 0) write_file(writer);
+    if (get_write_rate(scenario_) == 0) write_file(writer);
     if (!scenario_.is_dirty) get_world().advance_time(kWarmUpDuration);
     assign_kinds();
     set_link_conditions();
     assign_racks();
     const size_t initial_connection_count = count_connections();
-    if (scenario_.subscribed_write_rate > 0) write_file_for_subscribers(writer);
+    if (scenario_.subscribed_write_rate > 0) subscribe_readers();
+    if (get_write_rate(scenario_) > 0) write_paced_file(writer);
     for (Reader& reader : readers_) reader.client->get_process().spawn_task(read_file(&reader));
     get_world().advance_time(duration_cast<Duration>(link_time_ * scenario_.failure_time));
     inject_failures();
@@ -115,10 +121,13 @@ class ScenarioRun {
     co_await sleep_for(client->get_process().get_loop(), 24h);
   }
 
-  void write_file_for_subscribers(SimulatedClient& writer) {
+  void subscribe_readers() {
     for (const Reader& reader : readers_)
       reader.client->get_process().spawn_task(follow_root(reader.client));
     get_world().advance_time(1s);
+  }
+
+  void write_paced_file(SimulatedClient& writer) {
     cluster_.get_network().set_host_rate(writer.get_host().get_name(),
                                          scenario_.link_bytes_per_second);
     const FileHandle handle = writer.run(writer.open_path("/image", true)).value();
@@ -126,7 +135,7 @@ class ScenarioRun {
         static_cast<double>(kMiB) / static_cast<double>(content_.size());
     for (uint64_t offset = 0; offset < content_.size(); offset += kMiB) {
       get_world().advance_time(
-          duration_cast<Duration>(link_time_ * segment_fraction / scenario_.subscribed_write_rate));
+          duration_cast<Duration>(link_time_ * segment_fraction / get_write_rate(scenario_)));
       const Result<void> result =
           writer.run(writer.write_range(handle, offset, content_.substr(offset, kMiB)));
       CAPFS_CHECK(result.has_value(), "the write failed: {}", result.error().format());
@@ -166,7 +175,9 @@ class ScenarioRun {
         .bytes_per_second = 100'000'000'000};
     network.set_default_conditions(conditions);
     for (size_t index = 0; index < scenario_.data_server_count; ++index) {
-      network.set_host_rate(cluster_.list_data_hosts()[index], scenario_.link_bytes_per_second / (index < scenario_.slow_data_server_count ? 10 : 1));
+      network.set_host_rate(
+          cluster_.list_data_hosts()[index],
+          scenario_.link_bytes_per_second / (index < scenario_.slow_data_server_count ? 10 : 1));
     }
     for (const Reader& reader : readers_) {
       const std::string& host = reader.client->get_host().get_name();

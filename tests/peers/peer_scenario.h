@@ -26,7 +26,9 @@ struct PeerScenario {
   uint64_t read_ahead_bytes = ClientOptions().read_ahead_bytes;
   // The readers open the file before the writer has flushed it, and therefore stage it.
   bool is_dirty = false;
-  uint64_t dirty_writer_rate_factor = 2;  // Times the link rate.
+  // With `is_dirty`, if not 0: the writer has the link rate instead of twice that, and produces the
+  // file at this multiple of it. The readers have the memory to stage the whole file.
+  double dirty_write_rate = 0;
   // If not 0, the readers subscribe first. The writer produces the file at this fraction of the
   // link rate, and the readers open it after the last write.
   double subscribed_write_rate = 0;

@@ -25,7 +25,7 @@ int main(int argument_count, char** arguments) {
   application.add_option_function<int64_t>(
       "--latency-us", [&](int64_t count) { scenario.latency = std::chrono::microseconds(count); });
   application.add_flag("--dirty", scenario.is_dirty);
-  application.add_option("--writer-rate-factor", scenario.dirty_writer_rate_factor);
+  application.add_option("--dirty-write-rate", scenario.dirty_write_rate);
   application.add_option("--subscribed-write-rate", scenario.subscribed_write_rate);
   application.add_option("--start-spread", scenario.start_spread);
   application.add_option("--racks", scenario.rack_count);
