@@ -88,7 +88,7 @@ On an idle machine with 24 readers in 3 racks, as medians of three runs, and wit
 | `slow_nodes_ratio` | 1.41 | 1.48 | 1.25 |
 | `paused_nodes_ratio` | 1.31 | 1.39 | 1.25 |
 
-The last two got worse, and were not traced at that size. A guess is that a whole rack now waits for its entry's read from the slow or paused data server.
+The last two got worse. [The profile](primary-penalty.md) found a limit in the writer's upload.
 With 12 readers, the links of a `dirty` run carried 64% in the first 0.25 s, 82% in the next, and 90 to 99% from then on.
 
 **3,000 simulated readers miss 1.3.** With 75 racks and 32 data servers, 400 MB took 1.49 before the wait for a growing swarm, with 1.14 copies per rack. That run needs 45 minutes and 23 GB.
