@@ -22,6 +22,7 @@ The metadata calls are a small part. The data servers' links are full, and their
 - **A busy member fetches in ranges.** That spreads it over the three replicas; at random, 8 of 12 readers once chose the same one.
   Ranges also bypass `should_use_servers`, whose measurements of the large file probably sent some readers to a peer, for a second hop of 70 ms.
 - **A short transfer opens no connection (KB475).** A tracker call marked a connection as used although it travels on another one, so a range could wait 30 to 60 ms for a handshake.
+  `ShortTransferTest` counts the connections.
 - **A range avoids a connection, and then a server, with a pending chunk of a large file,** and a busy first member uses ranges too. Traces show single ranges of 90 to 115 ms, presumably behind such a chunk.
   The gain is not established: the machine's load varied too much during the one comparison.
 

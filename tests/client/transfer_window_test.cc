@@ -205,6 +205,31 @@ TEST_F(BusySwarmTest, MemberFetchesASmallFileInRanges) {
   ASSERT_TRUE(get_world().run_until_complete(large_read));
 }
 
+using ShortTransferTest = ClientFixture;
+
+// KB475: the call to the tracker marked a second data connection as open.
+TEST_F(ShortTransferTest, OpensNoConnectionAfterConcurrentTrackerCalls) {
+  constexpr int kFileCount = 8;
+  start_cluster({.client_options = {.should_warm_connections = false}});
+  std::vector<PendingTask<Result<std::string>>> reads;
+  reads.reserve(kFileCount);
+  for (int index = 0; index < kFileCount; ++index) {
+    save_file(get_writer(), fmt::format("/small-{}", index), generate_bytes(kMiB));
+  }
+  for (int index = 0; index < kFileCount; ++index) {
+    reads.push_back(get_reader().start(get_reader().read_file(fmt::format("/small-{}", index))));
+  }
+  for (const auto& read : reads) {
+    ASSERT_TRUE(get_world().run_until_complete(read));
+    EXPECT_OK(read.get_result());
+  }
+  for (const std::string& host_name : cluster->list_data_hosts()) {
+    // One for chunks, and one for pings and the tracker.
+    EXPECT_LE(
+        cluster->get_network().count_connections(get_reader().get_host().get_name(), host_name), 2);
+  }
+}
+
 class TransferWindowTest : public testing::Test {
  protected:
   void TearDown() override { world.crash_all_processes(); }
