@@ -65,8 +65,16 @@ Without the fix, neither a minimum write window of 8 MiB nor a slow server's thr
 **At 1 Gbit/s the runs with the fix were slower.** In the slow ones no link was full, and the processors were 98% busy when sampled, so the likely cause is the machine's load. That is not proved.
 The lower rate needs a third of the processor time per second. Both settings miss 1.25.
 
-## Not done
+## On an idle machine
 
-- The fix has not been measured with 24 real readers, or on an idle machine, and has no test on a real cluster.
-- `dirty_ratio` is unchanged. The simulator does not reproduce its 1.24. With 12 real readers on a loaded machine, the links carried 50% in the first 0.2 s and then about 92%, while the servers sent 60 to 99%.
-- With 12 real readers, the two racks of four that had a slow reader finished about 0.5 s after the third. That was not traced.
+24 readers at 1 Gbit/s and 500 MB, alternately on one running cluster, with the rule selected at run time:
+
+| | Penalize the primary | Penalize the delaying member |
+|---|---|---|
+| `slow_nodes_ratio` | 1.44, 1.28, 1.26 | 1.26, 1.42, 1.37; 1.30 on another cluster |
+| `paused_nodes_ratio` | 1.28, 1.30 | 1.34, 1.29; 1.26 on another cluster |
+
+The medians are worse with the fix, but the ranges overlap, and a healthy cluster took 1.11 to 1.31 in that series. The [pass over the cache](large-handoff-profile.md) dominates these figures.
+The fix is applied, because the defect is visible in the link counters, and the deterministic comparison gains 0.18 and 0.08. A gain on real processes at 1 Gbit/s is **not shown**.
+
+The fix has no test on a real cluster. With 12 real readers, the two racks of four that had a slow reader finished about 0.5 s after the third; that was not traced.
