@@ -89,7 +89,7 @@ On an idle machine with 24 readers in 3 racks, as medians of three runs, and wit
 | `paused_nodes_ratio` | 1.31 | 1.39 | 1.25 |
 
 The last two got worse. [The profile](primary-penalty.md) found a limit in the writer's upload.
-With 12 readers, the links of a `dirty` run carried 64% in the first 0.25 s, 82% in the next, and 90 to 99% from then on.
+[The profile](large-handoff-profile.md) has all of them. With 12 readers, the links of a `dirty` run carried 64% in the first 0.25 s, 82% in the next, and 90 to 99% from then on.
 
 **3,000 simulated readers miss 1.3.** With 75 racks and 32 data servers, 400 MB took 1.49 before the wait for a growing swarm, with 1.14 copies per rack. That run needs 45 minutes and 23 GB.
 Later runs with that wait were stopped early, and give only the readers' mean rate:
@@ -102,5 +102,5 @@ Later runs with that wait were stopped early, and give only the readers' mean ra
 | 3,000; 75; 32 | 65; 80 after 128 MiB, when members connect to all sources |
 | The same with a read-ahead of 64 MiB | About 80 from the start, without those connections |
 
-The servers were half idle. More sources and a longer read-ahead each help, and were not tried together. What limits the rate at 80% is unknown.
+The servers were half idle. More sources and a longer read-ahead each help, and were not tried together. [A later entry](early-fetches.md) has the cause.
 Without racks, 300 readers of 200 MB take 1.16, against 1.28 before the scheduler.

@@ -132,6 +132,13 @@ TEST(PeerScenarioTest, FirstMembersOfALargeSwarmLeaveTheDataServersToItsLowestRa
   EXPECT_LT(run_verified(scenario).server_bytes, 4.5 * scenario.file_size);
 }
 
+TEST(PeerScenarioTest, DepthOfTheSwarmMayExceedTheReadAhead) {
+  const PeerScenarioResult result =
+      run_verified({.file_size = 96 * kMiB, .read_ahead_bytes = 4 * kMiB, .rack_count = 2});
+  // Without the early fetches of the lower ranks, it takes 1.5.
+  EXPECT_LT(result.relative_times.back(), 1.4);
+}
+
 TEST(PeerScenarioTest, SilentReadersCostTheirRacksFewRoundTrips) {
   const PeerScenarioResult result =
       run_verified({.file_size = 128 * kMiB, .rack_count = 3, .dying_reader_count = 3});

@@ -19,7 +19,7 @@ constexpr double kMinOptionalServerShare = 1.0 / 3;
 constexpr double kTreeFanOut = 3;
 constexpr double kSplitTreeFanOut = 2;
 constexpr double kRelayFraction = 0.4;
-constexpr uint64_t kMinLongReadBytes = 128 * kMiB;
+constexpr uint64_t kMinLongReadBytes = 16 * kMiB;
 
 }  // namespace
 
@@ -82,6 +82,10 @@ NetworkLocation PeerRoute::find_location(const Address& address) const {
 }
 
 double PeerRoute::get_relative_rank() const { return rank_ / kRingRankCount; }
+
+double PeerRoute::estimate_later_levels() const {
+  return std::max(0.0, std::log2(plan_->member_count / (1 + estimate_index(rank_))));
+}
 
 double PeerRoute::compute_source_cost(const SwarmPlan::Member& member) const {
   if (origin_) return 0;

@@ -74,9 +74,12 @@ class PeerRoute {
   // From 0 for the lowest rank on the ring to 1 for the highest.
   double get_relative_rank() const;
   // The remaining methods follow the changes of the plan.
+  // Returns how often a chunk's holders double between this rank and the highest. Requires a plan.
+  double estimate_later_levels() const;
   // Returns the members that have a lower rank or have cached the chunk.
   std::vector<PeerSource> list_sources() const;
-  // The next seven require a plan.
+  // The next eight require a plan.
+  uint32_t get_member_count() const { return plan_->member_count; }
   const std::vector<SwarmPlan::Member>& get_members() const { return plan_->members; }
   bool is_source(const SwarmPlan::Member& member) const;
   // True if the member is a source only by its rank.

@@ -22,9 +22,13 @@ constexpr Duration kConnectionPollInterval = 5ms;
 
 // The windows, in transfers, grow while a transfer takes less than this beyond a round trip.
 constexpr Duration kTargetDelay = 35ms;
+// With W transfers for each member, about 1 / (W + 1) of the uploaders are idle. The members of a
+// small swarm know enough holders to find those. See journal/early-fetches.md.
 constexpr double kMinWindow = 4;
+constexpr double kMinLargeSwarmWindow = 8;
+constexpr double kMembersPerWindowTransfer = 12;
 // A member that is behind its peers needs a larger share of their uploads and of its own processor.
-constexpr double kMinCatchUpWindow = 8;
+constexpr double kCatchUpTransferCount = 4;
 constexpr uint64_t kCatchUpLagBytes = 6 * kMiB;
 constexpr Duration kCatchUpDuration = 250ms;
 // After the fetch of a small file; see journal/link-window.md.
@@ -88,11 +92,15 @@ SwarmScheduler::SwarmScheduler(EventLoop& loop, RpcEndpoint& endpoint, PeerTable
       hedge_count_(hedge_count),
       handle_failure_(std::move(handle_failure)),
       hedge_policy_(loop, kMinOverdueDelay),
+      min_window_(kMinWindow),
       window_(kMinWindow) {}
 
 Task<std::optional<ChunkSlice>> SwarmScheduler::read_chunk(PeerRoute route,
                                                            proto::ReadPeerChunkRequest request,
                                                            Transfer transfer) {
+  min_window_ = std::clamp(route.get_member_count() / kMembersPerWindowTransfer, kMinWindow,
+                           kMinLargeSwarmWindow);
+  window_ = std::max(window_, min_window_);
   const double order = static_cast<double>(read_count_++) +
                        compute_order_offset(route.get_relative_rank()) +
                        (kRandomOrderWeight * generate_fraction());
@@ -315,7 +323,8 @@ const Address* SwarmScheduler::select_holder(const Read& read) {
 
 double SwarmScheduler::get_window() const {
   const TimePoint now = loop_.get_time();
-  const double window = now < catch_up_end_time_ ? std::max(window_, kMinCatchUpWindow) : window_;
+  const double window =
+      now < catch_up_end_time_ ? std::max(window_, min_window_ + kCatchUpTransferCount) : window_;
   if (now >= low_delay_end_time_ || !delivery_interval_) return window;
   const int64_t delivery_count =
       (kLowTargetDelay + (2 * round_trip_time_)) / std::max<Duration>(*delivery_interval_, 1us);
@@ -369,7 +378,7 @@ void SwarmScheduler::record_transfer(Peer& peer, Duration duration) {
   round_trip_time_ = peer.round_trip_time.value_or(0s);
   const Duration target_duration = kTargetDelay + (2 * round_trip_time_);
   if (duration > target_duration) {
-    window_ = std::max(kMinWindow, window_ - kWindowStep);
+    window_ = std::max(min_window_, window_ - kWindowStep);
   } else if (transfer_count_ >= window_) {
     window_ = std::min(kMaxWindow, window_ + kWindowStep);
   }

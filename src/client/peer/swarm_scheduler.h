@@ -91,6 +91,7 @@ class SwarmScheduler {
   std::list<std::shared_ptr<Read>> reads_;  // By ascending `order`.
   uint64_t read_count_ = 0;
   uint32_t transfer_count_ = 0;  // Of the reads that have a `transfer_call`.
+  double min_window_;            // For the swarm of the latest read.
   double window_;
   TimePoint catch_up_end_time_ = TimePoint::min();
   TimePoint low_delay_end_time_ = TimePoint::min();

@@ -1,6 +1,7 @@
 #include "client/peer/swarm_table.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "protocol/limits.h"
 
@@ -16,6 +17,14 @@ constexpr double kMinScannedFraction = 0.25;
 
 // Beyond its own window, a member fetches this far for its peers. One that trails by more refuses.
 constexpr uint64_t kMaxRelayDistance = 16 * kMiB;
+// A chunk passes one level of members for each doubling of its holders. In a large swarm that takes
+// longer than the read-ahead lasts, so lower ranks start earlier. See journal/early-fetches.md.
+constexpr double kLeadBytesPerLevel = 8 * kMiB;
+constexpr uint64_t kMaxLeadBytes = 96 * kMiB;
+// A swarm gains only if its lowest rank would lead by this many times the read-ahead.
+constexpr uint64_t kMinLeadFactor = 2;
+// With a lead, one more level costs no rate, but a queue at the data servers causes hedges.
+constexpr double kLeadServerFactor = 0.5;
 // What the levels of a swarm add to a read, as the data that a link transfers in that time.
 constexpr double kSwarmDelayBytes = 6 * kMiB;
 // Among members that also fetch a large file, the levels take at least this many times as long.
@@ -41,6 +50,18 @@ constexpr Duration kIdleTimeout = 1s;
 // A new tracker knows all members once each has renewed. Until then, the old plan is better.
 constexpr Duration kTrackerChangeDelay = 2500ms;
 constexpr size_t kMaxFileSwarmCount = 256;
+
+uint64_t compute_max_lead_bytes(const SwarmPlan& plan, const ClientOptions& options) {
+  if (!plan.is_large_file || plan.member_count <= plan.server_reader_count ||
+      std::log2(plan.member_count) * kLeadBytesPerLevel <=
+          static_cast<double>(kMinLeadFactor * options.read_ahead_bytes)) {
+    return 0;
+  }
+  // A chunk must stay in memory until this client and its peers have read it.
+  const uint64_t max_unread_bytes = options.memory_cache_bytes / 2;
+  return std::min(kMaxLeadBytes,
+                  max_unread_bytes - std::min(max_unread_bytes, options.read_ahead_bytes));
+}
 
 }  // namespace
 
@@ -93,9 +114,15 @@ SwarmTable::Membership SwarmTable::track_fetch(const std::shared_ptr<FileSwarm>&
   return {PeerRoute(swarm->plan, swarm->id, offset), {swarm.get(), end_fetch}};
 }
 
+uint64_t SwarmTable::FileSwarm::compute_lead_bytes(uint64_t offset) const {
+  const double level_count = PeerRoute(plan, id, offset).estimate_later_levels();
+  return std::min(max_lead_bytes, static_cast<uint64_t>(level_count * kLeadBytesPerLevel));
+}
+
 // The second condition bounds what a reader wastes if it stops early.
 bool SwarmTable::FileSwarm::can_fetch_ahead(const CachedInode& inode, uint64_t offset) const {
-  return offset < std::max(requested_offset, inode.reads.scan_offset) + kMaxRelayDistance &&
+  return offset < std::max(requested_offset, inode.reads.scan_offset) + kMaxRelayDistance +
+                      compute_lead_bytes(offset) &&
          relayed_bytes < inode.reads.scanned_bytes && has_asked_tracker;
 }
 
@@ -106,7 +133,9 @@ Result<SwarmTable::Membership> SwarmTable::find_relay_route(const CachedInode& i
       !swarm->can_fetch_ahead(inode, extent.offset())) {
     return make_error(ErrorCode::kNotFound, "inode_id={} is not being relayed", inode.id);
   }
-  swarm->relayed_bytes += extent.chunk().size();
+  if (extent.offset() >= swarm->requested_offset + swarm->compute_lead_bytes(extent.offset())) {
+    swarm->relayed_bytes += extent.chunk().size();
+  }
   return track_fetch(swarm, extent.offset());
 }
 
@@ -115,6 +144,21 @@ bool SwarmTable::should_defer_relay(const CachedInode& inode, const proto::Exten
   return swarm && !swarm->can_fetch_ahead(inode, extent.offset()) &&
          extent.offset() >= swarm->requested_offset &&
          extent.offset() < swarm->requested_offset + options_.read_ahead_bytes;
+}
+
+std::vector<uint64_t> SwarmTable::list_early_offsets(const CachedInode& inode) const {
+  std::vector<uint64_t> offsets;
+  const auto swarm = find_file_swarm(inode);
+  if (!swarm) return offsets;
+  const uint64_t begin = divide_rounding_up(swarm->requested_offset, kSegmentSize) * kSegmentSize;
+  // A faster growth would queue the early fetches at the data servers.
+  const uint64_t lead_bytes =
+      std::min(swarm->max_lead_bytes, swarm->plan->own_member.completed_offset / 2);
+  const uint64_t end = std::min(inode.get_content_attributes().size(), begin + lead_bytes);
+  for (uint64_t offset = begin; offset < end; offset += kSegmentSize) {
+    if (offset < begin + swarm->compute_lead_bytes(offset)) offsets.push_back(offset);
+  }
+  return offsets;
 }
 
 bool SwarmTable::is_relay(const CachedInode& inode, uint64_t offset) const {
@@ -228,6 +272,8 @@ Task<> SwarmTable::renew_membership(std::shared_ptr<FileSwarm> swarm, uint64_t f
     plan.is_growing = plan.is_large_file && !plan.is_stable &&
                       plan.member_count > plan.server_reader_count &&
                       plan.member_count > kFastGrowthFactor * previous_member_count;
+    swarm->max_lead_bytes = compute_max_lead_bytes(plan, options_);
+    if (swarm->max_lead_bytes > 0) plan.server_reader_count *= kLeadServerFactor;
     swarm->has_asked_tracker = true;
     swarm->plan_changed.notify_all();
     co_await sleep_for(loop_, plan.is_growing ? kGrowthRenewalInterval : interval);
