@@ -36,7 +36,7 @@ The mode is fixed at `open`, before the first call shows its size. A wrong `dire
 A program whose file is opened again returns to the page cache. Three passes of `dd` over each of its later files ran at 0.8 to 1.1, 2.9 to 3.7 and 2.8 to 4.4 GB/s; before, all three ran at 0.5 to 2.0.
 
 **A miss.** `fsbench --workloads=sequential` reads its warm pass at 3.1 GB/s instead of 1.2. After its handoff workloads, however, it is a known bulk reader, and its one warm pass stays direct.
-Nothing at `open` tells that pass from a handoff, so only "always" would meet that target.
+Nothing at `open` tells that pass from a handoff, so only "always" would meet that target. The [page prefetch](page-prefetch.md) has since made that affordable.
 
 A file above the page budget displaces its own pages, once per budget. That is still far cheaper than a round trip per call.
 

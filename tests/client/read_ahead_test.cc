@@ -28,6 +28,15 @@ TEST(ReadAheadPlannerTest, InterleavedAndReorderedStreamsKeepTheirLength) {
             kGiB + (9 * kMiB));
 }
 
+TEST(ReadAheadPlannerTest, EarlyReadDoesNotReplaceTheLongerStream) {
+  ReadAheadPlanner planner;
+  for (const uint64_t index : {0, 1, 2, 3, 4, 5, 6, 7, 12, 9, 11, 10}) {
+    planner.record_read(index * kMiB, kMiB, 1);
+  }
+  EXPECT_EQ(planner.record_read(13 * kMiB, kMiB, 1).get_window_end(kMaxWindow),
+            (14 * kMiB) + kMaxWindow);
+}
+
 TEST(ReadAheadPlannerTest, RepeatedReadsOpenNoWindow) {
   ReadAheadPlanner planner;
   for (int index = 0; index < 1000; ++index) {

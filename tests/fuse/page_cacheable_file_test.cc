@@ -1,10 +1,12 @@
 // Descriptors of page-cacheable files, whose read() uses the kernel's page cache. Mount 0 reads.
 
 #include <sys/file.h>
+#include <sys/prctl.h>
 
 #include <csignal>
 
 #include "acceptance/acceptance_fixture.h"
+#include "base/thread_pool.h"
 #include "fuse/stress_threads.h"
 #include "support/run_program.h"
 
@@ -181,12 +183,49 @@ TEST_F(PageCacheableFileTest, WritableMappingKeepsDefaultReadAhead) {
   EXPECT_LE(cluster.get_client_metric(0, "capfs_fuse_page_bytes"), kMiB);
 }
 
-TEST_F(PageCacheableFileTest, ProgramReturnsToPageCacheAfterSmallReads) {
+TEST_F(PageCacheableFileTest, ImageProgramKeepsDefaultReadAhead) {
+  const std::string path = create_sparse_file("image");
+  const FileDescriptor image = start_thread([&] {
+                                 prctl(PR_SET_NAME, "losetup");
+                                 return open_file(path, O_RDONLY);
+                               }).get();
+  read_sequentially(image, 4 * kMiB, 64 * kKiB);
+  // The large read-ahead would have added at least 2 MiB.
+  EXPECT_LE(count_cached_pages(image, kLargeFileSize) * kPageSize, 5 * kMiB);
+}
+
+class SingleCoreMountTest : public PageCacheableFileTest {
+ public:
+  void SetUp() override {
+    cpu_set_t cores;
+    ASSERT_EQ(get_errno(sched_getaffinity(0, sizeof(cores), &cores)), 0);
+    const cpu_set_t core = select_core(generate_random(CPU_SETSIZE));
+    ASSERT_EQ(get_errno(sched_setaffinity(0, sizeof(core), &core)), 0);
+    PageCacheableFileTest::SetUp();
+    ASSERT_EQ(get_errno(sched_setaffinity(0, sizeof(cores), &cores)), 0);
+  }
+};
+
+TEST_F(SingleCoreMountTest, UnknownProgramReadsDirectlyUntilItHasShownSmallCalls) {
+  // A file that is older than 30 s uses the page cache.
+  EXPECT_TRUE(wait_until([&] {
+    return !uses_page_cache(
+        open_file(create_sparse_file(fmt::format("new-{}", ++sample_count)), O_RDONLY));
+  }));
+  establish_call_size(64 * kKiB);
+}
+
+class BulkReaderTest : public PageCacheableFileTest {
+ public:
+  std::vector<std::string> get_cluster_options() const override { return {"--no-page-prefetch"}; }
+};
+
+TEST_F(BulkReaderTest, ProgramReturnsToPageCacheAfterSmallReads) {
   establish_call_size(kMiB);
   establish_call_size(64 * kKiB);
 }
 
-TEST_F(PageCacheableFileTest, ProgramReturnsToPageCacheIfItsFilesAreOpenedAgain) {
+TEST_F(BulkReaderTest, ProgramReturnsToPageCacheIfItsFilesAreOpenedAgain) {
   establish_call_size(kMiB);
   const std::string path = create_sparse_file("reused");
   read_sequentially(open_file(path, O_RDONLY), kLargeFileSize, kMiB);
@@ -197,7 +236,7 @@ TEST_F(PageCacheableFileTest, ProgramReturnsToPageCacheIfItsFilesAreOpenedAgain)
   }));
 }
 
-TEST_F(PageCacheableFileTest, ProgramWithLargeReadsUsesPageCacheAfterTwoPassesOrSmallReads) {
+TEST_F(BulkReaderTest, ProgramWithLargeReadsUsesPageCacheAfterTwoPassesOrSmallReads) {
   constexpr size_t kSize = kLargeFileSize;
   establish_call_size(kMiB);
   for (const auto& [read_size, read_count] :
@@ -221,7 +260,7 @@ TEST_F(PageCacheableFileTest, SmallFileThatIsLockedAtEachOpenIsReadDirectly) {
   }
 }
 
-TEST_F(PageCacheableFileTest, SecondPassWithAnUnalignedBufferBypassesThePageCache) {
+TEST_F(BulkReaderTest, SecondPassWithAnUnalignedBufferBypassesThePageCache) {
   constexpr size_t kSize = 80 * kMiB;
   establish_call_size(kMiB);
   write_at(open_file(get_path(1, "large"), O_WRONLY | O_CREAT), kSize - 1, "x");
@@ -231,6 +270,98 @@ TEST_F(PageCacheableFileTest, SecondPassWithAnUnalignedBufferBypassesThePageCach
     ASSERT_EQ(pread(reader.get(), &buffer[1], kMiB, static_cast<off_t>(offset)), kMiB);
   }
   EXPECT_FALSE(uses_page_cache(open_file(get_path(0, "large"), O_RDONLY)));
+}
+
+class PagePrefetchTest : public PageCacheableFileTest {
+ public:
+  static constexpr size_t kSize = 64 * kMiB;
+  static constexpr size_t kPrefixSize = 12 * kMiB;
+
+  void SetUp() override {
+    if (count_usable_cores() < 4) GTEST_SKIP() << "the page prefetch requires 4 cores";
+    PageCacheableFileTest::SetUp();
+  }
+
+  // Reads kPrefixSize bytes of new files, until the daemon has cached as many more of one. A
+  // lapse of the lease ends a prefetch.
+  FileDescriptor open_prefetched_file() {
+    FileDescriptor file;
+    EXPECT_TRUE(wait_until([&] {
+      name = fmt::format("file-{}", ++sample_count);
+      // An open that waits for the flush gets no prefetch.
+      open_file(create_sparse_file(name, kSize), O_RDONLY);
+      file = open_file(get_path(0, name), O_RDONLY);
+      read_sequentially(file, kPrefixSize, 64 * kKiB);
+      return wait_until(
+          [&] { return count_cached_pages(file, kSize) * kPageSize >= 2 * kPrefixSize; }, 5s);
+    }));
+    return file;
+  }
+
+  std::string name;
+};
+
+TEST_F(PagePrefetchTest, PrefetchedPagesFollowOverwritesAndTruncations) {
+  const FileDescriptor reader = open_prefetched_file();
+  const FileDescriptor writer = open_file(get_path(1, name), O_WRONLY);
+  for (size_t offset = kPrefixSize; offset < kSize; offset += 4 * kMiB) {
+    write_at(writer, offset + kPageSize, "b");
+    EXPECT_EQ(read_at(reader, offset + kPageSize, 1), "b") << offset;
+  }
+  ASSERT_EQ(get_errno(ftruncate(writer.get(), 2 * kPrefixSize)), 0);
+  EXPECT_EQ(read_at(reader, 2 * kPrefixSize, 1), "");
+}
+
+TEST_F(PagePrefetchTest, BulkReaderBypassesThePageCacheOnlyAboveThePageLimit) {
+  ASSERT_TRUE(wait_until([&] {
+    const FileDescriptor file =
+        open_file(create_sparse_file(fmt::format("huge-{}", ++sample_count), 4 * kGiB), O_RDONLY);
+    if (!uses_page_cache(file)) return true;
+    read_sequentially(file, kSize, kMiB);
+    return false;
+  }));
+  open_prefetched_file();
+}
+
+TEST_F(PagePrefetchTest, CloseDuringPrefetchFailsNoOtherReader) {
+  std::string content(kSize, '\0');
+  for (size_t offset = 0; offset < kSize; offset += kPageSize) {
+    fmt::format_to(&content[offset], "{}", offset);
+  }
+  for (int count = 0; count < 3; ++count) {
+    name = std::to_string(count);
+    save_file(1, content, name);
+    const FileDescriptor reader = open_file(get_path(0, name), O_RDONLY);
+    read_sequentially(open_file(get_path(0, name), O_RDONLY), (8 + count) * kMiB, kMiB);
+    EXPECT_TRUE(read_at(reader, 0, kSize) == content);
+  }
+}
+
+TEST_F(PagePrefetchTest, ReadsDuringTruncationsAndAppendsReturnNoZeros) {
+  const std::string content(kSize, 'a');
+  save_file(1, content);
+  const FileDescriptor reader = open_file(get_path(0), O_RDONLY);
+  const FileDescriptor writer = open_file(get_path(1), O_WRONLY);
+  std::atomic<uint64_t> read_count = 0;
+  size_t offset = 0;
+  StressThreads threads;
+  threads.add_thread([&] {
+    const ReadOutcome data = read_at(reader, offset, kMiB);
+    ++read_count;
+    ASSERT_TRUE(data);
+    ASSERT_TRUE(content.starts_with(*data)) << "offset=" << offset;
+    offset = data->empty() ? 0 : offset + data->size();
+  });
+  threads.run_steps([&] {
+    // The prefetch starts after 8 MiB of reads without a revoke.
+    const uint64_t min_count = read_count + generate_random(24);
+    ASSERT_TRUE(wait_until([&] { return read_count >= min_count; }));
+    const size_t size = kSize - generate_random(40 * kMiB);
+    ASSERT_EQ(get_errno(ftruncate(writer.get(), static_cast<off_t>(size))), 0);
+    // This lowers the kernel's size.
+    EXPECT_EQ(get_status(reader).st_size, size);
+    write_at(writer, size, content.substr(size));
+  });
 }
 
 class ShortLeasePageCacheTest : public PageCacheableFileTest {

@@ -40,8 +40,14 @@ ReadAheadPlanner::Stream& ReadAheadPlanner::record_read(uint64_t offset, uint32_
   if (std::exchange(fill_generation_, fill_generation) != fill_generation) {
     for (Stream& stream : streams_) stream.fetched_offset = 0;
   }
-  auto match = std::ranges::find_if(
-      streams_, [&](const Stream& stream) { return continues_stream(stream, offset, size); });
+  // A read that arrives too early starts a stream, which must not take over from the longer one.
+  auto match = streams_.end();
+  for (auto next = streams_.begin(); next != streams_.end(); ++next) {
+    if (continues_stream(*next, offset, size) &&
+        (match == streams_.end() || next->byte_count > match->byte_count)) {
+      match = next;
+    }
+  }
   if (match == streams_.end()) {
     if (streams_.size() == kMaxStreamCount) streams_.pop_back();
     match = streams_.insert(

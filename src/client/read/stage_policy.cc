@@ -1,5 +1,7 @@
 #include "client/read/stage_policy.h"
 
+#include "client/read/image_programs.h"
+
 namespace capfs {
 namespace {
 
@@ -12,7 +14,7 @@ constexpr size_t kMaxClosedFileCount = 2;
 
 StagePolicy::StagePolicy() {
   const auto unread_file = std::make_shared<const ReadUsage>(ReadUsage{.allocated_bytes = 1});
-  for (const char* name : {"mount", "losetup"}) {
+  for (const char* name : kImageProgramNames) {
     histories_[name].closed_files = {unread_file};
   }
 }

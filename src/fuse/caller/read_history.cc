@@ -53,7 +53,7 @@ void ReadHistory::record_reuse(const std::string& program_name) {
 
 bool ReadHistory::is_single_pass_bulk_reader(const std::string& program_name) const {
   const auto entry = missing_file_counts_.find(program_name);
-  return entry != missing_file_counts_.end() && entry->second == 0;
+  return entry == missing_file_counts_.end() ? is_bulk_reader_by_default_ : entry->second == 0;
 }
 
 }  // namespace capfs::fuse

@@ -20,16 +20,20 @@ std::optional<ReadCounters> load_read_counters(uint32_t thread_id);
 // thread-safe.
 class ReadHistory {
  public:
+  // `is_bulk_reader_by_default` is the prediction for an unknown program.
+  explicit ReadHistory(bool is_bulk_reader_by_default = false)
+      : is_bulk_reader_by_default_(is_bulk_reader_by_default) {}
+
   // Records the calls between two samples of one process. Ignores them if they have read too few
   // bytes, as with a mapping.
   void record_calls(const std::string& program_name, ReadCounters first, ReadCounters last);
   // A file that the program has read is opened again.
   void record_reuse(const std::string& program_name);
-  // True if its calls were large and its files were not reused. False for an unknown program,
-  // because a wrong `true` costs far more than a wrong `false`.
+  // True if its calls were large and its files were not reused.
   bool is_single_pass_bulk_reader(const std::string& program_name) const;
 
  private:
+  const bool is_bulk_reader_by_default_;
   // By program: the further files with large calls that outweigh its last one that was reused or
   // had small calls.
   std::unordered_map<std::string, uint32_t> missing_file_counts_;

@@ -52,7 +52,7 @@ HandlerTask HandleHandlers::open_file(Request* request, NodePointer node, int fl
     file.direct_io = 1;
   }
   co_await context_.sizes.update_gate(node);
-  read_modes_.select_read_ahead(result.attributes.size(), file.direct_io != 0);
+  read_modes_.select_read_ahead(*request, result.attributes.size(), file.direct_io != 0);
   const BackingId backing_id = co_await attach_spool(request, std::move(admission), &result, flags);
   context_.connection.run_reply(/*size=*/0, [this, request = std::move(*request), file, backing_id,
                                              node_id = node->id]() mutable {
@@ -184,7 +184,7 @@ HandlerTask HandleHandlers::reply_creation(Request* request, const OpenResult* r
       node->lookup_count == 1 && SizeSynchronizer::has_size(*node, result->attributes.size())
           ? fuse_entry_param{.ino = node->id, .attr = convert_to_stat(result->attributes)}
           : make_entry(context_.sizes, *node, result->attributes);
-  read_modes_.select_read_ahead(result->attributes.size(), /*has_direct_io=*/true);
+  read_modes_.select_read_ahead(*request, result->attributes.size(), /*has_direct_io=*/true);
   if (admission && file && delay && reply_create(*request, entry, *file, backing_id)) {
     record_creation(context_.dentries, request->get_header(), *node);
     size_permit.reset();

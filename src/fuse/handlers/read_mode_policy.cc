@@ -2,6 +2,9 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
+
+#include "client/read/image_programs.h"
 #include "fuse/handlers/caller_inspection.h"
 #include "protocol/file_time.h"
 
@@ -17,7 +20,8 @@ constexpr uint64_t kMaxMediumFileSize = 32 * kMiB;
 constexpr uint64_t kMinLargeReadAheadFileSize = 8 * kMiB;
 // From this age on, a large file is no longer part of a handoff.
 constexpr Duration kLargeFileMinPageCacheAge = 30s;
-// Filling the page cache slows a pass with large calls, which only a further pass repays.
+// Without the prefetcher, filling the page cache slows a pass with large calls, which only a
+// further pass repays.
 constexpr uint64_t kDirectPassCount = 2;
 constexpr uint64_t kMinSmallReadCount = 64;
 // Several times the kernel's read-ahead, so that the process has received most of these bytes.
@@ -26,6 +30,10 @@ constexpr uint64_t kSampleBytes = 16 * kMiB;
 bool has_age(const EventLoop& loop, const proto::Attributes& file, Duration age) {
   return age == 0s ||
          is_earlier(file.change_time(), make_file_time(loop.get_wall_time_ns() - age.count()));
+}
+
+bool is_image_program(const std::string& program_name) {
+  return std::ranges::count(kImageProgramNames, program_name) > 0;
 }
 
 }  // namespace
@@ -46,6 +54,8 @@ bool ReadModePolicy::add_handle(const Request& request, Node& node, const OpenRe
     samples_.emplace(open.handle, std::make_shared<Sample>(program_name, node.weak_from_this()));
   }
   const bool should_cache = should_cache_large_file(node, open, program_name);
+  if (should_cache && should_prefetch(open) && !is_image_program(program_name))
+    prefetcher_.add_handle(node, open.handle);
   // Only the next file gains from this: filling the page cache in a second pass slows that pass.
   if (!node.last_reader_name.empty())
     history_.record_reuse(std::exchange(node.last_reader_name, {}));
@@ -62,6 +72,11 @@ bool ReadModePolicy::is_page_cacheable(const Node& node, const proto::Attributes
          file.incomplete_ranges().empty() && images_.check_page_fill(node.id);
 }
 
+// The readers of a handoff need their cores for the swarm.
+bool ReadModePolicy::should_prefetch(const OpenResult& open) const {
+  return !open.is_staged && prefetcher_.is_enabled_for(open.attributes.size());
+}
+
 bool ReadModePolicy::should_cache_large_file(const Node& node, const OpenResult& open,
                                              const std::string& program_name) const {
   if (!history_.is_single_pass_bulk_reader(program_name) ||
@@ -70,25 +85,34 @@ bool ReadModePolicy::should_cache_large_file(const Node& node, const OpenResult&
   }
   const proto::Attributes& file = open.attributes;
   if (!node.is_sealed() && !context_.pages.can_retain_file(file.size())) return false;
+  if (should_prefetch(open)) return true;
   // A flush may last longer than kLargeFileMinPageCacheAge.
   return node.pages.answered_bytes >= file.size() / 2 ||
          node.direct_transfer_bytes / kDirectPassCount >= file.size() ||
          (!open.is_staged && has_age(context_.loop, file, kLargeFileMinPageCacheAge));
 }
 
-void ReadModePolicy::select_read_ahead(uint64_t file_size, bool has_direct_io) {
-  read_ahead_.select_size(/*is_large=*/!has_direct_io && file_size >= kMinLargeReadAheadFileSize);
+void ReadModePolicy::select_read_ahead(const Request& request, uint64_t file_size,
+                                       bool has_direct_io) {
+  read_ahead_.select_size(/*is_large=*/!has_direct_io && file_size >= kMinLargeReadAheadFileSize &&
+                          !is_image_program(request.read_caller_name()));
 }
 
-void ReadModePolicy::observe_read(const ReadRequest& read, uint32_t thread_id) {
-  const auto entry = samples_.find(read.handle);
+std::shared_ptr<void> ReadModePolicy::observe_page_read(ReadRequest& read, uint32_t thread_id) {
+  std::shared_ptr<void> prefetch = prefetcher_.adopt_read(read);
+  if (!prefetch) sample_read(read.handle, prefetcher_.observe_read(read) + read.size, thread_id);
+  return prefetch;
+}
+
+void ReadModePolicy::sample_read(FileHandle handle, uint64_t byte_count, uint32_t thread_id) {
+  const auto entry = samples_.find(handle);
   if (entry == samples_.end()) return;
   Sample& sample = *entry->second;
   if (sample.requested_bytes == 0) {
     sample.thread_id = thread_id;
     tasks_.spawn(load_counters(entry->second, /*is_last=*/false));
   }
-  sample.requested_bytes += read.size;
+  sample.requested_bytes += byte_count;
   if (sample.requested_bytes < kSampleBytes) return;
   tasks_.spawn(load_counters(std::move(samples_.extract(entry).mapped()), /*is_last=*/true));
 }

@@ -284,6 +284,7 @@ struct RequestRouter::Callbacks {
     };
     operations.release = [](fuse_req_t handle, fuse_ino_t node_id, fuse_file_info* file) {
       submit_release(handle, [node_id, file_handle = file->fh](RequestRouter& router) {
+        router.read_modes_.get_prefetcher().release_descriptor(node_id, file_handle);
         router.handles_.release_file(node_id, file_handle);
         router.data_.release_handle(node_id, file_handle);
       });

@@ -43,6 +43,7 @@ class RequestRouter final : public RequestReceiver {
     restorer_.cancel_tasks();
     drainer_.cancel_tasks();
     tasks_.cancel_all();
+    read_modes_.get_prefetcher().cancel_tasks();
   }
   // Runs `on_released` once no file is open and the daemon has closed its descriptors of the nodes.
   void start_unmount(Callback on_released) { tasks_.spawn(release_nodes(std::move(on_released))); }
