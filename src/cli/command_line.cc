@@ -71,6 +71,15 @@ Command Command::add_group(std::string title, OptionValues* given_values) const 
   return group;
 }
 
+void Command::require_any_option(std::vector<std::string> names) {
+  application_->parse_complete_callback([application = application_, names = std::move(names)] {
+    if (std::ranges::none_of(names,
+                             [&](const auto& name) { return application->count(name) > 0; })) {
+      throw CLI::RequiredError(fmt::format("one of {}", fmt::join(names, ", ")));
+    }
+  });
+}
+
 void Command::add_flag(const OptionDescription& option, bool& target) {
   const auto store_flag = [&target, name = option.name, values = given_values_](int64_t count) {
     target = count > 0;

@@ -51,6 +51,9 @@ class Command {
     return *options;
   }
 
+  // Makes it a usage error to give none of the options with these names.
+  void require_any_option(std::vector<std::string> names);
+
   void add_flag(const OptionDescription& option, bool& target);
   void add_text(const OptionDescription& option, std::string& target);
   void add_path(const OptionDescription& option, std::filesystem::path& target);

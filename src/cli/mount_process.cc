@@ -120,6 +120,7 @@ bool has_fixed_port(const MountProcessOptions& options) {
 Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig& config,
                          const MountResources& resources) {
   ClientOptions client_options = options.client_options;
+  client_options.reports_uses = true;
   CAPFS_ASSIGN_OR_RETURN(client_options.instance_id, make_instance_id(options.cache_directory));
   client_options.synced_files = resources.watchdog->get_previous_synced_files();
   client_options.sends_link_hints = !options.credentials.identity.scope.subtree.empty();

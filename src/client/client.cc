@@ -13,6 +13,7 @@
 #include "client/read/file_stager.h"
 #include "client/read/hole_finder.h"
 #include "client/read/image_prefetcher.h"
+#include "client/use_reporter.h"
 #include "client/write/commit.h"
 #include "client/write/file_writer.h"
 #include "client/write/loss_recovery.h"
@@ -226,6 +227,7 @@ struct Client::Components final : SessionListener {
   LossRecovery recovery;
   RenamePublisher::OpenFiles open_files;
   RenamePublisher publisher;
+  UseReporter uses{loop, sessions, open_files, options};
   Counter& cold_open_count;
   FileLocks locks{loop, kernel_cache};
   FileInheritor inheritor{inodes, locks};
@@ -247,6 +249,7 @@ Client::Client(EventLoop& loop, Transport& transport, Disk& disk, Metrics& metri
     components->sessions.start_sessions();
     components->recovery.start_recovery(components->sessions, components->options.synced_files);
     components->releaser.start_releasing_inodes();
+    components->uses.start_reports();
   });
 }
 
@@ -258,6 +261,7 @@ Task<Result<void>> Client::shut_down() {
   Task<> batch_ends = components_->batcher.end_batches();
   const bool is_committed = co_await components_->releaser.release_all_write_bits();
   co_await batch_ends;
+  co_await components_->uses.flush_reports();
   co_await components_->sessions.close_sessions();
   co_await components_->cache->flush();
   if (is_committed) co_return Result<void>();
@@ -402,6 +406,7 @@ Task<Result<OpenResult>> Client::open(InodeId inode_id, bool is_writable, Opener
                                                 inode, std::move(opener), &protection));
   }
   std::move(uncount_handle).Cancel();
+  components_->uses.record_use(inode_id);
   if (is_writable) {
     ++inode->writable_handle_count;
     inode->is_writer_closed = false;
@@ -460,6 +465,7 @@ std::vector<LockOwner> Client::list_lock_owners(FileHandle handle) const {
 Task<Result<ReadResult>> Client::read(ReadRequest request) {
   CAPFS_CO_ASSIGN_OR_RETURN(const auto file, components_->get_file(request.handle));
   const InodePointer& inode = file->inode;
+  components_->uses.record_use(inode->id);
   const uint64_t end = request.offset + request.size;
   OperationProtection protection;
   if (request.is_uncached && inode->is_mixed) {

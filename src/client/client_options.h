@@ -60,6 +60,9 @@ struct ClientOptions {
   // that has returned is lost if the client dies, and its name then reads as absent. Turn it on for
   // scratch trees that a failed job removes whole. See journal/bugs/kb009-lost-batched-creates.md.
   bool batches_creates = false;
+  // Opens and reads count for `capfs expire --unused-for`. Only a mount sets it, so that a backup
+  // or a benchmark makes no file younger. See journal/retention-by-use.md.
+  bool reports_uses = false;
   // Creates are batched from this many on, while each follows the last within the timeout. A
   // timeout of 0 disables batching.
   uint32_t min_burst_create_count = 8;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <utility>
 
@@ -31,6 +32,15 @@ inline bool is_valid_time(const proto::FileTime& time) { return Duration(time.na
 inline bool is_earlier(const proto::FileTime& left, const proto::FileTime& right) {
   return std::pair(left.seconds(), left.nanoseconds()) <
          std::pair(right.seconds(), right.nanoseconds());
+}
+
+// The change time is that of the file's arrival, also if an archive gave it an older one.
+inline proto::FileTime get_last_change_time(const proto::Attributes& inode) {
+  return std::max(inode.change_time(), inode.modification_time(), is_earlier);
+}
+
+inline proto::FileTime get_last_use_time(const proto::Attributes& inode) {
+  return std::max(get_last_change_time(inode), make_file_time(inode.use_time_ns()), is_earlier);
 }
 
 // Sets the modification time, and raises the change time to it.

@@ -4,13 +4,14 @@
 #include <sys/stat.h>
 
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "base/cancellation.h"
 #include "base/text.h"
 #include "cli/commands.h"
 #include "cli/direct_client.h"
 #include "cli/operations/administrator_session.h"
-#include "metadata/administration/tree_scan.h"
+#include "cli/operations/expiry_units.h"
 #include "protocol/access.pb.h"
 #include "protocol/trash.h"
 #include "rpc/access_scope.h"
@@ -19,11 +20,16 @@ namespace capfs {
 namespace {
 
 struct TreeOptions {
+  bool counts_reads() const { return !minimum_age; }
+
   AdministratorOptions administrator;
   std::string path;
   bool is_json = false;
   uint32_t depth = 1;
   std::optional<Duration> minimum_age;
+  std::optional<Duration> minimum_idle_time;
+  uint64_t max_bytes = 0;  // 0 means no limit.
+  uint32_t unit_depth = 0;
   bool is_dry_run = false;
   bool skips_trash = false;
 };
@@ -107,13 +113,36 @@ ChangeTime get_change_time(const proto::Attributes& inode) {
   return {inode.change_time().seconds(), inode.change_time().nanoseconds()};
 }
 
+// True if `result` means that the entry has changed, moved or gone.
+bool has_changed_since_scan(const Result<void>& result) {
+  return has_error(result, ErrorCode::kBusy) || has_error(result, ErrorCode::kNotFound) ||
+         has_error(result, ErrorCode::kStaleInode) || has_error(result, ErrorCode::kNotDirectory);
+}
+
 class Expiry {
  public:
-  Expiry(const TreeOptions& options, SystemEventLoop& loop, Client& client)
-      : options_(options),
-        loop_(loop),
-        client_(client),
-        cutoff_seconds_((Duration(loop.get_wall_time_ns()) - *options.minimum_age) / 1s) {}
+  Expiry(const TreeOptions& options, SystemEventLoop& loop, Client& client, ExpiryKey cutoff)
+      : options_(options), loop_(loop), client_(client), cutoff_(cutoff) {}
+
+  bool is_below_cutoff(const proto::Attributes& inode) const {
+    return make_expiry_key(inode, options_.counts_reads()) < cutoff_;
+  }
+
+  // `usage` is that of the files below `directory`.
+  Task<> expire_tree(std::string path, ScannedEntry directory, Usage usage) {
+    proto::RemoveOperation operation;
+    operation.set_parent_id(directory.directory_id);
+    operation.set_name(directory.name);
+    operation.set_is_directory(true);
+    operation.set_expected_inode_id(directory.attributes.inode_id());
+    operation.set_trash_mode(proto::RemoveOperation::ALWAYS);
+    operation.mutable_remover()->set_is_privileged(true);
+    Result<void> removal;
+    if (!options_.is_dry_run) removal = co_await client_.remove(std::move(operation));
+    if (!report_removal(path, removal)) co_return;
+    expired_usage_.file_count += usage.file_count;
+    expired_usage_.stored_bytes += usage.stored_bytes;
+  }
 
   Task<> expire_entries(std::string root_path, std::vector<ScannedEntry> entries) {
     std::map<InodeId, std::vector<const ScannedEntry*>> links_by_inode;
@@ -140,10 +169,7 @@ class Expiry {
   bool is_expired(const proto::Attributes& inode) const {
     const auto own_change = own_change_times_.find(inode.inode_id());
     if (own_change != own_change_times_.end()) return own_change->second == get_change_time(inode);
-    // The change time is that of the file's arrival, also if an archive gave it an older one.
-    return !S_ISDIR(inode.mode()) &&
-           std::max(inode.change_time().seconds(), inode.modification_time().seconds()) <
-               cutoff_seconds_;
+    return !S_ISDIR(inode.mode()) && is_below_cutoff(inode);
   }
 
   // `links` name one inode, whose change time each removal sets.
@@ -191,7 +217,7 @@ class Expiry {
       }
       // This asks the writer without a revoke.
       const auto file = co_await client_.get_attributes(inode_id);
-      if (file && file->attributes.modification_time().seconds() >= cutoff_seconds_) {
+      if (file && file->attributes.modification_time().seconds() >= std::get<0>(cutoff_)) {
         cancellation.request_cancellation();
       }
     }
@@ -208,6 +234,7 @@ class Expiry {
   Task<bool> expire_entry(std::string root_path, const ScannedEntry* entry,
                           proto::Attributes inode) {
     const std::string path = root_path + entry->directory_path + "/" + entry->name;
+    Result<void> removal;
     if (!options_.is_dry_run) {
       proto::RemoveOperation operation;
       operation.set_parent_id(entry->directory_id);
@@ -216,28 +243,29 @@ class Expiry {
       operation.set_trash_mode(options_.skips_trash ? proto::RemoveOperation::NEVER
                                                     : proto::RemoveOperation::ALWAYS);
       *operation.mutable_unchanged_inode() = std::move(inode);
-      const Result<void> removal = co_await remove_unless_written(std::move(operation));
-      // The file has changed, moved or gone since the scan.
-      for (const ErrorCode code :
-           {ErrorCode::kBusy, ErrorCode::kNotFound, ErrorCode::kStaleInode}) {
-        if (has_error(removal, code)) co_return false;
-      }
-      if (!removal) {
-        result_ = make_error(removal.error().code, "remove {}: {}", escape_bytes(path),
-                             removal.error().message);
-        co_return false;
-      }
+      removal = co_await remove_unless_written(std::move(operation));
     }
+    if (!report_removal(path, removal)) co_return false;
     expired_usage_.add_file(entry->attributes);
-    // This thread must not throw. The command fails at its end if the stream has an error.
-    std::fputs((escape_bytes(path) + "\n").c_str(), stdout);
     co_return true;
+  }
+
+  // Returns whether `removal` has succeeded.
+  bool report_removal(const std::string& path, const Result<void>& removal) {
+    if (removal) {
+      // This thread must not throw. The command fails at its end if the stream has an error.
+      std::fputs((escape_bytes(path) + "\n").c_str(), stdout);
+    } else if (!has_changed_since_scan(removal)) {
+      result_ = make_error(removal.error().code, "remove {}: {}", escape_bytes(path),
+                           removal.error().message);
+    }
+    return removal.has_value();
   }
 
   const TreeOptions& options_;
   SystemEventLoop& loop_;
   Client& client_;
-  const int64_t cutoff_seconds_;
+  const ExpiryKey cutoff_;
   Semaphore removal_slots_{loop_, kMaxConcurrentRemovalCount};
   // Of the expired inodes that still have links, after this command's last removal of one.
   std::map<InodeId, ChangeTime> own_change_times_;
@@ -245,8 +273,65 @@ class Expiry {
   Result<void> result_;
 };
 
+// Returns the key below which everything expires, and fills `units` if the options need them.
+Result<ExpiryKey> find_cutoff(const TreeOptions& options, AdministratorSession& session,
+                              ExpiryUnits& units) {
+  // The reports of the last reads arrive meanwhile, unless the cluster has hundreds of clients.
+  constexpr Duration kUseReportDelay = 1s;
+  ExpiryKey cutoff(INT64_MIN, 0, 0);
+  if (const auto age = options.minimum_age ? options.minimum_age : options.minimum_idle_time) {
+    const Duration now(session.get_caller().get_loop().get_wall_time_ns());
+    cutoff = {(now - *age) / 1s, 0, 0};
+  }
+  if (options.counts_reads()) std::this_thread::sleep_for(kUseReportDelay);
+  if (options.max_bytes == 0 && options.unit_depth == 0) return cutoff;
+  CAPFS_RETURN_IF_ERROR(scan_tree(session, options.path, [&](const auto&, const auto& entries) {
+    for (const ScannedEntry& entry : entries) units.add_entry(entry);
+    return Result<void>();
+  }));
+  if (options.max_bytes == 0) return cutoff;
+  return std::max(cutoff, units.find_size_cutoff(options.max_bytes));
+}
+
+Result<void> expire_units(const TreeOptions& options, AdministratorSession& session,
+                          const std::vector<ExpiryUnit>& units, SystemEventLoop& loop,
+                          Expiry& expiry) {
+  CAPFS_ASSIGN_OR_RETURN(const std::string root_path, normalize_path(options.path));
+  for (const ExpiryUnit& unit : units) {
+    if (!S_ISDIR(unit.root.attributes.mode())) {
+      run_task_and_wait(loop, expiry.expire_entries(root_path, {unit.root}));
+      continue;
+    }
+    // The first scan may be long ago.
+    const std::string path = root_path + unit.root.directory_path + "/" + unit.root.name;
+    Usage usage;
+    const Result<void> scan =
+        scan_tree(session, path, [&](const auto&, const auto& entries) -> Result<void> {
+          for (const ScannedEntry& entry : entries) {
+            if (!expiry.is_below_cutoff(entry.attributes))
+              return make_error(ErrorCode::kBusy, "in use");
+            if (!S_ISDIR(entry.attributes.mode())) usage.add_file(entry.attributes);
+          }
+          return {};
+        });
+    if (has_changed_since_scan(scan)) continue;
+    CAPFS_RETURN_IF_ERROR(scan);
+    run_task_and_wait(loop, expiry.expire_tree(path, unit.root, usage));
+  }
+  return {};
+}
+
 Result<void> run_expire(const TreeOptions& options) {
+  if (options.minimum_age && options.minimum_idle_time) {
+    return make_error(ErrorCode::kInvalidArgument, "--older-than and --unused-for are both given");
+  }
+  if (options.skips_trash && options.unit_depth > 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--unit-depth always uses the trash; run `capfs trash purge` afterwards");
+  }
   CAPFS_ASSIGN_OR_RETURN(const auto session, AdministratorSession::open(options.administrator));
+  ExpiryUnits units(options.unit_depth, options.counts_reads());
+  CAPFS_ASSIGN_OR_RETURN(const ExpiryKey cutoff, find_cutoff(options, *session, units));
   CAPFS_ASSIGN_OR_RETURN(const std::filesystem::path cache_directory, create_temporary_directory());
   const absl::Cleanup remove_cache = [&] {
     std::error_code ignored_error;
@@ -264,12 +349,14 @@ Result<void> run_expire(const TreeOptions& options) {
   SystemEventLoop& loop = *network->loop;
   runtime->start_loops();
 
-  Expiry expiry(options, loop, client->get_client());
+  Expiry expiry(options, loop, client->get_client(), cutoff);
   const Result<void> result =
-      scan_tree(*session, options.path, [&](const std::string& root_path, auto entries) {
-        run_task_and_wait(loop, expiry.expire_entries(root_path, std::move(entries)));
-        return Result<void>();
-      });
+      options.unit_depth > 0
+          ? expire_units(options, *session, units.list_units_below(cutoff), loop, expiry)
+          : scan_tree(*session, options.path, [&](const std::string& root_path, auto entries) {
+              run_task_and_wait(loop, expiry.expire_entries(root_path, std::move(entries)));
+              return Result<void>();
+            });
   std::ignore = run_task_and_wait(loop, client->get_client().shut_down());  // It wrote no data.
   runtime->stop_loops();
   std::fflush(stdout);
@@ -296,10 +383,16 @@ void add_tree_commands(Command parent) {
   usage.add_flag({"--json", "Print a JSON array"}, usage_options.is_json);
 
   Command expire =
-      parent.add_subcommand("expire", "Remove the files below a directory that are too old");
+      parent.add_subcommand("expire", "Remove the files below a directory that are old or unused");
   TreeOptions& expire_options = add_tree_options(expire, run_expire);
-  expire.add_duration({"--older-than", "Since the file's last change", /*is_required=*/true},
-                      expire_options.minimum_age);
+  expire.add_duration({"--older-than", "Since the file's last change"}, expire_options.minimum_age);
+  expire.add_duration({"--unused-for", "Since the file's last change, open or read"},
+                      expire_options.minimum_idle_time);
+  expire.add_size({"--max-size", "Also remove the least recently used, until this much is left"},
+                  expire_options.max_bytes, /*minimum=*/1);
+  expire.add_count({"--unit-depth", "Remove only whole subtrees that begin this far below PATH"},
+                   expire_options.unit_depth, 0, 1000);
+  expire.require_any_option({"--older-than", "--unused-for", "--max-size"});
   expire.add_flag({"--dry-run", "Only list the files"}, expire_options.is_dry_run);
   expire.add_flag({"--no-trash", "Free the space at once"}, expire_options.skips_trash);
 }

@@ -12,6 +12,7 @@
 #include "metadata/files/leader/segment_eraser.h"
 #include "metadata/files/leader/session_leader.h"
 #include "metadata/files/leader/stage_sender.h"
+#include "metadata/files/leader/use_tracker.h"
 #include "metadata/files/quotas/quota_service.h"
 #include "metadata/files/subscriptions/subscription_server.h"
 #include "metadata/files/transactions/transaction_coordinator.h"
@@ -45,6 +46,7 @@ class FileService : public ReplicatedService {
     register_call(kClientRoles, this, &FileService::serve_directory);
     register_call(kClientRoles, this, &FileService::serve_name_filter);
     register_call(kClientRoles, this, &FileService::serve_stage_restart);
+    register_call(kClientRoles, this, &FileService::serve_uses);
     register_call(kClientRoles, &subscriptions_, &SubscriptionServer::announce_chunks);
     register_call(kClientRoles, &subscriptions_, &SubscriptionServer::poll_subscription);
     register_call(kClientRoles, &quotas_, &QuotaService::check_quotas);
@@ -130,6 +132,7 @@ class FileService : public ReplicatedService {
     segment_eraser_.emplace(context_.get_loop(), state_, leader_);
     stage_sender_.emplace(context_, state_, leader_);
     coordinator_.emplace(context_, state_, leader_, participant_);
+    use_tracker_.emplace(context_, state_, leader_);
     trash_purger_.emplace(context_, state_, leader_, participant_, *coordinator_);
     exporter_.start_term(coordinator_->get_decision_gate());
     quotas_.start_term(coordinator_->get_decision_gate());
@@ -139,6 +142,7 @@ class FileService : public ReplicatedService {
     quotas_.end_term();
     exporter_.end_term();
     trash_purger_.reset();
+    use_tracker_.reset();
     coordinator_.reset();
     stage_sender_.reset();
     subscriptions_.end_term();
@@ -231,6 +235,13 @@ class FileService : public ReplicatedService {
     CAPFS_CO_RETURN_IF_ERROR(leader_.authenticate(caller.peer, request.session()));
     if (stage_sender_) stage_sender_->restart_stages(request.session().session_id());
     co_return proto::RestartStagesResponse();
+  }
+
+  Task<Result<proto::ReportUsesResponse>> serve_uses(RequestContext caller,
+                                                     proto::ReportUsesRequest request) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
+    CAPFS_CO_RETURN_IF_ERROR(leader_.authenticate(caller.peer, request.session()));
+    co_return use_tracker_.value().record_uses(request);
   }
 
   Task<Result<proto::ReadRecordResponse>> serve_record(RequestContext /*caller*/,
@@ -336,7 +347,11 @@ class FileService : public ReplicatedService {
   Task<Result<proto::ReadInodesResponse>> serve_inodes(RequestContext /*caller*/,
                                                        proto::ReadInodesRequest request) {
     CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
-    co_return co_await context_.query_store([&] { return read_inodes(state_, request); });
+    CAPFS_CO_ASSIGN_OR_RETURN(
+        auto response, co_await context_.query_store([&] { return read_inodes(state_, request); }));
+    if (!use_tracker_) co_return make_error(ErrorCode::kNotLeader, "the term has ended");
+    for (proto::Attributes& inode : *response.mutable_inodes()) use_tracker_->add_use_time(inode);
+    co_return response;
   }
 
   Task<Result<proto::GetShardStatisticsResponse>> serve_statistics(
@@ -362,6 +377,7 @@ class FileService : public ReplicatedService {
   std::optional<StageSender> stage_sender_;            // While leading.
   std::optional<SegmentEraser> segment_eraser_;        // While leading.
   std::optional<TrashPurger> trash_purger_;            // While leading.
+  std::optional<UseTracker> use_tracker_;              // While leading.
   SubscriptionServer subscriptions_{context_, state_, leader_, participant_, authorizer_};
   QuotaService quotas_{context_, state_, leader_, participant_, authorizer_};
   ShardAdministration administration_{context_, state_, leader_};

@@ -53,6 +53,15 @@ Result<Message> parse_versioned(std::string_view bytes) {
   return message;
 }
 
+void record_uses(const proto::FileCommand::RecordUses& logged, NamespaceStore& store) {
+  for (const proto::FileCommand::RecordUses::Use& use : logged.uses()) {
+    Result<proto::Attributes> inode = store.get_inode(use.inode_id());
+    if (!inode || inode->use_time_ns() >= use.time_ns()) continue;
+    inode->set_use_time_ns(use.time_ns());
+    store.put_inode(*inode);
+  }
+}
+
 }  // namespace
 
 Result<CommandEffects> FileState::apply(std::string_view command_bytes, int64_t wall_time_ns) {
@@ -80,6 +89,7 @@ Result<void> FileState::apply(std::string_view command_bytes, int64_t wall_time_
       apply_quota_change(step.change_quotas(), namespace_);
       effects.quota_change_nonces.push_back(step.change_quotas().nonce());
     }
+    record_uses(step.record_uses(), namespace_);
     if (step.has_erase_segments()) {
       namespace_.erase_detached_segments(WorkBudget(step.erase_segments().work_limit()));
       effects.has_segment_erasure = true;

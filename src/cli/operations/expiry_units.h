@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+#include <tuple>
+#include <vector>
+
+#include "metadata/administration/tree_scan.h"
+
+namespace capfs {
+
+// Seconds, nanoseconds, and an inode that breaks ties. `expire` removes the lowest first.
+using ExpiryKey = std::tuple<int64_t, uint32_t, InodeId>;
+
+// The key of the last change to `inode` or, if `counts_reads`, of its last use.
+ExpiryKey make_expiry_key(const proto::Attributes& inode, bool counts_reads);
+
+// What `expire` removes as a whole: an entry at the unit depth, with everything below it.
+struct ExpiryUnit {
+  ScannedEntry root;
+  ExpiryKey key{INT64_MIN, 0, 0};  // The highest of its inodes.
+  uint64_t stored_bytes = 0;
+};
+
+// Divides the entries of a scan into units. With a `unit_depth` of 0, each file is one.
+class ExpiryUnits {
+ public:
+  ExpiryUnits(uint32_t unit_depth, bool counts_reads)
+      : unit_depth_(unit_depth), counts_reads_(counts_reads) {}
+
+  // A directory precedes its entries.
+  void add_entry(const ScannedEntry& entry);
+
+  // Returns the lowest key such that at most `max_bytes` remain without the units below it, or else
+  // one above all units.
+  ExpiryKey find_size_cutoff(uint64_t max_bytes) const;
+  // By ascending key. Empty for a `unit_depth` of 0.
+  std::vector<ExpiryUnit> list_units_below(const ExpiryKey& cutoff) const;
+
+ private:
+  uint32_t unit_depth_;
+  bool counts_reads_;
+  uint64_t stored_bytes_ = 0;                // Includes the files above the unit depth.
+  std::map<std::string, ExpiryUnit> units_;  // By path.
+  std::vector<std::pair<ExpiryKey, uint64_t>> file_sizes_;  // For a `unit_depth` of 0.
+};
+
+}  // namespace capfs
