@@ -22,13 +22,16 @@ The exit also waits until no caller is traced, the gate's thread is paused, and 
 
 ## Results
 
-On four cores of a machine with a load average of 110 to 180:
+On four cores of a machine with a load average of 110 to 250:
 
 | Test | Result |
 |---|---|
 | `takeover_under_load.py`, 200 takeovers during a handoff | No failed call, wrong byte or duplicated append in 287,000 steps. `capfs dev restart` took a median of 1.0 s, at most 6.0 s |
 | `takeover_under_check.py`, 148 takeovers in 420 s | No violation, no failed read or write and no recovery, in 285,000 operations |
 | One writer on an idle mount, 10 takeovers | Its longest call took 0.36 to 0.47 s. The drain takes about 10 ms, the restoration 20 ms, and the rest is the watchdog and the daemon's start |
+| The same with 30,000 nodes, at a load average of 240 | 0.9 to 1.2 s, and 2.0 s for the first |
+| The daemon's CPU time for each small file that is read, in three passes over 4,000; one run each | 200, 77 and 101 µs without the records, and 173, 75 and 104 µs with them. They took 2.7 MB |
+| `restart_under_check.py`, 84 crashes in 120 s | No violation, with 96 recoveries |
 
 ## Wrong guesses
 
@@ -42,5 +45,6 @@ resent the earlier requests, and cancelled them. Python hid this for `write`, wh
 |---|---|
 | The mount ends if the new process dies between the old daemon's exit and its first fork | Keep the old supervisor until the mount is restored |
 | Each daemon loads its tracers, and opens its cache and its connections, during the pause | Do that before the request |
+| A held io_uring append to a contended file got `EBUSY` 3 times in 55 takeovers, presumably because the new tracer has not seen its start | Pass the tracer's maps |
 | `--spooled-programs`, and a daemon that is the main process of a container, are refused | Record the spool table; let `capfs-init` adopt the successor |
 | Not run under systemd, without privileges, under sanitizers, on another kernel, or between two different builds of the records | |
