@@ -8,7 +8,8 @@
  *
  * Checked: the reader's pages of a write-once file stay current, also after its eviction; a writable
  * descriptor of a live session is never refused; no write returns while a live session runs the
- * program. Each WITHOUT_ macro removes one safeguard, and must violate one of these.
+ * program; no program starts beside a writable descriptor of a live session, and none fails without
+ * one. Each WITHOUT_ macro removes one safeguard, and must violate one of these.
  */
 
 #define MAX_REQUEST_COUNT 4 /* Per client. */
@@ -20,13 +21,13 @@
 #define SHARED 1
 #define EXCLUSIVE 2
 
-mtype = {READ, WRITE, REOPEN, CHMOD, CLOSE, ACKNOWLEDGE, REFUSE, GRANT, DENY, REVOKE,
-         MUTABLE, OPEN, CLOSED, SEALED};
+mtype = {READ, WRITE, REOPEN, CHMOD, EXECUTE, CLOSE, ACKNOWLEDGE, REFUSE, REFUSE_EXECUTION,
+         GRANT, DENY, REVOKE, MUTABLE, OPEN, CLOSED, SEALED};
 
-/* ACKNOWLEDGE(is_running_program, flushed version). */
+/* ACKNOWLEDGE(is_running_program or has_writable_handle, flushed version). */
 chan requests[2] = [4] of {mtype, bool, byte};
-/* GRANT(request, version), DENY(request), REVOKE(the waiting request). */
-chan events[2] = [3] of {mtype, mtype, byte};
+/* GRANT(request, version, has_open_writer), DENY(request), REVOKE(the waiting request). */
+chan events[2] = [3] of {mtype, mtype, byte, bool};
 
 /* The replicated state. */
 #ifdef PROGRAM
@@ -36,6 +37,7 @@ mtype state = OPEN;
 #endif
 byte held_bits[2];
 bool has_execute_bit;
+bool has_open_writer_bit;
 bool is_revoking[2];
 bool is_evicted[2];
 mtype waiting_request[2];
@@ -46,7 +48,13 @@ byte cached_bits[2];
 byte cached_version[2];
 byte request_count[2];
 bool is_waiting[2];
+#ifdef PROGRAM
+bool has_descriptor;
+#else
 bool has_descriptor = true;
+#endif
+bool cached_has_open_writer;
+bool had_descriptor_during_execution;
 bool has_pages;
 bool is_running;
 
@@ -56,7 +64,7 @@ hidden byte flag, version;
 /* ---- The shard ---- */
 
 inline answer(client, reply) {
-  events[client] ! reply, waiting_request[client], committed_version;
+  events[client] ! reply, waiting_request[client], committed_version, has_open_writer_bit;
   waiting_request[client] = 0
 }
 
@@ -64,7 +72,7 @@ inline revoke(client) {
   if
   :: !is_revoking[client] ->
      is_revoking[client] = true;
-     events[client] ! REVOKE, waiting_request[1 - client], 0
+     events[client] ! REVOKE, waiting_request[1 - client], 0, false
   :: else
   fi
 }
@@ -84,6 +92,11 @@ inline revoke(client) {
 #else
 #define blocks_write (held_bits[READER] != NONE || has_execute_bit)
 #endif
+#ifdef WITHOUT_OPEN_WRITER_BIT
+#define declares_descriptor false
+#else
+#define declares_descriptor (has_descriptor && state == MUTABLE)
+#endif
 #define is_write(request) ((request) == WRITE || (request) == REOPEN)
 
 inline serve_reader() {
@@ -92,6 +105,7 @@ inline serve_reader() {
   :: else ->
      if
      :: held_bits[WRITER] == EXCLUSIVE -> revoke(WRITER)
+     :: waiting_request[READER] == EXECUTE && has_open_writer_bit -> revoke(WRITER)
      :: else ->
         state = (state == MUTABLE -> MUTABLE : SEALED);
         held_bits[READER] = SHARED;
@@ -125,11 +139,16 @@ inline apply_request() {
   requests[client] ? kind, flag, version;
   if
   :: kind == CLOSE -> state = (state == OPEN -> CLOSED : state)
-  :: kind == ACKNOWLEDGE ->
+  :: kind == ACKNOWLEDGE || kind == REFUSE_EXECUTION ->
      committed_version = (held_bits[client] == EXCLUSIVE -> version : committed_version);
      has_execute_bit = (client == READER -> flag : has_execute_bit);
+     has_open_writer_bit = (client == WRITER -> flag : has_open_writer_bit);
      held_bits[client] = NONE;
-     is_revoking[client] = false
+     is_revoking[client] = false;
+     if
+     :: kind == REFUSE_EXECUTION && waiting_request[READER] == EXECUTE -> answer(READER, DENY)
+     :: else
+     fi
   :: kind == REFUSE ->
      is_revoking[READER] = false;
      if
@@ -149,25 +168,31 @@ inline send_request(request_kind) {
 }
 
 inline process_event() {
-  events[client] ? kind, request, version;
+  events[client] ? kind, request, version, flag;
   if
   :: kind == GRANT ->
      is_waiting[client] = false;
      cached_version[client] = (cached_bits[client] == NONE -> version : cached_version[client]);
      has_descriptor = has_descriptor || request == REOPEN;
+     had_descriptor_during_execution = had_descriptor_during_execution || has_descriptor;
      if
-     :: request == READ -> cached_bits[client] = SHARED; has_pages = true
+     :: client == READER ->
+        cached_bits[client] = SHARED;
+        cached_has_open_writer = flag;
+        has_pages = true
      :: is_write(request) -> cached_bits[client] = EXCLUSIVE
      :: else
      fi
   :: kind == DENY ->
      is_waiting[client] = false;
-     assert(state == MUTABLE || request == REOPEN)
+     assert(request == REOPEN || (request == EXECUTE && had_descriptor_during_execution))
   :: kind == REVOKE && is_write(request) && is_running -> requests[client] ! REFUSE, true, 0
   :: else ->
      cached_bits[client] = NONE;
      has_pages = has_pages && client != READER;
-     requests[client] ! ACKNOWLEDGE, is_running, cached_version[client]
+     flag = (client == READER -> is_running : declares_descriptor);
+     kind = (request == EXECUTE && flag -> REFUSE_EXECUTION : ACKNOWLEDGE);
+     requests[client] ! kind, flag, cached_version[client]
   fi
 }
 
@@ -179,7 +204,16 @@ active [2] proctype run_session() {
   byte client = _pid - 1;
   do
   :: d_step { !is_writer && can_request && cached_bits[READER] == NONE -> send_request(READ) }
-  :: d_step { !is_writer && state == MUTABLE && cached_bits[READER] != NONE -> is_running = true }
+  :: d_step {
+       !is_writer && state == MUTABLE && cached_bits[READER] != NONE && !cached_has_open_writer ->
+       is_running = true;
+       assert(!has_descriptor || is_evicted[WRITER])
+     }
+  :: d_step {
+       !is_writer && can_request && cached_has_open_writer ->
+       had_descriptor_during_execution = has_descriptor;
+       send_request(EXECUTE)
+     }
   :: d_step { !is_writer && is_running -> is_running = false }
   :: d_step { is_writer && can_request && state == MUTABLE -> send_request(CHMOD) }
   :: d_step {
@@ -204,6 +238,7 @@ active [2] proctype run_session() {
        is_evicted[client] = true;
        held_bits[client] = NONE;
        has_execute_bit = has_execute_bit && is_writer;
+       has_open_writer_bit = has_open_writer_bit && !is_writer;
        is_revoking[client] = false;
        waiting_request[client] = 0;
        break

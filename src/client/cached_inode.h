@@ -245,6 +245,7 @@ struct CachedInode {
   bool is_acquiring = false;
   bool is_grant_requested = false;  // For a lookup whose entry is on another shard.
   bool is_mixed = false;            // From the last report.
+  bool has_open_writer = false;     // From the last report.
   // Mixed writes that are giving up the bits. The KernelCache must not wait for their calls.
   uint32_t releasing_write_count = 0;
   TimePoint buffer_grant_time;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "client/program_protection.h"
 #include "client/write/commit.h"
 #include "protocol/limits.h"
 
@@ -12,8 +13,6 @@ constexpr Duration kMaxProtectionDelay = 1s;
 constexpr Duration kMaxStarvedReadDelay = 30s;
 // After such a read, the kernel has yet to take the reply and to copy its pages.
 constexpr Duration kStarvedReplyDelay = 250ms;
-// The kernel closes the handle of a program some time after its exit.
-constexpr Duration kProgramCloseTimeout = 100ms;
 constexpr Duration kReleaseInterval = 500ms;
 constexpr Duration kSpacePollInterval = 100ms;
 // Requests of other clients fail after they have waited at most this long for full data servers.
@@ -24,7 +23,7 @@ static_assert(kReleaseBatchSize <= kMaxReleaseItems);
 void add_release_item(const CachedInode& inode, proto::SessionRequest& request) {
   proto::ReleaseOperation::Item& item = *request.mutable_release()->add_items();
   item.set_inode_id(inode.id);
-  item.set_retained_bits(inode.held_bits | (inode.program_handle_count > 0 ? kExecute : 0));
+  item.set_retained_bits(inode.held_bits | get_handle_bits(inode));
   item.set_retains_pin(inode.is_pinned);
 }
 
@@ -33,14 +32,6 @@ Duration get_remaining_hold_time(const CachedInode& inode, const ClientOptions& 
                                  TimePoint now) {
   return has_bits(inode.held_bits, kBuffer) ? inode.buffer_grant_time + options.min_hold_time - now
                                             : 0s;
-}
-
-Task<bool> is_program_running(EventLoop* loop, InodePointer inode) {
-  const TimePoint deadline = loop->get_time() + kProgramCloseTimeout;
-  while (inode->program_handle_count > 0 && loop->get_time() < deadline) {
-    co_await inode->changed.wait_for(deadline - loop->get_time());
-  }
-  co_return inode->program_handle_count > 0;
 }
 
 }  // namespace
@@ -225,14 +216,20 @@ Task<> CapabilityReleaser::run_revoke(InodePointer inode, uint64_t event_sequenc
   const Duration hold_time = get_remaining_hold_time(*inode, options_, loop_.get_time());
   if (hold_time > 0s) co_await sleep_for(loop_, hold_time);
   const bool is_refused = revoke.is_for_write() && co_await is_program_running(&loop_, inode);
+  if (revoke.last_execution_ticket() != 0) {
+    co_await wait_for_writer_close(&loop_, &kernel_cache_, inode);
+  }
   bool has_session = generation == inode->session.get_generation();
   if (has_session && !is_refused) has_session = co_await prepare_release(inode, retained_bits);
   if (has_session) {
     proto::SessionRequest request;
-    request.mutable_acknowledge_revoke()->set_is_running_program(inode->program_handle_count > 0);
-    request.mutable_acknowledge_revoke()->set_refuses_write(is_refused);
-    request.mutable_acknowledge_revoke()->set_inode_id(inode->id);
-    request.mutable_acknowledge_revoke()->set_revoke_event_sequence(event_sequence);
+    proto::RevokeAcknowledgement& acknowledgement = *request.mutable_acknowledge_revoke();
+    acknowledgement.set_is_running_program(inode->program_handle_count > 0);
+    acknowledgement.set_refuses_write(is_refused);
+    acknowledgement.set_has_writable_handle(inode->writable_handle_count > 0);
+    acknowledgement.set_last_execution_ticket(revoke.last_execution_ticket());
+    acknowledgement.set_inode_id(inode->id);
+    acknowledgement.set_revoke_event_sequence(event_sequence);
     inode->session.post(std::move(request));
     if (!has_bits(retained_bits, kName)) kernel_cache_.observe_name_revoke(inode->id);
   }

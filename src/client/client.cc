@@ -10,6 +10,7 @@
 #include "client/mixed_access.h"
 #include "client/namespace_operations.h"
 #include "client/peer/peer_server.h"
+#include "client/program_protection.h"
 #include "client/read/file_stager.h"
 #include "client/read/hole_finder.h"
 #include "client/read/image_prefetcher.h"
@@ -287,7 +288,14 @@ Task<Result<AttributesResult>> Client::get_attributes(InodeId inode_id,
 }
 
 Task<Result<AttributesResult>> Client::set_attributes(proto::SetAttributesOperation operation) {
-  return components_->names.set_attributes(std::move(operation));
+  if (const InodePointer inode = components_->inodes.find_inode(operation.inode_id());
+      inode && inode->writable_handle_count > 0 &&
+      must_exclude_executions(*inode, operation.mode()) &&
+      !must_exclude_executions(*inode, inode->get_attributes().mode())) {
+    // The next write reports an error.
+    std::ignore = co_await hold_capability(inode->id, kExclusiveBits);
+  }
+  co_return co_await components_->names.set_attributes(std::move(operation));
 }
 
 Task<Result<DirectoryPage>> Client::read_directory(InodeId inode_id, std::string after_name) {
@@ -404,6 +412,16 @@ Task<Result<OpenResult>> Client::open(InodeId inode_id, bool is_writable, Opener
   } else if (!shard_attributes || is_execution) {
     CAPFS_CO_ASSIGN_OR_RETURN(waiting_open, co_await components_->stager.acquire_for_open(
                                                 inode, std::move(opener), &protection));
+  }
+  if (is_execution) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await exclude_open_writers(inode, &protection));
+  } else if (is_writable && must_exclude_executions(*inode, inode->get_attributes().mode())) {
+    // A linker replaces a running program only if open() fails, so the first write would be too
+    // late. That write reports any other error.
+    protection.reset();
+    const auto hold = co_await hold_capability(inode_id, kExclusiveBits);
+    if (has_error(hold, ErrorCode::kProgramRunning)) CAPFS_CO_RETURN_IF_ERROR(hold);
+    if (hold) shard_attributes.reset();
   }
   std::move(uncount_handle).Cancel();
   components_->uses.record_use(inode_id);
@@ -775,7 +793,9 @@ void Client::close(FileHandle handle) {
   if (node.mapped()->is_program && --inode->program_handle_count == 0) inode->changed.notify_all();
   if (!node.mapped()->is_writable) return;
   inode->is_writer_closed = --inode->writable_handle_count == 0;
-  if (inode->is_writer_closed) components_->writer.handle_last_writer_close(inode);
+  if (!inode->is_writer_closed) return;
+  components_->writer.handle_last_writer_close(inode);
+  inode->changed.notify_all();
 }
 
 Result<std::shared_ptr<void>> Client::subscribe(InodeId inode_id, bool is_directory,

@@ -155,6 +155,7 @@ void InodeTable::apply_report(const proto::InodeReport& report, TimePoint submit
   }
   inode.attributes = report.attributes();
   inode.is_mixed = report.is_mixed();
+  inode.has_open_writer = report.has_open_writer();
   inode.quota_report_time = loop_.get_time();
   if (is_write_once(inode.attributes) && has_bits(report.bits(), kWrite)) {
     inode.write_once.creator_generation = inode.session.get_generation();

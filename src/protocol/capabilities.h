@@ -31,12 +31,17 @@ inline constexpr CapabilityBits kStage = 128;
 // The holder ran the file as a program at its last acknowledgement or release. It permits nothing
 // and conflicts only with a write. It is never sent to a client, and is not in kAllBits.
 inline constexpr CapabilityBits kExecute = 256;
+// The holder had a writable handle at its last acknowledgement or release. Like kExecute, but it
+// conflicts only with an AcquireOperation that has `is_for_execution`.
+inline constexpr CapabilityBits kOpenWriter = 512;
 
 inline constexpr CapabilityBits kSharedBits = kRead | kCache;
 inline constexpr CapabilityBits kWriteBits = kWrite | kBuffer;
 // Conflicts with every bit of another session except kName.
 inline constexpr CapabilityBits kExclusiveBits = kSharedBits | kWriteBits;
 inline constexpr CapabilityBits kAllBits = kExclusiveBits | kName | kList | kCreate;
+// The bits that a holder declares about its handles.
+inline constexpr CapabilityBits kHandleBits = kExecute | kOpenWriter;
 
 constexpr bool has_bits(CapabilityBits held_bits, CapabilityBits required_bits) {
   return (held_bits & required_bits) == required_bits;

@@ -26,8 +26,10 @@ foreach(safeguard SEAL WAIT_FOR_CLOSE REOPEN_REQUEST)
                        "pan:1: assertion violated" -DWITHOUT_${safeguard})
 endforeach()
 capfs_add_model_test(ProgramModel.IsSafe write_protection "errors: 0" -DPROGRAM)
-capfs_add_model_test(ProgramModel.FailsWithout_EXECUTE_BIT write_protection
-                     "pan:1: assertion violated" -DPROGRAM -DWITHOUT_EXECUTE_BIT)
+foreach(safeguard EXECUTE_BIT OPEN_WRITER_BIT)
+  capfs_add_model_test(ProgramModel.FailsWithout_${safeguard} write_protection
+                       "pan:1: assertion violated" -DPROGRAM -DWITHOUT_${safeguard})
+endforeach()
 
 # The sanitizers replace jemalloc, which the benchmarks need.
 if(NOT CAPFS_SANITIZERS)

@@ -25,7 +25,8 @@ constexpr auto kBitNames =
                                                                 {kName, "name"},
                                                                 {kList, "list"},
                                                                 {kCreate, "create"},
-                                                                {kExecute, "execute"}});
+                                                                {kExecute, "execute"},
+                                                                {kOpenWriter, "open_writer"}});
 
 Json list_bit_names(CapabilityBits bits) {
   Json names = Json::array();

@@ -425,6 +425,7 @@ Task<Result<void>> Flusher::commit_segments(const Flush* flush, std::span<Segmen
   if (writes.may_commit_release && writes.is_content_final && intent.empty() &&
       lost_ranges.empty() && inode.program_handle_count == 0) {
     commit.set_releases_write_bits(true);
+    commit.set_has_writable_handle(inode.writable_handle_count > 0);
     writes.is_release_sent = true;
   }
   const auto reply =

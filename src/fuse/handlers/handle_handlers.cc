@@ -38,7 +38,6 @@ HandlerTask HandleHandlers::open_file(Request* request, NodePointer node, int fl
   const Opener opener{.get_program_name = [request] { return request->read_caller_name(); },
                       .is_cancelled = [request] { return request->is_answered(); },
                       .is_execution = (flags & kExecutionFlag) != 0};
-  CAPFS_CO_RETURN_IF_ERROR(co_await check_remote_program_use(&context_.client, node, flags));
   CAPFS_CO_ASSIGN_OR_RETURN(auto admission,
                             co_await context_.spools.admit_open(request, node, flags));
   CAPFS_CO_ASSIGN_OR_RETURN(

@@ -22,16 +22,4 @@ Task<Result<void>> check_program_use(EventLoop* loop, Request* request, NodePoin
   co_return {};
 }
 
-Task<Result<void>> check_remote_program_use(Client* client, NodePointer node, int flags) {
-  if ((flags & O_ACCMODE) == O_RDONLY || node->handles.program_count > 0 ||
-      client->is_incomplete(node->inode_id) ||
-      (node->permissions.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) == 0) {
-    co_return {};
-  }
-  const auto hold = co_await client->hold_capability(node->inode_id, kExclusiveBits);
-  // The open or the first write reports any other error.
-  if (has_error(hold, ErrorCode::kProgramRunning)) CAPFS_CO_RETURN_IF_ERROR(hold);
-  co_return {};
-}
-
 }  // namespace capfs::fuse

@@ -17,8 +17,4 @@ inline constexpr int kExecutionFlag = 0x20;  // __FMODE_EXEC, in the flags of an
 Task<Result<void>> check_program_use(EventLoop* loop, Request* request, NodePointer node,
                                      int flags);
 
-// Fails with kProgramRunning if an open with `flags` could change a program that another mount
-// runs. A linker replaces the file only if open() fails, so the first write would be too late.
-Task<Result<void>> check_remote_program_use(Client* client, NodePointer node, int flags);
-
 }  // namespace capfs::fuse

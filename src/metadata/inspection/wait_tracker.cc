@@ -13,7 +13,7 @@ constexpr size_t kMaxBlockerNameCount = 3;
 
 const Claim& find_blocked_claim(const FileTables& tables, const Waiter& waiter) {
   const auto claim = std::ranges::find_if(waiter.claims, [&](const Claim& candidate) {
-    return is_claim_blocked(tables, waiter.session_id, waiter.ticket, candidate);
+    return is_claim_blocked(tables, waiter, candidate);
   });
   return claim == waiter.claims.end() ? waiter.claims.front() : *claim;
 }
@@ -27,7 +27,7 @@ std::pair<Description::Cause, std::vector<SessionId>> find_blockers(const FileTa
   const bool is_attribute_query = claim.access == Access::kAttributeQuery;
   std::vector<SessionId> holder_ids = tables.capabilities.find_holders(
       claim.inode_id,
-      {.any_bits = is_attribute_query ? kBuffer : get_conflicting_bits(claim.access),
+      {.any_bits = is_attribute_query ? kBuffer : get_conflicting_bits(waiter, claim),
        .excluded_session_id = waiter.session_id});
   if (!holder_ids.empty()) {
     return {is_attribute_query ? Description::ATTRIBUTE_QUERY : Description::CAPABILITY,

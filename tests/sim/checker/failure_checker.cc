@@ -140,6 +140,13 @@ bool is_write_once_refusal_explained(const History& history, const Operation& op
 }
 
 bool is_running_program_explained(const History& history, const Operation& operation) {
+  if (operation.program_end) {
+    return std::ranges::any_of(history.operations, [&](const Operation& open) {
+      return open.writer_end && open.inode_id == operation.inode_id &&
+             open.client_index != operation.client_index && open.start < operation.end &&
+             operation.start < *open.writer_end;
+    });
+  }
   // One refusal fails every write that waits, and may be as old as the first of them.
   return std::ranges::any_of(history.operations, [&](const Operation& program) {
     return program.program_end && program.inode_id == operation.inode_id &&

@@ -129,6 +129,9 @@ struct Operation {
   proto::FileLock lock;
   // For a kOpen that executes the file: when its handle was closed, or kNever.
   std::optional<Tick> program_end;
+  // The same for a writable kOpen.
+  std::optional<Tick> writer_end;
+  bool is_executable = false;  // For a writable kOpen: the file was complete and executable.
 };
 
 // The successive values of one variable. It has the default value before the first change.

@@ -12,6 +12,20 @@ bool has_ended_session(const History& history, size_t client_index, Tick start, 
   });
 }
 
+// Tests whether the writable `open` has to fail the executions of other clients until `end`.
+bool excludes_executions(const History& history, const Operation& open, Tick end) {
+  // The FUSE layer, which is not simulated, refuses an open beside a local program.
+  const auto is_local_program = [&](const Operation& other) {
+    return other.program_end && other.inode_id == open.inode_id && other.has_succeeded() &&
+           other.client_index == open.client_index && other.start < open.end &&
+           open.start < *other.program_end;
+  };
+  return open.is_executable && end < *open.writer_end &&
+         !has_ended_session(history, open.client_index, open.start, end) &&
+         !history.has_fault(FaultEffect::kNoSpace, open.client_index, open.start, open.end) &&
+         std::ranges::none_of(history.operations, is_local_program);
+}
+
 Result<void> check_program(const History& history, const Operation& program) {
   for (const Operation& change : history.operations) {
     if (change.inode_id == program.inode_id && change.client_index != program.client_index &&
@@ -19,6 +33,10 @@ Result<void> check_program(const History& history, const Operation& program) {
         change.has_succeeded() && program.end < change.start && change.end < program.program_end &&
         !has_ended_session(history, program.client_index, program.start, change.end)) {
       return make_violation("a running program was changed", change);
+    }
+    if (change.inode_id == program.inode_id && change.client_index != program.client_index &&
+        change.end < program.start && excludes_executions(history, change, program.end)) {
+      return make_violation("a file that is open for writing was executed", program);
     }
   }
   return {};

@@ -16,9 +16,9 @@ void Workload::add_protected_files() {
 
 Task<> Workload::run_program(Application* application) {
   const InodeId inode_id = co_await select_file(application);
-  if (inode_id != 0) {
-    co_await application->calls.run_program(inode_id, random_.generate_duration(idle_time_));
-  }
+  if (inode_id == 0) co_return;
+  if (random_.generate_bool(0.5)) co_await application->calls.change_mode(inode_id, 0755);
+  co_await application->calls.run_program(inode_id, random_.generate_duration(idle_time_));
 }
 
 Task<EntryName> Workload::select_artifact(Application* application) {

@@ -1,5 +1,7 @@
 #include "sim/workload/system_calls.h"
 
+#include <sys/stat.h>
+
 #include "sim/workload/authority_observer.h"
 
 namespace capfs::sim {
@@ -194,8 +196,13 @@ Task<Semaphore::Permit> SystemCalls::lock_direct_access(InodeId inode_id) {
 Task<std::optional<Descriptor>> SystemCalls::open_file(InodeId inode_id, bool is_writable) {
   Operation& operation = start_operation({.kind = kOpen, .inode_id = inode_id});
   const Result<OpenResult> result = co_await client_.open(inode_id, is_writable);
+  if (result && is_writable) {
+    operation.writer_end = kNever;
+    operation.is_executable = (result->attributes.mode() & S_IXUSR) != 0 &&
+                              result->attributes.incomplete_ranges().empty();
+  }
   if (!recorder_.finish_operation(operation, result)) co_return std::nullopt;
-  co_return Descriptor{result->handle, inode_id, is_writable, operation.start};
+  co_return Descriptor{result->handle, inode_id, is_writable, operation.start, &operation};
 }
 
 Task<> SystemCalls::run_program(InodeId inode_id, Duration duration) {
@@ -210,7 +217,10 @@ Task<> SystemCalls::run_program(InodeId inode_id, Duration duration) {
 }
 
 Task<> SystemCalls::close_file(Descriptor descriptor) {
-  if (descriptor.is_writable) co_await kernel_.write_back_pages(descriptor.inode_id);
+  if (descriptor.is_writable) {
+    co_await kernel_.write_back_pages(descriptor.inode_id);
+    descriptor.open->writer_end = recorder_.get_history().advance_tick();
+  }
   client_.close(descriptor.handle);
 }
 

@@ -10,6 +10,7 @@ struct Descriptor {
   InodeId inode_id = 0;
   bool is_writable = false;
   Tick open_start = 0;
+  Operation* open = nullptr;
 };
 
 // The calls of the applications of one client process, whose kernel cache must be a KernelModel.

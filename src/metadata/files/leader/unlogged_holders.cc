@@ -40,6 +40,7 @@ std::optional<UnloggedHolders::Grant> UnloggedHolders::grant_file(SessionId sess
   if (inode.scope_id() != parent_id || !has_bits(parent.get_retained_bits(), kList) ||
       !tables.totals.has_listing_scopes() || closed_inode_ids_.contains(inode.inode_id()) ||
       !may_have_unlogged_holders(tables, inode) || !is_readable_by(inode, session_id) ||
+      capabilities.has_other_holder(inode.inode_id(), session_id, kOpenWriter) ||
       capabilities.find_holder(session_id, inode.inode_id())) {
     return std::nullopt;
   }

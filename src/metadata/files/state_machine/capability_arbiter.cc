@@ -45,6 +45,18 @@ bool is_claim_blocked(const FileTables& tables, SessionId session_id, Ticket tic
                                        get_conflicting_bits(claim.access));
 }
 
+CapabilityBits get_conflicting_bits(const Waiter& waiter, const Claim& claim) {
+  const bool is_execution =
+      claim.access == Access::kReadData && waiter.request.acquire().is_for_execution();
+  return get_conflicting_bits(claim.access) | (is_execution ? kOpenWriter : 0);
+}
+
+bool is_claim_blocked(const FileTables& tables, const Waiter& waiter, const Claim& claim) {
+  return is_claim_blocked(tables, waiter.session_id, waiter.ticket, claim) ||
+         tables.capabilities.has_other_holder(claim.inode_id, waiter.session_id,
+                                              get_conflicting_bits(waiter, claim) & kOpenWriter);
+}
+
 bool CapabilityArbiter::can_run(const Waiter& waiter) const {
   return std::ranges::none_of(waiter.claims, [&](const Claim& claim) {
     if (waiter.ticket == exemption_.ticket && claim.inode_id == exemption_.inode_id) {
@@ -55,7 +67,7 @@ bool CapabilityArbiter::can_run(const Waiter& waiter) const {
              tables_.capabilities.find_holders(claim.inode_id, filter) !=
                  std::vector{exemption_.holder_id};
     }
-    return is_claim_blocked(tables_, waiter.session_id, waiter.ticket, claim);
+    return is_claim_blocked(tables_, waiter, claim);
   });
 }
 
@@ -64,7 +76,7 @@ void CapabilityArbiter::request_claims(const Waiter& waiter) {
     if (claim.access == Access::kAttributeQuery) {
       send_attribute_query(claim.inode_id);
     } else if (!tables_.waiters.has_predecessor(claim, waiter.ticket)) {
-      const CapabilityBits conflicting_bits = get_conflicting_bits(claim.access);
+      const CapabilityBits conflicting_bits = get_conflicting_bits(waiter, claim);
       for (const SessionId holder_id : tables_.capabilities.find_holders(
                claim.inode_id, {.any_bits = conflicting_bits,
                                 .excluded_session_id = waiter.session_id,
@@ -85,6 +97,9 @@ void CapabilityArbiter::send_revoke(SessionId session_id, InodeId inode_id,
   event.mutable_revoke()->set_is_for_write(
       has_bits(conflicting_bits, kExecute) &&
       has_feature(format_version_, CommandFeature::kWriteRevokeFlag));
+  if (has_bits(conflicting_bits, kOpenWriter)) {
+    event.mutable_revoke()->set_last_execution_ticket(tables_.totals.last_ticket());
+  }
   if (!announced_name.empty()) event.mutable_revoke()->set_announced_name(announced_name);
   event.mutable_revoke()->set_retained_bits(holder.bits & kAllBits & ~conflicting_bits);
   holder.revoke = {.event_sequence = send_event(session_id, std::move(event)),
@@ -189,6 +204,8 @@ proto::InodeReport CapabilityArbiter::report_inode(const Session& session,
   *report.mutable_attributes() = inode;
   report.set_bits(holder.get_retained_bits() & kAllBits);
   report.set_is_mixed(tables_.is_mixed(inode_id));
+  report.set_has_open_writer(
+      tables_.capabilities.has_other_holder(inode_id, session.id, kOpenWriter));
   return report;
 }
 
@@ -213,17 +230,21 @@ void CapabilityArbiter::acknowledge_revoke(SessionId session_id,
   if (!acknowledgement.refuses_write()) holder->bits = old_holder->get_retained_bits();
   holder->bits = (holder->bits & kAllBits) | (acknowledgement.is_running_program() ? kExecute : 0);
   holder->revoke.reset();
+  if (acknowledgement.has_writable_handle()) holder->bits |= kOpenWriter;
   if (old_holder->revoke->is_pin_released) holder.reset();
   reduce_holder(session_id, inode_id, *old_holder, holder);
   // The session's own Acquire may have waited for this revoke.
   insert_all(scheduled_tickets_, tables_.waiters.list_tickets(session_id, inode_id));
 }
 
-void CapabilityArbiter::release_write_bits(SessionId session_id, InodeId inode_id,
+void CapabilityArbiter::release_write_bits(SessionId session_id,
+                                           const proto::CommitOperation& commit,
                                            uint64_t acknowledged_event_sequence) {
+  const InodeId inode_id = commit.inode_id();
   const Holder old_holder = tables_.capabilities.find_holder(session_id, inode_id).value();
   Holder holder = old_holder;
   holder.bits &= ~kWriteBits;
+  if (commit.has_writable_handle()) holder.bits |= kOpenWriter;
   if (holder.revoke && holder.revoke->event_sequence <= acknowledged_event_sequence &&
       has_bits(kWriteBits, holder.revoke->revoked_bits)) {
     holder.revoke.reset();
@@ -239,7 +260,7 @@ void CapabilityArbiter::release(SessionId session_id, uint64_t acknowledged_even
   if (!old_holder || old_holder->report_sequence > acknowledged_event_sequence) return;
   std::optional<Holder> holder = old_holder;
   holder->bits &= item.retains_pin() ? item.retained_bits() : 0;
-  if (item.retains_pin()) holder->bits |= item.retained_bits() & kExecute;
+  if (item.retains_pin()) holder->bits |= item.retained_bits() & kHandleBits;
   if (!has_bits(holder->bits, kWrite)) holder->bits &= ~kBuffer;
   if (!item.retains_pin()) {
     if (holder->revoke) {
@@ -265,7 +286,8 @@ void CapabilityArbiter::reduce_holder(SessionId session_id, InodeId inode_id,
   if (!holder) schedule_close_waiters(inode_id);
   schedule_exclusive_head(inode_id);
   const CapabilityBits lost_bits = old_holder.get_blocking_bits() & ~remaining.get_blocking_bits();
-  if ((lost_bits & kWriteBits) != 0) {
+  // An execution needs another revoke of a holder that keeps or gains kOpenWriter.
+  if ((lost_bits & (kWriteBits | kOpenWriter)) != 0 || has_bits(remaining.bits, kOpenWriter)) {
     insert_all(scheduled_tickets_, waiters.find_leading_readers(inode_id));
   }
   // A waiter's own kList does not block it, so the last holder but one may also unblock it.

@@ -11,6 +11,10 @@ namespace capfs::files {
 // another session has kBuffer.
 bool is_claim_blocked(const FileTables& tables, SessionId session_id, Ticket ticket,
                       const Claim& claim);
+// The same, but an execution also waits for kOpenWriter.
+bool is_claim_blocked(const FileTables& tables, const Waiter& waiter, const Claim& claim);
+// Returns the bits that no other session may hold when `waiter` runs.
+CapabilityBits get_conflicting_bits(const Waiter& waiter, const Claim& claim);
 
 // Returns the session that has kBuffer on an inode, or 0.
 SessionId find_buffering_session(const CapabilityTable& capabilities, InodeId inode_id);
@@ -55,7 +59,7 @@ class CapabilityArbiter {
   // Pins the inode, adds `granted_bits`, and returns the report for the session's next event.
   proto::InodeReport report_inode(const Session& session, const proto::Attributes& inode,
                                   CapabilityBits granted_bits, bool includes_first_page = true);
-  // Pins an existing inode without a report. `bits` is kExecute or 0.
+  // Pins an existing inode without a report. `bits` is a subset of kHandleBits.
   void add_pin(SessionId session_id, InodeId inode_id, CapabilityBits bits);
   uint64_t send_event(SessionId session_id, proto::SessionEvent event);
 
@@ -63,7 +67,7 @@ class CapabilityArbiter {
   void acknowledge_revoke(SessionId session_id,
                           const proto::RevokeAcknowledgement& acknowledgement);
   // For CommitOperation::releases_write_bits. Requires that the session is a holder.
-  void release_write_bits(SessionId session_id, InodeId inode_id,
+  void release_write_bits(SessionId session_id, const proto::CommitOperation& commit,
                           uint64_t acknowledged_event_sequence);
   void release(SessionId session_id, uint64_t acknowledged_event_sequence,
                const proto::ReleaseOperation::Item& item);
@@ -89,7 +93,7 @@ class CapabilityArbiter {
   void send_revoke(SessionId session_id, InodeId inode_id, CapabilityBits conflicting_bits,
                    const std::string& announced_name);
   void send_attribute_query(InodeId inode_id);
-  // Replaces `old_holder` by a `holder` that has no additional bits except kExecute, or by none.
+  // Replaces `old_holder` by a `holder` that has no additional bits except kHandleBits, or by none.
   void reduce_holder(SessionId session_id, InodeId inode_id, const Holder& old_holder,
                      std::optional<Holder> holder);
   void schedule_exclusive_head(InodeId inode_id);

@@ -191,9 +191,7 @@ Result<void> CommandExecutor::start_operation(const Session& session, const Requ
   }
   if (!has_reply(request)) {
     if (request.has_acknowledge_revoke()) {
-      if (request.acknowledge_revoke().refuses_write()) {
-        fail_writers(session.id, request.acknowledge_revoke());
-      }
+      fail_refused_waiters(session.id, request.acknowledge_revoke());
       arbiter_.acknowledge_revoke(session.id, request.acknowledge_revoke());
     }
     if (request.has_report_close()) {
@@ -277,7 +275,7 @@ Result<void> CommandExecutor::commit(const Session& session, const Request& requ
   if (!operation.lost_ranges().empty()) store_.record_loss(session.identity.mount_id(), inode_id);
   tables_.capabilities.set_intent(session.id, inode_id, RangeSet(operation.intent()));
   if (operation.releases_write_bits() && has_feature(CommandFeature::kReleasingCommits)) {
-    arbiter_.release_write_bits(session.id, inode_id, request.acknowledged_event_sequence());
+    arbiter_.release_write_bits(session.id, operation, request.acknowledged_event_sequence());
   } else if (holder.revoke && has_bits(holder.revoke->revoked_bits, kWrite)) {
     // Without a revoke, the client may resume its writes: a report can void its release.
     holder.revoke->final_size = std::min(operation.final_size(), kMaxFileSize);
@@ -310,19 +308,28 @@ void CommandExecutor::answer_attribute_query(const Session& session,
   }
 }
 
-void CommandExecutor::fail_writers(SessionId holder_id,
-                                   const proto::RevokeAcknowledgement& acknowledgement) {
+void CommandExecutor::fail_refused_waiters(SessionId holder_id,
+                                           const proto::RevokeAcknowledgement& acknowledgement) {
+  const bool refuses_execution =
+      acknowledgement.has_writable_handle() && acknowledgement.last_execution_ticket() != 0;
+  if (!acknowledgement.refuses_write() && !refuses_execution) return;
   const InodeId inode_id = acknowledgement.inode_id();
   const auto holder = tables_.capabilities.find_holder(holder_id, inode_id);
   if (!holder || !holder->revoke ||
       holder->revoke->event_sequence != acknowledgement.revoke_event_sequence()) {
     return;
   }
+  const bool refuses_write = acknowledgement.refuses_write();
   const Error error{ErrorCode::kProgramRunning,
-                    fmt::format("session_id={} executes inode_id={}", holder_id, inode_id)};
-  const std::set<Ticket> tickets = tables_.waiters.get_tickets({inode_id, Access::kWriteData});
+                    fmt::format("session_id={} {} inode_id={}", holder_id,
+                                refuses_write ? "executes" : "has a writable handle of", inode_id)};
+  const std::set<Ticket> tickets = tables_.waiters.get_tickets(
+      {inode_id, refuses_write ? Access::kWriteData : Access::kReadData});
   for (const Ticket ticket : tickets) {
-    if (tables_.waiters.get_waiters().at(ticket).session_id == holder_id) continue;
+    const Waiter& candidate = tables_.waiters.get_waiters().at(ticket);
+    const bool is_refused = refuses_write || (candidate.request.acquire().is_for_execution() &&
+                                              ticket <= acknowledgement.last_execution_ticket());
+    if (!is_refused || candidate.session_id == holder_id) continue;
     const Waiter waiter = arbiter_.remove_waiter(ticket);
     send_error(waiter.session_id, waiter.request.sequence(), error);
   }
@@ -386,7 +393,10 @@ Result<void> CommandExecutor::run_or_enqueue(Waiter waiter) {
     if (const CapabilityBits granted_bits = get_granted_bits(claim.access); granted_bits != 0) {
       // An Acquire of bits that the session retains delays nobody, so it need not queue.
       const auto holder = tables_.capabilities.find_holder(waiter.session_id, claim.inode_id);
-      if (holder && has_bits(holder->get_retained_bits(), granted_bits)) continue;
+      if (holder && has_bits(holder->get_retained_bits(), granted_bits) &&
+          !waiter.request.acquire().is_for_execution()) {
+        continue;
+      }
     }
     waiter.claims.push_back(claim);
   }

@@ -47,8 +47,10 @@ class CommandExecutor {
 
   Result<void> commit(const Session& session, const proto::SessionRequest& request);
   void answer_attribute_query(const Session& session, const proto::AttributeQueryAnswer& answer);
-  // Fails the other sessions' requests to write a file that `holder_id` executes.
-  void fail_writers(SessionId holder_id, const proto::RevokeAcknowledgement& acknowledgement);
+  // Fails the other sessions' requests to write a file that `holder_id` executes, or to execute one
+  // that it has open for writing.
+  void fail_refused_waiters(SessionId holder_id,
+                            const proto::RevokeAcknowledgement& acknowledgement);
   // Grants a lock that waits only for the revoke of all the bits of `holder_id` on `inode_id`.
   void exempt_holder_from_lock(SessionId holder_id, InodeId inode_id);
   void cancel_change(SessionId session_id, uint64_t request_sequence);

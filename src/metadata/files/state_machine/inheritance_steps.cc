@@ -49,7 +49,8 @@ void CommandExecutor::inherit_pin(const Session& session, SessionId predecessor_
   const bool has_writer =
       tables_.capabilities.has_other_holder(item.inode_id(), /*session_id=*/0, kWriteBits);
   arbiter_.add_pin(session.id, item.inode_id(),
-                   item.is_running_program() && !has_writer ? kExecute : 0);
+                   (item.is_running_program() && !has_writer ? kExecute : 0) |
+                       (item.is_writable() ? kOpenWriter : 0));
   // A crashed predecessor still has kWrite. No request seals the file before that is gone.
   if (item.is_writable() && !file->has_untracked_writes() &&
       file->write_once_state() == proto::Attributes::OPEN &&

@@ -72,13 +72,13 @@ void check_waiter(const FileTables& tables, const Waiter& waiter, Verdict& verdi
   }
   bool is_blocked = false;
   for (const Claim& claim : waiter.claims) {
-    is_blocked |= is_claim_blocked(tables, waiter.session_id, waiter.ticket, claim);
+    is_blocked |= is_claim_blocked(tables, waiter, claim);
     if (claim.access == Access::kAttributeQuery) {
       const auto writer = capabilities.find_holder(
           find_buffering_session(capabilities, claim.inode_id), claim.inode_id);
       require(!writer || writer->attribute_query, "has no outstanding attribute query");
     } else if (!tables.waiters.has_predecessor(claim, waiter.ticket)) {
-      const CapabilityTable::Filter filter{.any_bits = get_conflicting_bits(claim.access),
+      const CapabilityTable::Filter filter{.any_bits = get_conflicting_bits(waiter, claim),
                                            .excluded_session_id = waiter.session_id,
                                            .excludes_revoked = true};
       require(capabilities.find_holders(claim.inode_id, filter).empty(),

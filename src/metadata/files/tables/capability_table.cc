@@ -240,7 +240,9 @@ Result<void> CapabilityTable::load_session(const proto::SavedCapabilities& saved
     return make_error(ErrorCode::kCorrupt, "the saved holders of session_id={} have {}",
                       saved.session_id(), problem);
   };
-  const auto has_unknown_bits = [](uint32_t bits) { return (bits & ~(kAllBits | kExecute)) != 0; };
+  const auto has_unknown_bits = [](uint32_t bits) {
+    return (bits & ~(kAllBits | kHandleBits)) != 0;
+  };
   if (saved.bits_size() != saved.inode_ids_size() ||
       saved.report_sequences_size() != saved.inode_ids_size()) {
     return refuse("arrays of different sizes");

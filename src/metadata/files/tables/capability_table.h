@@ -116,7 +116,7 @@ class CapabilityTable {
   };
   // The blocking bits, with kRevokedGroupFlag if a revoke is outstanding.
   using Group = uint32_t;
-  static constexpr Group kRevokedGroupFlag = kExecute << 1;
+  static constexpr Group kRevokedGroupFlag = kOpenWriter << 1;
   static_assert(kRevokedGroupFlag < (1U << (63 - kCounterBitCount)));
   static constexpr CapabilityBits kReaderBits = kSharedBits | kName | kList | kExecute;
   // The inode, and the group above the session ID.
@@ -126,7 +126,9 @@ class CapabilityTable {
   static IndexKey make_index_key(InodeId inode_id, Group group, SessionId session_id) {
     return {inode_id, (uint64_t{group} << kCounterBitCount) | session_id};
   }
-  static bool is_writer_group(Group group) { return (group & kAllBits & ~kReaderBits) != 0; }
+  static bool is_writer_group(Group group) {
+    return (group & ~kRevokedGroupFlag & ~kReaderBits) != 0;
+  }
   static Group get_group(const Holder& holder);
   static std::optional<Holder> find_session_holder(const SessionHolders& holders, InodeId inode_id);
   static void append_holders(const Index& index, InodeId inode_id, const Filter& filter,
