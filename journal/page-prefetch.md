@@ -58,6 +58,8 @@ The cold target is met. The warm read is 0.89 of MooseFS's figure from another m
 The prefetch costs the daemon 0.7 to 1.3 CPU-s/GB, and gave the handoff nothing. So staged opens now get none, which was not measured again.
 
 A descriptor of `mount` or `losetup` keeps the default read-ahead. With 2 MiB, 483 readers of 6% of an image fetched 12.5% of it, against 7.8% at ca5b182.
+That alone was not enough, so these programs also count as bulk readers. One of 6 readers of a 1 GB image fetched these MB, without its image prefetch: 103 before, 100, 74 and 88 with the default read-ahead,
+63, 52 and 55 with direct reads, and 43 at ca5b182. The rest is not explained.
 
 ## Targets that stay missed
 

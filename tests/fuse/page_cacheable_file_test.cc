@@ -184,14 +184,15 @@ TEST_F(PageCacheableFileTest, WritableMappingKeepsDefaultReadAhead) {
 }
 
 TEST_F(PageCacheableFileTest, ImageProgramKeepsDefaultReadAhead) {
-  const std::string path = create_sparse_file("image");
+  constexpr size_t kSize = 16 * kMiB;
+  const std::string path = create_sparse_file("image", kSize);
   const FileDescriptor image = start_thread([&] {
                                  prctl(PR_SET_NAME, "losetup");
                                  return open_file(path, O_RDONLY);
                                }).get();
   read_sequentially(image, 4 * kMiB, 64 * kKiB);
   // The large read-ahead would have added at least 2 MiB.
-  EXPECT_LE(count_cached_pages(image, kLargeFileSize) * kPageSize, 5 * kMiB);
+  EXPECT_LE(count_cached_pages(image, kSize) * kPageSize, 5 * kMiB);
 }
 
 class SingleCoreMountTest : public PageCacheableFileTest {

@@ -79,13 +79,15 @@ bool ReadModePolicy::should_prefetch(const OpenResult& open) const {
 
 bool ReadModePolicy::should_cache_large_file(const Node& node, const OpenResult& open,
                                              const std::string& program_name) const {
-  if (!history_.is_single_pass_bulk_reader(program_name) ||
+  // A mounted image has its own page cache and read-ahead.
+  const bool is_image = is_image_program(program_name);
+  if ((!is_image && !history_.is_single_pass_bulk_reader(program_name)) ||
       node.small_direct_read_count >= kMinSmallReadCount) {
     return true;
   }
   const proto::Attributes& file = open.attributes;
   if (!node.is_sealed() && !context_.pages.can_retain_file(file.size())) return false;
-  if (should_prefetch(open)) return true;
+  if (!is_image && should_prefetch(open)) return true;
   // A flush may last longer than kLargeFileMinPageCacheAge.
   return node.pages.answered_bytes >= file.size() / 2 ||
          node.direct_transfer_bytes / kDirectPassCount >= file.size() ||
