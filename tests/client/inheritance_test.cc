@@ -66,6 +66,8 @@ class InheritanceTest : public ShardedFixture {
 TEST_F(InheritanceTest, ReplacedFileStaysUntilItsLastClose) {
   const FileHandle handle = add_handle(path, /*is_writable=*/false);
   add_file(path, 1);
+  // The writer releases its own pin.
+  get_world().advance_time(5s);
   start_successor();
   start_successor();
   EXPECT_TRUE(has_content(read_handle(handle), "old"));
