@@ -8,7 +8,7 @@
 ## Method
 
 **483 readers instead of 500,** because at most 500 machines were available: a 4-core writer, 16 4-core machines with a data and a metadata server each, and one-core readers with 4 GiB.
-They are virtual, at a round trip of 2 ms. Their traffic passes a tunnel that uses their own cores, and their hosts take up to 70% of a core away. Each figure is one run, and no read was wrong or failed.
+They are virtual, at a round trip of 2 ms. Their traffic passes a tunnel that uses their own cores, and their hosts take up to three quarters of a core away. Each figure is one run, and no read was wrong or failed.
 
 ```sh
 benchmarks/handoff_profile.py sample SAMPLES --interface INTERFACE       # on every machine
