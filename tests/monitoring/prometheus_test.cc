@@ -79,6 +79,12 @@ TEST_F(PrometheusTest, ScrapesEveryProcessAndAnswersEveryQuery) {
   std::ofstream writer(cluster.get_mount_path(0) / "file");
   ASSERT_TRUE(writer << std::string(kMiB, 'x') << std::flush);
   ASSERT_EQ(read_text(cluster.get_mount_path(1) / "file").size(), kMiB);
+  // Only a quota has the capfs_quota_* series.
+  const std::filesystem::path limited_directory = cluster.get_mount_path(0) / "limited";
+  std::filesystem::create_directory(limited_directory);
+  ASSERT_OK(run_capfs({"quota", "set", limited_directory, "--bytes=1GB", "--files=1000",
+                       "--cluster", cluster.get_cluster_file()})
+                .check_success());
   ASSERT_TRUE(wait_for_series("sum(up) == 8 and count(capfs_process_info) == 8"));
   EXPECT_TRUE(wait_for_series("sum(capfs_shard_revoke_wait_seconds_count) > 0"));
   EXPECT_TRUE(wait_for_series(R"(sum(capfs_client_fetched_bytes_total{source!="cache"}) >= 2^20)"));
