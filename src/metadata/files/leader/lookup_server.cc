@@ -2,6 +2,7 @@
 
 #include "metadata/files/namespace/operation_plan.h"
 #include "metadata/files/state_machine/capability_arbiter.h"
+#include "protocol/entry_name.h"
 
 namespace capfs::files {
 namespace {
@@ -112,7 +113,7 @@ bool LookupServer::grant_unlogged(const Session& session, const proto::SessionRe
   const proto::LookupOperation& lookup = request.lookup();
   const LocalView view(state_.get_namespace(), state_.get_tables().transactions);
   const auto entry = view.find_entry(lookup.parent_id(), lookup.name());
-  if (!entry || lookup.has_siblings()) return false;
+  if (!entry || lookup.has_siblings() || !validate_name(lookup.name())) return false;
   const Result<proto::Attributes> inode = view.get_inode(entry->inode_id());
   if (!inode || view.get_frozen_inode_id()) return false;
   auto grant = holders_.grant_file(session.id, lookup.parent_id(), *inode);
