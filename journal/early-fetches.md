@@ -75,5 +75,10 @@ Smaller swarms keep the earlier rules for the lead. It changed nothing for 24 re
 
 Their rate is now 84 to 98% after the start. The start still costs about 0.2 s, while the first chunks pass all levels, and the last reader ends 0.1 s after the median.
 
-**The target of 1.3 for 3,000 readers is not shown.** With 75 racks, 32 data servers and 400 MiB, the lead alone gave a median of 1.28 and a 99th percentile of 1.48: the mean rate reached 94%,
-but the first and the last reader were up to 125 MiB apart. That run takes 18 minutes. The run of the final version was stopped early. In its first intervals of 0.42 s the rate was 36, 71, 76 and 92%, against 37, 79, 77 and 74% with the lead alone.
+**3,000 readers meet the target of 1.3**, in one run of seed 1. With the lead alone, the first and the last reader were up to 125 MiB apart, and now 36. A run takes about 20 minutes.
+
+| `--readers 3000 --racks 75 --data-servers 32 --size 400MB` | Median | 99th percentile | Copies per rack |
+|---|--:|--:|--:|
+| 9c9a912 | | 1.49 | 1.14 |
+| The first version of the lead alone | 1.28 | 1.48 | 1.20 |
+| **All changes** | 1.17 | **1.21** | 1.05 |
