@@ -34,6 +34,17 @@ for index in {1..4}; do
   write_numbers "$index" "directory-$index/child/file"
 done
 mv directory-1/child directory-2/child/moved
+"$program" clone chunks directory-4/clone
+mkdir write-once limited retained
+"$program" policy set write-once --write-once
+write_numbers 2000 write-once/sealed
+cat "$directory/mnt/1/write-once/sealed" >/dev/null
+write_numbers 100 limited/file
+"$program" quota set limited --bytes 1GB --files 1000 --cluster "$directory/cluster.toml"
+# The longest retention, because the entry must be in the trash when the archive is opened.
+"$program" policy set retained --trash-retention 3650d
+write_numbers 10 retained/removed
+"$program" remove retained/removed
 
 # Enough log for a snapshot, so that the files above are in it and those below are in the log.
 until [[ -n $(ls "$directory/state/metadata-0/shard-0/state/snapshots") ]]; do

@@ -1,5 +1,6 @@
 // Every release's stored data must open whole. create_fixture.sh made the archives.
 
+#include <fstream>
 #include <regex>
 
 #include "base/config_file.h"
@@ -74,6 +75,12 @@ TEST_P(FixtureTest, DisksAndBackupOpenWhole) {
   EXPECT_EQ(describe_tree(1), expected_tree);
   EXPECT_OK(run_command({"fsck"}).check_success());
   EXPECT_THAT(run_command({"certificate", "list"}).output, testing::HasSubstr("retired"));
+  if (const fs::path root = cluster.get_mount_path(1); fs::exists(root / "limited")) {
+    EXPECT_THAT(run_command({"quota", "get", root / "limited"}).output, testing::HasSubstr("1000"));
+    EXPECT_FALSE(std::ofstream(root / "write-once/sealed", std::ios::app).is_open());
+    EXPECT_THAT(run_capfs({"trash", "list", root / "retained"}).output,
+                testing::HasSubstr("removed"));
+  }
   write_text(cluster.get_mount_path(0) / "new", "content");
   EXPECT_EQ(read_text(cluster.get_mount_path(1) / "new"), "content");
   ASSERT_OK(cluster.stop());
@@ -93,7 +100,7 @@ TEST_P(FixtureTest, DisksAndBackupOpenWhole) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Releases, FixtureTest,
-                         testing::Values("0.1.0", "0.2.0", "0.3.0", "0.4.0"));
+                         testing::Values("0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"));
 
 }  // namespace
 }  // namespace capfs
