@@ -45,6 +45,17 @@ TEST_F(SparseFileTest, RandomHolesAndWritesMatchAModel) {
   }
 }
 
+TEST_F(SparseFileTest, HoleRemovesAllOrNoneOfAConcurrentWriteThatExtendsTheFile) {
+  write_range(get_writer(), handle, 0, "old");
+  const auto hole =
+      get_writer().start(get_writer().get_client().allocate({handle, 0, kMiB, true, true}));
+  const auto write = get_writer().start(get_writer().write_range(handle, 0, "longer"));
+  ASSERT_TRUE(get_world().run_until_complete(hole));
+  ASSERT_TRUE(get_world().run_until_complete(write));
+  const auto content = read_file(get_reader(), "/file");
+  EXPECT_TRUE(has_content(content, "longer") || has_content(content, std::string(6, '\0')));
+}
+
 TEST_F(SparseFileTest, HolesBeyondTheExtentLimitCompactTheSegment) {
   std::string model = generate_bytes(kMiB);
   write_range(get_writer(), handle, 0, model);

@@ -1,5 +1,6 @@
 #include "client/write/file_writer.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <ranges>
@@ -120,6 +121,11 @@ Task<Result<WriteResult>> FileWriter::write(std::shared_ptr<OpenFile> file, Writ
     if (offset > kMaxFileSize - size) {
       co_return make_error(ErrorCode::kFileTooLarge, "write offset={} size={} ends beyond {}",
                            offset, size, kMaxFileSize);
+    }
+    // A hole ends at the earlier size, so it would remove only a part of this write.
+    if (offset + size > inode->get_size() && punched_inode_ids_.contains(inode->id)) {
+      co_await inode->changed.wait_for(kMemoryPollInterval);
+      continue;
     }
     if (find_extended_attribute(inode->attributes, kFileCapabilitiesName) != nullptr) {
       CAPFS_CO_RETURN_IF_ERROR(co_await remove_file_capabilities(inode));
@@ -365,9 +371,13 @@ Task<Result<void>> FileWriter::allocate(std::shared_ptr<OpenFile> file, Allocate
     CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(file->inode, kExclusiveBits, &protection));
     CAPFS_CO_RETURN_IF_ERROR(file->check_for_lost_writes());
     protection = protect_operation(file->inode);
+    const absl::Cleanup end_punch = [this, entry = punched_inode_ids_.insert(file->inode->id)] {
+      punched_inode_ids_.erase(entry);
+    };
     result =
         co_await flusher_.punch_hole(file->inode, begin, request.should_punch_hole ? end : begin,
                                      request.should_keep_size ? 0 : end);
+    file->inode->changed.notify_all();
   } while (has_error(result, ErrorCode::kCapabilityNotHeld) ||
            has_error(result, ErrorCode::kStaleFill));
   co_return result;

@@ -100,7 +100,8 @@ class FileWriter {
   std::map<InodeId, InodePointer> written_files_;
   // The files that are open for writing and have had mapped ranges.
   std::map<InodeId, InodePointer> mapped_files_;
-  std::set<InodeId> overflowed_inode_ids_;  // Those with a running stop_mapped_writes().
+  std::set<InodeId> overflowed_inode_ids_;    // Those with a running stop_mapped_writes().
+  std::multiset<InodeId> punched_inode_ids_;  // Those with a running Flusher::punch_hole().
   TimePoint next_relief_time_;
   bool is_accepting_writes_ = true;
   std::deque<std::weak_ptr<CachedInode>> recent_empty_files_;
