@@ -1,5 +1,6 @@
 #include "cli/session_closer.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -22,7 +23,11 @@ constexpr Duration kRetryDelay = 50ms;
 Result<proto::SessionFile> read_record(const MountProcessOptions& options,
                                        const ClusterConfig& config) {
   CAPFS_ASSIGN_OR_RETURN(const std::string instance_id, make_instance_id(options.cache_directory));
-  CAPFS_ASSIGN_OR_RETURN(const auto disk, PosixDisk::open(options.cache_directory));
+  // PosixDisk::open() of the path would create the directory again, if it was removed meanwhile.
+  const FileDescriptor directory(open(options.cache_directory.c_str(), O_PATH | O_CLOEXEC));
+  CAPFS_RETURN_IF_ERROR(check_system_call(directory.get(), "open", options.cache_directory));
+  CAPFS_ASSIGN_OR_RETURN(const auto disk,
+                         PosixDisk::open(fmt::format("/proc/self/fd/{}", directory.get())));
   return read_session_record(*disk, config.cluster_id, instance_id);
 }
 
