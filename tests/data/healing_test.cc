@@ -563,6 +563,46 @@ TEST(HealingTest, ReadWaitsForAReplacedMemberUntilItsSpareIsFilled) {
   EXPECT_OK(cluster.read_chunk(chunk));
 }
 
+TEST(HealingTest, ReadWaitsForASpareThatWentDownBeforeItWasComplete) {
+  constexpr ServerIndex kLastIndex = 5;  // The planner considers it last for replacement.
+  DataCluster cluster({.data_server_count = kLastIndex + 1});
+  const auto get_copyset = [&](const WrittenChunk& chunk) {
+    return cluster.get_map().copysets(chunk.reference.copyset_id());
+  };
+  const auto chunks = cluster.write_chunks(24, 1000);
+  const auto chunk = std::ranges::find_if(chunks, [&](const WrittenChunk& candidate) {
+    return find_member(get_copyset(candidate), kLastIndex) != nullptr;
+  });
+  ASSERT_NE(chunk, chunks.end());
+  const proto::Copyset original = get_copyset(*chunk);
+  ASSERT_EQ(original.members(2).server_index(), kLastIndex);
+
+  cluster.get_host(original.members(0).server_index()).cut_power();
+  ASSERT_TRUE(cluster.wait_until(
+      [&] { return get_copyset(*chunk).members(0).has_replaced_server_index(); }));
+  const ServerIndex spare_index = get_copyset(*chunk).members(0).server_index();
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.count_replicas(*chunk) == 3; }));
+  // The next spare cannot copy the chunk before the original members lose it.
+  for (size_t index = 0; index <= kLastIndex; ++index) {
+    cluster.get_network().hold_frames(
+        cluster.get_host(original.members(1).server_index()).get_name(),
+        cluster.get_host(index).get_name(),
+        [](const Frame& frame) { return !frame.payload.empty(); });
+  }
+  cluster.get_host(spare_index).cut_power();
+  cluster.get_host(kLastIndex).cut_power();
+  cluster.get_world().advance_time(4s);
+  ASSERT_TRUE(get_copyset(*chunk).members(0).has_replaced_server_index());
+  for (const int position : {1, 2, 0})
+    restart_with_empty_disk(cluster, original.members(position).server_index());
+  cluster.get_world().advance_time(1s);
+  EXPECT_ERROR(cluster.read_chunk(*chunk), ErrorCode::kUnavailable);
+
+  ASSERT_OK(cluster.restart_server(spare_index));
+  cluster.get_world().advance_time(500ms);
+  EXPECT_OK(cluster.read_chunk(*chunk));
+}
+
 TEST(FullDiskTest, LostRequestDoesNotDelayTheRefusal) {
   DataCluster cluster;
   cluster.get_disk(1).set_conditions({.capacity_bytes = 100 * kKiB});

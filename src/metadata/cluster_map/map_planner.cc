@@ -77,10 +77,8 @@ class MapBuilder {
     std::erase_if(copysets_by_server_[server_index], [&](CopysetId copyset_id) {
       const proto::Copyset& copyset = map_.copysets(copyset_id);
       const proto::CopysetMember& old_member = *find_member(copyset, server_index);
-      if (!is_active(old_member) && !verdicts_[server_index].is_replaceable &&
-          count_active_members(copyset) != 1) {
-        return false;
-      }
+      const bool is_early = !is_active(old_member) && !verdicts_[server_index].is_replaceable;
+      if (is_early && count_active_members(copyset) != 1) return false;
       if (is_active(old_member) &&
           (!old_member.has_replaced_server_index() || is_complete(old_member, copyset_id) ||
            count_missing_bytes(server_index, copyset_id) == 0)) {
@@ -102,6 +100,12 @@ class MapBuilder {
       members.erase(server_index);
       const std::optional<ServerIndex> spare = select_server(members, copyset_id);
       if (!spare || !can_substitute(copyset, server_index, *spare)) return false;
+      // A member names one replaced server, so readers would no longer ask an unfilled spare, which
+      // has the second copy of the chunks that it acknowledged.
+      if (is_early && old_member.has_replaced_server_index() &&
+          old_member.replaced_server_index() != *spare) {
+        return false;
+      }
       if (is_active(old_member) && !has_room(*spare, copyset_id)) return false;
       proto::CopysetMember& member = assign_member(copyset_id, server_index, *spare);
       // The predecessor of a spare that was never filled has more of the chunks.
