@@ -106,4 +106,4 @@ An idle machine did not shorten the handoff. With the machine to itself, `5f5c12
 58 CPU-seconds for the handoff, and `beb1ca9` 6.23, 3.71 and 4.04 s and 68 to 126. The median gain is a factor of 1.2 in both.
 
 On ext4, a write with `fsync` directly after the handoff and the storm ran at 95, 72 and 104 MB/s, on a disk that wrote 1.5 to 1.8 GB/s. CephFS reached 364.
-The dirty pages of the nine disk caches are the suspect; no run has isolated them. [Performance](../docs/performance.md#one-machine) has the tables.
+The dirty pages of the nine disk caches are the suspect; no run has isolated them. [The earlier figures](speed-before-0.5.0.md#one-machine) have the tables.

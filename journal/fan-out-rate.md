@@ -5,7 +5,7 @@
 With [500 readers](handoff-500-readers.md), 100 MB took 4.9 s and 4 GB 85 s. The link test had given 57 MB/s instead of 85 to 96, which was put down to a short test.
 The suspects were the depth of the swarm, the tracker and the slowest machines. None of them was the cause.
 
-The machines are those of [Performance](../docs/performance.md#handoff): a 4-core writer, and 64 one-core readers with 6 two-core data servers, or 260 with 16.
+The machines are those of [the earlier figures](speed-before-0.5.0.md#handoff): a 4-core writer, and 64 one-core readers with 6 two-core data servers, or 260 with 16.
 Times are the p99 of `capfs bench handoff` in s, for one run or round each. The clusters differ, so only the figures of one table can be compared.
 
 In the link test a reader moves 83 MB/s in each direction with 81% of its core. Hashing, the cache, FUSE and the application need about 20% more at that rate.

@@ -19,7 +19,7 @@ entry follows the bottleneck through the cheaper steps.
 | 3,000 clients on 86 machines, 4 shards on four servers | The queues grew from 7,500 opens per second; leases lapsed from 11,250, but no session was lost | Packets; below |
 | The same with a power loss, and the server's return | A 23 s stall of one shard, 88 ms after the fix | [Handshakes again](connection-storms.md#the-fix-caused-a-23-s-stall) |
 
-[Performance](../docs/performance.md#farm-load) has the last figures. Beside the first power loss, `capfs check` ran on 12 mounts, four of which lost power:
+[The earlier figures](speed-before-0.5.0.md#farm-load) are the last ones. Beside the first power loss, `capfs check` ran on 12 mounts, four of which lost power:
 38,631 checked operations, no violation, and a clean `fsck`.
 
 ## Packets limit the test machines
@@ -66,7 +66,7 @@ The benchmark turns sibling prefetch off, so that every open is cold. With it on
 No lease lapsed. The cause is inferred from the code: a reply with siblings has up to 256 KiB, and the prefetch budget is charged only when it arrives, so every lookup that was sent during the
 delay asked for siblings too. A client now asks for none while such a lookup is older than 50 ms, nor for 64 times the duration of a slow one unless its prefetches were used.
 That reacts only to a queue that already exists, so a leader with many active sessions now also limits such lookups to 100 per second. In `SiblingLoadTest`, 150 clients otherwise get 153,161 grants in one second.
-With both, default options hold [60,000 opens per second](../docs/performance.md#farm-load).
+With both, default options hold [60,000 opens per second](speed-before-0.5.0.md#farm-load).
 
 ## Where an open's 42 ms go
 

@@ -4,7 +4,7 @@
 
 [Source selection](source-selection.md), [transfer during the flush](transfer-during-flush.md), [stripes](partial-read-stripes.md), [compression](compression.md) and
 [pieces](pieces.md) were developed in the simulator and on at most 64 readers. This was their first run together with 500.
-[Performance](../docs/performance.md#handoff) has the set-up. Each figure is one run. [A later entry](fan-out-rate.md) explains the low link rate.
+[The earlier figures](speed-before-0.5.0.md#handoff) have the set-up. Each figure is one run. [A later entry](fan-out-rate.md) explains the low link rate.
 
 ## A crash that needs more than 64 peers
 

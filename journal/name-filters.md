@@ -27,7 +27,7 @@ A filter need not have the client's exact version: a client that creates files c
 | Opens per second in the burst, of 900 | 344 | 893 |
 | Failed lookups without a message | 0.4% | 99.1% |
 
-On [100 machines](../docs/performance.md#farm-load), 99.2% sent no message.
+On [100 machines](speed-before-0.5.0.md#farm-load), 99.2% sent no message.
 
 ## What failed
 
