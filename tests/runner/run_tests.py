@@ -88,7 +88,8 @@ def main() -> int:
         parser.error(f"--core-count={arguments.core_count} is less than 1")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     os.environ["UBSAN_OPTIONS"] = "print_stacktrace=1"
-    os.environ["TSAN_OPTIONS"] = f"suppressions='{REPOSITORY_DIRECTORY}/.ci/thread-sanitizer.supp'"
+    # The watchdog forks capfs-closer, which starts threads. TSan cannot check that process, and would end it.
+    os.environ["TSAN_OPTIONS"] = f"suppressions='{REPOSITORY_DIRECTORY}/.ci/thread-sanitizer.supp' die_after_fork=0"
     LOG_DIRECTORY.mkdir(exist_ok=True)
 
     cores = sorted(os.sched_getaffinity(0))[:arguments.core_count]
