@@ -14,6 +14,7 @@
 #include <unordered_map>
 
 #include "base/check.h"
+#include "base/deferred_wakeups.h"
 #include "base/file_descriptor.h"
 #include "base/thread_start.h"
 
@@ -356,7 +357,9 @@ void SystemEventLoop::offload(WorkKind kind, Callback work, Callback completion)
     adoption = Adoption::kPending;
     return;
   }
-  pools_->get_pool(kind).submit([state = state_, kind] { state->run_next_work(kind); });
+  DeferredWakeups::run_or_defer([pools = pools_, state = state_, kind] {
+    pools->get_pool(kind).submit([state, kind] { state->run_next_work(kind); });
+  });
 }
 
 }  // namespace capfs

@@ -160,6 +160,10 @@ bool ThreadPool::start_missing_workers() {
 
 void ThreadPool::run_jobs(Worker& worker) {
   set_thread_name(name_);
+  if (getenv("X_BATCH") && (name_ == "compute" || name_ == "disk")) {
+    const sched_param parameters{};
+    sched_setscheduler(0, SCHED_BATCH, &parameters);
+  }
   std::unique_lock lock(mutex_);
   while (!jobs_.empty() || !is_stopping_) {
     if (jobs_.empty()) {

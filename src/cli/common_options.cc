@@ -67,6 +67,8 @@ void add_client_options(Command command, MountProcessOptions& options) {
   command.add_duration(
       {"--settle-duration", "Age from which a file is read through the page cache"},
       options.min_page_cache_age);
+  command.add_flag({"--no-page-prefetch", "Do not fill the page cache ahead of sequential readers"},
+                   options.is_page_prefetch_disabled);
   command.add_count({"--max-kernel-inodes", "Kernel inodes above which unused ones are evicted"},
                     options.max_node_count, 1, 1U << 30);
   command.add_flag({"--keep-watchdog-in-cgroup", "Do not move the watchdog to a cgroup of its own"},

@@ -201,6 +201,7 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
                               metrics,
                               options.should_wait_on_close || !connection.get_mount().has_syncfs(),
                               options.min_page_cache_age,
+                              options.is_page_prefetch_disabled,
                               resources.ring_offset_support,
                               transfers.get()},
                              opener);

@@ -42,6 +42,10 @@ struct MountProcessOptions {
   uint32_t max_node_count = 500'000;
   // How long a file must be unchanged before read() may use the kernel's page cache.
   Duration min_page_cache_age = 0s;
+  // Saves about 0.7 CPU-seconds per GB that a program reads once in large calls. Off, because such
+  // reads then take twice as long. Turn it on if the link limits them and the cores are busy. See
+  // journal/page-prefetch.md.
+  bool is_page_prefetch_disabled = false;
   // Permits a mount without all privileges or without a fanotify group. Off, because sendfile(),
   // splice(), copy_file_range() and asynchronous reads can then miss another client's append. Turn
   // it on if no job follows a growing file with those calls. See journal/end-of-file.md.

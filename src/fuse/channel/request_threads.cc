@@ -8,6 +8,9 @@
 #include <csignal>
 #include <vector>
 
+#include <sys/syscall.h>
+#include "base/deferred_wakeups.h"
+#include "fuse/channel/thread_priority.h"
 #include "fuse/channel/device.h"
 
 namespace capfs::fuse {
@@ -71,7 +74,15 @@ void RequestThreads::add_thread() {
 void RequestThreads::run_thread() {
   ThreadState state;
   current_state = &state;
+  static const bool x_defer = getenv("X_DEFER");
+  if (getenv("X_PRIO")) raise_thread_priority();
+  if (getenv("X_SLICE")) {
+    struct { uint32_t size = 48, policy = 0; uint64_t flags = 1; int32_t nice = 0; uint32_t priority = 0; uint64_t runtime = 300000, deadline = 0, period = 0; } a;
+    syscall(SYS_sched_setattr, 0, &a, 0);
+  }
   while (receive_message(state)) {
+    std::optional<DeferredWakeups> wakeups;
+    if (x_defer) wakeups.emplace();
     options_.process_message(state.message);
     state.read_scope.reset();
     state.message = {};
@@ -110,7 +121,8 @@ bool RequestThreads::receive_message(ThreadState& state) {
     }
     if (state.burst_score > 0 && Clock::now() - start_time < options_.poll_duration) {
       // The scheduler may have queued the caller of the last request on this core.
-      sched_yield();
+      static const bool x_spin = getenv("X_SPIN");
+      if (!x_spin) sched_yield();
       continue;
     }
     if (leave_unless_last()) return false;

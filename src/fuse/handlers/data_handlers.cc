@@ -57,7 +57,7 @@ HandlerTask DataHandlers::read_direct(Request* request, NodePointer node, ReadRe
                                       bool has_o_direct) {
   const fuse_in_header caller = request->get_header();
   context_.sizes.observe_request(*node, caller.pid, /*holds_inode_lock=*/false);
-  read_modes_.observe_read(read, caller.pid);
+  read_modes_.observe_direct_read(read, caller.pid);
   const std::optional<TransferContext> transfer = find_transfer(context_, caller);
   CAPFS_CO_RETURN_IF_ERROR(
       co_await check_ring_transfer(&context_, node->inode_id, caller.pid, has_o_direct, transfer));
@@ -110,7 +110,7 @@ HandlerTask DataHandlers::read_pages(Request* request, NodePointer node, ReadReq
   if (!continues_stream && !node->has_pages()) node->pages.is_stream_contended = false;
   if (!node->is_sealed()) co_await context_.eviction_descriptors.open_descriptor(node->id);
   const uint32_t thread_id = request->get_header().pid;
-  read_modes_.observe_read(read, thread_id);
+  const std::shared_ptr<void> prefetch = read_modes_.observe_page_read(read, thread_id);
 
   Semaphore::Permit permit;
   RevokeDelay delay;

@@ -41,6 +41,7 @@ struct MountContext {
   Metrics& metrics;
   bool should_wait_on_close;
   Duration min_page_cache_age;
+  bool is_page_prefetch_disabled;
   RingOffsetSupport ring_offset_support;
   // Null if it cannot be loaded.
   const TransferTracer* transfers;

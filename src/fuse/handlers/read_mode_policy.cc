@@ -17,7 +17,8 @@ constexpr uint64_t kMaxMediumFileSize = 32 * kMiB;
 constexpr uint64_t kMinLargeReadAheadFileSize = 8 * kMiB;
 // From this age on, a large file is no longer part of a handoff.
 constexpr Duration kLargeFileMinPageCacheAge = 30s;
-// Filling the page cache slows a pass with large calls, which only a further pass repays.
+// Without the prefetcher, filling the page cache slows a pass with large calls, which only a further
+// pass repays.
 constexpr uint64_t kDirectPassCount = 2;
 constexpr uint64_t kMinSmallReadCount = 64;
 // Several times the kernel's read-ahead, so that the process has received most of these bytes.
@@ -46,6 +47,7 @@ bool ReadModePolicy::add_handle(const Request& request, Node& node, const OpenRe
     samples_.emplace(open.handle, std::make_shared<Sample>(program_name, node.weak_from_this()));
   }
   const bool should_cache = should_cache_large_file(node, open, program_name);
+  if (should_cache) prefetcher_.add_handle(node, open.handle);
   // Only the next file gains from this: filling the page cache in a second pass slows that pass.
   if (!node.last_reader_name.empty())
     history_.record_reuse(std::exchange(node.last_reader_name, {}));
@@ -64,12 +66,15 @@ bool ReadModePolicy::is_page_cacheable(const Node& node, const proto::Attributes
 
 bool ReadModePolicy::should_cache_large_file(const Node& node, const OpenResult& open,
                                              const std::string& program_name) const {
+  if (getenv("X_STAGED") && open.is_staged) return false;
   if (!history_.is_single_pass_bulk_reader(program_name) ||
       node.small_direct_read_count >= kMinSmallReadCount) {
     return true;
   }
+  if (getenv("X_DIRECT")) return false;
   const proto::Attributes& file = open.attributes;
   if (!node.is_sealed() && !context_.pages.can_retain_file(file.size())) return false;
+  if (prefetcher_.is_enabled()) return true;
   // A flush may last longer than kLargeFileMinPageCacheAge.
   return node.pages.answered_bytes >= file.size() / 2 ||
          node.direct_transfer_bytes / kDirectPassCount >= file.size() ||
@@ -80,15 +85,21 @@ void ReadModePolicy::select_read_ahead(uint64_t file_size, bool has_direct_io) {
   read_ahead_.select_size(/*is_large=*/!has_direct_io && file_size >= kMinLargeReadAheadFileSize);
 }
 
-void ReadModePolicy::observe_read(const ReadRequest& read, uint32_t thread_id) {
-  const auto entry = samples_.find(read.handle);
+std::shared_ptr<void> ReadModePolicy::observe_page_read(ReadRequest& read, uint32_t thread_id) {
+  std::shared_ptr<void> prefetch = prefetcher_.adopt_read(read);
+  if (!prefetch) sample_read(read.handle, prefetcher_.observe_read(read) + read.size, thread_id);
+  return prefetch;
+}
+
+void ReadModePolicy::sample_read(FileHandle handle, uint64_t byte_count, uint32_t thread_id) {
+  const auto entry = samples_.find(handle);
   if (entry == samples_.end()) return;
   Sample& sample = *entry->second;
   if (sample.requested_bytes == 0) {
     sample.thread_id = thread_id;
     tasks_.spawn(load_counters(entry->second, /*is_last=*/false));
   }
-  sample.requested_bytes += read.size;
+  sample.requested_bytes += byte_count;
   if (sample.requested_bytes < kSampleBytes) return;
   tasks_.spawn(load_counters(std::move(samples_.extract(entry).mapped()), /*is_last=*/true));
 }

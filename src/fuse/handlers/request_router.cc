@@ -243,9 +243,12 @@ struct RequestRouter::Callbacks {
       submit(handle, kOnFatalSignal, &HandleHandlers::sync_file, file->fh);
     };
     operations.release = [](fuse_req_t handle, fuse_ino_t node_id, fuse_file_info* file) {
-      submit_action(handle, [node_id, file_handle = file->fh](RequestRouter& router) {
-        router.handles_.release_file(node_id, file_handle);
-        router.data_.release_handle(node_id, file_handle);
+      submit_action(handle, [node_id, kernel_handle = file->fh](RequestRouter& router) {
+        const std::optional<FileHandle> file_handle =
+            router.read_modes_.get_prefetcher().release_descriptor(node_id, kernel_handle);
+        if (!file_handle) return;
+        router.handles_.release_file(node_id, *file_handle);
+        router.data_.release_handle(node_id, *file_handle);
       });
       fuse_reply_err(handle, 0);
     };

@@ -33,7 +33,10 @@ class RequestRouter final : public RequestReceiver {
   // Call before Client::shut_down(), after which no cancellation reaches a shard.
   Task<> withdraw_aborted_changes() { return interrupt_monitor_.withdraw_aborted_changes(); }
   // Call after the loop has stopped. Later requests fail on their request thread.
-  void fail_waiting_requests() { tasks_.cancel_all(); }
+  void fail_waiting_requests() {
+    tasks_.cancel_all();
+    read_modes_.get_prefetcher().cancel_tasks();
+  }
   // Runs `on_released` once no file is open and the daemon has closed its descriptors of the nodes.
   void start_unmount(Callback on_released) { tasks_.spawn(release_nodes(std::move(on_released))); }
 

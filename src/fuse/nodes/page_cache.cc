@@ -35,6 +35,9 @@ constexpr uint64_t kGenerationsPerBudget = 8;
 constexpr size_t kMaxRangesPerGeneration = 16;
 constexpr size_t kMaxConcurrentInvalidations = 16;
 constexpr uint64_t kMinPartBytes = 8 * kMiB;
+// For a file without descriptors, and so without mappings. More threads only contend for the lock
+// of its page index. See journal/page-prefetch.md.
+constexpr size_t kMaxUnmappedThreadCount = 2;
 constexpr uint64_t kReportIntervalBytes = 16 * kMiB;
 constexpr Duration kDirtyPagePollInterval = 5ms;
 constexpr Duration kWriteBackInterval = 50ms;
@@ -147,7 +150,11 @@ Task<> PageCache::run_calls(NodePointer node, RangeSet ranges) {
   // The kernel unmaps each page from each process, in the calling thread.
   RangeSet cached_ranges = node->pages.ranges;
   cached_ranges.intersect(ranges);
-  const std::vector<uint64_t> offsets = find_split_offsets(cached_ranges, options_.thread_count);
+  const size_t thread_count =
+      node->handles.readable_count > 0
+          ? options_.thread_count
+          : std::min<size_t>(options_.thread_count, getenv("X_INV") ? atoi(getenv("X_INV")) : kMaxUnmappedThreadCount);
+  const std::vector<uint64_t> offsets = find_split_offsets(cached_ranges, thread_count);
   for (const proto::ByteRange& bytes : ranges.serialize()) {
     uint64_t begin = bytes.begin();
     for (const uint64_t offset : offsets) {

@@ -354,6 +354,11 @@ Task<> SystemNodeKernel::wait_for_unmapping(NodeId node_id) {
 }
 
 Task<> SystemNodeKernel::wait_for_readers(InodeId inode_id) {
+  // The ReaderBarrier skips this process, whose readahead() may have loaded an old size too.
+  for (const uint64_t end_id = next_read_ahead_id_;
+       !running_read_ahead_ids_.empty() && *running_read_ahead_ids_.begin() < end_id;) {
+    co_await sleep_for(loop_, kPollInterval);
+  }
   std::set<uint32_t> opener_ids;
   for (const auto& [handle, opener] : openers_) {
     if (opener.first == inode_id && can_inspect_thread(opener.second, geteuid()))
@@ -460,10 +465,23 @@ void SystemNodeKernel::lock_inode(NodeId node_id, absl::AnyInvocable<void(InodeL
 }
 
 Promise<SharedDescriptor> SystemNodeKernel::start_direct_open(NodeId node_id) {
-  return submit_work(*short_call_pool_, [this, node_id] {
-    const NodeOpener::ThreadScope scope(opener_, node_id, FUSE_OPEN, reply_direct_open);
+  return start_open(node_id, reply_direct_open);
+}
+
+Promise<SharedDescriptor> SystemNodeKernel::start_open(NodeId node_id,
+                                                       NodeOpener::RequestHook reply_open) {
+  return submit_work(*short_call_pool_, [this, node_id, hook = std::move(reply_open)]() mutable {
+    const NodeOpener::ThreadScope scope(opener_, node_id, FUSE_OPEN, std::move(hook));
     return std::make_shared<FileDescriptor>(scope.open_node(O_RDONLY).value_or(FileDescriptor()));
   });
+}
+
+Task<> SystemNodeKernel::read_ahead(SharedDescriptor descriptor, PageRange range) {
+  const auto call_id = running_read_ahead_ids_.insert(next_read_ahead_id_++).first;
+  co_await submit_work(*long_call_pool_, [descriptor, range] {
+    return readahead(descriptor->get(), static_cast<off_t>(range.begin), range.end - range.begin);
+  }).wait();
+  running_read_ahead_ids_.erase(call_id);
 }
 
 void SystemNodeKernel::start_close(FileDescriptor descriptor) {

@@ -64,6 +64,10 @@ class SystemNodeKernel final : public NodeKernel {
   void remove_reader(uint64_t handle) { openers_.erase(handle); }
   // Opens the node with direct_io. After a failure, the descriptor is not open.
   Promise<SharedDescriptor> start_direct_open(NodeId node_id);
+  // The same, but `reply_open` answers the OPEN.
+  Promise<SharedDescriptor> start_open(NodeId node_id, NodeOpener::RequestHook reply_open);
+  // Resumes when the kernel has queued the READs for the pages in `range` that are not cached.
+  Task<> read_ahead(SharedDescriptor descriptor, PageRange range);
   // The last reference evicts the inode with all its pages, which can take a second.
   void start_close(FileDescriptor descriptor);
   // See prune_nodes().
@@ -131,6 +135,9 @@ class SystemNodeKernel final : public NodeKernel {
   ReaderBarrier reader_barrier_;
   // The inode and the opening thread of each readable handle.
   std::unordered_map<uint64_t, std::pair<InodeId, uint32_t>> openers_;
+  // The numbers of the readahead() calls that have not returned.
+  std::set<uint64_t> running_read_ahead_ids_;
+  uint64_t next_read_ahead_id_ = 0;
   // A revoke needs the first two pools, so calls that can wait for that revoke use the third.
   std::optional<ThreadPool> invalidation_pool_;
   std::optional<ThreadPool> short_call_pool_;

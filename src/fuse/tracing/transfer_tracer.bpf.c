@@ -8,6 +8,7 @@
 enum {
   kAppendFlag = 0x10,  // IOCB_APPEND
   kMaxRequestBytes = 1 << 20,
+  kFolioBatchSize = 16,
 };
 
 // struct fuse_folio_desc
@@ -23,6 +24,7 @@ struct RequestPages {
   __u64 hash;
   __u64 inode_hash;
   bool has_removed_page;
+  bool may_have_file_page;
 };
 
 struct TransferState state;
@@ -47,6 +49,26 @@ int find_addresses(void* unused) {
   addresses.overlay_completions[0] = FIND_SYMBOL("backing_aio_rw_complete");
   addresses.overlay_completions[1] = FIND_SYMBOL("backing_aio_queue_completion");
   return addresses.ring_completion != 0;
+}
+
+// Nearly all buffers are anonymous memory, for which this takes a third of the helper calls of
+// hash_mapped_part(). A pinned page stays anonymous.
+static long find_file_page(__u64 batch_index, struct RequestPages* pages) {
+  struct folio* folios[kFolioBatchSize] = {};
+  __u64 count = pages->folios.count - batch_index * kFolioBatchSize;
+  if (count > kFolioBatchSize) count = kFolioBatchSize;
+  bpf_probe_read_kernel(folios, count * sizeof(folios[0]),
+                        pages->folios.folios + batch_index * kFolioBatchSize);
+#pragma unroll
+  for (__u64 index = 0; index < kFolioBatchSize; ++index) {
+    struct folio* folio = folios[index];
+    if (index >= count || (index > 0 && folio == folios[index - 1])) continue;
+    if (((__u64)BPF_CORE_READ(folio, mapping) & kAnonymousMappingBits) == 0) {
+      pages->may_have_file_page = true;
+      return 1;
+    }
+  }
+  return 0;
 }
 
 static long hash_mapped_part(__u64 index, struct RequestPages* pages) {
@@ -106,7 +128,9 @@ int BPF_PROG(observe_request, struct fuse_req* request) {
   if (opcode == kReadOpcode && has_pinned_buffer(request)) {
     struct fuse_io_args* arguments = get_io_arguments(request);
     struct RequestPages pages = {get_folios(arguments), BPF_CORE_READ(arguments, ap.descs)};
-    bpf_loop(pages.folios.count, hash_mapped_part, &pages, 0);
+    const __u64 batch_count = (pages.folios.count + kFolioBatchSize - 1) / kFolioBatchSize;
+    bpf_loop(batch_count, find_file_page, &pages, 0);
+    if (pages.may_have_file_page) bpf_loop(pages.folios.count, hash_mapped_part, &pages, 0);
     context.may_continue = pages.folios.count * state.page_size >= kMaxRequestBytes;
     context.call_offset = BPF_CORE_READ(call, ki_pos);
     context.mapped_buffer_hash = pages.hash;
